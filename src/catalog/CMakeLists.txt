@@ -1,0 +1,1 @@
+baton_layer(catalog baton_txn baton_types)

@@ -1,0 +1,1 @@
+baton_layer(cli baton_server)

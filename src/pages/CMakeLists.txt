@@ -1,0 +1,1 @@
+baton_layer(pages baton_log)

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/ids.h"
+
+namespace baton::pages {
+
+inline constexpr std::size_t kPageBytes = 16 << 10;
+
+// The first bytes of every page belong to this layer: its checksum and its log position.
+inline constexpr std::size_t kPageHeaderBytes = 16;
+
+// Page numbers come in two spaces. Tree pages count from zero and are reused. Version pages count
+// from kFirstVersionPage, are never reused, and are dropped from the low end.
+inline constexpr PageId kFirstVersionPage{std::uint64_t{1} << 56};
+
+constexpr bool is_version_page(PageId page) { return page >= kFirstVersionPage; }
+
+}  // namespace baton::pages

@@ -1,0 +1,1 @@
+baton_layer(pgwire baton_sql OpenSSL::Crypto)

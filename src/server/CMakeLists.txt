@@ -1,0 +1,1 @@
+baton_layer(server baton_pgwire baton_cluster)

@@ -1,0 +1,1 @@
+baton_layer(sql baton_catalog)

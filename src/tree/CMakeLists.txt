@@ -1,0 +1,1 @@
+baton_layer(tree baton_pages PkgConfig::lz4)

@@ -1,0 +1,1 @@
+baton_layer(txn baton_tree OpenSSL::Crypto)

@@ -1,0 +1,77 @@
+// One node's transactional store. Thread-safe.
+//
+// It always opens as a follower that replays whatever the log says is saved, which is also how it
+// recovers from a crash. promote() makes it the primary. There is no way back but to reopen it.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/ids.h"
+#include "pages/storage.h"
+
+namespace baton::txn {
+
+struct StoreOptions {
+  pages::StorageOptions storage;
+  // Old versions kept for snapshots. Past this, the oldest snapshot is ended with an error.
+  std::uint64_t retention_bytes = 32ULL << 30;
+  // The same on every node of a cluster. They name and authenticate exported snapshots.
+  std::string cluster_name = "standalone";
+  std::string secret;
+};
+
+// A session's snapshot, or a replica's lease, that keeps old versions.
+struct HorizonHolder {
+  std::string owner;
+  TxnId xmin;
+  Duration age;
+  std::uint64_t retained_bytes;
+};
+
+class Store {
+ public:
+  explicit Store(const StoreOptions& options);
+  // Destroy every Transaction first. Takes no checkpoint.
+  ~Store();
+
+  // A primary with no replicas, recovered and open for writes.
+  static std::unique_ptr<Store> open_standalone(const StoreOptions& options);
+
+  pages::Storage& storage();
+  log::Log& log();
+
+  // Call once Log::lead()'s record is saved. Finishes replay, opens for writes, and rolls back
+  // unfinished transactions in the background.
+  void promote();
+  bool is_primary() const;
+
+  // The position that a new snapshot reads at. The wait is interruptible.
+  Lsn published();
+  bool wait_published(Lsn position, Deadline deadline);
+
+  // On a replica: the oldest xmin that it uses or could hand out now, to report to the primary.
+  TxnId oldest_xmin();
+
+  // On the primary, or before promote(): keeps the floor at or below `xmin` for a replica, in place
+  // of that replica's last hold. If the floor has passed `xmin`, holds it where it is and returns
+  // false.
+  bool hold_floor(const std::string& replica, TxnId xmin);
+  void release_floor(const std::string& replica);
+  TxnId floor() const;
+
+  // On a replica, an import pins its snapshot and then calls this with the xmin. It must report
+  // to the primary and return whether the primary holds the floor there. It may throw SqlError.
+  void set_pin_confirmer(std::function<bool(TxnId)> confirm);
+
+  // Oldest first.
+  std::vector<HorizonHolder> horizon_holders();
+  std::uint64_t retained_bytes() const;
+};
+
+}  // namespace baton::txn

@@ -1,0 +1,103 @@
+// A session's transactions, one after another. Not thread-safe.
+//
+// Every wait in here is interruptible and may throw 40P01 (deadlock) or 55P03 (lock timeout).
+// After any error, roll back the transaction or to a savepoint. Changes on a replica throw 25006.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/clock.h"
+#include "txn/types.h"
+#include "txn/view.h"
+
+namespace baton::txn {
+
+class Store;
+
+struct Savepoint {
+  std::uint64_t versions = 0;
+  std::size_t locks = 0;
+  std::size_t table_locks = 0;
+};
+
+class Transaction {
+ public:
+  // `owner` names the session in the list of who holds the horizon.
+  explicit Transaction(Store& store, std::string owner = {});
+  ~Transaction();  // Rolls back.
+
+  Store& store() const;
+
+  // Takes no snapshot and no ID. Isolation can change until the first view or import.
+  void begin(Isolation isolation);
+  void set_isolation(Isolation isolation);
+  Isolation isolation() const;
+  bool has_snapshot() const;
+  TxnId id() const;  // Zero until the first change.
+  void set_lock_timeout(std::optional<Duration> timeout);
+
+  // Destroy every view first. Returns once the commit is saved, with its position, or zero if
+  // nothing was written. If the wait is interrupted it throws an error that ends the session,
+  // because the outcome is unknown.
+  Lsn commit();
+  void rollback();
+
+  Savepoint savepoint();
+  // Undoes later changes and releases later locks.
+  void rollback_to(const Savepoint& savepoint);
+
+  // Starts a statement, which sees this transaction's earlier statements but not its own changes.
+  // Under READ COMMITTED a statement that writes or locks, and any statement after one, reads at
+  // the log's appended end. Others read at the saved position.
+  enum class Intent : bool { kRead, kWrite };
+  View begin_statement(Intent intent);
+
+  // Sees every commit that has been appended and all of this transaction's changes so far, at
+  // either isolation level. For constraint checks, DDL and writers' shapes.
+  View newest_view();
+  Lsn newest_schema_version() const;
+
+  // Call before bytes leave for the client. Waits until the commits that they depend on are saved.
+  void await_saved(Reveals reveals);
+  // Makes replies that reveal contents, and the transaction's end, wait for `position` too.
+  void depend_on(Lsn position);
+
+  // Keeps the snapshot until the transaction ends, and returns a token that any node can import.
+  std::string export_snapshot(const View& view);
+  void import_snapshot(std::string_view token);
+
+  // Returns false if a live entry has the key. Waits for an unfinished writer of that key.
+  bool insert(const View& view, TreeId tree, std::string_view key, std::string_view value);
+  Outcome update(const View& view, TreeId tree, std::string_view key, std::string_view value,
+                 Basis basis, std::string& newest);
+  // `moved_to` is the row's new key when an update changes it. Waiting writers follow it.
+  Outcome erase(const View& view, TreeId tree, std::string_view key, Basis basis,
+                std::string& newest, std::optional<std::string_view> moved_to = std::nullopt);
+  // Sets `newest` for kDone as well.
+  Outcome lock(const View& view, TreeId tree, std::string_view key, LockMode mode,
+               WaitPolicy policy, Basis basis, std::string& newest);
+
+  // Held to the end. `table` is any number that names it. Returns false only for kNoWait.
+  bool lock_table(std::uint64_t table, TableLock mode, WaitPolicy policy = WaitPolicy::kWait);
+
+  // A rollback frees the new tree.
+  TreeId create_tree();
+  // Fills a new tree page by page from entries in strictly rising key order. Any view that can
+  // reach the tree sees them. An entry must stay valid until the next call.
+  TreeId build_tree(absl::FunctionRef<std::optional<Entry>()> next);
+  // The tree is freed once this commits and no snapshot can reach it.
+  void drop_tree(TreeId tree);
+
+  // Counters lie outside transactions: a write takes effect at once and is never undone. The
+  // caller orders writes to one key. Returns the position to depend on.
+  Lsn write_counter(std::string_view key, std::string_view value);
+  void erase_counter(std::string_view key);
+  bool read_counter(std::string_view key, std::string& value) const;
+};
+
+}  // namespace baton::txn

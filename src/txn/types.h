@@ -1,0 +1,65 @@
+// The small vocabulary that callers of this layer share.
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <string_view>
+
+#include "base/ids.h"
+
+namespace baton::txn {
+
+// Keys are compared as unsigned bytes. Larger data is split over several entries by the caller.
+inline constexpr std::size_t kMaxKeyBytes = 2000;
+inline constexpr std::size_t kMaxValueBytes = 4000;
+
+// The trees that exist from the start.
+inline constexpr TreeId kCatalogTree{1};
+inline constexpr TreeId kCounterTree{2};  // Unversioned: see Transaction::write_counter.
+
+struct Entry {
+  std::string_view key;
+  std::string_view value;
+};
+
+struct KeyRange {
+  std::string_view lower;                 // Included. Empty is before every key.
+  std::optional<std::string_view> upper;  // Excluded.
+};
+
+enum class Direction : bool { kForward, kBackward };
+
+enum class Isolation : bool { kReadCommitted, kRepeatableRead };
+
+// PostgreSQL's row lock modes, weakest first, with its conflicts.
+enum class LockMode { kKeyShare, kShare, kNoKeyUpdate, kUpdate };
+
+enum class WaitPolicy { kWait, kNoWait, kSkipLocked };
+
+// Writers share a table's lock and DDL takes it alone. Readers take none.
+enum class TableLock : bool { kWrite, kExclusive };
+
+// Which version of an entry the caller based its change on.
+enum class Basis : bool {
+  kView,    // The one that its view sees. A newer one is reported, not overwritten.
+  kNewest,  // Whichever is newest: after kChanged or kMoved, and for index entries of a locked row.
+};
+
+// The outcome of locking or changing an entry. Under REPEATABLE READ, a newer version than the
+// view's throws 40001 instead of kChanged, kMoved or kGone.
+enum class Outcome {
+  kDone,
+  kChanged,       // Locked but not written. `newest` has its value: re-check, then use kNewest.
+  kMoved,         // Its key was changed. `newest` has the new key: lock that with kNewest.
+  kGone,          // Deleted, or never there.
+  kSelfModified,  // Basis::kView only: this statement or a later one already changed it.
+  kBusy,          // Locked by another, under kNoWait or kSkipLocked.
+};
+
+// What a reply tells the client, which decides the unsaved commits that it must wait for.
+enum class Reveals : bool {
+  kExistence,  // Only whether entries exist, as the count of an insert or of an update by key does.
+  kContents,   // Rows, errors, and any other count.
+};
+
+}  // namespace baton::txn
