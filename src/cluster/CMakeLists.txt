@@ -1,1 +1,4 @@
-baton_layer(cluster baton_replication)
+find_package(nlohmann_json REQUIRED GLOBAL)
+pkg_check_modules(httplib REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
+
+baton_layer(cluster baton_replication nlohmann_json::nlohmann_json PkgConfig::httplib absl::strings)

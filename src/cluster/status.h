@@ -1,0 +1,45 @@
+// What a node says about itself.
+#pragma once
+
+#include <cstdint>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+
+namespace baton::cluster {
+
+// A session's snapshot, or a replica's lease, that keeps old versions.
+struct HolderStatus {
+  std::string owner;
+  TxnId xmin{};
+  std::int64_t age_ms = 0;
+  std::uint64_t retained_bytes = 0;
+};
+
+struct NodeStatus {
+  std::string name;
+  std::string role = "down";  // Or "primary", "sync" or "replica".
+  std::string host;
+  std::uint16_t port = 0;  // For SQL.
+  int pid = 0;
+  bool trusted = false;  // It has caught up since it started, so it counts in an election.
+  bool serving = false;  // It answers SQL.
+  std::string detail;    // Why it is down or not serving.
+  Epoch epoch{};
+  Lsn appended{};
+  Lsn durable{};
+  Lsn saved{};
+  Lsn published{};
+  std::vector<HolderStatus> holders;  // Oldest first.
+  std::uint64_t retained_bytes = 0;
+};
+
+// One key for each field, under the field's name. Positions are numbers.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HolderStatus, owner, xmin, age_ms, retained_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, name, role, host, port, pid, trusted, serving,
+                                   detail, epoch, appended, durable, saved, published, holders,
+                                   retained_bytes)
+
+}  // namespace baton::cluster

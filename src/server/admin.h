@@ -1,0 +1,28 @@
+// Operators' requests to running nodes. Each takes the settings of any one node, and throws a
+// std::exception that says what is wrong.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cluster/status.h"
+#include "server/config.h"
+
+namespace baton::server {
+
+// Asks the one node that `config` describes, without etcd. A node that does not answer within a
+// second is reported as down.
+cluster::NodeStatus query_node(const Config& config);
+
+// Asks every node that etcd knows of, and sorts them by name.
+std::vector<cluster::NodeStatus> query_cluster(const Config& config);
+
+// Makes a synchronous replica the primary, and returns its name once it takes writes. An empty
+// `target` picks either one.
+std::string switchover(const Config& config, const std::string& target);
+
+// Opens a cluster that cannot prove that it has every saved commit, from the best log among the
+// named running voters. Commits that none of them holds are lost. Returns the new primary's name.
+std::string recover(const Config& config, const std::vector<std::string>& vouched);
+
+}  // namespace baton::server

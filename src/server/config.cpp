@@ -1,0 +1,245 @@
+#include "server/config.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <limits>
+#include <set>
+#include <sstream>
+
+#include "base/error.h"
+#include "cluster/private_file.h"
+
+namespace baton::server {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::array<std::string_view, 5> kUnits = {"B", "kB", "MB", "GB", "TB"};
+constexpr std::uint64_t kLeastMemoryBytes = 32 << 20;
+constexpr std::size_t kLeastSecretLength = 16;
+constexpr std::size_t kLongestName = 63;
+
+void require(bool holds, std::string_view key, std::string_view rule) {
+  if (!holds) {
+    throw SqlError(sqlstate::kConfigFileError, "setting \"{}\" must be {}", key, rule);
+  }
+}
+
+std::string format_size(std::uint64_t bytes) {
+  std::size_t unit = 0;
+  for (; unit + 1 < kUnits.size() && bytes != 0 && bytes % 1024 == 0; ++unit) {
+    bytes /= 1024;
+  }
+  return fmt::format("{}{}", bytes, kUnits[unit]);
+}
+
+// Reads one table's keys, leaving a missing key's default alone, then refuses those left over.
+class TableReader {
+ public:
+  TableReader(toml::table table, std::string prefix)
+      : table_(std::move(table)), prefix_(std::move(prefix)) {}
+
+  void text(std::string_view key, std::string& out) {
+    take(key, "a string", [&](const toml::node& node) {
+      out = node.value_or(std::string());
+      return node.is_string();
+    });
+  }
+
+  template <typename T>
+  void number(std::string_view key, T& out, T most = std::numeric_limits<T>::max()) {
+    take(key, fmt::format("a whole number from 0 to {}", most), [&](const toml::node& node) {
+      const std::int64_t value = node.value_exact<std::int64_t>().value_or(-1);
+      out = static_cast<T>(value);
+      return value >= 0 && value <= most;
+    });
+  }
+
+  void size(std::string_view key, std::uint64_t& out) {
+    take(key, "a size such as \"512MB\" or \"4GB\"", [&](const toml::node& node) {
+      const auto bytes = parse_size(node.value_or(std::string()));
+      out = bytes.value_or(0);
+      return bytes.has_value();
+    });
+  }
+
+  void list(std::string_view key, std::vector<std::string>& out) {
+    take(key, "a list of strings", [&](const toml::node& node) {
+      if (!node.is_array() || !node.is_homogeneous(toml::node_type::string)) {
+        return false;
+      }
+      for (const toml::node& item : *node.as_array()) {
+        out.push_back(item.value_or(std::string()));
+      }
+      return true;
+    });
+  }
+
+  std::optional<TableReader> table(std::string_view key) {
+    std::optional<TableReader> inner;
+    take(key, "a table", [&](const toml::node& node) {
+      if (node.is_table()) {
+        inner.emplace(*node.as_table(), fmt::format("{}.", key));
+      }
+      return inner.has_value();
+    });
+    return inner;
+  }
+
+  void refuse_the_rest() const {
+    if (!table_.empty()) {
+      throw SqlError(sqlstate::kConfigFileError, "unknown setting \"{}{}\"", prefix_,
+                     table_.cbegin()->first.str());
+    }
+  }
+
+ private:
+  template <typename Read>
+  void take(std::string_view key, std::string_view rule, Read read) {
+    if (const toml::node* node = table_.get(key)) {
+      require(read(*node), prefix_ + std::string(key), rule);
+      table_.erase(key);
+    }
+  }
+
+  toml::table table_;
+  std::string prefix_;
+};
+
+void require_name(std::string_view name, std::string_view key) {
+  const auto allowed = [](char c) { return absl::ascii_isalnum(c) || c == '-' || c == '_'; };
+  require(!name.empty() && name.size() <= kLongestName && std::ranges::all_of(name, allowed), key,
+          "a name of 1 to 63 letters, digits, hyphens and underscores");
+}
+
+void validate(const cluster::Settings& settings) {
+  require_name(settings.name, "cluster.name");
+  require(settings.secret.size() >= kLeastSecretLength, "cluster.secret",
+          "at least 16 characters long");
+  const auto is_url = [](const std::string& url) { return absl::StartsWith(url, "http://"); };
+  require(!settings.etcd.empty() && std::ranges::all_of(settings.etcd, is_url), "cluster.etcd",
+          "a list of addresses such as \"http://127.0.0.1:2379\"");
+  const std::set<std::string> voters(settings.first_voters.begin(), settings.first_voters.end());
+  require(voters.size() == settings.first_voters.size() && voters.size() >= 2 && voters.size() <= 3,
+          "cluster.first_voters", "two or three different node names");
+  for (const std::string& voter : voters) {
+    require_name(voter, "cluster.first_voters");
+  }
+}
+
+void validate(const Config& config) {
+  require_name(config.name, "name");
+  require(!config.data_dir.empty(), "data_dir", "the folder to keep data in");
+  require(!config.host.empty(), "host", "an address or a host name");
+  require(config.port != 0, "port", "from 1 to 65535");
+  require(config.peer_port != config.port, "peer_port", "different from port");
+  require(config.memory_bytes >= kLeastMemoryBytes, "memory", "at least 32MB");
+  require(config.retention_bytes >= 1 << 20, "retention", "at least 1MB");
+  require(config.max_connections != 0, "max_connections", "at least 1");
+  require(!config.user.empty(), "user", "a user name");
+  require(!config.database.empty(), "database", "a database name");
+  require(absl::StartsWith(config.password_verifier, "SCRAM-SHA-256$"), "password_verifier",
+          "a SCRAM-SHA-256 verifier");
+  if (config.cluster) {
+    require(config.host != "0.0.0.0" && config.host != "::", "host",
+            "an address that other nodes can reach");
+    validate(*config.cluster);
+  }
+}
+
+Config from_toml(toml::table table, const fs::path& folder) {
+  Config config;
+  TableReader top(std::move(table), "");
+  std::string data_dir;
+  top.text("name", config.name);
+  top.text("data_dir", data_dir);
+  top.text("host", config.host);
+  top.number("port", config.port);
+  top.number("peer_port", config.peer_port);
+  top.size("memory", config.memory_bytes);
+  top.size("retention", config.retention_bytes);
+  top.number("workers", config.workers, 256U);
+  top.number("max_connections", config.max_connections, 1'000'000U);
+  top.text("user", config.user);
+  top.text("database", config.database);
+  top.text("password_verifier", config.password_verifier);
+  if (auto inner = top.table("cluster")) {
+    cluster::Settings& settings = config.cluster.emplace();
+    inner->text("name", settings.name);
+    inner->text("secret", settings.secret);
+    inner->list("etcd", settings.etcd);
+    inner->list("first_voters", settings.first_voters);
+    inner->refuse_the_rest();
+  }
+  top.refuse_the_rest();
+  if (!data_dir.empty()) {
+    config.data_dir = folder / data_dir;
+  }
+  validate(config);
+  return config;
+}
+
+toml::array to_toml(const std::vector<std::string>& items) {
+  toml::array array;
+  array.insert(array.cend(), items.begin(), items.end());
+  return array;
+}
+
+}  // namespace
+
+std::optional<std::uint64_t> parse_size(std::string_view text) {
+  std::uint64_t count = 0;
+  const auto [rest, error] = std::from_chars(text.data(), text.data() + text.size(), count);
+  const auto unit = absl::StripAsciiWhitespace({rest, text.size() - (rest - text.data())});
+  for (std::size_t i = 0; error == std::errc() && i < kUnits.size(); ++i) {
+    const bool fits = count <= std::numeric_limits<std::uint64_t>::max() >> (10 * i);
+    if (fits && absl::EqualsIgnoreCase(unit, {kUnits[i].data(), kUnits[i].size()})) {
+      return count << (10 * i);
+    }
+  }
+  return std::nullopt;
+}
+
+Config read_config(const fs::path& file) {
+  try {
+    const std::string text = cluster::read_private_file(file);
+    return from_toml(toml::parse(text), fs::absolute(file).parent_path());
+  } catch (const toml::parse_error& error) {
+    throw SqlError(sqlstate::kConfigFileError, "{}, line {}: {}", file.string(),
+                   error.source().begin.line, error.description());
+  } catch (const SqlError& error) {
+    throw SqlError(sqlstate::kConfigFileError, "{}: {}", file.string(), error.message);
+  }
+}
+
+void write_config(const Config& config, const fs::path& file) {
+  validate(config);
+  toml::table table{{"name", config.name},
+                    {"data_dir", config.data_dir.string()},
+                    {"host", config.host},
+                    {"port", config.port},
+                    {"peer_port", config.peer_port},
+                    {"memory", format_size(config.memory_bytes)},
+                    {"retention", format_size(config.retention_bytes)},
+                    {"workers", config.workers},
+                    {"max_connections", config.max_connections},
+                    {"user", config.user},
+                    {"database", config.database},
+                    {"password_verifier", config.password_verifier}};
+  if (const auto& settings = config.cluster) {
+    table.insert("cluster", toml::table{{"name", settings->name},
+                                        {"secret", settings->secret},
+                                        {"etcd", to_toml(settings->etcd)},
+                                        {"first_voters", to_toml(settings->first_voters)}});
+  }
+  std::ostringstream text;
+  text << table << '\n';
+  cluster::write_private_file(file, text.str());
+}
+
+}  // namespace baton::server

@@ -1,0 +1,40 @@
+// One node's settings, and the TOML file that holds them (docs/configuration.md).
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "cluster/settings.h"
+
+namespace baton::server {
+
+struct Config {
+  std::string name = "node0";
+  std::filesystem::path data_dir;  // In a file, relative to that file's folder.
+  std::string host = "127.0.0.1";  // Listened on, and given to peers.
+  std::uint16_t port = 5432;
+  std::uint16_t peer_port = 0;  // For peers and operators' commands. Zero picks a free one.
+  std::uint64_t memory_bytes = 1ULL << 30;
+  std::uint64_t retention_bytes = 32ULL << 30;
+  unsigned workers = 0;  // Zero is one for each core that the process may run on.
+  unsigned max_connections = 10'000;
+  std::string user = "baton";
+  std::string database = "baton";
+  std::string password_verifier;  // "SCRAM-SHA-256$...", never the password itself.
+  std::optional<cluster::Settings> cluster;  // Without it the node is standalone.
+};
+
+// Throws SqlError (F0000), naming the key, for an unknown key or a bad value, and for a file that
+// other users can read.
+Config read_config(const std::filesystem::path& file);
+
+// Checks the values in the same way, and writes a file that only its owner can read.
+void write_config(const Config& config, const std::filesystem::path& file);
+
+// Reads a size such as "512MB", in B, kB, MB, GB or TB, which are powers of 1024.
+std::optional<std::uint64_t> parse_size(std::string_view text);
+
+}  // namespace baton::server
