@@ -1,0 +1,204 @@
+// Statements that change the schema.
+#pragma once
+
+#include "sql/ast/option.h"
+#include "sql/ast/query.h"
+
+namespace baton::sql::ast {
+
+enum class ObjectKind { kTable, kIndex, kSequence, kView, kSchema };
+
+// An absent field was not mentioned.
+struct SequenceOptions {
+  using Limit = std::optional<std::int64_t>;  // Empty for NO MINVALUE or NO MAXVALUE.
+  std::optional<TypeName> type;
+  std::optional<std::int64_t> increment;
+  std::optional<Limit> min_value;
+  std::optional<Limit> max_value;
+  std::optional<std::int64_t> start;
+  std::optional<std::optional<std::int64_t>> restart;  // Holds nothing for a bare RESTART.
+  std::optional<std::int64_t> cache;
+  std::optional<bool> cycle;
+  std::optional<Names> owned_by;      // [schema,] table, column; empty for NONE.
+  std::optional<QualifiedName> name;  // SEQUENCE NAME, for an identity column.
+};
+
+struct Identity {
+  bool always = false;
+  SequenceOptions sequence;
+};
+
+// One written on a column has that column in `columns`. All are checked immediately.
+struct Constraint {
+  enum class Kind { kPrimaryKey, kUnique, kCheck, kForeignKey };
+  enum class Action { kNoAction, kRestrict, kCascade, kSetNull, kSetDefault };
+  Kind kind = Kind::kCheck;
+  std::string name;  // Empty if none was given.
+  Names columns;
+  Options storage;  // WITH (...) of a key's index.
+  ExprPtr check;
+  QualifiedName referenced_table;
+  Names referenced_columns;  // Empty for the primary key.
+  bool match_full = false;
+  Action on_update = Action::kNoAction;
+  Action on_delete = Action::kNoAction;
+  bool not_valid = false;
+  int offset = -1;
+};
+
+struct ColumnDefinition {
+  std::string name;
+  TypeName type;
+  bool not_null = false;  // As written: keys and identities imply it without setting it.
+  ExprPtr default_value;
+  std::optional<Identity> identity;
+  std::vector<Constraint> constraints;
+  int offset = -1;
+};
+
+struct CreateTable {
+  QualifiedName name;
+  bool if_not_exists = false;
+  std::vector<ColumnDefinition> columns;
+  std::vector<Constraint> constraints;
+  Options storage;
+};
+
+// Also SELECT ... INTO.
+struct CreateTableAs {
+  QualifiedName name;
+  bool if_not_exists = false;
+  Names columns;
+  QueryPtr query;
+  bool with_data = true;
+  Options storage;
+};
+
+struct CreateIndex {
+  std::string name;  // Empty if none was given.
+  QualifiedName table;
+  bool unique = false;
+  bool concurrently = false;
+  bool if_not_exists = false;
+  std::vector<IndexKey> keys;
+  ExprPtr where;
+  Options storage;
+};
+
+struct CreateSequence {
+  QualifiedName name;
+  bool if_not_exists = false;
+  SequenceOptions options;
+};
+
+struct AlterSequence {
+  QualifiedName name;
+  bool if_exists = false;
+  SequenceOptions options;
+};
+
+struct CreateSchema {
+  std::string name;
+  bool if_not_exists = false;
+};
+
+struct CreateView {
+  QualifiedName name;
+  bool replace = false;
+  Names columns;
+  QueryPtr query;
+};
+
+namespace alter {
+
+struct AddColumn {
+  ColumnDefinition column;
+  bool if_not_exists = false;
+};
+struct DropColumn {
+  std::string column;
+  bool if_exists = false;
+  bool cascade = false;
+};
+struct SetType {
+  std::string column;
+  TypeName type;
+  ExprPtr conversion;  // USING; may be null.
+};
+struct SetDefault {
+  std::string column;
+  ExprPtr value;  // Null for DROP DEFAULT.
+};
+struct SetNotNull {
+  std::string column;
+  bool not_null = true;  // False for DROP NOT NULL.
+};
+struct AddIdentity {
+  std::string column;
+  Identity identity;
+};
+struct DropIdentity {
+  std::string column;
+  bool if_exists = false;
+};
+struct AddConstraint {
+  Constraint constraint;
+};
+struct DropConstraint {
+  std::string name;
+  bool if_exists = false;
+  bool cascade = false;
+};
+struct ValidateConstraint {
+  std::string name;
+};
+struct SetStorage {
+  Options options;
+  bool reset = false;
+};
+struct SetOwner {
+  std::string role;  // Empty for CURRENT_USER and its kin.
+};
+
+using Action =
+    std::variant<AddColumn, DropColumn, SetType, SetDefault, SetNotNull, AddIdentity, DropIdentity,
+                 AddConstraint, DropConstraint, ValidateConstraint, SetStorage, SetOwner>;
+
+}  // namespace alter
+
+// Also ALTER INDEX, VIEW or SEQUENCE with these actions, and ALTER SCHEMA ... OWNER TO.
+struct AlterTable {
+  ObjectKind kind = ObjectKind::kTable;
+  QualifiedName name;
+  bool if_exists = false;
+  std::vector<alter::Action> actions;
+};
+
+struct Rename {
+  enum class Part { kObject, kColumn, kConstraint };
+  ObjectKind kind = ObjectKind::kTable;
+  QualifiedName name;
+  bool if_exists = false;
+  Part part = Part::kObject;
+  std::string old_name;  // Of the column or constraint.
+  std::string new_name;
+};
+
+struct Drop {
+  ObjectKind kind = ObjectKind::kTable;
+  std::vector<QualifiedName> names;
+  bool if_exists = false;
+  bool cascade = false;
+  bool concurrently = false;
+};
+
+struct Truncate {
+  std::vector<QualifiedName> tables;
+  bool restart_identity = false;
+  bool cascade = false;
+};
+
+using Ddl = std::variant<CreateTable, CreateTableAs, CreateIndex, CreateSequence, AlterSequence,
+                         CreateSchema, CreateView, AlterTable, Rename, Drop, Truncate>;
+
+}  // namespace baton::sql::ast
