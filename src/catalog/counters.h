@@ -1,0 +1,68 @@
+// Numbers that lie outside transactions: sequences, hidden row numbers and OIDs. Thread-safe.
+//
+// Invariant: a value is handed out only after a log record covers it, and the taker depends on that
+// record. So no value that a client saw, or that a saved row holds, is given again after a crash or
+// a failover. One record covers many values, and a restart skips those that were not used.
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <cstdint>
+#include <optional>
+
+#include "base/clock.h"
+#include "catalog/shape.h"
+#include "runtime/sync.h"
+#include "txn/transaction.h"
+
+namespace baton::catalog {
+
+struct CounterState {
+  std::int64_t last = 0;
+  bool called = false;  // Otherwise `last` is the next value.
+};
+
+class Counter {
+ public:
+  explicit Counter(CounterId id) : id_(id) {}
+
+  // Nothing if the sequence has reached its end. Only on the primary.
+  std::optional<std::int64_t> next(txn::Transaction& transaction, const Sequence& sequence);
+  void set(txn::Transaction& transaction, CounterState state);
+
+  // On a replica this is the end of the primary's reserve.
+  CounterState read(txn::Transaction& transaction, const Sequence& sequence);
+
+ private:
+  CounterState read_logged(const txn::Transaction& transaction, const Sequence& sequence) const;
+  void log(txn::Transaction& transaction, CounterState state);
+  void reserve(txn::Transaction& transaction, const Sequence& sequence, std::int64_t from);
+
+  const CounterId id_;
+  runtime::Mutex mutex_;  // Guards the rest.
+  std::optional<CounterState> state_;
+  Lsn logged_at_{};
+  // The logged value lies this many steps of `reserved_increment_` past the last one given.
+  std::uint64_t reserved_steps_ = 0;
+  std::int64_t reserved_increment_ = 0;
+  std::uint64_t reserve_size_ = 0;
+  Deadline reserved_when_{};
+};
+
+class Counters {
+ public:
+  // The reference is valid for as long as this object.
+  Counter& find(CounterId id);
+
+  Oid new_oid(txn::Transaction& transaction);
+  CounterId new_counter(txn::Transaction& transaction);
+
+ private:
+  runtime::Mutex mutex_;
+  absl::node_hash_map<CounterId, Counter> counters_;
+};
+
+// The next of 1, 2, 3...
+std::uint64_t next_row_number(txn::Transaction& transaction, Counter& counter);
+
+}  // namespace baton::catalog

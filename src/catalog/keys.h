@@ -1,0 +1,69 @@
+// Keys of tables and indexes. Bytewise order is the index's order.
+//
+//   table              key: primary key or row number    value: the row
+//   unique index       key: parts                        value: the row's key
+//     with a NULL      key: parts, then the row's key    value: the row's key
+//   other index        key: parts, then the row's key    value: the length of the row's key
+//
+// Parts that end with the primary key's columns are not followed by the row's key again.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "catalog/shape.h"
+#include "txn/types.h"
+#include "types/value.h"
+
+namespace baton::catalog {
+
+// Every value in this file must have its part's type. The type modifier may differ.
+
+// Appends the index's first `values.size()` parts. With all parts of a primary key or unique index
+// and no NULL, that is the entry's whole key, for View::read.
+void append_key(const Index& index, std::span<const types::Value> values, std::string& key);
+
+struct Bound {
+  types::Value value;
+  bool inclusive = true;
+};
+
+// Builds key ranges. It keeps its buffers, so reuse it.
+class RangeBuilder {
+ public:
+  // The entries whose first parts equal `prefix`, where a NULL stands for IS NULL, and whose next
+  // part lies within the bounds. Bounds are in the order of values even for a descending part. They
+  // must not be NULL, and either one excludes NULLs. The range is valid until the next call.
+  txn::KeyRange build(const Index& index, std::span<const types::Value> prefix,
+                      const std::optional<Bound>& low, const std::optional<Bound>& high);
+
+ private:
+  std::string lower_;
+  std::string upper_;
+};
+
+// The key of the row that a secondary index's entry stands for. It points into the entry.
+std::string_view row_key_of(const Index& index, const txn::Entry& entry);
+
+// Makes entries for one secondary index.
+class IndexEntryBuilder {
+ public:
+  IndexEntryBuilder(const Table& table, const Index& index);
+
+  // The entry points into `buffer`. Throws 54000 if the key is too long.
+  txn::Entry build(std::span<const types::Value> parts, std::string_view row_key,
+                   std::string& buffer) const;
+
+ private:
+  const Index& index_;
+  bool ends_with_row_key_;
+};
+
+void append_row_number(std::uint64_t number, std::string& key);
+
+// Throws 54000 if the key does not fit in a tree.
+void check_key_size(const Index& index, std::string_view key);
+
+}  // namespace baton::catalog

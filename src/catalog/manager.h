@@ -1,0 +1,42 @@
+// What a node's sessions share: catalogs by schema version, and counters. One for each txn::Store.
+// Thread-safe.
+#pragma once
+
+#include <deque>
+#include <utility>
+#include <vector>
+
+#include "base/spin_lock.h"
+#include "catalog/catalog.h"
+#include "catalog/counters.h"
+#include "runtime/sync.h"
+#include "txn/view.h"
+
+namespace baton::catalog {
+
+class Manager {
+ public:
+  // The system tables are part of every catalog.
+  explicit Manager(std::vector<Table> system_tables);
+
+  // The catalog of a view whose transaction has not written to the catalog.
+  CatalogPtr committed(const txn::View& view);
+
+  // Reads whatever the view sees, and does not remember it.
+  CatalogPtr load(const txn::View& view);
+
+  Counters& counters() { return counters_; }
+
+ private:
+  static constexpr std::size_t kCachedCatalogs = 16;
+
+  CatalogPtr find_cached(Lsn version);
+
+  std::vector<TablePtr> system_tables_;
+  Counters counters_;
+  runtime::Mutex loading_;  // So that a new version is read once, not by every session.
+  SpinLock lock_;
+  std::deque<std::pair<Lsn, CatalogPtr>> cache_;  // Guarded by lock_. Newest use first.
+};
+
+}  // namespace baton::catalog

@@ -1,0 +1,85 @@
+// One SQL session's way into the catalog and its sequences. Not thread-safe.
+//
+// A statement goes:
+//
+//   for (;;) {
+//     View view = transaction.begin_statement(intent);
+//     const CatalogPtr& catalog = session.catalog(view);
+//     ...find or make the plan for exactly that catalog object...
+//     if (session.lock_for_write(*catalog, the tables that it writes)) break;
+//   }
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "catalog/catalog.h"
+#include "catalog/manager.h"
+#include "txn/transaction.h"
+
+namespace baton::catalog {
+
+class Session {
+ public:
+  Session(Manager& manager, txn::Transaction& transaction)
+      : manager_(manager), transaction_(transaction) {}
+
+  Manager& manager() const { return manager_; }
+  txn::Transaction& transaction() const { return transaction_; }
+
+  // The view's catalog, with this transaction's own DDL. While nothing changes this is two
+  // comparisons and touches no shared memory. The reference is valid until the next call.
+  const CatalogPtr& catalog(const txn::View& view) {
+    if (view.schema_version() != version_ || !catalog_) [[unlikely]] {
+      refresh(view);
+    }
+    return catalog_;
+  }
+
+  // Takes the writers' lock on tables that a statement writes or locks rows of. `catalog` is what
+  // catalog() last gave. Returns false if one of them has a newer shape, and the statement must
+  // start again with a new view. Under REPEATABLE READ that is 40001 instead.
+  [[nodiscard]] bool lock_for_write(const Catalog& catalog, std::span<const Oid> tables);
+
+  // The newest committed shapes, with this transaction's own DDL.
+  CatalogPtr newest_catalog();
+
+  // Call after every commit or rollback, and after every rollback to a savepoint.
+  void end_transaction();
+  void rolled_back_to_savepoint();
+  // Call after writing to the catalog's tree.
+  void catalog_written();
+
+  // nextval, currval, lastval and setval. The caller refuses the first and last in a read-only
+  // transaction. They throw 42809 if the table is not a sequence.
+  std::int64_t next_value(const Table& sequence);
+  std::int64_t current_value(const Table& sequence) const;
+  std::int64_t last_value() const;
+  void set_value(const Table& sequence, std::int64_t value, bool called);
+  void discard_sequences();
+
+ private:
+  struct SequenceUse {
+    CounterId id{};
+    Counter* counter = nullptr;
+    std::optional<std::int64_t> current;
+  };
+
+  void refresh(const txn::View& view);
+  SequenceUse& use_of(const Table& sequence, std::string_view function);
+
+  Manager& manager_;
+  txn::Transaction& transaction_;
+  bool wrote_catalog_ = false;
+  Lsn version_{};
+  CatalogPtr catalog_;
+  Lsn newest_version_{};
+  CatalogPtr newest_;
+  absl::flat_hash_map<Oid, SequenceUse> sequences_;
+  Oid last_sequence_ = kNoOid;
+};
+
+}  // namespace baton::catalog

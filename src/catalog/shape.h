@@ -1,0 +1,188 @@
+// The shapes of schemas, tables, indexes, constraints, sequences and views. Plain data, immutable
+// once it is in a Catalog.
+//
+// A column is named by its position in Table::columns, which is its PostgreSQL number less one.
+// Dropped columns keep their place, so positions never change. A row is a span of Values with one
+// for each position. Expressions are SQL text with unqualified column names.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "types/type.h"
+
+namespace baton::catalog {
+
+using Oid = std::uint32_t;
+using ColumnPosition = std::uint16_t;
+
+// Names a number that lies outside transactions (counters.h).
+enum class CounterId : std::uint32_t {};
+
+inline constexpr Oid kNoOid = 0;
+inline constexpr Oid kSystemSchema = 11;
+inline constexpr Oid kPublicSchema = 2200;
+inline constexpr Oid kInformationSchema = 13000;
+inline constexpr Oid kFirstUserOid = 16384;
+
+inline constexpr std::size_t kMaxColumns = 1600;
+inline constexpr std::size_t kMaxIndexParts = 32;
+inline constexpr std::size_t kMaxNameBytes = 63;
+
+struct Schema {
+  Oid oid = kNoOid;
+  std::string name;
+  std::string comment;
+};
+
+enum class Identity : std::uint8_t { kNone, kByDefault, kAlways };
+
+struct Column {
+  std::string name;
+  types::Type type;
+  bool not_null = false;
+  bool dropped = false;
+  std::string default_sql;  // Empty if there is none, and for an identity column.
+  Oid default_oid = kNoOid;
+  std::vector<Oid> default_uses;  // The sequences that the default names.
+  Identity identity = Identity::kNone;
+  Oid identity_sequence = kNoOid;
+  // Rows written under layout versions [added_in, dropped_in) store the column.
+  std::uint16_t added_in = 0;
+  std::uint16_t dropped_in = 0;
+  // What older rows hold instead, in stored form (stored_value.h). Nothing means NULL.
+  std::optional<std::string> missing_value;
+  std::string comment;
+};
+
+struct IndexPart {
+  std::optional<ColumnPosition> column;  // Nothing for an expression.
+  std::string expression_sql;
+  types::Type type;
+  bool descending = false;
+  bool nulls_first = false;
+  // False for the columns of the primary key, which are encoded without a NULL marker.
+  bool nullable = true;
+};
+
+enum class IndexConstraint : std::uint8_t { kNone, kUnique, kPrimaryKey };
+
+struct Index {
+  Oid oid = kNoOid;
+  std::string name;
+  TreeId tree{};  // The primary key's is the table's own, and its entries are the rows.
+  std::vector<IndexPart> parts;
+  std::vector<ColumnPosition> included;  // INCLUDE columns. Recorded, not stored.
+  bool unique = false;
+  bool nulls_distinct = true;
+  IndexConstraint constraint = IndexConstraint::kNone;
+  Oid constraint_oid = kNoOid;
+  std::string predicate_sql;         // Empty unless it is partial.
+  std::vector<ColumnPosition> uses;  // Every column that the parts and the predicate read.
+  // False while it is built or dropped concurrently: writers keep it and readers must not use it.
+  bool readable = true;
+  std::vector<std::string> options;  // Storage hints, as "name=value".
+  std::string comment;
+
+  bool is_primary() const { return constraint == IndexConstraint::kPrimaryKey; }
+  bool is_partial() const { return !predicate_sql.empty(); }
+};
+
+struct Check {
+  Oid oid = kNoOid;
+  std::string name;
+  std::string sql;
+  std::vector<ColumnPosition> uses;
+  bool validated = true;
+};
+
+enum class KeyAction : std::uint8_t { kNoAction, kRestrict, kCascade, kSetNull, kSetDefault };
+
+struct ForeignKey {
+  Oid oid = kNoOid;
+  std::string name;
+  std::vector<ColumnPosition> columns;
+  Oid parent = kNoOid;
+  Oid parent_index = kNoOid;
+  std::vector<ColumnPosition> parent_columns;
+  KeyAction on_update = KeyAction::kNoAction;
+  KeyAction on_delete = KeyAction::kNoAction;
+  bool match_full = false;
+  bool validated = true;
+};
+
+struct Sequence {
+  types::Type type;
+  std::int64_t start = 1;
+  std::int64_t increment = 1;
+  std::int64_t min = 1;
+  std::int64_t max = 0;
+  std::int64_t cache = 1;  // Recorded only: sessions share one reserve.
+  bool cycle = false;
+  // A restart takes a new counter, so that a rollback brings the old one back.
+  CounterId counter{};
+  std::int64_t first_value = 1;  // What an untouched counter gives first.
+  Oid owner_table = kNoOid;
+  ColumnPosition owner_column = 0;
+};
+
+// The columns of another relation that a view reads.
+struct Dependency {
+  Oid relation = kNoOid;
+  std::vector<ColumnPosition> columns;
+};
+
+enum class TableKind : std::uint8_t { kTable, kView, kSequence, kSystem };
+
+struct VirtualContext;
+class RowSink;
+using VirtualRows = void (*)(const VirtualContext& context, RowSink& sink);
+
+// Anything that a FROM clause can name.
+struct Table {
+  Oid oid = kNoOid;
+  Oid schema = kNoOid;
+  std::string name;
+  TableKind kind = TableKind::kTable;
+  std::uint64_t revision = 0;  // Rises with every change to this shape.
+  std::vector<Column> columns;
+  std::vector<std::string> options;  // Storage hints, as "name=value".
+  std::string comment;
+
+  // kTable.
+  TreeId tree{};
+  TreeId large_value_tree{};
+  CounterId row_counter{};  // Gives hidden row numbers and names large values.
+  std::uint16_t layout_version = 0;
+  std::vector<Index> indexes;
+  std::vector<Check> checks;
+  std::vector<ForeignKey> foreign_keys;
+  std::vector<Oid> referenced_by;  // The tables with a foreign key to this one.
+
+  // kView. A SELECT with a column for each of `columns`, to be bound with `view_path` as the
+  // search path.
+  std::string view_sql;
+  std::vector<Oid> view_path;
+  std::vector<Dependency> view_uses;
+
+  // kSequence.
+  Sequence sequence;
+
+  // Set for kSystem and kSequence, whose rows are computed (virtual_table.h).
+  VirtualRows virtual_rows = nullptr;
+
+  // Null if rows are keyed by a hidden row number.
+  const Index* primary_key() const;
+  const Index* find_index(Oid index) const;
+  // Skips dropped columns.
+  std::optional<ColumnPosition> find_column(std::string_view column) const;
+  std::vector<ColumnPosition> live_columns() const;
+};
+
+}  // namespace baton::catalog

@@ -1,0 +1,63 @@
+// Inserts, updates and deletes one table's rows, and keeps its indexes, large values, NOT NULL,
+// CHECK, unique and foreign-key constraints. Not thread-safe.
+//
+// Make one for a plan and reuse it across statements: it keeps its buffers, so a row allocates
+// nothing. The caller holds Session::lock_for_write on the table. After an error, the transaction
+// must roll back at least the statement.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/arena.h"
+#include "catalog/catalog.h"
+#include "catalog/row_expression.h"
+#include "catalog/session.h"
+#include "txn/view.h"
+#include "types/value.h"
+
+namespace baton::catalog {
+
+struct WriteContext {
+  Session& session;
+  const txn::View& view;
+  Arena& arena;  // Scratch. It may be reset between calls.
+};
+
+class TableWriter {
+ public:
+  // `assigned` is the columns that update() sets. The catalog and compiler must outlive the writer.
+  TableWriter(const Catalog& catalog, const Table& table, ExpressionCompiler& compiler,
+              std::span<const ColumnPosition> assigned = {});
+  TableWriter(TableWriter&&) noexcept;
+  ~TableWriter();
+
+  // `row` has a value for each column position, already cast to the column's type and modifier.
+  // Dropped columns' values are ignored.
+  void insert(const WriteContext& context, std::span<const types::Value> row);
+
+  // For ON CONFLICT. If the row collides in one of the `arbiters` (unique indexes of this table),
+  // this writes nothing, sets `conflicting_row_key` and returns false. That row is committed or our
+  // own, and may be newer than the view.
+  bool try_insert(const WriteContext& context, std::span<const types::Value> row,
+                  std::span<const Index* const> arbiters, std::string& conflicting_row_key);
+
+  // `old` is the entry that the caller read, and `values` are for the assigned columns, in order.
+  // Outcomes, `basis` and `newest` are Transaction::update's. Unless the outcome is kDone nothing
+  // was written. `old` must not point into `newest`.
+  txn::Outcome update(const WriteContext& context, const txn::Entry& old,
+                      std::span<const types::Value> values, txn::Basis basis, std::string& newest);
+  txn::Outcome erase(const WriteContext& context, const txn::Entry& old, txn::Basis basis,
+                     std::string& newest);
+
+  // Call at the end of every statement. Checks foreign keys and runs their actions.
+  void finish(const WriteContext& context);
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace baton::catalog

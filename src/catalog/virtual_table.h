@@ -1,0 +1,50 @@
+// Tables whose rows are computed when they are scanned: system tables and sequences. To scan one,
+// call table.virtual_rows(context, sink).
+#pragma once
+
+#include <functional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/arena.h"
+#include "catalog/catalog.h"
+#include "catalog/session.h"
+#include "txn/view.h"
+#include "types/value.h"
+
+namespace baton::catalog {
+
+struct SettingRow {
+  std::string name;
+  std::string value;
+};
+
+// What system tables and DDL need to know about the SQL session.
+class SessionFacts {
+ public:
+  virtual ~SessionFacts() = default;
+  virtual std::string_view user_name() const = 0;
+  virtual std::string_view database_name() const = 0;
+  virtual SearchPath search_path() const = 0;
+  virtual std::vector<SettingRow> all_settings() const = 0;
+};
+
+struct VirtualContext {
+  const Table& table;
+  const Catalog& catalog;
+  const txn::View& view;
+  Session& session;
+  const SessionFacts& facts;
+  Arena& arena;  // Holds whatever the rows' values point to, unless the catalog does.
+};
+
+class RowSink {
+ public:
+  virtual ~RowSink() = default;
+  // One value for each column. The span itself is valid only during the call.
+  virtual void add(std::span<const types::Value> row) = 0;
+};
+
+}  // namespace baton::catalog
