@@ -1,0 +1,38 @@
+// Conversions between types, allowed where PostgreSQL allows them.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+#include <span>
+
+#include "types/function.h"
+
+namespace baton::types {
+
+// Each allows everything that the ones before it do.
+enum class CastContext : std::uint8_t { kImplicit, kAssignment, kExplicit };
+
+// A function of one argument, to be called with `result` as its result type.
+struct CastStep {
+  const Function* function;
+  Type result;
+};
+
+// The conversion, then the check or rounding that the target's typmod asks for. Either is left
+// out when it would change nothing, so no steps means that the value is only relabelled.
+using CastPlan = absl::InlinedVector<CastStep, 2>;
+
+// Nothing if `context` does not allow it. kUnknown becomes any type, through that type's input.
+std::optional<CastPlan> find_cast(Type from, Type to, CastContext context);
+
+bool can_cast(TypeId from, TypeId to, CastContext context);
+
+// Converts one value. Throws 42846 if `how` does not allow it.
+Value cast_value(Value value, Type from, Type to, CastContext how, Context& context);
+
+// The type of a CASE, UNION, VALUES, ARRAY or COALESCE, which `construct` names in the error
+// (42804) when there is none. All unknown gives text.
+TypeId common_type(std::span<const TypeId> types, std::string_view construct);
+
+}  // namespace baton::types

@@ -1,0 +1,139 @@
+// SQL types, named by PostgreSQL's OIDs and type modifiers so that clients recognize them.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+namespace baton::types {
+
+using Oid = std::uint32_t;
+
+// Array types without a name here come from array_of().
+enum class TypeId : Oid {
+  kInvalid = 0,
+  kBool = 16,
+  kBytea = 17,
+  kChar = 18,  // The one-byte "char" of the catalogs. char(n) is kBpchar.
+  kName = 19,
+  kInt8 = 20,
+  kInt2 = 21,
+  kInt2Vector = 22,
+  kInt4 = 23,
+  kRegProc = 24,
+  kText = 25,
+  kOid = 26,
+  kXid = 28,
+  kOidVector = 30,
+  kJson = 114,
+  kNodeTree = 194,
+  kFloat4 = 700,
+  kFloat8 = 701,
+  kUnknown = 705,  // A quoted literal, NULL or parameter whose type is not decided. Held as text.
+  kCharArray = 1002,
+  kNameArray = 1003,
+  kInt2Array = 1005,
+  kInt4Array = 1007,
+  kTextArray = 1009,
+  kInt8Array = 1016,
+  kFloat8Array = 1022,
+  kOidArray = 1028,
+  kAclItem = 1033,
+  kAclItemArray = 1034,
+  kBpchar = 1042,
+  kVarchar = 1043,
+  kDate = 1082,
+  kTime = 1083,
+  kTimestamp = 1114,
+  kTimestampTz = 1184,
+  kInterval = 1186,
+  kNumeric = 1700,
+  kRegProcedure = 2202,
+  kRegOper = 2203,
+  kRegOperator = 2204,
+  kRegClass = 2205,
+  kRegType = 2206,
+  kRecord = 2249,
+  kAny = 2276,
+  kAnyArray = 2277,
+  kVoid = 2278,
+  kAnyElement = 2283,
+  kAnyNonArray = 2776,
+  kUuid = 2950,
+  kLsn = 3220,
+  kJsonb = 3802,
+  kRegNamespace = 4089,
+  kRegRole = 4096,
+  kAnyCompatible = 5077,
+  kAnyCompatibleArray = 5078,
+};
+
+struct Type {
+  constexpr Type() = default;
+  constexpr Type(TypeId type_id, std::int32_t modifier = -1) : id(type_id), typmod(modifier) {}
+  friend bool operator==(Type, Type) = default;
+
+  TypeId id = TypeId::kInvalid;
+  std::int32_t typmod = -1;  // In PostgreSQL's encoding. An array's applies to its elements.
+};
+
+// The values are pg_type.typcategory.
+enum class Category : char {
+  kArray = 'A',
+  kBoolean = 'B',
+  kDateTime = 'D',
+  kNumeric = 'N',
+  kPseudo = 'P',
+  kString = 'S',
+  kTimespan = 'T',
+  kUser = 'U',
+  kUnknown = 'X',
+  kInternal = 'Z',
+};
+
+struct TypeInfo {
+  TypeId id;
+  std::string_view name;      // As in pg_type: "int8", "_text".
+  std::string_view sql_name;  // As in messages: "bigint". Empty for an array type.
+  std::int16_t length;        // pg_type.typlen, which RowDescription repeats.
+  Category category;
+  bool preferred = false;
+  TypeId element = TypeId::kInvalid;  // Of an array, int2vector or oidvector.
+  TypeId array = TypeId::kInvalid;
+};
+
+std::span<const TypeInfo> all_types();
+const TypeInfo* find_type(TypeId id);
+const TypeInfo* find_type(std::string_view name);  // By its name in pg_type.
+const TypeInfo& type_info(TypeId id);              // Throws 42704 for an unknown OID.
+
+inline TypeId element_of(TypeId id) { return type_info(id).element; }
+inline bool is_array(TypeId id) { return element_of(id) != TypeId::kInvalid; }
+TypeId array_of(TypeId element);  // Throws 42704 if there is no such type.
+
+constexpr bool is_integer(TypeId id) {
+  return id == TypeId::kInt2 || id == TypeId::kInt4 || id == TypeId::kInt8;
+}
+bool is_polymorphic(TypeId id);
+bool is_collatable(TypeId id);
+
+// Checks and encodes what follows a type's name, such as the 18 and 2 of numeric(18,2).
+Type with_modifiers(TypeId id, std::span<const std::int32_t> modifiers);
+
+// What format_type() prints: "numeric(18,2)", "timestamp(3) with time zone", "text[]".
+std::string format_type(Type type);
+
+// The type that SQL text such as "double precision" or "varchar(10)[]" names.
+std::optional<Type> parse_type_name(std::string_view text);
+
+struct NumericLimits {
+  int precision;
+  int scale;
+};
+constexpr NumericLimits numeric_limits_of(std::int32_t typmod) {
+  return {((typmod - 4) >> 16) & 0xFFFF, (((typmod - 4) & 0x7FF) ^ 1024) - 1024};
+}
+
+}  // namespace baton::types
