@@ -1,0 +1,31 @@
+// Which primary wrote each stretch of a log. An epoch has one primary, which only appends, so two
+// logs hold the same bytes for as long as their histories agree.
+#pragma once
+
+#include <vector>
+
+#include "base/ids.h"
+
+namespace baton::log {
+
+// Where a new cluster's log begins.
+inline constexpr Lsn kLogStart{4096};
+
+struct EpochStart {
+  Epoch epoch;
+  Lsn start;  // The first byte of the epoch's first record.
+
+  bool operator==(const EpochStart&) const = default;
+};
+
+struct History {
+  std::vector<EpochStart> epochs;  // Every epoch since the log began, oldest first.
+  Lsn end = kLogStart;
+
+  Epoch last_epoch() const { return epochs.empty() ? Epoch{} : epochs.back().epoch; }
+};
+
+// The end of the longest prefix that two logs of one cluster share.
+Lsn shared_prefix(const History& one, const History& other);
+
+}  // namespace baton::log
