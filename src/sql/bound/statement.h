@@ -1,0 +1,55 @@
+// A bound query or change: what the binder gives the planner. It points into one catalog.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/arena.h"
+#include "base/ids.h"
+#include "sql/bound/rel.h"
+
+namespace baton::sql::bound {
+
+enum class Command : std::uint8_t { kSelect, kInsert, kUpdate, kDelete };
+
+struct ColumnInfo {
+  types::Type type;
+  std::string name;  // For EXPLAIN. May be empty.
+};
+
+struct OutputColumn {
+  ColumnId id;
+  std::string name;
+  types::Type type;
+  // Where it comes from, if it is a table's column. Otherwise zero.
+  catalog::Oid table = catalog::kNoOid;
+  std::int16_t number = 0;
+};
+
+struct Statement {
+  Command command = Command::kSelect;
+  RelPtr root;
+  std::vector<OutputColumn> output;
+  bool returns_rows = true;  // False for a change with no RETURNING.
+  std::vector<types::Type> parameters;
+  std::vector<ColumnInfo> columns;  // By ColumnId.
+  Arena arena;
+
+  ColumnId add_column(types::Type type, std::string name = {}) {
+    columns.push_back({type, std::move(name)});
+    return static_cast<ColumnId>(columns.size() - 1);
+  }
+  types::Type type_of(ColumnId id) const { return columns[raw(id)].type; }
+  ExprPtr reference(ColumnId id) const { return make_expr(ColumnRef{id}, type_of(id)); }
+};
+
+// An expression with no subquery, over one row: a default, a check, an index's expression or
+// predicate, or ALTER TYPE's USING. ColumnId n is the row's position n. Ids past the row are Let's.
+struct RowExpr {
+  ExprPtr expr;
+  Arena arena;
+};
+
+}  // namespace baton::sql::bound

@@ -1,0 +1,77 @@
+// Runs a plan, any number of times, one run after another. Not thread-safe.
+//
+//   execution.start(context);
+//   while (Batch batch = execution.next(limit)) { ...send it... }
+//   execution.finish();
+//
+// Keep one for each prepared statement. Between runs it holds only a few small buffers, which let
+// a statement on a few rows run without allocating.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "catalog/session.h"
+#include "catalog/virtual_table.h"
+#include "sql/exec/batch.h"
+#include "sql/exec/workspace.h"
+#include "sql/plan/plan.h"
+#include "txn/view.h"
+#include "types/context.h"
+
+namespace baton::sql::exec {
+
+// What this refers to must last until finish(). The workspace must outlive the Execution.
+struct Context {
+  catalog::Session& session;  // Holds lock_for_write on the plan's written_tables.
+  const txn::View& view;
+  const catalog::SessionFacts& facts;
+  const types::Context& functions;  // Its arena is not used.
+  Workspace& workspace;
+  std::span<const types::Value> parameters;  // Of the statement's parameter types.
+  // Feeds bound::ExternalRows. An insert writes each batch in order before it asks for the next,
+  // so after an error, rows_changed() is the number of the failed row, from zero.
+  RowSource* external_rows = nullptr;
+};
+
+class Execution {
+ public:
+  explicit Execution(plan::PlanPtr plan);
+  ~Execution();
+
+  const plan::Plan& plan() const { return *plan_; }
+
+  void start(const Context& context);
+
+  // Up to `limit` rows of the statement's output columns. Call it until it gives none, also for a
+  // statement that returns no rows: only then have its changes been made and checked.
+  Batch next(std::size_t limit = kBatchRows);
+
+  // The count for the tag of an INSERT, UPDATE or DELETE. It lasts until the next start().
+  std::uint64_t rows_changed() const;
+
+  // Ends a run at any point, after an error too. Call it before destroying the view.
+  void finish() noexcept;
+
+ private:
+  struct Run;
+
+  plan::PlanPtr plan_;
+  std::unique_ptr<Run> run_;
+  std::uint64_t rows_changed_ = 0;
+};
+
+struct ExplainOptions {
+  bool analyze = false;  // Runs the plan, with its changes.
+  bool costs = true;
+  bool timing = true;
+};
+
+// The lines of EXPLAIN's text format.
+std::vector<std::string> explain(const plan::PlanPtr& plan, const Context& context,
+                                 const ExplainOptions& options);
+
+}  // namespace baton::sql::exec

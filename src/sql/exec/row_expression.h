@@ -1,0 +1,34 @@
+// Expressions outside a query: defaults, checks, index keys, ALTER TYPE's USING, EXECUTE's
+// arguments.
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "catalog/catalog.h"
+#include "catalog/row_expression.h"
+#include "sql/bound/statement.h"
+#include "types/context.h"
+
+namespace baton::sql::exec {
+
+// The context must outlive the result. The bytes of a value that it gives lie in the row, in the
+// arena that evaluate() is given, or in the expression.
+std::unique_ptr<catalog::RowExpression> compile(bound::RowExpr expression,
+                                                const types::Context& context);
+
+// Binds the SQL text that shapes hold. Its arguments must outlive what it compiles.
+class ShapeCompiler final : public catalog::ExpressionCompiler {
+ public:
+  ShapeCompiler(const catalog::Catalog& catalog, const types::Context& context)
+      : catalog_(catalog), context_(context) {}
+
+  std::unique_ptr<catalog::RowExpression> compile(const catalog::Table& table, std::string_view sql,
+                                                  types::Type type) override;
+
+ private:
+  const catalog::Catalog& catalog_;
+  const types::Context& context_;
+};
+
+}  // namespace baton::sql::exec

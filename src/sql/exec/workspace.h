@@ -1,0 +1,64 @@
+// The memory and temporary files that a node's sorts, hashes and stored results share.
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+
+namespace baton::sql::exec {
+
+struct WorkspaceOptions {
+  std::size_t memory_bytes = std::size_t{256} << 20;
+  std::uint64_t file_bytes = std::uint64_t{64} << 30;
+  std::filesystem::path directory = std::filesystem::temp_directory_path();  // Must exist.
+};
+
+// One for each node. Thread-safe. Its files have no names, so a crash leaves nothing behind.
+class Workspace {
+ public:
+  explicit Workspace(WorkspaceOptions options = {}) : options_(std::move(options)) {}
+
+  std::size_t memory_in_use() const { return memory_used_.load(std::memory_order_relaxed); }
+  std::uint64_t file_bytes_in_use() const { return files_used_.load(std::memory_order_relaxed); }
+
+ private:
+  friend class Reservation;
+  friend class SpillFile;
+
+  const WorkspaceOptions options_;
+  std::atomic<std::size_t> memory_used_ = 0;
+  std::atomic<std::uint64_t> files_used_ = 0;
+};
+
+// One operator's part of the memory. A small allowance is always granted and never counted, so
+// that every query can progress and short ones touch nothing shared.
+class Reservation {
+ public:
+  explicit Reservation(Workspace& workspace) : workspace_(workspace) {}
+  Reservation(const Reservation&) = delete;
+  Reservation& operator=(const Reservation&) = delete;
+  ~Reservation() { release(); }
+
+  // Whether the operator may hold this much in all. If not, it should spill. One operator never
+  // takes more than it leaves for the others.
+  [[nodiscard]] bool allows(std::size_t bytes) {
+    return bytes <= allowance_ + held_ || grow(bytes);
+  }
+
+  // For memory that cannot spill. Throws 53200 once the node's is used up.
+  void require(std::size_t bytes);
+
+  void release();
+
+ private:
+  bool grow(std::size_t bytes);
+  bool take(std::size_t bytes, bool leave_as_much);
+
+  Workspace& workspace_;
+  std::size_t allowance_ = std::min(workspace_.options_.memory_bytes, std::size_t{256} << 10);
+  std::size_t held_ = 0;
+};
+
+}  // namespace baton::sql::exec

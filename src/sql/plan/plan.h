@@ -1,0 +1,47 @@
+// How a statement runs. A plan is generic in its parameters and immutable, so sessions can share
+// it. It is valid for exactly the catalog that it was bound against, and keeps that alive.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "sql/bound/statement.h"
+#include "txn/types.h"
+#include "txn/view.h"
+
+namespace baton::sql::plan {
+
+struct Node;
+using NodePtr = std::shared_ptr<const Node>;
+
+struct TableSize {
+  TreeId tree;
+  double rows;
+};
+
+struct Plan {
+  catalog::CatalogPtr catalog;
+  bound::Statement statement;  // Its command, output columns and parameter types.
+
+  // The tables whose rows it changes or locks, for catalog::Session::lock_for_write.
+  std::vector<catalog::Oid> written_tables;
+  // What its row count tells the client.
+  txn::Reveals reveals = txn::Reveals::kContents;
+
+  NodePtr root;
+  std::vector<NodePtr> ctes;        // Those that are computed once and kept.
+  std::vector<NodePtr> subqueries;  // Those that stay inside expressions.
+  std::vector<TableSize> assumed_sizes;
+};
+
+using PlanPtr = std::shared_ptr<const Plan>;
+
+// Any view that sees the catalog's trees will do. It only supplies estimates.
+PlanPtr make_plan(bound::Statement statement, catalog::CatalogPtr catalog, const txn::View& view);
+
+// Whether a table has grown or shrunk so much that the statement is worth planning again. It costs
+// a few page reads, or nothing for a plan that depends on no size, so ask about once a second.
+bool is_outgrown(const Plan& plan, const txn::View& view);
+
+}  // namespace baton::sql::plan
