@@ -2,16 +2,32 @@
 // that waits in this layer works from both, and a waiting fiber never blocks its worker.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
+#include <atomic>
+#include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "base/clock.h"
 #include "base/error.h"
+#include "base/spin_lock.h"
 
 namespace baton::runtime {
 
+enum class Interruptible : bool { kNo, kYes };
+
+// kNext is for a task that others now wait for, such as the new holder of a lock.
+enum class Turn : bool { kInOrder, kNext };
+
 class Task : public std::enable_shared_from_this<Task> {
  public:
+  Task() = default;
+  Task(const Task&) = delete;
+  Task& operator=(const Task&) = delete;
+  virtual ~Task() = default;
+
   static Task& current();
 
   // Only the task itself may park. Returns after unpark(), interrupt(), the deadline, the task's
@@ -19,16 +35,66 @@ class Task : public std::enable_shared_from_this<Task> {
   void park_until(Deadline deadline);
 
   // From any task. The caller keeps this one alive, by a shared_ptr or a lock that it must retake.
-  void unpark();
+  void unpark(Turn turn = Turn::kInOrder);
 
   // From any task: makes the next check_interrupt() throw `error`, and unparks.
   void interrupt(SqlError error);
 
   // Makes check_interrupt() throw `error` once the deadline has passed. kNever turns that off.
   void set_timeout(Deadline deadline, SqlError error);
+  void clear_timeout() { timeout_ = kNever; }
 
   // Throws the pending interrupt, once. An error that ends the session stays pending.
-  void check_interrupt();
+  void check_interrupt() {
+    if (interrupted_.load(std::memory_order_acquire) || timeout_ != kNever) [[unlikely]] {
+      throw_if_interrupted();
+    }
+  }
+
+  // Forgets a pending interrupt, unless it ends the session.
+  void discard_interrupt();
+
+ protected:
+  enum State : std::uint32_t { kRunning, kParked, kNotified };
+
+  // Waits for the state to leave kParked, or for the deadline.
+  virtual void block(Deadline deadline) = 0;
+  // Called once by whoever ends a kParked state. Returns whether signal() must follow.
+  virtual bool make_runnable(Turn turn) = 0;
+  // The system call that wakes the task's thread.
+  virtual void signal() = 0;
+
+  std::atomic<State> state_ = kRunning;
+
+ private:
+  friend class WakeBatch;
+
+  bool notify(Turn turn);
+  void throw_if_interrupted();
+
+  std::atomic<bool> interrupted_ = false;
+  SpinLock interrupt_lock_;
+  std::unique_ptr<SqlError> interrupt_;  // Guarded by interrupt_lock_.
+
+  Deadline timeout_ = kNever;
+  bool timeout_noticed_ = false;  // Then it no longer cuts a park short, or waits would spin.
+  std::optional<SqlError> timeout_error_;
+};
+
+// Unparks tasks, but saves the system calls for its destructor: at most one for each worker.
+// Declare it before a lock's guard, so that they are made after the lock is released.
+class WakeBatch {
+ public:
+  WakeBatch() = default;
+  WakeBatch(const WakeBatch&) = delete;
+  WakeBatch& operator=(const WakeBatch&) = delete;
+  ~WakeBatch();
+
+  // The task need only stay alive during this call.
+  void unpark(Task& task, Turn turn = Turn::kInOrder);
+
+ private:
+  absl::InlinedVector<std::shared_ptr<Task>, 8> to_signal_;
 };
 
 // Long loops call this about every 50 microseconds, holding no latch. It lets other fibers run when
@@ -38,8 +104,10 @@ void yield_point();
 // The same for work that must finish, such as a rollback. It never throws.
 void yield_if_due();
 
-// Not interruptible.
-void sleep_for(Duration duration);
+// A fiber that uses up a time slice counts as long work, until it calls this.
+void begin_short_work();
+
+void sleep_for(Duration duration, Interruptible interruptible = Interruptible::kNo);
 
 // Paces a retry loop: spins at first, then lets other fibers and threads run, then sleeps.
 class Backoff {
@@ -52,6 +120,9 @@ class Backoff {
 
 // A small number that is fixed for each thread, for picking a shard. Workers have 0, 1, 2...
 unsigned thread_index();
+
+// How many cores this process may run on.
+unsigned allowed_cores();
 
 // Runs a blocking system call without blocking the worker. On a plain thread it is a direct call.
 // Not interruptible. An exception from `call` is rethrown here.

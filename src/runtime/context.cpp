@@ -1,0 +1,100 @@
+#include "runtime/context.h"
+
+#include <cxxabi.h>
+#include <sys/mman.h>
+
+#include <cerrno>
+#include <system_error>
+#include <utility>
+
+#ifdef __SANITIZE_ADDRESS__
+#include <sanitizer/asan_interface.h>
+#define WITH_ASAN(statement) statement
+#else
+#define WITH_ASAN(statement)
+#endif
+
+#ifdef __SANITIZE_THREAD__
+#include <sanitizer/tsan_interface.h>
+#define WITH_TSAN(statement) statement
+#else
+#define WITH_TSAN(statement)
+#endif
+
+namespace baton::runtime {
+namespace {
+
+namespace fcontext = boost::context::detail;
+
+#ifdef __SANITIZE_ADDRESS__
+constexpr std::size_t kStackBytes = 8 << 20;  // Red zones make frames several times larger.
+#else
+constexpr std::size_t kStackBytes = 1 << 20;
+#endif
+constexpr std::size_t kGuardBytes = 64 << 10;
+
+// Pages take memory only once they are touched.
+char* map_stack() {
+  void* area = mmap(nullptr, kGuardBytes + kStackBytes, PROT_NONE,
+                    MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_STACK, -1, 0);
+  if (area != MAP_FAILED) {
+    char* stack = static_cast<char*>(area) + kGuardBytes;
+    if (mprotect(stack, kStackBytes, PROT_READ | PROT_WRITE) == 0) {
+      return stack;
+    }
+    munmap(area, kGuardBytes + kStackBytes);
+  }
+  throw std::system_error(errno, std::generic_category(), "cannot map a fiber's stack");
+}
+
+}  // namespace
+
+Context::Context(Entry entry, void* argument)
+    : entry_(entry),
+      argument_(argument),
+      stack_(map_stack()),
+      other_side_(fcontext::make_fcontext(stack_ + kStackBytes, kStackBytes, &Context::start)) {
+  WITH_TSAN(race_context_ = __tsan_create_fiber(0));
+}
+
+Context::~Context() {
+  WITH_TSAN(__tsan_destroy_fiber(race_context_));
+  WITH_ASAN(__asan_unpoison_memory_region(stack_, kStackBytes));
+  munmap(stack_ - kGuardBytes, kGuardBytes + kStackBytes);
+}
+
+void Context::start(fcontext::transfer_t transfer) {
+  auto& self = *static_cast<Context*>(transfer.data);
+  WITH_ASAN(
+      __sanitizer_finish_switch_fiber(nullptr, &self.thread_stack_, &self.thread_stack_bytes_));
+  self.other_side_ = transfer.fctx;
+  self.entry_(self.argument_);
+  self.finished_ = true;
+  self.suspend();
+}
+
+void Context::resume() {
+  swap_exception_state();
+  WITH_ASAN(void* fake_stack = nullptr);
+  WITH_ASAN(__sanitizer_start_switch_fiber(&fake_stack, stack_, kStackBytes));
+  WITH_TSAN(thread_race_context_ = __tsan_get_current_fiber());
+  WITH_TSAN(__tsan_switch_to_fiber(race_context_, 0));
+  other_side_ = fcontext::jump_fcontext(other_side_, this).fctx;
+  WITH_ASAN(__sanitizer_finish_switch_fiber(fake_stack, nullptr, nullptr));
+  swap_exception_state();
+}
+
+void Context::suspend() {
+  WITH_ASAN(void* fake_stack = nullptr);
+  WITH_ASAN(__sanitizer_start_switch_fiber(finished_ ? nullptr : &fake_stack, thread_stack_,
+                                           thread_stack_bytes_));
+  WITH_TSAN(__tsan_switch_to_fiber(thread_race_context_, 0));
+  other_side_ = fcontext::jump_fcontext(other_side_, nullptr).fctx;
+  WITH_ASAN(__sanitizer_finish_switch_fiber(fake_stack, &thread_stack_, &thread_stack_bytes_));
+}
+
+void Context::swap_exception_state() {
+  std::swap(*reinterpret_cast<ExceptionState*>(abi::__cxa_get_globals()), exceptions_);
+}
+
+}  // namespace baton::runtime

@@ -1,0 +1,51 @@
+// A task with its own stack, which stays on one worker for life. Private to this layer.
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <boost/intrusive/list_hook.hpp>
+#include <boost/intrusive/set_hook.hpp>
+#include <memory>
+
+#include "runtime/context.h"
+#include "runtime/task.h"
+
+namespace baton::runtime {
+
+class Worker;
+
+class Fiber final : public Task,
+                    public boost::intrusive::list_base_hook<>,  // In a run queue.
+                    public boost::intrusive::set_base_hook<> {  // Among the timers.
+ public:
+  Fiber(std::shared_ptr<Worker> worker, absl::AnyInvocable<void()> body);
+
+  // Null on a plain thread.
+  static Fiber* running() { return running_; }
+
+  Worker& worker() const { return *worker_; }
+
+  // From the worker's loop. Returns false once the body has ended.
+  bool resume();
+  void suspend() { context_.suspend(); }
+
+  // These belong to the worker.
+  std::shared_ptr<Fiber> keep_alive;
+  Fiber* next_in_inbox = nullptr;
+  Turn turn = Turn::kInOrder;
+  bool is_long = false;
+  Deadline timer = kNever;
+
+ private:
+  void block(Deadline deadline) override;
+  bool make_runnable(Turn new_turn) override;
+  void signal() override;
+
+  static inline thread_local constinit Fiber* running_ = nullptr;
+
+  std::shared_ptr<Worker> worker_;
+  absl::AnyInvocable<void()> body_;
+  Context context_;
+};
+
+}  // namespace baton::runtime

@@ -1,0 +1,48 @@
+#include "runtime/scheduler.h"
+
+#include <pthread.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "runtime/worker.h"
+
+namespace baton::runtime {
+namespace {
+
+constexpr int kWorkerNiceness = 5;
+
+void run_worker(Worker& worker) {
+  pthread_setname_np(pthread_self(), fmt::format("worker-{}", worker.index()).c_str());
+  // On Linux, priority belongs to the thread.
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kWorkerNiceness);
+  worker.run();
+}
+
+}  // namespace
+
+Scheduler::Scheduler(unsigned workers) {
+  CHECK(workers > 0, "a scheduler needs a worker");
+  for (unsigned index = 0; index < workers; ++index) {
+    workers_.push_back(std::make_shared<Worker>(index));
+  }
+  for (const auto& worker : workers_) {
+    threads_.emplace_back(run_worker, std::ref(*worker));
+  }
+}
+
+Scheduler::~Scheduler() {
+  for (const auto& worker : workers_) {
+    worker->stop();
+  }
+}
+
+std::shared_ptr<Task> Scheduler::spawn(absl::AnyInvocable<void()> body) {
+  const auto& worker = *std::ranges::min_element(workers_, {}, &Worker::fiber_count);
+  auto fiber = std::make_shared<Fiber>(worker, std::move(body));
+  worker->adopt(fiber);
+  return fiber;
+}
+
+}  // namespace baton::runtime

@@ -1,0 +1,34 @@
+// Worker threads that run fibers. Thread-safe.
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <memory>
+#include <thread>
+#include <vector>
+
+#include "runtime/task.h"
+
+namespace baton::runtime {
+
+class Worker;
+
+class Scheduler {
+ public:
+  // Workers get a lower priority than the calling thread, so the log and replay go before queries.
+  explicit Scheduler(unsigned workers = allowed_cores());
+  Scheduler(const Scheduler&) = delete;
+  Scheduler& operator=(const Scheduler&) = delete;
+  // Waits for every fiber to end.
+  ~Scheduler();
+
+  // Starts a fiber on the worker that has fewest. No exception may leave `body`. Throws
+  // std::system_error if there is no room for a stack.
+  std::shared_ptr<Task> spawn(absl::AnyInvocable<void()> body);
+
+ private:
+  std::vector<std::shared_ptr<Worker>> workers_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace baton::runtime

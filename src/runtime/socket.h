@@ -1,0 +1,95 @@
+// TCP connections whose waits have deadlines, for fibers and plain threads alike.
+//
+// On plain threads, one may read while another writes. A socket that a fiber has read or written
+// belongs to that fiber, which must also destroy it. shutdown() is safe from anywhere.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+
+#include "base/clock.h"
+#include "runtime/descriptor.h"
+#include "runtime/task.h"
+
+namespace baton::runtime {
+
+struct Watch;
+
+// The connection is refused, broken, closed too early or too slow.
+class NetworkError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+struct Address {
+  std::string host = "127.0.0.1";
+  std::uint16_t port = 0;
+
+  // Reads "host:port" or "[v6]:port".
+  static std::optional<Address> parse(std::string_view text);
+  std::string to_string() const;
+  friend bool operator==(const Address&, const Address&) = default;
+};
+
+class Socket {
+ public:
+  static Socket connect(const Address& address, Deadline deadline);
+  Socket(Socket&&) noexcept;
+  Socket& operator=(Socket&&) noexcept;
+  ~Socket();
+
+  // Returns how many bytes came, zero at the end of the stream, or nothing at the deadline. Only a
+  // fiber is woken by an interrupt.
+  std::optional<std::size_t> read_some(std::span<char> into, Deadline deadline,
+                                       Interruptible interruptible = Interruptible::kNo);
+  // Returns how many bytes went, which is zero only at the deadline.
+  std::size_t write_some(std::string_view bytes, Deadline deadline,
+                         Interruptible interruptible = Interruptible::kNo);
+
+  // These throw at the deadline or the end of the stream.
+  void read_exact(std::span<char> into, Deadline deadline);
+  void write_all(std::string_view bytes, Deadline deadline);
+
+  // Ends both directions, and so any wait on this socket.
+  void shutdown();
+
+  // From the owning fiber. `action` runs on its worker, outside any fiber, and must not wait.
+  void on_hang_up(std::function<void()> action);
+
+  Address peer() const;
+
+ private:
+  friend class Listener;
+  enum class Direction : bool { kIn, kOut };
+
+  explicit Socket(Descriptor fd);
+  Watch* watch();
+  bool wait(Direction direction, Deadline deadline, Interruptible interruptible);
+
+  std::unique_ptr<Watch> watch_;  // Only once a fiber has used the socket.
+  Descriptor fd_;
+};
+
+class Listener {
+ public:
+  // Port zero picks a free one.
+  explicit Listener(const Address& address);
+
+  std::uint16_t port() const;
+
+  // Returns nothing at the deadline, and at once after shutdown().
+  std::optional<Socket> accept(Deadline deadline);
+  void shutdown() { socket_.shutdown(); }
+
+ private:
+  Socket socket_;
+};
+
+}  // namespace baton::runtime

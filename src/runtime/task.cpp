@@ -1,0 +1,177 @@
+#include "runtime/task.h"
+
+#include <linux/futex.h>
+#include <sched.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <mutex>
+#include <thread>
+
+#include "base/check.h"
+#include "runtime/descriptor.h"
+#include "runtime/fiber.h"
+#include "runtime/worker.h"
+
+namespace baton::runtime {
+namespace {
+
+class ThreadTask final : public Task {
+  void block(Deadline deadline) override {
+    const timespec until = to_timespec(deadline.time_since_epoch());
+    syscall(SYS_futex, &state_, FUTEX_WAIT_BITSET_PRIVATE, kParked,
+            deadline == kNever ? nullptr : &until, nullptr, FUTEX_BITSET_MATCH_ANY);
+  }
+  bool make_runnable(Turn /*turn*/) override { return true; }
+  void signal() override { syscall(SYS_futex, &state_, FUTEX_WAKE_PRIVATE, 1); }
+};
+
+}  // namespace
+
+Task& Task::current() {
+  if (Fiber* fiber = Fiber::running()) {
+    return *fiber;
+  }
+  thread_local const auto task = std::make_shared<ThreadTask>();
+  return *task;
+}
+
+void Task::park_until(Deadline deadline) {
+  if (timeout_ < deadline && !timeout_noticed_) {
+    deadline = timeout_;
+    timeout_noticed_ = Clock::now() >= timeout_;
+  }
+  State expected = kRunning;
+  if (state_.compare_exchange_strong(expected, kParked)) {
+    block(deadline);
+  }
+  state_.exchange(kRunning);
+}
+
+bool Task::notify(Turn turn) {
+  return state_.exchange(kNotified) == kParked && make_runnable(turn);
+}
+
+void Task::unpark(Turn turn) {
+  if (notify(turn)) {
+    signal();
+  }
+}
+
+void Task::interrupt(SqlError error) {
+  auto pending = std::make_unique<SqlError>(std::move(error));
+  {
+    const std::scoped_lock lock(interrupt_lock_);
+    if (!interrupt_ || !interrupt_->ends_session) {
+      interrupt_.swap(pending);
+    }
+    interrupted_.store(true, std::memory_order_release);
+  }
+  unpark();
+}
+
+void Task::set_timeout(Deadline deadline, SqlError error) {
+  timeout_ = deadline;
+  timeout_noticed_ = false;
+  timeout_error_ = std::move(error);
+}
+
+void Task::discard_interrupt() {
+  if (interrupted_.load(std::memory_order_acquire)) {
+    const std::scoped_lock lock(interrupt_lock_);
+    if (!interrupt_->ends_session) {
+      interrupt_.reset();
+      interrupted_.store(false, std::memory_order_relaxed);
+    }
+  }
+}
+
+void Task::throw_if_interrupted() {
+  if (interrupted_.load(std::memory_order_acquire)) {
+    std::unique_lock lock(interrupt_lock_);
+    SqlError error = *interrupt_;
+    lock.unlock();
+    discard_interrupt();
+    throw std::move(error);
+  }
+  if (Clock::now() >= timeout_) {
+    if (!timeout_error_->ends_session) {
+      clear_timeout();
+    }
+    throw SqlError(*timeout_error_);
+  }
+}
+
+WakeBatch::~WakeBatch() {
+  for (const auto& task : to_signal_) {
+    task->signal();
+  }
+}
+
+void WakeBatch::unpark(Task& task, Turn turn) {
+  if (task.notify(turn)) {
+    to_signal_.push_back(task.shared_from_this());
+  }
+}
+
+void yield_point() {
+  yield_if_due();
+  Task::current().check_interrupt();
+}
+
+void yield_if_due() {
+  if (Fiber* fiber = Fiber::running()) {
+    fiber->worker().yield_if_due(*fiber);
+  }
+}
+
+void begin_short_work() {
+  if (Fiber* fiber = Fiber::running()) {
+    fiber->is_long = false;
+  }
+}
+
+void sleep_for(Duration duration, Interruptible interruptible) {
+  Task& task = Task::current();
+  const Deadline deadline = after(duration);
+  while (Clock::now() < deadline) {
+    if (interruptible == Interruptible::kYes) {
+      task.check_interrupt();
+    }
+    task.park_until(deadline);
+  }
+}
+
+void Backoff::pause() {
+  constexpr int kSpins = 64;
+  constexpr int kYields = kSpins + 32;
+  constexpr int kLongestSleepMicroseconds = 1000;
+  attempts_ = std::min(attempts_ + 1, kYields + kLongestSleepMicroseconds / 10);
+  if (attempts_ <= kSpins) {
+    relax_cpu();
+  } else if (attempts_ > kYields) {
+    sleep_for(std::chrono::microseconds(10 * (attempts_ - kYields)));
+  } else if (Fiber* fiber = Fiber::running()) {
+    fiber->worker().yield(*fiber);
+  } else {
+    std::this_thread::yield();
+  }
+}
+
+unsigned thread_index() {
+  if (const Worker* worker = Worker::current()) {
+    return worker->index();
+  }
+  static std::atomic<unsigned> next = allowed_cores();
+  thread_local const unsigned index = next++;
+  return index;
+}
+
+unsigned allowed_cores() {
+  cpu_set_t cores;
+  CHECK(sched_getaffinity(0, sizeof cores, &cores) == 0, "cannot read the CPU affinity");
+  return CPU_COUNT(&cores);
+}
+
+}  // namespace baton::runtime

@@ -1,0 +1,212 @@
+#include "runtime/worker.h"
+
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/timerfd.h>
+
+#include <array>
+#include <cerrno>
+#include <span>
+#include <system_error>
+#include <utility>
+
+#include "base/check.h"
+
+namespace baton::runtime {
+namespace {
+
+// How long a busy worker goes without looking at its sockets.
+constexpr Duration kPollInterval = std::chrono::microseconds(150);
+
+Descriptor opened(int fd) {
+  if (fd < 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot start a worker");
+  }
+  return Descriptor(fd);
+}
+
+bool add_to_epoll(const Descriptor& epoll, int fd, std::uint32_t events, Watch* watch) {
+  epoll_event event{.events = events | EPOLLET, .data = {.ptr = watch}};
+  return epoll_ctl(epoll.get(), EPOLL_CTL_ADD, fd, &event) == 0;
+}
+
+void mark_ready(Watch::Side& side) {
+  side.ready = true;
+  if (side.waiter != nullptr) {
+    side.waiter->unpark();
+  }
+}
+
+void report(Watch& watch, std::uint32_t events) {
+  const bool hung_up = (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
+  if (hung_up || (events & EPOLLIN) != 0) {
+    mark_ready(watch.in);
+  }
+  if (hung_up || (events & EPOLLOUT) != 0) {
+    mark_ready(watch.out);
+  }
+  if (hung_up && !std::exchange(watch.hung_up, true) && watch.on_hang_up) {
+    watch.on_hang_up();
+  }
+}
+
+}  // namespace
+
+Worker::Worker(unsigned index)
+    : index_(index),
+      epoll_(opened(epoll_create1(EPOLL_CLOEXEC))),
+      doorbell_(opened(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK))),
+      alarm_(opened(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK))) {
+  // Edge-triggered, so each write or expiry is reported and neither ever needs to be read.
+  CHECK(add_to_epoll(epoll_, doorbell_.get(), EPOLLIN, nullptr) &&
+            add_to_epoll(epoll_, alarm_.get(), EPOLLIN, nullptr),
+        "cannot watch a worker's wake-ups");
+}
+
+void Worker::run() {
+  current_ = this;
+  now_ = Clock::now();
+  while (!stopping_.load() || fiber_count_.load() != 0) {
+    take_inbox();
+    fire_timers();
+    if (ready_.empty()) {
+      sleep();
+    } else if (!ready_.has_urgent() && now_ - last_poll_ >= kPollInterval) {
+      poll(0);
+    } else {
+      run_one();
+    }
+  }
+  current_ = nullptr;
+}
+
+void Worker::run_one() {
+  Fiber& fiber = ready_.pop();
+  const bool was_long = fiber.is_long;
+  if (!fiber.resume()) {
+    cancel_timer(fiber);
+    fiber.keep_alive.reset();
+    --fiber_count_;
+  }
+  const Deadline started = std::exchange(now_, Clock::now());
+  ready_.charge(was_long, now_ - started);
+}
+
+void Worker::stop() {
+  stopping_.store(true);
+  signal();
+}
+
+void Worker::adopt(std::shared_ptr<Fiber> fiber) {
+  ++fiber_count_;
+  Fiber& adopted = *fiber;
+  adopted.keep_alive = std::move(fiber);
+  if (submit(adopted)) {
+    signal();
+  }
+}
+
+bool Worker::submit(Fiber& fiber) {
+  if (current_ == this) {
+    ready_.push(fiber);
+    return false;
+  }
+  fiber.next_in_inbox = inbox_.load(std::memory_order_relaxed);
+  while (!inbox_.compare_exchange_weak(fiber.next_in_inbox, &fiber)) {
+  }
+  return asleep_.load() && asleep_.exchange(false);
+}
+
+void Worker::signal() { eventfd_write(doorbell_.get(), 1); }
+
+void Worker::take_inbox() {
+  if (inbox_.load(std::memory_order_relaxed) == nullptr) {
+    return;
+  }
+  Fiber* oldest = nullptr;
+  for (Fiber* fiber = inbox_.exchange(nullptr); fiber != nullptr;) {
+    Fiber* older = std::exchange(fiber->next_in_inbox, oldest);
+    oldest = std::exchange(fiber, older);
+  }
+  for (; oldest != nullptr; oldest = oldest->next_in_inbox) {
+    ready_.push(*oldest);
+  }
+}
+
+// Most waits end long before their deadline, so a timer is left in place and moved only to an
+// earlier time. When a stale one fires, its fiber finds nothing changed and parks again.
+void Worker::wake_by(Fiber& fiber, Deadline deadline) {
+  if (deadline < fiber.timer) {
+    cancel_timer(fiber);
+    fiber.timer = deadline;
+    timers_.insert(fiber);
+  }
+}
+
+void Worker::cancel_timer(Fiber& fiber) {
+  if (fiber.timer != kNever) {
+    timers_.erase(timers_.iterator_to(fiber));
+    fiber.timer = kNever;
+  }
+}
+
+void Worker::fire_timers() {
+  while (!timers_.empty() && timers_.begin()->timer <= now_) {
+    Fiber& fiber = *timers_.begin();
+    cancel_timer(fiber);
+    fiber.unpark();
+  }
+}
+
+void Worker::yield(Fiber& fiber) {
+  ready_.push(fiber);
+  fiber.suspend();
+}
+
+void Worker::yield_if_due(Fiber& fiber) {
+  if (Clock::now() - now_ >= kTimeSlice) {
+    fiber.is_long = true;
+    yield(fiber);
+  } else if (fiber.is_long) {
+    take_inbox();
+    if (ready_.has_urgent()) {
+      yield(fiber);
+    }
+  }
+}
+
+bool Worker::watch(int fd, Watch& watch) {
+  return add_to_epoll(epoll_, fd, EPOLLIN | EPOLLOUT | EPOLLRDHUP, &watch);
+}
+
+void Worker::unwatch(int fd) { epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, fd, nullptr); }
+
+void Worker::sleep() {
+  if (alarm_at_ <= now_) {
+    alarm_at_ = kNever;
+  }
+  if (!timers_.empty() && timers_.begin()->timer < alarm_at_) {
+    alarm_at_ = timers_.begin()->timer;
+    const itimerspec setting{.it_value = to_timespec(alarm_at_.time_since_epoch())};
+    timerfd_settime(alarm_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
+  }
+  asleep_.store(true);
+  if (inbox_.load() == nullptr) {
+    poll(-1);
+  }
+  asleep_.store(false, std::memory_order_relaxed);
+}
+
+void Worker::poll(int timeout_ms) {
+  std::array<epoll_event, 256> events;
+  const int count = epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
+  CHECK(count >= 0 || errno == EINTR, "epoll_wait failed with error {}", errno);
+  for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
+    if (event.data.ptr != nullptr) {
+      report(*static_cast<Watch*>(event.data.ptr), event.events);
+    }
+  }
+  last_poll_ = now_ = Clock::now();
+}
+
+}  // namespace baton::runtime

@@ -1,0 +1,90 @@
+// One thread's loop over its fibers, sockets and timers. Private to this layer.
+//
+// Other threads reach a worker only through its inbox. The worker announces that it will sleep and
+// then looks at the inbox; a submitter adds to the inbox and then looks at the announcement. One of
+// them always sees the other, so no wake-up is lost and a busy worker costs no system call.
+#pragma once
+
+#include <atomic>
+#include <boost/intrusive/set.hpp>
+#include <cstddef>
+#include <functional>
+
+#include "base/clock.h"
+#include "base/spin_lock.h"
+#include "runtime/descriptor.h"
+#include "runtime/fiber.h"
+#include "runtime/run_queue.h"
+
+namespace baton::runtime {
+
+// What a worker knows of one socket. Whoever finds it drained or full clears `ready`.
+struct Watch {
+  struct Side {
+    bool ready = true;
+    Task* waiter = nullptr;
+  };
+  Side in;
+  Side out;
+  bool hung_up = false;
+  std::function<void()> on_hang_up;
+};
+
+class Worker {
+ public:
+  explicit Worker(unsigned index);
+
+  // Null on other threads.
+  static Worker* current() { return current_; }
+  unsigned index() const { return index_; }
+
+  // The thread's body. Returns after stop(), once no fiber is left.
+  void run();
+
+  // From any thread.
+  void stop();
+  void adopt(std::shared_ptr<Fiber> fiber);
+  std::size_t fiber_count() const { return fiber_count_.load(std::memory_order_relaxed); }
+  // Returns whether the caller must signal().
+  bool submit(Fiber& fiber);
+  void signal();
+
+  // From one of this worker's fibers.
+  void wake_by(Fiber& fiber, Deadline deadline);
+  void yield(Fiber& fiber);
+  void yield_if_due(Fiber& fiber);
+  // Returns success.
+  bool watch(int fd, Watch& watch);
+  void unwatch(int fd);
+
+ private:
+  struct EarlierTimer {
+    bool operator()(const Fiber& a, const Fiber& b) const { return a.timer < b.timer; }
+  };
+
+  void run_one();
+  void take_inbox();
+  void cancel_timer(Fiber& fiber);
+  void fire_timers();
+  void sleep();
+  void poll(int timeout_ms);
+
+  static inline thread_local constinit Worker* current_ = nullptr;
+
+  const unsigned index_;
+  const Descriptor epoll_;
+  const Descriptor doorbell_;
+  const Descriptor alarm_;
+  RunQueue ready_;
+  boost::intrusive::multiset<Fiber, boost::intrusive::compare<EarlierTimer>> timers_;
+  Deadline now_;  // When the running fiber was resumed.
+  Deadline last_poll_;
+  Deadline alarm_at_ = kNever;
+
+  alignas(kCacheLineBytes) std::atomic<Fiber*> inbox_ = nullptr;  // Newest first.
+  std::atomic<bool> asleep_ = false;
+  std::atomic<bool> stopping_ = false;
+  std::atomic<std::size_t> fiber_count_ = 0;
+};
+
+}  // namespace baton::runtime
