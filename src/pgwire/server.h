@@ -1,0 +1,55 @@
+// Accepts PostgreSQL clients, and runs each one's session as a fiber. Thread-safe.
+//
+// It listens from construction, but refuses every client with 57P03 until a store is attached.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "base/clock.h"
+#include "runtime/socket.h"
+#include "sql/exec/workspace.h"
+#include "txn/store.h"
+
+namespace baton::pgwire {
+
+struct ServerOptions {
+  runtime::Address address;  // Port zero picks a free one.
+  std::string user = "baton";
+  std::string database = "baton";
+  std::string password_verifier;  // From make_verifier() in scram.h.
+  unsigned workers = runtime::allowed_cores();
+  std::size_t max_connections = 10'000;
+  std::size_t max_message_bytes = std::size_t{64} << 20;
+  Duration authentication_timeout = std::chrono::seconds(60);
+  sql::exec::WorkspaceOptions workspace;  // Memory and temporary files for queries.
+};
+
+class Server {
+ public:
+  // Throws runtime::NetworkError if it cannot listen, and SqlError for a malformed verifier.
+  explicit Server(const ServerOptions& options);
+  // Detaches first.
+  ~Server();
+
+  std::uint16_t port() const;
+  std::size_t connection_count() const;
+
+  // Starts serving. To change to another store, detach() first.
+  void attach(txn::Store& store);
+
+  // New clients get 57P03 with this message, and every session is ended with 57P01. One that is
+  // waiting for its commit just loses its connection. Does not wait for any of that.
+  void refuse(const std::string& reason);
+
+  // Refuses, with the last reason given, and waits until nothing here touches the store.
+  void detach();
+
+ private:
+  class Service;
+  std::unique_ptr<Service> service_;
+};
+
+}  // namespace baton::pgwire
