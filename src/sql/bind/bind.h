@@ -1,0 +1,53 @@
+// Resolves the names and types in a syntax tree, by PostgreSQL's rules and with its errors.
+//
+// The result depends only on the text, the catalog, the search path and the parameter types, so it
+// can be cached under those. A literal whose value depends on the clock or the time zone is checked
+// here but read again on each run.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "catalog/catalog.h"
+#include "sql/ast/query.h"
+#include "sql/bound/statement.h"
+#include "types/context.h"
+
+namespace baton::sql {
+
+struct BindContext {
+  const catalog::Catalog& catalog;
+  catalog::SearchPath search_path;
+  const types::Context& session;  // For reading literals. Its arena is not used.
+};
+
+// For a statement that cannot have parameters, as in the simple protocol.
+bound::Statement bind_query(const ast::Query& query, const BindContext& context);
+
+// Infers the type of each parameter that is declared as kInvalid or kUnknown, or not at all.
+bound::Statement bind_query(const ast::Query& query, const BindContext& context,
+                            std::span<const types::TypeId> parameter_types);
+
+// An insert of bound::ExternalRows, which have these columns in this order and in their own types.
+// The other columns get their defaults.
+bound::Statement bind_copy_from(const catalog::Table& table,
+                                std::span<const catalog::ColumnPosition> columns,
+                                const BindContext& context);
+
+// The argument of EXECUTE for parameter `number`, cast as by assignment.
+bound::RowExpr bind_argument(const ast::Expr& argument, int number, types::Type type,
+                             const BindContext& context);
+
+// Throws 42704 for an unknown type. `serial` and its kin are not types.
+types::Type resolve_type(const ast::TypeName& name);
+
+// Reads the text of a regclass: an OID, or a name with an optional schema. Throws 42P01.
+catalog::Oid resolve_regclass(std::string_view text, const catalog::Catalog& catalog,
+                              catalog::SearchPath search_path);
+
+// The relation's name as SQL text, with its schema unless the path finds it.
+std::string regclass_name(catalog::Relation relation, const catalog::Catalog& catalog,
+                          catalog::SearchPath search_path);
+
+}  // namespace baton::sql

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "types/registry.h"
+
+namespace baton::sql {
+
+// Every function, operator and aggregate that SQL can name. Built on first use, then immutable.
+const types::Registry& functions();
+
+}  // namespace baton::sql
