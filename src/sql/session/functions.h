@@ -1,0 +1,10 @@
+#pragma once
+
+#include "types/registry.h"
+
+namespace baton::sql {
+
+// The functions that tell of the session and its node, such as current_setting and pg_sleep.
+void add_session_functions(types::Registry& registry);
+
+}  // namespace baton::sql
