@@ -1,0 +1,30 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "tree/forest.h"
+#include "tree/node.h"
+
+namespace baton::tree {
+
+// Fills an empty tree that nobody else can reach yet, a whole leaf at a time. The entries have no
+// writer and no versions, so every snapshot sees them. The tree is valid after each step.
+class Builder {
+ public:
+  Builder(Forest& forest, TreeId tree);
+
+  // Keys must rise strictly.
+  void add(std::string_view key, std::string_view value);
+  void finish();
+
+ private:
+  Forest& forest_;
+  TreeId tree_;
+  std::unique_ptr<PageBuffer> buffer_ = std::make_unique<PageBuffer>();
+  Node leaf_{buffer_->bytes};
+  std::string payload_;
+};
+
+}  // namespace baton::tree

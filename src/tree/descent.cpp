@@ -1,0 +1,177 @@
+#include "tree/descent.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/schedule_point.h"
+
+namespace baton::tree {
+namespace {
+
+constexpr int kReadAheadLeaves = 16;
+
+// What one look at a node says about a target.
+struct Step {
+  TreeId tree;
+  int level = 0;
+  int slot = 0;
+  PageId child{};
+};
+
+// The caller validates the guard before it trusts the result.
+Step look(const pages::ReadGuard& page, const Target& target, int wanted_level) {
+  const pages::RacyReads racy;
+  const NodeView node(page.data());
+  Step step{node.tree(), node.level()};
+  if (step.level > wanted_level) {
+    step.slot = target.slot_in(node);
+    step.child = node.child(step.slot);
+  }
+  return step;
+}
+
+// The slot and the number of slots in each node on the way to a target, leaf first.
+struct Place {
+  int slot;
+  int count;
+};
+using Places = absl::InlinedVector<Place, 8>;
+
+template <typename ChooseSlot>
+Places trace(Forest& forest, TreeId tree, const ChooseSlot& choose_slot) {
+  Places places;
+  for (PageId id = root_of(tree);;) {
+    const pages::ReadGuard page = forest.pool.read(id);
+    const pages::RacyReads racy;
+    const NodeView node(page.data());
+    const Place place{choose_slot(node), node.count()};
+    const bool in_tree = node.tree() == tree;
+    const PageId child = node.is_leaf() ? PageId{} : node.child(place.slot);
+    if (!page.valid()) {
+      continue;
+    }
+    if (!in_tree) {
+      return {};
+    }
+    places.insert(places.begin(), place);
+    if (child == PageId{}) {
+      return places;
+    }
+    id = child;
+  }
+}
+
+}  // namespace
+
+int Target::slot_in(const NodeView& node) const {
+  const int slot = side == Side::kPastAll ? node.count() : node.lower_bound(key);
+  if (node.is_leaf() || (side == Side::kAt && node.holds(slot, key))) {
+    return slot;
+  }
+  return std::max(slot - 1, 0);
+}
+
+std::optional<Path> descend(Forest& forest, TreeId tree, const Target& target, int level) {
+  Path path{forest.pool.read(root_of(tree))};
+  while (true) {
+    const Step step = look(path.node, target, level);
+    if (path.node.valid()) {
+      if (step.tree != tree || step.level < level) {
+        return std::nullopt;
+      }
+      if (step.level == level) {
+        return path;
+      }
+      schedule_point("descent.before_child");
+      path = {forest.pool.read(step.child), path.node, step.slot};
+      if (path.parent->valid()) {
+        continue;
+      }
+    }
+    path = {forest.pool.read(root_of(tree))};
+  }
+}
+
+Lookup copy_entry(const pages::ReadGuard& leaf, std::string_view key, Stamp& stamp,
+                  std::string& value) {
+  const pages::RacyReads racy;
+  const NodeView node(leaf.data());
+  const int slot = node.lower_bound(key);
+  const bool found = node.holds(slot, key);
+  if (found) {
+    const std::string_view payload = node.payload(slot);
+    stamp = Stamp::read(payload.data());
+    value.assign(payload.substr(std::min(payload.size(), Stamp::kBytes)));
+  }
+  if (!leaf.valid()) {
+    return Lookup::kLeafChanged;
+  }
+  return found ? Lookup::kFound : Lookup::kAbsent;
+}
+
+bool read_entry(Forest& forest, TreeId tree, std::string_view key, Stamp& stamp,
+                std::string& value) {
+  while (const std::optional<Path> path = descend(forest, tree, {key})) {
+    const Lookup result = copy_entry(path->node, key, stamp, value);
+    if (result != Lookup::kLeafChanged) {
+      return result == Lookup::kFound;
+    }
+  }
+  return false;
+}
+
+std::optional<Path> copy_leaf(Forest& forest, TreeId tree, const Target& target, PageBuffer& copy) {
+  while (std::optional<Path> path = descend(forest, tree, target)) {
+    schedule_point("descent.before_leaf_copy");
+    const pages::RacyReads racy;
+    std::copy_n(path->node.data(), pages::kPageBytes, copy.bytes);
+    if (path->node.valid()) {
+      return path;
+    }
+  }
+  return std::nullopt;
+}
+
+void read_ahead(Forest& forest, const Path& path, int step) {
+  if (!path.parent) {
+    return;
+  }
+  absl::InlinedVector<PageId, kReadAheadLeaves> leaves;
+  {
+    const pages::RacyReads racy;
+    const NodeView parent(path.parent->data());
+    for (int slot = path.slot_in_parent + step;
+         slot >= 0 && slot < parent.count() && leaves.size() < kReadAheadLeaves; slot += step) {
+      leaves.push_back(parent.child(slot));
+    }
+  }
+  if (leaves.empty() || !path.parent->valid() ||
+      forest.pool.read_if_cached(leaves[leaves.size() / 2])) {
+    return;
+  }
+  for (const PageId leaf : leaves) {
+    forest.pool.prefetch(leaf);
+  }
+}
+
+// A path through the middle of the tree stands for the size of every subtree.
+double estimate_between(Forest& forest, TreeId tree, const Target& lower, const Target& upper) {
+  const Places typical =
+      trace(forest, tree, [](const NodeView& node) { return std::max(node.count() - 1, 0) / 2; });
+  const auto rank = [&](const Target& target) {
+    const Places places =
+        trace(forest, tree, [&](const NodeView& node) { return target.slot_in(node); });
+    double before = 0;
+    double subtree = 1;
+    for (std::size_t level = 0; level < std::min(places.size(), typical.size()); ++level) {
+      before += subtree * places[level].slot;
+      subtree *= std::max(typical[level].count, 1);
+    }
+    return before;
+  };
+  return std::max(rank(upper) - rank(lower), 0.0);
+}
+
+}  // namespace baton::tree

@@ -1,0 +1,55 @@
+// Finding a node from the root, without writing to shared memory.
+//
+// A parent is validated after its child's guard is taken, so the child was the right page at that
+// moment, and it still is for as long as its own guard is valid. There are no sibling links: the
+// only way to a neighbour is another descent, to one of the fences.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "tree/forest.h"
+#include "tree/node.h"
+#include "tree/stamp.h"
+
+namespace baton::tree {
+
+struct Target {
+  enum class Side { kAt, kJustBefore, kPastAll };
+
+  std::string_view key;
+  Side side = Side::kAt;
+
+  // In an inner node, the child that covers the target. In a leaf, the first slot at or after it.
+  int slot_in(const NodeView& node) const;
+};
+
+struct Path {
+  pages::ReadGuard node;
+  std::optional<pages::ReadGuard> parent;
+  int slot_in_parent = 0;
+};
+
+// The node at `level` that covers the target. None if the tree has been freed or is not that high.
+std::optional<Path> descend(Forest& forest, TreeId tree, const Target& target, int level = 0);
+
+enum class Lookup { kFound, kAbsent, kLeafChanged };
+
+// Copies the key's newest version out of a leaf.
+Lookup copy_entry(const pages::ReadGuard& leaf, std::string_view key, Stamp& stamp,
+                  std::string& value);
+// The same, from the root. A freed tree has no entries.
+bool read_entry(Forest& forest, TreeId tree, std::string_view key, Stamp& stamp,
+                std::string& value);
+
+// Copies the leaf that covers the target. The path's guard tells whether it has changed since.
+std::optional<Path> copy_leaf(Forest& forest, TreeId tree, const Target& target, PageBuffer& copy);
+
+// Starts loading the leaves that follow (`step` 1) or precede (-1) the path's, if they are on disk.
+void read_ahead(Forest& forest, const Path& path, int step);
+
+// About how many entries lie between two targets, tombstones included.
+double estimate_between(Forest& forest, TreeId tree, const Target& lower, const Target& upper);
+
+}  // namespace baton::tree

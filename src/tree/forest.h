@@ -1,0 +1,30 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+#include "log/log.h"
+#include "pages/buffer_pool.h"
+#include "tree/dead_ranges.h"
+#include "tree/version_store.h"
+
+namespace baton::tree {
+
+// Trees numbered from 1 up to this have their root pages set aside.
+inline constexpr std::uint64_t kFixedTrees = 7;
+
+// What all of a node's trees share. The functions of this layer take one as their first argument.
+struct Forest {
+  pages::BufferPool& pool;
+  log::Log& log;
+  VersionStore versions;
+  DeadRanges dead_ranges;
+  // Where the search for a free page starts. Only a hint.
+  std::atomic<std::uint64_t> lowest_free_page = 0;
+  // Splits, merges and root changes made or replayed since the node started.
+  std::atomic<std::uint64_t> structure_changes = 0;
+};
+
+constexpr PageId root_of(TreeId tree) { return PageId{raw(tree)}; }
+
+}  // namespace baton::tree

@@ -1,0 +1,152 @@
+#include "tree/latched_entry.h"
+
+#include "tree/delta.h"
+#include "tree/descent.h"
+#include "tree/structure.h"
+#include "tree/write_record.h"
+
+namespace baton::tree {
+namespace {
+
+// Links the new anchor to the chain's last one, if that can be reached without the disk.
+Anchor make_anchor(const VersionStore& versions, Stamp stamp, TxnId floor) {
+  std::string buffer;
+  for (int hop = 0; hop < Anchor::kSpacing; ++hop) {
+    if (stamp.previous == VersionAddress{} || stamp.writer < floor) {
+      break;
+    }
+    const std::optional<Version> version =
+        versions.read(stamp.previous, buffer, VersionStore::Source::kMemory);
+    if (!version) {
+      break;
+    }
+    if (version->anchor) {
+      return version->anchor->next({stamp.previous, version->replaced->writer});
+    }
+    stamp = *version->replaced;
+  }
+  return {};
+}
+
+}  // namespace
+
+LatchedEntry::LatchedEntry(Forest& forest, pages::WriteGuard leaf, std::string_view key)
+    : forest_(&forest),
+      leaf_(std::move(leaf)),
+      key_(key),
+      slot_(node().lower_bound(key)),
+      exists_(node().holds(slot_, key)) {}
+
+std::optional<LatchedEntry> LatchedEntry::find(Forest& forest, TreeId tree, std::string_view key,
+                                               std::optional<std::size_t> value_bytes) {
+  while (const std::optional<Path> path = descend(forest, tree, {key})) {
+    std::size_t needed = 0;
+    if (std::optional<pages::WriteGuard> leaf = path->node.try_upgrade()) {
+      LatchedEntry entry(forest, std::move(*leaf), key);
+      needed = value_bytes ? entry.bytes_needed(*value_bytes) : 0;
+      if (needed <= entry.node().free_bytes()) {
+        return entry;
+      }
+    }
+    if (needed > 0) {
+      make_room(forest, tree, key, needed);
+    }
+  }
+  return std::nullopt;
+}
+
+std::size_t LatchedEntry::bytes_needed(std::size_t value_bytes) const {
+  if (exists_) {
+    return value_bytes - std::min(value_bytes, value().size());
+  }
+  return NodeView::entry_bytes(key_.size(), Stamp::kBytes + value_bytes);
+}
+
+void LatchedEntry::write(Stamp stamp, std::string_view new_value, WriteContext& context,
+                         absl::FunctionRef<void(VersionAddress)> on_address) && {
+  pages::WriteGuard leaf = std::move(leaf_);
+  const NodeView node(leaf.data());
+  WriteRecord record{.leaf = leaf.id(), .slot = slot_, .change = new_value};
+  Version& version = record.version;
+  version.writer = stamp.writer;
+  version.tree = node.tree();
+  version.key = key_;
+
+  if (exists_) {
+    const std::string_view old_value = value_of(node.payload(slot_));
+    Stamp replaced = Stamp::read(node.payload(slot_).data());
+    if (replaced.writer < context.floor) {
+      replaced = {.flags = replaced.flags};
+    }
+    stamp.depth = (replaced.depth + 1) % Anchor::kSpacing;
+    version.replaced = replaced;
+    version.may_leave_tombstone = stamp.deleted() || replaced.deleted();
+    context.delta.clear();
+    if (stamp.depth == 0) {
+      version.anchor = make_anchor(forest_->versions, replaced, context.floor);
+      append_whole_value(old_value, context.delta);
+    } else {
+      append_delta(new_value, old_value, context.delta);
+    }
+    version.delta = context.delta;
+    context.change.clear();
+    if (!is_reversible(version.delta)) {
+      append_delta(old_value, new_value, context.change);
+    }
+    record.change = context.change;
+  }
+  context.version.clear();
+  version.encode(context.version);
+  record.encoded_version = context.version;
+
+  VersionStore::Reservation room = forest_->versions.reserve(context.lane, context.version.size());
+  on_address(room.address);
+  stamp.previous = exists_ ? room.address : VersionAddress{};
+  record.address = room.address;
+  record.stamp = stamp;
+  context.record.clear();
+  record.encode(context.record);
+  const Lsn position = forest_->log.append(log::RecordType::kWrite, context.record);
+
+  VersionStore::put(room.page, room.address, version, context.version);
+  room.page.mark_changed(position);
+  record.apply_to_leaf(*forest_, leaf);
+  leaf.mark_changed(position);
+}
+
+void LatchedEntry::put(PageChange& change, const Stamp& stamp, std::string_view value) && {
+  std::string payload;
+  make_payload(stamp, value, payload);
+  const PageChange::Page leaf = change.add(std::move(leaf_));
+  exists_ ? change.replace(leaf, slot_, payload) : change.insert(leaf, slot_, key_, payload);
+}
+
+void LatchedEntry::remove(PageChange& change) && {
+  change.remove(change.add(std::move(leaf_)), slot_, 1);
+}
+
+void LatchedEntry::purge_leaf(TxnId floor) && {
+  PageChange change(*forest_);
+  const PageChange::Page page = change.add(std::move(leaf_));
+  const NodeView leaf = change.node(page);
+  const auto is_dead = [&](int slot) {
+    const Stamp stamp = Stamp::read(leaf.payload(slot).data());
+    return stamp.deleted() && stamp.writer < floor;
+  };
+  const int count_before = leaf.count();
+  for (int end = count_before; end > 0;) {
+    int first = end;
+    while (first > 0 && is_dead(first - 1)) {
+      --first;
+    }
+    if (first < end) {
+      change.remove(page, first, end - first);
+    }
+    end = first - 1;
+  }
+  if (leaf.count() != count_before) {
+    change.commit();
+  }
+}
+
+}  // namespace baton::tree

@@ -1,0 +1,62 @@
+// A key's place in its leaf, with the leaf latched: the way that entries are changed. Every change
+// consumes the object and releases the latch.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "tree/forest.h"
+#include "tree/node.h"
+#include "tree/page_change.h"
+#include "tree/stamp.h"
+
+namespace baton::tree {
+
+// A transaction's place in the version store, and buffers that it reuses.
+struct WriteContext {
+  unsigned lane = 0;
+  // Versions by writers below it are visible to all, so their chains are cut.
+  TxnId floor{};
+  std::string delta, version, change, record;
+};
+
+class [[nodiscard]] LatchedEntry {
+ public:
+  // Splits leaves until the key can take a value of `value_bytes`, if that is given. None if the
+  // tree has been freed. The key must outlive the result.
+  static std::optional<LatchedEntry> find(Forest& forest, TreeId tree, std::string_view key,
+                                          std::optional<std::size_t> value_bytes = std::nullopt);
+
+  bool exists() const { return exists_; }
+  Stamp stamp() const { return Stamp::read(node().payload(slot_).data()); }
+  std::string_view value() const { return value_of(node().payload(slot_)); }
+
+  // Makes a new version and keeps the old one. The stamp's chain fields are filled in here.
+  // `on_address` learns where the old one goes before the record is appended.
+  void write(Stamp stamp, std::string_view value, WriteContext& context,
+             absl::FunctionRef<void(VersionAddress)> on_address) &&;
+
+  // These keep no version. The caller may add to the change, and commits it.
+  void put(PageChange& change, const Stamp& stamp, std::string_view value) &&;
+  void remove(PageChange& change) &&;
+
+  // Removes every tombstone in the leaf whose writer is below the floor.
+  void purge_leaf(TxnId floor) &&;
+
+ private:
+  LatchedEntry(Forest& forest, pages::WriteGuard leaf, std::string_view key);
+
+  NodeView node() const { return NodeView(leaf_.data()); }
+  std::size_t bytes_needed(std::size_t value_bytes) const;
+
+  Forest* forest_;
+  pages::WriteGuard leaf_;
+  std::string_view key_;
+  int slot_;
+  bool exists_;
+};
+
+}  // namespace baton::tree

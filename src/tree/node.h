@@ -1,0 +1,148 @@
+// The layout of a tree page: a header, a sorted array of slots, and cells that grow down from the
+// end. A node holds the keys from its lower fence up to, but not including, its upper fence.
+// An inner node maps the lower fence of each child to that child's page.
+//
+// NodeView may be used on a page that is changing. Its answers are then garbage, but it stays
+// within the slack that the buffer pool keeps after every page.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "pages/page.h"
+
+namespace baton::tree {
+
+// Two fences and two entries of these sizes fit in a page, so a split always makes progress.
+inline constexpr std::size_t kMaxKeyBytes = 2000;
+inline constexpr std::size_t kMaxValueBytes = 4000;
+
+struct Fences {
+  std::string_view lower;
+  std::optional<std::string_view> upper;  // None in the last node of a level.
+};
+
+class NodeView {
+ public:
+  explicit NodeView(const char* page) : page_(page) {}
+
+  // Zero once the page has been freed.
+  TreeId tree() const { return header().tree; }
+  int level() const { return header().level; }
+  bool is_leaf() const { return level() == 0; }
+  int count() const { return header().count & kSlotMask; }
+  Fences fences() const;
+
+  std::string_view key(int slot) const {
+    const Slot& found = slots()[slot];
+    return {page_ + (found.offset & kOffsetMask) + kLengthBytes, found.key_bytes & kOffsetMask};
+  }
+  std::string_view payload(int slot) const {
+    const std::string_view before = key(slot);
+    return {before.end(), load<std::uint16_t>(before.data() - kLengthBytes) & kOffsetMask};
+  }
+  PageId child(int slot) const { return load<PageId>(payload(slot).data()); }
+
+  // The first slot whose key is at least `key`, which must lie within or on the fences.
+  int lower_bound(std::string_view key) const;
+  bool holds(int slot, std::string_view wanted) const {
+    return slot < count() && key(slot) == wanted;
+  }
+
+  std::size_t used_bytes() const { return kSlotsOffset + count() * sizeof(Slot) + header().live; }
+  std::size_t free_bytes() const { return pages::kPageBytes - used_bytes(); }
+  std::size_t entry_bytes(int slot) const {
+    return entry_bytes(key(slot).size(), payload(slot).size());
+  }
+  static constexpr std::size_t entry_bytes(std::size_t key_bytes, std::size_t payload_bytes) {
+    return sizeof(Slot) + kLengthBytes + key_bytes + payload_bytes;
+  }
+  static std::size_t empty_bytes(const Fences& fences) {
+    return kSlotsOffset + fences.lower.size() + fences.upper.value_or("").size();
+  }
+
+  // Whether the last several inserts each went just after the one before, and `slot` is next.
+  bool continues_run(int slot) const {
+    return header().run_length >= kLongRun && slot == header().run_next;
+  }
+
+  // The bytes that matter: the page without its free middle and the page layer's header.
+  std::string_view front() const;
+  std::string_view back() const;
+
+  static constexpr std::size_t kTreeOffset = pages::kPageHeaderBytes;
+
+ protected:
+  struct Header {
+    TreeId tree;
+    std::uint16_t count;
+    std::uint16_t heap;    // Offset of the lowest cell.
+    std::uint16_t live;    // Bytes of fences and cells, without those of removed cells.
+    std::uint16_t prefix;  // How many leading bytes the two fences, and so all keys, share.
+    std::uint16_t lower_bytes;
+    std::uint16_t upper_bytes;
+    std::uint16_t run_next;
+    std::uint8_t run_length;
+    std::uint8_t level;
+    std::uint8_t has_upper;
+    std::uint8_t unused[7];
+  };
+  // A cell is the payload's length, the key, then the payload.
+  struct Slot {
+    std::uint32_t head;  // The key's four bytes after the prefix, which settle most comparisons.
+    std::uint16_t offset;
+    std::uint16_t key_bytes;
+  };
+
+  static constexpr std::size_t kSlotsOffset = kTreeOffset + sizeof(Header);
+  static constexpr std::size_t kLengthBytes = sizeof(std::uint16_t);
+  static constexpr std::size_t kOffsetMask = pages::kPageBytes - 1;
+  static constexpr int kSlotMask = pages::kPageBytes / sizeof(Slot) - 1;
+  static constexpr int kLongRun = 8;
+
+  const Header& header() const { return *reinterpret_cast<const Header*>(page_ + kTreeOffset); }
+  const Slot* slots() const { return reinterpret_cast<const Slot*>(page_ + kSlotsOffset); }
+  std::uint32_t head_of(std::string_view key) const;
+
+  const char* page_;
+};
+
+// A node that the caller may change. Arguments must not point into the page unless stated.
+class Node : public NodeView {
+ public:
+  explicit Node(char* page) : NodeView(page), bytes_(page) {}
+
+  void reset(TreeId tree, int level, const Fences& fences);
+  // Sets the fences, which may point into the page, and drops the entries outside them.
+  void refence(const Fences& fences);
+
+  // The caller has checked that there is room.
+  void insert(int slot, std::string_view key, std::string_view payload);
+  void replace(int slot, std::string_view payload);
+  void remove(int first, int removed);
+
+  char* payload_data(int slot) { return bytes_ + (payload(slot).data() - page_); }
+
+ private:
+  Header& header() { return *reinterpret_cast<Header*>(bytes_ + kTreeOffset); }
+  Slot* slots() { return reinterpret_cast<Slot*>(bytes_ + kSlotsOffset); }
+  void place(int slot, std::string_view key, std::string_view payload);
+
+  char* bytes_;
+};
+
+// A page-sized buffer outside the pool.
+struct alignas(64) PageBuffer {
+  char bytes[pages::kPageBytes];
+};
+
+// The shortest key that is greater than `left` and at most `right`.
+std::string_view separator_between(std::string_view left, std::string_view right);
+
+}  // namespace baton::tree

@@ -1,0 +1,67 @@
+// Edits to several pages that are logged as one record and take effect together.
+//
+// Invariant: every page of the record is latched before the first is released, on the primary and
+// in replay alike, and one function applies each edit in both. If replay latched one page at a
+// time, a scan could follow a parent to a child that had already given its keys away.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <string>
+#include <string_view>
+
+#include "log/record.h"
+#include "tree/forest.h"
+#include "tree/node.h"
+
+namespace baton::tree {
+
+// Each edit changes its page at once. Once one has been made, commit() must follow.
+class PageChange {
+ public:
+  enum class Page : std::uint8_t {};  // One of this change's pages.
+
+  explicit PageChange(Forest& forest) : forest_(forest) {}
+
+  Page add(pages::WriteGuard page);
+  // For a page that set_node() will overwrite.
+  Page add_fresh(PageId id);
+  // Latches the page unless this change already has it.
+  Page latch(PageId id);
+
+  PageId id(Page page) const { return pages_[raw(page)].guard.id(); }
+  const char* data(Page page) const { return pages_[raw(page)].guard.data(); }
+  NodeView node(Page page) const { return NodeView(data(page)); }
+
+  // Arguments may point into any of the change's pages.
+  void set_node(Page page, const NodeView& contents);
+  void refence(Page page, const Fences& fences);
+  void insert(Page page, int slot, std::string_view key, std::string_view payload);
+  void replace(Page page, int slot, std::string_view payload);
+  void remove(Page page, int first, int count);
+  void set_bytes(Page page, std::size_t offset, std::string_view bytes);
+
+  // Logs the edits and releases the pages.
+  Lsn commit();
+
+  static void replay(Forest& forest, const log::Record& record);
+  static void prefetch(Forest& forest, const log::Record& record);
+
+ private:
+  enum class Edit : std::uint8_t { kSetNode, kRefence, kInsert, kReplace, kRemove, kSetBytes };
+  struct Latched {
+    pages::WriteGuard guard;
+    bool fresh;
+  };
+
+  template <typename WriteArguments>
+  void edit(Page page, Edit kind, const WriteArguments& write_arguments);
+  static void apply(Forest& forest, pages::WriteGuard& page, Edit kind, std::string_view arguments);
+
+  Forest& forest_;
+  absl::InlinedVector<Latched, 4> pages_;
+  std::string edits_;
+  std::string arguments_;
+};
+
+}  // namespace baton::tree

@@ -1,0 +1,309 @@
+#include "tree/structure.h"
+
+#include <algorithm>
+#include <optional>
+#include <string>
+
+#include "base/check.h"
+#include "tree/descent.h"
+#include "tree/page_map.h"
+
+namespace baton::tree {
+namespace {
+
+using pages::kPageBytes;
+using Page = PageChange::Page;
+
+constexpr std::size_t kThinBytes = kPageBytes / 4;
+// Leaves room, so that a merge is not undone by the next few inserts.
+constexpr std::size_t kMostMergedBytes = kPageBytes * 3 / 4;
+
+std::string_view as_payload(const PageId& child) {
+  return {reinterpret_cast<const char*>(&child), sizeof child};
+}
+
+std::optional<Page> upgrade(PageChange& change, const pages::ReadGuard& page) {
+  std::optional<pages::WriteGuard> latched = page.try_upgrade();
+  return latched ? std::optional(change.add(std::move(*latched))) : std::nullopt;
+}
+
+void disown(PageChange& change, Page page) {
+  change.set_bytes(page, NodeView::kTreeOffset, std::string(sizeof(TreeId), '\0'));
+}
+
+void free_node(Forest& forest, PageChange& change, Page page) {
+  disown(change, page);
+  free_page(forest, change, change.id(page));
+}
+
+void grow_root(Forest& forest, PageChange& change, Page root) {
+  const Page child = allocate_page(forest, change);
+  change.set_node(child, change.node(root));
+  PageBuffer buffer;
+  Node top(buffer.bytes);
+  top.reset(change.node(root).tree(), change.node(root).level() + 1, {});
+  top.insert(0, {}, as_payload(change.id(child)));
+  change.set_node(root, top);
+}
+
+// The first slot to move right. Rising keys leave the left page nearly full, with a little room for
+// stragglers from other sessions. Otherwise the bytes are halved.
+int choose_cut(const NodeView& node, std::string_view key) {
+  const int count = node.count();
+  const int slot = node.lower_bound(key);
+  int cut = 0;
+  if (node.continues_run(slot) || (!node.fences().upper && slot >= count - count / 8)) {
+    cut = std::min(slot, count - count / 32);
+  } else {
+    for (std::size_t left = 0; cut < count && left < node.used_bytes() / 2; ++cut) {
+      left += node.entry_bytes(cut);
+    }
+  }
+  cut = std::clamp(cut, 1, count - 1);
+
+  // The right page's new lower fence may be longer than all that it leaves behind.
+  std::size_t moved = 0;
+  for (int i = cut; i < count; ++i) {
+    moved += node.entry_bytes(i);
+  }
+  while (NodeView::empty_bytes({node.key(cut), node.fences().upper}) + moved > kPageBytes) {
+    moved -= node.entry_bytes(cut++);
+  }
+  return cut;
+}
+
+void copy_right_half(const NodeView& node, std::string_view key, Node& right) {
+  const int cut = choose_cut(node, key);
+  const std::string_view separator =
+      node.is_leaf() ? separator_between(node.key(cut - 1), node.key(cut)) : node.key(cut);
+  right.reset(node.tree(), node.level(), {separator, node.fences().upper});
+  for (int slot = cut; slot < node.count(); ++slot) {
+    right.insert(slot - cut, node.key(slot), node.payload(slot));
+  }
+}
+
+// Gives the node that covers `key` a new right neighbour, growing the tree above it as needed.
+// `fill` is shown the latched node, and returns the neighbour or none if that is no longer wanted.
+template <typename Fill>
+void add_neighbour(Forest& forest, TreeId tree, std::string_view key, int level, const Fill& fill) {
+  while (const std::optional<Path> path = descend(forest, tree, {key}, level)) {
+    std::size_t parent_needs = 0;
+    {
+      PageChange change(forest);
+      const std::optional<Page> node = upgrade(change, path->node);
+      if (!node) {
+        continue;
+      }
+      const std::optional<NodeView> right = fill(change.node(*node));
+      if (!right) {
+        return;
+      }
+      if (!path->parent) {
+        grow_root(forest, change, *node);
+        change.commit();
+        continue;
+      }
+      const std::optional<Page> parent = upgrade(change, *path->parent);
+      if (!parent) {
+        continue;
+      }
+      const std::string_view separator = right->fences().lower;
+      parent_needs = NodeView::entry_bytes(separator.size(), sizeof(PageId));
+      if (parent_needs <= change.node(*parent).free_bytes()) {
+        const Page added = allocate_page(forest, change);
+        change.set_node(added, *right);
+        change.refence(*node, {change.node(*node).fences().lower, separator});
+        change.insert(*parent, path->slot_in_parent + 1, separator, as_payload(change.id(added)));
+        change.commit();
+        return;
+      }
+    }
+    make_room(forest, tree, key, parent_needs, level + 1);
+  }
+}
+
+struct Size {
+  std::size_t used_bytes;
+  int count;
+};
+
+Size size_of(const pages::ReadGuard& page) {
+  const pages::RacyReads racy;
+  const NodeView node(page.data());
+  return {node.used_bytes(), node.count()};
+}
+
+PageId child_of(const pages::ReadGuard& parent, int slot) {
+  const pages::RacyReads racy;
+  const NodeView node(parent.data());
+  return slot >= 0 && slot < node.count() ? node.child(slot) : PageId{};
+}
+
+// Moves the smaller node's entries into the larger. Returns false if they do not fit.
+bool merge_pair(Forest& forest, PageChange& change, Page parent, int left_slot, Page left,
+                Page right) {
+  const Fences fences{change.node(left).fences().lower, change.node(right).fences().upper};
+  const auto entry_bytes = [&](Page page) {
+    return change.node(page).used_bytes() - NodeView::empty_bytes(change.node(page).fences());
+  };
+  if (NodeView::empty_bytes(fences) + entry_bytes(left) + entry_bytes(right) > kPageBytes) {
+    return false;
+  }
+  const bool keep_left = entry_bytes(left) >= entry_bytes(right);
+  const Page kept = keep_left ? left : right;
+  const Page emptied = keep_left ? right : left;
+  const NodeView source = change.node(emptied);
+  const int first = keep_left ? change.node(left).count() : 0;
+  change.refence(kept, fences);
+  for (int slot = 0; slot < source.count(); ++slot) {
+    change.insert(kept, first + slot, source.key(slot), source.payload(slot));
+  }
+  change.replace(parent, left_slot, as_payload(change.id(kept)));
+  change.remove(parent, left_slot + 1, 1);
+  free_node(forest, change, emptied);
+  return true;
+}
+
+enum class Merge { kDone, kNotNeeded, kRetry };
+
+Merge merge_with_neighbour(Forest& forest, const Path& path, int step) {
+  const Size mine = size_of(path.node);
+  const PageId neighbour_id = child_of(*path.parent, path.slot_in_parent + step);
+  if (!path.node.valid() || !path.parent->valid()) {
+    return Merge::kRetry;
+  }
+  if (mine.used_bytes >= kThinBytes || neighbour_id == PageId{}) {
+    return Merge::kNotNeeded;
+  }
+  const pages::ReadGuard neighbour = forest.pool.read(neighbour_id);
+  if (mine.count > 0 && mine.used_bytes + size_of(neighbour).used_bytes > kMostMergedBytes) {
+    return Merge::kNotNeeded;
+  }
+  PageChange change(forest);
+  const std::optional<Page> parent = upgrade(change, *path.parent);
+  const std::optional<Page> left = upgrade(change, step > 0 ? path.node : neighbour);
+  const std::optional<Page> right = upgrade(change, step > 0 ? neighbour : path.node);
+  if (!parent || !left || !right) {
+    return Merge::kRetry;
+  }
+  const int left_slot = path.slot_in_parent + std::min(step, 0);
+  if (!merge_pair(forest, change, *parent, left_slot, *left, *right)) {
+    return Merge::kNotNeeded;
+  }
+  change.commit();
+  return Merge::kDone;
+}
+
+// Moves an only child into the root.
+Merge shrink_root(Forest& forest, const Path& path) {
+  PageChange change(forest);
+  const std::optional<Page> root = upgrade(change, *path.parent);
+  const std::optional<Page> child = upgrade(change, path.node);
+  if (!root || !child) {
+    return Merge::kRetry;
+  }
+  change.set_node(*root, change.node(*child));
+  free_node(forest, change, *child);
+  change.commit();
+  return Merge::kDone;
+}
+
+Merge merge_once(Forest& forest, TreeId tree, std::string_view key, int level) {
+  const std::optional<Path> path = descend(forest, tree, {key}, level);
+  if (!path || !path->parent) {
+    return Merge::kNotNeeded;
+  }
+  if (path->parent->id() == root_of(tree) && size_of(*path->parent).count == 1) {
+    // A root has one child just before that child splits, too.
+    return size_of(path->node).used_bytes <= kMostMergedBytes ? shrink_root(forest, *path)
+                                                              : Merge::kNotNeeded;
+  }
+  const Merge result = merge_with_neighbour(forest, *path, -1);
+  return result == Merge::kNotNeeded ? merge_with_neighbour(forest, *path, 1) : result;
+}
+
+// Frees the node's children, last first. Leaves are not read.
+void free_children(Forest& forest, PageId id) {
+  while (true) {
+    PageId last{};
+    {
+      const pages::WriteGuard page = forest.pool.write(id);
+      const NodeView node(page.data());
+      if (node.is_leaf() || node.count() == 0) {
+        return;
+      }
+      last = node.level() > 1 ? node.child(node.count() - 1) : PageId{};
+    }
+    if (last != PageId{}) {
+      free_children(forest, last);
+    }
+    PageChange change(forest);
+    const Page page = change.latch(id);
+    const NodeView node = change.node(page);
+    int first = node.count() - 1;
+    while (node.level() == 1 && first > 0 &&
+           in_same_group(node.child(first - 1), node.child(first))) {
+      --first;
+    }
+    for (int slot = first; slot < node.count(); ++slot) {
+      free_page(forest, change, node.child(slot));
+    }
+    change.remove(page, first, node.count() - first);
+    change.commit();
+  }
+}
+
+}  // namespace
+
+void make_room(Forest& forest, TreeId tree, std::string_view key, std::size_t bytes, int level) {
+  PageBuffer buffer;
+  add_neighbour(forest, tree, key, level, [&](const NodeView& node) -> std::optional<NodeView> {
+    if (node.free_bytes() >= bytes) {
+      return std::nullopt;
+    }
+    Node right(buffer.bytes);
+    copy_right_half(node, key, right);
+    return right;
+  });
+}
+
+void append_leaf(Forest& forest, TreeId tree, const NodeView& leaf) {
+  add_neighbour(forest, tree, leaf.fences().lower, 0,
+                [&](const NodeView&) { return std::optional(leaf); });
+}
+
+void merge_if_thin(Forest& forest, TreeId tree, std::string_view key) {
+  // Merging inner nodes gives their children new neighbours, so each success starts at the bottom.
+  int highest_touched = 0;
+  for (int level = 0; level <= highest_touched;) {
+    switch (merge_once(forest, tree, key, level)) {
+      case Merge::kDone:
+        highest_touched = std::max(highest_touched, level + 1);
+        level = 0;
+        break;
+      case Merge::kNotNeeded:
+        ++level;
+        break;
+      case Merge::kRetry:
+        break;
+    }
+  }
+}
+
+TreeId plant(PageChange& change, Page root) {
+  const TreeId tree{raw(change.id(root))};
+  PageBuffer buffer;
+  Node empty(buffer.bytes);
+  empty.reset(tree, 0, {});
+  change.set_node(root, empty);
+  return tree;
+}
+
+void free_below_root(Forest& forest, TreeId tree) {
+  PageChange change(forest);
+  disown(change, change.latch(root_of(tree)));
+  change.commit();
+  free_children(forest, root_of(tree));
+}
+
+}  // namespace baton::tree

@@ -1,0 +1,33 @@
+// Splits, merges and root changes. Each is one PageChange.
+//
+// None waits for a tree page's latch while it holds another: it upgrades its guards, and starts
+// again if that fails. A root never moves, so it grows by handing its contents to a new child.
+#pragma once
+
+#include <cstddef>
+#include <string_view>
+
+#include "tree/forest.h"
+#include "tree/node.h"
+#include "tree/page_change.h"
+
+namespace baton::tree {
+
+// Splits the node that covers `key` if it has less than `bytes` free. The caller holds no latch,
+// and checks again afterwards.
+void make_room(Forest& forest, TreeId tree, std::string_view key, std::size_t bytes, int level = 0);
+
+// Merges the leaf that covers `key` with a neighbour if it is thin, and so on up the tree.
+void merge_if_thin(Forest& forest, TreeId tree, std::string_view key);
+
+// Adds a filled leaf after the last one. Its lower fence must lie above every key in the tree.
+void append_leaf(Forest& forest, TreeId tree, const NodeView& leaf);
+
+// Makes the page the root of an empty tree.
+TreeId plant(PageChange& change, PageChange::Page root);
+
+// Frees every page of a tree that nothing can reach any more, except its root. After a crash it
+// can be run again, and meanwhile descents find no such tree.
+void free_below_root(Forest& forest, TreeId tree);
+
+}  // namespace baton::tree

@@ -1,0 +1,67 @@
+#include "tree/version.h"
+
+#include "base/bytes.h"
+
+namespace baton::tree {
+namespace {
+
+enum Part : std::uint8_t { kTombstone = 1, kReplaced = 2, kAnchor = 4 };
+
+}  // namespace
+
+Anchor Anchor::next(const Link& self) const {
+  Anchor next{.ordinal = ordinal + 1, .links = links};
+  std::size_t level = 0;
+  for (std::uint64_t stride = 1; ordinal % stride == 0; stride *= kFanOut, ++level) {
+    next.links.resize(std::max(next.links.size(), level + 1));
+    next.links[level] = self;
+  }
+  return next;
+}
+
+void Version::encode(std::string& out) const {
+  ByteWriter to(out);
+  to.fixed<std::uint8_t>((may_leave_tombstone ? kTombstone : 0) | (replaced ? kReplaced : 0) |
+                         (anchor ? kAnchor : 0));
+  to.varint(writer).varint(tree).sized(key);
+  if (replaced) {
+    to.varint(replaced->writer).varint(replaced->statement);
+    to.fixed(replaced->packed_flags()).varint(replaced->previous);
+  }
+  if (anchor) {
+    to.varint(anchor->ordinal).varint(anchor->links.size());
+    for (const Anchor::Link& link : anchor->links) {
+      to.varint(link.address).varint(link.creator);
+    }
+  }
+  to.bytes(delta);
+}
+
+Version Version::decode(std::string_view bytes) {
+  ByteReader from(bytes);
+  const auto parts = from.fixed<std::uint8_t>();
+  Version version;
+  version.writer = from.varint<TxnId>();
+  version.tree = from.varint<TreeId>();
+  version.key = from.sized();
+  version.may_leave_tombstone = (parts & kTombstone) != 0;
+  if ((parts & kReplaced) != 0) {
+    Stamp& stamp = version.replaced.emplace();
+    stamp.writer = from.varint<TxnId>();
+    stamp.statement = from.varint<std::uint32_t>();
+    stamp.unpack_flags(from.fixed<std::uint8_t>());
+    stamp.previous = from.varint<VersionAddress>();
+  }
+  if ((parts & kAnchor) != 0) {
+    Anchor& anchor = version.anchor.emplace();
+    anchor.ordinal = from.varint();
+    anchor.links.resize(from.varint());
+    for (Anchor::Link& link : anchor.links) {
+      link = {from.varint<VersionAddress>(), from.varint<TxnId>()};
+    }
+  }
+  version.delta = from.rest();
+  return version;
+}
+
+}  // namespace baton::tree

@@ -1,0 +1,48 @@
+// One record of the version store: what a change replaced. It serves three readers. Old snapshots
+// rebuild the earlier value from it, rollback undoes the change with it, and cleanup finds
+// tombstones through it.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "tree/stamp.h"
+
+namespace baton::tree {
+
+// Every sixteenth version of a chain is an anchor: it holds the whole value, so a reader can jump
+// straight to it. Link n leads to the nearest earlier anchor whose ordinal divides by 8^n.
+struct Anchor {
+  struct Link {
+    VersionAddress address;
+    TxnId creator;  // Of the version that the linked anchor holds.
+  };
+  static constexpr int kSpacing = 16;
+  static constexpr int kFanOut = 8;
+
+  std::uint64_t ordinal = 1;
+  absl::InlinedVector<Link, 8> links;
+
+  // The anchor that comes after this one, which is stored at `self`.
+  Anchor next(const Link& self) const;
+};
+
+struct Version {
+  TxnId writer;  // Made the change, and so is the replaced version's deleter.
+  TreeId tree;
+  std::string_view key;
+  bool may_leave_tombstone = false;  // The change made one, or undoing it would.
+  std::optional<Stamp> replaced;     // None if the key was new.
+  std::optional<Anchor> anchor;
+  std::string_view delta;  // From the newer value to the replaced one.
+
+  void encode(std::string& out) const;
+  // The result points into `bytes`.
+  static Version decode(std::string_view bytes);
+};
+
+}  // namespace baton::tree

@@ -1,0 +1,139 @@
+#include "tree/version_store.h"
+
+#include <algorithm>
+
+#include "base/bytes.h"
+
+namespace baton::tree {
+namespace {
+
+using pages::kPageBytes;
+
+// A page is its summary, then versions, each after its length.
+using Length = std::uint16_t;
+constexpr std::size_t kSummaryOffset = pages::kPageHeaderBytes;
+constexpr std::size_t kFirstOffset = kSummaryOffset + sizeof(VersionPageSummary);
+
+PageId page_id(VersionPageNumber number) { return PageId{raw(pages::kFirstVersionPage) + number}; }
+
+std::size_t offset_of(VersionAddress address) { return raw(address) % kPageBytes; }
+
+VersionPageSummary summary_of(const char* page) {
+  return load<VersionPageSummary>(page + kSummaryOffset);
+}
+
+// Calls `copy` with the page's bytes until it has seen them unchanged.
+template <typename Copy>
+void read_consistently(pages::BufferPool& pool, VersionPageNumber number, const Copy& copy) {
+  while (true) {
+    const pages::ReadGuard page = pool.read(page_id(number));
+    const pages::RacyReads racy;
+    copy(page.data());
+    if (page.valid()) {
+      return;
+    }
+  }
+}
+
+}  // namespace
+
+VersionStore::Reservation VersionStore::reserve(unsigned lane_number, std::size_t version_bytes) {
+  Lane& lane = lanes_[lane_number % kLanes];
+  std::unique_lock lock(lane.mutex);
+  const std::size_t bytes = sizeof(Length) + version_bytes;
+  if (!lane.page || lane.used_bytes + bytes > kPageBytes) {
+    lane.page = end_++;
+    lane.used_bytes = kFirstOffset;
+  }
+  const VersionAddress address{*lane.page * kPageBytes + lane.used_bytes};
+  lane.used_bytes += bytes;
+  return {std::move(lock), latch(address), address};
+}
+
+// Has an effect only in replay, which has one thread: a primary's end is past all of its pages.
+void VersionStore::extend_to(VersionPageNumber end) {
+  if (end_ < end) {
+    end_ = end;
+  }
+}
+
+pages::WriteGuard VersionStore::latch(VersionAddress address) {
+  const VersionPageNumber number = page_number_of(address);
+  if (offset_of(address) != kFirstOffset) {
+    return pool_.write(page_id(number));
+  }
+  extend_to(number + 1);
+  return pool_.create(page_id(number));
+}
+
+void VersionStore::put(pages::WriteGuard& page, VersionAddress address, const Version& version,
+                       std::string_view encoded) {
+  char* at = page.data() + offset_of(address);
+  store(at, static_cast<Length>(encoded.size()));
+  const char* end = std::ranges::copy(encoded, at + sizeof(Length)).out;
+
+  VersionPageSummary summary = summary_of(page.data());
+  summary.newest_writer = std::max(summary.newest_writer, version.writer);
+  summary.used_bytes = end - page.data();
+  summary.tombstones += version.may_leave_tombstone ? 1 : 0;
+  store(page.data() + kSummaryOffset, summary);
+}
+
+std::optional<Version> VersionStore::read(VersionAddress address, std::string& buffer,
+                                          Source source) const {
+  const VersionPageNumber number = page_number_of(address);
+  if (number < begin_ || (source == Source::kMemory && !pool_.read_if_cached(page_id(number)))) {
+    return std::nullopt;
+  }
+  read_consistently(pool_, number, [&](const char* page) {
+    const char* at = page + offset_of(address);
+    buffer.assign(at + sizeof(Length), load<Length>(at) % kPageBytes);
+  });
+  return buffer.empty() ? std::nullopt : std::optional(Version::decode(buffer));
+}
+
+VersionPageSummary VersionStore::summary(VersionPageNumber number) const {
+  VersionPageSummary summary;
+  read_consistently(pool_, number, [&](const char* page) { summary = summary_of(page); });
+  return summary;
+}
+
+VersionPage VersionStore::read_page(VersionPageNumber number) const {
+  VersionPage copy{.bytes = std::vector<char>(kPageBytes)};
+  char* bytes = copy.bytes.data();
+  read_consistently(pool_, number, [&](const char* page) { std::copy_n(page, kPageBytes, bytes); });
+  for (std::size_t at = kFirstOffset; at < summary_of(bytes).used_bytes;) {
+    const std::string_view version(bytes + at + sizeof(Length), load<Length>(bytes + at));
+    // Recovery can rebuild just the end of a page that had already been dropped.
+    if (version.empty()) {
+      break;
+    }
+    copy.items.push_back({VersionAddress{number * kPageBytes + at}, version});
+    at += sizeof(Length) + version.size();
+  }
+  return copy;
+}
+
+void VersionStore::prefetch(VersionPageNumber number) const { pool_.prefetch(page_id(number)); }
+
+VersionPageNumber VersionStore::close_pages(TxnId floor) {
+  VersionPageNumber first_open = end_;
+  for (Lane& lane : lanes_) {
+    const std::scoped_lock lock(lane.mutex);
+    if (lane.page && summary(*lane.page).newest_writer < floor) {
+      lane.page.reset();
+    }
+    first_open = std::min(first_open, lane.page.value_or(first_open));
+  }
+  return first_open;
+}
+
+void VersionStore::drop_before(VersionPageNumber number) {
+  if (number > begin_) {
+    begin_ = number;
+    extend_to(number);
+    pool_.drop_versions_before(page_id(number));
+  }
+}
+
+}  // namespace baton::tree

@@ -1,0 +1,98 @@
+// The append-only store of replaced versions. Thread-safe.
+//
+// Writers append through lanes, each with an open page of its own, so they do not contend. Pages
+// are numbered in the order that they were opened, and are dropped in that order. A number whose
+// first record was lost in a crash is an empty page.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/spin_lock.h"
+#include "pages/buffer_pool.h"
+#include "runtime/sync.h"
+#include "tree/version.h"
+
+namespace baton::tree {
+
+// Counts version pages from zero.
+using VersionPageNumber = std::uint64_t;
+
+constexpr VersionPageNumber page_number_of(VersionAddress address) {
+  return raw(address) / pages::kPageBytes;
+}
+
+struct VersionPageSummary {
+  TxnId newest_writer{};
+  std::uint16_t used_bytes = 0;
+  std::uint16_t tombstones = 0;  // Versions with may_leave_tombstone.
+};
+
+// A private copy of a page's versions, oldest first.
+struct VersionPage {
+  struct Item {
+    VersionAddress address;
+    std::string_view bytes;
+  };
+  std::vector<char> bytes;
+  std::vector<Item> items;
+};
+
+class VersionStore {
+ public:
+  static constexpr unsigned kLanes = 32;
+
+  // Room for one version. The lane stays locked and its page latched until this is destroyed.
+  struct Reservation {
+    std::unique_lock<runtime::Mutex> lane;
+    pages::WriteGuard page;
+    VersionAddress address;
+  };
+
+  VersionStore(pages::BufferPool& pool, VersionPageNumber begin, VersionPageNumber end)
+      : pool_(pool), begin_(begin), end_(end) {}
+
+  VersionPageNumber begin() const { return begin_; }
+  VersionPageNumber end() const { return end_; }
+
+  // A lane's addresses only rise.
+  Reservation reserve(unsigned lane, std::size_t version_bytes);
+  // For replay, where the primary has chosen the address.
+  pages::WriteGuard latch(VersionAddress address);
+  static void put(pages::WriteGuard& page, VersionAddress address, const Version& version,
+                  std::string_view encoded);
+
+  // The result points into `buffer`. None if the version was dropped, or would need the disk.
+  enum class Source : bool { kMemory, kAnywhere };
+  std::optional<Version> read(VersionAddress address, std::string& buffer,
+                              Source source = Source::kAnywhere) const;
+  VersionPageSummary summary(VersionPageNumber number) const;
+  VersionPage read_page(VersionPageNumber number) const;
+  void prefetch(VersionPageNumber number) const;
+
+  // Closes the open pages whose writers are all below `floor`. Returns a number below which no
+  // page will be appended to.
+  VersionPageNumber close_pages(TxnId floor);
+  void drop_before(VersionPageNumber number);
+
+ private:
+  struct alignas(kCacheLineBytes) Lane {
+    runtime::Mutex mutex;
+    std::optional<VersionPageNumber> page;
+    std::size_t used_bytes = 0;
+  };
+
+  void extend_to(VersionPageNumber end);
+
+  pages::BufferPool& pool_;
+  std::atomic<VersionPageNumber> begin_;
+  std::atomic<VersionPageNumber> end_;
+  std::array<Lane, kLanes> lanes_;
+};
+
+}  // namespace baton::tree

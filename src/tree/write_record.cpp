@@ -1,0 +1,77 @@
+#include "tree/write_record.h"
+
+#include "base/bytes.h"
+#include "base/check.h"
+#include "tree/delta.h"
+#include "tree/node.h"
+
+namespace baton::tree {
+
+void WriteRecord::encode(std::string& out) const {
+  ByteWriter(out)
+      .varint(leaf)
+      .varint(slot)
+      .varint(address)
+      .varint(stamp.statement)
+      .fixed(stamp.packed_flags())
+      .sized(encoded_version)
+      .bytes(change);
+}
+
+WriteRecord WriteRecord::decode(std::string_view payload) {
+  ByteReader from(payload);
+  const auto leaf = from.varint<PageId>();
+  const auto slot = from.varint<int>();
+  const auto address = from.varint<VersionAddress>();
+  Stamp stamp{.statement = from.varint<std::uint32_t>()};
+  stamp.unpack_flags(from.fixed<std::uint8_t>());
+  const std::string_view encoded = from.sized();
+  WriteRecord record{leaf, slot, address, stamp, Version::decode(encoded), encoded, from.rest()};
+  record.stamp.writer = record.version.writer;
+  record.stamp.previous = record.version.replaced ? address : VersionAddress{};
+  return record;
+}
+
+PageId WriteRecord::leaf_of(std::string_view payload) { return ByteReader(payload).varint<PageId>(); }
+
+void WriteRecord::apply_to_leaf(Forest& forest, pages::WriteGuard& page) const {
+  thread_local std::string payload;
+  Node node(page.data());
+  if (!version.replaced || version.replaced->deleted()) {
+    forest.dead_ranges.cut(version.tree, version.key);
+  }
+  if (!version.replaced) {
+    make_payload(stamp, change, payload);
+    node.insert(slot, version.key, payload);
+    return;
+  }
+  CHECK(node.holds(slot, version.key), "page {} lacks the entry that a record changes", raw(leaf));
+  const std::string_view delta = change.empty() ? version.delta : change;
+  const std::string_view old_value = value_of(node.payload(slot));
+  if (is_reversible(delta)) {
+    stamp.write(node.payload_data(slot));
+    apply_reversible_delta(delta, node.payload_data(slot) + Stamp::kBytes, old_value.size());
+    return;
+  }
+  std::string value(old_value);
+  apply_delta(delta, value);
+  make_payload(stamp, value, payload);
+  node.replace(slot, payload);
+}
+
+void WriteRecord::replay(Forest& forest, Lsn position) const {
+  if (page_number_of(address) >= forest.versions.begin()) {
+    pages::WriteGuard page = forest.versions.latch(address);
+    if (page.lsn() < position) {
+      VersionStore::put(page, address, version, encoded_version);
+      page.mark_changed(position);
+    }
+  }
+  pages::WriteGuard page = forest.pool.write(leaf);
+  if (page.lsn() < position) {
+    apply_to_leaf(forest, page);
+    page.mark_changed(position);
+  }
+}
+
+}  // namespace baton::tree

@@ -1,0 +1,35 @@
+// The record of one versioned change: a version for the version store, and the leaf's new entry.
+// Each of the two pages can be redone without the other.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "log/record.h"
+#include "tree/forest.h"
+#include "tree/version.h"
+
+namespace baton::tree {
+
+struct WriteRecord {
+  PageId leaf;
+  int slot = 0;
+  VersionAddress address;
+  Stamp stamp;
+  Version version;
+  std::string_view encoded_version;
+  // The value of a new key. Otherwise the delta to the new value, or empty if the version's own
+  // delta leads there too.
+  std::string_view change;
+
+  void encode(std::string& out) const;
+  static WriteRecord decode(std::string_view payload);
+
+  void apply_to_leaf(Forest& forest, pages::WriteGuard& page) const;
+
+  // The version is in place before the leaf that points to it.
+  void replay(Forest& forest, Lsn position) const;
+  static PageId leaf_of(std::string_view payload);
+};
+
+}  // namespace baton::tree
