@@ -39,6 +39,8 @@ foreach(layer IN LISTS BATON_LAYERS)
   add_subdirectory(src/${layer})
 endforeach()
 
+add_subdirectory(bench)
+
 include(CTest)
 if(BUILD_TESTING)
   add_subdirectory(tests)

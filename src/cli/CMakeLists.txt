@@ -1,1 +1,14 @@
-baton_layer(cli baton_server)
+find_package(CLI11 REQUIRED)
+pkg_check_modules(libpq REQUIRED IMPORTED_TARGET GLOBAL libpq)
+
+baton_layer(cli baton_server CLI11::CLI11 PkgConfig::libpq)
+target_compile_definitions(baton_cli PRIVATE BATON_VERSION="${PROJECT_VERSION}")
+
+add_executable(baton main.cpp)
+if(NOT BATON_SANITIZE)
+  # It replaces malloc by being linked first. The sanitizers bring their own.
+  find_package(mimalloc REQUIRED)
+  target_link_libraries(baton PRIVATE mimalloc)
+endif()
+target_link_libraries(baton PRIVATE baton_cli)
+install(TARGETS baton)

@@ -1,0 +1,183 @@
+#include "cli/client/connection.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
+#include <libpq-fe.h>
+
+#include <utility>
+
+namespace baton::cli {
+namespace {
+
+constexpr const char* kConnectionFailure = "08006";
+constexpr const char* kBeginSnapshot = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
+
+using Result = std::unique_ptr<PGresult, decltype(&PQclear)>;
+using Settings = std::vector<std::pair<const char*, const char*>>;
+
+[[noreturn]] void fail(const PGconn* connection, const PGresult* result = nullptr) {
+  const char* state = PQresultErrorField(result, PG_DIAG_SQLSTATE);
+  std::string message = PQerrorMessage(connection);
+  absl::StripTrailingAsciiWhitespace(&message);
+  throw ClientError(state != nullptr ? state : kConnectionFailure, message);
+}
+
+Result expect(const PGconn* connection, PGresult* raw, ExecStatusType wanted) {
+  Result result(raw, PQclear);
+  const ExecStatusType status = PQresultStatus(raw);
+  if (status != wanted && (wanted != PGRES_TUPLES_OK || status != PGRES_COMMAND_OK)) {
+    fail(connection, raw);
+  }
+  return result;
+}
+
+// Later settings win, so the user's string overrides our defaults and `overrides` override both.
+PGconn* connect(const std::string& conninfo, const Settings& overrides) {
+  Settings settings = {{"fallback_application_name", "baton"},
+                       {"connect_timeout", "30"},
+                       {"keepalives_idle", "10"},
+                       {"keepalives_interval", "5"},
+                       {"keepalives_count", "4"},
+                       {"dbname", conninfo.c_str()},
+                       {"client_encoding", "UTF8"}};
+  settings.insert(settings.end(), overrides.begin(), overrides.end());
+  settings.emplace_back(nullptr, nullptr);
+  std::vector<const char*> keys;
+  std::vector<const char*> values;
+  for (const auto& [key, value] : settings) {
+    keys.push_back(key);
+    values.push_back(value);
+  }
+  std::unique_ptr<PGconn, decltype(&PQfinish)> connection(
+      PQconnectdbParams(keys.data(), values.data(), /*expand_dbname=*/1), PQfinish);
+  if (PQstatus(connection.get()) != CONNECTION_OK) {
+    fail(connection.get());
+  }
+  return connection.release();
+}
+
+}  // namespace
+
+bool ClientError::blames_node() const {
+  // Connection exceptions, recovery conflicts, lack of resources, and shutdowns.
+  return sqlstate.starts_with("08") || sqlstate.starts_with("40") || sqlstate.starts_with("53") ||
+         sqlstate.starts_with("57P");
+}
+
+Connection::Connection(const std::string& conninfo)
+    : connection_(connect(conninfo, {}), PQfinish) {}
+
+Connection::Connection(const std::string& conninfo, const Address& address)
+    : connection_(connect(conninfo, {{"host", address.host.c_str()},
+                                     {"port", address.port.c_str()},
+                                     {"target_session_attrs", "any"}}),
+                  PQfinish) {}
+
+std::vector<Row> Connection::query(const std::string& sql) {
+  PGconn* connection = connection_.get();
+  const Result result = expect(connection, PQexec(connection, sql.c_str()), PGRES_TUPLES_OK);
+  std::vector<Row> rows(PQntuples(result.get()));
+  for (int row = 0; row < std::ssize(rows); ++row) {
+    for (int column = 0; column < PQnfields(result.get()); ++column) {
+      rows[row].emplace_back(PQgetvalue(result.get(), row, column));
+    }
+  }
+  return rows;
+}
+
+Row Connection::query_row(const std::string& sql) {
+  std::vector<Row> rows = query(sql);
+  if (rows.empty()) {
+    throw std::runtime_error(fmt::format("no row came back from: {}", sql));
+  }
+  return std::move(rows.front());
+}
+
+std::uint64_t Connection::copy_out(const std::string& sql,
+                                   absl::FunctionRef<void(std::string_view)> consume) {
+  PGconn* connection = connection_.get();
+  expect(connection, PQexec(connection, sql.c_str()), PGRES_COPY_OUT);
+  char* row = nullptr;
+  int size = 0;
+  while ((size = PQgetCopyData(connection, &row, /*async=*/0)) >= 0) {
+    const absl::Cleanup release = [row] { PQfreemem(row); };
+    consume({row, static_cast<std::size_t>(size)});
+  }
+  if (size != -1) {
+    fail(connection);
+  }
+  return finish_copy();
+}
+
+std::uint64_t Connection::copy_in(const std::string& sql,
+                                  absl::FunctionRef<std::string_view()> produce) {
+  PGconn* connection = connection_.get();
+  expect(connection, PQexec(connection, sql.c_str()), PGRES_COPY_IN);
+  for (std::string_view chunk = produce(); !chunk.empty(); chunk = produce()) {
+    if (PQputCopyData(connection, chunk.data(), static_cast<int>(chunk.size())) != 1) {
+      fail(connection);
+    }
+  }
+  if (PQputCopyEnd(connection, nullptr) != 1) {
+    fail(connection);
+  }
+  return finish_copy();
+}
+
+std::uint64_t Connection::finish_copy() {
+  PGconn* connection = connection_.get();
+  const Result result = expect(connection, PQgetResult(connection), PGRES_COMMAND_OK);
+  // The command's tag can arrive before its commit, whose failure would follow as another result.
+  while (PGresult* next = PQgetResult(connection)) {
+    expect(connection, next, PGRES_COMMAND_OK);
+  }
+  return std::stoull(PQcmdTuples(result.get()));
+}
+
+std::string Connection::begin_and_export_snapshot() {
+  query(kBeginSnapshot);
+  return query_row("SELECT pg_catalog.pg_export_snapshot()").at(0);
+}
+
+void Connection::begin_in_snapshot(const std::string& token) {
+  query(kBeginSnapshot);
+  query("SET TRANSACTION SNAPSHOT " + quote_literal(token));
+}
+
+Address Connection::address() const {
+  return {PQhost(connection_.get()), PQport(connection_.get())};
+}
+
+std::vector<Address> Connection::listed_addresses() const {
+  const std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> options(
+      PQconninfo(connection_.get()), PQconninfoFree);
+  const auto list = [&](std::string_view keyword) -> std::vector<std::string> {
+    for (const PQconninfoOption* option = options.get(); option->keyword != nullptr; ++option) {
+      if (option->keyword == keyword && option->val != nullptr) {
+        return absl::StrSplit(option->val, ',');
+      }
+    }
+    return {""};
+  };
+  const std::vector<std::string> hosts = list("host");
+  const std::vector<std::string> ports = list("port");
+  std::vector<Address> addresses;
+  for (std::size_t i = 0; i < hosts.size(); ++i) {
+    const std::string& port = ports.size() == 1 ? ports[0] : ports.at(i);
+    addresses.push_back({hosts[i], port.empty() ? "5432" : port});
+  }
+  return addresses;
+}
+
+std::string quote_identifier(std::string_view name) {
+  return '"' + absl::StrReplaceAll(std::string(name), {{"\"", "\"\""}}) + '"';
+}
+
+std::string quote_literal(std::string_view text) {
+  return '\'' + absl::StrReplaceAll(std::string(text), {{"'", "''"}}) + '\'';
+}
+
+}  // namespace baton::cli

@@ -1,0 +1,77 @@
+// A blocking libpq connection whose failures are exceptions. One thread uses it at a time.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <memory>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <vector>
+
+struct pg_conn;
+
+namespace baton::cli {
+
+// The server refused something, or could not be reached.
+class ClientError : public std::runtime_error {
+ public:
+  ClientError(std::string code, const std::string& message)
+      : std::runtime_error(message), sqlstate(std::move(code)) {}
+
+  // The node went away or gave up on this session, so another node might succeed.
+  bool blames_node() const;
+
+  std::string sqlstate;  // 08006 when no answer came from the server.
+};
+
+struct Address {
+  std::string host;
+  std::string port;
+
+  bool operator==(const Address&) const = default;
+  std::string text() const { return host + ":" + port; }
+};
+
+using Row = std::vector<std::string>;  // In text form; NULL is empty.
+
+class Connection {
+ public:
+  // `conninfo` is a libpq connection string, a URI or a database name. The PG* environment
+  // variables fill in what it leaves out.
+  explicit Connection(const std::string& conninfo);
+  // The same, but to this address whatever hosts `conninfo` names.
+  Connection(const std::string& conninfo, const Address& address);
+
+  // Runs one or more statements, and returns the rows of the last.
+  std::vector<Row> query(const std::string& sql);
+  // The first row of a query that must have one.
+  Row query_row(const std::string& sql);
+
+  // Runs COPY ... TO STDOUT, passes each row to `consume`, and returns the server's row count.
+  std::uint64_t copy_out(const std::string& sql, absl::FunctionRef<void(std::string_view)> consume);
+
+  // Runs COPY ... FROM STDIN with what `produce` returns until that is empty, and returns the
+  // server's row count. If `produce` throws, nothing is loaded and the connection is unusable.
+  std::uint64_t copy_in(const std::string& sql, absl::FunctionRef<std::string_view()> produce);
+
+  // Starts a read-only transaction, and returns a token that others can import while it lasts.
+  std::string begin_and_export_snapshot();
+  void begin_in_snapshot(const std::string& token);
+
+  Address address() const;
+  // Every address that the connection string named, connected or not.
+  std::vector<Address> listed_addresses() const;
+
+ private:
+  std::uint64_t finish_copy();
+
+  std::unique_ptr<pg_conn, void (*)(pg_conn*)> connection_;
+};
+
+std::string quote_identifier(std::string_view name);
+// For sessions with standard_conforming_strings on.
+std::string quote_literal(std::string_view text);
+
+}  // namespace baton::cli

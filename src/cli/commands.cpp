@@ -1,0 +1,197 @@
+#include "cli/commands.h"
+
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <iostream>
+#include <memory>
+
+#include "base/error.h"
+#include "cli/dump/dump.h"
+#include "cli/dump/restore.h"
+#include "cli/status.h"
+#include "cli/up/cluster_folder.h"
+#include "cli/up/up.h"
+#include "pgwire/scram.h"
+#include "server/admin.h"
+#include "server/node.h"
+
+namespace baton::cli {
+namespace {
+
+constexpr int kFailure = 1;
+constexpr int kBadArguments = 2;
+constexpr int kMostJobs = 1024;
+constexpr int kMostReplicas = 2000;
+
+// A running cluster, named by the folder of `baton up` or by the settings of any one node.
+struct ClusterChoice {
+  std::string folder;
+  std::string config_file;
+
+  void add_to(CLI::App& command) {
+    CLI::App& group = *command.add_option_group("Cluster");
+    group.add_option("--dir", folder, "The folder of a cluster made by `baton up`");
+    group.add_option("--config", config_file, "The settings of any node of the cluster");
+    group.require_option(1);
+  }
+
+  server::Config any_node() const {
+    return folder.empty() ? server::read_config(config_file)
+                          : ClusterFolder(folder).read_configs().front();
+  }
+
+  std::vector<cluster::NodeStatus> query() const {
+    if (!folder.empty()) {
+      return query_nodes(ClusterFolder(folder).read_configs());
+    }
+    const server::Config config = any_node();
+    return config.cluster ? server::query_cluster(config) : query_nodes({config});
+  }
+};
+
+CLI::Validator size_in_bytes() {
+  const auto convert = [](std::string& text) -> std::string {
+    const std::optional<std::uint64_t> bytes = server::parse_size(text);
+    if (!bytes) {
+      return fmt::format("{} is not a size such as 512MB or 4GB", text);
+    }
+    text = std::to_string(*bytes);
+    return "";
+  };
+  return {convert, "SIZE"};
+}
+
+template <typename Options>
+void add_dump_options(CLI::App& command, Options& options) {
+  command.add_option("-d,--dbname", options.conninfo,
+                     "A libpq connection string; the PG* environment variables fill in the rest");
+  command.add_option("-f,--folder", options.folder, "The dump's folder")->required();
+  command.add_option("-j,--jobs", options.jobs, "How many sessions work at once")
+      ->check(CLI::Range(1, kMostJobs))
+      ->capture_default_str();
+}
+
+void add_up(CLI::App& app) {
+  auto options = std::make_shared<UpOptions>();
+  CLI::App& up_command =
+      *app.add_subcommand("up", "Run etcd, a primary and its replicas on this machine");
+  up_command.add_option("--dir", options->folder, "Where the cluster is kept")->required();
+  up_command.add_option("--replicas", options->replicas, "How many (2); 0 is a standalone node")
+      ->check(CLI::Range(0, kMostReplicas));
+  up_command.add_option("--port", options->port, "Node i takes SQL on this port plus i (5432)")
+      ->check(CLI::Range(1, 65535));
+  up_command.add_option("--memory", options->memory_bytes, "Each node's memory budget (1GB)")
+      ->transform(size_in_bytes());
+  up_command.add_option("--replica-memory", options->replica_memory_bytes, "Another for replicas")
+      ->transform(size_in_bytes());
+  up_command.add_option("--primary-cores", options->primary_cores, "Node 0's cores, such as 0-7");
+  up_command.add_option("--replica-cores", options->replica_cores, "Cores that the others share");
+  up_command.add_option("--replica-workers", options->replica_workers,
+                        "Session threads of each replica (its share of the cores)");
+  up_command.callback([options] { up(*options); });
+}
+
+void add_serve(CLI::App& app) {
+  auto file = std::make_shared<std::string>();
+  CLI::App& command = *app.add_subcommand("serve", "Run one node");
+  command.add_option("--config", *file, "The node's TOML file")->required();
+  command.callback([file] { server::run_node(server::read_config(*file)); });
+}
+
+void add_status(CLI::App& app) {
+  auto choice = std::make_shared<ClusterChoice>();
+  CLI::App& command = *app.add_subcommand("status", "Show each node's role and positions");
+  choice->add_to(command);
+  auto json = std::make_shared<bool>(false);
+  command.add_flag("--json", *json, "Print JSON");
+  command.callback([choice, json] {
+    const std::vector<cluster::NodeStatus> nodes = choice->query();
+    fmt::print("{}", *json ? status_as_json(nodes) : status_as_text(nodes));
+  });
+}
+
+void add_dump(CLI::App& app) {
+  auto options = std::make_shared<DumpOptions>();
+  CLI::App& command = *app.add_subcommand("dump", "Copy one snapshot of the database to a folder");
+  add_dump_options(command, *options);
+  command.add_option("--part-rows", options->part_rows, "Split tables into ranges of about this")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+  command.add_flag("!--no-discover", options->discover, "Do not look for replicas to read from");
+  command.callback([options] { dump(*options); });
+}
+
+void add_restore(CLI::App& app) {
+  auto options = std::make_shared<RestoreOptions>();
+  CLI::App& command = *app.add_subcommand("restore", "Check a dump, then load it");
+  add_dump_options(command, *options);
+  command.add_flag("--check", options->check_only, "Only check it, with no database");
+  command.callback([options] { restore(*options); });
+}
+
+void add_switchover(CLI::App& app) {
+  auto choice = std::make_shared<ClusterChoice>();
+  auto target = std::make_shared<std::string>();
+  CLI::App& command = *app.add_subcommand("switchover", "Make a synchronous replica the primary");
+  choice->add_to(command);
+  command.add_option("--to", *target, "Which one (either)");
+  command.callback([choice, target] {
+    fmt::print("{} is the primary\n", server::switchover(choice->any_node(), *target));
+  });
+}
+
+void add_recover(CLI::App& app) {
+  auto choice = std::make_shared<ClusterChoice>();
+  auto vouched = std::make_shared<std::vector<std::string>>();
+  CLI::App& command =
+      *app.add_subcommand("recover", "Open a cluster that cannot prove it has every saved commit");
+  choice->add_to(command);
+  command
+      .add_option("--trust", *vouched,
+                  "Running voters whose disks you vouch for; commits that they all lack are lost")
+      ->delimiter(',')
+      ->required();
+  command.callback([choice, vouched] {
+    fmt::print("{} is the primary\n", server::recover(choice->any_node(), *vouched));
+  });
+}
+
+void add_verifier(CLI::App& app) {
+  app.add_subcommand("verifier", "Turn the password on standard input into a password_verifier")
+      ->callback([] {
+        std::string password;
+        if (!std::getline(std::cin, password) || password.empty()) {
+          throw std::runtime_error("expected a password on standard input");
+        }
+        fmt::print("{}\n", pgwire::make_verifier(password));
+      });
+}
+
+}  // namespace
+
+int run_command_line(int argc, char** argv) {
+  CLI::App app("A multi-version transactional store that speaks the PostgreSQL protocol", "baton");
+  app.set_version_flag("--version", "baton " BATON_VERSION);
+  app.require_subcommand(1);
+  for (const auto add : {add_up, add_serve, add_status, add_dump, add_restore, add_switchover,
+                         add_recover, add_verifier}) {
+    add(app);
+  }
+  try {
+    app.parse(argc, argv);
+    return 0;
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kBadArguments;
+  } catch (const SqlError& error) {
+    fmt::print(stderr, "baton: {}\n", error.message);
+    for (const std::string& more : {error.detail, error.hint}) {
+      fmt::print(stderr, "{}{}", more, more.empty() ? "" : "\n");
+    }
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "baton: {}\n", error.what());
+  }
+  return kFailure;
+}
+
+}  // namespace baton::cli

@@ -1,0 +1,275 @@
+#include "cli/dump/definitions.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <map>
+#include <set>
+#include <stdexcept>
+
+namespace baton::cli {
+namespace {
+
+using Oid = std::uint64_t;
+
+Oid to_oid(const std::string& text) { return std::stoull(text); }
+
+struct Column {
+  std::string name;
+  std::string type;
+  bool not_null = false;
+  std::string identity;  // pg_attribute.attidentity: "a", "d" or empty.
+  bool generated = false;
+  std::string expression;         // Its default, or what generates it.
+  std::string identity_sequence;  // The options of its identity.
+};
+
+struct Table {
+  std::string name;
+  std::map<int, Column> columns;  // By attribute number.
+  std::vector<int> key;
+  std::vector<std::string> constraints;  // Those that go inside CREATE TABLE.
+  std::vector<std::string> indexes;
+};
+
+std::string column_definition(const Column& column) {
+  std::string text = column.name + " " + column.type;
+  if (!column.identity.empty()) {
+    text += fmt::format(" GENERATED {} AS IDENTITY ({})",
+                        column.identity == "a" ? "ALWAYS" : "BY DEFAULT", column.identity_sequence);
+  } else if (column.generated) {
+    text += fmt::format(" GENERATED ALWAYS AS ({}) STORED", column.expression);
+  } else if (!column.expression.empty()) {
+    text += fmt::format(" DEFAULT ({})", column.expression);
+  }
+  return column.not_null ? text + " NOT NULL" : text;
+}
+
+std::string create_table(const Table& table) {
+  std::vector<std::string> elements;
+  elements.reserve(table.columns.size() + table.constraints.size());
+  for (const auto& [number, column] : table.columns) {
+    elements.push_back(column_definition(column));
+  }
+  elements.insert(elements.end(), table.constraints.begin(), table.constraints.end());
+  return fmt::format("CREATE TABLE {} ({})", table.name, fmt::join(elements, ", "));
+}
+
+TableToDump describe_rows(const Table& table) {
+  std::vector<std::string> stored;
+  for (const auto& [number, column] : table.columns) {
+    if (!column.generated) {
+      stored.push_back(column.name);
+    }
+  }
+  TableToDump result{.name = table.name, .columns = fmt::format("{}", fmt::join(stored, ", "))};
+  if (!table.key.empty()) {
+    const Column& first = table.columns.at(table.key.front());
+    result.key = first.name;
+    result.key_is_one_integer =
+        table.key.size() == 1 &&
+        (first.type == "bigint" || first.type == "integer" || first.type == "smallint");
+  }
+  return result;
+}
+
+// Each query reads one catalog relation, and the joins are made here.
+class SchemaReader {
+ public:
+  explicit SchemaReader(Connection& connection) : connection_(connection) {}
+
+  Schema read() && {
+    read_relations(read_namespaces());
+    read_columns();
+    read_sequences();
+    read_indexes(read_constraints());
+    for (const auto& [oid, table] : tables_) {
+      definitions().before_rows.push_back(create_table(table));
+      if (!table.indexes.empty()) {
+        definitions().indexes.push_back(table.indexes);
+      }
+      schema_.tables.push_back(describe_rows(table));
+    }
+    definitions().before_rows.insert(definitions().before_rows.end(), ownerships_.begin(),
+                                     ownerships_.end());
+    return std::move(schema_);
+  }
+
+ private:
+  Definitions& definitions() { return schema_.definitions; }
+
+  // The user's table whose OID is in `text`, or null.
+  Table* find_table(const std::string& text) {
+    const auto found = tables_.find(to_oid(text));
+    return found == tables_.end() ? nullptr : &found->second;
+  }
+
+  std::map<Oid, std::string> read_namespaces() {
+    std::map<Oid, std::string> namespaces;
+    for (const Row& row : connection_.query("SELECT oid, nspname FROM pg_catalog.pg_namespace")) {
+      const std::string& name = row[1];
+      if (name.starts_with("pg_") || name == "information_schema") {
+        continue;
+      }
+      namespaces[to_oid(row[0])] = quote_identifier(name);
+      if (name != "public") {
+        definitions().before_rows.push_back("CREATE SCHEMA " + quote_identifier(name));
+      }
+    }
+    return namespaces;
+  }
+
+  void read_relations(const std::map<Oid, std::string>& namespaces) {
+    for (const Row& row :
+         connection_.query("SELECT oid, relnamespace, relname, relkind FROM pg_catalog.pg_class")) {
+      const auto space = namespaces.find(to_oid(row[1]));
+      if (space == namespaces.end()) {
+        continue;
+      }
+      const Oid oid = to_oid(row[0]);
+      const std::string name = space->second + "." + quote_identifier(row[2]);
+      const std::string& kind = row[3];
+      if (kind == "r") {
+        tables_[oid].name = name;
+      } else if (kind == "S") {
+        sequences_[oid] = name;
+      } else if (kind == "v") {
+        const Row body = connection_.query_row(fmt::format(
+            "SELECT pg_catalog.pg_get_viewdef(oid) FROM pg_catalog.pg_class WHERE oid = {}", oid));
+        definitions().views.push_back(fmt::format("CREATE VIEW {} AS {}", name, body[0]));
+      } else if (kind != "i") {
+        throw std::runtime_error(
+            fmt::format("cannot dump {}: relations of kind '{}' are not supported", name, kind));
+      }
+    }
+  }
+
+  void read_columns() {
+    for (const Row& row : connection_.query(
+             "SELECT attrelid, attnum, attname, pg_catalog.format_type(atttypid, atttypmod), "
+             "attnotnull, attidentity, attgenerated FROM pg_catalog.pg_attribute "
+             "WHERE attnum > 0 AND NOT attisdropped")) {
+      if (Table* table = find_table(row[0])) {
+        table->columns[std::stoi(row[1])] = {.name = quote_identifier(row[2]),
+                                             .type = row[3],
+                                             .not_null = row[4] == "t",
+                                             .identity = row[5],
+                                             .generated = !row[6].empty()};
+      }
+    }
+    for (const Row& row :
+         connection_.query("SELECT adrelid, adnum, pg_catalog.pg_get_expr(adbin, adrelid) "
+                           "FROM pg_catalog.pg_attrdef")) {
+      if (Table* table = find_table(row[0])) {
+        table->columns.at(std::stoi(row[1])).expression = row[2];
+      }
+    }
+  }
+
+  // Notes which columns own sequences, and returns the identity columns by their sequence.
+  std::map<Oid, Column*> read_sequence_owners() {
+    std::map<Oid, Column*> identities;
+    for (const Row& row : connection_.query(
+             "SELECT objid, refobjid, refobjsubid, deptype FROM pg_catalog.pg_depend "
+             "WHERE classid = 1259 AND refobjsubid > 0")) {  // 1259 is pg_class.
+      const auto sequence = sequences_.find(to_oid(row[0]));
+      Table* table = find_table(row[1]);
+      if (sequence == sequences_.end() || table == nullptr) {
+        continue;
+      }
+      Column& column = table->columns.at(std::stoi(row[2]));
+      if (row[3] == "i") {
+        identities[sequence->first] = &column;
+      } else {
+        ownerships_.push_back(fmt::format("ALTER SEQUENCE {} OWNED BY {}.{}", sequence->second,
+                                          table->name, column.name));
+      }
+    }
+    return identities;
+  }
+
+  void read_sequences() {
+    const std::map<Oid, Column*> identities = read_sequence_owners();
+    for (const Row& row : connection_.query(
+             "SELECT seqrelid, pg_catalog.format_type(seqtypid, -1), seqstart, seqincrement, "
+             "seqmin, seqmax, seqcache, seqcycle FROM pg_catalog.pg_sequence")) {
+      const auto sequence = sequences_.find(to_oid(row[0]));
+      if (sequence == sequences_.end()) {
+        continue;
+      }
+      const std::string& name = sequence->second;
+      const std::string options =
+          fmt::format("START WITH {} INCREMENT BY {} MINVALUE {} MAXVALUE {} CACHE {} {}", row[2],
+                      row[3], row[4], row[5], row[6], row[7] == "t" ? "CYCLE" : "NO CYCLE");
+      if (const auto identity = identities.find(sequence->first); identity != identities.end()) {
+        identity->second->identity_sequence = fmt::format("SEQUENCE NAME {} {}", name, options);
+      } else {
+        definitions().before_rows.push_back(
+            fmt::format("CREATE SEQUENCE {} AS {} {}", name, row[1], options));
+      }
+      // Sequences are outside snapshots. Read now, the value is past every one in the dump's rows.
+      const Row state = connection_.query_row("SELECT last_value, is_called FROM " + name);
+      definitions().after_indexes.push_back(
+          fmt::format("SELECT pg_catalog.setval({}, {}, {})", quote_literal(name), state[0],
+                      state[1] == "t"));
+    }
+  }
+
+  // Returns the indexes that the constraints create by themselves.
+  std::set<Oid> read_constraints() {
+    std::set<Oid> implied_indexes;
+    for (const Row& row : connection_.query(
+             "SELECT conrelid, conname, contype, conkey, conindid, "
+             "pg_catalog.pg_get_constraintdef(oid) FROM pg_catalog.pg_constraint")) {
+      Table* table = find_table(row[0]);
+      const std::string& kind = row[2];
+      if (table == nullptr || kind == "n") {  // NOT NULL is written with its column.
+        continue;
+      }
+      const std::string clause = fmt::format("CONSTRAINT {} {}", quote_identifier(row[1]), row[5]);
+      const std::string alter = fmt::format("ALTER TABLE {} ADD {}", table->name, clause);
+      if (kind == "f" || clause.ends_with(" NOT VALID")) {
+        definitions().after_indexes.push_back(alter);
+        continue;
+      }
+      implied_indexes.insert(to_oid(row[4]));
+      if (kind == "p") {
+        const std::vector<std::string> numbers =
+            absl::StrSplit(row[3], absl::ByAnyChar("{,}"), absl::SkipEmpty());
+        for (const std::string& number : numbers) {
+          table->key.push_back(std::stoi(number));
+        }
+      }
+      // A table is clustered by its primary key, so adding that after the rows would copy them.
+      if (kind == "p" || kind == "c") {
+        table->constraints.push_back(clause);
+      } else {
+        table->indexes.push_back(alter);
+      }
+    }
+    return implied_indexes;
+  }
+
+  void read_indexes(const std::set<Oid>& implied_indexes) {
+    for (const Row& row :
+         connection_.query("SELECT indrelid, indexrelid, pg_catalog.pg_get_indexdef(indexrelid) "
+                           "FROM pg_catalog.pg_index WHERE indisvalid")) {
+      Table* table = find_table(row[0]);
+      if (table != nullptr && !implied_indexes.contains(to_oid(row[1]))) {
+        table->indexes.push_back(row[2]);
+      }
+    }
+  }
+
+  Connection& connection_;
+  Schema schema_;
+  std::map<Oid, Table> tables_;
+  std::map<Oid, std::string> sequences_;
+  std::vector<std::string> ownerships_;
+};
+
+}  // namespace
+
+Schema read_schema(Connection& connection) { return SchemaReader(connection).read(); }
+
+}  // namespace baton::cli

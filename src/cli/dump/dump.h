@@ -1,0 +1,21 @@
+// `baton dump`: copies one snapshot of a database into a folder, with many sessions at once.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+
+namespace baton::cli {
+
+struct DumpOptions {
+  std::string conninfo;
+  std::filesystem::path folder;
+  std::size_t jobs = 4;
+  std::uint64_t part_rows = 100'000;
+  bool discover = true;  // Ask the cluster for its replicas, if `conninfo` names only one host.
+};
+
+// Throws unless the dump is whole and durable.
+void dump(const DumpOptions& options);
+
+}  // namespace baton::cli

@@ -1,0 +1,21 @@
+// `baton restore`: checks a dump, then loads it with many sessions at once.
+#pragma once
+
+#include <cstddef>
+#include <filesystem>
+#include <string>
+
+namespace baton::cli {
+
+struct RestoreOptions {
+  std::string conninfo;
+  std::filesystem::path folder;
+  std::size_t jobs = 4;
+  bool check_only = false;
+};
+
+// Throws unless everything was restored. A bad dump, or a name that is already taken, leaves the
+// database untouched.
+void restore(const RestoreOptions& options);
+
+}  // namespace baton::cli

@@ -1,0 +1,89 @@
+#include "cli/up/node_plan.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <limits>
+#include <stdexcept>
+
+#include "cli/up/cluster_folder.h"
+#include "cli/up/cores.h"
+#include "pgwire/scram.h"
+
+namespace baton::cli {
+namespace {
+
+constexpr std::size_t kDefaultReplicas = 2;
+constexpr std::size_t kVoters = 3;
+constexpr std::size_t kSecretBytes = 16;
+
+std::size_t count_replicas(const std::vector<server::Config>& nodes, const UpOptions& options) {
+  const server::Config& first = nodes.front();
+  const std::size_t known =
+      std::max(nodes.size(), first.cluster ? first.cluster->first_voters.size() : 1) - 1;
+  const std::size_t replicas = options.replicas.value_or(known);
+  if (replicas < known) {
+    throw std::runtime_error(fmt::format(
+        "this cluster has {} replicas, and any of them may be a voter; start at least as many", known));
+  }
+  if (replicas > 0 && !first.cluster) {
+    throw std::runtime_error(
+        "this folder holds a standalone node; dump it and restore into a new cluster to get replicas");
+  }
+  return replicas;
+}
+
+// The replicas share their cores, so each runs only enough threads for its share.
+unsigned share_of_cores(const std::string& list, std::size_t replicas) {
+  const cpu_set_t cores = parse_cores(list);
+  return (CPU_COUNT(&cores) + replicas - 1) / replicas;
+}
+
+}  // namespace
+
+std::string make_secret() { return absl::BytesToHexString(pgwire::random_bytes(kSecretBytes)); }
+
+server::Config first_node(const UpOptions& options, const std::string& password) {
+  server::Config config;
+  config.password_verifier = pgwire::make_verifier(password);
+  const std::size_t replicas = options.replicas.value_or(kDefaultReplicas);
+  if (replicas > 0) {
+    config.cluster = {.name = "local-" + make_secret().substr(0, 8), .secret = make_secret()};
+    for (std::size_t node = 0; node < std::min(kVoters, replicas + 1); ++node) {
+      config.cluster->first_voters.push_back(ClusterFolder::node_name(node));
+    }
+  }
+  return config;
+}
+
+std::vector<server::Config> plan_nodes(std::vector<server::Config> nodes, const UpOptions& options) {
+  const std::size_t replicas = count_replicas(nodes, options);
+  const std::size_t existing = nodes.size();
+  const std::size_t port = options.port.value_or(nodes.front().port);
+  if (port + replicas > std::numeric_limits<std::uint16_t>::max()) {
+    throw std::runtime_error(fmt::format("{} nodes do not fit from port {} on", replicas + 1, port));
+  }
+  nodes.resize(replicas + 1, server::Config(nodes.back()));
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
+    server::Config& node = nodes[i];
+    node.name = ClusterFolder::node_name(i);
+    node.data_dir = node.name;
+    node.port = port + i;
+    node.memory_bytes = options.memory_bytes.value_or(node.memory_bytes);
+    if (i == 0) {
+      continue;
+    }
+    node.memory_bytes = options.replica_memory_bytes.value_or(node.memory_bytes);
+    if (i >= existing) {
+      node.peer_port = 0;
+    }
+    if (i >= existing || !options.replica_cores.empty()) {
+      node.workers = share_of_cores(options.replica_cores, replicas);
+    }
+    node.workers = options.replica_workers.value_or(node.workers);
+  }
+  return nodes;
+}
+
+}  // namespace baton::cli

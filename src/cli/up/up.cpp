@@ -1,0 +1,191 @@
+#include "cli/up/up.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <netinet/in.h>
+#include <sys/file.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <list>
+#include <stdexcept>
+#include <system_error>
+
+#include "base/clock.h"
+#include "cli/private_folder.h"
+#include "cli/status.h"
+#include "cli/up/child.h"
+#include "cli/up/cluster_folder.h"
+#include "cli/up/cores.h"
+#include "cli/up/node_plan.h"
+
+namespace baton::cli {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr timespec kPollInterval{.tv_sec = 0, .tv_nsec = 50'000'000};
+constexpr Duration kReminderInterval = 10s;
+
+// The lock lasts as long as this process.
+void lock_folder(const std::filesystem::path& folder) {
+  const int descriptor = open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (descriptor < 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot open the cluster's folder");
+  }
+  if (flock(descriptor, LOCK_EX | LOCK_NB) != 0) {
+    throw std::runtime_error(fmt::format("another `baton up` is running in {}", folder.string()));
+  }
+}
+
+// Keeps a port from being handed out by the kernel, though a server can still listen on it.
+class ReservedPort {
+ public:
+  ReservedPort() : socket_(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
+    sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    auto* generic = reinterpret_cast<sockaddr*>(&address);
+    socklen_t size = sizeof(address);
+    const int on = 1;
+    if (bind(socket_, generic, size) != 0 || getsockname(socket_, generic, &size) != 0 ||
+        setsockopt(socket_, SOL_SOCKET, SO_REUSEADDR, &on, sizeof(on)) != 0) {
+      throw std::system_error(errno, std::generic_category(), "cannot find a free port for etcd");
+    }
+    port_ = ntohs(address.sin_port);
+  }
+  ReservedPort(const ReservedPort&) = delete;
+  ReservedPort& operator=(const ReservedPort&) = delete;
+  ~ReservedPort() { close(socket_); }
+
+  std::string url() const { return fmt::format("http://127.0.0.1:{}", port_); }
+
+ private:
+  int socket_;
+  std::uint16_t port_ = 0;
+};
+
+class LocalCluster {
+ public:
+  LocalCluster(ClusterFolder folder, std::vector<server::Config> configs)
+      : folder_(std::move(folder)), configs_(std::move(configs)) {
+    sigemptyset(&signals_);
+    for (const int signal : {SIGINT, SIGTERM, SIGHUP, SIGCHLD}) {
+      sigaddset(&signals_, signal);
+    }
+    sigprocmask(SIG_BLOCK, &signals_, nullptr);
+  }
+
+  ~LocalCluster() {
+    for (const Child& child : children_) {
+      child.ask_to_stop();
+    }
+  }
+
+  void start(const cpu_set_t& primary_cores, const cpu_set_t& replica_cores) {
+    for (std::size_t i = 0; i < configs_.size(); ++i) {
+      if (configs_[i].cluster) {
+        configs_[i].cluster->etcd = {etcd_clients_.url()};
+      }
+      server::write_config(configs_[i], folder_.config_file(i));
+    }
+    if (configs_.front().cluster) {
+      start_etcd();
+    }
+    configs_ = folder_.read_configs();  // Makes their paths absolute.
+    const std::string program = std::filesystem::read_symlink("/proc/self/exe");
+    for (std::size_t i = 0; i < configs_.size(); ++i) {
+      const std::string& name = configs_[i].name;
+      children_.emplace_back(
+          name, std::vector<std::string>{program, "serve", "--config", folder_.config_file(i)},
+          folder_.path() / (name + ".log"), i == 0 ? primary_cores : replica_cores);
+    }
+  }
+
+  // Returns the primary once every node answers SQL, or null if we are told to stop first.
+  const server::Config* wait_until_ready() {
+    Deadline reminder = after(kReminderInterval);
+    while (!asks_to_stop(sigtimedwait(&signals_, nullptr, &kPollInterval))) {
+      for (Child& child : children_) {
+        if (const auto ending = child.reap()) {
+          throw std::runtime_error(fmt::format("{} while starting. {}", *ending, child.log_tail()));
+        }
+      }
+      const std::vector<cluster::NodeStatus> nodes = query_nodes(configs_);
+      const auto waiting = std::ranges::find(nodes, false, &cluster::NodeStatus::serving);
+      const auto primary = std::ranges::find(nodes, "primary", &cluster::NodeStatus::role);
+      if (waiting == nodes.end() && primary != nodes.end()) {
+        return &configs_[primary - nodes.begin()];
+      }
+      if (waiting != nodes.end() && Clock::now() > reminder) {
+        fmt::print(stderr, "waiting for {}: {}\n", waiting->name, waiting->detail);
+        reminder = after(kReminderInterval);
+      }
+    }
+    return nullptr;
+  }
+
+  void report_deaths_until_stopped() {
+    while (!asks_to_stop(sigwaitinfo(&signals_, nullptr))) {
+      for (Child& child : children_) {
+        if (const auto ending = child.reap()) {
+          // Not fmt::print, which throws if nobody reads our output any more.
+          std::fputs(fmt::format("{}, and is not restarted\n", *ending).c_str(), stderr);
+        }
+      }
+    }
+  }
+
+ private:
+  static bool asks_to_stop(int signal) { return signal > 0 && signal != SIGCHLD; }
+
+  void start_etcd() {
+    const std::vector<std::string> command = {"etcd",
+                                              "--name=baton",
+                                              "--data-dir=" + (folder_.path() / "etcd").string(),
+                                              "--listen-client-urls=" + etcd_clients_.url(),
+                                              "--advertise-client-urls=" + etcd_clients_.url(),
+                                              "--listen-peer-urls=" + etcd_peers_.url(),
+                                              "--initial-advertise-peer-urls=" + etcd_peers_.url(),
+                                              "--initial-cluster=baton=" + etcd_peers_.url(),
+                                              "--auto-compaction-retention=10m",
+                                              // A lone member has nobody to wait for.
+                                              "--heartbeat-interval=20",
+                                              "--election-timeout=200"};
+    children_.emplace_back("etcd", command, folder_.path() / "etcd.log", parse_cores(""));
+  }
+
+  const ClusterFolder folder_;
+  std::vector<server::Config> configs_;
+  sigset_t signals_{};
+  ReservedPort etcd_clients_;
+  ReservedPort etcd_peers_;
+  std::list<Child> children_;
+};
+
+}  // namespace
+
+void up(const UpOptions& options) {
+  const cpu_set_t primary_cores = parse_cores(options.primary_cores);
+  const cpu_set_t replica_cores = parse_cores(options.replica_cores);
+  const ClusterFolder folder(options.folder);
+  make_private_folder(folder.path());
+  lock_folder(folder.path());
+
+  const bool reused = folder.holds_cluster();
+  const std::string password = reused ? folder.read_password() : make_secret();
+  const std::vector<server::Config> configs = plan_nodes(
+      reused ? folder.read_configs() : std::vector{first_node(options, password)}, options);
+  folder.write_env(configs.front(), password);
+
+  LocalCluster cluster(folder, configs);
+  cluster.start(primary_cores, replica_cores);
+  if (const server::Config* primary = cluster.wait_until_ready()) {
+    folder.write_env(*primary, password);
+    fmt::print("ready\n");
+    std::fflush(stdout);
+    cluster.report_deaths_until_stopped();
+  }
+}
+
+}  // namespace baton::cli

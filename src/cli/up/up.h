@@ -1,0 +1,26 @@
+// `baton up`: runs etcd, a primary and its replicas on this machine, each as its own process.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+
+namespace baton::cli {
+
+// What is left unset keeps its value from the last start in this folder, or else has a default.
+struct UpOptions {
+  std::filesystem::path folder;
+  std::optional<std::size_t> replicas;
+  std::optional<std::uint16_t> port;
+  std::optional<std::uint64_t> memory_bytes;
+  std::optional<std::uint64_t> replica_memory_bytes;  // Falls back on memory_bytes.
+  std::optional<unsigned> replica_workers;
+  std::string primary_cores;  // These two are not remembered.
+  std::string replica_cores;
+};
+
+// Returns after SIGINT, SIGTERM or SIGHUP, once everything that it started has ended.
+void up(const UpOptions& options);
+
+}  // namespace baton::cli
