@@ -34,13 +34,13 @@ class Counter {
   CounterState read(txn::Transaction& transaction, const Sequence& sequence);
 
  private:
-  CounterState read_logged(const txn::Transaction& transaction, const Sequence& sequence) const;
+  CounterState state(const txn::Transaction& transaction, const Sequence& sequence) const;
   void log(txn::Transaction& transaction, CounterState state);
   void reserve(txn::Transaction& transaction, const Sequence& sequence, std::int64_t from);
 
   const CounterId id_;
   runtime::Mutex mutex_;  // Guards the rest.
-  std::optional<CounterState> state_;
+  std::optional<CounterState> state_;  // Nothing until this node has logged it.
   Lsn logged_at_{};
   // The logged value lies this many steps of `reserved_increment_` past the last one given.
   std::uint64_t reserved_steps_ = 0;

@@ -12,9 +12,11 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "catalog/shape.h"
 #include "txn/types.h"
+#include "types/ordering.h"
 #include "types/value.h"
 
 namespace baton::catalog {
@@ -58,10 +60,14 @@ class IndexEntryBuilder {
 
  private:
   const Index& index_;
+  std::vector<types::KeyColumn> columns_;
   bool ends_with_row_key_;
 };
 
-void append_row_number(std::uint64_t number, std::string& key);
+types::KeyColumn key_column(const IndexPart& part);
+
+// Big-endian, so that keys sort as the numbers do.
+void append_number(std::uint64_t number, std::string& key);
 
 // Throws 54000 if the key does not fit in a tree.
 void check_key_size(const Index& index, std::string_view key);

@@ -16,6 +16,7 @@
 #include <optional>
 #include <span>
 
+#include "base/error.h"
 #include "catalog/catalog.h"
 #include "catalog/manager.h"
 #include "txn/transaction.h"
@@ -39,13 +40,14 @@ class Session {
     return catalog_;
   }
 
-  // Takes the writers' lock on tables that a statement writes or locks rows of. `catalog` is what
-  // catalog() last gave. Returns false if one of them has a newer shape, and the statement must
-  // start again with a new view. Under REPEATABLE READ that is 40001 instead.
+  // Takes the writers' lock on tables that a statement writes or locks rows of, and on those that
+  // their foreign keys reach. `catalog` is what catalog() last gave. Returns false if one of them
+  // has a newer shape, and the statement must start again with a new view. Under REPEATABLE READ
+  // that is 40001 instead.
   [[nodiscard]] bool lock_for_write(const Catalog& catalog, std::span<const Oid> tables);
 
   // The newest committed shapes, with this transaction's own DDL.
-  CatalogPtr newest_catalog();
+  const CatalogPtr& newest_catalog();
 
   // Call after every commit or rollback, and after every rollback to a savepoint.
   void end_transaction();
@@ -69,7 +71,9 @@ class Session {
   };
 
   void refresh(const txn::View& view);
-  SequenceUse& use_of(const Table& sequence, std::string_view function);
+  void forget_catalogs();
+  const Table& newest_shape_of(const Table& sequence);
+  SequenceUse& use_of(const Table& sequence);
 
   Manager& manager_;
   txn::Transaction& transaction_;
@@ -81,5 +85,8 @@ class Session {
   absl::flat_hash_map<Oid, SequenceUse> sequences_;
   Oid last_sequence_ = kNoOid;
 };
+
+// The 40001 for a transaction whose snapshot has an outdated shape of the named relation.
+SqlError outdated_shape(std::string_view relation);
 
 }  // namespace baton::catalog

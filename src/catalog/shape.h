@@ -19,7 +19,7 @@
 
 namespace baton::catalog {
 
-using Oid = std::uint32_t;
+using types::Oid;
 using ColumnPosition = std::uint16_t;
 
 // Names a number that lies outside transactions (counters.h).
@@ -38,7 +38,6 @@ inline constexpr std::size_t kMaxNameBytes = 63;
 struct Schema {
   Oid oid = kNoOid;
   std::string name;
-  std::string comment;
 };
 
 enum class Identity : std::uint8_t { kNone, kByDefault, kAlways };
@@ -56,9 +55,8 @@ struct Column {
   // Rows written under layout versions [added_in, dropped_in) store the column.
   std::uint16_t added_in = 0;
   std::uint16_t dropped_in = 0;
-  // What older rows hold instead, in stored form (stored_value.h). Nothing means NULL.
+  // What older rows hold instead, as types::pack_value wrote it. Nothing means NULL.
   std::optional<std::string> missing_value;
-  std::string comment;
 };
 
 struct IndexPart {
@@ -78,9 +76,7 @@ struct Index {
   std::string name;
   TreeId tree{};  // The primary key's is the table's own, and its entries are the rows.
   std::vector<IndexPart> parts;
-  std::vector<ColumnPosition> included;  // INCLUDE columns. Recorded, not stored.
   bool unique = false;
-  bool nulls_distinct = true;
   IndexConstraint constraint = IndexConstraint::kNone;
   Oid constraint_oid = kNoOid;
   std::string predicate_sql;         // Empty unless it is partial.
@@ -88,7 +84,6 @@ struct Index {
   // False while it is built or dropped concurrently: writers keep it and readers must not use it.
   bool readable = true;
   std::vector<std::string> options;  // Storage hints, as "name=value".
-  std::string comment;
 
   bool is_primary() const { return constraint == IndexConstraint::kPrimaryKey; }
   bool is_partial() const { return !predicate_sql.empty(); }
@@ -153,7 +148,6 @@ struct Table {
   std::uint64_t revision = 0;  // Rises with every change to this shape.
   std::vector<Column> columns;
   std::vector<std::string> options;  // Storage hints, as "name=value".
-  std::string comment;
 
   // kTable.
   TreeId tree{};

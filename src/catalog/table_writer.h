@@ -11,20 +11,12 @@
 #include <string>
 #include <string_view>
 
-#include "base/arena.h"
 #include "catalog/catalog.h"
 #include "catalog/row_expression.h"
-#include "catalog/session.h"
-#include "txn/view.h"
+#include "catalog/write_context.h"
 #include "types/value.h"
 
 namespace baton::catalog {
-
-struct WriteContext {
-  Session& session;
-  const txn::View& view;
-  Arena& arena;  // Scratch. It may be reset between calls.
-};
 
 class TableWriter {
  public:
@@ -52,8 +44,12 @@ class TableWriter {
   txn::Outcome erase(const WriteContext& context, const txn::Entry& old, txn::Basis basis,
                      std::string& newest);
 
-  // Call at the end of every statement. Checks foreign keys and runs their actions.
-  void finish(const WriteContext& context);
+  // Call at the end of every statement. Checks foreign keys and runs their actions, which call it
+  // again with a greater `depth`.
+  void finish(const WriteContext& context, int depth = 0);
+
+  // Call before reusing a writer whose statement failed.
+  void abandon();
 
  private:
   class Impl;

@@ -1,0 +1,249 @@
+#include "catalog/child_action.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "catalog/column_set.h"
+#include "catalog/keys.h"
+#include "catalog/violations.h"
+#include "txn/scan.h"
+#include "types/cast.h"
+
+namespace baton::catalog {
+namespace {
+
+using types::Value;
+
+constexpr std::size_t kScanBatch = 128;
+constexpr int kMaxActionDepth = 500;
+
+// An index whose first parts are the key's columns, in any order.
+const Index* index_over(const Table& table, Columns columns) {
+  const auto found = std::ranges::find_if(table.indexes, [&](const Index& index) {
+    if (!index.readable || index.is_partial() || index.parts.size() < columns.size()) {
+      return false;
+    }
+    return std::ranges::all_of(std::span(index.parts).first(columns.size()),
+                               [&](const IndexPart& part) {
+                                 return part.column && contains(columns, *part.column);
+                               });
+  });
+  return found != table.indexes.end() ? &*found : nullptr;
+}
+
+bool refuses(KeyAction action) {
+  return action == KeyAction::kNoAction || action == KeyAction::kRestrict;
+}
+
+}  // namespace
+
+ChildAction::ChildAction(const Catalog& catalog, const Table& child, const ForeignKey& key,
+                         ExpressionCompiler& compiler)
+    : catalog_(catalog),
+      child_(child),
+      key_(key),
+      compiler_(compiler),
+      finder_(catalog, key),
+      reader_(child, key.columns),
+      defaults_(key.columns.size()) {}
+
+bool ChildAction::takes_key(std::span<const Value> before, std::span<const Value> after) const {
+  const Table& parent = catalog_.table(key_.parent);
+  return std::ranges::any_of(key_.parent_columns, [&](ColumnPosition column) {
+    const types::Ordering& ordering = types::ordering_of(parent.columns[column].type.id);
+    return !before[column].is_null() &&
+           (after[column].is_null() || ordering.compare(before[column], after[column]) != 0);
+  });
+}
+
+void ChildAction::note(std::span<const Value> before, std::span<const Value> after) {
+  if (gather_key(key_.parent_columns, before, values_) != 0) {
+    return;
+  }
+  noted_.push_back(after.empty() ? 1 : 0);
+  for (const std::span<const Value> row : {before, after}) {
+    for (const ColumnPosition column : row.empty() ? Columns() : Columns(key_.parent_columns)) {
+      types::pack_value(row[column], noted_);
+    }
+  }
+  check_pending_size(key_, noted_.size());
+}
+
+void ChildAction::finish(const WriteContext& context, int depth) {
+  if (noted_.empty()) {
+    return;
+  }
+  if (depth > kMaxActionDepth) {
+    throw SqlError(sqlstate::kStatementTooComplex,
+                   "foreign key actions are nested more than {} levels deep", kMaxActionDepth);
+  }
+  const std::string noted = std::exchange(noted_, {});
+  Arena keys;
+  const Changes changes = unpack(noted, context, keys);
+  if (changes.empty()) {
+    return;
+  }
+  Arena scratch;
+  const txn::View view = context.transaction().newest_view();
+  const WriteContext newest{context.session, view, scratch, context.printing};
+  if (const Index* index = index_over(child_, key_.columns)) {
+    search_index(newest, *index, changes);
+  } else {
+    search_table(newest, changes);
+  }
+  if (writer_) {
+    writer_->finish(newest, depth + 1);
+  }
+}
+
+void ChildAction::abandon() {
+  noted_.clear();
+  writer_ = nullptr;
+}
+
+std::string ChildAction::identity(std::span<const Value> values) const {
+  std::string bytes;
+  for (std::size_t i = 0; i < values.size(); ++i) {
+    types::KeyColumn(child_.columns[key_.columns[i]].type.id, {}).append(values[i], bytes);
+  }
+  return bytes;
+}
+
+ChildAction::Changes ChildAction::unpack(std::string_view noted, const WriteContext& context,
+                                         Arena& arena) {
+  const txn::View view = context.transaction().newest_view();
+  Changes changes;
+  ByteReader in(noted);
+  const auto take_values = [&] {
+    const std::span<Value> values = arena.allocate_array<Value>(key_.columns.size());
+    std::ranges::generate(values, [&] { return types::unpack_value(in); });
+    return values;
+  };
+  while (!in.done()) {
+    Change change{.deleted = in.fixed<char>() != 0};
+    change.action = change.deleted ? key_.on_delete : key_.on_update;
+    change.before = take_values();
+    if (!change.deleted) {
+      change.after = take_values();
+    }
+    // NO ACTION is content if another row has taken over the key.
+    if (change.action != KeyAction::kNoAction || !finder_.exists(view, change.before)) {
+      changes.emplace(identity(change.before), change);
+    }
+    runtime::yield_point();
+  }
+  return changes;
+}
+
+void ChildAction::search_index(const WriteContext& context, const Index& index,
+                               const Changes& changes) {
+  RangeBuilder ranges;
+  std::vector<Value> prefix(key_.columns.size());
+  // The view does not see these changes, so a child that moves to another noted key stays there.
+  txn::Scan scan(context.view, index.tree, {"", ""}, txn::Direction::kForward);
+  for (const auto& [unused, change] : changes) {
+    for (std::size_t i = 0; i < prefix.size(); ++i) {
+      const auto column = std::ranges::find(key_.columns, *index.parts[i].column);
+      prefix[i] = change.before[column - key_.columns.begin()];
+    }
+    scan.restart(ranges.build(index, prefix, std::nullopt, std::nullopt));
+    for (auto found = scan.next(kScanBatch); !found.empty(); found = scan.next(kScanBatch)) {
+      for (const txn::Entry& entry : found) {
+        act_on(context, std::string(index.is_primary() ? entry.key : row_key_of(index, entry)),
+               changes);
+      }
+    }
+  }
+}
+
+void ChildAction::search_table(const WriteContext& context, const Changes& changes) {
+  txn::Scan scan(context.view, child_.tree, {}, txn::Direction::kForward);
+  for (auto found = scan.next(kScanBatch); !found.empty(); found = scan.next(kScanBatch)) {
+    for (const txn::Entry& entry : found) {
+      if (change_for(entry, context.view, context.arena, changes) != nullptr) {
+        act_on(context, std::string(entry.key), changes);
+      }
+    }
+    context.arena.reset();
+  }
+}
+
+const ChildAction::Change* ChildAction::change_for(const txn::Entry& child, LargeValueSource source,
+                                                   Arena& arena, const Changes& changes) {
+  values_.resize(key_.columns.size());
+  reader_.read(child, source, arena, values_.data());
+  const auto found = changes.find(identity(values_));
+  return found != changes.end() ? &found->second : nullptr;
+}
+
+// Locks the child's newest version, wherever it has moved, and acts if it still has a noted key.
+void ChildAction::act_on(const WriteContext& context, std::string row_key, const Changes& changes) {
+  const txn::LockMode mode = refuses(key_.on_delete) && refuses(key_.on_update)
+                                 ? txn::LockMode::kShare
+                                 : txn::LockMode::kNoKeyUpdate;
+  std::string newest;
+  txn::Outcome outcome = txn::Outcome::kMoved;
+  while (outcome == txn::Outcome::kMoved) {
+    outcome = context.transaction().lock(context.view, child_.tree, row_key, mode,
+                                         txn::WaitPolicy::kWait, txn::Basis::kNewest, newest);
+    if (outcome == txn::Outcome::kMoved) {
+      row_key = newest;
+    }
+  }
+  if (outcome != txn::Outcome::kDone) {
+    return;
+  }
+  const txn::Entry child{row_key, newest};
+  if (const Change* change = change_for(child, context.transaction(), context.arena, changes)) {
+    apply(context, child, *change);
+  }
+  context.arena.reset();
+}
+
+void ChildAction::apply(const WriteContext& context, const txn::Entry& child,
+                        const Change& change) {
+  const auto still_referenced = [&] {
+    return Violations(catalog_, child_, context.printing).still_referenced(key_, change.before);
+  };
+  if (refuses(change.action)) {
+    throw still_referenced();
+  }
+  if (!writer_) {
+    writer_ = std::make_unique<TableWriter>(catalog_, child_, compiler_, key_.columns);
+  }
+  std::string unused;
+  txn::Outcome outcome{};
+  if (change.action == KeyAction::kCascade && change.deleted) {
+    outcome = writer_->erase(context, child, txn::Basis::kNewest, unused);
+  } else {
+    for (std::size_t i = 0; i < values_.size(); ++i) {
+      values_[i] = new_value(context, change, i);
+    }
+    if (change.action == KeyAction::kSetDefault && identity(values_) == identity(change.before)) {
+      throw still_referenced();
+    }
+    outcome = writer_->update(context, child, values_, txn::Basis::kNewest, unused);
+  }
+  CHECK(outcome == txn::Outcome::kDone, "a locked row of table {} changed", child_.oid);
+}
+
+Value ChildAction::new_value(const WriteContext& context, const Change& change, std::size_t i) {
+  const Column& column = child_.columns[key_.columns[i]];
+  if (change.action == KeyAction::kCascade) {
+    types::Context casting = context.printing;
+    casting.arena = &context.arena;
+    const types::Type from = catalog_.table(key_.parent).columns[key_.parent_columns[i]].type;
+    return types::cast_value(change.after[i], from, column.type, types::CastContext::kAssignment,
+                             casting);
+  }
+  if (change.action == KeyAction::kSetNull || column.default_sql.empty()) {
+    return Value::null();
+  }
+  if (!defaults_[i]) {
+    defaults_[i] = compiler_.compile(child_, column.default_sql, column.type);
+  }
+  return defaults_[i]->evaluate({}, context.arena);
+}
+
+}  // namespace baton::catalog

@@ -1,0 +1,69 @@
+// The parent's side of a foreign key: what happens to the children when a key is deleted or
+// changed. Keys are remembered as rows change, and dealt with when the statement ends.
+//
+// Children are read at the log's appended end. A transaction that adds a child holds kKeyShare on
+// the parent, so it has ended before the parent's change goes through, and its child is seen.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "catalog/parent_check.h"
+#include "catalog/row_reader.h"
+#include "catalog/table_writer.h"
+
+namespace baton::catalog {
+
+class ChildAction {
+ public:
+  ChildAction(const Catalog& catalog, const Table& child, const ForeignKey& key,
+              ExpressionCompiler& compiler);
+
+  const ForeignKey& key() const { return key_; }
+
+  // Whether an update of a parent row changes the key that children refer to.
+  bool takes_key(std::span<const types::Value> before, std::span<const types::Value> after) const;
+
+  // `after` is empty if the parent row was deleted.
+  void note(std::span<const types::Value> before, std::span<const types::Value> after);
+  void finish(const WriteContext& context, int depth);
+  void abandon();
+
+ private:
+  struct Change {
+    KeyAction action;
+    bool deleted;
+    std::span<const types::Value> before;
+    std::span<const types::Value> after;
+  };
+  // By the key that was taken away, as identity() gives it.
+  using Changes = absl::flat_hash_map<std::string, Change>;
+
+  std::string identity(std::span<const types::Value> values) const;
+  Changes unpack(std::string_view noted, const WriteContext& context, Arena& arena);
+  void search_index(const WriteContext& context, const Index& index, const Changes& changes);
+  void search_table(const WriteContext& context, const Changes& changes);
+  const Change* change_for(const txn::Entry& child, LargeValueSource source, Arena& arena,
+                           const Changes& changes);
+  void act_on(const WriteContext& context, std::string row_key, const Changes& changes);
+  void apply(const WriteContext& context, const txn::Entry& child, const Change& change);
+  types::Value new_value(const WriteContext& context, const Change& change, std::size_t i);
+
+  const Catalog& catalog_;
+  const Table& child_;
+  const ForeignKey& key_;
+  ExpressionCompiler& compiler_;
+  ParentFinder finder_;
+  RowReader reader_;
+  std::unique_ptr<TableWriter> writer_;  // Made when first needed, as keys may form a cycle.
+  std::vector<std::unique_ptr<RowExpression>> defaults_;
+  std::vector<types::Value> values_;
+  std::string noted_;  // For each change: whether it is a deletion, then packed values.
+};
+
+}  // namespace baton::catalog

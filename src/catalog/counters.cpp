@@ -1,0 +1,142 @@
+#include "catalog/counters.h"
+
+#include <algorithm>
+#include <limits>
+#include <mutex>
+
+#include "base/bytes.h"
+#include "base/check.h"
+#include "base/error.h"
+#include "catalog/keys.h"
+
+namespace baton::catalog {
+namespace {
+
+constexpr std::uint8_t kFormatVersion = 1;
+constexpr CounterId kOidCounter{0};
+
+// A reserve that lasts less than kBusyInterval doubles the next one. So a busy counter logs
+// rarely, and a restart skips few values of a quiet one.
+constexpr std::uint64_t kSmallestReserve = 32;
+constexpr std::uint64_t kLargestReserve = 8192;
+constexpr Duration kBusyInterval = std::chrono::milliseconds(100);
+
+std::string key_of(CounterId id) {
+  std::string key;
+  append_number(raw(id), key);
+  return key;
+}
+
+// How many increments fit between `from` and the sequence's end.
+std::uint64_t steps_left(const Sequence& sequence, std::int64_t from) {
+  const __int128_t end = sequence.increment > 0 ? sequence.max : sequence.min;
+  return std::max<__int128_t>((end - from) / sequence.increment, 0);
+}
+
+std::optional<std::int64_t> step(const Sequence& sequence, std::int64_t from) {
+  std::int64_t next = 0;
+  if (__builtin_add_overflow(from, sequence.increment, &next) ||
+      (sequence.increment > 0 ? next > sequence.max : next < sequence.min)) {
+    return std::nullopt;
+  }
+  return next;
+}
+
+}  // namespace
+
+std::optional<std::int64_t> Counter::next(txn::Transaction& transaction, const Sequence& sequence) {
+  const std::scoped_lock lock(mutex_);
+  const CounterState before = state(transaction, sequence);
+  std::optional<std::int64_t> value = before.called ? step(sequence, before.last) : before.last;
+  if (!value) [[unlikely]] {
+    if (!sequence.cycle) {
+      return std::nullopt;
+    }
+    value = sequence.increment > 0 ? sequence.min : sequence.max;
+    reserved_steps_ = 0;
+  }
+  if (reserved_steps_ > 0 && reserved_increment_ == sequence.increment) {
+    --reserved_steps_;
+  } else {
+    reserve(transaction, sequence, *value);
+  }
+  state_ = CounterState{*value, true};
+  transaction.depend_on(logged_at_);
+  return value;
+}
+
+void Counter::set(txn::Transaction& transaction, CounterState state) {
+  const std::scoped_lock lock(mutex_);
+  log(transaction, state);
+  state_ = state;
+  reserved_steps_ = 0;
+  transaction.depend_on(logged_at_);
+}
+
+CounterState Counter::read(txn::Transaction& transaction, const Sequence& sequence) {
+  const std::scoped_lock lock(mutex_);
+  transaction.depend_on(logged_at_);
+  return state(transaction, sequence);
+}
+
+CounterState Counter::state(const txn::Transaction& transaction, const Sequence& sequence) const {
+  if (state_) [[likely]] {
+    return *state_;
+  }
+  std::string stored;
+  if (!transaction.read_counter(key_of(id_), stored)) {
+    return {sequence.first_value, false};
+  }
+  ByteReader in(stored);
+  if (in.fixed<std::uint8_t>() != kFormatVersion) {
+    throw SqlError(sqlstate::kDataCorrupted, "counter {} has an unknown format", raw(id_));
+  }
+  return {in.fixed<std::int64_t>(), in.fixed<std::uint8_t>() != 0};
+}
+
+void Counter::log(txn::Transaction& transaction, CounterState state) {
+  std::string stored;
+  ByteWriter(stored).fixed(kFormatVersion).fixed(state.last).fixed<std::uint8_t>(state.called);
+  logged_at_ = transaction.write_counter(key_of(id_), stored);
+}
+
+void Counter::reserve(txn::Transaction& transaction, const Sequence& sequence, std::int64_t from) {
+  const Deadline now = Clock::now();
+  const bool busy = now - reserved_when_ < kBusyInterval;
+  reserve_size_ =
+      std::clamp(busy ? reserve_size_ * 2 : reserve_size_ / 2, kSmallestReserve, kLargestReserve);
+  const std::uint64_t steps = std::min(reserve_size_, steps_left(sequence, from));
+  const auto end = static_cast<std::int64_t>(from + __int128_t{sequence.increment} * steps);
+  log(transaction, {end, true});
+  reserved_steps_ = steps;
+  reserved_increment_ = sequence.increment;
+  reserved_when_ = now;
+}
+
+Counter& Counters::find(CounterId id) {
+  const std::scoped_lock lock(mutex_);
+  return counters_.try_emplace(id, id).first->second;
+}
+
+Oid Counters::new_oid(txn::Transaction& transaction) {
+  static constexpr Sequence kOids{.max = std::numeric_limits<Oid>::max(),
+                                  .first_value = kFirstUserOid};
+  const std::optional<std::int64_t> oid = find(kOidCounter).next(transaction, kOids);
+  if (!oid) {
+    throw SqlError(sqlstate::kProgramLimitExceeded, "all object identifiers have been used");
+  }
+  return static_cast<Oid>(*oid);
+}
+
+CounterId Counters::new_counter(txn::Transaction& transaction) {
+  return CounterId{new_oid(transaction)};
+}
+
+std::uint64_t next_row_number(txn::Transaction& transaction, Counter& counter) {
+  static constexpr Sequence kRowNumbers{.max = std::numeric_limits<std::int64_t>::max()};
+  const std::optional<std::int64_t> number = counter.next(transaction, kRowNumbers);
+  CHECK(number.has_value(), "a table has used 2^63 row numbers");
+  return *number;
+}
+
+}  // namespace baton::catalog

@@ -1,0 +1,195 @@
+#include "catalog/row_encoder.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "catalog/keys.h"
+
+namespace baton::catalog {
+namespace {
+
+using types::Value;
+
+// Above this a row gives up its largest values, so that a leaf still holds several rows.
+constexpr std::size_t kComfortableRowBytes = 2000;
+// Smaller values leave only if the row would not fit at all.
+constexpr std::size_t kWorthMovingBytes = 200;
+
+}  // namespace
+
+RowEncoder::RowEncoder(const Table& table)
+    : table_(table),
+      primary_key_(table.primary_key()),
+      layouts_(table),
+      cells_(table.columns.size()) {
+  if (primary_key_ != nullptr) {
+    std::ranges::transform(primary_key_->parts, std::back_inserter(key_columns_), key_column);
+  }
+}
+
+std::string_view RowEncoder::key(const WriteContext& context, std::span<const Value> row) {
+  key_.clear();
+  if (primary_key_ == nullptr) {
+    append_number(next_number(context), key_);
+    return key_;
+  }
+  for (std::size_t i = 0; i < key_columns_.size(); ++i) {
+    key_columns_[i].append(row[*primary_key_->parts[i].column], key_);
+  }
+  check_key_size(*primary_key_, key_);
+  return key_;
+}
+
+std::string_view RowEncoder::encode(const WriteContext& context, std::span<const Value> row) {
+  start();
+  const RowLayout& layout = layouts_.newest();
+  for (const ColumnPosition position : layout.fixed) {
+    cells_[position].value = row[position];
+  }
+  for (const ColumnPosition position : layout.variable) {
+    cells_[position] = cell_of(position, row[position], context.arena);
+  }
+  return pack_cells(context);
+}
+
+std::string_view RowEncoder::encode_changed(const WriteContext& context, const txn::Entry& old,
+                                            std::span<const ColumnPosition> columns,
+                                            std::span<const Value> values) {
+  start();
+  const RowLayout& layout = layouts_.newest();
+  const auto is_fixed = [&](ColumnPosition position) {
+    return layout.slots[position].place == Slot::Place::kFixed;
+  };
+  if (layout_version_of(old.value) == layout.version && std::ranges::all_of(columns, is_fixed)) {
+    row_ = old.value;
+    for (std::size_t i = 0; i < columns.size(); ++i) {
+      layout.slots[columns[i]].store_fixed(values[i], row_.data());
+    }
+    return row_;
+  }
+  load_cells(old, context.arena);
+  for (std::size_t i = 0; i < columns.size(); ++i) {
+    remove_if_large(cells_[columns[i]]);
+    cells_[columns[i]] = cell_of(columns[i], values[i], context.arena);
+  }
+  return pack_cells(context);
+}
+
+void RowEncoder::discard(std::string_view stored) {
+  start();
+  const RowLayout& layout = layouts_.of(stored);
+  for (const ColumnPosition position : layout.variable) {
+    remove_if_large(layout.slots[position].load_variable(stored.data()));
+  }
+}
+
+void RowEncoder::start() {
+  added_.clear();
+  removed_.clear();
+}
+
+Cell RowEncoder::cell_of(ColumnPosition position, Value value, Arena& arena) const {
+  const Slot& slot = layouts_.newest().slots[position];
+  if (value.is_null() || slot.place != Slot::Place::kVariable) {
+    return {value};
+  }
+  return {Value::of_bytes(slot.storage.encode(value, arena))};
+}
+
+void RowEncoder::load_cells(const txn::Entry& old, Arena& arena) {
+  const RowLayout& layout = layouts_.of(old.value);
+  for (std::size_t position = 0; position < cells_.size(); ++position) {
+    const Slot& slot = layout.slots[position];
+    Cell& cell = cells_[position];
+    if (slot.place == Slot::Place::kFixed) {
+      cell = {slot.load_fixed(old.value.data())};
+    } else if (slot.place == Slot::Place::kVariable) {
+      cell = slot.load_variable(old.value.data());
+    } else {
+      cell = cell_of(position, slot.missing, arena);
+    }
+    if (cell.large && table_.columns[position].dropped) {
+      remove_if_large(cell);
+    }
+  }
+}
+
+void RowEncoder::remove_if_large(const Cell& cell) {
+  if (cell.large) {
+    removed_.push_back(LargePointer::decode(cell.value.as_bytes()));
+  }
+}
+
+std::size_t RowEncoder::move_out_large_values(const WriteContext& context, std::size_t row_bytes) {
+  const std::vector<ColumnPosition>& variable = layouts_.newest().variable;
+  const auto size_of = [&](ColumnPosition position) {
+    return cells_[position].value.as_bytes().size();
+  };
+  while (row_bytes > kComfortableRowBytes && !variable.empty()) {
+    Cell& largest = cells_[std::ranges::max(variable, {}, size_of)];
+    const std::string_view bytes = largest.value.as_bytes();
+    const bool fits = row_bytes <= txn::kMaxValueBytes;
+    if (bytes.size() <= (fits ? kWorthMovingBytes : LargePointer::kBytes)) {
+      break;
+    }
+    const LargePointer pointer{next_number(context), static_cast<std::uint32_t>(bytes.size())};
+    added_.push_back({pointer, bytes});
+    largest = {Value::of_bytes(pointer.encode(context.arena)), true};
+    row_bytes -= bytes.size() - LargePointer::kBytes;
+  }
+  if (row_bytes > txn::kMaxValueBytes) {
+    throw SqlError(sqlstate::kProgramLimitExceeded, "row is too big: size {}, maximum size {}",
+                   row_bytes, txn::kMaxValueBytes);
+  }
+  return row_bytes;
+}
+
+std::string_view RowEncoder::pack_cells(const WriteContext& context) {
+  const RowLayout& layout = layouts_.newest();
+  std::size_t row_bytes = layout.head_bytes;
+  for (const ColumnPosition position : layout.variable) {
+    row_bytes += cells_[position].value.as_bytes().size();
+  }
+  if (row_bytes > kComfortableRowBytes) [[unlikely]] {
+    row_bytes = move_out_large_values(context, row_bytes);
+  }
+
+  row_.clear();
+  ByteWriter(row_).varint(layout.version);
+  row_.resize(row_bytes);
+  char* const row = row_.data();
+  for (const ColumnPosition position : layout.fixed) {
+    layout.slots[position].store_fixed(cells_[position].value, row);
+  }
+  std::size_t end = layout.head_bytes;
+  for (const ColumnPosition position : layout.variable) {
+    const Slot& slot = layout.slots[position];
+    const Cell& cell = cells_[position];
+    if (cell.value.is_null()) {
+      row[slot.null_byte] = static_cast<char>(row[slot.null_byte] | slot.null_mask);
+    } else {
+      end += cell.value.as_bytes().copy(row + end, row_bytes - end);
+    }
+    store<std::uint16_t>(row + slot.offset, end | (cell.large ? Slot::kLargeFlag : 0));
+  }
+  return row_;
+}
+
+void RowEncoder::change_side_tree(const WriteContext& context) {
+  const TreeId tree = table_.large_value_tree;
+  for (const LargePointer& pointer : removed_) {
+    erase_large_value(context.transaction(), context.view, tree, pointer);
+  }
+  for (const AddedValue& value : added_) {
+    write_large_value(context.transaction(), context.view, tree, value.pointer, value.bytes);
+  }
+}
+
+std::uint64_t RowEncoder::next_number(const WriteContext& context) {
+  if (row_counter_ == nullptr) {
+    row_counter_ = &context.session.manager().counters().find(table_.row_counter);
+  }
+  return next_row_number(context.transaction(), *row_counter_);
+}
+
+}  // namespace baton::catalog

@@ -1,0 +1,70 @@
+// Makes a table's stored rows, in its newest layout. Not thread-safe.
+//
+// Encoding writes nothing to the store, because the row's own write may yet be refused. Once that
+// has succeeded, write_large_values() brings the side tree up to date.
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "catalog/counters.h"
+#include "catalog/large_values.h"
+#include "catalog/row_layout.h"
+#include "catalog/write_context.h"
+#include "types/ordering.h"
+
+namespace baton::catalog {
+
+class RowEncoder {
+ public:
+  explicit RowEncoder(const Table& table);
+
+  // The key of a new row: its primary key, or the next row number. Valid until the next call.
+  std::string_view key(const WriteContext& context, std::span<const types::Value> row);
+
+  // These results are valid until the next call of either. Both throw 54000 if the row is too big.
+  std::string_view encode(const WriteContext& context, std::span<const types::Value> row);
+  std::string_view encode_changed(const WriteContext& context, const txn::Entry& old,
+                                  std::span<const ColumnPosition> columns,
+                                  std::span<const types::Value> values);
+
+  // Notes that the stored row is being deleted.
+  void discard(std::string_view stored);
+
+  // Finishes the last encode(), encode_changed() or discard().
+  void write_large_values(const WriteContext& context) {
+    if (!added_.empty() || !removed_.empty()) [[unlikely]] {
+      change_side_tree(context);
+    }
+  }
+
+ private:
+  struct AddedValue {
+    LargePointer pointer;
+    std::string_view bytes;
+  };
+
+  void start();
+  Cell cell_of(ColumnPosition position, types::Value value, Arena& arena) const;
+  void load_cells(const txn::Entry& old, Arena& arena);
+  void remove_if_large(const Cell& cell);
+  std::size_t move_out_large_values(const WriteContext& context, std::size_t row_bytes);
+  std::string_view pack_cells(const WriteContext& context);
+  void change_side_tree(const WriteContext& context);
+  std::uint64_t next_number(const WriteContext& context);
+
+  const Table& table_;
+  const Index* primary_key_;
+  std::vector<types::KeyColumn> key_columns_;
+  RowLayouts layouts_;
+  Counter* row_counter_ = nullptr;
+  std::vector<Cell> cells_;
+  std::vector<AddedValue> added_;
+  std::vector<LargePointer> removed_;
+  std::string key_;
+  std::string row_;
+};
+
+}  // namespace baton::catalog

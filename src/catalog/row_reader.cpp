@@ -1,0 +1,78 @@
+#include "catalog/row_reader.h"
+
+#include <algorithm>
+
+namespace baton::catalog {
+
+using types::Value;
+
+RowReader::RowReader(const Table& table, std::span<const ColumnPosition> columns)
+    : large_value_tree_(table.large_value_tree),
+      columns_(columns.begin(), columns.end()),
+      layouts_(table) {}
+
+inline void RowReader::read_column(const Slot& shared_slot, std::span<const txn::Entry> entries,
+                                   LargeValueSource source, Arena& arena, Value* out) const {
+  const Slot slot = shared_slot;  // A copy stays in registers across the stores to `out`.
+  switch (slot.place) {
+    case Slot::Place::kAbsent:
+      std::fill_n(out, entries.size(), slot.missing);
+      break;
+    case Slot::Place::kKey:
+      for (const txn::Entry& entry : entries) {
+        *out++ = slot.load_key(entry.key.data());
+      }
+      break;
+    case Slot::Place::kFixed:
+      for (const txn::Entry& entry : entries) {
+        *out++ = slot.load_fixed(entry.value.data());
+      }
+      break;
+    case Slot::Place::kVariable:
+      for (const txn::Entry& entry : entries) {
+        const Cell cell = slot.load_variable(entry.value.data());
+        std::string_view bytes = cell.value.as_bytes();
+        if (cell.large) [[unlikely]] {
+          bytes = source.read(large_value_tree_, LargePointer::decode(bytes), arena);
+        }
+        *out++ = cell.value.is_null() ? Value::null() : slot.storage.decode(bytes);
+      }
+      break;
+  }
+}
+
+void RowReader::read_batch(std::span<const txn::Entry> entries, const txn::View& view, Arena& arena,
+                           std::span<Value* const> out) {
+  if (columns_.empty()) {
+    return;
+  }
+  // Each run of rows with one layout is decoded a column at a time.
+  for (std::size_t first = 0, end = 0; first < entries.size(); first = end) {
+    const RowLayout& layout = layouts_.of(entries[first].value);
+    end = layouts_.newest().version == 0 ? entries.size() : first + 1;
+    while (end < entries.size() && layout_version_of(entries[end].value) == layout.version) {
+      ++end;
+    }
+    for (std::size_t i = 0; i < columns_.size(); ++i) {
+      read_column(layout.slots[columns_[i]], entries.subspan(first, end - first), view, arena,
+                  out[i] + first);
+    }
+  }
+}
+
+void RowReader::read(const txn::Entry& entry, LargeValueSource source, Arena& arena, Value* out) {
+  const RowLayout& layout = layouts_.of(entry.value);
+  for (const ColumnPosition position : columns_) {
+    read_column(layout.slots[position], {&entry, 1}, source, arena, out++);
+  }
+}
+
+void RowReader::read_row(const txn::Entry& entry, LargeValueSource source, Arena& arena,
+                         std::span<Value> row) {
+  const RowLayout& layout = layouts_.of(entry.value);
+  for (const ColumnPosition position : columns_) {
+    read_column(layout.slots[position], {&entry, 1}, source, arena, &row[position]);
+  }
+}
+
+}  // namespace baton::catalog

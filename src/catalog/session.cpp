@@ -1,0 +1,190 @@
+#include "catalog/session.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+#include "base/schedule_point.h"
+
+namespace baton::catalog {
+namespace {
+
+using Shapes = absl::InlinedVector<const Table*, 4>;
+
+void add_once(Shapes& shapes, const Table& table) {
+  if (std::ranges::find(shapes, &table) == shapes.end()) {
+    shapes.push_back(&table);
+  }
+}
+
+// Actions may write to children, their children and so on. Checks lock rows of their parents.
+Shapes reached_by_writes(const Catalog& catalog, std::span<const Oid> tables) {
+  Shapes reached;
+  for (const Oid oid : tables) {
+    add_once(reached, catalog.table(oid));
+  }
+  for (std::size_t i = 0; i < reached.size(); ++i) {
+    for (const Oid child : reached[i]->referenced_by) {
+      add_once(reached, catalog.table(child));
+    }
+  }
+  for (std::size_t i = 0, written = reached.size(); i < written; ++i) {
+    for (const ForeignKey& key : reached[i]->foreign_keys) {
+      add_once(reached, catalog.table(key.parent));
+    }
+  }
+  return reached;
+}
+
+void require_sequence(const Table& table) {
+  if (table.kind != TableKind::kSequence) {
+    throw SqlError(sqlstate::kWrongObjectType, "\"{}\" is not a sequence", table.name);
+  }
+}
+
+}  // namespace
+
+SqlError outdated_shape(std::string_view relation) {
+  return SqlError(sqlstate::kSerializationFailure,
+                  "could not serialize access due to concurrent schema change")
+      .with_detail(
+          fmt::format("\"{}\" was changed after this transaction took its snapshot.", relation))
+      .with_hint("Retry the transaction.");
+}
+
+void Session::refresh(const txn::View& view) {
+  catalog_ = wrote_catalog_ ? manager_.load(view) : manager_.committed(view);
+  version_ = view.schema_version();
+  transaction_.depend_on(version_);
+  if (newest_version_ < version_) {
+    newest_ = nullptr;
+  }
+}
+
+const CatalogPtr& Session::newest_catalog() {
+  if (!newest_ || newest_version_ != transaction_.newest_schema_version()) {
+    const txn::View view = transaction_.newest_view();
+    newest_ = wrote_catalog_ ? manager_.load(view) : manager_.committed(view);
+    newest_version_ = view.schema_version();
+    transaction_.depend_on(newest_version_);
+  }
+  return newest_;
+}
+
+bool Session::lock_for_write(const Catalog& catalog, std::span<const Oid> tables) {
+  const Shapes shapes = reached_by_writes(catalog, tables);
+  schedule_point("catalog.writer.before_lock");
+  for (const Table* table : shapes) {
+    transaction_.lock_table(table->oid, txn::TableLock::kWrite);
+  }
+  if (transaction_.newest_schema_version() == version_) [[likely]] {
+    return true;
+  }
+  const Catalog& newest = *newest_catalog();
+  const auto outdated = std::ranges::find_if(shapes, [&](const Table* table) {
+    const Table* now = newest.find_table(table->oid);
+    return now == nullptr || now->revision != table->revision;
+  });
+  if (outdated != shapes.end() && transaction_.isolation() == txn::Isolation::kRepeatableRead) {
+    throw outdated_shape((*outdated)->name);
+  }
+  return outdated == shapes.end();
+}
+
+void Session::end_transaction() {
+  rolled_back_to_savepoint();
+  wrote_catalog_ = false;
+}
+
+void Session::rolled_back_to_savepoint() {
+  if (wrote_catalog_) {
+    forget_catalogs();
+  }
+}
+
+void Session::catalog_written() {
+  wrote_catalog_ = true;
+  forget_catalogs();
+}
+
+void Session::forget_catalogs() {
+  catalog_ = nullptr;
+  newest_ = nullptr;
+}
+
+// Sequences lie outside snapshots, so an old one must not go on with a replaced counter.
+const Table& Session::newest_shape_of(const Table& sequence) {
+  require_sequence(sequence);
+  if (transaction_.newest_schema_version() == version_) [[likely]] {
+    return sequence;
+  }
+  const Table* newest = newest_catalog()->find_table(sequence.oid);
+  if (newest == nullptr) {
+    throw SqlError(sqlstate::kUndefinedTable, "relation \"{}\" does not exist", sequence.name);
+  }
+  return *newest;
+}
+
+Session::SequenceUse& Session::use_of(const Table& sequence) {
+  SequenceUse& use = sequences_[sequence.oid];
+  if (use.counter == nullptr || use.id != sequence.sequence.counter) {
+    use.id = sequence.sequence.counter;
+    use.counter = &manager_.counters().find(use.id);
+  }
+  return use;
+}
+
+std::int64_t Session::next_value(const Table& sequence) {
+  const Table& shape = newest_shape_of(sequence);
+  SequenceUse& use = use_of(shape);
+  const std::optional<std::int64_t> value = use.counter->next(transaction_, shape.sequence);
+  if (!value) {
+    const bool rising = shape.sequence.increment > 0;
+    throw SqlError(sqlstate::kSequenceGeneratorLimitExceeded,
+                   "nextval: reached {} value of sequence \"{}\" ({})",
+                   rising ? "maximum" : "minimum", shape.name,
+                   rising ? shape.sequence.max : shape.sequence.min);
+  }
+  use.current = value;
+  last_sequence_ = shape.oid;
+  return *value;
+}
+
+std::int64_t Session::current_value(const Table& sequence) const {
+  require_sequence(sequence);
+  const auto use = sequences_.find(sequence.oid);
+  if (use == sequences_.end() || !use->second.current) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   "currval of sequence \"{}\" is not yet defined in this session", sequence.name);
+  }
+  return *use->second.current;
+}
+
+std::int64_t Session::last_value() const {
+  if (last_sequence_ == kNoOid) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   "lastval is not yet defined in this session");
+  }
+  return *sequences_.at(last_sequence_).current;
+}
+
+void Session::set_value(const Table& sequence, std::int64_t value, bool called) {
+  const Table& shape = newest_shape_of(sequence);
+  if (value < shape.sequence.min || value > shape.sequence.max) {
+    throw SqlError(sqlstate::kNumericValueOutOfRange,
+                   "setval: value {} is out of bounds for sequence \"{}\" ({}..{})", value,
+                   shape.name, shape.sequence.min, shape.sequence.max);
+  }
+  SequenceUse& use = use_of(shape);
+  use.counter->set(transaction_, {value, called});
+  if (called) {
+    use.current = value;
+  }
+}
+
+void Session::discard_sequences() {
+  sequences_.clear();
+  last_sequence_ = kNoOid;
+}
+
+}  // namespace baton::catalog

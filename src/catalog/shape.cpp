@@ -1,0 +1,36 @@
+#include "catalog/shape.h"
+
+#include <algorithm>
+
+namespace baton::catalog {
+
+const Index* Table::primary_key() const {
+  const auto found = std::ranges::find_if(indexes, &Index::is_primary);
+  return found != indexes.end() ? &*found : nullptr;
+}
+
+const Index* Table::find_index(Oid index) const {
+  const auto found = std::ranges::find(indexes, index, &Index::oid);
+  return found != indexes.end() ? &*found : nullptr;
+}
+
+std::optional<ColumnPosition> Table::find_column(std::string_view column) const {
+  for (std::size_t position = 0; position < columns.size(); ++position) {
+    if (!columns[position].dropped && columns[position].name == column) {
+      return position;
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<ColumnPosition> Table::live_columns() const {
+  std::vector<ColumnPosition> live;
+  for (std::size_t position = 0; position < columns.size(); ++position) {
+    if (!columns[position].dropped) {
+      live.push_back(position);
+    }
+  }
+  return live;
+}
+
+}  // namespace baton::catalog

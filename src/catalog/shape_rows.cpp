@@ -1,0 +1,204 @@
+#include "catalog/shape_rows.h"
+
+#include <algorithm>
+#include <concepts>
+#include <tuple>
+
+#include "base/bytes.h"
+#include "base/check.h"
+#include "base/error.h"
+#include "catalog/keys.h"
+#include "txn/scan.h"
+
+namespace baton::catalog {
+namespace {
+
+constexpr std::uint64_t kFormatVersion = 1;
+constexpr std::size_t kOidKeyBytes = 8;
+constexpr std::size_t kScanBatch = 256;
+
+enum class ShapeKind : std::uint8_t { kSchema, kTable };
+
+// Each shape's stored fields, listed once for both writing and reading.
+auto fields(types::Type& t) { return std::tie(t.id, t.typmod); }
+auto fields(Schema& s) { return std::tie(s.oid, s.name); }
+auto fields(Column& c) {
+  return std::tie(c.name, c.type, c.not_null, c.dropped, c.default_sql, c.default_oid,
+                  c.default_uses, c.identity, c.identity_sequence, c.added_in, c.dropped_in,
+                  c.missing_value);
+}
+auto fields(IndexPart& p) {
+  return std::tie(p.column, p.expression_sql, p.type, p.descending, p.nulls_first, p.nullable);
+}
+auto fields(Index& i) {
+  return std::tie(i.oid, i.name, i.tree, i.parts, i.unique, i.constraint, i.constraint_oid,
+                  i.predicate_sql, i.uses, i.readable, i.options);
+}
+auto fields(Check& c) { return std::tie(c.oid, c.name, c.sql, c.uses, c.validated); }
+auto fields(ForeignKey& k) {
+  return std::tie(k.oid, k.name, k.columns, k.parent, k.parent_index, k.parent_columns, k.on_update,
+                  k.on_delete, k.match_full, k.validated);
+}
+auto fields(Sequence& s) {
+  return std::tie(s.type, s.start, s.increment, s.min, s.max, s.cache, s.cycle, s.counter,
+                  s.first_value, s.owner_table, s.owner_column);
+}
+auto fields(Dependency& d) { return std::tie(d.relation, d.columns); }
+auto fields(Table& t) {
+  return std::tie(t.oid, t.schema, t.name, t.kind, t.revision, t.columns, t.options, t.tree,
+                  t.large_value_tree, t.row_counter, t.layout_version, t.indexes, t.checks,
+                  t.foreign_keys, t.referenced_by, t.view_sql, t.view_path, t.view_uses,
+                  t.sequence);
+}
+
+template <typename T>
+concept Number = std::integral<T> || std::is_enum_v<T>;
+template <typename T>
+concept Optional = std::same_as<T, std::optional<typename T::value_type>>;
+template <typename T>
+concept Vector = std::same_as<T, std::vector<typename T::value_type>>;
+
+template <typename T>
+void put(ByteWriter& out, T& value) {
+  if constexpr (Number<T>) {
+    out.varint(value);
+  } else if constexpr (std::same_as<T, std::string>) {
+    out.sized(value);
+  } else if constexpr (Optional<T>) {
+    out.varint(value.has_value());
+    if (value) {
+      put(out, *value);
+    }
+  } else if constexpr (Vector<T>) {
+    out.varint(value.size());
+    for (auto& element : value) {
+      put(out, element);
+    }
+  } else {
+    std::apply([&](auto&... field) { (put(out, field), ...); }, fields(value));
+  }
+}
+
+template <typename T>
+void get(ByteReader& in, T& value) {
+  if constexpr (Number<T>) {
+    value = in.varint<T>();
+  } else if constexpr (std::same_as<T, std::string>) {
+    value = in.sized();
+  } else if constexpr (Optional<T>) {
+    if (in.varint<bool>()) {
+      get(in, value.emplace());
+    }
+  } else if constexpr (Vector<T>) {
+    for (std::uint64_t left = in.varint(); left > 0; --left) {
+      get(in, value.emplace_back());
+    }
+  } else {
+    std::apply([&](auto&... field) { (get(in, field), ...); }, fields(value));
+  }
+}
+
+template <typename Shape>
+std::string encode(ShapeKind kind, Shape shape) {
+  std::string bytes;
+  ByteWriter out(bytes);
+  out.varint(kFormatVersion).varint(kind);
+  put(out, shape);
+  return bytes;
+}
+
+void decode(std::string_view bytes, StoredShapes& shapes) {
+  ByteReader in(bytes);
+  if (const std::uint64_t format = in.varint(); format != kFormatVersion) {
+    throw SqlError(sqlstate::kDataCorrupted,
+                   "the catalog has format version {}, and this server reads version {}", format,
+                   kFormatVersion);
+  }
+  if (in.varint<ShapeKind>() == ShapeKind::kSchema) {
+    get(in, shapes.schemas.emplace_back());
+  } else {
+    get(in, shapes.tables.emplace_back());
+  }
+}
+
+std::string piece_key(Oid oid, std::uint64_t piece) {
+  std::string key;
+  append_number(oid, key);
+  append_number(piece, key);
+  return key;
+}
+
+// Replaces whatever is stored under the OID. No bytes leave no row.
+void replace_pieces(txn::Transaction& transaction, Oid oid, std::string_view bytes) {
+  const txn::View view = transaction.newest_view();
+  std::string stored;
+  for (std::uint64_t piece = 0;; ++piece) {
+    const std::string key = piece_key(oid, piece);
+    const std::string_view value = bytes.substr(0, txn::kMaxValueBytes);
+    bytes.remove_prefix(value.size());
+    const bool exists = view.read(txn::kCatalogTree, key, stored);
+    if (!exists && value.empty()) {
+      return;
+    }
+    constexpr auto kNewest = txn::Basis::kNewest;
+    constexpr auto kDone = txn::Outcome::kDone;
+    bool written = false;
+    if (!exists) {
+      written = transaction.insert(view, txn::kCatalogTree, key, value);
+    } else if (value.empty()) {
+      written = transaction.erase(view, txn::kCatalogTree, key, kNewest, stored) == kDone;
+    } else {
+      written = transaction.update(view, txn::kCatalogTree, key, value, kNewest, stored) == kDone;
+    }
+    CHECK(written, "the shape of {} changed while it was locked", oid);
+  }
+}
+
+}  // namespace
+
+StoredShapes read_shapes(const txn::View& view) {
+  StoredShapes shapes;
+  txn::Scan scan(view, txn::kCatalogTree, {}, txn::Direction::kForward);
+  std::string oid_key;
+  std::string bytes;
+  const auto flush = [&] {
+    if (!bytes.empty()) {
+      decode(bytes, shapes);
+      bytes.clear();
+    }
+  };
+  for (auto entries = scan.next(kScanBatch); !entries.empty(); entries = scan.next(kScanBatch)) {
+    for (const txn::Entry& entry : entries) {
+      if (entry.key.substr(0, kOidKeyBytes) != oid_key) {
+        flush();
+        oid_key = entry.key.substr(0, kOidKeyBytes);
+      }
+      bytes += entry.value;
+    }
+  }
+  flush();
+
+  if (std::ranges::find(shapes.schemas, kPublicSchema, &Schema::oid) == shapes.schemas.end()) {
+    shapes.schemas.push_back({kPublicSchema, "public"});
+  }
+  std::erase_if(shapes.schemas, [](const Schema& schema) { return schema.name.empty(); });
+  return shapes;
+}
+
+void write_shape(txn::Transaction& transaction, const Schema& schema) {
+  replace_pieces(transaction, schema.oid, encode(ShapeKind::kSchema, schema));
+}
+
+void write_shape(txn::Transaction& transaction, const Table& table) {
+  replace_pieces(transaction, table.oid, encode(ShapeKind::kTable, table));
+}
+
+void erase_shape(txn::Transaction& transaction, Oid oid) {
+  if (oid == kPublicSchema) {
+    write_shape(transaction, Schema{kPublicSchema, ""});
+  } else {
+    replace_pieces(transaction, oid, {});
+  }
+}
+
+}  // namespace baton::catalog

@@ -1,0 +1,30 @@
+// How shapes are stored in txn::kCatalogTree.
+//
+//   key:    the OID, then a piece number, both big-endian
+//   value:  a piece of: the format version, the kind of shape, and its fields
+//
+// A table's row includes its indexes and constraints. The public schema exists from the start
+// without a row, and dropping it writes a row with no name.
+#pragma once
+
+#include <vector>
+
+#include "catalog/shape.h"
+#include "txn/transaction.h"
+#include "txn/view.h"
+
+namespace baton::catalog {
+
+struct StoredShapes {
+  std::vector<Schema> schemas;
+  std::vector<Table> tables;
+};
+
+StoredShapes read_shapes(const txn::View& view);
+
+// The caller holds the exclusive table lock on the OID, or has just made it.
+void write_shape(txn::Transaction& transaction, const Schema& schema);
+void write_shape(txn::Transaction& transaction, const Table& table);
+void erase_shape(txn::Transaction& transaction, Oid oid);
+
+}  // namespace baton::catalog

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "base/arena.h"
+#include "catalog/session.h"
+#include "txn/view.h"
+#include "types/context.h"
+
+namespace baton::catalog {
+
+// The statement that a row is written for.
+struct WriteContext {
+  txn::Transaction& transaction() const { return session.transaction(); }
+
+  Session& session;
+  const txn::View& view;
+  Arena& arena;                    // Scratch. It may be reset between rows.
+  const types::Context& printing;  // For the values in error messages.
+};
+
+}  // namespace baton::catalog
