@@ -1,0 +1,36 @@
+// Runs the statements that change the schema. All are transactional.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "base/error.h"
+#include "catalog/session.h"
+#include "catalog/virtual_table.h"
+#include "sql/ast/ddl.h"
+#include "sql/exec/workspace.h"
+#include "types/context.h"
+
+namespace baton::sql::ddl {
+
+struct Context {
+  catalog::Session& session;
+  const catalog::SessionFacts& facts;
+  // Its arena is not used. Meanwhile its host's catalog must be the session's newest_catalog().
+  const types::Context& functions;
+  exec::Workspace& workspace;
+  std::function<void(const SqlError&)> notice;
+};
+
+// Returns the command tag. The session's transaction must have begun, and have no view open for
+// this statement.
+std::string execute(const ast::Ddl& statement, const Context& context);
+
+// The command tag, as errors name the statement.
+std::string command_name(const ast::Ddl& statement);
+
+// Whether it is one of the CONCURRENTLY forms, which the caller must refuse inside a transaction
+// block. They commit the open transaction, run several more, and leave the last for the caller.
+bool runs_own_transactions(const ast::Ddl& statement);
+
+}  // namespace baton::sql::ddl

@@ -1,0 +1,32 @@
+// What the functions that read the catalog need from the SQL session, which derives from this.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "catalog/catalog.h"
+#include "catalog/session.h"
+#include "catalog/virtual_table.h"
+#include "types/context.h"
+#include "types/registry.h"
+
+namespace baton::sql::system {
+
+class Host : public types::Host {
+ public:
+  // The running statement's. During DDL, the session's newest_catalog().
+  virtual const catalog::Catalog& statement_catalog() = 0;
+  virtual catalog::Session& catalog_session() = 0;
+  virtual const catalog::SessionFacts& facts() = 0;
+  // Throws 25006 if the transaction is read-only. `command` is such as "nextval()".
+  virtual void require_writable(std::string_view command) = 0;
+
+  std::optional<std::string> object_name(types::TypeId kind, types::Oid oid) final;
+  types::Oid object_oid(types::TypeId kind, std::string_view name) final;
+};
+
+// nextval and its kin, format_type, pg_get_* and the others that describe objects.
+void add_functions(types::Registry& registry);
+
+}  // namespace baton::sql::system
