@@ -13,4 +13,19 @@ Lsn shared_prefix(const History& one, const History& other) {
                   in_other == other.epochs.end() ? other.end : in_other->start);
 }
 
+void write_epochs(ByteWriter& out, const std::vector<EpochStart>& epochs) {
+  out.varint(epochs.size());
+  for (const auto& [epoch, start] : epochs) {
+    out.varint(epoch).varint(start);
+  }
+}
+
+std::vector<EpochStart> read_epochs(ByteReader& in) {
+  std::vector<EpochStart> epochs;
+  for (auto count = in.varint(); count > 0; --count) {
+    epochs.push_back({in.varint<Epoch>(), in.varint<Lsn>()});
+  }
+  return epochs;
+}
+
 }  // namespace baton::log

@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/ids.h"
 
 namespace baton::log {
@@ -27,5 +28,8 @@ struct History {
 
 // The end of the longest prefix that two logs of one cluster share.
 Lsn shared_prefix(const History& one, const History& other);
+
+void write_epochs(ByteWriter& out, const std::vector<EpochStart>& epochs);
+std::vector<EpochStart> read_epochs(ByteReader& in);
 
 }  // namespace baton::log

@@ -5,18 +5,30 @@
 // client, replayed, or reflected in a page on disk.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <mutex>
 #include <optional>
+#include <shared_mutex>
 #include <span>
 #include <string>
 #include <string_view>
+#include <thread>
+#include <vector>
 
 #include "base/clock.h"
 #include "base/ids.h"
+#include "log/background.h"
+#include "log/control.h"
+#include "log/disk.h"
 #include "log/history.h"
+#include "log/holds.h"
 #include "log/record.h"
+#include "log/ring.h"
+#include "log/segments.h"
+#include "log/writer.h"
 #include "runtime/sync.h"
 
 namespace baton::log {
@@ -24,19 +36,9 @@ namespace baton::log {
 struct LogOptions {
   std::filesystem::path dir;
   std::size_t buffer_bytes = 16 << 20;
-  std::size_t segment_bytes = 16 << 20;
+  std::size_t segment_bytes = 16 << 20;  // For a new log. An existing one keeps its own.
   std::uint64_t keep_bytes = 0;  // The newest log that is always kept, for absent replicas.
-};
-
-// Keeps the log from a position on. Must not outlive its Log.
-class [[nodiscard]] Hold {
- public:
-  Hold(Hold&&) noexcept;
-  Hold& operator=(Hold&&) noexcept;
-  ~Hold();
-
-  // Lets go of the log before `position`. Costs one store.
-  void advance(Lsn position);
+  Disk* disk = &system_disk();
 };
 
 class Log {
@@ -44,11 +46,15 @@ class Log {
   // Opens or creates the log and finds its end by reading on from `known_saved`, a record boundary.
   // It starts as a follower, with saved() at `known_saved` or a later position that it remembers.
   Log(const LogOptions& options, Lsn known_saved);
+  // Whatever is not durable by now is lost.
   ~Log();
 
-  Lsn appended() const;
-  Lsn durable() const;
-  Lsn saved() const;
+  // Creates an empty log that goes on from the end of `history`, for a copy of a peer's folder.
+  static void create_after(const LogOptions& options, const History& history);
+
+  Lsn appended() const { return ring_.reserved(); }
+  Lsn durable() const { return writer_.durable(); }
+  Lsn saved() const { return Lsn{saved_.value()}; }
   Epoch last_epoch() const;
   // Ends at appended().
   History history() const;
@@ -106,20 +112,80 @@ class Log {
   // ---- Keeping ----
 
   // Empty if the log at `from` is already gone.
-  std::optional<Hold> hold(Lsn from);
+  std::optional<Hold> hold(Lsn from) { return holds_.add(from); }
   // The first position that is still kept.
-  Lsn oldest() const;
+  Lsn oldest() const { return holds_.oldest(); }
+
+  // Syncs the log up to saved(), and records that it can never again end before there. This also
+  // happens by itself, about once a second.
+  void remember_saved();
+  // The log will never again be opened with a `known_saved` below `position`.
+  void release_before(Lsn position);
+
+ private:
+  friend class Reader;
+  enum class Role { kFollower, kAlone, kPrimary };
+
+  Lsn recover(Lsn known_saved);
+  void add_epoch(EpochStart epoch);
+  void forget_epochs_from(Lsn end);
+  template <typename TryAppend>
+  Lsn append_when_room(TryAppend try_append);
+  void append_held_back();
+  void learn_from_peer(Lsn position);
+  void on_durable();
+  bool update_saved();
+  void notify_listener();
+  std::size_t readable_bytes(Lsn from, Lsn limit) const;
+  void copy(Lsn from, std::span<char> out);
+  void note_saved_in_control();
+  void keep_house();
+
+  const std::uint64_t keep_bytes_;
+  ControlFile control_;
+  Segments segments_;
+  Holds holds_;
+  std::atomic<Lsn> recovery_start_;
+
+  Ring ring_;
+  std::shared_mutex cut_mutex_;  // Shared by those who copy out of the ring.
+
+  std::atomic<Role> role_ = Role::kFollower;
+  std::atomic<Lsn> epoch_record_{};  // On a primary, nothing more is saved until this is.
+  std::atomic<Lsn> elsewhere_{};     // The best acknowledgement, or the primary's saved position.
+  runtime::Watermark saved_;
+
+  // Used only by the follower's thread.
+  std::string held_back_;
+  std::vector<Record> received_;
+
+  std::mutex listener_mutex_;
+  std::function<void()> listener_;  // Guarded by listener_mutex_.
+
+  std::atomic<bool> syncs_are_awaited_ = false;
+  std::atomic<Lsn> last_segment_{};
+  std::atomic<bool> stopping_ = false;
+  Doorbell housekeeping_;
+  Writer writer_;
+  std::jthread housekeeper_;
 };
 
 // Reads records in order, from memory when they are recent. Keeps the log that it has yet to read.
 class Reader {
  public:
+  // Throws SqlError if the log at `from` is gone.
   Reader(Log& log, Lsn from);
-  ~Reader();
 
   // The next records that end at or before `limit`: all that are at hand, or none at the limit.
-  // Their payloads are valid until the next call.
+  // Their payloads are valid until the next call. Throws SqlError (XX001) if one is damaged.
   std::span<const Record> next(Lsn limit);
+
+ private:
+  Log& log_;
+  Hold hold_;
+  Lsn position_;
+  Mapping buffer_;
+  std::vector<Record> records_;
 };
 
 }  // namespace baton::log

@@ -1,0 +1,37 @@
+#include "log/background.h"
+
+#include <pthread.h>
+
+#include "base/check.h"
+
+namespace baton::log {
+
+void Doorbell::wake() {
+  // The waiter is either before its check of rung_ or inside its wait, never between the two.
+  mutex_.lock();
+  mutex_.unlock();
+  changed_.notify_one();
+}
+
+void Doorbell::wait_until(Deadline deadline) {
+  std::unique_lock lock(mutex_);
+  changed_.wait_until(lock, deadline, [this] { return rung_.load(); });
+  rung_.store(false);
+}
+
+void stop_node_on_failure(const std::function<void()>& work) {
+  try {
+    work();
+  } catch (const std::exception& error) {
+    FATAL("storage failed: {}", error.what());
+  }
+}
+
+std::jthread start_thread(const char* name, std::function<void()> work) {
+  return std::jthread([name, work = std::move(work)] {
+    pthread_setname_np(pthread_self(), name);
+    stop_node_on_failure(work);
+  });
+}
+
+}  // namespace baton::log

@@ -1,0 +1,41 @@
+// What the storage layers' own threads are made of.
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <thread>
+
+#include "base/clock.h"
+
+namespace baton::log {
+
+// Wakes one thread. Rings that come while it is awake count as one, and cost one load each.
+class Doorbell {
+ public:
+  void ring() {
+    if (!rung_.load() && !rung_.exchange(true)) {
+      wake();
+    }
+  }
+
+  // Returns after a ring since the last return, or at the deadline.
+  void wait_until(Deadline deadline);
+
+ private:
+  void wake();
+
+  std::atomic<bool> rung_ = false;
+  std::mutex mutex_;
+  std::condition_variable changed_;
+};
+
+// Stops the process if `work` throws. After a failed write or sync nobody knows what the disk holds,
+// and a retry can succeed without the data, so the only safe way on is recovery.
+void stop_node_on_failure(const std::function<void()>& work);
+
+// Runs `work` under stop_node_on_failure(). The name has at most 15 characters.
+std::jthread start_thread(const char* name, std::function<void()> work);
+
+}  // namespace baton::log

@@ -1,0 +1,66 @@
+#include "log/control.h"
+
+#include <algorithm>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "log/file_format.h"
+
+namespace baton::log {
+namespace {
+
+constexpr FileFormat kControlFormat{"BATONCTL", 1};
+
+std::string encode(const Control& control) {
+  std::string body;
+  ByteWriter out(body);
+  out.varint(control.segment_bytes).varint(control.oldest).varint(control.saved);
+  write_epochs(out, control.epochs);
+  return body;
+}
+
+Control decode(std::string_view body) {
+  ByteReader in(body);
+  return {.segment_bytes = in.varint(),
+          .oldest = in.varint<Lsn>(),
+          .saved = in.varint<Lsn>(),
+          .epochs = read_epochs(in)};
+}
+
+}  // namespace
+
+ControlFile::ControlFile(Disk& disk, const std::filesystem::path& dir, const Control& initial)
+    : disk_(disk), path_(dir / "control"), control_(initial) {
+  if (disk_.exists(path_)) {
+    control_ = decode(kControlFormat.read(disk_, path_));
+    return;
+  }
+  disk_.create_folder(dir);
+  if (std::ranges::any_of(disk_.list(dir), [](const std::string& name) {
+        return parse_numbered_name(name).has_value();
+      })) {
+    throw SqlError(sqlstate::kDataCorrupted, "file \"{}\" is missing", path_.string());
+  }
+  kControlFormat.replace(disk_, path_, encode(control_));
+}
+
+Control ControlFile::get() const {
+  const std::scoped_lock lock(mutex_);
+  return control_;
+}
+
+void ControlFile::change(const std::function<void(Control&)>& edit) {
+  const std::scoped_lock changing(change_mutex_);
+  const Control before = get();
+  Control after = before;
+  edit(after);
+  if (after == before) {
+    return;
+  }
+  kControlFormat.replace(disk_, path_, encode(after));
+  const std::scoped_lock lock(mutex_);
+  control_ = std::move(after);
+}
+
+}  // namespace baton::log

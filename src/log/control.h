@@ -1,0 +1,43 @@
+// What the log remembers beside its records, in one small file. Thread-safe. Every change is durable
+// before it can be seen, and readers never wait for the disk.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <mutex>
+#include <vector>
+
+#include "base/ids.h"
+#include "log/disk.h"
+#include "log/history.h"
+
+namespace baton::log {
+
+struct Control {
+  std::uint64_t segment_bytes = 0;
+  Lsn oldest = kLogStart;  // Nothing before this is kept.
+  Lsn saved = kLogStart;   // Saved, and durable here: the log can never end before it.
+  // An epoch is added before its first record is written, so the last may start at the log's end.
+  std::vector<EpochStart> epochs;
+
+  bool operator==(const Control&) const = default;
+};
+
+class ControlFile {
+ public:
+  // Reads the file, or creates it from `initial` if the folder is new.
+  ControlFile(Disk& disk, const std::filesystem::path& dir, const Control& initial);
+
+  Control get() const;
+  void change(const std::function<void(Control&)>& edit);
+
+ private:
+  Disk& disk_;
+  const std::filesystem::path path_;
+  std::mutex change_mutex_;
+  mutable std::mutex mutex_;
+  Control control_;  // Guarded by mutex_.
+};
+
+}  // namespace baton::log

@@ -1,0 +1,33 @@
+// The envelope that starts every file in a data folder: 8 bytes of magic, a 32-bit format version,
+// a 32-bit length, a 64-bit XXH3 of the body, then the body, padded with zeros to whole blocks.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "log/disk.h"
+
+namespace baton::log {
+
+struct FileFormat {
+  std::string_view magic;  // Exactly 8 bytes.
+  std::uint32_t version;
+
+  // Does not sync.
+  void write(File& file, std::string_view body) const;
+  // Returns the body. Throws SqlError if the file is of another kind or version, or is damaged.
+  std::string read(File& file, const std::filesystem::path& path) const;
+
+  // For a small file that is only an envelope. A crash leaves the old file or the new one.
+  void replace(Disk& disk, const std::filesystem::path& path, std::string_view body) const;
+  std::string read(Disk& disk, const std::filesystem::path& path) const;
+};
+
+// Log segments and page slices are named by a number, in 16 hexadecimal digits.
+std::string numbered_name(std::uint64_t number);
+std::optional<std::uint64_t> parse_numbered_name(std::string_view name);
+
+}  // namespace baton::log

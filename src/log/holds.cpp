@@ -1,0 +1,29 @@
+#include "log/holds.h"
+
+#include <algorithm>
+
+namespace baton::log {
+
+void Hold::Release::operator()(std::atomic<Lsn>* from) const {
+  const std::scoped_lock lock(holds->mutex_);
+  holds->held_.remove_if([from](const auto& held) { return &held == from; });
+}
+
+std::optional<Hold> Holds::add(Lsn from) {
+  const std::scoped_lock lock(mutex_);
+  if (from < oldest()) {
+    return std::nullopt;
+  }
+  return Hold(*this, held_.emplace_back(from));
+}
+
+Lsn Holds::raise_oldest(Lsn wanted) {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& from : held_) {
+    wanted = std::min(wanted, from.load());
+  }
+  oldest_.store(std::max(oldest(), wanted));
+  return oldest();
+}
+
+}  // namespace baton::log

@@ -1,0 +1,373 @@
+#include "log/log.h"
+
+#include <algorithm>
+#include <chrono>
+
+#include "base/bytes.h"
+#include "base/check.h"
+#include "base/error.h"
+#include "log/frame.h"
+#include "log/tail.h"
+
+namespace baton::log {
+namespace {
+
+using namespace std::chrono_literals;
+
+// How long log that nobody waits for may stay unwritten.
+constexpr Duration kPrimaryDelay = 5ms;
+constexpr Duration kFollowerDelay = 100ms;
+constexpr Duration kHousekeepingPeriod = 1s;
+
+constexpr std::size_t kReadBytes = 512 << 10;
+static_assert(kReadBytes >= kMaxRecordBytes);
+
+Control new_control(const LogOptions& options, const History& history) {
+  CHECK(options.segment_bytes >= kBlockBytes && options.segment_bytes % kBlockBytes == 0,
+        "a log segment must be a whole number of blocks");
+  return {.segment_bytes = options.segment_bytes,
+          .oldest = history.end,
+          .saved = history.end,
+          .epochs = history.epochs};
+}
+
+void raise(std::atomic<Lsn>& position, Lsn to) {
+  for (Lsn seen = position.load(); seen < to && !position.compare_exchange_weak(seen, to);) {
+  }
+}
+
+[[noreturn]] void throw_gone(Lsn position) {
+  throw SqlError(sqlstate::kUndefinedFile, "the log at position {} is no longer kept",
+                 format_position(position));
+}
+
+Hold hold_or_throw(Log& log, Lsn from) {
+  if (auto hold = log.hold(from)) {
+    return std::move(*hold);
+  }
+  throw_gone(from);
+}
+
+}  // namespace
+
+Log::Log(const LogOptions& options, Lsn known_saved)
+    : keep_bytes_(options.keep_bytes),
+      control_(*options.disk, options.dir, new_control(options, {})),
+      segments_(*options.disk, options.dir, control_.get().segment_bytes),
+      holds_(control_.get().oldest),
+      recovery_start_(known_saved),
+      ring_(options.buffer_bytes),
+      saved_(raw(std::max(known_saved, control_.get().saved))),
+      writer_(ring_, segments_,
+              {.batch_started = [this] { notify_listener(); },
+               .durable_moved = [this] { on_durable(); }}) {
+  const Lsn end = recover(known_saved);
+  last_segment_.store(segments_.segment_start(end));
+  writer_.set_delay(kFollowerDelay);
+  writer_.restart_at(end, end + kMaxWriteBytes);
+  forget_epochs_from(end);
+  housekeeper_ = start_thread("log housekeeper", [this] { keep_house(); });
+}
+
+Log::~Log() {
+  stopping_.store(true);
+  housekeeping_.ring();
+  housekeeper_.join();
+  stop_node_on_failure([this] { note_saved_in_control(); });
+}
+
+void Log::create_after(const LogOptions& options, const History& history) {
+  CHECK(!options.disk->exists(options.dir), "a log is already there");
+  const ControlFile created(*options.disk, options.dir, new_control(options, history));
+}
+
+Lsn Log::recover(Lsn known_saved) {
+  if (known_saved < oldest() ||
+      (known_saved > oldest() && !segments_.has(Lsn{raw(known_saved) - 1}))) {
+    throw_gone(known_saved);
+  }
+  const Lsn end = find_end(segments_, known_saved);
+  if (end < saved()) {
+    throw_damaged_log(end);
+  }
+  segments_.sync(Lsn{raw(end) - std::min(raw(end), kMaxWriteBytes)}, end + kMaxWriteBytes);
+  return end;
+}
+
+// ---- Epochs ----
+
+History Log::history() const {
+  History history{.end = appended()};
+  history.epochs = control_.get().epochs;
+  std::erase_if(history.epochs, [&](const EpochStart& each) { return each.start >= history.end; });
+  return history;
+}
+
+Epoch Log::last_epoch() const { return history().last_epoch(); }
+
+void Log::add_epoch(EpochStart epoch) {
+  stop_node_on_failure(
+      [&] { control_.change([&](Control& control) { control.epochs.push_back(epoch); }); });
+}
+
+void Log::forget_epochs_from(Lsn end) {
+  control_.change([end](Control& control) {
+    std::erase_if(control.epochs, [end](const EpochStart& each) { return each.start >= end; });
+  });
+}
+
+// ---- Appending ----
+
+template <typename TryAppend>
+Lsn Log::append_when_room(TryAppend try_append) {
+  for (runtime::Backoff backoff;; backoff.pause()) {
+    if (const std::optional<Lsn> end = try_append()) [[likely]] {
+      writer_.note_appended(*end);
+      return *end;
+    }
+    writer_.wait(appended(), kNever);
+  }
+}
+
+Lsn Log::lead(Epoch epoch, Replicas replicas) {
+  CHECK(role_.load() == Role::kFollower, "the log already has a primary");
+  CHECK(epoch > last_epoch(), "epoch {} is not new", raw(epoch));
+  const Lsn start = appended();
+  add_epoch({epoch, start});
+  std::string payload;
+  ByteWriter(payload).fixed(epoch);
+
+  elsewhere_.store(Lsn{});
+  epoch_record_.store(start + sizeof(Frame) + payload.size());
+  role_.store(replicas == Replicas::kNone ? Role::kAlone : Role::kPrimary);
+  syncs_are_awaited_.store(true);
+  writer_.set_delay(kPrimaryDelay);
+  const Lsn end = append(RecordType::kEpoch, payload);
+  request_flush();
+  return end;
+}
+
+Lsn Log::append(RecordType type, std::string_view payload) {
+  CHECK(payload.size() <= kMaxPayloadBytes, "a log record of {} bytes", payload.size());
+  CHECK(role_.load(std::memory_order_relaxed) != Role::kFollower, "a follower cannot append");
+  return append_when_room([&] { return ring_.try_append(type, payload); });
+}
+
+void Log::append_bytes(Lsn from, std::string_view bytes) {
+  CHECK(role_.load() == Role::kFollower, "a primary cannot take another's log");
+  if (from == appended()) {
+    held_back_.clear();
+  } else if (from != appended() + held_back_.size()) {
+    throw SqlError(sqlstate::kDataCorrupted, "received log from {}, but this log ends at {}",
+                   format_position(from), format_position(appended()));
+  }
+  // In pieces, so that the whole records in each fit in the smallest ring.
+  for (std::size_t done = 0; done < bytes.size(); done += kMaxPayloadBytes) {
+    held_back_.append(bytes.substr(done, kMaxPayloadBytes));
+    append_held_back();
+  }
+}
+
+void Log::append_held_back() {
+  const Parsed parsed = parse_records(held_back_, appended(), received_);
+  if (parsed.damaged) {
+    held_back_.clear();
+    throw_damaged_log(appended() + parsed.bytes);
+  }
+  for (const Record& record : received_) {
+    if (record.type == RecordType::kEpoch) {
+      add_epoch({ByteReader(record.payload).fixed<Epoch>(), start_of(record)});
+    }
+  }
+  append_when_room([&] { return ring_.try_append_framed({held_back_.data(), parsed.bytes}); });
+  held_back_.erase(0, parsed.bytes);
+  if (update_saved()) {
+    notify_listener();
+  }
+}
+
+void Log::cut(Lsn end) {
+  CHECK(role_.load() == Role::kFollower, "a primary cannot cut its log");
+  CHECK(saved() <= end && end <= appended(), "cut at {}, with {} saved and {} appended", raw(end),
+        raw(saved()), raw(appended()));
+  held_back_.clear();
+  elsewhere_.store(saved());
+  if (end == appended()) {
+    return;
+  }
+  writer_.flush();
+  stop_node_on_failure([&] {
+    const std::scoped_lock lock(cut_mutex_);
+    writer_.restart_at(end, appended());
+    forget_epochs_from(end);
+  });
+}
+
+// ---- Durable and saved ----
+
+bool Log::wait_saved(Lsn position, Deadline deadline, runtime::Interruptible interruptible) {
+  if (saved() >= position) {
+    return true;
+  }
+  if (role_.load() != Role::kFollower) {
+    writer_.request(position);
+  }
+  return saved_.wait(raw(position), deadline, interruptible);
+}
+
+bool Log::wait_durable(Lsn position, Deadline deadline) { return writer_.wait(position, deadline); }
+
+void Log::request_flush() {
+  syncs_are_awaited_.store(true);
+  writer_.request(appended());
+}
+
+Lsn Log::flush() {
+  syncs_are_awaited_.store(true);
+  writer_.flush();
+  return durable();
+}
+
+void Log::acknowledge(Lsn position) {
+  CHECK(role_.load() != Role::kFollower, "only a primary takes acknowledgements");
+  learn_from_peer(position);
+}
+
+void Log::follow_saved(Lsn position) {
+  CHECK(role_.load() == Role::kFollower, "a primary decides for itself what is saved");
+  learn_from_peer(position);
+}
+
+void Log::learn_from_peer(Lsn position) {
+  raise(elsewhere_, position);
+  if (update_saved()) {
+    notify_listener();
+  }
+}
+
+// Each caller has just stored one of the two positions, so of two that race, one sees both.
+bool Log::update_saved() {
+  const Role role = role_.load();
+  const Lsn here = role == Role::kFollower ? appended() : durable();
+  const Lsn position = role == Role::kAlone ? here : std::min(here, elsewhere_.load());
+  // An earlier epoch's tail on two disks could still lose an election to a later epoch's log.
+  if (position < epoch_record_.load() || position <= saved()) {
+    return false;
+  }
+  saved_.advance(raw(position));
+  return true;
+}
+
+void Log::on_durable() {
+  if (role_.load() != Role::kFollower) {
+    update_saved();
+  }
+  notify_listener();
+  const Lsn segment = segments_.segment_start(durable());
+  if (last_segment_.exchange(segment) != segment) {
+    housekeeping_.ring();
+  }
+}
+
+void Log::set_listener(std::function<void()> listener) {
+  const std::scoped_lock lock(listener_mutex_);
+  listener_ = std::move(listener);
+}
+
+void Log::notify_listener() {
+  const std::scoped_lock lock(listener_mutex_);
+  if (listener_) {
+    listener_();
+  }
+}
+
+// ---- Reading ----
+
+std::size_t Log::readable_bytes(Lsn from, Lsn limit) const {
+  const Lsn end = limit <= durable() ? limit : std::min(limit, std::max(durable(), ring_.filled()));
+  return end > from ? end - from : 0;
+}
+
+void Log::copy(Lsn from, std::span<char> out) {
+  const std::shared_lock lock(cut_mutex_);
+  while (!out.empty() && !ring_.copy(from, out)) {
+    // The ring lets go only of whole blocks that are durable, so these are not being written.
+    const Hold hold = hold_or_throw(*this, from);
+    const Lsn first{round_down_to_block(raw(from))};
+    const Lsn end = std::min(from + out.size(), Lsn{round_down_to_block(raw(durable()))});
+    const Mapping blocks(round_up_to_block(end - first));
+    segments_.read(first, blocks.first(blocks.size()));
+    std::memcpy(out.data(), blocks.data() + (from - first), end - from);
+    out = out.subspan(end - from);
+    from = end;
+  }
+}
+
+std::size_t Log::read_bytes(Lsn from, Lsn limit, std::size_t max_bytes, std::string& out) {
+  const std::size_t bytes = std::min(max_bytes, readable_bytes(from, limit));
+  out.resize(out.size() + bytes);
+  copy(from, std::span(out).last(bytes));
+  return bytes;
+}
+
+Reader::Reader(Log& log, Lsn from)
+    : log_(log), hold_(hold_or_throw(log, from)), position_(from), buffer_(kReadBytes) {}
+
+std::span<const Record> Reader::next(Lsn limit) {
+  const std::size_t bytes = std::min(kReadBytes, log_.readable_bytes(position_, limit));
+  log_.copy(position_, buffer_.first(bytes));
+  const Parsed parsed = parse_records({buffer_.data(), bytes}, position_, records_);
+  // A damaged length can also make a record seem to run past the log's end.
+  const bool stuck = bytes > 0 && position_ + bytes == log_.saved();
+  if (records_.empty() && (parsed.damaged || stuck)) {
+    throw_damaged_log(position_);
+  }
+  position_ = position_ + parsed.bytes;
+  hold_.advance(position_);
+  return records_;
+}
+
+// ---- Keeping ----
+
+void Log::note_saved_in_control() {
+  const Lsn position = std::min(saved(), durable());
+  control_.change([&](Control& control) {
+    control.saved = std::max(control.saved, position);
+    control.oldest = oldest();
+  });
+}
+
+void Log::remember_saved() {
+  writer_.wait(saved(), kNever);
+  note_saved_in_control();
+}
+
+void Log::release_before(Lsn position) {
+  raise(recovery_start_, position);
+  housekeeping_.ring();
+}
+
+void Log::keep_house() {
+  const Lsn opened_in = last_segment_.load();
+  for (Deadline next_note = after(kHousekeepingPeriod); !stopping_.load();) {
+    const Lsn end = durable();
+    const Lsn was_oldest = segments_.segment_start(oldest());
+    // The byte before the start of recovery stays, so a lost segment never looks like an empty one.
+    const Lsn wanted{std::min(raw(recovery_start_.load()) - 1,
+                              raw(end) - std::min(raw(end), keep_bytes_ + 1))};
+    const Lsn now_oldest = holds_.raise_oldest(segments_.segment_start(wanted));
+    if (segments_.segment_start(now_oldest) > was_oldest || Clock::now() >= next_note) {
+      note_saved_in_control();
+      next_note = after(kHousekeepingPeriod);
+    }
+    segments_.recycle_before(now_oldest, end);
+
+    // Filling a file doubles the bytes written, so a lazy or idle log does without.
+    const bool wants_ready_files = syncs_are_awaited_.load() && last_segment_.load() != opened_in;
+    if (!wants_ready_files || !segments_.prepare_ahead(end)) {
+      housekeeping_.wait_until(next_note);
+    }
+  }
+}
+
+}  // namespace baton::log

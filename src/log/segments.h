@@ -1,0 +1,65 @@
+// The log's files. Each holds one header block and then a fixed stretch of the log, and is named by
+// the position where that stretch starts.
+//
+// Files ahead of the log's end are made ready, full size and already written to, so that syncing a
+// batch changes no file system metadata.
+//
+// One thread at a time may write, one may recycle and prepare, and any may read.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <span>
+#include <string_view>
+
+#include "base/ids.h"
+#include "log/disk.h"
+
+namespace baton::log {
+
+class Segments {
+ public:
+  Segments(Disk& disk, std::filesystem::path dir, std::uint64_t segment_bytes);
+
+  Lsn segment_start(Lsn position) const { return Lsn{raw(position) / bytes_ * bytes_}; }
+  bool has(Lsn position) const;
+
+  // Positions and lengths are whole blocks. A missing segment reads as zeros.
+  void read(Lsn from, std::span<char> blocks) const;
+  // Durable on return.
+  void write(Lsn from, std::span<const char> blocks);
+  // Syncs what an earlier process may have written to [from, to) just before it died.
+  void sync(Lsn from, Lsn to) const;
+
+  // Moves the files before `oldest` ahead of `end`, or removes them if there are enough there.
+  void recycle_before(Lsn oldest, Lsn end);
+  // Makes one file if few lie ahead of `end`. Returns whether it did.
+  bool prepare_ahead(Lsn end);
+
+ private:
+  using Path = std::filesystem::path;
+
+  Path path_of(Lsn start) const;
+  std::unique_ptr<File> open(Lsn start) const;
+  std::unique_ptr<File> create_draft(const Path& path) const;
+  File& file_for_writing(Lsn start);
+  std::size_t count_ahead(Lsn end) const;
+  void install_ahead(const Path& file, Lsn end);
+
+  Disk& disk_;
+  const Path dir_;
+  const std::uint64_t bytes_;
+
+  mutable std::mutex mutex_;
+  std::set<Lsn> present_;  // Guarded by mutex_.
+  std::set<Lsn> unsynced_names_;  // Guarded by mutex_. Present, but perhaps not after a power cut.
+
+  std::unique_ptr<File> writing_;
+  Lsn writing_start_{};
+};
+
+}  // namespace baton::log

@@ -1,0 +1,98 @@
+#include "log/writer.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/schedule_point.h"
+#include "log/tail.h"
+
+namespace baton::log {
+
+Writer::Writer(Ring& ring, Segments& segments, Events events)
+    : ring_(ring), segments_(segments), events_(std::move(events)), staging_(kMaxWriteBytes) {}
+
+Writer::~Writer() {
+  stopping_.store(true);
+  doorbell_.ring();
+}
+
+void Writer::restart_at(Lsn end, Lsn erase_to) {
+  const std::scoped_lock lock(write_mutex_);
+  erase(segments_, end, erase_to);
+  ring_.reset(end, read_last_block(segments_, end));
+  taken_.store(end);
+  durable_.store(end);
+  if (!thread_.joinable()) {
+    thread_ = start_thread("log writer", [this] { run(); });
+  }
+}
+
+void Writer::run() {
+  while (!stopping_.load()) {
+    // Either this sees an appender's bytes, or the appender sees asleep_.
+    asleep_.store(true);
+    if (ring_.reserved() == durable()) {
+      doorbell_.wait_until(kNever);
+    }
+    asleep_.store(false);
+
+    const Deadline due = after(delay_.load());
+    while (!urgent_.load() && !stopping_.load() && Clock::now() < due) {
+      doorbell_.wait_until(due);
+    }
+    if (!stopping_.load()) {
+      urgent_.store(false);
+      flush();
+    }
+  }
+}
+
+void Writer::flush() {
+  const std::scoped_lock lock(write_mutex_);
+  const Lsn target = ring_.reserved();
+  taken_.store(target);
+  for (runtime::Backoff backoff; durable() < target;) {
+    const Lsn end = ring_.filled();
+    if (end <= durable()) {
+      backoff.pause();  // An appender is still copying.
+      continue;
+    }
+    taken_.store(std::max(target, end));
+    events_.batch_started();
+    stop_node_on_failure([this, end] { write_batch(end); });
+    {
+      const std::scoped_lock waiters(durable_mutex_);
+      durable_.store(end);
+    }
+    ring_.release_before(Lsn{round_down_to_block(raw(end))});
+    events_.durable_moved();
+    durable_moved_.notify_all();
+  }
+}
+
+// The last block is written again with more in it. Whichever of its sectors a power cut leaves old,
+// the bytes that were durable are the same in both.
+void Writer::write_batch(Lsn end) {
+  schedule_point("log.before_write");
+  for (Lsn from{round_down_to_block(raw(durable()))}; from < end; from = from + kMaxWriteBytes) {
+    const std::size_t bytes = std::min(end - from, kMaxWriteBytes);
+    const std::span blocks = staging_.first(round_up_to_block(bytes));
+    CHECK(ring_.copy(from, blocks.first(bytes)), "unwritten log was overwritten");
+    std::ranges::fill(blocks.subspan(bytes), 0);
+    segments_.write(from, blocks);
+  }
+}
+
+bool Writer::wait(Lsn position, Deadline deadline) {
+  if (durable() >= position) {
+    return true;
+  }
+  request(position);
+  std::unique_lock lock(durable_mutex_);
+  while (durable() < position && Clock::now() < deadline) {
+    durable_moved_.wait_until(lock, deadline);
+  }
+  return durable() >= position;
+}
+
+}  // namespace baton::log

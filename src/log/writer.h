@@ -1,0 +1,90 @@
+// Moves the log from the ring to the segments. Thread-safe.
+//
+// Commits group themselves: one batch is in flight, and the next takes whatever came meanwhile.
+// Log that nobody waits for is written after a short delay, and an idle writer sleeps.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <mutex>
+#include <thread>
+
+#include "base/clock.h"
+#include "base/ids.h"
+#include "log/background.h"
+#include "log/memory.h"
+#include "log/ring.h"
+#include "log/segments.h"
+#include "runtime/sync.h"
+
+namespace baton::log {
+
+class Writer {
+ public:
+  struct Events {
+    std::function<void()> batch_started;
+    std::function<void()> durable_moved;
+  };
+
+  // Call restart_at() before anything else.
+  Writer(Ring& ring, Segments& segments, Events events);
+  // Writes nothing more.
+  ~Writer();
+
+  // Erases the segments from `end` up to `erase_to`, and goes on from `end` with an empty ring.
+  // Nobody else may be using the ring.
+  void restart_at(Lsn end, Lsn erase_to);
+
+  Lsn durable() const { return durable_.load(); }
+  void set_delay(Duration delay) { delay_.store(delay); }
+
+  // Call after each append.
+  void note_appended(Lsn end) {
+    if (asleep_.load() && asleep_.exchange(false)) [[unlikely]] {
+      doorbell_.ring();
+    }
+    if (end > taken_.load(std::memory_order_relaxed) + kUnpromptedBytes) [[unlikely]] {
+      request(end);
+    }
+  }
+
+  // Starts a batch as soon as possible, unless one that covers `position` has been started.
+  void request(Lsn position) {
+    if (position > taken_.load() && !urgent_.load()) {
+      urgent_.store(true);
+      doorbell_.ring();
+    }
+  }
+
+  // Syncs everything appended so far, on the calling thread.
+  void flush();
+  bool wait(Lsn position, Deadline deadline);
+
+ private:
+  static constexpr std::size_t kUnpromptedBytes = 512 << 10;
+
+  void run();
+  void write_batch(Lsn end);
+
+  Ring& ring_;
+  Segments& segments_;
+  const Events events_;
+
+  std::mutex write_mutex_;
+  Mapping staging_;  // Guarded by write_mutex_.
+
+  // Not a Watermark, because a cut lowers it.
+  std::atomic<Lsn> durable_{};
+  runtime::Mutex durable_mutex_;
+  runtime::ConditionVariable durable_moved_;
+
+  std::atomic<Lsn> taken_{};  // A flush that will reach this position has begun.
+  std::atomic<bool> asleep_ = false;
+  std::atomic<bool> stopping_ = false;
+  std::atomic<Duration> delay_{};
+  alignas(kCacheLineBytes) std::atomic<bool> urgent_ = false;
+  Doorbell doorbell_;
+  std::jthread thread_;
+};
+
+}  // namespace baton::log
