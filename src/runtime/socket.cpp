@@ -20,7 +20,8 @@ namespace baton::runtime {
 namespace {
 
 NetworkError failure(std::string_view action, int code = errno) {
-  return NetworkError(fmt::format("cannot {}: {}", action, std::generic_category().message(code)));
+  return NetworkError(fmt::format("cannot {}: {}", action, std::generic_category().message(code)),
+                      code);
 }
 
 bool would_block() { return errno == EAGAIN || errno == EINTR; }

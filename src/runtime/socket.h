@@ -25,7 +25,10 @@ struct Watch;
 // The connection is refused, broken, closed too early or too slow.
 class NetworkError : public std::runtime_error {
  public:
-  using std::runtime_error::runtime_error;
+  explicit NetworkError(const std::string& message, int code = 0)
+      : std::runtime_error(message), error_number(code) {}
+
+  int error_number;  // Such as ECONNREFUSED or ETIMEDOUT. Zero at the end of the stream.
 };
 
 struct Address {

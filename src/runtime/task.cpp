@@ -38,9 +38,11 @@ Task& Task::current() {
 }
 
 void Task::park_until(Deadline deadline) {
-  if (timeout_ < deadline && !timeout_noticed_) {
-    deadline = timeout_;
-    timeout_noticed_ = Clock::now() >= timeout_;
+  for (Timeout* timeout : timeouts_) {
+    if (timeout->deadline_ < deadline && !timeout->noticed_) {
+      deadline = timeout->deadline_;
+      timeout->noticed_ = Clock::now() >= deadline;
+    }
   }
   State expected = kRunning;
   if (state_.compare_exchange_strong(expected, kParked)) {
@@ -71,12 +73,6 @@ void Task::interrupt(SqlError error) {
   unpark();
 }
 
-void Task::set_timeout(Deadline deadline, SqlError error) {
-  timeout_ = deadline;
-  timeout_noticed_ = false;
-  timeout_error_ = std::move(error);
-}
-
 void Task::discard_interrupt() {
   if (interrupted_.load(std::memory_order_acquire)) {
     const std::scoped_lock lock(interrupt_lock_);
@@ -95,11 +91,13 @@ void Task::throw_if_interrupted() {
     discard_interrupt();
     throw std::move(error);
   }
-  if (Clock::now() >= timeout_) {
-    if (!timeout_error_->ends_session) {
-      clear_timeout();
+  const Deadline now = Clock::now();
+  for (Timeout* timeout : timeouts_) {
+    if (now >= timeout->deadline_) {
+      timeout->stop();
+      interrupt(timeout->make_error_());
+      throw_if_interrupted();
     }
-    throw SqlError(*timeout_error_);
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <functional>
@@ -21,6 +22,8 @@ enum class Interruptible : bool { kNo, kYes };
 // kNext is for a task that others now wait for, such as the new holder of a lock.
 enum class Turn : bool { kInOrder, kNext };
 
+class Timeout;
+
 class Task : public std::enable_shared_from_this<Task> {
  public:
   Task() = default;
@@ -30,8 +33,8 @@ class Task : public std::enable_shared_from_this<Task> {
 
   static Task& current();
 
-  // Only the task itself may park. Returns after unpark(), interrupt(), the deadline, the task's
-  // timeout, or for no reason: check the condition in a loop. An earlier unpark() is not lost.
+  // Only the task itself may park. Returns after unpark(), interrupt(), the deadline, a
+  // Timeout, or for no reason: check the condition in a loop. An earlier unpark() is not lost.
   void park_until(Deadline deadline);
 
   // From any task. The caller keeps this one alive, by a shared_ptr or a lock that it must retake.
@@ -40,13 +43,9 @@ class Task : public std::enable_shared_from_this<Task> {
   // From any task: makes the next check_interrupt() throw `error`, and unparks.
   void interrupt(SqlError error);
 
-  // Makes check_interrupt() throw `error` once the deadline has passed. kNever turns that off.
-  void set_timeout(Deadline deadline, SqlError error);
-  void clear_timeout() { timeout_ = kNever; }
-
   // Throws the pending interrupt, once. An error that ends the session stays pending.
   void check_interrupt() {
-    if (interrupted_.load(std::memory_order_acquire) || timeout_ != kNever) [[unlikely]] {
+    if (interrupted_.load(std::memory_order_acquire) || !timeouts_.empty()) [[unlikely]] {
       throw_if_interrupted();
     }
   }
@@ -67,6 +66,7 @@ class Task : public std::enable_shared_from_this<Task> {
   std::atomic<State> state_ = kRunning;
 
  private:
+  friend class Timeout;
   friend class WakeBatch;
 
   bool notify(Turn turn);
@@ -76,9 +76,40 @@ class Task : public std::enable_shared_from_this<Task> {
   SpinLock interrupt_lock_;
   std::unique_ptr<SqlError> interrupt_;  // Guarded by interrupt_lock_.
 
-  Deadline timeout_ = kNever;
-  bool timeout_noticed_ = false;  // Then it no longer cuts a park short, or waits would spin.
-  std::optional<SqlError> timeout_error_;
+  absl::InlinedVector<Timeout*, 2> timeouts_;  // Those that are running.
+};
+
+// Makes check_interrupt() throw at a deadline, in the task that made it. Only that task's thread
+// may use it.
+class Timeout {
+ public:
+  explicit Timeout(SqlError (*make_error)()) : make_error_(make_error) {}
+  Timeout(const Timeout&) = delete;
+  Timeout& operator=(const Timeout&) = delete;
+  ~Timeout() { stop(); }
+
+  // Does nothing if there is no limit, or if it is already running.
+  void start(std::optional<Duration> limit) {
+    if (limit && deadline_ == kNever) [[unlikely]] {
+      deadline_ = after(*limit);
+      noticed_ = false;
+      task_.timeouts_.push_back(this);
+    }
+  }
+  void stop() {
+    if (deadline_ != kNever) [[unlikely]] {
+      deadline_ = kNever;
+      task_.timeouts_.erase(std::ranges::find(task_.timeouts_, this));
+    }
+  }
+
+ private:
+  friend class Task;
+
+  Task& task_ = Task::current();
+  SqlError (*make_error_)();
+  Deadline deadline_ = kNever;
+  bool noticed_ = false;  // Then it no longer cuts a park short, or waits would spin.
 };
 
 // Unparks tasks, but saves the system calls for its destructor: at most one for each worker.

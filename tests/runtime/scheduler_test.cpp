@@ -198,7 +198,8 @@ TEST(Task, AFatalInterruptStaysPending) {
 TEST(Task, ATimeoutEndsAWaitOnAFiberAndOnAThread) {
   const auto time_out = [] {
     Watermark mark;
-    Task::current().set_timeout(after(1ms), cancelled());
+    Timeout timeout(cancelled);
+    timeout.start(1ms);
     EXPECT_FALSE(mark.wait(1, after(3ms), Interruptible::kNo));
     EXPECT_THROW(mark.wait(1, kNever, Interruptible::kYes), SqlError);
     EXPECT_NO_THROW(yield_point());
