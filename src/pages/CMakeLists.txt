@@ -1,1 +1,1 @@
-baton_layer(pages baton_log)
+baton_layer(pages baton_log PkgConfig::lz4)

@@ -4,67 +4,67 @@
 // Invariant: a page reaches the page store only when its log position is saved.
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <optional>
 
 #include "base/ids.h"
 #include "log/log.h"
+#include "pages/evictor.h"
+#include "pages/frames.h"
+#include "pages/guards.h"
 #include "pages/page.h"
+#include "pages/page_store.h"
+#include "pages/prefetcher.h"
 
 namespace baton::pages {
 
-// The page's exclusive latch. Releasing it invalidates every ReadGuard of the page.
-class [[nodiscard]] WriteGuard {
- public:
-  WriteGuard(WriteGuard&&) noexcept;
-  WriteGuard& operator=(WriteGuard&&) noexcept;
-  ~WriteGuard();
-
-  char* data() const;
-  PageId id() const;
-  Lsn lsn() const;
-
-  // Says that the page now reflects the record at `position`.
-  void mark_changed(Lsn position);
-};
-
-// An optimistic read: it holds nothing and writes nothing shared. The bytes may change, or become
-// another page's, at any moment, so copy what you need and call valid() before you trust it.
-// Reading up to 128 KiB past the page's end is harmless.
-class ReadGuard {
- public:
-  const char* data() const;
-  PageId id() const;
-  bool valid() const;
-
-  // Latches the page if it is unchanged. Never waits.
-  std::optional<WriteGuard> try_upgrade() const;
-};
-
-// Brackets optimistic reads, which race by design, so that ThreadSanitizer passes over them.
-// Nothing may wait or switch fibers inside one.
-class RacyReads {
- public:
-  RacyReads();
-  ~RacyReads();
-};
-
 class BufferPool {
  public:
-  // These wait, uninterruptibly, for the disk and for another holder of the latch.
-  ReadGuard read(PageId page);
-  WriteGuard write(PageId page);
+  BufferPool(Frames& frames, Evictor& evictor, PageStore& store);
+
+  // These wait, uninterruptibly, for the disk and for another holder of the latch. They throw
+  // SqlError if the page is damaged or cannot be read.
+  ReadGuard read(PageId page) {
+    if (const auto guard = ReadGuard::try_begin(frames_.find_quickly(page), page)) [[likely]] {
+      return *guard;
+    }
+    return read_slowly(page);
+  }
+  WriteGuard write(PageId page) {
+    const auto guard = ReadGuard::try_begin(frames_.find_quickly(page), page);
+    if (guard && guard->frame_->try_latch(guard->version_)) [[likely]] {
+      return WriteGuard(*guard->frame_);
+    }
+    return write_slowly(page, Contents::kStored);
+  }
   // For a page whose old contents do not matter: zero-filled, and never read from disk.
   WriteGuard create(PageId page);
 
-  // Never waits for the disk.
+  // Never waits for the disk. Empty too if the page stays latched for more than a moment.
   std::optional<ReadGuard> read_if_cached(PageId page);
 
   // Starts loading the page in the background, if it is absent and the queue has room.
   void prefetch(PageId page);
 
-  // Forgets version pages before `end`, without writing them, and frees their disk space.
+  // Forgets version pages before `end`, without writing them, and frees their disk space. The log
+  // record that allows it must be saved.
   void drop_versions_before(PageId end);
+
+ private:
+  enum class Contents : bool { kStored, kAny };
+
+  ReadGuard read_slowly(PageId page);
+  WriteGuard write_slowly(PageId page, Contents contents);
+  bool admit(Frame& frame, PageId page, Contents contents);
+  void load_in_background(PageId page);
+  void forget(PageId page);
+
+  Frames& frames_;
+  Evictor& evictor_;
+  PageStore& store_;
+  std::atomic<PageId> versions_start_ = kFirstVersionPage;
+  Prefetcher prefetcher_;
 };
 
 }  // namespace baton::pages

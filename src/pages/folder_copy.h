@@ -4,10 +4,12 @@
 #pragma once
 
 #include <cstddef>
-#include <filesystem>
+#include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
+#include "base/bytes.h"
 #include "pages/storage.h"
 
 namespace baton::pages {
@@ -18,10 +20,26 @@ inline constexpr std::size_t kMaxCopyChunkBytes = 2 << 20;
 class FolderSource {
  public:
   explicit FolderSource(Storage& storage);
-  ~FolderSource();
 
   // Replaces `chunk` with the next one. Returns false when there are no more.
   bool next(std::string& chunk);
+
+ private:
+  enum class Stage { kState, kStart, kPages, kLog, kDone };
+
+  void write_state(ByteWriter& out);
+  void write_start(ByteWriter& out);
+  void write_pages(ByteWriter& out);
+  void write_log(std::string& chunk);
+
+  Storage& storage_;
+  Checkpoint checkpoint_;
+  std::optional<log::Hold> hold_;
+  Stage stage_ = Stage::kState;
+  std::uint64_t chunks_ = 0;
+  PageId next_page_{};
+  Lsn next_position_{};
+  Lsn end_{};
 };
 
 // Replaces whatever log and pages the folder had; other files stay. No Storage may be open on it.
@@ -29,11 +47,22 @@ class FolderSource {
 class FolderSink {
  public:
   explicit FolderSink(const StorageOptions& options);
-  ~FolderSink();
 
   // Returns true after the last chunk: destroy the sink, and open the folder. Throws SqlError
   // (XX001) if a chunk is damaged or out of order.
   bool accept(std::string_view chunk);
+
+ private:
+  void start(ByteReader& in);
+  void add_pages(ByteReader& in);
+  void finish(Lsn end);
+  log::Log& log();
+
+  Folder folder_;
+  LocalStore store_;
+  std::optional<log::Log> log_;
+  Checkpoint checkpoint_;
+  std::uint64_t chunks_ = 0;
 };
 
 }  // namespace baton::pages

@@ -1,54 +1,49 @@
 #pragma once
 
-#include <cstdint>
-#include <filesystem>
 #include <functional>
-#include <string>
 
 #include "log/log.h"
 #include "pages/buffer_pool.h"
+#include "pages/checkpointer.h"
+#include "pages/folder.h"
+#include "pages/local_store.h"
 
 namespace baton::pages {
 
-// Where recovery starts. Every change at or before `redo` is in the page store.
-struct Checkpoint {
-  Lsn redo = log::kLogStart;
-  std::string state;  // The transaction layer's state at `redo`. Empty in a new folder.
-};
-
-struct StorageOptions {
-  std::filesystem::path dir;
-  std::size_t memory_bytes = 256 << 20;             // The buffer pool and the log's buffer.
-  std::uint64_t checkpoint_log_bytes = 1ULL << 30;  // About the most log that recovery replays.
-  std::uint64_t keep_log_bytes = 0;                 // Newest log kept for absent replicas.
-};
-
-enum class FolderState { kEmpty, kPartialCopy, kWhole };
-FolderState inspect_folder(const StorageOptions& options);
-
 // One data folder: its lock, log, page store, buffer pool and checkpoints.
+// Destroying it takes no checkpoint: the next open recovers as after a crash.
 class Storage {
  public:
   // Opens or creates the folder and replays nothing. Throws SqlError if it is in use, damaged, a
-  // partial copy, or of a newer format.
+  // partial copy, or of a newer format. No stored page is newer than log().saved().
   explicit Storage(const StorageOptions& options);
-  // Takes no checkpoint: the next open recovers as after a crash.
-  ~Storage();
 
-  log::Log& log();
-  BufferPool& pool();
-  Checkpoint last_checkpoint() const;
+  log::Log& log() { return log_; }
+  BufferPool& pool() { return pool_; }
+  Checkpoint last_checkpoint() const { return store_.last_checkpoint(); }
 
   // Starts continuous checkpoints. `capture` names a position whose records have all been applied
   // to their pages, or are being applied under a latch that is already held.
   void start_checkpoints(std::function<Checkpoint()> capture);
   void stop_checkpoints();
-  // Takes one at full speed. Returns false if its position was not saved by the deadline.
+  // Takes one at full speed, after stop_checkpoints() too. Returns false if its position was not
+  // saved by the deadline.
   bool checkpoint_now(Deadline deadline);
 
-  // Call before waiting for sessions to end, if saved() may be stuck. Ends checkpoints for good,
-  // and frees whoever waits for room in a pool that is full of unsaved pages.
+  // Call before waiting for sessions to end, if saved() may be stuck. It frees whoever waits for
+  // room in a pool that is full of unsaved pages. If anyone did, no checkpoint succeeds again.
   void begin_shutdown();
+
+ private:
+  friend class FolderSource;
+
+  Folder folder_;
+  LocalStore store_;
+  log::Log log_;
+  Frames frames_;
+  Evictor evictor_;
+  BufferPool pool_;
+  Checkpointer checkpointer_;
 };
 
 }  // namespace baton::pages

@@ -1,0 +1,48 @@
+// Which blocks of one slice's file are free. Not thread-safe.
+//
+// Invariant: a block that the last checkpoint names, or the one being committed, is never handed
+// out. So no write can tear anything that recovery needs.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "pages/extent.h"
+
+namespace baton::pages {
+
+class BlockAllocator {
+ public:
+  BlockAllocator();
+
+  // The file must have this many blocks before anything is written to what allocate() returned.
+  std::uint32_t size() const { return live_.size() * kWordBits; }
+
+  // Goes on from the last allocation where it can, so that a batch becomes one write.
+  std::uint32_t allocate(std::uint32_t blocks);
+  void mark_live(Extent extent);
+  void free(Extent extent);
+
+  // The new checkpoint names every live block, and whatever is pinned next.
+  void begin_checkpoint();
+  void pin(Extent extent);
+  // Frees the blocks that only earlier checkpoints named.
+  void end_checkpoint();
+
+ private:
+  using Bits = std::vector<std::uint64_t>;
+  static constexpr std::uint32_t kWordBits = 64;
+
+  static void assign(Bits& bits, Extent extent, bool value);
+  std::uint64_t taken(std::size_t word) const { return live_[word] | pinned_[word]; }
+  bool seek_free_run(std::uint32_t blocks);
+  std::uint32_t count_free() const;
+  void grow_to(std::uint32_t blocks);
+
+  Bits live_;
+  Bits pinned_;
+  Bits newest_checkpoint_;
+  std::uint32_t cursor_ = 0;
+};
+
+}  // namespace baton::pages

@@ -1,0 +1,146 @@
+#include "pages/buffer_pool.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "runtime/task.h"
+
+namespace baton::pages {
+namespace {
+
+constexpr std::size_t kMostPrefetches = 4096;
+
+}  // namespace
+
+BufferPool::BufferPool(Frames& frames, Evictor& evictor, PageStore& store)
+    : frames_(frames),
+      evictor_(evictor),
+      store_(store),
+      // Pages that were fetched further ahead than this would be evicted before they were used.
+      prefetcher_(std::min(frames.capacity() / 4, kMostPrefetches),
+                  [this](PageId page) { load_in_background(page); }) {}
+
+// Puts the page in a free frame, which stays latched. If another task got there first, or the read
+// fails, the frame is free again.
+bool BufferPool::admit(Frame& frame, PageId page, Contents contents) {
+  if (!frames_.insert(frame, page)) {
+    frames_.give_back(frame);
+    return false;
+  }
+  frame.touch();
+  if (contents == Contents::kAny) {
+    return true;
+  }
+  if (!store_.has(page)) {
+    std::memset(frame.data, 0, kPageBytes);
+    return true;
+  }
+  try {
+    runtime::run_blocking([&] { store_.read(page, frame.data); });
+  } catch (...) {
+    frames_.remove(frame);
+    frames_.give_back(frame);
+    throw;
+  }
+  return true;
+}
+
+ReadGuard BufferPool::read_slowly(PageId page) {
+  for (runtime::Backoff backoff;; backoff.pause()) {
+    if (Frame* cached = frames_.find(page)) {
+      if (const auto guard = ReadGuard::try_begin(cached, page)) {
+        return *guard;
+      }
+    } else if (Frame& frame = evictor_.take_frame(); admit(frame, page, Contents::kStored)) {
+      const std::uint64_t version = frame.version.load() + 1;
+      frame.unlatch();
+      return {frame, page, version};
+    }
+  }
+}
+
+WriteGuard BufferPool::write_slowly(PageId page, Contents contents) {
+  for (runtime::Backoff backoff;; backoff.pause()) {
+    if (Frame* cached = frames_.find(page)) {
+      const auto guard = ReadGuard::try_begin(cached, page);
+      if (guard && cached->try_latch(guard->version_)) {
+        return WriteGuard(*cached);
+      }
+    } else if (Frame& frame = evictor_.take_frame(); admit(frame, page, contents)) {
+      return WriteGuard(frame);
+    }
+  }
+}
+
+WriteGuard BufferPool::create(PageId page) {
+  WriteGuard guard = write_slowly(page, Contents::kAny);
+  std::memset(guard.data(), 0, kPageBytes);
+  return guard;
+}
+
+std::optional<ReadGuard> BufferPool::read_if_cached(PageId page) {
+  constexpr int kTries = 64;
+  Frame* frame = frames_.find_quickly(page);
+  for (int tries = 0; frame != nullptr && tries < kTries; ++tries, relax_cpu()) {
+    if (const auto guard = ReadGuard::try_begin(frame, page)) {
+      return guard;
+    }
+  }
+  return std::nullopt;
+}
+
+void BufferPool::prefetch(PageId page) {
+  if (frames_.find_quickly(page) == nullptr && store_.has(page)) {
+    prefetcher_.add(page);
+  }
+}
+
+void BufferPool::load_in_background(PageId page) {
+  Frame* frame = frames_.find(page) == nullptr ? evictor_.try_take_frame() : nullptr;
+  try {
+    if (frame != nullptr && admit(*frame, page, Contents::kStored)) {
+      frame->unlatch();
+    }
+  } catch (const SqlError& error) {
+    // Whoever needs the page will read it again, and get the error.
+    spdlog::warn("prefetch failed: {}", error.message);
+  }
+}
+
+void BufferPool::forget(PageId page) {
+  runtime::Backoff backoff;
+  for (Frame* frame = nullptr; (frame = frames_.find(page)) != nullptr; backoff.pause()) {
+    const auto guard = ReadGuard::try_begin(frame, page);
+    if (guard && frame->try_latch(guard->version_)) {
+      frames_.remove(*frame);
+      frame->unlatch();
+      evictor_.try_free(*frame);  // If a write has claimed it, the clock frees it later.
+      return;
+    }
+  }
+}
+
+void BufferPool::drop_versions_before(PageId end) {
+  PageId from = versions_start_.load();
+  while (from < end && !versions_start_.compare_exchange_weak(from, end)) {
+  }
+  if (from >= end) {
+    return;
+  }
+  store_.drop_versions_before(end);
+  if (raw(end) - raw(from) <= frames_.used()) {
+    for (PageId page = from; page < end; page = successor(page)) {
+      forget(page);
+    }
+    return;
+  }
+  for (std::size_t index = 0; index < frames_.used(); ++index) {
+    if (const PageId page = frames_[index].page.load(); page >= from && page < end) {
+      forget(page);
+    }
+  }
+}
+
+}  // namespace baton::pages

@@ -1,0 +1,173 @@
+#include "pages/checkpointer.h"
+
+#include <algorithm>
+#include <chrono>
+#include <deque>
+
+#include "base/check.h"
+#include "runtime/task.h"
+
+namespace baton::pages {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Neighbouring frames form a group, which is one write. Each step of a turn takes one stripe: every
+// eighth group.
+constexpr std::size_t kGroupFrames = 16;
+constexpr std::size_t kStepsInTurn = 8;
+
+// How often the pace is checked, while the log grows and at the slowest.
+constexpr Duration kBusyPoll = 5ms;
+constexpr Duration kIdlePoll = 500ms;
+
+}  // namespace
+
+Checkpointer::Checkpointer(Frames& frames, const Evictor& evictor, PageStore& store, log::Log& log,
+                           Pace pace)
+    : frames_(frames), evictor_(evictor), store_(store), log_(log), pace_(pace) {}
+
+Checkpointer::~Checkpointer() { stop(); }
+
+void Checkpointer::start(std::function<Checkpoint()> capture) {
+  CHECK(!thread_.joinable(), "checkpoints are already running");
+  capture_ = std::move(capture);
+  stopping_.store(false);
+  thread_ = log::start_thread("checkpointer", [this] { run(); });
+}
+
+void Checkpointer::stop() {
+  stopping_.store(true);
+  doorbell_.ring();
+  if (thread_.joinable()) {
+    thread_.join();
+  }
+}
+
+void Checkpointer::run() {
+  const GiveUp stopped = [this] { return stopping_.load(); };
+  WriteBatch batch(store_, kGroupFrames);
+  std::deque<Checkpoint> noted;
+  for (std::size_t step = 0; !stopped(); ++step) {
+    noted.push_back(capture_());
+    if (!write_stripe(step % kStepsInTurn, batch, stopped)) {
+      return;
+    }
+    if (noted.size() == kStepsInTurn) {
+      if (noted.front().redo > store_.last_checkpoint().redo &&
+          wait_saved(noted.front().redo, stopped)) {
+        commit(noted.front());
+      }
+      noted.pop_front();
+    }
+  }
+}
+
+bool Checkpointer::checkpoint_now(Deadline deadline) {
+  CHECK(capture_, "checkpoints were never started");
+  const GiveUp too_late = [deadline] { return Clock::now() >= deadline; };
+  const Checkpoint checkpoint = capture_();
+  if (!wait_saved(checkpoint.redo, too_late)) {
+    return false;
+  }
+  WriteBatch batch(store_, kGroupFrames);
+  for (std::size_t group = 0, groups = count_groups(); group < groups; ++group) {
+    if (!write_group(group, batch, too_late)) {
+      return false;
+    }
+  }
+  return commit(checkpoint);
+}
+
+std::size_t Checkpointer::count_groups() const {
+  return (frames_.used() + kGroupFrames - 1) / kGroupFrames;
+}
+
+bool Checkpointer::has_dirty_page(std::size_t group) const {
+  const std::size_t end = std::min((group + 1) * kGroupFrames, frames_.used());
+  for (std::size_t index = group * kGroupFrames; index < end; ++index) {
+    if (frames_[index].dirty.load(std::memory_order_relaxed)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool Checkpointer::write_stripe(std::size_t stripe, WriteBatch& batch, const GiveUp& give_up) {
+  const StepStart start{log_.appended(), Clock::now()};
+  for (std::size_t group = stripe, groups = count_groups(); group < groups; group += kStepsInTurn) {
+    if (has_dirty_page(group)) {
+      wait_for_progress(start, static_cast<double>(group) / static_cast<double>(groups));
+    }
+    if (give_up() || !write_group(group, batch, give_up)) {
+      return false;
+    }
+  }
+  wait_for_progress(start, 1);
+  return true;
+}
+
+void Checkpointer::wait_for_progress(const StepStart& start, double fraction) {
+  const double share = fraction / kStepsInTurn;
+  const Lsn position = start.position + static_cast<std::uint64_t>(share * pace_.log_bytes);
+  const Deadline time = start.time + std::chrono::duration_cast<Duration>(share * pace_.time);
+  for (Duration poll = kBusyPoll;
+       !stopping_.load() && log_.appended() < position && Clock::now() < time;) {
+    if (store_.has_dropped_files()) {
+      commit(store_.last_checkpoint());
+    }
+    const Lsn before = log_.appended();
+    doorbell_.wait_until(std::min(time, after(poll)));
+    poll = log_.appended() == before ? std::min(2 * poll, kIdlePoll) : kBusyPoll;
+  }
+}
+
+bool Checkpointer::write_group(std::size_t group, WriteBatch& batch, const GiveUp& give_up) {
+  const std::size_t end = std::min((group + 1) * kGroupFrames, frames_.used());
+  for (std::size_t index = group * kGroupFrames; index < end; ++index) {
+    for (runtime::Backoff backoff;
+         batch.add(frames_[index], kAnyPosition) == WriteBatch::Outcome::kBusy; backoff.pause()) {
+      // The latch's holder may need a frame, so never wait for it with frames claimed.
+      if (!write_when_saved(batch, give_up) || give_up()) {
+        return false;
+      }
+    }
+  }
+  return write_when_saved(batch, give_up);
+}
+
+bool Checkpointer::write_when_saved(WriteBatch& batch, const GiveUp& give_up) {
+  if (!wait_saved(batch.newest(), give_up)) {
+    return false;
+  }
+  batch.write();
+  return true;
+}
+
+bool Checkpointer::wait_saved(Lsn position, const GiveUp& give_up) {
+  constexpr Duration kPatience = 20ms;
+  while (!log_.wait_saved(position, after(kPatience), runtime::Interruptible::kNo)) {
+    if (give_up()) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool Checkpointer::commit(const Checkpoint& checkpoint) {
+  const std::scoped_lock lock(commit_mutex_);
+  if (checkpoint.redo < store_.last_checkpoint().redo) {
+    return true;
+  }
+  const bool committed = store_.commit(checkpoint, [this] {
+    // Every stored page is saved, so after this the log on this disk reaches past all of them.
+    log_.remember_saved();
+    return !evictor_.has_spilled();
+  });
+  if (committed) {
+    log_.release_before(checkpoint.redo);
+  }
+  return committed;
+}
+
+}  // namespace baton::pages

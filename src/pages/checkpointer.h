@@ -1,0 +1,73 @@
+// Continuous checkpoints. A hand goes round the pool for ever, writing dirty pages at the pace of
+// the log. It notes a position several times in each turn, and a whole turn after noting one it has
+// written every page that was dirty then, so that position becomes the checkpoint.
+//
+// So a page is written at most once a turn, and recovery replays little more than one turn of log.
+// Writing all the pages and then starting again would replay up to two.
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <mutex>
+#include <thread>
+
+#include "base/clock.h"
+#include "log/background.h"
+#include "log/log.h"
+#include "pages/evictor.h"
+#include "pages/frames.h"
+#include "pages/page_store.h"
+#include "pages/write_batch.h"
+
+namespace baton::pages {
+
+class Checkpointer {
+ public:
+  // A turn ends after this much log or this much time, whichever comes first.
+  struct Pace {
+    std::uint64_t log_bytes;
+    Duration time;
+  };
+
+  Checkpointer(Frames& frames, const Evictor& evictor, PageStore& store, log::Log& log, Pace pace);
+  ~Checkpointer();
+
+  // start() and stop() are for one thread at a time.
+  void start(std::function<Checkpoint()> capture);
+  void stop();
+  // Blocks the thread. Needs an earlier start(), but works after stop().
+  bool checkpoint_now(Deadline deadline);
+
+ private:
+  using GiveUp = std::function<bool()>;
+  struct StepStart {
+    Lsn position;
+    Deadline time;
+  };
+
+  void run();
+  bool write_stripe(std::size_t stripe, WriteBatch& batch, const GiveUp& give_up);
+  void wait_for_progress(const StepStart& start, double fraction);
+  bool write_group(std::size_t group, WriteBatch& batch, const GiveUp& give_up);
+  bool write_when_saved(WriteBatch& batch, const GiveUp& give_up);
+  bool wait_saved(Lsn position, const GiveUp& give_up);
+  bool commit(const Checkpoint& checkpoint);
+  std::size_t count_groups() const;
+  bool has_dirty_page(std::size_t group) const;
+
+  Frames& frames_;
+  const Evictor& evictor_;
+  PageStore& store_;
+  log::Log& log_;
+  const Pace pace_;
+  std::function<Checkpoint()> capture_;
+
+  std::mutex commit_mutex_;
+  std::atomic<bool> stopping_ = false;
+  log::Doorbell doorbell_;
+  std::jthread thread_;
+};
+
+}  // namespace baton::pages

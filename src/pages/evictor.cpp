@@ -1,0 +1,120 @@
+#include "pages/evictor.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "runtime/task.h"
+
+namespace baton::pages {
+namespace {
+
+constexpr std::size_t kBackgroundBatchPages = 32;
+constexpr std::size_t kForegroundBatchPages = 2;
+
+// Compression limits a thread, so a larger pool, which means a larger machine, gets more.
+constexpr std::size_t kFramesPerSweeper = 8192;
+constexpr std::size_t kMostSweepers = 4;
+
+}  // namespace
+
+Evictor::Evictor(Frames& frames, PageStore& store, log::Log& log)
+    : frames_(frames),
+      store_(store),
+      log_(log),
+      reserve_(std::clamp<std::size_t>(frames.capacity() / 32, 2, 1024)),
+      sweepers_(std::min(1 + frames.capacity() / kFramesPerSweeper, kMostSweepers)) {
+  for (Sweeper& sweeper : sweepers_) {
+    sweeper.thread = log::start_thread("evictor", [this, &sweeper] { run(sweeper.doorbell); });
+  }
+}
+
+Evictor::~Evictor() {
+  stopping_.store(true);
+  for (Sweeper& sweeper : sweepers_) {
+    sweeper.doorbell.ring();
+  }
+}
+
+void Evictor::run(log::Doorbell& doorbell) {
+  const std::size_t wanted = std::min(reserve_, kBackgroundBatchPages);
+  WriteBatch batch(store_, wanted);
+  while (!stopping_.load()) {
+    if (frames_.free_count() >= reserve_ || evict(batch, wanted, log_.saved()) == 0) {
+      doorbell.wait_until(kNever);
+    }
+  }
+}
+
+Frame* Evictor::try_take_frame() {
+  Frame* frame = frames_.try_take_free();
+  if (frames_.free_count() < reserve_ * 3 / 4) {
+    for (Sweeper& sweeper : sweepers_) {
+      sweeper.doorbell.ring();
+    }
+  }
+  return frame;
+}
+
+Frame& Evictor::take_frame() {
+  for (runtime::Backoff backoff;; backoff.pause()) {
+    if (Frame* frame = try_take_frame()) {
+      return *frame;
+    }
+    runtime::run_blocking([this] { evict_in_foreground(); });
+  }
+}
+
+void Evictor::evict_in_foreground() {
+  WriteBatch batch(store_, kForegroundBatchPages);
+  if (evict(batch, kForegroundBatchPages, log_.saved()) > 0) {
+    return;
+  }
+  constexpr auto kPatience = std::chrono::milliseconds(10);
+  if (!log_.wait_saved(log_.appended(), after(kPatience), runtime::Interruptible::kNo) &&
+      may_spill_.load()) {
+    spilled_.store(true);
+  }
+  if (spilled_.load()) {
+    evict(batch, kForegroundBatchPages, kAnyPosition);
+  }
+}
+
+bool Evictor::try_free(Frame& frame) {
+  if (!frame.try_claim()) {
+    return false;
+  }
+  // A page is marked dirty under its latch, so one that is clean at this version stays so.
+  const std::uint64_t version = frame.version.load();
+  const bool unwanted = frame.page.load() == kNoPage || !frame.dirty.load();
+  const bool freed = unwanted && frame.try_latch(version);
+  if (freed) {
+    frames_.remove(frame);
+  }
+  frame.unclaim();
+  if (freed) {
+    frames_.give_back(frame);
+  }
+  return freed;
+}
+
+// Returns how many frames it freed. Two turns of the clock reach every page that is not in use.
+std::size_t Evictor::evict(WriteBatch& batch, std::size_t wanted, Lsn limit) {
+  const std::size_t count = frames_.used();
+  std::size_t freed = 0;
+  for (std::size_t steps = 0; steps < 2 * count && freed + batch.frames().size() < wanted;
+       ++steps) {
+    Frame& frame = frames_[hand_.fetch_add(1, std::memory_order_relaxed) % count];
+    if (frame.referenced.load(std::memory_order_relaxed)) {
+      frame.referenced.store(false, std::memory_order_relaxed);
+    } else if (try_free(frame)) {
+      ++freed;
+    } else {
+      batch.add(frame, limit);
+    }
+  }
+  const std::vector<Frame*> written(batch.frames().begin(), batch.frames().end());
+  batch.write();
+  return freed + std::ranges::count_if(written, [this](Frame* frame) { return try_free(*frame); });
+}
+
+}  // namespace baton::pages

@@ -1,0 +1,87 @@
+#include "pages/folder.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/error.h"
+#include "log/file_format.h"
+
+namespace baton::pages {
+namespace {
+
+constexpr const char* kLockFile = "lock";
+constexpr const char* kCopyingFile = "copying";
+constexpr const char* kCheckpointFile = "checkpoint";
+constexpr const char* kLogDir = "log";
+constexpr const char* kPagesDir = "pages";
+
+constexpr log::FileFormat kCopyingFormat{"BATONCPY", 1};
+
+std::size_t log_buffer_bytes(const StorageOptions& options) {
+  return std::bit_floor(std::clamp<std::size_t>(options.memory_bytes / 16, 1 << 20, 32 << 20));
+}
+
+}  // namespace
+
+FolderState inspect_folder(const StorageOptions& options) {
+  const auto has = [&](const char* name) { return options.disk->exists(options.dir / name); };
+  if (has(kCopyingFile)) {
+    return FolderState::kPartialCopy;
+  }
+  return has(kCheckpointFile) || has(kLogDir) ? FolderState::kWhole : FolderState::kEmpty;
+}
+
+Folder::Folder(const StorageOptions& options, Purpose purpose) : options_(options) {
+  disk().create_folder(options_.dir);
+  lock_ = disk().open(options_.dir / kLockFile, log::Disk::Create::kIfMissing);
+  if (!lock_->try_lock()) {
+    throw SqlError(sqlstate::kObjectInUse, "data folder \"{}\" is in use by a running node",
+                   options_.dir.string());
+  }
+  purpose == Purpose::kOpen ? check_can_open() : empty();
+}
+
+void Folder::check_can_open() const {
+  if (inspect_folder(options_) == FolderState::kPartialCopy) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   "data folder \"{}\" holds an unfinished copy", options_.dir.string())
+        .with_hint("Start the node in its cluster, and it copies the folder again.");
+  }
+  // The log is created first, so a checkpoint without one is not a creation that was cut short.
+  const auto log_dir = options_.dir / kLogDir;
+  if (disk().exists(checkpoint_file()) &&
+      (!disk().exists(log_dir) || disk().list(log_dir).empty())) {
+    throw SqlError(sqlstate::kDataCorrupted, "data folder \"{}\" has lost its log",
+                   options_.dir.string());
+  }
+}
+
+void Folder::empty() const {
+  kCopyingFormat.replace(disk(), options_.dir / kCopyingFile, {});
+  for (const char* name : {kCheckpointFile, kPagesDir, kLogDir}) {
+    disk().remove(options_.dir / name);
+  }
+  disk().sync_folder(options_.dir);
+}
+
+void Folder::mark_whole() const {
+  disk().remove(options_.dir / kCopyingFile);
+  disk().sync_folder(options_.dir);
+}
+
+log::LogOptions Folder::log_options() const {
+  return {.dir = options_.dir / kLogDir,
+          .buffer_bytes = log_buffer_bytes(options_),
+          .segment_bytes = options_.log_segment_bytes,
+          .keep_bytes = options_.keep_log_bytes,
+          .disk = options_.disk};
+}
+
+std::size_t Folder::pool_bytes() const {
+  return options_.memory_bytes - std::min(options_.memory_bytes, log_buffer_bytes(options_));
+}
+
+std::filesystem::path Folder::checkpoint_file() const { return options_.dir / kCheckpointFile; }
+std::filesystem::path Folder::pages_dir() const { return options_.dir / kPagesDir; }
+
+}  // namespace baton::pages

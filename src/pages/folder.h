@@ -1,0 +1,56 @@
+// What is where in a data folder, and the lock that gives it to one process.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+
+#include "base/clock.h"
+#include "log/disk.h"
+#include "log/log.h"
+
+namespace baton::pages {
+
+struct StorageOptions {
+  std::filesystem::path dir;
+  std::size_t memory_bytes = 256 << 20;             // The buffer pool and the log's buffer.
+  std::uint64_t checkpoint_log_bytes = 1ULL << 30;  // About the most log that recovery replays.
+  Duration checkpoint_time = std::chrono::minutes(2);  // The same, in time, for a quiet log.
+  std::uint64_t keep_log_bytes = 0;                 // Newest log kept for absent replicas.
+  std::size_t log_segment_bytes = 16 << 20;
+  log::Disk* disk = &log::system_disk();
+};
+
+enum class FolderState { kEmpty, kPartialCopy, kWhole };
+FolderState inspect_folder(const StorageOptions& options);
+
+class Folder {
+ public:
+  enum class Purpose : bool {
+    kOpen,     // Refuses a partial copy, and a folder that has lost its log.
+    kReplace,  // Marks the folder as a partial copy, then empties it.
+  };
+
+  // Creates the folder if it is missing. Throws SqlError if another process has it.
+  Folder(const StorageOptions& options, Purpose purpose);
+
+  log::Disk& disk() const { return *options_.disk; }
+  log::LogOptions log_options() const;
+  std::size_t pool_bytes() const;
+  std::filesystem::path checkpoint_file() const;
+  std::filesystem::path pages_dir() const;
+
+  // Call once everything in a replaced folder is durable.
+  void mark_whole() const;
+
+ private:
+  void check_can_open() const;
+  void empty() const;
+
+  StorageOptions options_;
+  std::unique_ptr<log::File> lock_;
+};
+
+}  // namespace baton::pages

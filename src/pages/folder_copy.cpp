@@ -1,0 +1,185 @@
+#include "pages/folder_copy.h"
+
+#include <xxhash.h>
+
+#include <array>
+#include <vector>
+
+#include "base/error.h"
+
+namespace baton::pages {
+namespace {
+
+// A chunk is the format version, a kind, a body, and a checksum seeded with the chunk's number.
+constexpr std::uint8_t kCopyVersion = 1;
+enum class Kind : std::uint8_t {
+  kState = 1,  // The next part of the checkpoint's state.
+  kStart = 2,  // The redo position, and the epochs before it.
+  kPages = 3,  // Page numbers, each with its page.
+  kLog = 4,    // A position, and the log from there.
+  kEnd = 5,    // Where the log ends.
+};
+
+constexpr std::size_t kBodyBytes = kMaxCopyChunkBytes / 2;
+
+[[noreturn]] void throw_bad_chunk() {
+  throw SqlError(sqlstate::kDataCorrupted, "a part of the copied folder is damaged or missing");
+}
+
+}  // namespace
+
+FolderSource::FolderSource(Storage& storage) : storage_(storage) {
+  // A newer checkpoint may release the log between these two steps.
+  while (!hold_) {
+    checkpoint_ = storage_.last_checkpoint();
+    hold_ = storage_.log().hold(checkpoint_.redo);
+  }
+  next_position_ = checkpoint_.redo;
+}
+
+bool FolderSource::next(std::string& chunk) {
+  chunk.clear();
+  ByteWriter out(chunk);
+  out.fixed(kCopyVersion);
+  switch (stage_) {
+    case Stage::kState:
+      write_state(out);
+      break;
+    case Stage::kStart:
+      write_start(out);
+      break;
+    case Stage::kPages:
+      write_pages(out);
+      break;
+    case Stage::kLog:
+      write_log(chunk);
+      break;
+    case Stage::kDone:
+      return false;
+  }
+  out.fixed(XXH3_64bits_withSeed(chunk.data(), chunk.size(), chunks_++));
+  return true;
+}
+
+void FolderSource::write_state(ByteWriter& out) {
+  out.fixed(Kind::kState).bytes(std::string_view(checkpoint_.state).substr(0, kBodyBytes));
+  if (checkpoint_.state.erase(0, kBodyBytes).empty()) {
+    stage_ = Stage::kStart;
+  }
+}
+
+void FolderSource::write_start(ByteWriter& out) {
+  auto epochs = storage_.log().history().epochs;
+  std::erase_if(epochs, [&](const auto& epoch) { return epoch.start >= checkpoint_.redo; });
+  out.fixed(Kind::kStart).varint(checkpoint_.redo);
+  log::write_epochs(out, epochs);
+  stage_ = Stage::kPages;
+}
+
+// Pages go on changing meanwhile. Each is at least as new as the checkpoint and no newer than the
+// log that follows, which is all that recovery asks.
+void FolderSource::write_pages(ByteWriter& out) {
+  out.fixed(Kind::kPages);
+  std::array<char, kPageBytes> data;
+  for (std::size_t count = 0; count < kBodyBytes / kPageBytes; ++count) {
+    const std::optional<PageId> page = storage_.store_.first_stored_from(next_page_);
+    if (!page) {
+      stage_ = Stage::kLog;
+      end_ = storage_.log().saved();
+      break;
+    }
+    storage_.store_.read(*page, data.data());
+    out.varint(*page).bytes({data.data(), data.size()});
+    next_page_ = successor(*page);
+  }
+  if (storage_.evictor_.has_spilled()) {
+    throw SqlError(sqlstate::kAdminShutdown, "the node that is being copied is shutting down");
+  }
+}
+
+void FolderSource::write_log(std::string& chunk) {
+  ByteWriter(chunk).fixed(next_position_ == end_ ? Kind::kEnd : Kind::kLog).varint(next_position_);
+  if (next_position_ == end_) {
+    stage_ = Stage::kDone;
+    return;
+  }
+  next_position_ =
+      next_position_ + storage_.log().read_bytes(next_position_, end_, kBodyBytes, chunk);
+  hold_->advance(next_position_);
+}
+
+FolderSink::FolderSink(const StorageOptions& options)
+    : folder_(options, Folder::Purpose::kReplace),
+      store_(folder_.disk(), folder_.checkpoint_file(), folder_.pages_dir()) {
+  store_.prepare();
+}
+
+bool FolderSink::accept(std::string_view chunk) {
+  const std::string_view checked = chunk.substr(0, chunk.size() - sizeof(XXH64_hash_t));
+  if (chunk.size() <= sizeof(XXH64_hash_t) ||
+      load<XXH64_hash_t>(chunk.data() + checked.size()) !=
+          XXH3_64bits_withSeed(checked.data(), checked.size(), chunks_)) {
+    throw_bad_chunk();
+  }
+  ++chunks_;
+  ByteReader in(checked);
+  if (const auto version = in.fixed<std::uint8_t>(); version != kCopyVersion) {
+    throw unsupported(fmt::format("version {} of the folder copy format", version));
+  }
+  switch (in.fixed<Kind>()) {
+    case Kind::kState:
+      checkpoint_.state += in.rest();
+      return false;
+    case Kind::kStart:
+      start(in);
+      return false;
+    case Kind::kPages:
+      add_pages(in);
+      return false;
+    case Kind::kLog: {
+      const auto from = in.varint<Lsn>();
+      log().append_bytes(from, in.rest());
+      return false;
+    }
+    case Kind::kEnd:
+      finish(in.varint<Lsn>());
+      return true;
+  }
+  throw_bad_chunk();
+}
+
+log::Log& FolderSink::log() {
+  if (!log_) {
+    throw_bad_chunk();
+  }
+  return *log_;
+}
+
+void FolderSink::start(ByteReader& in) {
+  if (log_) {
+    throw_bad_chunk();
+  }
+  checkpoint_.redo = in.varint<Lsn>();
+  log::Log::create_after(folder_.log_options(), {log::read_epochs(in), checkpoint_.redo});
+  log_.emplace(folder_.log_options(), checkpoint_.redo);
+}
+
+void FolderSink::add_pages(ByteReader& in) {
+  std::vector<PageImage> pages;
+  while (!in.done()) {
+    pages.push_back({in.varint<PageId>(), in.bytes(kPageBytes).data()});
+  }
+  store_.write(pages);
+}
+
+void FolderSink::finish(Lsn end) {
+  if (log().appended() != end) {
+    throw_bad_chunk();
+  }
+  log().follow_saved(end);
+  log().remember_saved();
+  store_.commit(checkpoint_, [] { return true; });
+  folder_.mark_whole();
+}
+
+}  // namespace baton::pages

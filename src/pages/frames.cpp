@@ -1,0 +1,89 @@
+#include "pages/frames.h"
+
+#include <bit>
+#include <mutex>
+#include <new>
+
+namespace baton::pages {
+namespace {
+
+// An optimistic reader can follow a torn offset past its page before it finds out.
+constexpr std::size_t kOverrunBytes = 128 << 10;
+
+}  // namespace
+
+Frames::Frames(std::size_t capacity)
+    : capacity_(capacity),
+      bucket_mask_(std::bit_ceil(capacity) - 1),
+      page_memory_(capacity * kPageBytes + kOverrunBytes, log::Mapping::HugePages::kYes),
+      frame_memory_(capacity * sizeof(Frame), log::Mapping::HugePages::kYes),
+      bucket_memory_((bucket_mask_ + 1) * sizeof(std::atomic<Frame*>)),
+      frames_(reinterpret_cast<Frame*>(frame_memory_.data())),
+      buckets_(reinterpret_cast<std::atomic<Frame*>*>(bucket_memory_.data())),
+      free_count_(capacity) {
+  free_.reserve(capacity);
+}
+
+SpinLock& Frames::bucket_lock(PageId page) {
+  return bucket_locks_[bucket_index(page) % bucket_locks_.size()];
+}
+
+// The link that points to the page's frame, or the null one that ends its bucket.
+std::atomic<Frame*>& Frames::link_to(PageId page) {
+  std::atomic<Frame*>* link = &bucket(page);
+  while (link->load() != nullptr && link->load()->page.load() != page) {
+    link = &link->load()->next;
+  }
+  return *link;
+}
+
+Frame* Frames::find(PageId page) {
+  const std::scoped_lock lock(bucket_lock(page));
+  return link_to(page).load();
+}
+
+bool Frames::insert(Frame& frame, PageId page) {
+  const std::scoped_lock lock(bucket_lock(page));
+  std::atomic<Frame*>& link = link_to(page);
+  if (link.load() != nullptr) {
+    return false;
+  }
+  frame.page.store(page);
+  frame.next.store(nullptr);
+  link.store(&frame);
+  return true;
+}
+
+void Frames::remove(Frame& frame) {
+  if (const PageId page = frame.page.load(); page != kNoPage) {
+    const std::scoped_lock lock(bucket_lock(page));
+    link_to(page).store(frame.next.load());
+    frame.page.store(kNoPage);
+  }
+}
+
+Frame* Frames::try_take_free() {
+  const std::scoped_lock lock(free_lock_);
+  if (free_count() == 0) {
+    return nullptr;
+  }
+  free_count_.store(free_count() - 1, std::memory_order_relaxed);
+  if (!free_.empty()) {
+    Frame* frame = free_.back();
+    free_.pop_back();
+    return frame;
+  }
+  const std::size_t index = used();
+  auto* frame = new (&frames_[index]) Frame{.data = page_memory_.data() + index * kPageBytes};
+  used_.store(index + 1);
+  return frame;
+}
+
+void Frames::give_back(Frame& frame) {
+  frame.dirty.store(false);
+  const std::scoped_lock lock(free_lock_);
+  free_.push_back(&frame);
+  free_count_.store(free_count() + 1, std::memory_order_relaxed);
+}
+
+}  // namespace baton::pages

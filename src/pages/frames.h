@@ -1,0 +1,119 @@
+// The pool's memory: frames, the table from page number to frame, and the free list. No I/O.
+//
+// A frame's page number and bytes change only under its latch. A free frame stays latched, so a
+// guard from its last use can never validate again.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/spin_lock.h"
+#include "log/memory.h"
+#include "pages/page.h"
+
+namespace baton::pages {
+
+inline constexpr PageId kNoPage{~std::uint64_t{0}};
+
+struct alignas(kCacheLineBytes) Frame {
+  static bool is_latched(std::uint64_t version) { return (version & 1) != 0; }
+
+  bool try_latch(std::uint64_t seen) {
+    if (is_latched(seen) || !version.compare_exchange_strong(seen, seen + 1)) {
+      return false;
+    }
+    log::optimistic_fence(std::memory_order_release);
+    return true;
+  }
+  void unlatch() {
+    version.store(version.load(std::memory_order_relaxed) + 1, std::memory_order_release);
+  }
+  bool is_unchanged_since(std::uint64_t seen) const {
+    log::optimistic_fence(std::memory_order_acquire);
+    return version.load(std::memory_order_relaxed) == seen;
+  }
+  void touch() {
+    if (!referenced.load(std::memory_order_relaxed)) {
+      referenced.store(true, std::memory_order_relaxed);
+    }
+  }
+
+  // The claim is the right to write the page out or evict it. It does not hold up the page's users.
+  bool try_claim() { return !claimed.exchange(true); }
+  void unclaim() { claimed.store(false); }
+
+  std::atomic<std::uint64_t> version = 1;  // Odd while latched.
+  std::atomic<PageId> page = kNoPage;
+  std::atomic<Frame*> next = nullptr;  // In its bucket.
+  char* data = nullptr;
+  std::atomic<bool> referenced = false;  // Since the clock last passed.
+  std::atomic<bool> dirty = false;       // Changed since the last copy for the store was begun.
+  std::atomic<bool> claimed = false;
+};
+
+class Frames {
+ public:
+  // What one frame costs, with its share of the table and the free list.
+  static constexpr std::size_t kBytesEach = kPageBytes + sizeof(Frame) + 3 * sizeof(void*);
+
+  explicit Frames(std::size_t capacity);
+
+  std::size_t capacity() const { return capacity_; }
+  // Frames past this count have never been used, and take no memory.
+  std::size_t used() const { return used_.load(); }
+  Frame& operator[](std::size_t index) const { return frames_[index]; }
+
+  // Writes nothing shared. It can miss a page whose bucket is changing, and the frame that it
+  // returns may already hold another.
+  Frame* find_quickly(PageId page) const {
+    Frame* frame = bucket(page).load(std::memory_order_acquire);
+    for (int hops = 0; frame != nullptr && hops < kMostQuickHops; ++hops) {
+      if (frame->page.load(std::memory_order_relaxed) == page) [[likely]] {
+        return frame;
+      }
+      frame = frame->next.load(std::memory_order_acquire);
+    }
+    return nullptr;
+  }
+  // Never misses.
+  Frame* find(PageId page);
+
+  // These need the frame's latch. insert() fails if the page is already in another frame.
+  bool insert(Frame& frame, PageId page);
+  void remove(Frame& frame);
+
+  // Returns a latched frame with no page, or null.
+  Frame* try_take_free();
+  void give_back(Frame& frame);
+  std::size_t free_count() const { return free_count_.load(std::memory_order_relaxed); }
+
+ private:
+  static constexpr int kMostQuickHops = 8;
+
+  // Both spaces are dense, so their low bits spread perfectly and keep neighbours in one line.
+  std::size_t bucket_index(PageId page) const { return raw(page) & bucket_mask_; }
+  std::atomic<Frame*>& bucket(PageId page) const { return buckets_[bucket_index(page)]; }
+  SpinLock& bucket_lock(PageId page);
+  std::atomic<Frame*>& link_to(PageId page);
+
+  const std::size_t capacity_;
+  const std::size_t bucket_mask_;
+  log::Mapping page_memory_;
+  log::Mapping frame_memory_;
+  log::Mapping bucket_memory_;
+  Frame* const frames_;
+  std::atomic<Frame*>* const buckets_;
+
+  alignas(kCacheLineBytes) std::array<SpinLock, 1024> bucket_locks_;
+
+  SpinLock free_lock_;
+  std::vector<Frame*> free_;             // Guarded by free_lock_.
+  std::atomic<std::size_t> used_ = 0;    // Changed under free_lock_.
+  std::atomic<std::size_t> free_count_;  // Changed under free_lock_. Counts unused frames too.
+};
+
+}  // namespace baton::pages

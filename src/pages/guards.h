@@ -1,0 +1,81 @@
+// The only ways to reach a page in the pool.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "base/ids.h"
+#include "log/memory.h"
+#include "pages/frames.h"
+#include "pages/page.h"
+
+namespace baton::pages {
+
+// The page's exclusive latch. Releasing it invalidates every ReadGuard of the page.
+class [[nodiscard]] WriteGuard {
+ public:
+  char* data() const { return frame_->data; }
+  PageId id() const { return frame_->page.load(std::memory_order_relaxed); }
+  Lsn lsn() const { return page_lsn(data()); }
+
+  // Says that the page now reflects the record at `position`.
+  void mark_changed(Lsn position) {
+    store(data(), position);
+    frame_->dirty.store(true, std::memory_order_relaxed);
+  }
+
+ private:
+  friend class BufferPool;
+  friend class ReadGuard;
+  struct Unlatch {
+    void operator()(Frame* frame) const { frame->unlatch(); }
+  };
+
+  explicit WriteGuard(Frame& latched) : frame_(&latched) {}
+
+  std::unique_ptr<Frame, Unlatch> frame_;
+};
+
+// An optimistic read: it holds nothing and writes nothing shared. The bytes may change, or become
+// another page's, at any moment, so copy what you need and call valid() before you trust it.
+// Reading up to 128 KiB past the page's end is harmless.
+class ReadGuard {
+ public:
+  const char* data() const { return frame_->data; }
+  PageId id() const { return page_; }
+  bool valid() const { return frame_->is_unchanged_since(version_); }
+
+  // Latches the page if it is unchanged. Never waits.
+  std::optional<WriteGuard> try_upgrade() const {
+    return frame_->try_latch(version_) ? std::optional(WriteGuard(*frame_)) : std::nullopt;
+  }
+
+ private:
+  friend class BufferPool;
+
+  ReadGuard(Frame& frame, PageId page, std::uint64_t version)
+      : frame_(&frame), page_(page), version_(version) {}
+
+  // Empty if there is no frame, or it is latched, or it has just become another page's.
+  static std::optional<ReadGuard> try_begin(Frame* frame, PageId page) {
+    if (frame == nullptr) [[unlikely]] {
+      return std::nullopt;
+    }
+    const std::uint64_t version = frame->version.load(std::memory_order_acquire);
+    if (Frame::is_latched(version) || frame->page.load(std::memory_order_relaxed) != page)
+        [[unlikely]] {
+      return std::nullopt;
+    }
+    frame->touch();
+    return ReadGuard(*frame, page, version);
+  }
+
+  Frame* frame_;
+  PageId page_;
+  std::uint64_t version_;
+};
+
+using log::RacyReads;
+
+}  // namespace baton::pages

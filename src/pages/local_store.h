@@ -1,0 +1,53 @@
+// The page store on this node's own disk: one file for each slice, and a checkpoint file that names
+// them with their maps. Replacing that file is the one step that makes new pages count.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "log/disk.h"
+#include "pages/page_store.h"
+#include "pages/slice.h"
+
+namespace baton::pages {
+
+class LocalStore final : public PageStore {
+ public:
+  // Changes nothing on disk, so that a folder that is refused stays untouched.
+  LocalStore(log::Disk& disk, std::filesystem::path checkpoint_file, std::filesystem::path dir);
+  // Call before writing. Creates a new store, or removes files that the checkpoint does not name.
+  void prepare();
+
+  bool has(PageId page) const override;
+  std::optional<PageId> first_stored_from(PageId page) const override;
+  Checkpoint last_checkpoint() const override;
+  void drop_versions_before(PageId end) override;
+  bool has_dropped_files() const override;
+  void read(PageId page, char* out) override;
+  void write(std::span<const PageImage> pages) override;
+  bool commit(const Checkpoint& checkpoint, const std::function<bool()>& approve) override;
+
+ private:
+  using Slices = std::map<PageId, std::shared_ptr<Slice>>;
+
+  std::filesystem::path path_of(PageId first) const;
+  std::shared_ptr<Slice> find(PageId page) const;
+  std::shared_ptr<Slice> find_or_add(PageId page);
+  // These two need mutex_.
+  bool is_dropped(PageId page) const { return is_version_page(page) && page < versions_start_; }
+  bool is_slice_dropped(PageId first) const;
+
+  log::Disk& disk_;
+  const std::filesystem::path checkpoint_file_;
+  const std::filesystem::path dir_;
+
+  // Never held across I/O, so a fiber may take it.
+  mutable std::mutex mutex_;
+  Slices slices_;                              // Guarded by mutex_.
+  PageId versions_start_ = kFirstVersionPage;  // Guarded by mutex_.
+  Checkpoint checkpoint_;                      // Guarded by mutex_.
+};
+
+}  // namespace baton::pages

@@ -1,0 +1,51 @@
+#include "pages/prefetcher.h"
+
+#include "log/background.h"
+
+namespace baton::pages {
+namespace {
+
+constexpr std::size_t kMostThreads = 16;
+
+}  // namespace
+
+Prefetcher::Prefetcher(std::size_t capacity, std::function<void(PageId)> load)
+    : capacity_(capacity), load_(std::move(load)) {}
+
+Prefetcher::~Prefetcher() {
+  const std::scoped_lock lock(mutex_);
+  stopping_ = true;
+  changed_.notify_all();
+}
+
+void Prefetcher::add(PageId page) {
+  std::unique_lock lock(mutex_);
+  if (queue_.size() == capacity_ || (!queue_.empty() && queue_.back() == page)) {
+    return;
+  }
+  queue_.push_back(page);
+  if (queue_.size() > idle_threads_ && threads_.size() < kMostThreads) {
+    threads_.push_back(log::start_thread("prefetcher", [this] { run(); }));
+  }
+  lock.unlock();
+  changed_.notify_one();
+}
+
+void Prefetcher::run() {
+  std::unique_lock lock(mutex_);
+  while (true) {
+    ++idle_threads_;
+    changed_.wait(lock, [this] { return stopping_ || !queue_.empty(); });
+    --idle_threads_;
+    if (stopping_) {
+      return;
+    }
+    const PageId page = queue_.front();
+    queue_.pop_front();
+    lock.unlock();
+    load_(page);
+    lock.lock();
+  }
+}
+
+}  // namespace baton::pages

@@ -1,0 +1,203 @@
+#include "pages/slice.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "base/error.h"
+#include "base/schedule_point.h"
+#include "log/file_format.h"
+
+namespace baton::pages {
+namespace {
+
+using log::kBlockBytes;
+
+constexpr log::FileFormat kSliceFormat{"BATONPGS", 1};
+constexpr std::size_t kMostPagesInOneWrite = 32;
+
+// Map pages are checksummed under numbers that no real page has.
+constexpr std::uint64_t kMapPageBit = std::uint64_t{1} << 63;
+
+// Writes extents that lie one after another in `packed`, neighbours in the file together.
+void write_runs(log::File& file, std::span<const Extent> extents, const char* packed) {
+  while (!extents.empty()) {
+    const std::uint64_t offset = extents.front().offset();
+    std::size_t bytes = 0;
+    for (; !extents.empty() && extents.front().offset() == offset + bytes;
+         extents = extents.subspan(1)) {
+      bytes += extents.front().bytes();
+    }
+    file.write(offset, {packed, bytes});
+    packed += bytes;
+  }
+}
+
+}  // namespace
+
+Slice::Slice(log::Disk& disk, std::filesystem::path path, PageId first, Root root)
+    : disk_(disk), path_(std::move(path)), first_(first), root_(std::move(root)) {
+  if (!root_.empty()) {
+    file_ = disk_.open(path_, log::Disk::Create::kNo);
+    kSliceFormat.read(*file_, path_);
+    file_bytes_ = file_->size();
+    load_map();
+  }
+}
+
+void Slice::load_map() {
+  map_.resize(root_.size() * kEntriesPerMapPage);
+  map_page_changed_.resize(root_.size());
+  for (std::size_t index = 0; index < root_.size(); ++index) {
+    auto* map_page = reinterpret_cast<char*>(&map_[index * kEntriesPerMapPage]);
+    if (!read_extent(map_page_id(index), root_[index], map_page)) {
+      throw_damaged("the page map");
+    }
+  }
+  std::ranges::for_each(map_, [this](Extent extent) { blocks_.mark_live(extent); });
+  blocks_.begin_checkpoint();
+  std::ranges::for_each(root_, [this](Extent extent) { blocks_.pin(extent); });
+}
+
+PageId Slice::map_page_id(std::size_t index) const {
+  return PageId{kMapPageBit | (raw(first_) + index)};
+}
+
+void Slice::throw_damaged(std::string_view what) const {
+  throw SqlError(sqlstate::kDataCorrupted, "{} in file \"{}\" is damaged", what, path_.string());
+}
+
+Extent Slice::find(PageId page) const {
+  const std::size_t index = raw(page) - raw(first_);
+  const std::scoped_lock lock(mutex_);
+  return index < map_.size() ? map_[index] : Extent{};
+}
+
+std::optional<PageId> Slice::first_stored_from(PageId page) const {
+  const std::scoped_lock lock(mutex_);
+  for (std::size_t index = raw(std::max(page, first_)) - raw(first_); index < map_.size();
+       ++index) {
+    if (map_[index].blocks != 0) {
+      return PageId{raw(first_) + index};
+    }
+  }
+  return std::nullopt;
+}
+
+bool Slice::read_extent(PageId page, Extent extent, char* out) {
+  if (extent.blocks == 0) {
+    std::fill_n(out, kPageBytes, 0);
+    return true;
+  }
+  alignas(kBlockBytes) std::array<char, kPageBytes> packed;
+  file_->read(extent.offset(), std::span(packed).first(extent.bytes()));
+  return unpack_page(page, extent, packed.data(), out);
+}
+
+void Slice::read(PageId page, char* out) {
+  while (true) {
+    const Extent extent = find(page);
+    schedule_point("pages.read.located");
+    if (read_extent(page, extent, out)) {
+      return;
+    }
+    // A folder copy reads beside write-back, so the page may have moved and its blocks been reused.
+    if (find(page) == extent) {
+      throw_damaged(fmt::format("page {}", raw(page)));
+    }
+  }
+}
+
+void Slice::ensure_file_has(std::uint32_t blocks) {
+  const std::scoped_lock lock(growth_mutex_);
+  if (!file_) {
+    file_ = disk_.open(path_, log::Disk::Create::kIfMissing);
+    kSliceFormat.write(*file_, {});
+  }
+  if (const std::uint64_t bytes = std::uint64_t{blocks} * kBlockBytes; bytes > file_bytes_) {
+    file_->resize(bytes);
+    file_bytes_ = bytes;
+  }
+}
+
+std::vector<Extent> Slice::write_to_free_blocks(std::span<const PageImage> pages) {
+  thread_local const log::Mapping packed(kMostPagesInOneWrite * kPageBytes);
+  std::vector<Extent> extents;
+  while (extents.size() < pages.size()) {
+    const std::size_t done = extents.size();
+    char* end = packed.data();
+    for (const PageImage& page :
+         pages.subspan(done, std::min(pages.size() - done, kMostPagesInOneWrite))) {
+      end += extents.emplace_back(pack_page(page.id, page.data, end)).bytes();
+    }
+    const std::span batch = std::span(extents).subspan(done);
+
+    std::unique_lock lock(mutex_);
+    for (Extent& extent : batch) {
+      extent.first_block = blocks_.allocate(extent.blocks);
+    }
+    const std::uint32_t file_blocks = blocks_.size();
+    lock.unlock();
+
+    ensure_file_has(file_blocks);
+    write_runs(*file_, batch, packed.data());
+  }
+  return extents;
+}
+
+void Slice::write(std::span<const PageImage> pages) {
+  const std::vector<Extent> extents = write_to_free_blocks(pages);
+  const std::scoped_lock lock(mutex_);
+  for (std::size_t each = 0; each < pages.size(); ++each) {
+    const std::size_t index = raw(pages[each].id) - raw(first_);
+    const std::size_t map_page = index / kEntriesPerMapPage;
+    if (index >= map_.size()) {
+      map_.resize((map_page + 1) * kEntriesPerMapPage);
+      map_page_changed_.resize(map_page + 1);
+    }
+    blocks_.free(std::exchange(map_[index], extents[each]));
+    map_page_changed_[map_page] = true;
+  }
+}
+
+Slice::Root Slice::begin_checkpoint() {
+  std::unique_lock lock(mutex_);
+  std::vector<std::size_t> changed;
+  for (std::size_t index = 0; index < map_page_changed_.size(); ++index) {
+    if (map_page_changed_[index]) {
+      changed.push_back(index);
+    }
+  }
+  if (changed.empty()) {
+    return root_;
+  }
+  const std::vector<Extent> map = map_;
+  map_page_changed_.assign(map_page_changed_.size(), false);
+  blocks_.begin_checkpoint();
+  lock.unlock();
+
+  std::vector<PageImage> images;
+  images.reserve(changed.size());
+  for (const std::size_t index : changed) {
+    images.push_back(
+        {map_page_id(index), reinterpret_cast<const char*>(&map[index * kEntriesPerMapPage])});
+  }
+  const std::vector<Extent> extents = write_to_free_blocks(images);
+  file_->sync();
+
+  lock.lock();
+  root_.resize(map.size() / kEntriesPerMapPage);
+  for (std::size_t each = 0; each < changed.size(); ++each) {
+    root_[changed[each]] = extents[each];
+    blocks_.free(extents[each]);  // Only checkpoints name a map page, so only pins keep it.
+  }
+  std::ranges::for_each(root_, [this](Extent extent) { blocks_.pin(extent); });
+  return root_;
+}
+
+void Slice::end_checkpoint() {
+  const std::scoped_lock lock(mutex_);
+  blocks_.end_checkpoint();
+}
+
+}  // namespace baton::pages

@@ -1,0 +1,102 @@
+#include "pages/write_batch.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "log/background.h"
+
+namespace baton::pages {
+namespace {
+
+// Copies without the latch if the page holds still, so that its users never wait for this thread.
+bool copy_page(Frame& frame, char* copy) {
+  constexpr int kOptimisticTries = 3;
+  for (int tries = 0; tries < kOptimisticTries; ++tries) {
+    const std::uint64_t version = frame.version.load();
+    if (Frame::is_latched(version)) {
+      return false;
+    }
+    {
+      const log::RacyReads racy;
+      std::memcpy(copy, frame.data, kPageBytes);
+    }
+    if (frame.is_unchanged_since(version)) {
+      return true;
+    }
+  }
+  if (!frame.try_latch(frame.version.load())) {
+    return false;
+  }
+  std::memcpy(copy, frame.data, kPageBytes);
+  frame.unlatch();
+  return true;
+}
+
+Lsn peek_lsn(const Frame& frame) {
+  const log::RacyReads racy;
+  return page_lsn(frame.data);
+}
+
+}  // namespace
+
+WriteBatch::WriteBatch(PageStore& store, std::size_t capacity)
+    : store_(store),
+      capacity_(capacity),
+      copies_(std::make_unique_for_overwrite<char[]>(capacity * kPageBytes)) {}
+
+WriteBatch::~WriteBatch() {
+  for (Frame* frame : frames_) {
+    frame->dirty.store(true);
+    frame->unclaim();
+  }
+}
+
+WriteBatch::Outcome WriteBatch::add(Frame& frame, Lsn limit) {
+  if (frame.page.load() == kNoPage) {
+    return Outcome::kClean;
+  }
+  if (!frame.try_claim()) {
+    return Outcome::kBusy;
+  }
+  const Outcome outcome = copy_claimed(frame, limit, &copies_[frames_.size() * kPageBytes]);
+  if (outcome != Outcome::kAdded) {
+    frame.unclaim();
+  }
+  return outcome;
+}
+
+WriteBatch::Outcome WriteBatch::copy_claimed(Frame& frame, Lsn limit, char* copy) {
+  // A latched page may be about to take a record that is already in the log, though it looks clean.
+  if (Frame::is_latched(frame.version.load())) {
+    return Outcome::kBusy;
+  }
+  const PageId page = frame.page.load();
+  if (page == kNoPage || !frame.dirty.load()) {
+    return Outcome::kClean;
+  }
+  if (peek_lsn(frame) > limit) {
+    return Outcome::kTooNew;
+  }
+  // Cleared first, so that a change which the copy misses sets it again.
+  frame.dirty.store(false);
+  const bool copied = copy_page(frame, copy);
+  if (!copied || page_lsn(copy) > limit) {
+    frame.dirty.store(true);
+    return copied ? Outcome::kTooNew : Outcome::kBusy;
+  }
+  store(copy + sizeof(Lsn), page);
+  newest_ = std::max(newest_, page_lsn(copy));
+  frames_.push_back(&frame);
+  images_.push_back({page, copy});
+  return Outcome::kAdded;
+}
+
+void WriteBatch::write() {
+  log::stop_node_on_failure([this] { store_.write(images_); });
+  std::ranges::for_each(frames_, &Frame::unclaim);
+  frames_.clear();
+  images_.clear();
+  newest_ = Lsn{};
+}
+
+}  // namespace baton::pages

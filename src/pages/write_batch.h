@@ -1,0 +1,57 @@
+// Copies of dirty pages on their way to the store. Used by one thread.
+//
+// A hot page always holds unsaved changes, so it is the copy that waits for the log while the page
+// goes on changing. Each frame stays claimed until its copy is written, which keeps the page from
+// being evicted and read back stale, and keeps two copies of it from passing each other.
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/ids.h"
+#include "pages/frames.h"
+#include "pages/page_store.h"
+
+namespace baton::pages {
+
+inline constexpr Lsn kAnyPosition{~std::uint64_t{0}};
+
+class WriteBatch {
+ public:
+  WriteBatch(PageStore& store, std::size_t capacity);
+  WriteBatch(const WriteBatch&) = delete;
+  WriteBatch& operator=(const WriteBatch&) = delete;
+  // Pages that were not written are dirty again.
+  ~WriteBatch();
+
+  enum class Outcome {
+    kAdded,
+    kClean,
+    kBusy,    // Latched or claimed by another.
+    kTooNew,  // Changed after `limit`.
+  };
+  // Never waits, because the latch's holder may be waiting for a frame that this batch has claimed.
+  Outcome add(Frame& frame, Lsn limit);
+
+  std::span<Frame* const> frames() const { return frames_; }
+  bool is_full() const { return frames_.size() == capacity_; }
+  // The position that must be saved before write().
+  Lsn newest() const { return newest_; }
+
+  // Empties the batch. A failure stops the node.
+  void write();
+
+ private:
+  Outcome copy_claimed(Frame& frame, Lsn limit, char* copy);
+
+  PageStore& store_;
+  const std::size_t capacity_;
+  std::unique_ptr<char[]> copies_;
+  std::vector<Frame*> frames_;
+  std::vector<PageImage> images_;
+  Lsn newest_{};
+};
+
+}  // namespace baton::pages
