@@ -1,1 +1,1 @@
-baton_layer(replication baton_txn)
+baton_layer(replication baton_txn OpenSSL::Crypto spdlog::spdlog)

@@ -1,0 +1,119 @@
+#include "replication/channel.h"
+
+#include <fmt/format.h>
+#include <openssl/crypto.h>
+#include <openssl/hmac.h>
+#include <openssl/rand.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/check.h"
+
+namespace baton::replication {
+namespace {
+
+using Length = std::uint32_t;
+
+// Changes whenever any message between nodes does.
+constexpr std::string_view kProtocol = "baton-peer-1 ";
+constexpr std::size_t kMaxGreetingBytes = 128;
+constexpr std::size_t kNonceBytes = 16;
+
+std::string sign(std::string_view secret, Channel::Side side, std::string_view greetings) {
+  const std::string text = static_cast<char>(side) + std::string(greetings);
+  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
+  unsigned length = 0;
+  CHECK(HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()),
+             reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data(),
+             &length),
+        "HMAC failed");
+  return {digest.begin(), digest.begin() + length};
+}
+
+}  // namespace
+
+std::string random_hex(std::size_t bytes) {
+  std::vector<unsigned char> random(bytes);
+  CHECK(RAND_bytes(random.data(), static_cast<int>(bytes)) == 1, "no source of randomness");
+  return fmt::format("{:02x}", fmt::join(random, ""));
+}
+
+Channel::Channel(runtime::Socket socket)
+    : socket_(std::move(socket)), max_message_bytes_(kMaxGreetingBytes) {}
+
+// The dialer proves itself first, so a stranger who connects gets nothing to guess the secret from.
+void Channel::authenticate(Side side, std::string_view secret, Deadline deadline) {
+  const std::string ours = std::string(kProtocol) + random_hex(kNonceBytes);
+  send(ours, deadline);
+  const std::string theirs(receive(deadline));
+  if (!theirs.starts_with(kProtocol)) {
+    throw runtime::NetworkError("the peer is not a Baton node of this version");
+  }
+  const bool dialer = side == Side::kDialer;
+  const std::string greetings = dialer ? ours + theirs : theirs + ours;
+  if (dialer) {
+    send(sign(secret, side, greetings), deadline);
+  }
+  const std::string expected = sign(secret, dialer ? Side::kAcceptor : Side::kDialer, greetings);
+  const std::string_view proof = receive(deadline);
+  const bool proved = proof.size() == expected.size() &&
+                      CRYPTO_memcmp(proof.data(), expected.data(), proof.size()) == 0;
+  if (!dialer) {
+    send(proved ? sign(secret, side, greetings) : "", deadline);
+  }
+  if (!proved) {
+    throw runtime::NetworkError("the peer has a different cluster secret");
+  }
+  max_message_bytes_ = kMaxMessageBytes;
+}
+
+void Channel::send(std::string_view message, Deadline deadline) {
+  draft().append(message);
+  send_draft(deadline);
+}
+
+std::string& Channel::draft() { return out_.assign(sizeof(Length), '\0'); }
+
+void Channel::send_draft(Deadline deadline) {
+  store(out_.data(), static_cast<Length>(out_.size() - sizeof(Length)));
+  socket_.write_all(out_, deadline);
+}
+
+std::string_view Channel::receive(Deadline deadline) {
+  fill(sizeof(Length), deadline);
+  const std::size_t length = load<Length>(&in_[begin_]);
+  if (length > max_message_bytes_) {
+    throw runtime::NetworkError("the peer's message is too long");
+  }
+  fill(sizeof(Length) + length, deadline);
+  begin_ += sizeof(Length) + length;
+  return {in_.data() + begin_ - length, length};
+}
+
+bool Channel::has_message() const {
+  const std::size_t unread = end_ - begin_;
+  return unread >= sizeof(Length) && unread >= sizeof(Length) + load<Length>(&in_[begin_]);
+}
+
+// The buffer grows to twice the longest message, so that one read can bring in several.
+void Channel::fill(std::size_t bytes, Deadline deadline) {
+  if (end_ - begin_ >= bytes) {
+    return;
+  }
+  std::memmove(in_.data(), in_.data() + begin_, end_ - begin_);
+  end_ -= std::exchange(begin_, 0);
+  in_.resize(std::max({in_.size(), 2 * bytes, std::size_t{4096}}));
+  while (end_ < bytes) {
+    const auto got = socket_.read_some(std::span(in_).subspan(end_), deadline);
+    if (got.value_or(0) == 0) {
+      throw runtime::NetworkError(got ? "the connection was closed" : "the peer went silent");
+    }
+    end_ += *got;
+  }
+}
+
+}  // namespace baton::replication

@@ -1,0 +1,53 @@
+// Whole messages between two nodes that have proved to each other that they know a secret. The
+// secret never travels, but the messages are not encrypted.
+//
+// For plain threads: one may receive while another sends. Failures throw runtime::NetworkError.
+#pragma once
+
+#include <cstddef>
+#include <string>
+#include <string_view>
+
+#include "base/clock.h"
+#include "runtime/socket.h"
+
+namespace baton::replication {
+
+inline constexpr std::size_t kMaxMessageBytes = 4 << 20;
+
+// Fit for secrets.
+std::string random_hex(std::size_t bytes);
+
+class Channel {
+ public:
+  explicit Channel(runtime::Socket socket);
+
+  // Comes first, at both ends.
+  enum class Side : char { kDialer = 'd', kAcceptor = 'a' };
+  void authenticate(Side side, std::string_view secret, Deadline deadline);
+
+  void send(std::string_view message, Deadline deadline);
+  // The same without a copy: append the message to what draft() returns.
+  std::string& draft();
+  void send_draft(Deadline deadline);
+
+  // Valid until the next call.
+  std::string_view receive(Deadline deadline);
+  // Whether receive() would return without reading from the socket.
+  bool has_message() const;
+
+  // From any thread. Ends every wait, now and later.
+  void shutdown() { socket_.shutdown(); }
+
+ private:
+  void fill(std::size_t bytes, Deadline deadline);
+
+  runtime::Socket socket_;
+  std::size_t max_message_bytes_;
+  std::string out_;
+  std::string in_;
+  std::size_t begin_ = 0;  // [begin_, end_) of in_ has arrived and is unread.
+  std::size_t end_ = 0;
+};
+
+}  // namespace baton::replication

@@ -1,0 +1,37 @@
+#include "replication/leases.h"
+
+#include <spdlog/spdlog.h>
+
+namespace baton::replication {
+
+void Leases::reserve(const std::string& replica, Deadline now) {
+  const std::scoped_lock lock(mutex_);
+  store_.hold_floor(replica, store_.floor());
+  const Lsn oldest = store_.log().oldest();
+  leases_[replica] = {now + kLeaseLength, oldest, store_.log().hold(oldest)};
+}
+
+TxnId Leases::renew(const std::string& replica, TxnId xmin, Lsn durable, Deadline now) {
+  const std::scoped_lock lock(mutex_);
+  leases_[replica] = {now + kLeaseLength, durable, store_.log().hold(durable)};
+  return store_.hold_floor(replica, xmin) ? xmin : store_.floor();
+}
+
+void Leases::expire(Deadline now) {
+  const std::scoped_lock lock(mutex_);
+  for (auto next = leases_.begin(); next != leases_.end();) {
+    auto& [replica, lease] = *next;
+    if (lease.durable + kLongestCatchUpBytes < store_.log().appended()) {
+      lease.log.reset();
+    }
+    if (now < lease.until) {
+      ++next;
+      continue;
+    }
+    spdlog::warn("{} has not reported for too long, so cleanup no longer waits for it", replica);
+    store_.release_floor(replica);
+    next = leases_.erase(next);
+  }
+}
+
+}  // namespace baton::replication

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "log/log.h"
+#include "txn/store.h"
+
+namespace baton::replication {
+
+inline constexpr Duration kLeaseLength = std::chrono::seconds(60);
+// A follower that is further behind than this gets no log kept for it, and copies pages instead.
+inline constexpr std::uint64_t kLongestCatchUpBytes = 4ULL << 30;
+
+// What a primary keeps for each replica through a disconnection: the old versions that its queries
+// need, and the log that it lacks. Safety depends on neither. Thread-safe.
+class Leases {
+ public:
+  explicit Leases(txn::Store& store) : store_(store) {}
+
+  // Keeps everything that is still here, for a replica that has yet to report.
+  void reserve(const std::string& replica, Deadline now);
+  // Returns where the floor is now held for it: at `xmin`, unless it had already passed that.
+  TxnId renew(const std::string& replica, TxnId xmin, Lsn durable, Deadline now);
+  void expire(Deadline now);
+
+ private:
+  struct Lease {
+    Deadline until;
+    Lsn durable{};
+    std::optional<log::Hold> log;
+  };
+
+  txn::Store& store_;
+  std::mutex mutex_;
+  std::map<std::string, Lease> leases_;
+};
+
+}  // namespace baton::replication
