@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "txn/store.h"
 
 namespace baton::cluster {
 
@@ -35,6 +36,9 @@ struct NodeStatus {
   std::vector<HolderStatus> holders;  // Oldest first.
   std::uint64_t retained_bytes = 0;
 };
+
+// Fills in the positions and the horizon.
+void describe_store(txn::Store& store, NodeStatus& status);
 
 // One key for each field, under the field's name. Positions are numbers.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HolderStatus, owner, xmin, age_ms, retained_bytes)

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <string>
+
+#include "txn/store.h"
+
+namespace baton::cluster {
+
+// How a node lets clients at its store. It starts out refusing them.
+class Door {
+ public:
+  virtual ~Door() = default;
+
+  virtual void attach(txn::Store& store) = 0;
+  // Turns new clients away and ends every session, without waiting.
+  virtual void refuse(const std::string& reason) = 0;
+  // After refuse(): waits until no session touches the store.
+  virtual void detach() = 0;
+};
+
+}  // namespace baton::cluster

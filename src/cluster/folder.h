@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "runtime/descriptor.h"
+
+namespace baton::cluster {
+
+// A running node's claim on its data folder, and the folder's tie to one cluster. The claim lasts
+// while the store inside is closed and reopened. Refusals throw SqlError and change nothing.
+class Folder {
+ public:
+  // Creates the folder if need be. `cluster_name` is empty for a standalone node.
+  Folder(std::filesystem::path dir, std::string cluster_name);
+
+  // Empty until the folder has been bound.
+  const std::string& cluster_id() const { return cluster_id_; }
+  // Ties a new folder to the cluster for good, and refuses one that is tied to another.
+  void bind(const std::string& cluster_id);
+
+  // Lets commands on this machine find the node without etcd.
+  void publish_peer_port(std::uint16_t port) const;
+  static std::optional<std::uint16_t> read_peer_port(const std::filesystem::path& dir);
+
+ private:
+  void read_identity();
+
+  std::filesystem::path dir_;
+  std::string cluster_name_;
+  std::string cluster_id_;
+  runtime::Descriptor lock_;
+};
+
+}  // namespace baton::cluster

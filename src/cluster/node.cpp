@@ -1,0 +1,208 @@
+#include "cluster/node.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <array>
+#include <random>
+
+#include "base/error.h"
+#include "cluster/json.h"
+
+namespace baton::cluster {
+namespace {
+
+using nlohmann::json;
+using namespace std::chrono_literals;
+
+// A node that is not a voter has nothing to say, and only looks at etcd now and then.
+constexpr Duration kIdleStep = 100ms;
+
+Incarnation new_incarnation() {
+  std::random_device random;
+  return Incarnation{std::uniform_int_distribution<std::uint64_t>(1)(random)};
+}
+
+}  // namespace
+
+Node::Node(const NodeOptions& options, Door& door, std::function<void(const std::string&)> failed)
+    : Node(options, door, std::move(failed), runtime::Listener(options.peer_address)) {}
+
+Node::Node(const NodeOptions& options, Door& door, std::function<void(const std::string&)> failed,
+           runtime::Listener listener)
+    : failed_(std::move(failed)),
+      folder_(options.store.storage.dir, options.cluster.name),
+      peers_({.name = options.name,
+              .incarnation = new_incarnation(),
+              .host = options.peer_address.host,
+              .port = options.sql_port,
+              .peer_port = listener.port()},
+             options.cluster.secret),
+      protocol_(options.name, peers_.self().incarnation, Clock::now()),
+      registry_(options.cluster),
+      steward_(options.store, door, peers_,
+               {.facts_changed = [this] { tell([] {}); }, .failed = failed_}) {
+  folder_.publish_peer_port(listener.port());
+  acceptor_.emplace(std::move(listener), options.cluster.secret,
+                    [this](replication::Channel& channel) { answer(channel); });
+  registrar_ = std::jthread([this](const std::stop_token& stop) { serve_registry(stop); });
+  driver_ = std::jthread([this](const std::stop_token& stop) { drive(stop); });
+}
+
+// Peers take a closed port to mean that this node answers no client, so the port closes last.
+Node::~Node() {
+  registrar_.request_stop();
+  driver_ = {};
+  steward_.stop();
+  acceptor_.reset();
+}
+
+NodeStatus Node::status() {
+  const Member& self = peers_.self();
+  NodeStatus status{.name = self.name, .host = self.host, .port = self.port, .pid = ::getpid()};
+  {
+    const std::scoped_lock lock(mutex_);
+    const Stance stance = protocol_.stance();
+    status.epoch = protocol_.record().epoch;
+    if (stance == Stance::kLeading || stance == Stance::kAiling) {
+      status.role = "primary";
+    } else {
+      status.role = contains(protocol_.record().voters, self.name) ? "sync" : "replica";
+    }
+  }
+  steward_.describe(status);
+  return status;
+}
+
+void Node::tell(const std::function<void()>& event) {
+  const std::scoped_lock lock(mutex_);
+  event();
+  step_due_ = true;
+  changed_.notify_all();
+}
+
+void Node::drive(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  while (!stop.stop_requested()) {
+    step_due_ = false;
+    Orders orders = protocol_.step(steward_.facts(), Clock::now());
+    steward_.obey(orders, protocol_.obstacle());
+    log_changes(protocol_.record(), protocol_.stance(), protocol_.obstacle());
+    if (orders.request) {
+      request_ = std::move(orders.request);
+      changed_.notify_all();
+    }
+    if (orders.beacon) {
+      lock.unlock();
+      send(*orders.beacon);
+      lock.lock();
+    }
+    const bool voter = contains(protocol_.record().voters, peers_.self().name);
+    changed_.wait_for(lock, stop, voter ? kBeaconInterval / 2 : kIdleStep,
+                      [this] { return step_due_; });
+  }
+}
+
+void Node::send(const Beacon& beacon) {
+  const std::string text = to_text(beacon);
+  const auto gone = [this](Incarnation process) { tell([&] { protocol_.on_gone(process); }); };
+  for (const std::string& voter : beacon.record.voters) {
+    if (voter != beacon.from) {
+      links_.try_emplace(voter, peers_, voter, gone).first->second.post(text);
+    }
+  }
+}
+
+void Node::log_changes(const Record& record, Stance stance, const std::string& obstacle) {
+  static constexpr std::array kStances = {"following", "without a primary", "a candidate",
+                                          "the primary", "stepping aside"};
+  if (record.revision == 0) {
+    return;
+  }
+  std::string line = fmt::format("epoch {} is {}'s, with voters {}; this node is {}{}{}",
+                                 raw(record.epoch), record.primary, fmt::join(record.voters, ", "),
+                                 kStances.at(raw(stance)), obstacle.empty() ? "" : ": ", obstacle);
+  if (line != last_logged_) {
+    spdlog::info("{}", line);
+    last_logged_ = std::move(line);
+  }
+}
+
+void Node::serve_registry(const std::stop_token& stop) {
+  bool reachable = true;
+  std::unique_lock lock(mutex_);
+  while (changed_.wait(lock, stop, [this] { return request_.has_value(); })) {
+    const RegistryRequest request = *std::exchange(request_, std::nullopt);
+    lock.unlock();
+    std::optional<RegistryState> state;
+    try {
+      state = consult_registry(request);
+    } catch (const RegistryError& error) {
+      if (reachable) {
+        spdlog::warn("{}; there is no failover until it does", error.what());
+      }
+    } catch (const SqlError& error) {
+      failed_(error.message);
+      return;
+    }
+    reachable = state.has_value();
+    tell([&] { protocol_.on_registry(state, Clock::now()); });
+    lock.lock();
+  }
+}
+
+RegistryState Node::consult_registry(const RegistryRequest& request) {
+  const Member& self = peers_.self();
+  if (!enrolled_) {
+    folder_.bind((folder_.cluster_id().empty() ? registry_.create() : registry_.read()).cluster_id);
+    registry_.enrol(self);
+    enrolled_ = true;
+  }
+  RegistryContents contents = registry_.perform(request);
+  if (contents.cluster_id != folder_.cluster_id()) {
+    throw RegistryError("etcd does not hold this cluster's record");
+  }
+  const auto entry = contents.members.find(self.name);
+  if (entry == contents.members.end()) {
+    enrolled_ = false;
+  } else if (entry->second.incarnation != self.incarnation) {
+    throw SqlError(sqlstate::kObjectInUse, "a newer node, at {}:{}, has taken the name \"{}\"",
+                   entry->second.host, entry->second.port, self.name);
+  }
+  peers_.learn(contents);
+  return contents.state;
+}
+
+void Node::answer(replication::Channel& channel) {
+  const Call call = receive_call(channel);
+  switch (call.purpose) {
+    case Purpose::kBeacons:
+      return peers_.learn(call) ? hear_beacons(channel) : void();
+    case Purpose::kFollow:
+      return peers_.learn(call) ? steward_.feed(call.from.name, call.epoch, channel) : void();
+    case Purpose::kStatus:
+      return answer_call(channel, [&] { return json(status()); });
+    case Purpose::kSwitchover:
+      return answer_call(channel, [&] {
+        std::string target;
+        tell([&] { target = protocol_.begin_switchover(call.names.at(0)); });
+        return json(target);
+      });
+    case Purpose::kVouch:
+      return answer_call(channel, [&] {
+        spdlog::warn("an operator vouches for the disks of {}", fmt::join(call.names, ", "));
+        tell([&] { protocol_.vouch(call.names); });
+        return json();
+      });
+  }
+}
+
+void Node::hear_beacons(replication::Channel& channel) {
+  while (true) {
+    const Beacon beacon = json::parse(channel.receive(after(replication::kPatience)));
+    tell([&] { protocol_.on_beacon(beacon, Clock::now()); });
+    channel.send({}, after(kSilenceLimit));
+  }
+}
+
+}  // namespace baton::cluster

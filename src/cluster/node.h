@@ -1,0 +1,83 @@
+// One running member of a cluster: the protocol, joined to etcd, to its peers and to the store.
+#pragma once
+
+#include <condition_variable>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <thread>
+
+#include "cluster/door.h"
+#include "cluster/folder.h"
+#include "cluster/link.h"
+#include "cluster/peers.h"
+#include "cluster/protocol/protocol.h"
+#include "cluster/registry.h"
+#include "cluster/settings.h"
+#include "cluster/status.h"
+#include "cluster/steward.h"
+#include "replication/acceptor.h"
+
+namespace baton::cluster {
+
+struct NodeOptions {
+  Settings cluster;
+  std::string name;
+  runtime::Address peer_address;  // Port zero picks a free one.
+  std::uint16_t sql_port = 0;
+  txn::StoreOptions store;
+};
+
+class Node {
+ public:
+  // Returns at once, and joins the cluster in the background. `failed` may be called from any
+  // thread, to say why the node cannot go on. Throws if it cannot listen or claim its folder.
+  Node(const NodeOptions& options, Door& door, std::function<void(const std::string&)> failed);
+  ~Node();
+
+  NodeStatus status();
+
+ private:
+  Node(const NodeOptions& options, Door& door, std::function<void(const std::string&)> failed,
+       runtime::Listener listener);
+
+  // Runs `event` on the protocol, and has it take a step soon.
+  void tell(const std::function<void()>& event);
+  void drive(const std::stop_token& stop);
+  void send(const Beacon& beacon);
+  void log_changes(const Record& record, Stance stance, const std::string& obstacle);
+
+  void serve_registry(const std::stop_token& stop);
+  RegistryState consult_registry(const RegistryRequest& request);
+
+  void answer(replication::Channel& channel);
+  void hear_beacons(replication::Channel& channel);
+
+  const std::function<void(const std::string&)> failed_;
+  Folder folder_;
+  Peers peers_;
+
+  std::mutex mutex_;  // Guards the next four, and is taken before the steward's.
+  Protocol protocol_;
+  bool step_due_ = false;
+  std::optional<RegistryRequest> request_;
+  std::condition_variable_any changed_;
+
+  // Used by registrar_ alone.
+  Registry registry_;
+  bool enrolled_ = false;
+
+  // Used by driver_ alone.
+  std::map<std::string, Link> links_;
+  std::string last_logged_;
+
+  Steward steward_;
+  std::optional<replication::Acceptor> acceptor_;
+  std::jthread registrar_;
+  std::jthread driver_;
+};
+
+}  // namespace baton::cluster

@@ -1,0 +1,57 @@
+#include "cluster/peers.h"
+
+namespace baton::cluster {
+
+using namespace std::chrono_literals;
+
+// Connecting cannot be interrupted, so this is also the longest that it can delay an election.
+constexpr Duration kConnectLimit = 400ms;
+
+void Peers::learn(const RegistryContents& contents) {
+  const std::scoped_lock lock(mutex_);
+  cluster_id_ = contents.cluster_id;
+  members_ = contents.members;
+}
+
+bool Peers::learn(const Call& call) {
+  const std::scoped_lock lock(mutex_);
+  if (call.cluster_id != cluster_id_) {
+    return false;
+  }
+  members_[call.from.name] = call.from;
+  return true;
+}
+
+Names Peers::other_members() {
+  const std::scoped_lock lock(mutex_);
+  Names names;
+  for (const auto& [name, member] : members_) {
+    if (name != self_.name) {
+      names.push_back(name);
+    }
+  }
+  return names;
+}
+
+Member Peers::find(const std::string& name) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = members_.find(name);
+  if (found == members_.end()) {
+    throw runtime::NetworkError("it has never started");
+  }
+  return found->second;
+}
+
+replication::Channel Peers::connect(const Member& peer) {
+  return replication::Channel(
+      runtime::Socket::connect({peer.host, peer.peer_port}, after(kConnectLimit)));
+}
+
+void Peers::introduce(replication::Channel& channel, Purpose purpose, Epoch epoch) {
+  std::unique_lock lock(mutex_);
+  const Call call{.purpose = purpose, .cluster_id = cluster_id_, .from = self_, .epoch = epoch};
+  lock.unlock();
+  place_call(channel, secret_, call, after(kSilenceLimit));
+}
+
+}  // namespace baton::cluster

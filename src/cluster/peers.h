@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <string>
+
+#include "cluster/call.h"
+#include "cluster/registry.h"
+#include "replication/channel.h"
+
+namespace baton::cluster {
+
+// Where the other nodes were last known to listen, and how this one calls them. Thread-safe.
+class Peers {
+ public:
+  Peers(Member self, std::string secret) : self_(std::move(self)), secret_(std::move(secret)) {}
+
+  const Member& self() const { return self_; }
+
+  void learn(const RegistryContents& contents);
+  // Returns false if the caller is a node of another cluster.
+  bool learn(const Call& call);
+  Names other_members();
+
+  // These throw runtime::NetworkError.
+  Member find(const std::string& name);
+  static replication::Channel connect(const Member& peer);
+  void introduce(replication::Channel& channel, Purpose purpose, Epoch epoch = {});
+
+ private:
+  const Member self_;
+  const std::string secret_;
+  std::mutex mutex_;
+  std::string cluster_id_;
+  std::map<std::string, Member> members_;
+};
+
+}  // namespace baton::cluster

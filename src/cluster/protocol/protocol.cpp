@@ -1,0 +1,300 @@
+#include "cluster/protocol/protocol.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "base/error.h"
+
+namespace baton::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kLongestStep = 250ms;
+constexpr Duration kBeaconLifetime = 500ms;
+constexpr Duration kCandidacyLimit = 3s;
+constexpr Duration kVouchLifetime = 30s;
+constexpr Duration kAbstention = 1s;
+constexpr Duration kRegistryInterval = 1s;
+constexpr Duration kRegistryRetry = 100ms;
+
+Vote vote_of(const Beacon& beacon, bool trusted) {
+  return {.name = beacon.from,
+          .incarnation = beacon.incarnation,
+          .tip = beacon.tip,
+          .trusted = trusted};
+}
+
+// Whether the sender of `beacon` shows that the primary of `record` takes no clients any more.
+bool shows_end_of(const Record& record, const Beacon& beacon) {
+  const bool restarted =
+      beacon.record.epoch == record.epoch && beacon.incarnation != record.incarnation;
+  return beacon.from == record.primary && (beacon.record.epoch > record.epoch || restarted);
+}
+
+}  // namespace
+
+// An earlier run of this node may have promised a lease, to a primary that we cannot name.
+Protocol::Protocol(std::string name, Incarnation incarnation, Deadline now)
+    : name_(std::move(name)),
+      incarnation_(incarnation),
+      last_step_(now),
+      promise_{.until = now + kPromise} {}
+
+void Protocol::on_beacon(const Beacon& beacon, Deadline now) {
+  if (record_.revision == 0) {
+    return;  // A peer's record may be older than one that we acted on before a restart.
+  }
+  adopt(beacon.record);
+  note_ = std::max(note_, beacon.note);
+  if (!contains(record_.voters, beacon.from)) {
+    return;
+  }
+  Heard& heard = voters_[beacon.from];
+  if (heard.beacon.incarnation == beacon.incarnation && heard.beacon.sequence >= beacon.sequence) {
+    return;
+  }
+  heard = {beacon, awake_};
+  if (shows_end_of(promise_.holder, beacon)) {
+    promise_ = {};
+  }
+  if (tenure_) {
+    tenure_->on_beacon(beacon, awake_);
+  } else if (beacon.from == record_.primary && beacon.record.epoch == record_.epoch) {
+    hear_primary(beacon, now);
+  }
+}
+
+void Protocol::hear_primary(const Beacon& beacon, Deadline now) {
+  primary_lost_ = beacon.stance != Stance::kCandidate && beacon.stance != Stance::kLeading;
+  primary_heard_ = awake_;
+  if (beacon.lease_asked != 0) {
+    promise_ = {.holder = record_, .until = now + kPromise, .asked = beacon.lease_asked};
+    vouched_.clear();
+  }
+}
+
+void Protocol::on_gone(Incarnation incarnation) {
+  primary_lost_ |= incarnation == record_.incarnation;
+  if (incarnation == promise_.holder.incarnation) {
+    promise_ = {};
+  }
+}
+
+void Protocol::on_registry(const std::optional<RegistryState>& state, Deadline now) {
+  request_in_flight_ = false;
+  last_answer_ = now;
+  last_request_failed_ = !state;
+  if (state) {
+    note_ = std::max(note_, state->note);
+    adopt(state->record);
+  }
+}
+
+void Protocol::adopt(const Record& record) {
+  if (record.revision <= record_.revision) {
+    return;
+  }
+  const bool same_epoch = record_.revision != 0 && record.epoch == record_.epoch;
+  record_ = record;
+  std::erase_if(voters_, [&](const auto& voter) { return !contains(record.voters, voter.first); });
+  if (same_epoch) {
+    primary_heard_ = awake_;  // We may have just become a voter.
+    if (tenure_) {
+      tenure_->on_record(record);
+    }
+    return;
+  }
+  if (tenure_ && tenure_->switching_over()) {
+    abstain_until_ = awake_ + kAbstention;  // Our unsaved tail would beat the target's log.
+  }
+  tenure_.reset();
+  stance_ = record.incarnation == incarnation_ ? Stance::kCandidate : Stance::kFollowing;
+  primary_heard_ = awake_;
+  primary_lost_ = record.primary == name_ || record.epoch == Epoch{};
+}
+
+std::string Protocol::begin_switchover(const std::string& target) {
+  const auto refusal = [](std::string_view why) {
+    return SqlError(sqlstate::kObjectNotInPrerequisiteState, "cannot switch over: {}", why);
+  };
+  if (!tenure_) {
+    throw refusal(name_ + " is not the primary");
+  }
+  if (!target.empty() && !contains(tenure_->counted(), target)) {
+    throw refusal(target + " is not a synchronous replica");
+  }
+  for (const auto& [voter, heard] : voters_) {
+    const bool ready = heard.beacon.trusted && awake_ - heard.awake < kBeaconLifetime;
+    if (ready && (target.empty() || voter == target)) {
+      if (!tenure_->begin_switchover(voter, heard.beacon.incarnation, awake_)) {
+        throw refusal("another change of voters is under way");
+      }
+      return voter;
+    }
+  }
+  throw refusal("the synchronous replica is down or has not caught up");
+}
+
+void Protocol::vouch(Names disks) {
+  vouched_ = std::move(disks);
+  vouched_at_ = awake_;
+}
+
+Orders Protocol::step(const Facts& facts, Deadline now) {
+  awake_ += std::min(now - std::exchange(last_step_, now), kLongestStep);
+  if (tenure_ || awake_ - vouched_at_ > kVouchLifetime) {
+    vouched_.clear();
+  }
+  Orders orders;
+  std::optional<Record> proposal;
+  if (record_.revision != 0) {
+    obstacle_.clear();
+    decide_stance(facts, now);
+    const Beacon own = describe(facts, now);
+    if (tenure_) {
+      proposal = tenure_->proposal();
+      orders.counted = tenure_->counted();
+      orders.fed = tenure_->fed();
+      orders.lease = tenure_->lease();
+    } else if (stance_ == Stance::kLeaderless) {
+      proposal = nominate(own);
+    }
+    orders.duty = duty();
+    orders.serve = may_serve(facts);
+    orders.beacon = beacon_if_due(own, now);
+  }
+  orders.request = request_if_due(std::move(proposal), facts, now);
+  return orders;
+}
+
+void Protocol::decide_stance(const Facts& facts, Deadline now) {
+  if (stance_ == Stance::kCandidate) {
+    count_votes(describe(facts, now));
+  }
+  if (tenure_) {
+    tenure_->step(facts, awake_);
+    stance_ = tenure_->ailing(awake_) ? Stance::kAiling : Stance::kLeading;
+    if (stance_ == Stance::kAiling) {
+      obstacle_ = "the primary cannot save commits on a synchronous replica";
+    }
+  } else if (stance_ != Stance::kCandidate) {
+    const bool silent = awake_ - primary_heard_ > kSilenceLimit;
+    stance_ = is_voter() && (primary_lost_ || silent) ? Stance::kLeaderless : Stance::kFollowing;
+  }
+}
+
+void Protocol::count_votes(const Beacon& own) {
+  std::vector<Vote> votes;
+  const auto count = [&](const Beacon& beacon) {
+    if (beacon.record.epoch == record_.epoch && beacon.fenced) {
+      votes.push_back(vote_of(beacon, beacon.trusted && !beacon.promised));
+    }
+  };
+  count(own);
+  for (const auto& [voter, heard] : voters_) {
+    count(heard.beacon);
+  }
+  const bool someone_can_win = own.fenced && !why_no_quorum(votes, record_, note_, vouched_);
+  std::erase_if(votes, [&](const Vote& vote) { return vote.tip > own.tip; });
+  if (own.fenced && !why_no_quorum(votes, record_, note_, vouched_)) {
+    tenure_.emplace(record_, awake_);
+    led_ = record_.epoch;
+  } else if (someone_can_win || awake_ - primary_heard_ > kCandidacyLimit) {
+    stance_ = Stance::kLeaderless;
+  }
+}
+
+// These votes are only a forecast, which keeps an election that would fail from deposing anyone.
+std::optional<Record> Protocol::nominate(const Beacon& own) {
+  std::vector<Vote> votes;
+  const auto count = [&](const Beacon& beacon) {
+    if (beacon.record.revision == record_.revision && beacon.fenced &&
+        beacon.stance == Stance::kLeaderless) {
+      votes.push_back(vote_of(beacon, beacon.trusted));
+    }
+  };
+  count(own);
+  for (const auto& [voter, heard] : voters_) {
+    if (awake_ - heard.awake < kBeaconLifetime) {
+      count(heard.beacon);
+    }
+  }
+  if (auto missing = why_no_quorum(votes, record_, note_, vouched_)) {
+    obstacle_ = std::move(*missing);
+    return std::nullopt;
+  }
+  obstacle_ = "an election is waiting for etcd";
+  const Vote& best = best_vote(votes, record_);
+  return Record{.epoch = successor(record_.epoch),
+                .primary = best.name,
+                .incarnation = best.incarnation,
+                .voters = record_.voters};
+}
+
+Beacon Protocol::describe(const Facts& facts, Deadline now) const {
+  const bool asks = tenure_ && tenure_->hears_voters(awake_);
+  return {.from = name_,
+          .incarnation = incarnation_,
+          .record = record_,
+          .note = note_,
+          .stance = stance_,
+          .fenced = facts.duty == duty() && awake_ >= abstain_until_,
+          .trusted = facts.trusted,
+          .promised = now < promise_.until,
+          .tip = facts.tip,
+          .lease_asked = asks ? now.time_since_epoch().count() : 0,
+          .lease_granted = promise_.holder.epoch == record_.epoch ? promise_.asked : 0};
+}
+
+std::optional<Beacon> Protocol::beacon_if_due(Beacon beacon, Deadline now) {
+  const auto news = [](const Beacon& b) {
+    return std::tuple(b.record.revision, b.stance, b.fenced, b.trusted, b.promised);
+  };
+  if (!is_voter() || (now < next_beacon_ && news(beacon) == news(last_beacon_))) {
+    return std::nullopt;
+  }
+  beacon.sequence = last_beacon_.sequence + 1;
+  last_beacon_ = beacon;
+  next_beacon_ = now + kBeaconInterval;
+  return beacon;
+}
+
+std::optional<RegistryRequest> Protocol::request_if_due(std::optional<Record> proposal,
+                                                        const Facts& facts, Deadline now) {
+  RegistryRequest request{.revision = record_.revision, .record = std::move(proposal)};
+  const Tip saved{record_.epoch, facts.saved};
+  if (tenure_ && facts.open && saved > note_) {
+    request.note = saved;
+  }
+  Duration pause = kRegistryInterval;
+  if (request.record || (request.note && note_.epoch == Epoch{})) {
+    pause = last_request_failed_ ? kRegistryRetry : Duration::zero();
+  } else if (record_.revision == 0 || stance_ == Stance::kLeaderless ||
+             (!tenure_ && !facts.connected)) {
+    pause = kRegistryRetry;  // We lack the record, or perhaps a peer's new address.
+  }
+  if (request_in_flight_ || now < last_answer_ + pause) {
+    return std::nullopt;
+  }
+  request_in_flight_ = true;
+  return request;
+}
+
+Duty Protocol::duty() const {
+  return {.epoch = record_.epoch,
+          .follow = record_.primary == name_ ? "" : record_.primary,
+          .lead = tenure_.has_value()};
+}
+
+bool Protocol::may_serve(const Facts& facts) const {
+  if (!tenure_) {
+    const bool still_a_primary = led_ != Epoch{} && facts.duty.epoch <= led_;
+    return facts.readable && !still_a_primary;
+  }
+  // Without a note, a cluster that had lost its disks could not be told from a new one.
+  return facts.readable && !(facts.open && (stance_ == Stance::kAiling || note_.epoch == Epoch{}));
+}
+
+}  // namespace baton::cluster

@@ -1,0 +1,100 @@
+// One node's part in electing and keeping a primary, as a state machine without I/O: events and
+// the time go in, and Orders come out. Not thread-safe. README.md argues why it is safe.
+//
+// An election has three steps. Leaderless voters that would make a quorum swap a record into etcd
+// that gives the next epoch to the best log among them. Every node that learns of that record
+// ends its work for earlier epochs, and reports its log. The named process leads once the reports
+// of logs no better than its own make a quorum, and otherwise gives the epoch up.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/protocol/quorum.h"
+#include "cluster/protocol/tenure.h"
+#include "cluster/protocol/types.h"
+
+namespace baton::cluster {
+
+class Protocol {
+ public:
+  Protocol(std::string name, Incarnation incarnation, Deadline now);
+
+  void on_beacon(const Beacon& beacon, Deadline now);
+  // That process is known to have ended.
+  void on_gone(Incarnation incarnation);
+  // The answer to the last Orders::request. No other request is made until it comes.
+  void on_registry(const std::optional<RegistryState>& state, Deadline now);
+
+  // On a primary: starts handing over to `target`, or to either voter if that is empty, and
+  // returns its name. Throws SqlError if it cannot.
+  std::string begin_switchover(const std::string& target);
+  // For a short while, an election needs no proof once these voters take part.
+  void vouch(Names disks);
+
+  // Call after every event, and at least once in each kBeaconInterval.
+  Orders step(const Facts& facts, Deadline now);
+
+  // Its revision is zero until etcd has answered.
+  const Record& record() const { return record_; }
+  Stance stance() const { return stance_; }
+  // Why there is no primary, if this node knows.
+  const std::string& obstacle() const { return obstacle_; }
+
+ private:
+  struct Heard {
+    Beacon beacon;
+    Duration awake;
+  };
+  struct Promise {
+    Record holder;
+    Deadline until;
+    Duration::rep asked = 0;
+  };
+
+  bool is_voter() const { return contains(record_.voters, name_); }
+  void adopt(const Record& record);
+  void hear_primary(const Beacon& beacon, Deadline now);
+  void decide_stance(const Facts& facts, Deadline now);
+  void count_votes(const Beacon& own);
+  std::optional<Record> nominate(const Beacon& own);
+  Beacon describe(const Facts& facts, Deadline now) const;
+  std::optional<Beacon> beacon_if_due(Beacon beacon, Deadline now);
+  std::optional<RegistryRequest> request_if_due(std::optional<Record> proposal, const Facts& facts,
+                                                Deadline now);
+  Duty duty() const;
+  bool may_serve(const Facts& facts) const;
+
+  std::string name_;
+  Incarnation incarnation_;
+  Record record_;
+  Tip note_;
+  Stance stance_ = Stance::kFollowing;
+  std::string obstacle_ = "waiting for etcd";
+  std::map<std::string, Heard> voters_;
+
+  // Patience is measured on a clock that skips the time for which this process did not run. After
+  // a pause it therefore reads its messages before it suspects anyone. Leases use the real clock.
+  Duration awake_{};
+  Deadline last_step_;
+
+  Duration primary_heard_{};
+  bool primary_lost_ = false;
+  Promise promise_;
+  Duration abstain_until_{};
+  Names vouched_;
+  Duration vouched_at_{};
+
+  std::optional<Tenure> tenure_;
+  Epoch led_{};  // The last epoch that this process won.
+
+  Beacon last_beacon_;
+  Deadline next_beacon_{};
+  bool request_in_flight_ = false;
+  Deadline last_answer_{};
+  bool last_request_failed_ = false;
+};
+
+}  // namespace baton::cluster

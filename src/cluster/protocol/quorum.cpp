@@ -1,0 +1,60 @@
+#include "cluster/protocol/quorum.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <tuple>
+
+namespace baton::cluster {
+namespace {
+
+Names absent(Names expected, const std::vector<Vote>& votes) {
+  for (const Vote& vote : votes) {
+    std::erase(expected, vote.name);
+  }
+  return expected;
+}
+
+}  // namespace
+
+std::optional<std::string> why_no_quorum(const std::vector<Vote>& votes, const Record& record,
+                                         Tip note, const Names& vouched) {
+  const auto majority = std::ssize(record.voters) / 2 + 1;
+  const Names missing = absent(record.voters, votes);
+  if (std::ssize(votes) < majority) {
+    return fmt::format("an election is waiting for {}", fmt::join(missing, " or "));
+  }
+  if (!vouched.empty() && absent(vouched, votes).empty()) {
+    return std::nullopt;
+  }
+  if (best_vote(votes, record).tip < note && missing.empty()) {
+    return "every voter's log ends before a position that was saved; restore a newer disk, or "
+           "accept the loss with baton recover";
+  }
+  // Saved log is on two voters, so a majority whose disks have not gone back must hold it.
+  if (std::ranges::count_if(votes, &Vote::trusted) >= majority &&
+      best_vote(votes, record).tip >= note) {
+    return std::nullopt;
+  }
+  if (!missing.empty()) {
+    return fmt::format(
+        "too few voters have caught up since they started, so an election needs {} too, or "
+        "baton recover",
+        fmt::join(missing, " and "));
+  }
+  // All the voters together hold it unless two disks have gone back.
+  if (std::ranges::count_if(votes, [&](const Vote& vote) { return vote.tip < note; }) > 1) {
+    return "two voters' disks are empty or old, so commits may be missing; restore one, or vouch "
+           "for the third with baton recover";
+  }
+  return std::nullopt;
+}
+
+const Vote& best_vote(const std::vector<Vote>& votes, const Record& record) {
+  return *std::ranges::max_element(votes, {}, [&](const Vote& vote) {
+    const auto earliness = record.voters.end() - std::ranges::find(record.voters, vote.name);
+    return std::tuple(vote.tip, vote.name == record.primary, earliness);
+  });
+}
+
+}  // namespace baton::cluster

@@ -1,0 +1,28 @@
+// When a set of voters proves that its best log has every saved commit.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/protocol/types.h"
+
+namespace baton::cluster {
+
+struct Vote {
+  std::string name;
+  Incarnation incarnation{};
+  Tip tip;
+  bool trusted = false;
+};
+
+// Returns nothing if the votes are enough, and otherwise what is missing, in an operator's words.
+// `vouched` names the disks that an operator has told us to accept without proof.
+std::optional<std::string> why_no_quorum(const std::vector<Vote>& votes, const Record& record,
+                                         Tip note, const Names& vouched);
+
+// The best log. Among equals the last primary is preferred, and then the record's order, so that
+// every voter picks the same one. There must be a vote.
+const Vote& best_vote(const std::vector<Vote>& votes, const Record& record);
+
+}  // namespace baton::cluster

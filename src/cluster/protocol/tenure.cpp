@@ -1,0 +1,146 @@
+#include "cluster/protocol/tenure.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace baton::cluster {
+namespace {
+
+// A replica that is further behind than this would leave the cluster short of a voter for long.
+constexpr std::uint64_t kCaughtUpBytes = 64 << 20;
+
+bool holds(const Facts& facts, const std::string& follower, Lsn position) {
+  const auto found = facts.followers.find(follower);
+  return found != facts.followers.end() && found->second >= position;
+}
+
+}  // namespace
+
+Tenure::Tenure(Record record, Duration awake)
+    : record_(std::move(record)), last_heard_(awake), last_granted_(awake), last_saved_(awake) {}
+
+void Tenure::on_record(Record record) {
+  record_ = std::move(record);
+  change_.reset();
+  proposal_.reset();
+  progress_.clear();
+}
+
+void Tenure::on_beacon(const Beacon& beacon, Duration awake) {
+  if (beacon.record.epoch != record_.epoch || !contains(counted(), beacon.from)) {
+    return;
+  }
+  last_heard_ = awake;
+  const Deadline until = Deadline(Duration(beacon.lease_granted)) + kLease;
+  if (beacon.lease_granted != 0 && until > lease_) {
+    lease_ = until;
+    last_granted_ = awake;
+  }
+}
+
+// The other voter leaves for the moment too, so that it cannot end with a longer log than the
+// target and win the election in its place.
+bool Tenure::begin_switchover(const std::string& target, Incarnation incarnation, Duration awake) {
+  if (change_) {
+    return false;
+  }
+  Names others = counted();
+  std::erase(others, target);
+  change_ = {.leaving = others.empty() ? "" : others.front(),
+             .joining = target,
+             .record = {.epoch = successor(record_.epoch),
+                        .primary = target,
+                        .incarnation = incarnation,
+                        .voters = record_.voters},
+             .began = awake};
+  return true;
+}
+
+bool Tenure::switching_over() const { return change_ && change_->record.epoch != record_.epoch; }
+
+void Tenure::step(const Facts& facts, Duration awake) {
+  if (facts.saved != saved_ || (facts.open && facts.saved >= facts.tip.end)) {
+    saved_ = facts.saved;
+    last_saved_ = awake;
+  }
+  if (facts.duty.lead && !change_) {
+    watch_voters(facts, awake);
+  }
+  if (change_) {
+    advance_change(facts, awake);
+  }
+}
+
+void Tenure::watch_voters(const Facts& facts, Duration awake) {
+  for (const std::string& voter : counted()) {
+    Progress& progress = progress_.try_emplace(voter, Progress{.since = awake}).first->second;
+    if (holds(facts, voter, progress.target)) {
+      progress = {.target = facts.tip.end, .since = awake};
+    } else if (awake - progress.since > kReplaceAfter && !change_) {
+      begin_replacement(voter, facts, awake);
+    }
+  }
+}
+
+// Picks the follower that is furthest on. Once a first choice has failed that may be `leaving`
+// itself, which then comes back by the same steps as any other.
+void Tenure::begin_replacement(const std::string& leaving, const Facts& facts, Duration awake) {
+  const std::pair<const std::string, Lsn>* best = nullptr;
+  for (const auto& follower : facts.followers) {
+    const auto& [name, durable] = follower;
+    const bool spare = !contains(record_.voters, name) || (change_ && name == leaving);
+    if (spare && durable + kCaughtUpBytes >= facts.saved && (!best || durable > best->second)) {
+      best = &follower;
+    }
+  }
+  if (best != nullptr) {
+    Change change{.leaving = leaving, .joining = best->first, .record = record_, .began = awake};
+    std::ranges::replace(change.record.voters, leaving, best->first);
+    change_ = std::move(change);
+  }
+}
+
+void Tenure::advance_change(const Facts& facts, Duration awake) {
+  proposal_.reset();
+  if (switching_over() && awake - change_->began > kSwitchoverLimit) {
+    change_.reset();  // The voters are unchanged, so a swap that lands late does no harm.
+    return;
+  }
+  if (!switching_over() &&
+      (!facts.followers.contains(change_->joining) || awake - change_->began > kReplaceAfter)) {
+    begin_replacement(change_->leaving, facts, awake);
+  }
+  if (std::exchange(change_->ordered, true) && !change_->mark) {
+    change_->mark = facts.tip.end;
+  }
+  if (change_->mark && holds(facts, change_->joining, *change_->mark)) {
+    proposal_ = change_->record;
+  }
+}
+
+Names Tenure::counted() const {
+  Names names = record_.voters;
+  std::erase(names, record_.primary);
+  if (change_) {
+    std::erase(names, change_->leaving);
+  }
+  return names;
+}
+
+Names Tenure::fed() const {
+  Names names = counted();
+  if (change_ && !contains(names, change_->joining)) {
+    names.push_back(change_->joining);
+  }
+  return names;
+}
+
+bool Tenure::ailing(Duration awake) const {
+  return awake - last_granted_ > kSilenceLimit || awake - last_saved_ > kStallLimit;
+}
+
+bool Tenure::hears_voters(Duration awake) const {
+  return awake - last_heard_ < kSilenceLimit - kPromise;
+}
+
+}  // namespace baton::cluster

@@ -1,0 +1,76 @@
+// A primary's part of the protocol, for one epoch: its health, its read lease, and changes of
+// voter or of primary that it starts itself.
+//
+// Invariant: whatever is saved is on the primary and on another voter of the record in etcd, also
+// while a change to that record is in flight. So a leaving voter stops being counted before the
+// change is sent, and is counted again only if a later record says so.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "cluster/protocol/types.h"
+
+namespace baton::cluster {
+
+// A primary is ailing when log has waited this long with none of it being saved.
+inline constexpr Duration kStallLimit = std::chrono::seconds(5);
+// A voter is replaced when it has been away, or behind, for this long.
+inline constexpr Duration kReplaceAfter = std::chrono::seconds(10);
+inline constexpr Duration kSwitchoverLimit = std::chrono::seconds(3);
+
+// Times named `awake` are on Protocol's clock that stands still while the process does.
+class Tenure {
+ public:
+  Tenure(Record record, Duration awake);
+
+  // A newer record of the same epoch, which only this primary can have written.
+  void on_record(Record record);
+  void on_beacon(const Beacon& beacon, Duration awake);
+
+  // Returns false if another change is under way.
+  bool begin_switchover(const std::string& target, Incarnation incarnation, Duration awake);
+  bool switching_over() const;
+
+  void step(const Facts& facts, Duration awake);
+
+  Names counted() const;
+  Names fed() const;
+  Deadline lease() const { return lease_; }
+  bool ailing(Duration awake) const;
+  // Asking for a lease that cannot arrive would only delay this primary's successor.
+  bool hears_voters(Duration awake) const;
+  // The record to swap in, once a change is ready.
+  const std::optional<Record>& proposal() const { return proposal_; }
+
+ private:
+  struct Change {
+    std::string leaving;  // No longer counted.
+    std::string joining;
+    Record record;
+    Duration began;
+    bool ordered = false;     // `leaving` has been left out of one step's orders.
+    std::optional<Lsn> mark;  // Past anything that `leaving` was sent or counted for.
+  };
+  struct Progress {
+    Lsn target{};
+    Duration since;
+  };
+
+  void watch_voters(const Facts& facts, Duration awake);
+  void begin_replacement(const std::string& leaving, const Facts& facts, Duration awake);
+  void advance_change(const Facts& facts, Duration awake);
+
+  Record record_;
+  Deadline lease_{};
+  Duration last_heard_;
+  Duration last_granted_;
+  Lsn saved_{};
+  Duration last_saved_;
+  std::map<std::string, Progress> progress_;
+  std::optional<Change> change_;
+  std::optional<Record> proposal_;
+};
+
+}  // namespace baton::cluster

@@ -1,0 +1,129 @@
+// What the failover protocol takes in and gives out.
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+#include <compare>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/ids.h"
+
+namespace baton::cluster {
+
+inline constexpr Duration kBeaconInterval = std::chrono::milliseconds(50);
+// A primary and its voters give each other up after this long without a word.
+inline constexpr Duration kSilenceLimit = std::chrono::seconds(2);
+// A primary reads for kLease after it asked, and the voter that agreed helps to elect nobody for
+// kPromise after it was asked. The difference allows for clocks that run at different rates.
+inline constexpr Duration kLease = std::chrono::milliseconds(1000);
+inline constexpr Duration kPromise = std::chrono::milliseconds(1200);
+
+using Names = std::vector<std::string>;
+
+inline bool contains(const Names& names, const std::string& name) {
+  return std::ranges::find(names, name) != names.end();
+}
+
+// One run of a node's process. Random, and never zero.
+enum class Incarnation : std::uint64_t {};
+
+// The end of a log. The greater tip is the better log.
+struct Tip {
+  Epoch epoch{};
+  Lsn end{};
+
+  auto operator<=>(const Tip&) const = default;
+};
+
+// The cluster record in etcd. It changes only by compare-and-swap, so of two copies the one with
+// the higher revision is newer, whoever passed it on.
+struct Record {
+  std::uint64_t revision = 0;
+  Epoch epoch{};
+  // The one process that may lead in this epoch, if it wins the election.
+  std::string primary;
+  Incarnation incarnation{};
+  Names voters;
+
+  bool operator==(const Record&) const = default;
+};
+
+struct RegistryState {
+  Record record;
+  Tip note;  // A position that was saved. Its epoch is zero until the cluster first opens.
+};
+
+// Every request is answered with etcd's state after it, or with nothing if the outcome is unknown.
+// Either change is made only if the record in etcd still has `revision`.
+struct RegistryRequest {
+  std::uint64_t revision = 0;
+  std::optional<Record> record;
+  std::optional<Tip> note;
+};
+
+enum class Stance : std::uint8_t {
+  kFollowing,   // Believes in the record's primary.
+  kLeaderless,  // Would take part in an election.
+  kCandidate,   // Named by the record, and waiting for a quorum.
+  kLeading,
+  kAiling,  // Leads, but cannot save or hears no voter. Takes no clients, and may be replaced.
+};
+
+// The only message between voters: the sender's whole state. Any may be lost, late or repeated.
+struct Beacon {
+  std::string from;
+  Incarnation incarnation{};
+  std::uint64_t sequence = 0;
+  Record record;
+  Tip note;
+  Stance stance = Stance::kFollowing;
+  bool fenced = false;  // It has ended all work for earlier epochs, and `tip` includes that work.
+  bool trusted = false;
+  bool promised = false;  // A primary may still hold a read lease from it.
+  Tip tip;
+  // Times on the primary's clock, or zero. A primary sends the first, and a voter returns it.
+  Duration::rep lease_asked = 0;
+  Duration::rep lease_granted = 0;
+};
+
+// What the node's log is used for.
+struct Duty {
+  Epoch epoch{};
+  std::string follow;  // The primary to take log from. Empty for nobody.
+  bool lead = false;
+
+  bool operator==(const Duty&) const = default;
+};
+
+// The state of the node's own data.
+struct Facts {
+  Duty duty;  // In effect: work for every earlier duty had ended before `tip` was read.
+  Tip tip;
+  Lsn saved{};
+  // Since it started or last dropped its log, it has led, or has durably held a primary's log up
+  // to where that primary had appended when they connected.
+  bool trusted = false;
+  bool readable = false;   // It has replayed that far too.
+  bool connected = false;  // It follows, and hears from the primary.
+  bool open = false;       // It leads, its epoch's first record is saved, and it takes writes.
+  std::map<std::string, Lsn> followers;  // On a primary: who is connected, and how far durable.
+};
+
+// What the node must do. All but `duty` takes effect before the beacon is sent, and before the
+// next Facts are read.
+struct Orders {
+  Duty duty;
+  Names counted;  // Followers whose acknowledgements save log.
+  Names fed;      // Followers that get log before it is saved.
+  bool serve = false;
+  Deadline lease{};              // A primary answers no read after this.
+  std::optional<Beacon> beacon;  // For the other voters in its record.
+  std::optional<RegistryRequest> request;
+};
+
+}  // namespace baton::cluster

@@ -1,0 +1,131 @@
+#include "cluster/registry.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+#include <httplib.h>
+
+#include "cluster/json.h"
+#include "replication/channel.h"
+
+namespace baton::cluster {
+namespace {
+
+using nlohmann::json;
+using namespace std::chrono_literals;
+
+constexpr auto kConnectLimit = 300ms;
+constexpr auto kAnswerLimit = 2s;
+constexpr std::string_view kMembers = "members/";
+
+std::string decode(const json& base64) {
+  std::string bytes;
+  absl::Base64Unescape(base64.get<std::string>(), &bytes);
+  return bytes;
+}
+
+// etcd writes 64-bit numbers as strings, and leaves out whatever is empty.
+RegistryContents parse_range(const json& range, std::size_t prefix_length) {
+  RegistryContents contents;
+  for (const json& entry : range.value("kvs", json::array())) {
+    const std::string key = decode(entry.at("key")).substr(prefix_length);
+    json value = json::parse(decode(entry.at("value")));
+    if (key == "id") {
+      contents.cluster_id = value;
+    } else if (key == "record") {
+      value["revision"] = json::parse(entry.at("mod_revision").get<std::string>());
+      contents.state.record = value;
+    } else if (key == "note") {
+      contents.state.note = value;
+    } else if (key.starts_with(kMembers)) {
+      contents.members[key.substr(kMembers.size())] = value;
+    }
+  }
+  return contents;
+}
+
+json without_revision(const Record& record) {
+  json value = record;
+  value.erase("revision");
+  return value;
+}
+
+}  // namespace
+
+Registry::Registry(const Settings& settings)
+    : settings_(settings), prefix_(fmt::format("/baton/{}/", settings.name)) {}
+
+Registry::~Registry() = default;
+
+RegistryContents Registry::read() { return transact({}, std::nullopt); }
+
+RegistryContents Registry::create() {
+  const Record first{.primary = settings_.first_voters.front(), .voters = settings_.first_voters};
+  return transact({{"id", replication::random_hex(16)}, {"record", without_revision(first)}}, 0);
+}
+
+RegistryContents Registry::enrol(const Member& member) {
+  return transact({{std::string(kMembers) + member.name, member}}, std::nullopt);
+}
+
+RegistryContents Registry::perform(const RegistryRequest& request) {
+  Writes writes;
+  if (request.record) {
+    writes["record"] = without_revision(*request.record);
+  }
+  if (request.note) {
+    writes["note"] = *request.note;
+  }
+  return transact(writes, request.revision);
+}
+
+RegistryContents Registry::transact(const Writes& writes, std::optional<std::uint64_t> revision) {
+  const auto key = [&](const std::string& name) { return absl::Base64Escape(prefix_ + name); };
+  std::string past_prefix = prefix_;
+  ++past_prefix.back();
+  const json read_all = {
+      {"request_range", {{"key", key("")}, {"range_end", absl::Base64Escape(past_prefix)}}}};
+  json body = {{"failure", json::array({read_all})}};
+  if (revision) {
+    body["compare"].push_back({{"key", key("record")},
+                               {"target", "MOD"},
+                               {"result", "EQUAL"},
+                               {"mod_revision", std::to_string(*revision)}});
+  }
+  for (const auto& [name, value] : writes) {
+    body["success"].push_back(
+        {{"request_put", {{"key", key(name)}, {"value", absl::Base64Escape(value.dump())}}}});
+  }
+  body["success"].push_back(read_all);
+  try {
+    return parse_range(post(body).at("responses").back().at("response_range"), prefix_.size());
+  } catch (const json::exception& error) {
+    throw RegistryError(fmt::format("etcd's answer makes no sense: {}", error.what()));
+  }
+}
+
+// Stays with an endpoint for as long as it answers. Every transaction here is safe to repeat.
+json Registry::post(const json& body) {
+  std::string problem;
+  for (std::size_t tried = 0; tried < settings_.etcd.size(); ++tried) {
+    const std::string& url = settings_.etcd[endpoint_];
+    if (!client_) {
+      client_ = std::make_unique<httplib::Client>(url);
+      client_->set_keep_alive(true);
+      client_->set_tcp_nodelay(true);
+      client_->set_connection_timeout(kConnectLimit);
+      client_->set_read_timeout(kAnswerLimit);
+      client_->set_write_timeout(kAnswerLimit);
+    }
+    const httplib::Result result = client_->Post("/v3/kv/txn", body.dump(), "application/json");
+    if (result && result->status == 200) {
+      return json::parse(result->body);
+    }
+    problem = result ? fmt::format("etcd at {} answered {}", url, result->body)
+                     : fmt::format("etcd at {} does not answer", url);
+    client_.reset();
+    endpoint_ = (endpoint_ + 1) % settings_.etcd.size();
+  }
+  throw RegistryError(problem);
+}
+
+}  // namespace baton::cluster

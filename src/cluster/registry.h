@@ -1,0 +1,71 @@
+// One cluster's keys in etcd, under /baton/<name>/. Not thread-safe.
+//
+//   id               random, and copied into every data folder
+//   record           the epoch, the primary and the voters
+//   note             a position that was saved
+//   members/<name>   where a node's newest process listens
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <nlohmann/json_fwd.hpp>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "cluster/protocol/types.h"
+#include "cluster/settings.h"
+
+namespace httplib {
+class Client;
+}
+
+namespace baton::cluster {
+
+struct Member {
+  std::string name;
+  Incarnation incarnation{};
+  std::string host;
+  std::uint16_t port = 0;
+  std::uint16_t peer_port = 0;
+};
+
+struct RegistryContents {
+  std::string cluster_id;  // Empty if the cluster has not been created.
+  RegistryState state;
+  std::map<std::string, Member> members;
+};
+
+// A change that was being made may still take effect.
+class RegistryError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// Each call is one etcd transaction, and returns what etcd holds after it.
+class Registry {
+ public:
+  explicit Registry(const Settings& settings);
+  ~Registry();
+
+  RegistryContents read();
+  // Does nothing if the cluster exists.
+  RegistryContents create();
+  RegistryContents enrol(const Member& member);
+  RegistryContents perform(const RegistryRequest& request);
+
+ private:
+  using Writes = std::map<std::string, nlohmann::json>;
+
+  // With a `revision`, writes only if the record has it.
+  RegistryContents transact(const Writes& writes, std::optional<std::uint64_t> revision);
+  nlohmann::json post(const nlohmann::json& body);
+
+  Settings settings_;
+  std::string prefix_;
+  std::size_t endpoint_ = 0;
+  std::unique_ptr<httplib::Client> client_;
+};
+
+}  // namespace baton::cluster

@@ -1,0 +1,20 @@
+#include "cluster/status.h"
+
+namespace baton::cluster {
+
+void describe_store(txn::Store& store, NodeStatus& status) {
+  status.published = store.published();
+  status.saved = store.log().saved();
+  status.durable = store.log().durable();
+  status.appended = store.log().appended();
+  status.retained_bytes = store.retained_bytes();
+  for (txn::HorizonHolder& holder : store.horizon_holders()) {
+    status.holders.push_back(
+        {.owner = std::move(holder.owner),
+         .xmin = holder.xmin,
+         .age_ms = std::chrono::duration_cast<std::chrono::milliseconds>(holder.age).count(),
+         .retained_bytes = holder.retained_bytes});
+  }
+}
+
+}  // namespace baton::cluster

@@ -1,0 +1,255 @@
+#include "cluster/steward.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include "base/error.h"
+
+namespace baton::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kFirstRetry = 5ms;
+constexpr Duration kLongestRetry = 200ms;
+
+}  // namespace
+
+Steward::Steward(txn::StoreOptions options, Door& door, Peers& peers, Callbacks callbacks)
+    : options_(std::move(options)),
+      door_(door),
+      peers_(peers),
+      callbacks_(std::move(callbacks)),
+      thread_([this] { run(); }) {}
+
+Steward::~Steward() { stop(); }
+
+void Steward::stop() {
+  std::unique_lock lock(mutex_);
+  stopping_ = true;
+  if (upstream_ != nullptr) {
+    upstream_->shutdown();
+  }
+  changed_.notify_all();
+  lock.unlock();
+  thread_ = {};
+}
+
+Facts Steward::facts() {
+  const std::scoped_lock lock(mutex_);
+  Facts facts{.duty = duty_,
+              .tip = {.end = log::kLogStart},
+              .trusted = trusted_,
+              .connected = connected_,
+              .open = open_};
+  if (store_) {
+    const log::Log& log = store_->log();
+    facts.saved = log.saved();
+    facts.tip = {log.last_epoch(), log.appended()};
+    readable_ = readable_ || open_ || (readable_at_ && store_->published() >= *readable_at_);
+    facts.readable = readable_;
+  }
+  if (feed_) {
+    facts.followers = feed_->followers();
+  }
+  return facts;
+}
+
+void Steward::obey(const Orders& orders, const std::string& obstacle) {
+  const std::scoped_lock lock(mutex_);
+  if (orders.serve && readable_) {
+    if (std::exchange(refusal_, std::nullopt)) {
+      door_.attach(*store_);
+      spdlog::info("accepting clients");
+    }
+  } else if (const std::string reason = obstacle.empty() ? "this node is catching up" : obstacle;
+             refusal_ != reason) {
+    door_.refuse(reason);
+    refusal_ = reason;
+  }
+  if (feed_) {
+    feed_->set_voters(orders.counted, orders.fed);
+  }
+  if (!orders_ || orders_->duty != orders.duty) {
+    if (upstream_ != nullptr) {
+      upstream_->shutdown();
+    }
+    changed_.notify_all();
+  }
+  orders_ = orders;
+}
+
+void Steward::describe(NodeStatus& status) {
+  const std::scoped_lock lock(mutex_);
+  if (store_) {
+    describe_store(*store_, status);
+  }
+  status.trusted = trusted_;
+  status.serving = !refusal_ && duty_.lead == open_;
+  status.detail = refusal_.value_or("");
+}
+
+void Steward::feed(const std::string& follower, Epoch epoch, replication::Channel& channel) {
+  std::unique_lock lock(mutex_);
+  const auto feed = duty_.epoch == epoch ? feed_ : nullptr;
+  lock.unlock();
+  if (feed) {
+    feed->serve(follower, channel);
+  }
+}
+
+// Requires mutex_.
+bool Steward::superseded(const Duty& duty) const { return stopping_ || orders_->duty != duty; }
+
+bool Steward::wait_for_change(const Duty& duty, Duration longest) {
+  std::unique_lock lock(mutex_);
+  return changed_.wait_for(lock, longest, [&] { return superseded(duty); });
+}
+
+template <typename Change>
+void Steward::update(Change change) {
+  {
+    const std::scoped_lock lock(mutex_);
+    change();
+  }
+  callbacks_.facts_changed();
+}
+
+void Steward::run() {
+  try {
+    while (true) {
+      std::unique_lock lock(mutex_);
+      changed_.wait(lock, [this] { return stopping_ || orders_; });
+      if (stopping_) {
+        break;
+      }
+      const Duty duty = orders_->duty;
+      lock.unlock();
+      if (feed_) {
+        close_store();  // A store cannot go back to being a follower.
+      }
+      open_store();
+      duty.lead ? lead(duty) : follow(duty);
+    }
+  } catch (const std::exception& error) {
+    callbacks_.failed(error.what());
+  }
+  close_store();
+}
+
+void Steward::open_store() {
+  if (store_ || pages::inspect_folder(options_.storage) == pages::FolderState::kPartialCopy) {
+    return;
+  }
+  auto store = std::make_unique<txn::Store>(options_);
+  follower_ = std::make_unique<replication::Follower>(*store);
+  update([&] { store_ = std::move(store); });
+}
+
+void Steward::close_store() {
+  std::unique_ptr<txn::Store> store;
+  std::shared_ptr<replication::Feed> feed;
+  update([&] {
+    store = std::move(store_);
+    feed = std::move(feed_);
+    readable_at_.reset();
+    readable_ = open_ = false;
+    refusal_ = stopping_ ? "this node is shutting down" : "this node is reopening its data";
+    door_.refuse(*refusal_);
+  });
+  if (store) {
+    store->storage().begin_shutdown();
+  }
+  if (feed) {
+    feed->close();
+  }
+  door_.detach();
+  store.reset();
+  follower_.reset();
+}
+
+void Steward::lead(const Duty& duty) {
+  if (!store_) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   "this node was elected, but its folder holds only an unfinished copy");
+  }
+  log::Log& log = store_->log();
+  log.flush();
+  const Lsn first = log.lead(duty.epoch, log::Log::Replicas::kSynchronous);
+  auto feed = std::make_shared<replication::Feed>(*store_, peers_.other_members());
+  update([&] {
+    feed->set_voters(orders_->counted, orders_->fed);
+    feed_ = feed;
+    duty_ = duty;
+    trusted_ = true;
+  });
+  while (!log.wait_saved(first, after(20ms), runtime::Interruptible::kNo)) {
+    if (wait_for_change(duty, {})) {
+      return;
+    }
+  }
+  store_->promote();
+  follower_->stop_confirming();
+  update([&] { open_ = true; });
+  spdlog::info("open for writes in epoch {}", raw(duty.epoch));
+  while (!wait_for_change(duty, 1s)) {
+    feed->expire_leases(Clock::now());
+  }
+}
+
+void Steward::follow(const Duty& duty) {
+  update([&] { duty_ = duty; });
+  Duration retry = kFirstRetry;
+  std::string last_problem;
+  do {
+    try {
+      if (!duty.follow.empty()) {
+        follow_once(duty);
+      }
+    } catch (const runtime::NetworkError& error) {
+      // A candidate refuses followers until it has won, which is not worth a line.
+      if ((connected_ || retry == kLongestRetry) && last_problem != error.what()) {
+        last_problem = error.what();
+        spdlog::info("cannot follow {}: {}", duty.follow, last_problem);
+      }
+    }
+    retry = std::min(connected_ ? kFirstRetry : retry * 3 / 2, kLongestRetry);
+    update([&] { connected_ = false; });
+  } while (!wait_for_change(duty, retry));
+}
+
+void Steward::follow_once(const Duty& duty) {
+  replication::Channel channel = Peers::connect(peers_.find(duty.follow));
+  const absl::Cleanup forgets_channel = [this] { update([&] { upstream_ = nullptr; }); };
+  update([&] {
+    upstream_ = &channel;
+    if (superseded(duty)) {
+      channel.shutdown();
+    }
+  });
+  peers_.introduce(channel, Purpose::kFollow, duty.epoch);
+  replication::Answer answer{.copy = true};
+  if (store_) {
+    answer = follower_->request(channel);
+  } else {
+    replication::request_copy(channel);
+  }
+  update([&] { connected_ = true; });
+  while (answer.copy) {
+    spdlog::info("replacing this node's data with a copy from {}", duty.follow);
+    update([&] { trusted_ = false; });
+    close_store();
+    replication::receive_copy(channel, options_.storage);
+    open_store();
+    answer = follower_->request(channel);
+  }
+  spdlog::info("following {} in epoch {}", duty.follow, raw(duty.epoch));
+  follower_->follow(channel, answer, kSilenceLimit, [&] {
+    update([&] {
+      trusted_ = true;
+      readable_at_ = answer.appended;
+    });
+  });
+}
+
+}  // namespace baton::cluster

@@ -1,0 +1,86 @@
+// Keeps one node's store, and carries out the protocol's orders on it: following a primary,
+// leading, and opening or closing the door to clients. Thread-safe.
+//
+// Slow work, such as opening, copying and promoting the store, runs on the steward's own thread, so
+// that the protocol keeps talking meanwhile.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <thread>
+
+#include "cluster/door.h"
+#include "cluster/peers.h"
+#include "cluster/protocol/types.h"
+#include "cluster/status.h"
+#include "replication/feed.h"
+#include "replication/follower.h"
+#include "txn/store.h"
+
+namespace baton::cluster {
+
+class Steward {
+ public:
+  struct Callbacks {
+    std::function<void()> facts_changed;
+    std::function<void(const std::string&)> failed;  // The node cannot go on.
+  };
+
+  // Touches the data folder only once it has orders.
+  Steward(txn::StoreOptions options, Door& door, Peers& peers, Callbacks callbacks);
+  ~Steward();
+
+  // Ends every session and stream, and closes the store.
+  void stop();
+
+  Facts facts();
+  // `obstacle` is what clients are told if they are refused.
+  void obey(const Orders& orders, const std::string& obstacle);
+  // Fills in whatever concerns the store.
+  void describe(NodeStatus& status);
+
+  // Serves a follower for as long as this node leads in `epoch`, which may be not at all.
+  void feed(const std::string& follower, Epoch epoch, replication::Channel& channel);
+
+ private:
+  void run();
+  bool superseded(const Duty& duty) const;
+  bool wait_for_change(const Duty& duty, Duration longest);
+  template <typename Change>
+  void update(Change change);
+
+  void open_store();
+  void close_store();
+  void lead(const Duty& duty);
+  void follow(const Duty& duty);
+  void follow_once(const Duty& duty);
+
+  const txn::StoreOptions options_;
+  Door& door_;
+  Peers& peers_;
+  const Callbacks callbacks_;
+
+  // Guards what follows. The steward's thread may read without it whatever it alone writes.
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::optional<Orders> orders_;
+  bool stopping_ = false;
+  Duty duty_;  // In effect.
+  std::unique_ptr<txn::Store> store_;
+  std::unique_ptr<replication::Follower> follower_;
+  std::shared_ptr<replication::Feed> feed_;
+  replication::Channel* upstream_ = nullptr;
+  std::optional<Lsn> readable_at_;
+  bool readable_ = false;
+  bool trusted_ = false;
+  bool connected_ = false;
+  bool open_ = false;
+  std::optional<std::string> refusal_ = "";  // Nothing while the door is open.
+
+  std::jthread thread_;
+};
+
+}  // namespace baton::cluster
