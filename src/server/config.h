@@ -23,9 +23,14 @@ struct Config {
   unsigned max_connections = 10'000;
   std::string user = "baton";
   std::string database = "baton";
-  std::string password_verifier;  // "SCRAM-SHA-256$...", never the password itself.
+  std::string password_verifier;             // "SCRAM-SHA-256$...", never the password itself.
   std::optional<cluster::Settings> cluster;  // Without it the node is standalone.
 };
+
+// What a caller on the peer port must know. A standalone node has only the one secret.
+inline const std::string& peer_secret(const Config& config) {
+  return config.cluster ? config.cluster->secret : config.password_verifier;
+}
 
 // Throws SqlError (F0000), naming the key, for an unknown key or a bad value, and for a file that
 // other users can read.

@@ -1,0 +1,155 @@
+#include "server/admin.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <future>
+#include <thread>
+
+#include "base/error.h"
+#include "cluster/call.h"
+#include "cluster/folder.h"
+#include "cluster/registry.h"
+
+namespace baton::server {
+namespace {
+
+using cluster::Member;
+using cluster::NodeStatus;
+using cluster::Purpose;
+using namespace std::chrono_literals;
+
+constexpr Duration kAnswerLimit = 1s;
+constexpr Duration kOpeningLimit = 30s;
+constexpr std::size_t kNodesAskedAtOnce = 64;
+
+template <typename... Args>
+SqlError refusal(fmt::format_string<Args...> format, Args&&... args) {
+  return {sqlstate::kObjectNotInPrerequisiteState, format, std::forward<Args>(args)...};
+}
+
+nlohmann::json ask(const Config& config, const Member& node, const cluster::Call& call) {
+  return cluster::ask({node.host, node.peer_port}, peer_secret(config), call, after(kAnswerLimit));
+}
+
+NodeStatus status_of(const Config& config, const Member& node) {
+  NodeStatus down{.name = node.name, .host = node.host, .port = node.port};
+  try {
+    NodeStatus status = ask(config, node, {.purpose = Purpose::kStatus});
+    if (status.name == node.name) {
+      return status;
+    }
+    down.detail = "another node has its peer port";
+  } catch (const runtime::NetworkError& error) {
+    down.detail = error.what();
+  }
+  return down;
+}
+
+cluster::RegistryContents read_registry(const Config& config) {
+  if (!config.cluster) {
+    throw refusal("{} is a standalone node, not part of a cluster", config.name);
+  }
+  cluster::RegistryContents contents = cluster::Registry(*config.cluster).read();
+  if (contents.cluster_id.empty()) {
+    throw refusal("etcd does not know cluster \"{}\"", config.cluster->name);
+  }
+  for (const std::string& voter : contents.state.record.voters) {
+    contents.members.try_emplace(voter, Member{.name = voter});
+  }
+  return contents;
+}
+
+NodeStatus status_of_primary(const Config& config, const cluster::RegistryContents& contents) {
+  return status_of(config, contents.members.at(contents.state.record.primary));
+}
+
+bool takes_writes(const NodeStatus& status) { return status.role == "primary" && status.serving; }
+
+std::string await_primary_after(const Config& config, Epoch epoch, Duration election_limit) {
+  const Deadline start = Clock::now();
+  while (true) {
+    const NodeStatus primary = status_of_primary(config, read_registry(config));
+    if (primary.epoch > epoch && takes_writes(primary)) {
+      return primary.name;
+    }
+    if (Clock::now() - start > (primary.epoch > epoch ? kOpeningLimit : election_limit)) {
+      throw refusal("no new primary has opened yet{}{}; see baton status",
+                    primary.detail.empty() ? "" : ": ", primary.detail);
+    }
+    std::this_thread::sleep_for(20ms);
+  }
+}
+
+}  // namespace
+
+NodeStatus query_node(const Config& config) {
+  Member node{.name = config.name, .host = config.host, .port = config.port};
+  node.peer_port = cluster::Folder::read_peer_port(config.data_dir).value_or(config.peer_port);
+  if (node.peer_port == 0) {
+    return {
+        .name = node.name, .host = node.host, .port = node.port, .detail = "it has not started"};
+  }
+  return status_of(config, node);
+}
+
+std::vector<NodeStatus> query_cluster(const Config& config) {
+  if (!config.cluster) {
+    return {query_node(config)};
+  }
+  std::vector<std::shared_future<NodeStatus>> answers;
+  for (const auto& [name, member] : read_registry(config).members) {
+    if (answers.size() >= kNodesAskedAtOnce) {
+      answers[answers.size() - kNodesAskedAtOnce].wait();
+    }
+    answers.push_back(std::async(std::launch::async, status_of, std::cref(config), member));
+  }
+  std::vector<NodeStatus> nodes(answers.size());
+  std::ranges::transform(answers, nodes.begin(), [](const auto& answer) { return answer.get(); });
+  return nodes;
+}
+
+std::string switchover(const Config& config, const std::string& target) {
+  const cluster::RegistryContents contents = read_registry(config);
+  const cluster::Record& record = contents.state.record;
+  if (!takes_writes(status_of_primary(config, contents))) {
+    throw refusal("cannot switch over: the cluster has no working primary");
+  }
+  if (target == record.primary) {
+    return target;
+  }
+  const std::string chosen = ask(config, contents.members.at(record.primary),
+                                 {.purpose = Purpose::kSwitchover, .names = {target}});
+  std::string primary = await_primary_after(config, record.epoch, 5s);
+  if (!target.empty() && primary != chosen) {
+    throw refusal("{} became the primary instead of {}", primary, chosen);
+  }
+  return primary;
+}
+
+std::string recover(const Config& config, const std::vector<std::string>& vouched) {
+  const cluster::RegistryContents contents = read_registry(config);
+  const cluster::Record& record = contents.state.record;
+  if (const NodeStatus primary = status_of_primary(config, contents); takes_writes(primary)) {
+    throw refusal("there is nothing to recover: {} is a working primary", primary.name);
+  }
+  cluster::Names running = record.voters;
+  std::erase_if(running, [&](const std::string& voter) {
+    return status_of(config, contents.members.at(voter)).role == "down";
+  });
+  const auto is_running = [&](const std::string& name) { return cluster::contains(running, name); };
+  if (vouched.empty() || !std::ranges::all_of(vouched, is_running)) {
+    throw refusal("name one or more running voters; the voters are {}",
+                  fmt::join(record.voters, ", "));
+  }
+  if (running.size() < 2) {
+    throw refusal("a commit needs two voters: start another of {}, if only on an empty disk",
+                  fmt::join(record.voters, ", "));
+  }
+  for (const std::string& voter : running) {
+    ask(config, contents.members.at(voter), {.purpose = Purpose::kVouch, .names = vouched});
+  }
+  return await_primary_after(config, record.epoch, 10s);
+}
+
+}  // namespace baton::server

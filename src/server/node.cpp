@@ -1,0 +1,122 @@
+#include "server/node.h"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <mutex>
+
+#include "cluster/node.h"
+#include "pgwire/server.h"
+#include "server/standalone.h"
+
+namespace baton::server {
+namespace {
+
+// Beyond what the primary keeps for each replica: enough for one to carry on with a new primary.
+constexpr std::uint64_t kKeptLogBytes = 128 << 20;
+
+// Half of the memory is for pages and log, and a quarter for queries. The rest covers sessions,
+// plans, locks and the table of commits.
+std::size_t storage_memory(const Config& config) { return config.memory_bytes / 2; }
+std::size_t query_memory(const Config& config) { return config.memory_bytes / 4; }
+
+class SqlDoor : public cluster::Door {
+ public:
+  explicit SqlDoor(const Config& config)
+      : server_(
+            {.address = {config.host, config.port},
+             .user = config.user,
+             .database = config.database,
+             .password_verifier = config.password_verifier,
+             .workers = config.workers == 0 ? runtime::allowed_cores() : config.workers,
+             .max_connections = config.max_connections,
+             .workspace = {.memory_bytes = query_memory(config), .directory = config.data_dir}}) {}
+
+  void attach(txn::Store& store) override { server_.attach(store); }
+  void refuse(const std::string& reason) override { server_.refuse(reason); }
+  void detach() override { server_.detach(); }
+
+ private:
+  pgwire::Server server_;
+};
+
+// The end of a node's life: a signal from outside, or a failure in one of its threads.
+class Ending {
+ public:
+  // Threads inherit the mask, so the signals reach wait() alone.
+  Ending() {
+    sigemptyset(&signals_);
+    sigaddset(&signals_, SIGINT);
+    sigaddset(&signals_, SIGTERM);
+    pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
+    std::signal(SIGPIPE, SIG_IGN);
+  }
+
+  void fail(const std::string& why) {
+    const std::scoped_lock lock(mutex_);
+    failure_ = failure_.value_or(why);
+    ::kill(::getpid(), SIGTERM);
+  }
+
+  void wait() {
+    int signal = 0;
+    sigwait(&signals_, &signal);
+    const std::scoped_lock lock(mutex_);
+    if (failure_) {
+      throw std::runtime_error(*failure_);
+    }
+    spdlog::info("shutting down");
+  }
+
+ private:
+  sigset_t signals_{};
+  std::mutex mutex_;
+  std::optional<std::string> failure_;
+};
+
+void allow_many_connections() {
+  rlimit files{};
+  if (::getrlimit(RLIMIT_NOFILE, &files) == 0) {
+    files.rlim_cur = files.rlim_max;
+    ::setrlimit(RLIMIT_NOFILE, &files);
+  }
+}
+
+txn::StoreOptions store_options(const Config& config) {
+  txn::StoreOptions options{
+      .storage = {.dir = config.data_dir, .memory_bytes = storage_memory(config)},
+      .retention_bytes = config.retention_bytes};
+  if (config.cluster) {
+    options.storage.keep_log_bytes = kKeptLogBytes;
+    options.cluster_name = config.cluster->name;
+    options.secret = config.cluster->secret;
+  }
+  return options;
+}
+
+}  // namespace
+
+void run_node(const Config& config) {
+  Ending ending;
+  allow_many_connections();
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(config.name));
+  SqlDoor door(config);
+  spdlog::info("listening on {}:{}", config.host, config.port);
+  if (config.cluster) {
+    const cluster::Node node({.cluster = *config.cluster,
+                              .name = config.name,
+                              .peer_address = {config.host, config.peer_port},
+                              .sql_port = config.port,
+                              .store = store_options(config)},
+                             door, [&](const std::string& why) { ending.fail(why); });
+    ending.wait();
+  } else {
+    const Standalone node(config, store_options(config), door);
+    ending.wait();
+  }
+}
+
+}  // namespace baton::server

@@ -1,0 +1,50 @@
+#include "server/standalone.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include "cluster/call.h"
+
+namespace baton::server {
+
+Standalone::Standalone(const Config& config, txn::StoreOptions options, cluster::Door& door)
+    : door_(door),
+      folder_(config.data_dir, ""),
+      identity_{.name = config.name,
+                .role = "primary",
+                .host = config.host,
+                .port = config.port,
+                .pid = ::getpid(),
+                .trusted = true,
+                .serving = true} {
+  if (folder_.cluster_id().empty()) {
+    folder_.bind(replication::random_hex(16));
+  }
+  options.secret = folder_.cluster_id();
+  door_.refuse("this node is recovering its data");
+  store_ = txn::Store::open_standalone(options);
+  runtime::Listener listener({config.host, config.peer_port});
+  folder_.publish_peer_port(listener.port());
+  door_.attach(*store_);
+  operators_.emplace(std::move(listener), peer_secret(config),
+                     [this](replication::Channel& channel) { answer(channel); });
+  spdlog::info("accepting clients");
+}
+
+Standalone::~Standalone() {
+  door_.refuse("this node is shutting down");
+  door_.detach();
+}
+
+void Standalone::answer(replication::Channel& channel) {
+  if (cluster::receive_call(channel).purpose == cluster::Purpose::kStatus) {
+    cluster::answer_call(channel, [this] {
+      cluster::NodeStatus status = identity_;
+      status.epoch = store_->log().last_epoch();
+      cluster::describe_store(*store_, status);
+      return nlohmann::json(status);
+    });
+  }
+}
+
+}  // namespace baton::server

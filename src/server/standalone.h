@@ -1,0 +1,32 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "cluster/door.h"
+#include "cluster/folder.h"
+#include "cluster/status.h"
+#include "replication/acceptor.h"
+#include "server/config.h"
+#include "txn/store.h"
+
+namespace baton::server {
+
+// A primary with no replicas and no etcd, whose commits are saved once they are on its own disk.
+class Standalone {
+ public:
+  // Returns once it has recovered and takes clients.
+  Standalone(const Config& config, txn::StoreOptions options, cluster::Door& door);
+  ~Standalone();
+
+ private:
+  void answer(replication::Channel& channel);
+
+  cluster::Door& door_;
+  cluster::Folder folder_;
+  cluster::NodeStatus identity_;
+  std::unique_ptr<txn::Store> store_;
+  std::optional<replication::Acceptor> operators_;
+};
+
+}  // namespace baton::server
