@@ -1,5 +1,11 @@
-# The night's clients that Python would be too slow for.
+# The night's clients that Python would be too slow for. They take only the libpq helpers from
+# src/cli, so measuring PostgreSQL does not need the engine built.
+set(cli ${PROJECT_SOURCE_DIR}/src/cli)
+add_library(night_client STATIC ${cli}/client/connection.cpp ${cli}/client/parallel.cpp
+                                ${cli}/dump/key_ranges.cpp)
+target_link_libraries(night_client PUBLIC baton_base nlohmann_json::nlohmann_json PkgConfig::libpq)
+
 foreach(client IN ITEMS night_dump night_lag)
   add_executable(${client} clients/${client}.cpp)
-  target_link_libraries(${client} PRIVATE baton_cli)
+  target_link_libraries(${client} PRIVATE night_client)
 endforeach()

@@ -50,7 +50,8 @@ struct Worker {
   std::vector<Range> ranges;
   std::uint64_t bytes = 0;  // Before the driver said to stop.
   std::uint64_t passes = 0;
-  std::vector<std::string> errors;
+  std::vector<std::string> cancellations;
+  std::string failure;  // What ended it early.
 };
 
 class NightDump {
@@ -97,21 +98,25 @@ class NightDump {
     std::uint64_t bytes = 0;
     std::uint64_t passes = 0;
     std::uint64_t ranges_compared = 0;
-    std::vector<std::string> errors;
-    std::vector<std::string> mismatches;
+    std::vector<std::string> cancelled;
+    std::vector<std::string> problems;
     for (const Worker& worker : workers_) {
       bytes += worker.bytes;
       passes += worker.passes;
-      errors.insert(errors.end(), worker.errors.begin(), worker.errors.end());
+      cancelled.insert(cancelled.end(), worker.cancellations.begin(), worker.cancellations.end());
+      if (!worker.failure.empty()) {
+        problems.push_back(worker.failure);
+      }
       for (const Range& range : worker.ranges) {
         Checksum expected;
         exporter_.copy_out(range.copy, [&](std::string_view row) { expected.add(row); });
         for (const auto& [found, count] : range.passes) {
           ranges_compared += count;
           if (found != expected) {
-            mismatches.push_back(fmt::format(
+            problems.push_back(fmt::format(
                 "{} on {}: {} passes gave {} rows and checksum {:x}, the exporter {} and {:x}",
-                range.copy, worker.node, count, found.rows, found.sum, expected.rows, expected.sum));
+                range.copy, worker.node, count, found.rows, found.sum, expected.rows,
+                expected.sum));
           }
         }
       }
@@ -120,8 +125,8 @@ class NightDump {
             {"seconds", seconds_},
             {"passes", static_cast<double>(passes) / static_cast<double>(workers_.size())},
             {"ranges_compared", ranges_compared},
-            {"errors", errors},
-            {"mismatches", mismatches}};
+            {"cancelled", cancelled},
+            {"problems", problems}};
   }
 
  private:
@@ -141,9 +146,14 @@ class NightDump {
         }
         ++worker.passes;
       } catch (const cli::ClientError& error) {
-        worker.errors.push_back(fmt::format("{}: {}", worker.node, error.what()));
+        std::string message = fmt::format("{}: {}", worker.node, error.what());
         // A replica may cancel a query in conflict with its replay. Anything else ends the worker.
-        if (!error.sqlstate.starts_with("40") || stopping_) {
+        if (!error.sqlstate.starts_with("40")) {
+          worker.failure = std::move(message);
+          return;
+        }
+        worker.cancellations.push_back(std::move(message));
+        if (stopping_) {
           return;
         }
         worker.connection.emplace(worker.node);

@@ -63,7 +63,8 @@ class Acknowledgements {
 
 std::size_t read_beat(Connection& replica, const std::string& probe) {
   try {
-    const std::vector<cli::Row> rows = replica.query("SELECT beat FROM night_probe WHERE id = " + probe);
+    const std::vector<cli::Row> rows =
+        replica.query("SELECT beat FROM night_probe WHERE id = " + probe);
     return rows.empty() ? 0 : std::stoull(rows[0][0]);
   } catch (const cli::ClientError& error) {
     if (!error.sqlstate.starts_with("40")) {  // A cancelled read just adds to the lag.

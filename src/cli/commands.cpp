@@ -79,7 +79,7 @@ void add_up(CLI::App& app) {
   up_command.add_option("--dir", options->folder, "Where the cluster is kept")->required();
   up_command.add_option("--replicas", options->replicas, "How many (2); 0 is a standalone node")
       ->check(CLI::Range(0, kMostReplicas));
-  up_command.add_option("--port", options->port, "Node i takes SQL on this port plus i (5432)")
+  up_command.add_option("--port", options->port, "Node i takes SQL on this port plus i (5500)")
       ->check(CLI::Range(1, 65535));
   up_command.add_option("--memory", options->memory_bytes, "Each node's memory budget (1GB)")
       ->transform(size_in_bytes());

@@ -69,17 +69,17 @@ std::vector<cluster::NodeStatus> query_nodes(const std::vector<server::Config>& 
 }
 
 std::string status_as_text(const std::vector<cluster::NodeStatus>& nodes) {
-  Table members = {{"NAME", "ROLE", "HOST", "PORT", "PID", "TRUSTED", "EPOCH", "APPENDED", "DURABLE",
-                    "SAVED", "PUBLISHED", ""}};
+  Table members = {{"NAME", "ROLE", "HOST", "PORT", "PID", "TRUSTED", "EPOCH", "APPENDED",
+                    "DURABLE", "SAVED", "PUBLISHED", ""}};
   Table holders = {{"NODE", "OLDEST HOLDER OF THE HORIZON", "XMIN", "AGE", "RETAINED"}};
   for (const cluster::NodeStatus& node : nodes) {
     members.push_back(node_row(node));
     if (!node.holders.empty()) {
       const cluster::HolderStatus& oldest = node.holders.front();
-      holders.push_back({node.name, oldest.owner,
-                         std::to_string(static_cast<std::uint64_t>(oldest.xmin)),
-                         fmt::format("{:.1f} s", static_cast<double>(oldest.age_ms) / 1e3),
-                         fmt::format("{:.1f} MB", static_cast<double>(oldest.retained_bytes) / 1e6)});
+      holders.push_back(
+          {node.name, oldest.owner, std::to_string(static_cast<std::uint64_t>(oldest.xmin)),
+           fmt::format("{:.1f} s", static_cast<double>(oldest.age_ms) / 1e3),
+           fmt::format("{:.1f} MB", static_cast<double>(oldest.retained_bytes) / 1e6)});
     }
   }
   return align(members) + (holders.size() > 1 ? "\n" + align(holders) : "");

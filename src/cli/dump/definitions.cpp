@@ -169,9 +169,9 @@ class SchemaReader {
   // Notes which columns own sequences, and returns the identity columns by their sequence.
   std::map<Oid, Column*> read_sequence_owners() {
     std::map<Oid, Column*> identities;
-    for (const Row& row : connection_.query(
-             "SELECT objid, refobjid, refobjsubid, deptype FROM pg_catalog.pg_depend "
-             "WHERE classid = 1259 AND refobjsubid > 0")) {  // 1259 is pg_class.
+    for (const Row& row :
+         connection_.query("SELECT objid, refobjid, refobjsubid, deptype FROM pg_catalog.pg_depend "
+                           "WHERE classid = 1259 AND refobjsubid > 0")) {  // 1259 is pg_class.
       const auto sequence = sequences_.find(to_oid(row[0]));
       Table* table = find_table(row[1]);
       if (sequence == sequences_.end() || table == nullptr) {
@@ -209,18 +209,17 @@ class SchemaReader {
       }
       // Sequences are outside snapshots. Read now, the value is past every one in the dump's rows.
       const Row state = connection_.query_row("SELECT last_value, is_called FROM " + name);
-      definitions().after_indexes.push_back(
-          fmt::format("SELECT pg_catalog.setval({}, {}, {})", quote_literal(name), state[0],
-                      state[1] == "t"));
+      definitions().after_indexes.push_back(fmt::format(
+          "SELECT pg_catalog.setval({}, {}, {})", quote_literal(name), state[0], state[1] == "t"));
     }
   }
 
   // Returns the indexes that the constraints create by themselves.
   std::set<Oid> read_constraints() {
     std::set<Oid> implied_indexes;
-    for (const Row& row : connection_.query(
-             "SELECT conrelid, conname, contype, conkey, conindid, "
-             "pg_catalog.pg_get_constraintdef(oid) FROM pg_catalog.pg_constraint")) {
+    for (const Row& row :
+         connection_.query("SELECT conrelid, conname, contype, conkey, conindid, "
+                           "pg_catalog.pg_get_constraintdef(oid) FROM pg_catalog.pg_constraint")) {
       Table* table = find_table(row[0]);
       const std::string& kind = row[2];
       if (table == nullptr || kind == "n") {  // NOT NULL is written with its column.

@@ -51,11 +51,12 @@ std::vector<Part> plan_parts(Connection& coordinator, const std::vector<TableToD
   std::vector<Part> parts;
   for (const TableToDump& table : tables) {
     for (std::string& range : split_table(coordinator, table, limits)) {
-      parts.push_back({.table = table.name, .columns = table.columns, .range = std::move(range)});
+      // A table with no key to split by can be the longest part, so whole tables start first.
+      const auto place = range.empty() ? parts.begin() : parts.end();
+      parts.insert(place,
+                   {.table = table.name, .columns = table.columns, .range = std::move(range)});
     }
   }
-  // A table with no key to split by can be the longest part, so whole tables start first.
-  std::ranges::stable_partition(parts, [](const Part& part) { return part.range.empty(); });
   for (std::size_t i = 0; i < parts.size(); ++i) {
     parts[i].file = fmt::format("{:06}.copy", i + 1);
   }
@@ -131,8 +132,8 @@ class PartCopier {
 
   void copy_part(Connection& connection, Part& part) {
     PartWriter writer(options_.folder / part.file, progress_);
-    const std::uint64_t sent =
-        connection.copy_out(copy_statement(part), [&](std::string_view row) { writer.append(row); });
+    const std::uint64_t sent = connection.copy_out(
+        copy_statement(part), [&](std::string_view row) { writer.append(row); });
     part.digest = writer.finish();
     if (part.digest.rows != sent) {
       throw std::runtime_error(fmt::format("the server counted {} rows of {}, but {} arrived", sent,

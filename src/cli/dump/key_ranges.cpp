@@ -11,8 +11,8 @@ namespace {
 std::vector<std::string> integer_bounds(Connection& connection, const TableToDump& table,
                                         SplitLimits limits) {
   const auto end = [&](std::string_view direction) {
-    return connection.query(
-        fmt::format("SELECT {0} FROM {1} ORDER BY {0} {2} LIMIT 1", table.key, table.name, direction));
+    return connection.query(fmt::format("SELECT {0} FROM {1} ORDER BY {0} {2} LIMIT 1", table.key,
+                                        table.name, direction));
   };
   const std::vector<Row> lowest = end("ASC");
   if (lowest.empty()) {

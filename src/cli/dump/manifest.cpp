@@ -30,9 +30,9 @@ std::string checksum(const nlohmann::json& contents) {
 
 Manifest decode(const nlohmann::json& file, const std::string& name) {
   if (file.at("format") != kFormatName || file.at("version") != kFormatVersion) {
-    throw std::runtime_error(fmt::format("{} has format {} version {}; this program reads version {}",
-                                         name, file.at("format").dump(), file.at("version").dump(),
-                                         kFormatVersion));
+    throw std::runtime_error(
+        fmt::format("{} has format {} version {}; this program reads version {}", name,
+                    file.at("format").dump(), file.at("version").dump(), kFormatVersion));
   }
   if (file.at("xxh3") != checksum(file.at("contents"))) {
     throw std::runtime_error(fmt::format("{} is damaged: its checksum does not match", name));
@@ -76,8 +76,8 @@ void write_manifest(const std::filesystem::path& folder, const Manifest& manifes
 Manifest read_manifest(const std::filesystem::path& folder) {
   const std::filesystem::path path = folder / kFileName;
   if (!std::filesystem::exists(path)) {
-    throw std::runtime_error(fmt::format("{} has no {}: it is not a dump, or the dump did not finish",
-                                         folder.string(), kFileName));
+    throw std::runtime_error(fmt::format(
+        "{} has no {}: it is not a dump, or the dump did not finish", folder.string(), kFileName));
   }
   try {
     return decode(nlohmann::json::parse(std::ifstream(path)), path.string());

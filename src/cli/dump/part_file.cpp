@@ -34,7 +34,6 @@ PartFile::PartFile(std::filesystem::path path, const char* mode, Progress& progr
       hash_(XXH3_createState(), XXH3_freeState),
       stream_(std::fopen(path_.c_str(), mode), std::fclose) {
   require(stream_ != nullptr, "open");
-  std::setbuf(stream(), nullptr);  // Our chunks are large already.
   XXH3_64bits_reset(hash_.get());
 }
 
@@ -77,7 +76,7 @@ void PartWriter::flush() {
 
 Digest PartWriter::finish() {
   flush();
-  require(fsync(fileno(stream())) == 0, "sync");
+  require(std::fflush(stream()) == 0 && fsync(fileno(stream())) == 0, "sync");
   return digest();
 }
 

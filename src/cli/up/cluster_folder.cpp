@@ -42,9 +42,10 @@ std::vector<server::Config> ClusterFolder::read_configs() const {
 void ClusterFolder::write_env(const server::Config& node, const std::string& password) const {
   cluster::write_private_file(
       path_ / "env",
-      fmt::format("export PGHOST={}\nexport PGPORT={}\nexport PGUSER={}\nexport PGDATABASE={}\n{}{}\n",
-                  shell_word(node.host), node.port, shell_word(node.user),
-                  shell_word(node.database), kPasswordLine, password));
+      fmt::format(
+          "export PGHOST={}\nexport PGPORT={}\nexport PGUSER={}\nexport PGDATABASE={}\n{}{}\n",
+          shell_word(node.host), node.port, shell_word(node.user), shell_word(node.database),
+          kPasswordLine, password));
 }
 
 std::string ClusterFolder::read_password() const {

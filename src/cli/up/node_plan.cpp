@@ -15,6 +15,7 @@ namespace baton::cli {
 namespace {
 
 constexpr std::size_t kDefaultReplicas = 2;
+constexpr std::uint16_t kDefaultPort = 5500;  // Installing pgbench puts a PostgreSQL on 5432.
 constexpr std::size_t kVoters = 3;
 constexpr std::size_t kSecretBytes = 16;
 
@@ -25,11 +26,13 @@ std::size_t count_replicas(const std::vector<server::Config>& nodes, const UpOpt
   const std::size_t replicas = options.replicas.value_or(known);
   if (replicas < known) {
     throw std::runtime_error(fmt::format(
-        "this cluster has {} replicas, and any of them may be a voter; start at least as many", known));
+        "this cluster has {} replicas, and any of them may be a voter; start at least as many",
+        known));
   }
   if (replicas > 0 && !first.cluster) {
     throw std::runtime_error(
-        "this folder holds a standalone node; dump it and restore into a new cluster to get replicas");
+        "this folder holds a standalone node; dump it and restore into a new cluster to get "
+        "replicas");
   }
   return replicas;
 }
@@ -45,7 +48,7 @@ unsigned share_of_cores(const std::string& list, std::size_t replicas) {
 std::string make_secret() { return absl::BytesToHexString(pgwire::random_bytes(kSecretBytes)); }
 
 server::Config first_node(const UpOptions& options, const std::string& password) {
-  server::Config config;
+  server::Config config{.port = kDefaultPort};
   config.password_verifier = pgwire::make_verifier(password);
   const std::size_t replicas = options.replicas.value_or(kDefaultReplicas);
   if (replicas > 0) {
@@ -57,12 +60,14 @@ server::Config first_node(const UpOptions& options, const std::string& password)
   return config;
 }
 
-std::vector<server::Config> plan_nodes(std::vector<server::Config> nodes, const UpOptions& options) {
+std::vector<server::Config> plan_nodes(std::vector<server::Config> nodes,
+                                       const UpOptions& options) {
   const std::size_t replicas = count_replicas(nodes, options);
   const std::size_t existing = nodes.size();
   const std::size_t port = options.port.value_or(nodes.front().port);
   if (port + replicas > std::numeric_limits<std::uint16_t>::max()) {
-    throw std::runtime_error(fmt::format("{} nodes do not fit from port {} on", replicas + 1, port));
+    throw std::runtime_error(
+        fmt::format("{} nodes do not fit from port {} on", replicas + 1, port));
   }
   nodes.resize(replicas + 1, server::Config(nodes.back()));
   for (std::size_t i = 0; i < nodes.size(); ++i) {

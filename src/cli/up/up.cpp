@@ -140,18 +140,14 @@ class LocalCluster {
   static bool asks_to_stop(int signal) { return signal > 0 && signal != SIGCHLD; }
 
   void start_etcd() {
-    const std::vector<std::string> command = {"etcd",
-                                              "--name=baton",
-                                              "--data-dir=" + (folder_.path() / "etcd").string(),
-                                              "--listen-client-urls=" + etcd_clients_.url(),
-                                              "--advertise-client-urls=" + etcd_clients_.url(),
-                                              "--listen-peer-urls=" + etcd_peers_.url(),
-                                              "--initial-advertise-peer-urls=" + etcd_peers_.url(),
-                                              "--initial-cluster=baton=" + etcd_peers_.url(),
-                                              "--auto-compaction-retention=10m",
-                                              // A lone member has nobody to wait for.
-                                              "--heartbeat-interval=20",
-                                              "--election-timeout=200"};
+    const std::vector<std::string> command = {
+        "etcd", "--name=baton", "--data-dir=" + (folder_.path() / "etcd").string(),
+        "--listen-client-urls=" + etcd_clients_.url(),
+        "--advertise-client-urls=" + etcd_clients_.url(), "--listen-peer-urls=" + etcd_peers_.url(),
+        "--initial-advertise-peer-urls=" + etcd_peers_.url(),
+        "--initial-cluster=baton=" + etcd_peers_.url(), "--auto-compaction-retention=10m",
+        // A lone member has nobody to wait for.
+        "--heartbeat-interval=20", "--election-timeout=200"};
     children_.emplace_back("etcd", command, folder_.path() / "etcd.log", parse_cores(""));
   }
 

@@ -1,0 +1,59 @@
+# Each target first installs the Debian 12 packages that it lacks (scripts/install-packages.sh).
+
+PYTHON := /usr/bin/python3
+CORES := $(shell nproc)
+# An end-to-end test runs a cluster and its clients, so each gets about four cores.
+PYTEST := $(PYTHON) -m pytest -q --numprocesses=$(shell expr \( $(CORES) + 3 \) / 4)
+CTEST := ctest --parallel $(CORES) --output-on-failure --no-tests=error --progress --test-dir
+CXX_FILES = $(shell find src tests bench -name '*.cpp' -o -name '*.h')
+SHELL_FILES = .ci/run $(shell find scripts models -name '*.sh')
+
+# Passed to bench/run_night.py, as in `make night NIGHT="--size full"`.
+NIGHT ?= --size small
+
+SANITIZE_build-asan := address,undefined
+SANITIZE_build-tsan := thread
+
+.PHONY: all night test lint format sanitize sanitize-asan sanitize-tsan clean
+.NOTPARALLEL:  # Ninja and the test runners use every core already.
+
+all: packages-build build/build.ninja
+	cmake --build build --target baton
+
+night: packages-night build/build.ninja
+	cmake --build build --target baton night_dump night_lag
+	bench/run_night.py $(NIGHT)
+
+test: packages-test build/build.ninja
+	cmake --build build
+	$(CTEST) build
+	$(PYTEST)
+	models/check.sh
+
+lint: packages-lint build/build.ninja
+	@clang-format-19 --dry-run --Werror $(CXX_FILES)
+	$(PYTHON) -m flake8
+	$(PYTHON) -m mypy
+	shellcheck $(SHELL_FILES)
+	run-clang-tidy-19 -p build -j $(CORES) -quiet -extra-arg=-Wno-unknown-warning-option
+
+format: packages-lint
+	@clang-format-19 -i $(CXX_FILES)
+
+sanitize: sanitize-asan sanitize-tsan
+
+# g++ 12's sanitizers cannot start under the wide address randomization of newer kernels.
+sanitize-asan sanitize-tsan: sanitize-%: packages-test build-%/build.ninja
+	cmake --build build-$*
+	setarch --addr-no-randomize $(CTEST) build-$*
+	setarch --addr-no-randomize $(PYTEST) --build=build-$* -m sanitize
+
+clean:
+	rm -rf build build-asan build-tsan
+
+packages-%:
+	@scripts/install-packages.sh $*
+
+.PRECIOUS: %/build.ninja
+%/build.ninja:
+	cmake -S . -B $* -G Ninja -DBATON_SANITIZE=$(SANITIZE_$*) -DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold

@@ -1,0 +1,1 @@
+"""The night's driver. bench/README.md describes it."""

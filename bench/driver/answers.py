@@ -1,0 +1,73 @@
+"""The checks of a finished run. Each gives an Answer, which is right if it lists no problem."""
+
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+
+from .cluster import Cluster, Node, Session
+from .data import RowCounts, count_rows
+from .pgbench import HOLD, PAY, SETTLE, Log
+from .processes import NIGHT, RunError, run
+
+INVARIANTS = 4
+NEARLY_EMPTY_QUEUE = 10_000
+
+
+@dataclass
+class Answer:
+    claim: str
+    problems: list[str]
+
+
+def broken_invariants(cluster: Cluster, node: Node, snapshot: str | None = None) -> list[str]:
+    before = ["-c", "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY",
+              "-c", f"SET TRANSACTION SNAPSHOT '{snapshot}'"] if snapshot else []
+    try:
+        lines = run(cluster.psql(node, *before, "-f", NIGHT / "check.sql"),
+                    env=cluster.environment).splitlines()
+    except RunError as error:
+        return [str(error)]
+    if len(lines) != INVARIANTS:
+        return [f"{node}: check.sql printed {lines}"]
+    return [f"{node}: {line}" for line in lines if not line.endswith("|0")]
+
+
+def check_every_node(cluster: Cluster) -> Answer:
+    with ThreadPoolExecutor(len(cluster.nodes)) as pool:
+        found = pool.map(lambda node: broken_invariants(cluster, node), cluster.nodes)
+    return Answer(f"check.sql gives zeros on the primary and {len(cluster.replicas)} replicas",
+                  [problem for problems in found for problem in problems])
+
+
+def check_acknowledgements(cluster: Cluster, before: RowCounts, committed: Log) -> Answer:
+    transfers = before.transfers + committed.count(PAY)
+    holds = before.holds + committed.count(HOLD) - committed.count(SETTLE)
+    with ThreadPoolExecutor(len(cluster.nodes)) as pool:
+        counts = pool.map(lambda node: count_rows(cluster, node), cluster.nodes)
+    problems = []
+    for node, found in zip(cluster.nodes, counts):
+        if found.transfers != transfers:
+            problems.append(f"{node} has {found.transfers} transfers, not {transfers}")
+        # A settle that finds the queue empty deletes nothing.
+        if found.holds != holds and min(before.holds, holds) > NEARLY_EMPTY_QUEUE:
+            problems.append(f"{node} has {found.holds} holds, not {holds}")
+    return Answer(f"{committed.count(PAY):,} acknowledged payments equal the new transfers, and "
+                  "the queue adds up, on every node", problems)
+
+
+class HeldSnapshot:
+    """An open transaction, which must see at the end what it saw at the start."""
+
+    def __init__(self, session: Session):
+        self.session = session
+        session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
+        self.first = self.summary()
+
+    def summary(self) -> list[object]:
+        return [self.session.execute(sql).fetchall() for sql in (
+            "SELECT count(*), sum(balance), max(updated_at) FROM accounts",
+            "SELECT count(*), sum(amount) FROM transfers", "SELECT count(*), sum(id) FROM holds")]
+
+    def check(self) -> Answer:
+        last = self.summary()
+        return Answer("the held snapshot saw no change",
+                      [] if last == self.first else [f"it saw {self.first}, then {last}"])

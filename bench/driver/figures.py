@@ -1,0 +1,115 @@
+"""Turning what the clients recorded into the figures that night/README.md asks for."""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from .pgbench import PAY, REPORT_WEIGHTS, Log
+
+MICRO = 1_000_000
+
+
+def percentile(values: ArrayLike, share: float) -> float:
+    """The least value that `share` percent do not exceed. With no values, it misses any floor."""
+    array = np.asarray(values)
+    return float(np.percentile(array, share, method="inverted_cdf")) if array.size else float("inf")
+
+
+def milliseconds(log: Log, share: float) -> float:
+    return percentile(log.latency, share) / 1000
+
+
+@dataclass
+class Window:
+    start_second: int
+    per_second: float
+    p99_ms: float
+
+
+@dataclass
+class Writes:
+    offered: int  # Zero if unthrottled.
+    committed: int
+    payments: int
+    failed: int
+    seconds: float
+    per_second: float
+    p50_ms: float
+    p99_ms: float
+    p999_ms: float
+    max_ms: float
+    longest_stall_ms: float  # The longest time in which nothing committed.
+    minutes: list[Window]
+    windows: list[Window]
+
+
+def windows(log: Log, start: int, seconds: int, step: int) -> list[Window]:
+    """By the time of completion. The last window takes what ends after the run should have."""
+    count = -(-seconds // step)
+    numbers = np.minimum((log.end - start) // (step * MICRO), count - 1)
+    result = []
+    for number in range(count):
+        part = log.where(numbers == number)
+        last = number == count - 1 and len(part)
+        length = (int(part.end.max()) - start) / MICRO - number * step if last else step
+        result.append(Window(number * step, len(part) / max(length, 1e-3), milliseconds(part, 99)))
+    return result
+
+
+def write_figures(log: Log, offered: int, seconds: int, step: int) -> Writes:
+    done = log.succeeded()
+    start = int((done.end - done.latency).min())
+    ends = np.sort(done.end)
+    span = int(ends[-1] - start) / MICRO
+    return Writes(
+        offered=offered, committed=len(done), payments=done.count(PAY), failed=len(log) - len(done),
+        seconds=span, per_second=len(done) / span, p50_ms=milliseconds(done, 50),
+        p99_ms=milliseconds(done, 99), p999_ms=milliseconds(done, 99.9),
+        max_ms=milliseconds(done, 100),
+        longest_stall_ms=int(np.diff(ends, prepend=start).max()) / 1000,
+        minutes=windows(done, start, seconds, 60), windows=windows(done, start, seconds, step))
+
+
+@dataclass
+class Reports:
+    per_second: float
+    p50_ms: float
+    p99_ms: float
+    cancelled: int
+    p99_ms_by_kind: dict[str, float]
+
+
+def report_figures(log: Log, start: float, end: float) -> Reports:
+    """Only reports that overlap the run count, since theirs starts earlier and ends later."""
+    done = log.succeeded()
+    done = done.where((done.end >= start * MICRO) & (done.end - done.latency <= end * MICRO))
+    return Reports(
+        per_second=int(np.count_nonzero(done.end <= end * MICRO)) / (end - start),
+        p50_ms=milliseconds(done, 50), p99_ms=milliseconds(done, 99),
+        cancelled=int(np.count_nonzero(log.latency < 0)),
+        p99_ms_by_kind={name: milliseconds(done.where(done.script == number), 99)
+                        for number, name in enumerate(REPORT_WEIGHTS)})
+
+
+@dataclass
+class Lag:
+    """On the replica whose p99 is the worst."""
+
+    replica: str
+    samples: int
+    p50_ms: float
+    p99_ms: float
+    max_ms: float
+
+
+def lag_figures(lags_ms: dict[str, list[float]]) -> Lag:
+    replica, lags = max(lags_ms.items(), key=lambda item: percentile(item[1], 99))
+    return Lag(replica, len(lags), *(percentile(lags, share) for share in (50, 99, 100)))
+
+
+@dataclass
+class Dump:
+    mb_per_second: float
+    passes: float
+    cancelled: list[str]

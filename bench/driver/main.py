@@ -1,0 +1,102 @@
+"""Starts the servers, loads the data, and runs the night at each rate."""
+
+import contextlib
+import dataclasses
+import json
+import os
+import resource
+import signal
+import subprocess
+import sys
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import psycopg
+
+from . import data, summary
+from .baton import BatonUp
+from .cluster import Cluster
+from .night import Night
+from .options import Options, parse_options
+from .postgres import local_postgres
+from .processes import RunError, format_cores
+
+WRONG_ANSWER, COULD_NOT_RUN, MISSED_FLOOR = 1, 2, 3
+
+
+@contextlib.contextmanager
+def local_baton(options: Options, folder: Path) -> Iterator[Cluster]:
+    up = BatonUp(options.build / "baton", folder, options.replicas, [
+        f"--memory={options.memory}", f"--replica-memory={options.replica_memory}",
+        f"--primary-cores={format_cores(options.primary_cores)}",
+        f"--replica-cores={format_cores(options.replica_cores)}",
+        *([f"--replica-workers={options.replica_workers}"] if options.replica_workers else []),
+    ], options.port)
+    try:
+        up.start()
+        yield up.cluster(options.pg_bin)
+    finally:
+        up.stop()
+
+
+@contextlib.contextmanager
+def servers(options: Options) -> Iterator[Cluster]:
+    if options.primary:
+        yield Cluster(options.primary, options.replica, client_bin=options.pg_bin)
+        return
+    local = local_baton if options.engine == "baton" else local_postgres
+    with (tempfile.TemporaryDirectory(prefix="night-") as scratch,
+          local(options, (options.folder or Path(scratch)).absolute()) as cluster):
+        yield cluster
+
+
+def load_if_needed(cluster: Cluster, options: Options) -> dict[str, Any] | None:
+    if data.is_loaded(cluster, options.accounts):
+        return None
+    times = data.load(cluster, options.accounts, min(8, len(options.client_cores)),
+                      postgres=options.engine == "postgres")
+    summary.show("Loaded", f"in {times.load_seconds:.1f} s on {times.streams} streams, and indexed "
+                 f"in {times.index_seconds:.1f} s")
+    return dataclasses.asdict(times)
+
+
+def run_nights(cluster: Cluster, options: Options) -> int:
+    version = cluster.ask(cluster.primary, "SELECT version()")
+    summary.show_setup(options, version)
+    record: dict[str, Any] = {"version": version, "hardware": summary.hardware(),
+                              "placement": summary.placement(options), "options": vars(options),
+                              "load": load_if_needed(cluster, options), "runs": []}
+    missed = False
+    for rate in options.rates:
+        with tempfile.TemporaryDirectory(prefix="night-logs-") as logs:
+            outcome = Night(cluster, options, rate, Path(logs)).run()
+        floors, departures = summary.floors(outcome), summary.departures(options, rate)
+        print()
+        summary.show_figures(outcome)
+        summary.show_verdict(outcome, departures)
+        record["runs"].append({**dataclasses.asdict(outcome), "floors": floors,
+                               "less_than_full": departures})
+        if options.json:
+            options.json.write_text(json.dumps(record, indent=1, default=str) + "\n")
+        if any(answer.problems for answer in outcome.answers):
+            return WRONG_ANSWER
+        missed |= not all(floors.values())
+    return MISSED_FLOOR if missed and options.require_floors else 0
+
+
+def main() -> int:
+    options = parse_options()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the servers are stopped.
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    try:
+        with servers(options) as cluster:
+            os.sched_setaffinity(0, options.client_cores)  # Every client inherits it.
+            return run_nights(cluster, options)
+    except (RunError, OSError, subprocess.TimeoutExpired, psycopg.Error) as error:
+        print(f"the night could not run: {error}", file=sys.stderr)
+    except KeyboardInterrupt:
+        print("interrupted", file=sys.stderr)
+    return COULD_NOT_RUN

@@ -1,0 +1,198 @@
+"""One run of the night at one offered rate.
+
+Reports start first and end last, so that the writers meet them at full strength throughout. The
+dump's snapshot is exported once payments are flowing.
+"""
+
+import contextlib
+import math
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from . import answers, data, figures
+from .answers import Answer, HeldSnapshot
+from .clients import Client, connected_client
+from .cluster import Cluster, Node
+from .options import Options
+from .pgbench import Pgbench, pgbench, read_logs, report_arguments, writer_arguments
+from .processes import RunError
+from .recompute import ReportSampler
+from .usage import CpuMeter
+
+SESSIONS_OPENED_PER_SECOND = 250
+SETTLING_SECONDS = 0.3
+
+
+@dataclass
+class Outcome:
+    """A part that did not run is None."""
+
+    writes: figures.Writes | None = None
+    logged_bytes_each: float | None = None
+    stored_bytes_each: float | None = None
+    reports: figures.Reports | None = None
+    lag: figures.Lag | None = None
+    dump: figures.Dump | None = None
+    cores_used: dict[str, float] = field(default_factory=dict)
+    answers: list[Answer] = field(default_factory=list)
+
+
+def dump_nodes(cluster: Cluster, options: Options) -> tuple[Node, list[Node]]:
+    """Where the snapshot is exported, and where it is imported."""
+    if options.dump_on == "replicas":
+        return cluster.primary, cluster.readers
+    node = cluster.primary if options.dump_on == "primary" else cluster.readers[-1]
+    return node, [node]
+
+
+class Night:
+    def __init__(self, cluster: Cluster, options: Options, rate: int, logs: Path):
+        self.cluster = cluster
+        self.options = options
+        self.rate = rate
+        self.logs = logs
+        self.stack = contextlib.ExitStack()
+        self.outcome = Outcome()
+        self.writers: Pgbench | None = None
+        self.reporters: list[Pgbench] = []
+        self.sampler: ReportSampler | None = None
+        self.dump: Client | None = None
+        self.lag: Client | None = None
+        self.held: HeldSnapshot | None = None
+        self.snapshot = ""
+
+    def run(self) -> Outcome:
+        cluster = self.cluster
+        data.wait_for_replicas(cluster)
+        rows_before = data.count_rows(cluster, cluster.primary)
+        logged, stored = data.log_position(cluster, cluster.primary), data.stored_bytes(cluster)
+        with self.stack:
+            self.connect_clients()
+            self.start_reports()
+            start, end = self.apply_load()
+            # Read while the snapshot is still held, so that the versions that it keeps count.
+            logged = data.log_position(cluster, cluster.primary) - logged
+            stored = data.stored_bytes(cluster) - stored
+            self.finish_reports(start, end)
+            self.finish_lag()
+            self.finish_dump()
+            if self.held:
+                self.outcome.answers.append(self.held.check())
+        data.wait_for_replicas(cluster)
+        self.finish_writes(rows_before, logged, stored)
+        self.outcome.answers.append(answers.check_every_node(cluster))
+        return self.outcome
+
+    def connect_clients(self) -> None:
+        cluster, options, enter = self.cluster, self.options, self.stack.enter_context
+        if options.dump_workers:
+            exporter, importers = dump_nodes(cluster, options)
+            self.dump = enter(connected_client(options.build / "night_dump", cluster, {
+                "exporter": exporter.conninfo, "nodes": [node.conninfo for node in importers],
+                "workers": options.dump_workers, "bytes_per_second": options.dump_mb_s * 1e6}))
+        if options.clients and cluster.replicas:
+            self.lag = enter(connected_client(options.build / "night_lag", cluster, {
+                "primary": cluster.primary.conninfo,
+                "replicas": [node.conninfo for node in cluster.replicas]}))
+        if options.hold_snapshot:
+            node = cluster.primary if options.hold_snapshot == "primary" else cluster.replicas[-1]
+            self.held = HeldSnapshot(enter(cluster.connect(node)))
+
+    def start_reports(self) -> None:
+        options, readers = self.options, self.cluster.readers
+        if not options.sessions:
+            return
+        warm_up = math.ceil(options.sessions / SESSIONS_OPENED_PER_SECOND)
+        seconds = warm_up + options.seconds + 1
+        threads = max(1, len(options.client_cores) // 2 // len(readers))
+        for index, node in enumerate(readers[:options.sessions]):
+            sessions = len(range(index, options.sessions, len(readers)))
+            self.reporters.append(self.stack.enter_context(pgbench(
+                self.cluster, node, self.logs / f"reports{index}",
+                report_arguments(options.accounts, sessions, threads, seconds))))
+        time.sleep(warm_up)
+        self.sampler = ReportSampler(self.cluster, options.accounts)
+        self.sampler.start()
+        self.stack.callback(self.sampler.stopping.set)
+
+    def apply_load(self) -> tuple[float, float]:
+        """Return when the measured time is over, with its start and end."""
+        start = time.time()
+        end = start + self.options.seconds
+        if self.options.clients:
+            self.writers = self.stack.enter_context(pgbench(
+                self.cluster, self.cluster.primary, self.logs / "writes",
+                writer_arguments(self.options, self.rate)))
+        time.sleep(SETTLING_SECONDS)
+        probes = [client for client in (self.lag, self.dump) if client]
+        for client in probes:
+            client.tell()
+        if self.dump:
+            self.snapshot = self.dump.answer()["snapshot"]
+        meter = CpuMeter(self.process_groups())
+        self.sleep_while_writing(end - SETTLING_SECONDS)
+        self.outcome.cores_used = meter.cores_used()
+        self.sleep_while_writing(end)
+        for client in probes:
+            client.tell()
+        if self.writers and (complaint := self.writers.finish()):
+            raise RunError(f"the writers failed:\n{complaint}")
+        return start, end
+
+    def sleep_while_writing(self, until: float) -> None:
+        while time.time() < until and not (self.writers and self.writers.process.poll()):
+            time.sleep(min(0.2, max(0, until - time.time())))
+
+    def process_groups(self) -> dict[str, list[int]]:
+        groups: dict[str, list[int | None]] = {
+            "primary": [self.cluster.primary.pid],
+            "replicas": [node.pid for node in self.cluster.replicas],
+            "writers": [self.writers.process.pid if self.writers else None],
+            "report clients": [reporter.process.pid for reporter in self.reporters],
+            "dump clients": [self.dump.process.pid if self.dump else None],
+        }
+        return {name: [pid for pid in pids if pid] for name, pids in groups.items()}
+
+    def finish_reports(self, start: float, end: float) -> None:
+        if not self.sampler:
+            return
+        complaints = [text for reporter in self.reporters if (text := reporter.finish())]
+        self.sampler.stop()
+        log = read_logs([file for reporter in self.reporters for file in reporter.log_files()])
+        self.outcome.reports = figures.report_figures(log, start, end)
+        self.outcome.answers += [
+            Answer("no report session ended in an error", complaints),
+            Answer(f"{self.sampler.checked} sampled reports match a recomputation from plain rows",
+                   self.sampler.problems)]
+
+    def finish_lag(self) -> None:
+        if self.lag:
+            lags = zip(map(str, self.cluster.replicas), self.lag.answer()["lags_ms"])
+            self.outcome.lag = figures.lag_figures(dict(lags))
+
+    def finish_dump(self) -> None:
+        if not self.dump:
+            return
+        result = self.dump.answer()
+        self.outcome.dump = figures.Dump(result["bytes"] / result["seconds"] / 1e6,
+                                         result["passes"], result["cancelled"])
+        exporter, _ = dump_nodes(self.cluster, self.options)
+        self.outcome.answers += [
+            Answer(f"{result['ranges_compared']:,} dumped ranges match the exporter's counts and "
+                   "checksums", result["problems"]),
+            Answer("check.sql gives zeros on the exported snapshot",
+                   answers.broken_invariants(self.cluster, exporter, self.snapshot))]
+
+    def finish_writes(self, rows_before: data.RowCounts, logged: int, stored: int) -> None:
+        if not self.writers:
+            return
+        log = read_logs(self.writers.log_files())
+        committed = log.succeeded()
+        if not len(committed):
+            raise RunError("no transaction committed")
+        outcome, options = self.outcome, self.options
+        outcome.writes = figures.write_figures(log, self.rate, options.seconds, options.window)
+        outcome.logged_bytes_each = logged / len(committed)
+        outcome.stored_bytes_each = stored / len(committed)
+        outcome.answers.append(answers.check_acknowledgements(self.cluster, rows_before, committed))

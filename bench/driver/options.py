@@ -1,0 +1,151 @@
+"""The driver's command line. Defaults are the full night on 32 cores, and a small one on fewer."""
+
+import argparse
+import os
+from dataclasses import dataclass
+from pathlib import Path
+
+from .cluster import Node
+from .processes import ROOT, parse_cores
+
+FULL_CORES = 32
+FULL = {"accounts": 3_000_000, "replicas": 12, "sessions": 2000, "dump_workers": 64,
+        "clients": 64, "rates": [40_000], "seconds": 120, "memory": "4GB", "replica_memory": "2GB"}
+SMALL = {"accounts": 100_000, "replicas": 2, "sessions": 8, "dump_workers": 4, "clients": 16,
+         "rates": [1000], "seconds": 15, "memory": "512MB", "replica_memory": "512MB"}
+PAY_SCRIPTS = {"zipfian": "pay.sql", "uniform": "pay_uniform.sql", "house": "pay_house.sql"}
+
+
+@dataclass
+class Options:
+    engine: str
+    build: Path
+    pg_bin: Path | None
+    pg_max_wal_size: str
+    folder: Path | None
+    port: int | None
+    primary: Node | None
+    replica: list[Node]
+    replicas: int
+    memory: str
+    replica_memory: str
+    replica_workers: int | None
+    primary_cores: list[int]
+    replica_cores: list[int]
+    client_cores: list[int]
+    accounts: int
+    rates: list[int]
+    seconds: int
+    clients: int
+    threads: int
+    form: str
+    skew: str
+    sessions: int
+    dump_workers: int
+    dump_mb_s: float
+    dump_on: str
+    hold_snapshot: str | None
+    window: int
+    json: Path | None
+    require_floors: bool
+
+
+def node(text: str) -> Node:
+    host, _, port = text.rpartition(":")
+    return Node(host, int(port))
+
+
+def rates(text: str) -> list[int]:
+    return [0 if rate == "max" else positive(rate) for rate in text.split(",")]
+
+
+def positive(text: str) -> int:
+    if int(text) <= 0:
+        raise ValueError(text)
+    return int(text)
+
+
+def split_cores(cores: list[int]) -> tuple[list[int], list[int], list[int]]:
+    """For the primary, the replicas and the clients: 8, 14 and 10 of 32."""
+    if len(cores) < 8:
+        return cores, cores, cores
+    primary = min(8, len(cores) // 4)
+    replicas = primary + (len(cores) - primary) * 14 // 24
+    return cores[:primary], cores[primary:replicas], cores[replicas:]
+
+
+def add_server_options(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument_group("servers").add_argument
+    add("--engine", choices=["baton", "postgres"], default="baton")
+    add("--build", type=Path, default=ROOT / "build", help="the folder with baton and the clients")
+    add("--pg-bin", type=Path, help="PostgreSQL's programs; without it, PostgreSQL 18 comes from "
+        "conda-forge and Baton is driven by the psql and pgbench on the PATH")
+    add("--pg-max-wal-size", default="16GB", help="lower it where disk is short")
+    add("--dir", dest="folder", type=Path, help="keep the cluster here, and reuse its data")
+    add("--port", type=positive, help="the first node's port (any free one)")
+    add("--primary", type=node, metavar="HOST:PORT",
+        help="use running servers, logging in as the PG* environment variables say")
+    add("--replica", type=node, action="append", default=[], metavar="HOST:PORT",
+        help="one for each running replica")
+    add("--replicas", type=int, help="how many to start")
+    add("--memory", help="the primary's memory budget, or shared_buffers")
+    add("--replica-memory", help="the same for each replica")
+    add("--replica-workers", type=positive, help="session threads of each Baton replica")
+    for group in ("primary", "replica", "client"):
+        add(f"--{group}-cores", type=parse_cores, metavar="LIST", help="such as 0-7")
+
+
+def add_load_options(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument_group("load").add_argument
+    add("--size", choices=["full", "small"],
+        help=f"which defaults to use (full with {FULL_CORES} cores or more)")
+    add("--accounts", type=positive)
+    add("--rate", dest="rates", type=rates, metavar="R[,R...]",
+        help="offered transactions a second, or max; each rate is one run on the same cluster")
+    add("--seconds", type=positive, help="the length of each run")
+    add("--clients", type=int, help="writing sessions")
+    add("--threads", type=positive, help="the writers' pgbench threads")
+    add("--form", choices=["pipelined", "interactive"], default="pipelined")
+    add("--skew", choices=list(PAY_SCRIPTS), default="zipfian")
+    add("--sessions", type=int, help="report sessions, over all replicas")
+    add("--dump-workers", type=int)
+    add("--dump-mb-s", type=float, default=0, help="hold the dump to this speed")
+    add("--dump-on", choices=["replicas", "replica", "primary"],
+        help="all replicas (Baton), the last one (PostgreSQL), or the primary")
+    add("--only", choices=["writes", "reports", "dump"], help="leave the other two out")
+    add("--hold-snapshot", choices=["primary", "replica"], help="keep one open there throughout")
+    add = parser.add_argument_group("output").add_argument
+    add("--window", type=positive, default=60, help="also show the writes in steps of this many "
+        "seconds")
+    add("--json", type=Path, metavar="FILE", help="write the figures there too")
+    add("--require-floors", action="store_true", help="exit with 3 if any floor is missed")
+
+
+def parse_options() -> Options:
+    parser = argparse.ArgumentParser(description="Run the night, check it and print its figures.")
+    add_server_options(parser)
+    add_load_options(parser)
+    given = vars(parser.parse_args())
+    only, size = given.pop("only"), given.pop("size")
+    cores = sorted(os.sched_getaffinity(0))
+    full = size == "full" or (size is None and len(cores) >= FULL_CORES)
+    defaults = dict(FULL if full else SMALL)
+    defaults.update(zip(("primary_cores", "replica_cores", "client_cores"), split_cores(cores)))
+    defaults["dump_on"] = "replicas" if given["engine"] == "baton" else "replica"
+    if given["primary"]:
+        given["replicas"] = len(given["replica"])
+        defaults["client_cores"] = cores
+    elif given["replica"]:
+        parser.error("--replica needs --primary")
+    for part, key in (("writes", "clients"), ("reports", "sessions"), ("dump", "dump_workers")):
+        if only not in (None, part):
+            given[key] = 0
+    given.update({key: value for key, value in defaults.items() if given[key] is None})
+    options = Options(**given)
+    writers_share = 0.8 if only else 0.4
+    options.threads = options.threads or max(1, int(len(options.client_cores) * writers_share))
+    if not set(options.primary_cores + options.replica_cores + options.client_cores) <= set(cores):
+        parser.error("a core list names a core that this process may not use")
+    if options.hold_snapshot == "replica" and options.replicas == 0:
+        parser.error("--hold-snapshot replica needs a replica")
+    return options

@@ -1,0 +1,124 @@
+"""Judging a run against the floors in night/README.md, and printing it."""
+
+import platform
+import re
+from pathlib import Path
+
+import psutil
+
+from .figures import Window
+from .night import Outcome
+from .options import FULL, Options
+from .processes import format_cores
+
+
+def floors(outcome: Outcome) -> dict[str, bool]:
+    """Whether each floor held, for the parts that ran."""
+    held = {}
+    if (writes := outcome.writes) and writes.offered:
+        held["99% of the offered transactions commit"] = writes.per_second >= 0.99 * writes.offered
+        held["p99 at most 10 ms in every minute"] = all(m.p99_ms <= 10 for m in writes.minutes)
+    if reports := outcome.reports:
+        held["at least 20,000 reports a second"] = reports.per_second >= 20_000
+        held["reports' p99 at most 500 ms"] = reports.p99_ms <= 500
+        held["no report cancelled"] = reports.cancelled == 0
+    if outcome.lag:
+        held["replica lag's p99 at most 50 ms"] = outcome.lag.p99_ms <= 50
+    if outcome.dump:
+        held["dump of at least 500 MB/s"] = outcome.dump.mb_per_second >= 500
+    return held
+
+
+def departures(options: Options, rate: int) -> list[str]:
+    """The ways in which this is less than the headline night."""
+    found = [f"{getattr(options, key):,} {key.replace('_', ' ')}"
+             for key in ("accounts", "replicas", "sessions", "dump_workers")
+             if getattr(options, key) < FULL[key]]
+    conditions = {
+        f"{options.seconds} s": options.seconds < (1800 if options.primary else 120),
+        "no offered rate": not rate or not options.clients,
+        options.form: options.form != "pipelined",
+        options.skew: options.skew != "zipfian",
+        "a primary on more than 8 cores": not options.primary and len(options.primary_cores) > 8,
+    }
+    return found + [name for name, departs in conditions.items() if departs]
+
+
+def hardware() -> str:
+    model = re.search(r"model name\s*: (.*)", Path("/proc/cpuinfo").read_text())
+    return (f"{model[1] if model else platform.machine()}, {psutil.cpu_count()} cores, "
+            f"{psutil.virtual_memory().total / 2**30:.0f} GiB")
+
+
+def placement(options: Options) -> str:
+    clients = f"clients on cores {format_cores(options.client_cores)}"
+    if options.primary:
+        return (f"{clients} of {platform.node()}, primary at {options.primary}, replicas at "
+                f"{', '.join(map(str, options.replica)) or 'none'}")
+    return (f"one machine: primary on cores {format_cores(options.primary_cores)} with "
+            f"{options.memory}, replicas on {format_cores(options.replica_cores)} with "
+            f"{options.replica_memory} each, {clients}")
+
+
+def show(label: str, text: str) -> None:
+    print(f"{label:<10}{text}", flush=True)
+
+
+def show_setup(options: Options, version: str) -> None:
+    show("Engine", version)
+    show("Hardware", hardware())
+    show("Placement", placement(options))
+    show("Load", f"{options.accounts:,} accounts, {options.seconds} s, {options.clients} writers "
+         f"({options.form}, {options.skew}), {options.replicas} replicas, {options.sessions:,} "
+         f"report sessions, {options.dump_workers} dump workers (on the {options.dump_on})"
+         + (f", a snapshot held on the {options.hold_snapshot}" if options.hold_snapshot else ""))
+
+
+def show_windows(windows: list[Window]) -> None:
+    for window in windows:
+        show("", f"from {window.start_second:>4} s: {window.per_second:>9,.0f}/s, "
+             f"p99 {window.p99_ms:.2f} ms")
+
+
+def show_figures(outcome: Outcome) -> None:
+    if writes := outcome.writes:
+        show("Writes", f"{writes.per_second:,.0f}/s committed, "
+             + (f"{writes.offered:,}/s offered" if writes.offered else "unthrottled")
+             + f", {writes.failed} failed")
+        show("Latency", f"p50 {writes.p50_ms:.2f} ms, p99 {writes.p99_ms:.2f}, p99.9 "
+             f"{writes.p999_ms:.2f}, max {writes.max_ms:.1f}; longest stall "
+             f"{writes.longest_stall_ms:.1f} ms")
+        show("", "p99 in each minute: " + ", ".join(f"{m.p99_ms:.2f}" for m in writes.minutes))
+        if len(writes.windows) > 1:
+            show_windows(writes.windows)
+        show("Bytes", f"{outcome.logged_bytes_each:.0f} logged and {outcome.stored_bytes_each:.0f} "
+             "stored for each transaction")
+    if reports := outcome.reports:
+        show("Reports", f"{reports.per_second:,.0f}/s, p50 {reports.p50_ms:.1f} ms, p99 "
+             f"{reports.p99_ms:.1f}, {reports.cancelled} cancelled")
+        show("", "p99 by kind: "
+             + ", ".join(f"{name} {ms:.1f}" for name, ms in reports.p99_ms_by_kind.items()))
+    if lag := outcome.lag:
+        show("Lag", f"p50 {lag.p50_ms:.1f} ms, p99 {lag.p99_ms:.1f}, max {lag.max_ms:.1f} on the "
+             f"worst replica, {lag.replica} ({lag.samples} commits)")
+    if dump := outcome.dump:
+        show("Dump", f"{dump.mb_per_second:,.0f} MB/s, {dump.passes:.1f} passes, "
+             f"{len(dump.cancelled)} queries cancelled")
+    show("Cores", ", ".join(f"{name} {cores:.1f}" for name, cores in outcome.cores_used.items()))
+
+
+def show_verdict(outcome: Outcome, less: list[str]) -> None:
+    for answer in outcome.answers:
+        show("WRONG" if answer.problems else "right", answer.claim)
+        for problem in answer.problems[:5]:
+            show("", problem[:2000])
+    held = floors(outcome)
+    for floor, holds in held.items():
+        show("held" if holds else "missed", floor)
+    if any(answer.problems for answer in outcome.answers):
+        show("Result", "WRONG ANSWERS")
+    elif less:
+        show("Result", f"every answer is right; less than the full night ({', '.join(less)})")
+    else:
+        show("Result", "the night counts" if all(held.values()) else
+             "every answer is right, but a floor is missed")

@@ -1,0 +1,47 @@
+#!/usr/bin/env bash
+# Installs whichever Debian 12 packages a job needs and this machine lacks.
+# Usage: install-packages.sh build|night|test|lint
+set -euo pipefail
+
+build=(
+  cmake g++ make mold ninja-build pkg-config
+  etcd-server tzdata
+  libabsl-dev libboost-context-dev libcli11-dev libcpp-httplib-dev libfmt-dev libgmock-dev
+  libgmp-dev libgtest-dev liblz4-dev libmimalloc-dev libmpfr-dev libpg-query-dev libpq-dev
+  libprotobuf-c-dev libre2-dev libspdlog-dev libssl-dev libtomlplusplus-dev liburing-dev
+  libxxhash-dev libzstd-dev nlohmann-json3-dev postgresql-server-dev-15 rapidjson-dev
+)
+# Debian ships pgbench with the server.
+night=("${build[@]}" postgresql-15 postgresql-client-15 python3-numpy python3-psutil python3-psycopg)
+test=("${night[@]}" python3-pytest python3-pytest-xdist spin)
+lint=("${test[@]}" clang-format-19 clang-tidy-19 flake8 mypy shellcheck)
+
+case ${1:-} in
+  build) wanted=("${build[@]}") ;;
+  night) wanted=("${night[@]}") ;;
+  test) wanted=("${test[@]}") ;;
+  lint) wanted=("${lint[@]}") ;;
+  *)
+    echo "usage: $0 build|night|test|lint" >&2
+    exit 2
+    ;;
+esac
+
+if ! command -v apt-get >/dev/null; then
+  echo "This is not Debian. Install the equivalents of: ${wanted[*]}" >&2
+  exit 0
+fi
+
+missing=()
+for package in "${wanted[@]}"; do
+  if [[ $(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>/dev/null) != installed ]]; then
+    missing+=("$package")
+  fi
+done
+((${#missing[@]} > 0)) || exit 0
+
+echo "Installing ${missing[*]}"
+as_root=(env DEBIAN_FRONTEND=noninteractive)
+((EUID == 0)) || as_root=(sudo "${as_root[@]}")
+"${as_root[@]}" apt-get update -qq
+"${as_root[@]}" apt-get install -qq --yes --no-install-recommends "${missing[@]}"

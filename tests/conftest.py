@@ -1,0 +1,61 @@
+"""Fixtures that give a test real Baton processes. tests/e2e/harness.py has what they can do."""
+
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+from driver.processes import ROOT
+from harness import LocalCluster
+
+
+def pytest_addoption(parser):
+    parser.addoption("--build", type=Path, default=ROOT / "build", help="the build to test")
+
+
+@pytest.fixture(scope="session")
+def build(request):
+    return request.config.getoption("--build").absolute()
+
+
+@pytest.fixture(scope="session")
+def baton(build):
+    """Runs the program to its end, and returns the CompletedProcess."""
+    def run(*arguments, **options):
+        return subprocess.run([build / "baton", *map(str, arguments)], capture_output=True,
+                              text=True, timeout=300, **options)
+    return run
+
+
+@pytest.fixture
+def start_cluster(build, tmp_path):
+    """Starts clusters, and afterwards fails the test if any of their nodes hit a bug."""
+    clusters = []
+
+    def start(replicas=2, memory="128MB", options=()):
+        cluster = LocalCluster(build / "baton", tmp_path / f"cluster{len(clusters)}", replicas,
+                               [f"--memory={memory}", *options])
+        clusters.append(cluster)
+        cluster.start()
+        return cluster
+
+    yield start
+    for cluster in clusters:
+        cluster.stop()
+    for cluster in clusters:
+        for data in cluster.folder.glob("*/"):  # The logs stay, to explain a failure.
+            if data.is_dir():
+                shutil.rmtree(data)
+    assert not [report for cluster in clusters for report in cluster.bug_reports()]
+
+
+@pytest.fixture
+def standalone(start_cluster):
+    """One node, with no etcd."""
+    return start_cluster(replicas=0)
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """A primary and two synchronous replicas."""
+    return start_cluster(replicas=2)

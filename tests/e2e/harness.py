@@ -1,0 +1,129 @@
+"""A cluster under `baton up`, with ways to use it, kill its nodes and start them again.
+
+Nodes are named by number. Where a node is optional, it defaults to the present primary.
+"""
+
+import os
+import re
+import signal
+import subprocess
+import time
+
+import psutil
+from driver import data
+from driver.answers import check_every_node
+from driver.baton import BatonUp
+from driver.cluster import Cluster, Node
+from driver.processes import run
+
+PATIENCE_SECONDS = 120
+BUG_REPORT = re.compile(r"^.*(Sanitizer|runtime error:|baton: fatal:|terminate called).*$", re.M)
+
+
+def wait_until(condition, what):
+    """Return the first true value of `condition()`. The deadline only ends a hung test."""
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while not (result := condition()):
+        assert time.monotonic() < deadline, f"gave up waiting until {what}"
+        time.sleep(0.02)
+    return result
+
+
+def is_running(pid):
+    """A killed process holds its files until its last thread has gone."""
+    try:
+        process = psutil.Process(pid)
+        return process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1
+    except psutil.NoSuchProcess:
+        return False
+
+
+class LocalCluster(BatonUp):
+    def __init__(self, *arguments, **options):
+        super().__init__(*arguments, **options)
+        self.restarted = []  # Nodes that we started ourselves, which `baton up` does not stop.
+
+    def stop(self):
+        for process in self.restarted:
+            process.terminate()
+            process.send_signal(signal.SIGCONT)
+        status = super().stop()
+        while self.restarted:
+            process = self.restarted.pop()
+            try:
+                process.wait(PATIENCE_SECONDS)
+            finally:
+                process.kill()
+        return status
+
+    def address(self, node=None):
+        return Node("127.0.0.1", self.port + (self.primary() if node is None else node))
+
+    def with_role(self, role):
+        return [number for number, node in enumerate(self.status())
+                if node["role"] == role and node["serving"]]
+
+    def primary(self):
+        if self.replicas == 0:
+            return 0
+        return wait_until(lambda: self.with_role("primary"), "there is a primary")[0]
+
+    def environment(self, node=None):
+        """For psql, pgbench and `baton dump`."""
+        return {**os.environ, **self.env(), "PGPORT": str(self.address(node).port)}
+
+    def connect(self, node=None):
+        """A psycopg connection in autocommit mode."""
+        address = self.address(node)
+        return Cluster(address, [], self.env()).connect(address)
+
+    def rows(self, sql, node=None):
+        with self.connect(node) as session:
+            return session.execute(sql).fetchall()
+
+    def run(self, *command, node=None, **options):
+        """Run a client program, which must succeed, and return its output."""
+        return run(command, env=self.environment(node), timeout=600, **options)
+
+    def psql(self, sql, node=None):
+        return self.run("psql", "-XAtq", "-v", "ON_ERROR_STOP=1", node=node, input=sql)
+
+    def kill(self, *nodes):
+        """As kill -9 does. Returns once they are gone."""
+        status = self.status()
+        pids = [status[node]["pid"] for node in nodes]
+        assert all(pids), "a node is down already"
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+        wait_until(lambda: not any(map(is_running, pids)), "the killed nodes are gone")
+
+    def start_node(self, node):
+        """Returns its process at once, since it may need others before it can serve."""
+        with (self.folder / f"node{node}.log").open("a") as log:
+            self.restarted.append(subprocess.Popen(
+                [self.program, "serve", "--config", self.folder / f"node{node}.toml"],
+                stdout=log, stderr=log))
+        return self.restarted[-1]
+
+    def wait_until_all_serve(self):
+        def all_serve():
+            assert not self.bug_reports()
+            return all(node["serving"] for node in self.status())
+        wait_until(all_serve, "every node serves")
+
+    def wait_for_replicas(self):
+        data.wait_for_replicas(self.cluster())
+
+    def load_night(self, accounts):
+        data.load(self.cluster(), accounts, most_streams=2)
+        self.wait_for_replicas()
+
+    def check_night(self):
+        """check.sql gives zeros on every node that is up."""
+        self.wait_for_replicas()
+        assert check_every_node(self.cluster()).problems == []
+
+    def bug_reports(self):
+        """The lines in the nodes' logs that only a bug can cause."""
+        return [f"{log}: {match[0]}" for log in sorted(self.folder.glob("node*.log"))
+                for match in BUG_REPORT.finditer(log.read_text(errors="replace"))]

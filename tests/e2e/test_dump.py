@@ -1,0 +1,191 @@
+"""`baton dump` and `baton restore`."""
+
+import json
+import shutil
+import subprocess
+import threading
+from pathlib import Path
+
+import psycopg
+import pytest
+from harness import PATIENCE_SECONDS
+from payers import Payers
+from relay import Relay
+
+ACCOUNTS = 20_000
+INTO_THE_FIRST_PART = 100_000  # Bytes.
+ODD_TABLE = '"we""ird; DROP SCHEMA public; --"."../Täble\n\'x\'"'
+USER_TABLES = "SELECT count(*) FROM pg_class WHERE relname IN ('accounts', 'transfers', 'holds')"
+
+
+@pytest.fixture
+def folder(tmp_path):
+    yield tmp_path / "dump"
+    shutil.rmtree(tmp_path / "dump", ignore_errors=True)
+
+
+def run(cluster, command, folder, *options):
+    return cluster.run(cluster.program, command, "-f", folder, *options)
+
+
+def manifest(folder):
+    return json.loads((folder / "manifest.json").read_text())["contents"]
+
+
+def contents(cluster, relation):
+    return sorted(cluster.psql(f"COPY (SELECT * FROM {relation}) TO STDOUT").splitlines())
+
+
+@pytest.mark.sanitize
+def test_a_dump_under_load_restores_into_a_new_cluster(start_cluster, folder):
+    source = start_cluster()
+    source.load_night(ACCOUNTS)
+    with Payers(source, ACCOUNTS) as payers:
+        payers.wait_for(200)
+        acknowledged = len(payers.acknowledged)
+        run(source, "dump", folder, "-j", "64", "--part-rows", "1000")
+    assert len(manifest(folder)["parts"]) > 64
+    source.stop()
+
+    target = start_cluster()
+    run(target, "restore", folder, "-j", "8")
+    target.check_night()
+    assert target.rows("SELECT count(*) FROM transfers")[0][0] >= ACCOUNTS + acknowledged
+    assert target.rows("SELECT count(*) FROM pg_class WHERE relname = 'transfers_to_account_id'"
+                       ) == [(1,)]
+    with Payers(target, ACCOUNTS) as payers:  # The identities carry on past the restored rows.
+        payers.wait_for(50)
+    target.check_night()
+
+
+def test_definitions_and_awkward_values_survive(start_cluster, folder):
+    source, target = start_cluster(replicas=0), start_cluster(replicas=0)
+    source.psql(Path(__file__).with_name("dump_schema.sql").read_text())
+    run(source, "dump", folder, "--part-rows", "7")
+    run(target, "restore", folder)
+    for relation in (ODD_TABLE, "parent", "child", "keyless", "extremes", "empty", "older"):
+        assert contents(target, relation) == contents(source, relation), relation
+    assert sum("Täble" in part["table"] for part in manifest(folder)["parts"]) == 8
+
+    run(target, "dump", folder / "again")
+    first, second = (manifest(path)["definitions"] for path in (folder, folder / "again"))
+    for step, statements in first.items():
+        assert sorted(second[step]) == sorted(statements)
+
+    with target.connect() as session:
+        assert session.execute("SELECT nextval('unused')").fetchone() == (42,)
+        assert session.execute("INSERT INTO parent (code) VALUES ('new') RETURNING id"
+                               ).fetchone()[0] >= 310
+        for sql, error in [
+                ("INSERT INTO parent (code) VALUES ('c1')", psycopg.errors.UniqueViolation),
+                ("INSERT INTO parent (code) VALUES (NULL)", psycopg.errors.NotNullViolation),
+                ("UPDATE parent SET amount = 0", psycopg.errors.CheckViolation),
+                ("INSERT INTO child (parent) VALUES (1)", psycopg.errors.ForeignKeyViolation)]:
+            with pytest.raises(error):
+                session.execute(sql)
+
+
+def flip_a_byte(file):
+    text = bytearray(file.read_bytes())
+    text[text.index(b"1", len(text) // 2)] = ord("2")
+    file.write_bytes(text)
+
+
+def drop_the_last_row(file):
+    file.write_bytes(b"".join(file.read_bytes().splitlines(keepends=True)[:-1]))
+
+
+def cut_in_half(file):
+    file.write_bytes(file.read_bytes()[:file.stat().st_size // 2])
+
+
+def raise_the_version(file):
+    file.write_text(file.read_text().replace('"version": 1', '"version": 2'))
+
+
+def test_a_damaged_dump_is_refused_before_anything_is_loaded(start_cluster, folder, baton):
+    source, target = start_cluster(replicas=0), start_cluster(replicas=0)
+    source.load_night(2000)
+    run(source, "dump", folder)
+    part = max(manifest(folder)["parts"], key=lambda part: part["digest"]["bytes"])["file"]
+    for name, damage, complaint in [
+            (part, flip_a_byte, f"{part} is damaged"),
+            (part, drop_the_last_row, f"{part} is damaged"),
+            (part, Path.unlink, f"{part}: No such file"),
+            ("manifest.json", flip_a_byte, "manifest.json is damaged"),
+            ("manifest.json", cut_in_half, "manifest.json is damaged"),
+            ("manifest.json", raise_the_version, "this program reads version 1"),
+            ("manifest.json", Path.unlink, "did not finish")]:
+        whole = (folder / name).read_bytes()
+        damage(folder / name)
+        refused = baton("restore", "-f", folder, env=target.environment())
+        assert refused.returncode == 1 and complaint in refused.stderr
+        assert target.rows(USER_TABLES) == [(0,)]
+        (folder / name).write_bytes(whole)
+    assert "checked 104000 rows" in run(target, "restore", folder, "--check")
+
+
+def test_nothing_is_overwritten(standalone, folder, baton):
+    standalone.load_night(2000)
+    run(standalone, "dump", folder)
+    again = baton("dump", "-f", folder, env=standalone.environment())
+    assert again.returncode == 1 and "is not empty" in again.stderr
+
+    standalone.psql("DROP TABLE accounts, transfers")
+    clash = baton("restore", "-f", folder, env=standalone.environment())
+    assert clash.returncode == 1 and "already exists" in clash.stderr
+    assert standalone.rows(USER_TABLES) == [(1,)]
+
+
+@pytest.mark.parametrize("victim", ["dump", "node"])
+def test_a_dump_that_is_cut_short_cannot_be_restored(standalone, folder, baton, victim):
+    def strike():
+        dump.kill() if victim == "dump" else standalone.kill(0)
+        return True
+
+    standalone.load_night(ACCOUNTS)
+    with Relay(standalone.address(), INTO_THE_FIRST_PART, strike) as relay:
+        dump = subprocess.Popen([standalone.program, "dump", "-f", folder, "-j", "1",
+                                 "-d", f"port={relay.port}"], env=standalone.environment())
+        assert dump.wait(PATIENCE_SECONDS) != 0
+    assert list(folder.iterdir())
+    refused = baton("restore", "--check", "-f", folder)
+    assert refused.returncode == 1 and "did not finish" in refused.stderr
+
+
+def test_a_dead_replicas_work_is_redone_from_the_same_snapshot(start_cluster, folder, baton):
+    source = start_cluster()
+    source.load_night(ACCOUNTS)
+    killed = threading.Event()
+
+    def kill_replica():
+        payers.wait_for(200)  # So that a newer snapshot would not balance.
+        source.kill(2)
+        killed.set()
+        return True
+
+    def hold_back():
+        killed.wait(PATIENCE_SECONDS)
+
+    with (Payers(source, ACCOUNTS) as payers,
+          Relay(source.address(1), INTO_THE_FIRST_PART, hold_back) as survivor,
+          Relay(source.address(2), INTO_THE_FIRST_PART, kill_replica) as victim):
+        hosts = f"host=127.0.0.1,127.0.0.1 port={survivor.port},{victim.port}"
+        dump = baton("dump", "-d", hosts, "-f", folder, "-j", 2, "--part-rows", 5000,
+                     env=source.environment())
+    assert dump.returncode == 0 and "starts again elsewhere" in dump.stderr
+
+    target = start_cluster(replicas=0)
+    run(target, "restore", folder)
+    target.check_night()
+
+
+def test_workers_find_the_replicas_by_themselves(cluster, folder):
+    cluster.load_night(ACCOUNTS)
+    rows_came_from_the_primary = threading.Event()
+    with Relay(cluster.address(), INTO_THE_FIRST_PART, rows_came_from_the_primary.set) as primary:
+        run(cluster, "dump", folder, "-d", f"port={primary.port}")
+        assert not rows_came_from_the_primary.is_set()
+        run(cluster, "dump", folder / "again", "-d", f"port={primary.port}", "--no-discover")
+        assert rows_came_from_the_primary.is_set()
+    assert manifest(folder)["parts"] == manifest(folder / "again")["parts"]

@@ -1,0 +1,51 @@
+"""A small night through the real driver, which checks every answer."""
+
+import json
+import subprocess
+
+import pytest
+from driver.processes import ROOT
+
+ACCOUNTS = 20_000
+
+
+@pytest.fixture
+def night(build, tmp_path):
+    """Runs the driver against a cluster, and returns its exit status and its figures."""
+    def run(cluster, *options):
+        figures = tmp_path / "figures.json"
+        replicas = [f"--replica={node}" for node in cluster.cluster().replicas]
+        status = subprocess.run(
+            [ROOT / "bench" / "run_night.py", f"--build={build}", "--size=small", "--seconds=3",
+             f"--accounts={ACCOUNTS}", f"--json={figures}", f"--primary={cluster.address()}",
+             *replicas, *options], env=cluster.environment(), timeout=900).returncode
+        assert figures.exists(), "the night could not run"
+        return status, json.loads(figures.read_text())["runs"][-1]
+    return run
+
+
+@pytest.mark.sanitize
+def test_every_answer_of_a_night_is_right(start_cluster, night):
+    status, figures = night(start_cluster(replicas=3), "--rate=max", "--hold-snapshot=replica")
+    assert status == 0
+    assert len(figures["answers"]) == 7
+    assert figures["writes"]["payments"] > 0 and figures["writes"]["failed"] == 0
+    assert figures["reports"]["per_second"] > 0 and figures["reports"]["cancelled"] == 0
+    assert figures["dump"]["passes"] >= 1 and figures["dump"]["cancelled"] == []
+    assert figures["lag"]["samples"] > 0 and figures["logged_bytes_each"] > 0
+
+
+@pytest.mark.parametrize("form, skew", [("interactive", "house"), ("pipelined", "uniform")])
+def test_the_other_forms_and_skews_keep_the_books(cluster, night, form, skew):
+    status, figures = night(cluster, "--rate=max", "--only=writes", f"--form={form}",
+                            f"--skew={skew}", "--hold-snapshot=primary")
+    assert status == 0 and figures["writes"]["failed"] == 0
+
+
+def test_the_driver_fails_when_a_cent_is_missing(standalone, night):
+    standalone.load_night(ACCOUNTS)
+    standalone.psql("UPDATE accounts SET balance = balance - 0.01 WHERE id = 77")
+    status, figures = night(standalone, "--seconds=1")
+    assert status == 1
+    assert [answer["claim"][:9] for answer in figures["answers"] if answer["problems"]] == [
+        "check.sql", "check.sql"]
