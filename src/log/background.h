@@ -31,8 +31,8 @@ class Doorbell {
   std::condition_variable changed_;
 };
 
-// Stops the process if `work` throws. After a failed write or sync nobody knows what the disk holds,
-// and a retry can succeed without the data, so the only safe way on is recovery.
+// Stops the process if `work` throws. After a failed write or sync nobody knows what the disk
+// holds, and a retry can succeed without the data, so the only safe way on is recovery.
 void stop_node_on_failure(const std::function<void()>& work);
 
 // Runs `work` under stop_node_on_failure(). The name has at most 15 characters.

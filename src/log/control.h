@@ -1,5 +1,5 @@
-// What the log remembers beside its records, in one small file. Thread-safe. Every change is durable
-// before it can be seen, and readers never wait for the disk.
+// What the log remembers beside its records, in one small file. Thread-safe. Every change is
+// durable before it can be seen, and readers never wait for the disk.
 #pragma once
 
 #include <cstdint>

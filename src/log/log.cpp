@@ -353,8 +353,8 @@ void Log::keep_house() {
     const Lsn end = durable();
     const Lsn was_oldest = segments_.segment_start(oldest());
     // The byte before the start of recovery stays, so a lost segment never looks like an empty one.
-    const Lsn wanted{std::min(raw(recovery_start_.load()) - 1,
-                              raw(end) - std::min(raw(end), keep_bytes_ + 1))};
+    const Lsn wanted{
+        std::min(raw(recovery_start_.load()) - 1, raw(end) - std::min(raw(end), keep_bytes_ + 1))};
     const Lsn now_oldest = holds_.raise_oldest(segments_.segment_start(wanted));
     if (segments_.segment_start(now_oldest) > was_oldest || Clock::now() >= next_note) {
       note_saved_in_control();

@@ -37,7 +37,7 @@ struct LogOptions {
   std::filesystem::path dir;
   std::size_t buffer_bytes = 16 << 20;
   std::size_t segment_bytes = 16 << 20;  // For a new log. An existing one keeps its own.
-  std::uint64_t keep_bytes = 0;  // The newest log that is always kept, for absent replicas.
+  std::uint64_t keep_bytes = 0;          // The newest log that is always kept, for absent replicas.
   Disk* disk = &system_disk();
 };
 
@@ -105,8 +105,9 @@ class Log {
   // the calling thread, where it needs a Hold.
   std::size_t read_bytes(Lsn from, Lsn limit, std::size_t max_bytes, std::string& out);
 
-  // `listener` runs when a flush starts, and when durable() or saved() moves. It runs on any thread,
-  // and must only wake something. Setting another, or nullptr, waits until it is not running.
+  // `listener` runs when a flush starts, and when durable() or saved() moves. It runs on any
+  // thread, and must only wake something. Setting another, or nullptr, waits until it is not
+  // running.
   void set_listener(std::function<void()> listener);
 
   // ---- Keeping ----

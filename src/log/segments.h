@@ -55,7 +55,7 @@ class Segments {
   const std::uint64_t bytes_;
 
   mutable std::mutex mutex_;
-  std::set<Lsn> present_;  // Guarded by mutex_.
+  std::set<Lsn> present_;         // Guarded by mutex_.
   std::set<Lsn> unsynced_names_;  // Guarded by mutex_. Present, but perhaps not after a power cut.
 
   std::unique_ptr<File> writing_;

@@ -17,6 +17,9 @@ using namespace std::chrono_literals;
 constexpr std::size_t kGroupFrames = 16;
 constexpr std::size_t kStepsInTurn = 8;
 
+// After this many tries at copying a busy page, its writers are held off for one copy.
+constexpr int kPoliteTries = 64;
+
 // How often the pace is checked, while the log grows and at the slowest.
 constexpr Duration kBusyPoll = 5ms;
 constexpr Duration kIdlePoll = 500ms;
@@ -125,15 +128,30 @@ void Checkpointer::wait_for_progress(const StepStart& start, double fraction) {
 bool Checkpointer::write_group(std::size_t group, WriteBatch& batch, const GiveUp& give_up) {
   const std::size_t end = std::min((group + 1) * kGroupFrames, frames_.used());
   for (std::size_t index = group * kGroupFrames; index < end; ++index) {
-    for (runtime::Backoff backoff;
-         batch.add(frames_[index], kAnyPosition) == WriteBatch::Outcome::kBusy; backoff.pause()) {
-      // The latch's holder may need a frame, so never wait for it with frames claimed.
-      if (!write_when_saved(batch, give_up) || give_up()) {
-        return false;
-      }
+    if (!add_when_possible(frames_[index], batch, give_up)) {
+      return false;
     }
   }
   return write_when_saved(batch, give_up);
+}
+
+bool Checkpointer::add_when_possible(Frame& frame, WriteBatch& batch, const GiveUp& give_up) {
+  const auto try_add = [&] { return batch.add(frame, kAnyPosition) != WriteBatch::Outcome::kBusy; };
+  for (int tries = 0; tries < kPoliteTries; ++tries, relax_cpu()) {
+    if (try_add()) {
+      return true;
+    }
+  }
+  // The latch's holder may need a frame, so never wait for it with frames claimed.
+  if (!write_when_saved(batch, give_up)) {
+    return false;
+  }
+  bool added = false;
+  for (runtime::Backoff backoff; !(added = try_add()) && !give_up(); backoff.pause()) {
+    frame.held_still.store(!frame.claimed.load());
+  }
+  frame.held_still.store(false);
+  return added;
 }
 
 bool Checkpointer::write_when_saved(WriteBatch& batch, const GiveUp& give_up) {

@@ -51,6 +51,7 @@ class Checkpointer {
   bool write_stripe(std::size_t stripe, WriteBatch& batch, const GiveUp& give_up);
   void wait_for_progress(const StepStart& start, double fraction);
   bool write_group(std::size_t group, WriteBatch& batch, const GiveUp& give_up);
+  bool add_when_possible(Frame& frame, WriteBatch& batch, const GiveUp& give_up);
   bool write_when_saved(WriteBatch& batch, const GiveUp& give_up);
   bool wait_saved(Lsn position, const GiveUp& give_up);
   bool commit(const Checkpoint& checkpoint);

@@ -70,7 +70,8 @@ void Evictor::evict_in_foreground() {
     return;
   }
   constexpr auto kPatience = std::chrono::milliseconds(10);
-  if (!log_.wait_saved(log_.appended(), after(kPatience), runtime::Interruptible::kNo) &&
+  if (!spilled_.load() &&
+      !log_.wait_saved(log_.appended(), after(kPatience), runtime::Interruptible::kNo) &&
       may_spill_.load()) {
     spilled_.store(true);
   }

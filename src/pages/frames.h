@@ -23,7 +23,8 @@ struct alignas(kCacheLineBytes) Frame {
   static bool is_latched(std::uint64_t version) { return (version & 1) != 0; }
 
   bool try_latch(std::uint64_t seen) {
-    if (is_latched(seen) || !version.compare_exchange_strong(seen, seen + 1)) {
+    if (is_latched(seen) || held_still.load(std::memory_order_relaxed) ||
+        !version.compare_exchange_strong(seen, seen + 1)) {
       return false;
     }
     log::optimistic_fence(std::memory_order_release);
@@ -53,6 +54,8 @@ struct alignas(kCacheLineBytes) Frame {
   std::atomic<bool> referenced = false;  // Since the clock last passed.
   std::atomic<bool> dirty = false;       // Changed since the last copy for the store was begun.
   std::atomic<bool> claimed = false;
+  std::atomic<bool> held_still =
+      false;  // No new latches: a checkpoint cannot get a copy otherwise.
 };
 
 class Frames {

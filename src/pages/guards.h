@@ -46,7 +46,7 @@ class ReadGuard {
   PageId id() const { return page_; }
   bool valid() const { return frame_->is_unchanged_since(version_); }
 
-  // Latches the page if it is unchanged. Never waits.
+  // Latches the page if it is unchanged. Never waits, and may fail for no reason.
   std::optional<WriteGuard> try_upgrade() const {
     return frame_->try_latch(version_) ? std::optional(WriteGuard(*frame_)) : std::nullopt;
   }

@@ -1,5 +1,5 @@
-// A bounded queue of pages to load, and the threads that load them. Thread-safe. A thread is started
-// only when the others are all busy, so a node whose data fits in memory has none.
+// A bounded queue of pages to load, and the threads that load them. Thread-safe. A thread is
+// started only when the others are all busy, so a node whose data fits in memory has none.
 #pragma once
 
 #include <condition_variable>

@@ -8,28 +8,15 @@
 namespace baton::pages {
 namespace {
 
-// Copies without the latch if the page holds still, so that its users never wait for this thread.
-bool copy_page(Frame& frame, char* copy) {
-  constexpr int kOptimisticTries = 3;
-  for (int tries = 0; tries < kOptimisticTries; ++tries) {
-    const std::uint64_t version = frame.version.load();
-    if (Frame::is_latched(version)) {
-      return false;
-    }
-    {
-      const log::RacyReads racy;
-      std::memcpy(copy, frame.data, kPageBytes);
-    }
-    if (frame.is_unchanged_since(version)) {
-      return true;
-    }
-  }
-  if (!frame.try_latch(frame.version.load())) {
+// Takes no latch, so the page's users never wait for this thread.
+bool try_copy(const Frame& frame, char* copy) {
+  const std::uint64_t version = frame.version.load();
+  if (Frame::is_latched(version)) {
     return false;
   }
+  const log::RacyReads racy;
   std::memcpy(copy, frame.data, kPageBytes);
-  frame.unlatch();
-  return true;
+  return frame.is_unchanged_since(version);
 }
 
 Lsn peek_lsn(const Frame& frame) {
@@ -79,7 +66,7 @@ WriteBatch::Outcome WriteBatch::copy_claimed(Frame& frame, Lsn limit, char* copy
   }
   // Cleared first, so that a change which the copy misses sets it again.
   frame.dirty.store(false);
-  const bool copied = copy_page(frame, copy);
+  const bool copied = try_copy(frame, copy);
   if (!copied || page_lsn(copy) > limit) {
     frame.dirty.store(true);
     return copied ? Outcome::kTooNew : Outcome::kBusy;

@@ -1,0 +1,101 @@
+#include <latch>
+
+#include "pages/counters.h"
+
+namespace baton::pages {
+namespace {
+
+using namespace test;
+
+class PowerCut : public testing::TestWithParam<int> {};
+
+TEST_P(PowerCut, RecoveryRebuildsEveryPageFromAPrefixOfTheLog) {
+  std::mt19937_64 random(GetParam());
+  std::array workloads{Workload(random()), Workload(random())};
+  auto disk = std::make_unique<SimDisk>();
+  std::array<Lsn, workloads.size()> acknowledged{};
+  for (int round = 0; round < 8 && !HasFailure(); ++round) {
+    StorageOptions options = tiny_storage(*disk);
+    options.checkpoint_log_bytes = 4096 << random() % 4;
+    options.memory_bytes = random() % 2 == 0 ? 0 : 8 << 20;
+    disk->plan_power_cut(static_cast<int>(random() % (round % 3 == 0 ? 30 : 900)), random());
+    {
+      Counters counters(options);
+      log::Log& log = counters.storage.log();
+      ASSERT_GE(log.appended(), std::ranges::max(acknowledged));
+      const Checkpoint checkpoint = counters.storage.last_checkpoint();
+      EXPECT_EQ(checkpoint.state,
+                checkpoint.redo == log::kLogStart ? "" : std::to_string(raw(checkpoint.redo)));
+      // No page may be ahead of what the log knows to be saved.
+      expect_counts(counters, workloads, log.saved());
+      std::ranges::for_each(workloads, [&](Workload& each) { each.forget_after(log.appended()); });
+      counters.lead();
+      expect_counts(counters, workloads, log.appended());
+
+      std::vector<std::jthread> threads;
+      threads.reserve(workloads.size());
+      for (std::size_t each = 0; each < workloads.size(); ++each) {
+        threads.emplace_back([&, each] {
+          while (!disk->power_was_cut()) {
+            workloads[each].add(counters);
+            const Lsn position = workloads[each].add(counters);
+            log.wait_saved(position, kNever, kUninterrupted);
+            acknowledged[each] = disk->power_was_cut() ? acknowledged[each] : position;
+          }
+        });
+      }
+    }
+    disk = disk->take_power_cut();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PowerCut, testing::Range(0, 12));
+
+TEST(Checkpoint, WaitsForAPageThatIsLatchedButNotYetChanged) {
+  SimDisk disk;
+  Counters counters(tiny_storage(disk));
+  counters.lead();
+  std::latch logged(1);
+  std::latch resume(1);
+  const ScheduleHook hook("counters.logged", [&] {
+    logged.count_down();
+    resume.wait();
+  });
+  const std::jthread writer([&] { counters.add(PageId{1}, PageId{2}); });
+  logged.wait();
+  EXPECT_FALSE(counters.storage.checkpoint_now(after(std::chrono::milliseconds(50))));
+  resume.count_down();
+  EXPECT_TRUE(counters.storage.checkpoint_now(kNever));
+
+  const auto after_cut = disk.after_power_cut(1);
+  Counters reopened(tiny_storage(*after_cut));
+  EXPECT_EQ(reopened.storage.last_checkpoint().redo, reopened.storage.log().appended());
+  EXPECT_EQ(reopened.count(PageId{1}), 1U);
+}
+
+TEST(Checkpoint, KeepsUpWithPagesThatNeverStopChangingAndReusesTheirSpace) {
+  SimDisk disk;
+  StorageOptions options = tiny_storage(disk);
+  options.checkpoint_log_bytes = 16 << 10;
+  Counters counters(options);
+  counters.lead();
+  const Lsn far = log::kLogStart + 60 * options.checkpoint_log_bytes;
+  while (counters.storage.last_checkpoint().redo < far) {
+    counters.add(PageId{1}, PageId{2});
+  }
+  EXPECT_TRUE(eventually([&] { return counters.storage.log().oldest() > log::kLogStart; }));
+  EXPECT_LE(disk.bytes_in("/node/pages"), 32 * kPageBytes);
+}
+
+TEST(Checkpoint, ComesToAnIdleNodeToo) {
+  SimDisk disk;
+  StorageOptions options = tiny_storage(disk);
+  options.checkpoint_time = std::chrono::milliseconds(40);
+  Counters counters(options);
+  counters.lead();
+  const Lsn end = counters.add(PageId{1}, PageId{2});
+  EXPECT_TRUE(eventually([&] { return counters.storage.last_checkpoint().redo == end; }));
+}
+
+}  // namespace
+}  // namespace baton::pages

@@ -1,0 +1,215 @@
+#include "log/file_format.h"
+#include "pages/counters.h"
+#include "pages/folder_copy.h"
+#include "support/temp_dir.h"
+
+namespace baton::pages {
+namespace {
+
+using namespace test;
+
+TEST(Folder, WorksOnARealDiskAndHasOneOwner) {
+  const TempDir dir;
+  const StorageOptions options{.dir = dir.path() / "new" / "node", .memory_bytes = 0};
+  std::array workloads{Workload(1)};
+  Lsn end{};
+  EXPECT_EQ(inspect_folder(options), FolderState::kEmpty);
+  {
+    Counters counters(options);
+    counters.lead();
+    for (int count = 0; count < 400; ++count) {
+      end = workloads[0].add(counters);
+      ASSERT_TRUE(count != 200 || counters.storage.checkpoint_now(kNever));
+    }
+    counters.storage.log().flush();
+    EXPECT_THAT([&] { Storage{options}; }, throws_state(sqlstate::kObjectInUse));
+    EXPECT_THAT([&] { FolderSink{options}; }, throws_state(sqlstate::kObjectInUse));
+  }
+  EXPECT_EQ(inspect_folder(options), FolderState::kWhole);
+  Counters counters(options);
+  expect_counts(counters, workloads, end);
+}
+
+// Pages 1 and 2, checkpointed, in that order after the file's header.
+class StoredPages : public testing::Test {
+ protected:
+  StoredPages() {
+    Counters counters(tiny_storage(disk));
+    counters.lead();
+    counters.add(PageId{1}, PageId{2});
+    EXPECT_TRUE(counters.storage.checkpoint_now(kNever));
+  }
+  void open() { const Storage storage(tiny_storage(disk)); }
+
+  SimDisk disk;
+  const std::string slice = "/node/pages/" + log::numbered_name(0);
+};
+
+TEST_F(StoredPages, ADamagedPageIsAnErrorEachTimeAndHarmsNoOther) {
+  disk.tamper(slice, [](std::string& bytes) { bytes[log::kBlockBytes + 100] ^= 1; });
+  Counters counters(tiny_storage(disk));
+  counters.storage.pool().prefetch(PageId{1});
+  for (int tries = 0; tries < 100; ++tries) {
+    ASSERT_THAT([&] { counters.count(PageId{1}); }, throws_state(sqlstate::kDataCorrupted));
+  }
+  EXPECT_EQ(counters.count(PageId{2}), 1U);
+}
+
+TEST_F(StoredPages, AWriteThatTheDiskLostIsAnErrorAndNotAnOldPage) {
+  Counters counters(tiny_storage(disk));
+  counters.lead();
+  std::string before;
+  disk.tamper(slice, [&](const std::string& bytes) { before = bytes; });
+  counters.add(PageId{1}, PageId{2});
+  ASSERT_TRUE(counters.storage.checkpoint_now(kNever));
+  disk.tamper(slice, [&](std::string& bytes) { bytes = before; });
+  for (std::uint64_t page = 100; counters.storage.pool().read_if_cached(PageId{1}); ++page) {
+    for (std::uint64_t each = 0; each < 200; ++each) {
+      counters.count(PageId{200 * page + each});
+    }
+  }
+  EXPECT_THAT([&] { counters.count(PageId{1}); }, throws_state(sqlstate::kDataCorrupted));
+}
+
+TEST_F(StoredPages, ADamagedMapIsRefused) {
+  disk.tamper(slice, [](std::string& bytes) { bytes.resize(2 * log::kBlockBytes); });
+  EXPECT_THAT([&] { open(); }, throws_state(sqlstate::kDataCorrupted));
+}
+
+TEST_F(StoredPages, ADamagedCheckpointIsRefused) {
+  disk.tamper("/node/checkpoint", [](std::string& bytes) { bytes[24] ^= 1; });
+  EXPECT_THAT([&] { open(); }, throws_state(sqlstate::kDataCorrupted));
+}
+
+TEST_F(StoredPages, AMissingSliceIsRefused) {
+  disk.remove(slice);
+  EXPECT_THAT([&] { open(); }, throws_state(sqlstate::kIoError));
+}
+
+TEST_F(StoredPages, AMissingLogIsRefused) {
+  disk.remove("/node/log");
+  EXPECT_THAT([&] { open(); }, throws_state(sqlstate::kDataCorrupted));
+}
+
+TEST_F(StoredPages, ANewerFormatIsRefusedUntouched) {
+  for (const std::string& file : {slice, std::string("/node/checkpoint")}) {
+    disk.tamper(file, [](std::string& bytes) { ++bytes[8]; });
+    disk.plan_power_cut(0, 0);
+    EXPECT_THAT([&] { open(); }, throws_state(sqlstate::kFeatureNotSupported));
+    EXPECT_FALSE(disk.power_was_cut()) << "something was written";
+    disk.tamper(file, [](std::string& bytes) { --bytes[8]; });
+  }
+  EXPECT_NO_THROW(open());
+}
+
+// A node with two epochs, whose first log is gone.
+class Copy : public testing::Test {
+ protected:
+  Copy() {
+    options.checkpoint_log_bytes = 32 << 10;
+    for (int epoch = 0; epoch < 2; ++epoch) {
+      source.emplace(options);
+      source->lead();
+      for (int count = 0; count < 400; ++count) {
+        workloads[0].add(*source);
+      }
+      EXPECT_TRUE(source->storage.checkpoint_now(kNever));
+    }
+    EXPECT_TRUE(eventually([&] { return source->storage.log().oldest() > log::kLogStart; }));
+  }
+
+  void copy_to(SimDisk& target) {
+    FolderSource from(source->storage);
+    FolderSink to(tiny_storage(target));
+    bool whole = false;
+    for (std::string chunk; from.next(chunk);) {
+      EXPECT_FALSE(whole);
+      EXPECT_LE(chunk.size(), kMaxCopyChunkBytes);
+      whole = to.accept(chunk);
+    }
+    EXPECT_TRUE(whole);
+  }
+
+  SimDisk disk;
+  StorageOptions options = tiny_storage(disk);
+  std::array<Workload, 1> workloads{Workload(1)};
+  std::optional<Counters> source;
+};
+
+TEST_F(Copy, OfANodeUnderLoadRecoversAndFollows) {
+  // Between finding a page and reading it, the page moves and its blocks are used again.
+  std::atomic<int> reads = 0;
+  const auto copier = std::this_thread::get_id();
+  SimDisk target;
+  {
+    const ScheduleHook hook("pages.read.located", [&] {
+      if (std::this_thread::get_id() == copier && ++reads % 25 == 0) {
+        std::jthread([&] {
+          for (int count = 0; count < 400; ++count) {
+            workloads[0].add(*source);
+            EXPECT_TRUE(count % 100 != 0 || source->storage.checkpoint_now(kNever));
+          }
+        }).join();
+      }
+    });
+    copy_to(target);
+  }
+  EXPECT_GE(reads, 100);
+
+  Counters copy(tiny_storage(target));
+  log::Log& log = copy.storage.log();
+  expect_counts(copy, workloads, log.appended());
+  EXPECT_EQ(log.history().epochs, source->storage.log().history().epochs);
+}
+
+TEST_F(Copy, CutShortNeverOpens) {
+  int partial = 0;
+  int whole = 0;
+  for (int changes = 0; whole == 0; changes += 2) {
+    SimDisk target;
+    target.plan_power_cut(changes, changes);
+    copy_to(target);
+    const auto after_cut = target.take_power_cut();
+    const StorageOptions reopened = tiny_storage(*after_cut);
+    if (inspect_folder(reopened) == FolderState::kPartialCopy) {
+      ++partial;
+      EXPECT_THAT([&] { Storage{reopened}; },
+                  throws_state(sqlstate::kObjectNotInPrerequisiteState));
+    } else if (inspect_folder(reopened) == FolderState::kWhole) {
+      ++whole;
+      Counters copy(reopened);
+      expect_counts(copy, workloads, source->storage.log().appended());
+    }
+  }
+  EXPECT_GT(partial, 10);
+}
+
+TEST_F(Copy, ReplacesAnOldFolder) {
+  SimDisk target;
+  {
+    Counters old(tiny_storage(target));
+    old.lead();
+    old.add(PageId{1}, PageId{2});
+    ASSERT_TRUE(old.storage.checkpoint_now(kNever));
+  }
+  copy_to(target);
+  Counters copy(tiny_storage(target));
+  EXPECT_EQ(copy.count(PageId{1}), 0U);
+  expect_counts(copy, workloads, source->storage.log().appended());
+}
+
+TEST_F(Copy, RefusesADamagedOrSkippedChunk) {
+  SimDisk target;
+  FolderSource from(source->storage);
+  FolderSink to(tiny_storage(target));
+  std::string first;
+  std::string second;
+  ASSERT_TRUE(from.next(first) && from.next(second));
+  for (const std::string& bad : {second, first.substr(1), std::string()}) {
+    EXPECT_THAT([&] { to.accept(bad); }, throws_state(sqlstate::kDataCorrupted));
+  }
+  EXPECT_FALSE(to.accept(first));
+}
+
+}  // namespace
+}  // namespace baton::pages
