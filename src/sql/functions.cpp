@@ -1,9 +1,13 @@
 #include "sql/functions.h"
 
+#include "sql/session/functions.h"
+
 namespace baton::sql {
 namespace {
 
 struct AllFunctions {
+  AllFunctions() { add_session_functions(registry); }
+
   types::Registry registry;
 };
 

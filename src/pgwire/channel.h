@@ -1,0 +1,75 @@
+// A client's socket, with buffers that turn its bytes into messages. Its waits are interruptible,
+// and an interrupt leaves both streams whole. A broken connection throws runtime::NetworkError.
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "pgwire/message.h"
+#include "runtime/socket.h"
+
+namespace baton::pgwire {
+
+struct Message {
+  char type;
+  MessageReader body;  // Valid until the next read.
+};
+
+class Channel {
+ public:
+  explicit Channel(runtime::Socket socket) : socket_(std::move(socket)) {}
+
+  runtime::Socket& socket() { return socket_; }
+
+  // A length beyond `max_bytes` throws an error that ends the session.
+  Message read(std::size_t max_bytes);
+  // The first messages on a connection have no type.
+  MessageReader read_untyped(std::size_t max_bytes);
+  bool has_input() const { return begin_ != end_; }
+  // Gives back what large messages made the buffers grow by, and waits for input.
+  void await_input();
+
+  MessageWriter write(char type) { return {out_, type}; }
+  void write_raw(std::string_view bytes) { out_.append(bytes); }
+
+  // `gate` runs before any bytes leave, and holds them back by waiting or throwing.
+  void set_gate(std::function<void()> gate) { gate_ = std::move(gate); }
+  void flush();
+  void flush_if_full() {
+    if (out_.size() >= kFullBytes) [[unlikely]] {
+      flush();
+    }
+  }
+
+  // For a connection's end: drops whatever the gate will not let out, and removes the gate.
+  void settle_output();
+  // Sends the rest, if the client takes it soon.
+  void flush_last();
+
+ private:
+  static constexpr std::size_t kSmallBytes = 4 << 10;
+  static constexpr std::size_t kIdleBytes = 16 << 10;
+  static constexpr std::size_t kFullBytes = 64 << 10;
+
+  std::string_view take(std::size_t header_bytes, std::size_t max_bytes);
+  void receive(std::size_t wanted);
+  void resize_input(std::size_t capacity);
+  void pass_gate();
+
+  runtime::Socket socket_;
+  std::function<void()> gate_;
+
+  std::unique_ptr<char[]> in_;
+  std::size_t capacity_ = 0;
+  std::size_t begin_ = 0;  // [begin_, end_) is unread.
+  std::size_t end_ = 0;
+
+  std::string out_;
+  std::size_t sent_ = 0;
+  std::size_t released_ = 0;  // How much of out_ has passed the gate.
+};
+
+}  // namespace baton::pgwire

@@ -1,0 +1,256 @@
+#include "pgwire/conversation.h"
+
+#include <spdlog/spdlog.h>
+
+#include <new>
+
+#include "base/ids.h"
+#include "runtime/task.h"
+
+namespace baton::pgwire {
+namespace {
+
+// The messages that are answered with ReadyForQuery.
+bool ends_exchange(char type) { return type == 'Q' || type == 'S' || type == 'F'; }
+
+void read_formats(MessageReader& body, std::vector<sql::Format>& formats) {
+  formats.resize(body.int16());
+  for (sql::Format& format : formats) {
+    format = static_cast<sql::Format>(body.int16());
+    if (format != sql::Format::kText && format != sql::Format::kBinary) {
+      throw SqlError(sqlstate::kInvalidParameterValue, "unsupported format code: {}", raw(format));
+    }
+  }
+}
+
+// Names are repeated in error messages, which clients decode.
+std::string_view read_name(MessageReader& body) {
+  const std::string_view name = body.string();
+  if (!name.empty()) {
+    types::check_utf8(name);
+  }
+  return name;
+}
+
+struct Target {
+  bool is_statement;
+  std::string_view name;
+};
+
+Target read_target(MessageReader body, std::string_view message_name) {
+  const char kind = body.byte();
+  const std::string_view name = read_name(body);
+  body.expect_end();
+  if (kind != 'S' && kind != 'P') {
+    throw SqlError(sqlstate::kProtocolViolation, "invalid {} message subtype {}", message_name,
+                   static_cast<int>(kind));
+  }
+  return {kind == 'S', name};
+}
+
+}  // namespace
+
+Conversation::Conversation(Channel& channel, sql::Engine& engine, const sql::Login& login,
+                           std::size_t max_message_bytes)
+    : channel_(channel),
+      max_message_bytes_(max_message_bytes),
+      client_(channel, max_message_bytes),
+      session_(engine, client_, login) {
+  channel_.set_gate([this] { session_.await_saved(); });
+}
+
+Conversation::~Conversation() { channel_.settle_output(); }
+
+// Between statements there is nothing for a cancel request to stop.
+template <typename Wait>
+void Conversation::ignoring_cancel(Wait wait) {
+  while (true) {
+    try {
+      return wait();
+    } catch (const SqlError& error) {
+      if (error.ends_session) {
+        throw;
+      }
+    }
+  }
+}
+
+void Conversation::run() {
+  become_ready();
+  while (true) {
+    std::optional<Message> message;
+    ignoring_cancel([&] { message = channel_.read(max_message_bytes_); });
+    if (message->type == 'X') {
+      return;
+    }
+    skipping_to_sync_ = skipping_to_sync_ && message->type != 'S';
+    if (!skipping_to_sync_) {
+      handle(*message);
+    }
+  }
+}
+
+void Conversation::handle(Message message) {
+  skipping_to_sync_ = !ends_exchange(message.type);
+  try {
+    dispatch(message.type, message.body);
+    skipping_to_sync_ = false;
+  } catch (const SqlError& error) {
+    if (error.ends_session) {
+      throw;
+    }
+    report(error);
+  } catch (const std::bad_alloc&) {
+    report(SqlError(sqlstate::kOutOfMemory, "out of memory"));
+  } catch (const runtime::NetworkError&) {
+    throw;
+  } catch (const std::exception& error) {
+    spdlog::error("a statement failed unexpectedly: {}", error.what());
+    report(SqlError(sqlstate::kInternalError, "internal error: {}", error.what()));
+  }
+  if (ends_exchange(message.type)) {
+    become_ready();
+  }
+}
+
+void Conversation::dispatch(char type, MessageReader body) {
+  switch (type) {
+    case 'Q': {
+      const std::string_view text = body.string();
+      body.expect_end();
+      return session_.run(text);
+    }
+    case 'P':
+      return parse(body);
+    case 'B':
+      return bind(body);
+    case 'D':
+      return describe(body);
+    case 'E':
+      return execute(body);
+    case 'C':
+      return close(body);
+    case 'S':
+      body.expect_end();
+      return session_.sync();
+    case 'H':
+      body.expect_end();
+      return channel_.flush();
+    case 'F':
+      throw unsupported("the function call message");
+    case 'd':  // The rest of a COPY that has failed.
+    case 'c':
+    case 'f':
+      return;
+    default:
+      throw SqlError(sqlstate::kProtocolViolation, "invalid frontend message type {}",
+                     static_cast<unsigned char>(type))
+          .fatal();
+  }
+}
+
+// The error goes out at once, since a Flush after it would be skipped.
+void Conversation::report(const SqlError& error) {
+  write_error(channel_, sql::Severity::kError, error, session_.query_text());
+  session_.fail();
+  if (skipping_to_sync_) {
+    ignoring_cancel([&] { channel_.flush(); });
+  }
+}
+
+void Conversation::become_ready() {
+  session_.report_settings([&](std::string_view name, std::string_view value) {
+    channel_.write('S').string(name).string(value).finish();
+  });
+  channel_.write('Z').byte(raw(session_.status())).finish();
+  session_.begin_idle();
+  ignoring_cancel([&] {
+    channel_.flush();
+    channel_.await_input();
+  });
+  session_.end_idle();
+}
+
+void Conversation::parse(MessageReader body) {
+  const std::string_view name = read_name(body);
+  const std::string_view text = body.string();
+  std::vector<types::TypeId> types(body.int16());
+  for (types::TypeId& type : types) {
+    type = static_cast<types::TypeId>(body.int32());
+  }
+  body.expect_end();
+  session_.prepare(name, text, types);
+  channel_.write('1').finish();
+  channel_.flush_if_full();
+}
+
+void Conversation::bind(MessageReader body) {
+  const std::string_view portal = read_name(body);
+  const std::string_view statement = read_name(body);
+  read_formats(body, formats_);
+  parameters_.resize(body.int16());
+  if (formats_.size() > 1 && formats_.size() != parameters_.size()) {
+    throw SqlError(sqlstate::kProtocolViolation,
+                   "bind message has {} parameter formats but {} parameters", formats_.size(),
+                   parameters_.size());
+  }
+  for (std::size_t position = 0; position < parameters_.size(); ++position) {
+    const std::int32_t length = body.int32();
+    parameters_[position] = {length == -1 ? std::nullopt : std::optional(body.bytes(length)),
+                             sql::format_at(formats_, position)};
+  }
+  read_formats(body, formats_);
+  body.expect_end();
+  session_.bind(portal, statement, parameters_, formats_);
+  channel_.write('2').finish();
+  channel_.flush_if_full();
+}
+
+void Conversation::describe(MessageReader body) {
+  const Target target = read_target(body, "DESCRIBE");
+  sql::ColumnsPtr columns;
+  std::span<const sql::Format> formats;
+  if (target.is_statement) {
+    const sql::Description statement = session_.describe_statement(target.name);
+    MessageWriter message = channel_.write('t');
+    message.int16(statement.parameters.size());
+    for (const types::Type type : statement.parameters) {
+      message.int32(raw(type.id));
+    }
+    message.finish();
+    columns = statement.columns;
+  } else {
+    const sql::Portal& portal = session_.describe_portal(target.name);
+    columns = portal.columns;
+    formats = portal.formats;
+  }
+  if (columns) {
+    client_.describe_rows(*columns, formats);
+  } else {
+    channel_.write('n').finish();
+  }
+  channel_.flush_if_full();
+}
+
+void Conversation::execute(MessageReader body) {
+  const std::string_view portal = read_name(body);
+  const std::int32_t max_rows = body.int32();
+  body.expect_end();
+  if (!session_.execute(portal, std::max(max_rows, 0))) {
+    channel_.write('s').finish();
+  }
+  channel_.flush_if_full();
+}
+
+void Conversation::close(MessageReader body) {
+  const Target target = read_target(body, "CLOSE");
+  if (target.is_statement) {
+    session_.close_statement(target.name);
+  } else {
+    session_.close_portal(target.name);
+  }
+  channel_.write('3').finish();
+  channel_.flush_if_full();
+}
+
+}  // namespace baton::pgwire

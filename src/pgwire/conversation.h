@@ -1,0 +1,48 @@
+// Reads an authenticated client's messages, and drives its session with them.
+#pragma once
+
+#include <cstddef>
+#include <vector>
+
+#include "pgwire/channel.h"
+#include "pgwire/wire_client.h"
+#include "sql/session/session.h"
+
+namespace baton::pgwire {
+
+class Conversation {
+ public:
+  Conversation(Channel& channel, sql::Engine& engine, const sql::Login& login,
+               std::size_t max_message_bytes);
+  // Rolls back, and leaves in the channel only what may be shown.
+  ~Conversation();
+
+  // Returns when the client says goodbye. Throws an error that ends the session.
+  void run();
+
+ private:
+  void handle(Message message);
+  void dispatch(char type, MessageReader body);
+  void report(const SqlError& error);
+  void become_ready();
+  template <typename Wait>
+  void ignoring_cancel(Wait wait);
+
+  void parse(MessageReader body);
+  void bind(MessageReader body);
+  void describe(MessageReader body);
+  void execute(MessageReader body);
+  void close(MessageReader body);
+
+  Channel& channel_;
+  std::size_t max_message_bytes_;
+  WireClient client_;
+  sql::Session session_;
+  bool skipping_to_sync_ = false;
+
+  // Kept between messages to save allocating them.
+  std::vector<sql::Format> formats_;
+  std::vector<sql::Parameter> parameters_;
+};
+
+}  // namespace baton::pgwire

@@ -1,0 +1,251 @@
+#include "pgwire/server.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_map.h>
+#include <spdlog/spdlog.h>
+
+#include <limits>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "base/check.h"
+#include "pgwire/conversation.h"
+#include "pgwire/startup.h"
+#include "runtime/scheduler.h"
+#include "runtime/sync.h"
+
+namespace baton::pgwire {
+namespace {
+
+// How long work goes on for a client that has closed its side. It may still be reading.
+constexpr Duration kHangUpGrace = std::chrono::seconds(1);
+
+// Connections beyond the limit are let in far enough to be told so, or to cancel a statement.
+constexpr std::size_t kSpareConnections = 1000;
+
+SqlError authentication_timed_out() {
+  return SqlError(sqlstate::kQueryCanceled, "canceling authentication due to timeout").fatal();
+}
+
+SqlError client_lost() {
+  return SqlError(sqlstate::kConnectionFailure, "connection to client lost").fatal();
+}
+
+SqlError shutting_down(const std::string& reason) {
+  return sql::terminated_by_administrator().with_detail(reason);
+}
+
+}  // namespace
+
+class Server::Service {
+ public:
+  explicit Service(const ServerOptions& options)
+      : options_(options),
+        verifier_(Verifier::parse(options.password_verifier)),
+        listener_(options.address),
+        scheduler_(options.workers),
+        acceptor_([this] { accept_clients(); }) {}
+
+  ~Service() {
+    listener_.shutdown();
+    acceptor_.join();
+    detach();
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [pid, connection] : connections_) {
+      connection.task->interrupt(shutting_down(*refusal_));
+    }
+  }
+
+  std::uint16_t port() const { return listener_.port(); }
+
+  std::size_t connection_count() {
+    const std::scoped_lock lock(mutex_);
+    return sessions_;
+  }
+
+  void attach(txn::Store& store) {
+    const std::scoped_lock lock(mutex_);
+    if (!engine_) {
+      engine_.emplace(store,
+                      sql::EngineOptions{options_.user, options_.database, options_.workspace});
+    }
+    CHECK(&engine_->store == &store, "another store is still attached");
+    refusal_.reset();
+  }
+
+  void refuse(const std::string& reason) {
+    const std::scoped_lock lock(mutex_);
+    end_sessions(reason);
+  }
+
+  void detach() {
+    std::unique_lock lock(mutex_);
+    end_sessions(refusal_.value_or("the database system is shutting down"));
+    while (sessions_ != 0) {
+      no_sessions_.wait_until(lock, kNever);
+    }
+    engine_.reset();
+  }
+
+ private:
+  struct Connection {
+    std::shared_ptr<runtime::Task> task;
+    std::int32_t secret = 0;
+    bool has_session = false;
+  };
+
+  void end_sessions(const std::string& reason) {
+    refusal_ = reason;
+    for (const auto& [pid, connection] : connections_) {
+      if (connection.has_session) {
+        connection.task->interrupt(shutting_down(reason));
+      }
+    }
+  }
+
+  void accept_clients() {
+    while (std::optional<runtime::Socket> socket = listener_.accept(kNever)) {
+      const auto secret = load<std::int32_t>(random_bytes(sizeof(std::int32_t)).data());
+      const std::scoped_lock lock(mutex_);
+      if (connections_.size() >= options_.max_connections + kSpareConnections) {
+        continue;
+      }
+      do {
+        last_pid_ = last_pid_ % std::numeric_limits<std::int32_t>::max() + 1;
+      } while (connections_.contains(last_pid_));
+      const CancelKey key{last_pid_, secret};
+      try {
+        auto body = [this, key, client = std::move(*socket)]() mutable {
+          serve(std::move(client), key);
+        };
+        connections_.emplace(key.pid, Connection{scheduler_.spawn(std::move(body)), secret});
+      } catch (const std::system_error& error) {
+        spdlog::warn("dropped a new connection: {}", error.what());
+      }
+    }
+  }
+
+  void serve(runtime::Socket socket, CancelKey key) {
+    Channel channel(std::move(socket));
+    runtime::Timeout hang_up_timeout(client_lost);
+    try {
+      channel.socket().on_hang_up([&, &task = runtime::Task::current()] {
+        hang_up_timeout.start(kHangUpGrace);
+        task.unpark();
+      });
+      converse_or_explain(channel, key);
+    } catch (const runtime::NetworkError& error) {
+      spdlog::debug("connection {} ended: {}", key.pid, error.what());
+    } catch (const std::exception& error) {
+      spdlog::error("connection {} failed unexpectedly: {}", key.pid, error.what());
+    }
+    const std::scoped_lock lock(mutex_);
+    connections_.erase(key.pid);
+  }
+
+  void converse_or_explain(Channel& channel, CancelKey key) {
+    try {
+      if (const std::optional<StartupRequest> request = log_in(channel)) {
+        converse(channel, key, *request);
+      }
+    } catch (const SqlError& error) {
+      spdlog::debug("connection {} ended: {}", key.pid, error.message);
+      // Clients take any error in reply to a commit to mean that it failed.
+      if (error.state != sqlstate::kTransactionResolutionUnknown) {
+        write_error(channel, sql::Severity::kFatal, error);
+      }
+      channel.flush_last();
+    }
+  }
+
+  // Returns nothing if the client only came to cancel a statement.
+  std::optional<StartupRequest> log_in(Channel& channel) {
+    runtime::Timeout timeout(authentication_timed_out);
+    timeout.start(options_.authentication_timeout);
+    auto first = read_first_request(channel);
+    if (const auto* key = std::get_if<CancelKey>(&first)) {
+      cancel(*key);
+      return std::nullopt;
+    }
+    {
+      const std::scoped_lock lock(mutex_);
+      check_room();
+    }
+    auto& request = std::get<StartupRequest>(first);
+    if (!authenticate(channel, request.user == options_.user ? verifier_ : decoy_verifier_)) {
+      throw SqlError(sqlstate::kInvalidPassword, "password authentication failed for user \"{}\"",
+                     request.user);
+    }
+    if (request.database != options_.database) {
+      throw SqlError(sqlstate::kInvalidCatalogName, "database \"{}\" does not exist",
+                     request.database);
+    }
+    return std::move(request);
+  }
+
+  void converse(Channel& channel, CancelKey key, const StartupRequest& request) {
+    const sql::Login login{key.pid, channel.socket().peer(), request.settings};
+    {
+      const std::scoped_lock lock(mutex_);
+      check_room();
+      connections_.at(key.pid).has_session = true;
+      ++sessions_;
+    }
+    const absl::Cleanup leave = [&] {
+      const std::scoped_lock lock(mutex_);
+      if (--sessions_ == 0) {
+        no_sessions_.notify_all();
+      }
+    };
+    Conversation conversation(channel, *engine_, login, options_.max_message_bytes);
+    channel.write('K').int32(key.pid).int32(key.secret).finish();
+    conversation.run();
+  }
+
+  void check_room() const {
+    if (refusal_) {
+      throw SqlError(sqlstate::kCannotConnectNow, "{}", *refusal_);
+    }
+    if (sessions_ >= options_.max_connections) {
+      throw SqlError(sqlstate::kTooManyConnections, "sorry, too many clients already");
+    }
+  }
+
+  void cancel(CancelKey key) {
+    const std::scoped_lock lock(mutex_);
+    const auto found = connections_.find(key.pid);
+    if (found != connections_.end() && found->second.has_session &&
+        found->second.secret == key.secret) {
+      found->second.task->interrupt(sql::cancelled_by_user());
+    }
+  }
+
+  const ServerOptions options_;
+  const Verifier verifier_;
+  // An unknown user fails in the same way as a wrong password.
+  const Verifier decoy_verifier_ = Verifier::parse(make_verifier(random_bytes(32)));
+
+  runtime::Mutex mutex_;  // Guards the next six. Sessions use the engine without it.
+  std::optional<sql::Engine> engine_;
+  std::optional<std::string> refusal_ = "the database system is starting up";
+  absl::flat_hash_map<std::int32_t, Connection> connections_;
+  std::int32_t last_pid_ = 0;
+  std::size_t sessions_ = 0;
+  runtime::ConditionVariable no_sessions_;
+
+  runtime::Listener listener_;
+  runtime::Scheduler scheduler_;  // Destroyed before what its fibers use, and waits for them.
+  std::thread acceptor_;
+};
+
+Server::Server(const ServerOptions& options) : service_(std::make_unique<Service>(options)) {}
+Server::~Server() = default;
+
+std::uint16_t Server::port() const { return service_->port(); }
+std::size_t Server::connection_count() const { return service_->connection_count(); }
+void Server::attach(txn::Store& store) { service_->attach(store); }
+void Server::refuse(const std::string& reason) { service_->refuse(reason); }
+void Server::detach() { service_->detach(); }
+
+}  // namespace baton::pgwire

@@ -1,0 +1,32 @@
+// What happens on a connection before it has a session. Any error here ends the connection.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <utility>
+#include <variant>
+#include <vector>
+
+#include "pgwire/channel.h"
+#include "pgwire/scram.h"
+
+namespace baton::pgwire {
+
+struct StartupRequest {
+  std::string user;
+  std::string database;
+  std::vector<std::pair<std::string, std::string>> settings;
+};
+
+struct CancelKey {
+  std::int32_t pid = 0;
+  std::int32_t secret = 0;
+};
+
+// Declines encryption, and steps a client down to protocol 3.0.
+std::variant<StartupRequest, CancelKey> read_first_request(Channel& channel);
+
+// Runs the whole exchange, and returns whether the client knew the password.
+bool authenticate(Channel& channel, const Verifier& verifier);
+
+}  // namespace baton::pgwire

@@ -1,0 +1,47 @@
+#include "sql/session/activity.h"
+
+#include "base/check.h"
+
+namespace baton::sql {
+
+std::vector<ActivityReport> Activities::list() {
+  std::vector<ActivityReport> reports;
+  const std::scoped_lock lock(mutex_);
+  reports.reserve(by_pid_.size());
+  for (const auto& [pid, activity] : by_pid_) {
+    const std::scoped_lock report_lock(activity->lock_);
+    reports.push_back(activity->report_);
+  }
+  return reports;
+}
+
+bool Activities::interrupt(std::int32_t pid, SqlError error) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = by_pid_.find(pid);
+  if (found == by_pid_.end()) {
+    return false;
+  }
+  found->second->task_.interrupt(std::move(error));
+  return true;
+}
+
+Activity::Activity(Activities& all, ActivityReport first) : all_(all), report_(std::move(first)) {
+  const std::scoped_lock lock(all_.mutex_);
+  CHECK(all_.by_pid_.emplace(report_.pid, this).second, "two sessions have one pid");
+}
+
+Activity::~Activity() {
+  const std::scoped_lock lock(all_.mutex_);
+  all_.by_pid_.erase(report_.pid);
+}
+
+SqlError cancelled_by_user() {
+  return {sqlstate::kQueryCanceled, "canceling statement due to user request"};
+}
+
+SqlError terminated_by_administrator() {
+  return SqlError(sqlstate::kAdminShutdown, "terminating connection due to administrator command")
+      .fatal();
+}
+
+}  // namespace baton::sql

@@ -1,0 +1,81 @@
+// What each session is doing, for others to see, and the way for them to interrupt it.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "base/spin_lock.h"
+#include "runtime/socket.h"
+#include "runtime/sync.h"
+#include "sql/session/settings.h"
+
+namespace baton::sql {
+
+using SqlText = std::shared_ptr<const std::string>;
+
+// Times are timestamptz values, and zero for none.
+struct ActivityReport {
+  bool is_active() const { return state == "active"; }
+
+  std::int32_t pid = 0;
+  runtime::Address client;
+  std::int64_t session_start = 0;
+  std::int64_t transaction_start = 0;
+  std::int64_t query_start = 0;
+  std::int64_t state_change = 0;
+  std::string_view state = "idle";
+  SqlText query;
+  SettingsPtr settings;
+};
+
+class Activity;
+
+// Thread-safe.
+class Activities {
+ public:
+  std::vector<ActivityReport> list();
+  // Returns whether there is such a session.
+  bool interrupt(std::int32_t pid, SqlError error);
+
+ private:
+  friend class Activity;
+
+  runtime::Mutex mutex_;
+  std::map<std::int32_t, Activity*> by_pid_;
+};
+
+// Lists the calling task's session for as long as it lives.
+class Activity {
+ public:
+  Activity(Activities& all, ActivityReport first);
+  Activity(const Activity&) = delete;
+  Activity& operator=(const Activity&) = delete;
+  ~Activity();
+
+  // For the session itself, which is the only writer.
+  const ActivityReport& report() const { return report_; }
+
+  template <typename Change>
+  void update(Change change) {
+    const std::scoped_lock lock(lock_);
+    change(report_);
+  }
+
+ private:
+  friend class Activities;
+
+  Activities& all_;
+  runtime::Task& task_ = runtime::Task::current();
+  SpinLock lock_;
+  ActivityReport report_;
+};
+
+SqlError cancelled_by_user();
+SqlError terminated_by_administrator();
+
+}  // namespace baton::sql

@@ -1,0 +1,55 @@
+// What a session needs from whatever carries its results.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "sql/bound/statement.h"
+#include "sql/exec/batch.h"
+#include "types/io.h"
+
+namespace baton::sql {
+
+enum class Format : std::int16_t { kText = 0, kBinary = 1 };
+
+enum class Severity { kNotice, kWarning, kError, kFatal };
+
+using Columns = std::vector<bound::OutputColumn>;
+using ColumnsPtr = std::shared_ptr<const Columns>;  // Null for a statement that returns no rows.
+
+// No formats means text, and one applies to every position.
+inline Format format_at(std::span<const Format> formats, std::size_t position) {
+  return formats.empty() ? Format::kText : formats[formats.size() == 1 ? 0 : position];
+}
+
+// A client may buffer what it is given, and must call Session::await_saved() before any of it
+// leaves. Any of these may throw, which fails the statement.
+class Client {
+ public:
+  virtual ~Client() = default;
+
+  virtual void describe_rows(const Columns& columns, std::span<const Format> formats) = 0;
+  // There is one writer for each column.
+  virtual void send_rows(const exec::Batch& batch, std::span<const types::Writer> writers,
+                         const types::Context& context) = 0;
+  virtual void complete(std::string_view tag) = 0;
+  virtual void complete_empty() = 0;
+  virtual void notify(Severity severity, const SqlError& notice) = 0;
+
+  virtual void begin_copy_in(Format format, std::size_t columns) = 0;
+  // Empty at the end. Valid until the next call.
+  virtual std::string_view read_copy_data() = 0;
+
+  virtual void begin_copy_out(Format format, std::size_t columns) = 0;
+  // Takes whole CopyData messages.
+  virtual void write_copy_data(std::string_view messages) = 0;
+  virtual void end_copy_out() = 0;
+};
+
+}  // namespace baton::sql

@@ -1,0 +1,94 @@
+#include "sql/session/commands.h"
+
+#include <array>
+#include <variant>
+
+namespace baton::sql {
+namespace {
+
+constexpr Duration kCheckpointLimit = std::chrono::minutes(10);
+
+void start(Environment& env, Portal& portal, const ast::QueryPtr& /*query*/) {
+  portal.start_query(env, portal.statement());
+}
+
+void start(Environment& env, Portal& portal, const ast::Transaction& statement) {
+  portal.start_command(env.block.run(statement));
+}
+
+void start(Environment& env, Portal& portal, const ast::Checkpoint& /*checkpoint*/) {
+  bool done = false;
+  runtime::run_blocking(
+      [&] { done = env.engine.store.storage().checkpoint_now(after(kCheckpointLimit)); });
+  if (!done) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "checkpoint request failed");
+  }
+  portal.start_command("CHECKPOINT");
+}
+
+// LISTEN is refused, so there is never anything to stop. Connection pools send this anyway.
+void start(Environment& /*env*/, Portal& portal, const ast::Unlisten& /*unlisten*/) {
+  portal.start_command("UNLISTEN");
+}
+
+// No plan goes stale and there are no temporary tables, so PLANS and TEMP have nothing to do.
+void start(Environment& env, Portal& portal, const ast::Discard& discard) {
+  using Kind = ast::Discard::Kind;
+  if (discard.kind == Kind::kAll) {
+    env.block.require_alone("DISCARD ALL");
+    env.portals.close_opened_after(0);
+    env.statements.remove_named();
+    env.settings.reset_all();
+  }
+  if (discard.kind == Kind::kAll || discard.kind == Kind::kSequences) {
+    env.catalogs.discard_sequences();
+  }
+  constexpr std::array kTags{"DISCARD ALL", "DISCARD PLANS", "DISCARD SEQUENCES", "DISCARD TEMP"};
+  portal.start_command(kTags.at(raw(discard.kind)));
+}
+
+}  // namespace
+
+ColumnsPtr text_columns(std::initializer_list<std::string_view> names) {
+  auto columns = std::make_shared<Columns>();
+  for (const std::string_view name : names) {
+    columns->push_back({.name = std::string(name), .type = types::TypeId::kText});
+  }
+  return columns;
+}
+
+ColumnsPtr result_columns(Environment& env, const Prepared& statement) {
+  const ast::Statement* tree = statement.statement();
+  if (tree == nullptr || statement.is_query()) {
+    return statement.columns();
+  }
+  if (const auto* show = tree->as<ast::Show>()) {
+    return columns_of(*show);
+  }
+  if (tree->as<ast::Explain>() != nullptr) {
+    return text_columns({"QUERY PLAN"});
+  }
+  if (tree->as<ast::WaitForLsn>() != nullptr) {
+    return text_columns({"status"});
+  }
+  if (const auto* execute = tree->as<ast::Execute>()) {
+    const PreparedPtr target = env.statements.find(execute->name);
+    return target ? target->columns() : nullptr;
+  }
+  if (const auto* fetch = tree->as<ast::Fetch>(); fetch != nullptr && !fetch->move) {
+    const Portal* cursor = env.portals.find(fetch->cursor);
+    return cursor != nullptr ? cursor->columns : nullptr;
+  }
+  return nullptr;
+}
+
+void start_statement(Environment& env, Portal& portal) {
+  const Prepared& statement = *portal.statement();
+  env.block.count_statement();
+  if (!statement.is_query() && statement.statement()->as<ast::Transaction>() == nullptr) {
+    env.reveals = txn::Reveals::kContents;
+  }
+  std::visit([&](const auto& node) { start(env, portal, node); }, statement.statement()->node);
+}
+
+}  // namespace baton::sql

@@ -1,0 +1,51 @@
+// Starts each kind of statement.
+#pragma once
+
+#include <initializer_list>
+#include <string_view>
+
+#include "sql/ast/statement.h"
+#include "sql/session/environment.h"
+#include "sql/session/portal.h"
+
+namespace baton::sql {
+
+// The columns that the statement would return now. A query must have been planned.
+ColumnsPtr result_columns(Environment& env, const Prepared& statement);
+
+// Starts the portal's statement. Any but a query has then done its work.
+void start_statement(Environment& env, Portal& portal);
+
+ColumnsPtr text_columns(std::initializer_list<std::string_view> names);
+
+// setting_commands.cpp
+ColumnsPtr columns_of(const ast::Show& show);
+void start(Environment& env, Portal& portal, const ast::Show& show);
+void start(Environment& env, Portal& portal, const ast::Set& set);
+void start(Environment& env, Portal& portal, const ast::Reset& reset);
+void start(Environment& env, Portal& portal, const ast::SetTransaction& set);
+void start(Environment& env, Portal& portal, const ast::SetSnapshot& set);
+
+// prepared_commands.cpp
+void start(Environment& env, Portal& portal, const ast::Prepare& prepare);
+void start(Environment& env, Portal& portal, const ast::Execute& execute);
+void start(Environment& env, Portal& portal, const ast::Deallocate& deallocate);
+void start(Environment& env, Portal& portal, const ast::Explain& explain);
+
+// cursor_commands.cpp
+void start(Environment& env, Portal& portal, const ast::DeclareCursor& declare);
+void start(Environment& env, Portal& portal, const ast::Fetch& fetch);
+void start(Environment& env, Portal& portal, const ast::CloseCursor& close);
+
+// table_commands.cpp
+void start(Environment& env, Portal& portal, const ast::Ddl& ddl);
+void start(Environment& env, Portal& portal, const ast::Lock& lock);
+void start(Environment& env, Portal& portal, const ast::Vacuum& vacuum);
+
+// copy_command.cpp
+void start(Environment& env, Portal& portal, const ast::Copy& copy);
+
+// wait_command.cpp
+void start(Environment& env, Portal& portal, const ast::WaitForLsn& wait);
+
+}  // namespace baton::sql

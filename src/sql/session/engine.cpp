@@ -1,0 +1,25 @@
+#include "sql/session/engine.h"
+
+#include "sql/session/status_tables.h"
+#include "sql/system/system_tables.h"
+#include "types/context.h"
+
+namespace baton::sql {
+namespace {
+
+std::vector<catalog::Table> all_system_tables() {
+  std::vector<catalog::Table> tables = system::system_tables();
+  add_status_tables(tables);
+  return tables;
+}
+
+}  // namespace
+
+Engine::Engine(txn::Store& attached, EngineOptions chosen)
+    : store(attached),
+      options(std::move(chosen)),
+      started(types::current_timestamp()),
+      catalogs(all_system_tables()),
+      workspace(options.workspace) {}
+
+}  // namespace baton::sql

@@ -1,0 +1,30 @@
+// What the sessions on one store share. Thread-safe. It must outlive them.
+#pragma once
+
+#include <string>
+
+#include "catalog/manager.h"
+#include "sql/exec/workspace.h"
+#include "sql/session/activity.h"
+#include "txn/store.h"
+
+namespace baton::sql {
+
+struct EngineOptions {
+  std::string user = "baton";
+  std::string database = "baton";
+  exec::WorkspaceOptions workspace;
+};
+
+struct Engine {
+  Engine(txn::Store& attached, EngineOptions chosen);
+
+  txn::Store& store;
+  const EngineOptions options;
+  const std::int64_t started;  // A timestamptz.
+  catalog::Manager catalogs;
+  exec::Workspace workspace;
+  Activities activities;
+};
+
+}  // namespace baton::sql

@@ -1,0 +1,114 @@
+// Everything that a session keeps between statements, and what the layers below ask of it.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "catalog/session.h"
+#include "runtime/task.h"
+#include "sql/bind/bind.h"
+#include "sql/exec/execution.h"
+#include "sql/session/client.h"
+#include "sql/session/engine.h"
+#include "sql/session/portal.h"
+#include "sql/session/prepared.h"
+#include "sql/session/setting_scopes.h"
+#include "sql/session/transaction_block.h"
+#include "sql/system/host.h"
+#include "txn/transaction.h"
+
+namespace baton::sql {
+
+struct Login {
+  std::int32_t pid = 0;  // Unique among the engine's sessions.
+  runtime::Address client;
+  std::vector<std::pair<std::string, std::string>> settings;
+};
+
+class Environment final : public system::Host, public catalog::SessionFacts {
+ public:
+  // While it lives, functions see this view. They see the catalog until the next step, since
+  // printing a row can need it too.
+  class [[nodiscard]] Running {
+   public:
+    Running(Environment& env, const catalog::CatalogPtr& catalog, const txn::View& view)
+        : env_(env) {
+      env.use_catalog(catalog);
+      env.running_view_ = &view;
+    }
+    Running(const Running&) = delete;
+    Running& operator=(const Running&) = delete;
+    ~Running() { env_.running_view_ = nullptr; }
+
+   private:
+    Environment& env_;
+  };
+
+  Environment(Engine& shared, Client& own_client, const Login& login);
+
+  txn::View open_view(txn::Transaction::Intent intent) {
+    block.mark_as_queried();
+    return transaction.begin_statement(intent);
+  }
+  // Null outside a query.
+  const txn::View* running_view() const { return running_view_; }
+  // Until a query says otherwise, functions see the newest catalog.
+  void use_newest_catalog() { follows_newest_ = true; }
+
+  BindContext bind_context(const catalog::CatalogPtr& catalog);
+  exec::Context execution_context(const txn::View& view, std::span<const types::Value> parameters);
+
+  // These include the settings that follow the transaction and the node.
+  std::optional<std::string> show(std::string_view name) const;
+  void set(std::string_view name, std::optional<std::string_view> text, bool local);
+
+  void warn(const SqlError& warning);
+  void notice(const SqlError& notice);
+
+  const catalog::Catalog& statement_catalog() override;
+  catalog::Session& catalog_session() override { return catalogs; }
+  const catalog::SessionFacts& facts() override { return *this; }
+  void require_writable(std::string_view command) override { block.require_writable(command); }
+
+  std::string_view user_name() const override { return engine.options.user; }
+  std::string_view database_name() const override { return engine.options.database; }
+  catalog::SearchPath search_path() const override { return search_path_; }
+  std::vector<catalog::SettingRow> all_settings() const override;
+
+  Engine& engine;
+  Client& client;
+  Activity activity;
+  txn::Transaction transaction;
+  catalog::Session catalogs;
+  types::Context functions;
+  SettingScopes settings;
+  PreparedStatements statements;
+  Portals portals;  // After the transaction, so that their views end first.
+  TransactionBlock block;
+  runtime::Timeout statement_timeout;
+  // The most that any reply since the last ReadyForQuery tells the client.
+  txn::Reveals reveals = txn::Reveals::kExistence;
+
+ private:
+  void use_catalog(const catalog::CatalogPtr& catalog) {
+    follows_newest_ = false;
+    if (catalog_ != catalog) {
+      catalog_ = catalog;
+    }
+  }
+  void apply_settings();
+
+  std::vector<std::string> search_path_;
+  catalog::CatalogPtr catalog_;
+  bool follows_newest_ = true;
+  const txn::View* running_view_ = nullptr;
+};
+
+// A log position as pg_lsn prints it.
+std::string to_text(Lsn position);
+
+}  // namespace baton::sql

@@ -1,0 +1,177 @@
+#include "sql/session/portal.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fmt/format.h>
+
+#include "sql/session/environment.h"
+#include "sql/session/stored_rows.h"
+
+namespace baton::sql {
+namespace {
+
+constexpr std::size_t kMaxNamedPortals = 10'000;
+
+}  // namespace
+
+void Portal::start_query(Environment& env, const PreparedPtr& query) {
+  query_.emplace(env, query, parameters);
+  const bound::Command command = query_->plan().statement.command;
+  // An insert's tag has an OID in it, which has been zero since PostgreSQL 12.
+  tag_ = command == bound::Command::kInsert ? "INSERT 0" : command_name(command);
+  count_ = command == bound::Command::kSelect ? Count::kRowsSent : Count::kRowsChanged;
+  state_ = State::kStarted;
+}
+
+void Portal::start_command(std::string_view tag, std::unique_ptr<exec::RowSource> rows) {
+  tag_ = tag;
+  count_ = Count::kNone;
+  rows_ = std::move(rows);
+  if (state_ != State::kClosed) {
+    state_ = rows_ ? State::kStarted : State::kDone;
+  }
+}
+
+void Portal::start_counted(std::string_view tag, std::unique_ptr<exec::RowSource> rows) {
+  start_command(tag, std::move(rows));
+  count_ = Count::kRowsSent;
+}
+
+exec::Batch Portal::next(std::size_t limit) {
+  if (state_ != State::kStarted) {
+    return {};
+  }
+  absl::Cleanup on_error = [&] { close(); };
+  const exec::Batch batch = query_ ? query_->next(limit) : rows_->next(limit);
+  std::move(on_error).Cancel();
+  position_ += batch.rows;
+  if (!batch) {
+    end_rows();
+    state_ = State::kDone;
+  }
+  return batch;
+}
+
+bool Portal::is_writing() const { return query_ && !query_->plan().written_tables.empty(); }
+
+void Portal::store_rest(Environment& env) {
+  if (!query_) {
+    return;
+  }
+  auto stored =
+      std::make_unique<StoredRows>(env.engine.workspace, query_->plan().statement.output.size());
+  while (const exec::Batch batch = query_->next(exec::kBatchRows)) {
+    stored->add(batch);
+  }
+  end_rows();
+  rows_ = std::move(stored);
+}
+
+std::string Portal::tag(std::uint64_t rows) const {
+  std::string text = tag_;
+  if (count_ != Count::kNone) {
+    const fmt::format_int count(count_ == Count::kRowsSent ? rows : rows_changed_);
+    text.push_back(' ');
+    text.append(count.data(), count.size());
+  }
+  return text;
+}
+
+void Portal::end_rows() {
+  if (query_) {
+    rows_changed_ = query_->rows_changed();
+    query_.reset();
+  }
+  rows_.reset();
+}
+
+void Portal::close() {
+  end_rows();
+  state_ = State::kClosed;
+}
+
+const PortalPtr& Portals::open(std::string_view name, const PreparedPtr& statement) {
+  const PortalPtr* slot = &unnamed_;
+  if (!name.empty()) {
+    if (find_open(name) != nullptr) {
+      throw SqlError(sqlstate::kDuplicateCursor, "cursor \"{}\" already exists", name);
+    }
+    if (named_.size() == kMaxNamedPortals) {
+      throw SqlError(sqlstate::kProgramLimitExceeded, "cannot have more than {} cursors",
+                     kMaxNamedPortals);
+    }
+    slot = &named_.insert_or_assign(std::string(name), std::make_shared<Portal>()).first->second;
+  }
+  Portal& portal = **slot;
+  portal.close();
+  portal.arena.reset();
+  portal.parameters.clear();
+  portal.formats.clear();
+  portal.statement_ = statement;
+  portal.position_ = 0;
+  portal.number_ = ++opened_;
+  portal.state_ = Portal::State::kReady;
+  return *slot;
+}
+
+const PortalPtr* Portals::find_open(std::string_view name) const {
+  const PortalPtr* slot = &unnamed_;
+  if (!name.empty()) {
+    const auto found = named_.find(name);
+    slot = found != named_.end() ? &found->second : nullptr;
+  }
+  return slot != nullptr && (*slot)->state() != Portal::State::kClosed ? slot : nullptr;
+}
+
+const Portal* Portals::find(std::string_view name) const {
+  const PortalPtr* slot = find_open(name);
+  return slot != nullptr ? slot->get() : nullptr;
+}
+
+const PortalPtr& Portals::get(std::string_view name, std::string_view noun) const {
+  const PortalPtr* slot = find_open(name);
+  if (slot == nullptr) {
+    throw SqlError(sqlstate::kInvalidCursorName, "{} \"{}\" does not exist", noun, name);
+  }
+  return *slot;
+}
+
+void Portals::close(std::string_view name) {
+  if (const PortalPtr* slot = find_open(name)) {
+    (*slot)->close();
+    named_.erase(std::string(name));
+  }
+}
+
+void Portals::close_opened_after(std::uint64_t opened) {
+  if (unnamed_->number_ > opened) {
+    unnamed_->close();
+  }
+  for (const auto& [name, portal] : named_) {
+    if (portal->number_ > opened) {
+      portal->close();
+    }
+  }
+  forget_closed();
+}
+
+void Portals::prepare_to_commit() {
+  unnamed_->close();
+  for (const auto& [name, portal] : named_) {
+    portal->outlives_transaction ? portal->store_rest(env_) : portal->close();
+  }
+  forget_closed();
+}
+
+void Portals::forget_closed() {
+  std::erase_if(named_,
+                [](const auto& entry) { return entry.second->state() == Portal::State::kClosed; });
+}
+
+void Portals::trim() {
+  if (unnamed_->state() == Portal::State::kClosed) {
+    unnamed_->statement_.reset();
+    unnamed_->arena.reset();
+  }
+}
+
+}  // namespace baton::sql

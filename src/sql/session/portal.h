@@ -1,0 +1,105 @@
+// A statement with its parameters, ready to run or part-way through its rows. A cursor is a portal
+// that SQL declared.
+//
+// A running query holds a view, so every portal is closed, or has its rows stored, before its
+// transaction ends.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/arena.h"
+#include "sql/session/query_run.h"
+
+namespace baton::sql {
+
+class Portal {
+ public:
+  enum class State { kClosed, kReady, kStarted, kDone };
+
+  State state() const { return state_; }
+  const PreparedPtr& statement() const { return statement_; }
+  // How many rows it has given.
+  std::uint64_t position() const { return position_; }
+
+  // Starting it is one of these three. A query takes `parameters`.
+  void start_query(Environment& env, const PreparedPtr& query);
+  void start_command(std::string_view tag, std::unique_ptr<exec::RowSource> rows = nullptr);
+  // The same, for a tag that ends with the number of rows.
+  void start_counted(std::string_view tag, std::unique_ptr<exec::RowSource> rows);
+
+  // Any error closes the portal.
+  exec::Batch next(std::size_t limit);
+  // Whether it has yet to finish changing rows.
+  bool is_writing() const;
+  // Runs a query to its end, and keeps the rows that are left.
+  void store_rest(Environment& env);
+  // `rows` is how many the client has just been sent.
+  std::string tag(std::uint64_t rows) const;
+
+  void close();
+
+  Arena arena;
+  std::vector<types::Value> parameters;
+  ColumnsPtr columns;
+  std::vector<Format> formats;
+  bool outlives_transaction = false;
+
+ private:
+  friend class Portals;
+  enum class Count { kNone, kRowsSent, kRowsChanged };
+
+  void end_rows();
+
+  State state_ = State::kClosed;
+  std::uint64_t number_ = 0;  // In order of opening.
+  PreparedPtr statement_;
+  std::optional<QueryRun> query_;
+  std::unique_ptr<exec::RowSource> rows_;
+  std::uint64_t position_ = 0;
+  std::string tag_;
+  Count count_ = Count::kNone;
+  std::uint64_t rows_changed_ = 0;
+};
+
+// Shared, because a statement such as COMMIT closes the very portal that runs it.
+using PortalPtr = std::shared_ptr<Portal>;
+
+class Portals {
+ public:
+  explicit Portals(Environment& env) : env_(env) {}
+
+  // Replaces the unnamed portal. Throws 42P03 if another name is taken.
+  const PortalPtr& open(std::string_view name, const PreparedPtr& statement);
+  // Throws 34000, calling it `noun`.
+  const PortalPtr& get(std::string_view name, std::string_view noun) const;
+  const Portal* find(std::string_view name) const;
+  void close(std::string_view name);
+  const auto& named() const { return named_; }
+
+  std::uint64_t opened() const { return opened_; }
+  void close_opened_after(std::uint64_t opened);
+  void close_uncommitted() { close_opened_after(opened_before_transaction_); }
+  void prepare_to_commit();
+  void end_transaction() { opened_before_transaction_ = opened_; }
+
+  // Lets go of what the unnamed portal last held.
+  void trim();
+
+ private:
+  const PortalPtr* find_open(std::string_view name) const;
+  void forget_closed();
+
+  Environment& env_;
+  PortalPtr unnamed_ = std::make_shared<Portal>();  // Reused, so that Bind allocates nothing.
+  std::map<std::string, PortalPtr, std::less<>> named_;
+  std::uint64_t opened_ = 0;
+  std::uint64_t opened_before_transaction_ = 0;
+};
+
+}  // namespace baton::sql

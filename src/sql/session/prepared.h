@@ -1,0 +1,98 @@
+// A parsed statement that can run many times. A query keeps its plan for as long as it meets the
+// same catalog object and search path, and nothing ever has to tell it that the schema changed.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/ast/statement.h"
+#include "sql/exec/execution.h"
+#include "sql/plan/plan.h"
+#include "sql/session/activity.h"
+#include "sql/session/client.h"
+
+namespace baton::sql {
+
+class Environment;
+class Prepared;
+using PreparedPtr = std::shared_ptr<Prepared>;
+
+// Nothing for a statement that cannot have parameters.
+using DeclaredTypes = std::optional<std::vector<types::TypeId>>;
+
+class Prepared {
+ public:
+  // With no statement it stands for an empty query.
+  Prepared(SqlText text, std::optional<ast::Statement> statement, DeclaredTypes declared);
+  static PreparedPtr of_query(SqlText text, ast::QueryPtr query, DeclaredTypes declared = {});
+
+  const SqlText& text() const { return text_; }
+  const ast::Statement* statement() const { return statement_ ? &*statement_ : nullptr; }
+  bool is_query() const { return statement_ && statement_->as<ast::QueryPtr>() != nullptr; }
+  const DeclaredTypes& declared_types() const { return declared_; }
+  // The query inside EXPLAIN or DECLARE, which takes this statement's parameters.
+  const PreparedPtr& inner() const { return inner_; }
+
+  // Plans any query in it. That fixes its parameter types and columns for good.
+  void analyze(Environment& env);
+  std::span<const types::Type> parameter_types() const { return parameter_types_; }
+
+  // The rest is for queries.
+  const ColumnsPtr& columns() const { return columns_; }
+  const plan::PlanPtr& last_plan() const { return plan_; }
+  bool is_planned_for(Environment& env, const txn::View& view) const;
+  // Throws 0A000 if a new plan has other columns than the client was told of.
+  const plan::Plan& plan_for(Environment& env, const txn::View& view);
+
+  // An execution of the last plan. One is kept, so that a short statement allocates nothing.
+  std::unique_ptr<exec::Execution> borrow_execution();
+  void give_back(std::unique_ptr<exec::Execution> execution);
+
+ private:
+  void replan(Environment& env, const txn::View& view);
+
+  SqlText text_;
+  std::optional<ast::Statement> statement_;
+  DeclaredTypes declared_;
+  PreparedPtr inner_;
+  std::vector<types::Type> parameter_types_;
+  ColumnsPtr columns_;
+
+  plan::PlanPtr plan_;
+  SettingsPtr planned_under_;
+  std::int64_t sizes_checked_ = 0;  // A timestamptz.
+  std::unique_ptr<exec::Execution> spare_execution_;
+};
+
+// Throws 0A000 unless a client that was told of one set of columns can read the other.
+void require_same_columns(const ColumnsPtr& told, const ColumnsPtr& actual);
+
+// A session's prepared statements, by name.
+class PreparedStatements {
+ public:
+  // Throws 42P05 if a name is taken, unless it is the empty one.
+  void add(std::string_view name, PreparedPtr statement);
+  PreparedPtr find(std::string_view name) const;
+  // Throws 26000.
+  const PreparedPtr& get(std::string_view name) const;
+  void remove(std::string_view name);
+  void remove_named();
+  const auto& named() const { return named_; }
+
+  // Drivers prepare the same few queries over and over under the empty name.
+  PreparedPtr find_recent(std::string_view text, std::span<const types::TypeId> types) const;
+  void remember(PreparedPtr query);
+
+ private:
+  PreparedPtr unnamed_;
+  absl::flat_hash_map<std::string, PreparedPtr> named_;
+  std::vector<PreparedPtr> recent_;  // Newest first.
+};
+
+}  // namespace baton::sql

@@ -1,0 +1,114 @@
+// PREPARE, EXECUTE, DEALLOCATE and EXPLAIN.
+#include <absl/strings/ascii.h>
+
+#include "sql/exec/row_expression.h"
+#include "sql/session/commands.h"
+#include "sql/session/stored_rows.h"
+
+namespace baton::sql {
+namespace {
+
+// Gives the portal the arguments as its parameters, and returns the query that takes them.
+PreparedPtr bind_arguments(Environment& env, Portal& portal, const ast::Execute& execute) {
+  PreparedPtr query = env.statements.get(execute.name);
+  if (!query->is_query()) {
+    throw unsupported("EXECUTE of a statement that is not a query");
+  }
+  const std::span<const types::Type> types = query->parameter_types();
+  if (execute.arguments.size() != types.size()) {
+    throw SqlError(sqlstate::kSyntaxError,
+                   "wrong number of parameters for prepared statement \"{}\"", execute.name)
+        .with_detail(fmt::format("Expected {} parameters but got {}.", types.size(),
+                                 execute.arguments.size()));
+  }
+  const txn::View view = env.open_view(txn::Transaction::Intent::kRead);
+  const catalog::CatalogPtr catalog = env.catalogs.catalog(view);
+  const Environment::Running running(env, catalog, view);
+  portal.parameters.clear();
+  for (std::size_t position = 0; position < types.size(); ++position) {
+    const auto argument = exec::compile(bind_argument(*execute.arguments[position], position + 1,
+                                                      types[position], env.bind_context(catalog)),
+                                        env.functions);
+    portal.parameters.push_back(argument->evaluate({}, portal.arena).copy_to(portal.arena));
+  }
+  return query;
+}
+
+exec::ExplainOptions read_options(const ast::Options& options) {
+  exec::ExplainOptions chosen;
+  for (const ast::Option& option : options) {
+    if (option.name == "analyze") {
+      chosen.analyze = option.as_boolean();
+    } else if (option.name == "costs") {
+      chosen.costs = option.as_boolean();
+    } else if (option.name == "timing") {
+      chosen.timing = option.as_boolean();
+    } else if (option.name == "format") {
+      if (absl::AsciiStrToLower(option.value.value_or("")) != "text") {
+        throw unsupported("an EXPLAIN format other than TEXT").at(option.offset);
+      }
+    } else if (option.name == "verbose" || option.name == "buffers" || option.name == "wal" ||
+               option.name == "settings" || option.name == "summary") {
+      option.as_boolean();  // These ask for more detail, and there is none.
+    } else {
+      throw SqlError(sqlstate::kSyntaxError, "unrecognized EXPLAIN option \"{}\"", option.name)
+          .at(option.offset);
+    }
+  }
+  return chosen;
+}
+
+// A plan that is only shown needs neither locks nor a transaction that can write.
+txn::View open_for_explain(Environment& env, Prepared& query, bool runs) {
+  if (runs) {
+    return open_statement(env, query);
+  }
+  txn::View view = env.open_view(txn::Transaction::Intent::kRead);
+  query.plan_for(env, view);
+  return view;
+}
+
+}  // namespace
+
+void start(Environment& env, Portal& portal, const ast::Prepare& prepare) {
+  std::vector<types::TypeId> types;
+  types.reserve(prepare.parameter_types.size());
+  for (const ast::TypeName& type : prepare.parameter_types) {
+    types.push_back(resolve_type(type).id);
+  }
+  PreparedPtr query = Prepared::of_query(portal.statement()->text(), prepare.query, types);
+  query->analyze(env);
+  env.statements.add(prepare.name, std::move(query));
+  portal.start_command("PREPARE");
+}
+
+void start(Environment& env, Portal& portal, const ast::Execute& execute) {
+  portal.start_query(env, bind_arguments(env, portal, execute));
+}
+
+void start(Environment& env, Portal& portal, const ast::Deallocate& deallocate) {
+  if (deallocate.name.empty()) {
+    env.statements.remove_named();
+  } else {
+    env.statements.get(deallocate.name);
+    env.statements.remove(deallocate.name);
+  }
+  portal.start_command(deallocate.name.empty() ? "DEALLOCATE ALL" : "DEALLOCATE");
+}
+
+void start(Environment& env, Portal& portal, const ast::Explain& explain) {
+  const exec::ExplainOptions options = read_options(explain.options);
+  const auto* execute = std::get_if<ast::Execute>(&explain.subject);
+  const PreparedPtr query =
+      execute != nullptr ? bind_arguments(env, portal, *execute) : portal.statement()->inner();
+  const txn::View view = open_for_explain(env, *query, options.analyze);
+  const Environment::Running running(env, query->last_plan()->catalog, view);
+  auto rows = std::make_unique<StoredRows>(env.engine.workspace, 1);
+  for (const std::string& line :
+       exec::explain(query->last_plan(), env.execution_context(view, portal.parameters), options)) {
+    rows->add_texts({line});
+  }
+  portal.start_command("EXPLAIN", std::move(rows));
+}
+
+}  // namespace baton::sql

@@ -1,0 +1,70 @@
+#include "sql/session/query_run.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <array>
+
+#include "sql/session/environment.h"
+
+namespace baton::sql {
+
+std::string_view command_name(bound::Command command) {
+  constexpr std::array<std::string_view, 4> kNames{"SELECT", "INSERT", "UPDATE", "DELETE"};
+  return kNames[raw(command)];
+}
+
+// A writer locks before it takes its view, so that it sees the work of anyone that it waited for.
+// Only a plan says what to lock, so a statement that has none yet goes round twice.
+txn::View open_statement(Environment& env, const plan::Plan* last_plan,
+                         absl::FunctionRef<const plan::Plan&(const txn::View&)> plan_for) {
+  using Intent = txn::Transaction::Intent;
+  for (const plan::Plan* plan = last_plan;;) {
+    const bool writes = plan != nullptr && !plan->written_tables.empty();
+    if (writes) {
+      const bound::Command command = plan->statement.command;
+      env.block.require_writable(command == bound::Command::kSelect ? "SELECT FOR UPDATE"
+                                                                    : command_name(command));
+      for (const catalog::Oid table : plan->written_tables) {
+        env.transaction.lock_table(table, txn::TableLock::kWrite);
+      }
+    }
+    txn::View view = env.open_view(writes ? Intent::kWrite : Intent::kRead);
+    plan = &plan_for(view);
+    if (plan->written_tables.empty() ||
+        (writes && env.catalogs.lock_for_write(*plan->catalog, plan->written_tables))) {
+      return view;
+    }
+    runtime::yield_point();
+  }
+}
+
+txn::View open_statement(Environment& env, Prepared& query) {
+  return open_statement(env, query.last_plan().get(),
+                        [&](const txn::View& view) -> auto& { return query.plan_for(env, view); });
+}
+
+QueryRun::QueryRun(Environment& env, PreparedPtr query, std::span<const types::Value> parameters)
+    : env_(env),
+      query_(std::move(query)),
+      view_(open_statement(env, *query_)),
+      execution_(query_->borrow_execution()) {
+  absl::Cleanup finish = [&] { execution_->finish(); };
+  const Environment::Running running(env_, plan().catalog, view_);
+  execution_->start(env_.execution_context(view_, parameters));
+  std::move(finish).Cancel();
+}
+
+QueryRun::~QueryRun() {
+  execution_->finish();
+  query_->give_back(std::move(execution_));
+}
+
+exec::Batch QueryRun::next(std::size_t limit) {
+  if (plan().statement.returns_rows || plan().reveals == txn::Reveals::kContents) {
+    env_.reveals = txn::Reveals::kContents;
+  }
+  const Environment::Running running(env_, plan().catalog, view_);
+  return execution_->next(limit);
+}
+
+}  // namespace baton::sql

@@ -1,0 +1,43 @@
+// One run of a query, from choosing its snapshot and plan to its last row.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "sql/exec/execution.h"
+#include "sql/session/prepared.h"
+#include "txn/view.h"
+
+namespace baton::sql {
+
+// Opens the view that a statement runs in, holding the locks on the tables that it writes.
+// `plan_for` gives the plan for a view's catalog, and `last_plan`, if any, is the likely one.
+txn::View open_statement(Environment& env, const plan::Plan* last_plan,
+                         absl::FunctionRef<const plan::Plan&(const txn::View&)> plan_for);
+txn::View open_statement(Environment& env, Prepared& query);
+
+class QueryRun final : public exec::RowSource {
+ public:
+  // The parameters must outlive it.
+  QueryRun(Environment& env, PreparedPtr query, std::span<const types::Value> parameters);
+  ~QueryRun() override;
+
+  const plan::Plan& plan() const { return execution_->plan(); }
+  exec::Batch next(std::size_t limit) override;
+  std::uint64_t rows_changed() const { return execution_->rows_changed(); }
+
+ private:
+  Environment& env_;
+  PreparedPtr query_;
+  txn::View view_;
+  std::unique_ptr<exec::Execution> execution_;
+};
+
+// "SELECT", "INSERT", "UPDATE" or "DELETE".
+std::string_view command_name(bound::Command command);
+
+}  // namespace baton::sql

@@ -1,0 +1,324 @@
+#include "sql/session/session.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "sql/parse/parse.h"
+
+namespace baton::sql {
+namespace {
+
+SqlError idle_timed_out() {
+  return SqlError(sqlstate::kIdleSessionTimeout,
+                  "terminating connection due to idle-session timeout")
+      .fatal();
+}
+
+SqlError idle_in_transaction_timed_out() {
+  return SqlError(sqlstate::kIdleInTransactionSessionTimeout,
+                  "terminating connection due to idle-in-transaction timeout")
+      .fatal();
+}
+
+bool is_allowed_after_failure(const ast::Statement* statement) {
+  using Kind = ast::Transaction::Kind;
+  const auto* control = statement != nullptr ? statement->as<ast::Transaction>() : nullptr;
+  return statement == nullptr || (control != nullptr && (control->kind == Kind::kCommit ||
+                                                         control->kind == Kind::kRollback ||
+                                                         control->kind == Kind::kRollbackTo));
+}
+
+types::Value read_parameter(const Parameter& parameter, types::Type type, types::Context& context) {
+  if (!parameter.bytes) {
+    return types::Value::null();
+  }
+  const types::Codec& codec = types::codec_of(type.id);
+  if (parameter.format == Format::kText) {
+    types::check_utf8(*parameter.bytes);
+  }
+  const types::Reader read =
+      parameter.format == Format::kText ? codec.read_text : codec.read_binary;
+  return read(*parameter.bytes, type, context).copy_to(*context.arena);
+}
+
+absl::InlinedVector<types::Writer, 16> writers_of(const Portal& portal) {
+  absl::InlinedVector<types::Writer, 16> writers;
+  for (const bound::OutputColumn& column : *portal.columns) {
+    const types::Codec& codec = types::codec_of(column.type.id);
+    const bool is_text = format_at(portal.formats, writers.size()) == Format::kText;
+    writers.push_back(is_text ? codec.write_text : codec.write_binary);
+  }
+  return writers;
+}
+
+}  // namespace
+
+Session::Session(Engine& engine, Client& client, const Login& login)
+    : env_(engine, client, login),
+      idle_timeout_(idle_timed_out),
+      idle_in_transaction_timeout_(idle_in_transaction_timed_out) {}
+
+void Session::begin_step(const SqlText& text) {
+  const bool is_new = text != text_ || !env_.activity.report().is_active();
+  if (is_new) {
+    env_.functions.statement_start = types::current_timestamp();
+    text_ = text;
+  }
+  env_.use_newest_catalog();
+  env_.block.ensure_started();
+  env_.statement_timeout.start(env_.settings.values().statement_timeout);
+  if (is_new) {
+    env_.activity.update([&](ActivityReport& report) {
+      report.state = "active";
+      report.query = text;
+      report.transaction_start = env_.functions.transaction_start;
+      report.query_start = report.state_change = env_.functions.statement_start;
+    });
+  }
+  runtime::Task::current().check_interrupt();
+}
+
+void Session::refuse_if_failed(const Prepared& statement) const {
+  if (status() == TransactionStatus::kFailed && !is_allowed_after_failure(statement.statement())) {
+    throw SqlError(
+        sqlstate::kInFailedSqlTransaction,
+        "current transaction is aborted, commands ignored until end of transaction block");
+  }
+}
+
+void Session::run(std::string_view text) {
+  types::check_utf8(text);
+  const auto shared_text = std::make_shared<const std::string>(text);
+  begin_step(shared_text);
+  env_.statements.remove("");
+  std::vector<ast::Statement> statements = parse(*shared_text);
+  if (statements.empty()) {
+    sync();
+    env_.client.complete_empty();
+  }
+  for (ast::Statement& statement : statements) {
+    begin_step(shared_text);
+    if (statements.size() > 1) {
+      env_.block.mark_as_script();
+    }
+    run_statement(std::make_shared<Prepared>(shared_text, std::move(statement), std::nullopt),
+                  &statement == &statements.back());
+  }
+}
+
+// The last statement's tag waits for the commit, so that it never reports work that is then lost.
+void Session::run_statement(const PreparedPtr& statement, bool is_last) {
+  refuse_if_failed(*statement);
+  const PortalPtr portal = env_.portals.open("", statement);
+  start_statement(env_, *portal);
+  portal->columns = result_columns(env_, *statement);
+  if (portal->columns) {
+    env_.reveals = txn::Reveals::kContents;
+    env_.client.describe_rows(*portal->columns, portal->formats);
+  }
+  const std::string tag = *send_result(*portal, 0);
+  portal->close();
+  if (is_last) {
+    sync();
+  }
+  env_.client.complete(tag);
+  runtime::yield_if_due();
+}
+
+void Session::prepare(std::string_view name, std::string_view text,
+                      std::span<const types::TypeId> types) {
+  if (name.empty()) {
+    env_.statements.remove(name);
+    if (PreparedPtr recent = env_.statements.find_recent(text, types)) {
+      begin_step(recent->text());
+      refuse_if_failed(*recent);
+      if (recent->is_planned_for(env_, env_.open_view(txn::Transaction::Intent::kRead))) {
+        return env_.statements.add(name, std::move(recent));
+      }
+    }
+  }
+  types::check_utf8(text);
+  begin_step(std::make_shared<const std::string>(text));
+  std::vector<ast::Statement> statements = parse(*text_);
+  if (statements.size() > 1) {
+    throw SqlError(sqlstate::kSyntaxError,
+                   "cannot insert multiple commands into a prepared statement");
+  }
+  auto prepared = std::make_shared<Prepared>(
+      text_, statements.empty() ? std::nullopt : std::optional(std::move(statements.front())),
+      std::vector(types.begin(), types.end()));
+  refuse_if_failed(*prepared);
+  prepared->analyze(env_);
+  if (name.empty() && prepared->is_query()) {
+    env_.statements.remember(prepared);
+  }
+  env_.statements.add(name, std::move(prepared));
+}
+
+void Session::bind(std::string_view portal_name, std::string_view statement_name,
+                   std::span<const Parameter> parameters, std::span<const Format> result_formats) {
+  const PreparedPtr& statement = env_.statements.get(statement_name);
+  begin_step(statement->text());
+  const std::span<const types::Type> types = statement->parameter_types();
+  if (parameters.size() != types.size()) {
+    throw SqlError(sqlstate::kProtocolViolation,
+                   "bind message supplies {} parameters, but prepared statement \"{}\" requires {}",
+                   parameters.size(), statement_name, types.size());
+  }
+  refuse_if_failed(*statement);
+  ColumnsPtr columns = result_columns(env_, *statement);
+  if (columns && result_formats.size() > 1 && result_formats.size() != columns->size()) {
+    throw SqlError(sqlstate::kProtocolViolation,
+                   "bind message has {} result formats but query has {} columns",
+                   result_formats.size(), columns->size());
+  }
+  Portal& portal = *env_.portals.open(portal_name, statement);
+  portal.columns = std::move(columns);
+  portal.formats.assign(result_formats.begin(), result_formats.end());
+  types::Context context = env_.functions;
+  context.arena = &portal.arena;
+  for (std::size_t position = 0; position < types.size(); ++position) {
+    portal.parameters.push_back(read_parameter(parameters[position], types[position], context));
+  }
+  // A named portal may be run much later, and must not see what is done meanwhile.
+  if (!portal_name.empty() && statement->is_query() &&
+      statement->last_plan()->written_tables.empty()) {
+    start_statement(env_, portal);
+  }
+}
+
+bool Session::execute(std::string_view portal_name, std::uint64_t max_rows) {
+  const PortalPtr portal = env_.portals.get(portal_name, "portal");
+  const Prepared& statement = *portal->statement();
+  if (statement.statement() == nullptr) {
+    env_.client.complete_empty();
+    return true;
+  }
+  begin_step(statement.text());
+  refuse_if_failed(statement);
+  if (portal->state() == Portal::State::kReady) {
+    require_same_columns(portal->columns, result_columns(env_, statement));
+    start_statement(env_, *portal);
+    // Changes must be whole before another statement runs, however few rows are asked for.
+    if (max_rows != 0 && portal->is_writing()) {
+      portal->store_rest(env_);
+    }
+  } else if (!portal->columns) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "portal \"{}\" cannot be run",
+                   portal_name);
+  }
+  const std::optional<std::string> tag = send_result(*portal, max_rows);
+  if (tag) {
+    env_.client.complete(*tag);
+  }
+  runtime::yield_if_due();
+  return tag.has_value();
+}
+
+std::optional<std::string> Session::send_result(Portal& portal, std::uint64_t max_rows) {
+  std::uint64_t sent = 0;
+  if (portal.columns) {
+    const std::uint64_t limit =
+        max_rows != 0 ? max_rows : std::numeric_limits<std::uint64_t>::max();
+    const auto writers = writers_of(portal);
+    env_.reveals = txn::Reveals::kContents;
+    while (sent < limit) {
+      const exec::Batch batch = portal.next(std::min(limit - sent, exec::kBatchRows));
+      if (!batch) {
+        break;
+      }
+      env_.client.send_rows(batch, writers, env_.functions);
+      sent += batch.rows;
+      if (sent >= exec::kBatchRows) {
+        runtime::yield_point();
+      }
+    }
+  } else {
+    while (portal.next(exec::kBatchRows)) {
+    }
+  }
+  env_.statement_timeout.stop();
+  return max_rows != 0 && sent == max_rows ? std::nullopt : std::optional(portal.tag(sent));
+}
+
+Description Session::describe_statement(std::string_view name) {
+  const Prepared& statement = *env_.statements.get(name);
+  env_.reveals = txn::Reveals::kContents;
+  return {statement.parameter_types(), result_columns(env_, statement)};
+}
+
+const Portal& Session::describe_portal(std::string_view name) {
+  const Portal& portal = *env_.portals.get(name, "portal");
+  if (portal.columns) {
+    env_.reveals = txn::Reveals::kContents;
+  }
+  return portal;
+}
+
+void Session::close_statement(std::string_view name) { env_.statements.remove(name); }
+
+void Session::close_portal(std::string_view name) { env_.portals.close(name); }
+
+void Session::sync() {
+  env_.block.commit_if_implicit();
+  env_.statement_timeout.stop();
+}
+
+void Session::fail() {
+  env_.reveals = txn::Reveals::kContents;
+  env_.statement_timeout.stop();
+  env_.block.fail();
+}
+
+void Session::await_saved() { env_.transaction.await_saved(env_.reveals); }
+
+void Session::report_settings(absl::FunctionRef<void(std::string_view, std::string_view)> report) {
+  const SettingsPtr& current = env_.settings.current();
+  const bool is_first = !reported_settings_;
+  const bool standby = !env_.engine.store.is_primary();
+  if (current != reported_settings_ || standby != reported_standby_) [[unlikely]] {
+    for (const SettingDefinition& setting : setting_definitions()) {
+      if (setting.reported &&
+          (is_first || current->find(setting.name) != reported_settings_->find(setting.name) ||
+           (setting.name == "in_hot_standby" && standby != reported_standby_))) {
+        report(setting.name, *env_.show(setting.name));
+      }
+    }
+    reported_settings_ = current;
+    reported_standby_ = standby;
+  }
+  if (current->values().report_commit_position && env_.block.last_commit() != reported_commit_) {
+    reported_commit_ = env_.block.last_commit();
+    report("baton.commit_lsn", to_text(reported_commit_));
+  }
+}
+
+void Session::begin_idle() {
+  const SettingValues& settings = env_.settings.values();
+  const TransactionStatus now = status();
+  if (now == TransactionStatus::kIdle) {
+    idle_timeout_.start(settings.idle_session_timeout);
+  } else {
+    idle_in_transaction_timeout_.start(settings.idle_in_transaction_timeout);
+  }
+  env_.portals.trim();
+  env_.activity.update([&](ActivityReport& report) {
+    report.state = now == TransactionStatus::kIdle      ? "idle"
+                   : now == TransactionStatus::kInBlock ? "idle in transaction"
+                                                        : "idle in transaction (aborted)";
+    report.transaction_start = env_.block.is_active() ? env_.functions.transaction_start : 0;
+    report.state_change = types::current_timestamp();
+  });
+  runtime::begin_short_work();
+}
+
+void Session::end_idle() {
+  idle_timeout_.stop();
+  idle_in_transaction_timeout_.stop();
+  env_.reveals = txn::Reveals::kExistence;
+  runtime::Task::current().discard_interrupt();
+}
+
+}  // namespace baton::sql

@@ -1,0 +1,89 @@
+// One client's SQL session, in the steps of PostgreSQL's protocol but knowing nothing of the wire.
+// It belongs to the task that made it.
+//
+// When any step throws, the caller must call fail() before anything else, or destroy the session
+// if the error ends it.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "sql/session/client.h"
+#include "sql/session/commands.h"
+#include "sql/session/environment.h"
+#include "sql/session/portal.h"
+
+namespace baton::sql {
+
+struct Parameter {
+  std::optional<std::string_view> bytes;  // Nothing for NULL.
+  Format format = Format::kText;
+};
+
+struct Description {
+  std::span<const types::Type> parameters;
+  ColumnsPtr columns;
+};
+
+class Session {
+ public:
+  // Throws if the login asks for a setting that cannot be had.
+  Session(Engine& engine, Client& client, const Login& login);
+
+  // Runs any number of statements in one implicit transaction, describing each one's rows.
+  void run(std::string_view text);
+
+  // An empty name is the unnamed statement or portal, which the next one replaces.
+  void prepare(std::string_view name, std::string_view text, std::span<const types::TypeId> types);
+  void bind(std::string_view portal, std::string_view statement,
+            std::span<const Parameter> parameters, std::span<const Format> result_formats);
+  // Returns false if it stopped at `max_rows`, where zero is no limit.
+  bool execute(std::string_view portal, std::uint64_t max_rows);
+  Description describe_statement(std::string_view name);
+  const Portal& describe_portal(std::string_view name);
+  void close_statement(std::string_view name);
+  void close_portal(std::string_view name);
+
+  // Commits an implicit transaction.
+  void sync();
+  // Rolls back, or leaves an explicit transaction failed.
+  void fail();
+
+  TransactionStatus status() const { return env_.block.status(); }
+  // The text that an error's offset refers to.
+  std::string_view query_text() const { return text_ ? *text_ : std::string_view(); }
+
+  // Waits until every commit that the client's unsent replies depend on is saved.
+  void await_saved();
+
+  // Lists the settings that the client must be told of, which at first is all that are reported.
+  void report_settings(absl::FunctionRef<void(std::string_view, std::string_view)> report);
+
+  // Call around the wait that follows run() or sync().
+  void begin_idle();
+  void end_idle();
+
+ private:
+  void begin_step(const SqlText& text);
+  void refuse_if_failed(const Prepared& statement) const;
+  void run_statement(const PreparedPtr& statement, bool is_last);
+  // Returns the command tag, or nothing if rows are left.
+  std::optional<std::string> send_result(Portal& portal, std::uint64_t max_rows);
+
+  Environment env_;
+  SqlText text_;
+  runtime::Timeout idle_timeout_;
+  runtime::Timeout idle_in_transaction_timeout_;
+
+  // What the client was last told.
+  SettingsPtr reported_settings_;
+  bool reported_standby_ = false;
+  Lsn reported_commit_{};
+};
+
+}  // namespace baton::sql

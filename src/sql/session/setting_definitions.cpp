@@ -1,0 +1,332 @@
+// Every setting. One whose value would change an answer is either honoured or refused. Those that
+// only tune PostgreSQL, or ask for a weaker guarantee than Baton gives anyway, are just remembered.
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <cmath>
+#include <limits>
+
+#include "base/ids.h"
+#include "sql/session/settings.h"
+#include "types/context.h"
+
+namespace baton::sql {
+namespace {
+
+using Name = std::string_view;
+using Text = std::string_view;
+using std::chrono::milliseconds;
+
+constexpr std::array<Text, 4> kIsolationNames{"read uncommitted", "read committed",
+                                              "repeatable read", "serializable"};
+
+std::string lower(Text text) { return absl::AsciiStrToLower(std::string(text)); }
+
+bool is_one_of(Text text, std::initializer_list<Text> choices) {
+  return std::ranges::find(choices, text) != choices.end();
+}
+
+SqlError invalid(Name name, Text text) {
+  return {sqlstate::kInvalidParameterValue, "invalid value for parameter \"{}\": \"{}\"", name,
+          text};
+}
+
+SqlError not_offered(Name name, Text text) {
+  return unsupported(fmt::format("setting {} to \"{}\"", name, text));
+}
+
+std::string choose(Name name, Text text, std::initializer_list<Text> choices) {
+  std::string choice = lower(text);
+  if (!is_one_of(choice, choices)) {
+    throw invalid(name, text);
+  }
+  return choice;
+}
+
+std::string any_text(Name /*name*/, Text text, SettingValues& /*values*/) {
+  return std::string(text);
+}
+
+std::string any_boolean(Name name, Text text, SettingValues& /*values*/) {
+  return parse_boolean_setting(name, text) ? "on" : "off";
+}
+
+template <bool SettingValues::* kField>
+std::string boolean(Name name, Text text, SettingValues& values) {
+  values.*kField = parse_boolean_setting(name, text);
+  return values.*kField ? "on" : "off";
+}
+
+std::string only_initial(Name name, Text text, SettingValues& values) {
+  const Text initial = find_setting(name)->initial;
+  const bool is_boolean = is_one_of(initial, {"on", "off"});
+  if ((is_boolean ? any_boolean(name, text, values) : lower(text)) != lower(initial)) {
+    throw not_offered(name, text);
+  }
+  return std::string(initial);
+}
+
+struct TimeUnit {
+  Text name;
+  double milliseconds;
+};
+constexpr std::array<TimeUnit, 6> kTimeUnits{
+    {{"d", 86'400'000}, {"h", 3'600'000}, {"min", 60'000}, {"s", 1000}, {"ms", 1}, {"us", 0.001}}};
+
+template <std::optional<Duration> SettingValues::* kField>
+std::string timeout(Name name, Text text, SettingValues& values) {
+  const std::optional<milliseconds> time = parse_milliseconds(text);
+  if (!time || time->count() < 0) {
+    throw invalid(name, text);
+  }
+  if (time->count() == 0) {
+    values.*kField = std::nullopt;
+    return "0";
+  }
+  values.*kField = *time;
+  const auto count = static_cast<double>(time->count());
+  const TimeUnit& unit = *std::ranges::find_if(
+      kTimeUnits, [&](const TimeUnit& each) { return std::fmod(count, each.milliseconds) == 0; });
+  return fmt::format("{:.0f}{}", count / unit.milliseconds, unit.name);
+}
+
+std::string application_name(Name /*name*/, Text text, SettingValues& /*values*/) {
+  std::string cleaned(text.substr(0, 63));
+  std::ranges::replace_if(cleaned, [](char c) { return c < ' ' || c > '~'; }, '?');
+  return cleaned;
+}
+
+std::string client_encoding(Name name, Text text, SettingValues& /*values*/) {
+  std::string letters = lower(text);
+  std::erase_if(letters, [](char c) { return !absl::ascii_isalnum(c); });
+  if (is_one_of(letters, {"utf8", "unicode"})) {
+    return "UTF8";
+  }
+  if (letters == "sqlascii") {  // Asks for no conversion.
+    return "SQL_ASCII";
+  }
+  throw not_offered(name, text);
+}
+
+std::string client_min_messages(Name name, Text text, SettingValues& values) {
+  std::string level = choose(name, text,
+                             {"debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log",
+                              "info", "notice", "warning", "error"});
+  values.show_warnings = level != "error";
+  values.show_notices = values.show_warnings && level != "warning";
+  return level;
+}
+
+std::string date_style(Name name, Text text, SettingValues& /*values*/) {
+  const std::vector<std::string> words =
+      absl::StrSplit(lower(text), absl::ByAnyChar(", "), absl::SkipEmpty());
+  for (const std::string& word : words) {
+    if (!is_one_of(word, {"iso", "mdy", "us", "noneuro", "noneuropean", "default"})) {
+      throw not_offered(name, text);
+    }
+  }
+  return "ISO, MDY";
+}
+
+std::string isolation(Name name, Text text, SettingValues& values) {
+  values.isolation = parse_isolation(name, text);
+  refuse_serializable(values.isolation);
+  return std::string(isolation_name(values.isolation));
+}
+
+std::string extra_float_digits(Name name, Text text, SettingValues& values) {
+  int& digits = values.extra_float_digits;
+  if (!absl::SimpleAtoi(std::string(text), &digits) || digits < -15 || digits > 3) {
+    throw invalid(name, text);
+  }
+  return std::to_string(digits);
+}
+
+std::string search_path(Name name, Text text, SettingValues& values) {
+  std::vector<std::string> schemas(1);
+  bool quoted = false;
+  for (std::size_t at = 0; at < text.size(); ++at) {
+    const char c = text[at];
+    if (quoted && text.substr(at).starts_with("\"\"")) {
+      schemas.back() += text[++at];
+    } else if (c == '"') {
+      quoted = !quoted;
+    } else if (quoted) {
+      schemas.back() += c;
+    } else if (c == ',') {
+      schemas.emplace_back();
+    } else if (!absl::ascii_isspace(c)) {
+      schemas.back() += absl::ascii_tolower(c);
+    }
+  }
+  if (quoted) {
+    throw invalid(name, text).with_detail("List syntax is invalid.");
+  }
+  std::erase(schemas, "");
+  values.search_path = std::move(schemas);
+  return std::string(text);
+}
+
+std::string synchronous_commit(Name name, Text text, SettingValues& values) {
+  std::string level = lower(text);
+  if (level == "remote_apply") {
+    throw not_offered(name, text).with_hint("Use WAIT FOR LSN on the replica.");
+  }
+  return is_one_of(level, {"local", "remote_write"}) ? level : any_boolean(name, text, values);
+}
+
+std::string time_zone(Name name, Text text, SettingValues& values) {
+  std::optional<types::NamedTimeZone> found = types::find_time_zone(text);
+  if (!found) {
+    throw invalid(name, text);
+  }
+  values.zone = found->zone;
+  return std::move(found->name);
+}
+
+constexpr bool kReported = true;
+
+constexpr auto kDefinitions = std::to_array<SettingDefinition>({
+    // Honoured.
+    {"application_name", "", application_name, kReported},
+    {"baton.report_commit_lsn", "off", boolean<&SettingValues::report_commit_position>},
+    {"client_encoding", "UTF8", client_encoding, kReported},
+    {"client_min_messages", "notice", client_min_messages},
+    {"default_transaction_deferrable", "off", boolean<&SettingValues::deferrable>},
+    {"default_transaction_isolation", "read committed", isolation},
+    {"default_transaction_read_only", "off", boolean<&SettingValues::read_only>, kReported},
+    {"extra_float_digits", "1", extra_float_digits},
+    {"idle_in_transaction_session_timeout", "0",
+     timeout<&SettingValues::idle_in_transaction_timeout>},
+    {"idle_session_timeout", "0", timeout<&SettingValues::idle_session_timeout>},
+    {"lock_timeout", "0", timeout<&SettingValues::lock_timeout>},
+    {"search_path", "\"$user\", public", search_path},
+    {"statement_timeout", "0", timeout<&SettingValues::statement_timeout>},
+    {"TimeZone", "UTC", time_zone, kReported},
+    {"transaction_timeout", "0", timeout<&SettingValues::transaction_timeout>},
+
+    // Only the value that Baton behaves by.
+    {"array_nulls", "on", only_initial},
+    {"bytea_output", "hex", only_initial},
+    {"DateStyle", "ISO, MDY", date_style, kReported},
+    {"default_table_access_method", "heap", only_initial},
+    {"default_tablespace", "", only_initial},
+    {"default_with_oids", "off", only_initial},
+    {"IntervalStyle", "postgres", only_initial, kReported},
+    {"quote_all_identifiers", "off", only_initial},
+    {"role", "none", only_initial},
+    {"session_replication_role", "origin", only_initial},
+    {"standard_conforming_strings", "on", only_initial, kReported},
+    {"transform_null_equals", "off", only_initial},
+
+    // Remembered, with no effect.
+    {"check_function_bodies", "on", any_boolean},
+    {"effective_cache_size", "4GB", any_text},
+    {"enable_bitmapscan", "on", any_boolean},
+    {"enable_hashagg", "on", any_boolean},
+    {"enable_hashjoin", "on", any_boolean},
+    {"enable_indexonlyscan", "on", any_boolean},
+    {"enable_indexscan", "on", any_boolean},
+    {"enable_mergejoin", "on", any_boolean},
+    {"enable_nestloop", "on", any_boolean},
+    {"enable_seqscan", "on", any_boolean},
+    {"enable_sort", "on", any_boolean},
+    {"escape_string_warning", "on", any_boolean},
+    {"jit", "off", any_boolean},
+    {"maintenance_work_mem", "64MB", any_text},
+    {"max_parallel_maintenance_workers", "0", any_text},
+    {"max_parallel_workers_per_gather", "0", any_text},
+    {"plan_cache_mode", "force_generic_plan", any_text},
+    {"random_page_cost", "4", any_text},
+    {"row_security", "on", any_boolean},
+    {"synchronize_seqscans", "on", any_boolean},
+    {"synchronous_commit", "on", synchronous_commit},
+    {"work_mem", "4MB", any_text},
+    {"xmloption", "content", any_text},
+
+    // Fixed.
+    {"integer_datetimes", "on", nullptr, kReported},
+    {"is_superuser", "on", nullptr, kReported},
+    {"lc_collate", "C", nullptr},
+    {"lc_ctype", "C.UTF-8", nullptr},
+    {"max_identifier_length", "63", nullptr},
+    {"max_index_keys", "32", nullptr},
+    {"max_prepared_transactions", "0", nullptr},
+    {"password_encryption", "scram-sha-256", nullptr},
+    {"server_encoding", "UTF8", nullptr, kReported},
+    {"server_version", "15.0 (Baton 0.1)", nullptr, kReported},
+    {"server_version_num", "150000", nullptr},
+
+    // These follow the transaction, the node or the login: Environment supplies their values.
+    {"baton.commit_lsn", "", nullptr},
+    {"in_hot_standby", "", nullptr, kReported},
+    {"session_authorization", "", nullptr, kReported},
+    {"transaction_deferrable", "", nullptr},
+    {"transaction_isolation", "", nullptr},
+    {"transaction_read_only", "", nullptr},
+});
+
+}  // namespace
+
+std::span<const SettingDefinition> setting_definitions() { return kDefinitions; }
+
+const SettingDefinition* find_setting(std::string_view name) {
+  const auto* found = std::ranges::find_if(kDefinitions, [&](const SettingDefinition& definition) {
+    return std::ranges::equal(definition.name, name, {}, absl::ascii_tolower, absl::ascii_tolower);
+  });
+  return found != kDefinitions.end() ? found : nullptr;
+}
+
+std::optional<milliseconds> parse_milliseconds(std::string_view text) {
+  const std::string trimmed(absl::StripAsciiWhitespace(std::string(text)));
+  double number = 0;
+  const auto [rest, error] =
+      std::from_chars(trimmed.data(), trimmed.data() + trimmed.size(), number);
+  const std::string suffix(absl::StripAsciiWhitespace(rest));
+  const auto* unit =
+      std::ranges::find(kTimeUnits, suffix.empty() ? "ms" : Text(suffix), &TimeUnit::name);
+  if (error != std::errc() || unit == kTimeUnits.end()) {
+    return std::nullopt;
+  }
+  const double count = std::rint(number * unit->milliseconds);
+  if (std::isnan(count) || std::abs(count) > std::numeric_limits<std::int32_t>::max()) {
+    return std::nullopt;
+  }
+  return milliseconds(static_cast<std::int64_t>(count));
+}
+
+bool parse_boolean_setting(std::string_view name, std::string_view text) {
+  const std::string word = lower(text);
+  if (is_one_of(word, {"on", "true", "t", "yes", "y", "1"})) {
+    return true;
+  }
+  if (is_one_of(word, {"off", "false", "f", "no", "n", "0"})) {
+    return false;
+  }
+  throw SqlError(sqlstate::kInvalidParameterValue, "parameter \"{}\" requires a Boolean value",
+                 name);
+}
+
+Isolation parse_isolation(std::string_view name, std::string_view text) {
+  const auto* found = std::ranges::find(kIsolationNames, lower(text));
+  if (found == kIsolationNames.end()) {
+    throw invalid(name, text);
+  }
+  return static_cast<Isolation>(found - kIsolationNames.begin());
+}
+
+std::string_view isolation_name(Isolation isolation) { return kIsolationNames.at(raw(isolation)); }
+
+void refuse_serializable(Isolation isolation) {
+  if (isolation == Isolation::kSerializable) {
+    throw unsupported("the SERIALIZABLE isolation level")
+        .with_hint("Use REPEATABLE READ, and lock the rows that a decision rests on.");
+  }
+}
+
+}  // namespace baton::sql

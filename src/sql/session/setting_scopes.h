@@ -1,0 +1,67 @@
+// How long a change of setting lasts: SET is undone by a rollback, and SET LOCAL by a commit too.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string_view>
+#include <utility>
+
+#include "sql/session/settings.h"
+
+namespace baton::sql {
+
+class SettingScopes {
+ public:
+  struct State {
+    SettingsPtr current;
+    SettingsPtr after_commit;
+  };
+
+  // `on_change` puts new settings into effect.
+  SettingScopes(SettingsPtr at_login, std::function<void()> on_change)
+      : at_login_(std::move(at_login)),
+        state_{at_login_, at_login_},
+        on_change_(std::move(on_change)) {}
+
+  const SettingsPtr& current() const { return state_.current; }
+  const SettingValues& values() const { return state_.current->values(); }
+
+  // No text means the value at login.
+  void set(std::string_view name, std::optional<std::string_view> text, bool local) {
+    const std::string_view value = text.value_or(at_login_->find(name).value_or(""));
+    State next{state_.current->with(name, value), state_.after_commit};
+    if (!local) {
+      next.after_commit = state_.after_commit == state_.current
+                              ? next.current
+                              : state_.after_commit->with(name, value);
+    }
+    restore(std::move(next));
+  }
+  void reset_all() { restore({at_login_, at_login_}); }
+
+  // For savepoints.
+  const State& state() const { return state_; }
+  void restore(State state) {
+    if (!after_rollback_) {
+      after_rollback_ = state_.current;
+    }
+    state_ = std::move(state);
+    on_change_();
+  }
+
+  void end_transaction(bool committed) {
+    if (after_rollback_) [[unlikely]] {
+      const SettingsPtr kept = committed ? state_.after_commit : after_rollback_;
+      restore({kept, kept});
+      after_rollback_.reset();
+    }
+  }
+
+ private:
+  SettingsPtr at_login_;
+  State state_;
+  SettingsPtr after_rollback_;  // Null until the transaction changes something.
+  std::function<void()> on_change_;
+};
+
+}  // namespace baton::sql

@@ -1,0 +1,57 @@
+#include "sql/session/settings.h"
+
+#include <absl/strings/ascii.h>
+
+namespace baton::sql {
+namespace {
+
+constexpr std::size_t kMaxChangedSettings = 1000;
+constexpr std::size_t kMaxSettingBytes = 64 << 10;
+
+std::string lower(std::string_view name) { return absl::AsciiStrToLower(std::string(name)); }
+
+bool is_applications(std::string_view name) {
+  return name.find('.') != std::string_view::npos && !name.starts_with('.') &&
+         !name.ends_with('.') && !lower(name).starts_with("baton.");
+}
+
+}  // namespace
+
+SqlError unknown_setting(std::string_view name) {
+  return {sqlstate::kUndefinedObject, "unrecognized configuration parameter \"{}\"", name};
+}
+
+const SettingsPtr& Settings::defaults() {
+  static const SettingsPtr settings = std::make_shared<Settings>();
+  return settings;
+}
+
+SettingsPtr Settings::with(std::string_view name, std::string_view text) const {
+  const SettingDefinition* definition = find_setting(name);
+  if (definition == nullptr && !is_applications(name)) {
+    throw unknown_setting(name);
+  }
+  if (definition != nullptr && definition->apply == nullptr) {
+    throw SqlError(sqlstate::kCantChangeRuntimeParam, "parameter \"{}\" cannot be changed", name);
+  }
+  auto next = std::make_shared<Settings>(*this);
+  next->changed_[lower(name)] = definition != nullptr
+                                    ? definition->apply(definition->name, text, next->values_)
+                                    : std::string(text);
+  if (next->changed_.size() > kMaxChangedSettings || name.size() + text.size() > kMaxSettingBytes) {
+    throw SqlError(sqlstate::kProgramLimitExceeded,
+                   "a session can change at most {} settings, of {} bytes each",
+                   kMaxChangedSettings, kMaxSettingBytes);
+  }
+  return next;
+}
+
+std::optional<std::string_view> Settings::find(std::string_view name) const {
+  if (const auto changed = changed_.find(lower(name)); changed != changed_.end()) {
+    return changed->second;
+  }
+  const SettingDefinition* definition = find_setting(name);
+  return definition != nullptr ? std::optional(definition->initial) : std::nullopt;
+}
+
+}  // namespace baton::sql

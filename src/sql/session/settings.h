@@ -1,0 +1,82 @@
+// A session's settings at one moment. Immutable, so a transaction or a savepoint remembers them
+// by keeping a pointer, and sessions that change nothing share one object.
+#pragma once
+
+#include <absl/time/time.h>
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/error.h"
+#include "sql/ast/statement.h"
+
+namespace baton::sql {
+
+using Isolation = ast::TransactionModes::Isolation;
+
+class Settings;
+using SettingsPtr = std::shared_ptr<const Settings>;
+
+// The settings that Baton acts on, ready for use.
+struct SettingValues {
+  std::vector<std::string> search_path = {"$user", "public"};
+  absl::TimeZone zone;
+  int extra_float_digits = 1;
+  std::optional<Duration> statement_timeout;
+  std::optional<Duration> lock_timeout;
+  std::optional<Duration> transaction_timeout;
+  std::optional<Duration> idle_in_transaction_timeout;
+  std::optional<Duration> idle_session_timeout;
+  Isolation isolation = Isolation::kReadCommitted;
+  bool read_only = false;
+  bool deferrable = false;
+  bool show_notices = true;
+  bool show_warnings = true;
+  bool report_commit_position = false;
+};
+
+struct SettingDefinition {
+  std::string_view name;
+  std::string_view initial;
+  // Checks a new value, stores its meaning, and returns it as SHOW prints it. Throws SqlError.
+  // Null for a setting that cannot be changed.
+  std::string (*apply)(std::string_view name, std::string_view text, SettingValues& values);
+  bool reported = false;  // Sent to the client whenever it changes.
+};
+
+std::span<const SettingDefinition> setting_definitions();
+// Names are matched in any case.
+const SettingDefinition* find_setting(std::string_view name);
+
+// Reads a time such as "250ms" or "2min". A bare number is milliseconds.
+std::optional<std::chrono::milliseconds> parse_milliseconds(std::string_view text);
+bool parse_boolean_setting(std::string_view name, std::string_view text);
+Isolation parse_isolation(std::string_view name, std::string_view text);
+std::string_view isolation_name(Isolation isolation);
+void refuse_serializable(Isolation isolation);
+
+class Settings {
+ public:
+  static const SettingsPtr& defaults();
+
+  // A name with a dot in it is the application's own, and takes any text.
+  SettingsPtr with(std::string_view name, std::string_view text) const;
+  // Nothing if there is no such setting.
+  std::optional<std::string_view> find(std::string_view name) const;
+
+  const SettingValues& values() const { return values_; }
+
+ private:
+  SettingValues values_;
+  std::map<std::string, std::string> changed_;  // By name in lower case.
+};
+
+SqlError unknown_setting(std::string_view name);
+
+}  // namespace baton::sql

@@ -1,0 +1,128 @@
+#include "sql/session/status_tables.h"
+
+#include <array>
+
+#include "sql/session/environment.h"
+#include "types/array.h"
+
+namespace baton::sql {
+namespace {
+
+using catalog::RowSink;
+using catalog::VirtualContext;
+using types::Value;
+using enum types::TypeId;
+
+constexpr catalog::Oid kFirstStatusOid = 12900;
+constexpr std::size_t kShownQueryBytes = 1024;
+
+const Environment& env_of(const VirtualContext& context) {
+  return dynamic_cast<const Environment&>(context.facts);
+}
+
+Value text(const VirtualContext& context, std::string_view value) {
+  return Value::of_bytes(context.arena.copy(value));
+}
+
+Value time_or_null(std::int64_t time) { return time == 0 ? Value::null() : Value::of_int(time); }
+
+std::string_view shortened(std::string_view query) {
+  std::size_t end = std::min(query.size(), kShownQueryBytes);
+  while (end < query.size() && (query[end] & 0xC0) == 0x80) {
+    --end;  // Back to the start of a character.
+  }
+  return query.substr(0, end);
+}
+
+void activity_rows(const VirtualContext& context, RowSink& sink) {
+  for (const ActivityReport& session : env_of(context).engine.activities.list()) {
+    const Settings& settings = session.settings ? *session.settings : *Settings::defaults();
+    sink.add(std::array{
+        text(context, context.facts.database_name()),
+        Value::of_int(session.pid),
+        text(context, context.facts.user_name()),
+        text(context, *settings.find("application_name")),
+        text(context, session.client.host),
+        Value::of_int(session.client.port),
+        time_or_null(session.session_start),
+        time_or_null(session.transaction_start),
+        time_or_null(session.query_start),
+        time_or_null(session.state_change),
+        text(context, session.state),
+        text(context, session.query ? shortened(*session.query) : ""),
+        text(context, "client backend"),
+    });
+  }
+}
+
+void horizon_rows(const VirtualContext& context, RowSink& sink) {
+  for (const txn::HorizonHolder& holder : env_of(context).engine.store.horizon_holders()) {
+    sink.add(std::array{
+        text(context, holder.owner),
+        Value::of_int(raw(holder.xmin)),
+        Value::of_double(std::chrono::duration<double>(holder.age).count()),
+        Value::of_int(holder.retained_bytes),
+    });
+  }
+}
+
+void prepared_rows(const VirtualContext& context, RowSink& sink) {
+  for (const auto& [name, statement] : env_of(context).statements.named()) {
+    std::vector<Value> parameters;
+    for (const types::Type type : statement->parameter_types()) {
+      parameters.push_back(Value::of_int(raw(type.id)));
+    }
+    sink.add(std::array{text(context, name), text(context, *statement->text()),
+                        types::make_array(kRegType, parameters, context.arena)});
+  }
+}
+
+void cursor_rows(const VirtualContext& context, RowSink& sink) {
+  for (const auto& [name, portal] : env_of(context).portals.named()) {
+    sink.add(std::array{text(context, name), text(context, *portal->statement()->text()),
+                        Value::of_bool(portal->outlives_transaction),
+                        Value::of_bool(format_at(portal->formats, 0) == Format::kBinary),
+                        Value::of_bool(false)});
+  }
+}
+
+}  // namespace
+
+void add_status_tables(std::vector<catalog::Table>& tables) {
+  catalog::Oid oid = kFirstStatusOid;
+  const auto add = [&](std::string name, catalog::VirtualRows rows,
+                       std::vector<catalog::Column> columns) {
+    tables.push_back({.oid = oid++,
+                      .schema = catalog::kSystemSchema,
+                      .name = std::move(name),
+                      .kind = catalog::TableKind::kSystem,
+                      .columns = std::move(columns),
+                      .virtual_rows = rows});
+  };
+  add("pg_stat_activity", activity_rows,
+      {{"datname", kName},
+       {"pid", kInt4},
+       {"usename", kName},
+       {"application_name", kText},
+       {"client_addr", kText},
+       {"client_port", kInt4},
+       {"backend_start", kTimestampTz},
+       {"xact_start", kTimestampTz},
+       {"query_start", kTimestampTz},
+       {"state_change", kTimestampTz},
+       {"state", kText},
+       {"query", kText},
+       {"backend_type", kText}});
+  add("baton_horizon", horizon_rows,
+      {{"holder", kText}, {"xmin", kInt8}, {"age_seconds", kFloat8}, {"retained_bytes", kInt8}});
+  add("pg_prepared_statements", prepared_rows,
+      {{"name", kText}, {"statement", kText}, {"parameter_types", types::array_of(kRegType)}});
+  add("pg_cursors", cursor_rows,
+      {{"name", kText},
+       {"statement", kText},
+       {"is_holdable", kBool},
+       {"is_binary", kBool},
+       {"is_scrollable", kBool}});
+}
+
+}  // namespace baton::sql

@@ -1,0 +1,106 @@
+// Schema changes, LOCK TABLE, VACUUM and ANALYZE.
+#include <algorithm>
+#include <array>
+
+#include "sql/ddl/ddl.h"
+#include "sql/session/commands.h"
+
+namespace baton::sql {
+namespace {
+
+// Neither LOCK nor VACUUM may be what fixes a transaction's snapshot.
+catalog::CatalogPtr catalog_without_snapshot(Environment& env) {
+  if (env.block.isolation() == Isolation::kRepeatableRead && env.transaction.has_snapshot()) {
+    return env.catalogs.catalog(env.open_view(txn::Transaction::Intent::kRead));
+  }
+  return env.catalogs.newest_catalog();
+}
+
+catalog::Oid find_table(Environment& env, const ast::QualifiedName& name) {
+  return catalog_without_snapshot(env)
+      ->resolve_table(name.schema, name.name, env.search_path())
+      .oid;
+}
+
+// The name may have passed to another table during the wait.
+void lock_table(Environment& env, const ast::QualifiedName& name, txn::TableLock mode,
+                txn::WaitPolicy policy) {
+  for (catalog::Oid locked = catalog::kNoOid, table = find_table(env, name); table != locked;
+       locked = std::exchange(table, find_table(env, name))) {
+    if (!env.transaction.lock_table(table, mode, policy)) {
+      throw SqlError(sqlstate::kLockNotAvailable, "could not obtain lock on relation \"{}\"",
+                     name.name);
+    }
+  }
+}
+
+void check_vacuum_option(const ast::Option& option, std::string_view command) {
+  constexpr auto kKnown = std::to_array<std::string_view>(
+      {"analyze", "disable_page_skipping", "freeze", "full", "index_cleanup", "parallel",
+       "process_toast", "skip_locked", "truncate", "verbose"});
+  if (std::ranges::find(kKnown, option.name) == kKnown.end()) {
+    throw SqlError(sqlstate::kSyntaxError, "unrecognized {} option \"{}\"", command, option.name)
+        .at(option.offset);
+  }
+}
+
+}  // namespace
+
+void start(Environment& env, Portal& portal, const ast::Ddl& ddl) {
+  env.block.require_writable(ddl::command_name(ddl));
+  if (ddl::runs_own_transactions(ddl)) {
+    env.block.require_alone(ddl::command_name(ddl) + " CONCURRENTLY");
+    env.portals.close_uncommitted();
+  }
+  env.block.mark_as_queried();
+  env.use_newest_catalog();
+  const auto notice = [&](const SqlError& message) { env.notice(message); };
+  portal.start_command(
+      ddl::execute(ddl, {env.catalogs, env, env.functions, env.engine.workspace, notice}));
+}
+
+// Readers need no lock, since schema changes never disturb them. Every mode that would keep any
+// other out takes the table's one exclusive lock.
+void start(Environment& env, Portal& portal, const ast::Lock& lock) {
+  using Mode = ast::Lock::Mode;
+  env.block.require_block("LOCK TABLE");
+  const bool is_primary = env.engine.store.is_primary();
+  if (lock.mode > Mode::kRowExclusive && !is_primary) {
+    throw SqlError(sqlstate::kReadOnlySqlTransaction, "cannot execute LOCK TABLE during recovery");
+  }
+  for (const ast::QualifiedName& name : lock.tables) {
+    if (lock.mode == Mode::kAccessShare || !is_primary) {
+      find_table(env, name);
+    } else {
+      lock_table(
+          env, name,
+          lock.mode <= Mode::kRowExclusive ? txn::TableLock::kWrite : txn::TableLock::kExclusive,
+          lock.nowait ? txn::WaitPolicy::kNoWait : txn::WaitPolicy::kWait);
+    }
+  }
+  portal.start_command("LOCK TABLE");
+}
+
+// Cleanup never stops and the planner measures trees as it plans, so only the names need checking.
+void start(Environment& env, Portal& portal, const ast::Vacuum& vacuum) {
+  const std::string_view command = vacuum.vacuum ? "VACUUM" : "ANALYZE";
+  if (vacuum.vacuum) {
+    env.block.require_alone(command);
+  }
+  for (const ast::Option& option : vacuum.options) {
+    check_vacuum_option(option, command);
+  }
+  const catalog::CatalogPtr catalog = catalog_without_snapshot(env);
+  for (const auto& [name, columns] : vacuum.tables) {
+    const catalog::Table& table = catalog->resolve_table(name.schema, name.name, env.search_path());
+    for (const std::string& column : columns) {
+      if (!table.find_column(column)) {
+        throw SqlError(sqlstate::kUndefinedColumn,
+                       "column \"{}\" of relation \"{}\" does not exist", column, table.name);
+      }
+    }
+  }
+  portal.start_command(command);
+}
+
+}  // namespace baton::sql

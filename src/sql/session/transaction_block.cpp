@@ -1,0 +1,278 @@
+#include "sql/session/transaction_block.h"
+
+#include <algorithm>
+
+#include "sql/session/environment.h"
+
+namespace baton::sql {
+namespace {
+
+using Kind = ast::Transaction::Kind;
+
+constexpr std::size_t kMaxSavepoints = 100'000;
+
+SqlError transaction_timed_out() {
+  return SqlError(SqlState{"25P04"}, "terminating connection due to transaction timeout").fatal();
+}
+
+SqlError outside_block(std::string_view command) {
+  return {sqlstate::kNoActiveSqlTransaction, "{} can only be used in transaction blocks", command};
+}
+
+SqlError too_late(std::string_view message) {
+  return {sqlstate::kActiveSqlTransaction, "{}", message};
+}
+
+// READ UNCOMMITTED is READ COMMITTED, as in PostgreSQL.
+txn::Isolation engine_isolation(Isolation isolation) {
+  return isolation == Isolation::kRepeatableRead ? txn::Isolation::kRepeatableRead
+                                                 : txn::Isolation::kReadCommitted;
+}
+
+}  // namespace
+
+TransactionBlock::TransactionBlock(Environment& env) : env_(env), timeout_(transaction_timed_out) {}
+
+TransactionBlock::Modes TransactionBlock::default_modes() const {
+  const SettingValues& settings = env_.settings.values();
+  return {settings.isolation, settings.read_only || !env_.engine.store.is_primary(),
+          settings.deferrable};
+}
+
+void TransactionBlock::start(Modes modes) {
+  env_.transaction.begin(engine_isolation(modes.isolation));
+  env_.functions.transaction_start = env_.functions.statement_start;
+  timeout_.start(env_.settings.values().transaction_timeout);
+  modes_ = modes;
+  active_ = true;
+}
+
+void TransactionBlock::commit() {
+  // If this fails, the whole transaction is rolled back and the block is over.
+  status_ = TransactionStatus::kIdle;
+  env_.portals.prepare_to_commit();
+  runtime::Task::current().check_interrupt();
+  // Interrupting the wait for a commit costs the connection, which no timeout is meant to do.
+  env_.statement_timeout.stop();
+  timeout_.stop();
+  try {
+    last_commit_ = std::max(last_commit_, env_.transaction.commit());
+  } catch (SqlError& error) {
+    if (error.ends_session) {
+      error.state = sqlstate::kTransactionResolutionUnknown;
+    }
+    throw;
+  }
+  ended(true);
+}
+
+void TransactionBlock::rollback() {
+  if (active_) {
+    env_.portals.close_uncommitted();
+    env_.transaction.rollback();
+    ended(false);
+  }
+}
+
+void TransactionBlock::ended(bool committed) {
+  active_ = in_script_ = queried_ = false;
+  statements_ = 0;
+  savepoints_.clear();
+  timeout_.stop();
+  env_.catalogs.end_transaction();
+  env_.portals.end_transaction();
+  env_.settings.end_transaction(committed);
+}
+
+void TransactionBlock::commit_if_implicit() {
+  if (active_ && status_ == TransactionStatus::kIdle) {
+    commit();
+  }
+}
+
+// Locks are given up at once, not when the client gets round to ROLLBACK.
+void TransactionBlock::fail() {
+  if (status_ != TransactionStatus::kIdle && !savepoints_.empty()) {
+    undo_to_last_savepoint();
+  } else {
+    rollback();
+  }
+  if (status_ == TransactionStatus::kInBlock) {
+    status_ = TransactionStatus::kFailed;
+  }
+}
+
+std::string_view TransactionBlock::run(const ast::Transaction& statement) {
+  switch (statement.kind) {
+    case Kind::kBegin:
+    case Kind::kStart:
+      if (status_ == TransactionStatus::kInBlock) {
+        env_.warn(too_late("there is already a transaction in progress"));
+      }
+      set_modes(statement.modes);
+      status_ = TransactionStatus::kInBlock;
+      return statement.kind == Kind::kBegin ? "BEGIN" : "START TRANSACTION";
+    case Kind::kSavepoint:
+      add_savepoint(statement.savepoint);
+      return "SAVEPOINT";
+    case Kind::kRelease: {
+      const auto released = find_savepoint(statement.savepoint, "RELEASE SAVEPOINT");
+      modes_.read_only = released->read_only;
+      savepoints_.erase(released, savepoints_.end());
+      return "RELEASE";
+    }
+    case Kind::kRollbackTo:
+      savepoints_.erase(find_savepoint(statement.savepoint, "ROLLBACK TO SAVEPOINT") + 1,
+                        savepoints_.end());
+      undo_to_last_savepoint();
+      status_ = TransactionStatus::kInBlock;
+      return "ROLLBACK";
+    case Kind::kCommit:
+    case Kind::kRollback:
+      break;
+  }
+  return end_block(statement);
+}
+
+std::string_view TransactionBlock::end_block(const ast::Transaction& statement) {
+  const bool commits = statement.kind == Kind::kCommit && status_ != TransactionStatus::kFailed;
+  const std::string_view tag = commits ? "COMMIT" : "ROLLBACK";
+  if (status_ == TransactionStatus::kIdle) {
+    if (statement.chain) {
+      throw outside_block(fmt::format("{} AND CHAIN", tag));
+    }
+    env_.warn(SqlError(sqlstate::kNoActiveSqlTransaction, "there is no transaction in progress"));
+  }
+  commits ? commit() : rollback();
+  status_ = statement.chain ? TransactionStatus::kInBlock : TransactionStatus::kIdle;
+  if (statement.chain) {
+    start(modes_);
+  }
+  return tag;
+}
+
+void TransactionBlock::set_modes(const ast::TransactionModes& modes) {
+  if (modes.isolation) {
+    set_isolation(*modes.isolation);
+  }
+  if (modes.read_only) {
+    set_read_only(*modes.read_only);
+  }
+  modes_.deferrable = modes.deferrable.value_or(modes_.deferrable);
+}
+
+void TransactionBlock::set_isolation(Isolation isolation) {
+  refuse_serializable(isolation);
+  if (isolation == modes_.isolation) {
+    return;
+  }
+  if (queried_) {
+    throw too_late("SET TRANSACTION ISOLATION LEVEL must be called before any query");
+  }
+  if (!savepoints_.empty()) {
+    throw too_late("SET TRANSACTION ISOLATION LEVEL must not be called in a subtransaction");
+  }
+  env_.transaction.set_isolation(engine_isolation(isolation));
+  modes_.isolation = isolation;
+}
+
+void TransactionBlock::set_read_only(bool read_only) {
+  if (modes_.read_only && !read_only) {
+    if (!savepoints_.empty()) {
+      throw too_late("cannot set transaction read-write mode inside a read-only transaction");
+    }
+    if (queried_) {
+      throw too_late("transaction read-write mode must be set before any query");
+    }
+    if (!env_.engine.store.is_primary()) {
+      throw SqlError(sqlstate::kFeatureNotSupported,
+                     "cannot set transaction read-write mode during recovery");
+    }
+  }
+  modes_.read_only = read_only;
+}
+
+void TransactionBlock::add_savepoint(const std::string& name) {
+  if (status_ == TransactionStatus::kIdle) {
+    throw outside_block("SAVEPOINT");
+  }
+  if (savepoints_.size() == kMaxSavepoints) {
+    throw SqlError(sqlstate::kProgramLimitExceeded, "cannot have more than {} savepoints",
+                   kMaxSavepoints);
+  }
+  savepoints_.push_back({name, env_.transaction.savepoint(), env_.settings.state(),
+                         env_.portals.opened(), modes_.read_only});
+}
+
+std::vector<TransactionBlock::Savepoint>::iterator TransactionBlock::find_savepoint(
+    const std::string& name, std::string_view command) {
+  if (status_ == TransactionStatus::kIdle) {
+    throw outside_block(command);
+  }
+  const auto newest =
+      std::ranges::find(savepoints_.rbegin(), savepoints_.rend(), name, &Savepoint::name);
+  if (newest == savepoints_.rend()) {
+    throw SqlError(sqlstate::kInvalidSavepointSpecification, "savepoint \"{}\" does not exist",
+                   name);
+  }
+  return newest.base() - 1;
+}
+
+void TransactionBlock::undo_to_last_savepoint() {
+  const Savepoint& savepoint = savepoints_.back();
+  env_.portals.close_opened_after(savepoint.portals);
+  env_.transaction.rollback_to(savepoint.position);
+  env_.catalogs.rolled_back_to_savepoint();
+  env_.settings.restore(savepoint.settings);
+  modes_.read_only = savepoint.read_only;
+}
+
+void TransactionBlock::import_snapshot(std::string_view token) {
+  if (queried_ || !savepoints_.empty()) {
+    throw too_late("SET TRANSACTION SNAPSHOT must be called before any query");
+  }
+  if (modes_.isolation != Isolation::kRepeatableRead) {
+    throw SqlError(sqlstate::kFeatureNotSupported,
+                   "a snapshot-importing transaction must have isolation level SERIALIZABLE or "
+                   "REPEATABLE READ");
+  }
+  env_.transaction.import_snapshot(token);
+  queried_ = true;
+}
+
+std::string TransactionBlock::export_snapshot(const txn::View& view) {
+  if (!savepoints_.empty()) {
+    throw too_late("cannot export a snapshot from a subtransaction");
+  }
+  return env_.transaction.export_snapshot(view);
+}
+
+void TransactionBlock::require_writable(std::string_view command) const {
+  if (modes_.read_only) {
+    throw SqlError(sqlstate::kReadOnlySqlTransaction,
+                   "cannot execute {} in a read-only transaction", command);
+  }
+}
+
+void TransactionBlock::require_block(std::string_view command) const {
+  if (status_ == TransactionStatus::kIdle && !in_script_) {
+    throw outside_block(command);
+  }
+}
+
+void TransactionBlock::warn_unless_block(std::string_view command) const {
+  if (status_ == TransactionStatus::kIdle && !in_script_) {
+    env_.warn(outside_block(command));
+  }
+}
+
+void TransactionBlock::require_alone(std::string_view command) const {
+  if (status_ != TransactionStatus::kIdle || in_script_) {
+    throw too_late(fmt::format("{} cannot run inside a transaction block", command));
+  }
+  if (statements_ > 1) {
+    throw too_late(fmt::format("{} cannot be executed within a pipeline", command));
+  }
+}
+
+}  // namespace baton::sql

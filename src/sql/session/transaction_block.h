@@ -1,0 +1,100 @@
+// A session's transactions as SQL sees them: implicit or between BEGIN and COMMIT, with named
+// savepoints, modes, and a failed state that only a rollback leaves.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "runtime/task.h"
+#include "sql/ast/statement.h"
+#include "sql/session/setting_scopes.h"
+#include "txn/transaction.h"
+
+namespace baton::sql {
+
+class Environment;
+
+// The values are those of ReadyForQuery.
+enum class TransactionStatus : char { kIdle = 'I', kInBlock = 'T', kFailed = 'E' };
+
+class TransactionBlock {
+ public:
+  explicit TransactionBlock(Environment& env);
+
+  TransactionStatus status() const { return status_; }
+  bool is_active() const { return active_; }
+  Isolation isolation() const { return modes_.isolation; }
+  bool is_read_only() const { return modes_.read_only; }
+  bool is_deferrable() const { return modes_.deferrable; }
+  // Of this session's last commit that wrote anything.
+  Lsn last_commit() const { return last_commit_; }
+
+  // Starts an implicit transaction if none is open.
+  void ensure_started() {
+    if (!active_ && status_ == TransactionStatus::kIdle) {
+      start(default_modes());
+    }
+  }
+  // Several statements that arrive as one text behave much as a block.
+  void mark_as_script() { in_script_ = true; }
+  void count_statement() { ++statements_; }
+  // From here on the modes and the snapshot are fixed.
+  void mark_as_queried() { queried_ = true; }
+
+  // Returns the command tag.
+  std::string_view run(const ast::Transaction& statement);
+  void set_modes(const ast::TransactionModes& modes);
+  void commit_if_implicit();
+  void fail();
+
+  void import_snapshot(std::string_view token);
+  std::string export_snapshot(const txn::View& view);
+
+  // Each takes the command's name for its message.
+  void require_writable(std::string_view command) const;
+  void require_block(std::string_view command) const;
+  void warn_unless_block(std::string_view command) const;
+  void require_alone(std::string_view command) const;
+
+ private:
+  struct Modes {
+    Isolation isolation = Isolation::kReadCommitted;
+    bool read_only = false;
+    bool deferrable = false;
+  };
+  struct Savepoint {
+    std::string name;
+    txn::Savepoint position;
+    SettingScopes::State settings;
+    std::uint64_t portals;  // How many had been opened.
+    bool read_only;
+  };
+
+  Modes default_modes() const;
+  void start(Modes modes);
+  void commit();
+  void rollback();
+  void ended(bool committed);
+  std::string_view end_block(const ast::Transaction& statement);
+  void set_isolation(Isolation isolation);
+  void set_read_only(bool read_only);
+  void add_savepoint(const std::string& name);
+  std::vector<Savepoint>::iterator find_savepoint(const std::string& name,
+                                                  std::string_view command);
+  void undo_to_last_savepoint();
+
+  Environment& env_;
+  TransactionStatus status_ = TransactionStatus::kIdle;
+  bool active_ = false;  // A failed block with no savepoint has already been rolled back.
+  bool in_script_ = false;
+  bool queried_ = false;
+  std::uint64_t statements_ = 0;
+  Modes modes_;
+  std::vector<Savepoint> savepoints_;
+  Lsn last_commit_{};
+  runtime::Timeout timeout_;
+};
+
+}  // namespace baton::sql

@@ -1,0 +1,86 @@
+// WAIT FOR LSN. It returns only once later statements will see the position, and otherwise fails:
+// there is no form that lets a client carry on with staler data.
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/ascii.h>
+
+#include "sql/session/commands.h"
+#include "sql/session/stored_rows.h"
+
+namespace baton::sql {
+namespace {
+
+void check_mode(const std::string& text) {
+  const std::string mode = absl::AsciiStrToLower(text);
+  if (mode == "standby_write" || mode == "standby_flush" || mode == "primary_flush") {
+    throw unsupported(fmt::format("WAIT FOR with MODE '{}'", mode));
+  }
+  if (mode != "standby_replay") {
+    throw SqlError(sqlstate::kInvalidParameterValue,
+                   "unrecognized value for WAIT option \"mode\": \"{}\"", text);
+  }
+}
+
+Deadline deadline_of(const std::string& text) {
+  const std::optional<std::chrono::milliseconds> timeout = parse_milliseconds(text);
+  if (!timeout) {
+    throw SqlError(sqlstate::kInvalidParameterValue, "invalid timeout value: \"{}\"", text);
+  }
+  if (timeout->count() < 0) {
+    throw SqlError(sqlstate::kInvalidParameterValue, "timeout cannot be negative");
+  }
+  return timeout->count() == 0 ? kNever : after(*timeout);
+}
+
+Deadline read_options(const ast::Options& options) {
+  Deadline deadline = kNever;
+  absl::flat_hash_set<std::string> seen;
+  for (const ast::Option& option : options) {
+    if (!seen.insert(option.name).second) {
+      throw SqlError(sqlstate::kSyntaxError, "conflicting or redundant options").at(option.offset);
+    }
+    if (option.name == "no_throw") {
+      if (option.as_boolean()) {
+        throw unsupported("WAIT FOR with NO_THROW");
+      }
+    } else if (option.name != "mode" && option.name != "timeout") {
+      throw SqlError(sqlstate::kSyntaxError, "option \"{}\" not recognized", option.name)
+          .at(option.offset);
+    } else if (!option.value) {
+      throw SqlError(sqlstate::kSyntaxError, "{} requires a parameter", option.name);
+    } else if (option.name == "mode") {
+      check_mode(*option.value);
+    } else {
+      deadline = deadline_of(*option.value);
+    }
+  }
+  return deadline;
+}
+
+}  // namespace
+
+void start(Environment& env, Portal& portal, const ast::WaitForLsn& wait) {
+  const auto target = static_cast<Lsn>(
+      types::from_text(wait.position, types::TypeId::kLsn, env.functions).as_int());
+  const Deadline deadline = read_options(wait.options);
+  if (env.block.isolation() == Isolation::kRepeatableRead && env.transaction.has_snapshot()) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   "WAIT FOR must be called without an active or registered snapshot")
+        .with_hint("Wait before the transaction's first query.");
+  }
+  txn::Store& store = env.engine.store;
+  if (store.is_primary()) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "recovery is not in progress")
+        .with_hint("The primary already shows every acknowledged commit.");
+  }
+  if (!store.wait_published(target, deadline)) {
+    throw SqlError(sqlstate::kQueryCanceled,
+                   "timed out while waiting for target LSN {} to be replayed; current "
+                   "standby_replay LSN {}",
+                   to_text(target), to_text(store.published()));
+  }
+  auto rows = std::make_unique<StoredRows>(env.engine.workspace, 1);
+  rows->add_texts({"success"});
+  portal.start_command("WAIT", std::move(rows));
+}
+
+}  // namespace baton::sql
