@@ -13,3 +13,6 @@ foreach(layer IN LISTS BATON_LAYERS)
                          DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 600)
   endif()
 endforeach()
+
+# SQL cases run through a real server and client.
+target_link_libraries(sql_test PRIVATE baton_pgwire PkgConfig::libpq)

@@ -55,14 +55,7 @@ void TransactionBlock::commit() {
   // Interrupting the wait for a commit costs the connection, which no timeout is meant to do.
   env_.statement_timeout.stop();
   timeout_.stop();
-  try {
-    last_commit_ = std::max(last_commit_, env_.transaction.commit());
-  } catch (SqlError& error) {
-    if (error.ends_session) {
-      error.state = sqlstate::kTransactionResolutionUnknown;
-    }
-    throw;
-  }
+  last_commit_ = std::max(last_commit_, env_.transaction.commit());
   ended(true);
 }
 
