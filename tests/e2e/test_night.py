@@ -4,6 +4,7 @@ import json
 import subprocess
 
 import pytest
+from driver import recompute
 from driver.processes import ROOT
 
 ACCOUNTS = 20_000
@@ -49,3 +50,13 @@ def test_the_driver_fails_when_a_cent_is_missing(standalone, night):
     assert status == 1
     assert [answer["claim"][:9] for answer in figures["answers"] if answer["problems"]] == [
         "check.sql", "check.sql"]
+
+
+def test_the_recomputation_notices_a_report_that_lacks_a_row(standalone, monkeypatch):
+    standalone.load_night(ACCOUNTS)
+    honest = recompute.report
+    monkeypatch.setattr(recompute, "report", lambda *args, **named: honest(*args, **named)[1:])
+    sampler = recompute.ReportSampler(standalone.cluster(), ACCOUNTS)
+    sampler.start()
+    sampler.stop()
+    assert len(sampler.problems) == sampler.checked >= 4
