@@ -15,6 +15,9 @@ namespace baton::types {
 inline constexpr std::size_t kMaxArrayDimensions = 6;
 inline constexpr std::size_t kMaxArrayElements = std::size_t{1} << 24;
 
+// Throws 54000 beyond those limits.
+void check_array_size(std::size_t elements, std::size_t dimensions = 1);
+
 struct Dimension {
   std::int32_t length = 0;
   std::int32_t lower = 1;

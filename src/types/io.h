@@ -36,6 +36,9 @@ inline std::string to_text(Value value, TypeId id, const Context& context) {
   return out;
 }
 
+// A big-endian 32-bit length, which is -1 for NULL, then what `write` makes of the value.
+void append_sized(Value value, Writer write, const Context& context, std::string& out);
+
 // Throws 22021 for malformed UTF-8 or a zero byte.
 void check_utf8(std::string_view text);
 

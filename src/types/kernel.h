@@ -7,6 +7,7 @@
 // which is copied to the arena, or a std::optional. A NULL argument gives NULL without a call.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <tuple>
@@ -71,6 +72,10 @@ struct Row {
   Value operator[](std::size_t arg) const { return call.args[arg][index]; }
   Type type(std::size_t arg) const { return call.args[arg].type; }
   std::size_t size() const { return call.args.size(); }
+  bool has_null() const {
+    return std::ranges::any_of(call.args,
+                               [&](const Argument& arg) { return arg[index].is_null(); });
+  }
 
   const Call& call;
   std::size_t index;

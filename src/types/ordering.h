@@ -24,6 +24,7 @@ enum class OrderKind : std::uint8_t {
 // None of these takes NULL.
 struct Ordering {
   OrderKind kind;
+  std::uint8_t key_width;  // Zero if keys vary in width, and end with their only zero byte.
   int (*compare)(Value left, Value right);  // Negative, zero or positive.
   std::uint64_t (*hash)(Value value);
   // Ascending. No key is a prefix of another, so keys concatenate.
@@ -39,6 +40,7 @@ constexpr std::uint64_t hash_int(std::int64_t value) {
       0x9E3779B97F4A7C15U;
   return static_cast<std::uint64_t>(product) ^ static_cast<std::uint64_t>(product >> 64);
 }
+std::uint64_t hash_bytes(std::string_view bytes);
 constexpr std::uint64_t combine_hashes(std::uint64_t first, std::uint64_t second) {
   return hash_int(static_cast<std::int64_t>(std::rotl(first, 23) ^ second));
 }
@@ -67,6 +69,9 @@ class KeyColumn {
   void skip(std::string_view& key) const;
 
  private:
+  bool take_null_marker(std::string_view& key) const;
+  std::string_view take_body(std::string_view& key) const;
+
   const Ordering* ordering_;
   Options options_;
 };

@@ -118,6 +118,7 @@ constexpr bool is_integer(TypeId id) {
 }
 bool is_polymorphic(TypeId id);
 bool is_collatable(TypeId id);
+bool is_object_id(TypeId id);  // oid, regclass and their kin.
 
 // Checks and encodes what follows a type's name, such as the 18 and 2 of numeric(18,2).
 Type with_modifiers(TypeId id, std::span<const std::int32_t> modifiers);

@@ -1,0 +1,158 @@
+#include "types/cast.h"
+
+#include "base/error.h"
+#include "types/array.h"
+#include "types/cast_table.h"
+#include "types/io.h"
+#include "types/typmod.h"
+
+namespace baton::types {
+namespace {
+
+using enum TypeId;
+
+// One kernel under both volatilities.
+struct Conversion {
+  explicit Conversion(Kernel kernel)
+      : immutable(make_cast_function(kernel)),
+        stable(make_cast_function(kernel, Volatility::kStable)) {}
+  const Function* choose(bool is_stable) const { return is_stable ? &stable : &immutable; }
+
+  Function immutable;
+  Function stable;
+};
+
+Value run_steps(const CastPlan& plan, Value value, Type from, Context& context) {
+  for (const CastStep& step : plan) {
+    value = call_function(*step.function, context, {&value, 1}, {&from, 1}, step.result);
+    from = step.result;
+  }
+  return value;
+}
+
+void convert_through_text(const Call& call, Value* out) {
+  const Writer write = codec_of(call.args[0].type.id).write_text;
+  const Reader read = codec_of(call.result_type.id).read_text;
+  std::string text;
+  for (std::size_t row = 0; row < call.rows; ++row) {
+    out[row] = call.args[0][row];
+    if (!out[row].is_null()) {
+      text.clear();
+      write(out[row], call.context, text);
+      check_value_size(text.size());
+      out[row] = read(call.arena().copy(text), call.result_type, call.context);
+    }
+  }
+}
+
+constexpr auto kConvertElements = [](const Call& call, Array array) {
+  const TypeId from = std::exchange(array.element_type, element_of(call.result_type.id));
+  const auto plan = find_cast(from, array.element_type, CastContext::kExplicit);
+  for (Value& element : array.elements) {
+    element = run_steps(*plan, element, from, call.context);
+  }
+  return array;
+};
+
+template <bool kTruncate>
+const Function* typmod_function() {
+  static const Function function =
+      make_cast_function(strict_kernel([](const Call& call, Value value) {
+        return apply_typmod(value, call.result_type, kTruncate, call.arena());
+      }));
+  return &function;
+}
+
+// Whether the type's text depends on the session's settings, the clock or the catalog.
+bool has_stable_text(TypeId id) {
+  const TypeInfo& info = type_info(id);
+  return info.category == Category::kDateTime || info.category == Category::kArray ||
+         id == kRecord || (is_object_id(id) && id != kOid);
+}
+
+// Nothing if it is not allowed, and null if the value needs no change.
+std::optional<const Function*> find_conversion(TypeId from, TypeId to, CastContext context) {
+  static const Conversion through_text(convert_through_text);
+  static const Conversion of_elements(strict_kernel(kConvertElements));
+  if (from == to) {
+    return nullptr;
+  }
+  if (const DirectCast* direct = find_direct_cast(from, to)) {
+    if (direct->context > context) {
+      return std::nullopt;
+    }
+    return direct->function.kernel != nullptr ? &direct->function : nullptr;
+  }
+  const TypeInfo& source = type_info(from);
+  const TypeInfo& target = type_info(to);
+  if (source.element != kInvalid && target.element != kInvalid && to != kInt2Vector &&
+      to != kOidVector) {
+    const auto element = find_conversion(source.element, target.element, context);
+    if (!element) {
+      return std::nullopt;
+    }
+    return of_elements.choose(*element != nullptr &&
+                              (*element)->volatility != Volatility::kImmutable);
+  }
+  if (from == kUnknown ||
+      (target.category == Category::kString && context >= CastContext::kAssignment) ||
+      (source.category == Category::kString && context == CastContext::kExplicit)) {
+    return through_text.choose(has_stable_text(from) || has_stable_text(to));
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<CastPlan> find_cast(Type from, Type to, CastContext context) {
+  const auto conversion = find_conversion(from.id, to.id, context);
+  if (!conversion) {
+    return std::nullopt;
+  }
+  CastPlan plan;
+  if (*conversion != nullptr) {
+    // An interval's fields decide what a bare number in its text means.
+    const bool needs_typmod = from.id == kUnknown && to.id == kInterval;
+    plan.push_back({*conversion, needs_typmod ? to : Type(to.id)});
+  }
+  if (to.typmod >= 0 && from != to) {
+    plan.push_back(
+        {context == CastContext::kExplicit ? typmod_function<true>() : typmod_function<false>(),
+         to});
+  }
+  return plan;
+}
+
+bool can_cast(TypeId from, TypeId to, CastContext context) {
+  return find_conversion(from, to, context).has_value();
+}
+
+Value cast_value(Value value, Type from, Type to, CastContext how, Context& context) {
+  const auto plan = find_cast(from, to, how);
+  if (!plan) {
+    throw SqlError(sqlstate::kCannotCoerce, "cannot cast type {} to {}", format_type(from.id),
+                   format_type(to.id));
+  }
+  return run_steps(*plan, value, from, context);
+}
+
+TypeId common_type(std::span<const TypeId> types, std::string_view construct) {
+  TypeId best = kUnknown;
+  for (const TypeId type : types) {
+    if (type == kUnknown || type == best) {
+      continue;
+    }
+    if (best != kUnknown && type_info(best).category != type_info(type).category) {
+      throw SqlError(sqlstate::kDatatypeMismatch, "{} types {} and {} cannot be matched", construct,
+                     format_type(best), format_type(type));
+    }
+    if (best == kUnknown ||
+        (!type_info(best).preferred && can_cast(best, type, CastContext::kImplicit) &&
+         !can_cast(type, best, CastContext::kImplicit))) {
+      best = type;
+    }
+  }
+  return best == kUnknown ? kText : best;
+}
+
+}  // namespace baton::types

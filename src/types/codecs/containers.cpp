@@ -1,0 +1,300 @@
+// Arrays, int2vector and oidvector, and records.
+#include <algorithm>
+
+#include "base/ids.h"
+#include "types/array.h"
+#include "types/codecs/codecs.h"
+
+namespace baton::types::codecs {
+namespace {
+
+class ArrayParser {
+ public:
+  ArrayParser(std::string_view text, Type type, Context& context)
+      : text_(text), rest_(text), element_(element_of(type.id), type.typmod), context_(context) {}
+
+  Value parse() {
+    const Dimensions declared = parse_bounds();
+    if (!next_is('{')) {
+      fail("Array value must start with \"{\" or dimension information.");
+    }
+    parse_list(0);
+    if (!trim_spaces(rest_).empty()) {
+      fail("Junk after closing right brace.");
+    }
+    if (!declared.empty()) {
+      if (!std::ranges::equal(declared, array_.dimensions, {}, &Dimension::length,
+                              &Dimension::length)) {
+        fail("Specified array dimensions do not match array contents.");
+      }
+      array_.dimensions = declared;
+    }
+    array_.element_type = element_.id;
+    return array_.pack(*context_.arena);
+  }
+
+ private:
+  static constexpr std::int32_t kUnknownLength = -1;
+
+  [[noreturn]] void fail(std::string detail) const {
+    throw SqlError(sqlstate::kInvalidTextRepresentation, "malformed array literal: \"{}\"", text_)
+        .with_detail(std::move(detail));
+  }
+  [[noreturn]] void unexpected() const {
+    fail(rest_.empty() ? "Unexpected end of input." : "Unexpected array element.");
+  }
+  [[noreturn]] void ragged() const {
+    fail("Multidimensional arrays must have sub-arrays with matching dimensions.");
+  }
+
+  bool next_is(char c) {
+    take_while(rest_, is_space);
+    return take(rest_, c);
+  }
+
+  std::int64_t take_bound() {
+    std::int32_t bound = 0;
+    take(rest_, '+');
+    if (!parse_whole(take_while(rest_, [](char c) { return is_digit(c) || c == '-'; }), &bound)) {
+      fail("Missing array dimension value.");
+    }
+    return bound;
+  }
+
+  // "[0:2][1:3]="
+  Dimensions parse_bounds() {
+    Dimensions bounds;
+    while (next_is('[')) {
+      std::int64_t upper = take_bound();
+      const std::int64_t lower = take(rest_, ':') ? std::exchange(upper, take_bound()) : 1;
+      if (!take(rest_, ']')) {
+        fail("Missing \"]\" after array dimensions.");
+      }
+      if (upper < lower) {
+        throw SqlError(sqlstate::kArraySubscriptError,
+                       "upper bound cannot be less than lower bound");
+      }
+      check_array_size(upper - lower + 1, bounds.size() + 1);
+      bounds.push_back(
+          {static_cast<std::int32_t>(upper - lower + 1), static_cast<std::int32_t>(lower)});
+    }
+    if (!bounds.empty() && !next_is('=')) {
+      fail("Missing \"=\" after array dimensions.");
+    }
+    return bounds;
+  }
+
+  // After its opening brace.
+  void parse_list(std::size_t depth) {
+    check_array_size(array_.elements.size(), depth + 1);
+    if (depth == array_.dimensions.size()) {
+      if (!array_.elements.empty()) {
+        ragged();
+      }
+      array_.dimensions.push_back({kUnknownLength});
+    }
+    std::int32_t length = 0;
+    for (; !next_is('}'); ++length) {
+      if (length > 0 && !take(rest_, ',')) {
+        unexpected();
+      }
+      if (next_is('{')) {
+        parse_list(depth + 1);
+      } else if (depth + 1 != array_.dimensions.size()) {
+        ragged();
+      } else {
+        array_.elements.push_back(parse_element());
+        check_array_size(array_.elements.size());
+      }
+    }
+    std::int32_t& expected = array_.dimensions[depth].length;
+    if (expected != kUnknownLength && expected != length) {
+      ragged();
+    }
+    expected = length;
+  }
+
+  Value parse_element() {
+    const bool quoted = take(rest_, '"');
+    const std::string_view ends = quoted ? "\"" : ",{}\"";
+    std::string text;
+    std::size_t kept = 0;  // All but the unescaped spaces at the end.
+    bool literal = quoted;
+    for (; !rest_.empty() && ends.find(rest_[0]) == std::string_view::npos;
+         rest_.remove_prefix(1)) {
+      const bool escaped = take(rest_, '\\');
+      if (rest_.empty()) {
+        unexpected();
+      }
+      text.push_back(rest_[0]);
+      kept = quoted || escaped || !is_space(rest_[0]) ? text.size() : kept;
+      literal |= escaped;
+    }
+    text.resize(kept);
+    if (quoted ? !take(rest_, '"') : text.empty()) {
+      unexpected();
+    }
+    if (!literal && equals_ignoring_case(text, "null")) {
+      return Value::null();
+    }
+    return from_text(context_.arena->copy(text), element_, context_);
+  }
+
+  std::string_view text_;
+  std::string_view rest_;
+  Type element_;
+  Context& context_;
+  Array array_;
+};
+
+// In quotes if it is empty or has a space or one of `specials`. An array puts a backslash before
+// a quote or backslash, and a record doubles it.
+void append_item(std::string_view text, bool in_array, std::string& out) {
+  const std::string_view specials = in_array ? "{},\"\\ \t\n\r\v\f" : "(),\"\\ \t\n\r\v\f";
+  if (!text.empty() && text.find_first_of(specials) == std::string_view::npos &&
+      !(in_array && equals_ignoring_case(text, "null"))) {
+    out.append(text);
+    return;
+  }
+  check_value_size(out.size() + text.size());
+  out.push_back('"');
+  for (const char c : text) {
+    if (c == '"' || c == '\\') {
+      out.push_back(in_array ? '\\' : c);
+    }
+    out.push_back(c);
+  }
+  out.push_back('"');
+}
+
+void write_list(TypeId type, std::span<const Value> elements, std::span<const Dimension> dimensions,
+                const Context& context, std::string& out) {
+  if (dimensions.empty()) {
+    if (elements[0].is_null()) {
+      out += "NULL";
+    } else {
+      append_item(to_text(elements[0], type, context), true, out);
+    }
+    return;
+  }
+  const std::size_t stride = elements.size() / dimensions[0].length;
+  for (std::size_t at = 0; at < elements.size(); at += stride) {
+    out.push_back(at == 0 ? '{' : ',');
+    write_list(type, elements.subspan(at, stride), dimensions.subspan(1), context, out);
+  }
+  out.push_back('}');
+}
+
+void write_array(Value value, const Context& context, std::string& out) {
+  const Array array = Array::unpack(value);
+  if (array.elements.empty()) {
+    out += "{}";
+    return;
+  }
+  if (std::ranges::any_of(array.dimensions, [](Dimension d) { return d.lower != 1; })) {
+    for (const auto [length, lower] : array.dimensions) {
+      out += fmt::format("[{}:{}]", lower, lower + length - 1);
+    }
+    out.push_back('=');
+  }
+  write_list(array.element_type, array.elements, array.dimensions, context, out);
+}
+
+Value read_binary_array(std::string_view bytes, Type type, Context& context) {
+  BinaryInput in(bytes);
+  const auto dimensions = in.read<std::int32_t>();
+  const auto flags = in.read<std::uint32_t>();
+  Array array{.element_type = TypeId{in.read<Oid>()}};
+  if (dimensions < 0 || flags > 1) {
+    throw_invalid_binary("invalid array header");
+  }
+  if (array.element_type != element_of(type.id)) {
+    throw SqlError(sqlstate::kDatatypeMismatch,
+                   "binary data has array element type {} ({}) instead of expected {} ({})",
+                   raw(array.element_type), format_type(array.element_type),
+                   raw(element_of(type.id)), format_type(element_of(type.id)));
+  }
+  std::size_t count = dimensions == 0 ? 0 : 1;
+  for (int i = 0; i < dimensions; ++i) {
+    array.dimensions.push_back({in.read<std::int32_t>(), in.read<std::int32_t>()});
+    count *= static_cast<std::uint32_t>(array.dimensions.back().length);
+    check_array_size(count, dimensions);
+  }
+  while (array.elements.size() < count) {
+    const auto size = in.read<std::int32_t>();
+    array.elements.push_back(
+        size == -1 ? Value::null()
+                   : from_binary(in.bytes(size), {array.element_type, type.typmod}, context));
+  }
+  in.finish();
+  return array.pack(*context.arena);
+}
+
+void write_binary_array(Value value, const Context& context, std::string& out) {
+  const Array array = Array::unpack(value);
+  append_big_endian(static_cast<std::int32_t>(array.dimensions.size()), out);
+  append_big_endian<std::int32_t>(std::ranges::any_of(array.elements, &Value::is_null), out);
+  append_big_endian(raw(array.element_type), out);
+  for (const auto [length, lower] : array.dimensions) {
+    append_big_endian(length, out);
+    append_big_endian(lower, out);
+  }
+  const Writer write = codec_of(array.element_type).write_binary;
+  for (const Value element : array.elements) {
+    append_sized(element, write, context, out);
+  }
+}
+
+Value read_vector(std::string_view input, Type type, Context& context) {
+  std::vector<Value> elements;
+  for (const std::string_view word : split(input, ' ')) {
+    if (!word.empty()) {
+      elements.push_back(from_text(word, element_of(type.id), context));
+    }
+  }
+  return make_array(element_of(type.id), elements, *context.arena, 0);
+}
+
+void write_vector(Value value, const Context& /*context*/, std::string& out) {
+  const char* separator = "";
+  for (const Value element : Array::unpack(value).elements) {
+    append_int(element.as_int(), out += std::exchange(separator, " "));
+  }
+}
+
+Value read_record(std::string_view /*input*/, Type /*type*/, Context& /*context*/) {
+  throw SqlError(sqlstate::kFeatureNotSupported,
+                 "input of anonymous composite types is not implemented");
+}
+
+void write_record(Value value, const Context& context, std::string& out) {
+  const char* separator = "";
+  out.push_back('(');
+  for (const Field& field : record_fields(value)) {
+    out += std::exchange(separator, ",");
+    if (!field.value.is_null()) {
+      append_item(to_text(field.value, field.type, context), false, out);
+    }
+  }
+  out.push_back(')');
+}
+
+void write_binary_record(Value value, const Context& context, std::string& out) {
+  const std::vector<Field> fields = record_fields(value);
+  append_big_endian(static_cast<std::int32_t>(fields.size()), out);
+  for (const Field& field : fields) {
+    append_big_endian(raw(field.type), out);
+    append_sized(field.value, codec_of(field.type).write_binary, context, out);
+  }
+}
+
+}  // namespace
+
+const Codec kArray = {[](std::string_view input, Type type, Context& context) {
+                        return ArrayParser(input, type, context).parse();
+                      },
+                      write_array, read_binary_array, write_binary_array};
+const Codec kVector = {read_vector, write_vector, read_binary_array, write_binary_array};
+const Codec kRecord = {read_record, write_record, read_record, write_binary_record};
+
+}  // namespace baton::types::codecs

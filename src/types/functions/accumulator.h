@@ -1,0 +1,124 @@
+// Turns a small struct into an Aggregate, and the pieces that such structs are made of.
+//
+// The struct starts as zeroed bytes. It has finish(const Call&) const, and either add(Value,
+// const Step&), which is not called for NULL, or add_row(Row, const Step&), which sees every row.
+#pragma once
+
+#include <algorithm>
+
+#include "types/kernel.h"
+#include "types/numeric.h"
+
+namespace baton::types {
+
+struct Step {
+  const Call& call;
+  Arena& lasting;  // For what the state keeps. The call's own arena ends with the batch.
+};
+
+template <typename State>
+constexpr Aggregate accumulate() {
+  static_assert(std::is_trivially_destructible_v<State> && alignof(State) <= 8);
+  const auto update = [](const Call& call, const States& states) {
+    const Step step{call, states.arena};
+    const States places = states;
+    const Argument first = call.args.empty() ? Argument{} : call.args[0];
+    for (std::size_t row = 0, rows = call.rows; row < rows; ++row) {
+      State& state = *reinterpret_cast<State*>(places[row]);
+      if constexpr (requires { &State::add_row; }) {
+        state.add_row(Row{call, row}, step);
+      } else if (const Value value = first[row]; !value.is_null()) {
+        state.add(value, step);
+      }
+    }
+  };
+  return {sizeof(State), update, [](const Call& call, const char* state) {
+            return to_value(reinterpret_cast<const State*>(state)->finish(call),
+                            call.context.arena);
+          }};
+}
+
+// Bytes in an arena. They double as they grow, so at most half of the memory is wasted.
+class GrowingBytes {
+ public:
+  std::string_view view() const { return {data_, size_}; }
+  void clear() { size_ = 0; }
+  void append(std::string_view bytes, Arena& arena) {
+    const std::size_t size = size_ + bytes.size();
+    if (size > capacity_ || data_ == nullptr) {
+      check_value_size(size);
+      capacity_ = static_cast<std::uint32_t>(std::max<std::size_t>(size, 2 * capacity_));
+      char* larger = arena.allocate(capacity_);
+      view().copy(larger, size_);
+      data_ = larger;
+    }
+    std::char_traits<char>::move(data_ + size_, bytes.data(), bytes.size());
+    size_ = static_cast<std::uint32_t>(size);
+  }
+
+ private:
+  char* data_;
+  std::uint32_t size_;
+  std::uint32_t capacity_;
+};
+
+// One value that is replaced many times without using more memory each time. NULL at first.
+class KeptValue {
+ public:
+  // Valid until the next set().
+  Value get() const { return value_; }
+  void set(Value value, Arena& arena) {
+    value_ = value;
+    if (value.has_bytes()) {
+      bytes_.clear();
+      bytes_.append(value.as_bytes(), arena);
+      value_ = Value::of_bytes(bytes_.view());
+    }
+  }
+
+ private:
+  Value value_;
+  GrowingBytes bytes_;
+};
+
+// An exact sum. Values of one scale are added in an int64 until it would overflow.
+class NumericSum {
+ public:
+  void add(Value value, const Step& step) {
+    std::int64_t sum = 0;
+    if (!value.has_bytes() && value.scale() == scale_ &&
+        !__builtin_add_overflow(mantissa_, value.as_int(), &sum)) [[likely]] {
+      mantissa_ = sum;
+    } else {
+      carry(value, step);
+    }
+  }
+
+  Value total(Arena& arena) const {
+    const Value recent = numeric::from_int128(mantissa_, static_cast<int>(scale_), arena);
+    return earlier_ == nullptr ? recent
+                               : numeric::add(earlier_->get(), recent, arena).copy_to(arena);
+  }
+
+ private:
+  void carry(Value value, const Step& step) {
+    const Value sum = numeric::add(total(step.call.arena()), value, step.call.arena());
+    if (!sum.has_bytes() && earlier_ == nullptr) {
+      mantissa_ = sum.as_int();
+      scale_ = sum.scale();
+      return;
+    }
+    if (earlier_ == nullptr) {
+      earlier_ = new (step.lasting.allocate(sizeof(KeptValue))) KeptValue{};
+    }
+    earlier_->set(sum, step.lasting);
+    mantissa_ = 0;
+    scale_ = value.has_bytes() ? 0 : value.scale();
+  }
+
+  std::int64_t mantissa_;
+  std::uint32_t scale_;
+  KeptValue* earlier_;  // What no longer fitted, if anything.
+};
+
+}  // namespace baton::types

@@ -1,0 +1,151 @@
+// The arithmetic and bitwise operators of integers, floats and numeric.
+#include <numeric>
+
+#include "types/checked.h"
+#include "types/functions/builtins.h"
+#include "types/numeric.h"
+
+namespace baton::types {
+namespace {
+
+using enum TypeId;
+
+template <TypeId kType>
+Int divide(Int left, Int right) {
+  if (right == 0) {
+    throw_division_by_zero();
+  }
+  return right == -1 ? narrow<kType>(-__int128_t{left}) : left / right;
+}
+
+Int modulo(Int left, Int right) {
+  if (right == 0) {
+    throw_division_by_zero();
+  }
+  return right == -1 ? 0 : left % right;
+}
+
+template <TypeId kResult>
+void add_integer_pair(Registry& registry, TypeId left, TypeId right) {
+  const auto pair = {left, right};
+  registry.op("+", pair, kResult, [](Int a, Int b) { return narrow<kResult>(__int128_t{a} + b); });
+  registry.op("-", pair, kResult, [](Int a, Int b) { return narrow<kResult>(__int128_t{a} - b); });
+  registry.op("*", pair, kResult, [](Int a, Int b) { return narrow<kResult>(__int128_t{a} * b); });
+  registry.op("/", pair, kResult, [](Int a, Int b) { return divide<kResult>(a, b); });
+}
+
+template <TypeId kType>
+void add_integer(Registry& registry, std::initializer_list<TypeId> narrower) {
+  using Integer = IntegerOf<kType>;
+  constexpr Int kShiftMask = kType == kInt8 ? 63 : 31;
+  const auto pair = {kType, kType};
+  add_integer_pair<kType>(registry, kType, kType);
+  for (const TypeId other : narrower) {
+    add_integer_pair<kType>(registry, kType, other);
+    add_integer_pair<kType>(registry, other, kType);
+  }
+  const auto remainder = [](Int a, Int b) { return modulo(a, b); };
+  const auto absolute = [](Int a) { return narrow<kType>(__int128_t{magnitude(a)}); };
+  registry.op("%", pair, kType, remainder);
+  registry.function("mod", pair, kType, remainder);
+  registry.op("@", {kType}, kType, absolute);
+  registry.function("abs", {kType}, kType, absolute);
+  registry.op("-", {kType}, kType, [](Int a) { return narrow<kType>(-__int128_t{a}); });
+  registry.op("&", pair, kType, [](Int a, Int b) { return a & b; });
+  registry.op("|", pair, kType, [](Int a, Int b) { return a | b; });
+  registry.op("#", pair, kType, [](Int a, Int b) { return a ^ b; });
+  registry.op("~", {kType}, kType, [](Int a) { return ~a; });
+  registry.op("<<", {kType, kInt4}, kType,
+              [](Int a, Int bits) { return static_cast<Integer>(a << (bits & kShiftMask)); });
+  registry.op(">>", {kType, kInt4}, kType,
+              [](Int a, Int bits) { return a >> (bits & kShiftMask); });
+  if (kType != kInt2) {
+    registry.function("gcd", pair, kType, [](Int a, Int b) {
+      return narrow<kType>(__int128_t{std::gcd(magnitude(a), magnitude(b))});
+    });
+    registry.function("lcm", pair, kType, [](Int a, Int b) {
+      const std::uint64_t divisor =
+          std::max<std::uint64_t>(std::gcd(magnitude(a), magnitude(b)), 1);
+      return narrow<kType>(__int128_t{magnitude(a) / divisor} * magnitude(b));
+    });
+  }
+}
+
+template <TypeId kResult>
+void add_float_pair(Registry& registry, TypeId left, TypeId right) {
+  const auto pair = {left, right};
+  registry.op("+", pair, kResult, [](double a, double b) {
+    return checked_float<kResult>(a + b, std::isinf(a) || std::isinf(b));
+  });
+  registry.op("-", pair, kResult, [](double a, double b) {
+    return checked_float<kResult>(a - b, std::isinf(a) || std::isinf(b));
+  });
+  registry.op("*", pair, kResult, [](double a, double b) {
+    return checked_float<kResult>(a * b, std::isinf(a) || std::isinf(b), a == 0 || b == 0);
+  });
+  registry.op("/", pair, kResult, [](double a, double b) {
+    if (b == 0 && !std::isnan(a)) {
+      throw_division_by_zero();
+    }
+    return checked_float<kResult>(a / b, std::isinf(a), a == 0 || std::isinf(b));
+  });
+}
+
+void add_floats(Registry& registry) {
+  add_float_pair<kFloat4>(registry, kFloat4, kFloat4);
+  add_float_pair<kFloat8>(registry, kFloat4, kFloat8);
+  add_float_pair<kFloat8>(registry, kFloat8, kFloat4);
+  add_float_pair<kFloat8>(registry, kFloat8, kFloat8);
+  const auto absolute = [](double a) { return std::fabs(a); };
+  for (const TypeId type : {kFloat4, kFloat8}) {
+    registry.op("-", {type}, type, [](double a) { return -a; });
+    registry.op("@", {type}, type, absolute);
+    registry.function("abs", {type}, type, absolute);
+  }
+}
+
+template <Value (*kOperation)(Value, Value, Arena&)>
+constexpr auto kOnNumerics =
+    [](const Call& call, Value a, Value b) { return kOperation(a, b, call.arena()); };
+
+void add_numerics(Registry& registry) {
+  const auto pair = {kNumeric, kNumeric};
+  const auto absolute = [](const Call& call, Value a) {
+    return numeric::sign(a) < 0 ? numeric::negate(a, call.arena()) : a;
+  };
+  registry.op("+", pair, kNumeric, kOnNumerics<numeric::add>);
+  registry.op("-", pair, kNumeric, kOnNumerics<numeric::subtract>);
+  registry.op("*", pair, kNumeric, kOnNumerics<numeric::multiply>);
+  registry.op("/", pair, kNumeric, kOnNumerics<numeric::divide>);
+  registry.op("%", pair, kNumeric, kOnNumerics<numeric::modulo>);
+  registry.op("^", pair, kNumeric, kOnNumerics<numeric::power>);
+  registry.function("mod", pair, kNumeric, kOnNumerics<numeric::modulo>);
+  registry.function("div", pair, kNumeric, kOnNumerics<numeric::divide_truncating>);
+  registry.function("power", pair, kNumeric, kOnNumerics<numeric::power>);
+  registry.function("pow", pair, kNumeric, kOnNumerics<numeric::power>);
+  registry.function("log", pair, kNumeric, kOnNumerics<numeric::log>);
+  registry.op("-", {kNumeric}, kNumeric,
+              [](const Call& call, Value a) { return numeric::negate(a, call.arena()); });
+  registry.op("@", {kNumeric}, kNumeric, absolute);
+  registry.function("abs", {kNumeric}, kNumeric, absolute);
+}
+
+}  // namespace
+
+void add_arithmetic(Registry& registry) {
+  add_integer<kInt2>(registry, {});
+  add_integer<kInt4>(registry, {kInt2});
+  add_integer<kInt8>(registry, {kInt2, kInt4});
+  add_floats(registry);
+  add_numerics(registry);
+  for (const TypeId type : {kInt2, kInt4, kInt8, kFloat4, kFloat8, kNumeric}) {
+    registry.op("+", {type}, type, [](Value a) { return a; });
+  }
+  const auto distance = [](const Call& call, std::uint64_t later, std::uint64_t earlier) {
+    return numeric::from_int128(__int128_t{later} - earlier, 0, call.arena());
+  };
+  registry.op("-", {kLsn, kLsn}, kNumeric, distance);
+  registry.function("pg_wal_lsn_diff", {kLsn, kLsn}, kNumeric, distance);
+}
+
+}  // namespace baton::types

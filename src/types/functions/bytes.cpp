@@ -1,0 +1,124 @@
+// Digests, encodings of bytea, and random UUIDs.
+#include <absl/strings/escaping.h>
+#include <openssl/evp.h>
+#include <openssl/rand.h>
+
+#include "base/check.h"
+#include "types/codecs/codecs.h"
+#include "types/functions/builtins.h"
+
+namespace baton::types {
+namespace {
+
+using enum TypeId;
+
+constexpr std::size_t kBase64LineBytes = 57;
+
+// Fetching an algorithm costs more than hashing a short string, so each is fetched once.
+template <const EVP_MD* (*kAlgorithm)()>
+std::string digest(Text bytes) {
+  static const EVP_MD* const algorithm = EVP_MD_fetch(nullptr, EVP_MD_name(kAlgorithm()), nullptr);
+  std::array<unsigned char, EVP_MAX_MD_SIZE> result;
+  unsigned size = 0;
+  if (EVP_Digest(bytes.data(), bytes.size(), result.data(), &size, algorithm, nullptr) != 1) {
+    throw SqlError(sqlstate::kInternalError, "could not compute {} hash",
+                   EVP_MD_name(kAlgorithm()));
+  }
+  return {result.begin(), result.begin() + size};
+}
+
+template <const EVP_MD* (*kAlgorithm)()>
+constexpr auto kDigest = [](Text bytes) { return digest<kAlgorithm>(bytes); };
+
+[[noreturn]] void throw_unknown_format(Text format) {
+  throw SqlError(sqlstate::kInvalidParameterValue, "unrecognized encoding: \"{}\"", format);
+}
+
+std::string encode(Text bytes, Text format) {
+  std::string text;
+  if (equals_ignoring_case(format, "hex")) {
+    append_hex(bytes, text);
+  } else if (equals_ignoring_case(format, "base64")) {
+    for (std::size_t at = 0; at < bytes.size(); at += kBase64LineBytes) {
+      const Text line = bytes.substr(at, kBase64LineBytes);
+      text += absl::Base64Escape({line.data(), line.size()});
+      text += line.size() == kBase64LineBytes ? "\n" : "";
+    }
+  } else if (equals_ignoring_case(format, "escape")) {
+    for (const char byte : bytes) {
+      if (static_cast<signed char>(byte) <= 0) {
+        text += fmt::format("\\{:03o}", static_cast<std::uint8_t>(byte));
+      } else {
+        text.append(byte == '\\' ? 2 : 1, byte);
+      }
+    }
+  } else {
+    throw_unknown_format(format);
+  }
+  return text;
+}
+
+std::string decode(Text text, Text format) {
+  if (equals_ignoring_case(format, "hex")) {
+    return codecs::decode_hex(text);
+  }
+  if (equals_ignoring_case(format, "escape")) {
+    return codecs::decode_escaped(text);
+  }
+  if (!equals_ignoring_case(format, "base64")) {
+    throw_unknown_format(format);
+  }
+  std::string bytes;
+  if (!absl::Base64Unescape({text.data(), text.size()}, &bytes)) {
+    throw SqlError(sqlstate::kInvalidParameterValue, "invalid base64 sequence");
+  }
+  return bytes;
+}
+
+Text in_utf8(Text bytes, Text encoding) {
+  if (!equals_ignoring_case(encoding, "utf8") && !equals_ignoring_case(encoding, "utf-8")) {
+    throw unsupported(fmt::format("conversion with encoding \"{}\"", encoding));
+  }
+  check_utf8(bytes);
+  return bytes;
+}
+
+std::string random_uuid() {
+  std::array<unsigned char, 16> bytes;
+  CHECK(RAND_bytes(bytes.data(), bytes.size()) == 1, "no source of random numbers");
+  bytes[6] = (bytes[6] & 0x0F) | 0x40;  // Version 4.
+  bytes[8] = (bytes[8] & 0x3F) | 0x80;  // The variant of RFC 4122.
+  return {bytes.begin(), bytes.end()};
+}
+
+}  // namespace
+
+void add_byte_functions(Registry& registry) {
+  for (const TypeId type : {kText, kBytea}) {
+    registry.function("md5", {type}, kText,
+                      [](Text bytes) { return encode(digest<EVP_md5>(bytes), "hex"); });
+  }
+  registry.function("sha224", {kBytea}, kBytea, kDigest<EVP_sha224>);
+  registry.function("sha256", {kBytea}, kBytea, kDigest<EVP_sha256>);
+  registry.function("sha384", {kBytea}, kBytea, kDigest<EVP_sha384>);
+  registry.function("sha512", {kBytea}, kBytea, kDigest<EVP_sha512>);
+  registry.function("encode", {kBytea, kText}, kText, [](Text a, Text b) { return encode(a, b); });
+  registry.function("decode", {kText, kText}, kBytea, [](Text a, Text b) { return decode(a, b); });
+  const auto convert = [](Text bytes, Text encoding) { return in_utf8(bytes, encoding); };
+  registry.function("convert_from", {kBytea, kName}, kText, convert);
+  registry.function("convert_to", {kText, kName}, kBytea, convert);
+  registry.function("get_byte", {kBytea, kInt4}, kInt4, [](Text bytes, Int index) {
+    if (index < 0 || index >= std::ssize(bytes)) {
+      throw SqlError(sqlstate::kArraySubscriptError, "index {} out of valid range, 0..{}", index,
+                     std::ssize(bytes) - 1);
+    }
+    return static_cast<std::uint8_t>(bytes[index]);
+  });
+  registry.function("to_hex", {kInt4}, kText,
+                    [](std::uint32_t n) { return fmt::format("{:x}", n); });
+  registry.function("to_hex", {kInt8}, kText,
+                    [](std::uint64_t n) { return fmt::format("{:x}", n); });
+  registry.function("gen_random_uuid", {}, kUuid, [] { return random_uuid(); }).varying();
+}
+
+}  // namespace baton::types

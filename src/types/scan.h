@@ -1,0 +1,184 @@
+// Small pieces that the readers and writers of all types share.
+#pragma once
+
+#include <absl/strings/ascii.h>
+
+#include <array>
+#include <charconv>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/error.h"
+
+namespace baton::types {
+
+[[noreturn]] void throw_invalid_text(std::string_view type_name, std::string_view input);
+[[noreturn]] void throw_out_of_range(std::string_view type_name);
+[[noreturn]] void throw_division_by_zero();
+[[noreturn]] void throw_invalid_binary(std::string_view what = "incorrect binary data format");
+
+constexpr bool is_digit(char c) { return c >= '0' && c <= '9'; }
+constexpr bool is_space(char c) { return c == ' ' || (c >= '\t' && c <= '\r'); }
+
+// Negative if `c` is not one.
+constexpr int hex_digit(char c) {
+  const int lower = c | 0x20;
+  return is_digit(c) ? c - '0' : (lower >= 'a' && lower <= 'f' ? lower - 'a' + 10 : -1);
+}
+
+constexpr std::string_view trim_spaces(std::string_view text) {
+  while (!text.empty() && is_space(text.front())) {
+    text.remove_prefix(1);
+  }
+  while (!text.empty() && is_space(text.back())) {
+    text.remove_suffix(1);
+  }
+  return text;
+}
+
+// ASCII only, as in the C locale.
+std::string to_lower(std::string_view text);
+std::string to_upper(std::string_view text);
+bool equals_ignoring_case(std::string_view left, std::string_view right);
+
+// Always at least one part.
+std::vector<std::string_view> split(std::string_view text, std::string_view separator);
+inline std::vector<std::string_view> split(std::string_view text, char separator) {
+  return split(text, {&separator, 1});
+}
+
+// True if all of `text` is a number that fits.
+template <typename T>
+bool parse_whole(std::string_view text, T* value) {
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), *value);
+  return error == std::errc{} && end == text.data() + text.size();
+}
+
+// Removes `c` from the front of `text`, if it is there.
+constexpr bool take(std::string_view& text, char c) {
+  const bool found = text.starts_with(c);
+  text.remove_prefix(found ? 1 : 0);
+  return found;
+}
+
+// Removes a + or -, and says whether it was a minus.
+constexpr bool take_sign(std::string_view& text) { return !take(text, '+') && take(text, '-'); }
+
+template <typename Predicate>
+constexpr std::string_view take_while(std::string_view& text, Predicate wanted) {
+  std::size_t count = 0;
+  while (count < text.size() && wanted(text[count])) {
+    ++count;
+  }
+  const std::string_view taken(text.data(), count);
+  text.remove_prefix(count);
+  return taken;
+}
+
+constexpr std::string_view take_digits(std::string_view& text) {
+  return take_while(text, [](char c) { return is_digit(c); });
+}
+
+inline constexpr auto kPowersOfTen = [] {
+  std::array<std::int64_t, 19> powers{1};
+  for (std::size_t i = 1; i < powers.size(); ++i) {
+    powers[i] = powers[i - 1] * 10;
+  }
+  return powers;
+}();
+
+constexpr std::uint64_t magnitude(std::int64_t value) {
+  return value < 0 ? 0 - static_cast<std::uint64_t>(value) : static_cast<std::uint64_t>(value);
+}
+
+template <typename T>
+constexpr int three_way(T left, T right) {
+  return static_cast<int>(left > right) - static_cast<int>(left < right);
+}
+
+template <typename T>
+constexpr T floor_div(T value, T divisor) {
+  return value / divisor - (value % divisor < 0 ? 1 : 0);
+}
+
+// Rounds half away from zero. The divisor is positive.
+template <typename T>
+constexpr T round_div(T value, T divisor) {
+  const T remainder = value % divisor;
+  const T distance = remainder < 0 ? -remainder : remainder;
+  return value / divisor + (distance >= divisor - distance ? (value < 0 ? -1 : 1) : 0);
+}
+
+inline char* write_two_digits(char* to, std::uint64_t value) {
+  static constexpr auto kPairs = [] {
+    std::array<char, 200> pairs{};
+    for (std::size_t i = 0; i < 100; ++i) {
+      pairs[2 * i] = static_cast<char>('0' + i / 10);
+      pairs[2 * i + 1] = static_cast<char>('0' + i % 10);
+    }
+    return pairs;
+  }();
+  std::memcpy(to, &kPairs[2 * value], 2);
+  return to + 2;
+}
+
+// Writes so that the digits stop just before `end`, and returns where they start.
+inline char* write_digits_before(char* end, std::uint64_t value) {
+  for (; value >= 100; value /= 100) {
+    write_two_digits(end -= 2, value % 100);
+  }
+  write_two_digits(end - 2, value);
+  return end - (value >= 10 ? 2 : 1);
+}
+
+void append_int(std::int64_t value, std::string& out);
+void append_hex(std::string_view bytes, std::string& out);
+
+template <std::integral T>
+constexpr T swap_bytes(T value) {
+  return static_cast<T>(__builtin_bswap64(static_cast<std::uint64_t>(value)) >>
+                        (64 - 8 * sizeof(T)));
+}
+
+template <std::integral T>
+void append_big_endian(T value, std::string& out) {
+  ByteWriter(out).fixed(swap_bytes(value));
+}
+
+// Reads a client's binary value. Too few or too many bytes throw 22P03.
+class BinaryInput {
+ public:
+  explicit BinaryInput(std::string_view bytes) : rest_(bytes) {}
+
+  std::string_view bytes(std::size_t count) {
+    if (count > rest_.size()) {
+      throw_invalid_binary();
+    }
+    const std::string_view taken(rest_.data(), count);
+    rest_.remove_prefix(count);
+    return taken;
+  }
+  template <std::integral T>
+  T read() {
+    return swap_bytes(load<T>(bytes(sizeof(T)).data()));
+  }
+  template <std::integral T>
+  T read_last() {
+    const T value = read<T>();
+    finish();
+    return value;
+  }
+  void finish() const {
+    if (!rest_.empty()) {
+      throw_invalid_binary();
+    }
+  }
+
+ private:
+  std::string_view rest_;
+};
+
+}  // namespace baton::types
