@@ -29,7 +29,8 @@ void DeadRanges::insert(Shard& shard, Range range) {
   };
   std::optional<std::size_t> oldest;
   for (std::size_t i = 0; i + 1 < ranges.size(); ++i) {
-    const bool touch = ranges[i].tree == ranges[i + 1].tree && ranges[i].upper >= ranges[i + 1].lower;
+    const bool touch =
+        ranges[i].tree == ranges[i + 1].tree && ranges[i].upper >= ranges[i + 1].lower;
     if (touch && (!oldest || joined_position(i) < joined_position(*oldest))) {
       oldest = i;
     }

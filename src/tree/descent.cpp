@@ -3,7 +3,6 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
-#include <array>
 
 #include "base/schedule_point.h"
 
@@ -91,6 +90,36 @@ std::optional<Path> descend(Forest& forest, TreeId tree, const Target& target, i
       }
     }
     path = {forest.pool.read(root_of(tree))};
+  }
+}
+
+void find_leaves(Forest& forest, TreeId tree, std::span<const std::string_view> keys,
+                 std::span<std::optional<pages::ReadGuard>> leaves) {
+  struct Search {
+    std::optional<Path> parent;
+    PageId leaf{};
+  };
+  absl::InlinedVector<Search, 16> searches(keys.size());
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    Search& search = searches[i];
+    if ((search.parent = descend(forest, tree, {keys[i]}, 1))) {
+      search.leaf = look(search.parent->node, {keys[i]}, 0).child;
+      search.parent->node.valid() ? forest.pool.prefetch(search.leaf) : search.parent.reset();
+    }
+  }
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    if (const std::optional<Path>& parent = searches[i].parent) {
+      const pages::ReadGuard leaf = forest.pool.read(searches[i].leaf);
+      NodeView(leaf.data()).prefetch_slots();
+      leaves[i] = parent->node.valid() ? std::optional(leaf) : std::nullopt;
+    }
+  }
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    if (leaves[i]) {
+      const pages::RacyReads racy;
+      const NodeView node(leaves[i]->data());
+      node.prefetch_entry(node.guess_slot(keys[i]));
+    }
   }
 }
 

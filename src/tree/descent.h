@@ -6,6 +6,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -33,6 +34,11 @@ struct Path {
 
 // The node at `level` that covers the target. None if the tree has been freed or is not that high.
 std::optional<Path> descend(Forest& forest, TreeId tree, const Target& target, int level = 0);
+
+// Finds each key's leaf and brings the entry towards the CPU, a step for all keys at a time so that
+// their cache misses overlap. A leaf that it would have had to try again for is left as none.
+void find_leaves(Forest& forest, TreeId tree, std::span<const std::string_view> keys,
+                 std::span<std::optional<pages::ReadGuard>> leaves);
 
 enum class Lookup { kFound, kAbsent, kLeafChanged };
 

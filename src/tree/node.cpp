@@ -51,6 +51,11 @@ int NodeView::lower_bound(std::string_view wanted) const {
   return low;
 }
 
+int NodeView::guess_slot(std::string_view wanted) const {
+  return std::ranges::lower_bound(slots(), slots() + count(), head_of(wanted), {}, &Slot::head) -
+         slots();
+}
+
 std::string_view NodeView::front() const {
   return {page_ + kTreeOffset, sizeof(Header) + count() * sizeof(Slot)};
 }

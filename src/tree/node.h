@@ -15,6 +15,7 @@
 
 #include "base/bytes.h"
 #include "base/ids.h"
+#include "base/spin_lock.h"
 #include "pages/page.h"
 
 namespace baton::tree {
@@ -54,6 +55,12 @@ class NodeView {
   bool holds(int slot, std::string_view wanted) const {
     return slot < count() && key(slot) == wanted;
   }
+
+  // For fetching an entry ahead of its use. The guess reads only slots, and is right unless keys
+  // share their heads.
+  int guess_slot(std::string_view key) const;
+  void prefetch_slots() const { prefetch(page_, kPrefetchedSlotBytes); }
+  void prefetch_entry(int slot) const { prefetch(key(slot).data(), kPrefetchedEntryBytes); }
 
   std::size_t used_bytes() const { return kSlotsOffset + count() * sizeof(Slot) + header().live; }
   std::size_t free_bytes() const { return pages::kPageBytes - used_bytes(); }
@@ -105,6 +112,14 @@ class NodeView {
   static constexpr std::size_t kOffsetMask = pages::kPageBytes - 1;
   static constexpr int kSlotMask = pages::kPageBytes / sizeof(Slot) - 1;
   static constexpr int kLongRun = 8;
+  static constexpr std::size_t kPrefetchedSlotBytes = 640;
+  static constexpr std::size_t kPrefetchedEntryBytes = 256;
+
+  static void prefetch(const char* from, std::size_t bytes) {
+    for (std::size_t at = 0; at < bytes; at += kCacheLineBytes) {
+      __builtin_prefetch(from + at);
+    }
+  }
 
   const Header& header() const { return *reinterpret_cast<const Header*>(page_ + kTreeOffset); }
   const Slot* slots() const { return reinterpret_cast<const Slot*>(page_ + kSlotsOffset); }

@@ -32,7 +32,9 @@ WriteRecord WriteRecord::decode(std::string_view payload) {
   return record;
 }
 
-PageId WriteRecord::leaf_of(std::string_view payload) { return ByteReader(payload).varint<PageId>(); }
+PageId WriteRecord::leaf_of(std::string_view payload) {
+  return ByteReader(payload).varint<PageId>();
+}
 
 void WriteRecord::apply_to_leaf(Forest& forest, pages::WriteGuard& page) const {
   thread_local std::string payload;

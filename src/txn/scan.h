@@ -1,8 +1,14 @@
 #pragma once
 
 #include <cstddef>
+#include <memory>
+#include <optional>
 #include <span>
+#include <string>
+#include <vector>
 
+#include "base/arena.h"
+#include "tree/descent.h"
 #include "txn/types.h"
 #include "txn/view.h"
 
@@ -14,7 +20,6 @@ class Scan {
  public:
   // Copies the range. The view must outlive the scan and stay where it is.
   Scan(const View& view, TreeId tree, const KeyRange& range, Direction direction);
-  ~Scan();
 
   // Starts again on another range, keeping its buffers.
   void restart(const KeyRange& range);
@@ -22,6 +27,31 @@ class Scan {
   // Up to `limit` further entries, and at most one leaf's. Empty only at the end. They are valid
   // until the next call. Includes a yield point.
   std::span<const Entry> next(std::size_t limit);
+
+ private:
+  bool forward() const { return direction_ == Direction::kForward; }
+  bool load_next_leaf();
+  void collect(std::size_t limit);
+  void note_if_dead();
+
+  const View* view_;
+  TreeId tree_;
+  Direction direction_;
+
+  // The part of the range that lies beyond the current leaf.
+  std::string lower_;
+  std::optional<std::string> upper_;
+  bool more_leaves_ = true;
+  std::size_t leaves_read_ = 0;
+
+  std::unique_ptr<tree::PageBuffer> leaf_ = std::make_unique_for_overwrite<tree::PageBuffer>();
+  std::optional<tree::Path> path_;
+  int slot_ = 0;  // The next to look at.
+  int slots_left_ = 0;
+
+  std::vector<Entry> entries_;
+  Arena old_values_;
+  std::string value_;
 };
 
 }  // namespace baton::txn

@@ -7,13 +7,14 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
-#include <optional>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "base/clock.h"
 #include "base/ids.h"
 #include "pages/storage.h"
+#include "runtime/sync.h"
 
 namespace baton::txn {
 
@@ -21,9 +22,8 @@ struct StoreOptions {
   pages::StorageOptions storage;
   // Old versions kept for snapshots. Past this, the oldest snapshot is ended with an error.
   std::uint64_t retention_bytes = 32ULL << 30;
-  // The same on every node of a cluster. They name and authenticate exported snapshots.
-  std::string cluster_name = "standalone";
-  std::string secret;
+  // Off only in tests that call Store::clean_up() themselves.
+  bool background_cleanup = true;
 };
 
 // A session's snapshot, or a replica's lease, that keeps old versions.
@@ -33,6 +33,11 @@ struct HorizonHolder {
   Duration age;
   std::uint64_t retained_bytes;
 };
+
+struct Core;
+class Cleanup;
+class Orphans;
+class Replay;
 
 class Store {
  public:
@@ -72,6 +77,32 @@ class Store {
   // Oldest first.
   std::vector<HorizonHolder> horizon_holders();
   std::uint64_t retained_bytes() const;
+  // Splits, merges and root changes made or replayed since the store opened.
+  std::uint64_t structure_changes() const;
+
+  // On the primary: once `until` has passed, new snapshots wait for a later call. One caller.
+  void set_read_lease(Deadline until);
+
+  // On the primary: reclaims now all that background cleanup could.
+  void clean_up();
+
+  // For the rest of this layer.
+  Core& core() const { return *core_; }
+
+ private:
+  pages::Checkpoint capture_checkpoint();
+  void clean_until_stopped(const std::stop_token& stop);
+  std::uint64_t bytes_retained_for(TxnId xmin) const;
+
+  pages::Storage storage_;
+  std::unique_ptr<Core> core_;
+  runtime::Mutex role_mutex_;  // Keeps a checkpoint from being captured in mid-promotion.
+  std::unique_ptr<Replay> replay_;
+  std::unique_ptr<Orphans> orphans_;
+  runtime::Mutex cleanup_mutex_;
+  std::unique_ptr<Cleanup> cleanup_;  // Guarded by cleanup_mutex_.
+  std::jthread rollback_thread_;
+  std::jthread cleanup_thread_;
 };
 
 }  // namespace baton::txn

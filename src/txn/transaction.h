@@ -10,8 +10,11 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/clock.h"
+#include "tree/latched_entry.h"
+#include "txn/participants.h"
 #include "txn/types.h"
 #include "txn/view.h"
 
@@ -20,7 +23,7 @@ namespace baton::txn {
 class Store;
 
 struct Savepoint {
-  std::uint64_t versions = 0;
+  tree::VersionAddress last_version{};
   std::size_t locks = 0;
   std::size_t table_locks = 0;
 };
@@ -29,17 +32,19 @@ class Transaction {
  public:
   // `owner` names the session in the list of who holds the horizon.
   explicit Transaction(Store& store, std::string owner = {});
+  Transaction(const Transaction&) = delete;
+  Transaction& operator=(const Transaction&) = delete;
   ~Transaction();  // Rolls back.
 
-  Store& store() const;
+  Store& store() const { return store_; }
 
   // Takes no snapshot and no ID. Isolation can change until the first view or import.
   void begin(Isolation isolation);
   void set_isolation(Isolation isolation);
-  Isolation isolation() const;
-  bool has_snapshot() const;
-  TxnId id() const;  // Zero until the first change.
-  void set_lock_timeout(std::optional<Duration> timeout);
+  Isolation isolation() const { return isolation_; }
+  bool has_snapshot() const { return has_snapshot_; }
+  TxnId id() const { return self_.id; }  // Zero until the first change.
+  void set_lock_timeout(std::optional<Duration> timeout) { lock_timeout_ = timeout; }
 
   // Destroy every view first. Returns once the commit is saved, with its position, or zero if
   // nothing was written. If the wait is interrupted it throws an error that ends the session,
@@ -65,7 +70,7 @@ class Transaction {
   // Call before bytes leave for the client. Waits until the commits that they depend on are saved.
   void await_saved(Reveals reveals);
   // Makes replies that reveal contents, and the transaction's end, wait for `position` too.
-  void depend_on(Lsn position);
+  void depend_on(Lsn position) { dependencies_.add(Reveals::kContents, position); }
 
   // Keeps the snapshot until the transaction ends, and returns a token that any node can import.
   std::string export_snapshot(const View& view);
@@ -98,6 +103,41 @@ class Transaction {
   Lsn write_counter(std::string_view key, std::string_view value);
   void erase_counter(std::string_view key);
   bool read_counter(std::string_view key, std::string& value) const;
+
+ private:
+  friend class RowAccess;
+
+  View make_view();
+  Pin pin_published();
+  void require_primary() const;
+  TxnId writer_id();
+  std::string next_grave_key();
+  Deadline lock_deadline() const { return lock_timeout_ ? after(*lock_timeout_) : kNever; }
+  void note_version(TreeId tree, tree::VersionAddress address);
+  void hold_row_lock(const Grant& grant);
+  void release_row_locks(std::size_t kept, runtime::WakeBatch& wakes);
+  void undo_after(tree::VersionAddress kept);
+  void finish();
+  void await_commit(Lsn position);
+
+  Store& store_;
+  Core& core_;
+  std::optional<Duration> lock_timeout_;
+  Dependencies dependencies_;  // Outlasts each transaction, as its replies may leave later.
+  Participant self_;
+
+  Isolation isolation_ = Isolation::kReadCommitted;
+  bool has_snapshot_ = false;
+  bool reads_appended_ = false;
+  bool changed_schema_ = false;
+  std::uint32_t statements_ = 0;
+  std::optional<Pin> snapshot_pin_;  // Under REPEATABLE READ.
+  std::vector<Pin> exported_pins_;
+  std::vector<Grant> row_locks_;
+
+  tree::WriteContext writes_;
+  std::vector<tree::VersionPageNumber> version_pages_;  // Those with versions to undo, in order.
+  tree::VersionAddress last_version_{};
 };
 
 }  // namespace baton::txn

@@ -6,12 +6,13 @@
 #include <string_view>
 
 #include "base/ids.h"
+#include "tree/node.h"
 
 namespace baton::txn {
 
 // Keys are compared as unsigned bytes. Larger data is split over several entries by the caller.
-inline constexpr std::size_t kMaxKeyBytes = 2000;
-inline constexpr std::size_t kMaxValueBytes = 4000;
+using tree::kMaxKeyBytes;
+using tree::kMaxValueBytes;
 
 // The trees that exist from the start.
 inline constexpr TreeId kCatalogTree{1};

@@ -8,20 +8,36 @@
 #include <string_view>
 
 #include "base/arena.h"
+#include "tree/stamp.h"
+#include "txn/pins.h"
 #include "txn/types.h"
 
 namespace baton::txn {
 
+struct Core;
+
+// The newest unsaved commits that a session's replies could give away.
+struct Dependencies {
+  Lsn existence{};
+  Lsn contents{};  // Never below `existence`.
+
+  void add(Reveals reveals, Lsn position) {
+    contents = std::max(contents, position);
+    if (reveals == Reveals::kExistence) {
+      existence = std::max(existence, position);
+    }
+  }
+};
+
 class [[nodiscard]] View {
  public:
-  View(View&&) noexcept;
-  ~View();
+  View(View&&) noexcept = default;
 
-  Lsn position() const;
+  Lsn position() const { return snapshot().position; }
 
   // The position of the last commit in this view that wrote to kCatalogTree. Views with the same
   // schema version see the same catalog, apart from their own transaction's changes.
-  Lsn schema_version() const;
+  Lsn schema_version() const { return snapshot().schema_version; }
 
   bool read(TreeId tree, std::string_view key, std::string& value) const;
 
@@ -33,7 +49,38 @@ class [[nodiscard]] View {
   double estimate_entries(TreeId tree, const KeyRange& range) const;
 
   // Whether a read has passed over a version by another transaction that this view does not see.
-  bool met_newer_version() const;
+  bool met_newer_version() const { return met_newer_version_; }
+
+ private:
+  friend class Scan;
+  friend class Transaction;
+  friend class RowAccess;
+
+  View(Core& core, const TxnId& own_id, Dependencies& dependencies, std::uint32_t statement)
+      : core_(&core), own_id_(&own_id), dependencies_(&dependencies), statement_(statement) {}
+
+  // The pinned snapshot is always a saved one. It also protects `appended_`, which is later.
+  const Pin& pin() const { return own_pin_ ? *own_pin_ : *transaction_pin_; }
+  const Snapshot& snapshot() const { return appended_ ? *appended_ : pin().snapshot(); }
+  bool is_own(const tree::Stamp& stamp) const {
+    return stamp.writer == *own_id_ && stamp.writer != TxnId{};
+  }
+  // Also notes what the reply now depends on.
+  bool sees(const tree::Stamp& stamp) const;
+
+  // Walks back from a leaf's entry to the version that this view sees. Returns false if none.
+  bool resolve(tree::Stamp stamp, std::string& value) const;
+  // One step of such a walk. The stamp must have a previous version.
+  void step_back(tree::Stamp& stamp, std::string& value, bool may_skip) const;
+
+  Core* core_;
+  const TxnId* own_id_;  // The transaction may get its ID after the view is made.
+  Dependencies* dependencies_;
+  std::uint32_t statement_;
+  std::optional<Pin> own_pin_;
+  const Pin* transaction_pin_ = nullptr;
+  std::optional<Snapshot> appended_;
+  mutable bool met_newer_version_ = false;
 };
 
 }  // namespace baton::txn

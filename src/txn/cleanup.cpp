@@ -1,0 +1,112 @@
+#include "txn/cleanup.h"
+
+#include <algorithm>
+
+#include "base/schedule_point.h"
+#include "tree/descent.h"
+#include "tree/latched_entry.h"
+#include "tree/structure.h"
+#include "txn/graveyard.h"
+
+namespace baton::txn {
+namespace {
+
+constexpr tree::VersionPageNumber kPagesPerStep = 1024;
+constexpr tree::VersionPageNumber kReadAheadPages = 64;
+
+}  // namespace
+
+bool Cleanup::step() {
+  tree::VersionStore& versions = core_.forest.versions;
+  raise_floor();
+  const TxnId floor = core_.order.logged_floor();
+  schedule_point("cleanup.floor_logged");
+
+  const tree::VersionPageNumber limit = cleaned_ + kPagesPerStep;
+  const tree::VersionPageNumber end = std::min(versions.close_pages(floor), limit);
+  for (tree::VersionPageNumber asked = cleaned_; cleaned_ < end; ++cleaned_) {
+    const tree::VersionPageSummary summary = versions.summary(cleaned_);
+    if (summary.newest_writer >= floor) {
+      break;
+    }
+    for (; asked < std::min(cleaned_ + kReadAheadPages, end); ++asked) {
+      versions.prefetch(asked);
+    }
+    if (summary.tombstones > 0) {
+      remove_tombstones(cleaned_, floor);
+    }
+  }
+  free_dead_trees(core_.forest, floor);
+  drop_cleaned_pages();
+  if (cleaned_ == limit) {
+    return true;
+  }
+  enforce_retention_limit();
+  return false;
+}
+
+void Cleanup::raise_floor() {
+  const TxnId floor = core_.pins.raise_floor();
+  if (floor > core_.order.logged_floor()) {
+    core_.order.append_floor({floor});
+  }
+}
+
+// Ends just the snapshots that keep the pages beyond the limit.
+void Cleanup::enforce_retention_limit() {
+  tree::VersionStore& versions = core_.forest.versions;
+  const tree::VersionPageNumber allowed = core_.options.retention_bytes / pages::kPageBytes;
+  if (versions.end() - cleaned_ <= allowed) {
+    return;
+  }
+  TxnId needed{};
+  const auto excess_end = std::min(versions.end() - allowed, cleaned_ + kPagesPerStep);
+  for (tree::VersionPageNumber page = cleaned_; page < excess_end; ++page) {
+    needed = std::max(needed, successor(versions.summary(page).newest_writer));
+  }
+  const TxnId oldest_writer = core_.order.published()->xmin();
+  if (oldest_writer < needed) {
+    core_.participants.interrupt_writer(
+        oldest_writer,
+        SqlError(sqlstate::kSerializationFailure, "terminating connection: transaction too old")
+            .with_detail("The old row versions that it kept reached the retention limit.")
+            .with_hint("Commit sooner or in smaller parts, or raise the limit.")
+            .fatal());
+  }
+  const TxnId floor = std::min(needed, oldest_writer);
+  if (floor > core_.order.logged_floor()) {
+    core_.pins.force_floor(floor, Revocation::kRetentionLimit);
+    core_.order.append_floor({floor, true});
+  }
+}
+
+void Cleanup::remove_tombstones(tree::VersionPageNumber page, TxnId floor) {
+  tree::Forest& forest = core_.forest;
+  const tree::VersionPage versions = forest.versions.read_page(page);
+  std::string value;
+  for (const tree::VersionPage::Item& item : versions.items) {
+    const tree::Version version = tree::Version::decode(item.bytes);
+    tree::Stamp stamp;
+    if (!version.may_leave_tombstone ||
+        !tree::read_entry(forest, version.tree, version.key, stamp, value) || !stamp.deleted() ||
+        stamp.writer >= floor) {
+      continue;
+    }
+    tree::LatchedEntry::find(forest, version.tree, version.key).value().purge_leaf(floor);
+    tree::merge_if_thin(forest, version.tree, version.key);
+  }
+}
+
+void Cleanup::drop_cleaned_pages() {
+  tree::VersionStore& versions = core_.forest.versions;
+  if (pending_drop_ && core_.log.saved() >= pending_drop_->record) {
+    versions.drop_before(pending_drop_->end);
+    pending_drop_.reset();
+  }
+  if (!pending_drop_ && cleaned_ > versions.begin()) {
+    pending_drop_ = {cleaned_, core_.log.append(log::RecordType::kVersionsDropped,
+                                                encode_versions_dropped(cleaned_))};
+  }
+}
+
+}  // namespace baton::txn

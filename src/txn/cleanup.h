@@ -1,0 +1,38 @@
+// The primary's background work on old versions. It raises the floor, logs it, and then follows
+// the version store under it: it removes the tombstones that the versions name, merges pages that
+// this leaves thin, frees dropped trees, and drops the version pages. It never scans a table, so
+// its cost follows churn alone.
+#pragma once
+
+#include <optional>
+
+#include "txn/core.h"
+
+namespace baton::txn {
+
+class Cleanup {
+ public:
+  explicit Cleanup(Core& core) : core_(core), cleaned_(core.forest.versions.begin()) {}
+
+  // Does a bounded share of the work, without waiting for the log. Returns whether more is ready.
+  // One caller at a time.
+  bool step();
+
+ private:
+  // Pages are dropped here only once the record that says so, and so their floor's, is saved.
+  struct PendingDrop {
+    tree::VersionPageNumber end;
+    Lsn record;
+  };
+
+  void raise_floor();
+  void enforce_retention_limit();
+  void remove_tombstones(tree::VersionPageNumber page, TxnId floor);
+  void drop_cleaned_pages();
+
+  Core& core_;
+  tree::VersionPageNumber cleaned_;
+  std::optional<PendingDrop> pending_drop_;
+};
+
+}  // namespace baton::txn

@@ -1,0 +1,90 @@
+#include "txn/commit_order.h"
+
+namespace baton::txn {
+
+CommitOrder::CommitOrder(log::Log& log, const Snapshot& start) : log_(log) { publish(start); }
+
+void CommitOrder::publish(const Snapshot& replayed) {
+  auto next = std::make_shared<const Snapshot>(replayed);
+  const std::scoped_lock lock(published_lock_);
+  published_.swap(next);
+  published_position_ = replayed.position;
+}
+
+// Whoever first asks after the saved position has moved does the work, so the log's threads do
+// none.
+Lsn CommitOrder::publish_saved() {
+  if (leading_ && log_.saved() > published_through_) {
+    const std::scoped_lock lock(mutex_);
+    const Lsn saved = log_.saved();
+    for (; !unpublished_.empty() && unpublished_.front().position <= saved;
+         unpublished_.pop_front()) {
+      saved_.advance(unpublished_.front());
+    }
+    if (saved_.position != published_position_) {
+      publish(saved_);
+    }
+    published_through_ = saved;
+  }
+  return published_position_;
+}
+
+std::shared_ptr<const Snapshot> CommitOrder::published() {
+  publish_saved();
+  const std::scoped_lock lock(published_lock_);
+  return published_;
+}
+
+void CommitOrder::refresh(std::shared_ptr<const Snapshot>& copy) {
+  if (copy && copy->position == published_position_) {
+    return;
+  }
+  std::unique_lock lock(published_lock_);
+  const std::shared_ptr<const Snapshot> shared = published_;
+  lock.unlock();
+  copy = std::make_shared<const Snapshot>(*shared);
+}
+
+void CommitOrder::lead(const ReplayState& replayed) {
+  const std::scoped_lock lock(mutex_);
+  appended_ = saved_ = replayed.snapshot;
+  last_ending_ = appended_.position;
+  newest_schema_version_ = appended_.schema_version;
+  logged_floor_ = replayed.floor;
+  next_id_ = raw(replayed.next_id);
+  leading_ = true;
+}
+
+Lsn CommitOrder::append_ending(log::RecordType type, TxnId id, bool changed_schema) {
+  const std::string payload = encode_ending(id, changed_schema);
+  const std::scoped_lock lock(mutex_);
+  const Ending ending{id, log_.append(type, payload), changed_schema};
+  appended_.advance(ending);
+  unpublished_.push_back(ending);
+  last_ending_.store(ending.position, std::memory_order_release);
+  if (changed_schema) {
+    newest_schema_version_ = ending.position;
+  }
+  return ending.position;
+}
+
+Lsn CommitOrder::append_commit(TxnId id, bool changed_schema) {
+  return append_ending(log::RecordType::kCommit, id, changed_schema);
+}
+
+Lsn CommitOrder::append_abort(TxnId id) {
+  return append_ending(log::RecordType::kAbort, id, false);
+}
+
+void CommitOrder::append_floor(const FloorRecord& record) {
+  const std::scoped_lock lock(mutex_);
+  log_.append(log::RecordType::kFloor, record.encode());
+  logged_floor_ = record.floor;
+}
+
+void CommitOrder::copy_appended(Snapshot& copy) {
+  const std::scoped_lock lock(mutex_);
+  copy = appended_;
+}
+
+}  // namespace baton::txn

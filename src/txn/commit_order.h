@@ -1,0 +1,81 @@
+// Turns the log's one order of commits into snapshots. Thread-safe.
+//
+// Invariant: the published snapshot is that of a saved prefix of the log. On a primary it is the
+// whole saved prefix at the time of asking, so a client that was told of a commit finds it there.
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <memory>
+#include <mutex>
+
+#include "base/spin_lock.h"
+#include "log/log.h"
+#include "runtime/sync.h"
+#include "txn/records.h"
+#include "txn/snapshot.h"
+
+namespace baton::txn {
+
+class CommitOrder {
+ public:
+  CommitOrder(log::Log& log, const Snapshot& start);
+
+  // Replaces `copy` with a private copy of the published snapshot, unless it is that already.
+  void refresh(std::shared_ptr<const Snapshot>& copy);
+  std::shared_ptr<const Snapshot> published();
+  // Brings the published snapshot up to date, and returns its position.
+  Lsn publish_saved();
+
+  // ---- On a follower ----
+
+  void publish(const Snapshot& replayed);
+
+  // ---- On a primary ----
+
+  void lead(const ReplayState& replayed);
+  bool leading() const { return leading_; }
+
+  TxnId assign_id() { return TxnId{next_id_++}; }
+  Lsn append_commit(TxnId id, bool changed_schema);
+  Lsn append_abort(TxnId id);
+  void append_floor(const FloorRecord& record);
+
+  // The snapshot at the log's appended end, and single facts about it.
+  void copy_appended(Snapshot& copy);
+  Lsn last_ending() const { return last_ending_; }
+  Lsn newest_schema_version() const { return newest_schema_version_; }
+  TxnId logged_floor() const { return logged_floor_; }
+
+  // Calls `capture(position, state)` while no transaction can end, with the fields of the state
+  // that this class knows.
+  template <typename Capture>
+  void at_appended_end(const Capture& capture) {
+    const std::scoped_lock lock(mutex_);
+    const Lsn position = log_.appended();
+    capture(position, ReplayState{appended_, logged_floor_, TxnId{next_id_.load()}});
+  }
+
+ private:
+  Lsn append_ending(log::RecordType type, TxnId id, bool changed_schema);
+
+  log::Log& log_;
+  std::atomic<bool> leading_ = false;
+  std::atomic<Lsn> newest_schema_version_;
+  std::atomic<TxnId> logged_floor_{};
+
+  alignas(kCacheLineBytes) std::atomic<std::uint64_t> next_id_ = 0;
+
+  alignas(kCacheLineBytes) runtime::Mutex mutex_;
+  std::atomic<Lsn> last_ending_{};
+  Snapshot appended_;               // Guarded by mutex_.
+  std::deque<Ending> unpublished_;  // Guarded by mutex_.
+  Snapshot saved_;                  // Guarded by mutex_.
+
+  alignas(kCacheLineBytes) std::atomic<Lsn> published_through_{};
+  std::atomic<Lsn> published_position_;
+  SpinLock published_lock_;
+  std::shared_ptr<const Snapshot> published_;  // Guarded by published_lock_.
+};
+
+}  // namespace baton::txn

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+
+#include "pages/storage.h"
+#include "runtime/sync.h"
+#include "tree/forest.h"
+#include "txn/commit_order.h"
+#include "txn/participants.h"
+#include "txn/pins.h"
+#include "txn/read_lease.h"
+#include "txn/store.h"
+
+namespace baton::txn {
+
+// The parts of a Store that its transactions, replay and cleanup share.
+struct Core {
+  Core(StoreOptions store_options, pages::Storage& storage, const ReplayState& start)
+      : options(std::move(store_options)),
+        log(storage.log()),
+        forest{storage.pool(), log, {storage.pool(), start.versions_begin, start.versions_end}},
+        order(log, start.snapshot),
+        pins(order, start.floor) {}
+
+  const StoreOptions options;
+  log::Log& log;
+  tree::Forest forest;
+  CommitOrder order;
+  PinRegistry pins;
+  LockTable locks;
+  Participants participants{locks};
+  ReadLease read_lease;
+  std::atomic<std::size_t> explicit_row_locks = 0;
+
+  runtime::Mutex confirmer_mutex;
+  std::function<bool(TxnId)> confirm_pin;  // Guarded by confirmer_mutex.
+};
+
+}  // namespace baton::txn

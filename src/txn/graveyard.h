@@ -1,0 +1,26 @@
+// The list of trees to free, itself a tree of versioned entries, so that commit and rollback decide
+// a tree's fate as they do a row's. A live entry whose writer is below the floor frees its tree.
+//
+// Dropping a tree inserts an entry. Creating one makes an entry with the root page and then deletes
+// it, so a rollback brings the entry back.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "tree/forest.h"
+
+namespace baton::txn {
+
+inline constexpr TreeId kGraveyardTree{3};
+
+// Keys sort by transaction. `serial` tells one transaction's entries apart.
+std::string grave_key(TxnId writer, std::uint64_t serial);
+std::string grave_value(TreeId tree);
+
+// Allocates a root together with its entry.
+TreeId plant_with_grave(tree::Forest& forest, TxnId writer, std::string_view key);
+
+void free_dead_trees(tree::Forest& forest, TxnId floor);
+
+}  // namespace baton::txn

@@ -1,0 +1,297 @@
+#include "txn/lock_table.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <mutex>
+#include <vector>
+
+#include "base/check.h"
+#include "base/error.h"
+
+namespace baton::txn {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kFirstDeadlockCheck = 200ms;
+constexpr Duration kLaterDeadlockChecks = 1s;
+
+}  // namespace
+
+// Guarded by its shard's lock.
+struct Lock {
+  struct Holder {
+    Locker* locker;
+    LockMode mode;
+    std::uint64_t serial;  // Rises with each grant.
+  };
+
+  LockTable::Shard& shard;
+  TreeId tree;
+  std::string key;
+  absl::InlinedVector<Holder, 2> holders;
+  boost::intrusive::list<Locker> waiters;
+  std::uint64_t next_serial = 0;
+
+  void add_holder(Locker& locker, LockMode mode) {
+    holders.push_back({&locker, mode, next_serial++});
+  }
+  bool is_held_by(const Locker& locker, LockMode at_least) const {
+    return std::ranges::any_of(holders, [&](const Holder& holder) {
+      return holder.locker == &locker && holder.mode >= at_least;
+    });
+  }
+  bool is_held_against(const Locker& locker, LockMode mode) const {
+    return std::ranges::any_of(holders, [&](const Holder& holder) {
+      return holder.locker != &locker && conflict(holder.mode, mode);
+    });
+  }
+  bool is_awaited_against(LockMode mode) const {
+    return std::ranges::any_of(waiters, [&](const Locker& waiter) {
+      return !waiter.standing_aside && conflict(waiter.awaited_mode, mode);
+    });
+  }
+
+  void grant(Locker& waiter, runtime::WakeBatch& wakes) {
+    waiters.erase(waiters.iterator_to(waiter));
+    add_holder(waiter, waiter.awaited_mode);
+    wakes.unpark(*waiter.task, runtime::Turn::kNext);
+    waiter.awaited = nullptr;
+  }
+
+  // Calls `visit` with those that `waiter` waits for. Nearer waiters stand for farther ones.
+  template <typename Visit>
+  void for_each_blocker(const Locker& waiter, const Visit& visit) const {
+    const LockMode mode = waiter.awaited_mode;
+    for (const Holder& holder : holders) {
+      if (holder.locker != &waiter && conflict(holder.mode, mode)) {
+        visit(*holder.locker);
+      }
+    }
+    for (auto ahead = waiters.iterator_to(waiter); ahead != waiters.begin();) {
+      --ahead;
+      if (!ahead->standing_aside && conflict(ahead->awaited_mode, mode)) {
+        visit(*ahead);
+        if (ahead->awaited_mode >= mode) {
+          return;
+        }
+      }
+    }
+  }
+};
+
+// A request for a whole table holds up every new writer. So it waits in turns: when holders outlast
+// a turn, it stands aside until those have gone, and then takes a longer turn.
+class LockTable::Courtesy {
+ public:
+  Deadline next_step() const { return next_step_; }
+
+  void step(Locker& locker, Lock& lock) {
+    runtime::WakeBatch wakes;
+    const std::scoped_lock guard(lock.shard.lock);
+    if (locker.awaited == nullptr) {
+      return;
+    }
+    if (!locker.standing_aside) {
+      slow_before_ = lock.next_serial;
+      turn_ = std::min<Duration>(turn_ * 2, kLongestTurn);
+    }
+    locker.standing_aside = std::ranges::any_of(lock.holders, [&](const Lock::Holder& holder) {
+      return holder.locker != &locker && holder.serial < slow_before_;
+    });
+    next_step_ = after(locker.standing_aside ? kFirstTurn : turn_);
+    settle(lock, wakes);
+  }
+
+ private:
+  static constexpr Duration kFirstTurn = 3ms;
+  static constexpr Duration kLongestTurn = 1s;
+
+  Duration turn_ = kFirstTurn;
+  Deadline next_step_ = after(kFirstTurn);
+  std::uint64_t slow_before_ = 0;
+};
+
+LockTable::LockTable() = default;
+LockTable::~LockTable() = default;
+
+LockTable::Shard& LockTable::shard_of(const LockName& name) {
+  // The shard's own map uses the hash's low bits.
+  return shards_[(absl::Hash<LockName>{}(name) >> 40) % shards_.size()];
+}
+
+Lock& LockTable::find_or_add(Shard& shard, const LockName& name) {
+  if (const auto found = shard.locks.find(name); found != shard.locks.end()) {
+    return *found->second;
+  }
+  std::unique_ptr<Lock> added(new Lock{shard, name.tree, std::string(name.key)});
+  Lock& lock = *added;
+  shard.locks.emplace(LockName{lock.tree, lock.key}, std::move(added));
+  shard.count.store(shard.locks.size(), std::memory_order_release);
+  return lock;
+}
+
+LockTable::Result LockTable::request(Locker& locker, const Request& request, Grant& grant) {
+  Shard& shard = shard_of(request.name);
+  if (request.will_stamp && shard.count == 0) {
+    return Result::kNotNeeded;
+  }
+  const std::scoped_lock guard(shard.lock);
+  if (request.will_stamp && !shard.locks.contains(request.name)) {
+    return Result::kNotNeeded;
+  }
+  Lock& lock = find_or_add(shard, request.name);
+  if (lock.is_held_by(locker, request.mode)) {
+    return Result::kNotNeeded;
+  }
+  grant = {&lock, request.mode};
+  // A holder goes before the queue, which may be waiting for it.
+  const bool upgrading = lock.is_held_by(locker, LockMode::kKeyShare);
+  if (!lock.is_held_against(locker, request.mode) &&
+      (upgrading || !lock.is_awaited_against(request.mode))) {
+    lock.add_holder(locker, request.mode);
+    return Result::kGranted;
+  }
+  if (!request.may_wait) {
+    return Result::kBusy;
+  }
+  locker.awaited = &lock;
+  locker.awaited_mode = request.mode;
+  locker.standing_aside = false;
+  locker.task = &runtime::Task::current();
+  lock.waiters.insert(upgrading ? lock.waiters.begin() : lock.waiters.end(), locker);
+  return Result::kQueued;
+}
+
+std::optional<Grant> LockTable::enter_holder(Locker& holder, const LockName& name, LockMode mode) {
+  Shard& shard = shard_of(name);
+  const std::scoped_lock guard(shard.lock);
+  Lock& lock = find_or_add(shard, name);
+  if (lock.is_held_by(holder, mode)) {
+    return std::nullopt;
+  }
+  lock.add_holder(holder, mode);
+  return Grant{&lock, mode};
+}
+
+// Grants what can be granted, and removes a lock that nobody needs.
+void LockTable::settle(Lock& lock, runtime::WakeBatch& wakes) {
+  std::optional<LockMode> strongest_ahead;
+  for (auto next = lock.waiters.begin(); next != lock.waiters.end();) {
+    Locker& waiter = *next++;
+    const LockMode mode = waiter.awaited_mode;
+    if (!(strongest_ahead && conflict(*strongest_ahead, mode)) &&
+        !lock.is_held_against(waiter, mode)) {
+      lock.grant(waiter, wakes);
+    } else if (!waiter.standing_aside) {
+      strongest_ahead = std::max(mode, strongest_ahead.value_or(mode));
+    }
+  }
+  if (lock.holders.empty()) {
+    Shard& shard = lock.shard;
+    shard.locks.erase(shard.locks.find(LockName{lock.tree, lock.key}));
+    shard.count.store(shard.locks.size(), std::memory_order_release);
+  }
+}
+
+void LockTable::release(Locker& locker, const Grant& grant, runtime::WakeBatch& wakes) {
+  Lock& lock = *grant.lock;
+  const std::scoped_lock guard(lock.shard.lock);
+  auto* holder = std::ranges::find_if(lock.holders, [&](const Lock::Holder& candidate) {
+    return candidate.locker == &locker && candidate.mode == grant.mode;
+  });
+  CHECK(holder != lock.holders.end(), "a lock is released twice");
+  lock.holders.erase(holder);
+  settle(lock, wakes);
+}
+
+void LockTable::withdraw(Locker& locker, const Grant& grant) {
+  Lock& lock = *grant.lock;
+  runtime::WakeBatch wakes;
+  {
+    const std::scoped_lock guard(lock.shard.lock);
+    if (locker.awaited != nullptr) {
+      lock.waiters.erase(lock.waiters.iterator_to(locker));
+      locker.awaited = nullptr;
+      settle(lock, wakes);
+      return;
+    }
+  }
+  release(locker, grant, wakes);
+}
+
+void LockTable::wait(Locker& locker, const Grant& grant, const Limits& limits) {
+  absl::Cleanup on_error = [&] { withdraw(locker, grant); };
+  runtime::Task& task = runtime::Task::current();
+  Deadline deadlock_check = after(kFirstDeadlockCheck);
+  Courtesy courtesy;
+  while (true) {
+    const Deadline courtesy_step = limits.considerate ? courtesy.next_step() : kNever;
+    task.park_until(std::min({limits.deadline, deadlock_check, courtesy_step}));
+    {
+      // The granter unparks first, so its lock tells when it has finished.
+      const std::scoped_lock guard(grant.lock->shard.lock);
+      if (locker.awaited == nullptr) {
+        break;
+      }
+    }
+    task.check_interrupt();
+    const Deadline now = Clock::now();
+    if (now >= limits.deadline) {
+      throw SqlError(sqlstate::kLockNotAvailable, "canceling statement due to lock timeout");
+    }
+    if (now >= courtesy_step) {
+      courtesy.step(locker, *grant.lock);
+    }
+    if (now >= deadlock_check) {
+      if (is_deadlocked(locker)) {
+        std::move(on_error).Cancel();
+        throw SqlError(sqlstate::kDeadlockDetected, "deadlock detected")
+            .with_hint("Retry the transaction. Locking rows in one order avoids deadlocks.");
+      }
+      deadlock_check = now + kLaterDeadlockChecks;
+    }
+  }
+  std::move(on_error).Cancel();
+}
+
+// Withdraws the request if it returns true, before anyone else in the cycle can check.
+bool LockTable::is_deadlocked(Locker& locker) {
+  runtime::WakeBatch wakes;
+  for (Shard& shard : shards_) {
+    shard.lock.lock();
+  }
+  const absl::Cleanup unlock = [&] {
+    for (Shard& shard : shards_) {
+      shard.lock.unlock();
+    }
+  };
+  absl::flat_hash_set<const Locker*> reached;
+  for (std::vector<const Locker*> pending{&locker}; !pending.empty();) {
+    const Locker& waiter = *pending.back();
+    pending.pop_back();
+    if (const Lock* awaited = waiter.awaited) {
+      awaited->for_each_blocker(waiter, [&](const Locker& blocker) {
+        if (reached.insert(&blocker).second) {
+          pending.push_back(&blocker);
+        }
+      });
+    }
+  }
+  if (!reached.contains(&locker)) {
+    return false;
+  }
+  Lock& lock = *locker.awaited;
+  if (!lock.is_held_against(locker, locker.awaited_mode)) {  // Only the queue's order is at fault.
+    lock.grant(locker, wakes);
+    return false;
+  }
+  lock.waiters.erase(lock.waiters.iterator_to(locker));
+  locker.awaited = nullptr;
+  settle(lock, wakes);
+  return true;
+}
+
+}  // namespace baton::txn

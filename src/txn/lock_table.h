@@ -1,0 +1,105 @@
+// The queues of the locks that are held explicitly or waited for. Thread-safe.
+//
+// Most row locks never appear here: a writer's stamp on the row is its lock until somebody has to
+// wait, and then the waiter enters the writer as a holder. Waiters are served in order, but pass
+// those whose modes do not conflict with theirs.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+#include <atomic>
+#include <boost/intrusive/list.hpp>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/clock.h"
+#include "base/spin_lock.h"
+#include "runtime/task.h"
+#include "txn/types.h"
+
+namespace baton::txn {
+
+constexpr bool conflict(LockMode a, LockMode b) {
+  return raw(a) + raw(b) >= raw(LockMode::kUpdate);
+}
+
+// A row, or with no tree, a table.
+struct LockName {
+  TreeId tree;
+  std::string_view key;
+
+  friend bool operator==(const LockName&, const LockName&) = default;
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const LockName& name) {  // NOLINT: Abseil's name.
+    return Hash::combine(std::move(hash), name.tree, name.key);
+  }
+};
+
+struct Lock;
+
+// One transaction, as the lock table knows it. It waits for one lock at a time.
+struct Locker : boost::intrusive::list_base_hook<> {
+  // All guarded by the shard of `awaited`.
+  std::atomic<Lock*> awaited = nullptr;
+  LockMode awaited_mode{};
+  bool standing_aside = false;  // Later requests may pass this one.
+  runtime::Task* task = nullptr;
+};
+
+// A lock that has been granted, or queued for. It keeps the Lock alive.
+struct Grant {
+  Lock* lock = nullptr;
+  LockMode mode{};
+};
+
+class LockTable {
+ public:
+  enum class Result { kNotNeeded, kGranted, kQueued, kBusy };
+  struct Request {
+    LockName name;
+    LockMode mode;
+    bool may_wait = true;
+    // The caller is about to stamp the row, so it needs an entry only if others have made one.
+    bool will_stamp = false;
+  };
+  struct Limits {
+    Deadline deadline = kNever;
+    // Lets others pass while it waits for holders that have proved slow.
+    bool considerate = false;
+  };
+
+  LockTable();
+  ~LockTable();
+
+  // Sets `grant` for kGranted, and for kQueued, after which wait() must follow.
+  Result request(Locker& locker, const Request& request, Grant& grant);
+  // Returns with the lock held, or throws with the request withdrawn.
+  void wait(Locker& locker, const Grant& grant, const Limits& limits);
+
+  // Enters a lock that `holder` has by other means. Returns none if it was entered before.
+  std::optional<Grant> enter_holder(Locker& holder, const LockName& name, LockMode mode);
+
+  void release(Locker& locker, const Grant& grant, runtime::WakeBatch& wakes);
+
+ private:
+  struct alignas(kCacheLineBytes) Shard {
+    SpinLock lock;
+    std::atomic<std::size_t> count = 0;
+    absl::flat_hash_map<LockName, std::unique_ptr<Lock>> locks;
+  };
+  friend struct Lock;
+  class Courtesy;
+
+  Shard& shard_of(const LockName& name);
+  static Lock& find_or_add(Shard& shard, const LockName& name);
+  static void settle(Lock& lock, runtime::WakeBatch& wakes);
+  void withdraw(Locker& locker, const Grant& grant);
+  bool is_deadlocked(Locker& locker);
+
+  std::array<Shard, 512> shards_;
+};
+
+}  // namespace baton::txn

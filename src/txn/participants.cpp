@@ -1,0 +1,167 @@
+#include "txn/participants.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <mutex>
+
+namespace baton::txn {
+namespace {
+
+LockName name_of(const std::uint64_t& table) {
+  return {TreeId{}, {reinterpret_cast<const char*>(&table), sizeof table}};
+}
+
+constexpr LockMode mode_of(TableLock mode) {
+  return mode == TableLock::kWrite ? LockMode::kKeyShare : LockMode::kUpdate;
+}
+
+}  // namespace
+
+void Participants::add(Participant& participant) {
+  const std::scoped_lock lock(all_mutex_);
+  all_.insert(&participant);
+}
+
+void Participants::remove(Participant& participant) {
+  const std::scoped_lock lock(all_mutex_);
+  all_.erase(&participant);
+}
+
+void Participants::add_writer(Participant& writer) {
+  Shard& shard = shard_of(writer.id);
+  const std::scoped_lock lock(shard.lock);
+  shard.writers.emplace(writer.id, &writer);
+}
+
+void Participants::release_rows(Participant& writer, runtime::WakeBatch& wakes) {
+  for (const Grant& grant : writer.entered_rows) {
+    locks_.release(writer.locker, grant, wakes);
+  }
+  writer.entered_rows.clear();
+}
+
+void Participants::remove_writer(Participant& writer, runtime::WakeBatch& wakes) {
+  Shard& shard = shard_of(writer.id);
+  const std::scoped_lock lock(shard.lock);
+  shard.writers.erase(writer.id);
+  release_rows(writer, wakes);
+}
+
+void Participants::release_entered_rows(Participant& writer, runtime::WakeBatch& wakes) {
+  const std::scoped_lock lock(shard_of(writer.id).lock);
+  release_rows(writer, wakes);
+}
+
+bool Participants::is_writing(TxnId id) {
+  Shard& shard = shard_of(id);
+  const std::scoped_lock lock(shard.lock);
+  return shard.writers.contains(id);
+}
+
+bool Participants::enter_row_lock(TxnId id, const LockName& row, LockMode mode) {
+  Shard& shard = shard_of(id);
+  const std::scoped_lock lock(shard.lock);
+  const auto found = shard.writers.find(id);
+  if (found == shard.writers.end()) {
+    return false;
+  }
+  Participant& writer = *found->second;
+  if (const std::optional<Grant> grant = locks_.enter_holder(writer.locker, row, mode)) {
+    writer.entered_rows.push_back(*grant);
+  }
+  return true;
+}
+
+void Participants::interrupt_writer(TxnId id, const SqlError& error) {
+  Shard& shard = shard_of(id);
+  const std::scoped_lock lock(shard.lock);
+  const auto found = shard.writers.find(id);
+  if (found != shard.writers.end() && found->second->task) {
+    found->second->task->interrupt(error);
+  }
+}
+
+void Participants::list_writers(tree::VersionPageNumber last_page,
+                                std::map<TxnId, VersionSpan>& writers) {
+  for (Shard& shard : shards_) {
+    const std::scoped_lock lock(shard.lock);
+    for (const auto& [id, writer] : shard.writers) {
+      if (const auto first = writer->first_version_page.load(); first != Participant::kNoVersions) {
+        writers[id] = {first, std::max(first, last_page)};
+      }
+    }
+  }
+}
+
+void Participants::list_holders(std::vector<PinRegistry::Holder>& holders) {
+  for (Shard& shard : shards_) {
+    const std::scoped_lock lock(shard.lock);
+    for (const auto& [id, writer] : shard.writers) {
+      holders.push_back({writer->owner, id, writer->writing_since});
+    }
+  }
+}
+
+void Participants::enter_table_locks(std::uint64_t table) {
+  const std::scoped_lock lock(all_mutex_);
+  for (Participant* participant : all_) {
+    const std::scoped_lock guard(participant->tables_lock);
+    for (Participant::Table& held : participant->tables) {
+      if (held.table == table && !held.grant) {
+        held.grant = locks_.enter_holder(participant->locker, name_of(table), mode_of(held.mode));
+      }
+    }
+  }
+}
+
+bool Participants::lock_table(Participant& participant, std::uint64_t table, TableLock mode,
+                              bool may_wait, Deadline deadline) {
+  const bool exclusive = mode == TableLock::kExclusive;
+  {
+    const std::scoped_lock guard(participant.tables_lock);
+    if (std::ranges::any_of(participant.tables, [&](const Participant::Table& held) {
+          return held.table == table && held.mode >= mode;
+        })) {
+      return true;
+    }
+    if (!exclusive && exclusive_requests(table) == 0) {
+      participant.tables.push_back({table, mode});
+      return true;
+    }
+  }
+  absl::Cleanup on_failure = [&] { exclusive_requests(table) -= exclusive ? 1 : 0; };
+  if (exclusive) {
+    ++exclusive_requests(table);
+    enter_table_locks(table);
+  }
+  Grant grant;
+  const LockTable::Result result =
+      locks_.request(participant.locker, {name_of(table), mode_of(mode), may_wait}, grant);
+  if (result == LockTable::Result::kBusy) {
+    return false;
+  }
+  if (result == LockTable::Result::kQueued) {
+    locks_.wait(participant.locker, grant, {deadline, exclusive});
+  }
+  std::move(on_failure).Cancel();
+  const std::scoped_lock guard(participant.tables_lock);
+  participant.tables.push_back({table, mode, grant});
+  return true;
+}
+
+void Participants::release_tables(Participant& participant, std::size_t kept,
+                                  runtime::WakeBatch& wakes) {
+  const std::scoped_lock guard(participant.tables_lock);
+  for (; participant.tables.size() > kept; participant.tables.pop_back()) {
+    const Participant::Table& held = participant.tables.back();
+    if (held.grant) {
+      locks_.release(participant.locker, *held.grant, wakes);
+    }
+    if (held.mode == TableLock::kExclusive) {
+      --exclusive_requests(held.table);
+    }
+  }
+}
+
+}  // namespace baton::txn

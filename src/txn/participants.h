@@ -1,0 +1,93 @@
+// The transactions on this node as others need to find them: by ID, to wait for a row that one has
+// stamped, and all together, to wait for a table's writers. Thread-safe.
+//
+// Such locks cost their holder nothing shared. Whoever has to wait enters them in the lock table
+// and leaves the holder a note to release them.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "base/spin_lock.h"
+#include "runtime/sync.h"
+#include "txn/lock_table.h"
+#include "txn/pins.h"
+#include "txn/records.h"
+
+namespace baton::txn {
+
+struct Participant {
+  static constexpr tree::VersionPageNumber kNoVersions = UINT64_MAX;
+
+  struct Table {
+    std::uint64_t table;
+    TableLock mode;
+    std::optional<Grant> grant;  // None while only this list knows of the lock.
+  };
+
+  Locker locker;
+  std::string owner;
+  TxnId id{};
+  Deadline writing_since = Clock::now();
+  std::atomic<tree::VersionPageNumber> first_version_page = kNoVersions;
+  std::shared_ptr<runtime::Task> task;  // Runs the transaction, if a session does.
+  std::vector<Grant> entered_rows;      // Guarded by the shard of `id`.
+
+  SpinLock tables_lock;
+  std::vector<Table> tables;  // Guarded by tables_lock.
+};
+
+class Participants {
+ public:
+  explicit Participants(LockTable& locks) : locks_(locks) {}
+
+  void add(Participant& participant);
+  void remove(Participant& participant);
+
+  // A writer is listed before its first stamp, and until its commit or abort has been appended.
+  void add_writer(Participant& writer);
+  // Both release the row locks that waiters have entered for the writer.
+  void remove_writer(Participant& writer, runtime::WakeBatch& wakes);
+  void release_entered_rows(Participant& writer, runtime::WakeBatch& wakes);
+
+  bool is_writing(TxnId id);
+  // Enters the row lock of the writer `id`, unless that has finished. The row's leaf is latched.
+  bool enter_row_lock(TxnId id, const LockName& row, LockMode mode);
+  void interrupt_writer(TxnId id, const SqlError& error);
+  void list_writers(tree::VersionPageNumber last_page, std::map<TxnId, VersionSpan>& writers);
+  // An unfinished writer keeps the floor down as a pin does.
+  void list_holders(std::vector<PinRegistry::Holder>& holders);
+
+  bool lock_table(Participant& participant, std::uint64_t table, TableLock mode, bool may_wait,
+                  Deadline deadline);
+  // Releases all but the first `kept` table locks.
+  void release_tables(Participant& participant, std::size_t kept, runtime::WakeBatch& wakes);
+
+ private:
+  struct alignas(kCacheLineBytes) Shard {
+    SpinLock lock;
+    absl::flat_hash_map<TxnId, Participant*> writers;
+  };
+
+  Shard& shard_of(TxnId id) { return shards_[raw(id) % shards_.size()]; }
+  std::atomic<int>& exclusive_requests(std::uint64_t table) {
+    return exclusive_requests_[table % exclusive_requests_.size()];
+  }
+  void release_rows(Participant& writer, runtime::WakeBatch& wakes);
+  void enter_table_locks(std::uint64_t table);
+
+  LockTable& locks_;
+  std::array<Shard, 64> shards_;
+  std::array<std::atomic<int>, 251> exclusive_requests_{};
+  runtime::Mutex all_mutex_;
+  absl::flat_hash_set<Participant*> all_;  // Guarded by all_mutex_.
+};
+
+}  // namespace baton::txn

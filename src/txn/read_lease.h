@@ -1,0 +1,35 @@
+#pragma once
+
+#include <atomic>
+
+#include "base/clock.h"
+#include "runtime/sync.h"
+
+namespace baton::txn {
+
+// The time until which the voters have promised not to elect another primary. A primary that was
+// paused and deposed finds it run out, and so does not answer from a stale snapshot. Thread-safe.
+class ReadLease {
+ public:
+  void set(Deadline until) {
+    until_ = until;
+    renewals_.advance(renewals_.value() + 1);
+  }
+
+  // Call after taking a snapshot. Waits, interruptibly, until the lease is in force.
+  void await() {
+    while (until_.load() != kNever) {
+      const std::uint64_t seen = renewals_.value();
+      if (Clock::now() < until_.load()) {
+        return;
+      }
+      renewals_.wait(seen + 1, kNever, runtime::Interruptible::kYes);
+    }
+  }
+
+ private:
+  std::atomic<Deadline> until_ = kNever;
+  runtime::Watermark renewals_;
+};
+
+}  // namespace baton::txn

@@ -1,0 +1,49 @@
+// What this layer writes to the log and to checkpoints.
+#pragma once
+
+#include <map>
+#include <string>
+#include <string_view>
+
+#include "log/record.h"
+#include "tree/version_store.h"
+#include "txn/snapshot.h"
+
+namespace baton::txn {
+
+std::string encode_ending(TxnId id, bool changed_schema);
+Ending decode_ending(const log::Record& record);
+
+struct FloorRecord {
+  TxnId floor;
+  bool forced = false;  // By the retention limit, over snapshots that the primary knew of.
+
+  std::string encode() const;
+  static FloorRecord decode(std::string_view payload);
+};
+
+std::string encode_versions_dropped(tree::VersionPageNumber end);
+tree::VersionPageNumber decode_versions_dropped(std::string_view payload);
+
+// The version pages that hold all of one transaction's versions, among those of others.
+struct VersionSpan {
+  tree::VersionPageNumber first;
+  tree::VersionPageNumber last;
+};
+
+// What replay needs, beside the pages, to go on from one log position. The snapshot and the floor
+// are exact for that position. The other fields may be from a little later.
+struct ReplayState {
+  Snapshot snapshot;
+  TxnId floor{};
+  TxnId next_id{1};
+  tree::VersionPageNumber versions_begin = 0;
+  tree::VersionPageNumber versions_end = 0;
+  std::map<TxnId, VersionSpan> writers;  // Unfinished transactions that have changed something.
+
+  std::string encode() const;
+  // Empty bytes are the state of an empty log.
+  static ReplayState decode(std::string_view bytes);
+};
+
+}  // namespace baton::txn

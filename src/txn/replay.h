@@ -1,0 +1,50 @@
+// Applies saved log to the pages, on one thread. This is crash recovery and a replica's life alike.
+//
+// It never waits for a query. Pages run ahead of the published snapshot, and visibility hides the
+// difference. The one record that could hurt a reader is a floor above its pin, and that revokes
+// the pin before any later record is applied.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <mutex>
+#include <span>
+#include <thread>
+
+#include "pages/storage.h"
+#include "txn/core.h"
+#include "txn/records.h"
+
+namespace baton::txn {
+
+class Replay {
+ public:
+  Replay(Core& core, Lsn position, const ReplayState& state);
+
+  // Everything up to its value has been applied and published.
+  runtime::Watermark& position() { return position_; }
+
+  void stop();
+  // The state at position().
+  pages::Checkpoint checkpoint();
+
+ private:
+  void run(const std::stop_token& stop);
+  void apply_all(std::span<const log::Record> records);
+  void apply(const log::Record& record);
+  void apply_write(const log::Record& record);
+  void prefetch(const log::Record& record);
+
+  Core& core_;
+  runtime::Watermark position_;
+
+  runtime::Mutex mutex_;  // Held while records are applied, and guards the next three.
+  Snapshot snapshot_;
+  TxnId next_id_;
+  absl::flat_hash_map<TxnId, VersionSpan> writers_;
+
+  std::jthread thread_;
+};
+
+}  // namespace baton::txn

@@ -1,0 +1,253 @@
+#include "txn/row_access.h"
+
+#include "base/check.h"
+#include "base/error.h"
+#include "base/schedule_point.h"
+#include "txn/core.h"
+
+namespace baton::txn {
+namespace {
+
+using tree::Stamp;
+
+// The lock that a stamp stands for while its writer is unfinished.
+LockMode mode_of(const Stamp& stamp) {
+  return stamp.has(Stamp::kOnSavedRow) ? LockMode::kNoKeyUpdate : LockMode::kUpdate;
+}
+
+void check_size(std::string_view what, std::size_t bytes, std::size_t limit) {
+  if (bytes > limit) {
+    throw SqlError(sqlstate::kProgramLimitExceeded, "{} size {} exceeds maximum {}", what, bytes,
+                   limit);
+  }
+}
+
+}  // namespace
+
+RowAccess::RowAccess(Transaction& transaction, const View& view, TreeId tree, std::string_view key)
+    : transaction_(transaction),
+      core_(transaction.core_),
+      view_(view),
+      row_{tree, key},
+      locks_before_(transaction.row_locks_.size()) {
+  transaction.require_primary();
+  transaction.reads_appended_ = true;
+}
+
+void RowAccess::check_sizes(std::string_view key, std::size_t value_bytes) {
+  check_size("index row", key.size(), kMaxKeyBytes);
+  check_size("row", value_bytes, kMaxValueBytes);
+}
+
+void RowAccess::latch(std::optional<std::size_t> value_bytes) {
+  check_sizes(row_.key, value_bytes.value_or(0));
+  entry_ = tree::LatchedEntry::find(core_.forest, row_.tree, row_.key, value_bytes);
+  view_.pin().check();
+  CHECK(entry_, "tree {} was freed while a transaction writes to it", raw(row_.tree));
+}
+
+bool RowAccess::may_be_locked_by(const Stamp& stamp) const {
+  return !view_.is_own(stamp) && !view_.snapshot().finished(stamp.writer);
+}
+
+void RowAccess::give_back_lock() {
+  runtime::WakeBatch wakes;
+  transaction_.release_row_locks(locks_before_, wakes);
+}
+
+bool RowAccess::acquire(LockMode mode, Hold hold, WaitPolicy policy,
+                        std::optional<std::size_t> value_bytes) {
+  Locker& locker = transaction_.self_.locker;
+  while (true) {
+    latch(value_bytes);
+    if (entry_->exists()) {
+      const Stamp stamp = entry_->stamp();
+      if (view_.is_own(stamp) && mode_of(stamp) >= mode) {
+        return true;
+      }
+      if (may_be_locked_by(stamp) && conflict(mode_of(stamp), mode) &&
+          core_.participants.enter_row_lock(stamp.writer, row_, mode_of(stamp))) {
+        // We may have been woken by a rollback to a savepoint that kept this row.
+        give_back_lock();
+      }
+    }
+    Grant grant;
+    const LockTable::Result result = core_.locks.request(
+        locker, {row_, mode, policy == WaitPolicy::kWait, hold == Hold::kByStamp}, grant);
+    if (result == LockTable::Result::kNotNeeded) {
+      return true;
+    }
+    if (result == LockTable::Result::kGranted) {
+      transaction_.hold_row_lock(grant);
+      return true;
+    }
+    entry_.reset();
+    if (result == LockTable::Result::kBusy) {
+      return false;
+    }
+    schedule_point("row.before_wait");
+    core_.locks.wait(locker, grant, {transaction_.lock_deadline()});
+    transaction_.hold_row_lock(grant);
+  }
+}
+
+void RowAccess::refuse_if_repeatable(std::string_view what) const {
+  if (view_.transaction_pin_ != nullptr) {
+    throw SqlError(sqlstate::kSerializationFailure,
+                   "could not serialize access due to concurrent {}", what);
+  }
+}
+
+Outcome RowAccess::judge(LockMode mode, Basis basis, std::string& newest) {
+  if (entry_->exists()) {
+    const Stamp stamp = entry_->stamp();
+    const bool own = view_.is_own(stamp);
+    if (!own && !view_.sees(stamp)) {
+      // An update of an existing row that needs no re-check, as of an index entry.
+      if (basis == Basis::kNewest && !stamp.deleted() && mode > LockMode::kKeyShare) {
+        view_.dependencies_->add(
+            stamp.has(Stamp::kOnSavedRow) ? Reveals::kContents : Reveals::kExistence,
+            core_.order.last_ending());
+        return Outcome::kDone;
+      }
+      // The caller will come back for the row, so nobody else may take it meanwhile.
+      Grant grant;
+      if (core_.locks.request(transaction_.self_.locker, {row_, mode, false}, grant) ==
+          LockTable::Result::kGranted) {
+        transaction_.hold_row_lock(grant);
+      }
+      newest = entry_->value();
+      // Only a key-share lock gets past an unfinished writer, whose versions it must not read.
+      const bool unfinished =
+          mode == LockMode::kKeyShare && core_.participants.is_writing(stamp.writer);
+      entry_.reset();
+      Stamp committed = stamp;
+      while (unfinished && committed.writer == stamp.writer) {
+        view_.step_back(committed, newest, false);
+      }
+      return follow_newer_versions(committed, basis, newest);
+    }
+    if (own && basis == Basis::kView && !view_.sees(stamp)) {
+      entry_.reset();
+      return Outcome::kSelfModified;
+    }
+    if (!stamp.deleted()) {
+      return Outcome::kDone;
+    }
+  }
+  entry_.reset();
+  give_back_lock();
+  return Outcome::kGone;
+}
+
+// `stamp` and `newest` are the row's newest committed version. If the row that the view saw was
+// deleted on the way there, a later row with the same key is another row.
+Outcome RowAccess::follow_newer_versions(Stamp stamp, Basis basis, std::string& newest) {
+  if (!stamp.deleted() && view_.sees(stamp)) {
+    return Outcome::kDone;
+  }
+  const bool same_row = stamp.has(Stamp::kOnSavedRow) && !stamp.has(Stamp::kReborn);
+  view_.dependencies_->add(same_row ? Reveals::kContents : Reveals::kExistence,
+                           core_.order.last_ending());
+  Stamp fate = stamp;
+  if (basis == Basis::kView && stamp.has(Stamp::kReborn)) {
+    std::string value = newest;
+    while (!view_.sees(stamp)) {
+      if (stamp.deleted()) {
+        fate = stamp;
+        newest = value;
+      }
+      if (stamp.previous == tree::VersionAddress{}) {
+        break;
+      }
+      view_.step_back(stamp, value, false);
+    }
+  }
+  refuse_if_repeatable(fate.deleted() && !fate.has(Stamp::kMoved) ? "delete" : "update");
+  if (!fate.deleted()) {
+    return basis == Basis::kView ? Outcome::kChanged : Outcome::kDone;
+  }
+  give_back_lock();
+  return fate.has(Stamp::kMoved) ? Outcome::kMoved : Outcome::kGone;
+}
+
+std::uint8_t RowAccess::inherited_flags() const {
+  const Stamp stamp = entry_->stamp();
+  return stamp.writer < core_.order.logged_floor() ? 0 : stamp.flags & Stamp::kReborn;
+}
+
+void RowAccess::write(std::uint8_t flags, std::string_view value) {
+  const Stamp stamp{transaction_.writer_id(), view_.statement_, flags};
+  transaction_.writes_.floor = core_.order.logged_floor();
+  std::move(*entry_).write(stamp, value, transaction_.writes_, [&](tree::VersionAddress address) {
+    transaction_.note_version(row_.tree, address);
+  });
+}
+
+bool RowAccess::insert(std::string_view value) {
+  latch(value.size());
+  const auto is_taken = [&] { return entry_->exists() && !entry_->stamp().deleted(); };
+  // An absent key has no lock, and a committed row is a duplicate whoever has locked it.
+  if (entry_->exists() &&
+      (!is_taken() || (may_be_locked_by(entry_->stamp()) &&
+                       core_.participants.is_writing(entry_->stamp().writer)))) {
+    entry_.reset();
+    acquire(LockMode::kShare, Hold::kByStamp, WaitPolicy::kWait, value.size());
+    give_back_lock();
+  }
+  if (!entry_->exists()) {
+    write(0, value);
+    return true;
+  }
+  const Stamp stamp = entry_->stamp();
+  const bool unseen = !view_.is_own(stamp) && !view_.sees(stamp);
+  if (unseen) {
+    view_.dependencies_->add(Reveals::kExistence, core_.order.last_ending());
+  }
+  if (is_taken()) {
+    return false;
+  }
+  if (unseen) {  // The snapshot would have to show the old row and the new one under one key.
+    refuse_if_repeatable("delete");
+  }
+  write(Stamp::kReborn, value);
+  return true;
+}
+
+Outcome RowAccess::update(std::string_view value, Basis basis, std::string& newest) {
+  acquire(LockMode::kNoKeyUpdate, Hold::kByStamp, WaitPolicy::kWait, value.size());
+  const Outcome outcome = judge(LockMode::kNoKeyUpdate, basis, newest);
+  if (outcome == Outcome::kDone) {
+    const Stamp old = entry_->stamp();
+    const bool saved_row =
+        old.has(Stamp::kOnSavedRow) || view_.pin().snapshot().finished(old.writer);
+    write(inherited_flags() | (saved_row ? Stamp::kOnSavedRow : 0), value);
+  }
+  return outcome;
+}
+
+Outcome RowAccess::erase(std::optional<std::string_view> moved_to, Basis basis,
+                         std::string& newest) {
+  acquire(LockMode::kUpdate, Hold::kByStamp, WaitPolicy::kWait,
+          moved_to ? std::optional(moved_to->size()) : std::nullopt);
+  const Outcome outcome = judge(LockMode::kUpdate, basis, newest);
+  if (outcome == Outcome::kDone) {
+    // A tombstone keeps the value, so that deleting and undoing it move no bytes.
+    write(inherited_flags() | Stamp::kDeleted | (moved_to ? Stamp::kMoved : 0),
+          moved_to.value_or(entry_->value()));
+  }
+  return outcome;
+}
+
+Outcome RowAccess::lock(LockMode mode, WaitPolicy policy, Basis basis, std::string& newest) {
+  if (!acquire(mode, Hold::kExplicitly, policy, std::nullopt)) {
+    return Outcome::kBusy;
+  }
+  const Outcome outcome = judge(mode, basis, newest);
+  if (entry_) {
+    newest = entry_->value();
+  }
+  return outcome;
+}
+
+}  // namespace baton::txn

@@ -1,0 +1,53 @@
+// One attempt by a transaction to lock or change one row: it waits for the row's lock, and judges
+// the newest version against the one that the statement's view saw.
+//
+// Locks are requested and stamps are made under the leaf's latch, so each sees the other.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "tree/latched_entry.h"
+#include "txn/transaction.h"
+
+namespace baton::txn {
+
+class RowAccess {
+ public:
+  RowAccess(Transaction& transaction, const View& view, TreeId tree, std::string_view key);
+
+  // Throws 54000 for an entry that a tree cannot hold.
+  static void check_sizes(std::string_view key, std::size_t value_bytes);
+
+  bool insert(std::string_view value);
+  Outcome update(std::string_view value, Basis basis, std::string& newest);
+  Outcome erase(std::optional<std::string_view> moved_to, Basis basis, std::string& newest);
+  Outcome lock(LockMode mode, WaitPolicy policy, Basis basis, std::string& newest);
+
+ private:
+  enum class Hold : bool { kByStamp, kExplicitly };
+
+  void latch(std::optional<std::size_t> value_bytes);
+  // Leaves the leaf latched and the lock ours. Returns false if it would have had to wait.
+  bool acquire(LockMode mode, Hold hold, WaitPolicy policy, std::optional<std::size_t> value_bytes);
+  bool may_be_locked_by(const tree::Stamp& stamp) const;
+  void give_back_lock();
+
+  // Anything but kDone releases the latch.
+  Outcome judge(LockMode mode, Basis basis, std::string& newest);
+  Outcome follow_newer_versions(tree::Stamp stamp, Basis basis, std::string& newest);
+  void refuse_if_repeatable(std::string_view what) const;
+
+  void write(std::uint8_t flags, std::string_view value);
+  std::uint8_t inherited_flags() const;
+
+  Transaction& transaction_;
+  Core& core_;
+  const View& view_;
+  const LockName row_;
+  const std::size_t locks_before_;
+  std::optional<tree::LatchedEntry> entry_;
+};
+
+}  // namespace baton::txn

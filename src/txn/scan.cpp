@@ -1,0 +1,136 @@
+#include "txn/scan.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/schedule_point.h"
+#include "runtime/task.h"
+#include "txn/core.h"
+
+namespace baton::txn {
+
+using tree::Stamp;
+using tree::Target;
+
+Scan::Scan(const View& view, TreeId tree, const KeyRange& range, Direction direction)
+    : view_(&view), tree_(tree), direction_(direction) {
+  restart(range);
+}
+
+void Scan::restart(const KeyRange& range) {
+  lower_ = range.lower;
+  upper_ = range.upper;
+  more_leaves_ = true;
+  leaves_read_ = 0;
+  slots_left_ = 0;
+}
+
+std::span<const Entry> Scan::next(std::size_t limit) {
+  entries_.clear();
+  old_values_.reset();
+  while (entries_.empty() && limit > 0) {
+    const bool whole_leaf = slots_left_ == 0;
+    if (whole_leaf && !load_next_leaf()) {
+      break;
+    }
+    collect(limit);
+    if (whole_leaf && entries_.empty()) {
+      note_if_dead();
+    }
+  }
+  return entries_;
+}
+
+// Every step seeks the last leaf's fence from the root. Whatever has split or merged meanwhile, the
+// leaf that now covers the fence holds the next keys, and the part already read is skipped by key.
+bool Scan::load_next_leaf() {
+  if (!more_leaves_) {
+    return false;
+  }
+  runtime::yield_point();
+  schedule_point("scan.before_leaf");
+  tree::Forest& forest = view_->core_->forest;
+  const Lsn saved_position = view_->pin().snapshot().position;
+  if (forward()) {
+    forest.dead_ranges.raise(tree_, saved_position, lower_);
+  } else if (upper_) {
+    forest.dead_ranges.lower(tree_, saved_position, *upper_);
+  }
+  if (upper_ && lower_ >= *upper_) {
+    return false;
+  }
+  const Target end =
+      upper_ ? Target{*upper_, Target::Side::kJustBefore} : Target{.side = Target::Side::kPastAll};
+  path_ = tree::copy_leaf(forest, tree_, forward() ? Target{lower_} : end, *leaf_);
+  view_->pin().check();
+  CHECK(path_, "tree {} was freed while a snapshot needs it", raw(tree_));
+
+  const tree::NodeView leaf(leaf_->bytes);
+  const tree::Fences fences = leaf.fences();
+  const bool has_first_key = fences.lower <= lower_;
+  const bool has_last_key = !fences.upper || (upper_ && *upper_ <= *fences.upper);
+  const int first_slot = has_first_key ? leaf.lower_bound(lower_) : 0;
+  const int end_slot = has_last_key ? end.slot_in(leaf) : leaf.count();
+  slot_ = forward() ? first_slot : end_slot - 1;
+  slots_left_ = end_slot - first_slot;
+
+  more_leaves_ = !(forward() ? has_last_key : has_first_key);
+  if (more_leaves_) {
+    forward() ? void(lower_ = *fences.upper) : void(upper_ = fences.lower);
+    if (++leaves_read_ > 1) {
+      tree::read_ahead(forest, *path_, forward() ? 1 : -1);
+    }
+  }
+  return true;
+}
+
+void Scan::collect(std::size_t limit) {
+  const tree::NodeView leaf(leaf_->bytes);
+  const TxnId xmin = view_->pin().snapshot().xmin();
+  const int step = forward() ? 1 : -1;
+  entries_.resize(std::min<std::size_t>(limit, slots_left_));
+  Entry* out = entries_.data();
+  const Entry* const full = out + entries_.size();
+  int slot = slot_;
+  for (const int stop = slot + step * slots_left_; slot != stop && out != full; slot += step) {
+    const std::string_view payload = leaf.payload(slot);
+    const Stamp stamp = Stamp::read(payload.data());
+    if (stamp.writer < xmin) [[likely]] {
+      *out = {leaf.key(slot), tree::value_of(payload)};
+      out += stamp.deleted() ? 0 : 1;
+      continue;
+    }
+    value_ = tree::value_of(payload);
+    if (view_->resolve(stamp, value_)) {
+      *out++ = {leaf.key(slot), old_values_.copy(value_)};
+    }
+  }
+  entries_.resize(out - entries_.data());
+  slots_left_ -= (slot - slot_) * step;
+  slot_ = slot;
+}
+
+void Scan::note_if_dead() {
+  const tree::NodeView leaf(leaf_->bytes);
+  const tree::Fences fences = leaf.fences();
+  const Snapshot& saved = view_->pin().snapshot();
+  if (!fences.upper) {
+    return;
+  }
+  for (int slot = leaf.count() - 1; slot >= 0; --slot) {
+    const Stamp stamp = Stamp::read(leaf.payload(slot).data());
+    if (!stamp.deleted() || !saved.finished(stamp.writer)) {
+      return;
+    }
+  }
+  tree::DeadRanges& dead = view_->core_->forest.dead_ranges;
+  if (dead.covers(tree_, fences.lower, *fences.upper)) {
+    return;
+  }
+  schedule_point("scan.before_noting_dead_leaf");
+  if (const std::optional<pages::WriteGuard> unchanged = path_->node.try_upgrade()) {
+    dead.add(tree_, fences.lower, *fences.upper, saved.position);
+  }
+}
+
+}  // namespace baton::txn

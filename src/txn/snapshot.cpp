@@ -1,0 +1,44 @@
+#include "txn/snapshot.h"
+
+#include "base/check.h"
+
+namespace baton::txn {
+
+void Snapshot::advance(const Ending& ending) {
+  position = ending.position;
+  if (ending.changed_schema) {
+    schema_version = ending.position;
+  }
+  if (ending.id < xmax) {
+    const auto* found = std::ranges::lower_bound(unfinished, ending.id);
+    CHECK(found != unfinished.end() && *found == ending.id, "transaction {} ends twice",
+          raw(ending.id));
+    unfinished.erase(found);
+    return;
+  }
+  for (; xmax < ending.id; xmax = successor(xmax)) {
+    unfinished.push_back(xmax);
+  }
+  xmax = successor(ending.id);
+}
+
+void Snapshot::encode(ByteWriter& to) const {
+  to.varint(position).varint(schema_version).varint(xmax).varint(unfinished.size());
+  TxnId before{};
+  for (const TxnId id : unfinished) {
+    to.varint(raw(id) - raw(before));
+    before = id;
+  }
+}
+
+Snapshot Snapshot::decode(ByteReader& from) {
+  Snapshot snapshot{from.varint<Lsn>(), from.varint<Lsn>(), from.varint<TxnId>()};
+  std::uint64_t id = 0;
+  for (auto left = from.varint(); left > 0; --left) {
+    id += from.varint();
+    snapshot.unfinished.push_back(TxnId{id});
+  }
+  return snapshot;
+}
+
+}  // namespace baton::txn

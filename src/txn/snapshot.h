@@ -1,0 +1,42 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+
+namespace baton::txn {
+
+// A commit or abort record.
+struct Ending {
+  TxnId id;
+  Lsn position;
+  bool changed_schema = false;
+};
+
+// The set of transactions whose commit or abort record lies at or before one log position. It is a
+// function of that prefix of the log alone, so it means the same on every node.
+//
+// An aborted transaction has restored its rows before its record is written, so a reader can treat
+// every finished transaction as committed, and no table of outcomes exists.
+struct Snapshot {
+  Lsn position{};                             // Of the last ending.
+  Lsn schema_version{};                       // Of the last commit that changed the catalog.
+  TxnId xmax{1};                              // This ID and all above it are unfinished.
+  absl::InlinedVector<TxnId, 16> unfinished;  // Those below xmax, in order.
+
+  TxnId xmin() const { return unfinished.empty() ? xmax : unfinished.front(); }
+
+  bool finished(TxnId id) const {
+    return id < xmin() || (id < xmax && !std::ranges::binary_search(unfinished, id));
+  }
+
+  void advance(const Ending& ending);
+
+  void encode(ByteWriter& to) const;
+  static Snapshot decode(ByteReader& from);
+};
+
+}  // namespace baton::txn

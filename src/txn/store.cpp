@@ -1,0 +1,190 @@
+#include "txn/store.h"
+
+#include <pthread.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/check.h"
+#include "tree/descent.h"
+#include "tree/structure.h"
+#include "txn/cleanup.h"
+#include "txn/core.h"
+#include "txn/graveyard.h"
+#include "txn/orphans.h"
+#include "txn/replay.h"
+#include "txn/token.h"
+
+namespace baton::txn {
+namespace {
+
+using namespace std::chrono_literals;
+using runtime::Interruptible;
+
+constexpr Duration kCleanupInterval = 100ms;
+
+void plant_fixed_trees(tree::Forest& forest) {
+  if (tree::descend(forest, kCatalogTree, {})) {
+    return;
+  }
+  tree::PageChange change(forest);
+  for (const TreeId fixed : {kCatalogTree, kCounterTree, kGraveyardTree, kTokenKeyTree}) {
+    tree::plant(change, change.add_fresh(tree::root_of(fixed)));
+  }
+  make_token_key(change, change.latch(tree::root_of(kTokenKeyTree)));
+  change.commit();
+}
+
+}  // namespace
+
+Store::Store(const StoreOptions& options) : storage_(options.storage) {
+  const pages::Checkpoint checkpoint = storage_.last_checkpoint();
+  const ReplayState state = ReplayState::decode(checkpoint.state);
+  core_ = std::make_unique<Core>(options, storage_, state);
+  replay_ = std::make_unique<Replay>(*core_, checkpoint.redo, state);
+  storage_.start_checkpoints([this] { return capture_checkpoint(); });
+}
+
+Store::~Store() {
+  storage_.begin_shutdown();
+  storage_.stop_checkpoints();
+}
+
+std::unique_ptr<Store> Store::open_standalone(const StoreOptions& options) {
+  auto store = std::make_unique<Store>(options);
+  log::Log& log = store->log();
+  const Lsn first = log.lead(successor(log.last_epoch()), log::Log::Replicas::kNone);
+  log.wait_saved(first, kNever, Interruptible::kNo);
+  store->promote();
+  return store;
+}
+
+pages::Storage& Store::storage() { return storage_; }
+
+log::Log& Store::log() { return core_->log; }
+
+void Store::promote() {
+  CHECK(!is_primary(), "a primary is promoted");
+  replay_->position().wait(raw(log().appended()), kNever, Interruptible::kNo);
+  replay_->stop();
+  {
+    const std::scoped_lock lock(role_mutex_, cleanup_mutex_);
+    const ReplayState state = ReplayState::decode(replay_->checkpoint().state);
+    plant_fixed_trees(core_->forest);
+    orphans_ = std::make_unique<Orphans>(*core_, state);
+    cleanup_ = std::make_unique<Cleanup>(*core_);
+    core_->order.lead(state);
+  }
+  replay_->position().advance(UINT64_MAX);  // Its waiters now wait for the saved position.
+  rollback_thread_ = std::jthread([this](const auto& stop) { orphans_->roll_back(stop); });
+  if (core_->options.background_cleanup) {
+    cleanup_thread_ = std::jthread([this](const auto& stop) { clean_until_stopped(stop); });
+    pthread_setname_np(cleanup_thread_.native_handle(), "cleanup");
+  }
+}
+
+bool Store::is_primary() const { return core_->order.leading(); }
+
+pages::Checkpoint Store::capture_checkpoint() {
+  const std::scoped_lock lock(role_mutex_);
+  if (!is_primary()) {
+    return replay_->checkpoint();
+  }
+  const tree::VersionStore& versions = core_->forest.versions;
+  pages::Checkpoint checkpoint;
+  core_->order.at_appended_end([&](Lsn position, ReplayState state) {
+    state.versions_begin = versions.begin();
+    state.versions_end = versions.end();
+    core_->participants.list_writers(state.versions_end, state.writers);
+    std::erase_if(state.writers,
+                  [&](const auto& writer) { return state.snapshot.finished(writer.first); });
+    checkpoint = {position, state.encode()};
+  });
+  return checkpoint;
+}
+
+void Store::clean_until_stopped(const std::stop_token& stop) {
+  runtime::Task& task = runtime::Task::current();
+  const std::stop_callback on_stop(stop, [&] { task.unpark(); });
+  while (!stop.stop_requested()) {
+    std::unique_lock lock(cleanup_mutex_);
+    const bool more = cleanup_->step();
+    lock.unlock();
+    if (!more && !stop.stop_requested()) {
+      task.park_until(after(kCleanupInterval));
+    }
+  }
+}
+
+void Store::clean_up() {
+  CHECK(is_primary(), "only a primary cleans up");
+  // A round may force the floor, the next cleans under it, and two more drop what was cleaned.
+  for (int round = 0; round < 4; ++round) {
+    log().wait_saved(log().appended(), kNever, Interruptible::kYes);
+    const std::scoped_lock lock(cleanup_mutex_);
+    while (cleanup_->step()) {
+    }
+  }
+}
+
+Lsn Store::published() {
+  const Lsn replayed{replay_->position().value()};
+  return is_primary() ? log().saved() : replayed;
+}
+
+bool Store::wait_published(Lsn position, Deadline deadline) {
+  return replay_->position().wait(raw(position), deadline, Interruptible::kYes) &&
+         (!is_primary() || log().wait_saved(position, deadline, Interruptible::kYes));
+}
+
+TxnId Store::oldest_xmin() { return core_->pins.horizon(); }
+
+bool Store::hold_floor(const std::string& replica, TxnId xmin) {
+  return core_->pins.hold(replica, xmin);
+}
+
+void Store::release_floor(const std::string& replica) { core_->pins.release(replica); }
+
+TxnId Store::floor() const { return core_->pins.floor(); }
+
+void Store::set_pin_confirmer(std::function<bool(TxnId)> confirm) {
+  const std::scoped_lock lock(core_->confirmer_mutex);
+  core_->confirm_pin = std::move(confirm);
+}
+
+void Store::set_read_lease(Deadline until) { core_->read_lease.set(until); }
+
+std::vector<HorizonHolder> Store::horizon_holders() {
+  std::vector<PinRegistry::Holder> holders = core_->pins.holders();
+  core_->participants.list_holders(holders);
+  std::ranges::sort(holders, {}, [](const auto& of) { return std::pair(of.xmin, of.since); });
+  std::vector<HorizonHolder> listed;
+  const Deadline now = Clock::now();
+  for (PinRegistry::Holder& holder : holders) {
+    const bool as_before = !listed.empty() && listed.back().xmin == holder.xmin;
+    const std::uint64_t bytes =
+        as_before ? listed.back().retained_bytes : bytes_retained_for(holder.xmin);
+    listed.push_back({std::move(holder.owner), holder.xmin, now - holder.since, bytes});
+  }
+  return listed;
+}
+
+// Writers rise with page numbers closely enough for a binary search.
+std::uint64_t Store::bytes_retained_for(TxnId xmin) const {
+  const tree::VersionStore& versions = core_->forest.versions;
+  const tree::VersionPageNumber begin = versions.begin();
+  const auto numbers = std::views::iota(begin, std::max(begin, versions.end()));
+  const auto first_kept = std::ranges::partition_point(
+      numbers, [&](auto page) { return versions.summary(page).newest_writer < xmin; });
+  return static_cast<std::uint64_t>(numbers.end() - first_kept) * pages::kPageBytes;
+}
+
+std::uint64_t Store::retained_bytes() const {
+  const tree::VersionStore& versions = core_->forest.versions;
+  const tree::VersionPageNumber begin = versions.begin();
+  return (std::max(begin, versions.end()) - begin) * pages::kPageBytes;
+}
+
+std::uint64_t Store::structure_changes() const { return core_->forest.structure_changes; }
+
+}  // namespace baton::txn

@@ -1,0 +1,86 @@
+#include "txn/token.h"
+
+#include <absl/strings/escaping.h>
+#include <openssl/crypto.h>
+#include <openssl/evp.h>
+#include <openssl/hmac.h>
+#include <openssl/rand.h>
+
+#include "base/check.h"
+#include "base/error.h"
+#include "tree/descent.h"
+
+// A token is the prefix, then in base64: the cluster's tag, the snapshot, and their code.
+
+namespace baton::txn {
+namespace {
+
+constexpr std::string_view kPrefix = "baton1-";
+constexpr std::size_t kKeyBytes = 32;
+constexpr std::size_t kTagBytes = 6;
+constexpr std::size_t kCodeBytes = 16;
+
+std::string read_key(tree::Forest& forest) {
+  tree::Stamp stamp;
+  std::string key;
+  if (!tree::read_entry(forest, kTokenKeyTree, {}, stamp, key)) {
+    throw SqlError(sqlstate::kCannotConnectNow, "this node has not caught up yet");
+  }
+  return key;
+}
+
+std::string authenticate(std::string_view bytes, std::string_view key, std::size_t length) {
+  unsigned char code[EVP_MAX_MD_SIZE];
+  HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
+       reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(), code, nullptr);
+  return {reinterpret_cast<const char*>(code), length};
+}
+
+std::string tag_of(std::string_view key) { return authenticate({}, key, kTagBytes); }
+
+SqlError invalid_token(std::string detail) {
+  return SqlError(sqlstate::kInvalidParameterValue, "invalid snapshot identifier")
+      .with_detail(std::move(detail));
+}
+
+}  // namespace
+
+void make_token_key(tree::PageChange& change, tree::PageChange::Page root) {
+  std::string key(kKeyBytes, '\0');
+  CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(key.data()), kKeyBytes) == 1,
+        "the system has no randomness");
+  std::string payload;
+  tree::make_payload({}, key, payload);
+  change.insert(root, 0, {}, payload);
+}
+
+std::string make_token(tree::Forest& forest, const Snapshot& snapshot) {
+  const std::string key = read_key(forest);
+  std::string bytes = tag_of(key);
+  ByteWriter to(bytes);
+  snapshot.encode(to);
+  to.bytes(authenticate(bytes, key, kCodeBytes));
+  return std::string(kPrefix) + absl::WebSafeBase64Escape(bytes);
+}
+
+Snapshot read_token(tree::Forest& forest, std::string_view token) {
+  const std::string key = read_key(forest);
+  std::string bytes;
+  if (!token.starts_with(kPrefix) ||
+      !absl::WebSafeBase64Unescape(std::string(token.substr(kPrefix.size())), &bytes) ||
+      bytes.size() < kTagBytes + kCodeBytes) {
+    throw invalid_token("It is not a whole value returned by pg_export_snapshot().");
+  }
+  if (!bytes.starts_with(tag_of(key))) {
+    throw invalid_token("It was exported by another cluster.");
+  }
+  const std::string_view body(bytes.data(), bytes.size() - kCodeBytes);
+  const std::string code = authenticate(body, key, kCodeBytes);
+  if (CRYPTO_memcmp(code.data(), body.end(), kCodeBytes) != 0) {
+    throw invalid_token("It was altered or cut short after it was exported.");
+  }
+  ByteReader from(body.substr(kTagBytes));
+  return Snapshot::decode(from);
+}
+
+}  // namespace baton::txn

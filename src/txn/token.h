@@ -1,0 +1,24 @@
+// An exported snapshot as text. It holds the whole snapshot, so any node of the cluster can import
+// it without asking the exporter, and a code that only those nodes can make. Their key is made
+// with the data and kept in it, so no other store has it, however it is configured.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "tree/page_change.h"
+#include "txn/snapshot.h"
+
+namespace baton::txn {
+
+inline constexpr TreeId kTokenKeyTree{4};
+
+// Puts a random key in the root of kTokenKeyTree, which is empty.
+void make_token_key(tree::PageChange& change, tree::PageChange::Page root);
+
+std::string make_token(tree::Forest& forest, const Snapshot& snapshot);
+
+// Throws 22023 for a token that is mangled or from another cluster.
+Snapshot read_token(tree::Forest& forest, std::string_view token);
+
+}  // namespace baton::txn

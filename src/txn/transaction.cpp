@@ -1,0 +1,296 @@
+#include "txn/transaction.h"
+
+#include <limits>
+
+#include "base/check.h"
+#include "base/error.h"
+#include "base/schedule_point.h"
+#include "txn/core.h"
+#include "txn/token.h"
+#include "txn/undo.h"
+
+namespace baton::txn {
+namespace {
+
+using namespace std::chrono_literals;
+using runtime::Interruptible;
+
+// How long a cancelled commit may still turn out to be saved before its session is ended.
+constexpr Duration kCancelledCommitGrace = 1s;
+constexpr Duration kImportWait = 30s;
+
+// An explicit row lock takes about this much memory. They may use a quarter as much as the pages.
+constexpr std::size_t kBytesForEachRowLock = 256;
+constexpr std::size_t kUncountedRowLocks = 64;
+
+SqlError expired_snapshot() {
+  return SqlError(sqlstate::kUndefinedObject, "the snapshot has expired")
+      .with_detail("Every transaction that held it has ended, and cleanup has passed it.")
+      .with_hint("Keep the exporting transaction open until every import has finished.");
+}
+
+}  // namespace
+
+Transaction::Transaction(Store& store, std::string owner) : store_(store), core_(store.core()) {
+  self_.owner = std::move(owner);
+  core_.participants.add(self_);
+}
+
+Transaction::~Transaction() {
+  rollback();
+  core_.participants.remove(self_);
+}
+
+void Transaction::begin(Isolation isolation) {
+  CHECK(id() == TxnId{}, "a transaction begins inside another");
+  set_isolation(isolation);
+}
+
+void Transaction::set_isolation(Isolation isolation) {
+  CHECK(!has_snapshot_ || isolation == isolation_, "isolation changes after the first snapshot");
+  isolation_ = isolation;
+}
+
+Pin Transaction::pin_published() {
+  Pin pin = core_.pins.pin_published(self_.owner);
+  core_.read_lease.await();
+  return pin;
+}
+
+View Transaction::make_view() {
+  if (statements_ == std::numeric_limits<std::uint32_t>::max()) {
+    throw SqlError(sqlstate::kProgramLimitExceeded,
+                   "cannot have more than 2^32-1 commands in a transaction");
+  }
+  return {core_, self_.id, dependencies_, ++statements_};
+}
+
+View Transaction::begin_statement(Intent intent) {
+  has_snapshot_ = true;
+  if (isolation_ == Isolation::kReadCommitted) {
+    reads_appended_ = reads_appended_ || intent == Intent::kWrite;
+    if (reads_appended_) {
+      return newest_view();
+    }
+  }
+  View view = make_view();
+  if (!snapshot_pin_) {
+    await_saved(Reveals::kContents);  // A session never goes back from what it has seen.
+  }
+  if (isolation_ == Isolation::kReadCommitted) {
+    view.own_pin_.emplace(pin_published());
+    return view;
+  }
+  if (!snapshot_pin_) {
+    snapshot_pin_.emplace(pin_published());
+  }
+  snapshot_pin_->check();
+  view.transaction_pin_ = &*snapshot_pin_;
+  return view;
+}
+
+View Transaction::newest_view() {
+  View view = make_view();
+  const Snapshot& saved = view.own_pin_.emplace(pin_published()).snapshot();
+  if (core_.order.leading() && core_.order.last_ending() > saved.position) {
+    core_.order.copy_appended(view.appended_.emplace());
+    if (view.schema_version() > saved.position) {
+      dependencies_.add(Reveals::kExistence, view.schema_version());
+    }
+  }
+  return view;
+}
+
+Lsn Transaction::newest_schema_version() const {
+  return core_.order.leading() ? core_.order.newest_schema_version()
+                               : core_.order.published()->schema_version;
+}
+
+void Transaction::await_saved(Reveals reveals) {
+  const Lsn position =
+      reveals == Reveals::kExistence ? dependencies_.existence : dependencies_.contents;
+  if (position > core_.log.saved()) {
+    core_.log.wait_saved(position, kNever, Interruptible::kYes);
+  }
+}
+
+std::string Transaction::export_snapshot(const View& view) {
+  if (id() != TxnId{}) {
+    throw SqlError(sqlstate::kActiveSqlTransaction,
+                   "cannot export a snapshot from a transaction that has written")
+        .with_detail("Importers could not see exactly its rows.")
+        .with_hint("Export the snapshot before the first change.");
+  }
+  std::optional<Pin> pin = core_.pins.pin(std::make_shared<Snapshot>(view.snapshot()), self_.owner);
+  view.pin().check();
+  CHECK(pin, "the floor passed a pin that is not revoked");
+  exported_pins_.push_back(std::move(*pin));
+  depend_on(view.position());
+  return make_token(core_.forest, view.snapshot());
+}
+
+void Transaction::import_snapshot(std::string_view token) {
+  CHECK(isolation_ == Isolation::kRepeatableRead && !has_snapshot_,
+        "only a new REPEATABLE READ transaction can import a snapshot");
+  auto snapshot = std::make_shared<const Snapshot>(read_token(core_.forest, token));
+  if (!store_.wait_published(snapshot->position, after(kImportWait))) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   "could not import the requested snapshot")
+        .with_detail("This node has not replayed the log up to the snapshot's position.");
+  }
+  std::optional<Pin> pin = core_.pins.pin(snapshot, self_.owner);
+  if (!pin) {
+    throw expired_snapshot();
+  }
+  std::unique_lock lock(core_.confirmer_mutex);
+  const std::function<bool(TxnId)> confirm = core_.confirm_pin;
+  lock.unlock();
+  if (!core_.order.leading() && confirm && !confirm(snapshot->xmin())) {
+    throw expired_snapshot();
+  }
+  snapshot_pin_.emplace(std::move(*pin));
+  has_snapshot_ = true;
+}
+
+void Transaction::require_primary() const {
+  if (!core_.order.leading()) {
+    throw SqlError(sqlstate::kReadOnlySqlTransaction, "cannot write on a replica");
+  }
+}
+
+TxnId Transaction::writer_id() {
+  if (self_.id == TxnId{}) {
+    if (runtime::Task& task = runtime::Task::current(); self_.task.get() != &task) {
+      self_.task = task.shared_from_this();
+    }
+    self_.writing_since = Clock::now();
+    writes_.lane = runtime::thread_index();
+    self_.id = core_.order.assign_id();
+    core_.participants.add_writer(self_);
+  }
+  return self_.id;
+}
+
+void Transaction::note_version(TreeId tree, tree::VersionAddress address) {
+  const tree::VersionPageNumber page = tree::page_number_of(address);
+  if (version_pages_.empty() || version_pages_.back() != page) {
+    version_pages_.push_back(page);
+    if (page < self_.first_version_page) {
+      self_.first_version_page = page;
+    }
+  }
+  last_version_ = address;
+  changed_schema_ = changed_schema_ || tree == kCatalogTree;
+}
+
+void Transaction::hold_row_lock(const Grant& grant) {
+  row_locks_.push_back(grant);
+  const std::size_t limit = core_.options.storage.memory_bytes / 4 / kBytesForEachRowLock;
+  if (row_locks_.size() > kUncountedRowLocks && ++core_.explicit_row_locks > limit) {
+    throw SqlError(sqlstate::kOutOfMemory, "too many row locks")
+        .with_detail(fmt::format("This node's memory budget allows {} at once.", limit))
+        .with_hint("Lock fewer rows, or use LOCK TABLE. Updated rows do not count.");
+  }
+}
+
+void Transaction::release_row_locks(std::size_t kept, runtime::WakeBatch& wakes) {
+  for (; row_locks_.size() > kept; row_locks_.pop_back()) {
+    core_.locks.release(self_.locker, row_locks_.back(), wakes);
+    if (row_locks_.size() > kUncountedRowLocks) {
+      --core_.explicit_row_locks;
+    }
+  }
+}
+
+bool Transaction::lock_table(std::uint64_t table, TableLock mode, WaitPolicy policy) {
+  require_primary();
+  reads_appended_ = true;
+  return core_.participants.lock_table(self_, table, mode, policy == WaitPolicy::kWait,
+                                       lock_deadline());
+}
+
+Savepoint Transaction::savepoint() {
+  const std::scoped_lock guard(self_.tables_lock);
+  return {last_version_, row_locks_.size(), self_.tables.size()};
+}
+
+void Transaction::undo_after(tree::VersionAddress kept) {
+  while (last_version_ > kept) {
+    const tree::VersionPageNumber page = version_pages_.back();
+    undo_page(core_.forest, id(), page, kept);
+    if (kept != tree::VersionAddress{} && page == tree::page_number_of(kept)) {
+      break;
+    }
+    version_pages_.pop_back();
+    if (version_pages_.empty()) {
+      break;
+    }
+  }
+  last_version_ = kept;
+}
+
+void Transaction::rollback_to(const Savepoint& savepoint) {
+  undo_after(savepoint.last_version);
+  runtime::WakeBatch wakes;
+  // Those who wait for a row that is still ours enter its lock again.
+  core_.participants.release_entered_rows(self_, wakes);
+  release_row_locks(savepoint.locks, wakes);
+  core_.participants.release_tables(self_, savepoint.table_locks, wakes);
+}
+
+// Locks pass on here, when the last record has been appended and long before it is saved.
+void Transaction::finish() {
+  runtime::WakeBatch wakes;
+  if (id() != TxnId{}) {
+    core_.participants.remove_writer(self_, wakes);
+  }
+  release_row_locks(0, wakes);
+  core_.participants.release_tables(self_, 0, wakes);
+
+  self_.id = TxnId{};
+  self_.first_version_page = Participant::kNoVersions;
+  has_snapshot_ = reads_appended_ = changed_schema_ = false;
+  statements_ = 0;
+  snapshot_pin_.reset();
+  exported_pins_.clear();
+  version_pages_.clear();
+  last_version_ = {};
+  dependencies_.existence = dependencies_.contents;
+}
+
+void Transaction::rollback() {
+  if (id() != TxnId{}) {
+    undo_after({});
+    core_.order.append_abort(id());
+  }
+  finish();
+}
+
+Lsn Transaction::commit() {
+  if (id() == TxnId{}) {
+    finish();
+    await_saved(Reveals::kContents);
+    return {};
+  }
+  const Lsn position = core_.order.append_commit(id(), changed_schema_);
+  finish();
+  schedule_point("commit.appended");
+  await_commit(position);
+  return position;
+}
+
+void Transaction::await_commit(Lsn position) {
+  try {
+    core_.log.wait_saved(position, kNever, Interruptible::kYes);
+  } catch (const SqlError& cause) {
+    if (!core_.log.wait_saved(position, after(kCancelledCommitGrace), Interruptible::kNo)) {
+      throw SqlError(sqlstate::kTransactionResolutionUnknown,
+                     "the outcome of the commit is unknown")
+          .with_detail(fmt::format("The wait for it to be saved ended: {}.", cause.message))
+          .with_hint("Reconnect and check whether it took effect before you retry.")
+          .fatal();
+    }
+  }
+}
+
+}  // namespace baton::txn

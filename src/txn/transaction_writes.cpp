@@ -1,0 +1,89 @@
+// The members of Transaction that change data.
+#include "tree/builder.h"
+#include "tree/descent.h"
+#include "tree/structure.h"
+#include "txn/core.h"
+#include "txn/graveyard.h"
+#include "txn/row_access.h"
+#include "txn/transaction.h"
+
+namespace baton::txn {
+
+using tree::LatchedEntry;
+
+bool Transaction::insert(const View& view, TreeId tree, std::string_view key,
+                         std::string_view value) {
+  return RowAccess(*this, view, tree, key).insert(value);
+}
+
+Outcome Transaction::update(const View& view, TreeId tree, std::string_view key,
+                            std::string_view value, Basis basis, std::string& newest) {
+  return RowAccess(*this, view, tree, key).update(value, basis, newest);
+}
+
+Outcome Transaction::erase(const View& view, TreeId tree, std::string_view key, Basis basis,
+                           std::string& newest, std::optional<std::string_view> moved_to) {
+  return RowAccess(*this, view, tree, key).erase(moved_to, basis, newest);
+}
+
+Outcome Transaction::lock(const View& view, TreeId tree, std::string_view key, LockMode mode,
+                          WaitPolicy policy, Basis basis, std::string& newest) {
+  return RowAccess(*this, view, tree, key).lock(mode, policy, basis, newest);
+}
+
+// A grave is logged before its transaction's first version, so a crash between the two lets the ID
+// be assigned again. The log's end has risen since, which keeps the keys apart.
+std::string Transaction::next_grave_key() {
+  return grave_key(writer_id(), raw(core_.log.appended()));
+}
+
+TreeId Transaction::create_tree() {
+  require_primary();
+  const View view = newest_view();
+  const std::string key = next_grave_key();
+  const TreeId tree = plant_with_grave(core_.forest, id(), key);
+  std::string unused;
+  erase(view, kGraveyardTree, key, Basis::kNewest, unused);
+  return tree;
+}
+
+TreeId Transaction::build_tree(absl::FunctionRef<std::optional<Entry>()> next) {
+  const TreeId tree = create_tree();
+  tree::Builder builder(core_.forest, tree);
+  while (const std::optional<Entry> entry = next()) {
+    RowAccess::check_sizes(entry->key, entry->value.size());
+    builder.add(entry->key, entry->value);
+  }
+  builder.finish();
+  return tree;
+}
+
+void Transaction::drop_tree(TreeId tree) {
+  require_primary();
+  insert(newest_view(), kGraveyardTree, next_grave_key(), grave_value(tree));
+}
+
+Lsn Transaction::write_counter(std::string_view key, std::string_view value) {
+  require_primary();
+  RowAccess::check_sizes(key, value.size());
+  tree::PageChange change(core_.forest);
+  LatchedEntry::find(core_.forest, kCounterTree, key, value.size()).value().put(change, {}, value);
+  return change.commit();
+}
+
+void Transaction::erase_counter(std::string_view key) {
+  require_primary();
+  tree::PageChange change(core_.forest);
+  if (auto entry = LatchedEntry::find(core_.forest, kCounterTree, key); entry->exists()) {
+    std::move(*entry).remove(change);
+    change.commit();
+    tree::merge_if_thin(core_.forest, kCounterTree, key);
+  }
+}
+
+bool Transaction::read_counter(std::string_view key, std::string& value) const {
+  tree::Stamp stamp;
+  return tree::read_entry(core_.forest, kCounterTree, key, stamp, value);
+}
+
+}  // namespace baton::txn

@@ -1,0 +1,107 @@
+#include "txn/view.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <ranges>
+
+#include "base/check.h"
+#include "base/schedule_point.h"
+#include "tree/delta.h"
+#include "tree/descent.h"
+#include "txn/core.h"
+
+namespace baton::txn {
+namespace {
+
+using tree::Stamp;
+
+constexpr std::size_t kLookupsInFlight = 16;
+
+}  // namespace
+
+bool View::sees(const Stamp& stamp) const {
+  if (pin().snapshot().finished(stamp.writer)) {
+    return true;
+  }
+  if (is_own(stamp)) {
+    return stamp.statement < statement_;
+  }
+  if (appended_ && appended_->finished(stamp.writer)) {
+    dependencies_->add(stamp.has(Stamp::kOnSavedRow) ? Reveals::kContents : Reveals::kExistence,
+                       appended_->position);
+    return true;
+  }
+  met_newer_version_ = true;
+  return false;
+}
+
+void View::step_back(Stamp& stamp, std::string& value, bool may_skip) const {
+  // A row's versions are in commit order, so everything newer than an unseen one is unseen too.
+  const auto is_unseen = [&](const tree::Anchor::Link& link) {
+    return link.creator != *own_id_ && !snapshot().finished(link.creator);
+  };
+  std::string buffer;
+  for (tree::VersionAddress address = stamp.previous;;) {
+    schedule_point("view.before_version");
+    const std::optional<tree::Version> version = core_->forest.versions.read(address, buffer);
+    pin().check();
+    CHECK(version && version->replaced, "version {} is gone while a snapshot needs it",
+          raw(address));
+    if (may_skip && version->anchor) {
+      const auto farthest_first = version->anchor->links | std::views::reverse;
+      const auto link = std::ranges::find_if(farthest_first, is_unseen);
+      if (link != farthest_first.end()) {
+        address = link->address;
+        continue;
+      }
+    }
+    tree::apply_delta(version->delta, value);
+    stamp = *version->replaced;
+    return;
+  }
+}
+
+bool View::resolve(Stamp stamp, std::string& value) const {
+  while (!sees(stamp)) {
+    if (stamp.previous == tree::VersionAddress{}) {
+      return false;
+    }
+    step_back(stamp, value, true);
+  }
+  return !stamp.deleted();
+}
+
+bool View::read(TreeId tree, std::string_view key, std::string& value) const {
+  Stamp stamp;
+  const bool found = tree::read_entry(core_->forest, tree, key, stamp, value);
+  pin().check();
+  return found && resolve(stamp, value);
+}
+
+void View::read_many(TreeId tree, std::span<const std::string_view> keys, Arena& arena,
+                     std::span<std::optional<std::string_view>> values) const {
+  std::string value;
+  for (std::size_t first = 0; first < keys.size(); first += kLookupsInFlight) {
+    const auto group = keys.subspan(first, std::min(kLookupsInFlight, keys.size() - first));
+    absl::InlinedVector<std::optional<pages::ReadGuard>, kLookupsInFlight> leaves(group.size());
+    tree::find_leaves(core_->forest, tree, group, leaves);
+    for (std::size_t i = 0; i < group.size(); ++i) {
+      Stamp stamp;
+      const tree::Lookup lookup = leaves[i] ? tree::copy_entry(*leaves[i], group[i], stamp, value)
+                                            : tree::Lookup::kLeafChanged;
+      pin().check();
+      const bool found = lookup == tree::Lookup::kLeafChanged
+                             ? read(tree, group[i], value)
+                             : lookup == tree::Lookup::kFound && resolve(stamp, value);
+      values[first + i] = found ? std::optional(arena.copy(value)) : std::nullopt;
+    }
+  }
+}
+
+double View::estimate_entries(TreeId tree, const KeyRange& range) const {
+  const tree::Target upper =
+      range.upper ? tree::Target{*range.upper} : tree::Target{.side = tree::Target::Side::kPastAll};
+  return tree::estimate_between(core_->forest, tree, {range.lower}, upper);
+}
+
+}  // namespace baton::txn
