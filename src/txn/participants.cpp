@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <mutex>
 
+#include "base/schedule_point.h"
+
 namespace baton::txn {
 namespace {
 
@@ -142,6 +144,7 @@ bool Participants::lock_table(Participant& participant, std::uint64_t table, Tab
     return false;
   }
   if (result == LockTable::Result::kQueued) {
+    schedule_point("table.before_wait");
     locks_.wait(participant.locker, grant, {deadline, exclusive});
   }
   std::move(on_failure).Cancel();

@@ -1,0 +1,146 @@
+// Locks pass on when a commit is appended. These tests keep it unsaved and look at what leaks.
+#include "txn/harness.h"
+
+namespace baton::txn {
+namespace {
+
+class EarlyReleaseTest : public StoreTest {
+ protected:
+  void SetUp() override {
+    start();
+    fill(0, 4);
+    restart_primary(Saving::kByHand);
+  }
+  void TearDown() override { save(); }
+
+  // Runs `work` in a transaction whose commit is appended, and stays unsaved.
+  void commit_unsaved(const std::function<void(Client&)>& work) {
+    Gate appended("commit.appended");
+    commits_.push_back(in_background([&] {
+      Client client(primary(), tree_);
+      work(client);
+      client.commit();
+    }));
+    appended.wait_until_reached();
+  }
+
+  // Whether `wait` would hold the reply back. A pending cancel ends only a real wait.
+  static bool waits(const std::function<void()>& wait) {
+    runtime::Task& task = runtime::Task::current();
+    task.interrupt(SqlError(sqlstate::kQueryCanceled, "cancelled"));
+    const bool waited = state_of(wait) != "none";
+    task.discard_interrupt();
+    return waited;
+  }
+  static bool holds_back(Client& client, Reveals reveals) {
+    return waits([&] { client.await_saved(reveals); });
+  }
+
+  const std::string a_ = key_of(0);
+  const std::string b_ = key_of(1);
+  std::vector<std::future<void>> commits_;
+};
+
+TEST_F(EarlyReleaseTest, ReadersSeeACommitOnlyOnceItIsSaved) {
+  commit_unsaved([&](Client& client) { client.set(a_, "unsaved"); });
+  EXPECT_EQ(Client(primary(), tree_).get(a_), "0");
+  EXPECT_EQ(Client(primary(), tree_, Isolation::kRepeatableRead).get(a_), "0");
+  EXPECT_EQ(commits_[0].wait_for(Duration{}), std::future_status::timeout);
+  save();
+  EXPECT_EQ(Client(primary(), tree_).get(a_), "unsaved");
+}
+
+TEST_F(EarlyReleaseTest, TheNextHolderRunsAtOnceAndOnlyItsRowCountMayGoEarly) {
+  commit_unsaved([&](Client& client) { client.set(a_, "unsaved"); });
+  Client next(primary(), tree_);
+  EXPECT_EQ(next.set(b_, "unrelated"), Outcome::kDone);
+  EXPECT_FALSE(holds_back(next, Reveals::kContents));
+  EXPECT_EQ(next.set(a_, "next"), Outcome::kDone);
+  EXPECT_FALSE(holds_back(next, Reveals::kExistence));
+  EXPECT_TRUE(holds_back(next, Reveals::kContents));
+  next.rollback();
+  EXPECT_TRUE(holds_back(next, Reveals::kExistence)) << "a transaction's end waits too";
+}
+
+TEST_F(EarlyReleaseTest, ACountThatRestsOnAnUnsavedInsertOrDeleteWaits) {
+  commit_unsaved([&](Client& client) {
+    client.put_new("new", "");
+    client.set("new", "updated");
+    client.remove(a_);
+  });
+  const std::vector<std::function<bool(Client&)>> statements{
+      [&](Client& client) { return client.set("new", "x") == Outcome::kDone; },
+      [&](Client& client) { return !client.put_new("new", "x"); },
+      [&](Client& client) { return client.set(a_, "x") == Outcome::kGone; },
+      [&](Client& client) { return client.put_new(a_, "x"); }};
+  for (const auto& statement : statements) {
+    Client client(primary(), tree_);
+    EXPECT_TRUE(statement(client));
+    EXPECT_TRUE(holds_back(client, Reveals::kExistence));
+  }
+}
+
+TEST_F(EarlyReleaseTest, StatementsAfterALockSeeCommitsWhoseLocksAreGone) {
+  commit_unsaved([&](Client& client) {
+    client.lock_row(a_, LockMode::kUpdate);
+    client.put_new("child", "of a");
+  });
+  Client next(primary(), tree_);
+  EXPECT_EQ(next.lock_row(a_, LockMode::kUpdate, WaitPolicy::kNoWait), Outcome::kDone);
+  EXPECT_EQ(next.get("child"), "of a");
+  EXPECT_TRUE(waits([&] { next.commit(); })) << "even a transaction that wrote nothing";
+}
+
+TEST_F(EarlyReleaseTest, ConstraintChecksAndDdlSeeUnsavedCommitsAtEitherLevel) {
+  Client ddl(primary(), tree_, Isolation::kRepeatableRead);
+  ddl.get(a_);
+  commit_unsaved([&](Client& client) {
+    client.lock_table(7, TableLock::kWrite);
+    client.put_new("late", "");
+    client.insert(client.newest_view(), kCatalogTree, "shape", "");
+  });
+  EXPECT_TRUE(ddl.lock_table(7, TableLock::kExclusive, WaitPolicy::kNoWait));
+  EXPECT_TRUE(scan_rows(ddl.newest_view(), tree_).contains("late"));
+  EXPECT_GT(ddl.newest_schema_version(), ddl.begin_statement(Intent::kRead).schema_version());
+  EXPECT_FALSE(ddl.get("late")) << "REPEATABLE READ never advances";
+}
+
+TEST_F(EarlyReleaseTest, ARecheckAdvancesOnlyThatRow) {
+  Client client(primary(), tree_);
+  const View view = client.begin_statement(Intent::kWrite);
+  commit_unsaved([&](Client& other) {
+    other.set(a_, "new a");
+    other.set(b_, "new b");
+  });
+  std::string value;
+  EXPECT_EQ(client.update(view, tree_, a_, "x", Basis::kView, value), Outcome::kChanged);
+  EXPECT_EQ(value, "new a");
+  EXPECT_TRUE(view.read(tree_, b_, value));
+  EXPECT_EQ(value, "1");
+  EXPECT_TRUE(holds_back(client, Reveals::kContents));
+}
+
+TEST_F(EarlyReleaseTest, ASerializationFailureOverAnUnsavedCommitWaits) {
+  commit_unsaved([&](Client& client) { client.set(a_, "unsaved"); });
+  Client client(primary(), tree_, Isolation::kRepeatableRead);
+  EXPECT_EQ(state_of([&] { client.set(a_, "x"); }), "40001");
+  EXPECT_TRUE(holds_back(client, Reveals::kContents));
+}
+
+TEST_F(EarlyReleaseTest, ACancelledCommitIsNeitherSuccessNorFailure) {
+  Client client(primary(), tree_);
+  client.set(a_, "unknown");
+  runtime::Task::current().interrupt(SqlError(sqlstate::kQueryCanceled, "cancelled"));
+  EXPECT_EQ(state_of([&] { client.commit(); }), "08007");
+  EXPECT_EQ(Client(primary(), tree_).get(a_), "0");
+}
+
+TEST_F(EarlyReleaseTest, APrimaryWhoseLeaseHasRunOutTakesNoSnapshot) {
+  primary().set_read_lease(Clock::now());
+  EXPECT_TRUE(waits([&] { Client(primary(), tree_).get(a_); }));
+  primary().set_read_lease(kNever);
+  EXPECT_EQ(Client(primary(), tree_).get(a_), "0");
+}
+
+}  // namespace
+}  // namespace baton::txn

@@ -1,0 +1,214 @@
+// Random histories, judged by maps. Writers interleave, roll back and use savepoints; readers hold
+// snapshots on the primary and on a replica; cleanup, checkpoints and restarts fall in between.
+#include <deque>
+#include <random>
+
+#include "txn/harness.h"
+
+namespace baton::txn {
+namespace {
+
+using Changes = std::map<std::string, std::optional<std::string>>;
+
+struct Shape {
+  unsigned seed;
+  std::size_t key_padding;
+  std::size_t most_value_bytes;
+  std::uint64_t keys;
+};
+
+class ModelTest : public StoreTest, public testing::WithParamInterface<Shape> {
+ protected:
+  struct Writer {
+    std::unique_ptr<Client> client;
+    Changes changes;
+    std::vector<std::pair<Savepoint, Changes>> savepoints;
+  };
+  struct Reader {
+    std::unique_ptr<Client> client;
+    Rows expected;
+  };
+
+  void SetUp() override {
+    options_.storage.memory_bytes = 6 << 20;
+    start();
+  }
+
+  std::uint64_t below(std::uint64_t end) { return random_() % end; }
+  std::string any_key() { return key_of(below(GetParam().keys), GetParam().key_padding); }
+
+  Rows seen_by(const Writer& writer) const {
+    Rows rows = committed_;
+    for (const auto& [key, value] : writer.changes) {
+      value ? void(rows[key] = *value) : void(rows.erase(key));
+    }
+    return rows;
+  }
+
+  std::optional<std::string> value_for(const Writer& writer, const std::string& key) const {
+    if (const auto own = writer.changes.find(key); own != writer.changes.end()) {
+      return own->second;
+    }
+    const auto found = committed_.find(key);
+    return found == committed_.end() ? std::nullopt : std::optional(found->second);
+  }
+
+  void change(Writer& writer, const std::string& key, bool prefer_deleting) {
+    if (std::ranges::any_of(writers_, [&](const Writer& other) {
+          return &other != &writer && other.changes.contains(key);
+        })) {
+      ASSERT_EQ(writer.client->lock_row(key, LockMode::kUpdate, WaitPolicy::kNoWait), Outcome::kBusy);
+      return;
+    }
+    std::optional<std::string> value = value_for(writer, key);
+    ASSERT_EQ(writer.client->get(key), value);
+    const std::string fresh(below(GetParam().most_value_bytes + 1), static_cast<char>(below(256)));
+    if (!value) {
+      ASSERT_EQ(writer.client->set(key, fresh), Outcome::kGone);
+      if (!prefer_deleting) {
+        ASSERT_TRUE(writer.client->put_new(key, fresh));
+        writer.changes[key] = fresh;
+      }
+      return;
+    }
+    ASSERT_FALSE(writer.client->put_new(key, fresh));
+    if (prefer_deleting || below(8) == 0) {
+      ASSERT_EQ(writer.client->remove(key), Outcome::kDone);
+      value.reset();
+    } else {
+      value->empty() || below(2) == 0 ? void(value = fresh) : void(++(*value)[below(value->size())]);
+      ASSERT_EQ(writer.client->set(key, *value), Outcome::kDone);
+    }
+    writer.changes[key] = value;
+  }
+
+  void write_some(Writer& writer) {
+    const bool deleting = below(3) == 0;
+    const std::uint64_t first = below(GetParam().keys);
+    const std::uint64_t pattern = below(3);
+    for (std::uint64_t i = 0, count = 1 + below(120); i < count && !HasFailure(); ++i) {
+      const std::uint64_t number = pattern == 0   ? (first + i) % GetParam().keys
+                                   : pattern == 1 ? below(GetParam().keys)
+                                                  : below(2);  // Hot rows, with long chains.
+      change(writer, key_of(number, GetParam().key_padding), deleting && pattern != 2);
+    }
+  }
+
+  void step_writer() {
+    if (writers_.size() < 3) {
+      writers_.push_back({std::make_unique<Client>(primary(), tree_)});
+    }
+    const auto at = writers_.begin() + below(writers_.size());
+    Writer& writer = *at;
+    const std::uint64_t choice = below(20);
+    if (choice < 10) {
+      write_some(writer);
+    } else if (choice < 12) {
+      writer.savepoints.emplace_back(writer.client->savepoint(), writer.changes);
+    } else if (choice < 14 && !writer.savepoints.empty()) {
+      writer.savepoints.resize(1 + below(writer.savepoints.size()));
+      writer.client->rollback_to(writer.savepoints.back().first);
+      writer.changes = writer.savepoints.back().second;
+    } else if (choice < 15) {
+      check(*writer.client, seen_by(writer));
+    } else if (choice < 16) {
+      writers_.erase(at);
+    } else {
+      writer.client->commit();
+      committed_ = seen_by(writer);
+      writers_.erase(at);
+    }
+  }
+
+  void check(Client& client, const Rows& expected) {
+    const View view = client.begin_statement(Intent::kRead);
+    const auto direction = static_cast<Direction>(below(2));
+    if (below(2) == 0) {
+      ASSERT_TRUE(scan_rows(view, tree_, {}, direction) == expected);
+      return;
+    }
+    const auto [lower, upper] = std::pair<std::string, std::string>(std::minmax(any_key(), any_key()));
+    ASSERT_TRUE(scan_rows(view, tree_, {lower, upper}, direction) ==
+                Rows(expected.lower_bound(lower), expected.lower_bound(upper)));
+    const std::vector<std::string_view> keys{lower, upper};
+    std::vector<std::optional<std::string_view>> values(keys.size());
+    Arena arena;
+    view.read_many(tree_, keys, arena, values);
+    for (std::size_t i = 0; i < keys.size(); ++i) {
+      const auto found = expected.find(std::string(keys[i]));
+      ASSERT_EQ(values[i], found == expected.end() ? std::nullopt : std::optional(found->second));
+    }
+  }
+
+  void step_reader() {
+    if (below(4) == 0 || readers_.empty()) {
+      catch_up();
+      Store& store = below(2) == 0 ? primary() : replica();
+      readers_.push_back({std::make_unique<Client>(store, tree_, Isolation::kRepeatableRead), committed_});
+      check(*readers_.back().client, committed_);
+    } else if (below(3) == 0) {
+      readers_.pop_front();
+    } else {
+      const Reader& reader = readers_[below(readers_.size())];
+      check(*reader.client, reader.expected);
+    }
+  }
+
+  void clean_up() {
+    catch_up();
+    primary().hold_floor("replica", replica().oldest_xmin());
+    primary().clean_up();
+  }
+
+  void restart() {
+    readers_.clear();
+    writers_.clear();
+    catch_up();
+    below(2) == 0 ? restart_primary() : restart_replica();
+  }
+
+  std::mt19937_64 random_{GetParam().seed};
+  Rows committed_;
+  std::deque<Writer> writers_;
+  std::deque<Reader> readers_;
+};
+
+TEST_P(ModelTest, EverySnapshotMatchesTheModel) {
+  for (int step = 0; step < 1500 && !HasFailure(); ++step) {
+    const std::uint64_t choice = below(200);
+    if (choice < 140) {
+      step_writer();
+    } else if (choice < 185) {
+      step_reader();
+    } else if (choice < 195) {
+      clean_up();
+    } else if (choice < 199) {
+      ASSERT_TRUE((below(2) == 0 ? primary() : replica()).storage().checkpoint_now(kNever));
+    } else {
+      restart();
+    }
+  }
+  readers_.clear();
+  writers_.clear();
+  EXPECT_GT(primary().structure_changes() + replica().structure_changes() + allocated_pages(), 3U);
+
+  // With everything deleted, nothing is left but the root.
+  Client client(primary(), tree_);
+  for (const auto& [key, value] : committed_) {
+    ASSERT_EQ(client.remove(key), Outcome::kDone);
+  }
+  client.commit();
+  primary().release_floor("replica");
+  primary().clean_up();
+  EXPECT_EQ(allocated_pages(), 1U);
+  EXPECT_EQ(primary().retained_bytes(), 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Shapes, ModelTest,
+                         testing::Values(Shape{1, 0, 40, 6000}, Shape{2, 0, 400, 3000},
+                                         Shape{3, 600, 200, 1500}, Shape{4, 1992, 4000, 400},
+                                         Shape{5, 1200, 10, 1200}, Shape{6, 0, 4000, 1500}),
+                         [](const auto& shape) { return fmt::format("seed{}", shape.param.seed); });
+
+}  // namespace
+}  // namespace baton::txn

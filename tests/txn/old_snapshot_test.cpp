@@ -1,0 +1,129 @@
+// What an old snapshot costs, counted in versions and leaves read, and what cleanup gives back.
+#include "txn/harness.h"
+
+namespace baton::txn {
+namespace {
+
+class OldSnapshotTest : public StoreTest {
+ protected:
+  static int count_visits(const char* point, const std::function<void()>& action) {
+    std::atomic<int> visits = 0;
+    const ScheduleHook hook(point, [&] { ++visits; });
+    action();
+    return visits;
+  }
+
+  std::string first_key(Store& store, Direction direction = Direction::kForward) const {
+    Client client(store, tree_);
+    const View view = client.begin_statement(Intent::kRead);
+    Scan scan(view, tree_, {}, direction);
+    return std::string(scan.next(1)[0].key);
+  }
+};
+
+TEST_F(OldSnapshotTest, AHotRowIsFoundInLogarithmicSteps) {
+  fill(0, 1);
+  std::vector<std::unique_ptr<Client>> readers;
+  Client writer(primary(), tree_);
+  constexpr int kRounds = 10;
+  for (int round = 0; round < kRounds; ++round) {
+    for (int update = 0; update < 20011; ++update) {
+      writer.set(key_of(0), fmt::format("{} {}", round, update));
+    }
+    writer.commit();
+    readers.push_back(std::make_unique<Client>(primary(), tree_, Isolation::kRepeatableRead));
+    readers.back()->get(key_of(0));
+  }
+  for (int round = 0; round < kRounds; ++round) {
+    EXPECT_LT(count_visits("view.before_version",
+                           [&] { EXPECT_EQ(readers[round]->get(key_of(0)), fmt::format("{} 20010", round)); }),
+              100);
+  }
+}
+
+TEST_F(OldSnapshotTest, DeadRowsAtAQueuesHeadDoNotSlowNewScans) {
+  constexpr std::size_t kPadding = 200;
+  fill(0, 5000, kPadding);
+  Client old(primary(), tree_, Isolation::kRepeatableRead);
+  const Rows all = old.rows();
+  for (std::uint64_t head = 100; head <= 4000; head += 100) {
+    remove_range(head - 100, head, kPadding);
+    catch_up();
+    for (Store* store : {&primary(), &replica()}) {
+      EXPECT_LE(count_visits("scan.before_leaf",
+                             [&] { EXPECT_EQ(first_key(*store), key_of(head, kPadding)); }),
+                4);
+    }
+  }
+  EXPECT_TRUE(old.rows() == all);
+
+  fill(777, 778, kPadding);
+  catch_up();
+  EXPECT_EQ(first_key(primary()), key_of(777, kPadding));
+  EXPECT_EQ(first_key(replica()), key_of(777, kPadding));
+}
+
+TEST_F(OldSnapshotTest, AnInsertJustBeforeALeafIsNotedAsDeadIsStillFound) {
+  fill(0, 3000);
+  remove_range(0, 2000);
+  Gate noting("scan.before_noting_dead_leaf");
+  auto scan = in_background([&] { return first_key(primary()); });
+  noting.wait_until_reached();
+  fill(5, 6);
+  noting.resume();
+  EXPECT_EQ(scan.get(), key_of(2000));
+  EXPECT_EQ(first_key(primary()), key_of(5));
+}
+
+TEST_F(OldSnapshotTest, ATombstoneThatARollbackRestoredIsCleanedUp) {
+  fill(0, 3000);
+  remove_range(0, 3000);
+  Client reviver(primary(), tree_);
+  for (std::uint64_t number = 0; number < 3000; ++number) {
+    reviver.put_new(key_of(number), "back");
+  }
+  primary().clean_up();
+  reviver.rollback();
+  primary().clean_up();
+  EXPECT_EQ(allocated_pages(), 1U);
+}
+
+TEST_F(OldSnapshotTest, ADroppedTreeLastsAsLongAsItsReaders) {
+  fill(0, 400, 1500);
+  Client old(primary(), tree_, Isolation::kRepeatableRead);
+  const Rows all = old.rows();
+  Client dropper(primary(), tree_);
+  dropper.drop_tree(tree_);
+  dropper.rollback();
+  dropper.drop_tree(tree_);
+  dropper.commit();
+  primary().clean_up();
+  EXPECT_TRUE(old.rows() == all);
+  old.commit();
+  primary().clean_up();
+  EXPECT_EQ(allocated_pages(), 0U);
+}
+
+TEST_F(OldSnapshotTest, ABuiltTreeIsReadableAndARollbackFreesIt) {
+  Rows rows;
+  for (std::uint64_t number = 0; number < 3000; ++number) {
+    rows[key_of(number, 900)] = std::to_string(number);
+  }
+  Client builder(primary(), tree_);
+  auto next = rows.begin();
+  const TreeId built = builder.build_tree([&]() -> std::optional<Entry> {
+    if (next == rows.end()) {
+      return std::nullopt;
+    }
+    const auto& [key, value] = *next++;
+    return Entry{key, value};
+  });
+  EXPECT_TRUE(scan_rows(builder.newest_view(), built, {}, Direction::kBackward) == rows);
+  EXPECT_NEAR(builder.newest_view().estimate_entries(built, {}), 3000, 1000);
+  builder.rollback();
+  primary().clean_up();
+  EXPECT_EQ(allocated_pages(), 1U);
+}
+
+}  // namespace
+}  // namespace baton::txn

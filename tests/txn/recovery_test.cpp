@@ -1,0 +1,90 @@
+// Transactions that the log leaves unfinished. A replica is promoted while they are still open on
+// the primary, which is what a crash leaves too.
+#include "txn/harness.h"
+
+namespace baton::txn {
+namespace {
+
+class RecoveryTest : public StoreTest {
+ protected:
+  void promote_replica() {
+    log::Log& log = replica().log();
+    const Lsn first = log.lead(successor(log.last_epoch()), log::Log::Replicas::kNone);
+    log.wait_saved(first, kNever, runtime::Interruptible::kNo);
+    replica().promote();
+  }
+
+  void scribble(Client& client) {
+    for (std::uint64_t number = 0; number < 3000; ++number) {
+      number % 2 == 0 ? client.set(key_of(number), "scribbled") : client.remove(key_of(number));
+      client.put_new(key_of(number) + "+", "scribbled");
+    }
+    client.create_tree();
+    save();
+    catch_up();
+  }
+};
+
+TEST_F(RecoveryTest, ANewPrimaryOpensBeforeItRollsBack) {
+  fill(0, 3001);
+  const Rows before = Client(primary(), tree_).rows();
+  Client unfinished(primary(), tree_);
+  scribble(unfinished);
+
+  Gate undoing("undo.after_change");
+  promote_replica();
+  undoing.wait_until_reached();
+  Client client(replica(), tree_);
+  EXPECT_TRUE(client.rows() == before);
+  EXPECT_EQ(client.set(key_of(3000), "3000"), Outcome::kDone);
+  EXPECT_EQ(client.lock_row(key_of(0), LockMode::kUpdate, WaitPolicy::kNoWait), Outcome::kBusy);
+  undoing.resume();
+  EXPECT_EQ(client.set(key_of(0), "0"), Outcome::kDone);
+  client.commit();
+  EXPECT_TRUE(client.rows() == before);
+}
+
+TEST_F(RecoveryTest, ChangesFromBeforeTheCheckpointAndAHalfDoneRollbackAreUndone) {
+  fill(0, 3001);
+  const Rows before = Client(primary(), tree_).rows();
+  Client unfinished(primary(), tree_);
+  scribble(unfinished);
+  {
+    Gate halfway("undo.after_change", 2500);
+    auto rollback = in_background([&] { unfinished.rollback(); });
+    halfway.wait_until_reached();
+    save();
+    catch_up();
+    halfway.resume();
+  }
+  ASSERT_TRUE(replica().storage().checkpoint_now(kNever));
+  restart_replica();
+  promote_replica();
+  Client client(replica(), tree_);
+  EXPECT_EQ(client.lock_row(key_of(0), LockMode::kUpdate), Outcome::kDone);
+  client.commit();
+  replica().clean_up();
+  EXPECT_TRUE(client.rows() == before);
+}
+
+TEST_F(RecoveryTest, ReadersCarryOnThroughPromotionAndCountersSurvive) {
+  fill(0, 10);
+  Client(primary(), tree_).write_counter("sequence", "1024");
+  save();
+  catch_up();
+  Client reader(replica(), tree_, Isolation::kRepeatableRead);
+  const Rows before = reader.rows();
+  EXPECT_EQ(state_of([&] { Client(replica(), tree_).set(key_of(0), "x"); }), "25006");
+  promote_replica();
+  Client writer(replica(), tree_);
+  writer.remove(key_of(0));
+  writer.commit();
+  replica().clean_up();
+  EXPECT_EQ(reader.rows(), before);
+  std::string counter;
+  EXPECT_TRUE(writer.read_counter("sequence", counter));
+  EXPECT_EQ(counter, "1024");
+}
+
+}  // namespace
+}  // namespace baton::txn
