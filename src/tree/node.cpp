@@ -95,7 +95,8 @@ void Node::refence(const Fences& fences) {
   }
   rebuilt.header().run_next = header().run_next - first;
   rebuilt.header().run_length = header().run_length;
-  std::ranges::copy(rebuilt.front(), bytes_ + kTreeOffset);
+  // Pages are compressed on disk, so stale bytes in the middle would take space.
+  std::fill(std::ranges::copy(rebuilt.front(), bytes_ + kTreeOffset).out, bytes_ + kPageBytes, 0);
   std::ranges::copy(rebuilt.back(), bytes_ + kPageBytes - rebuilt.back().size());
 }
 

@@ -46,6 +46,9 @@ class Transaction {
   TxnId id() const { return self_.id; }  // Zero until the first change.
   void set_lock_timeout(std::optional<Duration> timeout) { lock_timeout_ = timeout; }
 
+  // Whether it is queued for a lock. Any thread may ask.
+  bool is_waiting() const { return self_.locker.awaited != nullptr; }
+
   // Destroy every view first. Returns once the commit is saved, with its position, or zero if
   // nothing was written. If the wait is interrupted it throws an error that ends the session,
   // because the outcome is unknown.
