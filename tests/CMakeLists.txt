@@ -10,7 +10,7 @@ foreach(layer IN LISTS BATON_LAYERS)
     target_compile_definitions(${layer}_test PRIVATE BATON_TESTS_DIR="${CMAKE_CURRENT_SOURCE_DIR}")
     target_link_libraries(${layer}_test PRIVATE baton_${layer} GTest::gmock GTest::gtest_main)
     gtest_discover_tests(${layer}_test TEST_PREFIX ${layer}. DISCOVERY_MODE PRE_TEST
-                         DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 600)
+                         NO_PRETTY_VALUES DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 600)
   endif()
 endforeach()
 

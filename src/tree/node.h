@@ -63,6 +63,7 @@ class NodeView {
   void prefetch_entry(int slot) const { prefetch(key(slot).data(), kPrefetchedEntryBytes); }
 
   std::size_t used_bytes() const { return kSlotsOffset + count() * sizeof(Slot) + header().live; }
+  std::size_t bytes_of_entries() const { return used_bytes() - empty_bytes(fences()); }
   std::size_t free_bytes() const { return pages::kPageBytes - used_bytes(); }
   std::size_t entry_bytes(int slot) const {
     return entry_bytes(key(slot).size(), payload(slot).size());

@@ -123,14 +123,14 @@ void add_neighbour(Forest& forest, TreeId tree, std::string_view key, int level,
 }
 
 struct Size {
-  std::size_t used_bytes;
+  std::size_t entry_bytes;
   int count;
 };
 
 Size size_of(const pages::ReadGuard& page) {
   const pages::RacyReads racy;
   const NodeView node(page.data());
-  return {node.used_bytes(), node.count()};
+  return {node.bytes_of_entries(), node.count()};
 }
 
 PageId child_of(const pages::ReadGuard& parent, int slot) {
@@ -143,9 +143,7 @@ PageId child_of(const pages::ReadGuard& parent, int slot) {
 bool merge_pair(Forest& forest, PageChange& change, Page parent, int left_slot, Page left,
                 Page right) {
   const Fences fences{change.node(left).fences().lower, change.node(right).fences().upper};
-  const auto entry_bytes = [&](Page page) {
-    return change.node(page).used_bytes() - NodeView::empty_bytes(change.node(page).fences());
-  };
+  const auto entry_bytes = [&](Page page) { return change.node(page).bytes_of_entries(); };
   if (NodeView::empty_bytes(fences) + entry_bytes(left) + entry_bytes(right) > kPageBytes) {
     return false;
   }
@@ -172,11 +170,11 @@ Merge merge_with_neighbour(Forest& forest, const Path& path, int step) {
   if (!path.node.valid() || !path.parent->valid()) {
     return Merge::kRetry;
   }
-  if (mine.used_bytes >= kThinBytes || neighbour_id == PageId{}) {
+  if (mine.entry_bytes >= kThinBytes || neighbour_id == PageId{}) {
     return Merge::kNotNeeded;
   }
   const pages::ReadGuard neighbour = forest.pool.read(neighbour_id);
-  if (mine.count > 0 && mine.used_bytes + size_of(neighbour).used_bytes > kMostMergedBytes) {
+  if (mine.count > 0 && mine.entry_bytes + size_of(neighbour).entry_bytes > kMostMergedBytes) {
     return Merge::kNotNeeded;
   }
   PageChange change(forest);
@@ -215,8 +213,8 @@ Merge merge_once(Forest& forest, TreeId tree, std::string_view key, int level) {
   }
   if (path->parent->id() == root_of(tree) && size_of(*path->parent).count == 1) {
     // A root has one child just before that child splits, too.
-    return size_of(path->node).used_bytes <= kMostMergedBytes ? shrink_root(forest, *path)
-                                                              : Merge::kNotNeeded;
+    return size_of(path->node).entry_bytes <= kMostMergedBytes ? shrink_root(forest, *path)
+                                                               : Merge::kNotNeeded;
   }
   const Merge result = merge_with_neighbour(forest, *path, -1);
   return result == Merge::kNotNeeded ? merge_with_neighbour(forest, *path, 1) : result;

@@ -19,7 +19,8 @@ Rows scan_rows(const View& view, TreeId tree, const KeyRange& range, Direction d
   Scan scan(view, tree, range, direction);
   for (auto batch = scan.next(7); !batch.empty(); batch = scan.next(100)) {
     for (const Entry& entry : batch) {
-      EXPECT_TRUE(!last || (direction == Direction::kForward ? *last < entry.key : *last > entry.key));
+      EXPECT_TRUE(!last ||
+                  (direction == Direction::kForward ? *last < entry.key : *last > entry.key));
       last = entry.key;
       rows.emplace(entry.key, entry.value);
     }

@@ -100,7 +100,8 @@ TEST_F(LockTest, AWaiterLearnsWhereARowMoved) {
   holder.erase(holder.begin_statement(Intent::kWrite), tree_, a_, Basis::kView, newest, "new key");
   auto waiter = blocked([&] {
     Client client(primary(), tree_);
-    return client.update(client.begin_statement(Intent::kWrite), tree_, a_, "", Basis::kView, newest);
+    return client.update(client.begin_statement(Intent::kWrite), tree_, a_, "", Basis::kView,
+                         newest);
   });
   holder.commit();
   EXPECT_EQ(waiter.get(), Outcome::kMoved);

@@ -57,7 +57,8 @@ class ModelTest : public StoreTest, public testing::WithParamInterface<Shape> {
     if (std::ranges::any_of(writers_, [&](const Writer& other) {
           return &other != &writer && other.changes.contains(key);
         })) {
-      ASSERT_EQ(writer.client->lock_row(key, LockMode::kUpdate, WaitPolicy::kNoWait), Outcome::kBusy);
+      ASSERT_EQ(writer.client->lock_row(key, LockMode::kUpdate, WaitPolicy::kNoWait),
+                Outcome::kBusy);
       return;
     }
     std::optional<std::string> value = value_for(writer, key);
@@ -76,7 +77,8 @@ class ModelTest : public StoreTest, public testing::WithParamInterface<Shape> {
       ASSERT_EQ(writer.client->remove(key), Outcome::kDone);
       value.reset();
     } else {
-      value->empty() || below(2) == 0 ? void(value = fresh) : void(++(*value)[below(value->size())]);
+      value->empty() || below(2) == 0 ? void(value = fresh)
+                                      : void(++(*value)[below(value->size())]);
       ASSERT_EQ(writer.client->set(key, *value), Outcome::kDone);
     }
     writer.changes[key] = value;
@@ -127,7 +129,8 @@ class ModelTest : public StoreTest, public testing::WithParamInterface<Shape> {
       ASSERT_TRUE(scan_rows(view, tree_, {}, direction) == expected);
       return;
     }
-    const auto [lower, upper] = std::pair<std::string, std::string>(std::minmax(any_key(), any_key()));
+    const auto [lower, upper] =
+        std::pair<std::string, std::string>(std::minmax(any_key(), any_key()));
     ASSERT_TRUE(scan_rows(view, tree_, {lower, upper}, direction) ==
                 Rows(expected.lower_bound(lower), expected.lower_bound(upper)));
     const std::vector<std::string_view> keys{lower, upper};
@@ -144,7 +147,8 @@ class ModelTest : public StoreTest, public testing::WithParamInterface<Shape> {
     if (below(4) == 0 || readers_.empty()) {
       catch_up();
       Store& store = below(2) == 0 ? primary() : replica();
-      readers_.push_back({std::make_unique<Client>(store, tree_, Isolation::kRepeatableRead), committed_});
+      readers_.push_back(
+          {std::make_unique<Client>(store, tree_, Isolation::kRepeatableRead), committed_});
       check(*readers_.back().client, committed_);
     } else if (below(3) == 0) {
       readers_.pop_front();

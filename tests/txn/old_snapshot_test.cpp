@@ -35,9 +35,11 @@ TEST_F(OldSnapshotTest, AHotRowIsFoundInLogarithmicSteps) {
     readers.back()->get(key_of(0));
   }
   for (int round = 0; round < kRounds; ++round) {
-    EXPECT_LT(count_visits("view.before_version",
-                           [&] { EXPECT_EQ(readers[round]->get(key_of(0)), fmt::format("{} 20010", round)); }),
-              100);
+    EXPECT_LT(
+        count_visits(
+            "view.before_version",
+            [&] { EXPECT_EQ(readers[round]->get(key_of(0)), fmt::format("{} 20010", round)); }),
+        100);
   }
 }
 

@@ -58,7 +58,8 @@ class ReplayScanTest : public StoreTest, public testing::WithParamInterface<Dire
 };
 
 TEST_P(ReplayScanTest, AScanParkedAtAnyStepSurvivesMergesReuseAndSplits) {
-  for (const char* point : {"scan.before_leaf", "descent.before_child", "descent.before_leaf_copy"}) {
+  for (const char* point :
+       {"scan.before_leaf", "descent.before_child", "descent.before_leaf_copy"}) {
     int parked_scans = 0;
     for (bool reached = true; reached; parked_scans += reached ? 1 : 0) {
       Client reader(replica(), tree_, Isolation::kRepeatableRead);

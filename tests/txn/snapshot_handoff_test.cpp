@@ -156,7 +156,8 @@ TEST_F(HandoffTest, AReplicaRefusesAnImportThatThePrimaryCannotConfirm) {
   catch_up();
   churn();
   primary().clean_up();  // The replica has not heard of this floor.
-  EXPECT_EQ(state_of([&] { Client(replica(), tree_, kRepeatable).import_snapshot(token); }), "42704");
+  EXPECT_EQ(state_of([&] { Client(replica(), tree_, kRepeatable).import_snapshot(token); }),
+            "42704");
 }
 
 TEST_F(HandoffTest, FeedbackKeepsAReplicasSnapshotAndNamesItsHolder) {
@@ -218,7 +219,8 @@ TEST_F(HandoffTest, TheRetentionLimitEndsOnlyTheOldestSnapshotsOnEveryNode) {
   EXPECT_LE(primary().retained_bytes(), options_.retention_bytes);
   EXPECT_EQ(recent.rows(), rows);
   for (Client* client : {&forgotten, &forgotten_on_replica}) {
-    EXPECT_THAT(detail_of([&] { client->rows(); }), testing::ContainsRegex("40001 .* retention limit"));
+    EXPECT_THAT(detail_of([&] { client->rows(); }),
+                testing::ContainsRegex("40001 .* retention limit"));
   }
 }
 

@@ -31,7 +31,8 @@ class ThreadsTest : public StoreTest {
       if (client.lock(view, tree_, key, LockMode::kUpdate, WaitPolicy::kWait, Basis::kNewest,
                       balance) == Outcome::kDone) {
         const int sum = std::stoi(balance) + amount;
-        ASSERT_EQ(sum == 0 ? client.remove(key) : client.set(key, std::to_string(sum)), Outcome::kDone);
+        ASSERT_EQ(sum == 0 ? client.remove(key) : client.set(key, std::to_string(sum)),
+                  Outcome::kDone);
         return;
       }
       if (client.put_new(key, std::to_string(amount))) {
