@@ -118,9 +118,10 @@ const Table& Session::newest_shape_of(const Table& sequence) {
   if (transaction_.newest_schema_version() == version_) [[likely]] {
     return sequence;
   }
-  const Table* newest = newest_catalog()->find_table(sequence.oid);
+  const Oid oid = sequence.oid;  // `sequence` may belong to the catalog that is replaced next.
+  const Table* newest = newest_catalog()->find_table(oid);
   if (newest == nullptr) {
-    throw SqlError(sqlstate::kUndefinedTable, "relation \"{}\" does not exist", sequence.name);
+    throw SqlError(sqlstate::kUndefinedTable, "sequence with OID {} has been dropped", oid);
   }
   return *newest;
 }

@@ -81,7 +81,7 @@ struct Index {
   Oid constraint_oid = kNoOid;
   std::string predicate_sql;         // Empty unless it is partial.
   std::vector<ColumnPosition> uses;  // Every column that the parts and the predicate read.
-  // False while it is built or dropped concurrently: writers keep it and readers must not use it.
+  // False while it is built concurrently: writers keep it and readers must not use it.
   bool readable = true;
   std::vector<std::string> options;  // Storage hints, as "name=value".
 
@@ -159,10 +159,8 @@ struct Table {
   std::vector<ForeignKey> foreign_keys;
   std::vector<Oid> referenced_by;  // The tables with a foreign key to this one.
 
-  // kView. A SELECT with a column for each of `columns`, to be bound with `view_path` as the
-  // search path.
+  // kView. A query with a column for each of `columns`, which needs no search path.
   std::string view_sql;
-  std::vector<Oid> view_path;
   std::vector<Dependency> view_uses;
 
   // kSequence.

@@ -1,0 +1,183 @@
+#include <algorithm>
+#include <variant>
+
+#include "sql/ddl/columns.h"
+#include "sql/ddl/constraints.h"
+#include "sql/ddl/dropper.h"
+#include "sql/ddl/statements.h"
+#include "sql/ddl/storage_options.h"
+
+namespace baton::sql::ddl {
+namespace {
+
+namespace alter = ast::alter;
+
+// There is one role, and it owns everything.
+void require_own_role(Edit& edit, const alter::SetOwner& action) {
+  if (!action.role.empty() && action.role != edit.context().facts.user_name()) {
+    throw SqlError(sqlstate::kUndefinedObject, "role \"{}\" does not exist", action.role);
+  }
+}
+
+// Runs one action on the table's newest shape, and saves the result.
+class Alteration {
+ public:
+  Alteration(Edit& edit, Locked target)
+      : edit_(edit), target_(std::move(target)), table_(target_.table) {}
+
+  void run(const alter::Action& action) {
+    if (!std::holds_alternative<alter::SetOwner>(action) &&
+        !(std::holds_alternative<alter::SetStorage>(action) && target_.index != catalog::kNoOid)) {
+      require_kind(target_, ast::ObjectKind::kTable);
+    }
+    std::visit([this](const auto& each) { apply(each); }, action);
+  }
+
+ private:
+  void save() { edit_.save(table_); }
+
+  void apply(const alter::AddColumn& action) {
+    if (action.if_not_exists && table_.find_column(action.column.name)) {
+      edit_.notice(R"(column "{}" of relation "{}" already exists, skipping)", action.column.name,
+                   table_.name);
+      return;
+    }
+    add_column(edit_, table_, action.column);
+    save();
+    for (const ast::Constraint& constraint : action.column.constraints) {
+      add_constraint(edit_, table_, constraint);
+      save();
+    }
+  }
+
+  void apply(const alter::DropColumn& action) {
+    if (action.if_exists && !table_.find_column(action.column)) {
+      edit_.notice(R"(column "{}" of relation "{}" does not exist, skipping)", action.column,
+                   table_.name);
+      return;
+    }
+    Dropper(edit_, action.cascade).drop_column(table_.oid, require_column(table_, action.column));
+  }
+
+  void apply(const alter::SetType& action) {
+    set_type(edit_, table_, action);
+    save();
+  }
+
+  void apply(const alter::SetDefault& action) {
+    set_default(edit_, table_, require_column(table_, action.column), action.value.get());
+    save();
+  }
+
+  void apply(const alter::SetNotNull& action) {
+    set_not_null(edit_, table_, require_column(table_, action.column), action.not_null);
+    save();
+  }
+
+  void apply(const alter::AddIdentity& action) {
+    add_identity(edit_, table_, require_column(table_, action.column), action.identity);
+    save();
+  }
+
+  void apply(const alter::DropIdentity& action) {
+    Column& column = table_.columns[require_column(table_, action.column)];
+    if (column.identity == catalog::Identity::kNone) {
+      skip_or_throw(action.if_exists, {sqlstate::kObjectNotInPrerequisiteState,
+                                       R"(column "{}" of relation "{}" is not an identity column)",
+                                       column.name, table_.name});
+      return;
+    }
+    column.identity = catalog::Identity::kNone;
+    const Oid sequence = std::exchange(column.identity_sequence, catalog::kNoOid);
+    save();
+    Dropper(edit_, false).drop_relation(sequence);
+  }
+
+  void apply(const alter::AddConstraint& action) {
+    add_constraint(edit_, table_, action.constraint);
+    save();
+  }
+
+  void apply(const alter::DropConstraint& action) {
+    const std::string& name = action.name;
+    const auto key = std::ranges::find(table_.foreign_keys, name, &catalog::ForeignKey::name);
+    Dropper dropper(edit_, action.cascade);
+    if (find_constraint_name(table_, name) == nullptr) {
+      skip_or_throw(action.if_exists, no_such_constraint(table_, name));
+    } else if (key != table_.foreign_keys.end()) {
+      dropper.drop_foreign_key(table_.oid, key->oid);
+    } else if (std::erase_if(table_.checks, [&](const auto& check) { return check.name == name; })) {
+      save();
+    } else {
+      dropper.drop_index(table_.oid, std::ranges::find(table_.indexes, name, &Index::name)->oid);
+    }
+  }
+
+  void apply(const alter::ValidateConstraint& action) {
+    validate_constraint(edit_, table_, action.name);
+    save();
+  }
+
+  void apply(const alter::SetStorage& action) {
+    std::vector<std::string>& options =
+        target_.index != catalog::kNoOid ? index_of(table_, target_.index).options : table_.options;
+    (action.reset ? reset_options : set_options)(options, action.options);
+    save();
+  }
+
+  void apply(const alter::SetOwner& action) { require_own_role(edit_, action); }
+
+  void skip_or_throw(bool if_exists, SqlError error) {
+    if (!if_exists) {
+      throw std::move(error);
+    }
+    edit_.notice("{}, skipping", error.message);
+  }
+
+  Edit& edit_;
+  Locked target_;
+  Table& table_;
+};
+
+// Whatever order they are written in, drops come first and constraints after their columns.
+int pass_of(const alter::Action& action) {
+  const auto* set_default = std::get_if<alter::SetDefault>(&action);
+  const auto* set_not_null = std::get_if<alter::SetNotNull>(&action);
+  if (std::holds_alternative<alter::DropColumn>(action) ||
+      std::holds_alternative<alter::DropConstraint>(action) ||
+      std::holds_alternative<alter::DropIdentity>(action) ||
+      (set_default != nullptr && !set_default->value) ||
+      (set_not_null != nullptr && !set_not_null->not_null)) {
+    return 0;
+  }
+  if (std::holds_alternative<alter::SetType>(action)) {
+    return 1;
+  }
+  return std::holds_alternative<alter::AddColumn>(action) ? 2 : 3;
+}
+
+}  // namespace
+
+void alter_table(Edit& edit, const ast::AlterTable& statement) {
+  if (statement.kind == ast::ObjectKind::kSchema) {
+    if (edit.catalog()->find_schema(statement.name.name) == nullptr) {
+      throw no_such_schema(statement.name.name);
+    }
+    require_own_role(edit, std::get<alter::SetOwner>(statement.actions.front()));
+    return;
+  }
+  const std::optional<Locked> target = edit.lock(statement.name, statement.if_exists);
+  if (!target) {
+    return;
+  }
+  if (statement.kind != ast::ObjectKind::kTable) {
+    require_kind(*target, statement.kind);
+  }
+  std::vector<alter::Action> actions = statement.actions;
+  std::ranges::stable_sort(actions, {}, pass_of);
+  for (const alter::Action& action : actions) {
+    Alteration(edit, {*edit.lock(target->table.oid), target->index}).run(action);
+  }
+}
+
+}  // namespace baton::sql::ddl

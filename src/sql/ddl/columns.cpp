@@ -1,0 +1,275 @@
+#include "sql/ddl/columns.h"
+
+#include <algorithm>
+#include <array>
+
+#include "catalog/column_set.h"
+#include "sql/ddl/constraints.h"
+#include "sql/ddl/indexes.h"
+#include "sql/ddl/sequences.h"
+#include "sql/ddl/table_data.h"
+#include "sql/ddl/views.h"
+#include "sql/exec/row_expression.h"
+#include "sql/parse/parse.h"
+#include "types/cast.h"
+
+namespace baton::sql::ddl {
+namespace {
+
+using catalog::Identity;
+using types::Type;
+using types::TypeId;
+using types::Value;
+
+std::optional<TypeId> serial_type(const ast::TypeName& type) {
+  constexpr std::array<std::pair<std::string_view, TypeId>, 6> kSerials{{
+      {"smallserial", TypeId::kInt2},
+      {"serial2", TypeId::kInt2},
+      {"serial", TypeId::kInt4},
+      {"serial4", TypeId::kInt4},
+      {"bigserial", TypeId::kInt8},
+      {"serial8", TypeId::kInt8},
+  }};
+  for (const auto& [name, id] : kSerials) {
+    if (type.name.schema.empty() && type.name.name == name) {
+      if (type.is_array) {
+        throw SqlError(sqlstate::kFeatureNotSupported, "array of serial is not implemented");
+      }
+      return id;
+    }
+  }
+  return std::nullopt;
+}
+
+void require_storable(const std::string& column, Type type) {
+  const TypeId element = types::element_of(type.id);
+  const types::Category category =
+      types::type_info(element != TypeId::kInvalid ? element : type.id).category;
+  if (category == types::Category::kPseudo || category == types::Category::kUnknown) {
+    throw SqlError(sqlstate::kInvalidTableDefinition, "column \"{}\" has pseudo-type {}", column,
+                   types::format_type(type));
+  }
+}
+
+std::string next_value_sql(Oid sequence) { return fmt::format("nextval('{}'::regclass)", sequence); }
+
+SqlError is_identity_error(const Table& table, const Column& column) {
+  return {sqlstate::kSyntaxError, R"(column "{}" of relation "{}" is an identity column)",
+          column.name, table.name};
+}
+
+// Sets the column of every row to the expression, which is over the old shape.
+void rewrite_column(Edit& edit, const Table& old, Table& table, ColumnPosition position,
+                    std::string_view sql) {
+  const CatalogPtr newest = edit.catalog();
+  const auto expression = exec::ShapeCompiler(*newest, edit.context().functions)
+                              .compile(old, sql, table.columns[position].type);
+  rewrite_table(edit, old, table, [&](std::span<Value> row, Arena& arena) {
+    row[position] = expression->evaluate(row.first(old.columns.size()), arena);
+  });
+}
+
+void set_missing_value(Edit& edit, const Table& table, Column& column) {
+  const CatalogPtr newest = edit.catalog();
+  const auto expression = exec::ShapeCompiler(*newest, edit.context().functions)
+                              .compile(table, column.default_sql, column.type);
+  Arena arena;
+  const Value value = expression->evaluate({}, arena);
+  if (!value.is_null()) {
+    types::pack_value(value, column.missing_value.emplace());
+  }
+}
+
+// Whether every stored value and key of one type is also the right one for the other.
+bool is_relabelling(Type from, Type to) {
+  if (from == to) {
+    return true;
+  }
+  const auto is_string = [](Type type) {
+    return type.id == TypeId::kText || type.id == TypeId::kVarchar;
+  };
+  return is_string(from) && is_string(to) &&
+         (to.typmod < 0 || (from.typmod >= 0 && from.typmod <= to.typmod));
+}
+
+std::string conversion_sql(Edit& edit, const Table& old, const Column& column, Type from,
+                           const ast::ExprPtr& conversion) {
+  if (!conversion && !types::can_cast(from.id, column.type.id, types::CastContext::kAssignment)) {
+    const std::string type = types::format_type(column.type);
+    throw SqlError(sqlstate::kDatatypeMismatch,
+                   "column \"{}\" cannot be cast automatically to type {}", column.name,
+                   types::format_type(column.type.id))
+        .with_hint(fmt::format("You might need to specify \"USING {}::{}\".", column.name, type));
+  }
+  const ast::ExprPtr expr = conversion ? conversion : ast::make_expr(ast::ColumnRef{{column.name}});
+  return edit.define(*expr, ExpressionUse::kConversion, old, &column).sql;
+}
+
+void recast_default(Edit& edit, Table& table, ColumnPosition position) {
+  const Column& column = table.columns[position];
+  try {
+    set_default(edit, table, position, parse_expression(column.default_sql).get());
+  } catch (const SqlError& error) {
+    if (error.state != sqlstate::kDatatypeMismatch) {
+      throw;
+    }
+    throw SqlError(sqlstate::kDatatypeMismatch,
+                   "default for column \"{}\" cannot be cast automatically to type {}", column.name,
+                   types::format_type(column.type.id));
+  }
+}
+
+}  // namespace
+
+ColumnPosition append_column(Table& table, const std::string& name, Type type) {
+  if (table.find_column(name)) {
+    throw has_storage(table)
+        ? SqlError(sqlstate::kDuplicateColumn, R"(column "{}" of relation "{}" already exists)",
+                   name, table.name)
+        : SqlError(sqlstate::kDuplicateColumn, "column \"{}\" specified more than once", name);
+  }
+  if (table.columns.size() >= catalog::kMaxColumns) {
+    throw SqlError(sqlstate::kTooManyColumns, "tables can have at most {} columns",
+                   catalog::kMaxColumns);
+  }
+  require_storable(name, type);
+  table.columns.push_back({.name = name, .type = type});
+  return table.columns.size() - 1;
+}
+
+ColumnPosition define_column(Edit& edit, Table& table, const ast::ColumnDefinition& definition) {
+  const std::optional<TypeId> serial = serial_type(definition.type);
+  const ColumnPosition position =
+      append_column(table, definition.name, serial ? *serial : resolve_type(definition.type));
+  if (int{serial.has_value()} + int{definition.identity.has_value()} +
+          int{definition.default_value != nullptr} >
+      1) {
+    throw SqlError(sqlstate::kSyntaxError, R"({} specified for column "{}" of table "{}")",
+                   definition.identity ? "both default and identity" : "multiple default values",
+                   definition.name, table.name)
+        .at(definition.offset);
+  }
+  table.columns[position].not_null = definition.not_null || serial || definition.identity;
+  if (definition.identity) {
+    add_identity(edit, table, position, *definition.identity);
+  } else if (serial) {
+    const Oid sequence = create_owned_sequence(edit, table, position, {});
+    set_default(edit, table, position, parse_expression(next_value_sql(sequence)).get());
+  } else {
+    set_default(edit, table, position, definition.default_value.get());
+  }
+  return position;
+}
+
+void add_column(Edit& edit, Table& table, const ast::ColumnDefinition& definition) {
+  const Table old = table;
+  const ColumnPosition position = define_column(edit, table, definition);
+  Column& column = table.columns[position];
+  column.added_in = ++table.layout_version;
+  if (column.identity != Identity::kNone) {
+    rewrite_column(edit, old, table, position, next_value_sql(column.identity_sequence));
+    return;
+  }
+  if (!column.default_sql.empty()) {
+    const ExpressionDefinition value =
+        edit.define(*parse_expression(column.default_sql), ExpressionUse::kDefault, table, &column);
+    if (value.volatility == types::Volatility::kVolatile) {
+      rewrite_column(edit, old, table, position, column.default_sql);
+      return;
+    }
+    set_missing_value(edit, table, column);
+  }
+  if (column.not_null && !column.missing_value) {
+    validate_not_null(edit, table, position);
+  }
+}
+
+void clear_default(Column& column) {
+  column.default_sql.clear();
+  column.default_uses.clear();
+  column.default_oid = catalog::kNoOid;
+}
+
+void set_default(Edit& edit, Table& table, ColumnPosition position, const ast::Expr* expr) {
+  Column& column = table.columns[position];
+  if (column.identity != Identity::kNone) {
+    throw is_identity_error(table, column);
+  }
+  clear_default(column);
+  const ast::Literal* literal = expr != nullptr ? expr->as<ast::Literal>() : nullptr;
+  if (expr == nullptr || (literal != nullptr && literal->kind == ast::Literal::Kind::kNull)) {
+    return;
+  }
+  ExpressionDefinition definition = edit.define(*expr, ExpressionUse::kDefault, table, &column);
+  column.default_sql = std::move(definition.sql);
+  column.default_uses = std::move(definition.relations);
+  column.default_oid = edit.new_oid();
+}
+
+void set_not_null(Edit& edit, Table& table, ColumnPosition position, bool not_null) {
+  Column& column = table.columns[position];
+  const Index* primary = table.primary_key();
+  if (!not_null && column.identity != Identity::kNone) {
+    throw is_identity_error(table, column);
+  }
+  if (!not_null && primary != nullptr && catalog::contains(primary->uses, position)) {
+    throw SqlError(sqlstate::kInvalidTableDefinition, "column \"{}\" is in a primary key",
+                   column.name);
+  }
+  if (not_null && !column.not_null) {
+    validate_not_null(edit, table, position);
+  }
+  column.not_null = not_null;
+}
+
+void add_identity(Edit& edit, Table& table, ColumnPosition position,
+                  const ast::Identity& identity) {
+  Column& column = table.columns[position];
+  const auto refuse = [&](std::string_view reason) {
+    return SqlError(sqlstate::kObjectNotInPrerequisiteState, R"(column "{}" of relation "{}" {})",
+                    column.name, table.name, reason);
+  };
+  if (!column.not_null) {
+    throw refuse("must be declared NOT NULL before identity can be added");
+  }
+  if (column.identity != Identity::kNone) {
+    throw refuse("is already an identity column");
+  }
+  if (!column.default_sql.empty()) {
+    throw refuse("already has a default value");
+  }
+  column.identity_sequence = create_owned_sequence(edit, table, position, identity.sequence);
+  column.identity = identity.always ? Identity::kAlways : Identity::kByDefault;
+}
+
+void set_type(Edit& edit, Table& table, const ast::alter::SetType& action) {
+  const Table old = table;
+  const ColumnPosition position = require_column(table, action.column);
+  Column& column = table.columns[position];
+  const Type from = column.type;
+  column.type = resolve_type(action.type);
+  require_storable(column.name, column.type);
+  const std::string conversion = conversion_sql(edit, old, column, from, action.conversion);
+
+  const CatalogPtr newest = edit.catalog();
+  if (const auto views = views_using(*newest, table.oid, position); !views.empty()) {
+    throw SqlError(sqlstate::kFeatureNotSupported,
+                   "cannot alter type of a column used by a view or rule")
+        .with_detail(fmt::format("view {} depends on column \"{}\"",
+                                 newest->table(views.front()).name, column.name));
+  }
+  if (column.identity != Identity::kNone) {
+    retype_sequence(edit, column.identity_sequence, column.type);
+  } else if (!column.default_sql.empty()) {
+    recast_default(edit, table, position);
+  }
+  refresh_index_parts(edit, table);
+  const bool rewrites = action.conversion || !is_relabelling(from, column.type);
+  if (rewrites) {
+    rewrite_column(edit, old, table, position, conversion);
+    edit.save(table);
+    revalidate_constraints(edit, table, position);
+  }
+}
+
+}  // namespace baton::sql::ddl

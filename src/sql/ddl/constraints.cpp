@@ -1,0 +1,304 @@
+#include "sql/ddl/constraints.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "catalog/column_set.h"
+#include "sql/ddl/indexes.h"
+#include "sql/ddl/storage_options.h"
+#include "sql/ddl/table_data.h"
+#include "types/ordering.h"
+
+namespace baton::sql::ddl {
+namespace {
+
+using catalog::ForeignKey;
+using catalog::IndexConstraint;
+using catalog::KeyAction;
+using Kind = ast::Constraint::Kind;
+
+std::string constraint_name(Table& table, const ast::Constraint& constraint,
+                            std::string_view columns, std::string_view label) {
+  if (!constraint.name.empty()) {
+    require_new_constraint_name(table, constraint.name);
+    return constraint.name;
+  }
+  return make_name(table.name, columns, label, [&](const std::string& name) {
+    return find_constraint_name(table, name) == nullptr;
+  });
+}
+
+std::vector<ast::IndexKey> index_keys(const Table& table, const ast::Constraint& constraint) {
+  std::vector<ast::IndexKey> keys;
+  for (const std::string& column : constraint.columns) {
+    if (!table.find_column(column)) {
+      throw SqlError(sqlstate::kUndefinedColumn, "column \"{}\" named in key does not exist",
+                     column)
+          .at(constraint.offset);
+    }
+    if (std::ranges::count(constraint.columns, column) > 1) {
+      throw SqlError(sqlstate::kDuplicateColumn, "column \"{}\" appears twice in {} constraint",
+                     column, constraint.kind == Kind::kPrimaryKey ? "primary key" : "unique")
+          .at(constraint.offset);
+    }
+    keys.push_back({.column = column});
+  }
+  return keys;
+}
+
+void add_key(Edit& edit, Table& table, const ast::Constraint& constraint) {
+  const bool primary = constraint.kind == Kind::kPrimaryKey;
+  if (primary && table.primary_key() != nullptr) {
+    throw SqlError(sqlstate::kInvalidTableDefinition,
+                   "multiple primary keys for table \"{}\" are not allowed", table.name)
+        .at(constraint.offset);
+  }
+  const std::vector<ast::IndexKey> keys = index_keys(table, constraint);
+  Index index = define_index(edit, table, keys, nullptr);
+  // CREATE TABLE makes one index for a key that is declared twice.
+  if (!has_storage(table) && !primary && constraint.name.empty() &&
+      std::ranges::find(table.indexes, index.uses, &Index::uses) != table.indexes.end()) {
+    return;
+  }
+  index.unique = true;
+  index.constraint = primary ? IndexConstraint::kPrimaryKey : IndexConstraint::kUnique;
+  index.constraint_oid = edit.new_oid();
+  set_options(index.options, constraint.storage);
+  if (constraint.name.empty()) {
+    index.name = make_name(table.name, primary ? "" : keys_name(keys), primary ? "pkey" : "key",
+                           [&](const std::string& name) {
+                             return find_constraint_name(table, name) == nullptr &&
+                                    edit.try_claim(table.schema, name);
+                           });
+  } else {
+    index.name = constraint.name;
+    edit.claim(table.schema, index.name);
+    require_new_constraint_name(table, index.name);
+  }
+
+  if (!primary) {
+    build_index(edit, table, index);
+    table.indexes.push_back(std::move(index));
+    return;
+  }
+  const Table old = table;
+  for (const ColumnPosition position : index.uses) {
+    table.columns[position].not_null = true;
+  }
+  table.indexes.insert(table.indexes.begin(), std::move(index));
+  refresh_index_parts(edit, table);
+  rewrite_table(edit, old, table);
+}
+
+void add_check(Edit& edit, Table& table, const ast::Constraint& constraint) {
+  ExpressionDefinition definition = edit.define(*constraint.check, ExpressionUse::kCheck, table);
+  const std::string column =
+      definition.columns.size() == 1 ? table.columns[definition.columns.front()].name : "";
+  catalog::Check check{.oid = edit.new_oid(),
+                       .name = constraint_name(table, constraint, column, "check"),
+                       .sql = std::move(definition.sql),
+                       .uses = std::move(definition.columns),
+                       .validated = !constraint.not_valid || !has_storage(table)};
+  if (check.validated) {
+    validate_check(edit, table, check);
+  }
+  table.checks.push_back(std::move(check));
+}
+
+std::vector<ColumnPosition> foreign_key_columns(const Table& table, const ast::Names& names) {
+  std::vector<ColumnPosition> columns;
+  for (const std::string& name : names) {
+    const std::optional<ColumnPosition> position = table.find_column(name);
+    if (!position) {
+      throw SqlError(sqlstate::kUndefinedColumn,
+                     "column \"{}\" referenced in foreign key constraint does not exist", name);
+    }
+    if (catalog::contains(columns, *position)) {
+      throw SqlError(sqlstate::kInvalidForeignKey, "a foreign key must not list column \"{}\" twice",
+                     name);
+    }
+    columns.push_back(*position);
+  }
+  return columns;
+}
+
+void resolve_parent(ForeignKey& key, const Table& parent, const ast::Names& names) {
+  key.parent = parent.oid;
+  if (names.empty()) {
+    const Index* primary = parent.primary_key();
+    if (primary == nullptr) {
+      throw SqlError(sqlstate::kUndefinedObject,
+                     "there is no primary key for referenced table \"{}\"", parent.name);
+    }
+    key.parent_columns = primary->uses;
+    key.parent_index = primary->oid;
+    return;
+  }
+  key.parent_columns = foreign_key_columns(parent, names);
+  const auto found = std::ranges::find_if(parent.indexes, [&](const Index& index) {
+    return index.unique && index.readable && !index.is_partial() &&
+           index.parts.size() == key.parent_columns.size() &&
+           std::ranges::is_permutation(index.uses, key.parent_columns) &&
+           std::ranges::all_of(index.parts,
+                               [](const auto& part) { return part.column.has_value(); });
+  });
+  if (found == parent.indexes.end()) {
+    throw SqlError(sqlstate::kInvalidForeignKey,
+                   "there is no unique constraint matching given keys for referenced table \"{}\"",
+                   parent.name);
+  }
+  key.parent_index = found->oid;
+}
+
+// A child's value is encoded as the parent's key, so both types must order alike.
+void require_matching_types(const Table& child, const Table& parent, const ForeignKey& key) {
+  if (key.columns.size() != key.parent_columns.size()) {
+    throw SqlError(sqlstate::kInvalidForeignKey,
+                   "number of referencing and referenced columns for foreign key disagree");
+  }
+  for (std::size_t i = 0; i < key.columns.size(); ++i) {
+    const Column& from = child.columns[key.columns[i]];
+    const Column& to = parent.columns[key.parent_columns[i]];
+    const bool same_family = from.type.id == to.type.id ||
+                             (types::is_integer(from.type.id) && types::is_integer(to.type.id)) ||
+                             (types::is_collatable(from.type.id) && types::is_collatable(to.type.id));
+    if (!same_family || types::find_ordering(from.type.id) != types::find_ordering(to.type.id)) {
+      throw SqlError(sqlstate::kDatatypeMismatch,
+                     "foreign key constraint \"{}\" cannot be implemented", key.name)
+          .with_detail(fmt::format(
+              R"(Key columns "{}" and "{}" are of incompatible types: {} and {}.)", from.name,
+              to.name, types::format_type(from.type.id), types::format_type(to.type.id)));
+    }
+  }
+}
+
+KeyAction action_of(ast::Constraint::Action action) {
+  switch (action) {
+    case ast::Constraint::Action::kRestrict:
+      return KeyAction::kRestrict;
+    case ast::Constraint::Action::kCascade:
+      return KeyAction::kCascade;
+    case ast::Constraint::Action::kSetNull:
+      return KeyAction::kSetNull;
+    case ast::Constraint::Action::kSetDefault:
+      return KeyAction::kSetDefault;
+    default:
+      return KeyAction::kNoAction;
+  }
+}
+
+void add_foreign_key(Edit& edit, Table& table, const ast::Constraint& constraint) {
+  Table other = edit.lock_table(constraint.referenced_table);
+  Table& parent = other.oid == table.oid ? table : other;
+  ForeignKey key{.oid = edit.new_oid(),
+                 .name = constraint_name(table, constraint,
+                                         fmt::to_string(fmt::join(constraint.columns, "_")), "fkey"),
+                 .columns = foreign_key_columns(table, constraint.columns),
+                 .on_update = action_of(constraint.on_update),
+                 .on_delete = action_of(constraint.on_delete),
+                 .match_full = constraint.match_full,
+                 .validated = !constraint.not_valid};
+  resolve_parent(key, parent, constraint.referenced_columns);
+  require_matching_types(table, parent, key);
+  if (key.validated) {
+    validate_foreign_key(edit, table, key);
+  }
+  table.foreign_keys.push_back(std::move(key));
+  if (std::ranges::find(parent.referenced_by, table.oid) == parent.referenced_by.end()) {
+    parent.referenced_by.push_back(table.oid);
+  }
+  if (&parent != &table) {
+    edit.save(parent);
+  }
+}
+
+void revalidate(Edit& edit, const Table& child, const ForeignKey& key) {
+  require_matching_types(child, *edit.lock(key.parent), key);
+  if (key.validated) {
+    validate_foreign_key(edit, child, key);
+  }
+}
+
+}  // namespace
+
+void add_constraint(Edit& edit, Table& table, const ast::Constraint& constraint) {
+  if (constraint.kind == Kind::kCheck) {
+    add_check(edit, table, constraint);
+  } else if (constraint.kind == Kind::kForeignKey) {
+    add_foreign_key(edit, table, constraint);
+  } else {
+    add_key(edit, table, constraint);
+  }
+}
+
+void validate_constraint(Edit& edit, Table& table, std::string_view name) {
+  const auto check = std::ranges::find(table.checks, name, &catalog::Check::name);
+  const auto key = std::ranges::find(table.foreign_keys, name, &ForeignKey::name);
+  if (check != table.checks.end()) {
+    check->validated = true;
+    validate_check(edit, table, *check);
+  } else if (key != table.foreign_keys.end()) {
+    key->validated = true;
+    revalidate(edit, table, *key);
+  } else if (find_constraint_name(table, name) != nullptr) {
+    throw SqlError(sqlstate::kWrongObjectType,
+                   R"(constraint "{}" of relation "{}" is not a foreign key or check constraint)",
+                   name, table.name);
+  } else {
+    throw no_such_constraint(table, name);
+  }
+}
+
+void revalidate_constraints(Edit& edit, const Table& table, ColumnPosition column) {
+  const CatalogPtr newest = edit.catalog();
+  for (const catalog::Check& check : table.checks) {
+    if (catalog::contains(check.uses, column)) {
+      bind_stored_expression(check.sql, table, types::TypeId::kBool, *newest);
+      if (check.validated) {
+        validate_check(edit, table, check);
+      }
+    }
+  }
+  for (const ForeignKey& key : table.foreign_keys) {
+    if (catalog::contains(key.columns, column)) {
+      revalidate(edit, table, key);
+    }
+  }
+  for (const Oid oid : table.referenced_by) {
+    const Table child = *edit.lock(oid);
+    for (const ForeignKey& key : child.foreign_keys) {
+      if (key.parent == table.oid && catalog::contains(key.parent_columns, column)) {
+        revalidate(edit, child, key);
+      }
+    }
+  }
+}
+
+std::string* find_constraint_name(Table& table, std::string_view name) {
+  for (Index& index : table.indexes) {
+    if (index.constraint != IndexConstraint::kNone && index.name == name) {
+      return &index.name;
+    }
+  }
+  if (const auto check = std::ranges::find(table.checks, name, &catalog::Check::name);
+      check != table.checks.end()) {
+    return &check->name;
+  }
+  const auto key = std::ranges::find(table.foreign_keys, name, &ForeignKey::name);
+  return key != table.foreign_keys.end() ? &key->name : nullptr;
+}
+
+void require_new_constraint_name(Table& table, std::string_view name) {
+  if (find_constraint_name(table, name) != nullptr) {
+    throw SqlError(sqlstate::kDuplicateObject,
+                   R"(constraint "{}" for relation "{}" already exists)", name, table.name);
+  }
+}
+
+SqlError no_such_constraint(const Table& table, std::string_view name) {
+  return {sqlstate::kUndefinedObject, R"(constraint "{}" of relation "{}" does not exist)", name,
+          table.name};
+}
+
+}  // namespace baton::sql::ddl

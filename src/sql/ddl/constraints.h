@@ -1,0 +1,27 @@
+// Adds and validates constraints. Each function changes the copy of a locked table that it is
+// given, and the caller saves it.
+#pragma once
+
+#include <string_view>
+
+#include "sql/ddl/edit.h"
+
+namespace baton::sql::ddl {
+
+// For a foreign key, the table's newest shape must have been saved.
+void add_constraint(Edit& edit, Table& table, const ast::Constraint& constraint);
+
+void validate_constraint(Edit& edit, Table& table, std::string_view name);
+
+// Checks again the checks and foreign keys, from either side, that involve a rewritten column.
+void revalidate_constraints(Edit& edit, const Table& table, ColumnPosition column);
+
+// The name of the constraint, wherever it is kept, or null.
+std::string* find_constraint_name(Table& table, std::string_view name);
+
+// Throws 42710 if the table has a constraint of that name.
+void require_new_constraint_name(Table& table, std::string_view name);
+
+SqlError no_such_constraint(const Table& table, std::string_view name);
+
+}  // namespace baton::sql::ddl

@@ -1,0 +1,131 @@
+#include "sql/ddl/create_table.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "sql/ddl/columns.h"
+#include "sql/ddl/constraints.h"
+#include "sql/ddl/storage_options.h"
+#include "sql/ddl/table_data.h"
+#include "sql/exec/execution.h"
+#include "sql/plan/plan.h"
+
+namespace baton::sql::ddl {
+namespace {
+
+using Kind = ast::Constraint::Kind;
+using Intent = txn::Transaction::Intent;
+
+// Nothing if it exists and that is allowed.
+std::optional<Table> start_table(Edit& edit, const ast::QualifiedName& name, bool if_not_exists,
+                                 const ast::Options& options) {
+  Table table{.schema = edit.schema_for(name), .name = name.name};
+  if (!edit.claim(table.schema, table.name, if_not_exists)) {
+    return std::nullopt;
+  }
+  set_options(table.options, options);
+  table.oid = edit.new_oid();
+  table.row_counter = edit.new_counter();
+  return table;
+}
+
+std::vector<const ast::Constraint*> constraints_as_written(const ast::CreateTable& statement) {
+  std::vector<const ast::Constraint*> all;
+  const auto add = [&](const std::vector<ast::Constraint>& constraints) {
+    for (const ast::Constraint& constraint : constraints) {
+      all.push_back(&constraint);
+    }
+  };
+  for (const ast::ColumnDefinition& column : statement.columns) {
+    add(column.constraints);
+  }
+  add(statement.constraints);
+  std::ranges::stable_sort(all, {}, &ast::Constraint::offset);
+  return all;
+}
+
+std::uint64_t run_insert(Edit& edit, const ast::Query& insert) {
+  const Context& context = edit.context();
+  for (;;) {
+    const txn::View view = edit.transaction().begin_statement(Intent::kWrite);
+    const CatalogPtr catalog = context.session.catalog(view);
+    const plan::PlanPtr plan =
+        plan::make_plan(bind_query(insert, edit.binding(*catalog)), catalog, view);
+    if (!context.session.lock_for_write(*catalog, plan->written_tables)) {
+      continue;
+    }
+    exec::Execution execution(plan);
+    const absl::Cleanup finish = [&] { execution.finish(); };
+    const exec::Context running{context.session, view, context.facts, context.functions,
+                                context.workspace};
+    execution.start(running);
+    while (execution.next()) {
+    }
+    return execution.rows_changed();
+  }
+}
+
+}  // namespace
+
+void create_table(Edit& edit, const ast::CreateTable& statement) {
+  std::optional<Table> table =
+      start_table(edit, statement.name, statement.if_not_exists, statement.storage);
+  if (!table) {
+    return;
+  }
+  for (const ast::ColumnDefinition& column : statement.columns) {
+    define_column(edit, *table, column);
+  }
+  const std::vector<const ast::Constraint*> constraints = constraints_as_written(statement);
+  for (const Kind kind : {Kind::kCheck, Kind::kPrimaryKey, Kind::kUnique}) {
+    for (const ast::Constraint* constraint : constraints) {
+      if (constraint->kind == kind) {
+        add_constraint(edit, *table, *constraint);
+      }
+    }
+  }
+  renew_storage(edit, *table);
+  edit.save(*table);
+  for (const ast::Constraint* constraint : constraints) {
+    if (constraint->kind == Kind::kForeignKey) {
+      add_constraint(edit, *table, *constraint);
+      edit.save(*table);
+    }
+  }
+}
+
+std::optional<std::uint64_t> create_table_as(Edit& edit, const ast::CreateTableAs& statement) {
+  std::optional<Table> table =
+      start_table(edit, statement.name, statement.if_not_exists, statement.storage);
+  if (!table) {
+    return std::nullopt;
+  }
+  const CatalogPtr catalog =
+      edit.context().session.catalog(edit.transaction().begin_statement(Intent::kWrite));
+  const bound::Statement query = bind_query(*statement.query, edit.binding(*catalog));
+  if (statement.columns.size() > query.output.size()) {
+    throw SqlError(sqlstate::kSyntaxError, "too many column names were specified");
+  }
+  for (std::size_t i = 0; i < query.output.size(); ++i) {
+    append_column(*table, i < statement.columns.size() ? statement.columns[i] : query.output[i].name,
+                  query.output[i].type);
+  }
+  renew_storage(edit, *table);
+  if (!statement.with_data) {
+    edit.save(*table);
+    return std::nullopt;
+  }
+  // Until it is filled the table has a name that no query can spell, so that it cannot hide one
+  // of its own sources that lies later in the search path.
+  const std::string name = std::exchange(table->name, std::string(1, '\0'));
+  edit.save(*table);
+  const ast::QualifiedName target{edit.catalog()->schema_name(table->schema), table->name};
+  const std::uint64_t rows =
+      run_insert(edit, {.body = ast::Insert{.table = target, .source = statement.query}});
+  table->name = name;
+  edit.save(*table);
+  return rows;
+}
+
+}  // namespace baton::sql::ddl

@@ -1,0 +1,84 @@
+#include "sql/ddl/ddl.h"
+
+#include <absl/strings/ascii.h>
+
+#include <variant>
+
+#include "sql/ddl/create_table.h"
+#include "sql/ddl/indexes.h"
+#include "sql/ddl/sequences.h"
+#include "sql/ddl/statements.h"
+#include "sql/ddl/views.h"
+
+namespace baton::sql::ddl {
+namespace {
+
+template <typename... Cases>
+struct Overloaded : Cases... {
+  using Cases::operator()...;
+};
+
+void create_schema(Edit& edit, const ast::CreateSchema& statement) {
+  if (edit.try_claim_schema_name(statement.name)) {
+    edit.save(catalog::Schema{edit.new_oid(), statement.name});
+  } else if (statement.if_not_exists) {
+    edit.notice("schema \"{}\" already exists, skipping", statement.name);
+  } else {
+    throw SqlError(sqlstate::kDuplicateSchema, "schema \"{}\" already exists", statement.name);
+  }
+}
+
+std::string tag(std::string_view verb, ast::ObjectKind kind) {
+  return fmt::format("{} {}", verb, absl::AsciiStrToUpper(std::string(kind_name(kind))));
+}
+
+}  // namespace
+
+std::string execute(const ast::Ddl& statement, const Context& context) {
+  Edit edit(context);
+  std::optional<std::uint64_t> rows;
+  std::visit(Overloaded{
+                 [&](const ast::CreateTable& each) { create_table(edit, each); },
+                 [&](const ast::CreateTableAs& each) { rows = create_table_as(edit, each); },
+                 [&](const ast::CreateIndex& each) { create_index(edit, each); },
+                 [&](const ast::CreateSequence& each) { create_sequence(edit, each); },
+                 [&](const ast::AlterSequence& each) { alter_sequence(edit, each); },
+                 [&](const ast::CreateSchema& each) { create_schema(edit, each); },
+                 [&](const ast::CreateView& each) { create_view(edit, each); },
+                 [&](const ast::AlterTable& each) { alter_table(edit, each); },
+                 [&](const ast::Rename& each) { rename(edit, each); },
+                 [&](const ast::Drop& each) { drop(edit, each); },
+                 [&](const ast::Truncate& each) { truncate(edit, each); },
+             },
+             statement);
+  if (rows) {
+    return fmt::format("SELECT {}", *rows);
+  }
+  return command_name(statement);
+}
+
+std::string command_name(const ast::Ddl& statement) {
+  using Kind = ast::ObjectKind;
+  return std::visit(Overloaded{
+                        [](const ast::CreateTable&) { return tag("CREATE", Kind::kTable); },
+                        [](const ast::CreateTableAs&) { return std::string("CREATE TABLE AS"); },
+                        [](const ast::CreateIndex&) { return tag("CREATE", Kind::kIndex); },
+                        [](const ast::CreateSequence&) { return tag("CREATE", Kind::kSequence); },
+                        [](const ast::AlterSequence&) { return tag("ALTER", Kind::kSequence); },
+                        [](const ast::CreateSchema&) { return tag("CREATE", Kind::kSchema); },
+                        [](const ast::CreateView&) { return tag("CREATE", Kind::kView); },
+                        [](const ast::AlterTable& each) { return tag("ALTER", each.kind); },
+                        [](const ast::Rename& each) { return tag("ALTER", each.kind); },
+                        [](const ast::Drop& each) { return tag("DROP", each.kind); },
+                        [](const ast::Truncate&) { return tag("TRUNCATE", Kind::kTable); },
+                    },
+                    statement);
+}
+
+bool runs_own_transactions(const ast::Ddl& statement) {
+  const auto* create = std::get_if<ast::CreateIndex>(&statement);
+  const auto* drop = std::get_if<ast::Drop>(&statement);
+  return (create != nullptr && create->concurrently) || (drop != nullptr && drop->concurrently);
+}
+
+}  // namespace baton::sql::ddl

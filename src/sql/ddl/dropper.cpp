@@ -1,0 +1,192 @@
+#include "sql/ddl/dropper.h"
+
+#include <algorithm>
+
+#include "catalog/column_set.h"
+#include "sql/ddl/columns.h"
+#include "sql/ddl/indexes.h"
+#include "sql/ddl/sequences.h"
+#include "sql/ddl/table_data.h"
+#include "sql/ddl/views.h"
+
+namespace baton::sql::ddl {
+
+using catalog::ForeignKey;
+
+void Dropper::cascade_to(Oid owner, const std::string& dependent, const std::string& subject) {
+  if (doomed_.contains(owner)) {
+    return;
+  }
+  if (!cascade_) {
+    throw SqlError(sqlstate::kDependentObjectsStillExist,
+                   "cannot drop {} because other objects depend on it", subject)
+        .with_detail(fmt::format("{} depends on {}", dependent, subject))
+        .with_hint("Use DROP ... CASCADE to drop the dependent objects too.");
+  }
+  edit_.notice("drop cascades to {}", dependent);
+}
+
+std::string Dropper::describe(const Table& table) const {
+  const std::string_view kind = table.kind == TableKind::kView       ? "view"
+                                : table.kind == TableKind::kSequence ? "sequence"
+                                                                     : "table";
+  return fmt::format("{} {}", kind,
+                     regclass_name({&table}, *edit_.catalog(), edit_.context().facts.search_path()));
+}
+
+void Dropper::drop_schema(const catalog::Schema& schema) {
+  const CatalogPtr newest = edit_.catalog();
+  std::vector<Oid> members;
+  for (const catalog::TablePtr& table : newest->tables()) {
+    if (table->schema != schema.oid) {
+      continue;
+    }
+    if (table->sequence.owner_table == catalog::kNoOid) {
+      cascade_to(table->oid, describe(*table), "schema " + schema.name);
+    }
+    doom(table->oid);
+    members.push_back(table->oid);
+  }
+  for (const Oid member : members) {
+    drop_relation(member);
+  }
+  edit_.erase(schema.oid);
+}
+
+void Dropper::drop_relation(Oid oid) {
+  const std::optional<Table> table = edit_.lock(oid);
+  if (!table) {
+    return;
+  }
+  doom(oid);
+  const std::string subject = describe(*table);
+  drop_views(views_using(*edit_.catalog(), oid), subject);
+  drop_defaults_using(oid, subject);
+  drop_keys_to(*table, catalog::kNoOid, subject);
+  for (const ForeignKey& key : table->foreign_keys) {
+    drop_foreign_key(oid, key.oid);
+  }
+  drop_storage(edit_, *table);
+  edit_.erase(oid);
+  for (const Oid sequence : owned_sequences(*edit_.catalog(), oid)) {
+    drop_relation(sequence);
+  }
+}
+
+void Dropper::drop_views(const std::vector<Oid>& views, const std::string& subject) {
+  for (const Oid oid : views) {
+    if (const std::optional<Table> view = edit_.lock(oid)) {
+      cascade_to(oid, describe(*view), subject);
+      drop_relation(oid);
+    }
+  }
+}
+
+void Dropper::drop_defaults_using(Oid relation, const std::string& subject) {
+  const auto uses = [&](const Column& column) {
+    return std::ranges::find(column.default_uses, relation) != column.default_uses.end();
+  };
+  const CatalogPtr newest = edit_.catalog();
+  for (const catalog::TablePtr& each : newest->tables()) {
+    std::optional<Table> table =
+        std::ranges::any_of(each->columns, uses) ? edit_.lock(each->oid) : std::nullopt;
+    if (!table) {
+      continue;
+    }
+    for (Column& column : table->columns) {
+      if (uses(column)) {
+        cascade_to(table->oid,
+                   fmt::format("default value for column {} of {}", column.name, describe(*table)),
+                   subject);
+        clear_default(column);
+      }
+    }
+    edit_.save(*table);
+  }
+}
+
+void Dropper::drop_keys_to(const Table& parent, Oid index, const std::string& subject) {
+  for (const Oid oid : parent.referenced_by) {
+    const Table child = *edit_.lock(oid);
+    for (const ForeignKey& key : child.foreign_keys) {
+      if (key.parent == parent.oid && (index == catalog::kNoOid || key.parent_index == index)) {
+        cascade_to(oid, fmt::format("constraint {} on {}", key.name, describe(child)), subject);
+        drop_foreign_key(oid, key.oid);
+      }
+    }
+  }
+}
+
+void Dropper::drop_foreign_key(Oid table, Oid key) {
+  Table child = *edit_.lock(table);
+  const auto found = std::ranges::find(child.foreign_keys, key, &ForeignKey::oid);
+  if (found == child.foreign_keys.end()) {
+    return;
+  }
+  const Oid parent_oid = found->parent;
+  child.foreign_keys.erase(found);
+  edit_.save(child);
+  if (std::ranges::count(child.foreign_keys, parent_oid, &ForeignKey::parent) == 0) {
+    Table parent = *edit_.lock(parent_oid);
+    std::erase(parent.referenced_by, table);
+    edit_.save(parent);
+  }
+}
+
+void Dropper::drop_index(Oid table, Oid index) {
+  const Table shape = *edit_.lock(table);
+  if (const Index* found = shape.find_index(index)) {
+    remove_index(table, index,
+                 found->constraint == catalog::IndexConstraint::kNone
+                     ? "index " + found->name
+                     : fmt::format("constraint {} on {}", found->name, describe(shape)));
+  }
+}
+
+void Dropper::remove_index(Oid table, Oid index, const std::string& subject) {
+  drop_keys_to(*edit_.lock(table), index, subject);
+  const Table old = *edit_.lock(table);
+  Table shape = old;
+  std::erase_if(shape.indexes, [&](const Index& each) { return each.oid == index; });
+  if (old.find_index(index)->is_primary()) {
+    refresh_index_parts(edit_, shape);
+    rewrite_table(edit_, old, shape);
+  } else {
+    edit_.transaction().drop_tree(old.find_index(index)->tree);
+  }
+  edit_.save(shape);
+}
+
+void Dropper::drop_column(Oid table, ColumnPosition position) {
+  const Table before = *edit_.lock(table);
+  const std::string subject =
+      fmt::format("column {} of {}", before.columns[position].name, describe(before));
+  drop_views(views_using(*edit_.catalog(), table, position), subject);
+  for (const ForeignKey& key : before.foreign_keys) {
+    if (catalog::contains(key.columns, position)) {
+      drop_foreign_key(table, key.oid);
+    }
+  }
+  for (const Index& index : before.indexes) {
+    if (catalog::contains(index.uses, position)) {
+      remove_index(table, index.oid, subject);
+    }
+  }
+
+  Table shape = *edit_.lock(table);
+  std::erase_if(shape.checks, [&](const catalog::Check& check) {
+    return catalog::contains(check.uses, position);
+  });
+  Column& column = shape.columns[position];
+  column = {.name = fmt::format("........pg.dropped.{}........", position + 1),
+            .type = column.type,
+            .dropped = true,
+            .added_in = column.added_in,
+            .dropped_in = ++shape.layout_version};
+  edit_.save(shape);
+  for (const Oid sequence : owned_sequences(*edit_.catalog(), table, position)) {
+    drop_relation(sequence);
+  }
+}
+
+}  // namespace baton::sql::ddl

@@ -1,0 +1,46 @@
+// Drops objects, with whatever belongs to them. Other objects that depend on them are dropped too
+// under CASCADE, and otherwise raise 2BP01.
+//
+// Every function works from the saved catalog and saves what it changes, so a caller's copy of a
+// table is out of date afterwards.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <string>
+
+#include "sql/ddl/edit.h"
+
+namespace baton::sql::ddl {
+
+class Dropper {
+ public:
+  Dropper(Edit& edit, bool cascade) : edit_(edit), cascade_(cascade) {}
+
+  // The statement drops this relation anyway, so it needs no CASCADE.
+  void doom(Oid relation) { doomed_.insert(relation); }
+
+  void drop_schema(const catalog::Schema& schema);
+  // A table, view or sequence. Does nothing if it is gone already.
+  void drop_relation(Oid oid);
+  void drop_index(Oid table, Oid index);
+  void drop_column(Oid table, ColumnPosition position);
+  void drop_foreign_key(Oid table, Oid key);
+
+ private:
+  // Refuses, or gives notice, unless `owner` is doomed.
+  void cascade_to(Oid owner, const std::string& dependent, const std::string& subject);
+  std::string describe(const Table& table) const;
+
+  void drop_views(const std::vector<Oid>& views, const std::string& subject);
+  void drop_defaults_using(Oid relation, const std::string& subject);
+  // With an index, only those that rely on it.
+  void drop_keys_to(const Table& parent, Oid index, const std::string& subject);
+  void remove_index(Oid table, Oid index, const std::string& subject);
+
+  Edit& edit_;
+  bool cascade_;
+  absl::flat_hash_set<Oid> doomed_;
+};
+
+}  // namespace baton::sql::ddl

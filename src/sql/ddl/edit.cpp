@@ -1,0 +1,335 @@
+#include "sql/ddl/edit.h"
+
+#include <absl/hash/hash.h>
+
+#include <algorithm>
+
+#include "base/schedule_point.h"
+#include "catalog/shape_rows.h"
+
+namespace baton::sql::ddl {
+namespace {
+
+using txn::TableLock;
+
+// Locks on names lie above every OID.
+constexpr std::uint64_t kNameLockBit = std::uint64_t{1} << 63;
+
+std::string_view clip(std::string_view name, std::size_t bytes) {
+  while (bytes < name.size() && (name[bytes] & 0xC0) == 0x80) {
+    --bytes;
+  }
+  return name.substr(0, bytes);
+}
+
+std::string join_name(std::string_view first, std::string_view second, std::string_view label) {
+  const std::size_t room = catalog::kMaxNameBytes - label.size() - (second.empty() ? 1 : 2);
+  std::size_t first_bytes = first.size();
+  std::size_t second_bytes = second.size();
+  while (first_bytes + second_bytes > room) {
+    --(first_bytes > second_bytes ? first_bytes : second_bytes);
+  }
+  return fmt::format("{}_{}{}{}", clip(first, first_bytes), clip(second, second_bytes),
+                     second.empty() ? "" : "_", label);
+}
+
+ast::ObjectKind kind_of(const Locked& locked) {
+  if (locked.index != catalog::kNoOid) {
+    return ast::ObjectKind::kIndex;
+  }
+  switch (locked.table.kind) {
+    case TableKind::kView:
+      return ast::ObjectKind::kView;
+    case TableKind::kSequence:
+      return ast::ObjectKind::kSequence;
+    default:
+      return ast::ObjectKind::kTable;
+  }
+}
+
+}  // namespace
+
+BindContext Edit::binding(const catalog::Catalog& catalog) const {
+  return {catalog, context_.facts.search_path(), context_.functions};
+}
+
+std::optional<Locked> Edit::try_lock(const ast::QualifiedName& name) {
+  for (Oid locked = catalog::kNoOid;;) {
+    const CatalogPtr newest = catalog();
+    const catalog::Relation relation =
+        newest->find_relation(name.schema, name.name, context_.facts.search_path());
+    if (!relation) {
+      return std::nullopt;
+    }
+    if (relation.table->kind == TableKind::kSystem) {
+      throw SqlError(sqlstate::kInsufficientPrivilege,
+                     "permission denied: \"{}\" is a system catalog", name.name);
+    }
+    if (relation.table->oid == locked) {
+      require_same_in_snapshot(*relation.table);
+      return Locked{*relation.table, relation.index != nullptr ? relation.oid() : catalog::kNoOid};
+    }
+    locked = relation.table->oid;
+    schedule_point("ddl.before_lock");
+    transaction().lock_table(locked, TableLock::kExclusive);
+  }
+}
+
+std::optional<Locked> Edit::lock(const ast::QualifiedName& name, bool if_exists) {
+  std::optional<Locked> locked = try_lock(name);
+  if (!locked && !if_exists) {
+    throw SqlError(sqlstate::kUndefinedTable, "relation \"{}\" does not exist", display_name(name));
+  }
+  if (!locked) {
+    notice("relation \"{}\" does not exist, skipping", name.name);
+  }
+  return locked;
+}
+
+Table Edit::lock_table(const ast::QualifiedName& name) {
+  Locked locked = *lock(name, false);
+  require_kind(locked, ast::ObjectKind::kTable);
+  return std::move(locked.table);
+}
+
+std::optional<Table> Edit::lock(Oid table) {
+  transaction().lock_table(table, TableLock::kExclusive);
+  const CatalogPtr newest = catalog();
+  const Table* found = newest->find_table(table);
+  if (found == nullptr) {
+    return std::nullopt;
+  }
+  require_same_in_snapshot(*found);
+  return *found;
+}
+
+void Edit::rely_on(Oid relation, const catalog::Catalog& seen) {
+  const Table* table = seen.find_relation(relation).table;
+  if (table == nullptr || table->kind == TableKind::kSystem) {
+    return;
+  }
+  transaction().lock_table(table->oid, TableLock::kWrite);
+  const CatalogPtr newest = catalog();
+  const Table* now = newest->find_table(table->oid);
+  if (now == nullptr || now->revision != table->revision) {
+    throw catalog::outdated_shape(table->name);
+  }
+  require_same_in_snapshot(*table);
+}
+
+Oid Edit::schema_for(const ast::QualifiedName& name) {
+  for (Oid locked = catalog::kNoOid;;) {
+    const CatalogPtr newest = catalog();
+    const catalog::Schema* schema = newest->find_schema(name.schema);
+    if (name.schema.empty()) {
+      const auto searched = newest->searched_schemas(context_.facts.search_path(), false);
+      if (searched.empty()) {
+        throw SqlError(sqlstate::kInvalidSchemaName, "no schema has been selected to create in")
+            .at(name.offset);
+      }
+      schema = searched.front();
+    } else if (schema == nullptr) {
+      throw SqlError(sqlstate::kInvalidSchemaName, "schema \"{}\" does not exist", name.schema)
+          .at(name.offset);
+    }
+    if (schema->oid < catalog::kFirstUserOid && schema->oid != catalog::kPublicSchema) {
+      throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied to create \"{}.{}\"",
+                     schema->name, name.name);
+    }
+    if (schema->oid == locked) {
+      if (has_fixed_snapshot() && snapshot_catalog()->find_schema(locked) == nullptr) {
+        throw catalog::outdated_shape(schema->name);
+      }
+      return locked;
+    }
+    locked = schema->oid;
+    transaction().lock_table(locked, TableLock::kWrite);
+  }
+}
+
+std::optional<catalog::Schema> Edit::lock_schema(std::string_view name) {
+  for (Oid locked = catalog::kNoOid;;) {
+    const CatalogPtr newest = catalog();
+    const catalog::Schema* schema = newest->find_schema(name);
+    if (schema == nullptr) {
+      return std::nullopt;
+    }
+    if (schema->oid < catalog::kFirstUserOid && schema->oid != catalog::kPublicSchema) {
+      throw SqlError(sqlstate::kInsufficientPrivilege,
+                     "permission denied: \"{}\" is a system schema", name);
+    }
+    if (schema->oid == locked) {
+      // The snapshot could hold relations of this schema that the statement knows nothing of.
+      if (has_fixed_snapshot() && transaction().begin_statement(txn::Transaction::Intent::kRead)
+                                          .schema_version() !=
+                                      transaction().newest_schema_version()) {
+        throw catalog::outdated_shape(name);
+      }
+      return *schema;
+    }
+    locked = schema->oid;
+    transaction().lock_table(locked, TableLock::kExclusive);
+  }
+}
+
+void Edit::lock_name(Oid schema, std::string_view name) {
+  transaction().lock_table(absl::HashOf(schema, name) | kNameLockBit, TableLock::kExclusive);
+}
+
+bool Edit::try_claim(Oid schema, const std::string& name) {
+  if (claimed_.contains({schema, name}) || catalog()->find_relation(schema, name)) {
+    return false;
+  }
+  lock_name(schema, name);
+  if (catalog()->find_relation(schema, name)) {
+    return false;
+  }
+  if (has_fixed_snapshot() && snapshot_catalog()->find_relation(schema, name)) {
+    throw catalog::outdated_shape(name);
+  }
+  claimed_.emplace(schema, name);
+  return true;
+}
+
+bool Edit::claim(Oid schema, const std::string& name, bool if_not_exists) {
+  if (try_claim(schema, name)) {
+    return true;
+  }
+  SqlError error(sqlstate::kDuplicateTable, "relation \"{}\" already exists", name);
+  if (!if_not_exists) {
+    throw std::move(error);
+  }
+  error.message += ", skipping";
+  context_.notice(error);
+  return false;
+}
+
+std::string Edit::claim_new_name(Oid schema, std::string_view first, std::string_view second,
+                                 std::string_view label) {
+  return make_name(first, second, label,
+                   [&](const std::string& name) { return try_claim(schema, name); });
+}
+
+bool Edit::try_claim_schema_name(std::string_view name) {
+  if (name.starts_with("pg_")) {
+    throw SqlError(sqlstate::kReservedName, "unacceptable schema name \"{}\"", name)
+        .with_detail("The prefix \"pg_\" is reserved for system schemas.");
+  }
+  lock_name(catalog::kNoOid, name);
+  if (catalog()->find_schema(name) != nullptr) {
+    return false;
+  }
+  if (has_fixed_snapshot() && snapshot_catalog()->find_schema(name) != nullptr) {
+    throw catalog::outdated_shape(name);
+  }
+  return true;
+}
+
+Oid Edit::new_oid() { return context_.session.manager().counters().new_oid(transaction()); }
+
+catalog::CounterId Edit::new_counter() {
+  return context_.session.manager().counters().new_counter(transaction());
+}
+
+void Edit::save(Table& table) {
+  ++table.revision;
+  context_.session.catalog_written();
+  catalog::write_shape(transaction(), table);
+  // The catalog now answers for these names, and a later step may give one up.
+  claimed_.erase({table.schema, table.name});
+  for (const Index& index : table.indexes) {
+    claimed_.erase({table.schema, index.name});
+  }
+}
+
+void Edit::save(const catalog::Schema& schema) {
+  context_.session.catalog_written();
+  catalog::write_shape(transaction(), schema);
+}
+
+void Edit::erase(Oid oid) {
+  context_.session.catalog_written();
+  catalog::erase_shape(transaction(), oid);
+}
+
+ExpressionDefinition Edit::define(const ast::Expr& expr, ExpressionUse use, const Table& table,
+                                  const Column* target) {
+  const CatalogPtr newest = catalog();
+  ExpressionDefinition definition = define_expression(expr, use, table, binding(*newest), target);
+  for (const Oid relation : definition.relations) {
+    rely_on(relation, *newest);
+  }
+  return definition;
+}
+
+bool Edit::has_fixed_snapshot() const {
+  return transaction().isolation() == txn::Isolation::kRepeatableRead &&
+         transaction().has_snapshot();
+}
+
+CatalogPtr Edit::snapshot_catalog() {
+  return context_.session.catalog(transaction().begin_statement(txn::Transaction::Intent::kRead));
+}
+
+void Edit::require_same_in_snapshot(const Table& table) {
+  if (!has_fixed_snapshot()) {
+    return;
+  }
+  const CatalogPtr snapshot = snapshot_catalog();
+  const Table* seen = snapshot->find_table(table.oid);
+  if (seen == nullptr || seen->revision != table.revision) {
+    throw catalog::outdated_shape(table.name);
+  }
+}
+
+std::string make_name(std::string_view first, std::string_view second, std::string_view label,
+                      absl::FunctionRef<bool(const std::string&)> accept) {
+  std::string name = join_name(first, second, label);
+  for (int attempt = 1; !accept(name); ++attempt) {
+    name = join_name(first, second, fmt::format("{}{}", label, attempt));
+  }
+  return name;
+}
+
+std::string display_name(const ast::QualifiedName& name) {
+  return name.schema.empty() ? name.name : name.schema + "." + name.name;
+}
+
+std::string_view kind_name(ast::ObjectKind kind) {
+  switch (kind) {
+    case ast::ObjectKind::kIndex:
+      return "index";
+    case ast::ObjectKind::kSequence:
+      return "sequence";
+    case ast::ObjectKind::kView:
+      return "view";
+    case ast::ObjectKind::kSchema:
+      return "schema";
+    default:
+      return "table";
+  }
+}
+
+void require_kind(const Locked& locked, ast::ObjectKind kind) {
+  if (kind_of(locked) != kind) {
+    const Index* index = locked.table.find_index(locked.index);
+    throw SqlError(sqlstate::kWrongObjectType, "\"{}\" is not {} {}",
+                   index != nullptr ? index->name : locked.table.name,
+                   kind == ast::ObjectKind::kIndex ? "an" : "a", kind_name(kind));
+  }
+}
+
+ColumnPosition require_column(const Table& table, std::string_view name) {
+  const std::optional<ColumnPosition> position = table.find_column(name);
+  if (!position) {
+    throw SqlError(sqlstate::kUndefinedColumn, R"(column "{}" of relation "{}" does not exist)",
+                   name, table.name);
+  }
+  return *position;
+}
+
+Index& index_of(Table& table, Oid index) {
+  return *std::ranges::find(table.indexes, index, &Index::oid);
+}
+
+}  // namespace baton::sql::ddl

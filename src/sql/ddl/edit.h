@@ -1,0 +1,116 @@
+// One DDL statement's access to the catalog: it locks, reads the newest shapes, and writes new ones.
+//
+// Invariant: a shape is changed only under its exclusive lock and from its newest version, and a
+// name is taken only under the lock of that name. So concurrent statements queue, and each sees
+// what the one before it did. Under REPEATABLE READ whatever is locked must also look the same in
+// the transaction's snapshot, or the statement fails with 40001: the transaction would otherwise go
+// on to see a mixture of two catalogs.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "catalog/catalog.h"
+#include "sql/bind/definition.h"
+#include "sql/ddl/ddl.h"
+
+namespace baton::sql::ddl {
+
+using catalog::CatalogPtr;
+using catalog::Column;
+using catalog::ColumnPosition;
+using catalog::Index;
+using catalog::Oid;
+using catalog::Table;
+using catalog::TableKind;
+
+// A copy of a locked table's shape, and which of its indexes was named, if one was.
+struct Locked {
+  Table table;
+  Oid index = catalog::kNoOid;
+};
+
+class Edit {
+ public:
+  explicit Edit(const Context& context) : context_(context) {}
+
+  const Context& context() const { return context_; }
+  txn::Transaction& transaction() const { return context_.session.transaction(); }
+  BindContext binding(const catalog::Catalog& catalog) const;
+
+  // The newest catalog, with everything saved so far.
+  CatalogPtr catalog() const { return context_.session.newest_catalog(); }
+
+  // Locks what the name means once the lock is granted. Throws 42501 for a system table.
+  std::optional<Locked> try_lock(const ast::QualifiedName& name);
+  // The same, but throws 42P01 if there is none, or gives a notice if `if_exists`.
+  std::optional<Locked> lock(const ast::QualifiedName& name, bool if_exists);
+  // Throws 42809 unless it is an ordinary table.
+  Table lock_table(const ast::QualifiedName& name);
+  // Nothing if it has been dropped.
+  std::optional<Table> lock(Oid table);
+
+  // Keeps a relation from changing or being dropped, as it was in `seen`, or throws 40001.
+  void rely_on(Oid relation, const catalog::Catalog& seen);
+
+  // Locks the schema that a new relation goes in against being dropped.
+  Oid schema_for(const ast::QualifiedName& name);
+  std::optional<catalog::Schema> lock_schema(std::string_view name);
+
+  // False if the name is in use.
+  bool try_claim(Oid schema, const std::string& name);
+  // Throws 42P07 if so, or gives a notice and false if `if_not_exists`.
+  bool claim(Oid schema, const std::string& name, bool if_not_exists = false);
+  // Claims "first_second_label", shortened and numbered as needed.
+  std::string claim_new_name(Oid schema, std::string_view first, std::string_view second,
+                             std::string_view label);
+  bool try_claim_schema_name(std::string_view name);
+
+  Oid new_oid();
+  catalog::CounterId new_counter();
+  void save(Table& table);
+  void save(const catalog::Schema& schema);
+  void erase(Oid oid);
+
+  // Checks and normalizes an expression for storing, and relies on the relations that it names.
+  ExpressionDefinition define(const ast::Expr& expr, ExpressionUse use, const Table& table,
+                              const Column* target = nullptr);
+
+  template <typename... Args>
+  void notice(fmt::format_string<Args...> format, Args&&... args) const {
+    context_.notice(SqlError(sqlstate::kSuccessfulCompletion, format, std::forward<Args>(args)...));
+  }
+
+  // Whether the transaction reads from a snapshot that was taken before this statement.
+  bool has_fixed_snapshot() const;
+
+ private:
+  CatalogPtr snapshot_catalog();
+  void require_same_in_snapshot(const Table& table);
+  void lock_name(Oid schema, std::string_view name);
+
+  const Context& context_;
+  absl::flat_hash_set<std::pair<Oid, std::string>> claimed_;
+};
+
+// PostgreSQL's way of naming what the user did not: the first name that `accept` takes.
+std::string make_name(std::string_view first, std::string_view second, std::string_view label,
+                      absl::FunctionRef<bool(const std::string&)> accept);
+
+std::string display_name(const ast::QualifiedName& name);
+
+// Throws 42809 unless the relation is of this kind.
+void require_kind(const Locked& locked, ast::ObjectKind kind);
+std::string_view kind_name(ast::ObjectKind kind);
+
+// Throws 42703.
+ColumnPosition require_column(const Table& table, std::string_view name);
+
+Index& index_of(Table& table, Oid index);
+
+}  // namespace baton::sql::ddl

@@ -1,0 +1,120 @@
+#include "sql/ddl/indexes.h"
+
+#include <algorithm>
+
+#include "catalog/column_set.h"
+#include "sql/ddl/concurrent_index.h"
+#include "sql/ddl/storage_options.h"
+#include "sql/ddl/table_data.h"
+#include "sql/parse/parse.h"
+#include "types/ordering.h"
+
+namespace baton::sql::ddl {
+namespace {
+
+// Sets the part's type and nullability, and adds the columns that it reads to `uses`.
+void resolve_part(Edit& edit, const Table& table, catalog::IndexPart& part, const ast::Expr* expr,
+                  std::vector<ColumnPosition>& uses) {
+  if (part.column) {
+    const Index* primary = table.primary_key();
+    part.type = table.columns[*part.column].type;
+    part.nullable = primary == nullptr || !catalog::contains(primary->uses, *part.column);
+    catalog::merge_columns(uses, {&*part.column, 1});
+  } else {
+    ExpressionDefinition definition = edit.define(*expr, ExpressionUse::kIndexKey, table);
+    part.type = definition.type;
+    part.expression_sql = std::move(definition.sql);
+    catalog::merge_columns(uses, definition.columns);
+  }
+  if (types::find_ordering(part.type.id) == nullptr) {
+    throw SqlError(sqlstate::kUndefinedObject,
+                   "data type {} has no default operator class for access method \"btree\"",
+                   types::format_type(part.type.id));
+  }
+}
+
+// `((a))` is the column itself.
+std::string_view column_name(const ast::IndexKey& key) {
+  const ast::ColumnRef* reference = key.expr ? key.expr->as<ast::ColumnRef>() : nullptr;
+  return reference != nullptr && reference->path.size() == 1 && !reference->star
+             ? reference->path.front()
+             : key.column;
+}
+
+std::string_view key_name(const ast::IndexKey& key) {
+  if (!column_name(key).empty()) {
+    return column_name(key);
+  }
+  const ast::FunctionCall* call = key.expr->as<ast::FunctionCall>();
+  return call != nullptr ? std::string_view(call->name.name) : "expr";
+}
+
+}  // namespace
+
+Index define_index(Edit& edit, const Table& table, std::span<const ast::IndexKey> keys,
+                   const ast::ExprPtr& predicate) {
+  if (keys.size() > catalog::kMaxIndexParts) {
+    throw SqlError(sqlstate::kTooManyColumns, "cannot use more than {} columns in an index",
+                   catalog::kMaxIndexParts);
+  }
+  Index index;
+  for (const ast::IndexKey& key : keys) {
+    catalog::IndexPart part{.descending = key.descending, .nulls_first = key.nulls_first};
+    if (const std::string_view name = column_name(key); !name.empty()) {
+      part.column = table.find_column(name);
+      if (!part.column) {
+        throw SqlError(sqlstate::kUndefinedColumn, "column \"{}\" does not exist", name);
+      }
+    }
+    resolve_part(edit, table, part, key.expr.get(), index.uses);
+    index.parts.push_back(std::move(part));
+  }
+  if (predicate) {
+    ExpressionDefinition definition =
+        edit.define(*predicate, ExpressionUse::kIndexPredicate, table);
+    index.predicate_sql = std::move(definition.sql);
+    catalog::merge_columns(index.uses, definition.columns);
+  }
+  index.oid = edit.new_oid();
+  return index;
+}
+
+std::string keys_name(std::span<const ast::IndexKey> keys) {
+  std::string name;
+  for (const ast::IndexKey& key : keys) {
+    name += name.empty() ? "" : "_";
+    name += key_name(key);
+  }
+  return name;
+}
+
+void refresh_index_parts(Edit& edit, Table& table) {
+  for (Index& index : table.indexes) {
+    for (catalog::IndexPart& part : index.parts) {
+      const ast::ExprPtr expr = part.column ? nullptr : parse_expression(part.expression_sql);
+      resolve_part(edit, table, part, expr.get(), index.uses);
+    }
+  }
+}
+
+void create_index(Edit& edit, const ast::CreateIndex& statement) {
+  Table table = edit.lock_table(statement.table);
+  Index index = define_index(edit, table, statement.keys, statement.where);
+  index.unique = statement.unique;
+  set_options(index.options, statement.storage);
+  index.name = statement.name;
+  if (index.name.empty()) {
+    index.name = edit.claim_new_name(table.schema, table.name, keys_name(statement.keys), "idx");
+  } else if (!edit.claim(table.schema, index.name, statement.if_not_exists)) {
+    return;
+  }
+  if (statement.concurrently) {
+    build_index_concurrently(edit, std::move(table), std::move(index));
+    return;
+  }
+  build_index(edit, table, index);
+  table.indexes.push_back(std::move(index));
+  edit.save(table);
+}
+
+}  // namespace baton::sql::ddl

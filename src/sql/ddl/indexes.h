@@ -1,0 +1,22 @@
+#pragma once
+
+#include <span>
+
+#include "sql/ddl/edit.h"
+
+namespace baton::sql::ddl {
+
+// The shape of an index with these keys, with no name or tree yet.
+Index define_index(Edit& edit, const Table& table, std::span<const ast::IndexKey> keys,
+                   const ast::ExprPtr& predicate);
+
+// What a default name says of the keys, such as "a_b_lower".
+std::string keys_name(std::span<const ast::IndexKey> keys);
+
+// Brings every index's parts up to date with the column types and the primary key. The table has
+// to be rewritten if that changed an encoding.
+void refresh_index_parts(Edit& edit, Table& table);
+
+void create_index(Edit& edit, const ast::CreateIndex& statement);
+
+}  // namespace baton::sql::ddl

@@ -1,0 +1,145 @@
+#include <algorithm>
+
+#include "sql/ddl/constraints.h"
+#include "sql/ddl/statements.h"
+#include "sql/ddl/views.h"
+#include "sql/parse/parse.h"
+#include "sql/parse/print.h"
+
+namespace baton::sql::ddl {
+namespace {
+
+// Gives the shapes that these views must have. All are worked out before any is saved, because
+// until the renamed object is saved too, a rewritten view cannot be bound.
+std::vector<Table> renamed_views(Edit& edit, const std::vector<Oid>& oids,
+                                 const Renaming& renaming) {
+  std::vector<Table> views;
+  for (const Oid oid : oids) {
+    if (std::optional<Table> view = edit.lock(oid)) {
+      view->view_sql = rename_in_view(*view, renaming, *edit.catalog());
+      views.push_back(*std::move(view));
+    }
+  }
+  return views;
+}
+
+void update_views(Edit& edit, const std::vector<Oid>& oids, const Renaming& renaming) {
+  for (Table& view : renamed_views(edit, oids, renaming)) {
+    edit.save(view);
+  }
+}
+
+void rename_schema(Edit& edit, const ast::Rename& statement) {
+  std::optional<catalog::Schema> schema = edit.lock_schema(statement.name.name);
+  if (!schema) {
+    throw no_such_schema(statement.name.name);
+  }
+  if (!edit.try_claim_schema_name(statement.new_name)) {
+    throw SqlError(sqlstate::kDuplicateSchema, "schema \"{}\" already exists", statement.new_name);
+  }
+  // Locking the members keeps out a new view that would name them by the old schema.
+  std::vector<Oid> views;
+  const CatalogPtr newest = edit.catalog();
+  for (const catalog::TablePtr& member : newest->tables()) {
+    if (member->schema == schema->oid && edit.lock(member->oid)) {
+      std::ranges::copy(views_using(*edit.catalog(), member->oid), std::back_inserter(views));
+    }
+  }
+  std::ranges::sort(views);
+  views.erase(std::unique(views.begin(), views.end()), views.end());
+  update_views(edit, views, {.name = statement.new_name, .schema = schema->oid});
+  schema->name = statement.new_name;
+  edit.save(*schema);
+  for (const catalog::TablePtr& member : newest->tables()) {
+    if (std::optional<Table> shape =
+            member->schema == schema->oid ? edit.lock(member->oid) : std::nullopt) {
+      edit.save(*shape);  // Its new revision fails a view that was bound before the lock.
+    }
+  }
+}
+
+void rename_relation(Edit& edit, Locked& target, const std::string& name) {
+  Table& table = target.table;
+  edit.claim(table.schema, name);
+  if (target.index == catalog::kNoOid) {
+    update_views(edit, views_using(*edit.catalog(), table.oid),
+                 {.relation = table.oid, .name = name});
+    table.name = name;
+    return;
+  }
+  Index& index = index_of(table, target.index);
+  if (index.constraint != catalog::IndexConstraint::kNone) {
+    require_new_constraint_name(table, name);
+  }
+  index.name = name;
+}
+
+void rename_column(Edit& edit, Table& table, const std::string& from, const std::string& to) {
+  const std::optional<ColumnPosition> position = table.find_column(from);
+  if (!position) {
+    throw SqlError(sqlstate::kUndefinedColumn, "column \"{}\" does not exist", from);
+  }
+  if (table.find_column(to)) {
+    throw SqlError(sqlstate::kDuplicateColumn, R"(column "{}" of relation "{}" already exists)", to,
+                   table.name);
+  }
+  update_views(edit, views_using(*edit.catalog(), table.oid),
+               {.relation = table.oid, .column = position, .name = to});
+  const auto update = [&](std::string& sql) {
+    if (!sql.empty()) {
+      sql = to_sql(*parse_expression(sql),
+                   [&](const std::string& name) { return name == from ? to : name; });
+    }
+  };
+  for (catalog::Check& check : table.checks) {
+    update(check.sql);
+  }
+  for (Index& index : table.indexes) {
+    update(index.predicate_sql);
+    for (catalog::IndexPart& part : index.parts) {
+      update(part.expression_sql);
+    }
+  }
+  table.columns[*position].name = to;
+}
+
+void rename_constraint(Edit& edit, Table& table, const std::string& from, const std::string& to) {
+  std::string* name = find_constraint_name(table, from);
+  if (name == nullptr) {
+    throw SqlError(sqlstate::kUndefinedObject, R"(constraint "{}" for table "{}" does not exist)",
+                   from, table.name);
+  }
+  if (std::ranges::any_of(table.indexes, [&](const Index& index) { return &index.name == name; })) {
+    edit.claim(table.schema, to);
+  }
+  require_new_constraint_name(table, to);
+  *name = to;
+}
+
+}  // namespace
+
+void rename(Edit& edit, const ast::Rename& statement) {
+  if (statement.kind == ast::ObjectKind::kSchema) {
+    rename_schema(edit, statement);
+    return;
+  }
+  std::optional<Locked> target = edit.lock(statement.name, statement.if_exists);
+  if (!target) {
+    return;
+  }
+  const bool of_view = target->table.kind == TableKind::kView;
+  if (statement.kind != ast::ObjectKind::kTable ||
+      (statement.part != ast::Rename::Part::kObject && !of_view)) {
+    require_kind(*target, statement.kind);
+  }
+  if (statement.part == ast::Rename::Part::kObject) {
+    rename_relation(edit, *target, statement.new_name);
+  } else if (statement.part == ast::Rename::Part::kColumn) {
+    rename_column(edit, target->table, statement.old_name, statement.new_name);
+  } else {
+    rename_constraint(edit, target->table, statement.old_name, statement.new_name);
+  }
+  edit.save(target->table);
+}
+
+}  // namespace baton::sql::ddl

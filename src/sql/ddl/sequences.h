@@ -1,0 +1,22 @@
+#pragma once
+
+#include "sql/ddl/edit.h"
+
+namespace baton::sql::ddl {
+
+void create_sequence(Edit& edit, const ast::CreateSequence& statement);
+void alter_sequence(Edit& edit, const ast::AlterSequence& statement);
+
+// Makes the sequence of a serial or identity column, in the column's type.
+Oid create_owned_sequence(Edit& edit, const Table& table, ColumnPosition column,
+                          ast::SequenceOptions options);
+
+// Follows a change of an identity column's type.
+void retype_sequence(Edit& edit, Oid sequence, types::Type type);
+void restart_sequence(Edit& edit, Oid sequence);
+
+// With no column, those that any column of the table owns.
+std::vector<Oid> owned_sequences(const catalog::Catalog& catalog, Oid table,
+                                 std::optional<ColumnPosition> column = std::nullopt);
+
+}  // namespace baton::sql::ddl

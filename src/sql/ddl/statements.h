@@ -1,0 +1,15 @@
+// The statements that act on objects that exist, each in a file of its own.
+#pragma once
+
+#include "sql/ddl/edit.h"
+
+namespace baton::sql::ddl {
+
+void alter_table(Edit& edit, const ast::AlterTable& statement);
+void rename(Edit& edit, const ast::Rename& statement);
+void drop(Edit& edit, const ast::Drop& statement);
+void truncate(Edit& edit, const ast::Truncate& statement);
+
+SqlError no_such_schema(std::string_view name);
+
+}  // namespace baton::sql::ddl

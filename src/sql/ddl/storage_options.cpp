@@ -1,0 +1,54 @@
+#include "sql/ddl/storage_options.h"
+
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/error.h"
+
+namespace baton::sql::ddl {
+namespace {
+
+bool is_known(std::string_view name) {
+  constexpr std::array kNames{"fillfactor",        "toast_tuple_target",
+                              "parallel_workers",  "deduplicate_items",
+                              "vacuum_truncate",   "vacuum_index_cleanup",
+                              "log_autovacuum_min_duration"};
+  return name.starts_with("autovacuum_") || std::ranges::find(kNames, name) != kNames.end();
+}
+
+void check_fillfactor(const std::string& value) {
+  int percent = 0;
+  if (!absl::SimpleAtoi(value, &percent) || percent < 10 || percent > 100) {
+    throw SqlError(sqlstate::kInvalidParameterValue,
+                   "value {} out of bounds for option \"fillfactor\"", value)
+        .with_detail(R"(Valid values are between "10" and "100".)");
+  }
+}
+
+}  // namespace
+
+void set_options(std::vector<std::string>& recorded, const ast::Options& options) {
+  reset_options(recorded, options);
+  for (const ast::Option& option : options) {
+    if (!is_known(option.name)) {
+      throw SqlError(sqlstate::kInvalidParameterValue, "unrecognized parameter \"{}\"",
+                     option.name);
+    }
+    const std::string value = option.value.value_or("true");
+    if (option.name == "fillfactor") {
+      check_fillfactor(value);
+    }
+    recorded.push_back(option.name + "=" + value);
+  }
+}
+
+void reset_options(std::vector<std::string>& recorded, const ast::Options& options) {
+  for (const ast::Option& option : options) {
+    std::erase_if(recorded,
+                  [&](const std::string& each) { return each.starts_with(option.name + "="); });
+  }
+}
+
+}  // namespace baton::sql::ddl

@@ -1,0 +1,47 @@
+#include <algorithm>
+#include <vector>
+
+#include "sql/ddl/sequences.h"
+#include "sql/ddl/statements.h"
+#include "sql/ddl/table_data.h"
+
+namespace baton::sql::ddl {
+
+void truncate(Edit& edit, const ast::Truncate& statement) {
+  std::vector<Table> tables;
+  const auto listed = [&](Oid oid) { return std::ranges::count(tables, oid, &Table::oid) != 0; };
+  for (const ast::QualifiedName& name : statement.tables) {
+    Table table = edit.lock_table(name);
+    if (!listed(table.oid)) {
+      tables.push_back(std::move(table));
+    }
+  }
+  for (std::size_t i = 0; i < tables.size(); ++i) {
+    for (const Oid oid : std::vector(tables[i].referenced_by)) {
+      if (listed(oid)) {
+        continue;
+      }
+      Table child = *edit.lock(oid);
+      if (!statement.cascade) {
+        throw SqlError(sqlstate::kFeatureNotSupported,
+                       "cannot truncate a table referenced in a foreign key constraint")
+            .with_detail(fmt::format(R"(Table "{}" references "{}".)", child.name, tables[i].name))
+            .with_hint(fmt::format(
+                "Truncate table \"{}\" at the same time, or use TRUNCATE ... CASCADE.", child.name));
+      }
+      edit.notice("truncate cascades to table \"{}\"", child.name);
+      tables.push_back(std::move(child));
+    }
+  }
+  for (Table& table : tables) {
+    renew_storage(edit, table);
+    edit.save(table);
+    if (statement.restart_identity) {
+      for (const Oid sequence : owned_sequences(*edit.catalog(), table.oid)) {
+        restart_sequence(edit, sequence);
+      }
+    }
+  }
+}
+
+}  // namespace baton::sql::ddl

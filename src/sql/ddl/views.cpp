@@ -1,0 +1,106 @@
+#include "sql/ddl/views.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "catalog/column_set.h"
+#include "sql/ddl/columns.h"
+
+namespace baton::sql::ddl {
+namespace {
+
+// Other views and prepared statements rely on the columns, so a replacement may only add some.
+void require_same_columns(const Table& before, const Table& after) {
+  if (after.columns.size() < before.columns.size()) {
+    throw SqlError(sqlstate::kInvalidTableDefinition, "cannot drop columns from view");
+  }
+  for (std::size_t i = 0; i < before.columns.size(); ++i) {
+    const Column& was = before.columns[i];
+    const Column& now = after.columns[i];
+    if (was.name != now.name) {
+      throw SqlError(sqlstate::kInvalidTableDefinition,
+                     R"(cannot change name of view column "{}" to "{}")", was.name, now.name);
+    }
+    if (was.type != now.type) {
+      throw SqlError(sqlstate::kInvalidTableDefinition,
+                     "cannot change data type of view column \"{}\" from {} to {}", was.name,
+                     types::format_type(was.type), types::format_type(now.type));
+    }
+  }
+}
+
+void require_no_cycle(const catalog::Catalog& catalog, const Table& view) {
+  absl::flat_hash_set<Oid> seen;
+  for (std::vector<const Table*> pending{&view}; !pending.empty();) {
+    const Table* next = pending.back();
+    pending.pop_back();
+    for (const catalog::Dependency& use : next->view_uses) {
+      if (use.relation == view.oid) {
+        throw SqlError(sqlstate::kInvalidObjectDefinition, "view \"{}\" would depend on itself",
+                       view.name);
+      }
+      const Table* used = catalog.find_table(use.relation);
+      if (used != nullptr && seen.insert(use.relation).second) {
+        pending.push_back(used);
+      }
+    }
+  }
+}
+
+}  // namespace
+
+void create_view(Edit& edit, const ast::CreateView& statement) {
+  Table view{.schema = edit.schema_for(statement.name),
+             .name = statement.name.name,
+             .kind = TableKind::kView};
+  std::optional<Locked> replaced;
+  while (statement.replace && !replaced && !edit.try_claim(view.schema, view.name)) {
+    replaced = edit.try_lock({edit.catalog()->schema_name(view.schema), view.name});
+  }
+  if (!statement.replace) {
+    edit.claim(view.schema, view.name);
+  }
+
+  const CatalogPtr newest = edit.catalog();
+  ViewDefinition definition = define_view(*statement.query, edit.binding(*newest));
+  for (const catalog::Dependency& use : definition.uses) {
+    edit.rely_on(use.relation, *newest);
+  }
+  if (statement.columns.size() > definition.columns.size()) {
+    throw SqlError(sqlstate::kSyntaxError, "CREATE VIEW specifies more column names than columns");
+  }
+  for (std::size_t i = 0; i < definition.columns.size(); ++i) {
+    const bound::OutputColumn& column = definition.columns[i];
+    append_column(view, i < statement.columns.size() ? statement.columns[i] : column.name,
+                  column.type);
+  }
+  view.view_sql = std::move(definition.sql);
+  view.view_uses = std::move(definition.uses);
+
+  if (replaced) {
+    require_kind(*replaced, ast::ObjectKind::kView);
+    require_same_columns(replaced->table, view);
+    view.oid = replaced->table.oid;
+    view.revision = replaced->table.revision;
+    require_no_cycle(*newest, view);
+  } else {
+    view.oid = edit.new_oid();
+  }
+  edit.save(view);
+}
+
+std::vector<Oid> views_using(const catalog::Catalog& catalog, Oid relation,
+                             std::optional<ColumnPosition> column) {
+  std::vector<Oid> views;
+  for (const catalog::TablePtr& table : catalog.tables()) {
+    if (std::ranges::any_of(table->view_uses, [&](const catalog::Dependency& use) {
+          return use.relation == relation && (!column || catalog::contains(use.columns, *column));
+        })) {
+      views.push_back(table->oid);
+    }
+  }
+  return views;
+}
+
+}  // namespace baton::sql::ddl
