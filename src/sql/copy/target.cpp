@@ -1,0 +1,58 @@
+#include "sql/copy/target.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace baton::sql::copy {
+
+Target resolve_target(const ast::Copy& copy, const catalog::Catalog& catalog,
+                      catalog::SearchPath search_path) {
+  using catalog::TableKind;
+  const catalog::Table& table =
+      catalog.resolve_table(copy.table.schema, copy.table.name, search_path);
+  if (table.kind != TableKind::kTable && (copy.from || table.kind != TableKind::kSystem)) {
+    const std::string_view kind = table.kind == TableKind::kView       ? "view"
+                                  : table.kind == TableKind::kSequence ? "sequence"
+                                                                       : "system table";
+    throw SqlError(sqlstate::kWrongObjectType, "cannot copy {} {} \"{}\"",
+                   copy.from ? "to" : "from", kind, table.name)
+        .with_hint(copy.from ? "" : "Try the COPY (SELECT ...) TO variant.");
+  }
+  if (copy.columns.empty()) {
+    return {&table, table.live_columns()};
+  }
+  Target target{&table};
+  for (const std::string& name : copy.columns) {
+    const auto position = table.find_column(name);
+    if (!position) {
+      throw SqlError(sqlstate::kUndefinedColumn, "column \"{}\" of relation \"{}\" does not exist",
+                     name, table.name);
+    }
+    if (std::ranges::count(target.columns, *position) != 0) {
+      throw SqlError(sqlstate::kDuplicateColumn, "column \"{}\" specified more than once", name);
+    }
+    target.columns.push_back(*position);
+  }
+  return target;
+}
+
+ast::QueryPtr query_of(const ast::Copy& copy) {
+  if (copy.query) {
+    return copy.query;
+  }
+  ast::Select select;
+  const auto add_target = [&](ast::ColumnRef column) {
+    select.targets.push_back({std::make_shared<ast::Expr>(ast::Expr{std::move(column)})});
+  };
+  for (const std::string& name : copy.columns) {
+    add_target({.path = {name}});
+  }
+  if (copy.columns.empty()) {
+    add_target({.star = true});
+  }
+  select.from.push_back(std::make_shared<ast::FromItem>(ast::FromItem{ast::FromTable{copy.table}}));
+  return std::make_shared<ast::Query>(ast::Query{.body = std::move(select)});
+}
+
+}  // namespace baton::sql::copy

@@ -1,0 +1,65 @@
+#include "sql/copy/transcoder.h"
+
+#include <cerrno>
+#include <cstdint>
+
+#include "base/error.h"
+#include "types/scan.h"
+
+namespace baton::sql::copy {
+
+std::string charset_of(std::string_view encoding) {
+  static constexpr std::pair<std::string_view, std::string_view> kCharsets[] = {
+      {"utf8", ""},           {"unicode", ""},     {"sqlascii", ""},      {"latin1", "L1"},
+      {"latin2", "L2"},       {"latin3", "L3"},    {"latin4", "L4"},      {"latin5", "L5"},
+      {"latin6", "L6"},       {"latin7", "L7"},    {"latin8", "L8"},      {"latin9", "LATIN9"},
+      {"latin10", "L10"},     {"win866", "CP866"}, {"win874", "CP874"},   {"koi8r", "KOI8-R"},
+      {"koi8u", "KOI8-U"},    {"sjis", "CP932"},   {"shiftjis", "CP932"}, {"eucjp", "EUC-JP"},
+      {"euckr", "EUC-KR"},    {"euccn", "EUC-CN"}, {"gbk", "GBK"},        {"big5", "BIG5"},
+      {"gb18030", "GB18030"}, {"uhc", "CP949"}};
+  std::string name = types::to_lower(encoding);
+  std::erase_if(name, [](char c) { return !absl::ascii_isalnum(c); });
+  for (const auto& [known, charset] : kCharsets) {
+    if (name == known) {
+      return std::string(charset);
+    }
+  }
+  for (int page = 1250; page <= 1258; ++page) {
+    if (name == fmt::format("win{}", page) || name == fmt::format("windows{}", page)) {
+      return fmt::format("CP{}", page);
+    }
+  }
+  for (const int part : {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 13, 14, 15, 16}) {
+    if (name == fmt::format("iso8859{}", part)) {
+      return fmt::format("ISO-8859-{}", part);
+    }
+  }
+  throw SqlError(sqlstate::kInvalidParameterValue,
+                 "argument to option \"encoding\" must be a valid encoding name");
+}
+
+Transcoder::Transcoder(const std::string& from, const std::string& to)
+    : converter_(iconv_open(to.c_str(), from.c_str())) {
+  if (reinterpret_cast<std::intptr_t>(converter_) == -1) {
+    throw unsupported(fmt::format("conversion from {} to {}", from, to));
+  }
+}
+
+Transcoder::~Transcoder() { iconv_close(converter_); }
+
+bool Transcoder::convert(std::string_view& input, std::string& out) {
+  constexpr std::size_t kMostGrowth = 4;
+  char* from = const_cast<char*>(input.data());
+  std::size_t unread = input.size();
+  std::size_t room = kMostGrowth * (input.size() + 1);
+  out.resize(out.size() + room);
+  char* to = out.data() + out.size() - room;
+  const bool failed = iconv(converter_, &from, &unread, &to, &room) == SIZE_MAX && errno == EILSEQ;
+  // Some charsets hold a letter back in case an accent follows it.
+  iconv(converter_, nullptr, nullptr, &to, &room);
+  out.resize(out.size() - room);
+  input.remove_prefix(input.size() - unread);
+  return !failed;
+}
+
+}  // namespace baton::sql::copy
