@@ -63,13 +63,11 @@ void Dumper::write_start(std::string& out) {
   end_line(start, out);
 }
 
-void Dumper::write_rows(const exec::Batch& batch, std::string& out) {
-  for (std::size_t row = 0; row < batch.rows; ++row) {
-    if (options_.format == Format::kBinary) {
-      write_binary_row(batch, row, out);
-    } else {
-      write_line(batch, row, out);
-    }
+void Dumper::write_row(const exec::Batch& batch, std::size_t row, std::string& out) {
+  if (options_.format == Format::kBinary) {
+    write_binary_row(batch, row, out);
+  } else {
+    write_line(batch, row, out);
   }
 }
 

@@ -21,7 +21,7 @@ class Dumper {
 
   // Each appends whole messages to `out`.
   void write_start(std::string& out);
-  void write_rows(const exec::Batch& batch, std::string& out);
+  void write_row(const exec::Batch& batch, std::size_t row, std::string& out);
   void write_end(std::string& out);
 
  private:

@@ -1,9 +1,105 @@
+// COPY: joins the client's data to an insert, or a query's rows to the client.
+#include <absl/cleanup/cleanup.h>
+
+#include "sql/copy/dumper.h"
+#include "sql/copy/loader.h"
+#include "sql/copy/target.h"
 #include "sql/session/commands.h"
 
 namespace baton::sql {
+namespace {
 
-void start(Environment& /*env*/, Portal& /*portal*/, const ast::Copy& /*copy*/) {
-  throw unsupported("COPY");
+constexpr std::size_t kSendBytes = std::size_t{64} << 10;
+
+Format wire_format(const copy::Options& options) {
+  return options.format == copy::Format::kBinary ? Format::kBinary : Format::kText;
+}
+
+std::uint64_t copy_from(Environment& env, const ast::Copy& statement,
+                        const copy::Options& options) {
+  env.require_writable("COPY FROM");
+  copy::Target target;
+  plan::PlanPtr plan;
+  const txn::View view = open_statement(env, nullptr, [&](const txn::View& candidate) -> auto& {
+    const catalog::CatalogPtr catalog = env.catalogs.catalog(candidate);
+    if (!plan || plan->catalog != catalog) {
+      target = copy::resolve_target(statement, *catalog, env.search_path());
+      plan =
+          plan::make_plan(bind_copy_from(*target.table, target.columns, env.bind_context(catalog)),
+                          catalog, candidate);
+    }
+    return *plan;
+  });
+
+  std::vector<copy::Column> columns;
+  for (const catalog::ColumnPosition position : target.columns) {
+    const catalog::Column& column = target.table->columns[position];
+    columns.push_back({column.name, column.type});
+  }
+  copy::Loader loader(target.table->name, std::move(columns), options, env.functions,
+                      [&] { return env.client.read_copy_data(); });
+  exec::Context context = env.execution_context(view, {});
+  context.external_rows = &loader;
+
+  const Environment::Running running(env, plan->catalog, view);
+  exec::Execution execution(plan);
+  const absl::Cleanup finish = [&] { execution.finish(); };
+  env.reveals = txn::Reveals::kContents;
+  execution.start(context);
+  env.client.begin_copy_in(wire_format(options), target.columns.size());
+  try {
+    while (execution.next()) {
+    }
+  } catch (SqlError& error) {
+    loader.locate(error, execution.rows_changed());
+    throw;
+  }
+  return execution.rows_changed();
+}
+
+std::uint64_t copy_to(Environment& env, const SqlText& text, const ast::Copy& statement,
+                      const copy::Options& options) {
+  if (!statement.query) {
+    const txn::View view = env.open_view(txn::Transaction::Intent::kRead);
+    copy::resolve_target(statement, *env.catalogs.catalog(view), env.search_path());
+  }
+  QueryRun run(env, Prepared::of_query(text, copy::query_of(statement)), {});
+  if (!run.plan().statement.returns_rows) {
+    throw SqlError(sqlstate::kFeatureNotSupported, "COPY query must have a RETURNING clause");
+  }
+  std::vector<copy::Column> columns;
+  for (const bound::OutputColumn& column : run.plan().statement.output) {
+    columns.push_back({column.name, column.type});
+  }
+  copy::Dumper dumper(columns, options, env.functions);
+  env.client.begin_copy_out(wire_format(options), columns.size());
+
+  std::string messages;
+  std::uint64_t rows = 0;
+  dumper.write_start(messages);
+  while (const exec::Batch batch = run.next(exec::kBatchRows)) {
+    for (std::size_t row = 0; row < batch.rows; ++row) {
+      dumper.write_row(batch, row, messages);
+      if (messages.size() >= kSendBytes) {
+        env.client.write_copy_data(messages);
+        messages.clear();
+      }
+    }
+    rows += batch.rows;
+  }
+  dumper.write_end(messages);
+  env.client.write_copy_data(messages);
+  env.client.end_copy_out();
+  return rows;
+}
+
+}  // namespace
+
+void start(Environment& env, Portal& portal, const ast::Copy& copy) {
+  const copy::Options options = copy::read_options(copy);
+  const std::uint64_t rows = copy.from ? copy_from(env, copy, options)
+                                       : copy_to(env, portal.statement()->text(), copy, options);
+  portal.start_command(fmt::format("COPY {}", rows));
 }
 
 }  // namespace baton::sql
