@@ -70,6 +70,9 @@ void Steward::obey(const Orders& orders, const std::string& obstacle) {
   if (feed_) {
     feed_->set_voters(orders.counted, orders.fed);
   }
+  if (store_ && orders.duty.lead) {
+    store_->set_read_lease(orders.lease);
+  }
   if (!orders_ || orders_->duty != orders.duty) {
     if (upstream_ != nullptr) {
       upstream_->shutdown();

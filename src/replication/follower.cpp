@@ -29,10 +29,13 @@ Follower::Follower(txn::Store& store) : store_(store), log_(store.log()) {
 
 Answer Follower::request(Channel& channel) {
   const Answer answer = ask(channel, {.saved = log_.saved(), .history = log_.history()});
-  if (!answer.copy && answer.from < log_.appended()) {
-    spdlog::info("cutting {} bytes of log that were never saved", log_.appended() - answer.from);
-    log_.cut(answer.from);
+  if (answer.copy) {
+    return answer;
   }
+  if (answer.from < log_.appended()) {
+    spdlog::info("cutting {} bytes of log that were never saved", log_.appended() - answer.from);
+  }
+  log_.cut(answer.from);  // Also forgets how far the last primary had saved.
   return answer;
 }
 

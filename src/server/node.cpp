@@ -86,15 +86,10 @@ void allow_many_connections() {
 }
 
 txn::StoreOptions store_options(const Config& config) {
-  txn::StoreOptions options{
-      .storage = {.dir = config.data_dir, .memory_bytes = storage_memory(config)},
-      .retention_bytes = config.retention_bytes};
-  if (config.cluster) {
-    options.storage.keep_log_bytes = kKeptLogBytes;
-    options.cluster_name = config.cluster->name;
-    options.secret = config.cluster->secret;
-  }
-  return options;
+  return {.storage = {.dir = config.data_dir,
+                      .memory_bytes = storage_memory(config),
+                      .keep_log_bytes = config.cluster ? kKeptLogBytes : 0},
+          .retention_bytes = config.retention_bytes};
 }
 
 }  // namespace

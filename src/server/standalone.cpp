@@ -7,7 +7,7 @@
 
 namespace baton::server {
 
-Standalone::Standalone(const Config& config, txn::StoreOptions options, cluster::Door& door)
+Standalone::Standalone(const Config& config, const txn::StoreOptions& options, cluster::Door& door)
     : door_(door),
       folder_(config.data_dir, ""),
       identity_{.name = config.name,
@@ -20,7 +20,6 @@ Standalone::Standalone(const Config& config, txn::StoreOptions options, cluster:
   if (folder_.cluster_id().empty()) {
     folder_.bind(replication::random_hex(16));
   }
-  options.secret = folder_.cluster_id();
   door_.refuse("this node is recovering its data");
   store_ = txn::Store::open_standalone(options);
   runtime::Listener listener({config.host, config.peer_port});

@@ -16,7 +16,7 @@ namespace baton::server {
 class Standalone {
  public:
   // Returns once it has recovered and takes clients.
-  Standalone(const Config& config, txn::StoreOptions options, cluster::Door& door);
+  Standalone(const Config& config, const txn::StoreOptions& options, cluster::Door& door);
   ~Standalone();
 
  private:

@@ -196,9 +196,9 @@ void Protocol::count_votes(const Beacon& own) {
   for (const auto& [voter, heard] : voters_) {
     count(heard.beacon);
   }
-  const bool someone_can_win = own.fenced && !why_no_quorum(votes, record_, note_, vouched_);
+  const bool someone_can_win = own.fenced && !why_no_quorum(votes, record_, note_, record_.vouched);
   std::erase_if(votes, [&](const Vote& vote) { return vote.tip > own.tip; });
-  if (own.fenced && !why_no_quorum(votes, record_, note_, vouched_)) {
+  if (own.fenced && !why_no_quorum(votes, record_, note_, record_.vouched)) {
     tenure_.emplace(record_, awake_);
     led_ = record_.epoch;
   } else if (someone_can_win || awake_ - primary_heard_ > kCandidacyLimit) {
@@ -230,7 +230,8 @@ std::optional<Record> Protocol::nominate(const Beacon& own) {
   return Record{.epoch = successor(record_.epoch),
                 .primary = best.name,
                 .incarnation = best.incarnation,
-                .voters = record_.voters};
+                .voters = record_.voters,
+                .vouched = vouched_};
 }
 
 Beacon Protocol::describe(const Facts& facts, Deadline now) const {

@@ -49,6 +49,7 @@ struct Record {
   std::string primary;
   Incarnation incarnation{};
   Names voters;
+  Names vouched;  // Disks that an operator accepted without proof, for this epoch's election.
 
   bool operator==(const Record&) const = default;
 };
