@@ -1,0 +1,211 @@
+/* Elections, restarts with an old disk, and voter replacement: no saved record is ever lost.
+ *
+ * Nodes 0 to 2 are the first voters, node 3 is a spare, and node 0 leads in epoch 1. There are no
+ * clocks: an election or a replacement may begin at any moment.
+ *
+ * A log is a set of bits. Epoch e writes its epoch record, bit 2(e-1), and then at most one commit,
+ * the next bit. So the better of two logs is the greater number, and what they share is their
+ * intersection.
+ *
+ * BROKEN_EPOCH_AFTER_FENCING  A candidate fences first and takes its epoch in etcd last. A fenced
+ *                             voter restarts, reads the old epoch, and serves the old primary.
+ * BROKEN_CAUGHT_UP_AT_SAVED   A restarted voter is trusted once it holds the saved log. An
+ *                             acknowledgement from before its restart then saves more.
+ * BROKEN_SWAP_BEFORE_CATCH_UP A new voter enters the record without what the old one held.
+ */
+
+#define NODES 4
+/* Two scenarios are searched, since both at once have too many states. */
+#define LAST_EPOCH (with_spare -> 2 : 3)
+#define MOST_RESTARTS (with_spare -> 1 : 2)
+
+#define BIT(n) (1 << (n))
+#define HAS(set, part) (((set) & (part)) == (part))
+#define LOWEST(set) ((set) & -(set))
+#define COUNT(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1))
+#define EPOCH_RECORD(e) BIT(2 * ((e) - 1))
+#define COMMIT(e) BIT(2 * (e) - 1)
+
+mtype = { FOLLOWER, CANDIDATE, LEADER };
+
+typedef Node {
+  mtype role = FOLLOWER;
+  byte epoch = 1;      /* The newest that it knows of. It works for no other. */
+  byte log = 1;
+  bool trusted = true;
+  byte target;         /* What it must hold to be trusted. Zero until it connects. */
+  byte voters;         /* Of a candidate or leader: those in its record. */
+  byte fenced;         /* Of a candidate: who reported a log no better than its own, */
+  byte vouchers;       /* and which of those were trusted. */
+  byte acknowledged;   /* Of a leader: the most that a counted follower has reported. */
+}
+
+Node node[NODES];
+byte etcd_epoch = 1;
+byte etcd_voters = 7;
+byte saved = 1;
+
+bool with_spare;
+byte restarts;
+byte damaged = NODES;  /* The one node whose disk has gone back, until it is trusted again. */
+
+/* One replacement, by node 0 in epoch 1: of node 2 by node 3. */
+bool replacing;
+byte mark;
+bool joiner_ready;
+
+#define me node[n]
+#define peer node[p]
+#define FOLLOWS (me.role == FOLLOWER && peer.role == LEADER && me.epoch == peer.epoch)
+#define COUNTED (HAS(peer.voters, BIT(n)) && !(replacing && p == 0 && n == 2))
+#define QUORUM (COUNT(me.vouchers) >= 2 || me.fenced == me.voters)
+
+inline enter_epoch(i, newer) {
+  if
+  :: node[i].role == LEADER && i == 0 -> replacing = false; mark = 0; joiner_ready = false
+  :: else
+  fi;
+  node[i].role = FOLLOWER;
+  node[i].epoch = newer;
+  node[i].target = 0;
+  node[i].voters = 0;
+  node[i].fenced = 0;
+  node[i].vouchers = 0;
+  node[i].acknowledged = 0
+}
+
+inline trust() {
+  me.trusted = true;
+  me.target = 0;
+  damaged = (damaged == n -> NODES : damaged)
+}
+
+inline stand() {
+  enter_epoch(n, etcd_epoch + 1);
+#ifndef BROKEN_EPOCH_AFTER_FENCING
+  etcd_epoch++;
+#endif
+  me.role = CANDIDATE;
+  me.voters = etcd_voters;
+  me.fenced = BIT(n);
+  me.vouchers = (me.trusted -> BIT(n) : 0)
+}
+
+inline fence() {
+  enter_epoch(p, me.epoch);
+  if
+  :: peer.log <= me.log ->
+     me.fenced = me.fenced | BIT(p);
+     me.vouchers = me.vouchers | (peer.trusted -> BIT(p) : 0)
+  :: else
+  fi
+}
+
+inline lead() {
+#ifdef BROKEN_EPOCH_AFTER_FENCING
+  etcd_epoch++;
+#endif
+  me.role = LEADER;
+  me.log = me.log | EPOCH_RECORD(me.epoch);
+  me.fenced = 0;
+  me.vouchers = 0;
+  trust()
+}
+
+/* Cuts the follower's tail, takes one more record if there is one, and reports. */
+inline replicate() {
+  me.log = me.log & peer.log;
+  me.log = me.log | LOWEST(peer.log & ~me.log);
+  peer.acknowledged = peer.acknowledged | (COUNTED -> me.log : 0);
+  joiner_ready = joiner_ready || (replacing && p == 0 && n == 3 && HAS(me.log, mark))
+}
+
+inline restart() {
+  restarts++;
+  enter_epoch(n, etcd_epoch);
+  me.trusted = false
+}
+
+inline act_alone() {
+  if
+  :: HAS(etcd_voters, BIT(n)) && etcd_epoch < LAST_EPOCH && me.epoch <= etcd_epoch -> stand()
+#ifdef BROKEN_EPOCH_AFTER_FENCING
+  :: me.role == CANDIDATE && QUORUM && me.epoch == etcd_epoch + 1 -> lead()
+#else
+  :: me.role == CANDIDATE && QUORUM -> lead()
+#endif
+  :: me.epoch < etcd_epoch -> enter_epoch(n, etcd_epoch)
+  :: me.role == LEADER && me.epoch < LAST_EPOCH -> me.log = me.log | COMMIT(me.epoch)
+  :: me.role == LEADER && HAS(me.acknowledged, EPOCH_RECORD(me.epoch)) ->
+     /* Of any two stretches of log that are saved, one extends the other. */
+     assert(HAS(me.acknowledged, saved) || HAS(saved, me.acknowledged));
+     saved = saved | me.acknowledged
+  :: me.target != 0 && HAS(me.log, me.target) -> trust()
+  :: restarts < MOST_RESTARTS -> restart()
+  :: restarts < MOST_RESTARTS && (damaged == NODES || damaged == n) ->
+     restart();
+     damaged = n;
+     if
+     :: me.log = 0
+     :: me.log = me.log & 1
+     :: me.log = me.log & 3
+     :: me.log = me.log & 7
+     fi
+  :: else
+  fi
+}
+
+inline act_with_peer() {
+  if
+  :: me.role == CANDIDATE && HAS(me.voters, BIT(p)) &&
+     (peer.epoch < me.epoch || (peer.epoch == me.epoch && peer.role == FOLLOWER)) -> fence()
+  :: FOLLOWS && !me.trusted && me.target == 0 ->
+#ifdef BROKEN_CAUGHT_UP_AT_SAVED
+     me.target = saved
+#else
+     me.target = peer.log
+#endif
+  :: FOLLOWS && (me.trusted || me.target != 0) -> replicate()
+  :: else
+  fi
+}
+
+inline replace_voter() {
+  if
+  :: with_spare && node[0].role == LEADER && node[0].epoch == 1 &&
+     node[0].voters == 7 && !replacing ->
+     replacing = true;
+#ifndef BROKEN_SWAP_BEFORE_CATCH_UP
+     mark = node[0].log
+#endif
+  :: joiner_ready && etcd_epoch == 1 && etcd_voters == 7 -> etcd_voters = 11
+  :: replacing && etcd_voters == 11 ->
+     node[0].voters = 11; replacing = false; mark = 0; joiner_ready = false
+  :: else
+  fi
+}
+
+inline pick(i) {
+  if
+  :: i = 0
+  :: i = 1
+  :: i = 2
+  :: with_spare -> i = 3
+  fi
+}
+
+init {
+  byte n, p;
+  node[0].role = LEADER;
+  node[0].voters = 7;
+  if
+  :: with_spare = true
+  :: with_spare = false
+  fi;
+end:
+  do
+  :: atomic { pick(n); act_alone(); n = 0 }
+  :: atomic { pick(n); pick(p); if :: n != p -> act_with_peer() :: else fi; n = 0; p = 0 }
+  :: atomic { replace_voter() }
+  od
+}

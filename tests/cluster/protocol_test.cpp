@@ -1,0 +1,199 @@
+// Single situations, played in simulated time.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/error.h"
+#include "cluster/simulation/world.h"
+
+namespace baton::cluster::simulation {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+// The parameter is the seed.
+class Failover : public testing::TestWithParam<std::uint64_t> {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(resumes_within(1s));
+    world.run_for(3s);
+    ASSERT_EQ(world.primary(), &n0);
+  }
+  void TearDown() override { EXPECT_EQ(world.violation, ""); }
+
+  bool resumes_within(Duration longest) {
+    const Epoch before = world.etcd.record.epoch;
+    const auto resumed = [&] { return world.etcd.record.epoch > before && world.primary(); };
+    return world.run_until(resumed, longest).has_value();
+  }
+  bool keeps_saving_for(Duration duration) {
+    const Epoch before = world.etcd.record.epoch;
+    const auto interrupted = [&] { return world.primary() == nullptr; };
+    const std::size_t saved = world.saved.size();
+    return !world.run_until(interrupted, duration) && world.etcd.record.epoch == before &&
+           world.saved.size() > saved;
+  }
+  void restart(Machine& machine, std::optional<Records> disk = std::nullopt) {
+    world.kill(machine);
+    if (disk) {
+      world.replace_disk(machine, *disk);
+    }
+    world.start(machine);
+  }
+  void cut_off_etcd() {
+    for (const Machine& machine : world.machines) {
+      world.cuts.emplace(machine.name, "etcd");
+    }
+  }
+  static std::string obstacle(const Machine& machine) {
+    return machine.process->protocol.obstacle();
+  }
+
+  World world{GetParam(), 4};
+  Machine& n0 = world.machines[0];
+  Machine& n1 = world.machines[1];
+  Machine& n2 = world.machines[2];
+  Machine& spare = world.machines[3];
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Failover, testing::Values(1, 2, 3));
+
+TEST_P(Failover, AKilledPrimaryIsReplacedWithinASecondAndReplicasKeepServing) {
+  world.kill(n0);
+  const auto stopped_serving = [&] {
+    return !n1.process->orders.serve || !n2.process->orders.serve || !spare.process->orders.serve;
+  };
+  EXPECT_FALSE(world.run_until(stopped_serving, 1s));
+  EXPECT_NE(world.primary(), nullptr);
+}
+
+TEST_P(Failover, APausedPrimaryIsReplacedWithinThreeSecondsAndRejoins) {
+  n0.paused_until = world.now + 5s;
+  EXPECT_TRUE(resumes_within(3s));
+  EXPECT_TRUE(keeps_saving_for(5s));
+  EXPECT_TRUE(n0.process->orders.serve);
+  EXPECT_FALSE(n0.process->duty.lead);
+}
+
+TEST_P(Failover, APrimaryThatHearsNobodyIsReplacedWithinThreeSeconds) {
+  world.cuts = {{"n1", "n0"}, {"n2", "n0"}, {"etcd", "n0"}};
+  EXPECT_TRUE(resumes_within(3s));
+  EXPECT_FALSE(n0.process->orders.serve);
+}
+
+TEST_P(Failover, APrimaryWithAHungDiskIsReplaced) {
+  n0.disk_hung_until = world.now + 1h;
+  EXPECT_TRUE(resumes_within(kStallLimit + 1s));
+}
+
+TEST_P(Failover, OneVoterAloneCannotDeposeThePrimary) {
+  world.cuts = {{"n0", "n1"}, {"n1", "n0"}};
+  EXPECT_TRUE(keeps_saving_for(30s));
+}
+
+TEST_P(Failover, PausingEveryNodeAtOnceDeposesNobody) {
+  for (Machine& machine : world.machines) {
+    machine.paused_until = world.now + 20s;
+  }
+  EXPECT_FALSE(resumes_within(30s));
+  EXPECT_EQ(world.primary(), &n0);
+}
+
+TEST_P(Failover, WithoutEtcdCommitsGoOnButARestartedVoterWaits) {
+  cut_off_etcd();
+  restart(n1);
+  EXPECT_TRUE(keeps_saving_for(5s));
+  EXPECT_FALSE(n1.process->trusted);
+}
+
+TEST_P(Failover, TheBestLogIsElectedEvenIfItCannotReachEtcd) {
+  world.cuts = {{"n0", "n1"}, {"n2", "etcd"}};
+  world.run_for(1s);
+  world.kill(n0);
+  EXPECT_TRUE(resumes_within(3s));
+  EXPECT_EQ(world.primary(), &n2);
+}
+
+TEST_P(Failover, APrimaryThatLostBothVotersCarriesOnWhenOneReturns) {
+  world.kill(n1);
+  world.kill(n2);
+  world.run_for(5s);
+  EXPECT_FALSE(n0.process->orders.serve);
+  world.start(n2);
+  world.run_for(1s);
+  EXPECT_TRUE(keeps_saving_for(1s));
+}
+
+TEST_P(Failover, ARestartedVoterDoesNotMakeAMajority) {
+  world.kill(n0);
+  restart(n1);
+  EXPECT_FALSE(resumes_within(20s));
+  EXPECT_THAT(obstacle(n2), HasSubstr("needs n0 too"));
+  world.start(n0);
+  EXPECT_TRUE(resumes_within(1s));
+}
+
+TEST_P(Failover, AllRestartWithOneEmptyDisk) {
+  restart(n0, Records{});
+  restart(n1);
+  restart(n2);
+  EXPECT_TRUE(resumes_within(1s));
+}
+
+TEST_P(Failover, TwoEmptyDisksNeedAnOperator) {
+  restart(n0, Records{});
+  restart(n1, Records{});
+  restart(n2);
+  EXPECT_FALSE(resumes_within(20s));
+  EXPECT_THAT(obstacle(n2), HasSubstr("baton recover"));
+  world.saved.resize(std::min(world.saved.size(), n2.log.size()));  // The loss that is accepted.
+  world.kill(spare);
+  n0.process->protocol.vouch({"n2"});
+  EXPECT_TRUE(resumes_within(2s));
+  EXPECT_EQ(world.primary(), &n2);
+}
+
+TEST_P(Failover, ThreeOldDisksAreRefused) {
+  const Records old = world.saved;
+  world.run_for(3s);
+  for (Machine* machine : {&n0, &n1, &n2}) {
+    restart(*machine, old);
+  }
+  EXPECT_FALSE(resumes_within(20s));
+  EXPECT_THAT(obstacle(n0), HasSubstr("ends before a position that was saved"));
+}
+
+TEST_P(Failover, ADeadVoterIsReplacedAndItsSuccessorCanVote) {
+  world.kill(n1);
+  EXPECT_TRUE(keeps_saving_for(kReplaceAfter + 3s));
+  EXPECT_THAT(world.etcd.record.voters, ElementsAre("n0", "n3", "n2"));
+  world.kill(n0);
+  EXPECT_TRUE(resumes_within(1s));
+}
+
+TEST_P(Failover, ASwitchoverReachesItsTargetWithinHalfASecond) {
+  EXPECT_THROW(n0.process->protocol.begin_switchover("n3"), SqlError);
+  EXPECT_THROW(n1.process->protocol.begin_switchover("n2"), SqlError);
+  EXPECT_EQ(n0.process->protocol.begin_switchover("n2"), "n2");
+  EXPECT_TRUE(resumes_within(500ms));
+  EXPECT_EQ(world.primary(), &n2);
+}
+
+TEST_P(Failover, ASwitchoverWithoutEtcdLeavesThePrimaryWorking) {
+  cut_off_etcd();
+  n0.process->protocol.begin_switchover("n2");
+  EXPECT_TRUE(keeps_saving_for(5s));
+  EXPECT_THAT(n0.process->orders.counted, ElementsAre("n1", "n2"));
+}
+
+TEST(Protocol, ARestartedNodeTakesNoEpochFromAPeerBeforeItHasReadEtcd) {
+  const Deadline now = Deadline(1h);
+  const Record stale{.revision = 5, .epoch = Epoch{1}, .primary = "n0", .voters = {"n0", "n1"}};
+  Protocol protocol("n1", Incarnation{7}, now);
+  protocol.on_beacon({.from = "n0", .sequence = 1, .record = stale, .stance = Stance::kLeading},
+                     now);
+  EXPECT_EQ(protocol.step({}, now).duty, Duty{});
+}
+
+}  // namespace
+}  // namespace baton::cluster::simulation

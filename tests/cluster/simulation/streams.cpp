@@ -1,0 +1,207 @@
+// The simulation's stand-in for cluster::Steward, replication::Feed and replication::Follower. It
+// keeps the contracts in protocol/types.h, and otherwise is as late and uneven as it may be.
+#include <algorithm>
+
+#include "cluster/simulation/world.h"
+#include "log/history.h"
+
+namespace baton::cluster::simulation {
+namespace {
+
+Lsn position(std::size_t records) { return log::kLogStart + records; }
+
+log::History history_of(const Records& records) {
+  log::History history{.end = position(records.size())};
+  for (auto first = records.begin(); first != records.end();
+       first = std::upper_bound(first, records.end(), *first)) {
+    history.epochs.push_back({*first, position(first - records.begin())});
+  }
+  return history;
+}
+
+// Two logs with the same epoch at one position are the same up to there.
+bool agree_through(const Records& one, const Records& other, std::size_t count) {
+  return count == 0 ||
+         (one.size() >= count && other.size() >= count && one[count - 1] == other[count - 1]);
+}
+
+}  // namespace
+
+Facts World::facts(const Machine& machine) {
+  const Process& process = *machine.process;
+  Facts facts{
+      .duty = process.duty,
+      .tip = {machine.log.empty() ? Epoch{} : machine.log.back(), position(machine.log.size())},
+      .saved = position(process.saved),
+      .trusted = process.trusted,
+      .readable = process.readable || process.open(),
+      .connected = process.catch_up_to.has_value(),
+      .open = process.open()};
+  for (const auto& [name, stream] : process.streams) {
+    if (stream.durable) {
+      facts.followers[name] = position(*stream.durable);
+    }
+  }
+  return facts;
+}
+
+// Waiting for an election to lose something would take far more luck.
+void World::check_voters() {
+  int trusted_without_saved = 0;
+  for (const std::string& name : etcd.record.voters) {
+    const Machine& voter = find(name);
+    if (voter.process && voter.process->trusted && !agree_through(voter.log, saved, saved.size())) {
+      require(++trusted_without_saved < 2, voter,
+              "could help to elect a log that lacks saved records");
+    }
+  }
+}
+
+void World::do_duty(Machine& machine) {
+  Process& process = *machine.process;
+  const bool disk_works = now >= machine.disk_hung_until;
+  if (process.duty != process.orders.duty && disk_works && chance(0.8)) {
+    take_up_duty(machine);
+  }
+  if (process.duty.lead) {
+    if (disk_works && chance(0.8)) {
+      machine.durable = machine.log.size();
+    }
+    lead(machine);
+  } else if (!process.duty.follow.empty() &&
+             now - process.heard >
+                 (process.catch_up_to ? kSilenceLimit : weather.longest_delay * 2)) {
+    connect(machine, find(process.duty.follow));
+  }
+}
+
+void World::take_up_duty(Machine& machine) {
+  Process& process = *machine.process;
+  if (process.duty.lead) {  // The store is reopened.
+    machine.log.resize(machine.durable);
+    process.readable = false;
+    process.streams.clear();
+  }
+  process.duty = process.orders.duty;
+  process.session = 0;
+  process.catch_up_to.reset();
+  if (process.duty.lead) {
+    // A candidate that was overtaken while it slept may lead on an old log, but can save nothing.
+    const bool overtaken = !saved.empty() && saved.back() > process.duty.epoch;
+    require(overtaken || agree_through(machine.log, saved, saved.size()), machine,
+            "leads without all that was saved");
+    machine.durable = machine.log.size();
+    machine.log.push_back(process.duty.epoch);
+    process.first_record = machine.log.size();
+    process.acknowledged = 0;
+    process.trusted = true;
+    machine.damaged = false;
+  }
+}
+
+void World::lead(Machine& primary) {
+  Process& process = *primary.process;
+  if (process.open() && chance(0.5)) {
+    primary.log.insert(primary.log.end(), 1 + random() % 3, process.duty.epoch);
+  }
+  advance_saved(primary);
+  std::erase_if(process.streams, [&](const auto& entry) { return now - entry.second.heard > 3s; });
+  for (const auto& [name, stream] : process.streams) {
+    if (chance(0.8)) {
+      send_batch(primary, find(name), stream);
+    }
+  }
+}
+
+void World::advance_saved(Machine& primary) {
+  Process& process = *primary.process;
+  for (const auto& [name, stream] : process.streams) {
+    if (contains(process.orders.counted, name)) {
+      process.acknowledged = std::max(process.acknowledged, stream.durable.value_or(0));
+    }
+  }
+  const std::size_t end = std::min(process.acknowledged, primary.durable);
+  if (end >= process.first_record) {
+    process.saved = end;
+    require(agree_through(primary.log, saved, std::min(end, saved.size())), primary,
+            "saves records in place of saved ones");
+    if (end > saved.size()) {
+      saved.insert(saved.end(), primary.log.begin() + std::ssize(saved), primary.log.begin() + end);
+    }
+  }
+}
+
+void World::connect(Machine& follower, Machine& primary) {
+  const std::uint64_t session = follower.process->session = ++serial_;
+  follower.process->catch_up_to.reset();
+  follower.process->heard = now;
+  send(follower, primary,
+       [this, &follower, &primary, session, epoch = follower.process->duty.epoch,
+        history = history_of(follower.log)] {
+         Process& leader = *primary.process;
+         if (!leader.duty.lead || leader.duty.epoch != epoch) {
+           return;
+         }
+         const std::size_t from =
+             log::shared_prefix(history, history_of(primary.log)) - log::kLogStart;
+         const std::size_t end = catch_up_only_to_saved ? leader.saved : primary.log.size();
+         leader.streams[follower.name] = {.session = session, .from = from, .heard = now};
+         send(primary, follower, [this, &follower, session, from, end] {
+           Process& process = *follower.process;
+           if (process.session == session) {
+             require(from >= process.saved, follower, "must cut log that it has replayed");
+             follower.log.resize(from);
+             follower.durable = std::min(follower.durable, from);
+             process.catch_up_to = end;
+           }
+         });
+       });
+}
+
+void World::send_batch(Machine& primary, Machine& follower, const Process::Stream& stream) {
+  const Process& leader = *primary.process;
+  const std::size_t from = std::max(stream.from, stream.durable.value_or(0));
+  const std::size_t limit =
+      contains(leader.orders.fed, follower.name) ? primary.log.size() : leader.saved;
+  const std::size_t most = now < follower.slow_until ? 2 : chance(0.5) ? 5 : 100;
+  const std::size_t end = std::clamp(limit, from, from + random() % most);
+  send(primary, follower,
+       [this, &primary, &follower, from, session = stream.session, saved_end = leader.saved,
+        records = Records(primary.log.begin() + from, primary.log.begin() + end)] {
+         Process& process = *follower.process;
+         if (process.session != session || !process.catch_up_to) {
+           return;
+         }
+         process.heard = now;
+         const std::size_t known = std::min(follower.log.size() - from, records.size());
+         follower.log.insert(follower.log.end(), records.begin() + known, records.end());
+         process.saved = std::max(process.saved, std::min(saved_end, follower.log.size()));
+         require(agree_through(follower.log, saved, process.saved), follower,
+                 "replays unsaved log");
+         if (now >= follower.disk_hung_until) {
+           acknowledge(follower, primary);
+         }
+       });
+}
+
+void World::acknowledge(Machine& follower, Machine& primary) {
+  Process& process = *follower.process;
+  follower.durable = follower.log.size();
+  if (follower.durable >= *process.catch_up_to) {
+    process.trusted = true;
+    follower.damaged = false;
+  }
+  process.readable |= process.saved >= *process.catch_up_to;
+  send(follower, primary,
+       [this, &follower, &primary, session = process.session, durable = follower.durable] {
+         auto& streams = primary.process->streams;
+         if (auto found = streams.find(follower.name);
+             found != streams.end() && found->second.session == session) {
+           found->second.durable = std::max(found->second.durable.value_or(0), durable);
+           found->second.heard = now;
+           advance_saved(primary);
+         }
+       });
+}
+
+}  // namespace baton::cluster::simulation

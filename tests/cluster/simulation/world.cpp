@@ -1,0 +1,174 @@
+#include "cluster/simulation/world.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace baton::cluster::simulation {
+
+World::World(std::uint64_t seed, std::size_t count) : random(seed), machines(count) {
+  for (std::size_t i = 0; i < count; ++i) {
+    machines[i].name = fmt::format("n{}", i);
+    machines[i].clock_rate = std::uniform_real_distribution(0.95, 1.05)(random);
+  }
+  etcd.record = {.revision = 1, .primary = "n0", .voters = {"n0", "n1", "n2"}};
+  for (Machine& machine : machines) {
+    start(machine);
+  }
+}
+
+void World::run_for(Duration duration) {
+  const Duration end = now + duration;
+  while (violation.empty() && !events_.empty() && events_.begin()->first <= end) {
+    auto event = events_.extract(events_.begin());
+    now = event.key();
+    event.mapped()();
+  }
+  now = end;
+}
+
+std::optional<Duration> World::run_until(const std::function<bool()>& done, Duration longest) {
+  for (const Duration start = now; violation.empty() && now - start <= longest; run_for(10ms)) {
+    if (done()) {
+      return now - start;
+    }
+  }
+  return std::nullopt;
+}
+
+void World::start(Machine& machine) {
+  const Incarnation incarnation{++serial_};
+  machine.powered = true;
+  machine.last_incarnation = incarnation;
+  machine.process = std::make_unique<Process>(
+      Process{incarnation, Protocol(machine.name, incarnation, clock(machine))});
+  tick(machine);
+}
+
+void World::kill(Machine& machine) {
+  machine.process.reset();
+  machine.paused_until = {};
+  machine.durable += random() % (machine.log.size() - machine.durable + 1);
+  machine.log.resize(machine.durable);
+}
+
+void World::replace_disk(Machine& machine, Records contents) {
+  machine.log = std::move(contents);
+  machine.durable = machine.log.size();
+  machine.damaged = true;
+}
+
+Machine* World::primary() {
+  Machine& machine = find(etcd.record.primary);
+  const Process* process = machine.process.get();
+  const bool takes_writes = process != nullptr && process->duty.epoch == etcd.record.epoch &&
+                            process->open() && process->orders.serve &&
+                            clock(machine) < process->orders.lease;
+  return takes_writes ? &machine : nullptr;
+}
+
+void World::transmit(const std::string& from, const std::string& to, Action arrive) {
+  if ((cuts.empty() || !cuts.contains({from, to})) && !chance(weather.loss)) {
+    at(now + up_to(chance(weather.stragglers) ? 3s : weather.longest_delay), std::move(arrive));
+  }
+}
+
+void World::send(Machine& from, Machine& to, Action arrive) {
+  transmit(from.name, to.name,
+           [this, &to, incarnation = to.last_incarnation, arrive = std::move(arrive)]() mutable {
+             when_awake(to, incarnation, std::move(arrive));
+           });
+}
+
+void World::when_awake(Machine& machine, Incarnation incarnation, Action action) {
+  if (!machine.process || machine.process->incarnation != incarnation) {
+    return;
+  }
+  if (now >= machine.paused_until) {
+    return action();
+  }
+  at(machine.paused_until + up_to(5ms), [=, this, &machine, action = std::move(action)]() mutable {
+    when_awake(machine, incarnation, std::move(action));
+  });
+}
+
+Machine& World::find(const std::string& name) {
+  return *std::ranges::find(machines, name, &Machine::name);
+}
+
+Deadline World::clock(const Machine& machine) const {
+  return Deadline(std::chrono::duration_cast<Duration>((1h + now) * machine.clock_rate));
+}
+
+void World::require(bool holds, const Machine& machine, std::string_view promise) {
+  if (!holds && violation.empty()) {
+    violation = fmt::format("at {} ms, {} {}", now / 1ms, machine.name, promise);
+  }
+}
+
+void World::tick(Machine& machine) {
+  do_duty(machine);
+  check_voters();
+  step(machine);
+  at(now + kBeaconInterval / 2 + up_to(kBeaconInterval / 2),
+     [this, &machine, incarnation = machine.last_incarnation] {
+       when_awake(machine, incarnation, [this, &machine] { tick(machine); });
+     });
+}
+
+void World::step(Machine& machine) {
+  Process& process = *machine.process;
+  process.orders = process.protocol.step(facts(machine), clock(machine));
+  if (process.orders.request) {
+    call_etcd(machine, *process.orders.request);
+  }
+  if (process.orders.beacon) {
+    const auto beacon = std::make_shared<const Beacon>(std::move(*process.orders.beacon));
+    for (const std::string& voter : beacon->record.voters) {
+      if (voter != machine.name) {
+        send_beacon(machine, find(voter), beacon);
+      }
+    }
+  }
+  for (const Machine& reader : machines) {
+    const Process* other = reader.process.get();
+    if (other && other->open() && other->orders.serve && clock(reader) < other->orders.lease) {
+      require(other->saved >= saved.size(), reader, "could answer a stale read as the primary");
+    }
+  }
+}
+
+void World::send_beacon(Machine& from, Machine& to, const std::shared_ptr<const Beacon>& beacon) {
+  if (to.process) {
+    send(from, to, [this, &to, beacon] { to.process->protocol.on_beacon(*beacon, clock(to)); });
+  } else if (to.powered) {
+    send(to, from, [&from, gone = to.last_incarnation] { from.process->protocol.on_gone(gone); });
+  }
+}
+
+// A request may take effect after its caller has given up on it, or has been killed.
+void World::call_etcd(Machine& machine, const RegistryRequest& request) {
+  const auto answer = [this, &machine, incarnation = machine.last_incarnation,
+                       answered = std::make_shared<bool>()](std::optional<RegistryState> state) {
+    if (!std::exchange(*answered, true)) {
+      when_awake(machine, incarnation, [this, &machine, state = std::move(state)] {
+        machine.process->protocol.on_registry(state, clock(machine));
+        step(machine);
+      });
+    }
+  };
+  at(now + 500ms, [answer] { answer(std::nullopt); });
+  transmit(machine.name, "etcd", [this, &machine, request, answer] {
+    if (request.revision == etcd.record.revision) {
+      etcd.note = request.note.value_or(etcd.note);
+      if (request.record) {
+        etcd.record = *request.record;
+        etcd.record.revision = request.revision + 1;
+      }
+    }
+    transmit("etcd", machine.name, [answer, state = etcd] { answer(state); });
+  });
+}
+
+}  // namespace baton::cluster::simulation

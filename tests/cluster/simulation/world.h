@@ -1,0 +1,140 @@
+// A cluster in simulated time: the real Protocol on each node, over a model of etcd, the network,
+// disks and the replication stream. One seed decides everything.
+//
+// It checks as it runs that nothing saved is ever lost and that no primary can answer a stale read.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <random>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/protocol/protocol.h"
+
+namespace baton::cluster::simulation {
+
+using namespace std::chrono_literals;
+
+// A log of one-byte records. Each is named by its epoch, since an epoch has one writer.
+using Records = std::vector<Epoch>;
+
+struct Weather {
+  double loss = 0;
+  Duration longest_delay = 2ms;
+  double stragglers = 0;  // The share of messages that take up to three seconds.
+};
+
+// What a node loses when it is killed.
+struct Process {
+  struct Stream {
+    std::uint64_t session = 0;
+    std::size_t from = 0;
+    std::optional<std::size_t> durable;
+    Duration heard{};
+  };
+
+  Incarnation incarnation;
+  Protocol protocol;
+  Orders orders;
+  Duty duty;
+  std::size_t saved = 0;
+  bool trusted = false;
+  bool readable = false;
+
+  // On a follower.
+  std::uint64_t session = 0;
+  std::optional<std::size_t> catch_up_to;  // Set while connected.
+  Duration heard{};
+
+  // On a primary.
+  std::size_t first_record = 0;
+  std::size_t acknowledged = 0;
+  std::map<std::string, Stream> streams;
+
+  bool open() const { return duty.lead && saved >= first_record; }
+};
+
+struct Machine {
+  std::string name;
+  double clock_rate = 1;
+  Records log;
+  std::size_t durable = 0;
+  Records backup;        // An earlier state of the disk.
+  bool damaged = false;  // Its disk went back, and it has not caught up since.
+  bool powered = true;   // If so, its port refuses connections while there is no process.
+  Duration paused_until{};
+  Duration disk_hung_until{};
+  Duration slow_until{};  // It takes log more slowly than the primary writes it.
+  Incarnation last_incarnation{};
+  std::unique_ptr<Process> process;
+};
+
+class World {
+ public:
+  // The first three machines are the first voters.
+  World(std::uint64_t seed, std::size_t machines);
+
+  void run_for(Duration duration);
+  // Returns how long it took for `done` to hold, or nothing after `longest`.
+  std::optional<Duration> run_until(const std::function<bool()>& done, Duration longest);
+
+  void start(Machine& machine);
+  void kill(Machine& machine);
+  // Of a machine with no process.
+  void replace_disk(Machine& machine, Records contents);
+
+  // The machine that is taking writes in the newest epoch, if any.
+  Machine* primary();
+  bool chance(double probability) { return std::bernoulli_distribution(probability)(random); }
+  Duration up_to(Duration longest) { return Duration(random() % (longest.count() + 1)); }
+
+  std::mt19937_64 random;
+  Duration now{};
+  std::vector<Machine> machines;
+  Weather weather;
+  std::set<std::pair<std::string, std::string>> cuts;  // From and to: a machine's name, or "etcd".
+  RegistryState etcd;
+
+  // A deliberate bug, to show that the checks can fail.
+  bool catch_up_only_to_saved = false;
+
+  Records saved;          // Everything that any primary has reported saved.
+  std::string violation;  // The first broken promise. It stops the run.
+
+ private:
+  using Action = std::function<void()>;
+
+  void at(Duration time, Action action) { events_.emplace(time, std::move(action)); }
+  void transmit(const std::string& from, const std::string& to, Action arrive);
+  void send(Machine& from, Machine& to, Action arrive);
+  void when_awake(Machine& machine, Incarnation incarnation, Action action);
+  Machine& find(const std::string& name);
+  Deadline clock(const Machine& machine) const;
+  void require(bool holds, const Machine& machine, std::string_view promise);
+
+  void tick(Machine& machine);
+  void step(Machine& machine);
+  void send_beacon(Machine& from, Machine& to, const std::shared_ptr<const Beacon>& beacon);
+  void call_etcd(Machine& machine, const RegistryRequest& request);
+
+  // The model of the steward and of replication, in streams.cpp.
+  static Facts facts(const Machine& machine);
+  void check_voters();
+  void do_duty(Machine& machine);
+  void take_up_duty(Machine& machine);
+  void lead(Machine& primary);
+  void advance_saved(Machine& primary);
+  void connect(Machine& follower, Machine& primary);
+  void send_batch(Machine& primary, Machine& follower, const Process::Stream& stream);
+  void acknowledge(Machine& follower, Machine& primary);
+
+  std::multimap<Duration, Action> events_;
+  std::uint64_t serial_ = 0;
+};
+
+}  // namespace baton::cluster::simulation

@@ -1,0 +1,287 @@
+// Seeded runs of random faults. BATON_SEEDS sets how many.
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <future>
+#include <thread>
+
+#include "base/error.h"
+#include "cluster/simulation/world.h"
+
+namespace baton::cluster::simulation {
+namespace {
+
+using Counts = std::map<std::string, std::uint64_t>;
+
+// Does harm at random, but never has two disks gone back at once, which nothing could survive.
+class Storm {
+ public:
+  Storm(World& world, Counts& counts) : world_(world), counts_(counts) {}
+
+  // Faults come in bursts, so that most of them hit a cluster that was working a moment ago.
+  void rage_for(Duration duration) {
+    for (const Duration end = world_.now + duration; world_.now < end;) {
+      const Duration longest_gap = world_.chance(0.6) ? 100ms : 2s;
+      for (auto faults = 1 + world_.random() % 6; faults > 0; --faults) {
+        strike(pick());
+        watch_for(world_.up_to(longest_gap));
+      }
+      watch_for(world_.up_to(world_.chance(0.15) ? 16s : 3s));
+      if (world_.chance(0.8)) {
+        pass();
+        watch_for(world_.up_to(1s));
+      }
+    }
+  }
+
+  void pass() {
+    world_.weather = {};
+    world_.cuts.clear();
+    for (Machine& machine : world_.machines) {
+      if (!machine.process) {
+        world_.start(machine);
+      }
+    }
+    // One bad disk beside one that only lagged looks like two bad ones. Nothing else gets help.
+    if (std::ranges::any_of(world_.machines, [](const Machine& machine) {
+          return machine.process->protocol.obstacle().starts_with("two voters' disks");
+        })) {
+      ++counts_["recoveries"];
+      for (const Machine& machine : world_.machines) {
+        machine.process->protocol.vouch(world_.etcd.record.voters);
+      }
+    }
+  }
+
+ private:
+  void watch_for(Duration duration) {
+    const Record before = world_.etcd.record;
+    world_.run_for(duration);
+    counts_["epochs"] += raw(world_.etcd.record.epoch) - raw(before.epoch);
+    counts_["voters replaced"] += world_.etcd.record.voters != before.voters ? 1 : 0;
+  }
+
+  Machine& pick() {
+    Machine* primary = world_.primary();
+    return primary != nullptr && world_.chance(0.25)
+               ? *primary
+               : world_.machines[world_.random() % world_.machines.size()];
+  }
+
+  void strike(Machine& machine) {
+    if (!machine.process) {
+      return restart(machine);
+    }
+    switch (world_.random() % 17) {
+      case 0:
+      case 1:
+        return crash(machine);
+      case 2:
+      case 3:
+        crash(machine);
+        return restart(machine);
+      case 4:
+        return pause(machine);
+      case 5:
+        ++counts_["hung disks"];
+        machine.disk_hung_until = world_.now + world_.up_to(12s);
+        return;
+      case 6:
+      case 7:
+        return cut(machine);
+      case 8:
+        return change_weather();
+      case 9:
+        return switch_over(machine);
+      case 10:
+        machine.backup.assign(machine.log.begin(), machine.log.begin() + machine.durable);
+        return;
+      case 11:
+        return world_.chance(0.2) ? crash_all() : void();
+      case 12:
+        return slow_down();
+      case 13:
+      case 14:
+        return call_election(machine);
+      default:
+        return world_.cuts.clear();
+    }
+  }
+
+  void crash(Machine& machine) {
+    ++counts_["crashes"];
+    world_.kill(machine);
+    machine.powered = world_.chance(0.7);
+  }
+
+  void crash_all() {
+    ++counts_["crashes of all"];
+    std::ranges::for_each(world_.machines, [&](Machine& machine) { world_.kill(machine); });
+    std::ranges::for_each(world_.machines, [&](Machine& machine) { restart(machine); });
+  }
+
+  void restart(Machine& machine) {
+    if (world_.chance(0.5) && std::ranges::none_of(world_.machines, &Machine::damaged)) {
+      ++counts_["old or empty disks"];
+      Records contents = world_.chance(0.5) ? machine.backup : Records{};
+      if (world_.chance(0.5)) {  // Only the last few syncs are undone.
+        contents = machine.log;
+        contents.resize(contents.size() - std::min(contents.size(), world_.random() % 8));
+      }
+      world_.replace_disk(machine, std::move(contents));
+    }
+    world_.start(machine);
+  }
+
+  void pause(Machine& machine) {
+    ++counts_["pauses"];
+    machine.paused_until = world_.now + world_.up_to(world_.chance(0.8) ? 4s : 14s);
+  }
+
+  void cut(const Machine& machine) {
+    ++counts_["partitions"];
+    Names others = {"etcd"};
+    std::ranges::transform(world_.machines, std::back_inserter(others), &Machine::name);
+    const double share = world_.chance(0.5) ? 1 : 0.4;
+    const auto directions = 1 + world_.random() % 3;
+    for (const std::string& other : others) {
+      if (!world_.chance(share)) {
+        continue;
+      }
+      if ((directions & 1) != 0) {
+        world_.cuts.emplace(machine.name, other);
+      }
+      if ((directions & 2) != 0) {
+        world_.cuts.emplace(other, machine.name);
+      }
+    }
+  }
+
+  void slow_down() {
+    ++counts_["slow streams"];
+    for (Machine& machine : world_.machines) {
+      machine.slow_until = world_.chance(0.7) ? world_.now + world_.up_to(40s) : Duration{};
+    }
+  }
+
+  // As if a swap landed that was sent long ago. Safety must not rest on the voters' forecast.
+  void call_election(const Machine& machine) {
+    Record& record = world_.etcd.record;
+    if (contains(record.voters, machine.name)) {
+      ++counts_["needless elections"];
+      record = {.revision = record.revision + 1,
+                .epoch = successor(record.epoch),
+                .primary = machine.name,
+                .incarnation = machine.last_incarnation,
+                .voters = record.voters};
+    }
+  }
+
+  void change_weather() {
+    world_.weather = {.loss = world_.chance(0.5) ? 0 : 0.2,
+                      .longest_delay = 1ms + world_.up_to(150ms),
+                      .stragglers = world_.chance(0.5) ? 0 : 0.1};
+  }
+
+  void switch_over(const Machine& machine) {
+    try {
+      machine.process->protocol.begin_switchover("");
+      ++counts_["switchovers"];
+    } catch (const SqlError&) {
+      ++counts_["switchovers refused"];
+    }
+  }
+
+  World& world_;
+  Counts& counts_;
+};
+
+bool healthy(World& world) {
+  return world.primary() != nullptr && std::ranges::all_of(world.machines, [](const Machine& m) {
+           return m.process->trusted && m.process->orders.serve;
+         });
+}
+
+std::string describe(const World& world) {
+  std::string text;
+  for (const Machine& machine : world.machines) {
+    const Process& process = *machine.process;
+    text += fmt::format("\n{}: epoch {}, stance {}, {} records, trusted {}, serving {}; {}",
+                        machine.name, raw(process.duty.epoch), raw(process.protocol.stance()),
+                        machine.log.size(), process.trusted, process.orders.serve,
+                        process.protocol.obstacle());
+  }
+  return text;
+}
+
+// Returns what went wrong, or nothing.
+std::string run_seed(std::uint64_t seed, Counts& counts, bool catch_up_only_to_saved = false) {
+  World world(seed, 3 + seed % 3);
+  world.catch_up_only_to_saved = catch_up_only_to_saved;
+  Storm storm(world, counts);
+  world.run_for(world.up_to(2s));
+  storm.rage_for(60s);
+  storm.pass();
+  const std::size_t saved = world.saved.size();
+  const auto works = [&] { return healthy(world) && world.saved.size() > saved + 10; };
+  if (!world.run_until(works, 25s)) {
+    storm.pass();
+    if (!world.run_until(works, 25s) && world.violation.empty()) {
+      return "the cluster did not heal:" + describe(world);
+    }
+  }
+  counts["saved records"] += world.saved.size();
+  return world.violation;
+}
+
+std::uint64_t seed_count() {
+  if (const char* asked = std::getenv("BATON_SEEDS")) {
+    return std::stoull(asked);
+  }
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  return 150;
+#else
+  return 2000;
+#endif
+}
+
+TEST(Simulation, NoFaultLosesSavedLogOrAllowsAStaleReadAndTheClusterHeals) {
+  const unsigned threads = std::clamp(std::thread::hardware_concurrency(), 1U, 8U);
+  std::vector<std::future<Counts>> shares;
+  shares.reserve(threads);
+  for (unsigned first = 0; first < threads; ++first) {
+    shares.push_back(std::async(std::launch::async, [=] {
+      Counts counts;
+      for (std::uint64_t seed = first; seed < seed_count(); seed += threads) {
+        EXPECT_EQ(run_seed(seed, counts), "") << "seed " << seed;
+      }
+      return counts;
+    }));
+  }
+  Counts total;
+  for (auto& share : shares) {
+    for (const auto& [what, count] : share.get()) {
+      total[what] += count;
+    }
+  }
+  for (const auto& [what, count] : total) {
+    fmt::print("{:>12} {}\n", count, what);
+  }
+  for (const char* what : {"epochs", "voters replaced", "switchovers", "old or empty disks"}) {
+    EXPECT_GT(total[what], 0) << what;
+  }
+}
+
+TEST(Simulation, CatchesAVoterThatIsTrustedAtTheSavedPosition) {
+  Counts counts;
+  std::string violation;
+  for (std::uint64_t seed = 0; violation.empty() && seed < 2000; ++seed) {
+    violation = run_seed(seed, counts, true);
+  }
+  EXPECT_NE(violation.find("saved"), std::string::npos) << violation;
+}
+
+}  // namespace
+}  // namespace baton::cluster::simulation
