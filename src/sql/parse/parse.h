@@ -4,16 +4,18 @@
 // and 0A000 naming any statement or clause that the syntax tree cannot carry.
 #pragma once
 
-#include <string>
 #include <string_view>
 #include <vector>
 
+#include "base/error.h"
 #include "sql/ast/statement.h"
 
 namespace baton::sql {
 
 // Every later stage recurses over the tree on a fiber's stack, and relies on this.
+// A nested query counts as four levels.
 inline constexpr int kMaxNestingDepth = 400;
+SqlError nested_too_deeply();
 
 // The text is valid UTF-8. Empty statements are left out.
 std::vector<ast::Statement> parse(std::string_view text);
@@ -21,9 +23,5 @@ std::vector<ast::Statement> parse(std::string_view text);
 // These read back what to_sql (print.h) printed.
 ast::ExprPtr parse_expression(std::string_view text);
 ast::QueryPtr parse_query(std::string_view text);
-ast::TypeName parse_type_name(std::string_view text);
-
-// Adds double quotes if the name is a keyword or would not read back as itself.
-std::string quote_identifier(std::string_view name);
 
 }  // namespace baton::sql

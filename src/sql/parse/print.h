@@ -1,6 +1,8 @@
-// Turns syntax trees back into SQL text that parses to the same tree. The catalog stores defaults,
-// checks, index expressions and views this way.
+// Turns syntax trees back into SQL text that means the same, laid out much as PostgreSQL does it.
+// The catalog stores defaults, checks, index expressions and views this way.
 #pragma once
+
+#include <absl/container/flat_hash_map.h>
 
 #include <functional>
 #include <string>
@@ -9,13 +11,21 @@
 
 namespace baton::sql {
 
-std::string to_sql(const ast::Expr& expr);
-std::string to_sql(const ast::Query& query);
-std::string to_sql(const ast::TypeName& type);
+// Text to print in place of some parts of a tree, by the address of: an Expr, a Target's alias, a
+// FromTable's name, a FromItem's alias, or a NATURAL Join's `natural` (for its USING list).
+using Substitutions = absl::flat_hash_map<const void*, std::string>;
+
+std::string to_sql(const ast::Expr& expr, const Substitutions& substitutions = {});
+// Only for a query that changes nothing.
+std::string to_sql(const ast::Query& query, const Substitutions& substitutions = {});
 
 // Prints an expression over one table, each column without a qualifier and under the name that
 // `column_name` gives for it. That serves to rename a column, or to list the columns used.
 std::string to_sql(const ast::Expr& expr,
                    const std::function<std::string(const std::string&)>& column_name);
+
+// Prints each literal that is cast to regclass as `relation_name` gives it.
+std::string to_sql_with_relation_names(
+    const ast::Expr& expr, const std::function<std::string(const std::string&)>& relation_name);
 
 }  // namespace baton::sql

@@ -1,0 +1,64 @@
+// Builds our syntax tree from PostgreSQL's raw one. Each function either carries a field over or
+// refuses it by name.
+#pragma once
+
+#include <optional>
+
+#include "sql/ast/statement.h"
+#include "sql/parse/parse.h"
+#include "sql/parse/raw_tree.h"
+
+namespace baton::sql::raw_tree {
+
+// How far down the tree a node is. Passed by value, so there is nothing to undo.
+class Depth {
+ public:
+  Depth below_expression() const { return below(1); }
+  // Binding, planning and running a query each take several times an expression's stack.
+  Depth below_query() const { return below(4); }
+
+ private:
+  Depth below(int cost) const {
+    Depth result;
+    result.levels_ = levels_ + cost;
+    if (result.levels_ > kMaxNestingDepth) {
+      throw nested_too_deeply();
+    }
+    return result;
+  }
+
+  int levels_ = 0;
+};
+
+// convert_expr.cpp. A null node gives a null expression.
+ast::ExprPtr convert_expr(const void* node, Depth depth);
+ast::ExprList convert_exprs(const List* list, Depth depth);
+std::vector<ast::SortKey> convert_sort_keys(const List* list, Depth depth);
+ast::Window convert_window(const WindowDef& window, Depth depth);
+ast::TypeName convert_type(const TypeName& type);
+ast::QualifiedName convert_name(const List* parts, int offset);
+ast::QualifiedName convert_name(const RangeVar& relation);
+std::string convert_collation(const List* parts, int offset);
+bool nulls_come_first(SortByDir direction, SortByNulls nulls);
+
+// convert_query.cpp
+ast::QueryPtr convert_query(const void* node, Depth depth);
+ast::QueryPtr convert_select_ignoring_into(const SelectStmt& select, Depth depth);
+std::vector<ast::IndexKey> convert_index_keys(const List* list, Depth depth);
+
+// convert_table.cpp
+ast::CreateTable convert_create_table(const CreateStmt& statement);
+ast::AlterTable convert_alter_table(const AlterTableStmt& statement);
+
+// convert_ddl.cpp. Empty for a statement that is not one of ast::Ddl's.
+std::optional<ast::Ddl> convert_ddl(const Node& node);
+std::optional<ast::ObjectKind> convert_object_kind(ObjectType type);
+ast::SequenceOptions convert_sequence_options(const List* list);
+ast::QualifiedName convert_new_relation(const RangeVar& relation);
+void check_placement(const char* access_method, const char* tablespace);
+
+// convert_statement.cpp. Empty for a kind of statement that is not supported.
+std::optional<ast::Statement> convert_statement(const Node& node);
+ast::Options convert_options(const List* list);
+
+}  // namespace baton::sql::raw_tree

@@ -1,0 +1,287 @@
+#include "sql/parse/convert.h"
+
+namespace baton::sql::raw_tree {
+namespace {
+
+// LimitOption is the one enum that libpg_query numbers differently from PostgreSQL's headers.
+constexpr int kLimitWithTies = 2;
+
+ast::FromPtr convert_from_item(const Node& node, Depth depth);
+
+ast::Alias convert_alias(const Alias* alias) {
+  return alias ? ast::Alias{alias->aliasname, names(alias->colnames)} : ast::Alias{};
+}
+
+ast::FromItem convert_join(const JoinExpr& join, Depth depth) {
+  using Kind = ast::Join::Kind;
+  refuse_if(join.join_using_alias, "JOIN ... USING ... AS");
+  return {ast::Join{.kind = join.jointype == JOIN_LEFT    ? Kind::kLeft
+                            : join.jointype == JOIN_RIGHT ? Kind::kRight
+                            : join.jointype == JOIN_FULL  ? Kind::kFull
+                                                          : Kind::kInner,
+                    .left = convert_from_item(*join.larg, depth),
+                    .right = convert_from_item(*join.rarg, depth),
+                    .natural = join.isNatural,
+                    .using_columns = names(join.usingClause),
+                    .condition = convert_expr(join.quals, depth)},
+          convert_alias(join.alias)};
+}
+
+ast::FromItem convert_functions(const RangeFunction& range, Depth depth) {
+  refuse_if(range.coldeflist, "a column definition list");
+  const auto call = [&](const List& call_and_columns) {
+    refuse_if(nth(&call_and_columns, 1), "a column definition list");
+    return convert_expr(nth(&call_and_columns, 0), depth);
+  };
+  return {ast::FromFunctions{map<List>(range.functions, call), range.ordinality},
+          convert_alias(range.alias)};
+}
+
+ast::FromPtr convert_from_item(const Node& node, Depth depth) {
+  const auto share = [](ast::FromItem item) {
+    return std::make_shared<const ast::FromItem>(std::move(item));
+  };
+  switch (node.type) {
+    case T_RangeVar: {
+      const auto& table = as<RangeVar>(&node);
+      return share({ast::FromTable{convert_name(table)}, convert_alias(table.alias)});
+    }
+    case T_RangeSubselect: {
+      const auto& range = as<RangeSubselect>(&node);
+      return share({ast::FromSubquery{convert_query(range.subquery, depth), range.lateral},
+                    convert_alias(range.alias)});
+    }
+    case T_RangeFunction:
+      return share(convert_functions(as<RangeFunction>(&node), depth));
+    case T_JoinExpr:
+      return share(convert_join(as<JoinExpr>(&node), depth.below_query()));
+    case T_RangeTableSample:
+      throw unsupported("TABLESAMPLE");
+    default:
+      throw unsupported("XMLTABLE");
+  }
+}
+
+// A list of items becomes a chain of joins, so each one counts as a level.
+std::vector<ast::FromPtr> convert_from(const List* list, Depth depth) {
+  for (int i = 1; i < list_length(list); ++i) {
+    depth = depth.below_query();
+  }
+  return map(list, [&](const Node& item) { return convert_from_item(item, depth); });
+}
+
+std::vector<ast::Target> convert_targets(const List* list, Depth depth) {
+  return map<ResTarget>(list, [&](const ResTarget& target) {
+    return ast::Target{convert_expr(target.val, depth), text(target.name)};
+  });
+}
+
+ast::ColumnName convert_assigned_column(const ResTarget& target) {
+  refuse_if(target.indirection, "assignment to an element or field of a column", target.location);
+  return {target.name, target.location};
+}
+
+// The grammar gives one target for each column of `SET (a, b) = source`, all sharing the source.
+std::vector<ast::Assignment> convert_assignments(const List* list, Depth depth) {
+  std::vector<ast::Assignment> result;
+  result.reserve(list_length(list));
+  for_each<ResTarget>(list, [&](const ResTarget& target) {
+    ast::ColumnName column = convert_assigned_column(target);
+    if (target.val->type != T_MultiAssignRef) {
+      result.push_back({{std::move(column)}, convert_expr(target.val, depth)});
+      return;
+    }
+    const auto& part = as<MultiAssignRef>(target.val);
+    if (part.source->type == T_RowExpr) {
+      const auto& row = as<RowExpr>(part.source);
+      if (list_length(row.args) != part.ncolumns) {
+        throw SqlError(sqlstate::kSyntaxError, "number of columns does not match number of values")
+            .at(row.location);
+      }
+      result.push_back({{std::move(column)}, convert_expr(nth(row.args, part.colno - 1), depth)});
+    } else if (part.source->type != T_SubLink ||
+               as<SubLink>(part.source).subLinkType != EXPR_SUBLINK) {
+      throw SqlError(
+          sqlstate::kFeatureNotSupported,
+          "source for a multiple-column UPDATE item must be a sub-SELECT or ROW() expression");
+    } else if (part.colno == 1) {
+      result.push_back({{std::move(column)}, convert_expr(part.source, depth)});
+    } else {
+      result.back().columns.push_back(std::move(column));
+    }
+  });
+  return result;
+}
+
+ast::Query start_query(const WithClause* with, Depth depth) {
+  using Materialize = ast::CommonTable::Materialize;
+  ast::Query query;
+  if (with == nullptr) {
+    return query;
+  }
+  query.recursive = with->recursive;
+  query.with = map<CommonTableExpr>(with->ctes, [&](const CommonTableExpr& table) {
+    refuse_if(table.search_clause, "SEARCH in a WITH query", table.location);
+    refuse_if(table.cycle_clause, "CYCLE in a WITH query", table.location);
+    // Each may read the one before it, so running the last can nest through them all.
+    depth = depth.below_expression();
+    return ast::CommonTable{
+        .name = table.ctename,
+        .columns = names(table.aliascolnames),
+        .materialize = table.ctematerialized == CTEMaterializeAlways  ? Materialize::kAlways
+                       : table.ctematerialized == CTEMaterializeNever ? Materialize::kNever
+                                                                      : Materialize::kDefault,
+        .query = convert_query(table.ctequery, depth),
+        .offset = table.location};
+  });
+  return query;
+}
+
+ast::Select convert_plain_select(const SelectStmt& select, Depth depth) {
+  refuse_if(select.groupDistinct, "GROUP BY DISTINCT");
+  ast::Select result{.distinct = select.distinctClause != nullptr};
+  // Plain DISTINCT is a list of one null.
+  if (result.distinct && nth(select.distinctClause, 0) != nullptr) {
+    result.distinct_on = convert_exprs(select.distinctClause, depth);
+  }
+  result.targets = convert_targets(select.targetList, depth);
+  result.from = convert_from(select.fromClause, depth);
+  result.where = convert_expr(select.whereClause, depth);
+  result.group_by = convert_exprs(select.groupClause, depth);
+  result.having = convert_expr(select.havingClause, depth);
+  result.windows = map<WindowDef>(
+      select.windowClause, [&](const WindowDef& window) { return convert_window(window, depth); });
+  return result;
+}
+
+ast::SetOperation convert_set_operation(const SelectStmt& select, Depth depth) {
+  using Kind = ast::SetOperation::Kind;
+  return {.kind = select.op == SETOP_UNION       ? Kind::kUnion
+                  : select.op == SETOP_INTERSECT ? Kind::kIntersect
+                                                 : Kind::kExcept,
+          .all = select.all,
+          .left = convert_query(select.larg, depth),
+          .right = convert_query(select.rarg, depth)};
+}
+
+ast::RowLocking convert_locking(const LockingClause& clause) {
+  using Strength = ast::RowLocking::Strength;
+  using Wait = ast::RowLocking::Wait;
+  return {.strength = clause.strength == LCS_FORKEYSHARE      ? Strength::kKeyShare
+                      : clause.strength == LCS_FORSHARE       ? Strength::kShare
+                      : clause.strength == LCS_FORNOKEYUPDATE ? Strength::kNoKeyUpdate
+                                                              : Strength::kUpdate,
+          .wait = clause.waitPolicy == LockWaitSkip    ? Wait::kSkipLocked
+                  : clause.waitPolicy == LockWaitError ? Wait::kNoWait
+                                                       : Wait::kBlock,
+          .tables = map<RangeVar>(clause.lockedRels,
+                                  [](const RangeVar& table) { return convert_name(table); })};
+}
+
+ast::OnConflict convert_on_conflict(const OnConflictClause& clause, Depth depth) {
+  ast::OnConflict result{.assignments = convert_assignments(clause.targetList, depth),
+                         .where = convert_expr(clause.whereClause, depth),
+                         .offset = clause.location};
+  if (clause.infer != nullptr) {
+    result.keys = convert_index_keys(clause.infer->indexElems, depth);
+    result.index_predicate = convert_expr(clause.infer->whereClause, depth);
+    result.constraint = text(clause.infer->conname);
+  }
+  return result;
+}
+
+ast::QueryPtr convert_insert(const InsertStmt& insert, Depth depth) {
+  using Overriding = ast::Insert::Overriding;
+  ast::Query query = start_query(insert.withClause, depth);
+  auto& result = query.body.emplace<ast::Insert>();
+  result.table = convert_name(*insert.relation);
+  result.alias = convert_alias(insert.relation->alias).name;
+  result.columns = map<ResTarget>(insert.cols, convert_assigned_column);
+  result.overriding = insert.override == OVERRIDING_USER_VALUE     ? Overriding::kUserValue
+                      : insert.override == OVERRIDING_SYSTEM_VALUE ? Overriding::kSystemValue
+                                                                   : Overriding::kNone;
+  if (insert.selectStmt != nullptr) {
+    result.source = convert_query(insert.selectStmt, depth);
+  }
+  if (insert.onConflictClause != nullptr) {
+    result.on_conflict = convert_on_conflict(*insert.onConflictClause, depth);
+  }
+  result.returning = convert_targets(insert.returningList, depth);
+  return std::make_shared<ast::Query>(std::move(query));
+}
+
+ast::QueryPtr convert_update(const UpdateStmt& update, Depth depth) {
+  ast::Query query = start_query(update.withClause, depth);
+  query.body = ast::Update{.table = convert_name(*update.relation),
+                           .alias = convert_alias(update.relation->alias).name,
+                           .assignments = convert_assignments(update.targetList, depth),
+                           .from = convert_from(update.fromClause, depth),
+                           .where = convert_expr(update.whereClause, depth),
+                           .returning = convert_targets(update.returningList, depth)};
+  return std::make_shared<ast::Query>(std::move(query));
+}
+
+ast::QueryPtr convert_delete(const DeleteStmt& deletion, Depth depth) {
+  ast::Query query = start_query(deletion.withClause, depth);
+  query.body = ast::Delete{.table = convert_name(*deletion.relation),
+                           .alias = convert_alias(deletion.relation->alias).name,
+                           .from = convert_from(deletion.usingClause, depth),
+                           .where = convert_expr(deletion.whereClause, depth),
+                           .returning = convert_targets(deletion.returningList, depth)};
+  return std::make_shared<ast::Query>(std::move(query));
+}
+
+}  // namespace
+
+ast::QueryPtr convert_select_ignoring_into(const SelectStmt& select, Depth depth) {
+  auto query = std::make_shared<ast::Query>(start_query(select.withClause, depth));
+  if (select.op != SETOP_NONE) {
+    query->body = convert_set_operation(select, depth);
+  } else if (select.valuesLists != nullptr) {
+    query->body = ast::Values{
+        map<List>(select.valuesLists, [&](const List& row) { return convert_exprs(&row, depth); })};
+  } else {
+    query->body = convert_plain_select(select, depth);
+  }
+  query->order_by = convert_sort_keys(select.sortClause, depth);
+  query->limit = convert_expr(select.limitCount, depth);
+  query->offset = convert_expr(select.limitOffset, depth);
+  query->with_ties = static_cast<int>(select.limitOption) == kLimitWithTies;
+  query->locking = map<LockingClause>(select.lockingClause, convert_locking);
+  return query;
+}
+
+ast::QueryPtr convert_query(const void* node, Depth depth) {
+  depth = depth.below_query();
+  switch (tag(node)) {
+    case T_SelectStmt:
+      if (const IntoClause* into = as<SelectStmt>(node).intoClause) {
+        throw SqlError(sqlstate::kSyntaxError, "SELECT ... INTO is not allowed here")
+            .at(into->rel->location);
+      }
+      return convert_select_ignoring_into(as<SelectStmt>(node), depth);
+    case T_InsertStmt:
+      return convert_insert(as<InsertStmt>(node), depth);
+    case T_UpdateStmt:
+      return convert_update(as<UpdateStmt>(node), depth);
+    case T_DeleteStmt:
+      return convert_delete(as<DeleteStmt>(node), depth);
+    case T_MergeStmt:
+      throw unsupported("MERGE");
+    default:
+      throw unsupported("a utility statement in place of a query");
+  }
+}
+
+std::vector<ast::IndexKey> convert_index_keys(const List* list, Depth depth) {
+  return map<IndexElem>(list, [&](const IndexElem& key) {
+    refuse_if(key.opclass, "an operator class");
+    if (key.collation != nullptr) {
+      convert_collation(key.collation, -1);
+    }
+    return ast::IndexKey{text(key.name), convert_expr(key.expr, depth), key.ordering == SORTBY_DESC,
+                         nulls_come_first(key.ordering, key.nulls_ordering)};
+  });
+}
+
+}  // namespace baton::sql::raw_tree

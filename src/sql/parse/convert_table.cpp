@@ -1,0 +1,236 @@
+// CREATE TABLE and ALTER TABLE.
+#include "sql/parse/convert.h"
+
+namespace baton::sql::raw_tree {
+namespace {
+
+ast::Constraint::Action convert_action(char action) {
+  using Action = ast::Constraint::Action;
+  switch (action) {
+    case FKCONSTR_ACTION_RESTRICT:
+      return Action::kRestrict;
+    case FKCONSTR_ACTION_CASCADE:
+      return Action::kCascade;
+    case FKCONSTR_ACTION_SETNULL:
+      return Action::kSetNull;
+    case FKCONSTR_ACTION_SETDEFAULT:
+      return Action::kSetDefault;
+    default:
+      return Action::kNoAction;
+  }
+}
+
+ast::Constraint convert_constraint(const Constraint& constraint) {
+  using Kind = ast::Constraint::Kind;
+  const int offset = constraint.location;
+  refuse_if(constraint.contype == CONSTR_EXCLUSION, "an exclusion constraint", offset);
+  refuse_if(constraint.deferrable || constraint.initdeferred, "a deferrable constraint", offset);
+  refuse_if(constraint.is_no_inherit, "NO INHERIT", offset);
+  refuse_if(constraint.nulls_not_distinct, "NULLS NOT DISTINCT", offset);
+  refuse_if(constraint.including, "INCLUDE", offset);
+  refuse_if(constraint.indexname, "a constraint USING INDEX", offset);
+  refuse_if(constraint.fk_del_set_cols, "a column list for a foreign key's action", offset);
+  check_placement(nullptr, constraint.indexspace);
+
+  ast::Constraint result{
+      .name = text(constraint.conname), .not_valid = constraint.skip_validation, .offset = offset};
+  if (constraint.contype == CONSTR_CHECK) {
+    result.check = convert_expr(constraint.raw_expr, {});
+  } else if (constraint.contype == CONSTR_FOREIGN) {
+    result.kind = Kind::kForeignKey;
+    result.columns = names(constraint.fk_attrs);
+    result.referenced_table = convert_name(*constraint.pktable);
+    result.referenced_columns = names(constraint.pk_attrs);
+    result.match_full = constraint.fk_matchtype == FKCONSTR_MATCH_FULL;
+    result.on_update = convert_action(constraint.fk_upd_action);
+    result.on_delete = convert_action(constraint.fk_del_action);
+  } else {
+    result.kind = constraint.contype == CONSTR_PRIMARY ? Kind::kPrimaryKey : Kind::kUnique;
+    result.columns = names(constraint.keys);
+    result.storage = convert_options(constraint.options);
+  }
+  return result;
+}
+
+ast::Identity convert_identity(const Constraint& constraint) {
+  constexpr char kAlways = 'a';
+  return {constraint.generated_when == kAlways, convert_sequence_options(constraint.options)};
+}
+
+ast::TypeName convert_column_type(const ColumnDef& column) {
+  refuse_if(column.compression, "COMPRESSION", column.location);
+  refuse_if(column.fdwoptions, "OPTIONS on a column", column.location);
+  if (column.collClause != nullptr) {
+    convert_collation(column.collClause->collname, column.collClause->location);
+  }
+  return convert_type(*column.typeName);
+}
+
+ast::ColumnDefinition convert_column(const ColumnDef& column, std::string_view table) {
+  ast::ColumnDefinition result{
+      .name = column.colname, .type = convert_column_type(column), .offset = column.location};
+  bool nullable = false;
+  for_each<Constraint>(column.constraints, [&](const Constraint& constraint) {
+    const auto conflict_if = [&](bool condition, std::string_view problem) {
+      if (condition) {
+        throw SqlError(sqlstate::kSyntaxError, "{} for column \"{}\" of table \"{}\"", problem,
+                       result.name, table)
+            .at(constraint.location);
+      }
+    };
+    switch (constraint.contype) {
+      case CONSTR_NULL:
+        nullable = true;
+        break;
+      case CONSTR_NOTNULL:
+        result.not_null = true;
+        break;
+      case CONSTR_DEFAULT:
+        conflict_if(result.default_value != nullptr, "multiple default values specified");
+        result.default_value = convert_expr(constraint.raw_expr, {});
+        break;
+      case CONSTR_IDENTITY:
+        conflict_if(result.identity.has_value(), "multiple identity specifications");
+        result.identity = convert_identity(constraint);
+        break;
+      case CONSTR_GENERATED:
+        throw unsupported("a generated column").at(constraint.location);
+      case CONSTR_ATTR_DEFERRABLE:
+      case CONSTR_ATTR_DEFERRED:
+        throw unsupported("a deferrable constraint").at(constraint.location);
+      case CONSTR_ATTR_NOT_DEFERRABLE:
+      case CONSTR_ATTR_IMMEDIATE:
+        break;
+      default:
+        result.constraints.push_back(convert_constraint(constraint));
+        result.constraints.back().columns = {result.name};
+    }
+    conflict_if(nullable && (result.not_null || result.identity),
+                "conflicting NULL/NOT NULL declarations");
+    conflict_if(result.default_value && result.identity, "both default and identity specified");
+  });
+  return result;
+}
+
+std::string_view action_name(AlterTableType type) {
+  switch (type) {
+    case AT_DropExpression:
+      return "DROP EXPRESSION";
+    case AT_SetStatistics:
+      return "SET STATISTICS";
+    case AT_SetOptions:
+    case AT_ResetOptions:
+      return "ALTER COLUMN ... SET (options)";
+    case AT_SetStorage:
+      return "SET STORAGE";
+    case AT_SetCompression:
+      return "SET COMPRESSION";
+    case AT_AlterConstraint:
+      return "ALTER CONSTRAINT";
+    case AT_SetIdentity:
+      return "ALTER COLUMN with identity options";
+    case AT_ClusterOn:
+    case AT_DropCluster:
+      return "CLUSTER";
+    case AT_SetLogged:
+    case AT_SetUnLogged:
+      return "SET LOGGED or UNLOGGED";
+    case AT_DropOids:
+      return "SET WITHOUT OIDS";
+    case AT_SetAccessMethod:
+      return "SET ACCESS METHOD";
+    case AT_SetTableSpace:
+      return "SET TABLESPACE";
+    case AT_ReplicaIdentity:
+      return "REPLICA IDENTITY";
+    case AT_AddInherit:
+    case AT_DropInherit:
+      return "INHERIT";
+    case AT_AddOf:
+    case AT_DropOf:
+      return "OF";
+    case AT_AttachPartition:
+    case AT_DetachPartition:
+    case AT_DetachPartitionFinalize:
+      return "ATTACH or DETACH PARTITION";
+    case AT_AlterColumnGenericOptions:
+    case AT_GenericOptions:
+      return "OPTIONS";
+    default:
+      return "with triggers, rules or row security";
+  }
+}
+
+ast::alter::Action convert_command(const AlterTableCmd& command, std::string_view table) {
+  namespace alter = ast::alter;
+  const std::string name = text(command.name);
+  const bool cascade = command.behavior == DROP_CASCADE;
+  switch (command.subtype) {
+    case AT_AddColumn:
+      return alter::AddColumn{convert_column(as<ColumnDef>(command.def), table),
+                              command.missing_ok};
+    case AT_DropColumn:
+      return alter::DropColumn{name, command.missing_ok, cascade};
+    case AT_AlterColumnType: {
+      const auto& column = as<ColumnDef>(command.def);
+      return alter::SetType{name, convert_column_type(column),
+                            convert_expr(column.raw_default, {})};
+    }
+    case AT_ColumnDefault:
+      return alter::SetDefault{name, convert_expr(command.def, {})};
+    case AT_SetNotNull:
+    case AT_DropNotNull:
+      return alter::SetNotNull{name, command.subtype == AT_SetNotNull};
+    case AT_AddIdentity:
+      return alter::AddIdentity{name, convert_identity(as<Constraint>(command.def))};
+    case AT_DropIdentity:
+      return alter::DropIdentity{name, command.missing_ok};
+    case AT_AddConstraint:
+      return alter::AddConstraint{convert_constraint(as<Constraint>(command.def))};
+    case AT_DropConstraint:
+      return alter::DropConstraint{name, command.missing_ok, cascade};
+    case AT_ValidateConstraint:
+      return alter::ValidateConstraint{name};
+    case AT_SetRelOptions:
+    case AT_ResetRelOptions:
+      return alter::SetStorage{convert_options(&as<List>(command.def)),
+                               command.subtype == AT_ResetRelOptions};
+    case AT_ChangeOwner:
+      return alter::SetOwner{text(command.newowner->rolename)};
+    default:
+      throw unsupported(fmt::format("ALTER TABLE ... {}", action_name(command.subtype)));
+  }
+}
+
+}  // namespace
+
+ast::CreateTable convert_create_table(const CreateStmt& statement) {
+  refuse_if(statement.partspec || statement.partbound, "partitioning");
+  refuse_if(statement.inhRelations, "INHERITS");
+  refuse_if(statement.ofTypename, "a typed table");
+  refuse_if(statement.oncommit != ONCOMMIT_NOOP, "ON COMMIT");
+  check_placement(statement.accessMethod, statement.tablespacename);
+  ast::CreateTable result{.name = convert_new_relation(*statement.relation),
+                          .if_not_exists = statement.if_not_exists,
+                          .storage = convert_options(statement.options)};
+  for_each(statement.tableElts, [&](const Node& element) {
+    refuse_if(element.type == T_TableLikeClause, "CREATE TABLE ... LIKE");
+    if (element.type == T_ColumnDef) {
+      result.columns.push_back(convert_column(as<ColumnDef>(&element), result.name.name));
+    } else {
+      result.constraints.push_back(convert_constraint(as<Constraint>(&element)));
+    }
+  });
+  return result;
+}
+
+ast::AlterTable convert_alter_table(const AlterTableStmt& statement) {
+  return {.kind = *convert_object_kind(statement.objtype),
+          .name = convert_name(*statement.relation),
+          .if_exists = statement.missing_ok,
+          .actions = map<AlterTableCmd>(statement.cmds, [&](const AlterTableCmd& command) {
+            return convert_command(command, statement.relation->relname);
+          })};
+}
+
+}  // namespace baton::sql::raw_tree

@@ -1,0 +1,175 @@
+#include "sql/parse/parse.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <array>
+
+#include "sql/parse/tokens.h"
+#include "sql/parse/wait_for.h"
+// Last, for its macros.
+#include "sql/parse/convert.h"
+
+namespace baton::sql {
+namespace {
+
+// To place some of its errors, the grammar recurses down a chain such as 1+1+1... with no limit.
+// A chain of this many tokens fits on a fiber's stack, and is far beyond kMaxNestingDepth.
+constexpr std::size_t kMaxChainTokens = 16384;
+
+// An upper bound on the tokens along any path down an expression, without building it.
+void check_chain_length(const std::string& text) {
+  struct Group {
+    std::size_t own = 0;      // Tokens of the current list item.
+    std::size_t inner = 0;    // The longest chain in brackets within that item.
+    std::size_t longest = 0;  // Over all items.
+  };
+  std::vector<Group> open(1);
+  for (const Token& token : scan_tokens(text)) {
+    if (token.text == "(" || token.text == "[" || token.is_word("case")) {
+      open.emplace_back();
+    } else if (open.size() > 1 &&
+               (token.text == ")" || token.text == "]" || token.is_word("end"))) {
+      const std::size_t closed = open.back().longest + 1;
+      open.pop_back();
+      open.back().inner = std::max(open.back().inner, closed);
+    } else if (token.text == "," || token.text == ";" || token.is_word("or") ||
+               token.is_word("when")) {
+      open.back().own = open.back().inner = 0;
+    }
+    Group& group = open.back();
+    group.longest = std::max(group.longest, ++group.own + group.inner);
+    if (group.longest > kMaxChainTokens) {
+      throw nested_too_deeply().at(token.offset);
+    }
+  }
+}
+
+// PostgreSQL counts characters from one.
+int byte_offset(std::string_view text, int character) {
+  for (std::size_t i = 0; i < text.size(); ++i) {
+    if ((text[i] & 0xC0) != 0x80 && --character == 0) {
+      return i;
+    }
+  }
+  return character > 0 ? static_cast<int>(text.size()) : -1;
+}
+
+// libpg_query keeps the message but not its SQLSTATE.
+SqlError grammar_error(const PgQueryError& error, std::string_view text) {
+  const std::string_view message = error.message;
+  if (message.starts_with("memory exhausted")) {
+    return nested_too_deeply();
+  }
+  const SqlState state = message.starts_with("frame ") ? sqlstate::kWindowingError
+                         : message.starts_with("invalid byte sequence")
+                             ? sqlstate::kCharacterNotInRepertoire
+                             : sqlstate::kSyntaxError;
+  return SqlError(state, "{}", message).at(byte_offset(text, error.cursorpos));
+}
+
+// Names a statement by its first words, such as CREATE EVENT TRIGGER.
+SqlError unsupported_statement(const std::string& statement, int offset) {
+  static constexpr std::array kWordsThatGoOn = {
+      "create", "alter",  "drop",    "or",   "replace", "materialized", "foreign", "event",  "text",
+      "search", "access", "default", "data", "refresh", "constraint",   "set",     "import", "large"};
+  std::string name;
+  for (const Token& token : scan_tokens(statement)) {
+    name += (name.empty() ? "" : " ") + absl::AsciiStrToUpper(std::string(token.text));
+    if (std::ranges::none_of(kWordsThatGoOn, [&](auto word) { return token.is_word(word); })) {
+      break;
+    }
+  }
+  const bool partly_supported = name == "ALTER TABLE" || name == "ALTER INDEX" ||
+                                name == "ALTER VIEW" || name == "ALTER SEQUENCE";
+  return unsupported(partly_supported ? "this form of " + name : name).at(offset);
+}
+
+std::vector<ast::Statement> parse_with_grammar(const std::string& text) {
+  std::vector<ast::Statement> statements;
+  std::size_t offset = 0;
+  std::size_t length = 0;
+  {
+    const raw_tree::MemoryScope memory;
+    const PgQueryInternalParsetreeAndError parsed = pg_query_raw_parse(text.c_str());
+    free(parsed.stderr_buffer);
+    if (parsed.error != nullptr) {
+      const absl::Cleanup free_error = [&] { pg_query_free_error(parsed.error); };
+      throw grammar_error(*parsed.error, text);
+    }
+    for (int i = 0; i < list_length(parsed.tree); ++i) {
+      const RawStmt& raw = *raw_tree::nth<RawStmt>(parsed.tree, i);
+      offset = raw.stmt_location;
+      length = raw.stmt_len > 0 ? raw.stmt_len : text.size() - offset;
+      std::optional<ast::Statement> statement = raw_tree::convert_statement(*raw.stmt);
+      if (!statement) {
+        break;
+      }
+      statements.push_back({std::move(statement->node), offset, length});
+    }
+    if (std::ssize(statements) == list_length(parsed.tree)) {
+      return statements;
+    }
+  }
+  // The scanner opens its own memory scope, and they do not nest.
+  throw unsupported_statement(text.substr(offset, length), offset);
+}
+
+bool mentions_wait(const std::string& text) {
+  return absl::AsciiStrToLower(text).find("wait") != std::string::npos;
+}
+
+const ast::Expr& only_target(const ast::Query& query) {
+  const auto* select = query.as<ast::Select>();
+  if (select == nullptr || select->targets.size() != 1) {
+    throw SqlError(sqlstate::kSyntaxError, "expected one expression");
+  }
+  return *select->targets.front().expr;
+}
+
+}  // namespace
+
+SqlError nested_too_deeply() {
+  return SqlError(sqlstate::kStatementTooComplex, "stack depth limit exceeded")
+      .with_detail(fmt::format("A statement can nest {} levels deep. A subquery, join or set "
+                               "operation counts as four.",
+                               kMaxNestingDepth));
+}
+
+std::vector<ast::Statement> parse(std::string_view text) {
+  std::string terminated(text);
+  if (text.size() > kMaxChainTokens) {
+    check_chain_length(terminated);
+  }
+  std::vector<ast::Statement> waits;
+  try {
+    return parse_with_grammar(terminated);
+  } catch (const SqlError& error) {
+    if (error.state == sqlstate::kSyntaxError && mentions_wait(terminated)) {
+      waits = take_wait_statements(terminated);
+    }
+    if (waits.empty()) {
+      throw;
+    }
+  }
+  std::vector<ast::Statement> statements = parse_with_grammar(terminated);
+  statements.insert(statements.end(), waits.begin(), waits.end());
+  std::ranges::sort(statements, {}, &ast::Statement::offset);
+  return statements;
+}
+
+ast::QueryPtr parse_query(std::string_view text) {
+  const std::vector<ast::Statement> statements = parse(text);
+  if (statements.size() != 1 || statements.front().as<ast::QueryPtr>() == nullptr) {
+    throw SqlError(sqlstate::kSyntaxError, "expected one query");
+  }
+  return *statements.front().as<ast::QueryPtr>();
+}
+
+ast::ExprPtr parse_expression(std::string_view text) {
+  const ast::QueryPtr query = parse_query(fmt::format("SELECT {}", text));
+  return {query, &only_target(*query)};
+}
+
+}  // namespace baton::sql
