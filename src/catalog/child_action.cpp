@@ -24,10 +24,9 @@ const Index* index_over(const Table& table, Columns columns) {
     if (!index.readable || index.is_partial() || index.parts.size() < columns.size()) {
       return false;
     }
-    return std::ranges::all_of(std::span(index.parts).first(columns.size()),
-                               [&](const IndexPart& part) {
-                                 return part.column && contains(columns, *part.column);
-                               });
+    return std::ranges::all_of(
+        std::span(index.parts).first(columns.size()),
+        [&](const IndexPart& part) { return part.column && contains(columns, *part.column); });
   });
   return found != table.indexes.end() ? &*found : nullptr;
 }

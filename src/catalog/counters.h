@@ -39,7 +39,7 @@ class Counter {
   void reserve(txn::Transaction& transaction, const Sequence& sequence, std::int64_t from);
 
   const CounterId id_;
-  runtime::Mutex mutex_;  // Guards the rest.
+  runtime::Mutex mutex_;               // Guards the rest.
   std::optional<CounterState> state_;  // Nothing until this node has logged it.
   Lsn logged_at_{};
   // The logged value lies this many steps of `reserved_increment_` past the last one given.

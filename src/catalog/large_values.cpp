@@ -107,9 +107,9 @@ void write_large_value(txn::Transaction& transaction, const txn::View& view, Tre
 void erase_large_value(txn::Transaction& transaction, const txn::View& view, TreeId tree,
                        LargePointer pointer) {
   std::string unused;
-  for (std::uint64_t chunk = 0; transaction.erase(view, tree, chunk_key(pointer, chunk),
-                                                  txn::Basis::kNewest,
-                                                  unused) == txn::Outcome::kDone;
+  for (std::uint64_t chunk = 0;
+       transaction.erase(view, tree, chunk_key(pointer, chunk), txn::Basis::kNewest, unused) ==
+       txn::Outcome::kDone;
        ++chunk) {
     runtime::yield_point();
   }

@@ -12,9 +12,7 @@ namespace {
 
 // Columns: last_value, log_cnt, is_called.
 void sequence_row(const VirtualContext& context, RowSink& sink) {
-  const Sequence& sequence = context.table.sequence;
-  Counter& counter = context.session.manager().counters().find(sequence.counter);
-  const CounterState state = counter.read(context.session.transaction(), sequence);
+  const CounterState state = context.session.read_sequence(context.table);
   sink.add(std::array{types::Value::of_int(state.last), types::Value::of_int(0),
                       types::Value::of_bool(state.called)});
 }

@@ -183,6 +183,10 @@ void Session::set_value(const Table& sequence, std::int64_t value, bool called) 
   }
 }
 
+CounterState Session::read_sequence(const Table& sequence) {
+  return manager_.counters().find(sequence.sequence.counter).read(transaction_, sequence.sequence);
+}
+
 void Session::discard_sequences() {
   sequences_.clear();
   last_sequence_ = kNoOid;

@@ -47,8 +47,7 @@ auto fields(Dependency& d) { return std::tie(d.relation, d.columns); }
 auto fields(Table& t) {
   return std::tie(t.oid, t.schema, t.name, t.kind, t.revision, t.columns, t.options, t.tree,
                   t.large_value_tree, t.row_counter, t.layout_version, t.indexes, t.checks,
-                  t.foreign_keys, t.referenced_by, t.view_sql, t.view_uses,
-                  t.sequence);
+                  t.foreign_keys, t.referenced_by, t.view_sql, t.view_uses, t.sequence);
 }
 
 template <typename T>

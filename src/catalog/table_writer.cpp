@@ -399,9 +399,9 @@ Outcome TableWriter::Impl::write_update(const WriteContext& context, const txn::
   if (std::ranges::any_of(update_->children, [&](const ChildAction* child) {
         return child->takes_key(before_, after_);
       })) {
-    const Outcome outcome = transaction.lock(context.view, table_.tree, old.key,
-                                             txn::LockMode::kUpdate, txn::WaitPolicy::kWait, basis,
-                                             newest);
+    const Outcome outcome =
+        transaction.lock(context.view, table_.tree, old.key, txn::LockMode::kUpdate,
+                         txn::WaitPolicy::kWait, basis, newest);
     if (outcome != Outcome::kDone) {
       return outcome;
     }

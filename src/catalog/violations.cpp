@@ -40,10 +40,10 @@ SqlError Violations::null_in(ColumnPosition column, Values row) const {
 }
 
 SqlError Violations::failed_check(const Check& check, Values row) const {
-  return blame({sqlstate::kCheckViolation,
-                R"(new row for relation "{}" violates check constraint "{}")", table_.name,
-                check.name},
-               check.name, describe_row(row));
+  return blame(
+      {sqlstate::kCheckViolation, R"(new row for relation "{}" violates check constraint "{}")",
+       table_.name, check.name},
+      check.name, describe_row(row));
 }
 
 SqlError Violations::duplicate(const Index& index, Values parts) const {
@@ -53,9 +53,9 @@ SqlError Violations::duplicate(const Index& index, Values parts) const {
 }
 
 SqlError Violations::no_parent(const ForeignKey& key, Values values) const {
-  return child_error(key, fmt::format("{} is not present in table \"{}\".",
-                                      describe_key(table_, key.columns, values),
-                                      catalog_.table(key.parent).name));
+  return child_error(
+      key, fmt::format("{} is not present in table \"{}\".",
+                       describe_key(table_, key.columns, values), catalog_.table(key.parent).name));
 }
 
 SqlError Violations::partly_null(const ForeignKey& key) const {
@@ -75,8 +75,8 @@ SqlError Violations::still_referenced(const ForeignKey& key, Values values) cons
 
 SqlError Violations::existing_null(ColumnPosition column) const {
   const std::string& name = table_.columns[column].name;
-  SqlError error(sqlstate::kNotNullViolation, R"(column "{}" of relation "{}" contains null values)",
-                 name, table_.name);
+  SqlError error(sqlstate::kNotNullViolation,
+                 R"(column "{}" of relation "{}" contains null values)", name, table_.name);
   error.column = name;
   return blame(std::move(error), {}, {});
 }

@@ -1,12 +1,16 @@
 #include "sql/functions.h"
 
 #include "sql/session/functions.h"
+#include "sql/system/host.h"
 
 namespace baton::sql {
 namespace {
 
 struct AllFunctions {
-  AllFunctions() { add_session_functions(registry); }
+  AllFunctions() {
+    add_session_functions(registry);
+    system::add_functions(registry);
+  }
 
   types::Registry registry;
 };

@@ -106,7 +106,8 @@ class Alteration {
       skip_or_throw(action.if_exists, no_such_constraint(table_, name));
     } else if (key != table_.foreign_keys.end()) {
       dropper.drop_foreign_key(table_.oid, key->oid);
-    } else if (std::erase_if(table_.checks, [&](const auto& check) { return check.name == name; })) {
+    } else if (std::erase_if(table_.checks,
+                             [&](const auto& check) { return check.name == name; })) {
       save();
     } else {
       dropper.drop_index(table_.oid, std::ranges::find(table_.indexes, name, &Index::name)->oid);

@@ -51,7 +51,9 @@ void require_storable(const std::string& column, Type type) {
   }
 }
 
-std::string next_value_sql(Oid sequence) { return fmt::format("nextval('{}'::regclass)", sequence); }
+std::string next_value_sql(Oid sequence) {
+  return fmt::format("nextval('{}'::regclass)", sequence);
+}
 
 SqlError is_identity_error(const Table& table, const Column& column) {
   return {sqlstate::kSyntaxError, R"(column "{}" of relation "{}" is an identity column)",

@@ -115,8 +115,8 @@ std::vector<ColumnPosition> foreign_key_columns(const Table& table, const ast::N
                      "column \"{}\" referenced in foreign key constraint does not exist", name);
     }
     if (catalog::contains(columns, *position)) {
-      throw SqlError(sqlstate::kInvalidForeignKey, "a foreign key must not list column \"{}\" twice",
-                     name);
+      throw SqlError(sqlstate::kInvalidForeignKey,
+                     "a foreign key must not list column \"{}\" twice", name);
     }
     columns.push_back(*position);
   }
@@ -160,9 +160,10 @@ void require_matching_types(const Table& child, const Table& parent, const Forei
   for (std::size_t i = 0; i < key.columns.size(); ++i) {
     const Column& from = child.columns[key.columns[i]];
     const Column& to = parent.columns[key.parent_columns[i]];
-    const bool same_family = from.type.id == to.type.id ||
-                             (types::is_integer(from.type.id) && types::is_integer(to.type.id)) ||
-                             (types::is_collatable(from.type.id) && types::is_collatable(to.type.id));
+    const bool same_family =
+        from.type.id == to.type.id ||
+        (types::is_integer(from.type.id) && types::is_integer(to.type.id)) ||
+        (types::is_collatable(from.type.id) && types::is_collatable(to.type.id));
     if (!same_family || types::find_ordering(from.type.id) != types::find_ordering(to.type.id)) {
       throw SqlError(sqlstate::kDatatypeMismatch,
                      "foreign key constraint \"{}\" cannot be implemented", key.name)
@@ -192,8 +193,8 @@ void add_foreign_key(Edit& edit, Table& table, const ast::Constraint& constraint
   Table other = edit.lock_table(constraint.referenced_table);
   Table& parent = other.oid == table.oid ? table : other;
   ForeignKey key{.oid = edit.new_oid(),
-                 .name = constraint_name(table, constraint,
-                                         fmt::to_string(fmt::join(constraint.columns, "_")), "fkey"),
+                 .name = constraint_name(
+                     table, constraint, fmt::to_string(fmt::join(constraint.columns, "_")), "fkey"),
                  .columns = foreign_key_columns(table, constraint.columns),
                  .on_update = action_of(constraint.on_update),
                  .on_delete = action_of(constraint.on_delete),

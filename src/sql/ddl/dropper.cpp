@@ -30,8 +30,9 @@ std::string Dropper::describe(const Table& table) const {
   const std::string_view kind = table.kind == TableKind::kView       ? "view"
                                 : table.kind == TableKind::kSequence ? "sequence"
                                                                      : "table";
-  return fmt::format("{} {}", kind,
-                     regclass_name({&table}, *edit_.catalog(), edit_.context().facts.search_path()));
+  return fmt::format(
+      "{} {}", kind,
+      regclass_name({&table}, *edit_.catalog(), edit_.context().facts.search_path()));
 }
 
 void Dropper::drop_schema(const catalog::Schema& schema) {

@@ -160,9 +160,9 @@ std::optional<catalog::Schema> Edit::lock_schema(std::string_view name) {
     }
     if (schema->oid == locked) {
       // The snapshot could hold relations of this schema that the statement knows nothing of.
-      if (has_fixed_snapshot() && transaction().begin_statement(txn::Transaction::Intent::kRead)
-                                          .schema_version() !=
-                                      transaction().newest_schema_version()) {
+      if (has_fixed_snapshot() &&
+          transaction().begin_statement(txn::Transaction::Intent::kRead).schema_version() !=
+              transaction().newest_schema_version()) {
         throw catalog::outdated_shape(name);
       }
       return *schema;

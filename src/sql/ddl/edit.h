@@ -1,4 +1,5 @@
-// One DDL statement's access to the catalog: it locks, reads the newest shapes, and writes new ones.
+// One DDL statement's access to the catalog: it locks, reads the newest shapes, and writes new
+// ones.
 //
 // Invariant: a shape is changed only under its exclusive lock and from its newest version, and a
 // name is taken only under the lock of that name. So concurrent statements queue, and each sees

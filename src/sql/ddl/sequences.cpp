@@ -68,7 +68,8 @@ void apply_options(Sequence& sequence, const ast::SequenceOptions& options, bool
   if (is_new || options.min_value) {
     sequence.min = options.min_value.value_or(std::nullopt).value_or(rising ? 1 : range.min);
   }
-  for (const auto& [name, limit] : {std::pair("MAXVALUE", sequence.max), {"MINVALUE", sequence.min}}) {
+  for (const auto& [name, limit] :
+       {std::pair("MAXVALUE", sequence.max), {"MINVALUE", sequence.min}}) {
     require(limit >= range.min && limit <= range.max,
             "{} ({}) is out of range for sequence data type {}", name, limit,
             types::format_type(sequence.type));

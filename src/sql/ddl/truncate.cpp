@@ -26,8 +26,9 @@ void truncate(Edit& edit, const ast::Truncate& statement) {
         throw SqlError(sqlstate::kFeatureNotSupported,
                        "cannot truncate a table referenced in a foreign key constraint")
             .with_detail(fmt::format(R"(Table "{}" references "{}".)", child.name, tables[i].name))
-            .with_hint(fmt::format(
-                "Truncate table \"{}\" at the same time, or use TRUNCATE ... CASCADE.", child.name));
+            .with_hint(
+                fmt::format("Truncate table \"{}\" at the same time, or use TRUNCATE ... CASCADE.",
+                            child.name));
       }
       edit.notice("truncate cascades to table \"{}\"", child.name);
       tables.push_back(std::move(child));

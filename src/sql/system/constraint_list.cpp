@@ -1,0 +1,51 @@
+#include "sql/system/constraint_list.h"
+
+namespace baton::sql::system {
+namespace {
+
+template <typename Visit>
+void for_each_constraint(const catalog::Catalog& catalog, Visit visit) {
+  for (const catalog::TablePtr& table : catalog.tables()) {
+    for (const catalog::Index& index : table->indexes) {
+      if (index.constraint != catalog::IndexConstraint::kNone) {
+        visit({index.constraint_oid, index.name, index.is_primary() ? 'p' : 'u', index.uses, true,
+               table.get(), &index});
+      }
+    }
+    for (const catalog::Check& check : table->checks) {
+      visit(
+          {check.oid, check.name, 'c', check.uses, check.validated, table.get(), nullptr, &check});
+    }
+    for (const catalog::ForeignKey& key : table->foreign_keys) {
+      visit({key.oid, key.name, 'f', key.columns, key.validated, table.get(), nullptr, nullptr,
+             &key});
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<Constraint> all_constraints(const catalog::Catalog& catalog) {
+  std::vector<Constraint> all;
+  for_each_constraint(catalog, [&](const Constraint& constraint) { all.push_back(constraint); });
+  return all;
+}
+
+std::optional<Constraint> find_constraint(const catalog::Catalog& catalog, catalog::Oid oid) {
+  std::optional<Constraint> found;
+  for_each_constraint(catalog, [&](const Constraint& constraint) {
+    if (constraint.oid == oid) {
+      found = constraint;
+    }
+  });
+  return found;
+}
+
+std::string_view constraint_keyword(const Constraint& constraint) {
+  if (constraint.index != nullptr) {
+    return constraint.index->is_primary() ? "PRIMARY KEY" : "UNIQUE";
+  }
+  return constraint.check != nullptr ? "CHECK" : "FOREIGN KEY";
+}
+
+}  // namespace baton::sql::system

@@ -1,0 +1,32 @@
+// A table's keys, checks and foreign keys as one list, which is how clients see them.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "catalog/catalog.h"
+
+namespace baton::sql::system {
+
+// One of the three pointers is set.
+struct Constraint {
+  catalog::Oid oid;
+  std::string_view name;
+  char type;  // pg_constraint.contype.
+  std::span<const catalog::ColumnPosition> columns;
+  bool validated;
+  const catalog::Table* table;
+  const catalog::Index* index = nullptr;
+  const catalog::Check* check = nullptr;
+  const catalog::ForeignKey* foreign_key = nullptr;
+};
+
+std::vector<Constraint> all_constraints(const catalog::Catalog& catalog);
+std::optional<Constraint> find_constraint(const catalog::Catalog& catalog, catalog::Oid oid);
+
+// "PRIMARY KEY", "UNIQUE", "CHECK" or "FOREIGN KEY".
+std::string_view constraint_keyword(const Constraint& constraint);
+
+}  // namespace baton::sql::system

@@ -1,0 +1,131 @@
+// The functions that print an object's definition or comment. Each gives NULL for an OID that is
+// not such an object.
+#include <array>
+
+#include "sql/system/definitions.h"
+#include "sql/system/functions.h"
+#include "sql/system/well_known.h"
+
+namespace baton::sql::system {
+namespace {
+
+using types::Call;
+using types::Oid;
+using types::Row;
+using types::Value;
+using Text = std::optional<std::string>;
+using enum types::TypeId;
+
+Definitions definitions(const Call& call) {
+  Host& host = host_of(call);
+  return {host.statement_catalog(), host.facts().search_path()};
+}
+
+Text type_name(Row row) {
+  if (row[0].is_null()) {
+    return std::nullopt;
+  }
+  const auto type = static_cast<types::TypeId>(row[0].as_int());
+  if (types::find_type(type) == nullptr) {
+    return type == kInvalid ? "-" : "???";
+  }
+  if (row[1].is_null()) {
+    return types::format_type(type);
+  }
+  // Without a length, "character" would read back as character(1).
+  if (row[1].as_int() < 0 && (type == kBpchar || types::element_of(type) == kBpchar)) {
+    return type == kBpchar ? "bpchar" : "bpchar[]";
+  }
+  return types::format_type({type, static_cast<std::int32_t>(row[1].as_int())});
+}
+
+// Part 0 is the whole statement.
+Text index_definition(const Call& call, Oid oid, std::int64_t part, bool pretty) {
+  const catalog::Relation relation = host_of(call).statement_catalog().find_relation(oid);
+  if (relation.index == nullptr) {
+    return std::nullopt;
+  }
+  if (part == 0) {
+    return definitions(call).index(relation, pretty);
+  }
+  const std::vector<catalog::IndexPart>& parts = relation.index->parts;
+  return part > 0 && part <= std::ssize(parts)
+             ? definitions(call).index_part(*relation.table, parts[part - 1])
+             : "";
+}
+
+Text constraint_definition(const Call& call, Oid oid) {
+  const auto constraint = find_constraint(host_of(call).statement_catalog(), oid);
+  return constraint ? Text(definitions(call).constraint(*constraint)) : std::nullopt;
+}
+
+Text view_definition(const Call& call, Oid oid) {
+  const catalog::Table* view = host_of(call).statement_catalog().find_table(oid);
+  return view != nullptr && view->kind == catalog::TableKind::kView
+             ? Text(definitions(call).view(*view))
+             : std::nullopt;
+}
+
+// These take a last argument that asks for another layout, and there is only one.
+template <typename Lambda>
+void add_with_pretty(types::Registry& registry, std::string_view name,
+                     std::vector<types::TypeId> params, Lambda body) {
+  const auto kernel = types::strict_kernel(body);
+  registry.add(types::FunctionKind::kScalar, name, params, kText, kernel).stable();
+  params.push_back(kBool);
+  registry.add(types::FunctionKind::kScalar, name, params, kText, kernel).stable();
+}
+
+// Baton has no triggers, rules, partitions, extended statistics, functions with an OID, or comments
+// on users' objects. So for these, no OID is such an object.
+void add_absent_kinds(types::Registry& registry) {
+  const auto nothing = [](Oid /*oid*/) { return Value::null(); };
+  for (const char* name : {"pg_get_triggerdef", "pg_get_ruledef"}) {
+    add_with_pretty(registry, name, {kOid}, nothing);
+  }
+  for (const char* name :
+       {"pg_get_partkeydef", "pg_get_partition_constraintdef", "pg_get_statisticsobjdef",
+        "pg_get_statisticsobjdef_columns", "pg_get_functiondef", "pg_get_function_result",
+        "pg_get_function_arguments", "pg_get_function_identity_arguments"}) {
+    registry.function(name, {kOid}, kText, nothing).stable();
+  }
+  registry.function("col_description", {kOid, kInt4}, kText, nothing).stable();
+  registry.function("shobj_description", {kOid, kName}, kText, nothing).stable();
+}
+
+}  // namespace
+
+void add_definition_functions(types::Registry& registry) {
+  registry.function("format_type", {kOid, kInt4}, kText, [](Row row) { return type_name(row); })
+      .stable();
+  add_with_pretty(registry, "pg_get_expr", {kNodeTree, kOid},
+                  [](const Call& call, std::string_view sql, Oid /*table*/) {
+                    return definitions(call).expression(sql);
+                  });
+  add_with_pretty(registry, "pg_get_constraintdef", {kOid},
+                  [](const Call& call, Oid oid) { return constraint_definition(call, oid); });
+  add_with_pretty(registry, "pg_get_viewdef", {kOid},
+                  [](const Call& call, Oid oid) { return view_definition(call, oid); });
+  add_with_pretty(registry, "pg_get_viewdef", {kText}, [](const Call& call, std::string_view name) {
+    return view_definition(call, host_of(call).object_oid(kRegClass, name));
+  });
+  registry
+      .function("pg_get_indexdef", {kOid}, kText,
+                [](const Call& call, Oid oid) { return index_definition(call, oid, 0, false); })
+      .stable();
+  registry
+      .function("pg_get_indexdef", {kOid, kInt4, kBool}, kText,
+                [](const Call& call, Oid oid, std::int64_t part, bool pretty) {
+                  return index_definition(call, oid, part, pretty);
+                })
+      .stable();
+
+  const auto comment = [](Oid oid) {
+    return oid == catalog::kPublicSchema ? Value::of_bytes(kPublicSchemaComment) : Value::null();
+  };
+  registry.function("obj_description", {kOid}, kText, comment).stable();
+  registry.function("obj_description", {kOid, kName}, kText, comment).stable();
+  add_absent_kinds(registry);
+}
+
+}  // namespace baton::sql::system

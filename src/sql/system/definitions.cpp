@@ -1,0 +1,118 @@
+#include "sql/system/definitions.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "sql/bind/definition.h"
+#include "sql/parse/parse.h"
+#include "types/io.h"
+
+namespace baton::sql::system {
+namespace {
+
+using catalog::KeyAction;
+using types::quote_identifier;
+
+std::string column_list(const catalog::Table& table,
+                        std::span<const catalog::ColumnPosition> columns) {
+  std::vector<std::string> names;
+  for (const catalog::ColumnPosition position : columns) {
+    names.push_back(quote_identifier(table.columns[position].name));
+  }
+  return fmt::format("({})", fmt::join(names, ", "));
+}
+
+std::string with_clause(std::span<const std::string> options) {
+  std::vector<std::string> items;
+  for (const std::string_view option : options) {
+    const std::size_t equals = option.find('=');
+    items.push_back(fmt::format("{}={}", quote_identifier(option.substr(0, equals)),
+                                types::quote_literal(option.substr(equals + 1))));
+  }
+  return items.empty() ? "" : fmt::format(" WITH ({})", fmt::join(items, ", "));
+}
+
+std::string action_clause(std::string_view event, KeyAction action) {
+  switch (action) {
+    case KeyAction::kRestrict:
+      return fmt::format(" ON {} RESTRICT", event);
+    case KeyAction::kCascade:
+      return fmt::format(" ON {} CASCADE", event);
+    case KeyAction::kSetNull:
+      return fmt::format(" ON {} SET NULL", event);
+    case KeyAction::kSetDefault:
+      return fmt::format(" ON {} SET DEFAULT", event);
+    default:
+      return "";
+  }
+}
+
+}  // namespace
+
+std::string Definitions::expression(std::string_view sql) const {
+  return display_expression(sql, catalog_, path_);
+}
+
+std::string Definitions::qualified_name(const catalog::Table& table) const {
+  return quote_identifier(catalog_.schema_name(table.schema)) + "." + quote_identifier(table.name);
+}
+
+std::string Definitions::index_part(const catalog::Table& table,
+                                    const catalog::IndexPart& part) const {
+  if (part.column) {
+    return quote_identifier(table.columns[*part.column].name);
+  }
+  const std::string text = expression(part.expression_sql);
+  return parse_expression(text)->as<ast::FunctionCall>() != nullptr ? text : "(" + text + ")";
+}
+
+std::string Definitions::index(catalog::Relation index, bool pretty) const {
+  const catalog::Index& shape = *index.index;
+  std::vector<std::string> parts;
+  for (const catalog::IndexPart& part : shape.parts) {
+    parts.push_back(index_part(*index.table, part) + (part.descending ? " DESC" : ""));
+    if (part.nulls_first != part.descending) {
+      parts.back() += part.nulls_first ? " NULLS FIRST" : " NULLS LAST";
+    }
+  }
+  return fmt::format(
+      "CREATE {}INDEX {} ON {} USING btree ({}){}{}", shape.unique ? "UNIQUE " : "",
+      quote_identifier(shape.name),
+      pretty ? regclass_name({index.table}, catalog_, path_) : qualified_name(*index.table),
+      fmt::join(parts, ", "), with_clause(shape.options),
+      shape.is_partial() ? " WHERE " + expression(shape.predicate_sql) : "");
+}
+
+std::string Definitions::constraint(const Constraint& constraint) const {
+  return fmt::format("{} {}{}{}", constraint_keyword(constraint),
+                     constraint.check != nullptr
+                         ? "(" + expression(constraint.check->sql) + ")"
+                         : column_list(*constraint.table, constraint.columns),
+                     constraint.foreign_key != nullptr ? foreign_key(*constraint.foreign_key) : "",
+                     constraint.validated ? "" : " NOT VALID");
+}
+
+std::string Definitions::foreign_key(const catalog::ForeignKey& key) const {
+  const catalog::Table& parent = catalog_.table(key.parent);
+  return fmt::format(" REFERENCES {}{}{}{}{}", regclass_name({&parent}, catalog_, path_),
+                     column_list(parent, key.parent_columns), key.match_full ? " MATCH FULL" : "",
+                     action_clause("UPDATE", key.on_update),
+                     action_clause("DELETE", key.on_delete));
+}
+
+// The text has to give the view's column names, which need not be its query's.
+std::string Definitions::view(const catalog::Table& view) const {
+  const types::Context session;
+  const std::vector<bound::OutputColumn> output =
+      bind_query(*parse_query(view.view_sql), {catalog_, path_, session}).output;
+  if (std::ranges::equal(output, view.columns, {}, &bound::OutputColumn::name,
+                         &catalog::Column::name)) {
+    return fmt::format(" {};", view.view_sql);
+  }
+  return fmt::format(" SELECT * FROM ({}) AS {} {};", view.view_sql, quote_identifier(view.name),
+                     column_list(view, view.live_columns()));
+}
+
+}  // namespace baton::sql::system

@@ -1,0 +1,34 @@
+// Prints shapes as the SQL that would make them again, in the form that PostgreSQL's pg_get_*
+// functions use. Tools parse this text. A relation is named with its schema unless the search path
+// finds it.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "catalog/catalog.h"
+#include "sql/system/constraint_list.h"
+
+namespace baton::sql::system {
+
+class Definitions {
+ public:
+  Definitions(const catalog::Catalog& catalog, catalog::SearchPath path)
+      : catalog_(catalog), path_(path) {}
+
+  std::string expression(std::string_view sql) const;
+  // Unless `pretty`, the table always has its schema.
+  std::string index(catalog::Relation index, bool pretty) const;
+  std::string index_part(const catalog::Table& table, const catalog::IndexPart& part) const;
+  std::string constraint(const Constraint& constraint) const;
+  std::string view(const catalog::Table& view) const;
+  std::string qualified_name(const catalog::Table& table) const;
+
+ private:
+  std::string foreign_key(const catalog::ForeignKey& key) const;
+
+  const catalog::Catalog& catalog_;
+  catalog::SearchPath path_;
+};
+
+}  // namespace baton::sql::system

@@ -1,0 +1,87 @@
+#include "sql/system/host.h"
+
+#include "base/error.h"
+#include "sql/bind/bind.h"
+#include "sql/parse/parse.h"
+#include "sql/system/functions.h"
+#include "sql/system/well_known.h"
+#include "types/io.h"
+
+namespace baton::sql::system {
+namespace {
+
+using types::TypeId;
+
+// Reads one identifier, quoted or not.
+std::string identifier(std::string_view text) {
+  const ast::ExprPtr expr = parse_expression(text);
+  const ast::ColumnRef* name = expr->as<ast::ColumnRef>();
+  if (name == nullptr || name->star || name->path.size() != 1) {
+    throw SqlError(sqlstate::kInvalidName, "invalid name syntax");
+  }
+  return name->path.front();
+}
+
+}  // namespace
+
+std::optional<std::string> Host::object_name(TypeId kind, types::Oid oid) {
+  const catalog::Catalog& catalog = statement_catalog();
+  if (kind == TypeId::kRegClass) {
+    if (const catalog::Relation relation = catalog.find_relation(oid)) {
+      return regclass_name(relation, catalog, facts().search_path());
+    }
+  } else if (kind == TypeId::kRegNamespace) {
+    if (const catalog::Schema* schema = catalog.find_schema(oid)) {
+      return types::quote_identifier(schema->name);
+    }
+  } else if (kind == TypeId::kRegRole) {
+    if (const std::optional<std::string_view> role = role_name(facts(), oid)) {
+      return types::quote_identifier(*role);
+    }
+  } else if (kind == TypeId::kRegProc && oid == kArrayInFunction) {
+    return "array_in";
+  }
+  return std::nullopt;
+}
+
+types::Oid Host::object_oid(TypeId kind, std::string_view name) {
+  if (kind == TypeId::kRegClass) {
+    return resolve_regclass(name, statement_catalog(), facts().search_path());
+  }
+  if (kind == TypeId::kRegNamespace) {
+    const catalog::Schema* schema = statement_catalog().find_schema(identifier(name));
+    if (schema == nullptr) {
+      throw SqlError(sqlstate::kInvalidSchemaName, "schema \"{}\" does not exist",
+                     identifier(name));
+    }
+    return schema->oid;
+  }
+  if (kind == TypeId::kRegRole) {
+    for (const types::Oid role : {kOwnerRole, kDatabaseOwnerRole}) {
+      if (role_name(facts(), role) == identifier(name)) {
+        return role;
+      }
+    }
+    throw SqlError(sqlstate::kUndefinedObject, "role \"{}\" does not exist", identifier(name));
+  }
+  // Drivers tell array types by this function. No other has an OID.
+  if (kind == TypeId::kRegProc && (name == "array_in" || name == "pg_catalog.array_in")) {
+    return kArrayInFunction;
+  }
+  throw unsupported(fmt::format("naming a {}", types::format_type(kind)));
+}
+
+std::optional<std::string_view> role_name(const catalog::SessionFacts& facts, types::Oid role) {
+  if (role != kOwnerRole && role != kDatabaseOwnerRole) {
+    return std::nullopt;
+  }
+  return role == kOwnerRole ? facts.user_name() : kDatabaseOwnerName;
+}
+
+void add_functions(types::Registry& registry) {
+  add_sequence_functions(registry);
+  add_definition_functions(registry);
+  add_object_functions(registry);
+}
+
+}  // namespace baton::sql::system

@@ -1,0 +1,251 @@
+// The functions that look objects up, and tell their visibility, privileges and size.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+#include "base/error.h"
+#include "sql/system/functions.h"
+#include "sql/system/tree_size.h"
+#include "sql/system/well_known.h"
+#include "types/array.h"
+#include "types/io.h"
+#include "types/row_list.h"
+
+namespace baton::sql::system {
+namespace {
+
+using catalog::Relation;
+using types::Call;
+using types::Oid;
+using types::Registry;
+using types::Row;
+using types::RowList;
+using types::TypeId;
+using types::Value;
+using enum types::TypeId;
+
+Relation relation_of(const Call& call, Oid oid) {
+  return host_of(call).statement_catalog().find_relation(oid);
+}
+
+std::optional<bool> is_visible(const Call& call, Oid oid) {
+  Host& host = host_of(call);
+  const catalog::Catalog& catalog = host.statement_catalog();
+  const Relation relation = catalog.find_relation(oid);
+  if (!relation) {
+    return std::nullopt;
+  }
+  const Relation found = catalog.find_relation("", relation.name(), host.facts().search_path());
+  return found && found.oid() == oid;
+}
+
+std::optional<Oid> find_object(const Call& call, TypeId kind, std::string_view name) {
+  try {
+    return host_of(call).object_oid(kind, name);
+  } catch (const SqlError& error) {
+    if (error.state != sqlstate::kUndefinedTable && error.state != sqlstate::kInvalidSchemaName) {
+      throw;
+    }
+    return std::nullopt;
+  }
+}
+
+void add_lookups(Registry& registry) {
+  registry
+      .function("pg_table_is_visible", {kOid}, kBool,
+                [](const Call& call, Oid oid) { return is_visible(call, oid); })
+      .stable();
+  // Every object of these kinds is in pg_catalog, which is always searched.
+  for (const char* name : {"pg_type_is_visible", "pg_collation_is_visible",
+                           "pg_function_is_visible", "pg_operator_is_visible"}) {
+    registry.function(name, {kOid}, kBool, [](Oid /*oid*/) { return true; }).stable();
+  }
+  const auto by_name = [](const Call& call, std::string_view name) {
+    return find_object(call, call.result_type.id, name);
+  };
+  registry.function("to_regclass", {kText}, kRegClass, by_name).stable();
+  registry.function("to_regnamespace", {kText}, kRegNamespace, by_name).stable();
+  registry.function("to_regtype", {kText}, kRegType, [](std::string_view name) {
+    const std::optional<types::Type> type = types::parse_type_name(name);
+    return type ? std::optional(raw(type->id)) : std::nullopt;
+  });
+  registry
+      .function("pg_get_userbyid", {kOid}, kName,
+                [](const Call& call, Oid oid) {
+                  const auto name = role_name(host_of(call).facts(), oid);
+                  return name ? std::string(*name) : fmt::format("unknown (OID={})", oid);
+                })
+      .stable();
+  registry.function("pg_encoding_to_char", {kInt4}, kName, [](std::int64_t encoding) {
+    return std::string_view(encoding == kUtf8Encoding ? "UTF8" : "");
+  });
+  registry.function("pg_tablespace_location", {kOid}, kText,
+                    [](Oid /*oid*/) { return std::string_view(""); });
+  registry
+      .function("pg_relation_is_publishable", {kRegClass}, kBool,
+                [](const Call& call, Oid oid) {
+                  const catalog::Table* table = host_of(call).statement_catalog().find_table(oid);
+                  return table != nullptr && table->kind == catalog::TableKind::kTable;
+                })
+      .stable();
+  // No table is a partition, so none has ancestors.
+  registry
+      .set_function("pg_partition_ancestors", {kRegClass}, kRegClass,
+                    types::list_opener([](Row /*row*/, RowList& /*list*/) {}))
+      .with_columns({{"relid", kRegClass}})
+      .stable();
+}
+
+void list_options(Row row, RowList& list) {
+  for (const Value element : types::Array::unpack(row[0]).elements) {
+    const std::string_view option = element.as_bytes();
+    const std::size_t equals = option.find('=');
+    list.add(Value::of_bytes(option.substr(0, equals)));
+    list.add(equals != std::string_view::npos ? Value::of_bytes(option.substr(equals + 1))
+                                              : Value::null());
+  }
+}
+
+void list_elements(Row row, RowList& list) {
+  std::int64_t number = 0;
+  for (const Value element : types::Array::unpack(row[0]).elements) {
+    list.add(element);
+    list.add(Value::of_int(++number));
+  }
+}
+
+// What the owner, and everyone, may do with a new object of the kind that this letter names.
+Value default_privileges(const Call& call, char kind, Oid owner) {
+  struct Defaults {
+    char kind;
+    std::string_view owner;
+    std::string_view everyone;
+  };
+  constexpr std::array<Defaults, 12> kDefaults{{{'r', "arwdDxt", ""},
+                                                {'s', "rwU", ""},
+                                                {'n', "UC", ""},
+                                                {'d', "CTc", "Tc"},
+                                                {'f', "X", "X"},
+                                                {'l', "U", "U"},
+                                                {'T', "U", "U"},
+                                                {'L', "rw", ""},
+                                                {'t', "C", ""},
+                                                {'F', "U", ""},
+                                                {'S', "U", ""},
+                                                {'c', "", ""}}};
+  const auto* const found = std::ranges::find(kDefaults, kind, &Defaults::kind);
+  if (found == kDefaults.end()) {
+    throw SqlError(sqlstate::kInvalidParameterValue, "unrecognized object type abbreviation");
+  }
+  const std::string role =
+      host_of(call).object_name(kRegRole, owner).value_or(fmt::to_string(owner));
+  std::vector<Value> items;
+  const auto grant = [&](std::string_view to, std::string_view privileges) {
+    if (!privileges.empty()) {
+      const std::string item = fmt::format("{}={}/{}", to, privileges, role);
+      items.push_back(Value::of_bytes(call.arena().copy(item)));
+    }
+  };
+  grant("", found->everyone);
+  grant(role, found->owner);
+  return types::make_array(kAclItem, items, call.arena());
+}
+
+// The one role is a superuser, so it has every privilege on whatever exists.
+void add_privileges(Registry& registry) {
+  registry
+      .function("acldefault", {kChar, kOid}, kAclItemArray,
+                [](const Call& call, char kind, Oid owner) {
+                  return default_privileges(call, kind, owner);
+                })
+      .stable();
+  for (const char* name :
+       {"has_table_privilege", "has_sequence_privilege", "has_any_column_privilege"}) {
+    registry
+        .function(name, {kText, kText}, kBool,
+                  [](const Call& call, std::string_view relation, std::string_view /*privilege*/) {
+                    return host_of(call).object_oid(kRegClass, relation) != 0;
+                  })
+        .stable();
+    registry
+        .function(name, {kOid, kText}, kBool,
+                  [](const Call& call, Oid oid, std::string_view /*privilege*/) {
+                    return relation_of(call, oid) ? Value::of_bool(true) : Value::null();
+                  })
+        .stable();
+  }
+  registry
+      .function("has_schema_privilege", {kText, kText}, kBool,
+                [](const Call& call, std::string_view schema, std::string_view /*privilege*/) {
+                  return host_of(call).object_oid(kRegNamespace, types::quote_identifier(schema)) !=
+                         0;
+                })
+      .stable();
+}
+
+enum SizeParts : unsigned { kOwnTree = 1, kLargeValues = 2, kIndexes = 4 };
+
+double bytes_of(const txn::View& view, Relation relation, unsigned parts) {
+  const auto bytes = [&](unsigned part, TreeId tree) {
+    return (parts & part) != 0 ? estimate_size(view, tree).bytes : 0;
+  };
+  if (relation.index != nullptr) {
+    return relation.index->is_primary() ? 0 : bytes(kOwnTree, relation.index->tree);
+  }
+  double total =
+      bytes(kOwnTree, relation.table->tree) + bytes(kLargeValues, relation.table->large_value_tree);
+  for (const catalog::Index& index : relation.table->indexes) {
+    total += index.is_primary() ? 0 : bytes(kIndexes, index.tree);
+  }
+  return total;
+}
+
+template <unsigned kParts>
+void add_size(Registry& registry, std::string_view name) {
+  registry
+      .function(name, {kRegClass}, kInt8,
+                [](const Call& call, Oid oid) -> std::optional<std::int64_t> {
+                  const txn::View view =
+                      host_of(call).catalog_session().transaction().newest_view();
+                  const Relation relation = relation_of(call, oid);
+                  return relation ? std::optional(std::llround(bytes_of(view, relation, kParts)))
+                                  : std::nullopt;
+                })
+      .varying();
+}
+
+// A unit is used until the number would reach ten times 1024.
+std::string pretty_size(std::int64_t bytes) {
+  constexpr std::array kUnits{"bytes", "kB", "MB", "GB", "TB", "PB"};
+  std::size_t unit = 0;
+  auto size = static_cast<long double>(bytes);
+  for (; unit + 1 < kUnits.size() && std::abs(std::round(size)) >= 10 * 1024; ++unit) {
+    size /= 1024;
+  }
+  return fmt::format("{} {}", std::llround(size), kUnits[unit]);
+}
+
+}  // namespace
+
+void add_object_functions(Registry& registry) {
+  add_lookups(registry);
+  add_privileges(registry);
+  registry
+      .set_function("pg_options_to_table", {kTextArray}, kRecord,
+                    types::list_opener([](Row row, RowList& list) { list_options(row, list); }))
+      .with_columns({{"option_name", kText}, {"option_value", kText}});
+  registry
+      .set_function("_pg_expandarray", {kAnyArray}, kRecord,
+                    types::list_opener([](Row row, RowList& list) { list_elements(row, list); }))
+      .with_columns({{"x", kAnyElement}, {"n", kInt4}});
+  add_size<kOwnTree>(registry, "pg_relation_size");
+  add_size<kOwnTree | kLargeValues>(registry, "pg_table_size");
+  add_size<kIndexes>(registry, "pg_indexes_size");
+  add_size<kOwnTree | kLargeValues | kIndexes>(registry, "pg_total_relation_size");
+  registry.function("pg_size_pretty", {kInt8}, kText,
+                    [](std::int64_t bytes) { return pretty_size(bytes); });
+}
+
+}  // namespace baton::sql::system

@@ -1,0 +1,302 @@
+// The system tables that describe relations, their columns and their constraints.
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "sql/system/constraint_list.h"
+#include "sql/system/row_builder.h"
+#include "sql/system/table_rows.h"
+#include "sql/system/tree_size.h"
+#include "sql/system/well_known.h"
+
+namespace baton::sql::system {
+namespace {
+
+using catalog::Column;
+using catalog::ColumnPosition;
+using catalog::Index;
+using catalog::IndexPart;
+using catalog::Oid;
+using catalog::RowSink;
+using catalog::Table;
+using catalog::TableKind;
+using catalog::TablePtr;
+using catalog::VirtualContext;
+using types::TypeId;
+using types::Value;
+
+// Clients multiply relpages by PostgreSQL's block size.
+constexpr double kBlockBytes = 8192;
+
+int number_of(ColumnPosition position) { return position + 1; }
+
+char kind_letter(const Table& table) {
+  return table.kind == TableKind::kView ? 'v' : table.kind == TableKind::kSequence ? 'S' : 'r';
+}
+
+char action_letter(catalog::KeyAction action) { return "arcnd"[raw(action)]; }
+
+RowBuilder& start_class(RowBuilder& rows, const VirtualContext& context, catalog::Relation relation,
+                        TreeId tree) {
+  const TreeSize size = estimate_size(context.view, tree);
+  return rows.start({{"oid", relation.oid()},
+                     {"relname", relation.name()},
+                     {"relnamespace", relation.table->schema},
+                     {"relowner", kOwnerRole},
+                     {"relfilenode", static_cast<Oid>(tree)},
+                     {"relpages", static_cast<std::int32_t>(std::ceil(size.bytes / kBlockBytes))},
+                     {"reltuples", Value::of_double(static_cast<float>(std::round(size.entries)))},
+                     {"relpersistence", 'p'},
+                     {"relispopulated", true},
+                     {"relreplident", 'n'}});
+}
+
+RowBuilder& start_attribute(RowBuilder& rows, Oid relation, std::string_view name, int number,
+                            types::Type type) {
+  const types::TypeInfo& info = types::type_info(type.id);
+  return rows.start({{"attrelid", relation},
+                     {"attname", name},
+                     {"atttypid", type.id},
+                     {"attstattarget", -1},
+                     {"attlen", info.length},
+                     {"attnum", number},
+                     {"attndims", info.category == types::Category::kArray},
+                     {"attcacheoff", -1},
+                     {"atttypmod", type.typmod},
+                     {"attbyval", is_passed_by_value(info)},
+                     {"attalign", 'c'},
+                     {"attstorage", storage_letter(info)},
+                     {"attislocal", true},
+                     {"attcollation", collation_of(type.id)}});
+}
+
+// Several are shown as a row, so that the text is still one expression.
+std::string index_expressions(const Index& index) {
+  std::vector<std::string_view> expressions;
+  for (const IndexPart& part : index.parts) {
+    if (!part.column) {
+      expressions.push_back(part.expression_sql);
+    }
+  }
+  const std::string list = fmt::to_string(fmt::join(expressions, ", "));
+  return expressions.size() > 1 ? "ROW(" + list + ")" : list;
+}
+
+class Dependencies {
+ public:
+  Dependencies(const VirtualContext& context, RowSink& sink) : rows_(context, sink) {}
+
+  void add(Oid catalog, Oid object, char type, Oid on_catalog, Oid on_object, int on_column = 0) {
+    rows_.add({{"classid", catalog},
+               {"objid", object},
+               {"refclassid", on_catalog},
+               {"refobjid", on_object},
+               {"refobjsubid", on_column},
+               {"deptype", type}});
+  }
+
+  void add_table(const catalog::Catalog& catalog, const Table& table) {
+    add(kClassTable, table.oid, 'n', kNamespaceTable, table.schema);
+    if (const Table* owner = catalog.find_table(table.sequence.owner_table)) {
+      const ColumnPosition column = table.sequence.owner_column;
+      add(kClassTable, table.oid, owner->columns[column].identity_sequence == table.oid ? 'i' : 'a',
+          kClassTable, owner->oid, number_of(column));
+    }
+    for (const catalog::Dependency& use : table.view_uses) {
+      add(kClassTable, table.oid, 'n', kClassTable, use.relation);
+    }
+    for (const ColumnPosition position : table.live_columns()) {
+      const Column& column = table.columns[position];
+      if (!column.default_sql.empty()) {
+        add(kDefaultTable, column.default_oid, 'a', kClassTable, table.oid, number_of(position));
+      }
+      for (const Oid used : column.default_uses) {
+        add(kDefaultTable, column.default_oid, 'n', kClassTable, used);
+      }
+    }
+    for (const Index& index : table.indexes) {
+      if (index.constraint == catalog::IndexConstraint::kNone) {
+        add(kClassTable, index.oid, 'a', kClassTable, table.oid);
+      } else {
+        add(kClassTable, index.oid, 'i', kConstraintTable, index.constraint_oid);
+      }
+    }
+  }
+
+  void add_constraint(const Constraint& constraint) {
+    for (const ColumnPosition column : constraint.columns) {
+      add(kConstraintTable, constraint.oid, 'a', kClassTable, constraint.table->oid,
+          number_of(column));
+    }
+    if (const catalog::ForeignKey* key = constraint.foreign_key) {
+      add(kConstraintTable, key->oid, 'n', kClassTable, key->parent_index);
+      for (const ColumnPosition column : key->parent_columns) {
+        add(kConstraintTable, key->oid, 'n', kClassTable, key->parent, number_of(column));
+      }
+    }
+  }
+
+ private:
+  RowBuilder rows_;
+};
+
+}  // namespace
+
+void pg_class_rows(const VirtualContext& context, RowSink& sink) {
+  RowBuilder rows(context, sink);
+  for (const TablePtr& table : context.catalog.tables()) {
+    const bool stored = table->kind == TableKind::kTable;
+    // Tools look for foreign keys only on tables with triggers, which is how PostgreSQL keeps them.
+    start_class(rows, context, {table.get()}, table->tree)
+        .set({{"relam", stored ? kHeapMethod : 0},
+              {"relhasindex", !table->indexes.empty()},
+              {"relkind", kind_letter(*table)},
+              {"relnatts", table->columns.size()},
+              {"relchecks", table->checks.size()},
+              {"relhastriggers", !table->foreign_keys.empty() || !table->referenced_by.empty()},
+              {"relreplident", stored ? 'd' : 'n'},
+              {"reloptions", rows.texts(table->options)}})
+        .finish();
+    for (const Index& index : table->indexes) {
+      start_class(rows, context, {table.get(), &index}, index.tree)
+          .set({{"relam", kBtreeMethod},
+                {"relkind", 'i'},
+                {"relnatts", index.parts.size()},
+                {"reloptions", rows.texts(index.options)}})
+          .finish();
+    }
+  }
+}
+
+void pg_attribute_rows(const VirtualContext& context, RowSink& sink) {
+  RowBuilder rows(context, sink);
+  for (const TablePtr& table : context.catalog.tables()) {
+    int number = 0;
+    for (const Column& column : table->columns) {
+      start_attribute(rows, table->oid, column.name, ++number, column.type)
+          .set({{"atttypid", column.dropped ? TypeId::kInvalid : column.type.id},
+                {"attnotnull", column.not_null},
+                {"atthasdef", !column.default_sql.empty()},
+                {"attidentity", "\0da"[raw(column.identity)]},
+                {"attisdropped", column.dropped}})
+          .finish();
+    }
+    for (const Index& index : table->indexes) {
+      number = 0;
+      for (const IndexPart& part : index.parts) {
+        start_attribute(rows, index.oid, part.column ? table->columns[*part.column].name : "expr",
+                        ++number, part.type)
+            .finish();
+      }
+    }
+  }
+}
+
+void pg_attrdef_rows(const VirtualContext& context, RowSink& sink) {
+  RowBuilder rows(context, sink);
+  for (const TablePtr& table : context.catalog.tables()) {
+    for (const ColumnPosition position : table->live_columns()) {
+      const Column& column = table->columns[position];
+      if (!column.default_sql.empty()) {
+        rows.add({{"oid", column.default_oid},
+                  {"adrelid", table->oid},
+                  {"adnum", number_of(position)},
+                  {"adbin", column.default_sql}});
+      }
+    }
+  }
+}
+
+void pg_index_rows(const VirtualContext& context, RowSink& sink) {
+  RowBuilder rows(context, sink);
+  for (const TablePtr& table : context.catalog.tables()) {
+    for (const Index& index : table->indexes) {
+      const auto vector = [&](TypeId element, auto number) {
+        return rows.numbers(element, 0, index.parts, number);
+      };
+      using Part = const IndexPart&;
+      rows.add(
+          {{"indexrelid", index.oid},
+           {"indrelid", table->oid},
+           {"indnatts", index.parts.size()},
+           {"indnkeyatts", index.parts.size()},
+           {"indisunique", index.unique},
+           {"indisprimary", index.is_primary()},
+           {"indimmediate", true},
+           {"indisvalid", index.readable},
+           {"indisready", true},
+           {"indislive", true},
+           {"indkey",
+            vector(TypeId::kInt2, [](Part p) { return p.column ? number_of(*p.column) : 0; })},
+           {"indcollation", vector(TypeId::kOid, [](Part p) { return collation_of(p.type.id); })},
+           {"indclass", vector(TypeId::kOid, [](Part /*part*/) { return 0; })},
+           {"indoption",
+            vector(TypeId::kInt2,
+                   [](Part p) { return (p.descending ? 1 : 0) | (p.nulls_first ? 2 : 0); })},
+           {"indexprs", RowBuilder::text_or_null(index_expressions(index))},
+           {"indpred", RowBuilder::text_or_null(index.predicate_sql)}});
+    }
+  }
+}
+
+void pg_constraint_rows(const VirtualContext& context, RowSink& sink) {
+  RowBuilder rows(context, sink);
+  for (const Constraint& constraint : all_constraints(context.catalog)) {
+    rows.start({{"oid", constraint.oid},
+                {"conname", constraint.name},
+                {"connamespace", constraint.table->schema},
+                {"contype", constraint.type},
+                {"convalidated", constraint.validated},
+                {"conrelid", constraint.table->oid},
+                {"confupdtype", ' '},
+                {"confdeltype", ' '},
+                {"confmatchtype", ' '},
+                {"conislocal", true},
+                {"connoinherit", constraint.check == nullptr},
+                {"conkey", rows.numbers(TypeId::kInt2, 1, constraint.columns, number_of)}});
+    if (const catalog::ForeignKey* key = constraint.foreign_key) {
+      rows.set({{"conindid", key->parent_index},
+                {"confrelid", key->parent},
+                {"confupdtype", action_letter(key->on_update)},
+                {"confdeltype", action_letter(key->on_delete)},
+                {"confmatchtype", key->match_full ? 'f' : 's'},
+                {"confkey", rows.numbers(TypeId::kInt2, 1, key->parent_columns, number_of)}});
+    } else if (constraint.check != nullptr) {
+      rows.set({{"conbin", constraint.check->sql}});
+    } else {
+      rows.set({{"conindid", constraint.index->oid}});
+    }
+    rows.finish();
+  }
+}
+
+void pg_sequence_rows(const VirtualContext& context, RowSink& sink) {
+  RowBuilder rows(context, sink);
+  for (const TablePtr& table : context.catalog.tables()) {
+    const catalog::Sequence& sequence = table->sequence;
+    if (table->kind == TableKind::kSequence) {
+      rows.add({{"seqrelid", table->oid},
+                {"seqtypid", sequence.type.id},
+                {"seqstart", sequence.start},
+                {"seqincrement", sequence.increment},
+                {"seqmax", sequence.max},
+                {"seqmin", sequence.min},
+                {"seqcache", sequence.cache},
+                {"seqcycle", sequence.cycle}});
+    }
+  }
+}
+
+void pg_depend_rows(const VirtualContext& context, RowSink& sink) {
+  Dependencies dependencies(context, sink);
+  for (const TablePtr& table : context.catalog.tables()) {
+    if (table->kind != TableKind::kSystem) {
+      dependencies.add_table(context.catalog, *table);
+    }
+  }
+  for (const Constraint& constraint : all_constraints(context.catalog)) {
+    dependencies.add_constraint(constraint);
+  }
+}
+
+}  // namespace baton::sql::system

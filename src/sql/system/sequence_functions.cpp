@@ -1,0 +1,98 @@
+#include "base/error.h"
+#include "sql/system/definitions.h"
+#include "sql/system/functions.h"
+
+namespace baton::sql::system {
+namespace {
+
+using catalog::Table;
+using types::Call;
+using types::Oid;
+using types::Value;
+using enum types::TypeId;
+
+const Table& sequence_of(Host& host, Oid oid) {
+  const catalog::Relation relation = host.statement_catalog().find_relation(oid);
+  if (!relation) {
+    throw SqlError(sqlstate::kUndefinedTable, "relation with OID {} does not exist", oid);
+  }
+  if (relation.table->kind != catalog::TableKind::kSequence) {
+    throw SqlError(sqlstate::kWrongObjectType, "\"{}\" is not a sequence", relation.name());
+  }
+  return *relation.table;
+}
+
+// A kernel of its own, so that a load finds the session once for each batch.
+void next_values(const Call& call, Value* out) {
+  Host& host = host_of(call);
+  host.require_writable("nextval()");
+  catalog::Session& session = host.catalog_session();
+  for (std::size_t row = 0; row < call.rows; ++row) {
+    const Value oid = call.args[0][row];
+    out[row] = oid.is_null() ? Value::null()
+                             : Value::of_int(session.next_value(sequence_of(host, oid.as_int())));
+  }
+}
+
+std::int64_t set_value(const Call& call, Oid oid, std::int64_t value, bool called) {
+  Host& host = host_of(call);
+  host.require_writable("setval()");
+  host.catalog_session().set_value(sequence_of(host, oid), value, called);
+  return value;
+}
+
+std::optional<std::string> serial_sequence(Host& host, std::string_view table_name,
+                                           std::string_view column_name) {
+  const Oid oid = host.object_oid(kRegClass, table_name);
+  const catalog::Catalog& catalog = host.statement_catalog();
+  const Table* table = catalog.find_table(oid);
+  const auto column = table != nullptr ? table->find_column(column_name) : std::nullopt;
+  if (!column) {
+    throw SqlError(sqlstate::kUndefinedColumn, R"(column "{}" of relation "{}" does not exist)",
+                   column_name, table != nullptr ? table->name : table_name);
+  }
+  for (const catalog::TablePtr& each : catalog.tables()) {
+    if (each->sequence.owner_table == oid && each->sequence.owner_column == *column) {
+      return Definitions(catalog, {}).qualified_name(*each);
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void add_sequence_functions(types::Registry& registry) {
+  registry.add(types::FunctionKind::kScalar, "nextval", std::array{kRegClass}, kInt8, next_values)
+      .varying();
+  registry
+      .function("currval", {kRegClass}, kInt8,
+                [](const Call& call, Oid oid) {
+                  Host& host = host_of(call);
+                  return host.catalog_session().current_value(sequence_of(host, oid));
+                })
+      .varying();
+  registry
+      .function("lastval", {}, kInt8,
+                [](const Call& call) { return host_of(call).catalog_session().last_value(); })
+      .varying();
+  registry
+      .function("setval", {kRegClass, kInt8}, kInt8,
+                [](const Call& call, Oid oid, std::int64_t value) {
+                  return set_value(call, oid, value, true);
+                })
+      .varying();
+  registry
+      .function("setval", {kRegClass, kInt8, kBool}, kInt8,
+                [](const Call& call, Oid oid, std::int64_t value, bool called) {
+                  return set_value(call, oid, value, called);
+                })
+      .varying();
+  registry
+      .function("pg_get_serial_sequence", {kText, kText}, kText,
+                [](const Call& call, std::string_view table, std::string_view column) {
+                  return serial_sequence(host_of(call), table, column);
+                })
+      .stable();
+}
+
+}  // namespace baton::sql::system

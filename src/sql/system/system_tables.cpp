@@ -1,0 +1,256 @@
+#include "sql/system/system_tables.h"
+
+#include <absl/strings/str_split.h>
+
+#include <array>
+
+#include "base/check.h"
+#include "sql/system/table_rows.h"
+
+namespace baton::sql::system {
+namespace {
+
+struct Definition {
+  catalog::Oid oid;
+  std::string_view name;
+  catalog::VirtualRows rows;
+  std::string_view columns;  // Each is name:type.
+};
+
+// For the kinds of object that Baton does not have. Tools still join these tables.
+void no_rows(const catalog::VirtualContext& /*context*/, catalog::RowSink& /*sink*/) {}
+
+// The OIDs, names and types are PostgreSQL 15's, which is what clients are told to expect.
+constexpr auto kSystemTables = std::to_array<Definition>({
+    {2601, "pg_am", pg_am_rows, "oid:oid amname:name amhandler:regproc amtype:char"},
+    {2602, "pg_amop", no_rows,
+     "oid:oid amopfamily:oid amoplefttype:oid amoprighttype:oid amopstrategy:int2 "
+     "amoppurpose:char amopopr:oid amopmethod:oid amopsortfamily:oid"},
+    {2603, "pg_amproc", no_rows,
+     "oid:oid amprocfamily:oid amproclefttype:oid amprocrighttype:oid amprocnum:int2 "
+     "amproc:regproc"},
+    {2604, "pg_attrdef", pg_attrdef_rows, "oid:oid adrelid:oid adnum:int2 adbin:pg_node_tree"},
+    {1249, "pg_attribute", pg_attribute_rows,
+     "attrelid:oid attname:name atttypid:oid attstattarget:int4 attlen:int2 attnum:int2 "
+     "attndims:int4 attcacheoff:int4 atttypmod:int4 attbyval:bool attalign:char attstorage:char "
+     "attcompression:char attnotnull:bool atthasdef:bool atthasmissing:bool attidentity:char "
+     "attgenerated:char attisdropped:bool attislocal:bool attinhcount:int4 attcollation:oid "
+     "attacl:_aclitem attoptions:_text attfdwoptions:_text attmissingval:_text"},
+    {1261, "pg_auth_members", no_rows, "roleid:oid member:oid grantor:oid admin_option:bool"},
+    {2605, "pg_cast", no_rows,
+     "oid:oid castsource:oid casttarget:oid castfunc:oid castcontext:char castmethod:char"},
+    {1259, "pg_class", pg_class_rows,
+     "oid:oid relname:name relnamespace:oid reltype:oid reloftype:oid relowner:oid relam:oid "
+     "relfilenode:oid reltablespace:oid relpages:int4 reltuples:float4 relallvisible:int4 "
+     "reltoastrelid:oid relhasindex:bool relisshared:bool relpersistence:char relkind:char "
+     "relnatts:int2 relchecks:int2 relhasrules:bool relhastriggers:bool relhassubclass:bool "
+     "relrowsecurity:bool relforcerowsecurity:bool relispopulated:bool relreplident:char "
+     "relispartition:bool relrewrite:oid relfrozenxid:xid relminmxid:xid relacl:_aclitem "
+     "reloptions:_text relpartbound:pg_node_tree"},
+    {3456, "pg_collation", pg_collation_rows,
+     "oid:oid collname:name collnamespace:oid collowner:oid collprovider:char "
+     "collisdeterministic:bool collencoding:int4 collcollate:text collctype:text "
+     "colliculocale:text collversion:text"},
+    {2606, "pg_constraint", pg_constraint_rows,
+     "oid:oid conname:name connamespace:oid contype:char condeferrable:bool condeferred:bool "
+     "convalidated:bool conrelid:oid contypid:oid conindid:oid conparentid:oid confrelid:oid "
+     "confupdtype:char confdeltype:char confmatchtype:char conislocal:bool coninhcount:int4 "
+     "connoinherit:bool conkey:_int2 confkey:_int2 conpfeqop:_oid conppeqop:_oid conffeqop:_oid "
+     "confdelsetcols:_int2 conexclop:_oid conbin:pg_node_tree"},
+    {2607, "pg_conversion", no_rows,
+     "oid:oid conname:name connamespace:oid conowner:oid conforencoding:int4 contoencoding:int4 "
+     "conproc:regproc condefault:bool"},
+    {1262, "pg_database", pg_database_rows,
+     "oid:oid datname:name datdba:oid encoding:int4 datlocprovider:char datistemplate:bool "
+     "datallowconn:bool datconnlimit:int4 datfrozenxid:xid datminmxid:xid dattablespace:oid "
+     "datcollate:text datctype:text daticulocale:text datcollversion:text datacl:_aclitem"},
+    {2964, "pg_db_role_setting", no_rows, "setdatabase:oid setrole:oid setconfig:_text"},
+    {826, "pg_default_acl", no_rows,
+     "oid:oid defaclrole:oid defaclnamespace:oid defaclobjtype:char defaclacl:_aclitem"},
+    {2608, "pg_depend", pg_depend_rows,
+     "classid:oid objid:oid objsubid:int4 refclassid:oid refobjid:oid refobjsubid:int4 "
+     "deptype:char"},
+    {2609, "pg_description", pg_description_rows,
+     "objoid:oid classoid:oid objsubid:int4 description:text"},
+    {3501, "pg_enum", no_rows, "oid:oid enumtypid:oid enumsortorder:float4 enumlabel:name"},
+    {3466, "pg_event_trigger", no_rows,
+     "oid:oid evtname:name evtevent:name evtowner:oid evtfoid:oid evtenabled:char evttags:_text"},
+    {3079, "pg_extension", no_rows,
+     "oid:oid extname:name extowner:oid extnamespace:oid extrelocatable:bool extversion:text "
+     "extconfig:_oid extcondition:_text"},
+    {2328, "pg_foreign_data_wrapper", no_rows,
+     "oid:oid fdwname:name fdwowner:oid fdwhandler:oid fdwvalidator:oid fdwacl:_aclitem "
+     "fdwoptions:_text"},
+    {1417, "pg_foreign_server", no_rows,
+     "oid:oid srvname:name srvowner:oid srvfdw:oid srvtype:text srvversion:text srvacl:_aclitem "
+     "srvoptions:_text"},
+    {3118, "pg_foreign_table", no_rows, "ftrelid:oid ftserver:oid ftoptions:_text"},
+    {2610, "pg_index", pg_index_rows,
+     "indexrelid:oid indrelid:oid indnatts:int2 indnkeyatts:int2 indisunique:bool "
+     "indnullsnotdistinct:bool indisprimary:bool indisexclusion:bool indimmediate:bool "
+     "indisclustered:bool indisvalid:bool indcheckxmin:bool indisready:bool indislive:bool "
+     "indisreplident:bool indkey:int2vector indcollation:oidvector indclass:oidvector "
+     "indoption:int2vector indexprs:pg_node_tree indpred:pg_node_tree"},
+    {12043, "pg_indexes", pg_indexes_rows,
+     "schemaname:name tablename:name indexname:name tablespace:name indexdef:text"},
+    {2611, "pg_inherits", no_rows,
+     "inhrelid:oid inhparent:oid inhseqno:int4 inhdetachpending:bool"},
+    {3394, "pg_init_privs", no_rows,
+     "objoid:oid classoid:oid objsubid:int4 privtype:char initprivs:_aclitem"},
+    {2612, "pg_language", no_rows,
+     "oid:oid lanname:name lanowner:oid lanispl:bool lanpltrusted:bool lanplcallfoid:oid "
+     "laninline:oid lanvalidator:oid lanacl:_aclitem"},
+    {2995, "pg_largeobject_metadata", no_rows, "oid:oid lomowner:oid lomacl:_aclitem"},
+    {2615, "pg_namespace", pg_namespace_rows, "oid:oid nspname:name nspowner:oid nspacl:_aclitem"},
+    {2616, "pg_opclass", no_rows,
+     "oid:oid opcmethod:oid opcname:name opcnamespace:oid opcowner:oid opcfamily:oid "
+     "opcintype:oid opcdefault:bool opckeytype:oid"},
+    {2617, "pg_operator", no_rows,
+     "oid:oid oprname:name oprnamespace:oid oprowner:oid oprkind:char oprcanmerge:bool "
+     "oprcanhash:bool oprleft:oid oprright:oid oprresult:oid oprcom:oid oprnegate:oid "
+     "oprcode:regproc oprrest:regproc oprjoin:regproc"},
+    {2753, "pg_opfamily", no_rows,
+     "oid:oid opfmethod:oid opfname:name opfnamespace:oid opfowner:oid"},
+    {6243, "pg_parameter_acl", no_rows, "oid:oid parname:text paracl:_aclitem"},
+    {3350, "pg_partitioned_table", no_rows,
+     "partrelid:oid partstrat:char partnatts:int2 partdefid:oid partattrs:int2vector "
+     "partclass:oidvector partcollation:oidvector partexprs:pg_node_tree"},
+    {3256, "pg_policy", no_rows,
+     "oid:oid polname:name polrelid:oid polcmd:char polpermissive:bool polroles:_oid "
+     "polqual:pg_node_tree polwithcheck:pg_node_tree"},
+    {1255, "pg_proc", no_rows,
+     "oid:oid proname:name pronamespace:oid proowner:oid prolang:oid procost:float4 "
+     "prorows:float4 provariadic:oid prosupport:regproc prokind:char prosecdef:bool "
+     "proleakproof:bool proisstrict:bool proretset:bool provolatile:char proparallel:char "
+     "pronargs:int2 pronargdefaults:int2 prorettype:oid proargtypes:oidvector "
+     "proallargtypes:_oid proargmodes:_char proargnames:_text proargdefaults:pg_node_tree "
+     "protrftypes:_oid prosrc:text probin:text prosqlbody:pg_node_tree proconfig:_text "
+     "proacl:_aclitem"},
+    {6104, "pg_publication", no_rows,
+     "oid:oid pubname:name pubowner:oid puballtables:bool pubinsert:bool pubupdate:bool "
+     "pubdelete:bool pubtruncate:bool pubviaroot:bool"},
+    {6237, "pg_publication_namespace", no_rows, "oid:oid pnpubid:oid pnnspid:oid"},
+    {6106, "pg_publication_rel", no_rows,
+     "oid:oid prpubid:oid prrelid:oid prqual:pg_node_tree prattrs:int2vector"},
+    {12068, "pg_publication_tables", no_rows,
+     "pubname:name schemaname:name tablename:name attnames:_name rowfilter:text"},
+    {3541, "pg_range", no_rows,
+     "rngtypid:oid rngsubtype:oid rngmultitypid:oid rngcollation:oid rngsubopc:oid "
+     "rngcanonical:regproc rngsubdiff:regproc"},
+    {2618, "pg_rewrite", no_rows,
+     "oid:oid rulename:name ev_class:oid ev_type:char ev_enabled:char is_instead:bool "
+     "ev_qual:pg_node_tree ev_action:pg_node_tree"},
+    {12000, "pg_roles", pg_roles_rows,
+     "rolname:name rolsuper:bool rolinherit:bool rolcreaterole:bool rolcreatedb:bool "
+     "rolcanlogin:bool rolreplication:bool rolconnlimit:int4 rolpassword:text "
+     "rolvaliduntil:timestamptz rolbypassrls:bool rolconfig:_text oid:oid"},
+    {3596, "pg_seclabel", no_rows,
+     "objoid:oid classoid:oid objsubid:int4 provider:text label:text"},
+    {12099, "pg_seclabels", no_rows,
+     "objoid:oid classoid:oid objsubid:int4 objtype:text objnamespace:oid objname:text "
+     "provider:text label:text"},
+    {2224, "pg_sequence", pg_sequence_rows,
+     "seqrelid:oid seqtypid:oid seqstart:int8 seqincrement:int8 seqmax:int8 seqmin:int8 "
+     "seqcache:int8 seqcycle:bool"},
+    {12048, "pg_sequences", pg_sequences_rows,
+     "schemaname:name sequencename:name sequenceowner:name data_type:regtype start_value:int8 "
+     "min_value:int8 max_value:int8 increment_by:int8 cycle:bool cache_size:int8 last_value:int8"},
+    {12104, "pg_settings", pg_settings_rows,
+     "name:text setting:text unit:text category:text short_desc:text extra_desc:text "
+     "context:text vartype:text source:text min_val:text max_val:text enumvals:_text "
+     "boot_val:text reset_val:text sourcefile:text sourceline:int4 pending_restart:bool"},
+    {2396, "pg_shdescription", no_rows, "objoid:oid classoid:oid description:text"},
+    {3592, "pg_shseclabel", no_rows, "objoid:oid classoid:oid provider:text label:text"},
+    {3381, "pg_statistic_ext", no_rows,
+     "oid:oid stxrelid:oid stxname:name stxnamespace:oid stxowner:oid stxstattarget:int4 "
+     "stxkeys:int2vector stxkind:_char stxexprs:pg_node_tree"},
+    {6100, "pg_subscription", no_rows,
+     "oid:oid subdbid:oid subskiplsn:pg_lsn subname:name subowner:oid subenabled:bool "
+     "subbinary:bool substream:bool subtwophasestate:char subdisableonerr:bool subconninfo:text "
+     "subslotname:name subsynccommit:text subpublications:_text"},
+    {6102, "pg_subscription_rel", no_rows,
+     "srsubid:oid srrelid:oid srsubstate:char srsublsn:pg_lsn"},
+    {12033, "pg_tables", pg_tables_rows,
+     "schemaname:name tablename:name tableowner:name tablespace:name hasindexes:bool "
+     "hasrules:bool hastriggers:bool rowsecurity:bool"},
+    {1213, "pg_tablespace", pg_tablespace_rows,
+     "oid:oid spcname:name spcowner:oid spcacl:_aclitem spcoptions:_text"},
+    {3576, "pg_transform", no_rows,
+     "oid:oid trftype:oid trflang:oid trffromsql:regproc trftosql:regproc"},
+    {2620, "pg_trigger", no_rows,
+     "oid:oid tgrelid:oid tgparentid:oid tgname:name tgfoid:oid tgtype:int2 tgenabled:char "
+     "tgisinternal:bool tgconstrrelid:oid tgconstrindid:oid tgconstraint:oid tgdeferrable:bool "
+     "tginitdeferred:bool tgnargs:int2 tgattr:int2vector tgargs:bytea tgqual:pg_node_tree "
+     "tgoldtable:name tgnewtable:name"},
+    {3602, "pg_ts_config", no_rows,
+     "oid:oid cfgname:name cfgnamespace:oid cfgowner:oid cfgparser:oid"},
+    {3603, "pg_ts_config_map", no_rows, "mapcfg:oid maptokentype:int4 mapseqno:int4 mapdict:oid"},
+    {3600, "pg_ts_dict", no_rows,
+     "oid:oid dictname:name dictnamespace:oid dictowner:oid dicttemplate:oid dictinitoption:text"},
+    {3601, "pg_ts_parser", no_rows,
+     "oid:oid prsname:name prsnamespace:oid prsstart:regproc prstoken:regproc prsend:regproc "
+     "prsheadline:regproc prslextype:regproc"},
+    {3764, "pg_ts_template", no_rows,
+     "oid:oid tmplname:name tmplnamespace:oid tmplinit:regproc tmpllexize:regproc"},
+    {1247, "pg_type", pg_type_rows,
+     "oid:oid typname:name typnamespace:oid typowner:oid typlen:int2 typbyval:bool typtype:char "
+     "typcategory:char typispreferred:bool typisdefined:bool typdelim:char typrelid:oid "
+     "typsubscript:regproc typelem:oid typarray:oid typinput:regproc typoutput:regproc "
+     "typreceive:regproc typsend:regproc typmodin:regproc typmodout:regproc typanalyze:regproc "
+     "typalign:char typstorage:char typnotnull:bool typbasetype:oid typtypmod:int4 typndims:int4 "
+     "typcollation:oid typdefaultbin:pg_node_tree typdefault:text typacl:_aclitem"},
+    {12014, "pg_user", pg_user_rows,
+     "usename:name usesysid:oid usecreatedb:bool usesuper:bool userepl:bool usebypassrls:bool "
+     "passwd:text valuntil:timestamptz useconfig:_text"},
+    {1418, "pg_user_mapping", no_rows, "oid:oid umuser:oid umserver:oid umoptions:_text"},
+    {12028, "pg_views", pg_views_rows,
+     "schemaname:name viewname:name viewowner:name definition:text"},
+});
+
+constexpr auto kInformationTables = std::to_array<Definition>({
+    {13001, "schemata", schemata_rows, "catalog_name:name schema_name:name schema_owner:name"},
+    {13002, "tables", tables_rows,
+     "table_catalog:name table_schema:name table_name:name table_type:varchar"},
+    {13003, "columns", columns_rows,
+     "table_catalog:name table_schema:name table_name:name column_name:name "
+     "ordinal_position:int4 column_default:varchar is_nullable:varchar data_type:varchar "
+     "character_maximum_length:int4 numeric_precision:int4 numeric_scale:int4 udt_schema:name "
+     "udt_name:name is_identity:varchar identity_generation:varchar"},
+    {13004, "table_constraints", table_constraints_rows,
+     "constraint_catalog:name constraint_schema:name constraint_name:name table_catalog:name "
+     "table_schema:name table_name:name constraint_type:varchar"},
+    {13005, "key_column_usage", key_column_usage_rows,
+     "constraint_catalog:name constraint_schema:name constraint_name:name table_catalog:name "
+     "table_schema:name table_name:name column_name:name ordinal_position:int4"},
+});
+
+catalog::Table make_table(const Definition& definition, catalog::Oid schema) {
+  catalog::Table table{.oid = definition.oid,
+                       .schema = schema,
+                       .name = std::string(definition.name),
+                       .kind = catalog::TableKind::kSystem,
+                       .virtual_rows = definition.rows};
+  const std::vector<std::string> columns = absl::StrSplit(std::string(definition.columns), ' ');
+  for (const std::string& column : columns) {
+    const std::pair<std::string, std::string> parts = absl::StrSplit(column, ':');
+    const types::TypeInfo* type = types::find_type(parts.second);
+    CHECK(type != nullptr, "{} has a column of unknown type {}", table.name, parts.second);
+    table.columns.push_back({.name = parts.first, .type = type->id});
+  }
+  return table;
+}
+
+}  // namespace
+
+std::vector<catalog::Table> system_tables() {
+  std::vector<catalog::Table> tables;
+  for (const Definition& definition : kSystemTables) {
+    tables.push_back(make_table(definition, catalog::kSystemSchema));
+  }
+  for (const Definition& definition : kInformationTables) {
+    tables.push_back(make_table(definition, catalog::kInformationSchema));
+  }
+  return tables;
+}
+
+}  // namespace baton::sql::system

@@ -1,0 +1,42 @@
+// The functions that compute the system tables' rows.
+#pragma once
+
+#include "catalog/virtual_table.h"
+
+namespace baton::sql::system {
+
+using RowsOf = void(const catalog::VirtualContext& context, catalog::RowSink& sink);
+
+// relation_rows.cpp
+RowsOf pg_attrdef_rows;
+RowsOf pg_attribute_rows;
+RowsOf pg_class_rows;
+RowsOf pg_constraint_rows;
+RowsOf pg_depend_rows;
+RowsOf pg_index_rows;
+RowsOf pg_sequence_rows;
+
+// database_rows.cpp
+RowsOf pg_am_rows;
+RowsOf pg_collation_rows;
+RowsOf pg_database_rows;
+RowsOf pg_description_rows;
+RowsOf pg_namespace_rows;
+RowsOf pg_roles_rows;
+RowsOf pg_settings_rows;
+RowsOf pg_tablespace_rows;
+RowsOf pg_type_rows;
+RowsOf pg_user_rows;
+
+// summary_rows.cpp
+RowsOf pg_indexes_rows;
+RowsOf pg_sequences_rows;
+RowsOf pg_tables_rows;
+RowsOf pg_views_rows;
+RowsOf schemata_rows;
+RowsOf tables_rows;
+RowsOf columns_rows;
+RowsOf table_constraints_rows;
+RowsOf key_column_usage_rows;
+
+}  // namespace baton::sql::system

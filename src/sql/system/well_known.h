@@ -1,0 +1,44 @@
+// The OIDs and codes that PostgreSQL gives its built-in objects, which clients have compiled in.
+#pragma once
+
+#include "types/type.h"
+
+namespace baton::sql::system {
+
+// The one role, which has the session's user name and owns everything.
+inline constexpr types::Oid kOwnerRole = 10;
+// Stands for the database's owner, and owns the public schema.
+inline constexpr types::Oid kDatabaseOwnerRole = 6171;
+inline constexpr std::string_view kDatabaseOwnerName = "pg_database_owner";
+
+inline constexpr types::Oid kDatabase = 5;
+inline constexpr types::Oid kDefaultTablespace = 1663;
+inline constexpr types::Oid kHeapMethod = 2;
+inline constexpr types::Oid kBtreeMethod = 403;
+inline constexpr types::Oid kDefaultCollation = 100;
+inline constexpr types::Oid kCCollation = 950;
+inline constexpr types::Oid kArrayInFunction = 750;
+inline constexpr int kUtf8Encoding = 6;
+
+inline constexpr types::Oid kClassTable = 1259;
+inline constexpr types::Oid kDefaultTable = 2604;
+inline constexpr types::Oid kConstraintTable = 2606;
+inline constexpr types::Oid kNamespaceTable = 2615;
+
+inline constexpr std::string_view kPublicSchemaComment = "standard public schema";
+
+inline types::Oid collation_of(types::TypeId type) {
+  if (type == types::TypeId::kName) {
+    return kCCollation;
+  }
+  return types::is_collatable(type) ? kDefaultCollation : 0;
+}
+
+inline bool is_passed_by_value(const types::TypeInfo& type) {
+  return type.length > 0 && type.length <= 8;
+}
+
+// Plain, or extended for a type whose values may be moved out of their row.
+inline char storage_letter(const types::TypeInfo& type) { return type.length > 0 ? 'p' : 'x'; }
+
+}  // namespace baton::sql::system
