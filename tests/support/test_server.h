@@ -24,7 +24,7 @@ class TestServer {
 
   explicit TestServer(const pgwire::ServerOptions& options = default_options())
       : store(txn::Store::open_standalone(
-            {.storage = {.dir = dir.path(), .memory_bytes = 64 << 20}, .secret = "test"})),
+            {.storage = {.dir = dir.path(), .memory_bytes = 64 << 20}})),
         server(options) {
     server.attach(*store);
   }
