@@ -200,6 +200,7 @@ struct Subscript {
   bool slice = false;
   ExprPtr lower;
   ExprPtr upper;
+  bool after_parentheses = false;  // `(a[1:2])[1]` is two steps, but `a[1:2][1]` is one.
 };
 
 // `(argument).name`, or `(argument).*` if the name is empty.

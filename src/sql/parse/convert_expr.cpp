@@ -202,7 +202,7 @@ ast::ExprPtr convert_indirection(const A_Indirection& expr, Depth depth) {
     if (step.type == T_A_Indices) {
       const auto& indices = as<A_Indices>(&step);
       result = make_expr(ast::Subscript{result, indices.is_slice, convert_expr(indices.lidx, depth),
-                                        convert_expr(indices.uidx, depth)},
+                                        convert_expr(indices.uidx, depth), &step == nth(expr.indirection, 0)},
                          offset);
     } else {
       const char* field = step.type == T_A_Star ? "" : as<String>(&step).sval;

@@ -208,7 +208,7 @@ class Printer {
   void add(const ast::ArrayConstructor& array) { put("ARRAY[", array.elements, "]"); }
   void add(const ast::RowConstructor& row) { put("ROW(", row.fields, ")"); }
   void add(const ast::Subscript& subscript) {
-    const bool bare = subscript.argument->as<ast::Subscript>() != nullptr ||
+    const bool bare = !subscript.after_parentheses ||
                       subscript.argument->as<ast::ColumnRef>() != nullptr;
     put(bare ? "" : "(", subscript.argument, bare ? "[" : ")[", subscript.lower,
         subscript.slice ? ":" : "", subscript.upper, "]");

@@ -1,0 +1,114 @@
+#include "sql/bind/assignment.h"
+
+#include <algorithm>
+
+#include "sql/bind/coerce.h"
+#include "sql/bind/comparison.h"
+#include "sql/bind/containers.h"
+#include "sql/bind/expr_tools.h"
+#include "sql/bind/expression.h"
+#include "sql/parse/parse.h"
+
+namespace baton::sql::binding {
+namespace {
+
+ExprList bind_row_source(Scope& scope, const ast::Assignment& assignment, RelPtr* input) {
+  if (input == nullptr) {
+    throw unsupported("SET (...) = (SELECT ...) in ON CONFLICT");
+  }
+  ColumnMaker maker(scope.binder);
+  const ExprPtr row =
+      maker.reference_for(bind_row_subquery(scope, *assignment.value->as<ast::Subquery>()->query));
+  *input = maker.compute(std::move(*input));
+  ExprList values = exprs_of(record_fields(scope.binder, row));
+  if (values.size() != assignment.columns.size()) {
+    throw SqlError(sqlstate::kSyntaxError, "number of columns does not match number of values")
+        .at(assignment.value->offset);
+  }
+  return values;
+}
+
+void check_updatable(const catalog::Column& column, const ast::Expr& value) {
+  if (column.identity == catalog::Identity::kAlways && !value.as<ast::Default>()) {
+    throw SqlError(sqlstate::kGeneratedAlways, "column \"{}\" can only be updated to DEFAULT",
+                   column.name)
+        .with_detail(fmt::format("Column \"{}\" is an identity column defined as GENERATED ALWAYS.",
+                                 column.name));
+  }
+}
+
+}  // namespace
+
+catalog::ColumnPosition find_assigned_column(const catalog::Table& table,
+                                             const ast::ColumnName& name) {
+  if (const auto position = table.find_column(name.name)) {
+    return *position;
+  }
+  throw SqlError(sqlstate::kUndefinedColumn, "column \"{}\" of relation \"{}\" does not exist",
+                 name.name, table.name)
+      .at(name.offset);
+}
+
+ExprPtr default_value(Binder& binder, const catalog::Column& column) {
+  if (column.identity != catalog::Identity::kNone) {
+    const ExprPtr sequence = int_constant(column.identity_sequence, TypeId::kRegClass);
+    return coerce_to_column(binder, call_scalar(binder, "nextval", {sequence}), column);
+  }
+  if (column.default_sql.empty()) {
+    return null_constant(column.type);
+  }
+  return binder.in_stored_text([&] {
+    Scope no_columns(binder, nullptr);
+    return coerce_to_column(binder, bind_expr(no_columns, *parse_expression(column.default_sql)),
+                            column);
+  });
+}
+
+ExprPtr bind_column_value(Scope& scope, const ast::Expr& value, const catalog::Column& column) {
+  if (value.as<ast::Default>()) {
+    return default_value(scope.binder, column);
+  }
+  return located(value.offset,
+                 [&] { return coerce_to_column(scope.binder, bind_expr(scope, value), column); });
+}
+
+std::vector<bound::Assignment> bind_set_list(Scope& scope, const catalog::Table& table,
+                                             const std::vector<ast::Assignment>& list,
+                                             RelPtr* input) {
+  const Override in_update(scope.clause, Clause{.name = "UPDATE"});
+  std::vector<bound::Assignment> result;
+  result.reserve(list.size());
+  for (const ast::Assignment& assignment : list) {
+    const ExprList row =
+        assignment.columns.size() > 1 ? bind_row_source(scope, assignment, input) : ExprList{};
+    for (std::size_t i = 0; i < assignment.columns.size(); ++i) {
+      const catalog::ColumnPosition position = find_assigned_column(table, assignment.columns[i]);
+      const catalog::Column& column = table.columns[position];
+      if (std::ranges::count(result, position, &bound::Assignment::column) > 0) {
+        throw SqlError(sqlstate::kSyntaxError, "multiple assignments to same column \"{}\"",
+                       column.name);
+      }
+      check_updatable(column, *assignment.value);
+      result.push_back({position, row.empty() ? bind_column_value(scope, *assignment.value, column)
+                                              : coerce_to_column(scope.binder, row[i], column)});
+    }
+  }
+  return result;
+}
+
+std::vector<bound::Assignment> with_defaults(Binder& binder, const catalog::Table& table,
+                                             std::vector<bound::Assignment> given) {
+  std::vector<bound::Assignment> all(table.columns.size());
+  for (bound::Assignment& assignment : given) {
+    all[assignment.column] = std::move(assignment);
+  }
+  for (std::size_t i = 0; i < all.size(); ++i) {
+    if (!all[i].value && !table.columns[i].dropped) {
+      all[i] = {static_cast<catalog::ColumnPosition>(i), default_value(binder, table.columns[i])};
+    }
+  }
+  std::erase_if(all, [](const bound::Assignment& assignment) { return !assignment.value; });
+  return all;
+}
+
+}  // namespace baton::sql::binding

@@ -1,0 +1,93 @@
+#include "sql/bind/bind.h"
+
+#include "sql/bind/assignment.h"
+#include "sql/bind/coerce.h"
+#include "sql/bind/expression.h"
+#include "sql/bind/modify.h"
+#include "sql/bind/query.h"
+
+namespace baton::sql {
+namespace {
+
+using binding::Binder;
+
+bound::Command command_of(const ast::Query& query) {
+  return query.as<ast::Insert>()   ? bound::Command::kInsert
+         : query.as<ast::Update>() ? bound::Command::kUpdate
+         : query.as<ast::Delete>() ? bound::Command::kDelete
+                                   : bound::Command::kSelect;
+}
+
+}  // namespace
+
+bound::Statement binding::bind_statement(Binder& binder, const ast::Query& query) {
+  const BoundQuery result =
+      settle_columns(binder, bind_query(binder, nullptr, query, {.outermost = true}));
+  binder.check_parameters_settled();
+  bound::Statement& statement = binder.statement;
+  statement.command = command_of(query);
+  statement.root = result.rel;
+  statement.returns_rows = !query.is_write() || !result.columns.empty();
+  statement.output.reserve(result.columns.size());
+  for (const auto& [name, expr, origin] : result.columns) {
+    const Type type = expr->type.id == TypeId::kRecord ? TypeId::kRecord : expr->type;
+    statement.output.push_back(
+        {expr->as<bound::ColumnRef>()->id, std::string(name), type, origin.table, origin.number});
+  }
+  return std::move(statement);
+}
+
+bound::Statement bind_query(const ast::Query& query, const BindContext& context) {
+  Binder binder(context);
+  return bind_statement(binder, query);
+}
+
+bound::Statement bind_query(const ast::Query& query, const BindContext& context,
+                            std::span<const types::TypeId> parameter_types) {
+  Binder binder(context);
+  binder.allow_parameters(parameter_types);
+  return bind_statement(binder, query);
+}
+
+bound::Statement bind_copy_from(const catalog::Table& table,
+                                std::span<const catalog::ColumnPosition> columns,
+                                const BindContext& context) {
+  binding::check_writable(table, "copy to");
+  Binder binder(context);
+  bound::ExternalRows rows;
+  std::vector<bound::Assignment> given;
+  for (const catalog::ColumnPosition position : columns) {
+    const catalog::Column& column = table.columns[position];
+    rows.columns.push_back(binder.new_column(column.type, column.name));
+    given.push_back({position, binder.reference(rows.columns.back())});
+  }
+  bound::Statement& statement = binder.statement;
+  statement.command = bound::Command::kInsert;
+  statement.returns_rows = false;
+  statement.root =
+      bound::make_rel(bound::Modify{.kind = bound::ModifyKind::kInsert,
+                                    .table = &table,
+                                    .input = bound::make_rel(std::move(rows)),
+                                    .assignments = with_defaults(binder, table, std::move(given)),
+                                    .result = new_table_columns(binder, table)});
+  return std::move(statement);
+}
+
+bound::RowExpr bind_argument(const ast::Expr& argument, int number, types::Type type,
+                             const BindContext& context) {
+  Binder binder(context);
+  binding::Scope scope(binder, nullptr);
+  const bound::ExprPtr value =
+      bind_in_clause(scope, argument, {.name = "EXECUTE parameters", .subqueries = false});
+  bound::ExprPtr cast = try_coerce(binder, value, type, types::CastContext::kAssignment);
+  if (!cast) {
+    throw SqlError(sqlstate::kDatatypeMismatch,
+                   "parameter ${} of type {} cannot be coerced to the expected type {}", number,
+                   binding::type_name(value->type), binding::type_name(type))
+        .with_hint("You will need to rewrite or cast the expression.")
+        .at(argument.offset);
+  }
+  return {std::move(cast), std::move(binder.statement.arena)};
+}
+
+}  // namespace baton::sql

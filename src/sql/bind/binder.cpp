@@ -1,0 +1,112 @@
+#include "sql/bind/binder.h"
+
+#include "runtime/task.h"
+#include "sql/parse/parse.h"
+
+namespace baton::sql::binding {
+namespace {
+
+// The protocol counts parameters in 16 bits.
+constexpr int kMaxParameters = 65535;
+// Views that each read the one before twice would otherwise expand without end.
+constexpr int kMaxQueries = 20000;
+constexpr int kNodesBetweenYields = 256;
+constexpr int kQueryLevels = 4;
+
+}  // namespace
+
+Binder::Binder(const BindContext& bind_context)
+    : catalog(bind_context.catalog),
+      search_path(bind_context.search_path),
+      session(bind_context.session) {
+  session.arena = &statement.arena;
+}
+
+void Binder::allow_parameters(std::span<const TypeId> declared) {
+  has_parameters_ = true;
+  for (const TypeId id : declared) {
+    statement.parameters.emplace_back(id == TypeId::kInvalid ? TypeId::kUnknown
+                                                             : types::type_info(id).id);
+  }
+}
+
+ExprPtr Binder::parameter(int number) {
+  if (!has_parameters_ || number < 1 || number > kMaxParameters) {
+    throw SqlError(sqlstate::kUndefinedParameter, "there is no parameter ${}", number);
+  }
+  if (number > std::ssize(statement.parameters)) {
+    statement.parameters.resize(number, TypeId::kUnknown);
+  }
+  const auto index = static_cast<std::uint32_t>(number - 1);
+  return make_expr(bound::Parameter{index}, statement.parameters[index]);
+}
+
+ExprPtr Binder::settle_parameter(bound::Parameter parameter, TypeId type) {
+  Type& settled = statement.parameters[parameter.index];
+  if (settled.id == TypeId::kUnknown) {
+    settled = type;
+  }
+  return make_expr(parameter, settled);
+}
+
+void Binder::check_parameters_settled() const {
+  for (std::size_t i = 0; i < statement.parameters.size(); ++i) {
+    if (statement.parameters[i].id == TypeId::kUnknown) {
+      throw SqlError(sqlstate::kIndeterminateDatatype,
+                     "could not determine data type of parameter ${}", i + 1);
+    }
+  }
+}
+
+ColumnId Binder::new_column(Type type, std::string_view name) {
+  constexpr std::size_t kTypicalColumns = 24;
+  if (statement.columns.empty()) {
+    statement.columns.reserve(kTypicalColumns);
+  }
+  return statement.add_column(type, std::string(name));
+}
+
+ExprPtr Binder::text_constant(std::string_view text, TypeId type) {
+  return make_expr(bound::Constant{Value::of_bytes(statement.arena.copy(text))}, type);
+}
+
+Type Binder::record_type(std::vector<RecordField> fields) {
+  // One modifier for each shape, so that equal expressions have equal types.
+  constexpr std::size_t kShapesSearched = 64;
+  const auto same_field = [](const RecordField& a, const RecordField& b) {
+    return a.name == b.name && a.type == b.type;
+  };
+  for (std::size_t i = 0; i < std::min(record_shapes_.size(), kShapesSearched); ++i) {
+    if (std::ranges::equal(*record_shapes_[i], fields, same_field)) {
+      return {TypeId::kRecord, static_cast<std::int32_t>(i)};
+    }
+  }
+  record_shapes_.push_back(std::make_unique<std::vector<RecordField>>(std::move(fields)));
+  return {TypeId::kRecord, static_cast<std::int32_t>(record_shapes_.size() - 1)};
+}
+
+const std::vector<RecordField>* Binder::fields_of(Type type) const {
+  return type.id == TypeId::kRecord && type.typmod >= 0 ? record_shapes_[type.typmod].get()
+                                                        : nullptr;
+}
+
+Binder::Nesting::Nesting(Binder& binder, int levels) : binder_(binder), levels_(levels) {
+  if (binder.depth_ + levels > kMaxNestingDepth) {
+    throw nested_too_deeply();
+  }
+  if (++binder.work_ == kNodesBetweenYields) {
+    binder.work_ = 0;
+    runtime::yield_point();
+  }
+  binder.depth_ += levels;
+}
+
+Binder::Nesting Binder::enter_query() {
+  if (++query_count_ > kMaxQueries) {
+    throw SqlError(sqlstate::kStatementTooComplex, "statement has more than {} subqueries",
+                   kMaxQueries);
+  }
+  return {*this, kQueryLevels};
+}
+
+}  // namespace baton::sql::binding

@@ -1,0 +1,126 @@
+// What all parts of one statement share while it is bound. Private to this folder.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "sql/bind/bind.h"
+#include "sql/bind/definition.h"
+#include "sql/parse/print.h"
+#include "types/cast.h"
+
+namespace baton::sql::binding {
+
+using bound::ColumnId;
+using bound::ExprPtr;
+using bound::make_expr;
+using bound::make_rel;
+using bound::RelPtr;
+using types::CastContext;
+using types::Type;
+using types::TypeId;
+using types::Value;
+using ExprList = std::vector<ExprPtr>;
+
+// Collects, for text that the catalog will store, what it depends on and how to print it so that
+// it keeps its meaning.
+struct Recording {
+  Substitutions substitutions;
+  std::map<catalog::Oid, std::set<catalog::ColumnPosition>> uses;
+  // The literals that were read as constants, by the expression that stood for each.
+  std::map<ExprPtr, const ast::Expr*> literals;
+  bool for_view = false;
+  Renaming renaming;
+};
+
+struct RecordField {
+  std::string_view name;
+  Type type;
+};
+
+// Names are string_views into the syntax tree, the catalog or the statement's arena.
+class Binder {
+ public:
+  explicit Binder(const BindContext& bind_context);
+  Binder(const Binder&) = delete;
+  Binder& operator=(const Binder&) = delete;
+
+  void allow_parameters(std::span<const TypeId> declared);
+  ExprPtr parameter(int number);
+  // Gives the parameter this type if it has none yet, and returns it in the type that it has.
+  ExprPtr settle_parameter(bound::Parameter parameter, TypeId type);
+  void check_parameters_settled() const;
+
+  ColumnId new_column(Type type, std::string_view name = {});
+  ExprPtr reference(ColumnId id) const { return statement.reference(id); }
+  ExprPtr text_constant(std::string_view text, TypeId type = TypeId::kText);
+  bound::CteId new_cte() { return bound::CteId{cte_count_++}; }
+
+  // A record's fields are known by its type modifier, which means nothing outside this binder.
+  Type record_type(std::vector<RecordField> fields);
+  const std::vector<RecordField>* fields_of(Type type) const;
+
+  // Views and defaults bring in more text than the parser saw, so depth is counted again here.
+  class [[nodiscard]] Nesting {
+   public:
+    Nesting(Binder& binder, int levels);
+    Nesting(const Nesting&) = delete;
+    Nesting& operator=(const Nesting&) = delete;
+    ~Nesting() { binder_.depth_ -= levels_; }
+
+   private:
+    Binder& binder_;
+    int levels_;
+  };
+  Nesting enter_expression() { return {*this, 1}; }
+  Nesting enter_query();
+
+  // Runs `bind` on text from the catalog, which is not recorded and has no offsets to report.
+  template <typename Bind>
+  auto in_stored_text(const Bind& bind) {
+    Recording* const outer_recording = std::exchange(recording, nullptr);
+    const catalog::SearchPath outer_path = std::exchange(search_path, {});
+    try {
+      auto result = bind();
+      recording = outer_recording;
+      search_path = outer_path;
+      return result;
+    } catch (SqlError& error) {
+      error.offset = -1;
+      throw;
+    }
+  }
+
+  const catalog::Catalog& catalog;
+  catalog::SearchPath search_path;
+  bound::Statement statement;
+  types::Context session;  // Allocates in the statement's arena.
+  Recording* recording = nullptr;
+  std::vector<ast::QueryPtr> view_queries;  // Kept for the names in them.
+
+ private:
+  bool has_parameters_ = false;
+  std::uint32_t cte_count_ = 0;
+  int depth_ = 0;
+  int query_count_ = 0;
+  int work_ = 0;
+  std::vector<std::unique_ptr<std::vector<RecordField>>> record_shapes_;
+};
+
+// Runs `bind`, and points at `offset` any error that has no place of its own.
+template <typename Bind>
+decltype(auto) located(int offset, const Bind& bind) {
+  try {
+    return bind();
+  } catch (SqlError& error) {
+    if (error.offset < 0) {
+      error.offset = offset;
+    }
+    throw;
+  }
+}
+
+}  // namespace baton::sql::binding

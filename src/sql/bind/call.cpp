@@ -1,0 +1,237 @@
+#include "sql/bind/call.h"
+
+#include <algorithm>
+#include <array>
+
+#include "sql/bind/coerce.h"
+#include "sql/bind/containers.h"
+#include "sql/bind/expr_tools.h"
+#include "sql/bind/expression.h"
+#include "sql/bind/grouping.h"
+#include "sql/bind/window.h"
+#include "sql/functions.h"
+
+namespace baton::sql::binding {
+namespace {
+
+using types::FunctionKind;
+
+constexpr std::size_t kMaxArguments = 100;
+
+void check_schema(const Binder& binder, const ast::QualifiedName& name) {
+  if (name.schema.empty() || name.schema == "pg_catalog" || name.schema == "information_schema") {
+    return;
+  }
+  if (binder.catalog.find_schema(name.schema) == nullptr) {
+    throw SqlError(sqlstate::kInvalidSchemaName, "schema \"{}\" does not exist", name.schema);
+  }
+  throw SqlError(sqlstate::kUndefinedFunction, "function {}.{} does not exist", name.schema,
+                 name.name);
+}
+
+// make_interval is the one function whose arguments are commonly named or left out.
+ExprList complete_interval_arguments(const ast::FunctionCall& call, const ExprList& given) {
+  static constexpr std::array<std::string_view, 7> kNames = {"years", "months", "weeks", "days",
+                                                             "hours", "mins",   "secs"};
+  ExprList args(std::max(kNames.size(), given.size()));
+  const std::size_t positional = given.size() - call.argument_names.size();
+  std::copy_n(given.begin(), positional, args.begin());
+  for (std::size_t i = positional; i < given.size(); ++i) {
+    const std::string& name = call.argument_names[i - positional];
+    const std::size_t slot = std::ranges::find(kNames, name) - kNames.begin();
+    if (slot == kNames.size() || args[slot]) {
+      throw SqlError(sqlstate::kUndefinedFunction,
+                     "function make_interval has no free argument named \"{}\"", name);
+    }
+    args[slot] = given[i];
+  }
+  std::ranges::replace(args, nullptr, int_constant(0));
+  return args;
+}
+
+ExprList bind_arguments(Scope& scope, const ast::FunctionCall& call) {
+  if (call.arguments.size() > kMaxArguments) {
+    throw SqlError(sqlstate::kTooManyArguments, "cannot pass more than {} arguments to a function",
+                   kMaxArguments);
+  }
+  ExprList args = bind_exprs(scope, call.arguments);
+  if (call.name.name == "make_interval") {
+    return complete_interval_arguments(call, args);
+  }
+  if (!call.argument_names.empty()) {
+    throw unsupported(fmt::format("calling {} with named arguments", call.name.name));
+  }
+  return args;
+}
+
+bool names_aggregate(std::string_view name) {
+  return std::ranges::any_of(functions().overloads(name), [](const types::Function* function) {
+    return function->kind == FunctionKind::kAggregate;
+  });
+}
+
+void check_within_group(const ast::FunctionCall& call, const types::Function& function) {
+  if (function.ordered_set && !call.within_group) {
+    throw SqlError(sqlstate::kWrongObjectType,
+                   "WITHIN GROUP is required for ordered-set aggregate {}", function.name);
+  }
+  if (!function.ordered_set && call.within_group) {
+    throw SqlError(sqlstate::kWrongObjectType,
+                   "{} is not an ordered-set aggregate, so it cannot have WITHIN GROUP",
+                   function.name);
+  }
+}
+
+void check_distinct(const bound::AggregateCall& call, const ExprList& written_args) {
+  for (const ExprPtr& arg : call.args) {
+    require_equality(arg->type);
+  }
+  for (const bound::OrderedExpr& key : call.order) {
+    const auto is_key = [&](const ExprPtr& arg) { return equal(arg, key.expr); };
+    if (std::ranges::none_of(written_args, is_key) && std::ranges::none_of(call.args, is_key)) {
+      throw SqlError(
+          sqlstate::kInvalidColumnReference,
+          "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+    }
+  }
+}
+
+int generation_after(const Scope& scope, const bound::Expr& call) {
+  int generation = 0;
+  for (const PendingSet& set : scope.sets) {
+    if (any_node(call, [&](const bound::Expr& node) {
+          const auto* column = node.as<bound::ColumnRef>();
+          return column && std::ranges::count(set.call.columns, column->id) > 0;
+        })) {
+      generation = std::max(generation, set.generation + 1);
+    }
+  }
+  return generation;
+}
+
+ExprPtr add_set_call(Scope& scope, const types::Resolution& resolution, const ExprPtr& call) {
+  if (!scope.clause.sets) {
+    throw SqlError(sqlstate::kFeatureNotSupported, "set-returning functions are not allowed in {}",
+                   scope.clause.name);
+  }
+  Binder& binder = scope.binder;
+  auto set = std::ranges::find_if(
+      scope.sets, [&](const PendingSet& other) { return equal(other.call.call, call); });
+  if (set == scope.sets.end()) {
+    PendingSet added{{call}, generation_after(scope, *call)};
+    for (const types::OutputColumn& column : resolution.columns) {
+      added.call.columns.push_back(binder.new_column(column.type, column.name));
+    }
+    if (resolution.columns.empty()) {
+      added.call.columns.push_back(binder.new_column(resolution.result));
+    }
+    set = scope.sets.insert(set, std::move(added));
+  }
+  if (set->call.columns.size() == 1) {
+    return binder.reference(set->call.columns.front());
+  }
+  std::vector<NamedValue> fields;
+  for (const ColumnId id : set->call.columns) {
+    fields.push_back({resolution.function->columns[fields.size()].name, binder.reference(id)});
+  }
+  return make_record(binder, fields);
+}
+
+}  // namespace
+
+void refuse_aggregate_syntax(const ast::FunctionCall& call) {
+  const std::string& name = call.name.name;
+  const std::string used = call.star                ? name + "(*)"
+                           : call.distinct          ? "DISTINCT"
+                           : call.within_group      ? "WITHIN GROUP"
+                           : !call.order_by.empty() ? "ORDER BY"
+                           : call.filter            ? "FILTER"
+                                                    : "";
+  if (!used.empty()) {
+    throw SqlError(sqlstate::kWrongObjectType, "{} specified, but {} is not an aggregate function",
+                   used, name);
+  }
+}
+
+BoundAggregate bind_aggregate_call(Scope& scope, const ast::FunctionCall& call) {
+  bound::AggregateCall result{.args = bind_arguments(scope, call), .distinct = call.distinct};
+  result.order = bind_order(scope, call.order_by);
+  if (call.within_group) {
+    for (const bound::OrderedExpr& key : result.order) {
+      result.args.push_back(key.expr);
+    }
+  }
+  const types::Resolution resolution =
+      functions().resolve_function(call.name.name, types_of(result.args));
+  result.function = resolution.function;
+  if (result.args.empty() && !call.star) {
+    throw SqlError(sqlstate::kWrongObjectType,
+                   "{}(*) must be used to call a parameterless aggregate function", call.name.name);
+  }
+  check_within_group(call, *result.function);
+
+  const ExprList written_args = result.args;
+  coerce_arguments(scope.binder, resolution, result.args);
+  if (call.within_group) {
+    result.order.back().expr = result.args.back();
+  }
+  if (call.distinct) {
+    check_distinct(result, written_args);
+  }
+  result.filter = bind_condition(scope, call.filter, {.name = "FILTER"}, "FILTER");
+  return {std::move(result), resolution.result};
+}
+
+ExprPtr bind_node(Scope& scope, const ast::FunctionCall& call) {
+  const std::string& name = call.name.name;
+  check_schema(scope.binder, call.name);
+  if (call.over && (is_window_function(name) || names_aggregate(name))) {
+    return bind_window_call(scope, call);
+  }
+  if (is_window_function(name)) {
+    if (call.within_group) {
+      throw unsupported(fmt::format("{} with WITHIN GROUP", name));
+    }
+    throw SqlError(sqlstate::kWrongObjectType, "window function {} requires an OVER clause", name);
+  }
+  if (names_aggregate(name)) {
+    return bind_group_aggregate(scope, call);
+  }
+
+  ExprList args = bind_arguments(scope, call);
+  if (const types::TypeInfo* type = types::find_type(name);
+      type && args.size() == 1 && !call.over && functions().overloads(name).empty()) {
+    refuse_aggregate_syntax(call);
+    return coerce(scope.binder, args.front(), resolve_type({call.name}), CastContext::kExplicit);
+  }
+  const types::Resolution resolution = functions().resolve_function(name, types_of(args));
+  refuse_aggregate_syntax(call);
+  if (call.over) {
+    throw SqlError(sqlstate::kWrongObjectType,
+                   "OVER specified, but {} is not a window function nor an aggregate function",
+                   name);
+  }
+  coerce_arguments(scope.binder, resolution, args);
+  ExprPtr result = make_expr(bound::Call{resolution.function}, resolution.result, std::move(args));
+  return resolution.function->kind == FunctionKind::kSetReturning
+             ? add_set_call(scope, resolution, result)
+             : result;
+}
+
+RelPtr expand_sets(RelPtr input, std::span<const PendingSet> sets) {
+  for (int generation = 0, left = std::ssize(sets); left > 0; ++generation) {
+    bound::ExpandSets step{.input = input};
+    for (const PendingSet& set : sets) {
+      if (set.generation == generation) {
+        step.calls.push_back(set.call);
+        --left;
+      }
+    }
+    if (!step.calls.empty()) {
+      input = make_rel(std::move(step));
+    }
+  }
+  return input;
+}
+
+}  // namespace baton::sql::binding

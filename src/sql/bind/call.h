@@ -1,0 +1,23 @@
+// Calls by name: plain functions, aggregates and set-returning functions.
+#pragma once
+
+#include "sql/bind/scope.h"
+
+namespace baton::sql::binding {
+
+ExprPtr bind_node(Scope& scope, const ast::FunctionCall& call);
+
+// An aggregate's call, whether over a group or a window. Its id is not set.
+struct BoundAggregate {
+  bound::AggregateCall call;
+  Type type;
+};
+BoundAggregate bind_aggregate_call(Scope& scope, const ast::FunctionCall& call);
+
+// Throws 42809 if a call to something other than an aggregate uses an aggregate's syntax.
+void refuse_aggregate_syntax(const ast::FunctionCall& call);
+
+// Runs the set-returning calls over `input`.
+RelPtr expand_sets(RelPtr input, std::span<const PendingSet> sets);
+
+}  // namespace baton::sql::binding

@@ -1,0 +1,238 @@
+#include "sql/bind/coerce.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "sql/bind/expr_tools.h"
+#include "sql/bind/syntax_functions.h"
+#include "sql/functions.h"
+#include "types/io.h"
+#include "types/ordering.h"
+
+namespace baton::sql::binding {
+namespace {
+
+// A function is told its result type, so only a leaf can simply be given another.
+ExprPtr relabel(const ExprPtr& expr, Type to) {
+  if (expr->as<bound::ColumnRef>() || expr->as<bound::Constant>() || expr->as<bound::Parameter>()) {
+    return make_expr(expr->node, to);
+  }
+  return make_expr(bound::Call{&syntax_functions().relabel}, to, {expr});
+}
+
+ExprPtr apply_cast(const types::CastPlan& plan, ExprPtr expr, Type to) {
+  for (const types::CastStep& step : plan) {
+    expr = make_expr(bound::Call{step.function}, &step == &plan.back() ? to : step.result,
+                     {std::move(expr)});
+  }
+  return expr->type == to ? expr : relabel(expr, to);
+}
+
+// Whether the text could mean something else in another session, or later.
+bool depends_on_session(std::string_view text, TypeId type) {
+  const TypeId scalar = types::is_array(type) ? types::element_of(type) : type;
+  if (scalar == TypeId::kTimestampTz) {
+    return true;
+  }
+  return types::type_info(scalar).category == types::Category::kDateTime &&
+         std::ranges::any_of(text, absl::ascii_isalpha);
+}
+
+void record_literal(Binder& binder, const ExprPtr& literal, std::string_view fixed_text, Type type) {
+  const auto found = binder.recording->literals.find(literal);
+  if (found == binder.recording->literals.end()) {
+    return;
+  }
+  binder.recording->substitutions[found->second] =
+      fmt::format("{}::{}", types::quote_literal(fixed_text), type_name(type));
+}
+
+ExprPtr read_regclass(Binder& binder, const ExprPtr& literal, std::string_view text) {
+  const catalog::Oid oid = resolve_regclass(text, binder.catalog, binder.search_path);
+  if (binder.recording != nullptr) {
+    binder.recording->uses[oid];
+    record_literal(binder, literal, std::to_string(oid), TypeId::kRegClass);
+  }
+  return int_constant(oid, TypeId::kRegClass);
+}
+
+ExprPtr read_literal(Binder& binder, const ExprPtr& literal, Type type) {
+  const Value written = literal->as<bound::Constant>()->value;
+  if (written.is_null()) {
+    return null_constant(type);
+  }
+  const std::string_view text = written.as_bytes();
+  if (type.id == TypeId::kRegClass) {
+    return read_regclass(binder, literal, text);
+  }
+  const Value value = types::from_text(text, type, binder.session);
+  if (depends_on_session(text, type.id)) {
+    if (binder.recording == nullptr) {
+      return apply_cast(*types::find_cast(TypeId::kText, type, CastContext::kExplicit),
+                   relabel(literal, TypeId::kText), type);
+    }
+    record_literal(binder, literal, types::to_text(value, type.id, types::Context{}), type);
+  }
+  return make_expr(bound::Constant{value}, type);
+}
+
+ExprPtr coerce_unknown(Binder& binder, const ExprPtr& expr, Type to, CastContext how) {
+  if (const auto* parameter = expr->as<bound::Parameter>()) {
+    const ExprPtr settled = binder.settle_parameter(*parameter, to.id);
+    if (ExprPtr result = try_coerce(binder, settled, to, how)) {
+      return result;
+    }
+    throw SqlError(sqlstate::kAmbiguousParameter, "inconsistent types deduced for parameter ${}",
+                   parameter->index + 1)
+        .with_detail(fmt::format("{} versus {}", type_name(settled->type), type_name(to)));
+  }
+  // An interval's modifier says what a bare number counts. Other modifiers are applied afterwards,
+  // because an explicit cast cuts a string that input would refuse.
+  const Type read_as = to.id == TypeId::kInterval ? to : Type(to.id);
+  return try_coerce(binder, read_literal(binder, expr, read_as), to, how);
+}
+
+// Rewrites, for each element, what no single function converts.
+ExprPtr coerce_elements(Binder& binder, const ExprPtr& array, Type to, CastContext how) {
+  const ColumnId element =
+      binder.new_column({types::element_of(array->type.id), array->type.typmod});
+  ExprPtr converted =
+      try_coerce(binder, binder.reference(element), {types::element_of(to.id), to.typmod}, how);
+  return converted ? make_expr(bound::ArrayMap{element}, to, {array, std::move(converted)})
+                   : nullptr;
+}
+
+ExprPtr call_resolved(Binder& binder, const types::Resolution& resolution, ExprList args) {
+  coerce_arguments(binder, resolution, args);
+  return make_expr(bound::Call{resolution.function}, resolution.result, std::move(args));
+}
+
+}  // namespace
+
+ExprPtr try_coerce(Binder& binder, const ExprPtr& expr, Type to, CastContext how) {
+  const Type from = expr->type;
+  const bool keeps_modifier = how != CastContext::kExplicit || to.id == TypeId::kRecord;
+  if (from == to || (from.id == to.id && to.typmod < 0 && keeps_modifier)) {
+    return expr;
+  }
+  if (to.id == TypeId::kUnknown) {
+    return nullptr;
+  }
+  if (from.id == TypeId::kUnknown) {
+    return coerce_unknown(binder, expr, to, how);
+  }
+  if (from.id == TypeId::kRecord && to.id == TypeId::kRecord) {
+    return relabel(expr, to);
+  }
+  if (const auto plan = types::find_cast(from, to, how)) {
+    return apply_cast(*plan, expr, to);
+  }
+  const bool both_arrays =
+      types::is_array(from.id) && types::is_array(to.id) &&
+      types::array_of(types::element_of(to.id)) == to.id;  // Not one of the vector types.
+  return both_arrays ? coerce_elements(binder, expr, to, how) : nullptr;
+}
+
+ExprPtr coerce(Binder& binder, const ExprPtr& expr, Type to, CastContext how) {
+  if (ExprPtr result = try_coerce(binder, expr, to, how)) {
+    return result;
+  }
+  throw SqlError(sqlstate::kCannotCoerce, "cannot cast type {} to {}", type_name(expr->type),
+                 type_name(to));
+}
+
+ExprPtr coerce_argument(Binder& binder, const ExprPtr& expr, TypeId to,
+                        std::string_view construct) {
+  if (ExprPtr result = try_coerce(binder, expr, to, CastContext::kAssignment)) {
+    return result;
+  }
+  throw SqlError(sqlstate::kDatatypeMismatch, "argument of {} must be type {}, not type {}",
+                 construct, type_name(to), type_name(expr->type));
+}
+
+ExprPtr coerce_to_column(Binder& binder, const ExprPtr& expr, const catalog::Column& column,
+                         std::string_view what) {
+  if (ExprPtr result = try_coerce(binder, expr, column.type, CastContext::kAssignment)) {
+    return result;
+  }
+  throw SqlError(sqlstate::kDatatypeMismatch, "column \"{}\" is of type {} but {} is of type {}",
+                 column.name, type_name(column.type), what, type_name(expr->type))
+      .with_hint("You will need to rewrite or cast the expression.");
+}
+
+ExprPtr settle_type(Binder& binder, const ExprPtr& expr) {
+  if (expr->type.id != TypeId::kUnknown) {
+    return expr;
+  }
+  const auto* parameter = expr->as<bound::Parameter>();
+  return parameter ? binder.settle_parameter(*parameter, TypeId::kText)
+                   : relabel(expr, TypeId::kText);
+}
+
+Type common_type(const ExprList& exprs, std::string_view construct) {
+  const Type first = exprs.front()->type;
+  if (first.id != TypeId::kUnknown &&
+      std::ranges::all_of(exprs, [&](const ExprPtr& expr) { return expr->type == first; })) {
+    return first;
+  }
+  return types::common_type(types_of(exprs), construct);
+}
+
+Type coerce_to_common_type(Binder& binder, ExprList& exprs, std::string_view construct) {
+  const Type type = common_type(exprs, construct);
+  for (ExprPtr& expr : exprs) {
+    ExprPtr converted = try_coerce(binder, expr, type, CastContext::kImplicit);
+    if (!converted) {
+      throw SqlError(sqlstate::kCannotCoerce, "{} could not convert type {} to {}", construct,
+                     type_name(expr->type), type_name(type));
+    }
+    expr = std::move(converted);
+  }
+  return type;
+}
+
+void require_ordering(Type type) {
+  if (types::find_ordering(type.id) == nullptr) {
+    throw SqlError(sqlstate::kUndefinedFunction,
+                   "could not identify an ordering operator for type {}", type_name(type))
+        .with_hint("Use an explicit ordering operator or modify the query.");
+  }
+}
+
+void require_equality(Type type) {
+  if (types::find_ordering(type.id) == nullptr) {
+    throw SqlError(sqlstate::kUndefinedFunction,
+                   "could not identify an equality operator for type {}", type_name(type));
+  }
+}
+
+std::string type_name(Type type) { return types::format_type(type.id); }
+
+std::vector<TypeId> types_of(const ExprList& exprs) {
+  std::vector<TypeId> result;
+  result.reserve(exprs.size());
+  for (const ExprPtr& expr : exprs) {
+    result.push_back(expr->type.id);
+  }
+  return result;
+}
+
+void coerce_arguments(Binder& binder, const types::Resolution& resolution, ExprList& args) {
+  for (std::size_t i = 0; i < args.size(); ++i) {
+    const TypeId type = resolution.args[i];
+    args[i] = type == TypeId::kUnknown ? settle_type(binder, args[i]) : coerce(binder, args[i], type);
+  }
+}
+
+ExprPtr call_operator(Binder& binder, std::string_view name, ExprList args) {
+  const types::Resolution resolution = functions().resolve_operator(name, types_of(args));
+  return call_resolved(binder, resolution, std::move(args));
+}
+
+ExprPtr call_scalar(Binder& binder, std::string_view name, ExprList args) {
+  const types::Resolution resolution = functions().resolve_function(name, types_of(args));
+  return call_resolved(binder, resolution, std::move(args));
+}
+
+}  // namespace baton::sql::binding

@@ -1,0 +1,42 @@
+// Casts, and the calls whose arguments need them.
+//
+// Invariant: only a Constant or a Parameter has the type kUnknown. Casting one decides its type.
+#pragma once
+
+#include "sql/bind/binder.h"
+#include "types/cast.h"
+#include "types/registry.h"
+
+namespace baton::sql::binding {
+
+// Null if `how` does not allow the cast.
+ExprPtr try_coerce(Binder& binder, const ExprPtr& expr, Type to, CastContext how);
+ExprPtr coerce(Binder& binder, const ExprPtr& expr, Type to,
+               CastContext how = CastContext::kImplicit);
+
+// For the argument of a construct, such as WHERE or LIMIT, that takes one type.
+ExprPtr coerce_argument(Binder& binder, const ExprPtr& expr, TypeId to, std::string_view construct);
+
+// `what` is "expression" or "default expression".
+ExprPtr coerce_to_column(Binder& binder, const ExprPtr& expr, const catalog::Column& column,
+                         std::string_view what = "expression");
+
+// Makes an unknown literal or parameter text.
+ExprPtr settle_type(Binder& binder, const ExprPtr& expr);
+
+// Keeps a type modifier that all of them have.
+Type common_type(const ExprList& exprs, std::string_view construct);
+Type coerce_to_common_type(Binder& binder, ExprList& exprs, std::string_view construct);
+
+// Throw 42883 for a type, such as json, that cannot be sorted or grouped.
+void require_ordering(Type type);
+void require_equality(Type type);
+
+std::string type_name(Type type);  // Without its modifier, as messages give it.
+std::vector<TypeId> types_of(const ExprList& exprs);
+
+void coerce_arguments(Binder& binder, const types::Resolution& resolution, ExprList& args);
+ExprPtr call_operator(Binder& binder, std::string_view name, ExprList args);
+ExprPtr call_scalar(Binder& binder, std::string_view name, ExprList args);
+
+}  // namespace baton::sql::binding

@@ -1,0 +1,349 @@
+#include "sql/bind/comparison.h"
+
+#include <algorithm>
+
+#include "sql/bind/coerce.h"
+#include "sql/bind/containers.h"
+#include "sql/bind/expr_tools.h"
+#include "sql/bind/expression.h"
+#include "sql/bind/query.h"
+#include "sql/functions.h"
+
+namespace baton::sql::binding {
+namespace {
+
+// Each field of an ordered comparison nests the rest two levels deeper.
+constexpr std::size_t kMaxComparedFields = 32;
+
+bool is_row(const ast::Expr& expr) { return expr.as<ast::RowConstructor>() != nullptr; }
+
+// The fields of a row constructor, or the one value of anything else.
+ExprList bind_fields(Scope& scope, const ast::Expr& expr) {
+  const auto* row = expr.as<ast::RowConstructor>();
+  return row ? bind_row_fields(scope, *row) : ExprList{bind_expr(scope, expr)};
+}
+
+ExprList share_all(SharedOperands& operands, ExprList values) {
+  for (ExprPtr& value : values) {
+    value = operands.share(std::move(value));
+  }
+  return values;
+}
+
+ExprPtr compare(Binder& binder, std::string_view op, const ExprPtr& left, const ExprPtr& right) {
+  ExprPtr result = call_operator(binder, op, {left, right});
+  if (result->type.id != TypeId::kBool) {
+    throw SqlError(sqlstate::kDatatypeMismatch,
+                   "row comparison operator must yield type boolean, not type {}",
+                   type_name(result->type));
+  }
+  return result;
+}
+
+void check_same_width(const ExprList& left, const ExprList& right) {
+  if (left.size() != right.size()) {
+    throw SqlError(sqlstate::kSyntaxError, "unequal number of entries in row expressions");
+  }
+  if (left.empty()) {
+    throw SqlError(sqlstate::kFeatureNotSupported, "cannot compare rows of zero length");
+  }
+  if (left.size() > kMaxComparedFields) {
+    throw SqlError(sqlstate::kProgramLimitExceeded, "cannot compare rows of more than {} fields",
+                   kMaxComparedFields);
+  }
+}
+
+// (a, b) < (x, y) is a <= x AND (a < x OR b < y), whose first part an index can serve.
+ExprPtr order_rows(Binder& binder, std::string_view op, const ExprList& left,
+                   const ExprList& right) {
+  const std::string_view strictly = op.substr(0, 1);
+  const std::string_view or_equal = strictly == "<" ? "<=" : ">=";
+  SharedOperands operands(binder);
+  ExprPtr result = compare(binder, op, left.back(), right.back());
+  for (std::size_t i = left.size() - 1; i-- > 0;) {
+    const ExprPtr a = operands.share(left[i]);
+    const ExprPtr b = operands.share(right[i]);
+    result = all_of({compare(binder, or_equal, a, b),
+                     any_of({compare(binder, strictly, a, b), std::move(result)})});
+  }
+  return operands.finish(std::move(result));
+}
+
+ExprPtr compare_rows(Binder& binder, std::string_view op, const ExprList& left,
+                     const ExprList& right) {
+  check_same_width(left, right);
+  if (op == "<" || op == "<=" || op == ">" || op == ">=") {
+    return order_rows(binder, op, left, right);
+  }
+  if (op != "=" && op != "<>" && left.size() > 1) {
+    throw SqlError(sqlstate::kFeatureNotSupported,
+                   "could not determine interpretation of row comparison operator {}", op);
+  }
+  ExprList tests;
+  for (std::size_t i = 0; i < left.size(); ++i) {
+    tests.push_back(compare(binder, op, left[i], right[i]));
+  }
+  return op == "=" ? all_of(std::move(tests)) : any_of(std::move(tests));
+}
+
+// The left operand of IN or BETWEEN, which meets several right operands.
+class RepeatedOperand {
+ public:
+  RepeatedOperand(Scope& scope, const ast::Expr& expr)
+      : scope_(scope),
+        is_row_(is_row(expr)),
+        operands_(scope.binder),
+        fields_(bind_fields(scope, expr)) {}
+
+  // Null for a row constructor.
+  ExprPtr single_value() const { return is_row_ ? nullptr : fields_.front(); }
+
+  ExprList bind_right(const ast::Expr& right) {
+    if (is_row_ && !is_row(right)) {
+      throw unsupported("comparing a row constructor with anything else in IN or BETWEEN");
+    }
+    return is_row_ ? bind_fields(scope_, right) : ExprList{bind_expr(scope_, right)};
+  }
+  ExprList share(ExprList right) { return share_all(operands_, std::move(right)); }
+
+  ExprPtr compare_with(std::string_view op, const ExprList& right) {
+    if (!std::exchange(shared_, true)) {
+      fields_ = share(std::move(fields_));
+    }
+    return compare_rows(scope_.binder, op, fields_, right);
+  }
+  ExprPtr finish(ExprPtr body) const { return operands_.finish(std::move(body)); }
+
+ private:
+  Scope& scope_;
+  bool is_row_;
+  bool shared_ = false;
+  SharedOperands operands_;
+  ExprList fields_;
+};
+
+// One lookup, if the items are the same for every row and have a type in common with the value.
+ExprPtr try_in_list(Binder& binder, const ExprPtr& value, const std::vector<ExprList>& items) {
+  ExprList args{value};
+  for (const ExprList& item : items) {
+    if (reads_columns(*item.front())) {
+      return nullptr;
+    }
+    args.push_back(item.front());
+  }
+  TypeId common = TypeId::kInvalid;
+  try {
+    common = common_type(args, "IN").id;
+  } catch (const SqlError&) {
+    return nullptr;  // Each item may still have an operator of its own.
+  }
+  if (common == TypeId::kRecord || std::ranges::any_of(args, [&](const ExprPtr& arg) {
+        return !types::can_cast(arg->type.id, common, CastContext::kImplicit);
+      })) {
+    return nullptr;
+  }
+  const types::Resolution equals =
+      functions().resolve_operator("=", std::array{value->type.id, common});
+  args.front() = coerce(binder, value, equals.args[0]);
+  for (std::size_t i = 1; i < args.size(); ++i) {
+    args[i] = coerce(binder, coerce(binder, args[i], common), equals.args[1]);
+  }
+  return make_expr(bound::InList{equals.function}, TypeId::kBool, std::move(args));
+}
+
+ExprPtr is_distinct(Binder& binder, const ExprPtr& left, const ExprPtr& right) {
+  const auto is_null_literal = [](const ExprPtr& expr) {
+    const auto* constant = expr->as<bound::Constant>();
+    return constant && constant->value.is_null() && expr->type.id == TypeId::kUnknown;
+  };
+  if (is_null_literal(left) || is_null_literal(right)) {
+    return negate(is_null(is_null_literal(left) ? right : left));
+  }
+  const ExprPtr equals = compare(binder, "=", left, right);
+  SharedOperands operands(binder);
+  const ExprList args = share_all(operands, equals->args);
+  const ExprPtr same = make_expr(
+      bound::Coalesce{}, TypeId::kBool,
+      {make_expr(equals->node, equals->type, args), all_of({is_null(args[0]), is_null(args[1])})});
+  return negate(operands.finish(same));
+}
+
+BoundQuery bind_nested_query(Scope& scope, const ast::Query& query) {
+  if (!scope.clause.subqueries) {
+    throw SqlError(sqlstate::kFeatureNotSupported, "cannot use subquery in {}",
+                   scope.clause.name.substr(0, scope.clause.name.size() - 1));
+  }
+  return settle_columns(scope.binder,
+                        bind_query(scope.binder, &scope, query, {.in_expression = true}));
+}
+
+ExprPtr scalar_subquery(Binder& binder, RelPtr rel, const ExprPtr& value) {
+  ColumnMaker maker(binder);
+  const ColumnId result = maker.column_for(value);
+  return make_expr(
+      bound::Subquery{bound::SubqueryKind::kScalar, maker.compute(std::move(rel)), result},
+      value->type);
+}
+
+void check_subquery_width(std::size_t expected, std::size_t found) {
+  if (expected != found) {
+    throw SqlError(sqlstate::kSyntaxError, "subquery has too {} columns",
+                   found > expected ? "many" : "few");
+  }
+}
+
+ExprPtr bind_quantified(Scope& scope, const ast::Subquery& subquery) {
+  ExprList left = bind_fields(scope, *subquery.left);
+  const BoundQuery query = bind_nested_query(scope, *subquery.query);
+  check_subquery_width(left.size(), query.columns.size());
+  SharedOperands operands(scope.binder);
+  for (ExprPtr& value : left) {
+    if (volatility_of(*value) == types::Volatility::kVolatile) {
+      value = operands.share(value);
+    }
+  }
+  const bool all = subquery.kind == ast::Subquery::Kind::kAll;
+  ExprPtr test = compare_rows(scope.binder, subquery.comparison, left, exprs_of(query.columns));
+  return operands.finish(
+      negate_if(all, make_expr(bound::Subquery{bound::SubqueryKind::kAny, query.rel}, TypeId::kBool,
+                               {negate_if(all, std::move(test))})));
+}
+
+ExprPtr compare_with_row_subquery(Scope& scope, const ast::Operator& op, const ast::Query& query) {
+  const ExprList left = bind_fields(scope, *op.left);
+  SharedOperands operands(scope.binder);
+  const ExprList right =
+      exprs_of(record_fields(scope.binder, operands.share(bind_row_subquery(scope, query))));
+  check_subquery_width(left.size(), right.size());
+  return operands.finish(compare_rows(scope.binder, op.name, left, right));
+}
+
+}  // namespace
+
+ExprPtr bind_node(Scope& scope, const ast::Operator& op) {
+  if (!op.left) {
+    return call_operator(scope.binder, op.name, {bind_expr(scope, *op.right)});
+  }
+  if (is_row(*op.left)) {
+    if (is_row(*op.right)) {
+      const ExprList left = bind_fields(scope, *op.left);
+      return compare_rows(scope.binder, op.name, left, bind_fields(scope, *op.right));
+    }
+    if (const auto* subquery = op.right->as<ast::Subquery>();
+        subquery && subquery->kind == ast::Subquery::Kind::kScalar) {
+      return compare_with_row_subquery(scope, op, *subquery->query);
+    }
+  }
+  return call_operator(scope.binder, op.name,
+                       {bind_expr(scope, *op.left), bind_expr(scope, *op.right)});
+}
+
+ExprPtr bind_node(Scope& scope, const ast::ArrayComparison& comparison) {
+  Binder& binder = scope.binder;
+  const ExprPtr left = bind_expr(scope, *comparison.left);
+  ExprPtr array = bind_expr(scope, *comparison.array);
+  const TypeId element =
+      array->type.id == TypeId::kUnknown ? TypeId::kUnknown : types::element_of(array->type.id);
+  if (element == TypeId::kInvalid) {
+    throw SqlError(sqlstate::kWrongObjectType, "op ANY/ALL (array) requires array on right side");
+  }
+  const types::Resolution op =
+      functions().resolve_operator(comparison.name, std::array{left->type.id, element});
+  if (op.result != TypeId::kBool) {
+    throw SqlError(sqlstate::kWrongObjectType,
+                   "op ANY/ALL (array) requires operator to yield boolean");
+  }
+  if (op.args[1] != element) {
+    array = coerce(binder, array, types::array_of(op.args[1]));
+  }
+  return make_expr(bound::ArrayCompare{op.function, comparison.all}, TypeId::kBool,
+                   {coerce(binder, left, op.args[0]), std::move(array)});
+}
+
+ExprPtr bind_node(Scope& scope, const ast::IsDistinct& test) {
+  const bool rows = is_row(*test.left) && is_row(*test.right);
+  const auto bind_side = [&](const ast::Expr& side) {
+    return rows ? bind_fields(scope, side) : ExprList{bind_expr(scope, side)};
+  };
+  const ExprList left = bind_side(*test.left);
+  const ExprList right = bind_side(*test.right);
+  check_same_width(left, right);
+  ExprList tests;
+  for (std::size_t i = 0; i < left.size(); ++i) {
+    tests.push_back(is_distinct(scope.binder, left[i], right[i]));
+  }
+  return negate_if(test.negated, any_of(std::move(tests)));
+}
+
+ExprPtr bind_node(Scope& scope, const ast::InList& in) {
+  RepeatedOperand left(scope, *in.left);
+  std::vector<ExprList> items;
+  items.reserve(in.items.size());
+  for (const ast::ExprPtr& item : in.items) {
+    items.push_back(left.bind_right(*item));
+  }
+  if (left.single_value() && items.size() > 1) {
+    if (ExprPtr lookup = try_in_list(scope.binder, left.single_value(), items)) {
+      return negate_if(in.negated, std::move(lookup));
+    }
+  }
+  ExprList tests;
+  for (const ExprList& item : items) {
+    tests.push_back(left.compare_with(in.negated ? "<>" : "=", item));
+  }
+  return left.finish(in.negated ? all_of(std::move(tests)) : any_of(std::move(tests)));
+}
+
+ExprPtr bind_node(Scope& scope, const ast::Between& between) {
+  RepeatedOperand value(scope, *between.argument);
+  ExprList low = value.bind_right(*between.low);
+  ExprList high = value.bind_right(*between.high);
+  const auto within = [&](const ExprList& from, const ExprList& to) {
+    return all_of({value.compare_with(">=", from), value.compare_with("<=", to)});
+  };
+  if (!between.symmetric) {
+    return negate_if(between.negated, value.finish(within(low, high)));
+  }
+  low = value.share(std::move(low));
+  high = value.share(std::move(high));
+  return negate_if(between.negated, value.finish(any_of({within(low, high), within(high, low)})));
+}
+
+ExprPtr bind_node(Scope& scope, const ast::Subquery& subquery) {
+  using Kind = ast::Subquery::Kind;
+  if (subquery.left) {
+    return bind_quantified(scope, subquery);
+  }
+  const BoundQuery query = bind_nested_query(scope, *subquery.query);
+  if (subquery.kind == Kind::kExists) {
+    return make_expr(bound::Subquery{bound::SubqueryKind::kExists, query.rel}, TypeId::kBool);
+  }
+  if (query.columns.size() != 1) {
+    throw SqlError(sqlstate::kSyntaxError, "subquery must return only one column");
+  }
+  const ExprPtr& value = query.columns.front().expr;
+  if (subquery.kind == Kind::kScalar) {
+    return scalar_subquery(scope.binder, query.rel, value);
+  }
+  if (types::is_array(value->type.id)) {
+    throw unsupported("ARRAY(subquery) over arrays");
+  }
+  return make_expr(
+      bound::Subquery{bound::SubqueryKind::kArray, query.rel, value->as<bound::ColumnRef>()->id},
+      array_type_of(value->type));
+}
+
+ExprPtr null_if_equal(Binder& binder, const ExprPtr& left, const ExprPtr& right) {
+  const ExprPtr equals = compare(binder, "=", left, right);
+  SharedOperands operands(binder);
+  const ExprPtr value = operands.share(equals->args[0]);
+  return operands.finish(if_else(make_expr(equals->node, equals->type, {value, equals->args[1]}),
+                                 null_constant(value->type), value));
+}
+
+ExprPtr bind_row_subquery(Scope& scope, const ast::Query& query) {
+  const BoundQuery row = bind_nested_query(scope, query);
+  return scalar_subquery(scope.binder, row.rel, make_record(scope.binder, row.columns));
+}
+
+}  // namespace baton::sql::binding

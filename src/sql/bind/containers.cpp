@@ -1,0 +1,210 @@
+#include "sql/bind/containers.h"
+
+#include <algorithm>
+
+#include "sql/bind/coerce.h"
+#include "sql/bind/expr_tools.h"
+#include "sql/bind/expression.h"
+#include "sql/bind/names.h"
+#include "sql/bind/syntax_functions.h"
+#include "types/array.h"
+
+namespace baton::sql::binding {
+namespace {
+
+bool holds_array(const ExprPtr& expr) { return types::is_array(expr->type.id); }
+
+ExprPtr make_array(Type type, ExprList items, bool nested) {
+  const SyntaxFunctions& syntax = syntax_functions();
+  return make_expr(bound::Call{nested ? &syntax.nested_array : &syntax.array}, type,
+                   std::move(items));
+}
+
+ExprPtr bind_position(Scope& scope, const ast::Expr& position) {
+  if (ExprPtr index = try_coerce(scope.binder, bind_expr(scope, position), TypeId::kInt4,
+                                 CastContext::kAssignment)) {
+    return index;
+  }
+  throw SqlError(sqlstate::kDatatypeMismatch, "array subscript must have type integer")
+      .at(position.offset);
+}
+
+using Subscripts = std::vector<const ast::Subscript*>;
+
+// Among slices, a plain subscript n means 1:n.
+ExprPtr bind_slice(Scope& scope, const ExprPtr& array, const Subscripts& steps) {
+  ExprList args{array};
+  const auto add_bound = [&](const ast::ExprPtr& position, bool present) {
+    args.push_back(bool_constant(present));
+    args.push_back(position ? bind_position(scope, *position) : int_constant(1));
+  };
+  for (const ast::Subscript* step : steps) {
+    add_bound(step->lower, step->lower || !step->slice);
+    add_bound(step->upper, step->upper != nullptr);
+  }
+  return make_expr(bound::Call{&syntax_functions().slice},
+                   array_type_of({types::element_of(array->type.id), array->type.typmod}),
+                   std::move(args));
+}
+
+ExprPtr bind_json_path(Scope& scope, ExprPtr value, const Subscripts& steps) {
+  for (const ast::Subscript* step : steps) {
+    if (step->slice) {
+      throw SqlError(sqlstate::kDatatypeMismatch, "jsonb subscript does not support slices");
+    }
+    // As in a path, a key of either kind serves for both objects and arrays.
+    const ExprPtr key = coerce(scope.binder, bind_expr(scope, *step->upper), TypeId::kText,
+                               CastContext::kExplicit);
+    value = call_operator(scope.binder, "#>", {value, make_array(TypeId::kTextArray, {key}, false)});
+  }
+  return value;
+}
+
+}  // namespace
+
+Type array_type_of(Type element) {
+  return {types::array_of(element.id), element.id == TypeId::kRecord ? -1 : element.typmod};
+}
+
+ExprPtr bind_node(Scope& scope, const ast::ArrayConstructor& array) {
+  if (array.elements.empty()) {
+    throw SqlError(sqlstate::kIndeterminateDatatype, "cannot determine type of empty array")
+        .with_hint("Explicitly cast to the desired type, for example ARRAY[]::integer[].");
+  }
+  ExprList items = bind_exprs(scope, array.elements);
+  const Type type = coerce_to_common_type(scope.binder, items, "ARRAY");
+  const bool nested = types::is_array(type.id);
+  return make_array(array_type_of(nested ? Type(types::element_of(type.id), type.typmod) : type),
+                    std::move(items), nested);
+}
+
+ExprPtr bind_array_as(Scope& scope, const ast::ArrayConstructor& array, Type type) {
+  ExprList items;
+  for (const ast::ExprPtr& element : array.elements) {
+    const auto* inner = element->as<ast::ArrayConstructor>();
+    items.push_back(inner ? bind_array_as(scope, *inner, type) : bind_expr(scope, *element));
+  }
+  const bool nested = std::ranges::any_of(items, holds_array);
+  const Type element_type(types::element_of(type.id), type.typmod);
+  for (ExprPtr& item : items) {
+    item = coerce(scope.binder, item, nested ? type : element_type, CastContext::kExplicit);
+  }
+  return coerce(scope.binder, make_array(array_type_of(element_type), std::move(items), nested),
+                type, CastContext::kExplicit);
+}
+
+ExprPtr bind_node(Scope& scope, const ast::Subscript& subscript) {
+  Subscripts steps{&subscript};
+  while (const auto* inner = steps.back()->argument->as<ast::Subscript>()) {
+    if (steps.back()->after_parentheses) {
+      break;
+    }
+    steps.push_back(inner);
+  }
+  std::ranges::reverse(steps);
+  const ExprPtr array = bind_expr(scope, *steps.front()->argument);
+  if (array->type.id == TypeId::kJsonb) {
+    return bind_json_path(scope, array, steps);
+  }
+  if (!holds_array(array)) {
+    throw SqlError(sqlstate::kDatatypeMismatch,
+                   "cannot subscript type {} because it does not support subscripting",
+                   type_name(array->type));
+  }
+  if (steps.size() > types::kMaxArrayDimensions) {
+    throw SqlError(sqlstate::kProgramLimitExceeded,
+                   "number of array dimensions ({}) exceeds the maximum allowed ({})", steps.size(),
+                   types::kMaxArrayDimensions);
+  }
+  if (std::ranges::any_of(steps, &ast::Subscript::slice)) {
+    return bind_slice(scope, array, steps);
+  }
+  ExprList args{array};
+  for (const ast::Subscript* step : steps) {
+    args.push_back(bind_position(scope, *step->upper));
+  }
+  return make_expr(bound::Call{&syntax_functions().element},
+                   {types::element_of(array->type.id), array->type.typmod}, std::move(args));
+}
+
+ExprList bind_row_fields(Scope& scope, const ast::RowConstructor& row) {
+  ExprList values;
+  for (const ast::ExprPtr& field : row.fields) {
+    if (const auto expanded = expand_star(scope, *field)) {
+      std::ranges::copy(exprs_of(*expanded), std::back_inserter(values));
+    } else {
+      values.push_back(bind_expr(scope, *field));
+    }
+  }
+  return values;
+}
+
+ExprPtr bind_node(Scope& scope, const ast::RowConstructor& row) {
+  std::vector<NamedValue> fields;
+  for (ExprPtr& value : bind_row_fields(scope, row)) {
+    fields.push_back({scope.binder.statement.arena.copy(fmt::format("f{}", fields.size() + 1)),
+                      std::move(value)});
+  }
+  return make_record(scope.binder, fields);
+}
+
+ExprPtr bind_node(Scope& scope, const ast::FieldSelection& selection) {
+  if (selection.name.empty()) {
+    throw SqlError(sqlstate::kFeatureNotSupported, "row expansion via \"*\" is not supported here");
+  }
+  const ExprPtr record = bind_expr(scope, *selection.argument);
+  if (record->type.id != TypeId::kRecord) {
+    throw SqlError(sqlstate::kWrongObjectType,
+                   "column notation .{} applied to type {}, which is not a composite type",
+                   selection.name, type_name(record->type));
+  }
+  if (scope.binder.fields_of(record->type) != nullptr) {
+    for (NamedValue& field : record_fields(scope.binder, record)) {
+      if (field.name == selection.name) {
+        return std::move(field.expr);
+      }
+    }
+  }
+  throw SqlError(sqlstate::kUndefinedColumn, "could not identify column \"{}\" in record data type",
+                 selection.name);
+}
+
+ExprPtr make_record(Binder& binder, const std::vector<NamedValue>& fields) {
+  ExprList args;
+  std::vector<RecordField> shape;
+  for (const NamedValue& field : fields) {
+    args.push_back(binder.text_constant(field.name));
+    args.push_back(settle_type(binder, field.expr));
+    shape.push_back({field.name, args.back()->type});
+  }
+  return make_expr(bound::Call{&syntax_functions().row}, binder.record_type(std::move(shape)),
+                   std::move(args));
+}
+
+std::vector<NamedValue> record_fields(Binder& binder, const ExprPtr& record) {
+  const std::vector<RecordField>* shape = binder.fields_of(record->type);
+  if (shape == nullptr) {
+    throw SqlError(sqlstate::kWrongObjectType, "type {} is not composite", type_name(record->type));
+  }
+  const auto* call = record->as<bound::Call>();
+  const bool just_built = call != nullptr && call->function == &syntax_functions().row;
+  std::vector<NamedValue> fields;
+  for (const auto& [name, type] : *shape) {
+    const std::size_t index = fields.size();
+    fields.push_back({name, just_built ? record->args[2 * index + 1]
+                                       : make_expr(bound::Call{&syntax_functions().field}, type,
+                                                   {record, int_constant(index)})});
+  }
+  return fields;
+}
+
+ExprList exprs_of(const std::vector<NamedValue>& values) {
+  ExprList exprs;
+  exprs.reserve(values.size());
+  for (const NamedValue& value : values) {
+    exprs.push_back(value.expr);
+  }
+  return exprs;
+}
+
+}  // namespace baton::sql::binding

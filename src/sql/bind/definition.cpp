@@ -1,0 +1,156 @@
+#include "sql/bind/definition.h"
+
+#include "sql/bind/coerce.h"
+#include "sql/bind/expr_tools.h"
+#include "sql/bind/expression.h"
+#include "sql/bind/query.h"
+#include "sql/parse/parse.h"
+
+namespace baton::sql {
+namespace {
+
+using binding::Binder;
+using binding::Recording;
+using binding::Scope;
+using bound::ExprPtr;
+
+std::string_view clause_name(ExpressionUse use) {
+  switch (use) {
+    case ExpressionUse::kDefault:
+      return "DEFAULT expressions";
+    case ExpressionUse::kCheck:
+      return "check constraints";
+    case ExpressionUse::kIndexKey:
+      return "index expressions";
+    case ExpressionUse::kIndexPredicate:
+      return "index predicates";
+    case ExpressionUse::kConversion:
+      break;
+  }
+  return "transform expressions";
+}
+
+// The table's columns come first, so each one's id is its position.
+ExprPtr bind_over_row(Binder& binder, const ast::Expr& expr, const catalog::Table& table,
+                      std::string_view clause) {
+  Scope scope(binder, nullptr);
+  scope.add_table(table, {}, new_table_columns(binder, table));
+  return bind_in_clause(scope, expr, {.name = clause, .subqueries = false});
+}
+
+ExprPtr cast_for_use(Binder& binder, const ExprPtr& value, ExpressionUse use,
+                     const catalog::Column* target) {
+  if (use == ExpressionUse::kCheck || use == ExpressionUse::kIndexPredicate) {
+    return coerce_argument(binder, value, types::TypeId::kBool,
+                           use == ExpressionUse::kCheck ? "CHECK" : "WHERE");
+  }
+  if (target == nullptr) {
+    return settle_type(binder, value);
+  }
+  if (use == ExpressionUse::kDefault) {
+    return coerce_to_column(binder, value, *target, "default expression");
+  }
+  if (ExprPtr cast = try_coerce(binder, value, target->type, types::CastContext::kAssignment)) {
+    return cast;
+  }
+  throw SqlError(sqlstate::kDatatypeMismatch, "column \"{}\" cannot be cast automatically to type {}",
+                 target->name, binding::type_name(target->type))
+      .with_hint("You might need to specify USING with an explicit cast.");
+}
+
+void check_definition(const ExpressionDefinition& definition, ExpressionUse use, int offset) {
+  if (use == ExpressionUse::kDefault && !definition.columns.empty()) {
+    throw SqlError(sqlstate::kFeatureNotSupported,
+                   "cannot use column reference in DEFAULT expression")
+        .at(offset);
+  }
+  if ((use == ExpressionUse::kIndexKey || use == ExpressionUse::kIndexPredicate) &&
+      definition.volatility != types::Volatility::kImmutable) {
+    throw SqlError(sqlstate::kInvalidObjectDefinition, "functions in index {} must be marked IMMUTABLE",
+                   use == ExpressionUse::kIndexKey ? "expression" : "predicate");
+  }
+}
+
+std::vector<bound::OutputColumn> record_view(const ast::Query& query, const BindContext& context,
+                                             Recording& recording) {
+  recording.for_view = true;
+  Binder binder(context);
+  binder.recording = &recording;
+  return bind_statement(binder, query).output;
+}
+
+}  // namespace
+
+ExpressionDefinition define_expression(const ast::Expr& expr, ExpressionUse use,
+                                       const catalog::Table& table, const BindContext& context,
+                                       const catalog::Column* target) {
+  Recording recording;
+  Binder binder(context);
+  binder.recording = &recording;
+  const ExprPtr value =
+      cast_for_use(binder, bind_over_row(binder, expr, table, clause_name(use)), use, target);
+
+  ExpressionDefinition definition{.sql = to_sql(expr, recording.substitutions),
+                                  .type = value->type,
+                                  .volatility = binding::volatility_of(*value)};
+  definition.sql =
+      to_sql(*parse_expression(definition.sql), [](const std::string& name) { return name; });
+  for (const auto& [relation, columns] : recording.uses) {
+    if (relation == table.oid) {
+      definition.columns.assign(columns.begin(), columns.end());
+    } else if (context.catalog.find_relation(relation)) {
+      definition.relations.push_back(relation);
+    }
+  }
+  check_definition(definition, use, expr.offset);
+  return definition;
+}
+
+bound::RowExpr bind_stored_expression(std::string_view sql, const catalog::Table& table,
+                                      types::Type type, const catalog::Catalog& catalog) {
+  const types::Context any_session;
+  Binder binder({catalog, {}, any_session});
+  ExprPtr value = binder.in_stored_text([&] {
+    return coerce(binder, bind_over_row(binder, *parse_expression(sql), table, "stored expressions"),
+                  type, types::CastContext::kAssignment);
+  });
+  return {std::move(value), std::move(binder.statement.arena)};
+}
+
+std::string display_expression(std::string_view sql, const catalog::Catalog& catalog,
+                               catalog::SearchPath search_path) {
+  return to_sql_with_relation_names(*parse_expression(sql), [&](const std::string& oid) {
+    const catalog::Relation relation =
+        catalog.find_relation(resolve_regclass(oid, catalog, search_path));
+    return relation ? regclass_name(relation, catalog, search_path) : oid;
+  });
+}
+
+ViewDefinition define_view(const ast::Query& query, const BindContext& context) {
+  Recording recording;
+  ViewDefinition view{.columns = record_view(query, context, recording)};
+  view.sql = to_sql(query, recording.substitutions);
+  for (const auto& [relation, columns] : recording.uses) {
+    if (context.catalog.find_table(relation) != nullptr) {
+      view.uses.push_back({relation, {columns.begin(), columns.end()}});
+    }
+  }
+  // A star can cover columns that cannot be named one by one, such as two of the same name.
+  try {
+    bind_query(*parse_query(view.sql), {context.catalog, {}, context.session});
+  } catch (const SqlError& error) {
+    throw unsupported("a view whose query cannot be written without *").with_detail(error.message);
+  }
+  return view;
+}
+
+std::string rename_in_view(const catalog::Table& view, const Renaming& renaming,
+                           const catalog::Catalog& catalog) {
+  const ast::QueryPtr query = parse_query(view.view_sql);
+  const types::Context any_session;
+  Recording recording{.renaming = renaming};
+  record_view(*query, {catalog, {}, any_session}, recording);
+  return to_sql(*query, recording.substitutions);
+}
+
+}  // namespace baton::sql

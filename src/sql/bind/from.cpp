@@ -1,0 +1,301 @@
+#include "sql/bind/from.h"
+
+#include <algorithm>
+
+#include "sql/bind/coerce.h"
+#include "sql/bind/expr_tools.h"
+#include "sql/bind/expression.h"
+#include "sql/bind/join.h"
+#include "sql/bind/names.h"
+#include "sql/bind/targets.h"
+#include "sql/parse/parse.h"
+#include "types/io.h"
+
+namespace baton::sql::binding {
+namespace {
+
+using Kind = RangeEntry::Kind;
+
+constexpr Clause kFromFunction{.name = "functions in FROM", .sets = true};
+
+bound::LockTarget lock_target(ColumnId row, RowLock lock) {
+  using Strength = ast::RowLocking::Strength;
+  using Wait = ast::RowLocking::Wait;
+  return {row,
+          lock.strength == Strength::kKeyShare      ? txn::LockMode::kKeyShare
+          : lock.strength == Strength::kShare       ? txn::LockMode::kShare
+          : lock.strength == Strength::kNoKeyUpdate ? txn::LockMode::kNoKeyUpdate
+                                                    : txn::LockMode::kUpdate,
+          lock.wait == Wait::kSkipLocked ? txn::WaitPolicy::kSkipLocked
+          : lock.wait == Wait::kNoWait   ? txn::WaitPolicy::kNoWait
+                                         : txn::WaitPolicy::kWait};
+}
+
+// A stored view names the table with its schema, and keeps the name that its columns go by.
+void record_table(Scope& scope, const ast::FromItem& item, const RangeEntry& entry) {
+  Recording& recording = *scope.binder.recording;
+  const catalog::Table& table = *entry.table;
+  const Renaming& renaming = recording.renaming;
+  const bool renamed = renaming.relation == table.oid && !renaming.column;
+  recording.uses[table.oid];
+  recording.substitutions[&std::get<ast::FromTable>(item.node).name] = fmt::format(
+      "{}.{}{}",
+      types::quote_identifier(renaming.schema == table.schema
+                                  ? renaming.name
+                                  : scope.binder.catalog.schema_name(table.schema)),
+      types::quote_identifier(renamed ? renaming.name : table.name),
+      renamed && !entry.aliased ? " " + types::quote_identifier(table.name) : "");
+  // Column aliases go by position, so dropping one of these would move the rest.
+  for (std::size_t i = 0; i < item.alias.columns.size(); ++i) {
+    record_use(scope, entry.columns[i]);
+  }
+}
+
+class FromBinder {
+ public:
+  FromBinder(Scope& scope, const Locking& locking)
+      : scope_(scope), binder_(scope.binder), locking_(locking) {}
+
+  // The item's entry is the scope's last.
+  RelPtr bind(const ast::FromItem& item) {
+    return std::visit([&](const auto& node) { return bind_item(node, item); }, item.node);
+  }
+
+  void check_locks() const {
+    for (const ast::RowLocking& clause : locking_.clauses) {
+      for (const ast::QualifiedName& name : clause.tables) {
+        located(name.offset, [&] { check_lockable(name, lock_name(clause.strength)); });
+      }
+    }
+    for (const RangeEntry& entry : scope_.entries) {
+      if (entry.locked && entry.nullable) {
+        throw SqlError(sqlstate::kFeatureNotSupported,
+                       "{} cannot be applied to the nullable side of an outer join",
+                       lock_name(lock_for(entry.name)->strength));
+      }
+    }
+  }
+
+ private:
+  void check_lockable(const ast::QualifiedName& name, std::string_view lock) const {
+    if (!name.schema.empty()) {
+      throw SqlError(sqlstate::kSyntaxError, "{} must specify unqualified relation names", lock);
+    }
+    const auto entry = std::ranges::find(scope_.entries, name.name, &RangeEntry::name);
+    if (entry == scope_.entries.end()) {
+      throw SqlError(sqlstate::kUndefinedTable,
+                     "relation \"{}\" in {} clause not found in FROM clause", name.name, lock);
+    }
+    if (!entry->locked) {
+      throw SqlError(sqlstate::kFeatureNotSupported, "{} cannot be applied to {}", lock,
+                     entry->kind == Kind::kJoin       ? "a join"
+                     : entry->kind == Kind::kFunction ? "a function"
+                                                      : "a WITH query");
+    }
+  }
+
+  // The strongest lock that any clause asks for.
+  std::optional<RowLock> lock_for(std::string_view name) const {
+    std::optional<RowLock> lock = locking_.inherited;
+    for (const ast::RowLocking& clause : locking_.clauses) {
+      if (clause.tables.empty() ||
+          std::ranges::count(clause.tables, name, &ast::QualifiedName::name) > 0) {
+        const RowLock other = lock.value_or(RowLock{clause.strength, clause.wait});
+        lock = {std::max(other.strength, clause.strength), std::max(other.wait, clause.wait)};
+      }
+    }
+    return lock;
+  }
+
+  RangeEntry& add_entry(Kind kind, std::string_view name, const std::vector<NamedValue>& columns,
+                        const ast::Alias& alias) {
+    RangeEntry entry{.kind = kind, .name = alias.name.empty() ? name : alias.name, .aliased = true};
+    for (const NamedValue& column : columns) {
+      entry.columns.push_back({.name = column.name,
+                               .id = column.expr->as<bound::ColumnRef>()->id,
+                               .origin = column.origin});
+    }
+    rename_columns(entry.columns, alias.columns, "table", entry.name);
+    return scope_.add_entry(std::move(entry));
+  }
+
+  RelPtr bind_item(const ast::FromTable& syntax, const ast::FromItem& item) {
+    const ast::QualifiedName& name = syntax.name;
+    return located(name.offset, [&] {
+      const CommonTable* common = name.schema.empty() ? find_common_table(scope_, name.name) : nullptr;
+      return common ? read_common_table(*common, item.alias)
+                    : read_relation(resolve_table(binder_, name), item);
+    });
+  }
+
+  RelPtr read_common_table(const CommonTable& table, const ast::Alias& alias) {
+    if (!table.returns_rows) {
+      throw SqlError(sqlstate::kFeatureNotSupported,
+                     "WITH query \"{}\" does not have a RETURNING clause", table.syntax->name);
+    }
+    const std::vector<NamedValue> columns = copy_columns(binder_, table.columns);
+    add_entry(Kind::kCommonTable, table.syntax->name, columns, alias);
+    return make_rel(bound::CteScan{table.id, ids_of(columns)});
+  }
+
+  RelPtr read_relation(const catalog::Table& table, const ast::FromItem& item) {
+    const ast::Alias& alias = item.alias;
+    const std::optional<RowLock> lock = lock_for(alias.name.empty() ? table.name : alias.name);
+    RelPtr rel = table.kind == catalog::TableKind::kView ? read_view(table, alias.name, lock)
+                                                         : read_table(table, alias.name, lock);
+    RangeEntry& entry = scope_.entries.back();
+    entry.locked = lock.has_value();
+    rename_columns(entry.columns, alias.columns, "table", entry.name);
+    if (binder_.recording != nullptr) {
+      record_table(scope_, item, entry);
+    }
+    return rel;
+  }
+
+  RelPtr read_table(const catalog::Table& table, const std::string& alias,
+                    std::optional<RowLock> lock) {
+    bound::Scan scan = make_scan(binder_, table, alias);
+    scope_.add_table(table, alias, scan.columns);
+    if (lock) {
+      if (table.kind != catalog::TableKind::kTable) {
+        throw SqlError(sqlstate::kWrongObjectType, "cannot lock rows in relation \"{}\"",
+                       table.name);
+      }
+      scope_.locks.push_back(lock_target(scan.row, *lock));
+    }
+    return make_rel(std::move(scan));
+  }
+
+  RelPtr read_view(const catalog::Table& view, std::string_view alias,
+                   std::optional<RowLock> lock) {
+    const BoundQuery query = binder_.in_stored_text([&] {
+      const ast::Query& syntax = *binder_.view_queries.emplace_back(parse_query(view.view_sql));
+      return settle_columns(binder_, bind_query(binder_, nullptr, syntax, {.lock = lock}));
+    });
+    if (query.columns.size() != view.columns.size()) {
+      throw SqlError(sqlstate::kInvalidObjectDefinition,
+                     "the query of view \"{}\" no longer matches its columns", view.name);
+    }
+    scope_.add_table(view, alias, ids_of(query.columns));
+    return query.rel;
+  }
+
+  RelPtr bind_item(const ast::FromSubquery& subquery, const ast::FromItem& item) {
+    const std::optional<RowLock> lock = lock_for(item.alias.name);
+    BoundQuery query;
+    {
+      const Override visible(scope_.first_visible,
+                             subquery.lateral ? std::size_t{0} : scope_.entries.size());
+      query = settle_columns(binder_, bind_query(binder_, &scope_, *subquery.query, {.lock = lock}));
+    }
+    add_entry(Kind::kSubquery, {}, query.columns, item.alias).locked = lock.has_value();
+    return query.rel;
+  }
+
+  // Adds the call and its columns. A column of no name of its own gets `name`.
+  void add_call(const ast::Expr& syntax, std::string_view name, bound::ExpandSets& expand,
+                std::vector<NamedValue>& columns) {
+    const ExprPtr value = settle_type(binder_, bind_in_clause(scope_, syntax, kFromFunction));
+    const std::vector<PendingSet> sets = std::exchange(scope_.sets, {});
+    if (sets.empty()) {
+      expand.calls.push_back({value, {binder_.new_column(value->type, name)}});
+      columns.push_back({name, binder_.reference(expand.calls.back().columns.front())});
+      return;
+    }
+    const types::Function& function = *sets.front().call.call->as<bound::Call>()->function;
+    const auto* call = syntax.as<ast::FunctionCall>();
+    if (sets.size() > 1 || call == nullptr || call->name.name != function.name) {
+      throw SqlError(sqlstate::kFeatureNotSupported,
+                     "set-returning functions must appear at top level of FROM")
+          .at(syntax.offset);
+    }
+    const bound::SetCall& set = expand.calls.emplace_back(sets.front().call);
+    for (std::size_t i = 0; i < set.columns.size(); ++i) {
+      columns.push_back({function.columns.empty() ? name : function.columns[i].name,
+                         binder_.reference(set.columns[i])});
+    }
+  }
+
+  // unnest(a, b) stands for ROWS FROM (unnest(a), unnest(b)).
+  static ast::ExprList split_unnest(const ast::ExprList& calls) {
+    ast::ExprList result;
+    for (const ast::ExprPtr& expr : calls) {
+      const auto* call = expr->as<ast::FunctionCall>();
+      if (call == nullptr || call->name.name != "unnest" || call->arguments.size() < 2) {
+        result.push_back(expr);
+        continue;
+      }
+      for (const ast::ExprPtr& array : call->arguments) {
+        ast::FunctionCall single = *call;
+        single.arguments = {array};
+        single.argument_names.resize(std::min<std::size_t>(single.argument_names.size(), 1));
+        result.push_back(ast::make_expr(std::move(single), expr->offset));
+      }
+    }
+    return result;
+  }
+
+  RelPtr bind_item(const ast::FromFunctions& functions, const ast::FromItem& item) {
+    const ast::ExprList calls = split_unnest(functions.calls);
+    const bool alias_names_column = calls.size() == 1 && !item.alias.name.empty();
+    bound::ExpandSets expand{.input = one_empty_row()};
+    std::vector<NamedValue> columns;
+    for (const ast::ExprPtr& call : calls) {
+      add_call(*call,
+               alias_names_column ? item.alias.name : binder_.statement.arena.copy(name_of(*call)),
+               expand, columns);
+    }
+    if (functions.with_ordinality) {
+      expand.ordinality = binder_.new_column(TypeId::kInt8, "ordinality");
+      columns.push_back({"ordinality", binder_.reference(*expand.ordinality)});
+    }
+    add_entry(Kind::kFunction, name_of(*functions.calls.front()), columns, item.alias).scalar =
+        columns.size() == 1;
+    return make_rel(std::move(expand));
+  }
+
+  RelPtr bind_item(const ast::Join& join, const ast::FromItem& item) {
+    const Binder::Nesting nesting = binder_.enter_query();
+    return bind_join(scope_, join, item.alias, [this](const ast::FromItem& side) { return bind(side); });
+  }
+
+  Scope& scope_;
+  Binder& binder_;
+  const Locking& locking_;
+};
+
+}  // namespace
+
+RelPtr bind_from(Scope& scope, RelPtr input, const std::vector<ast::FromPtr>& items,
+                 const Locking& locking) {
+  const Override in_from(scope.clause, Clause{.name = "FROM clause of their own query level"});
+  FromBinder from(scope, locking);
+  for (const ast::FromPtr& item : items) {
+    RelPtr rel = from.bind(*item);
+    input = input ? make_rel(bound::Join{bound::JoinKind::kInner, std::move(input), std::move(rel)})
+                  : std::move(rel);
+  }
+  from.check_locks();
+  return input ? input : one_empty_row();
+}
+
+const catalog::Table& resolve_table(Binder& binder, const ast::QualifiedName& name) {
+  return located(name.offset, [&]() -> const catalog::Table& {
+    return binder.catalog.resolve_table(name.schema, name.name, binder.search_path);
+  });
+}
+
+bound::Scan make_scan(Binder& binder, const catalog::Table& table, const std::string& alias) {
+  return {&table, alias.empty() ? table.name : alias, new_table_columns(binder, table),
+          binder.new_column(TypeId::kBytea)};
+}
+
+std::string_view lock_name(ast::RowLocking::Strength strength) {
+  using Strength = ast::RowLocking::Strength;
+  return strength == Strength::kKeyShare      ? "FOR KEY SHARE"
+         : strength == Strength::kShare       ? "FOR SHARE"
+         : strength == Strength::kNoKeyUpdate ? "FOR NO KEY UPDATE"
+                                              : "FOR UPDATE";
+}
+
+}  // namespace baton::sql::binding

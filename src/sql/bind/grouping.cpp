@@ -1,0 +1,311 @@
+#include "sql/bind/grouping.h"
+
+#include <algorithm>
+
+#include "sql/bind/call.h"
+#include "sql/bind/coerce.h"
+#include "sql/bind/expr_tools.h"
+#include "sql/bind/expression.h"
+#include "sql/bind/syntax_functions.h"
+
+namespace baton::sql::binding {
+namespace {
+
+using KeySet = std::vector<std::size_t>;  // Indexes into the aggregate's keys, in order.
+using KeySets = std::vector<KeySet>;
+
+constexpr std::size_t kMaxGroupingSets = 4096;
+constexpr std::size_t kMaxGroupingArguments = 31;
+
+std::optional<std::size_t> key_index(const Scope& scope, const ExprPtr& expr) {
+  const auto& keys = scope.aggregate.keys;
+  const auto found =
+      std::ranges::find_if(keys, [&](const bound::NamedExpr& key) { return equal(key.expr, expr); });
+  return found == keys.end() ? std::nullopt : std::optional<std::size_t>(found - keys.begin());
+}
+
+void check_set_count(std::size_t count) {
+  if (count > kMaxGroupingSets) {
+    throw SqlError(sqlstate::kStatementTooComplex, "too many grouping sets present (maximum {})",
+                   kMaxGroupingSets);
+  }
+}
+
+// Every union of one set from each side.
+KeySets cross(const KeySets& left, const KeySets& right) {
+  check_set_count(left.size() * right.size());
+  KeySets result;
+  for (const KeySet& a : left) {
+    for (const KeySet& b : right) {
+      std::ranges::set_union(a, b, std::back_inserter(result.emplace_back()));
+    }
+  }
+  return result;
+}
+
+class SetExpander {
+ public:
+  SetExpander(Scope& scope, const std::function<ExprPtr(const ast::Expr&)>& bind_key)
+      : scope_(scope), bind_key_(bind_key) {}
+
+  KeySets expand_all(const ast::ExprList& items) {
+    KeySets sets(1);
+    for (const ast::ExprPtr& item : items) {
+      sets = cross(sets, expand(*item));
+    }
+    return sets;
+  }
+
+ private:
+  KeySets expand(const ast::Expr& item) {
+    if (const auto* row = item.as<ast::RowConstructor>()) {
+      return expand_all(row->fields);
+    }
+    const auto* set = item.as<ast::GroupingSet>();
+    return set ? expand_set(*set) : KeySets{{add_key(item)}};
+  }
+
+  KeySets expand_set(const ast::GroupingSet& set) {
+    using Kind = ast::GroupingSet::Kind;
+    KeySets sets(set.kind == Kind::kSets ? 0 : 1);
+    for (const ast::ExprPtr& item : set.items) {
+      KeySets part = expand(*item);
+      if (set.kind == Kind::kRollup) {
+        sets.insert(sets.begin(), cross({sets.front()}, part).front());
+      } else if (set.kind == Kind::kCube) {
+        part.emplace_back();
+        sets = cross(sets, part);
+      } else {
+        sets.insert(sets.end(), part.begin(), part.end());
+      }
+      check_set_count(sets.size());
+    }
+    return sets;
+  }
+
+  std::size_t add_key(const ast::Expr& item) {
+    const ExprPtr key = bind_key_(item);
+    if (const auto index = key_index(scope_, key)) {
+      return *index;
+    }
+    located(item.offset, [&] { require_equality(key->type); });
+    const auto* column = key->as<bound::ColumnRef>();
+    const std::string name = column ? scope_.binder.statement.columns[raw(column->id)].name : "";
+    scope_.aggregate.keys.push_back({scope_.binder.new_column(key->type, name), key});
+    return scope_.aggregate.keys.size() - 1;
+  }
+
+  Scope& scope_;
+  const std::function<ExprPtr(const ast::Expr&)>& bind_key_;
+};
+
+bool same_call(const bound::AggregateCall& a, const bound::AggregateCall& b) {
+  return a.function == b.function && a.distinct == b.distinct && equal(a.args, b.args) &&
+         equal(a.filter, b.filter) && equal(a.order, b.order);
+}
+
+ExprPtr add_aggregate(Scope& scope, bound::AggregateCall call, Type type) {
+  auto& calls = scope.aggregate.calls;
+  auto found = std::ranges::find_if(calls, [&](const auto& other) { return same_call(call, other); });
+  if (found == calls.end()) {
+    call.id = scope.binder.new_column(type, call.function->name);
+    found = calls.insert(found, std::move(call));
+  }
+  return scope.binder.reference(found->id);
+}
+
+bool is_key_of_every_set(const Scope& scope, ColumnId column) {
+  const auto index = key_index(scope, scope.binder.reference(column));
+  return index && std::ranges::all_of(scope.aggregate.grouping_sets, [&](const KeySet& set) {
+           return std::ranges::binary_search(set, *index);
+         });
+}
+
+// Then each of the table's other columns has one value in a group.
+bool groups_by_primary_key(const Scope& scope, const RangeEntry& entry) {
+  const catalog::Index* key = entry.table ? entry.table->primary_key() : nullptr;
+  return key != nullptr && std::ranges::all_of(key->parts, [&](const catalog::IndexPart& part) {
+           return std::ranges::any_of(entry.columns, [&](const ScopeColumn& column) {
+             return column.origin.number == *part.column + 1 &&
+                    is_key_of_every_set(scope, column.id);
+           });
+         });
+}
+
+int first_use(const Scope& scope, ColumnId id) {
+  for (const RangeEntry& entry : scope.entries) {
+    for (const ScopeColumn& column : entry.columns) {
+      if (!column.merged && column.id == id && column.used_at >= 0) {
+        return column.used_at;
+      }
+    }
+  }
+  return -1;
+}
+
+// Reports an ungrouped column by its name and id.
+using Ungrouped = std::function<void(const std::string&, ColumnId)>;
+
+ExprPtr regroup_column(Scope& scope, const ExprPtr& expr, const Ungrouped& report) {
+  const ColumnId id = expr->as<bound::ColumnRef>()->id;
+  const ExprPtr column = scope.binder.reference(id);  // Without any relabelling.
+  if (const ExprPtr key = find_key(scope, column)) {
+    return make_expr(key->node, expr->type);
+  }
+  for (const RangeEntry& entry : scope.entries) {
+    const auto found = std::ranges::find_if(
+        entry.columns, [&](const ScopeColumn& other) { return !other.merged && other.id == id; });
+    if (found == entry.columns.end()) {
+      continue;
+    }
+    if (!groups_by_primary_key(scope, entry)) {
+      report(fmt::format("{}.{}", entry.name, found->name), id);
+      break;
+    }
+    const ExprPtr value = add_aggregate(
+        scope, {.function = &syntax_functions().group_value, .args = {column}}, column->type);
+    return make_expr(value->node, expr->type);
+  }
+  return expr;
+}
+
+ExprPtr regroup(Scope& scope, const ExprPtr& expr, const Ungrouped& report) {
+  if (!expr || expr->as<bound::Constant>() || expr->as<bound::Parameter>()) {
+    return expr;
+  }
+  if (ExprPtr key = find_key(scope, expr)) {
+    return key;
+  }
+  if (expr->as<bound::ColumnRef>()) {
+    return regroup_column(scope, expr, report);
+  }
+  ExprList args;
+  args.reserve(expr->args.size());
+  for (const ExprPtr& arg : expr->args) {
+    args.push_back(regroup(scope, arg, report));
+  }
+  return args == expr->args ? expr : make_expr(expr->node, expr->type, std::move(args));
+}
+
+BoundAggregate bind_over_rows_of(Scope& owner, Scope& scope, const ast::FunctionCall& call) {
+  const Override in_aggregate(owner.in_aggregate, true);
+  const std::size_t windows = scope.window_calls;
+  const std::size_t sets = scope.sets.size();
+  BoundAggregate result = bind_aggregate_call(scope, call);
+  if (scope.window_calls > windows) {
+    throw SqlError(sqlstate::kGroupingError,
+                   "aggregate function calls cannot contain window function calls");
+  }
+  if (scope.sets.size() > sets) {
+    throw SqlError(sqlstate::kFeatureNotSupported,
+                   "aggregate function calls cannot contain set-returning function calls");
+  }
+  return result;
+}
+
+// What binding an aggregate's arguments may change in an enclosing query.
+struct OuterState {
+  Scope* scope;
+  std::uint64_t column_uses;
+  bool had_ungrouped_use;
+};
+
+}  // namespace
+
+void bind_group_by(Scope& scope, const ast::ExprList& items,
+                   const std::function<ExprPtr(const ast::Expr&)>& bind_key) {
+  scope.has_group_by = true;
+  KeySets sets = SetExpander(scope, bind_key).expand_all(items);
+  if (sets.size() > 1) {
+    scope.aggregate.grouping_sets = std::move(sets);
+  }
+}
+
+ExprPtr bind_group_aggregate(Scope& scope, const ast::FunctionCall& call) {
+  std::vector<OuterState> before;
+  for (Scope* level = &scope; level != nullptr; level = level->parent) {
+    before.push_back({level, level->column_uses, level->ungrouped_use != nullptr});
+  }
+  BoundAggregate aggregate = bind_over_rows_of(scope, scope, call);
+  const auto innermost = std::ranges::find_if(
+      before, [](const OuterState& state) { return state.scope->column_uses > state.column_uses; });
+  Scope& owner = innermost == before.end() ? scope : *innermost->scope;
+  if (owner.in_aggregate && owner.clause.aggregates) {
+    throw SqlError(sqlstate::kGroupingError, "aggregate function calls cannot be nested");
+  }
+  if (!owner.clause.aggregates) {
+    throw SqlError(sqlstate::kGroupingError, "aggregate functions are not allowed in {}",
+                   owner.clause.name);
+  }
+  if (&owner != &scope) {
+    // The arguments were taken to read that query's groups, but they read its rows.
+    if (!innermost->had_ungrouped_use) {
+      owner.ungrouped_use.reset();
+    }
+    aggregate = bind_over_rows_of(owner, scope, call);
+  }
+  ExprPtr result = add_aggregate(owner, std::move(aggregate.call), aggregate.type);
+  if (&owner != &scope) {
+    scope.note_outer_value(*result);
+  }
+  return result;
+}
+
+ExprPtr bind_grouping_call(Scope& scope, const ast::ExprList& arguments) {
+  if (!scope.above_grouping()) {
+    throw SqlError(sqlstate::kGroupingError, "grouping operations are not allowed in {}",
+                   scope.in_aggregate ? "aggregate function calls" : scope.clause.name);
+  }
+  if (arguments.size() > kMaxGroupingArguments) {
+    throw SqlError(sqlstate::kTooManyArguments, "GROUPING must have fewer than {} arguments",
+                   kMaxGroupingArguments + 1);
+  }
+  KeySet keys;
+  for (const ast::ExprPtr& argument : arguments) {
+    const auto index = key_index(scope, bind_expr(scope, *argument));
+    if (!index) {
+      throw SqlError(sqlstate::kGroupingError,
+                     "arguments to GROUPING must be grouping expressions of the associated query "
+                     "level")
+          .at(argument->offset);
+    }
+    keys.push_back(*index);
+  }
+  if (scope.aggregate.grouping_sets.empty()) {
+    return int_constant(0);
+  }
+  auto& calls = scope.aggregate.groupings;
+  auto found = std::ranges::find(calls, keys, &bound::GroupingCall::keys);
+  if (found == calls.end()) {
+    found = calls.insert(found, {scope.binder.new_column(TypeId::kInt4, "grouping"), keys});
+  }
+  return scope.binder.reference(found->id);
+}
+
+ExprPtr find_key(const Scope& scope, const ExprPtr& expr) {
+  const auto index = key_index(scope, expr);
+  return index ? scope.binder.reference(scope.aggregate.keys[*index].id) : nullptr;
+}
+
+ExprPtr read_group(Scope& scope, const ExprPtr& expr) {
+  return regroup(scope, expr, [&](const std::string& name, ColumnId id) {
+    throw SqlError(sqlstate::kGroupingError,
+                   "column \"{}\" must appear in the GROUP BY clause or be used in an aggregate "
+                   "function",
+                   name)
+        .at(first_use(scope, id));
+  });
+}
+
+ExprPtr read_group_from_subquery(Scope& scope, const ExprPtr& column, int offset) {
+  return regroup(scope, column, [&](const std::string& name, ColumnId /*id*/) {
+    if (!scope.ungrouped_use) {
+      scope.ungrouped_use = std::make_unique<SqlError>(
+          SqlError(sqlstate::kGroupingError,
+                   "subquery uses ungrouped column \"{}\" from outer query", name)
+              .at(offset));
+    }
+  });
+}
+
+}  // namespace baton::sql::binding

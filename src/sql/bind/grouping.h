@@ -1,0 +1,29 @@
+// GROUP BY and aggregates.
+//
+// GROUP BY is bound first. A query's own later expressions are bound over its input rows, since
+// nobody knows yet whether it aggregates, and read_group() rewrites them afterwards. A subquery
+// cannot be rewritten once it is bound, so its references are mapped as they are made.
+#pragma once
+
+#include <functional>
+
+#include "sql/bind/scope.h"
+
+namespace baton::sql::binding {
+
+// `bind_key` binds one item, which may name or number a target.
+void bind_group_by(Scope& scope, const ast::ExprList& items,
+                   const std::function<ExprPtr(const ast::Expr&)>& bind_key);
+
+// Adds the call to the query whose columns it reads, which may be an outer one.
+ExprPtr bind_group_aggregate(Scope& scope, const ast::FunctionCall& call);
+ExprPtr bind_grouping_call(Scope& scope, const ast::ExprList& arguments);
+
+// The column of the group that holds this key, or null.
+ExprPtr find_key(const Scope& scope, const ExprPtr& expr);
+
+// Rewrites an expression to read the group's keys. Throws 42803 if it needs more than those.
+ExprPtr read_group(Scope& scope, const ExprPtr& expr);
+ExprPtr read_group_from_subquery(Scope& scope, const ExprPtr& column, int offset);
+
+}  // namespace baton::sql::binding

@@ -1,0 +1,246 @@
+#include "sql/bind/insert.h"
+
+#include <algorithm>
+
+#include "sql/bind/assignment.h"
+#include "sql/bind/coerce.h"
+#include "sql/bind/expr_tools.h"
+#include "sql/bind/expression.h"
+#include "sql/bind/call.h"
+#include "sql/bind/query.h"
+#include "sql/parse/parse.h"
+
+namespace baton::sql::binding {
+namespace {
+
+using Overriding = ast::Insert::Overriding;
+
+class RowBinder {
+ public:
+  RowBinder(Scope& scope, const ast::Insert& insert, const catalog::Table& table)
+      : scope_(scope), binder_(scope.binder), insert_(insert), table_(table) {}
+
+  // Sets the input and the assignments.
+  void bind(bound::Modify& modify) {
+    const ast::Query* source = insert_.source.get();
+    if (source == nullptr) {
+      modify.input = one_empty_row();
+    } else if (const auto* values = source->as<ast::Values>(); values && is_plain(*source)) {
+      modify.input = bind_values(*values);
+    } else {
+      modify.input = bind_selected(*source);
+    }
+    modify.assignments = with_defaults(binder_, table_, std::move(given_));
+  }
+
+ private:
+  static bool is_plain(const ast::Query& query) {
+    return query.with.empty() && query.order_by.empty() && !query.limit && !query.offset &&
+           query.locking.empty();
+  }
+
+  // Without a list of columns, a short row fills the first ones.
+  std::vector<catalog::ColumnPosition> target_columns(std::size_t width) const {
+    std::vector<catalog::ColumnPosition> positions;
+    positions.reserve(insert_.columns.size());
+    for (const ast::ColumnName& name : insert_.columns) {
+      const catalog::ColumnPosition position = find_assigned_column(table_, name);
+      if (std::ranges::count(positions, position) > 0) {
+        throw SqlError(sqlstate::kDuplicateColumn, "column \"{}\" specified more than once",
+                       name.name)
+            .at(name.offset);
+      }
+      positions.push_back(position);
+    }
+    if (insert_.columns.empty()) {
+      positions = table_.live_columns();
+    } else if (width < positions.size()) {
+      throw SqlError(sqlstate::kSyntaxError, "INSERT has more target columns than expressions")
+          .at(insert_.columns[width].offset);
+    }
+    if (width > positions.size()) {
+      throw SqlError(sqlstate::kSyntaxError, "INSERT has more expressions than target columns");
+    }
+    positions.resize(width);
+    return positions;
+  }
+
+  // Whether a value that is given for the column goes in, and not the identity's.
+  bool takes_value(const catalog::Column& column) const {
+    if (column.identity == catalog::Identity::kAlways && insert_.overriding == Overriding::kNone) {
+      throw SqlError(sqlstate::kGeneratedAlways,
+                     "cannot insert a non-DEFAULT value into column \"{}\"", column.name)
+          .with_detail(fmt::format(
+              "Column \"{}\" is an identity column defined as GENERATED ALWAYS.", column.name))
+          .with_hint("Use OVERRIDING SYSTEM VALUE to override.");
+    }
+    return column.identity == catalog::Identity::kNone ||
+           insert_.overriding != Overriding::kUserValue;
+  }
+
+  ExprPtr bind_cell(const ast::Expr& cell, const catalog::Column& column) {
+    ExprPtr value = bind_column_value(scope_, cell, column);
+    return cell.as<ast::Default>() || takes_value(column) ? value : default_value(binder_, column);
+  }
+
+  RelPtr bind_values(const ast::Values& values) {
+    const Override in_values(scope_.clause, Clause{.name = "VALUES", .sets = values.rows.size() == 1});
+    const std::vector<catalog::ColumnPosition> positions = target_columns(values.rows.front().size());
+    given_.reserve(positions.size());
+    if (values.rows.size() == 1) {
+      for (const ast::ExprPtr& cell : values.rows.front()) {
+        const catalog::ColumnPosition position = positions[given_.size()];
+        given_.push_back({position, bind_cell(*cell, table_.columns[position])});
+      }
+      return expand_sets(one_empty_row(), scope_.sets);
+    }
+    bound::Values result;
+    for (const catalog::ColumnPosition position : positions) {
+      const catalog::Column& column = table_.columns[position];
+      result.columns.push_back(binder_.new_column(column.type, column.name));
+      given_.push_back({position, binder_.reference(result.columns.back())});
+    }
+    result.rows.reserve(values.rows.size());
+    for (const ast::ExprList& row : values.rows) {
+      check_row_length(values, row);
+      ExprList& cells = result.rows.emplace_back(row.size());
+      for (std::size_t i = 0; i < row.size(); ++i) {
+        cells[i] = bind_cell(*row[i], table_.columns[positions[i]]);
+      }
+    }
+    return make_rel(std::move(result));
+  }
+
+  RelPtr bind_selected(const ast::Query& source) {
+    const BoundQuery query = bind_query(binder_, &scope_, source);
+    const std::vector<catalog::ColumnPosition> positions = target_columns(query.columns.size());
+    for (std::size_t i = 0; i < positions.size(); ++i) {
+      const catalog::Column& column = table_.columns[positions[i]];
+      ExprPtr value = coerce_to_column(binder_, query.columns[i].expr, column);
+      if (takes_value(column)) {
+        given_.push_back({positions[i], std::move(value)});
+      }
+    }
+    return query.rel;
+  }
+
+  Scope& scope_;
+  Binder& binder_;
+  const ast::Insert& insert_;
+  const catalog::Table& table_;
+  std::vector<bound::Assignment> given_;
+};
+
+ExprList conjuncts(const ExprPtr& condition) {
+  if (!condition || !condition->as<bound::And>()) {
+    return condition ? ExprList{condition} : ExprList{};
+  }
+  ExprList parts;
+  for (const ExprPtr& arg : condition->args) {
+    std::ranges::copy(conjuncts(arg), std::back_inserter(parts));
+  }
+  return parts;
+}
+
+bool includes(const ExprList& list, const ExprList& wanted) {
+  return std::ranges::all_of(wanted, [&](const ExprPtr& a) {
+    return std::ranges::any_of(list, [&](const ExprPtr& b) { return equal(a, b); });
+  });
+}
+
+// Finds the unique indexes that ON CONFLICT (...) describes. The scope has only the table.
+class ArbiterFinder {
+ public:
+  ArbiterFinder(Scope& scope, const ast::OnConflict& clause, std::span<const ColumnId> row)
+      : scope_(scope), row_(row) {
+    const Override in_index(scope.clause, Clause{.name = "index expressions", .subqueries = false});
+    for (const ast::IndexKey& key : clause.keys) {
+      const ast::ExprPtr expr =
+          key.expr ? key.expr : ast::make_expr(ast::ColumnRef{{key.column}}, clause.offset);
+      keys_.push_back(bind_expr(scope, *expr));
+    }
+    known_ = conjuncts(bind_condition(scope, clause.index_predicate,
+                                      {.name = "index predicates", .subqueries = false}, "WHERE"));
+  }
+
+  bool matches(const catalog::Index& index) const {
+    ExprList parts;
+    for (const catalog::IndexPart& part : index.parts) {
+      parts.push_back(part.column ? scope_.binder.reference(row_[*part.column])
+                                  : bind_stored(part.expression_sql));
+    }
+    return includes(parts, keys_) && includes(keys_, parts) &&
+           (!index.is_partial() || includes(known_, conjuncts(bind_stored(index.predicate_sql))));
+  }
+
+ private:
+  ExprPtr bind_stored(std::string_view sql) const {
+    return scope_.binder.in_stored_text([&] { return bind_expr(scope_, *parse_expression(sql)); });
+  }
+
+  Scope& scope_;
+  std::span<const ColumnId> row_;
+  ExprList keys_;
+  ExprList known_;
+};
+
+std::vector<const catalog::Index*> find_arbiters(Scope& scope, const ast::OnConflict& clause,
+                                                 const catalog::Table& table,
+                                                 std::span<const ColumnId> row) {
+  const ArbiterFinder finder(scope, clause, row);
+  std::vector<const catalog::Index*> arbiters;
+  for (const catalog::Index& index : table.indexes) {
+    const bool named =
+        index.name == clause.constraint && index.constraint != catalog::IndexConstraint::kNone;
+    if (index.unique && (!clause.constraint.empty() ? named
+                                                    : clause.keys.empty() || finder.matches(index))) {
+      arbiters.push_back(&index);
+    }
+  }
+  if (arbiters.empty() && !clause.constraint.empty()) {
+    throw SqlError(sqlstate::kUndefinedObject, "constraint \"{}\" for table \"{}\" does not exist",
+                   clause.constraint, table.name);
+  }
+  if (arbiters.empty() && !clause.keys.empty()) {
+    throw SqlError(
+        sqlstate::kInvalidColumnReference,
+        "there is no unique or exclusion constraint matching the ON CONFLICT specification");
+  }
+  return arbiters;
+}
+
+bound::OnConflict bind_on_conflict(Scope& scope, const ast::Insert& insert,
+                                   const bound::Modify& modify) {
+  const ast::OnConflict& clause = *insert.on_conflict;
+  const catalog::Table& table = *modify.table;
+  if (!clause.assignments.empty() && clause.keys.empty() && clause.constraint.empty()) {
+    throw SqlError(sqlstate::kSyntaxError,
+                   "ON CONFLICT DO UPDATE requires inference specification or constraint name")
+        .with_hint("For example, ON CONFLICT (column_name).")
+        .at(clause.offset);
+  }
+  bound::OnConflict result{.existing = new_table_columns(scope.binder, table)};
+  Scope rows(scope.binder, &scope);
+  rows.add_table(table, insert.alias, result.existing);
+  result.arbiters = find_arbiters(rows, clause, table, result.existing);
+  if (!clause.assignments.empty()) {
+    rows.add_table(table, "excluded", modify.result);
+    result.assignments = bind_set_list(rows, table, clause.assignments, nullptr);
+    result.condition = bind_condition(rows, clause.where, {.name = "WHERE"}, "WHERE");
+  }
+  return result;
+}
+
+}  // namespace
+
+bound::Modify bind_insert(Scope& scope, const ast::Insert& insert, const catalog::Table& table) {
+  bound::Modify modify{.kind = bound::ModifyKind::kInsert, .table = &table};
+  RowBinder(scope, insert, table).bind(modify);
+  modify.result = new_table_columns(scope.binder, table);
+  if (insert.on_conflict) {
+    modify.on_conflict = bind_on_conflict(scope, insert, modify);
+  }
+  return modify;
+}
+
+}  // namespace baton::sql::binding

@@ -1,0 +1,306 @@
+#include "sql/bind/names.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+#include "sql/bind/containers.h"
+#include "sql/bind/expr_tools.h"
+#include "sql/bind/expression.h"
+#include "sql/bind/grouping.h"
+#include "types/io.h"
+
+namespace baton::sql::binding {
+namespace {
+
+using types::quote_identifier;
+
+struct FoundEntry {
+  Scope* owner = nullptr;
+  RangeEntry* entry = nullptr;
+};
+
+SqlError invalid_reference(SqlState state, std::string_view table) {
+  return {state, "invalid reference to FROM-clause entry for table \"{}\"", table};
+}
+
+void check_lateral(const RangeEntry& entry) {
+  if (entry.lateral_forbidden) {
+    throw invalid_reference(sqlstate::kInvalidColumnReference, entry.name)
+        .with_detail("The combining JOIN type must be INNER or LEFT for a LATERAL reference.");
+  }
+}
+
+bool has_name(const Binder& binder, const RangeEntry& entry, std::string_view schema,
+              std::string_view name) {
+  return entry.name_visible && entry.name == name &&
+         (schema.empty() || (entry.table != nullptr && !entry.aliased &&
+                             binder.catalog.schema_name(entry.table->schema) == schema));
+}
+
+FoundEntry find_entry(Scope& scope, std::string_view schema, std::string_view name) {
+  for (Scope* level = &scope; level != nullptr; level = level->parent) {
+    RangeEntry* found = nullptr;
+    for (RangeEntry& entry : level->visible_entries()) {
+      if (has_name(scope.binder, entry, schema, name) && std::exchange(found, &entry) != nullptr) {
+        throw SqlError(sqlstate::kAmbiguousAlias, "table reference \"{}\" is ambiguous", name);
+      }
+    }
+    if (found != nullptr) {
+      return {level, found};
+    }
+  }
+  return {};
+}
+
+SqlError missing_entry(const Scope& scope, std::string_view name) {
+  for (const Scope* level = &scope; level != nullptr; level = level->parent) {
+    for (const RangeEntry& entry : level->entries) {
+      if (entry.name == name) {
+        return invalid_reference(sqlstate::kUndefinedTable, name)
+            .with_hint(fmt::format("There is an entry for table \"{}\", but it cannot be "
+                                   "referenced from this part of the query.",
+                                   name));
+      }
+      if (entry.table != nullptr && entry.table->name == name) {
+        return invalid_reference(sqlstate::kUndefinedTable, name)
+            .with_hint(
+                fmt::format("Perhaps you meant to reference the table alias \"{}\".", entry.name));
+      }
+    }
+  }
+  return {sqlstate::kUndefinedTable, "missing FROM-clause entry for table \"{}\"", name};
+}
+
+// `path` is [schema.]table.
+FoundEntry require_entry(Scope& scope, std::span<const std::string> path) {
+  if (path.size() > 2) {
+    throw unsupported("a name that includes the database");
+  }
+  const FoundEntry found =
+      find_entry(scope, path.size() == 2 ? path.front() : std::string_view(), path.back());
+  if (found.entry == nullptr) {
+    throw missing_entry(scope, path.back());
+  }
+  check_lateral(*found.entry);
+  return found;
+}
+
+// `found` is a match from an earlier entry, or null.
+ScopeColumn* find_in_entry(RangeEntry& entry, std::string_view name, ScopeColumn* found) {
+  for (ScopeColumn& column : entry.columns) {
+    if (column.name == name) {
+      if (std::exchange(found, &column) != nullptr) {
+        throw SqlError(sqlstate::kAmbiguousColumn, "column reference \"{}\" is ambiguous", name);
+      }
+      check_lateral(entry);
+    }
+  }
+  return found;
+}
+
+ScopeColumn* find_in_level(Scope& level, std::string_view name) {
+  ScopeColumn* found = nullptr;
+  for (RangeEntry& entry : level.visible_entries()) {
+    if (entry.columns_visible) {
+      found = find_in_entry(entry, name, found);
+    }
+  }
+  return found;
+}
+
+NamedValue use_column(Scope& user, Scope& owner, ScopeColumn& column, int offset) {
+  ++owner.column_uses;
+  record_use(owner, column);
+  ExprPtr value = owner.value_of(column);
+  if (owner.above_grouping()) {
+    if (column.used_at < 0) {
+      column.used_at = offset;
+    }
+    if (&user != &owner) {
+      value = read_group_from_subquery(owner, value, offset);
+    }
+  }
+  if (&user != &owner) {
+    user.note_outer_value(*value);
+  }
+  return {column.name, std::move(value), column.origin};
+}
+
+// How a stored view names the column, so that columns added later cannot make it ambiguous.
+std::string stored_name(Scope& user, Scope& owner, const ScopeColumn& column) {
+  const RangeEntry& source = owner.entries[column.source];
+  std::string name = quote_identifier(
+      is_being_renamed(owner, column) ? owner.binder.recording->renaming.name : column.name);
+  if (!source.name_visible || find_entry(user, {}, source.name).entry != &source) {
+    return name;
+  }
+  return fmt::format("{}.{}", quote_identifier(source.name), name);
+}
+
+bool records_view(const Scope& scope) {
+  return scope.binder.recording != nullptr && scope.binder.recording->for_view;
+}
+
+NamedValue use_named_column(Scope& user, Scope& owner, ScopeColumn& column, const ast::Expr& expr) {
+  if (records_view(user)) {
+    user.binder.recording->substitutions[&expr] = stored_name(user, owner, column);
+  }
+  return use_column(user, owner, column, expr.offset);
+}
+
+// Makes a value that stands for a whole row NULL where an outer join found no row.
+ExprPtr null_if_unmatched(Scope& user, const FoundEntry& found, ExprPtr value, int offset) {
+  if (!found.entry->nullable) {
+    return value;
+  }
+  if (const catalog::Table* table = found.entry->table) {
+    for (ScopeColumn& column : found.entry->columns) {
+      if (table->columns[column.origin.number - 1].not_null ||
+          table->kind == catalog::TableKind::kSystem) {
+        const Type type = value->type;
+        return if_else(is_null(use_column(user, *found.owner, column, offset).expr),
+                       null_constant(type), std::move(value));
+      }
+    }
+  }
+  throw unsupported("a whole-row reference to the nullable side of an outer join, other than to a "
+                    "table with a NOT NULL column,");
+}
+
+NamedValue whole_row(Scope& user, const FoundEntry& found, int offset) {
+  std::vector<NamedValue> fields;
+  for (ScopeColumn& column : found.entry->columns) {
+    fields.push_back(use_column(user, *found.owner, column, offset));
+  }
+  if (found.entry->scalar) {
+    return fields.front();
+  }
+  return {found.entry->name,
+          null_if_unmatched(user, found, make_record(user.binder, fields), offset)};
+}
+
+std::optional<NamedValue> system_column(Scope& user, const FoundEntry& found,
+                                        std::string_view name, int offset) {
+  static constexpr std::array<std::string_view, 5> kPhysical = {"ctid", "xmin", "xmax", "cmin",
+                                                                "cmax"};
+  const catalog::Table* table = found.entry->table;
+  if (table == nullptr || table->kind == catalog::TableKind::kView) {
+    return std::nullopt;
+  }
+  if (std::ranges::find(kPhysical, name) != kPhysical.end()) {
+    throw unsupported(fmt::format("system column \"{}\"", name));
+  }
+  if (name != "tableoid") {
+    return std::nullopt;
+  }
+  return NamedValue{name,
+                    null_if_unmatched(user, found, int_constant(table->oid, TypeId::kOid), offset)};
+}
+
+NamedValue bind_unqualified(Scope& scope, const ast::Expr& expr, const std::string& name) {
+  for (Scope* level = &scope; level != nullptr; level = level->parent) {
+    if (ScopeColumn* column = find_in_level(*level, name)) {
+      return use_named_column(scope, *level, *column, expr);
+    }
+    for (RangeEntry& entry : level->visible_entries()) {
+      if (entry.columns_visible) {
+        if (auto value = system_column(scope, {level, &entry}, name, expr.offset)) {
+          return *value;
+        }
+      }
+    }
+  }
+  if (const FoundEntry found = find_entry(scope, {}, name); found.entry != nullptr) {
+    check_lateral(*found.entry);
+    return whole_row(scope, found, expr.offset);
+  }
+  throw SqlError(sqlstate::kUndefinedColumn, "column \"{}\" does not exist", name);
+}
+
+std::vector<NamedValue> expand_entries(Scope& scope, const ast::Expr& star,
+                                       std::span<const std::string> path) {
+  std::vector<NamedValue> values;
+  std::vector<std::string> stored_names;
+  const auto expand = [&](Scope& owner, RangeEntry& entry) {
+    for (ScopeColumn& column : entry.columns) {
+      values.push_back(use_column(scope, owner, column, star.offset));
+      if (records_view(scope)) {
+        stored_names.push_back(stored_name(scope, owner, column));
+      }
+    }
+  };
+  if (!path.empty()) {
+    const FoundEntry found = require_entry(scope, path);
+    expand(*found.owner, *found.entry);
+  } else if (scope.entries.empty()) {
+    throw SqlError(sqlstate::kSyntaxError, "SELECT * with no tables specified is not valid");
+  } else {
+    for (RangeEntry& entry : scope.visible_entries()) {
+      if (entry.columns_visible) {
+        expand(scope, entry);
+      }
+    }
+  }
+  if (records_view(scope)) {
+    scope.binder.recording->substitutions[&star] = fmt::to_string(fmt::join(stored_names, ", "));
+  }
+  return values;
+}
+
+}  // namespace
+
+NamedValue bind_column(Scope& scope, const ast::Expr& reference) {
+  const ast::ColumnRef& column = *reference.as<ast::ColumnRef>();
+  const std::span<const std::string> path = column.path;
+  if (column.star) {
+    return whole_row(scope, require_entry(scope, path), reference.offset);
+  }
+  if (path.size() == 1) {
+    return bind_unqualified(scope, reference, path.front());
+  }
+  const FoundEntry found = require_entry(scope, path.first(path.size() - 1));
+  if (ScopeColumn* match = find_in_entry(*found.entry, path.back(), nullptr)) {
+    return use_named_column(scope, *found.owner, *match, reference);
+  }
+  if (auto value = system_column(scope, found, path.back(), reference.offset)) {
+    return *value;
+  }
+  throw SqlError(sqlstate::kUndefinedColumn, "column {}.{} does not exist", found.entry->name,
+                 path.back());
+}
+
+std::optional<std::vector<NamedValue>> expand_star(Scope& scope, const ast::Expr& expr) {
+  return located(expr.offset, [&]() -> std::optional<std::vector<NamedValue>> {
+    if (const auto* column = expr.as<ast::ColumnRef>(); column && column->star) {
+      return expand_entries(scope, expr, column->path);
+    }
+    if (const auto* field = expr.as<ast::FieldSelection>(); field && field->name.empty()) {
+      return record_fields(scope.binder, bind_expr(scope, *field->argument));
+    }
+    return std::nullopt;
+  });
+}
+
+bool has_column(Scope& scope, std::string_view name) {
+  return find_in_level(scope, name) != nullptr;
+}
+
+void record_use(Scope& scope, const ScopeColumn& column) {
+  Recording* recording = scope.binder.recording;
+  if (recording != nullptr && scope.entries[column.source].table != nullptr) {
+    recording->uses[column.origin.table].insert(column.origin.number - 1);
+  }
+}
+
+bool is_being_renamed(const Scope& scope, const ScopeColumn& column) {
+  const Recording* recording = scope.binder.recording;
+  const catalog::Table* table = scope.entries[column.source].table;
+  // A column alias hides the change, and does not point into the catalog.
+  return recording != nullptr && table != nullptr && recording->renaming.relation == table->oid &&
+         recording->renaming.column == column.origin.number - 1 &&
+         column.name.data() == table->columns[column.origin.number - 1].name.data();
+}
+
+}  // namespace baton::sql::binding

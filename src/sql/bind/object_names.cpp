@@ -1,0 +1,119 @@
+// The names of types and relations, where they are not part of a query's own syntax.
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+
+#include "base/error.h"
+#include "sql/bind/bind.h"
+#include "types/io.h"
+
+namespace baton::sql {
+namespace {
+
+// Types that PostgreSQL has, so that the error can say "not supported" instead of "not known".
+constexpr std::array<std::string_view, 30> kMissingTypes = {
+    "timetz",   "money",     "bit",       "varbit",   "inet",      "cidr",    "macaddr", "macaddr8",
+    "xml",      "point",     "line",      "lseg",     "box",       "path",    "polygon", "circle",
+    "tsvector", "tsquery",   "int4range", "int8range", "numrange", "tsrange", "tstzrange",
+    "daterange", "jsonpath", "tid",       "cid",      "xid8",      "regconfig", "pg_snapshot"};
+
+SqlError invalid_name() { return {sqlstate::kInvalidName, "invalid name syntax"}; }
+
+void skip_spaces(std::string_view& text) {
+  while (!text.empty() && absl::ascii_isspace(text.front())) {
+    text.remove_prefix(1);
+  }
+}
+
+std::string take_identifier(std::string_view& text) {
+  std::string name;
+  if (!text.starts_with('"')) {
+    for (; !text.empty() && text.front() != '.' && !absl::ascii_isspace(text.front());
+         text.remove_prefix(1)) {
+      name += absl::ascii_tolower(text.front());
+    }
+    return name;
+  }
+  // A doubled quote reads as two quoted pieces with a quote between them.
+  for (bool first = true; text.starts_with('"'); first = false) {
+    const std::size_t end = text.find('"', 1);
+    if (end == std::string_view::npos) {
+      throw invalid_name();
+    }
+    name.append(first ? "" : "\"").append(text.substr(1, end - 1));
+    text.remove_prefix(end + 1);
+  }
+  return name;
+}
+
+std::vector<std::string> split_name(std::string_view text) {
+  std::vector<std::string> parts;
+  for (;;) {
+    skip_spaces(text);
+    parts.push_back(take_identifier(text));
+    skip_spaces(text);
+    if (parts.back().empty() || (!text.empty() && text.front() != '.')) {
+      throw invalid_name();
+    }
+    if (text.empty()) {
+      return parts;
+    }
+    text.remove_prefix(1);
+  }
+}
+
+}  // namespace
+
+types::Type resolve_type(const ast::TypeName& name) {
+  const auto& [schema, base, offset] = name.name;
+  const types::TypeInfo* info =
+      schema.empty() || schema == "pg_catalog" ? types::find_type(base) : nullptr;
+  if (info == nullptr && std::ranges::count(kMissingTypes, base) == 0) {
+    throw SqlError(sqlstate::kUndefinedObject, "type \"{}{}{}{}\" does not exist", schema,
+                   schema.empty() ? "" : ".", base, name.is_array ? "[]" : "")
+        .at(offset);
+  }
+  if (info == nullptr || types::is_polymorphic(info->id) || info->id == types::TypeId::kAny) {
+    throw unsupported(fmt::format("type {}", base)).at(offset);
+  }
+  const types::Type type = types::with_modifiers(info->id, name.modifiers);
+  return name.is_array ? types::Type(types::array_of(type.id), type.typmod) : type;
+}
+
+catalog::Oid resolve_regclass(std::string_view text, const catalog::Catalog& catalog,
+                              catalog::SearchPath search_path) {
+  catalog::Oid oid = catalog::kNoOid;
+  const char* const end = text.data() + text.size();
+  if (const auto number = std::from_chars(text.data(), end, oid);
+      text == "-" || (number.ec == std::errc() && number.ptr == end)) {
+    return oid;
+  }
+  const std::vector<std::string> parts = split_name(text);
+  if (parts.size() > 2) {
+    throw unsupported("a name that includes the database");
+  }
+  const std::string schema = parts.size() == 2 ? parts.front() : "";
+  if (const catalog::Relation found = catalog.find_relation(schema, parts.back(), search_path)) {
+    return found.oid();
+  }
+  if (!schema.empty() && catalog.find_schema(schema) == nullptr) {
+    throw SqlError(sqlstate::kInvalidSchemaName, "schema \"{}\" does not exist", schema);
+  }
+  throw SqlError(sqlstate::kUndefinedTable, "relation \"{}{}{}\" does not exist", schema,
+                 schema.empty() ? "" : ".", parts.back());
+}
+
+std::string regclass_name(catalog::Relation relation, const catalog::Catalog& catalog,
+                          catalog::SearchPath search_path) {
+  std::string name = types::quote_identifier(relation.name());
+  if (const catalog::Relation found = catalog.find_relation("", relation.name(), search_path);
+      found && found.oid() == relation.oid()) {
+    return name;
+  }
+  return fmt::format("{}.{}", types::quote_identifier(catalog.schema_name(relation.table->schema)),
+                     name);
+}
+
+}  // namespace baton::sql

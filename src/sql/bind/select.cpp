@@ -1,0 +1,235 @@
+#include "sql/bind/select.h"
+
+#include <algorithm>
+
+#include "sql/bind/call.h"
+#include "sql/bind/coerce.h"
+#include "sql/bind/expr_tools.h"
+#include "sql/bind/expression.h"
+#include "sql/bind/from.h"
+#include "sql/bind/grouping.h"
+#include "sql/bind/targets.h"
+#include "sql/bind/window.h"
+
+namespace baton::sql::binding {
+namespace {
+
+constexpr Clause kSelectList{.name = "SELECT", .aggregates = true, .windows = true, .sets = true};
+constexpr Clause kGroupBy{.name = "GROUP BY", .sets = true};
+constexpr Clause kHaving{.name = "HAVING", .aggregates = true};
+
+// ORDER BY and DISTINCT, by index into a TargetList.
+struct Ordering {
+  struct Key {
+    std::size_t index;
+    bool descending = false;
+    bool nulls_first = false;
+  };
+
+  bool sorts_by(std::size_t index) const { return std::ranges::count(sort, index, &Key::index) > 0; }
+
+  std::vector<Key> sort;
+  std::optional<std::vector<std::size_t>> distinct;
+};
+
+Ordering bind_order_by(TargetList& targets, const std::vector<ast::SortKey>& keys) {
+  Ordering ordering;
+  for (const ast::SortKey& key : keys) {
+    const std::size_t index = targets.find_or_add(*key.expr, "ORDER BY");
+    located(key.expr->offset, [&] { require_ordering(targets.values()[index].expr->type); });
+    if (!ordering.sorts_by(index)) {
+      ordering.sort.push_back({index, key.descending, key.nulls_first});
+    }
+  }
+  return ordering;
+}
+
+std::vector<std::size_t> bind_distinct(Binder& binder, TargetList& targets) {
+  if (targets.values().size() > targets.result_width()) {
+    throw SqlError(sqlstate::kInvalidColumnReference,
+                   "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+  }
+  std::vector<std::size_t> keys;
+  for (NamedValue& value : targets.values()) {
+    value.expr = settle_type(binder, value.expr);
+    keys.push_back(keys.size());
+  }
+  return keys;
+}
+
+// Keys that ORDER BY leaves out are sorted by as well, as in PostgreSQL.
+std::vector<std::size_t> bind_distinct_on(TargetList& targets, const ast::ExprList& items,
+                                          Ordering& ordering) {
+  std::vector<std::size_t> keys;
+  for (const ast::ExprPtr& item : items) {
+    const std::size_t index = targets.find_or_add(*item, "DISTINCT ON");
+    if (std::ranges::count(keys, index) == 0) {
+      keys.push_back(index);
+    }
+    if (!ordering.sorts_by(index)) {
+      ordering.sort.push_back({index});
+    }
+  }
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    if (std::ranges::count(keys, ordering.sort[i].index) == 0) {
+      throw SqlError(sqlstate::kInvalidColumnReference,
+                     "SELECT DISTINCT ON expressions must match initial ORDER BY expressions")
+          .at(items.front()->offset);
+    }
+  }
+  return keys;
+}
+
+ExprPtr bind_count(Scope& scope, const ast::ExprPtr& count, std::string_view clause) {
+  if (!count) {
+    return nullptr;
+  }
+  return located(count->offset, [&] {
+    return coerce_argument(scope.binder, bind_without_columns(scope, *count, {.name = clause}),
+                           TypeId::kInt8, clause);
+  });
+}
+
+// Everything from the Compute of the targets up.
+BoundQuery finish(Scope& scope, const ast::Query& query, RelPtr rel, TargetList& targets,
+                  const Ordering& ordering) {
+  std::vector<NamedValue>& values = targets.values();
+  ColumnMaker maker(scope.binder, scope.outer_columns);
+  for (NamedValue& value : values) {
+    if (value.expr->type.id != TypeId::kUnknown) {
+      value.expr = maker.reference_for(value.expr, value.name);
+    }
+  }
+  rel = maker.compute(std::move(rel));
+  const auto id_of = [&](std::size_t index) { return values[index].expr->as<bound::ColumnRef>()->id; };
+
+  bound::Limit limit{.count = bind_count(scope, query.limit, "LIMIT"),
+                     .offset = bind_count(scope, query.offset, "OFFSET")};
+  if (!ordering.sort.empty()) {
+    bound::Sort sort{.input = std::move(rel)};
+    for (const Ordering::Key& key : ordering.sort) {
+      sort.keys.push_back({id_of(key.index), key.descending, key.nulls_first});
+      if (query.with_ties) {
+        limit.ties.push_back(id_of(key.index));
+      }
+    }
+    rel = make_rel(std::move(sort));
+  }
+  if (ordering.distinct) {
+    bound::Distinct distinct{.input = std::move(rel)};
+    for (const std::size_t index : *ordering.distinct) {
+      require_equality(values[index].expr->type);
+      distinct.keys.push_back(id_of(index));
+    }
+    rel = make_rel(std::move(distinct));
+  }
+  if (!scope.locks.empty()) {
+    rel = make_rel(bound::Lock{std::move(rel), std::move(scope.locks)});
+  }
+  if (limit.count || limit.offset) {
+    limit.input = std::move(rel);
+    rel = make_rel(std::move(limit));
+  }
+  values.resize(targets.result_width());
+  return {std::move(rel), std::move(values)};
+}
+
+// Makes everything above the grouping read groups. The first sets ran beneath it, for GROUP BY.
+RelPtr apply_grouping(Scope& scope, RelPtr input, TargetList& targets, const ExprPtr& having,
+                      std::size_t sets_beneath) {
+  if (scope.ungrouped_use) {
+    throw std::move(*scope.ungrouped_use);
+  }
+  for (NamedValue& value : targets.values()) {
+    const ExprPtr key = find_key(scope, value.expr);
+    value.expr = key ? key : read_group(scope, value.expr);
+  }
+  for (ExprPtr* expr : window_inputs(scope)) {
+    *expr = read_group(scope, *expr);
+  }
+  for (PendingSet& set : std::span(scope.sets).subspan(sets_beneath)) {
+    set.call.call = read_group(scope, set.call.call);
+  }
+  ExprPtr condition = read_group(scope, having);
+  // An ordered-set aggregate's direct arguments must be the same throughout a group.
+  for (const bound::AggregateCall& call : std::vector(scope.aggregate.calls)) {
+    for (std::size_t i = 0; call.function->ordered_set && i + 1 < call.args.size(); ++i) {
+      read_group(scope, call.args[i]);
+    }
+  }
+  scope.aggregate.input = std::move(input);
+  return filtered(make_rel(std::move(scope.aggregate)), std::move(condition));
+}
+
+void check_lockable(const Scope& scope, const ast::Select& select, ast::RowLocking::Strength strength) {
+  const std::string_view obstacle = select.distinct                  ? "DISTINCT clause"
+                                    : scope.has_group_by             ? "GROUP BY clause"
+                                    : select.having                  ? "HAVING clause"
+                                    : !scope.aggregate.calls.empty() ? "aggregate functions"
+                                    : scope.window_calls > 0         ? "window functions"
+                                    : !scope.sets.empty() ? "set-returning functions in the target list"
+                                                          : "";
+  if (!obstacle.empty()) {
+    throw SqlError(sqlstate::kFeatureNotSupported, "{} is not allowed with {}",
+                   lock_name(strength), obstacle);
+  }
+}
+
+}  // namespace
+
+BoundQuery bind_select(Scope& scope, const ast::Query& query, std::optional<RowLock> outer_lock) {
+  const ast::Select& select = *query.as<ast::Select>();
+  RelPtr rel = bind_from(scope, nullptr, select.from, {query.locking, outer_lock});
+  rel = filtered(std::move(rel), bind_condition(scope, select.where, {.name = "WHERE"}, "WHERE"));
+
+  scope.clause = kSelectList;
+  TargetList targets(scope, select.targets);
+  std::size_t sets_beneath = 0;
+  if (!select.group_by.empty()) {
+    const Override in_group_by(scope.clause, kGroupBy);
+    bind_group_by(scope, select.group_by,
+                  [&](const ast::Expr& item) { return targets.bind_group_key(item); });
+    sets_beneath = scope.sets.size();
+    rel = expand_sets(std::move(rel), scope.sets);
+  }
+  declare_windows(scope, select.windows);
+  targets.bind_all();
+  const ExprPtr having = bind_condition(scope, select.having, kHaving, "HAVING");
+  Ordering ordering = bind_order_by(targets, query.order_by);
+  if (select.distinct) {
+    ordering.distinct = select.distinct_on.empty()
+                            ? bind_distinct(scope.binder, targets)
+                            : bind_distinct_on(targets, select.distinct_on, ordering);
+  }
+  if (outer_lock || !query.locking.empty()) {
+    check_lockable(scope, select, outer_lock ? outer_lock->strength : query.locking.front().strength);
+  }
+
+  if (scope.has_group_by || having || !scope.aggregate.calls.empty()) {
+    rel = apply_grouping(scope, std::move(rel), targets, having, sets_beneath);
+  }
+  rel = apply_windows(scope, std::move(rel));
+  rel = expand_sets(std::move(rel), std::span(scope.sets).subspan(sets_beneath));
+  return finish(scope, query, std::move(rel), targets, ordering);
+}
+
+BoundQuery sort_and_limit(Scope& scope, const ast::Query& query, BoundQuery input) {
+  if (query.order_by.empty() && !query.limit && !query.offset) {
+    return input;
+  }
+  RangeEntry entry{.kind = RangeEntry::Kind::kSubquery, .name_visible = false};
+  for (const NamedValue& column : input.columns) {
+    entry.columns.push_back({column.name, column.expr->as<bound::ColumnRef>()->id});
+  }
+  scope.add_entry(std::move(entry));
+  scope.clause = {.name = "ORDER BY of a set operation or VALUES"};
+  TargetList targets(scope, std::move(input.columns));
+  const Ordering ordering = bind_order_by(targets, query.order_by);
+  if (query.as<ast::SetOperation>() && targets.values().size() > targets.result_width()) {
+    throw SqlError(sqlstate::kFeatureNotSupported, "invalid UNION/INTERSECT/EXCEPT ORDER BY clause")
+        .with_detail("Only result column names can be used, not expressions or functions.");
+  }
+  return finish(scope, query, std::move(input.rel), targets, ordering);
+}
+
+}  // namespace baton::sql::binding

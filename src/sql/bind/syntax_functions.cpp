@@ -1,0 +1,139 @@
+#include "sql/bind/syntax_functions.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "types/array.h"
+#include "types/kernel.h"
+#include "types/ordering.h"
+
+namespace baton::sql::binding {
+namespace {
+
+using types::Row;
+using types::Value;
+
+std::vector<Value> values_of(Row row) {
+  std::vector<Value> values(row.size());
+  for (std::size_t i = 0; i < row.size(); ++i) {
+    values[i] = row[i];
+  }
+  return values;
+}
+
+bool has_null(Row row) { return std::ranges::any_of(values_of(row), &Value::is_null); }
+
+Value build_array(Row row) {
+  return types::make_array(types::element_of(row.call.result_type.id), values_of(row),
+                           row.call.arena());
+}
+
+Value build_nested_array(Row row) {
+  return types::stack_arrays(types::element_of(row.call.result_type.id), values_of(row),
+                             row.call.arena());
+}
+
+Value take_element(Row row) {
+  if (has_null(row)) {
+    return Value::null();
+  }
+  std::vector<std::int64_t> subscripts;
+  for (std::size_t i = 1; i < row.size(); ++i) {
+    subscripts.push_back(row[i].as_int());
+  }
+  return types::array_element(row[0], subscripts);
+}
+
+Value take_slice(Row row) {
+  if (has_null(row)) {
+    return Value::null();
+  }
+  const auto bound_at = [&](std::size_t i) {
+    return row[i].as_bool() ? std::optional(row[i + 1].as_int()) : std::nullopt;
+  };
+  std::vector<types::SliceBounds> bounds;
+  for (std::size_t i = 1; i < row.size(); i += 4) {
+    bounds.push_back({bound_at(i), bound_at(i + 2)});
+  }
+  return types::array_slice(row[0], bounds, row.call.arena());
+}
+
+Value build_record(Row row) {
+  std::vector<types::Field> fields;
+  for (std::size_t i = 0; i < row.size(); i += 2) {
+    fields.push_back({row[i].as_bytes(), row.type(i + 1).id, row[i + 1]});
+  }
+  return types::make_record(fields, row.call.arena());
+}
+
+Value take_field(Row row) {
+  return row[0].is_null() ? Value::null() : types::record_fields(row[0]).at(row[1].as_int()).value;
+}
+
+template <int kSign>
+void extreme(const types::Call& call, Value* out) {
+  const auto compare = types::ordering_of(call.result_type.id).compare;
+  std::fill_n(out, call.rows, Value::null());
+  for (const types::Argument& arg : call.args) {
+    for (std::size_t row = 0; row < call.rows; ++row) {
+      if (!arg[row].is_null() && (out[row].is_null() || compare(arg[row], out[row]) * kSign > 0)) {
+        out[row] = arg[row];
+      }
+    }
+  }
+}
+
+Value check_frame_distance(Row row) {
+  if (row[0].is_null()) {
+    throw SqlError(sqlstate::kNullValueNotAllowed, "frame offset must not be null");
+  }
+  if (types::ordering_of(row.type(0).id).compare(row[0], row[1]) < 0) {
+    throw SqlError(sqlstate::kInvalidPrecedingOrFollowingSize,
+                   "invalid preceding or following size in window function");
+  }
+  return row[0];
+}
+
+void keep_first(const types::Call& call, const types::States& states) {
+  for (std::size_t row = 0; row < call.rows; ++row) {
+    Value& kept = *reinterpret_cast<Value*>(states[row]);
+    if (kept.is_null()) {
+      kept = call.args[0][row].copy_to(states.arena);
+    }
+  }
+}
+
+Value kept_value(const types::Call& /*call*/, const char* state) {
+  return *reinterpret_cast<const Value*>(state);
+}
+
+Value first_argument(Row row) { return row[0]; }
+
+template <Value (*kBody)(Row)>
+types::Function of_row(const char* name, bool strict) {
+  return {.name = name,
+          .strict = strict,
+          .kernel = types::row_kernel([](Row row) { return kBody(row); })};
+}
+
+}  // namespace
+
+const SyntaxFunctions& syntax_functions() {
+  static const SyntaxFunctions all{
+      .relabel = of_row<first_argument>("relabel", true),
+      .array = of_row<build_array>("array", false),
+      .nested_array = of_row<build_nested_array>("array", false),
+      .element = of_row<take_element>("element", true),
+      .slice = of_row<take_slice>("slice", true),
+      .row = of_row<build_record>("row", false),
+      .field = of_row<take_field>("field", true),
+      .greatest = {.name = "greatest", .strict = false, .kernel = extreme<1>},
+      .least = {.name = "least", .strict = false, .kernel = extreme<-1>},
+      .frame_distance = of_row<check_frame_distance>("distance", false),
+      .group_value = {.name = "any_value",
+                      .kind = types::FunctionKind::kAggregate,
+                      .aggregate = {sizeof(Value), keep_first, kept_value}}};
+  return all;
+}
+
+}  // namespace baton::sql::binding

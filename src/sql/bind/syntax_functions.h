@@ -1,0 +1,24 @@
+// The functions behind syntax that is not a call. SQL cannot name them.
+#pragma once
+
+#include "types/function.h"
+
+namespace baton::sql::binding {
+
+struct SyntaxFunctions {
+  types::Function relabel;       // Its argument, under a type with the same representation.
+  types::Function array;         // ARRAY[element, ...]
+  types::Function nested_array;  // ARRAY[array, ...]
+  types::Function element;       // (array, subscript, ...)
+  types::Function slice;         // (array, has lower, lower, has upper, upper, ...)
+  types::Function row;           // (name, value, ...)
+  types::Function field;         // (record, index)
+  types::Function greatest;
+  types::Function least;
+  types::Function frame_distance;  // (distance, zero): the distance, unless it is negative or NULL.
+  types::Function group_value;  // An aggregate of a column that is the same throughout its group.
+};
+
+const SyntaxFunctions& syntax_functions();
+
+}  // namespace baton::sql::binding
