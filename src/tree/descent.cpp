@@ -89,6 +89,7 @@ std::optional<Path> descend(Forest& forest, TreeId tree, const Target& target, i
         continue;
       }
     }
+    forest.descent_restarts += step.level > level ? 1 : 0;
     path = {forest.pool.read(root_of(tree))};
   }
 }
@@ -102,7 +103,8 @@ void find_leaves(Forest& forest, TreeId tree, std::span<const std::string_view> 
   absl::InlinedVector<Search, 16> searches(keys.size());
   for (std::size_t i = 0; i < keys.size(); ++i) {
     Search& search = searches[i];
-    if ((search.parent = descend(forest, tree, {keys[i]}, 1))) {
+    search.parent = descend(forest, tree, {keys[i]}, 1);
+    if (search.parent) {
       search.leaf = look(search.parent->node, {keys[i]}, 0).child;
       search.parent->node.valid() ? forest.pool.prefetch(search.leaf) : search.parent.reset();
     }

@@ -23,6 +23,10 @@ struct Forest {
   std::atomic<std::uint64_t> lowest_free_page = 0;
   // Splits, merges and root changes made or replayed since the node started.
   std::atomic<std::uint64_t> structure_changes = 0;
+  // Descents that met a change to a parent and began again.
+  std::atomic<std::uint64_t> descent_restarts = 0;
+  // Times that a scan's last fence had moved by the time it went on.
+  std::atomic<std::uint64_t> moved_fences = 0;
 };
 
 constexpr PageId root_of(TreeId tree) { return PageId{raw(tree)}; }

@@ -65,8 +65,10 @@ Pin PinRegistry::pin_published(const std::string& owner) {
 std::optional<Pin> PinRegistry::pin(std::shared_ptr<const Snapshot> snapshot,
                                     const std::string& owner) {
   schedule_point("pins.before_import");
+  counters_.imports_during_raise += raising_ ? 1 : 0;
   Shard& shard = own_shard();
   const std::scoped_lock lock(shard.lock);
+  counters_.imports_below_floor += snapshot->xmin() < floor_ ? 1 : 0;
   return add(shard, std::move(snapshot), owner);
 }
 
@@ -109,8 +111,11 @@ TxnId PinRegistry::horizon() {
 
 TxnId PinRegistry::raise_floor() {
   const TxnId published_xmin = order_.published()->xmin();
+  raising_ = true;
   const Everything locked(*this);
-  return floor_ = least_xmin(published_xmin);
+  floor_ = least_xmin(published_xmin);
+  raising_ = false;
+  return floor_;
 }
 
 void PinRegistry::force_floor(TxnId floor, Revocation cause) {
@@ -120,6 +125,7 @@ void PinRegistry::force_floor(TxnId floor, Revocation cause) {
     for (Slot& slot : shard.pinned) {
       if (slot.snapshot->xmin() < floor && slot.revocation == Revocation::kNone) {
         slot.revocation = cause;
+        ++counters_.revocations;
       }
     }
   }

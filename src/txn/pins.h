@@ -36,6 +36,13 @@ class PinRegistry {
     Deadline since;
   };
 
+  // How often the races that the locking closes were entered.
+  struct Counters {
+    std::atomic<std::uint64_t> imports_during_raise = 0;
+    std::atomic<std::uint64_t> imports_below_floor = 0;
+    std::atomic<std::uint64_t> revocations = 0;
+  };
+
   PinRegistry(CommitOrder& order, TxnId floor) : order_(order), floor_(floor) {}
 
   // `owner` must outlive the pin.
@@ -57,6 +64,7 @@ class PinRegistry {
   void force_floor(TxnId floor, Revocation cause);
 
   std::vector<Holder> holders();
+  const Counters& counters() const { return counters_; }
 
  private:
   friend class Pin;
@@ -87,6 +95,8 @@ class PinRegistry {
 
   CommitOrder& order_;
   std::atomic<TxnId> floor_;  // Written with every lock held.
+  std::atomic<bool> raising_ = false;
+  Counters counters_;
   std::array<Shard, 32> shards_;
   runtime::Mutex holds_mutex_;
   std::map<std::string, Hold> holds_;  // Guarded by holds_mutex_.

@@ -69,6 +69,9 @@ bool Scan::load_next_leaf() {
   const tree::Fences fences = leaf.fences();
   const bool has_first_key = fences.lower <= lower_;
   const bool has_last_key = !fences.upper || (upper_ && *upper_ <= *fences.upper);
+  if (leaves_read_ > 0 && (forward() ? fences.lower != lower_ : fences.upper != upper_)) {
+    ++forest.moved_fences;
+  }
   const int first_slot = has_first_key ? leaf.lower_bound(lower_) : 0;
   const int end_slot = has_last_key ? end.slot_in(leaf) : leaf.count();
   slot_ = forward() ? first_slot : end_slot - 1;

@@ -185,6 +185,15 @@ std::uint64_t Store::retained_bytes() const {
   return (std::max(begin, versions.end()) - begin) * pages::kPageBytes;
 }
 
-std::uint64_t Store::structure_changes() const { return core_->forest.structure_changes; }
+std::map<std::string_view, std::uint64_t> Store::counters() const {
+  const tree::Forest& forest = core_->forest;
+  const PinRegistry::Counters& pins = core_->pins.counters();
+  return {{"structure_changes", forest.structure_changes},
+          {"descent_restarts", forest.descent_restarts},
+          {"moved_fences", forest.moved_fences},
+          {"imports_during_floor_raise", pins.imports_during_raise},
+          {"imports_below_floor", pins.imports_below_floor},
+          {"snapshots_revoked", pins.revocations}};
+}
 
 }  // namespace baton::txn

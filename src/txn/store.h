@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <thread>
@@ -77,8 +78,8 @@ class Store {
   // Oldest first.
   std::vector<HorizonHolder> horizon_holders();
   std::uint64_t retained_bytes() const;
-  // Splits, merges and root changes made or replayed since the store opened.
-  std::uint64_t structure_changes() const;
+  // Events on this node since the store opened, by name.
+  std::map<std::string_view, std::uint64_t> counters() const;
 
   // On the primary: once `until` has passed, new snapshots wait for a later call. One caller.
   void set_read_lease(Deadline until);

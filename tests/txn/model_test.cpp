@@ -194,7 +194,7 @@ TEST_P(ModelTest, EverySnapshotMatchesTheModel) {
   }
   readers_.clear();
   writers_.clear();
-  EXPECT_GT(primary().structure_changes() + replica().structure_changes() + allocated_pages(), 3U);
+  EXPECT_GT(allocated_pages(), 3U);
 
   // With everything deleted, nothing is left but the root.
   Client client(primary(), tree_);

@@ -80,13 +80,13 @@ TEST_P(ReplayScanTest, AScanParkedAtAnyStepSurvivesMergesReuseAndSplits) {
 TEST_P(ReplayScanTest, AScanBetweenAnyTwoRecordsIsExact) {
   Client reader(replica(), tree_, Isolation::kRepeatableRead);
   const Rows expected = prepare(reader);
-  const std::uint64_t changes_before = replica().structure_changes();
+  const std::uint64_t changes_before = replica().counters().at("structure_changes");
   std::atomic<int> wrong = 0;
   const ScheduleHook hook("replay.before_record",
                           [&] { wrong += reader.rows(GetParam()) == expected ? 0 : 1; });
   catch_up();
   EXPECT_EQ(wrong, 0);
-  EXPECT_GT(replica().structure_changes() - changes_before, 50U);
+  EXPECT_GT(replica().counters().at("structure_changes") - changes_before, 50U);
 }
 
 // Such a scan either finishes without the record's pages or waits for all of them.

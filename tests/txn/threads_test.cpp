@@ -110,7 +110,7 @@ TEST_F(ThreadsTest, MoneyIsConservedInEverySnapshotOnBothNodes) {
   const Rows rows = Client(primary(), tree_).rows();
   catch_up();
   EXPECT_TRUE(Client(replica(), tree_).rows() == rows);
-  EXPECT_GT(replica().structure_changes(), 0U);
+  EXPECT_GT(replica().counters().at("structure_changes"), 0U);
   restart_primary();
   EXPECT_TRUE(Client(primary(), tree_).rows() == rows);
 }

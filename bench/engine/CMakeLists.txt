@@ -1,0 +1,2 @@
+add_executable(engine_bench engine_bench.cpp)
+target_link_libraries(engine_bench PRIVATE baton_txn)
