@@ -40,6 +40,7 @@ foreach(layer IN LISTS BATON_LAYERS)
 endforeach()
 
 add_subdirectory(bench)
+add_subdirectory(bench/engine)
 
 include(CTest)
 if(BUILD_TESTING)

@@ -180,7 +180,8 @@ void read_hot_row(Store& store, const Ledger& ledger) {
   fmt::print("first read of a row updated {} times since: {:.0f} us\n", kUpdates, seconds * 1e6);
 }
 
-void run(const std::filesystem::path& dir, Ledger ledger, std::uint64_t payments, unsigned workers) {
+void run(const std::filesystem::path& dir, Ledger ledger, std::uint64_t payments,
+         unsigned workers) {
   CHECK(!std::filesystem::exists(dir), "{} exists already", dir.string());
   const StoreOptions options{
       .storage = {.dir = dir, .memory_bytes = 6ULL << 30, .checkpoint_log_bytes = 1ULL << 40}};
