@@ -16,3 +16,4 @@ endforeach()
 
 # SQL cases run through a real server and client.
 target_link_libraries(sql_test PRIVATE baton_pgwire PkgConfig::libpq)
+target_link_libraries(pgwire_test PRIVATE PkgConfig::libpq)

@@ -64,11 +64,21 @@ class Server::Service {
     return sessions_;
   }
 
+  void set_nodes(std::vector<sql::NodeRow> nodes) {
+    const std::scoped_lock lock(mutex_);
+    nodes_ = std::move(nodes);
+  }
+
+  std::vector<sql::NodeRow> nodes() {
+    const std::scoped_lock lock(mutex_);
+    return nodes_;
+  }
+
   void attach(txn::Store& store) {
     const std::scoped_lock lock(mutex_);
     if (!engine_) {
-      engine_.emplace(store,
-                      sql::EngineOptions{options_.user, options_.database, options_.workspace});
+      engine_.emplace(store, sql::EngineOptions{options_.user, options_.database,
+                                                options_.workspace, [this] { return nodes(); }});
     }
     CHECK(&engine_->store == &store, "another store is still attached");
     refusal_.reset();
@@ -226,10 +236,11 @@ class Server::Service {
   // An unknown user fails in the same way as a wrong password.
   const Verifier decoy_verifier_ = Verifier::parse(make_verifier(random_bytes(32)));
 
-  runtime::Mutex mutex_;  // Guards the next six. Sessions use the engine without it.
+  runtime::Mutex mutex_;  // Guards this group. Sessions use the engine without it.
   std::optional<sql::Engine> engine_;
   std::optional<std::string> refusal_ = "the database system is starting up";
   absl::flat_hash_map<std::int32_t, Connection> connections_;
+  std::vector<sql::NodeRow> nodes_;
   std::int32_t last_pid_ = 0;
   std::size_t sessions_ = 0;
   runtime::ConditionVariable no_sessions_;
@@ -244,6 +255,7 @@ Server::~Server() = default;
 
 std::uint16_t Server::port() const { return service_->port(); }
 std::size_t Server::connection_count() const { return service_->connection_count(); }
+void Server::set_nodes(std::vector<sql::NodeRow> nodes) { service_->set_nodes(std::move(nodes)); }
 void Server::attach(txn::Store& store) { service_->attach(store); }
 void Server::refuse(const std::string& reason) { service_->refuse(reason); }
 void Server::detach() { service_->detach(); }

@@ -7,10 +7,12 @@
 #include <cstdint>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/clock.h"
 #include "runtime/socket.h"
 #include "sql/exec/workspace.h"
+#include "sql/session/node_row.h"
 #include "txn/store.h"
 
 namespace baton::pgwire {
@@ -36,6 +38,9 @@ class Server {
 
   std::uint16_t port() const;
   std::size_t connection_count() const;
+
+  // What baton_nodes shows from now on, whichever store is attached.
+  void set_nodes(std::vector<sql::NodeRow> nodes);
 
   // Starts serving. To change to another store, detach() first.
   void attach(txn::Store& store);

@@ -30,9 +30,10 @@ class TestServer {
   }
 
   std::string conninfo() const {
-    return fmt::format("host=127.0.0.1 port={} user=baton dbname=baton password='{}' "
-                       "sslmode=disable gssencmode=disable",
-                       server.port(), kPassword);
+    return fmt::format(
+        "host=127.0.0.1 port={} user=baton dbname=baton password='{}' "
+        "sslmode=disable gssencmode=disable",
+        server.port(), kPassword);
   }
 
   TempDir dir;

@@ -10,7 +10,7 @@ std::vector<ActivityReport> Activities::list() {
   reports.reserve(by_pid_.size());
   for (const auto& [pid, activity] : by_pid_) {
     const std::scoped_lock report_lock(activity->lock_);
-    reports.push_back(activity->report_);
+    reports.emplace_back(activity->report_).waits_for_lock = activity->transaction_.is_waiting();
   }
   return reports;
 }
@@ -25,7 +25,8 @@ bool Activities::interrupt(std::int32_t pid, SqlError error) {
   return true;
 }
 
-Activity::Activity(Activities& all, ActivityReport first) : all_(all), report_(std::move(first)) {
+Activity::Activity(Activities& all, const txn::Transaction& transaction, ActivityReport first)
+    : all_(all), transaction_(transaction), report_(std::move(first)) {
   const std::scoped_lock lock(all_.mutex_);
   CHECK(all_.by_pid_.emplace(report_.pid, this).second, "two sessions have one pid");
 }

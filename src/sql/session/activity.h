@@ -13,6 +13,7 @@
 #include "runtime/socket.h"
 #include "runtime/sync.h"
 #include "sql/session/settings.h"
+#include "txn/transaction.h"
 
 namespace baton::sql {
 
@@ -29,6 +30,7 @@ struct ActivityReport {
   std::int64_t query_start = 0;
   std::int64_t state_change = 0;
   std::string_view state = "idle";
+  bool waits_for_lock = false;
   SqlText query;
   SettingsPtr settings;
 };
@@ -52,7 +54,7 @@ class Activities {
 // Lists the calling task's session for as long as it lives.
 class Activity {
  public:
-  Activity(Activities& all, ActivityReport first);
+  Activity(Activities& all, const txn::Transaction& transaction, ActivityReport first);
   Activity(const Activity&) = delete;
   Activity& operator=(const Activity&) = delete;
   ~Activity();
@@ -70,6 +72,7 @@ class Activity {
   friend class Activities;
 
   Activities& all_;
+  const txn::Transaction& transaction_;
   runtime::Task& task_ = runtime::Task::current();
   SpinLock lock_;
   ActivityReport report_;

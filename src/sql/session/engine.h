@@ -1,11 +1,14 @@
 // What the sessions on one store share. Thread-safe. It must outlive them.
 #pragma once
 
+#include <functional>
 #include <string>
+#include <vector>
 
 #include "catalog/manager.h"
 #include "sql/exec/workspace.h"
 #include "sql/session/activity.h"
+#include "sql/session/node_row.h"
 #include "txn/store.h"
 
 namespace baton::sql {
@@ -14,6 +17,8 @@ struct EngineOptions {
   std::string user = "baton";
   std::string database = "baton";
   exec::WorkspaceOptions workspace;
+  // Called from any session.
+  std::function<std::vector<NodeRow>()> list_nodes = [] { return std::vector<NodeRow>(); };
 };
 
 struct Engine {

@@ -33,10 +33,10 @@ std::string to_text(Lsn position) {
 Environment::Environment(Engine& shared, Client& own_client, const Login& login)
     : engine(shared),
       client(own_client),
-      activity(
-          engine.activities,
-          {.pid = login.pid, .client = login.client, .session_start = types::current_timestamp()}),
       transaction(engine.store, fmt::format("session {}", login.pid)),
+      activity(
+          engine.activities, transaction,
+          {.pid = login.pid, .client = login.client, .session_start = types::current_timestamp()}),
       catalogs(engine.catalogs, transaction),
       functions{.host = this},
       settings(login_settings(login), [this] { apply_settings(); }),

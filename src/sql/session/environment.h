@@ -81,8 +81,8 @@ class Environment final : public system::Host, public catalog::SessionFacts {
 
   Engine& engine;
   Client& client;
-  Activity activity;
   txn::Transaction transaction;
+  Activity activity;
   catalog::Session catalogs;
   types::Context functions;
   SettingScopes settings;

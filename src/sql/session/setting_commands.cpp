@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "sql/parse/parse.h"
 #include "sql/session/commands.h"
 #include "sql/session/stored_rows.h"
 
@@ -18,7 +17,7 @@ std::optional<std::string> joined_values(const ast::Set& set) {
   const std::string name = absl::AsciiStrToLower(set.name);
   std::vector<std::string> values = set.values;
   if (name == "search_path") {
-    std::ranges::transform(values, values.begin(), quote_identifier);
+    std::ranges::transform(values, values.begin(), types::quote_identifier);
   } else if (name != "datestyle" && values.size() > 1) {
     throw SqlError(sqlstate::kInvalidParameterValue, "SET {} takes only one argument", set.name);
   }

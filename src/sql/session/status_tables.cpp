@@ -48,6 +48,7 @@ void activity_rows(const VirtualContext& context, RowSink& sink) {
         time_or_null(session.transaction_start),
         time_or_null(session.query_start),
         time_or_null(session.state_change),
+        session.waits_for_lock ? text(context, "Lock") : Value::null(),
         text(context, session.state),
         text(context, session.query ? shortened(*session.query) : ""),
         text(context, "client backend"),
@@ -63,6 +64,13 @@ void horizon_rows(const VirtualContext& context, RowSink& sink) {
         Value::of_double(std::chrono::duration<double>(holder.age).count()),
         Value::of_int(holder.retained_bytes),
     });
+  }
+}
+
+void node_rows(const VirtualContext& context, RowSink& sink) {
+  for (const NodeRow& node : env_of(context).engine.options.list_nodes()) {
+    sink.add(std::array{text(context, node.name), text(context, node.role),
+                        text(context, node.host), Value::of_int(node.port)});
   }
 }
 
@@ -110,11 +118,14 @@ void add_status_tables(std::vector<catalog::Table>& tables) {
        {"xact_start", kTimestampTz},
        {"query_start", kTimestampTz},
        {"state_change", kTimestampTz},
+       {"wait_event_type", kText},
        {"state", kText},
        {"query", kText},
        {"backend_type", kText}});
   add("baton_horizon", horizon_rows,
       {{"holder", kText}, {"xmin", kInt8}, {"age_seconds", kFloat8}, {"retained_bytes", kInt8}});
+  add("baton_nodes", node_rows,
+      {{"name", kText}, {"role", kText}, {"host", kText}, {"port", kInt4}});
   add("pg_prepared_statements", prepared_rows,
       {{"name", kText}, {"statement", kText}, {"parameter_types", types::array_of(kRegType)}});
   add("pg_cursors", cursor_rows,

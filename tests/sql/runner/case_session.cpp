@@ -54,9 +54,9 @@ void CaseSession::send(const std::string& sql, bool extended, std::string copy_d
   }
   copy_data_ = std::move(copy_data);
   PGconn* connection = connection_.get();
-  const int sent =
-      extended ? PQsendQueryParams(connection, sql.c_str(), 0, nullptr, nullptr, nullptr, nullptr, 0)
-               : PQsendQuery(connection, sql.c_str());
+  const int sent = extended ? PQsendQueryParams(connection, sql.c_str(), 0, nullptr, nullptr,
+                                                nullptr, nullptr, 0)
+                            : PQsendQuery(connection, sql.c_str());
   if (sent == 0) {
     outcome_.error = "connection lost";
   }
@@ -133,8 +133,9 @@ void CaseSession::take_rows(const PGresult* result) {
   Lines& rows = outcome_.rows ? *outcome_.rows : outcome_.rows.emplace();
   for (int row = 0; row < PQntuples(result); ++row) {
     for (int column = 0; column < PQnfields(result); ++column) {
-      fields[column] =
-          PQgetisnull(result, row, column) != 0 ? "NULL" : one_line(PQgetvalue(result, row, column));
+      fields[column] = PQgetisnull(result, row, column) != 0
+                           ? "NULL"
+                           : one_line(PQgetvalue(result, row, column));
     }
     if (rows.empty() && !fields.empty()) {
       outcome_.first_value = fields.front();

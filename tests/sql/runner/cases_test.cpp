@@ -2,7 +2,6 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <gtest/gtest.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <cstdlib>
@@ -11,41 +10,10 @@
 
 #include "sql/runner/case_file.h"
 #include "sql/runner/case_session.h"
-#include "support/test_server.h"
+#include "support/test_database.h"
 
 namespace baton::test {
 namespace {
-
-const char* postgres_conninfo() { return std::getenv("BATON_CASES_AGAINST"); }
-
-// An empty database, in a server of our own or in PostgreSQL.
-class Database {
- public:
-  Database() {
-    if (postgres_conninfo() == nullptr) {
-      conninfo_ = server_.emplace().conninfo();
-      return;
-    }
-    administrator_.emplace(postgres_conninfo())
-        .run(fmt::format("CREATE DATABASE {} TEMPLATE template0 ENCODING 'UTF8' LC_COLLATE 'C' "
-                         "LC_CTYPE 'C.UTF-8'",
-                         name_));
-    conninfo_ = fmt::format("{} dbname={} options=-cTimeZone=UTC", postgres_conninfo(), name_);
-  }
-  ~Database() {
-    if (administrator_) {
-      administrator_->run(fmt::format("DROP DATABASE {} (FORCE)", name_));
-    }
-  }
-
-  const std::string& conninfo() const { return conninfo_; }
-
- private:
-  std::string name_ = fmt::format("baton_case_{}", getpid());
-  std::optional<TestServer> server_;
-  std::optional<CaseSession> administrator_;
-  std::string conninfo_;
-};
 
 // An error's message is checked only if the case spells one out.
 std::string shown_error(const Step& step, const std::string& error) {
@@ -124,7 +92,7 @@ class Case : public testing::Test {
   }
 
   void check(Step& step, const std::optional<Outcome>& outcome) {
-    if (step.differs && postgres_conninfo() != nullptr) {
+    if (step.differs && database_.is_postgres()) {
       return;
     }
     const Lines actual = outcome ? show(step, *outcome, rewriting_) : Lines{"blocks"};
@@ -139,7 +107,7 @@ class Case : public testing::Test {
 
   std::filesystem::path path_;
   bool rewriting_ = std::getenv("BATON_REWRITE_CASES") != nullptr;
-  Database database_;
+  TestDatabase database_;
   std::map<std::string, CaseSession> sessions_;
   std::map<std::string, std::string> variables_;
 };

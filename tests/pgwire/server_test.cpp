@@ -1,0 +1,167 @@
+// Logging in, limits, cancelling, and clients that misbehave.
+#include "pgwire/server.h"
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <array>
+#include <thread>
+
+#include "pgwire/raw_client.h"
+#include "support/test_server.h"
+
+namespace baton::test {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::EndsWith;
+using testing::HasSubstr;
+using testing::MatchesRegex;
+
+constexpr std::int32_t kVersion3 = 3 << 16;
+
+std::string refusal(const std::string& conninfo) {
+  return PQerrorMessage(connect_libpq(conninfo).get());
+}
+
+void await_activity(RawClient& observer, const RawClient& other, std::string_view condition) {
+  const std::string probe = query(fmt::format("SELECT FROM pg_stat_activity WHERE pid = {} AND {}",
+                                              PQbackendPID(other.libpq()), condition));
+  while (observer.exchange(probe) != "T D C(SELECT 1) Z(I)") {
+    std::this_thread::yield();
+  }
+}
+
+void cancel(const RawClient& client) {
+  const std::unique_ptr<PGcancel, void (*)(PGcancel*)> request(PQgetCancel(client.libpq()),
+                                                               &PQfreeCancel);
+  std::array<char, 256> error{};
+  ASSERT_EQ(PQcancel(request.get(), error.data(), error.size()), 1) << error.data();
+}
+
+TEST(Login, NeedsTheRightUserPasswordAndDatabase) {
+  const TestServer node;
+  EXPECT_EQ(refusal(node.conninfo()), "");
+  EXPECT_THAT(refusal(node.conninfo() + " password=wrong"),
+              HasSubstr("password authentication failed for user \"baton\""));
+  EXPECT_THAT(refusal(node.conninfo() + " user=guest"),
+              HasSubstr("password authentication failed for user \"guest\""));
+  EXPECT_THAT(refusal(node.conninfo() + " dbname=other"),
+              HasSubstr("database \"other\" does not exist"));
+  EXPECT_EQ(RawClient(node.server.port())
+                .exchange(startup(kVersion3, {"user", "baton"}) + query("SELECT 1")),
+            "R(10) E(08P01) (closed)");
+}
+
+TEST(Login, AppliesAndReportsSettings) {
+  const TestServer node;
+  RawClient client(node.conninfo() + R"( options='-c TimeZone=Asia/Tokyo --app.note=a\\ b')");
+  EXPECT_EQ(PQserverVersion(client.libpq()), 150000);
+  EXPECT_STREQ(PQparameterStatus(client.libpq(), "TimeZone"), "Asia/Tokyo");
+  EXPECT_STREQ(PQparameterStatus(client.libpq(), "in_hot_standby"), "off");
+  EXPECT_THAT(client.exchange(query("SET app.note = c; RESET ALL; SHOW app.note")),
+              HasSubstr("D(a b)"));
+  EXPECT_THAT(refusal(node.conninfo() + " options=-cnope=1"), HasSubstr("unrecognized"));
+}
+
+TEST(Login, DeclinesEncryptionAndNewerProtocols) {
+  const TestServer node;
+  RawClient client(node.server.port());
+  client.send(int32(8) + int32(80877103));
+  EXPECT_EQ(client.receive_bytes(1), "N");
+  EXPECT_EQ(client.exchange(startup(kVersion3 + 2, {"user", "baton"}), 'R'), "v(196608) R(10)");
+  EXPECT_EQ(RawClient(node.server.port()).exchange(startup(2 << 16, {})), "E(0A000) (closed)");
+  EXPECT_EQ(RawClient(node.server.port()).exchange("GET / HTTP/1.0\r\n\r\n"), "E(08P01) (closed)");
+}
+
+TEST(Limits, AnUnauthenticatedClientIsDropped) {
+  pgwire::ServerOptions options = TestServer::default_options();
+  options.authentication_timeout = 1ms;
+  const TestServer node(options);
+  EXPECT_EQ(RawClient(node.server.port()).receive(), "E(57014) (closed)");
+}
+
+TEST(Limits, ConnectionsAndMessagesAreBounded) {
+  pgwire::ServerOptions options = TestServer::default_options();
+  options.max_connections = 1;
+  options.max_message_bytes = 1000;
+  const TestServer node(options);
+  RawClient client(node.conninfo());
+  EXPECT_THAT(refusal(node.conninfo()), HasSubstr("too many clients"));
+  EXPECT_EQ(client.exchange("Q" + int32(1001)), "E(08P01) (closed)");
+  EXPECT_EQ(refusal(node.conninfo()), "");
+}
+
+TEST(Server, RefusesAndEndsSessionsUntilAttachedAgain) {
+  TestServer node;
+  RawClient writer(node.conninfo());
+  writer.exchange(query("CREATE TABLE t (id int)"));
+  writer.exchange(query("BEGIN; INSERT INTO t VALUES (1)"));
+  node.server.refuse("catching up");
+  EXPECT_EQ(writer.receive(), "E(57P01) (closed)");
+  EXPECT_THAT(refusal(node.conninfo()), HasSubstr("catching up"));
+  node.server.detach();
+  EXPECT_EQ(node.server.connection_count(), 0);
+  node.server.attach(*node.store);
+  EXPECT_EQ(RawClient(node.conninfo()).exchange(query("TABLE t")), "T(id) C(SELECT 0) Z(I)");
+}
+
+TEST(Server, ReportsACommitsPositionWithItsReply) {
+  const TestServer node;
+  RawClient client(node.conninfo() + " options=-cbaton.report_commit_lsn=on");
+  EXPECT_THAT(client.exchange(query("CREATE TABLE t (id int)")),
+              MatchesRegex(R"(C\(CREATE TABLE\) S\(baton.commit_lsn=0/[0-9A-F]+\) Z\(I\))"));
+  EXPECT_EQ(client.exchange(query("TABLE t")), "T(id) C(SELECT 0) Z(I)");
+}
+
+TEST(Cancel, StopsOnlyARunningStatementAndNeedsTheKey) {
+  const TestServer node;
+  RawClient client(node.conninfo());
+  RawClient observer(node.conninfo());
+  cancel(client);
+  client.send(query("SELECT pg_sleep(1000)"));
+  await_activity(observer, client, "state = 'active'");
+  const std::string wrong_key = int32(PQbackendPID(client.libpq())) + int32(0);
+  EXPECT_EQ(RawClient(node.server.port()).exchange(int32(16) + int32(80877102) + wrong_key),
+            "(closed)");
+  await_activity(observer, client, "state = 'active'");
+  cancel(client);
+  EXPECT_THAT(client.receive(), EndsWith("E(57014) Z(I)"));
+  EXPECT_EQ(client.exchange(query("SELECT 1 AS n")), "T(n) D(1) C(SELECT 1) Z(I)");
+}
+
+TEST(BadClients, OneThatStopsReadingHoldsUpNobodyAndCanBeCancelled) {
+  pgwire::ServerOptions options = TestServer::default_options();
+  options.workers = 1;
+  const TestServer node(options);
+  RawClient stalled(node.conninfo());
+  RawClient other(node.conninfo());
+  stalled.send(query("SELECT repeat('x', 10000) FROM generate_series(1, 1000000000)"));
+  await_activity(other, stalled, "state = 'active'");
+  cancel(stalled);
+  EXPECT_TRUE(stalled.receive().ends_with("E(57014) Z(I)"));
+}
+
+TEST(BadClients, OneThatVanishesMidStatementLosesItsLocks) {
+  const TestServer node;
+  RawClient other(node.conninfo());
+  other.exchange(query("CREATE TABLE t (id int PRIMARY KEY)"));
+  {
+    RawClient vanishing(node.conninfo());
+    vanishing.exchange(query("BEGIN; INSERT INTO t VALUES (1)"));
+    vanishing.send(query("SELECT pg_sleep(1000)"));
+  }
+  EXPECT_EQ(other.exchange(query("INSERT INTO t VALUES (1)")), "C(INSERT 0 1) Z(I)");
+}
+
+TEST(BadClients, APipelineWithNoSyncIsNotCommitted) {
+  const TestServer node;
+  RawClient client(node.conninfo());
+  client.exchange(query("CREATE TABLE t (id int PRIMARY KEY)"));
+  EXPECT_EQ(client.exchange(pipelined("INSERT INTO t VALUES (1)") + message('X')), "(closed)");
+  EXPECT_EQ(RawClient(node.conninfo()).exchange(query("TABLE t")), "T(id) C(SELECT 0) Z(I)");
+}
+
+}  // namespace
+}  // namespace baton::test
