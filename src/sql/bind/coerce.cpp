@@ -39,7 +39,8 @@ bool depends_on_session(std::string_view text, TypeId type) {
          std::ranges::any_of(text, absl::ascii_isalpha);
 }
 
-void record_literal(Binder& binder, const ExprPtr& literal, std::string_view fixed_text, Type type) {
+void record_literal(Binder& binder, const ExprPtr& literal, std::string_view fixed_text,
+                    Type type) {
   const auto found = binder.recording->literals.find(literal);
   if (found == binder.recording->literals.end()) {
     return;
@@ -70,7 +71,7 @@ ExprPtr read_literal(Binder& binder, const ExprPtr& literal, Type type) {
   if (depends_on_session(text, type.id)) {
     if (binder.recording == nullptr) {
       return apply_cast(*types::find_cast(TypeId::kText, type, CastContext::kExplicit),
-                   relabel(literal, TypeId::kText), type);
+                        relabel(literal, TypeId::kText), type);
     }
     record_literal(binder, literal, types::to_text(value, type.id, types::Context{}), type);
   }
@@ -221,7 +222,8 @@ std::vector<TypeId> types_of(const ExprList& exprs) {
 void coerce_arguments(Binder& binder, const types::Resolution& resolution, ExprList& args) {
   for (std::size_t i = 0; i < args.size(); ++i) {
     const TypeId type = resolution.args[i];
-    args[i] = type == TypeId::kUnknown ? settle_type(binder, args[i]) : coerce(binder, args[i], type);
+    args[i] =
+        type == TypeId::kUnknown ? settle_type(binder, args[i]) : coerce(binder, args[i], type);
   }
 }
 

@@ -53,9 +53,10 @@ ExprPtr bind_json_path(Scope& scope, ExprPtr value, const Subscripts& steps) {
       throw SqlError(sqlstate::kDatatypeMismatch, "jsonb subscript does not support slices");
     }
     // As in a path, a key of either kind serves for both objects and arrays.
-    const ExprPtr key = coerce(scope.binder, bind_expr(scope, *step->upper), TypeId::kText,
-                               CastContext::kExplicit);
-    value = call_operator(scope.binder, "#>", {value, make_array(TypeId::kTextArray, {key}, false)});
+    const ExprPtr key =
+        coerce(scope.binder, bind_expr(scope, *step->upper), TypeId::kText, CastContext::kExplicit);
+    value =
+        call_operator(scope.binder, "#>", {value, make_array(TypeId::kTextArray, {key}, false)});
   }
   return value;
 }

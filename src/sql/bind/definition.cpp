@@ -53,8 +53,9 @@ ExprPtr cast_for_use(Binder& binder, const ExprPtr& value, ExpressionUse use,
   if (ExprPtr cast = try_coerce(binder, value, target->type, types::CastContext::kAssignment)) {
     return cast;
   }
-  throw SqlError(sqlstate::kDatatypeMismatch, "column \"{}\" cannot be cast automatically to type {}",
-                 target->name, binding::type_name(target->type))
+  throw SqlError(sqlstate::kDatatypeMismatch,
+                 "column \"{}\" cannot be cast automatically to type {}", target->name,
+                 binding::type_name(target->type))
       .with_hint("You might need to specify USING with an explicit cast.");
 }
 
@@ -66,7 +67,8 @@ void check_definition(const ExpressionDefinition& definition, ExpressionUse use,
   }
   if ((use == ExpressionUse::kIndexKey || use == ExpressionUse::kIndexPredicate) &&
       definition.volatility != types::Volatility::kImmutable) {
-    throw SqlError(sqlstate::kInvalidObjectDefinition, "functions in index {} must be marked IMMUTABLE",
+    throw SqlError(sqlstate::kInvalidObjectDefinition,
+                   "functions in index {} must be marked IMMUTABLE",
                    use == ExpressionUse::kIndexKey ? "expression" : "predicate");
   }
 }
@@ -111,8 +113,9 @@ bound::RowExpr bind_stored_expression(std::string_view sql, const catalog::Table
   const types::Context any_session;
   Binder binder({catalog, {}, any_session});
   ExprPtr value = binder.in_stored_text([&] {
-    return coerce(binder, bind_over_row(binder, *parse_expression(sql), table, "stored expressions"),
-                  type, types::CastContext::kAssignment);
+    return coerce(binder,
+                  bind_over_row(binder, *parse_expression(sql), table, "stored expressions"), type,
+                  types::CastContext::kAssignment);
   });
   return {std::move(value), std::move(binder.statement.arena)};
 }

@@ -168,7 +168,8 @@ ExprPtr SharedOperands::finish(ExprPtr body) const {
 
 ColumnId ColumnMaker::column_for(const ExprPtr& expr, std::string_view name) {
   if (const auto* column = expr->as<bound::ColumnRef>();
-      column && std::ranges::count(outer_columns_, column->id) == 0 && binder_.statement.type_of(column->id) == expr->type) {
+      column && std::ranges::count(outer_columns_, column->id) == 0 &&
+      binder_.statement.type_of(column->id) == expr->type) {
     return column->id;
   }
   const ColumnId id = binder_.new_column(expr->type, name);

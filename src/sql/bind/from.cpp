@@ -38,13 +38,13 @@ void record_table(Scope& scope, const ast::FromItem& item, const RangeEntry& ent
   const Renaming& renaming = recording.renaming;
   const bool renamed = renaming.relation == table.oid && !renaming.column;
   recording.uses[table.oid];
-  recording.substitutions[&std::get<ast::FromTable>(item.node).name] = fmt::format(
-      "{}.{}{}",
-      types::quote_identifier(renaming.schema == table.schema
-                                  ? renaming.name
-                                  : scope.binder.catalog.schema_name(table.schema)),
-      types::quote_identifier(renamed ? renaming.name : table.name),
-      renamed && !entry.aliased ? " " + types::quote_identifier(table.name) : "");
+  recording.substitutions[&std::get<ast::FromTable>(item.node).name] =
+      fmt::format("{}.{}{}",
+                  types::quote_identifier(renaming.schema == table.schema
+                                              ? renaming.name
+                                              : scope.binder.catalog.schema_name(table.schema)),
+                  types::quote_identifier(renamed ? renaming.name : table.name),
+                  renamed && !entry.aliased ? " " + types::quote_identifier(table.name) : "");
   // Column aliases go by position, so dropping one of these would move the rest.
   for (std::size_t i = 0; i < item.alias.columns.size(); ++i) {
     record_use(scope, entry.columns[i]);
@@ -122,7 +122,8 @@ class FromBinder {
   RelPtr bind_item(const ast::FromTable& syntax, const ast::FromItem& item) {
     const ast::QualifiedName& name = syntax.name;
     return located(name.offset, [&] {
-      const CommonTable* common = name.schema.empty() ? find_common_table(scope_, name.name) : nullptr;
+      const CommonTable* common =
+          name.schema.empty() ? find_common_table(scope_, name.name) : nullptr;
       return common ? read_common_table(*common, item.alias)
                     : read_relation(resolve_table(binder_, name), item);
     });
@@ -186,7 +187,8 @@ class FromBinder {
     {
       const Override visible(scope_.first_visible,
                              subquery.lateral ? std::size_t{0} : scope_.entries.size());
-      query = settle_columns(binder_, bind_query(binder_, &scope_, *subquery.query, {.lock = lock}));
+      query =
+          settle_columns(binder_, bind_query(binder_, &scope_, *subquery.query, {.lock = lock}));
     }
     add_entry(Kind::kSubquery, {}, query.columns, item.alias).locked = lock.has_value();
     return query.rel;
@@ -256,7 +258,8 @@ class FromBinder {
 
   RelPtr bind_item(const ast::Join& join, const ast::FromItem& item) {
     const Binder::Nesting nesting = binder_.enter_query();
-    return bind_join(scope_, join, item.alias, [this](const ast::FromItem& side) { return bind(side); });
+    return bind_join(scope_, join, item.alias,
+                     [this](const ast::FromItem& side) { return bind(side); });
   }
 
   Scope& scope_;

@@ -19,8 +19,8 @@ constexpr std::size_t kMaxGroupingArguments = 31;
 
 std::optional<std::size_t> key_index(const Scope& scope, const ExprPtr& expr) {
   const auto& keys = scope.aggregate.keys;
-  const auto found =
-      std::ranges::find_if(keys, [&](const bound::NamedExpr& key) { return equal(key.expr, expr); });
+  const auto found = std::ranges::find_if(
+      keys, [&](const bound::NamedExpr& key) { return equal(key.expr, expr); });
   return found == keys.end() ? std::nullopt : std::optional<std::size_t>(found - keys.begin());
 }
 
@@ -106,7 +106,8 @@ bool same_call(const bound::AggregateCall& a, const bound::AggregateCall& b) {
 
 ExprPtr add_aggregate(Scope& scope, bound::AggregateCall call, Type type) {
   auto& calls = scope.aggregate.calls;
-  auto found = std::ranges::find_if(calls, [&](const auto& other) { return same_call(call, other); });
+  auto found =
+      std::ranges::find_if(calls, [&](const auto& other) { return same_call(call, other); });
   if (found == calls.end()) {
     call.id = scope.binder.new_column(type, call.function->name);
     found = calls.insert(found, std::move(call));

@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "sql/bind/assignment.h"
+#include "sql/bind/call.h"
 #include "sql/bind/coerce.h"
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/expression.h"
-#include "sql/bind/call.h"
 #include "sql/bind/query.h"
 #include "sql/parse/parse.h"
 
@@ -84,8 +84,10 @@ class RowBinder {
   }
 
   RelPtr bind_values(const ast::Values& values) {
-    const Override in_values(scope_.clause, Clause{.name = "VALUES", .sets = values.rows.size() == 1});
-    const std::vector<catalog::ColumnPosition> positions = target_columns(values.rows.front().size());
+    const Override in_values(scope_.clause,
+                             Clause{.name = "VALUES", .sets = values.rows.size() == 1});
+    const std::vector<catalog::ColumnPosition> positions =
+        target_columns(values.rows.front().size());
     given_.reserve(positions.size());
     if (values.rows.size() == 1) {
       for (const ast::ExprPtr& cell : values.rows.front()) {
@@ -192,8 +194,8 @@ std::vector<const catalog::Index*> find_arbiters(Scope& scope, const ast::OnConf
   for (const catalog::Index& index : table.indexes) {
     const bool named =
         index.name == clause.constraint && index.constraint != catalog::IndexConstraint::kNone;
-    if (index.unique && (!clause.constraint.empty() ? named
-                                                    : clause.keys.empty() || finder.matches(index))) {
+    if (index.unique &&
+        (!clause.constraint.empty() ? named : clause.keys.empty() || finder.matches(index))) {
       arbiters.push_back(&index);
     }
   }

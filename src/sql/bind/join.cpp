@@ -39,7 +39,8 @@ ScopeColumn take_column(Scope& scope, Columns& columns, std::string_view name,
   const auto count = std::ranges::count(columns, name, &ScopeColumn::name);
   if (count == 0) {
     throw SqlError(sqlstate::kUndefinedColumn,
-                   "column \"{}\" specified in USING clause does not exist in {} table", name, side);
+                   "column \"{}\" specified in USING clause does not exist in {} table", name,
+                   side);
   }
   if (count > 1) {
     throw SqlError(sqlstate::kAmbiguousColumn,
@@ -58,15 +59,16 @@ ScopeColumn merge(Scope& scope, Kind kind, const ScopeColumn& left, const ScopeC
   ExprList values = written;
   const Type type = coerce_to_common_type(scope.binder, values, "JOIN/USING");
   // In an inner join either side will do, and one that needs no cast is better.
-  const bool use_right = kind == Kind::kRight ||
-                         (kind == Kind::kInner && written[0]->type != type && written[1]->type == type);
+  const bool use_right =
+      kind == Kind::kRight ||
+      (kind == Kind::kInner && written[0]->type != type && written[1]->type == type);
   ScopeColumn result = use_right ? right : left;
   if (kind != Kind::kFull && written[use_right ? 1 : 0]->type == type) {
     return result;
   }
-  result.merged = kind == Kind::kFull
-                      ? make_expr(bound::Coalesce{}, type, std::move(values))
-                      : coerce(scope.binder, values[use_right ? 1 : 0], type, CastContext::kExplicit);
+  result.merged = kind == Kind::kFull ? make_expr(bound::Coalesce{}, type, std::move(values))
+                                      : coerce(scope.binder, values[use_right ? 1 : 0], type,
+                                               CastContext::kExplicit);
   result.origin = {};
   result.source = scope.entries.size();  // The join's own entry.
   return result;
@@ -141,7 +143,7 @@ RelPtr bind_join(Scope& scope, const ast::Join& join, const ast::Alias& alias,
     const Override side(scope.on_nullable_side, scope.on_nullable_side || nullable);
     return bind_side(item);
   };
-  const auto set_flag = [&](std::size_t from, std::size_t to, bool RangeEntry::*flag, bool value) {
+  const auto set_flag = [&](std::size_t from, std::size_t to, bool RangeEntry::* flag, bool value) {
     for (std::size_t i = from; i < to; ++i) {
       scope.entries[i].*flag = value;
     }
@@ -158,7 +160,8 @@ RelPtr bind_join(Scope& scope, const ast::Join& join, const ast::Alias& alias,
       match_sides(scope, join, scope.entries[middle - 1].columns, scope.entries.back().columns);
   if (join.condition) {
     const Override visible(scope.first_visible, first);
-    matched.condition = bind_condition(scope, join.condition, {.name = "JOIN conditions"}, "JOIN/ON");
+    matched.condition =
+        bind_condition(scope, join.condition, {.name = "JOIN conditions"}, "JOIN/ON");
   }
   set_flag(left_nullable ? first : middle, right_nullable ? scope.entries.size() : middle,
            &RangeEntry::nullable, true);

@@ -165,12 +165,14 @@ ExprPtr null_if_unmatched(Scope& user, const FoundEntry& found, ExprPtr value, i
       }
     }
   }
-  throw unsupported("a whole-row reference to the nullable side of an outer join, other than to a "
-                    "table with a NOT NULL column,");
+  throw unsupported(
+      "a whole-row reference to the nullable side of an outer join, other than to a "
+      "table with a NOT NULL column,");
 }
 
 NamedValue whole_row(Scope& user, const FoundEntry& found, int offset) {
   std::vector<NamedValue> fields;
+  fields.reserve(found.entry->columns.size());
   for (ScopeColumn& column : found.entry->columns) {
     fields.push_back(use_column(user, *found.owner, column, offset));
   }
@@ -181,8 +183,8 @@ NamedValue whole_row(Scope& user, const FoundEntry& found, int offset) {
           null_if_unmatched(user, found, make_record(user.binder, fields), offset)};
 }
 
-std::optional<NamedValue> system_column(Scope& user, const FoundEntry& found,
-                                        std::string_view name, int offset) {
+std::optional<NamedValue> system_column(Scope& user, const FoundEntry& found, std::string_view name,
+                                        int offset) {
   static constexpr std::array<std::string_view, 5> kPhysical = {"ctid", "xmin", "xmax", "cmin",
                                                                 "cmax"};
   const catalog::Table* table = found.entry->table;

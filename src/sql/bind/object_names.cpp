@@ -14,10 +14,11 @@ namespace {
 
 // Types that PostgreSQL has, so that the error can say "not supported" instead of "not known".
 constexpr std::array<std::string_view, 30> kMissingTypes = {
-    "timetz",   "money",     "bit",       "varbit",   "inet",      "cidr",    "macaddr", "macaddr8",
-    "xml",      "point",     "line",      "lseg",     "box",       "path",    "polygon", "circle",
-    "tsvector", "tsquery",   "int4range", "int8range", "numrange", "tsrange", "tstzrange",
-    "daterange", "jsonpath", "tid",       "cid",      "xid8",      "regconfig", "pg_snapshot"};
+    "timetz",    "money",     "bit",      "varbit",  "inet",      "cidr",
+    "macaddr",   "macaddr8",  "xml",      "point",   "line",      "lseg",
+    "box",       "path",      "polygon",  "circle",  "tsvector",  "tsquery",
+    "int4range", "int8range", "numrange", "tsrange", "tstzrange", "daterange",
+    "jsonpath",  "tid",       "cid",      "xid8",    "regconfig", "pg_snapshot"};
 
 SqlError invalid_name() { return {sqlstate::kInvalidName, "invalid name syntax"}; }
 

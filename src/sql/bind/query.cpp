@@ -33,7 +33,8 @@ void bind_common_table(Scope& scope, CommonTable& table, bool recursive) {
   const ast::CommonTable& syntax = *table.syntax;
   table.state = recursive ? State::kBinding : State::kUnbound;
   const BoundQuery query = settle_columns(
-      binder, bind_query(binder, &scope, *syntax.query, {.recursive = recursive ? &table : nullptr}));
+      binder,
+      bind_query(binder, &scope, *syntax.query, {.recursive = recursive ? &table : nullptr}));
   name_columns(table, query.columns);
   table.returns_rows = !syntax.query->is_write() || !query.columns.empty();
   table.state = State::kBound;

@@ -100,7 +100,7 @@ struct Scope {
 
   Binder& binder;
   Scope* parent;
-  bool in_expression = false;  // It is a subquery within an expression.
+  bool in_expression = false;     // It is a subquery within an expression.
   bool on_nullable_side = false;  // Of an outer join, while that side is bound.
   std::vector<RangeEntry> entries;
   std::size_t first_visible = 0;  // ON sees only its join, and a plain subquery in FROM nothing.

@@ -26,7 +26,9 @@ struct Ordering {
     bool nulls_first = false;
   };
 
-  bool sorts_by(std::size_t index) const { return std::ranges::count(sort, index, &Key::index) > 0; }
+  bool sorts_by(std::size_t index) const {
+    return std::ranges::count(sort, index, &Key::index) > 0;
+  }
 
   std::vector<Key> sort;
   std::optional<std::vector<std::size_t>> distinct;
@@ -101,7 +103,9 @@ BoundQuery finish(Scope& scope, const ast::Query& query, RelPtr rel, TargetList&
     }
   }
   rel = maker.compute(std::move(rel));
-  const auto id_of = [&](std::size_t index) { return values[index].expr->as<bound::ColumnRef>()->id; };
+  const auto id_of = [&](std::size_t index) {
+    return values[index].expr->as<bound::ColumnRef>()->id;
+  };
 
   bound::Limit limit{.count = bind_count(scope, query.limit, "LIMIT"),
                      .offset = bind_count(scope, query.offset, "OFFSET")};
@@ -161,17 +165,19 @@ RelPtr apply_grouping(Scope& scope, RelPtr input, TargetList& targets, const Exp
   return filtered(make_rel(std::move(scope.aggregate)), std::move(condition));
 }
 
-void check_lockable(const Scope& scope, const ast::Select& select, ast::RowLocking::Strength strength) {
+void check_lockable(const Scope& scope, const ast::Select& select,
+                    ast::RowLocking::Strength strength) {
   const std::string_view obstacle = select.distinct                  ? "DISTINCT clause"
                                     : scope.has_group_by             ? "GROUP BY clause"
                                     : select.having                  ? "HAVING clause"
                                     : !scope.aggregate.calls.empty() ? "aggregate functions"
                                     : scope.window_calls > 0         ? "window functions"
-                                    : !scope.sets.empty() ? "set-returning functions in the target list"
-                                                          : "";
+                                    : !scope.sets.empty()
+                                        ? "set-returning functions in the target list"
+                                        : "";
   if (!obstacle.empty()) {
-    throw SqlError(sqlstate::kFeatureNotSupported, "{} is not allowed with {}",
-                   lock_name(strength), obstacle);
+    throw SqlError(sqlstate::kFeatureNotSupported, "{} is not allowed with {}", lock_name(strength),
+                   obstacle);
   }
 }
 
@@ -202,7 +208,8 @@ BoundQuery bind_select(Scope& scope, const ast::Query& query, std::optional<RowL
                             : bind_distinct_on(targets, select.distinct_on, ordering);
   }
   if (outer_lock || !query.locking.empty()) {
-    check_lockable(scope, select, outer_lock ? outer_lock->strength : query.locking.front().strength);
+    check_lockable(scope, select,
+                   outer_lock ? outer_lock->strength : query.locking.front().strength);
   }
 
   if (scope.has_group_by || having || !scope.aggregate.calls.empty()) {

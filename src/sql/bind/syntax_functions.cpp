@@ -111,9 +111,9 @@ Value first_argument(Row row) { return row[0]; }
 
 template <Value (*kBody)(Row)>
 types::Function of_row(const char* name, bool strict) {
-  return {.name = name,
-          .strict = strict,
-          .kernel = types::row_kernel([](Row row) { return kBody(row); })};
+  return {.name = name, .strict = strict, .kernel = types::row_kernel([](Row row) {
+                                            return kBody(row);
+                                          })};
 }
 
 }  // namespace

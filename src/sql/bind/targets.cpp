@@ -44,8 +44,8 @@ Name strong_or(const ast::ExprPtr& inner, std::string_view weak) {
 }
 
 Name choose_name(const ast::Expr& expr) {
-  static constexpr std::array<std::string_view, 5> kSpecialCalls = {"coalesce", "nullif", "greatest",
-                                                                    "least", "grouping"};
+  static constexpr std::array<std::string_view, 5> kSpecialCalls = {
+      "coalesce", "nullif", "greatest", "least", "grouping"};
   if (const auto* column = expr.as<ast::ColumnRef>()) {
     return column->path.empty() ? Name{} : Name{column->path.back(), true};
   }
@@ -155,7 +155,8 @@ std::size_t TargetList::settle(std::size_t index) {
   return index;
 }
 
-std::optional<std::size_t> TargetList::find_by_name(std::string_view name, std::string_view clause) {
+std::optional<std::size_t> TargetList::find_by_name(std::string_view name,
+                                                    std::string_view clause) {
   std::optional<std::size_t> found;
   for (std::size_t i = 0; i < result_width_; ++i) {
     if (values_[i].name != name) {
@@ -183,8 +184,8 @@ std::optional<std::size_t> TargetList::find_by_label(const ast::Expr& item,
     throw SqlError(sqlstate::kSyntaxError, "non-integer constant in {}", clause).at(item.offset);
   }
   if (literal->integer < 1 || std::cmp_greater(literal->integer, result_width_)) {
-    throw SqlError(sqlstate::kInvalidColumnReference, "{} position {} is not in select list", clause,
-                   literal->integer)
+    throw SqlError(sqlstate::kInvalidColumnReference, "{} position {} is not in select list",
+                   clause, literal->integer)
         .at(item.offset);
   }
   return settle(literal->integer - 1);

@@ -155,9 +155,10 @@ bound::FrameBound range_edge(Binder& binder, bound::FrameEdge edge, ExprPtr dist
                    "offset type {}",
                    type_name(key.expr->type), type_name(distance->type));
   }
-  distance = make_expr(bound::Call{&syntax_functions().frame_distance}, distance_type,
-                       {coerce(binder, distance, distance_type),
-                        coerce(binder, binder.text_constant("0", TypeId::kUnknown), distance_type)});
+  distance =
+      make_expr(bound::Call{&syntax_functions().frame_distance}, distance_type,
+                {coerce(binder, distance, distance_type),
+                 coerce(binder, binder.text_constant("0", TypeId::kUnknown), distance_type)});
   const bool subtract = (edge == bound::FrameEdge::kPreceding) != key.descending;
   const ExprPtr at_edge = call_operator(binder, subtract ? "-" : "+", {key.expr, distance});
   return {edge, at_edge, coerce(binder, key.expr, at_edge->type)};
@@ -198,10 +199,11 @@ bound::Frame bind_frame(Scope& scope, const ast::Frame& frame, const PendingWind
                                                 : bound::FrameUnit::kRange,
           .start = bind_edge(scope, frame.start, frame.unit, window),
           .end = bind_edge(scope, frame.end, frame.unit, window),
-          .exclusion = frame.exclusion == Exclusion::kCurrentRow ? bound::FrameExclusion::kCurrentRow
-                       : frame.exclusion == Exclusion::kGroup    ? bound::FrameExclusion::kGroup
-                       : frame.exclusion == Exclusion::kTies     ? bound::FrameExclusion::kTies
-                                                                 : bound::FrameExclusion::kNone};
+          .exclusion = frame.exclusion == Exclusion::kCurrentRow
+                           ? bound::FrameExclusion::kCurrentRow
+                       : frame.exclusion == Exclusion::kGroup ? bound::FrameExclusion::kGroup
+                       : frame.exclusion == Exclusion::kTies  ? bound::FrameExclusion::kTies
+                                                              : bound::FrameExclusion::kNone};
 }
 
 PendingWindow& find_or_add_window(Scope& scope, const ast::Window& syntax) {

@@ -128,8 +128,9 @@ std::optional<ast::Ddl> convert_owner(const AlterOwnerStmt& statement) {
 }
 
 ast::Truncate convert_truncate(const TruncateStmt& truncate) {
-  return {map<RangeVar>(truncate.relations, [](const RangeVar& name) { return convert_name(name); }),
-          truncate.restart_seqs, truncate.behavior == DROP_CASCADE};
+  return {
+      map<RangeVar>(truncate.relations, [](const RangeVar& name) { return convert_name(name); }),
+      truncate.restart_seqs, truncate.behavior == DROP_CASCADE};
 }
 
 }  // namespace

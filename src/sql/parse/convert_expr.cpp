@@ -201,9 +201,10 @@ ast::ExprPtr convert_indirection(const A_Indirection& expr, Depth depth) {
   for_each(expr.indirection, [&](const Node& step) {
     if (step.type == T_A_Indices) {
       const auto& indices = as<A_Indices>(&step);
-      result = make_expr(ast::Subscript{result, indices.is_slice, convert_expr(indices.lidx, depth),
-                                        convert_expr(indices.uidx, depth), &step == nth(expr.indirection, 0)},
-                         offset);
+      result = make_expr(
+          ast::Subscript{result, indices.is_slice, convert_expr(indices.lidx, depth),
+                         convert_expr(indices.uidx, depth), &step == nth(expr.indirection, 0)},
+          offset);
     } else {
       const char* field = step.type == T_A_Star ? "" : as<String>(&step).sval;
       result = make_expr(ast::FieldSelection{result, field}, offset);

@@ -109,14 +109,14 @@ Statement convert_declare(const DeclareCursorStmt& declare) {
 
 Statement convert_fetch(const FetchStmt& fetch) {
   using Direction = ast::Fetch::Direction;
-  return {ast::Fetch{
-      .cursor = fetch.portalname,
-      .direction = fetch.direction == FETCH_FORWARD    ? Direction::kForward
-                   : fetch.direction == FETCH_BACKWARD ? Direction::kBackward
-                   : fetch.direction == FETCH_ABSOLUTE ? Direction::kAbsolute
-                                                       : Direction::kRelative,
-      .count = fetch.howMany == FETCH_ALL ? std::nullopt : std::optional(fetch.howMany),
-      .move = fetch.ismove}};
+  return {
+      ast::Fetch{.cursor = fetch.portalname,
+                 .direction = fetch.direction == FETCH_FORWARD    ? Direction::kForward
+                              : fetch.direction == FETCH_BACKWARD ? Direction::kBackward
+                              : fetch.direction == FETCH_ABSOLUTE ? Direction::kAbsolute
+                                                                  : Direction::kRelative,
+                 .count = fetch.howMany == FETCH_ALL ? std::nullopt : std::optional(fetch.howMany),
+                 .move = fetch.ismove}};
 }
 
 Statement convert_discard(const DiscardStmt& discard) {

@@ -72,8 +72,9 @@ SqlError grammar_error(const PgQueryError& error, std::string_view text) {
 // Names a statement by its first words, such as CREATE EVENT TRIGGER.
 SqlError unsupported_statement(const std::string& statement, int offset) {
   static constexpr std::array kWordsThatGoOn = {
-      "create", "alter",  "drop",    "or",   "replace", "materialized", "foreign", "event",  "text",
-      "search", "access", "default", "data", "refresh", "constraint",   "set",     "import", "large"};
+      "create",  "alter",   "drop",       "or",     "replace", "materialized",
+      "foreign", "event",   "text",       "search", "access",  "default",
+      "data",    "refresh", "constraint", "set",    "import",  "large"};
   std::string name;
   for (const Token& token : scan_tokens(statement)) {
     name += (name.empty() ? "" : " ") + absl::AsciiStrToUpper(std::string(token.text));

@@ -208,8 +208,8 @@ class Printer {
   void add(const ast::ArrayConstructor& array) { put("ARRAY[", array.elements, "]"); }
   void add(const ast::RowConstructor& row) { put("ROW(", row.fields, ")"); }
   void add(const ast::Subscript& subscript) {
-    const bool bare = !subscript.after_parentheses ||
-                      subscript.argument->as<ast::ColumnRef>() != nullptr;
+    const bool bare =
+        !subscript.after_parentheses || subscript.argument->as<ast::ColumnRef>() != nullptr;
     put(bare ? "" : "(", subscript.argument, bare ? "[" : ")[", subscript.lower,
         subscript.slice ? ":" : "", subscript.upper, "]");
   }
