@@ -103,8 +103,9 @@ void Session::run(std::string_view text) {
     if (statements.size() > 1) {
       env_.block.mark_as_script();
     }
+    const bool is_last = &statement == &statements.back();
     run_statement(std::make_shared<Prepared>(shared_text, std::move(statement), std::nullopt),
-                  &statement == &statements.back());
+                  is_last);
   }
 }
 
