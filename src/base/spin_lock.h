@@ -1,20 +1,11 @@
 #pragma once
 
 #include <atomic>
-#include <cstddef>
 #include <thread>
 
+#include "base/cpu.h"
+
 namespace baton {
-
-inline constexpr std::size_t kCacheLineBytes = 64;
-
-inline void relax_cpu() {
-#if defined(__x86_64__)
-  __builtin_ia32_pause();
-#elif defined(__aarch64__)
-  asm volatile("yield");
-#endif
-}
 
 // For critical sections of a few instructions. The holder must never wait or switch fibers.
 class SpinLock {

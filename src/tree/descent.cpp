@@ -85,6 +85,9 @@ std::optional<Path> descend(Forest& forest, TreeId tree, const Target& target, i
       }
       schedule_point("descent.before_child");
       path = {forest.pool.read(step.child), path.node, step.slot};
+      if (step.level == 1) {
+        NodeView(path.node.data()).prefetch_slots();
+      }
       if (path.parent->valid()) {
         continue;
       }
@@ -106,13 +109,19 @@ void find_leaves(Forest& forest, TreeId tree, std::span<const std::string_view> 
     search.parent = descend(forest, tree, {keys[i]}, 1);
     if (search.parent) {
       search.leaf = look(search.parent->node, {keys[i]}, 0).child;
-      search.parent->node.valid() ? forest.pool.prefetch(search.leaf) : search.parent.reset();
+      if (!search.parent->node.valid()) {
+        search.parent.reset();
+      }
+    }
+  }
+  for (const Search& search : searches) {
+    if (const char* leaf = search.parent ? approach(forest.pool, search.leaf) : nullptr) {
+      NodeView(leaf).prefetch_slots();
     }
   }
   for (std::size_t i = 0; i < keys.size(); ++i) {
     if (const std::optional<Path>& parent = searches[i].parent) {
       const pages::ReadGuard leaf = forest.pool.read(searches[i].leaf);
-      NodeView(leaf.data()).prefetch_slots();
       leaves[i] = parent->node.valid() ? std::optional(leaf) : std::nullopt;
     }
   }

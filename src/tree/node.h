@@ -15,7 +15,7 @@
 
 #include "base/bytes.h"
 #include "base/ids.h"
-#include "base/spin_lock.h"
+#include "base/cpu.h"
 #include "pages/page.h"
 
 namespace baton::tree {
@@ -59,8 +59,12 @@ class NodeView {
   // For fetching an entry ahead of its use. The guess reads only slots, and is right unless keys
   // share their heads.
   int guess_slot(std::string_view key) const;
-  void prefetch_slots() const { prefetch(page_, kPrefetchedSlotBytes); }
-  void prefetch_entry(int slot) const { prefetch(key(slot).data(), kPrefetchedEntryBytes); }
+  void prefetch_slots() const { prefetch_bytes(page_, kPrefetchedSlotBytes); }
+  void prefetch_slot(int slot) const {
+    prefetch_bytes(page_, 1);
+    __builtin_prefetch(slots() + slot);
+  }
+  void prefetch_entry(int slot) const { prefetch_bytes(key(slot).data(), kPrefetchedEntryBytes); }
 
   std::size_t used_bytes() const { return kSlotsOffset + count() * sizeof(Slot) + header().live; }
   std::size_t bytes_of_entries() const { return used_bytes() - empty_bytes(fences()); }
@@ -115,12 +119,6 @@ class NodeView {
   static constexpr int kLongRun = 8;
   static constexpr std::size_t kPrefetchedSlotBytes = 640;
   static constexpr std::size_t kPrefetchedEntryBytes = 256;
-
-  static void prefetch(const char* from, std::size_t bytes) {
-    for (std::size_t at = 0; at < bytes; at += kCacheLineBytes) {
-      __builtin_prefetch(from + at);
-    }
-  }
 
   const Header& header() const { return *reinterpret_cast<const Header*>(page_ + kTreeOffset); }
   const Slot* slots() const { return reinterpret_cast<const Slot*>(page_ + kSlotsOffset); }

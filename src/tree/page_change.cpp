@@ -46,6 +46,10 @@ constexpr std::size_t kPagesInStructureChange = 3;
 
 }  // namespace
 
+PageChange::~PageChange() {
+  CHECK(edits_.empty(), "a change to several pages failed half way, and only recovery can mend it");
+}
+
 PageChange::Page PageChange::add(pages::WriteGuard page) {
   pages_.push_back({std::move(page), false});
   return static_cast<Page>(pages_.size() - 1);
@@ -154,6 +158,7 @@ Lsn PageChange::commit() {
   }
   forest_.structure_changes += pages_.size() >= kPagesInStructureChange ? 1 : 0;
   pages_.clear();
+  edits_.clear();
   return position;
 }
 

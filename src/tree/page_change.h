@@ -22,6 +22,9 @@ class PageChange {
   enum class Page : std::uint8_t {};  // One of this change's pages.
 
   explicit PageChange(Forest& forest) : forest_(forest) {}
+  PageChange(const PageChange&) = delete;
+  PageChange& operator=(const PageChange&) = delete;
+  ~PageChange();
 
   Page add(pages::WriteGuard page);
   // For a page that set_node() will overwrite.

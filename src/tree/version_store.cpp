@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "tree/forest.h"
 
 namespace baton::tree {
 namespace {
@@ -115,6 +116,12 @@ VersionPage VersionStore::read_page(VersionPageNumber number) const {
 }
 
 void VersionStore::prefetch(VersionPageNumber number) const { pool_.prefetch(page_id(number)); }
+
+void VersionStore::prefetch(VersionAddress address) const {
+  if (const char* page = approach(pool_, page_id(page_number_of(address)))) {
+    prefetch_bytes(page + offset_of(address), 2 * kCacheLineBytes);
+  }
+}
 
 VersionPageNumber VersionStore::close_pages(TxnId floor) {
   VersionPageNumber first_open = end_;

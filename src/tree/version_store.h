@@ -73,7 +73,9 @@ class VersionStore {
                               Source source = Source::kAnywhere) const;
   VersionPageSummary summary(VersionPageNumber number) const;
   VersionPage read_page(VersionPageNumber number) const;
+  // Start bringing a page into memory, or a version into the CPU's cache.
   void prefetch(VersionPageNumber number) const;
+  void prefetch(VersionAddress address) const;
 
   // Closes the open pages whose writers are all below `floor`. Returns a number below which no
   // page will be appended to.

@@ -34,6 +34,7 @@ struct Lock {
   absl::InlinedVector<Holder, 2> holders;
   boost::intrusive::list<Locker> waiters;
   std::uint64_t next_serial = 0;
+  bool key_share_awaited = false;  // At any time in this lock's life.
 
   void add_holder(Locker& locker, LockMode mode) {
     holders.push_back({&locker, mode, next_serial++});
@@ -157,6 +158,7 @@ LockTable::Result LockTable::request(Locker& locker, const Request& request, Gra
   if (!request.may_wait) {
     return Result::kBusy;
   }
+  lock.key_share_awaited = lock.key_share_awaited || request.mode == LockMode::kKeyShare;
   locker.awaited = &lock;
   locker.awaited_mode = request.mode;
   locker.standing_aside = false;
@@ -187,6 +189,9 @@ void LockTable::settle(Lock& lock, runtime::WakeBatch& wakes) {
       lock.grant(waiter, wakes);
     } else if (!waiter.standing_aside) {
       strongest_ahead = std::max(mode, strongest_ahead.value_or(mode));
+    }
+    if (strongest_ahead >= LockMode::kNoKeyUpdate && !lock.key_share_awaited) {
+      break;  // Everyone further back conflicts, and a hot row's queue is long.
     }
   }
   if (lock.holders.empty()) {

@@ -15,7 +15,7 @@ namespace {
 using log::RecordType;
 
 // Records applied between publications. Their pages are asked for first.
-constexpr std::size_t kBatchRecords = 512;
+constexpr std::size_t kBatchRecords = 256;
 
 }  // namespace
 
@@ -54,8 +54,11 @@ void Replay::run(const std::stop_token& stop) {
 }
 
 void Replay::apply_all(std::span<const log::Record> records) {
+  tree::WriteRecord::prefetch(core_.forest, records);
   for (const log::Record& record : records) {
-    prefetch(record);
+    if (record.type == RecordType::kPages) {
+      tree::PageChange::prefetch(core_.forest, record);
+    }
   }
   const std::scoped_lock lock(mutex_);
   for (const log::Record& record : records) {
@@ -64,14 +67,6 @@ void Replay::apply_all(std::span<const log::Record> records) {
   }
   core_.order.publish(snapshot_);
   position_.advance(raw(records.back().end));
-}
-
-void Replay::prefetch(const log::Record& record) {
-  if (record.type == RecordType::kWrite) {
-    core_.forest.pool.prefetch(tree::WriteRecord::leaf_of(record.payload));
-  } else if (record.type == RecordType::kPages) {
-    tree::PageChange::prefetch(core_.forest, record);
-  }
 }
 
 void Replay::apply(const log::Record& record) {

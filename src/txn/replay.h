@@ -34,7 +34,6 @@ class Replay {
   void apply_all(std::span<const log::Record> records);
   void apply(const log::Record& record);
   void apply_write(const log::Record& record);
-  void prefetch(const log::Record& record);
 
   Core& core_;
   runtime::Watermark position_;

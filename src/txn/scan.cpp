@@ -27,8 +27,9 @@ void Scan::restart(const KeyRange& range) {
 
 std::span<const Entry> Scan::next(std::size_t limit) {
   entries_.clear();
-  old_values_.reset();
   while (entries_.empty() && limit > 0) {
+    walks_.clear();
+    old_values_.reset();
     const bool whole_leaf = slots_left_ == 0;
     if (whole_leaf && !load_next_leaf()) {
       break;
@@ -98,19 +99,43 @@ void Scan::collect(std::size_t limit) {
   for (const int stop = slot + step * slots_left_; slot != stop && out != full; slot += step) {
     const std::string_view payload = leaf.payload(slot);
     const Stamp stamp = Stamp::read(payload.data());
-    if (stamp.writer < xmin) [[likely]] {
-      *out = {leaf.key(slot), tree::value_of(payload)};
+    *out = {leaf.key(slot), tree::value_of(payload)};
+    if (stamp.writer < xmin || view_->sees(stamp)) [[likely]] {
       out += stamp.deleted() ? 0 : 1;
-      continue;
-    }
-    value_ = tree::value_of(payload);
-    if (view_->resolve(stamp, value_)) {
-      *out++ = {leaf.key(slot), old_values_.copy(value_)};
+    } else if (stamp.previous != tree::VersionAddress{}) {
+      walks_.push_back({out++, stamp});
     }
   }
   entries_.resize(out - entries_.data());
   slots_left_ -= (slot - slot_) * step;
   slot_ = slot;
+  if (!walks_.empty()) {
+    find_old_versions();
+  }
+}
+
+// Takes one step along every chain at a time, so that their cache misses and disk reads overlap.
+void Scan::find_old_versions() {
+  const tree::VersionStore& versions = view_->core_->forest.versions;
+  while (!walks_.empty()) {
+    for (const Walk& walk : walks_) {
+      versions.prefetch(walk.stamp.previous);
+    }
+    auto kept = walks_.begin();
+    for (Walk& walk : walks_) {
+      value_ = walk.entry->value;
+      view_->step_back(walk.stamp, value_, true);
+      walk.entry->value = old_values_.copy(value_);
+      const bool seen = view_->sees(walk.stamp);
+      if (!seen && walk.stamp.previous != tree::VersionAddress{}) {
+        *kept++ = walk;
+      } else if (!seen || walk.stamp.deleted()) {
+        *walk.entry = {};
+      }
+    }
+    walks_.erase(kept, walks_.end());
+  }
+  std::erase_if(entries_, [](const Entry& entry) { return entry.key.data() == nullptr; });
 }
 
 void Scan::note_if_dead() {

@@ -29,9 +29,16 @@ class Scan {
   std::span<const Entry> next(std::size_t limit);
 
  private:
+  // An entry whose newest version the view does not see, and how far back its value now is.
+  struct Walk {
+    Entry* entry;
+    tree::Stamp stamp;
+  };
+
   bool forward() const { return direction_ == Direction::kForward; }
   bool load_next_leaf();
   void collect(std::size_t limit);
+  void find_old_versions();
   void note_if_dead();
 
   const View* view_;
@@ -50,6 +57,7 @@ class Scan {
   int slots_left_ = 0;
 
   std::vector<Entry> entries_;
+  std::vector<Walk> walks_;
   Arena old_values_;
   std::string value_;
 };

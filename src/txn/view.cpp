@@ -40,7 +40,9 @@ void View::step_back(Stamp& stamp, std::string& value, bool may_skip) const {
   const auto is_unseen = [&](const tree::Anchor::Link& link) {
     return link.creator != *own_id_ && !snapshot().finished(link.creator);
   };
-  std::string buffer;
+  // A walk can wait for the disk, so the buffer is borrowed rather than shared between fibers.
+  thread_local std::string spare;
+  std::string buffer = std::move(spare);
   for (tree::VersionAddress address = stamp.previous;;) {
     schedule_point("view.before_version");
     const std::optional<tree::Version> version = core_->forest.versions.read(address, buffer);
@@ -57,6 +59,7 @@ void View::step_back(Stamp& stamp, std::string& value, bool may_skip) const {
     }
     tree::apply_delta(version->delta, value);
     stamp = *version->replaced;
+    spare = std::move(buffer);
     return;
   }
 }
