@@ -2,6 +2,7 @@
 // Fixed-width integers are little-endian; varints hold seven bits a byte, lowest first.
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstdint>
 #include <cstring>
@@ -26,6 +27,8 @@ template <typename T>
 void store(char* to, T value) {
   std::memcpy(to, &value, sizeof value);
 }
+
+inline constexpr std::size_t kMostVarintBytes = 10;
 
 // Appends to a string that the caller owns, so that one buffer can serve many messages.
 class ByteWriter {
@@ -69,10 +72,11 @@ class ByteReader {
   template <typename T = std::uint64_t>
   T varint() {
     std::uint64_t value = 0;
-    for (int shift = 0; shift < 64; shift += 7) {
-      const auto byte = fixed<std::uint8_t>();
-      value |= std::uint64_t{byte & 0x7FU} << shift;
+    for (std::size_t i = 0; i < std::min(in_.size(), kMostVarintBytes); ++i) {
+      const auto byte = static_cast<std::uint8_t>(in_[i]);
+      value |= std::uint64_t{byte & 0x7FU} << 7 * i;
       if (byte < 0x80) {
+        in_.remove_prefix(i + 1);
         return static_cast<T>(value);
       }
     }

@@ -29,7 +29,8 @@ struct Forest {
   std::atomic<std::uint64_t> moved_fences = 0;
 };
 
-// The page's bytes, for prefetching only. If it is not in memory, starts loading it and returns null.
+// The page's bytes, for prefetching only. If it is not in memory, starts loading it and returns
+// null.
 inline const char* approach(pages::BufferPool& pool, PageId page) {
   if (const std::optional<pages::ReadGuard> cached = pool.read_if_cached(page)) [[likely]] {
     return cached->data();

@@ -13,6 +13,19 @@ std::size_t common_prefix(std::string_view a, std::string_view b) {
   return std::ranges::mismatch(a, b).in1 - a.begin();
 }
 
+// Most keys begin with a 64-bit integer, which settles the comparison without a call.
+bool is_before(std::string_view a, std::string_view b) {
+  using Word = std::uint64_t;
+  if (a.size() >= sizeof(Word) && b.size() >= sizeof(Word)) {
+    const Word first_a = __builtin_bswap64(load<Word>(a.data()));
+    const Word first_b = __builtin_bswap64(load<Word>(b.data()));
+    if (first_a != first_b) {
+      return first_a < first_b;
+    }
+  }
+  return a < b;
+}
+
 }  // namespace
 
 Fences NodeView::fences() const {
@@ -39,12 +52,16 @@ std::uint32_t NodeView::head_of(std::string_view key) const {
 }
 
 int NodeView::lower_bound(std::string_view wanted) const {
+  // Rising keys all go to the end of the last node, where the fences share no prefix.
+  if (header().has_upper == 0 && count() > 0 && is_before(key(count() - 1), wanted)) {
+    return count();
+  }
   const std::uint32_t head = head_of(wanted);
   int low = 0;
   for (int high = count(); low < high;) {
     const int middle = (low + high) / 2;
     const std::uint32_t other = slots()[middle].head;
-    const bool before = other != head ? other < head : key(middle) < wanted;
+    const bool before = other != head ? other < head : is_before(key(middle), wanted);
     low = before ? middle + 1 : low;
     high = before ? high : middle;
   }

@@ -14,8 +14,8 @@
 #include <string_view>
 
 #include "base/bytes.h"
-#include "base/ids.h"
 #include "base/cpu.h"
+#include "base/ids.h"
 #include "pages/page.h"
 
 namespace baton::tree {
