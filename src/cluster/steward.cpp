@@ -83,13 +83,16 @@ void Steward::obey(const Orders& orders, const std::string& obstacle) {
 }
 
 void Steward::describe(NodeStatus& status) {
-  const std::scoped_lock lock(mutex_);
-  if (store_) {
-    describe_store(*store_, status);
-  }
+  const std::scoped_lock keeps_store(describing_);
+  std::unique_lock lock(mutex_);
   status.trusted = trusted_;
   status.serving = !refusal_ && duty_.lead == open_;
   status.detail = refusal_.value_or("");
+  txn::Store* store = store_.get();
+  lock.unlock();
+  if (store != nullptr) {
+    describe_store(*store, status);
+  }
 }
 
 void Steward::feed(const std::string& follower, Epoch epoch, replication::Channel& channel) {
@@ -167,6 +170,7 @@ void Steward::close_store() {
     feed->close();
   }
   door_.detach();
+  const std::scoped_lock lock(describing_);
   store.reset();
   follower_.reset();
 }

@@ -63,6 +63,9 @@ class Steward {
   Peers& peers_;
   const Callbacks callbacks_;
 
+  // Held by describe(), which may read pages and so must not hold mutex_, and to destroy the store.
+  std::mutex describing_;
+
   // Guards what follows. The steward's thread may read without it whatever it alone writes.
   std::mutex mutex_;
   std::condition_variable changed_;

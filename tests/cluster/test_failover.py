@@ -1,0 +1,180 @@
+"""Failover, switchover, voter replacement and recovery, with real processes and clients."""
+
+import contextlib
+import os
+import shutil
+import signal
+
+import psutil
+import psycopg
+import pytest
+from harness import wait_until
+from payers import Payers
+
+ACCOUNTS = 5_000
+
+
+@pytest.fixture
+def four_nodes(start_cluster):
+    cluster = start_cluster(replicas=3)
+    cluster.load_night(ACCOUNTS)
+    return cluster
+
+
+@contextlib.contextmanager
+def paused(pid):
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
+def start(cluster, *nodes):
+    for node in nodes:
+        cluster.start_node(node)
+
+
+def wait_for_refusal(cluster, node, words):
+    wait_until(lambda: words in cluster.status()[node]["detail"], f"node {node} says {words}")
+    assert cluster.with_role("primary") == []
+    with pytest.raises(psycopg.OperationalError, match=words):
+        cluster.connect(node)
+
+
+@pytest.mark.sanitize
+def test_reports_and_imports_on_every_survivor_carry_on_through_a_failover(four_nodes):
+    cluster = four_nodes
+    digest = "SELECT count(*), sum(balance * id) FROM accounts"
+    sessions = [cluster.connect(node) for node in (1, 2, 3)]
+    with Payers(cluster, ACCOUNTS) as payers:
+        payers.wait_for(100)
+        for session in sessions:
+            session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        token, = sessions[0].execute("SELECT pg_export_snapshot()").fetchone()
+        sessions[1].execute(f"SET TRANSACTION SNAPSHOT '{token}'")
+        before = sessions[0].execute(digest).fetchone()
+        cluster.kill(0)
+        payers.wait_for(1000)
+        sessions[2].execute(f"SET TRANSACTION SNAPSHOT '{token}'")
+        for session in sessions:
+            assert session.execute(digest).fetchone() == before
+            session.close()
+        start(cluster, 0)
+    payers.check()
+
+
+@pytest.mark.sanitize
+def test_a_paused_primary_wakes_to_answer_nothing_stale_and_rejoins(four_nodes):
+    cluster = four_nodes
+    cluster.psql("CREATE TABLE flag (value int); INSERT INTO flag VALUES (0)")
+    with cluster.connect(0) as stale, Payers(cluster, ACCOUNTS) as payers:
+        payers.wait_for(100)
+        with paused(cluster.status()[0]["pid"]):
+            cluster.psql("UPDATE flag SET value = 1", node=cluster.primary())
+            stale.pgconn.send_query(b"SELECT value FROM flag")
+        assert stale.pgconn.get_result().status == psycopg.pq.ExecStatus.FATAL_ERROR
+        stale.close()
+        payers.wait_for(100)
+    payers.check()
+    assert cluster.rows("SELECT value, pg_is_in_recovery() FROM flag", 0) == [(1, True)]
+
+
+@pytest.mark.sanitize
+def test_switchovers_go_where_they_are_told(four_nodes, baton):
+    cluster = four_nodes
+    with Payers(cluster, ACCOUNTS) as payers:
+        for target in (2, 1, 0, 2):
+            cluster.wait_until_all_serve()
+            payers.wait_for(200)
+            done = baton("switchover", "--dir", cluster.folder, "--to", f"node{target}")
+            assert done.returncode == 0, done.stderr
+            assert cluster.primary() == target
+        refused = baton("switchover", "--dir", cluster.folder, "--to", "node3")
+        assert "node3 is not a synchronous replica" in refused.stderr
+    payers.check()
+
+
+def test_a_dead_voter_is_replaced_and_the_cluster_then_survives_its_primary(four_nodes):
+    cluster = four_nodes
+    cluster.psql("CREATE TABLE marks (n int)")
+    cluster.kill(1)
+    wait_until(lambda: cluster.with_role("sync") == [2, 3], "node 3 is a voter")
+    with paused(cluster.status()[2]["pid"]):
+        cluster.psql("INSERT INTO marks VALUES (1)", node=0)
+    cluster.kill(0)
+    assert cluster.rows("SELECT n FROM marks") == [(1,)]
+    start(cluster, 0, 1)
+    cluster.wait_until_all_serve()
+    assert cluster.rows("SELECT n FROM marks", 1) == [(1,)]
+
+
+def test_commits_do_not_need_etcd_but_a_failover_waits_for_it(four_nodes):
+    cluster = four_nodes
+    up = psutil.Process(cluster.status()[0]["pid"]).parent()
+    etcd, = (child for child in up.children() if child.name() == "etcd")
+    with Payers(cluster, ACCOUNTS) as payers:
+        with paused(etcd.pid):
+            payers.wait_for(500)
+            cluster.kill(0)
+            log = cluster.folder / "node1.log"
+            wait_until(lambda: "does not answer" in log.read_text(), "node 1 misses etcd")
+            assert cluster.with_role("primary") == []
+        payers.wait_for(100)
+        start(cluster, 0)
+    payers.check()
+
+
+def test_an_old_disk_cannot_outvote_the_only_copy_of_a_commit(cluster, tmp_path):
+    cluster.psql("CREATE TABLE marks (n int)")
+    cluster.kill(1)
+    shutil.copytree(cluster.folder / "node1", tmp_path / "old")
+    start(cluster, 1)
+    cluster.wait_until_all_serve()
+    with paused(cluster.status()[2]["pid"]):
+        cluster.psql("INSERT INTO marks VALUES (1)", node=0)
+        cluster.kill(0, 1)
+    shutil.rmtree(cluster.folder / "node1")
+    shutil.move(tmp_path / "old", cluster.folder / "node1")
+    start(cluster, 1)
+    wait_for_refusal(cluster, 1, "needs node0 too")
+    start(cluster, 0)
+    wait_until(lambda: cluster.with_role("primary"), "there is a primary")
+    assert cluster.rows("SELECT n FROM marks") == [(1,)]
+
+
+def test_two_empty_disks_keep_the_cluster_shut_until_an_operator_recovers_it(four_nodes, baton):
+    cluster = four_nodes
+    recover = ("recover", "--dir", cluster.folder, "--trust", "node2")
+    assert "nothing to recover" in baton(*recover).stderr
+    cluster.kill(0, 1, 2)
+    for node in (0, 1):
+        shutil.rmtree(cluster.folder / f"node{node}")
+    start(cluster, 0, 1, 2)
+    wait_for_refusal(cluster, 2, "two voters' disks are empty or old")
+    assert baton(*recover).stdout == "node2 is the primary\n"
+    with Payers(cluster, ACCOUNTS) as payers:
+        payers.wait_for(100)
+    payers.check()
+
+
+def test_a_folder_of_another_cluster_is_refused(start_cluster, baton):
+    ours, theirs = start_cluster(), start_cluster()
+    for cluster in (ours, theirs):
+        cluster.kill(2)
+    shutil.rmtree(ours.folder / "node2")
+    shutil.move(theirs.folder / "node2", ours.folder / "node2")
+    refused = baton("serve", "--config", ours.folder / "node2.toml")
+    assert refused.returncode != 0
+    assert "belongs to" in refused.stderr
+
+
+def test_with_one_replica_both_nodes_are_needed(start_cluster):
+    cluster = start_cluster(replicas=1)
+    cluster.psql("CREATE TABLE marks (n int); INSERT INTO marks VALUES (1)")
+    cluster.kill(1)
+    wait_for_refusal(cluster, 0, "cannot save commits")
+    start(cluster, 1)
+    cluster.wait_until_all_serve()
+    cluster.psql("INSERT INTO marks VALUES (2)")
+    assert cluster.rows("SELECT sum(n) FROM marks") == [(3,)]

@@ -1,0 +1,69 @@
+#include "replication/channel.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <atomic>
+
+#include "replication/acceptor.h"
+
+namespace baton::replication {
+namespace {
+
+using namespace std::chrono_literals;
+using runtime::NetworkError;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+Deadline soon() { return after(60s); }
+
+// A peer that returns every message.
+class EchoPeer : public testing::Test {
+ protected:
+  runtime::Socket connect() const { return runtime::Socket::connect({.port = port}, soon()); }
+  Channel dial(std::string_view secret) const {
+    Channel channel(connect());
+    channel.authenticate(Channel::Side::kDialer, secret, soon());
+    return channel;
+  }
+
+  std::atomic<int> served = 0;
+  runtime::Listener listener{{}};
+  const std::uint16_t port = listener.port();
+  Acceptor acceptor{std::move(listener), "secret", [this](Channel& channel) {
+                      for (++served;;) {
+                        channel.send(channel.receive(kNever), soon());
+                      }
+                    }};
+};
+
+TEST_F(EchoPeer, MessagesOfEverySizeArriveWholeAndInOrder) {
+  Channel channel = dial("secret");
+  for (const std::size_t size : {0UL, 1UL, 4091UL, 4092UL, 4093UL, kMaxMessageBytes}) {
+    const std::string message = random_hex(size / 2) + std::string(size % 2, '!');
+    channel.send("first", soon());
+    channel.send(message, soon());
+    EXPECT_EQ(channel.receive(soon()), "first");
+    EXPECT_TRUE(channel.receive(soon()) == message) << size;
+    EXPECT_FALSE(channel.has_message());
+  }
+}
+
+TEST_F(EchoPeer, AnotherSecretIsRefusedAndTheNextPeerIsServed) {
+  EXPECT_THAT([&] { dial("other"); }, ThrowsMessage<NetworkError>(HasSubstr("different")));
+  EXPECT_EQ(served, 0);
+  Channel channel = dial("secret");
+  channel.send("hello", soon());
+  EXPECT_EQ(channel.receive(soon()), "hello");
+}
+
+TEST_F(EchoPeer, AClientOfAnotherProtocolIsDisconnected) {
+  runtime::Socket socket = connect();
+  socket.write_all("GET / HTTP/1.1\r\n\r\n", soon());
+  std::string answer(1000, '\0');
+  EXPECT_THROW(socket.read_exact(answer, kNever), NetworkError);
+  EXPECT_EQ(served, 0);
+}
+
+}  // namespace
+}  // namespace baton::replication

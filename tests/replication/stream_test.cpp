@@ -1,0 +1,332 @@
+// Real stores, joined by Feed and Follower over loopback.
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "replication/acceptor.h"
+#include "replication/feed.h"
+#include "replication/follower.h"
+#include "support/temp_dir.h"
+#include "txn/transaction.h"
+
+namespace baton::replication {
+namespace {
+
+using namespace std::chrono_literals;
+using runtime::Interruptible;
+using txn::Isolation;
+using txn::Transaction;
+
+constexpr TreeId kTree = txn::kCatalogTree;
+
+Deadline soon() { return after(120s); }
+
+bool eventually(const std::function<bool()>& holds) {
+  const Deadline deadline = soon();
+  while (!holds() && Clock::now() < deadline) {
+    std::this_thread::sleep_for(1ms);
+  }
+  return holds();
+}
+
+class TestNode {
+ public:
+  explicit TestNode(std::string name) : name_(std::move(name)) { open(); }
+  ~TestNode() { close(); }
+
+  void reopen() {
+    close();
+    open();
+  }
+
+  void lead(Epoch epoch, const std::vector<std::string>& voters,
+            const std::vector<std::string>& known = {}) {
+    disconnect();
+    first_ = log().lead(epoch, log::Log::Replicas::kSynchronous);
+    feed.emplace(*store, known);
+    feed->set_voters(voters, voters);
+    runtime::Listener listener({});
+    port_ = listener.port();
+    acceptor_.emplace(std::move(listener), "secret", [this](Channel& channel) {
+      feed->serve(std::string(channel.receive(soon())), channel);
+    });
+  }
+  void promote() {
+    ASSERT_TRUE(log().wait_saved(first_, soon(), Interruptible::kNo));
+    store->promote();
+  }
+
+  // Returns once it has caught up, and whether it had to copy pages.
+  bool follow(const TestNode& primary) {
+    disconnect();
+    channel_.emplace(runtime::Socket::connect({.port = primary.port_}, soon()));
+    channel_->authenticate(Channel::Side::kDialer, "secret", soon());
+    channel_->send(name_, soon());
+    Answer answer = follower_->request(*channel_);
+    const bool copied = answer.copy;
+    if (copied) {
+      store.reset();
+      receive_copy(*channel_, options_.storage);
+      open();
+      answer = follower_->request(*channel_);
+    }
+    caught_up_ = false;
+    following_ = std::jthread([this, answer] {
+      EXPECT_THROW(follower_->follow(*channel_, answer, 1h, [this] { caught_up_ = true; }),
+                   runtime::NetworkError);
+    });
+    EXPECT_TRUE(eventually([this] { return caught_up_.load(); }));
+    return copied;
+  }
+  void disconnect() {
+    if (channel_) {
+      channel_->shutdown();
+    }
+    following_ = {};
+  }
+
+  Lsn put(std::string_view key, std::string_view value) const {
+    Transaction transaction(*store);
+    transaction.begin(Isolation::kReadCommitted);
+    write(transaction, key, value);
+    return transaction.commit();
+  }
+  // About 400 kB, in keys that start with the batch's number.
+  Lsn put_batch(int batch) const {
+    Transaction transaction(*store);
+    transaction.begin(Isolation::kReadCommitted);
+    for (int row = 0; row < 100; ++row) {
+      write(transaction, fmt::format("{}.{}", batch, row), fmt::format("{:4000}", batch));
+    }
+    return transaction.commit();
+  }
+  static void write(Transaction& transaction, std::string_view key, std::string_view value) {
+    const txn::View view = transaction.begin_statement(Transaction::Intent::kWrite);
+    if (std::string newest; !transaction.insert(view, kTree, key, value)) {
+      transaction.update(view, kTree, key, value, txn::Basis::kView, newest);
+    }
+  }
+  static std::string read(Transaction& transaction, std::string_view key) {
+    std::string value;
+    const txn::View view = transaction.begin_statement(Transaction::Intent::kRead);
+    return view.read(kTree, key, value) ? value : "absent";
+  }
+  std::string get_at(Lsn position, std::string_view key) const {
+    EXPECT_TRUE(store->wait_published(position, soon()));
+    Transaction transaction(*store);
+    transaction.begin(Isolation::kReadCommitted);
+    return read(transaction, key);
+  }
+  log::Log& log() const { return store->log(); }
+
+  std::unique_ptr<txn::Store> store;
+  std::optional<Feed> feed;
+
+ private:
+  void open() {
+    store = std::make_unique<txn::Store>(options_);
+    follower_.emplace(*store);
+  }
+  void close() {
+    disconnect();
+    acceptor_.reset();
+    feed.reset();
+    store.reset();
+  }
+
+  std::string name_;
+  test::TempDir dir_;
+  txn::StoreOptions options_{.storage = {.dir = dir_.path(), .memory_bytes = 32 << 20},
+                             .background_cleanup = false};
+  Lsn first_{};
+  std::uint16_t port_ = 0;
+  std::optional<Acceptor> acceptor_;
+  std::optional<Follower> follower_;
+  std::optional<Channel> channel_;
+  std::atomic<bool> caught_up_ = false;
+  std::jthread following_;
+};
+
+class Replication : public testing::Test {
+ protected:
+  void SetUp() override {
+    primary.lead(Epoch{1}, {"voter"});
+    voter.follow(primary);
+    primary.promote();
+    primary.put("key", "first");
+    replica.follow(primary);
+  }
+
+  // Appends and syncs a change, without waiting for it to be saved.
+  Lsn write_unsaved() {
+    Transaction transaction(*primary.store);
+    transaction.begin(Isolation::kReadCommitted);
+    TestNode::write(transaction, "key", "never saved");
+    return primary.log().flush();
+  }
+  // Until that follower holds back nothing that has been committed so far.
+  static void await_reports(const TestNode& leader, const std::string& follower) {
+    Transaction probe(*leader.store);
+    probe.begin(Isolation::kReadCommitted);
+    TestNode::write(probe, "clock", "tick");
+    const TxnId newest = probe.id();
+    probe.commit();
+    ASSERT_TRUE(eventually([&] {
+      return std::ranges::none_of(leader.store->horizon_holders(), [&](const auto& holder) {
+        return holder.owner.find(follower) != std::string::npos && holder.xmin <= newest;
+      });
+    }));
+  }
+
+  TestNode primary{"primary"};
+  TestNode voter{"voter"};
+  TestNode replica{"replica"};
+};
+
+TEST_F(Replication, ACommitIsOnTheVotersDiskWhenItReturnsAndReachesEveryReplica) {
+  for (int i = 0; i < 50; ++i) {
+    const Lsn commit = primary.put("key", std::to_string(i));
+    EXPECT_GE(voter.log().durable(), commit);
+    EXPECT_EQ(voter.get_at(commit, "key"), std::to_string(i));
+    EXPECT_EQ(replica.get_at(commit, "key"), std::to_string(i));
+  }
+}
+
+TEST_F(Replication, AFollowerThatIsNotCountedSavesNothingUntilItIs) {
+  primary.feed->set_voters({}, {"voter"});
+  const Lsn saved = primary.log().saved();
+  const Lsn end = write_unsaved();
+  ASSERT_TRUE(eventually([&] { return primary.feed->followers()["voter"] >= end; }));
+  EXPECT_EQ(primary.log().saved(), saved);
+  EXPECT_LE(voter.log().saved(), saved);
+  EXPECT_LE(replica.log().appended(), saved);
+  primary.feed->set_voters({"voter"}, {"voter"});
+  EXPECT_GE(primary.log().saved(), end);
+}
+
+TEST_F(Replication, AFollowerThatStopsReadingHoldsUpNoCommit) {
+  runtime::Listener listener({});
+  Channel ours(runtime::Socket::connect({.port = listener.port()}, soon()));
+  Channel theirs(*listener.accept(soon()));
+  const std::jthread serving([&] { primary.feed->serve("stalled", theirs); });
+  primary.feed->set_voters({"voter", "stalled"}, {"voter", "stalled"});
+  send(ours, Request{.saved = log::kLogStart});
+  Lsn end{};
+  for (int i = 0; i < 50; ++i) {  // More than any socket buffers.
+    end = primary.put_batch(i);
+  }
+  EXPECT_EQ(replica.get_at(end, "49.99").size(), 4000);
+  theirs.shutdown();
+}
+
+TEST_F(Replication, ADeposedPrimaryCutsItsUnsavedTail) {
+  voter.disconnect();
+  const Lsn old_end = write_unsaved();
+  primary.reopen();
+  ASSERT_GE(primary.log().appended(), old_end);
+  voter.lead(Epoch{2}, {"primary"});
+  EXPECT_FALSE(primary.follow(voter));
+  voter.promote();
+  EXPECT_FALSE(replica.follow(voter));
+  const Lsn commit = voter.put("other", "new");
+  for (const TestNode* node : {&primary, &voter, &replica}) {
+    EXPECT_EQ(node->get_at(commit, "key"), "first");
+    EXPECT_EQ(node->get_at(commit, "other"), "new");
+  }
+}
+
+TEST_F(Replication, AReplicaThatReplayedWhatARecoveryLostCopiesPages) {
+  TestNode old("old");
+  old.follow(primary);
+  old.disconnect();
+  EXPECT_EQ(replica.get_at(primary.put("key", "lost"), "key"), "lost");
+  TestNode empty("empty");
+  old.lead(Epoch{2}, {"empty"});
+  empty.follow(old);
+  old.promote();
+  EXPECT_TRUE(replica.follow(old));
+  EXPECT_EQ(replica.get_at(old.put("other", "new"), "key"), "first");
+}
+
+TEST_F(Replication, AnEmptyReplicaCopiesPagesUnderLoadOnceTheFirstLogIsGone) {
+  std::atomic<int> written = 0;
+  std::jthread writer([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); ++written) {
+      primary.put_batch(written);
+      std::this_thread::sleep_for(5ms);
+    }
+  });
+  ASSERT_TRUE(eventually([&] {
+    std::this_thread::sleep_for(100ms);
+    return primary.store->storage().checkpoint_now(soon()) &&
+           primary.log().oldest() > log::kLogStart;
+  }));
+  TestNode joiner("joiner");
+  EXPECT_TRUE(joiner.follow(primary));
+  writer = {};
+  const Lsn end = primary.log().saved();
+  for (int i = 0; i < written; ++i) {
+    ASSERT_EQ(joiner.get_at(end, fmt::format("{}.{}", i, i % 100)), fmt::format("{:4000}", i));
+  }
+}
+
+TEST_F(Replication, AReplicasSnapshotIsKeptThroughADisconnectionUntilItsLeaseRunsOut) {
+  replica.get_at(primary.log().saved(), "key");
+  Transaction report(*replica.store);
+  report.begin(Isolation::kRepeatableRead);
+  ASSERT_EQ(TestNode::read(report, "key"), "first");
+  const auto churn_while_disconnected = [&](Deadline now) {
+    replica.disconnect();
+    ASSERT_TRUE(eventually([&] { return !primary.feed->followers().contains("replica"); }));
+    primary.put("key", "newer");
+    await_reports(primary, "voter");
+    primary.feed->expire_leases(now);
+    primary.store->clean_up();
+    replica.follow(primary);
+    replica.get_at(primary.put("clock", "tick"), "key");
+  };
+
+  churn_while_disconnected(after(kLeaseLength / 2));
+  EXPECT_EQ(TestNode::read(report, "key"), "first");
+  churn_while_disconnected(after(kLeaseLength));
+  EXPECT_THROW(TestNode::read(report, "key"), SqlError);
+}
+
+TEST_F(Replication, ANewPrimaryKeepsVersionsForAReplicaThatHasYetToReport) {
+  replica.get_at(primary.log().saved(), "key");
+  Transaction report(*replica.store);
+  report.begin(Isolation::kRepeatableRead);
+  ASSERT_EQ(TestNode::read(report, "key"), "first");
+  primary.reopen();
+  voter.lead(Epoch{2}, {"primary"}, {"primary", "replica"});
+  primary.follow(voter);
+  voter.promote();
+  voter.put("key", "second");
+  await_reports(voter, "primary");
+  voter.store->clean_up();
+  replica.follow(voter);
+  EXPECT_EQ(replica.get_at(voter.put("clock", "tick"), "key"), "second");
+  EXPECT_EQ(TestNode::read(report, "key"), "first");
+}
+
+TEST_F(Replication, AnImportOnAReplicaOutlivesItsExporterOnThePrimary) {
+  Transaction exporter(*primary.store);
+  exporter.begin(Isolation::kRepeatableRead);
+  const std::string token =
+      exporter.export_snapshot(exporter.begin_statement(Transaction::Intent::kRead));
+  replica.get_at(primary.put("key", "second"), "key");
+  await_reports(primary, "replica");
+  await_reports(primary, "voter");
+
+  Transaction importer(*replica.store);
+  importer.begin(Isolation::kRepeatableRead);
+  importer.import_snapshot(token);
+  exporter.commit();
+  primary.store->clean_up();
+  EXPECT_EQ(replica.get_at(primary.put("clock", "tick"), "key"), "second");
+  EXPECT_EQ(TestNode::read(importer, "key"), "first");
+}
+
+}  // namespace
+}  // namespace baton::replication

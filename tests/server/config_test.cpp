@@ -1,0 +1,92 @@
+#include "server/config.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/error.h"
+#include "cluster/private_file.h"
+#include "support/temp_dir.h"
+
+namespace baton::server {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr const char* kLeast = "data_dir = 'data'\npassword_verifier = 'SCRAM-SHA-256$x'\n";
+constexpr const char* kCluster =
+    "[cluster]\nname = 'ledger'\nsecret = '0123456789abcdef'\netcd = ['http://127.0.0.1:1']\n";
+
+class ConfigFile : public testing::Test {
+ protected:
+  Config read(const std::string& more) const {
+    cluster::write_private_file(file, kLeast + more);
+    return read_config(file);
+  }
+  std::string complaint(const std::string& more) const {
+    try {
+      read(more);
+      return "none";
+    } catch (const SqlError& error) {
+      return error.message;
+    }
+  }
+
+  test::TempDir dir;
+  const std::filesystem::path file = dir.path() / "node.toml";
+};
+
+TEST_F(ConfigFile, TheLeastIsAStandaloneNodeOnLoopback) {
+  const Config config = read("");
+  EXPECT_EQ(config.host, "127.0.0.1");
+  EXPECT_EQ(config.data_dir, dir.path() / "data");
+  EXPECT_FALSE(config.cluster);
+}
+
+TEST_F(ConfigFile, WhatIsWrittenIsReadBack) {
+  Config written = read(std::string(kCluster) + "first_voters = ['a', 'b']");
+  written.user = "o'Brien \"é\"";
+  written.memory_bytes = (40 << 20) + 1;
+  written.retention_bytes = 3ULL << 40;
+  write_config(written, file);
+  const Config config = read_config(file);
+  EXPECT_EQ(config.user, written.user);
+  EXPECT_EQ(config.memory_bytes, written.memory_bytes);
+  EXPECT_EQ(config.retention_bytes, written.retention_bytes);
+  EXPECT_THAT(config.cluster->first_voters, ElementsAre("a", "b"));
+}
+
+TEST_F(ConfigFile, AMistakeIsRefusedByName) {
+  const std::string cluster = kCluster;
+  for (const auto& [text, named] : std::vector<std::pair<std::string, std::string>>{
+           {"prot = 1", "unknown setting \"prot\""},
+           {"port = 65536", "\"port\""},
+           {"port = 0", "\"port\""},
+           {"port = '5432'", "\"port\""},
+           {"workers = -1", "\"workers\""},
+           {"workers = 1.0", "\"workers\""},
+           {"memory = 1024", "\"memory\""},
+           {"memory = '1MB'", "\"memory\""},
+           {"retention = '99999999999TB'", "\"retention\""},
+           {"name = '../x'", "\"name\""},
+           {"cluster = 'ledger'", "\"cluster\""},
+           {"port =", "line 3"},
+           {cluster, "\"cluster.first_voters\""},
+           {cluster + "first_voters = ['a', 'a']", "\"cluster.first_voters\""},
+           {cluster + "first_voters = ['a', 2]", "\"cluster.first_voters\""},
+           {cluster + "voters = []", "unknown setting \"cluster.voters\""},
+           {"host = '0.0.0.0'\n" + cluster, "\"host\""},
+       }) {
+    EXPECT_THAT(complaint(text), HasSubstr(named)) << text;
+  }
+}
+
+TEST_F(ConfigFile, AFileThatOthersCanReadIsRefused) {
+  read("");
+  std::filesystem::permissions(file, std::filesystem::perms::group_read,
+                               std::filesystem::perm_options::add);
+  EXPECT_THAT([&] { read_config(file); }, testing::ThrowsMessage<SqlError>(HasSubstr("chmod 600")));
+}
+
+}  // namespace
+}  // namespace baton::server
