@@ -1,6 +1,7 @@
 #include "cluster/steward.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <pthread.h>
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
@@ -122,6 +123,7 @@ void Steward::update(Change change) {
 }
 
 void Steward::run() {
+  pthread_setname_np(pthread_self(), "steward");
   try {
     while (true) {
       std::unique_lock lock(mutex_);

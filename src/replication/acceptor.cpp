@@ -1,5 +1,6 @@
 #include "replication/acceptor.h"
 
+#include <pthread.h>
 #include <spdlog/spdlog.h>
 
 namespace baton::replication {
@@ -25,6 +26,7 @@ Acceptor::~Acceptor() {
 }
 
 void Acceptor::accept_until(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "peer");  // The threads that it starts inherit the name.
   while (!stop.stop_requested()) {
     try {
       auto socket = listener_.accept(after(10s));

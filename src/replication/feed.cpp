@@ -1,6 +1,7 @@
 #include "replication/feed.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <pthread.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -162,6 +163,7 @@ void Feed::read_reports(Stream& stream) {
 }
 
 void Feed::send_log(Stream& stream, Lsn from, log::Hold hold) {
+  pthread_setname_np(pthread_self(), "log sender");
   Batch last;
   Deadline heartbeat{};
   const Lsn give_up_at = std::max(log_.appended(), from + kLongestCatchUpBytes);
