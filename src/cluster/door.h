@@ -1,7 +1,9 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
+#include "cluster/status.h"
 #include "txn/store.h"
 
 namespace baton::cluster {
@@ -10,6 +12,9 @@ namespace baton::cluster {
 class Door {
  public:
   virtual ~Door() = default;
+
+  // Every known node's name, role and SQL address, for clients to look up.
+  virtual void list_nodes(const std::vector<NodeStatus>& nodes) = 0;
 
   virtual void attach(txn::Store& store) = 0;
   // Turns new clients away and ends every session, without waiting.

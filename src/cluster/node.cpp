@@ -23,6 +23,26 @@ Incarnation new_incarnation() {
   return Incarnation{std::uniform_int_distribution<std::uint64_t>(1)(random)};
 }
 
+const char* role_of(const std::string& name, const Record& record, bool leads) {
+  if (leads) {
+    return "primary";
+  }
+  return contains(record.voters, name) ? "sync" : "replica";
+}
+
+std::vector<NodeStatus> nodes_in(const RegistryContents& contents) {
+  const Record& record = contents.state.record;
+  std::vector<NodeStatus> nodes;
+  nodes.reserve(contents.members.size());
+  for (const auto& [name, member] : contents.members) {
+    nodes.push_back({.name = name,
+                     .role = role_of(name, record, name == record.primary),
+                     .host = member.host,
+                     .port = member.port});
+  }
+  return nodes;
+}
+
 }  // namespace
 
 Node::Node(const NodeOptions& options, Door& door, std::function<void(const std::string&)> failed)
@@ -31,6 +51,7 @@ Node::Node(const NodeOptions& options, Door& door, std::function<void(const std:
 Node::Node(const NodeOptions& options, Door& door, std::function<void(const std::string&)> failed,
            runtime::Listener listener)
     : failed_(std::move(failed)),
+      door_(door),
       folder_(options.store.storage.dir, options.cluster.name),
       peers_({.name = options.name,
               .incarnation = new_incarnation(),
@@ -64,11 +85,8 @@ NodeStatus Node::status() {
     const std::scoped_lock lock(mutex_);
     const Stance stance = protocol_.stance();
     status.epoch = protocol_.record().epoch;
-    if (stance == Stance::kLeading || stance == Stance::kAiling) {
-      status.role = "primary";
-    } else {
-      status.role = contains(protocol_.record().voters, self.name) ? "sync" : "replica";
-    }
+    status.role = role_of(self.name, protocol_.record(),
+                          stance == Stance::kLeading || stance == Stance::kAiling);
   }
   steward_.describe(status);
   return status;
@@ -170,6 +188,7 @@ RegistryState Node::consult_registry(const RegistryRequest& request) {
                    entry->second.host, entry->second.port, self.name);
   }
   peers_.learn(contents);
+  door_.list_nodes(nodes_in(contents));
   return contents.state;
 }
 

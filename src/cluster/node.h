@@ -57,6 +57,7 @@ class Node {
   void hear_beacons(replication::Channel& channel);
 
   const std::function<void(const std::string&)> failed_;
+  Door& door_;
   Folder folder_;
   Peers peers_;
 

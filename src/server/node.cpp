@@ -35,6 +35,14 @@ class SqlDoor : public cluster::Door {
              .max_connections = config.max_connections,
              .workspace = {.memory_bytes = query_memory(config), .directory = config.data_dir}}) {}
 
+  void list_nodes(const std::vector<cluster::NodeStatus>& nodes) override {
+    std::vector<sql::NodeRow> rows;
+    rows.reserve(nodes.size());
+    for (const cluster::NodeStatus& node : nodes) {
+      rows.push_back({node.name, node.role, node.host, node.port});
+    }
+    server_.set_nodes(std::move(rows));
+  }
   void attach(txn::Store& store) override { server_.attach(store); }
   void refuse(const std::string& reason) override { server_.refuse(reason); }
   void detach() override { server_.detach(); }

@@ -24,6 +24,7 @@ Standalone::Standalone(const Config& config, const txn::StoreOptions& options, c
   store_ = txn::Store::open_standalone(options);
   runtime::Listener listener({config.host, config.peer_port});
   folder_.publish_peer_port(listener.port());
+  door_.list_nodes({identity_});
   door_.attach(*store_);
   operators_.emplace(std::move(listener), peer_secret(config),
                      [this](replication::Channel& channel) { answer(channel); });

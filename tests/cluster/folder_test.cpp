@@ -44,7 +44,9 @@ TEST_F(BoundFolder, IsRefusedIfItsIdentityIsNewerDamagedOrLost) {
   EXPECT_THAT(opening("ledger"), is_refused("newer version"));
   write_private_file(dir / "identity", "{");
   EXPECT_THAT(opening("ledger"), is_refused("damaged"));
-  { const pages::Storage data({.dir = dir, .memory_bytes = 32 << 20}); }
+  {
+    const pages::Storage data({.dir = dir, .memory_bytes = 32 << 20});
+  }
   std::filesystem::remove(dir / "identity");
   EXPECT_THAT(opening("ledger"), is_refused("holds data"));
 }

@@ -295,7 +295,8 @@ bool Protocol::may_serve(const Facts& facts) const {
     return facts.readable && !still_a_primary;
   }
   // Without a note, a cluster that had lost its disks could not be told from a new one.
-  return facts.readable && !(facts.open && (stance_ == Stance::kAiling || note_.epoch == Epoch{}));
+  const bool fit_for_writes = stance_ == Stance::kLeading && note_.epoch != Epoch{};
+  return facts.readable && (fit_for_writes || !facts.open);
 }
 
 }  // namespace baton::cluster
