@@ -5,6 +5,7 @@
 #include "types/checked.h"
 #include "types/datetime/interval.h"
 #include "types/io.h"
+#include "types/json/json.h"
 #include "types/numeric.h"
 
 namespace baton::types {
@@ -24,6 +25,7 @@ class CastTable {
     add_object_ids();
     add_strings();
     add_datetimes();
+    add_json();
   }
 
   const DirectCast* find(TypeId from, TypeId to) const {
@@ -165,6 +167,23 @@ class CastTable {
     add(kTime, kInterval, kImplicit, [](Int time) { return Interval{time}; });
     add(kInterval, kTime, kAssignment,
         [](Interval interval) { return time_of_day(interval.micros % kMicrosPerDay); });
+  }
+
+  void add_json() {
+    add(kJson, kJsonb, kAssignment, kParse);
+    relabel(kJsonb, kJson, kAssignment);
+    for (const TypeId scalar : {kBool, kInt2, kInt4, kInt8, kFloat4, kFloat8, kNumeric}) {
+      add(kJsonb, scalar, kExplicit, [](const Call& call, std::string_view document) {
+        const TypeId to = call.result_type.id;
+        const json::Kind kind = json::parse(document).kind;
+        if (kind != (to == kBool ? json::Kind::kBoolean : json::Kind::kNumber)) {
+          throw SqlError(sqlstate::kInvalidParameterValue, "cannot cast jsonb {} to type {}",
+                         json::kind_name(kind), format_type(to));
+        }
+        const TypeId own = to == kBool ? kBool : kNumeric;
+        return cast_value(from_text(document, own, call.context), own, to, kExplicit, call.context);
+      });
+    }
   }
 
   static constexpr auto kParse = [](const Call& call, std::string_view text) {

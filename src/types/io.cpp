@@ -35,6 +35,8 @@ constexpr std::pair<TypeId, const Codec*> kCodecs[] = {
     {TypeId::kInterval, &codecs::kInterval},
     {TypeId::kBytea, &codecs::kBytea},
     {TypeId::kUuid, &codecs::kUuid},
+    {TypeId::kJson, &codecs::kJson},
+    {TypeId::kJsonb, &codecs::kJsonb},
     {TypeId::kName, &codecs::kName},
     {TypeId::kChar, &codecs::kChar},
     {TypeId::kOid, &codecs::kOid},

@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "types/array.h"
 #include "types/datetime/interval.h"
+#include "types/json/json.h"
 #include "types/numeric.h"
 #include "types/scan.h"
 
@@ -90,6 +91,8 @@ std::string record_bytes(Value value) {
   return key;
 }
 
+std::string jsonb_bytes(Value value) { return json::sort_key(value.as_bytes()); }
+
 __int128_t span_of(Value value) { return Repr<Interval>::from(value).span(); }
 
 constexpr Ordering kIntervalOrdering = {
@@ -107,6 +110,7 @@ constexpr Ordering kFloatOrdering = ranked<float_rank>(OrderKind::kOther);
 constexpr Ordering kBytesOrdering = bytewise<own_bytes>(OrderKind::kBytes);
 constexpr Ordering kPaddedOrdering = bytewise<without_padding>(OrderKind::kOther);
 constexpr Ordering kArrayOrdering = bytewise<array_bytes>(OrderKind::kOther);
+constexpr Ordering kJsonbOrdering = bytewise<jsonb_bytes>(OrderKind::kOther);
 constexpr Ordering kRecordOrdering = bytewise<record_bytes>(OrderKind::kOther);
 
 }  // namespace
@@ -146,6 +150,8 @@ const Ordering* find_ordering(TypeId id) {
       return &kNumericOrdering;
     case kInterval:
       return &kIntervalOrdering;
+    case kJsonb:
+      return &kJsonbOrdering;
     case kRecord:
       return &kRecordOrdering;
     default:

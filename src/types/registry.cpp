@@ -11,12 +11,22 @@ Registry::Registry() {
   add_arithmetic(*this);
   add_math_functions(*this);
   add_string_functions(*this);
-  add_pattern_functions(*this);
+  add_like(*this);
   add_byte_functions(*this);
   add_datetime_operators(*this);
   add_array_functions(*this);
   add_series(*this);
   add_aggregates(*this);
+  add_regex_functions(*this);
+  add_sql_text_functions(*this);
+  add_number_patterns(*this);
+  add_datetime_functions(*this);
+  add_datetime_patterns(*this);
+  add_extract(*this);
+  add_json_access(*this);
+  add_json_building(*this);
+  add_statistics(*this);
+  add_collecting_aggregates(*this);
 }
 
 Function& Registry::add(FunctionKind kind, std::string_view name, std::span<const TypeId> params,

@@ -13,7 +13,7 @@ void throw_out_of_range(std::string_view type_name) {
   throw SqlError(sqlstate::kNumericValueOutOfRange, "{} out of range", type_name);
 }
 
-void throw_division_by_zero() { throw SqlError(SqlState{"22012"}, "division by zero"); }
+void throw_division_by_zero() { throw SqlError(sqlstate::kDivisionByZero, "division by zero"); }
 
 void throw_invalid_binary(std::string_view what) {
   throw SqlError(sqlstate::kInvalidBinaryRepresentation, "{}", what);

@@ -7,7 +7,7 @@
 namespace baton::types::codecs {
 
 extern const Codec kBool, kInt2, kInt4, kInt8, kOid, kLsn, kFloat4, kFloat8, kNumeric;
-extern const Codec kText, kName, kChar, kBytea, kUuid, kVoid;
+extern const Codec kText, kName, kChar, kBytea, kUuid, kVoid, kJson, kJsonb;
 extern const Codec kDate, kTime, kTimestamp, kTimestampTz, kInterval;
 extern const Codec kRegProc, kRegProcedure, kRegOper, kRegOperator, kRegClass, kRegType,
     kRegNamespace, kRegRole;
@@ -21,6 +21,13 @@ Value read_big_endian(std::string_view bytes, Type /*type*/, Context& /*context*
 template <typename T>
 void write_big_endian(Value value, const Context& /*context*/, std::string& out) {
   append_big_endian(static_cast<T>(value.as_int()), out);
+}
+
+// For a type whose binary form is its text.
+template <Reader kRead>
+Value read_checked(std::string_view bytes, Type type, Context& context) {
+  check_utf8(bytes);
+  return kRead(bytes, type, context);
 }
 
 inline void write_bytes(Value value, const Context& /*context*/, std::string& out) {

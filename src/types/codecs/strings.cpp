@@ -17,12 +17,6 @@ Value read_name(std::string_view input, Type /*type*/, Context& /*context*/) {
   return Value::of_bytes(utf8::clip(input, kMaxNameBytes));
 }
 
-template <Reader kRead>
-Value read_checked(std::string_view bytes, Type type, Context& context) {
-  check_utf8(bytes);
-  return kRead(bytes, type, context);
-}
-
 // The byte that a leading backslash and three octal digits spell, or -1.
 int octal_escape(std::string_view text) {
   int byte = -1;

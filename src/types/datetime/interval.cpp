@@ -189,6 +189,12 @@ std::optional<TimeUnit> find_time_unit(std::string_view name) {
 
 Interval length_of(TimeUnit unit) { return kUnits[static_cast<int>(unit)].length; }
 
+void throw_bad_unit(std::string_view name, TypeId type, bool known) {
+  throw SqlError(known ? sqlstate::kFeatureNotSupported : sqlstate::kInvalidParameterValue,
+                 "unit \"{}\" not {} for type {}", name, known ? "supported" : "recognized",
+                 format_type(type));
+}
+
 void append_interval(Interval interval, std::string& out) {
   const std::size_t start = out.size();
   bool after_negative = false;

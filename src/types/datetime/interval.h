@@ -78,6 +78,8 @@ enum class TimeUnit : std::uint8_t {
 // By any of its lower-case spellings, such as "h", "hrs" and "hour".
 std::optional<TimeUnit> find_time_unit(std::string_view name);
 Interval length_of(TimeUnit unit);
+// For a unit that is unknown, or `known` but not one that the type has.
+[[noreturn]] void throw_bad_unit(std::string_view name, TypeId type, bool known);
 
 Interval parse_interval(std::string_view text, std::int32_t typmod);
 void append_interval(Interval interval, std::string& out);

@@ -9,15 +9,30 @@ void add_comparisons(Registry& registry);
 void add_arithmetic(Registry& registry);
 void add_math_functions(Registry& registry);
 void add_string_functions(Registry& registry);
-void add_pattern_functions(Registry& registry);
+void add_like(Registry& registry);
 void add_byte_functions(Registry& registry);
 void add_datetime_operators(Registry& registry);
 void add_array_functions(Registry& registry);
 void add_series(Registry& registry);
 void add_aggregates(Registry& registry);
+void add_regex_functions(Registry& registry);
+void add_sql_text_functions(Registry& registry);
+void add_number_patterns(Registry& registry);
+void add_datetime_functions(Registry& registry);
+void add_datetime_patterns(Registry& registry);
+void add_extract(Registry& registry);
+void add_json_access(Registry& registry);
+void add_json_building(Registry& registry);
+void add_statistics(Registry& registry);
+void add_collecting_aggregates(Registry& registry);
 
 using Int = std::int64_t;
 using Text = std::string_view;
+
+// What a timestamptz means depends on the session's zone.
+inline Volatility volatility_over(TypeId type) {
+  return type == TypeId::kTimestampTz ? Volatility::kStable : Volatility::kImmutable;
+}
 
 // Adds a function once for each count of arguments from `required` up, and gives `body` a Row
 // that has no NULLs.

@@ -18,8 +18,7 @@ Int shift(const Call& call, TypeId type, Int start, Interval interval) {
 template <TypeId kType>
 void add_shifts(Registry& registry) {
   const TypeId result = kType == kDate ? kTimestamp : kType;
-  const Volatility volatility =
-      kType == kTimestampTz ? Volatility::kStable : Volatility::kImmutable;
+  const Volatility volatility = volatility_over(kType);
   registry
       .op("+", {kType, kInterval}, result,
           [](const Call& call, Int start, Interval interval) {

@@ -68,7 +68,7 @@ std::string with_backslash_escapes(Text pattern, Text escape) {
 
 }  // namespace
 
-void add_pattern_functions(Registry& registry) {
+void add_like(Registry& registry) {
   for (const TypeId type : {kText, kBpchar, kName}) {
     const auto pair = {type, kText};
     registry.op("~~", pair, kBool, [](Text a, Text b) { return like<false>(a, b); });

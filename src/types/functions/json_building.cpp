@@ -1,0 +1,213 @@
+// Making json and jsonb values from SQL values, and changing jsonb ones.
+#include "types/array.h"
+#include "types/functions/accumulator.h"
+#include "types/functions/builtins.h"
+#include "types/json/json.h"
+#include "types/scan.h"
+
+namespace baton::types {
+namespace {
+
+using enum TypeId;
+using json::Kind;
+using json::Node;
+
+// Everything is built as json, and made canonical if the result is jsonb.
+std::string as_result(const Call& call, std::string text) {
+  return call.result_type.id == kJsonb ? json::canonical(json::parse(text)) : std::move(text);
+}
+
+void append_argument(Row row, std::size_t index, std::string& out) {
+  json::append_value(row[index], row.type(index).id, row.call.context, out);
+}
+
+void append_pair(Row row, std::size_t index, std::string& out) {
+  json::append_key(row[index], row.type(index).id, row.call.context, out);
+  append_argument(row, index + 1, out += " : ");
+}
+
+std::string build_array(Row row) {
+  std::string text = "[";
+  for (std::size_t i = 0; i < row.size(); ++i) {
+    append_argument(row, i, text += i == 0 ? "" : ", ");
+  }
+  return as_result(row.call, text + "]");
+}
+
+std::string build_object(Row row) {
+  if (row.size() % 2 != 0) {
+    throw SqlError(sqlstate::kInvalidParameterValue,
+                   "argument list must have even number of elements");
+  }
+  std::string text = "{";
+  for (std::size_t i = 0; i < row.size(); i += 2) {
+    append_pair(row, i, text += i == 0 ? "" : ", ");
+  }
+  return as_result(row.call, text + "}");
+}
+
+template <bool kObject>
+struct Collection {
+  void add_row(Row row, const Step& step) {
+    std::string text;
+    if (!items.view().empty()) {
+      const TypeId type = row.type(0).id;
+      const bool nested = !kObject && !row[0].is_null() && (type == kRecord || is_array(type));
+      text = nested ? ", \n " : ", ";
+    }
+    (kObject ? append_pair : append_argument)(row, 0, text);
+    items.append(text, step.lasting);
+  }
+  std::optional<std::string> finish(const Call& call) const {
+    if (items.view().empty()) {
+      return std::nullopt;
+    }
+    return as_result(call, fmt::format(kObject ? "{{ {} }}" : "[{}]", items.view()));
+  }
+  GrowingBytes items;
+};
+
+void add_builders(Registry& registry) {
+  const auto convert = [](const Call& call, Value value) {
+    std::string text;
+    json::append_value(value, call.args[0].type.id, call.context, text);
+    return as_result(call, std::move(text));
+  };
+  const auto array = [](Row row) { return build_array(row); };
+  const auto object = [](Row row) { return build_object(row); };
+  for (const TypeId type : {kJson, kJsonb}) {
+    const std::string name(type_info(type).name);
+    registry.function("to_" + name, {kAnyElement}, type, convert).stable();
+    registry.function(name + "_build_array", {}, type, array);
+    registry.function(name + "_build_array", {kAny}, type, array).repeat_last().stable();
+    registry.function(name + "_build_object", {}, type, object);
+    registry.function(name + "_build_object", {kAny}, type, object).repeat_last().stable();
+    registry.aggregate(name + "_agg", {kAnyElement}, type, accumulate<Collection<false>>());
+    registry.aggregate(name + "_object_agg", {kAny, kAny}, type, accumulate<Collection<true>>());
+  }
+  registry.function("row_to_json", {kRecord}, kJson, convert).stable();
+  registry.function("array_to_json", {kAnyArray}, kJson, convert).stable();
+}
+
+Node parse_container(Text document, Text action) {
+  Node root = json::parse(document);
+  if (root.is_scalar()) {
+    throw SqlError(sqlstate::kInvalidParameterValue, "cannot {} scalar", action);
+  }
+  return root;
+}
+
+std::string concatenate(Text left_text, Text right_text) {
+  Node parts[] = {json::parse(left_text), json::parse(right_text)};
+  const bool objects = parts[0].kind == Kind::kObject && parts[1].kind == Kind::kObject;
+  Node joined{objects ? Kind::kObject : Kind::kArray};
+  for (Node& part : parts) {
+    if (part.kind == joined.kind) {
+      std::ranges::move(part.children, std::back_inserter(joined.children));
+    } else {
+      joined.children.push_back(std::move(part));
+    }
+  }
+  return json::canonical(joined);
+}
+
+std::string without_names(Text document, std::span<const Value> names) {
+  Node root = parse_container(document, "delete from");
+  std::erase_if(root.children, [&](const Node& child) {
+    const Value name = Value::of_bytes(root.kind == Kind::kObject ? child.key : child.text);
+    return (root.kind == Kind::kObject || child.kind == Kind::kString) &&
+           std::ranges::any_of(names, [&](Value unwanted) { return unwanted.identical(name); });
+  });
+  return json::canonical(root);
+}
+
+void erase_child(Node& parent, const Node* child) {
+  if (child != nullptr) {
+    parent.children.erase(parent.children.begin() + (child - parent.children.data()));
+  }
+}
+
+// Calls `change` with the container that the path's last step applies to, and that step.
+template <typename Change>
+std::string change_at(Node root, std::span<const Value> path, Change change) {
+  Node* node = &root;
+  for (std::size_t i = 0; i < path.size() && node != nullptr && !node->is_scalar(); ++i) {
+    if (path[i].is_null()) {
+      throw SqlError(sqlstate::kNullValueNotAllowed, "path element at position {} is null", i + 1);
+    }
+    const Text step = path[i].as_bytes();
+    if (std::int32_t index = 0; node->kind == Kind::kArray && !parse_whole(step, &index)) {
+      throw SqlError(sqlstate::kInvalidTextRepresentation,
+                     "path element at position {} is not an integer: \"{}\"", i + 1, step);
+    }
+    if (i + 1 < path.size()) {
+      node = node->step(step);
+    } else {
+      change(*node, step);
+    }
+  }
+  return json::canonical(root);
+}
+
+std::string set_path(Row row) {
+  Node value = json::parse(row[2].as_bytes());
+  const bool create = row.size() < 4 || row[3].as_bool();
+  return change_at(parse_container(row[0].as_bytes(), "set path in"),
+                   Array::unpack(row[1]).elements, [&](Node& parent, Text step) {
+                     value.key = parent.kind == Kind::kObject ? step : "";
+                     if (Node* existing = parent.step(step)) {
+                       *existing = std::move(value);
+                     } else if (create) {
+                       parent.children.insert(
+                           step.starts_with('-') ? parent.children.begin() : parent.children.end(),
+                           std::move(value));
+                     }
+                   });
+}
+
+void strip_nulls(Node& node) {
+  if (node.kind == Kind::kObject) {
+    std::erase_if(node.children, [](const Node& child) { return child.kind == Kind::kNull; });
+  }
+  std::ranges::for_each(node.children, strip_nulls);
+}
+
+void add_changes(Registry& registry) {
+  registry.op("||", {kJsonb, kJsonb}, kJsonb, [](Text a, Text b) { return concatenate(a, b); });
+  registry.op("-", {kJsonb, kText}, kJsonb,
+              [](Text document, Value name) { return without_names(document, {&name, 1}); });
+  registry.op("-", {kJsonb, kTextArray}, kJsonb, [](Text document, const Array& names) {
+    return without_names(document, names.elements);
+  });
+  registry.op("-", {kJsonb, kInt4}, kJsonb, [](Text document, Int index) {
+    Node root = parse_container(document, "delete from");
+    if (root.kind == Kind::kObject) {
+      throw SqlError(sqlstate::kInvalidParameterValue,
+                     "cannot delete from object using integer index");
+    }
+    erase_child(root, root.element(index));
+    return json::canonical(root);
+  });
+  registry.op("#-", {kJsonb, kTextArray}, kJsonb, [](Text document, const Array& path) {
+    return change_at(parse_container(document, "delete path in"), path.elements,
+                     [](Node& parent, Text step) { erase_child(parent, parent.step(step)); });
+  });
+  add_with_optional(registry, "jsonb_set", {kJsonb, kTextArray, kJsonb, kBool}, 3, kJsonb,
+                    [](Row row) { return set_path(row); });
+  registry.function("jsonb_strip_nulls", {kJsonb}, kJsonb, [](Text document) {
+    Node root = json::parse(document);
+    strip_nulls(root);
+    return json::canonical(root);
+  });
+  registry.function("jsonb_pretty", {kJsonb}, kText,
+                    [](Text document) { return json::pretty(json::parse(document)); });
+}
+
+}  // namespace
+
+void add_json_building(Registry& registry) {
+  add_builders(registry);
+  add_changes(registry);
+}
+
+}  // namespace baton::types

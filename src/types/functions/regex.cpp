@@ -1,0 +1,288 @@
+// Regular expressions, run by RE2 in time linear in the text. So there are no back references or
+// lookaround, and asking for them is an error.
+#include <re2/re2.h>
+
+#include "runtime/task.h"
+#include "types/array.h"
+#include "types/functions/builtins.h"
+#include "types/row_list.h"
+#include "types/scan.h"
+#include "types/utf8.h"
+
+namespace baton::types {
+namespace {
+
+using enum TypeId;
+using RegexPtr = std::shared_ptr<const RE2>;
+using Groups = std::vector<re2::StringPiece>;  // The whole match first.
+
+constexpr std::size_t kCachedPatterns = 16;
+constexpr std::int64_t kMaxPatternMemory = 1 << 20;
+
+// Rewrites the escapes that RE2 spells differently.
+std::string to_re2_syntax(Text pattern) {
+  static constexpr std::pair<char, Text> kEscapes[] = {
+      {'y', "\\b"}, {'Y', "\\B"}, {'Z', "\\z"}, {'b', "\\x08"}, {'B', "\\\\"}};
+  std::string result;
+  while (!pattern.empty()) {
+    result += take_while(pattern, [](char c) { return c != '\\'; });
+    Text escape = pattern.substr(0, 2);
+    pattern.remove_prefix(escape.size());
+    const char letter = escape.size() == 2 ? escape[1] : '\0';
+    if ((letter >= '1' && letter <= '9') || letter == 'm' || letter == 'M' || letter == 'C') {
+      throw unsupported(fmt::format("{} in a regular expression", escape));
+    }
+    for (const auto& [from, to] : kEscapes) {
+      escape = letter == from ? to : escape;
+    }
+    result += escape;
+  }
+  return result;
+}
+
+RegexPtr compile_anew(Text pattern, Text flags) {
+  RE2::Options options(RE2::Quiet);
+  options.set_max_mem(kMaxPatternMemory);
+  options.set_dot_nl(true);
+  // PostgreSQL prefers the longest match, unless a quantifier asks for the shortest.
+  static const RE2 lazy_quantifier(R"([^\\][*+?}]\?)");
+  options.set_longest_match(!RE2::PartialMatch({pattern.data(), pattern.size()}, lazy_quantifier));
+  std::string prefix;
+  for (const char flag : flags) {
+    if (flag == 'i' || flag == 'c') {
+      options.set_case_sensitive(flag == 'c');
+    } else if (flag == 'n' || flag == 'm') {
+      options.set_dot_nl(false);
+      prefix = "(?m)";
+    } else if (Text("bepqtwx").find(flag) != Text::npos) {
+      throw unsupported(fmt::format("regular expression option \"{}\"", flag));
+    } else if (flag != 'g' && flag != 's') {
+      throw SqlError(sqlstate::kInvalidParameterValue, "invalid regular expression option: \"{}\"",
+                     flags);
+    }
+  }
+  auto regex = std::make_shared<const RE2>(prefix + to_re2_syntax(pattern), options);
+  if (regex->error_code() == RE2::ErrorBadPerlOp) {
+    throw unsupported(fmt::format("{} in a regular expression", regex->error_arg()));
+  }
+  if (!regex->ok()) {
+    throw SqlError(sqlstate::kInvalidRegularExpression, "invalid regular expression: {}",
+                   regex->error());
+  }
+  return regex;
+}
+
+RegexPtr compile(Text pattern, Text flags = "") {
+  struct Cached {
+    std::string pattern;
+    std::string flags;
+    RegexPtr regex;
+  };
+  thread_local std::vector<Cached> cache;
+  for (const Cached& cached : cache) {
+    if (cached.pattern == pattern && cached.flags == flags) {
+      return cached.regex;
+    }
+  }
+  RegexPtr regex = compile_anew(pattern, flags);
+  if (cache.size() == kCachedPatterns) {
+    cache.erase(cache.begin());
+  }
+  cache.push_back({std::string(pattern), std::string(flags), regex});
+  return regex;
+}
+
+Text text_of(re2::StringPiece piece) { return {piece.data(), piece.size()}; }
+
+// Calls `visit` with the first match, or with each one.
+template <typename Visit>
+void for_matches(Text text, const RE2& regex, bool all, Visit visit) {
+  const re2::StringPiece whole(text.empty() ? "" : text.data(), text.size());
+  Groups groups(regex.NumberOfCapturingGroups() + 1);
+  for (std::size_t at = 0;
+       at <= text.size() && regex.Match(whole, at, text.size(), RE2::UNANCHORED, groups.data(),
+                                        static_cast<int>(groups.size()));) {
+    const std::size_t start = groups[0].data() - whole.data();
+    visit(groups, start);
+    if (!all) {
+      return;
+    }
+    runtime::yield_point();
+    at = start + groups[0].size();
+    at += groups[0].empty() ? (at < text.size() ? utf8::width(text[at]) : 1) : 0;
+  }
+}
+
+Text flags_argument(Row row, std::size_t index, bool allow_global) {
+  const Text flags = row.size() > index ? row[index].as_bytes() : "";
+  if (!allow_global && flags.find('g') != Text::npos) {
+    throw SqlError(sqlstate::kInvalidParameterValue,
+                   "this function does not support the \"global\" option");
+  }
+  return flags;
+}
+
+// The parenthesized parts, or the whole match if there are none.
+std::vector<Value> captures(const Groups& groups) {
+  std::vector<Value> values;
+  for (const re2::StringPiece group : std::span(groups).subspan(groups.size() > 1 ? 1 : 0)) {
+    values.push_back(group.data() == nullptr ? Value::null() : Value::of_bytes(text_of(group)));
+  }
+  return values;
+}
+
+void append_replacement(Text replacement, const Groups& groups, std::string& out) {
+  for (std::size_t i = 0; i < replacement.size(); ++i) {
+    const char next =
+        replacement[i] == '\\' && i + 1 < replacement.size() ? replacement[i + 1] : ' ';
+    if (next == '&' || (next >= '1' && next <= '9')) {
+      const std::size_t group = next == '&' ? 0 : next - '0';
+      out += group < groups.size() ? text_of(groups[group]) : "";
+      check_value_size(out.size());
+      ++i;
+    } else {
+      out += replacement[i];
+      i += next == '\\' ? 1 : 0;
+    }
+  }
+  check_value_size(out.size());
+}
+
+std::string replace(Row row) {
+  const Text text = row[0].as_bytes();
+  const Text flags = flags_argument(row, 3, true);
+  std::string result;
+  std::size_t copied = 0;
+  for_matches(text, *compile(row[1].as_bytes(), flags), flags.find('g') != Text::npos,
+              [&](const Groups& groups, std::size_t start) {
+                append_replacement(row[2].as_bytes(), groups,
+                                   result += text.substr(copied, start - copied));
+                copied = start + groups[0].size();
+              });
+  return result += text.substr(copied);
+}
+
+// An empty match does not split at either end, or right after another match.
+std::vector<Value> split_by_matches(Row row) {
+  const Text text = row[0].as_bytes();
+  std::vector<Value> parts;
+  std::size_t part_start = 0;
+  for_matches(text, *compile(row[1].as_bytes(), flags_argument(row, 2, false)), true,
+              [&](const Groups& groups, std::size_t start) {
+                if (start < text.size() && start + groups[0].size() > part_start) {
+                  parts.push_back(Value::of_bytes(text.substr(part_start, start - part_start)));
+                  check_array_size(parts.size());
+                  part_start = start + groups[0].size();
+                }
+              });
+  parts.push_back(Value::of_bytes(text.substr(part_start)));
+  return parts;
+}
+
+// SIMILAR TO's pattern as a regular expression. Escaped double quotes mark the part to capture.
+std::string from_similar(Text pattern, Text escape) {
+  if (utf8::length(escape) > 1) {
+    throw SqlError(sqlstate::kInvalidEscapeSequence, "invalid escape string");
+  }
+  std::string regex = "^(?:";
+  bool in_class = false;
+  for (int quotes = 0; !pattern.empty();) {
+    const Text c = utf8::take_character(pattern);
+    if (c == escape && !in_class && take(pattern, '"')) {
+      regex += ++quotes == 1 ? "){1,1}?(" : "){1,1}(?:";
+    } else if (c == escape) {
+      regex.append(pattern.empty() ? "" : "\\").append(utf8::take_character(pattern));
+    } else if (in_class || c == "[") {
+      regex += c == "\\" ? "\\\\" : c;
+      in_class = c != "]";
+    } else if (c == "%" || c == "_" || c == "(") {
+      regex += c == "%" ? ".*" : (c == "_" ? "." : "(?:");
+    } else {
+      regex.append(Text("\\.^$").find(c) != Text::npos ? "\\" : "").append(c);
+    }
+  }
+  return regex + ")$";
+}
+
+bool matches(Text text, Text pattern, Text flags) {
+  return RE2::PartialMatch({text.data(), text.size()}, *compile(pattern, flags));
+}
+
+Value first_capture(Text text, Text pattern) {
+  Value result;
+  for_matches(text, *compile(pattern), false,
+              [&](const Groups& groups, std::size_t /*start*/) { result = captures(groups)[0]; });
+  return result;
+}
+
+void add_tests(Registry& registry) {
+  for (const TypeId type : {kText, kBpchar, kName}) {
+    const auto pair = {type, kText};
+    registry.op("~", pair, kBool, [](Text a, Text b) { return matches(a, b, ""); });
+    registry.op("!~", pair, kBool, [](Text a, Text b) { return !matches(a, b, ""); });
+    registry.op("~*", pair, kBool, [](Text a, Text b) { return matches(a, b, "i"); });
+    registry.op("!~*", pair, kBool, [](Text a, Text b) { return !matches(a, b, "i"); });
+  }
+  add_with_optional(registry, "regexp_like", {kText, kText, kText}, 2, kBool, [](Row row) {
+    return matches(row[0].as_bytes(), row[1].as_bytes(), flags_argument(row, 2, false));
+  });
+  add_with_optional(registry, "similar_to_escape", {kText, kText}, 1, kText, [](Row row) {
+    return from_similar(row[0].as_bytes(), row.size() > 1 ? row[1].as_bytes() : "\\");
+  });
+}
+
+void add_extractors(Registry& registry) {
+  registry.function("substring", {kText, kText}, kText,
+                    [](Text text, Text pattern) { return first_capture(text, pattern); });
+  registry.function("substring", {kText, kText, kText}, kText,
+                    [](Text text, Text pattern, Text escape) {
+                      return first_capture(text, from_similar(pattern, escape));
+                    });
+  add_with_optional(registry, "regexp_match", {kText, kText, kText}, 2, kTextArray, [](Row row) {
+    Value result;
+    for_matches(row[0].as_bytes(), *compile(row[1].as_bytes(), flags_argument(row, 2, false)),
+                false, [&](const Groups& groups, std::size_t /*start*/) {
+                  result = make_array(kText, captures(groups), row.call.arena());
+                });
+    return result;
+  });
+  registry.function("regexp_count", {kText, kText}, kInt4, [](Text text, Text pattern) {
+    Int count = 0;
+    for_matches(text, *compile(pattern), true, [&](const Groups&, std::size_t) { ++count; });
+    return count;
+  });
+  add_with_optional(registry, "regexp_replace", {kText, kText, kText, kText}, 3, kText,
+                    [](Row row) { return replace(row); });
+  add_with_optional(
+      registry, "regexp_split_to_array", {kText, kText, kText}, 2, kTextArray,
+      [](Row row) { return make_array(kText, split_by_matches(row), row.call.arena()); });
+}
+
+void add_row_sources(Registry& registry) {
+  const RowSourceOpener each_match = list_opener([](Row row, RowList& rows) {
+    const Text flags = flags_argument(row, 2, true);
+    for_matches(row[0].as_bytes(), *compile(row[1].as_bytes(), flags),
+                flags.find('g') != Text::npos, [&](const Groups& groups, std::size_t /*start*/) {
+                  rows.add(make_array(kText, captures(groups), row.call.arena()));
+                });
+  });
+  const RowSourceOpener each_part = list_opener([](Row row, RowList& rows) {
+    for (const Value part : split_by_matches(row)) {
+      rows.add(part);
+    }
+  });
+  registry.set_function("regexp_matches", {kText, kText}, kTextArray, each_match);
+  registry.set_function("regexp_matches", {kText, kText, kText}, kTextArray, each_match);
+  registry.set_function("regexp_split_to_table", {kText, kText}, kText, each_part);
+  registry.set_function("regexp_split_to_table", {kText, kText, kText}, kText, each_part);
+}
+
+}  // namespace
+
+void add_regex_functions(Registry& registry) {
+  add_tests(registry);
+  add_extractors(registry);
+  add_row_sources(registry);
+}
+
+}  // namespace baton::types

@@ -1,0 +1,131 @@
+// Variance, standard deviation, correlation and regression.
+#include <cmath>
+
+#include "types/functions/accumulator.h"
+#include "types/functions/builtins.h"
+
+namespace baton::types {
+namespace {
+
+using enum TypeId;
+
+// kLost is the degrees of freedom that the estimate gives up: one for a sample.
+template <int kLost, bool kRoot>
+struct ExactSpread {
+  void add(Value value, const Step& step) {
+    Arena& arena = step.call.arena();
+    const Value number =
+        step.call.args[0].type.id == kNumeric ? value : numeric::from_int(value.as_int(), arena);
+    sum.add(number, step);
+    squares.add(numeric::multiply(number, number, arena), step);
+    ++count;
+  }
+
+  Value finish(const Call& call) const {
+    using namespace numeric;
+    Arena& arena = call.arena();
+    if (count <= kLost) {
+      return Value::null();
+    }
+    const Value total = sum.total(arena);
+    const Value excess = subtract(multiply(Value::of_int(count), squares.total(arena), arena),
+                                  multiply(total, total, arena), arena);
+    if (!is_finite(excess) || sign(excess) <= 0) {
+      return is_finite(excess) ? Value::of_int(0) : nan();
+    }
+    const Value variance =
+        divide(excess, from_int128(__int128_t{count} * (count - kLost), 0, arena), arena);
+    return kRoot ? sqrt_to_scale(variance, scale_of(variance), arena) : variance;
+  }
+
+  NumericSum sum;
+  NumericSum squares;
+  Int count;
+};
+
+// Sums of squared and crossed distances from the means, updated as Youngs and Cramer describe,
+// which loses little precision.
+struct Moments {
+  void add(double y, double x) {
+    ++count;
+    sum_x += x;
+    sum_y += y;
+    const double dx = x * count - sum_x;
+    const double dy = y * count - sum_y;
+    const double weight = count > 1 ? 1 / (count * (count - 1)) : 0;
+    xx += dx * dx * weight;
+    yy += dy * dy * weight;
+    xy += dx * dy * weight;
+  }
+
+  double count;
+  double sum_x;
+  double sum_y;
+  double xx;
+  double yy;
+  double xy;
+};
+
+using Estimate = std::optional<double>;
+
+// Over one argument, or over (y, x).
+template <typename Formula>
+struct FloatStatistic {
+  void add_row(Row row, const Step& /*step*/) {
+    if (!row.has_null()) {
+      moments.add(row[0].as_double(), row[row.size() - 1].as_double());
+    }
+  }
+  auto finish(const Call& /*call*/) const { return Formula{}(moments); }
+  Moments moments;
+};
+
+template <int kLost, bool kRoot>
+constexpr auto kCovariance = [](const Moments& m) -> Estimate {
+  if (m.count <= kLost) {
+    return std::nullopt;
+  }
+  return kRoot ? std::sqrt(m.xy / (m.count - kLost)) : m.xy / (m.count - kLost);
+};
+
+template <int kLost, bool kRoot>
+void add_spread(Registry& registry, Text name) {
+  for (const TypeId type : {kInt2, kInt4, kInt8, kNumeric}) {
+    registry.aggregate(name, {type}, kNumeric, accumulate<ExactSpread<kLost, kRoot>>());
+  }
+  registry.aggregate(name, {kFloat8}, kFloat8,
+                     accumulate<FloatStatistic<decltype(kCovariance<kLost, kRoot>)>>());
+}
+
+template <typename Formula>
+void add_paired(Registry& registry, Text name, Formula /*formula*/, TypeId result = kFloat8) {
+  registry.aggregate(name, {kFloat8, kFloat8}, result, accumulate<FloatStatistic<Formula>>());
+}
+
+}  // namespace
+
+void add_statistics(Registry& registry) {
+  add_spread<0, false>(registry, "var_pop");
+  add_spread<1, false>(registry, "var_samp");
+  add_spread<1, false>(registry, "variance");
+  add_spread<0, true>(registry, "stddev_pop");
+  add_spread<1, true>(registry, "stddev_samp");
+  add_spread<1, true>(registry, "stddev");
+  add_paired(registry, "covar_pop", kCovariance<0, false>);
+  add_paired(registry, "covar_samp", kCovariance<1, false>);
+  add_paired(
+      registry, "regr_count", [](const Moments& m) { return static_cast<Int>(m.count); }, kInt8);
+  add_paired(registry, "corr", [](const Moments& m) {
+    return m.xx == 0 || m.yy == 0 ? Estimate() : m.xy / std::sqrt(m.xx * m.yy);
+  });
+  add_paired(registry, "regr_slope",
+             [](const Moments& m) { return m.xx == 0 ? Estimate() : m.xy / m.xx; });
+  add_paired(registry, "regr_intercept", [](const Moments& m) {
+    return m.xx == 0 ? Estimate() : (m.sum_y - m.sum_x * m.xy / m.xx) / m.count;
+  });
+  add_paired(registry, "regr_r2", [](const Moments& m) {
+    return m.xx == 0 ? Estimate() : (m.yy == 0 ? 1 : m.xy * m.xy / (m.xx * m.yy));
+  });
+}
+
+}  // namespace baton::types

@@ -1,0 +1,55 @@
+// Both JSON types are held as text: json as it was given, and jsonb in its canonical form, with
+// sorted, distinct keys and numbers as numeric prints them. Operators parse that into a tree.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "types/context.h"
+#include "types/value.h"
+
+namespace baton::types::json {
+
+inline constexpr std::size_t kMaxDepth = 256;
+
+// In the order that jsonb sorts them.
+enum class Kind : std::uint8_t { kNull, kString, kNumber, kBoolean, kArray, kObject };
+
+struct Node {
+  bool is_scalar() const { return kind < Kind::kArray; }
+
+  // These give null if there is none. The last of equal keys wins, and a negative index counts
+  // from the end. A step of a path is a key for an object and an index for an array.
+  Node* member(std::string_view name);
+  Node* element(std::int64_t index);
+  Node* step(std::string_view name_or_index);
+
+  Kind kind = Kind::kNull;
+  std::string_view source;  // Its part of the parsed text.
+  std::string key;          // If it is a member of an object.
+  std::string text;         // If it is a string.
+  std::vector<Node> children;
+};
+
+// Throws 22P02 for bad syntax, 22P05 for a string that text cannot hold, and 54001 beyond
+// kMaxDepth.
+Node parse(std::string_view text);
+// The same checks, but for the one on strings.
+void validate(std::string_view text);
+
+std::string canonical(const Node& node);
+std::string pretty(const Node& node);
+// Bytes that sort as jsonb values do.
+std::string sort_key(std::string_view canonical_text);
+
+void append_string(std::string_view text, std::string& out);
+// What to_json() makes of a value.
+void append_value(Value value, TypeId type, const Context& context, std::string& out);
+// The same for the key of an object, which is always a string.
+void append_key(Value value, TypeId type, const Context& context, std::string& out);
+
+std::string_view kind_name(Kind kind);
+
+}  // namespace baton::types::json

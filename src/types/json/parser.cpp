@@ -1,0 +1,127 @@
+#include <rapidjson/error/en.h>
+#include <rapidjson/memorystream.h>
+#include <rapidjson/reader.h>
+
+#include <algorithm>
+
+#include "types/json/json.h"
+#include "types/scan.h"
+#include "types/utf8.h"
+
+namespace baton::types::json {
+namespace {
+
+// A tree takes many times the memory of its text.
+constexpr std::size_t kMaxNodes = std::size_t{1} << 21;
+
+// RapidJSON's handler, hence the method names. The stream is always just past the token.
+class TreeBuilder : public rapidjson::BaseReaderHandler<rapidjson::UTF8<>, TreeBuilder> {
+ public:
+  TreeBuilder(std::string_view text, bool check_strings)
+      : text_(text), stream_(text.data(), text.size()), check_strings_(check_strings) {}
+
+  Node build() {
+    open_.emplace_back();
+    const auto result =
+        rapidjson::Reader().Parse<rapidjson::kParseNumbersAsStringsFlag>(stream_, *this);
+    if (result.IsError()) {
+      throw SqlError(sqlstate::kInvalidTextRepresentation, "invalid input syntax for type json")
+          .with_detail(fmt::format("At byte {}: {}", result.Offset() + 1,
+                                   rapidjson::GetParseError_En(result.Code())));
+    }
+    return std::move(open_[0].children[0]);
+  }
+
+  bool Null() { return add(start(Kind::kNull)); }
+  bool Bool(bool /*value*/) { return add(start(Kind::kBoolean)); }
+  bool RawNumber(const char* /*digits*/, unsigned /*size*/, bool /*copy*/) {
+    return add(start(Kind::kNumber));
+  }
+  bool String(const char* bytes, unsigned size, bool /*copy*/) {
+    Node node = start(Kind::kString);
+    node.text = checked({bytes, size});
+    return add(std::move(node));
+  }
+  bool Key(const char* bytes, unsigned size, bool /*copy*/) {
+    key_ = checked({bytes, size});
+    token_end_ = stream_.Tell();
+    return true;
+  }
+  bool StartObject() { return open(Kind::kObject); }
+  bool StartArray() { return open(Kind::kArray); }
+  bool EndObject(unsigned /*count*/) { return close(); }
+  bool EndArray(unsigned /*count*/) { return close(); }
+
+ private:
+  std::string_view checked(std::string_view text) const {
+    if (check_strings_ && utf8::valid_prefix(text) != text.size()) {
+      throw SqlError(sqlstate::kUntranslatableCharacter, "unsupported Unicode escape sequence")
+          .with_detail("\\u0000 and unpaired surrogates cannot be converted to text.");
+    }
+    return text;
+  }
+
+  Node start(Kind kind) {
+    if (++nodes_ > kMaxNodes) {
+      throw SqlError(sqlstate::kProgramLimitExceeded, "JSON has more than {} values", kMaxNodes);
+    }
+    return {kind, text_.substr(text_.find_first_not_of(" \t\r\n,:", token_end_)),
+            std::exchange(key_, {})};
+  }
+
+  bool add(Node node) {
+    token_end_ = stream_.Tell();
+    node.source = {node.source.data(), text_.data() + token_end_};
+    open_.back().children.push_back(std::move(node));
+    return true;
+  }
+
+  bool open(Kind kind) {
+    if (open_.size() > kMaxDepth) {
+      throw SqlError(sqlstate::kStatementTooComplex, "JSON is nested more than {} deep", kMaxDepth);
+    }
+    open_.push_back(start(kind));
+    token_end_ = stream_.Tell();
+    return true;
+  }
+
+  bool close() {
+    Node node = std::move(open_.back());
+    open_.pop_back();
+    return add(std::move(node));
+  }
+
+  std::string_view text_;
+  rapidjson::MemoryStream stream_;
+  bool check_strings_;
+  std::vector<Node> open_;  // The first only holds the root.
+  std::string key_;
+  std::size_t token_end_ = 0;
+  std::size_t nodes_ = 0;
+};
+
+}  // namespace
+
+Node parse(std::string_view text) { return TreeBuilder(text, true).build(); }
+
+void validate(std::string_view text) { TreeBuilder(text, false).build(); }
+
+Node* Node::member(std::string_view name) {
+  const auto found = std::ranges::find(children.rbegin(), children.rend(), name, &Node::key);
+  return kind == Kind::kObject && found != children.rend() ? &*found : nullptr;
+}
+
+Node* Node::element(std::int64_t index) {
+  const std::int64_t size = std::ssize(children);
+  return kind == Kind::kArray && index >= -size && index < size
+             ? &children[index < 0 ? index + size : index]
+             : nullptr;
+}
+
+Node* Node::step(std::string_view name_or_index) {
+  std::int64_t index = 0;
+  return kind == Kind::kArray && parse_whole(name_or_index, &index) ? element(index)
+                                                                    : member(name_or_index);
+}
+
+}  // namespace baton::types::json
