@@ -37,6 +37,8 @@ struct Context {
   RowSource* external_rows = nullptr;
 };
 
+class Run;
+
 class Execution {
  public:
   explicit Execution(plan::PlanPtr plan);
@@ -57,10 +59,9 @@ class Execution {
   void finish() noexcept;
 
  private:
-  struct Run;
-
   plan::PlanPtr plan_;
   std::unique_ptr<Run> run_;
+  bool is_running_ = false;
   std::uint64_t rows_changed_ = 0;
 };
 

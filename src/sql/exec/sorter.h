@@ -18,9 +18,10 @@ class Sorter {
   explicit Sorter(Workspace& workspace, std::optional<std::size_t> keep = std::nullopt);
   ~Sorter();
 
-  // False if a record with this key cannot be among those to keep.
-  bool wants(std::string_view key) const;
   void add(std::string_view key, std::string_view value);
+
+  // A record such that enough of those added so far come no later. Valid until the next add().
+  std::optional<txn::Entry> cutoff() const;
 
   // Call once, after the last add().
   void finish();

@@ -2,6 +2,8 @@
 // it. It is valid for exactly the catalog that it was bound against, and keeps that alive.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <memory>
 #include <vector>
 
@@ -20,6 +22,17 @@ struct TableSize {
   double rows;
 };
 
+// A subquery that stays inside an expression.
+struct SubqueryPlan {
+  NodePtr root;
+  std::size_t number = 0;  // For EXPLAIN.
+  std::vector<bound::ColumnId> outer_references;
+  // Its result holds for as long as the outer references keep their values.
+  bool repeatable = true;
+  // For an ANY that is one equality: the query's side of it, whose values go into a hash table.
+  bound::ExprPtr hashed;
+};
+
 struct Plan {
   catalog::CatalogPtr catalog;
   bound::Statement statement;  // Its command, output columns and parameter types.
@@ -30,8 +43,8 @@ struct Plan {
   txn::Reveals reveals = txn::Reveals::kContents;
 
   NodePtr root;
-  std::vector<NodePtr> ctes;        // Those that are computed once and kept.
-  std::vector<NodePtr> subqueries;  // Those that stay inside expressions.
+  absl::flat_hash_map<const bound::Rel*, SubqueryPlan> subqueries;  // By Subquery::query.
+  std::vector<bound::RelPtr> rewritten;  // Operators that nodes point into, like the statement's.
   std::vector<TableSize> assumed_sizes;
 };
 

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "sql/exec/state.h"
+#include "types/function.h"
+
+namespace baton::sql::exec {
+
+// An aggregate function with the types that it is called with.
+class AggregateFunction {
+ public:
+  AggregateFunction(State& state, const types::Function& function, std::span<const ColumnId> args,
+                    ColumnId result)
+      : state_(state), aggregate_(function.aggregate), result_type_(state.type_of(result)) {
+    for (const ColumnId id : args) {
+      args_.push_back(types::Argument::column(nullptr, state.type_of(id)));
+    }
+  }
+
+  // A multiple of eight.
+  std::size_t state_bytes() const { return (aggregate_.state_size + 7) / 8 * 8; }
+
+  // `args` has one column for each argument.
+  void update(const Batch& args, const types::States& states, Arena& scratch) {
+    for (std::size_t i = 0; i < args_.size(); ++i) {
+      args_[i].values = args.columns[i];
+    }
+    aggregate_.update({state_.functions_in(scratch), args_, result_type_, args.rows}, states);
+  }
+
+  // The result may point into the state's arena.
+  Value finish(const char* state, Arena& arena) const {
+    return aggregate_.finish({state_.functions_in(arena), args_, result_type_}, state);
+  }
+
+ private:
+  State& state_;
+  const types::Aggregate& aggregate_;
+  types::Type result_type_;
+  std::vector<types::Argument> args_;
+};
+
+// The rows of a batch for which a boolean column is true.
+inline std::span<const RowIndex> true_rows(const Value* tests, std::size_t rows,
+                                           Buffer<RowIndex>& buffer) {
+  RowIndex* out = buffer.reserve(rows);
+  std::size_t count = 0;
+  for (std::size_t row = 0; row < rows; ++row) {
+    out[count] = row;
+    count += tests[row].is_true() ? 1 : 0;
+  }
+  return {out, count};
+}
+
+}  // namespace baton::sql::exec

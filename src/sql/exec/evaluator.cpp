@@ -1,0 +1,236 @@
+#include "sql/exec/evaluator.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "sql/bound/walk.h"
+#include "types/array.h"
+
+namespace baton::sql::exec {
+namespace {
+
+// A constant or an outer reference.
+class Fixed final : public Evaluator {
+ public:
+  Fixed(types::Type type, const Value* value) : Evaluator(type), value_(value) {}
+  Argument evaluate(const Rows& /*rows*/, Arena& /*arena*/) override { return as_constant(value_); }
+
+ private:
+  const Value* value_;
+};
+
+class ParameterValue final : public Evaluator {
+ public:
+  ParameterValue(types::Type type, const State& state, std::size_t index)
+      : Evaluator(type), state_(state), index_(index) {}
+  Argument evaluate(const Rows& /*rows*/, Arena& /*arena*/) override {
+    return as_constant(&state_.context->parameters[index_]);
+  }
+
+ private:
+  const State& state_;
+  std::size_t index_;
+};
+
+// A column of the batch, or the value of a Let.
+class ColumnValue final : public Evaluator {
+ public:
+  ColumnValue(types::Type type, std::size_t position, const Buffer<Value>* named)
+      : Evaluator(type), position_(position), named_(named) {}
+
+  Argument evaluate(const Rows& rows, Arena& /*arena*/) override {
+    const Value* values = named_ != nullptr ? named_->data() : rows.columns[position_];
+    if (rows.picked == nullptr) {
+      return Argument::column(values, type());
+    }
+    Value* out = results(rows.count);
+    for (std::size_t i = 0; i < rows.count; ++i) {
+      out[i] = values[rows.picked[i]];
+    }
+    return as_column();
+  }
+
+ private:
+  std::size_t position_;
+  const Buffer<Value>* named_;
+};
+
+class FunctionCall final : public Evaluator {
+ public:
+  FunctionCall(const Expr& expr, const types::Function& function, const Scope& scope)
+      : Evaluator(expr.type),
+        state_(scope.state),
+        function_(function),
+        args_(make_evaluators(expr.args, scope)),
+        values_(args_.size()) {}
+
+  Argument evaluate(const Rows& rows, Arena& arena) override {
+    bool constant = function_.volatility != types::Volatility::kVolatile;
+    for (std::size_t i = 0; i < args_.size(); ++i) {
+      values_[i] = args_[i]->evaluate(rows, arena);
+      constant &= values_[i].is_constant();
+    }
+    const std::size_t count = constant ? 1 : rows.count;
+    Value* out = results(count);
+    function_.kernel({state_.functions_in(arena), values_, type(), count}, out);
+    return constant ? as_constant(out) : as_column();
+  }
+
+ private:
+  State& state_;
+  const types::Function& function_;
+  std::vector<EvaluatorPtr> args_;
+  std::vector<Argument> values_;
+};
+
+class LetValue final : public Evaluator {
+ public:
+  LetValue(const Expr& expr, ColumnId name, Scope scope)
+      : Evaluator(expr.type),
+        value_(make_evaluator(expr.args[0], scope)),
+        outer_(scope.state.outer[name]),
+        read_by_subquery_(usage_of(*expr.args[1]).has_subquery) {
+    if (!read_by_subquery_) {
+      scope.named.push_back({name, &by_row_});
+    }
+    body_ = make_evaluator(expr.args[1], scope);
+  }
+
+  Argument evaluate(const Rows& rows, Arena& arena) override {
+    const Argument values = value_->evaluate(rows, arena);
+    if (read_by_subquery_) {
+      Value* out = results(rows.count);
+      for (std::size_t i = 0; i < rows.count; ++i) {
+        const RowIndex row = rows[i];
+        outer_ = values[i];
+        out[i] = body_->evaluate({rows.columns, {&row, 1}}, arena)[0];
+      }
+      return as_column();
+    }
+    Value* by_row = by_row_.reserve(rows[rows.count - 1] + 1U);
+    for (std::size_t i = 0; i < rows.count; ++i) {
+      by_row[rows[i]] = values[i];
+    }
+    Argument result = body_->evaluate(rows, arena);
+    result.type = type();
+    return result;
+  }
+
+ private:
+  EvaluatorPtr value_;
+  EvaluatorPtr body_;
+  Buffer<Value> by_row_;
+  Value& outer_;  // Subqueries see the value as an outer reference, a row at a time.
+  bool read_by_subquery_;
+};
+
+class MappedArray final : public Evaluator {
+ public:
+  MappedArray(const Expr& expr, ColumnId element, const Scope& scope)
+      : Evaluator(expr.type),
+        array_(make_evaluator(expr.args[0], scope)),
+        body_(make_evaluator(expr.args[1], scope)),
+        element_(scope.state.outer[element]) {}
+
+  Argument evaluate(const Rows& rows, Arena& arena) override {
+    const Argument arrays = array_->evaluate(rows, arena);
+    Value* out = results(rows.count);
+    for (std::size_t i = 0; i < rows.count; ++i) {
+      const RowIndex row = rows[i];
+      out[i] = arrays[i].is_null() ? Value() : map(arrays[i], {rows.columns, {&row, 1}}, arena);
+    }
+    return as_column();
+  }
+
+ private:
+  Value map(Value value, const Rows& row, Arena& arena) {
+    types::Array array = types::Array::unpack(value);
+    array.element_type = types::element_of(type().id);
+    for (Value& element : array.elements) {
+      element_ = element;
+      element = body_->evaluate(row, arena)[0];
+    }
+    return array.pack(arena);
+  }
+
+  EvaluatorPtr array_;
+  EvaluatorPtr body_;
+  Value& element_;
+};
+
+EvaluatorPtr make_column(ColumnId id, types::Type type, const Scope& scope) {
+  const auto named = std::ranges::find(scope.named, id, &Scope::Named::id);
+  if (named != scope.named.end()) {
+    return std::make_unique<ColumnValue>(type, 0, named->values);
+  }
+  const auto found = std::ranges::find(scope.layout, id);
+  if (found != scope.layout.end()) {
+    return std::make_unique<ColumnValue>(type, found - scope.layout.begin(), nullptr);
+  }
+  return std::make_unique<Fixed>(type, &scope.state.outer[id]);
+}
+
+}  // namespace
+
+std::span<const RowIndex> Evaluator::select(const Rows& rows, Arena& arena) {
+  const Argument tests = evaluate(rows, arena);
+  RowIndex* out = selected_.reserve(rows.count);
+  std::size_t count = 0;
+  for (std::size_t i = 0; i < rows.count; ++i) {
+    out[count] = rows[i];
+    count += tests[i].is_true() ? 1 : 0;
+  }
+  return {out, count};
+}
+
+const Value* Evaluator::column(const Rows& rows, Arena& arena) {
+  const Argument values = evaluate(rows, arena);
+  if (!values.is_constant() || rows.count == 1) {
+    return values.values;
+  }
+  const Value value = values[0];
+  Value* out = results(rows.count);
+  std::fill_n(out, rows.count, value);
+  return out;
+}
+
+EvaluatorPtr make_evaluator(const ExprPtr& expr, const Scope& scope) {
+  if (!expr) {
+    return nullptr;
+  }
+  return std::visit(
+      [&]<typename Kind>(const Kind& node) -> EvaluatorPtr {
+        if constexpr (std::is_same_v<Kind, bound::Constant>) {
+          return std::make_unique<Fixed>(expr->type, &node.value);
+        } else if constexpr (std::is_same_v<Kind, bound::Parameter>) {
+          return std::make_unique<ParameterValue>(expr->type, scope.state, node.index);
+        } else if constexpr (std::is_same_v<Kind, bound::ColumnRef>) {
+          return make_column(node.id, expr->type, scope);
+        } else if constexpr (std::is_same_v<Kind, bound::Call>) {
+          return std::make_unique<FunctionCall>(*expr, *node.function, scope);
+        } else if constexpr (std::is_same_v<Kind, bound::Let>) {
+          return std::make_unique<LetValue>(*expr, node.name, scope);
+        } else if constexpr (std::is_same_v<Kind, bound::ArrayMap>) {
+          return std::make_unique<MappedArray>(*expr, node.element, scope);
+        } else if constexpr (std::is_same_v<Kind, bound::Subquery>) {
+          return make_subquery(*expr, scope);
+        } else if constexpr (std::is_same_v<Kind, bound::InList> ||
+                             std::is_same_v<Kind, bound::ArrayCompare>) {
+          return make_membership(*expr, scope);
+        } else {
+          return make_logic(*expr, scope);
+        }
+      },
+      expr->node);
+}
+
+std::vector<EvaluatorPtr> make_evaluators(std::span<const ExprPtr> exprs, const Scope& scope) {
+  std::vector<EvaluatorPtr> evaluators;
+  evaluators.reserve(exprs.size());
+  for (const ExprPtr& expr : exprs) {
+    evaluators.push_back(make_evaluator(expr, scope));
+  }
+  return evaluators;
+}
+
+}  // namespace baton::sql::exec

@@ -1,0 +1,385 @@
+// Joins by hashing one side. If that side outgrows its memory, both sides are split on disk by the
+// hash of their keys, and each pair of parts is joined by itself in the same way.
+#include <optional>
+#include <utility>
+
+#include "runtime/task.h"
+#include "sql/exec/key_table.h"
+#include "sql/exec/operator.h"
+#include "sql/exec/spill.h"
+
+namespace baton::sql::exec {
+namespace {
+
+using plan::Lone;
+
+// Splitting this often without success means that the keys' hashes are equal.
+constexpr int kMaxDepth = 10;
+
+// Its values follow it in memory.
+struct BuildRow {
+  Value* values() { return reinterpret_cast<Value*>(this + 1); }
+
+  BuildRow* next = nullptr;  // With the same key.
+  bool matched = false;
+};
+
+struct Chain {
+  BuildRow* first;
+  BuildRow* last;
+};
+
+Chain& chain_of(char* group) { return *reinterpret_cast<Chain*>(group); }
+
+// Joined rows, each a row of the probe batch and a build row.
+class Pairs {
+ public:
+  void add(std::size_t probe_row, BuildRow* build_row) {
+    probe_rows[count] = probe_row;
+    build_rows[count++] = build_row;
+  }
+  bool full() const { return count == kBatchRows; }
+
+  std::size_t count = 0;
+  RowIndex probe_rows[kBatchRows];
+  BuildRow* build_rows[kBatchRows];  // Null for a probe row alone.
+};
+
+class PairColumns {
+ public:
+  PairColumns(Layout probe, Layout build, Layout wanted) : columns_(wanted.size()) {
+    for (const ColumnId id : wanted) {
+      const bool is_probe = std::ranges::count(probe, id) != 0;
+      sources_.push_back({is_probe, position_of(is_probe ? probe : build, id)});
+    }
+  }
+
+  // With an empty probe batch, its columns are NULL.
+  Batch gather(const Batch& probe, const Pairs& pairs) {
+    columns_.reserve(pairs.count);
+    for (std::size_t column = 0; column < sources_.size(); ++column) {
+      const auto [is_probe, position] = sources_[column];
+      Value* out = columns_[column];
+      for (std::size_t i = 0; i < pairs.count; ++i) {
+        if (is_probe) {
+          out[i] = probe ? probe.columns[position][pairs.probe_rows[i]] : Value();
+        } else {
+          out[i] =
+              pairs.build_rows[i] != nullptr ? pairs.build_rows[i]->values()[position] : Value();
+        }
+      }
+    }
+    return columns_.batch(pairs.count);
+  }
+
+ private:
+  struct Source {
+    bool is_probe;
+    std::size_t position;
+  };
+  std::vector<Source> sources_;
+  Columns columns_;
+};
+
+bool has_null(const Batch& keys, std::size_t width, std::size_t row) {
+  return std::any_of(keys.columns, keys.columns + width,
+                     [row](const Value* column) { return column[row].is_null(); });
+}
+
+class HashJoin final : public Operator {
+ public:
+  HashJoin(const plan::HashJoin& step, const plan::Node& node, State& state)
+      : Operator(node, state),
+        step_(step),
+        probe_layout_(input(0).layout()),
+        build_layout_(input(1).layout()),
+        probe_keys_(probe_layout_, step.probe_keys),
+        build_keys_(build_layout_, step.build_keys),
+        table_(types_of(step.build_keys), sizeof(Chain)),
+        memory_(state.workspace()),
+        tested_layout_(tested_columns()),
+        tested_(probe_layout_, build_layout_, tested_layout_),
+        condition_(make_evaluator(step.condition, {state, tested_layout_})),
+        output_(probe_layout_, build_layout_, layout()) {}
+
+ private:
+  enum class Phase : std::uint8_t { kBuild, kNextProbe, kMatch, kLoneBuildRows, kNextPart };
+
+  struct Part {
+    std::unique_ptr<SpilledRows> probe;
+    std::unique_ptr<SpilledRows> build;
+    int depth = 0;
+  };
+
+  std::vector<ColumnId> tested_columns() const {
+    const bound::ColumnSet own = bound::ColumnSet(probe_layout_) | bound::ColumnSet(build_layout_);
+    return step_.condition ? (free_columns(*step_.condition) & own).list()
+                           : std::vector<ColumnId>();
+  }
+
+  void start() override {
+    pending_.clear();
+    part_ = {};
+    input(0).open();
+    phase_ = step_.keeps_table && holds_whole_input_ ? Phase::kNextProbe : Phase::kBuild;
+    if (phase_ == Phase::kBuild) {
+      input(1).open();
+    } else if (step_.build_rows != Lone::kNone) {
+      for (rewind(); BuildRow* row = next_build_row();) {
+        row->matched = false;
+      }
+    }
+  }
+
+  RowSource& probe_source() {
+    return part_.probe ? *part_.probe : static_cast<RowSource&>(input(0));
+  }
+  RowSource& build_source() {
+    return part_.build ? *part_.build : static_cast<RowSource&>(input(1));
+  }
+
+  Batch produce(std::size_t wanted) override {
+    for (pairs_.count = 0; pairs_.count == 0; runtime::yield_point()) {
+      switch (phase_) {
+        case Phase::kBuild:
+          phase_ = build() ? Phase::kNextProbe : Phase::kNextPart;
+          break;
+        case Phase::kNextProbe:
+          phase_ = next_probe(wanted) ? Phase::kMatch : Phase::kLoneBuildRows;
+          break;
+        case Phase::kMatch:
+          phase_ = match() ? Phase::kMatch : Phase::kNextProbe;
+          break;
+        case Phase::kLoneBuildRows:
+          phase_ = add_lone_build_rows() ? Phase::kLoneBuildRows : Phase::kNextPart;
+          break;
+        case Phase::kNextPart:
+          if (pending_.empty()) {
+            free_table();
+            return {};
+          }
+          part_ = std::move(pending_.back());
+          pending_.pop_back();
+          phase_ = Phase::kBuild;
+          break;
+      }
+    }
+    return output_.gather(probe_, pairs_);
+  }
+
+  void free_table() {
+    if (!step_.keeps_table || !holds_whole_input_) {
+      table_.clear();
+      memory_.release();
+    }
+  }
+
+  // Returns false if it split the rows instead.
+  bool build() {
+    table_.clear();
+    holds_whole_input_ = false;
+    while (const Batch batch = build_source().next(kBatchRows)) {
+      add_build_rows(batch);
+      if (memory_.allows(table_.bytes())) {
+        continue;
+      }
+      if (table_.size() > 1 && part_.depth < kMaxDepth) {
+        split();
+        return false;
+      }
+      memory_.require(table_.bytes());
+    }
+    holds_whole_input_ = !part_.build;
+    return true;
+  }
+
+  void add_build_rows(const Batch& batch) {
+    const Batch keys = build_keys_.all(batch);
+    char* const* groups = table_.find_or_add(keys);
+    for (std::size_t i = 0; i < batch.rows; ++i) {
+      if (step_.build_rows != Lone::kUnmatched && has_null(keys, step_.build_keys.size(), i)) {
+        continue;
+      }
+      Arena& arena = table_.arena();
+      auto* row =
+          new (arena.allocate(sizeof(BuildRow) + build_layout_.size() * sizeof(Value))) BuildRow;
+      for (std::size_t column = 0; column < build_layout_.size(); ++column) {
+        row->values()[column] = batch.columns[column][i].copy_to(arena);
+      }
+      Chain& chain = chain_of(groups[i]);
+      (chain.first == nullptr ? chain.first : chain.last->next) = row;
+      chain.last = row;
+    }
+  }
+
+  void partition(const Batch& batch, Picker& keys, Partitions& parts) {
+    table_.hash(keys.all(batch));
+    for (std::size_t row = 0; row < batch.rows; ++row) {
+      parts.add(batch, row, table_.hashes()[row]);
+    }
+  }
+
+  void split() {
+    Partitions builds(state_.workspace(), build_layout_.size(), part_.depth);
+    PairColumns stored({}, build_layout_, build_layout_);
+    for (rewind(); take_build_rows([](const BuildRow& /*row*/) { return true; });
+         pairs_.count = 0) {
+      partition(stored.gather({}, pairs_), build_keys_, builds);
+      runtime::yield_point();
+    }
+    table_.clear();
+    memory_.release();
+    while (const Batch batch = build_source().next(kBatchRows)) {
+      partition(batch, build_keys_, builds);
+    }
+    std::vector<std::unique_ptr<SpilledRows>> build_parts = builds.finish();
+    Partitions probes(state_.workspace(), probe_layout_.size(), part_.depth);
+    while (const Batch batch = probe_source().next(kBatchRows)) {
+      partition(batch, probe_keys_, probes);
+    }
+    for (std::size_t i = 0; std::unique_ptr<SpilledRows> & probe : probes.finish()) {
+      pending_.push_back({std::move(probe), std::move(build_parts[i++]), part_.depth + 1});
+    }
+  }
+
+  bool next_probe(std::size_t wanted) {
+    const bool can_give_rows = table_.size() != 0 || step_.probe_rows == Lone::kUnmatched;
+    // After a batch with no result, there is no telling how many more rows it will take.
+    probe_ = can_give_rows ? probe_source().next(gave_rows_ ? wanted : kBatchRows) : Batch();
+    gave_rows_ = false;
+    if (!probe_) {
+      rewind();
+      return false;
+    }
+    const Batch keys = probe_keys_.all(probe_);
+    char* const* groups = table_.find(keys);
+    for (std::size_t row = 0; row < probe_.rows; ++row) {
+      const bool found = groups[row] != nullptr && !has_null(keys, step_.probe_keys.size(), row);
+      candidates_[row] = found ? chain_of(groups[row]).first : nullptr;
+      matched_[row] = false;
+      if (!step_.pairs && !condition_ && candidates_[row] != nullptr) {
+        settle_without_pairs(row);
+      }
+      __builtin_prefetch(candidates_[row]);
+    }
+    probe_row_ = 0;
+    return true;
+  }
+
+  void settle_without_pairs(std::size_t row) {
+    matched_[row] = true;
+    BuildRow* partner = std::exchange(candidates_[row], nullptr);
+    for (; step_.build_rows != Lone::kNone && partner != nullptr && !partner->matched;
+         partner = partner->next) {
+      partner->matched = true;
+    }
+  }
+
+  // Returns false once the probe batch is done.
+  bool match() {
+    if (probe_row_ == probe_.rows) {
+      for (std::size_t row = 0; step_.probe_rows != Lone::kNone && row < probe_.rows; ++row) {
+        if (matched_[row] == (step_.probe_rows == Lone::kMatched)) {
+          pairs_.add(row, nullptr);
+        }
+      }
+      gave_rows_ |= pairs_.count != 0;
+      return false;
+    }
+    collect_candidates();
+    if (condition_ && pairs_.count != 0) {
+      arena_.reset();
+      const auto passed = condition_->select(tested_.gather(probe_, pairs_), arena_);
+      pairs_.count = 0;
+      for (const RowIndex i : passed) {
+        pairs_.add(pairs_.probe_rows[i], pairs_.build_rows[i]);
+      }
+    }
+    for (std::size_t i = 0; i < pairs_.count; ++i) {
+      matched_[pairs_.probe_rows[i]] = pairs_.build_rows[i]->matched = true;
+    }
+    pairs_.count = step_.pairs ? pairs_.count : 0;
+    gave_rows_ |= pairs_.count != 0;
+    return true;
+  }
+
+  void collect_candidates() {
+    const bool one_match_will_do = !step_.pairs && step_.build_rows == Lone::kNone;
+    while (probe_row_ < probe_.rows && !pairs_.full()) {
+      BuildRow*& candidate = candidates_[probe_row_];
+      if (candidate == nullptr || (one_match_will_do && matched_[probe_row_])) {
+        ++probe_row_;
+      } else {
+        pairs_.add(probe_row_, std::exchange(candidate, candidate->next));
+      }
+    }
+  }
+
+  bool add_lone_build_rows() {
+    const bool wanted = step_.build_rows == Lone::kMatched;
+    return step_.build_rows != Lone::kNone &&
+           take_build_rows([wanted](const BuildRow& row) { return row.matched == wanted; });
+  }
+
+  void rewind() {
+    walk_group_ = 0;
+    walk_row_ = nullptr;
+  }
+
+  BuildRow* next_build_row() {
+    while (walk_row_ == nullptr && walk_group_ < table_.size()) {
+      walk_row_ = chain_of(table_.group(walk_group_++)).first;
+    }
+    return walk_row_ != nullptr ? std::exchange(walk_row_, walk_row_->next) : nullptr;
+  }
+
+  // Adds those that pass from the next batch of the table's rows. Returns false at the end.
+  template <typename Test>
+  bool take_build_rows(const Test& test) {
+    for (std::size_t seen = 0; seen < kBatchRows; ++seen) {
+      BuildRow* row = next_build_row();
+      if (row == nullptr) {
+        return seen != 0;
+      }
+      if (test(*row)) {
+        pairs_.add(0, row);
+      }
+    }
+    return true;
+  }
+
+  bool release() override { return false; }
+
+  const plan::HashJoin& step_;
+  const Layout probe_layout_;
+  const Layout build_layout_;
+  Picker probe_keys_;
+  Picker build_keys_;
+  KeyTable table_;
+  Reservation memory_;
+  bool holds_whole_input_ = false;
+  const std::vector<ColumnId> tested_layout_;
+  PairColumns tested_;
+  EvaluatorPtr condition_;
+  PairColumns output_;
+
+  Phase phase_ = Phase::kBuild;
+  Part part_;  // With no files, the inputs themselves.
+  std::vector<Part> pending_;
+  Batch probe_;
+  std::size_t probe_row_ = 0;
+  bool gave_rows_ = true;
+  BuildRow* candidates_[kBatchRows] = {};  // For each probe row, the next to try.
+  bool matched_[kBatchRows] = {};
+  Pairs pairs_;
+  std::size_t walk_group_ = 0;
+  BuildRow* walk_row_ = nullptr;
+};
+
+}  // namespace
+
+OperatorPtr make_step(const plan::HashJoin& step, const plan::Node& node, State& state) {
+  return std::make_unique<HashJoin>(step, node, state);
+}
+
+}  // namespace baton::sql::exec

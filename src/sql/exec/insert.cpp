@@ -1,0 +1,141 @@
+// INSERT, with ON CONFLICT.
+#include <optional>
+#include <utility>
+
+#include "base/error.h"
+#include "catalog/row_reader.h"
+#include "sql/exec/modify.h"
+
+namespace baton::sql::exec {
+namespace {
+
+using txn::Outcome;
+
+class Insert final : public Modify {
+ public:
+  Insert(const plan::Modify& step, const plan::Node& node, State& state)
+      : Modify(step, node, state, {}), assignments_(step.change->assignments, input_scope()) {}
+
+ private:
+  void change(const Batch& batch) override {
+    assignments_.evaluate(batch, arena_);
+    for (std::size_t row = 0; row < batch.rows; ++row) {
+      assignments_.apply(row, table_row_);
+      writer_.insert(next_write(), table_row_);
+      changed(table_row_, batch, row);
+    }
+  }
+
+  Assignments assignments_;
+};
+
+std::vector<ColumnId> existing_then_excluded(const bound::Modify& change) {
+  std::vector<ColumnId> both = change.on_conflict->existing;
+  both.insert(both.end(), change.result.begin(), change.result.end());
+  return both;
+}
+
+class Upsert final : public Modify {
+ public:
+  Upsert(const plan::Modify& step, const plan::Node& node, State& state)
+      : Modify(step, node, state, step.change->on_conflict->assignments),
+        clause_(*step.change->on_conflict),
+        assignments_(step.change->assignments, input_scope()),
+        conflict_layout_(existing_then_excluded(*step.change)),
+        condition_(make_evaluator(clause_.condition, {state, conflict_layout_})),
+        updates_(clause_.assignments, {state, conflict_layout_}),
+        reader_(table_, table_.live_columns()),
+        existing_(clause_.existing.size()) {
+    for (const std::vector<Value>* row : {&existing_, &table_row_}) {
+      for (const Value& value : *row) {
+        conflict_columns_.push_back(&value);
+      }
+    }
+  }
+
+ private:
+  void change(const Batch& batch) override {
+    assignments_.evaluate(batch, arena_);
+    for (std::size_t row = 0; row < batch.rows; ++row) {
+      assignments_.apply(row, table_row_);
+      locked_key_.reset();
+      for (bool settled = false; !settled;) {
+        if (writer_.try_insert(next_write(), table_row_, clause_.arbiters, key_)) {
+          changed(table_row_, batch, row);
+          break;
+        }
+        settled = clause_.assignments.empty() ? skip_conflict() : update_conflict(batch, row);
+      }
+    }
+  }
+
+  Outcome lock(txn::LockMode mode) {
+    return state_.transaction().lock(state_.view(), table_.tree, key_, mode, txn::WaitPolicy::kWait,
+                                     txn::Basis::kView, entry_);
+  }
+
+  // Under REPEATABLE READ a row that the snapshot cannot see must not decide the outcome, and
+  // trying to lock one fails with 40001.
+  bool skip_conflict() {
+    if (state_.transaction().isolation() == txn::Isolation::kRepeatableRead &&
+        !state_.view().read(table_.tree, key_, entry_)) {
+      lock(txn::LockMode::kKeyShare);
+    }
+    return true;
+  }
+
+  // Returns false if the row changed before it was locked, and so may no longer conflict.
+  bool update_conflict(const Batch& batch, std::size_t row) {
+    const bool was_locked = locked_key_ == key_;
+    const Outcome outcome = was_locked ? Outcome::kDone : lock(txn::LockMode::kNoKeyUpdate);
+    if (outcome == Outcome::kSelfModified) {
+      throw SqlError(sqlstate::kCardinalityViolation,
+                     "ON CONFLICT DO UPDATE command cannot affect row a second time")
+          .with_hint(
+              "Ensure that no rows proposed for insertion within the same command have "
+              "duplicate constrained values.");
+    }
+    if (outcome != Outcome::kDone) {
+      locked_key_ = outcome == Outcome::kChanged ? std::optional(key_) : std::nullopt;
+      return false;
+    }
+    const txn::Entry entry{key_, entry_};
+    reader_.read_row(entry, state_.transaction(), arena_, existing_);
+    const Batch conflict{1, conflict_columns_.data()};
+    if (condition_ && !condition_->evaluate(conflict, arena_)[0].is_true()) {
+      return true;
+    }
+    updates_.evaluate(conflict, arena_);
+    const std::span<const Value> values = updates_.values(0);
+    writer_.update(next_write(), entry, values, txn::Basis::kNewest, newest_);
+    for (std::size_t i = 0; i < values.size(); ++i) {
+      existing_[updates_.positions()[i]] = values[i];
+    }
+    changed(existing_, batch, row);
+    return true;
+  }
+
+  const bound::OnConflict& clause_;
+  Assignments assignments_;
+  const std::vector<ColumnId> conflict_layout_;
+  EvaluatorPtr condition_;
+  Assignments updates_;
+  catalog::RowReader reader_;
+  std::vector<Value> existing_;
+  std::vector<const Value*> conflict_columns_;
+  std::string key_;
+  std::string entry_;
+  std::string newest_;
+  std::optional<std::string> locked_key_;
+};
+
+}  // namespace
+
+OperatorPtr make_insert(const plan::Modify& step, const plan::Node& node, State& state) {
+  if (step.change->on_conflict) {
+    return std::make_unique<Upsert>(step, node, state);
+  }
+  return std::make_unique<Insert>(step, node, state);
+}
+
+}  // namespace baton::sql::exec

@@ -1,0 +1,100 @@
+#include "sql/exec/key_ranges.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "types/array.h"
+#include "types/ordering.h"
+
+namespace baton::sql::exec {
+
+KeyRanges::KeyRanges(const plan::TableScan& scan, State& state)
+    : scan_(scan),
+      low_source_(make_evaluator(scan.low.value, {state})),
+      high_source_(make_evaluator(scan.high.value, {state})),
+      prefix_(scan.prefix.size()) {
+  for (const plan::KeyMatch& match : scan.prefix) {
+    parts_.push_back({match.kind, make_evaluators(match.values, {state})});
+  }
+}
+
+void KeyRanges::evaluate(Part& part, const catalog::IndexPart& shape) {
+  using enum plan::KeyMatch::Kind;
+  part.current = 0;
+  part.values.clear();
+  for (const EvaluatorPtr& source : part.sources) {
+    const Value value = source->scalar(arena_);
+    if (value.is_null()) {
+      continue;
+    }
+    if (part.kind == kArrayElements) {
+      part.values = types::Array::unpack(value).elements;
+      std::erase_if(part.values, [](Value element) { return element.is_null(); });
+    } else {
+      part.values.push_back(value);
+    }
+  }
+  if (part.kind == kNull) {
+    part.values.emplace_back();
+  } else if (part.values.size() > 1) {
+    const auto compare = types::ordering_of(shape.type.id).compare;
+    std::ranges::sort(part.values, [&](Value one, Value other) { return compare(one, other) < 0; });
+    const auto repeats = std::ranges::unique(
+        part.values, [&](Value one, Value other) { return compare(one, other) == 0; });
+    part.values.erase(repeats.begin(), repeats.end());
+    if (shape.descending != (scan_.direction == txn::Direction::kBackward)) {
+      std::ranges::reverse(part.values);
+    }
+  }
+  exhausted_ |= part.values.empty();
+}
+
+std::optional<catalog::Bound> KeyRanges::evaluate(const EvaluatorPtr& edge, bool inclusive) {
+  if (!edge) {
+    return std::nullopt;
+  }
+  const Value value = edge->scalar(arena_);
+  exhausted_ |= value.is_null();
+  return catalog::Bound{value, inclusive};
+}
+
+void KeyRanges::start() {
+  arena_.reset();
+  at_start_ = true;
+  exhausted_ = false;
+  for (std::size_t i = 0; i < parts_.size(); ++i) {
+    evaluate(parts_[i], scan_.index->parts[i]);
+  }
+  low_ = evaluate(low_source_, scan_.low.inclusive);
+  high_ = evaluate(high_source_, scan_.high.inclusive);
+}
+
+bool KeyRanges::advance() {
+  if (!exhausted_ && !std::exchange(at_start_, false)) {
+    exhausted_ = true;
+    for (auto part = parts_.rbegin(); part != parts_.rend() && exhausted_; ++part) {
+      exhausted_ = ++part->current == part->values.size();
+      part->current = exhausted_ ? 0 : part->current;
+    }
+  }
+  for (std::size_t i = 0; i < parts_.size() && !exhausted_; ++i) {
+    prefix_[i] = parts_[i].values[parts_[i].current];
+  }
+  return !exhausted_;
+}
+
+txn::KeyRange KeyRanges::range() {
+  return prefix_.empty() && !low_ && !high_ ? txn::KeyRange()
+                                            : builder_.build(*scan_.index, prefix_, low_, high_);
+}
+
+std::size_t KeyRanges::release() {
+  arena_.reset();
+  std::size_t values = 0;
+  for (const Part& part : parts_) {
+    values = std::max(values, part.values.capacity());
+  }
+  return values;
+}
+
+}  // namespace baton::sql::exec

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "catalog/keys.h"
+#include "sql/exec/evaluator.h"
+#include "sql/plan/node.h"
+
+namespace baton::sql::exec {
+
+// Steps through the key prefixes that a scan matches, without repeats and in the scan's order.
+class KeyRanges {
+ public:
+  KeyRanges(const plan::TableScan& scan, State& state);
+
+  // Evaluates the scan's key expressions.
+  void start();
+  // Moves to the next prefix, or at first to the first. Returns false if there is none.
+  bool advance();
+
+  std::span<const Value> prefix() const { return prefix_; }
+  // The prefix with the bounds. Valid until the next call.
+  txn::KeyRange range();
+
+  // Frees the values. Returns the most that a part has had.
+  std::size_t release();
+
+ private:
+  struct Part {
+    plan::KeyMatch::Kind kind;
+    std::vector<EvaluatorPtr> sources;
+    std::vector<Value> values;
+    std::size_t current = 0;
+  };
+
+  void evaluate(Part& part, const catalog::IndexPart& shape);
+  std::optional<catalog::Bound> evaluate(const EvaluatorPtr& edge, bool inclusive);
+
+  const plan::TableScan& scan_;
+  std::vector<Part> parts_;
+  EvaluatorPtr low_source_;
+  EvaluatorPtr high_source_;
+  Arena arena_;
+  std::vector<Value> prefix_;
+  std::optional<catalog::Bound> low_;
+  std::optional<catalog::Bound> high_;
+  bool at_start_ = false;
+  bool exhausted_ = false;
+  catalog::RangeBuilder builder_;
+};
+
+}  // namespace baton::sql::exec

@@ -1,0 +1,75 @@
+// The hash table behind every grouping, join and membership test.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "sql/exec/columns.h"
+#include "types/ordering.h"
+
+namespace baton::sql::exec {
+
+// One group for each distinct key, where NULL equals NULL. A group is its payload, which starts
+// zeroed, followed by a copy of its key. Groups never move.
+//
+// Keys come as a batch with one column for each of the key's types.
+class KeyTable {
+ public:
+  KeyTable(std::span<const types::Type> key_types, std::size_t payload_bytes);
+
+  // The group of each row, or null if there is none. The array lasts until the next lookup.
+  char* const* find(const Batch& keys);
+  char* const* find_or_add(const Batch& keys);
+
+  // Of the last lookup's rows: their hashes, and those that made a new group.
+  const std::uint64_t* hashes() const { return hashes_.data(); }
+  std::span<const RowIndex> added() const { return {added_.data(), added_count_}; }
+  // Only sets hashes().
+  void hash(const Batch& keys);
+
+  // Groups are numbered in the order that they were added.
+  std::size_t size() const { return size_; }
+  char* group(std::size_t index) const {
+    return chunks_[index / kChunkGroups] + index % kChunkGroups * group_bytes_;
+  }
+  const Value* key_of(const char* group) const {
+    return reinterpret_cast<const Value*>(group + payload_bytes_);
+  }
+
+  // For whatever the payloads point to. It is freed with the groups.
+  Arena& arena() { return arena_; }
+  // What it will hold once it has room for another batch of groups.
+  std::size_t bytes() const;
+  void clear();
+
+ private:
+  static constexpr std::size_t kChunkGroups = 32;
+
+  struct Slot {
+    std::uint32_t hash = 0;
+    std::uint32_t group = 0;  // Its number plus one, or zero if the slot is free.
+  };
+
+  template <bool kAdd>
+  char* const* look_up(const Batch& keys);
+  void prefetch(std::size_t rows) const;
+  bool has_key(const char* group, const Batch& keys, std::size_t row) const;
+  char* add(const Batch& keys, std::size_t row);
+  std::size_t slots_for(std::size_t groups) const;
+  void resize(std::size_t slots);
+
+  std::vector<const types::Ordering*> orderings_;
+  std::size_t payload_bytes_;
+  std::size_t group_bytes_;
+  std::vector<Slot> slots_;
+  std::vector<char*> chunks_;
+  std::size_t size_ = 0;
+  Arena arena_;
+  Buffer<std::uint64_t> hashes_;
+  Buffer<char*> found_;
+  Buffer<RowIndex> added_;
+  std::size_t added_count_ = 0;
+};
+
+}  // namespace baton::sql::exec

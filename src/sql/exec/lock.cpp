@@ -1,0 +1,116 @@
+// FOR UPDATE and its kin. It locks only as many rows as its reader asks for, so that a LIMIT above
+// it leaves the rest to others.
+#include <optional>
+#include <utility>
+
+#include "base/error.h"
+#include "sql/exec/operator.h"
+#include "sql/exec/recheck.h"
+#include "sql/exec/table_access.h"
+
+namespace baton::sql::exec {
+namespace {
+
+class Lock final : public Operator {
+ public:
+  Lock(const plan::Lock& step, const plan::Node& node, State& state)
+      : Operator(node, state),
+        step_(step),
+        passed_(positions_of(input().layout(), layout())),
+        output_(layout().size()) {
+    for (const bound::LockTarget& target : step.targets) {
+      locked_.push_back({position_of(input().layout(), target.row)});
+    }
+  }
+
+ private:
+  struct Locked {
+    std::size_t position;  // Of its row column.
+    std::string key;
+    std::string newest;
+  };
+
+  Batch produce(std::size_t wanted) override {
+    count_ = 0;
+    while (count_ == 0) {
+      const Batch batch = input().next(wanted);
+      if (!batch) {
+        return {};
+      }
+      arena_.reset();
+      output_.reserve(batch.rows);
+      for (std::size_t row = 0; row < batch.rows; ++row) {
+        lock_row(batch, row);
+      }
+    }
+    return output_.batch(count_);
+  }
+
+  void lock_row(const Batch& batch, std::size_t row) {
+    bool changed = false;
+    for (std::size_t target = 0; target < locked_.size(); ++target) {
+      if (!lock(target, batch.columns[locked_[target].position][row], changed)) {
+        return;
+      }
+    }
+    if (!changed) {
+      give(batch, row);
+      return;
+    }
+    if (!recheck_) {
+      recheck_.emplace(step_.recheck, state_, input().layout());
+    }
+    recheck_->load(batch, row);
+    for (std::size_t target = 0; target < locked_.size(); ++target) {
+      const Locked& locked = locked_[target];
+      if (!batch.columns[locked.position][row].is_null()) {
+        recheck_->replace(target, {arena_.copy(locked.key), arena_.copy(locked.newest)}, arena_);
+      }
+    }
+    if (recheck_->passes(arena_)) {
+      give(recheck_->batch(), 0);
+    }
+  }
+
+  // Returns false if the row is to be skipped.
+  bool lock(std::size_t target, Value row, bool& changed) {
+    if (row.is_null()) {
+      return true;
+    }
+    const catalog::Table& table = *step_.recheck.tables[target]->table;
+    const auto [column, mode, policy] = step_.targets[target];
+    auto& [position, key, newest] = locked_[target];
+    key = unpack_entry(row).key;
+    txn::Outcome outcome = state_.transaction().lock(state_.view(), table.tree, key, mode, policy,
+                                                     txn::Basis::kView, newest);
+    changed |= outcome != txn::Outcome::kDone;
+    outcome = follow_row(state_, table.tree, outcome, mode, policy, key, newest);
+    if (outcome == txn::Outcome::kBusy && policy == txn::WaitPolicy::kNoWait) {
+      throw SqlError(sqlstate::kLockNotAvailable, "could not obtain lock on row in relation \"{}\"",
+                     table.name);
+    }
+    return outcome == txn::Outcome::kDone;
+  }
+
+  void give(const Batch& batch, std::size_t row) {
+    for (std::size_t column = 0; column < passed_.size(); ++column) {
+      output_[column][count_] = batch.columns[passed_[column]][row];
+    }
+    ++count_;
+  }
+
+  const plan::Lock& step_;
+  const std::vector<std::size_t> passed_;
+  std::vector<Locked> locked_;
+  std::optional<RowRecheck> recheck_;
+  Columns output_;
+  std::size_t count_ = 0;
+};
+
+}  // namespace
+
+OperatorPtr make_step(const plan::Lock& step, const plan::Node& node, State& state) {
+  return std::make_unique<Lock>(step, node, state);
+}
+
+}  // namespace baton::sql::exec

@@ -1,0 +1,113 @@
+#include "sql/exec/modify.h"
+
+#include "runtime/task.h"
+
+namespace baton::sql::exec {
+namespace {
+
+constexpr std::size_t kWritesBetweenYields = 32;
+
+std::vector<catalog::ColumnPosition> assigned(std::span<const bound::Assignment> assignments) {
+  std::vector<catalog::ColumnPosition> positions(assignments.size());
+  std::ranges::transform(assignments, positions.begin(), &bound::Assignment::column);
+  return positions;
+}
+
+}  // namespace
+
+Assignments::Assignments(std::span<const bound::Assignment> assignments, const Scope& scope)
+    : positions_(assigned(assignments)), columns_(assignments.size()), values_(assignments.size()) {
+  evaluators_.reserve(assignments.size());
+  for (const bound::Assignment& assignment : assignments) {
+    evaluators_.push_back(make_evaluator(assignment.value, scope));
+  }
+}
+
+void Assignments::evaluate(const Rows& rows, Arena& arena) {
+  for (std::size_t i = 0; i < evaluators_.size(); ++i) {
+    columns_[i] = evaluators_[i]->evaluate(rows, arena);
+  }
+}
+
+std::span<const Value> Assignments::values(std::size_t row) {
+  for (std::size_t i = 0; i < columns_.size(); ++i) {
+    values_[i] = columns_[i][row];
+  }
+  return values_;
+}
+
+void Assignments::apply(std::size_t row, std::span<Value> target) const {
+  for (std::size_t i = 0; i < columns_.size(); ++i) {
+    target[positions_[i]] = columns_[i][row];
+  }
+}
+
+Modify::Modify(const plan::Modify& step, const plan::Node& node, State& state,
+               std::span<const bound::Assignment> updated)
+    : Operator(node, state),
+      step_(step),
+      table_(*step.change->table),
+      compiler_(*state.plan->catalog, state.functions),
+      writer_(*state.plan->catalog, table_, compiler_, assigned(updated)),
+      table_row_(table_.columns.size()),
+      output_(layout().size()) {
+  for (const ColumnId id : layout()) {
+    if (std::ranges::count(step.change->result, id) != 0) {
+      returned_.push_back(position_of(step.change->result, id));
+    } else {
+      passed_.push_back(position_of(input().layout(), id));
+    }
+  }
+  state.writers.push_back(&writer_);
+}
+
+Batch Modify::produce(std::size_t /*wanted*/) {
+  count_ = 0;
+  while (count_ == 0) {
+    const Batch batch = input().next(kBatchRows);
+    if (!batch) {
+      return {};
+    }
+    arena_.reset();
+    output_.reserve(batch.rows);
+    change(batch);
+  }
+  return output_.batch(count_);
+}
+
+void Modify::changed(std::span<const Value> table_row, const Batch& source,
+                     std::size_t source_row) {
+  state_.rows_changed += step_.counts_rows ? 1 : 0;
+  if (!step_.returns_rows) {
+    return;
+  }
+  std::size_t column = 0;
+  for (const std::size_t position : passed_) {
+    output_[column++][count_] = source.columns[position][source_row].copy_to(arena_);
+  }
+  for (const catalog::ColumnPosition position : returned_) {
+    output_[column++][count_] = table_row[position].copy_to(arena_);
+  }
+  ++count_;
+}
+
+catalog::WriteContext Modify::next_write() {
+  if (++writes_ % kWritesBetweenYields == 0) {
+    runtime::yield_point();
+  }
+  scratch_.reset();
+  return {state_.context->session, state_.view(), scratch_, state_.functions};
+}
+
+bool Modify::release() {
+  writes_ = 0;
+  scratch_.reset();
+  return true;
+}
+
+OperatorPtr make_step(const plan::Modify& step, const plan::Node& node, State& state) {
+  return step.change->kind == bound::ModifyKind::kInsert ? make_insert(step, node, state)
+                                                         : make_update_or_delete(step, node, state);
+}
+
+}  // namespace baton::sql::exec

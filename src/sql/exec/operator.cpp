@@ -1,0 +1,100 @@
+#include "sql/exec/operator.h"
+
+#include <algorithm>
+
+#include "runtime/task.h"
+
+namespace baton::sql::exec {
+namespace {
+
+constexpr std::size_t kWorkForEachBatch = 8;
+constexpr std::size_t kWorkBetweenYields = 512;
+
+}  // namespace
+
+Operator::Operator(const plan::Node& node, State& state) : node_(node), state_(state) {
+  inputs_.reserve(node.inputs.size());
+  for (const plan::NodePtr& input : node.inputs) {
+    inputs_.push_back(make_operator(*input, state));
+  }
+  if (state.activity != nullptr) {
+    activity_ = &(*state.activity)[&node];
+  }
+}
+
+void Operator::open() {
+  current_ = {};
+  given_ = 0;
+  ended_ = false;
+  if (activity_ == nullptr) [[likely]] {
+    start();
+    return;
+  }
+  const Deadline began = Clock::now();
+  start();
+  const Duration spent = Clock::now() - began;
+  ++activity_->starts;
+  activity_->in_all += spent;
+  activity_->to_first_row += spent;
+  awaits_first_row_ = true;
+}
+
+void Operator::start() { input().open(); }
+
+void Operator::fetch(std::size_t wanted) {
+  if ((work_since_yield_ += current_.rows + kWorkForEachBatch) >= kWorkBetweenYields) {
+    work_since_yield_ = 0;
+    runtime::yield_point();
+  }
+  arena_.reset();
+  const Deadline began = activity_ != nullptr ? Clock::now() : Deadline();
+  current_ = produce(wanted);
+  given_ = 0;
+  ended_ = !current_;
+  largest_batch_ = std::max(largest_batch_, current_.rows);
+  if (activity_ != nullptr) [[unlikely]] {
+    const Duration spent = Clock::now() - began;
+    activity_->in_all += spent;
+    activity_->to_first_row += std::exchange(awaits_first_row_, false) ? spent : Duration();
+  }
+}
+
+Batch Operator::next(std::size_t limit) {
+  if (given_ == current_.rows && !ended_) {
+    fetch(limit);
+  }
+  Batch batch{std::min(limit, current_.rows - given_), current_.columns};
+  if (given_ != 0) {
+    remainder_.resize(layout().size());
+    for (std::size_t column = 0; column < remainder_.size(); ++column) {
+      remainder_[column] = current_.columns[column] + given_;
+    }
+    batch.columns = remainder_.data();
+  }
+  given_ += batch.rows;
+  if (activity_ != nullptr) [[unlikely]] {
+    activity_->rows += batch.rows;
+  }
+  return batch;
+}
+
+bool Operator::rest() {
+  arena_.reset();
+  work_since_yield_ = 0;
+  return largest_batch_ <= kKeptRows && release() && std::ranges::all_of(inputs_, &Operator::rest);
+}
+
+std::vector<types::Type> Operator::types_of(std::span<const ColumnId> columns) const {
+  std::vector<types::Type> types;
+  types.reserve(columns.size());
+  for (const ColumnId id : columns) {
+    types.push_back(state_.type_of(id));
+  }
+  return types;
+}
+
+OperatorPtr make_operator(const plan::Node& node, State& state) {
+  return std::visit([&](const auto& step) { return make_step(step, node, state); }, node.step);
+}
+
+}  // namespace baton::sql::exec

@@ -1,0 +1,159 @@
+#include "sql/exec/radix_sort.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <vector>
+
+#include "runtime/task.h"
+
+namespace baton::sql::exec {
+namespace {
+
+constexpr std::size_t kCarriedBytes = 16;
+constexpr std::size_t kComparisonSortEntries = 48;
+constexpr std::size_t kEntriesBetweenYields = 8192;
+
+}  // namespace
+
+SortEntry::SortEntry(std::string_view key, std::string_view value, Arena& arena) {
+  char* record = arena.allocate(kHeaderBytes + key.size() + value.size());
+  store<std::uint32_t>(record, key.size());
+  store<std::uint32_t>(record + 4, value.size());
+  std::ranges::copy(value, std::ranges::copy(key, record + kHeaderBytes).out);
+  record_ = record;
+  carry_from(0);
+}
+
+void SortEntry::carry_from(std::size_t offset) {
+  char bytes[kCarriedBytes] = {};
+  if (const std::string_view whole = key(); offset < whole.size()) {
+    whole.copy(bytes, kCarriedBytes, offset);
+  }
+  words_[0] = __builtin_bswap64(load<std::uint64_t>(bytes));
+  words_[1] = __builtin_bswap64(load<std::uint64_t>(bytes + 8));
+}
+
+// Most significant digit first, in place. A digit is the eight bits that start at the first one in
+// which a range's entries differ, so the bytes that keys share cost nothing.
+class RadixSort {
+ public:
+  void run(std::span<SortEntry> entries) {
+    if (!is_sorted(entries)) {
+      pending_.push_back({entries, 0});
+    }
+    while (!pending_.empty()) {
+      const Range range = pending_.back();
+      pending_.pop_back();
+      split(range);
+    }
+  }
+
+ private:
+  using Wide = __uint128_t;
+
+  struct Range {
+    std::span<SortEntry> entries;
+    std::size_t offset;  // Of the carried bytes in the keys.
+  };
+
+  static Wide carried(const SortEntry& entry) {
+    return Wide{entry.words_[0]} << 64 | entry.words_[1];
+  }
+
+  void pace(std::size_t entries = 1) {
+    if ((work_ += entries) >= kEntriesBetweenYields) [[unlikely]] {
+      work_ = 0;
+      runtime::yield_point();
+    }
+  }
+
+  bool is_sorted(std::span<const SortEntry> entries) {
+    return std::ranges::adjacent_find(entries, [&](const SortEntry& one, const SortEntry& next) {
+             pace();
+             return next < one;
+           }) == entries.end();
+  }
+
+  void split(const Range& range) {
+    if (range.entries.size() <= kComparisonSortEntries) {
+      std::sort(range.entries.begin(), range.entries.end());
+      return;
+    }
+    Wide differing = 0;
+    for (const Wide first = carried(range.entries.front());
+         const SortEntry& entry : range.entries) {
+      differing |= carried(entry) ^ first;
+      pace();
+    }
+    if (differing == 0) {
+      go_deeper(range);
+      return;
+    }
+    const auto high = static_cast<std::uint64_t>(differing >> 64);
+    const int width = high != 0 ? 64 + static_cast<int>(std::bit_width(high))
+                                : std::bit_width(static_cast<std::uint64_t>(differing));
+    distribute(range, std::max(0, width - 8));
+  }
+
+  void go_deeper(const Range& range) {
+    const std::size_t offset = range.offset + kCarriedBytes;
+    std::size_t shortest = SIZE_MAX;
+    std::size_t longest = 0;
+    for (SortEntry& entry : range.entries) {
+      shortest = std::min(shortest, entry.key().size());
+      longest = std::max(longest, entry.key().size());
+      entry.carry_from(offset);
+      pace();
+    }
+    if (longest > offset) {
+      pending_.push_back({range.entries, offset});
+    } else if (shortest != longest) {
+      std::ranges::sort(range.entries, {}, [](const SortEntry& one) { return one.key().size(); });
+    }
+  }
+
+  void distribute(const Range& range, int shift) {
+    const auto digit = [shift](const SortEntry& entry) {
+      return static_cast<std::uint8_t>(carried(entry) >> shift);
+    };
+    std::array<std::size_t, 256> ends{};
+    for (const SortEntry& entry : range.entries) {
+      ++ends[digit(entry)];
+      pace();
+    }
+    std::array<std::size_t, 256> fills{};
+    for (std::size_t bucket = 0, start = 0; bucket < ends.size(); ++bucket) {
+      fills[bucket] = start;
+      start = ends[bucket] += start;
+    }
+    // Each swap sends one entry home. Swaps in a sweep do not depend on each other, so their cache
+    // misses overlap, unlike those of following one cycle to its end.
+    for (bool unfinished = true; unfinished;) {
+      unfinished = false;
+      for (std::size_t bucket = 0; bucket < ends.size(); ++bucket) {
+        for (std::size_t next = fills[bucket]; next < ends[bucket]; ++next) {
+          std::swap(range.entries[next], range.entries[fills[digit(range.entries[next])]++]);
+          pace();
+        }
+        unfinished |= fills[bucket] < ends[bucket];
+      }
+    }
+    for (std::size_t bucket = 0, start = 0; bucket < ends.size(); start = ends[bucket++]) {
+      const std::span<SortEntry> part = range.entries.subspan(start, ends[bucket] - start);
+      if (part.size() > kComparisonSortEntries) {
+        pending_.push_back({part, range.offset});
+      } else if (part.size() > 1) {
+        std::sort(part.begin(), part.end());
+        pace(part.size());
+      }
+    }
+  }
+
+  std::vector<Range> pending_;
+  std::size_t work_ = 0;
+};
+
+void radix_sort(std::span<SortEntry> entries) { RadixSort().run(entries); }
+
+}  // namespace baton::sql::exec

@@ -1,0 +1,102 @@
+#include "sql/exec/recheck.h"
+
+#include "sql/exec/table_access.h"
+
+namespace baton::sql::exec {
+namespace {
+
+using bound::ColumnSet;
+using plan::Recheck;
+
+const ExprPtr& expression_of(const Recheck::Step& step) {
+  return std::visit(
+      bound::Overloaded{
+          [](const bound::NamedExpr& column) -> const ExprPtr& { return column.expr; },
+          [](const auto& test) -> const ExprPtr& { return test.condition; }},
+      step);
+}
+
+}  // namespace
+
+txn::Outcome follow_row(const State& state, TreeId tree, txn::Outcome outcome, txn::LockMode mode,
+                        txn::WaitPolicy policy, std::string& key, std::string& newest) {
+  while (outcome == txn::Outcome::kMoved) {
+    key = newest;
+    outcome = state.transaction().lock(state.view(), tree, key, mode, policy, txn::Basis::kNewest,
+                                       newest);
+  }
+  return outcome == txn::Outcome::kChanged ? txn::Outcome::kDone : outcome;
+}
+
+RowRecheck::RowRecheck(const Recheck& recheck, State& state, Layout input)
+    : state_(state), input_width_(input.size()), layout_(input.begin(), input.end()) {
+  ColumnSet stored;
+  for (const bound::Scan* table : recheck.tables) {
+    stored.add(table->columns);
+  }
+  ColumnSet added;
+  for (const Recheck::Step& step : recheck.steps) {
+    added.add(free_columns(*expression_of(step)) & stored);
+    if (const auto* column = std::get_if<bound::NamedExpr>(&step)) {
+      added.add(column->id);
+    }
+  }
+  std::ranges::copy((added - ColumnSet(input)).list(), std::back_inserter(layout_));
+  row_.resize(layout_.size());
+  decoded_.resize(layout_.size());
+  for (const Value& value : row_) {
+    columns_.push_back(&value);
+  }
+  for (const bound::Scan* table : recheck.tables) {
+    const std::vector<ColumnId> ids = table_columns(*table, ColumnSet(layout_) & stored);
+    tables_.push_back(
+        {{*table->table, column_positions(table->columns, ids)}, positions_of(layout_, ids)});
+  }
+  for (const Recheck::Step& step : recheck.steps) {
+    steps_.push_back(compile(step));
+  }
+}
+
+RowRecheck::Step RowRecheck::compile(const Recheck::Step& step) {
+  ColumnSet targets;
+  if (const auto* column = std::get_if<bound::NamedExpr>(&step)) {
+    targets.add(column->id);
+  } else if (const auto* padding = std::get_if<Recheck::NullUnless>(&step)) {
+    targets = padding->columns & ColumnSet(layout_);
+  }
+  return {&step, make_evaluator(expression_of(step), {state_, layout_}),
+          positions_of(layout_, targets.list())};
+}
+
+void RowRecheck::load(const Batch& batch, std::size_t row) {
+  for (std::size_t column = 0; column < row_.size(); ++column) {
+    row_[column] = column < input_width_ ? batch.columns[column][row] : Value();
+  }
+}
+
+void RowRecheck::replace(std::size_t table, const txn::Entry& entry, Arena& arena) {
+  auto& [reader, positions] = tables_[table];
+  reader.read_locked(entry, state_.transaction(), arena, decoded_.data());
+  for (std::size_t i = 0; i < positions.size(); ++i) {
+    row_[positions[i]] = decoded_[i];
+  }
+}
+
+bool RowRecheck::passes(Arena& arena) {
+  for (const Step& step : steps_) {
+    const Value result = step.evaluator->evaluate(batch(), arena)[0];
+    if (std::holds_alternative<bound::NamedExpr>(*step.plan)) {
+      row_[step.positions.front()] = result;
+    } else if (!result.is_true()) {
+      if (std::holds_alternative<Recheck::Require>(*step.plan)) {
+        return false;
+      }
+      for (const std::size_t position : step.positions) {
+        row_[position] = Value();
+      }
+    }
+  }
+  return true;
+}
+
+}  // namespace baton::sql::exec

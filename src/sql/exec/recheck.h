@@ -1,0 +1,53 @@
+// READ COMMITTED's second look at a row that another transaction changed after the view was taken.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "catalog/row_reader.h"
+#include "sql/exec/evaluator.h"
+#include "sql/plan/node.h"
+
+namespace baton::sql::exec {
+
+// Locks the newest version of a row whose lock or change gave `outcome`, following it to new keys.
+// Returns kDone, with `key` and `newest` its entry, or else kGone, kBusy or kSelfModified.
+txn::Outcome follow_row(const State& state, TreeId tree, txn::Outcome outcome, txn::LockMode mode,
+                        txn::WaitPolicy policy, std::string& key, std::string& newest);
+
+// One row, whose columns begin with those of the input.
+class RowRecheck {
+ public:
+  RowRecheck(const plan::Recheck& recheck, State& state, Layout input);
+
+  void load(const Batch& batch, std::size_t row);
+  // Takes one table's columns from a locked entry. They point into it, or into the arena.
+  void replace(std::size_t table, const txn::Entry& entry, Arena& arena);
+  bool passes(Arena& arena);
+
+  Batch batch() const { return {1, columns_.data()}; }
+
+ private:
+  struct Table {
+    catalog::RowReader reader;
+    std::vector<std::size_t> positions;
+  };
+  struct Step {
+    const plan::Recheck::Step* plan;
+    EvaluatorPtr evaluator;
+    std::vector<std::size_t> positions;  // That it sets.
+  };
+
+  Step compile(const plan::Recheck::Step& step);
+
+  State& state_;
+  const std::size_t input_width_;
+  std::vector<ColumnId> layout_;
+  std::vector<Value> row_;
+  std::vector<const Value*> columns_;
+  std::vector<Table> tables_;
+  std::vector<Step> steps_;
+  std::vector<Value> decoded_;
+};
+
+}  // namespace baton::sql::exec

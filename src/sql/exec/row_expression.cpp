@@ -1,0 +1,51 @@
+#include "sql/exec/row_expression.h"
+
+#include <utility>
+
+#include "sql/bind/definition.h"
+#include "sql/bound/walk.h"
+#include "sql/exec/evaluator.h"
+
+namespace baton::sql::exec {
+namespace {
+
+class CompiledExpression final : public catalog::RowExpression {
+ public:
+  CompiledExpression(bound::RowExpr source, const types::Context& context)
+      : source_(std::move(source)),
+        context_(context),
+        layout_(free_columns(*source_.expr).list()),
+        columns_(layout_.size()),
+        evaluator_(make_evaluator(source_.expr, {state_, layout_})) {}
+
+  Value evaluate(std::span<const Value> row, Arena& arena) override {
+    state_.functions = context_;
+    for (std::size_t i = 0; i < layout_.size(); ++i) {
+      columns_[i] = &row[raw(layout_[i])];
+    }
+    return evaluator_->evaluate(Batch{1, columns_.data()}, arena)[0];
+  }
+
+ private:
+  const bound::RowExpr source_;
+  const types::Context& context_;
+  State state_;
+  const std::vector<ColumnId> layout_;
+  std::vector<const Value*> columns_;
+  EvaluatorPtr evaluator_;
+};
+
+}  // namespace
+
+std::unique_ptr<catalog::RowExpression> compile(bound::RowExpr expression,
+                                                const types::Context& context) {
+  return std::make_unique<CompiledExpression>(std::move(expression), context);
+}
+
+std::unique_ptr<catalog::RowExpression> ShapeCompiler::compile(const catalog::Table& table,
+                                                               std::string_view sql,
+                                                               types::Type type) {
+  return exec::compile(bind_stored_expression(sql, table, type, catalog_), context_);
+}
+
+}  // namespace baton::sql::exec

@@ -1,0 +1,53 @@
+#include "sql/exec/run.h"
+
+#include <utility>
+
+namespace baton::sql::exec {
+
+Run::Run(const plan::Plan& plan, const Context& context, Activity* activity) {
+  state_.plan = &plan;
+  state_.activity = activity;
+  set_context(context);
+  root_ = make_operator(*plan.root, state_);
+  std::vector<ColumnId> columns(plan.statement.output.size());
+  std::ranges::transform(plan.statement.output, columns.begin(), &bound::OutputColumn::id);
+  output_.emplace(root_->layout(), columns);
+}
+
+void Run::set_context(const Context& context) {
+  state_.context.emplace(context);
+  state_.functions = context.functions;
+}
+
+void Run::restart(const Context& context) {
+  set_context(context);
+  ++state_.run_number;
+  state_.rows_changed = 0;
+  is_open_ = false;
+}
+
+Batch Run::next(std::size_t limit) {
+  failed_ = true;
+  const bool is_first = !std::exchange(is_open_, true);
+  if (is_first) {
+    root_->open();
+  }
+  const Batch batch = root_->next(std::clamp<std::size_t>(limit, 1, kBatchRows));
+  // A plan makes all its changes before it gives a row.
+  if (is_first) {
+    finish_writes();
+  }
+  failed_ = false;
+  return output_->all(batch);
+}
+
+void Run::finish_writes() {
+  Arena scratch;
+  for (catalog::TableWriter* writer : state_.writers) {
+    writer->finish({state_.context->session, state_.view(), scratch, state_.functions});
+  }
+}
+
+bool Run::rest() { return !failed_ && root_->rest() && rest_subqueries(state_); }
+
+}  // namespace baton::sql::exec

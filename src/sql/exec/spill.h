@@ -1,0 +1,102 @@
+// Temporary storage for what does not fit in memory.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/bytes.h"
+#include "runtime/descriptor.h"
+#include "sql/exec/columns.h"
+#include "sql/exec/workspace.h"
+
+namespace baton::sql::exec {
+
+struct Extent {
+  std::uint64_t offset = 0;
+  std::size_t bytes = 0;
+};
+
+// An append-only file with no name, which only this object ever reads.
+class SpillFile {
+ public:
+  explicit SpillFile(Workspace& workspace);
+  SpillFile(const SpillFile&) = delete;
+  SpillFile& operator=(const SpillFile&) = delete;
+  ~SpillFile();
+
+  // Throws 53400 past the workspace's limit, and 53100 when the disk is full.
+  Extent append(std::string_view block);
+  void read(Extent extent, std::string& block) const;
+
+ private:
+  Workspace& workspace_;
+  runtime::Descriptor file_;
+  std::uint64_t size_ = 0;
+};
+
+// Records that are written once and then read once, in order. Many streams can share a file.
+class SpillStream {
+ public:
+  explicit SpillStream(std::shared_ptr<SpillFile> file) : file_(std::move(file)) {}
+
+  // Append a record's bytes to this, then call end_record().
+  std::string& out() { return block_; }
+  void end_record() {
+    if (block_.size() >= kBlockBytes) {
+      flush();
+    }
+  }
+  void end_writing();
+  bool empty() const { return blocks_.empty(); }
+
+  // Whether a record is left. If the current block is used up, this replaces it, and with it the
+  // bytes of earlier records.
+  bool advance();
+  ByteReader& in() { return in_; }
+
+ private:
+  static constexpr std::size_t kBlockBytes = 60 << 10;
+
+  void flush();
+
+  std::shared_ptr<SpillFile> file_;
+  std::vector<Extent> blocks_;
+  std::size_t blocks_read_ = 0;
+  std::string block_;
+  ByteReader in_{{}};
+};
+
+class SpilledRows final : public RowSource {
+ public:
+  SpilledRows(std::shared_ptr<SpillFile> file, std::size_t width)
+      : stream_(std::move(file)), columns_(width) {}
+
+  void add(const Batch& batch, std::size_t row);
+  void end_writing() { stream_.end_writing(); }
+  bool empty() const { return stream_.empty(); }
+  Batch next(std::size_t limit) override;
+
+ private:
+  SpillStream stream_;
+  Columns columns_;
+};
+
+// Splits rows by their keys' hash, differently at each depth.
+class Partitions {
+ public:
+  static constexpr std::size_t kCount = 16;
+
+  Partitions(Workspace& workspace, std::size_t width, int depth);
+
+  void add(const Batch& batch, std::size_t row, std::uint64_t hash);
+  std::vector<std::unique_ptr<SpilledRows>> finish();
+
+ private:
+  int depth_;
+  std::vector<std::unique_ptr<SpilledRows>> parts_;
+};
+
+}  // namespace baton::sql::exec

@@ -1,0 +1,85 @@
+// What the operators and expressions of one Execution share.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/clock.h"
+#include "catalog/table_writer.h"
+#include "sql/exec/columns.h"
+#include "sql/exec/execution.h"
+
+namespace baton::sql::exec {
+
+class StoredRows;
+class SubqueryRun;
+
+// For EXPLAIN ANALYZE.
+struct NodeActivity {
+  std::uint64_t starts = 0;
+  std::uint64_t rows = 0;
+  Duration to_first_row{};
+  Duration in_all{};
+};
+using Activity = absl::node_hash_map<const plan::Node*, NodeActivity>;
+
+struct State {
+  const txn::View& view() const { return context->view; }
+  txn::Transaction& transaction() const { return context->session.transaction(); }
+  Workspace& workspace() const { return context->workspace; }
+  types::Type type_of(ColumnId id) const { return plan->statement.type_of(id); }
+
+  // The context for functions, with their results going to `arena`.
+  types::Context& functions_in(Arena& arena) {
+    functions.arena = &arena;
+    return functions;
+  }
+
+  // Neither is set for an expression outside a query.
+  const plan::Plan* plan = nullptr;
+  std::optional<Context> context;
+
+  types::Context functions;
+  std::uint64_t run_number = 1;  // Tells whether a cached result is from an earlier run.
+  std::uint64_t rows_changed = 0;
+  Activity* activity = nullptr;
+
+  // The current value of each outer reference. Readers keep pointers to these.
+  absl::node_hash_map<ColumnId, Value> outer;
+  absl::flat_hash_map<bound::CteId, StoredRows*> ctes;
+  absl::flat_hash_map<const bound::Rel*, std::shared_ptr<SubqueryRun>> subqueries;
+  std::vector<catalog::TableWriter*> writers;
+};
+
+// Passes one row's columns down as outer references.
+class OuterRow {
+ public:
+  // Only those of `references` that the layout has. The others come from further out.
+  OuterRow(State& state, Layout layout, std::span<const ColumnId> references) {
+    for (const ColumnId id : references) {
+      if (std::ranges::count(layout, id) != 0) {
+        links_.push_back({position_of(layout, id), &state.outer[id]});
+      }
+    }
+  }
+
+  bool empty() const { return links_.empty(); }
+  void set(const Value* const* columns, std::size_t row) const {
+    for (const Link& link : links_) {
+      *link.reference = columns[link.position][row];
+    }
+  }
+
+ private:
+  struct Link {
+    std::size_t position;
+    Value* reference;
+  };
+  std::vector<Link> links_;
+};
+
+}  // namespace baton::sql::exec

@@ -1,0 +1,243 @@
+// Subqueries inside expressions. One runs again only when its outer references have changed, so one
+// with none runs once for each statement.
+#include <optional>
+#include <utility>
+
+#include "base/error.h"
+#include "sql/exec/operator.h"
+#include "sql/exec/value_set.h"
+#include "types/array.h"
+
+namespace baton::sql::exec {
+
+using bound::SubqueryKind;
+
+// Shared by every evaluator of one subquery, so that a re-check sees the result that the scan saw.
+class SubqueryRun {
+ public:
+  SubqueryRun(const Expr& expr, const plan::SubqueryPlan& plan, State& state)
+      : subquery_(*expr.as<bound::Subquery>()),
+        type_(expr.type),
+        plan_(plan),
+        state_(state),
+        root_(make_operator(*plan.root, state)),
+        memory_(state.workspace()),
+        hashed_(make_evaluator(plan.hashed, {state, root_->layout()})) {
+    for (const ColumnId id : plan.outer_references) {
+      references_.push_back({&state.outer[id], {}});
+    }
+  }
+
+  Operator& rows() { return *root_; }
+
+  // Not for kAny. The bytes last until it runs again.
+  Value result() {
+    if (!is_current()) {
+      forget();
+      root_->open();
+      result_ = subquery_.kind == SubqueryKind::kExists   ? Value::of_bool(root_->next(1).rows != 0)
+                : subquery_.kind == SubqueryKind::kScalar ? only_value()
+                                                          : all_values();
+      remember();
+    }
+    return result_;
+  }
+
+  // The values of a hashed ANY. Null if they do not fit in memory.
+  ValueSet* set() {
+    if (!is_current()) {
+      forget();
+      fill_set();
+      remember();
+    }
+    return set_ ? &*set_ : nullptr;
+  }
+
+  bool rest() {
+    forget();
+    return root_->rest();
+  }
+
+ private:
+  struct Reference {
+    const Value* current;
+    Value remembered;
+  };
+
+  bool is_current() const {
+    return computed_in_run_ == state_.run_number && plan_.repeatable &&
+           std::ranges::all_of(references_, [](const Reference& reference) {
+             return reference.current->identical(reference.remembered);
+           });
+  }
+
+  void forget() {
+    computed_in_run_ = 0;
+    arena_.reset();
+    set_.reset();
+    memory_.release();
+  }
+
+  void remember() {
+    for (Reference& reference : references_) {
+      reference.remembered = reference.current->copy_to(arena_);
+    }
+    computed_in_run_ = state_.run_number;
+  }
+
+  Value value_at(const Batch& batch, std::size_t row) {
+    const auto found = std::ranges::find(root_->layout(), subquery_.result);
+    return (found != root_->layout().end() ? batch.columns[found - root_->layout().begin()][row]
+                                           : state_.outer[subquery_.result])
+        .copy_to(arena_);
+  }
+
+  Value only_value() {
+    const Batch batch = root_->next(2);
+    if (!batch) {
+      return {};
+    }
+    const Value value = value_at(batch, 0);
+    if (batch.rows > 1 || root_->next(1)) {
+      throw SqlError(sqlstate::kCardinalityViolation,
+                     "more than one row returned by a subquery used as an expression");
+    }
+    return value;
+  }
+
+  Value all_values() {
+    std::vector<Value> values;
+    while (const Batch batch = root_->next(kBatchRows)) {
+      for (std::size_t row = 0; row < batch.rows; ++row) {
+        values.push_back(value_at(batch, row));
+      }
+      memory_.require(arena_.reserved_bytes() + values.capacity() * sizeof(Value));
+    }
+    const types::TypeId element = types::element_of(type_.id);
+    return state_.type_of(subquery_.result).id != element
+               ? types::stack_arrays(element, values, arena_)
+               : types::make_array(element, values, arena_);
+  }
+
+  void fill_set() {
+    set_.emplace(plan_.hashed->type);
+    root_->open();
+    while (const Batch batch = root_->next(kBatchRows)) {
+      arena_.reset();
+      set_->add({hashed_->column(batch, arena_), batch.rows});
+      if (!memory_.allows(set_->bytes())) {
+        forget();
+        return;
+      }
+    }
+  }
+
+  const bound::Subquery& subquery_;
+  const types::Type type_;
+  const plan::SubqueryPlan& plan_;
+  State& state_;
+  OperatorPtr root_;
+  Reservation memory_;
+  EvaluatorPtr hashed_;
+  std::vector<Reference> references_;
+  std::uint64_t computed_in_run_ = 0;
+  Arena arena_;
+  Value result_;
+  std::optional<ValueSet> set_;
+};
+
+namespace {
+
+class SubqueryValue final : public Evaluator {
+ public:
+  SubqueryValue(const Expr& expr, const plan::SubqueryPlan& plan, SubqueryRun& run,
+                const Scope& scope)
+      : Evaluator(expr.type),
+        run_(run),
+        outer_(scope.state, scope.layout, plan.outer_references),
+        runs_once_(plan.outer_references.empty() && plan.repeatable) {}
+
+  Argument evaluate(const Rows& rows, Arena& arena) override {
+    const std::size_t count = outer_.empty() ? 1 : rows.count;
+    Value* out = results(count);
+    for (std::size_t i = 0; i < count; ++i) {
+      outer_.set(rows.columns, rows[i]);
+      out[i] = runs_once_ ? run_.result() : run_.result().copy_to(arena);
+    }
+    return outer_.empty() ? as_constant(out) : as_column();
+  }
+
+ private:
+  SubqueryRun& run_;
+  OuterRow outer_;
+  bool runs_once_;
+};
+
+class AnyRow final : public Evaluator {
+ public:
+  AnyRow(const Expr& expr, const plan::SubqueryPlan& plan, SubqueryRun& run, const Scope& scope)
+      : Evaluator(expr.type),
+        run_(run),
+        outer_(scope.state, scope.layout, free_columns(expr).list()),
+        test_(make_evaluator(expr.args[0], {scope.state, run.rows().layout()})),
+        operand_(plan.hashed ? make_evaluator(expr.args[0]->args[0], scope) : nullptr) {}
+
+  Argument evaluate(const Rows& rows, Arena& arena) override {
+    Value* out = results(rows.count);
+    if (ValueSet* set = operand_ ? run_.set() : nullptr) {
+      set->test(operand_->column(rows, arena), rows.count, out);
+      return as_column();
+    }
+    for (std::size_t i = 0; i < rows.count; ++i) {
+      outer_.set(rows.columns, rows[i]);
+      out[i] = search();
+    }
+    return as_column();
+  }
+
+ private:
+  Value search() {
+    Verdict verdict = Verdict::any();
+    run_.rows().open();
+    while (const Batch batch = run_.rows().next(kBatchRows)) {
+      scratch_.reset();
+      const Argument tests = test_->evaluate(batch, scratch_);
+      for (std::size_t row = 0; row < batch.rows; ++row) {
+        if (verdict.add(tests[row])) {
+          return verdict.result();
+        }
+      }
+    }
+    return verdict.result();
+  }
+
+  SubqueryRun& run_;
+  OuterRow outer_;
+  EvaluatorPtr test_;     // Over the subquery's rows.
+  EvaluatorPtr operand_;  // The enclosing row's side of a hashed test.
+  Arena scratch_;
+};
+
+}  // namespace
+
+EvaluatorPtr make_subquery(const Expr& expr, const Scope& scope) {
+  State& state = scope.state;
+  const auto& subquery = *expr.as<bound::Subquery>();
+  const plan::SubqueryPlan& plan = state.plan->subqueries.at(subquery.query.get());
+  if (!state.subqueries.contains(subquery.query.get())) {
+    auto run = std::make_shared<SubqueryRun>(expr, plan, state);  // This may add nested ones.
+    state.subqueries.emplace(subquery.query.get(), std::move(run));
+  }
+  SubqueryRun& run = *state.subqueries.at(subquery.query.get());
+  if (subquery.kind == SubqueryKind::kAny) {
+    return std::make_unique<AnyRow>(expr, plan, run, scope);
+  }
+  return std::make_unique<SubqueryValue>(expr, plan, run, scope);
+}
+
+bool rest_subqueries(State& state) {
+  return std::ranges::all_of(state.subqueries,
+                             [](const auto& entry) { return entry.second->rest(); });
+}
+
+}  // namespace baton::sql::exec

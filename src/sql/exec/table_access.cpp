@@ -1,0 +1,141 @@
+#include "sql/exec/table_access.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "catalog/keys.h"
+
+namespace baton::sql::exec {
+
+Value pack_entry(const txn::Entry& entry, Arena& arena) {
+  const std::size_t bytes = sizeof(std::uint16_t) + entry.key.size() + entry.value.size();
+  char* packed = arena.allocate(bytes);
+  store<std::uint16_t>(packed, entry.key.size());
+  std::ranges::copy(entry.value, std::ranges::copy(entry.key, packed + sizeof(std::uint16_t)).out);
+  return Value::of_bytes({packed, bytes});
+}
+
+txn::Entry unpack_entry(Value row) {
+  ByteReader in(row.as_bytes());
+  const std::string_view key = in.bytes(in.fixed<std::uint16_t>());
+  return {key, in.rest()};
+}
+
+std::vector<ColumnId> table_columns(const bound::Scan& table, const bound::ColumnSet& columns) {
+  std::vector<ColumnId> found;
+  std::ranges::copy_if(table.columns, std::back_inserter(found),
+                       [&](ColumnId id) { return columns.contains(id); });
+  if (columns.contains(table.row)) {
+    found.push_back(table.row);
+  }
+  return found;
+}
+
+std::vector<catalog::ColumnPosition> column_positions(Layout table, std::span<const ColumnId> ids) {
+  const std::vector<std::size_t> positions = positions_of(table, ids);
+  return {positions.begin(), positions.end()};
+}
+
+EntryDecoder::EntryDecoder(const plan::TableScan& scan, std::vector<ColumnId> columns)
+    : columns_(std::move(columns)),
+      with_row_(!columns_.empty() && columns_.back() == scan.table->row) {
+  const bound::Scan& table = *scan.table;
+  const Layout stored = layout().first(columns_.size() - (with_row_ ? 1 : 0));
+  if (!scan.index_only) {
+    if (!stored.empty()) {
+      reader_.emplace(*table.table, column_positions(table.columns, stored));
+    }
+    return;
+  }
+  for (const catalog::IndexPart& part : scan.index->parts) {
+    const auto found =
+        part.column ? std::ranges::find(stored, table.columns[*part.column]) : stored.end();
+    key_parts_.push_back(
+        {types::KeyColumn(part.type.id, {part.nullable, part.descending, part.nulls_first}),
+         found != stored.end() ? std::optional(found - stored.begin()) : std::nullopt});
+  }
+  while (!key_parts_.empty() && !key_parts_.back().column) {
+    key_parts_.pop_back();
+  }
+}
+
+void EntryDecoder::decode(std::span<const txn::Entry> entries, const txn::View& view, Arena& arena,
+                          std::span<Value* const> out) {
+  if (reader_) {
+    reader_->read_batch(entries, view, arena, out.first(columns_.size() - (with_row_ ? 1 : 0)));
+  } else if (!key_parts_.empty()) {
+    decode_keys(entries, arena, out);
+  }
+  for (std::size_t row = 0; with_row_ && row < entries.size(); ++row) {
+    out[columns_.size() - 1][row] = pack_entry(entries[row], arena);
+  }
+}
+
+void EntryDecoder::decode_keys(std::span<const txn::Entry> entries, Arena& arena,
+                               std::span<Value* const> out) {
+  for (std::size_t row = 0; row < entries.size(); ++row) {
+    std::string_view key = entries[row].key;
+    for (const KeyPart& part : key_parts_) {
+      if (part.column) {
+        out[*part.column][row] = part.codec.take(key, arena);
+      } else {
+        part.codec.skip(key);
+      }
+    }
+  }
+}
+
+void RowFetcher::add_key(std::span<const Value> parts, RowIndex label, Arena& arena) {
+  labels_.resize(keys_.size());
+  key_.clear();
+  catalog::append_key(index_, parts, key_);
+  if (key_.size() > txn::kMaxKeyBytes) {  // No entry has such a key.
+    key_ = std::string();
+    return;
+  }
+  keys_.push_back(arena.copy(key_));
+  labels_.push_back(label);
+}
+
+void RowFetcher::read_keys(TreeId tree, const txn::View& view, Arena& arena) {
+  values_.resize(keys_.size());
+  view.read_many(tree, keys_, arena, values_);
+  entries_.clear();
+}
+
+std::span<const txn::Entry> RowFetcher::fetch_queued(const txn::View& view, Arena& arena) {
+  read_keys(index_.tree, view, arena);
+  for (std::size_t i = 0; i < keys_.size(); ++i) {
+    if (values_[i]) {
+      labels_[entries_.size()] = labels_[i];
+      entries_.push_back({keys_[i], *values_[i]});
+    }
+  }
+  labels_.resize(entries_.size());
+  keys_.clear();
+  return index_.is_primary() ? std::span<const txn::Entry>(entries_)
+                             : rows_of(entries_, view, arena);
+}
+
+std::span<const txn::Entry> RowFetcher::rows_of(std::span<const txn::Entry> entries,
+                                                const txn::View& view, Arena& arena) {
+  keys_.reserve(entries.size());
+  entries_.reserve(entries.size());
+  for (const txn::Entry& entry : entries) {
+    keys_.push_back(catalog::row_key_of(index_, entry));
+  }
+  read_keys(table_.tree, view, arena);
+  for (std::size_t i = 0; i < keys_.size(); ++i) {
+    if (!values_[i]) {
+      throw SqlError(sqlstate::kIndexCorrupted, "index \"{}\" has an entry for a missing row",
+                     index_.name);
+    }
+    entries_.push_back({keys_[i], *values_[i]});
+  }
+  keys_.clear();
+  return entries_;
+}
+
+}  // namespace baton::sql::exec

@@ -1,0 +1,84 @@
+// Getting from an index's keys to rows, and from rows to columns.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "catalog/row_reader.h"
+#include "sql/exec/columns.h"
+#include "sql/plan/node.h"
+#include "types/ordering.h"
+
+namespace baton::sql::exec {
+
+// The value of bound::Scan::row is a copy of the row's whole entry.
+Value pack_entry(const txn::Entry& entry, Arena& arena);
+txn::Entry unpack_entry(Value row);
+
+// Those of `columns` that a table has, with its row column last.
+std::vector<ColumnId> table_columns(const bound::Scan& table, const bound::ColumnSet& columns);
+
+std::vector<catalog::ColumnPosition> column_positions(Layout table, std::span<const ColumnId> ids);
+
+// Decodes some of a table's columns from its entries or, in an index-only scan, from the index's.
+class EntryDecoder {
+ public:
+  // `columns` is as table_columns() gives it.
+  EntryDecoder(const plan::TableScan& scan, std::vector<ColumnId> columns);
+
+  Layout layout() const { return columns_; }
+
+  // The values point into the entries or the arena.
+  void decode(std::span<const txn::Entry> entries, const txn::View& view, Arena& arena,
+              std::span<Value* const> out);
+
+ private:
+  struct KeyPart {
+    types::KeyColumn codec;
+    std::optional<std::size_t> column;
+  };
+
+  void decode_keys(std::span<const txn::Entry> entries, Arena& arena, std::span<Value* const> out);
+
+  std::vector<ColumnId> columns_;
+  bool with_row_;
+  std::optional<catalog::RowReader> reader_;
+  std::vector<KeyPart> key_parts_;
+};
+
+// Reads rows through an index a batch at a time, so that their cache misses overlap. Results last
+// until the next call, and their bytes as long as the arena.
+class RowFetcher {
+ public:
+  RowFetcher(const catalog::Table& table, const catalog::Index& index)
+      : table_(table), index_(index) {}
+
+  // Queues a whole key of a unique index, with no NULL.
+  void add_key(std::span<const Value> parts, RowIndex label, Arena& arena);
+  std::size_t queued() const { return keys_.size(); }
+
+  // The rows of the queued keys that have one. labels() then has their labels.
+  std::span<const txn::Entry> fetch_queued(const txn::View& view, Arena& arena);
+  std::span<const RowIndex> labels() const { return labels_; }
+
+  // The rows that a secondary index's entries stand for.
+  std::span<const txn::Entry> rows_of(std::span<const txn::Entry> entries, const txn::View& view,
+                                      Arena& arena);
+
+  std::size_t capacity() const { return keys_.capacity(); }
+
+ private:
+  void read_keys(TreeId tree, const txn::View& view, Arena& arena);
+
+  const catalog::Table& table_;
+  const catalog::Index& index_;
+  std::string key_;
+  std::vector<std::string_view> keys_;
+  std::vector<RowIndex> labels_;
+  std::vector<std::optional<std::string_view>> values_;
+  std::vector<txn::Entry> entries_;
+};
+
+}  // namespace baton::sql::exec

@@ -1,0 +1,141 @@
+// Reads a table through one of its indexes. The filter's columns are decoded first, and the rest
+// only for the rows that pass.
+#include <optional>
+#include <utility>
+
+#include "runtime/task.h"
+#include "sql/exec/key_ranges.h"
+#include "sql/exec/operator.h"
+#include "sql/exec/table_access.h"
+#include "txn/scan.h"
+
+namespace baton::sql::exec {
+namespace {
+
+using Entries = std::span<const txn::Entry>;
+
+class EntryFilter {
+ public:
+  EntryFilter(const plan::TableScan& scan, State& state)
+      : decoder_(scan, table_columns(*scan.table, free_columns(*scan.filter))),
+        columns_(decoder_.layout().size()),
+        condition_(make_evaluator(scan.filter, {state, decoder_.layout()})) {}
+
+  Entries apply(Entries entries, const txn::View& view, Arena& arena) {
+    columns_.reserve(entries.size());
+    decoder_.decode(entries, view, arena, columns_.starts());
+    const std::span<const RowIndex> rows =
+        condition_->select(columns_.batch(entries.size()), arena);
+    if (rows.size() == entries.size()) {
+      return entries;
+    }
+    txn::Entry* passed = passed_.reserve(rows.size());
+    std::ranges::transform(rows, passed, [&](RowIndex row) { return entries[row]; });
+    return {passed, rows.size()};
+  }
+
+  std::size_t capacity() const { return columns_.capacity(); }
+
+ private:
+  EntryDecoder decoder_;
+  Columns columns_;
+  EvaluatorPtr condition_;
+  Buffer<txn::Entry> passed_;
+};
+
+class TableScan final : public Operator {
+ public:
+  TableScan(const plan::TableScan& step, const plan::Node& node, State& state)
+      : Operator(node, state),
+        step_(step),
+        is_lookup_(step.is_lookup()),
+        ranges_(step, state),
+        decoder_(step, node.columns),
+        output_(layout().size()) {
+    if (is_lookup_ || (step.index != nullptr && !step.index->is_primary() && !step.index_only)) {
+      fetcher_.emplace(*step.table->table, *step.index);
+    }
+    if (step.filter) {
+      filter_.emplace(step, state);
+    }
+  }
+
+ private:
+  void start() override {
+    ranges_.start();
+    in_range_ = false;
+    more_keys_ = is_lookup_ && ranges_.advance();
+  }
+
+  Batch produce(std::size_t wanted) override {
+    // The more rows the filter turns away, the more are read at once.
+    for (;; wanted = std::min(2 * wanted, kBatchRows), arena_.reset()) {
+      Entries entries = is_lookup_ ? look_up(wanted) : scan(wanted);
+      if (entries.empty()) {
+        return {};
+      }
+      if (!filter_ || !(entries = filter_->apply(entries, state_.view(), arena_)).empty()) {
+        output_.reserve(entries.size());
+        decoder_.decode(entries, state_.view(), arena_, output_.starts());
+        return output_.batch(entries.size());
+      }
+    }
+  }
+
+  Entries look_up(std::size_t wanted) {
+    while (more_keys_) {
+      for (; more_keys_ && fetcher_->queued() < wanted; more_keys_ = ranges_.advance()) {
+        fetcher_->add_key(ranges_.prefix(), 0, arena_);
+      }
+      if (const Entries rows = fetcher_->fetch_queued(state_.view(), arena_); !rows.empty()) {
+        return rows;
+      }
+      arena_.reset();
+      runtime::yield_point();
+    }
+    return {};
+  }
+
+  Entries scan(std::size_t wanted) {
+    for (;;) {
+      if (const Entries entries = in_range_ ? scan_->next(wanted) : Entries(); !entries.empty()) {
+        return fetcher_ ? fetcher_->rows_of(entries, state_.view(), arena_) : entries;
+      }
+      in_range_ = ranges_.advance();
+      if (!in_range_) {
+        return {};
+      }
+      if (scan_) {
+        scan_->restart(ranges_.range());
+      } else {
+        const TreeId tree = step_.index != nullptr ? step_.index->tree : step_.table->table->tree;
+        scan_.emplace(state_.view(), tree, ranges_.range(), step_.direction);
+      }
+    }
+  }
+
+  bool release() override {
+    scan_.reset();
+    return std::max({ranges_.release(), filter_ ? filter_->capacity() : 0,
+                     fetcher_ ? fetcher_->capacity() : 0}) <= kKeptRows;
+  }
+
+  const plan::TableScan& step_;
+  const bool is_lookup_;
+  KeyRanges ranges_;
+  std::optional<RowFetcher> fetcher_;
+  std::optional<EntryFilter> filter_;
+  EntryDecoder decoder_;
+  Columns output_;
+  std::optional<txn::Scan> scan_;
+  bool in_range_ = false;
+  bool more_keys_ = false;
+};
+
+}  // namespace
+
+OperatorPtr make_step(const plan::TableScan& step, const plan::Node& node, State& state) {
+  return std::make_unique<TableScan>(step, node, state);
+}
+
+}  // namespace baton::sql::exec

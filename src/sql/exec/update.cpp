@@ -1,0 +1,124 @@
+// UPDATE and DELETE.
+//
+// The new values are computed from the row that the view sees, before any lock is taken, and one
+// call both locks and writes. Only if the row has changed meanwhile is it evaluated under its lock.
+#include <absl/container/flat_hash_set.h>
+
+#include <optional>
+#include <utility>
+
+#include "base/check.h"
+#include "sql/exec/modify.h"
+#include "sql/exec/recheck.h"
+#include "sql/exec/table_access.h"
+
+namespace baton::sql::exec {
+namespace {
+
+using txn::Outcome;
+
+class UpdateOrDelete final : public Modify {
+ public:
+  UpdateOrDelete(const plan::Modify& step, const plan::Node& node, State& state)
+      : Modify(step, node, state, step.change->assignments),
+        deletes_(step.change->kind == bound::ModifyKind::kDelete),
+        row_position_(position_of(input().layout(), step.change->row)),
+        assignments_(step.change->assignments, input_scope()) {
+    if (!returned().empty()) {
+      reader_.emplace(table_, returned());
+    }
+  }
+
+ private:
+  // Kept apart from the batch's, and made only once a row needs it.
+  struct SecondTry {
+    SecondTry(const plan::Modify& step, const Scope& scope)
+        : recheck(step.recheck, scope.state, scope.layout),
+          assignments(step.change->assignments, scope) {}
+
+    RowRecheck recheck;
+    Assignments assignments;
+    std::string key;
+    std::string value;
+  };
+
+  void start() override {
+    input().open();
+    moved_rows_.clear();
+  }
+
+  void change(const Batch& batch) override {
+    assignments_.evaluate(batch, arena_);
+    for (std::size_t row = 0; row < batch.rows; ++row) {
+      const txn::Entry old = unpack_entry(batch.columns[row_position_][row]);
+      const Outcome outcome = write(old, assignments_, row, txn::Basis::kView);
+      if (outcome == Outcome::kDone) {
+        changed(table_row_, batch, row);
+      } else if (outcome == Outcome::kChanged || outcome == Outcome::kMoved) {
+        try_newest(batch, row, old.key, outcome);
+      }
+    }
+  }
+
+  Outcome write(const txn::Entry& old, Assignments& assignments, std::size_t row,
+                txn::Basis basis) {
+    if (reader_) {
+      reader_->read_row(old,
+                        basis == txn::Basis::kView
+                            ? catalog::LargeValueSource(state_.view())
+                            : catalog::LargeValueSource(state_.transaction()),
+                        arena_, table_row_);
+      assignments.apply(row, table_row_);
+    }
+    return deletes_ ? writer_.erase(next_write(), old, basis, newest_)
+                    : writer_.update(next_write(), old, assignments.values(row), basis, newest_);
+  }
+
+  void try_newest(const Batch& batch, std::size_t row, std::string_view key, Outcome first) {
+    if (first == Outcome::kMoved && moved_rows_.contains(key)) {
+      return;
+    }
+    if (!second_) {
+      second_.emplace(step_, input_scope());
+    }
+    second_->key = key;
+    const txn::LockMode mode = deletes_ ? txn::LockMode::kUpdate : txn::LockMode::kNoKeyUpdate;
+    if (follow_row(state_, table_.tree, first, mode, txn::WaitPolicy::kWait, second_->key,
+                   newest_) != Outcome::kDone) {
+      return;
+    }
+    std::swap(second_->value, newest_);
+    const txn::Entry entry{second_->key, second_->value};
+    RowRecheck& recheck = second_->recheck;
+    recheck.load(batch, row);
+    recheck.replace(0, entry, arena_);
+    if (!recheck.passes(arena_)) {
+      return;
+    }
+    second_->assignments.evaluate(recheck.batch(), arena_);
+    const Outcome outcome = write(entry, second_->assignments, 0, txn::Basis::kNewest);
+    CHECK(outcome == Outcome::kDone, "a locked row of {} was changed", table_.name);
+    changed(table_row_, recheck.batch(), 0);
+    if (first == Outcome::kMoved) {
+      moved_rows_.emplace(key);
+    }
+  }
+
+  const bool deletes_;
+  const std::size_t row_position_;
+  Assignments assignments_;
+  std::optional<catalog::RowReader> reader_;  // For RETURNING.
+  std::string newest_;
+  std::optional<SecondTry> second_;
+  // Old keys of rows that were followed to a new key and changed there. A join can name a row
+  // twice, and at its old key nothing shows that this statement has already changed it.
+  absl::flat_hash_set<std::string> moved_rows_;
+};
+
+}  // namespace
+
+OperatorPtr make_update_or_delete(const plan::Modify& step, const plan::Node& node, State& state) {
+  return std::make_unique<UpdateOrDelete>(step, node, state);
+}
+
+}  // namespace baton::sql::exec

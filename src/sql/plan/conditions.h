@@ -1,0 +1,64 @@
+// Taking expressions apart and putting them together.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "sql/bound/walk.h"
+
+namespace baton::sql::plan {
+
+using bound::ColumnId;
+using bound::ColumnSet;
+using bound::Expr;
+using bound::ExprPtr;
+using bound::NamedExpr;
+using bound::RelPtr;
+using bound::SortKey;
+
+// All of them must be true.
+using Conditions = std::vector<ExprPtr>;
+
+// Splits at AND, also taking out what every branch of an OR has. A null `condition` adds nothing.
+void add_conditions(const ExprPtr& condition, Conditions& out);
+// Null for none.
+ExprPtr all_of(Conditions conditions);
+
+ColumnSet columns_of(const Conditions& conditions);
+
+// Removes from `conditions` those that `test` picks, and returns them.
+Conditions take_if(Conditions& conditions, absl::FunctionRef<bool(const bound::Usage&)> test);
+
+ExprPtr constant(types::Value value, types::Type type);
+ExprPtr is_not_null(ExprPtr operand);
+
+// `expr` with columns replaced by their definitions. Null if that would repeat something volatile
+// or large, or would have to reach inside a subquery.
+ExprPtr substitute(const ExprPtr& expr, std::span<const NamedExpr> definitions);
+
+bool same_expression(const Expr& left, const Expr& right);
+
+// Whether `condition` cannot be true when all of `columns` are NULL.
+bool rejects_nulls(const Expr& condition, const ColumnSet& columns);
+bool rejects_nulls(const Conditions& conditions, const ColumnSet& columns);
+
+// Whether the two types compare, hash and make keys alike.
+bool same_ordering(types::Type left, types::Type right);
+
+struct Comparison {
+  Comparison mirrored() const;
+
+  types::Comparison op;
+  ExprPtr left;
+  ExprPtr right;
+};
+
+std::optional<Comparison> as_comparison(const Expr& expr);
+
+// An equality whose right side reads `columns` and none of `others`, and whose left side reads none
+// of `columns`. Neither is volatile.
+std::optional<Comparison> as_equality(const Expr& expr, const ColumnSet& others,
+                                      const ColumnSet& columns);
+
+}  // namespace baton::sql::plan

@@ -1,0 +1,43 @@
+// Estimates of rows and of time.
+#pragma once
+
+#include "sql/plan/planner.h"
+
+namespace baton::sql::plan {
+
+// In rough nanoseconds, with the pages in memory.
+namespace cost {
+inline constexpr double kExpression = 5;
+inline constexpr double kScanRow = 20;
+inline constexpr double kSeek = 1200;
+inline constexpr double kLookup = 600;
+inline constexpr double kBatchedLookup = 300;
+inline constexpr double kRestart = 150;
+inline constexpr double kHashInsert = 60;
+inline constexpr double kHashProbe = 25;
+inline constexpr double kJoinedRow = 10;
+inline constexpr double kSortRow = 120;
+inline constexpr double kWriteRow = 2000;
+}  // namespace cost
+
+// What is assumed of a column with no better source.
+inline constexpr double kDefaultDistinctValues = 200;
+inline constexpr double kOpenRangeFraction = 1.0 / 3;
+inline constexpr double kClosedRangeFraction = 0.005;
+inline constexpr double kDefaultArrayLength = 10;
+
+// The fraction of rows that pass.
+double selectivity(const Planner& planner, const Expr& condition);
+double selectivity(const Planner& planner, const Conditions& conditions);
+
+double group_count(const Planner& planner, std::span<const ColumnId> keys, double input_rows);
+
+// What it costs to meet a request with this node, a sort included, if the caller reads that
+// fraction of its rows.
+double cost_of(const Node& node, std::span<const SortKey> order, double fraction);
+double cost_of(const Node& node, const Request& request);
+
+// For a step that reads all its input before it gives a row.
+Estimate blocking(const Estimate& input, double input_row_cost, double rows);
+
+}  // namespace baton::sql::plan

@@ -1,0 +1,195 @@
+#include "sql/plan/join_method.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "sql/plan/cost.h"
+
+namespace baton::sql::plan {
+namespace {
+
+using bound::JoinKind;
+
+bool only_tests(JoinKind kind) { return kind == JoinKind::kSemi || kind == JoinKind::kAnti; }
+
+class MethodFinder {
+ public:
+  MethodFinder(Planner& planner, const JoinStep& step)
+      : planner_(planner), step_(step), left_(*step.left), left_columns_(left_.columns) {}
+
+  std::vector<NodePtr> find() {
+    if (step_.right.outer_references().overlaps(left_columns_)) {
+      const NodePtr inner = step_.right.given(step_.conditions);
+      rows_ = joined_rows(inner->estimate.rows, 0);
+      return {nested_loop(inner)};
+    }
+    const NodePtr right = step_.right.alone();
+    const double matches = right->estimate.rows * selectivity(planner_, step_.conditions);
+    rows_ = joined_rows(matches, right->estimate.rows);
+    std::vector<NodePtr> methods{hash_join(right, false), hash_join(right, true)};
+    if (step_.kind != JoinKind::kFull && !step_.conditions.empty() && step_.right.is_table()) {
+      const NodePtr inner = step_.right.given(step_.conditions);
+      const auto* scan = inner->as<TableScan>();
+      const bool one_row = scan != nullptr && scan->is_lookup() &&
+                           std::ranges::all_of(scan->prefix, &KeyMatch::is_single);
+      methods.push_back(one_row ? lookup_join(*inner) : nested_loop(inner));
+    }
+    return methods;
+  }
+
+ private:
+  // `matches` is for each left row.
+  double joined_rows(double matches, double right_rows) const {
+    const double left_rows = left_.estimate.rows;
+    switch (step_.kind) {
+      case JoinKind::kInner:
+        return left_rows * matches;
+      case JoinKind::kSemi:
+        return left_rows * std::min(1.0, matches);
+      case JoinKind::kAnti:
+        return left_rows * std::max(0.1, 1 - matches);
+      case JoinKind::kFull:
+        return std::max(right_rows, left_rows * std::max(1.0, matches));
+      default:
+        return left_rows * std::max(1.0, matches);
+    }
+  }
+
+  std::vector<ColumnId> output(const Node& right) const {
+    std::vector<ColumnId> columns = keep_needed(left_.columns, step_.needed);
+    if (!only_tests(step_.kind)) {
+      std::ranges::copy(keep_needed(right.columns, step_.needed), std::back_inserter(columns));
+    }
+    return columns;
+  }
+
+  Node per_left_row(Step step, const Node& inner, double row_cost) const {
+    Node node = passing(std::move(step), step_.left, row_cost);
+    node.columns = output(inner);
+    node.estimate.rows = rows_;
+    node.estimate.total += rows_ * cost::kJoinedRow;
+    return node;
+  }
+
+  NodePtr nested_loop(const NodePtr& inner) const {
+    const ColumnSet read = step_.right.outer_references() | columns_of(step_.conditions);
+    const double inner_cost =
+        cost_of(*inner, Request{.goal = only_tests(step_.kind) ? 1 : kAllRows});
+    Node node = per_left_row(NestedLoop{step_.kind, (read & left_columns_).list()}, *inner,
+                             cost::kRestart + inner_cost);
+    node.inputs.push_back(inner);
+    return make_node(std::move(node));
+  }
+
+  NodePtr lookup_join(const Node& inner) const {
+    const TableScan& scan = *inner.as<TableScan>();
+    const double lookups = scan.index->is_primary() ? 1 : 2;
+    return make_node(
+        per_left_row(LookupJoin{step_.kind, scan}, inner, lookups * cost::kBatchedLookup));
+  }
+
+  // Keys that are not columns yet are computed below the join.
+  ColumnId key_column(const ExprPtr& key, const Node& side,
+                      std::vector<NamedExpr>& computed) const {
+    const auto* column = key->as<bound::ColumnRef>();
+    if (column != nullptr && std::ranges::count(side.columns, column->id) != 0 &&
+        same_ordering(key->type, planner_.statement().type_of(column->id))) {
+      return column->id;
+    }
+    return planner_.column_for(key, computed);
+  }
+
+  NodePtr hash_join(const NodePtr& right, bool build_left) const {
+    HashJoin join{.pairs = !only_tests(step_.kind),
+                  .probe_rows = step_.kind == JoinKind::kInner  ? Lone::kNone
+                                : step_.kind == JoinKind::kSemi ? Lone::kMatched
+                                                                : Lone::kUnmatched,
+                  .build_rows = step_.kind == JoinKind::kFull ? Lone::kUnmatched : Lone::kNone,
+                  .keeps_table = !build_left && step_.right.is_invariant()};
+    std::vector<NamedExpr> left_keys;
+    std::vector<NamedExpr> right_keys;
+    Conditions rest;
+    for (const ExprPtr& condition : step_.conditions) {
+      const auto equality = as_equality(*condition, left_columns_, step_.right.columns());
+      if (equality && free_columns(*equality->left).overlaps(left_columns_) &&
+          step_.right.columns().contains(free_columns(*equality->right))) {
+        join.probe_keys.push_back(key_column(equality->left, left_, left_keys));
+        join.build_keys.push_back(key_column(equality->right, *right, right_keys));
+        join.keeps_table &= !usage_of(*equality->right).has_subquery;
+      } else {
+        rest.push_back(condition);
+      }
+    }
+    const bool has_keys = !join.probe_keys.empty();
+    join.condition = all_of(std::move(rest));
+    NodePtr probe = planner_.project(step_.left, left_columns_, left_keys);
+    NodePtr build = planner_.project(right, step_.right.columns(), right_keys);
+    if (build_left) {
+      std::swap(probe, build);
+      std::swap(join.probe_keys, join.build_keys);
+      std::swap(join.probe_rows, join.build_rows);
+    }
+    const double pairs = has_keys ? rows_ : probe->estimate.rows * build->estimate.rows;
+    const double built = build->estimate.total + build->estimate.rows * cost::kHashInsert;
+    const double total = built + probe->estimate.total + probe->estimate.rows * cost::kHashProbe +
+                         pairs * cost::kJoinedRow;
+    const bool streams = join.pairs || !build_left;
+    const Estimate estimate{rows_, streams ? built + probe->estimate.startup : total, total};
+    return make_node({std::move(join), {probe, build}, output(*right), estimate});
+  }
+
+  Planner& planner_;
+  const JoinStep& step_;
+  const Node& left_;
+  const ColumnSet left_columns_;
+  double rows_ = 0;
+};
+
+}  // namespace
+
+JoinInput::JoinInput(Planner& planner, RelPtr rel, Request request)
+    : planner_(planner), rel_(std::move(rel)), request_(std::move(request)) {
+  usage_.add(*rel_);
+  for (const ExprPtr& filter : request_.filters) {
+    usage_.add(*filter);
+  }
+  outer_references_ = usage_.free();
+}
+
+bool JoinInput::is_invariant() const {
+  return outer_references_.empty() && !planner_.is_unrepeatable(usage_);
+}
+
+const NodePtr& JoinInput::alone() { return given({}); }
+
+NodePtr JoinInput::in_order(const std::vector<SortKey>& order, double goal) const {
+  return planner_.plan(rel_, {request_.needed, request_.filters, order, goal});
+}
+
+const NodePtr& JoinInput::given(const Conditions& conditions) {
+  NodePtr& plan = plans_[conditions];
+  if (!plan) {
+    Request request = request_;
+    Conditions here = conditions;
+    std::ranges::copy(take_if(here, [](const bound::Usage& usage) { return !usage.is_volatile; }),
+                      std::back_inserter(request.filters));
+    plan =
+        planner_.filter(planner_.plan(rel_, std::move(request)), std::move(here), request_.needed);
+  }
+  return plan;
+}
+
+bool JoinInput::is_table() const {
+  const bound::Rel* rel = rel_.get();
+  while (rel->as<bound::Filter>() != nullptr || rel->as<bound::Compute>() != nullptr) {
+    for_each_input(*rel, [&](const RelPtr& input) { rel = input.get(); });
+  }
+  const auto* scan = rel->as<bound::Scan>();
+  return scan != nullptr && !scan->table->indexes.empty() && !usage_.is_volatile;
+}
+
+std::vector<NodePtr> join_methods(Planner& planner, const JoinStep& step) {
+  return MethodFinder(planner, step).find();
+}
+
+}  // namespace baton::sql::plan

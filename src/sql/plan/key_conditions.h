@@ -1,0 +1,48 @@
+// Finds what a table's conditions say about one index's key.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "sql/plan/planner.h"
+
+namespace baton::sql::plan {
+
+class KeyMatcher {
+ public:
+  // `index` is one of the scanned table's.
+  KeyMatcher(const Planner& planner, const bound::Scan& table, const catalog::Index& index);
+
+  // A scan that uses as many of `conditions` for its key as it can, and removes those. Nothing if
+  // the index is partial and may lack rows that they select.
+  std::optional<TableScan> match(Conditions& conditions) const;
+
+  // The direction in which the scan gives rows in this order, if either does.
+  std::optional<txn::Direction> direction_for(const TableScan& scan, const Conditions& conditions,
+                                              std::span<const SortKey> order) const;
+
+  // Whether all of these columns can be read back from the index's keys.
+  bool holds(std::span<const ColumnId> columns) const;
+
+ private:
+  ExprPtr bind(std::string_view sql, types::Type type);
+  bool is_part(const Expr& expr, std::size_t part) const;
+  bool is_fixed(const Expr& expr) const;
+  std::optional<Comparison> compare_part(const Expr& condition, std::size_t part) const;
+  std::optional<KeyMatch> match_part(const Expr& condition, std::size_t part) const;
+  std::optional<KeyMatch> match_alternatives(const Expr& condition, std::size_t part) const;
+  ExprPtr implied_bound(const Expr& condition, std::size_t part, bool low) const;
+  void match_bounds(Conditions& conditions, TableScan& scan) const;
+  bool covers(const Conditions& conditions) const;
+
+  const Planner& planner_;
+  const bound::Scan& table_;
+  const catalog::Index& index_;
+  const ColumnSet own_;
+  std::vector<Arena> arenas_;         // Hold the constants of the index's expressions.
+  std::vector<ExprPtr> expressions_;  // By part. Null for a plain column.
+  Conditions predicate_;
+};
+
+}  // namespace baton::sql::plan

@@ -1,0 +1,240 @@
+// The steps of a plan. Each gives batches of Node::columns, in that order.
+//
+// An expression reads its node's input. Any other column that it names is an outer reference, which
+// an enclosing NestedLoop or subquery sets before it starts this part of the plan.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "sql/plan/conditions.h"
+#include "sql/plan/plan.h"
+
+namespace baton::sql::plan {
+
+// What one part of an index's key may be.
+struct KeyMatch {
+  enum class Kind : std::uint8_t { kValues, kArrayElements, kNull };
+
+  bool is_single() const { return kind != Kind::kArrayElements && values.size() <= 1; }
+
+  Kind kind;
+  std::vector<ExprPtr> values;
+};
+
+struct KeyBound {
+  ExprPtr value;  // Null if there is no bound.
+  bool inclusive = true;
+};
+
+// Reads the entries whose first parts match `prefix` and whose next part lies within the bounds.
+struct TableScan {
+  // Whether the prefix names whole keys, each of which has one row at most.
+  bool is_lookup() const;
+
+  const bound::Scan* table;
+  const catalog::Index* index = nullptr;  // Null for a table with no primary key.
+  std::vector<KeyMatch> prefix;
+  KeyBound low;
+  KeyBound high;
+  txn::Direction direction = txn::Direction::kForward;
+  bool index_only = false;    // A secondary index's key holds every column that is read.
+  Conditions key_conditions;  // What the prefix and bounds stand for.
+  ExprPtr filter;
+};
+
+struct VirtualScan {
+  const bound::Scan* table;
+};
+
+struct Values {
+  std::vector<std::vector<ExprPtr>> rows;
+};
+
+struct ExternalRows {};
+
+struct ExpandSets {
+  const bound::ExpandSets* sets;
+};
+
+struct Filter {
+  ExprPtr condition;
+};
+
+// Runs its input only if the condition, which reads no column of it, is true.
+struct Gate {
+  ExprPtr condition;
+};
+
+// Gives each input row once for each list of expressions. Only grouping sets have several.
+struct Project {
+  std::vector<std::vector<ExprPtr>> lists;
+  bool row_at_a_time = false;  // Several are volatile, and may see each other's effects.
+};
+
+// Its inputs one after another. Each has this node's columns.
+struct Append {};
+
+// Runs its second input again for each row of the first. The join's condition is inside it.
+struct NestedLoop {
+  bound::JoinKind kind;  // Not kRight or kFull.
+  std::vector<ColumnId> outer_references;
+};
+
+// Looks up a batch of input rows at a time in a unique index.
+struct LookupJoin {
+  bound::JoinKind kind;  // Not kRight or kFull.
+  TableScan lookup;      // Its prefix reads the input, and its filter both sides.
+};
+
+// Which of one side's rows a join gives by themselves, with NULLs for the other side.
+enum class Lone : std::uint8_t { kNone, kMatched, kUnmatched };
+
+// The first input probes a table built from the second. With no keys, every pair is a candidate.
+struct HashJoin {
+  std::vector<ColumnId> probe_keys;
+  std::vector<ColumnId> build_keys;
+  ExprPtr condition;
+  bool pairs = true;
+  Lone probe_rows = Lone::kNone;
+  Lone build_rows = Lone::kNone;
+  bool keeps_table = false;  // The second input is the same whenever the join starts again.
+};
+
+// An aggregate whose arguments are all columns.
+struct AggregateCall {
+  ColumnId id;
+  const types::Function* function;
+  std::vector<ColumnId> args;
+  std::optional<ColumnId> filter;
+  bool distinct = false;
+  std::vector<SortKey> order;  // With DISTINCT, it covers every argument.
+};
+
+// Its columns are the keys, then the calls. With no keys there is always one group.
+struct Aggregate {
+  std::vector<ColumnId> keys;
+  std::vector<AggregateCall> calls;
+  std::vector<std::vector<types::Value>> certain_groups;  // Those of the empty grouping sets.
+};
+
+// Keeps the first row for each key.
+struct Distinct {
+  std::vector<ColumnId> keys;
+  bool sorted = false;  // Equal keys arrive together, and the order is kept.
+};
+
+// The input has this node's columns and one more, which is true for the right side's rows.
+struct SetCompare {
+  bound::SetKind kind;
+  bool all;
+};
+
+// Its columns are the input's, then the calls. The input is sorted by partition, then order. The
+// calls' arguments, filters and RANGE expressions are columns.
+struct Window {
+  std::vector<ColumnId> partition;
+  std::vector<SortKey> order;
+  std::vector<bound::WindowCall> calls;
+};
+
+struct Sort {
+  std::vector<SortKey> keys;
+};
+
+struct Limit {
+  ExprPtr count;
+  ExprPtr offset;
+  std::vector<ColumnId> ties;
+};
+
+// Runs its input to the end, once, before it gives any row.
+struct Materialize {};
+
+// Its inputs are the main query, then one for each CTE.
+struct With {
+  struct Cte {
+    bound::CteId id;
+    std::string name;
+    std::vector<ColumnId> columns;
+    bool varies;    // It reads outer references.
+    bool modifies;  // It runs to the end even if nothing reads it.
+  };
+  std::vector<Cte> ctes;
+};
+
+struct CteScan {
+  bound::CteId cte;
+  std::string name;
+};
+
+// Its inputs are the start and the step.
+struct Recursive {
+  const bound::Recursive* query;
+};
+
+// How to decide again, under READ COMMITTED, whether a row that another transaction has changed
+// still qualifies. The tables' columns are read afresh, the row's other columns stay as they were,
+// and then the steps run in order.
+struct Recheck {
+  struct Require {
+    ExprPtr condition;
+  };
+  struct NullUnless {  // An outer join.
+    ExprPtr condition;
+    ColumnSet columns;
+  };
+  using Step = std::variant<Require, NamedExpr, NullUnless>;
+
+  std::vector<const bound::Scan*> tables;
+  std::vector<Step> steps;
+};
+
+struct Lock {
+  std::vector<bound::LockTarget> targets;  // One for each of the recheck's tables.
+  Recheck recheck;
+};
+
+// It has no columns, and gives no rows, unless something reads its result.
+struct Modify {
+  const bound::Modify* change;
+  Recheck recheck;
+  bool returns_rows;
+  bool counts_rows;  // False inside a CTE.
+};
+
+using Step =
+    std::variant<TableScan, VirtualScan, Values, ExternalRows, ExpandSets, Filter, Gate, Project,
+                 Append, NestedLoop, LookupJoin, HashJoin, Aggregate, Distinct, SetCompare, Window,
+                 Sort, Limit, Materialize, With, CteScan, Recursive, Lock, Modify>;
+
+// Costs are in rough nanoseconds, inputs included.
+struct Estimate {
+  double rows = 1;
+  double startup = 0;  // Before the first row.
+  double total = 0;
+};
+
+struct Node {
+  template <typename T>
+  const T* as() const {
+    return std::get_if<T>(&step);
+  }
+  const Node& input(std::size_t index = 0) const { return *inputs[index]; }
+
+  Step step;
+  std::vector<NodePtr> inputs;
+  std::vector<ColumnId> columns;
+  Estimate estimate;
+  std::vector<SortKey> order;  // What its rows are known to be sorted by.
+};
+
+// Every expression that the node itself evaluates.
+void for_each_expression(const Node& node, absl::FunctionRef<void(const Expr&)> visit);
+
+// The subqueries in those expressions, but not the ones nested inside these.
+void for_each_subquery(const Node& node, absl::FunctionRef<void(const Expr&)> visit);
+
+}  // namespace baton::sql::plan

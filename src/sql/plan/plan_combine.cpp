@@ -1,0 +1,144 @@
+// Plans set operations and CTEs.
+#include <algorithm>
+#include <utility>
+
+#include "sql/plan/cost.h"
+
+namespace baton::sql::plan {
+namespace {
+
+constexpr double kAssumedRecursionRounds = 10;
+
+// The query with its columns under other names.
+RelPtr renamed(const bound::Query& query, std::span<const ColumnId> names,
+               const bound::Statement& statement) {
+  bound::Compute compute{query.rel};
+  for (std::size_t i = 0; i < names.size(); ++i) {
+    compute.columns.push_back(
+        {names[i], make_expr(bound::ColumnRef{query.columns[i]}, statement.type_of(names[i]))});
+  }
+  return make_rel(std::move(compute));
+}
+
+// A chain of UNIONs becomes one list, so that its length does not nest the plan.
+void collect_branches(const bound::Query& query, bool all, std::vector<const bound::Query*>& out) {
+  const auto* inner = query.rel->as<bound::SetOperation>();
+  if (inner != nullptr && inner->kind == bound::SetKind::kUnion && (inner->all || !all) &&
+      inner->columns == query.columns) {
+    collect_branches(inner->left, all, out);
+    collect_branches(inner->right, all, out);
+  } else {
+    out.push_back(&query);
+  }
+}
+
+NodePtr append(std::vector<NodePtr> inputs, const std::vector<ColumnId>& columns) {
+  Estimate estimate{0, inputs.front()->estimate.startup, 0};
+  for (const NodePtr& input : inputs) {
+    estimate.rows += input->estimate.rows;
+    estimate.total += input->estimate.total;
+  }
+  return make_node({Append{}, std::move(inputs), columns, estimate});
+}
+
+}  // namespace
+
+NodePtr Planner::plan_op(const bound::SetOperation& operation, Request request) {
+  const bool is_union = operation.kind == bound::SetKind::kUnion;
+  std::vector<const bound::Query*> branches{&operation.left, &operation.right};
+  if (is_union) {
+    branches.clear();
+    collect_branches(operation.left, operation.all, branches);
+    collect_branches(operation.right, operation.all, branches);
+  }
+  Request below{.needed = ColumnSet(operation.columns), .filters = std::move(request.filters)};
+  if (is_union && operation.all) {
+    below.needed = request.needed;
+    below.goal = request.order.empty() ? request.goal : kAllRows;
+  }
+  std::vector<NodePtr> inputs;
+  inputs.reserve(branches.size());
+  for (const bound::Query* branch : branches) {
+    inputs.push_back(plan(renamed(*branch, operation.columns, statement()), below));
+  }
+  std::vector<ColumnId> columns = keep_needed(operation.columns, below.needed);
+  if (is_union) {
+    NodePtr all = append(std::move(inputs), columns);
+    return operation.all ? all : make_node(passing(Distinct{columns}, all, cost::kHashInsert));
+  }
+  const double rows = inputs[0]->estimate.rows;
+  const ColumnId side = statement().add_column(types::TypeId::kBool, "side");
+  for (const bool right : {false, true}) {
+    const NamedExpr mark{side, constant(types::Value::of_bool(right), types::TypeId::kBool)};
+    inputs[right] = project(inputs[right], below.needed, {&mark, 1});
+  }
+  columns.push_back(side);
+  const NodePtr both = append(std::move(inputs), columns);
+  return make_node({SetCompare{operation.kind, operation.all},
+                    {both},
+                    operation.columns,
+                    blocking(both->estimate, cost::kHashInsert, rows)});
+}
+
+NodePtr Planner::plan_op(const bound::With& with, Request request) {
+  bound::Usage readers = usage_of(*with.input);
+  for (const bound::Cte& cte : with.ctes) {
+    readers.add(*cte.query.rel);
+  }
+  With step;
+  std::vector<NodePtr> kept;
+  for (const bound::Cte& cte : with.ctes) {
+    bound::Usage usage = usage_of(*cte.query.rel);
+    usage.read.add(cte.query.columns);
+    const auto scans = std::ranges::count(readers.cte_scans, cte.id);
+    CteUse use{.definition = &cte,
+               .inlined = scans <= 1 && !usage.is_volatile &&
+                          cte.materialize != bound::Materialize::kAlways};
+    usage.is_volatile = false;
+    use.varies = !usage.free().empty() || is_unrepeatable(usage);
+    if (!use.inlined) {
+      const bool was_in_cte = std::exchange(in_cte_, true);
+      kept.push_back(plan(cte.query.rel, Request::of(ColumnSet(cte.query.columns))));
+      in_cte_ = was_in_cte;
+      use.rows = kept.back()->estimate.rows;
+      step.ctes.push_back({cte.id, cte.name, cte.query.columns, use.varies, usage.modifies});
+    }
+    ctes_[cte.id] = use;
+  }
+  NodePtr input = plan(with.input, std::move(request));
+  if (kept.empty()) {
+    return input;
+  }
+  Node node = passing(std::move(step), std::move(input));
+  for (NodePtr& cte : kept) {
+    node.estimate.total += cte->estimate.total;
+    node.inputs.push_back(std::move(cte));
+  }
+  return make_node(std::move(node));
+}
+
+NodePtr Planner::plan_op(const bound::CteScan& scan, Request request) {
+  const CteUse use = ctes_.at(scan.cte);
+  if (use.inlined) {
+    return plan(renamed(use.definition->query, scan.columns, statement()), std::move(request));
+  }
+  NodePtr node =
+      make_node({CteScan{scan.cte, use.definition != nullptr ? use.definition->name : ""},
+                 {},
+                 scan.columns,
+                 {use.rows, 0, use.rows * cost::kExpression}});
+  return filter(std::move(node), std::move(request.filters), request.needed);
+}
+
+NodePtr Planner::plan_op(const bound::Recursive& recursive, Request request) {
+  const NodePtr start = plan(recursive.start.rel, Request::of(ColumnSet(recursive.start.columns)));
+  ctes_[recursive.id] = {.varies = true, .rows = start->estimate.rows * kAssumedRecursionRounds};
+  const NodePtr step = plan(recursive.step.rel, Request::of(ColumnSet(recursive.step.columns)));
+  const Estimate estimate{start->estimate.rows + step->estimate.rows * kAssumedRecursionRounds,
+                          start->estimate.startup,
+                          start->estimate.total + step->estimate.total * kAssumedRecursionRounds};
+  return filter(make_node({Recursive{&recursive}, {start, step}, recursive.columns, estimate}),
+                std::move(request.filters), request.needed);
+}
+
+}  // namespace baton::sql::plan

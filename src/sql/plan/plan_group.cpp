@@ -1,0 +1,305 @@
+// Plans aggregates, windows and DISTINCT. Their operators work on columns only, so whatever they
+// need computed is computed below them.
+#include <algorithm>
+#include <utility>
+
+#include "sql/plan/cost.h"
+
+namespace baton::sql::plan {
+namespace {
+
+using types::TypeId;
+using types::Value;
+
+// Collects the expressions that an operator wants as columns, and puts Computes under it.
+class Operands {
+ public:
+  Operands(Planner& planner, const RelPtr& input)
+      : planner_(planner), input_(input), available_(usage_of(*input).defined) {}
+
+  ColumnId add(const ExprPtr& expr) { return add(expr, values_); }
+  ColumnId add_filter(const ExprPtr& expr) { return add(expr, filters_); }
+
+  // An argument is evaluated only for the rows that pass its call's FILTER.
+  ColumnId add(const ExprPtr& expr, std::optional<ColumnId> filter) {
+    if (!filter || expr->args.empty()) {
+      return add(expr);
+    }
+    return add(
+        make_expr(bound::Case{}, expr->type,
+                  {planner_.statement().reference(*filter), expr, constant({}, expr->type)}));
+  }
+
+  const ColumnSet& columns() const { return columns_; }
+  RelPtr input() const {
+    return make_rel(bound::Compute{make_rel(bound::Compute{input_, filters_}), values_});
+  }
+
+ private:
+  ColumnId add(const ExprPtr& expr, std::vector<NamedExpr>& computed) {
+    const auto* column = expr->as<bound::ColumnRef>();
+    const bool usable = column != nullptr && available_.contains(column->id) &&
+                        planner_.statement().type_of(column->id).id == expr->type.id;
+    const ColumnId id = usable ? column->id : planner_.column_for(expr, computed);
+    columns_.add(id);
+    return id;
+  }
+
+  Planner& planner_;
+  RelPtr input_;
+  ColumnSet available_;
+  ColumnSet columns_;
+  std::vector<NamedExpr> filters_;
+  std::vector<NamedExpr> values_;
+};
+
+AggregateCall lower_call(const bound::AggregateCall& call, Operands& operands) {
+  AggregateCall lowered{.id = call.id, .function = call.function, .distinct = call.distinct};
+  if (call.filter) {
+    lowered.filter = operands.add_filter(call.filter);
+  }
+  for (const ExprPtr& arg : call.args) {
+    lowered.args.push_back(operands.add(arg, lowered.filter));
+  }
+  for (const bound::OrderedExpr& key : call.order) {
+    const auto same = std::ranges::find(call.args, key.expr);
+    const ColumnId column = same != call.args.end() ? lowered.args[same - call.args.begin()]
+                                                    : operands.add(key.expr, lowered.filter);
+    lowered.order.push_back({column, key.descending, key.nulls_first});
+  }
+  if (call.distinct) {
+    for (const ColumnId arg : lowered.args) {
+      if (!columns_of(lowered.order).contains(arg)) {
+        lowered.order.push_back({arg});
+      }
+    }
+  }
+  return lowered;
+}
+
+// If every call is a min or max that an index can find, the rows that hold those extremes.
+NodePtr extreme_rows(Planner& planner, const RelPtr& input, const Aggregate& aggregate,
+                     const ColumnSet& needed) {
+  Node append{Append{}, {}, needed.list(), {0, 0, 0}};
+  for (const AggregateCall& call : aggregate.calls) {
+    const std::string& name = call.function->name;
+    if ((name != "min" && name != "max") || call.filter) {
+      return nullptr;
+    }
+    const std::vector<SortKey> order{{call.args[0], name == "max"}};
+    const NodePtr rows = planner.plan(
+        input, {needed, {is_not_null(planner.statement().reference(call.args[0]))}, order, 1});
+    if (!is_sorted_by(*rows, order)) {
+      return nullptr;
+    }
+    Node first = passing(Limit{constant(Value::of_int(1), TypeId::kInt8)}, rows);
+    first.estimate = {1, rows->estimate.startup, cost_of(*rows, Request{.goal = 1})};
+    append.estimate.rows += 1;
+    append.estimate.total += first.estimate.total;
+    append.inputs.push_back(make_node(std::move(first)));
+  }
+  return append.inputs.empty() ? nullptr : make_node(std::move(append));
+}
+
+bool reads_one_table(const bound::Rel& rel) {
+  const auto* filter = rel.as<bound::Filter>();
+  return (filter != nullptr ? *filter->input : rel).as<bound::Scan>() != nullptr &&
+         !usage_of(rel).is_volatile;
+}
+
+// Repeats each row for each grouping set, with NULL for the keys that the set lacks. The set's
+// number and the GROUPING() values become further keys.
+NodePtr expand_grouping_sets(const Planner& planner, NodePtr input, const bound::Aggregate& source,
+                             Aggregate& aggregate) {
+  bound::Statement& statement = planner.statement();
+  const std::vector<ColumnId> key_values = std::exchange(aggregate.keys, {});
+  for (const NamedExpr& key : source.keys) {
+    aggregate.keys.push_back(key.id);
+  }
+  for (const bound::GroupingCall& grouping : source.groupings) {
+    aggregate.keys.push_back(grouping.id);
+  }
+  aggregate.keys.push_back(statement.add_column(TypeId::kInt4, "grouping set"));
+
+  Project project;
+  for (const std::vector<std::size_t>& set : source.grouping_sets) {
+    const auto has = [&](std::size_t key) { return std::ranges::count(set, key) != 0; };
+    std::vector<Value> fixed(source.keys.size());
+    for (const bound::GroupingCall& grouping : source.groupings) {
+      std::int64_t bits = 0;
+      for (const std::size_t key : grouping.keys) {
+        bits = bits << 1 | (has(key) ? 0 : 1);
+      }
+      fixed.push_back(Value::of_int(bits));
+    }
+    fixed.push_back(Value::of_int(project.lists.size()));
+    std::vector<ExprPtr>& list = project.lists.emplace_back();
+    for (std::size_t key = 0; key < fixed.size(); ++key) {
+      list.push_back(key < key_values.size() && has(key)
+                         ? statement.reference(key_values[key])
+                         : constant(fixed[key], statement.type_of(aggregate.keys[key])));
+    }
+    for (const ColumnId column : input->columns) {
+      list.push_back(statement.reference(column));
+    }
+    if (set.empty()) {
+      aggregate.certain_groups.push_back(std::move(fixed));
+    }
+  }
+  const double sets = source.grouping_sets.size();
+  Node node = passing(std::move(project), std::move(input), sets * cost::kExpression);
+  node.columns.insert(node.columns.begin(), aggregate.keys.begin(), aggregate.keys.end());
+  node.estimate.rows *= sets;
+  node.order.clear();
+  return make_node(std::move(node));
+}
+
+// Filters on the keys alone select whole groups, so they can run first.
+Conditions take_key_filters(Conditions& filters, const bound::Aggregate& aggregate) {
+  Conditions lowered;
+  if (aggregate.keys.empty() || !aggregate.grouping_sets.empty()) {
+    return lowered;
+  }
+  ColumnSet results;
+  for (const bound::AggregateCall& call : aggregate.calls) {
+    results.add(call.id);
+  }
+  for (const bound::GroupingCall& grouping : aggregate.groupings) {
+    results.add(grouping.id);
+  }
+  std::erase_if(filters, [&](const ExprPtr& filter) {
+    ExprPtr below =
+        free_columns(*filter).overlaps(results) ? nullptr : substitute(filter, aggregate.keys);
+    return below && lowered.emplace_back(std::move(below));
+  });
+  return lowered;
+}
+
+Conditions take_filters_within(Conditions& filters, const ColumnSet& keys, const ColumnSet& own) {
+  return take_if(filters,
+                 [&](const bound::Usage& usage) { return keys.contains(usage.read & own); });
+}
+
+}  // namespace
+
+NodePtr Planner::plan_op(const bound::Aggregate& aggregate, Request request) {
+  Request below{.filters = take_key_filters(request.filters, aggregate)};
+  const ColumnSet needed = request.needed | columns_of(request.filters);
+  Operands operands(*this, aggregate.input);
+  Aggregate step;
+  std::vector<ColumnId> columns;
+  for (const NamedExpr& key : aggregate.keys) {
+    step.keys.push_back(operands.add(key.expr));
+    columns.push_back(key.id);
+  }
+  for (const bound::AggregateCall& call : aggregate.calls) {
+    if (needed.contains(call.id) || std::ranges::any_of(call.args, [](const ExprPtr& arg) {
+          return usage_of(*arg).is_volatile;
+        })) {
+      step.calls.push_back(lower_call(call, operands));
+    }
+  }
+  below.needed = operands.columns();
+  NodePtr input = plan(operands.input(), std::move(below));
+  double groups = group_count(*this, step.keys, input->estimate.rows);
+  std::vector<NamedExpr> groupings;
+  if (!aggregate.grouping_sets.empty()) {
+    input = expand_grouping_sets(*this, std::move(input), aggregate, step);
+    columns = step.keys;
+    groups += aggregate.grouping_sets.size();
+  } else if (step.keys.empty() && reads_one_table(*aggregate.input)) {
+    const NodePtr extremes = extreme_rows(*this, operands.input(), step, operands.columns());
+    input = extremes && extremes->estimate.total < input->estimate.total ? extremes : input;
+  } else {
+    for (const bound::GroupingCall& grouping : aggregate.groupings) {
+      groupings.push_back({grouping.id, constant(Value::of_int(0), TypeId::kInt4)});
+    }
+  }
+  if (columns.size() == 1) {
+    note_distinct(columns[0], groups);
+  }
+  for (const AggregateCall& call : step.calls) {
+    columns.push_back(call.id);
+  }
+  const Estimate estimate = blocking(input->estimate, cost::kHashProbe, groups);
+  NodePtr node = make_node({std::move(step), {input}, std::move(columns), estimate});
+  return filter(project(std::move(node), needed, groupings), std::move(request.filters),
+                request.needed);
+}
+
+NodePtr Planner::plan_op(const bound::Window& window, Request request) {
+  ColumnSet own = usage_of(*window.input).defined;
+  for (const bound::WindowCall& call : window.calls) {
+    own.add(call.id);
+  }
+  Request below{.filters = take_filters_within(request.filters, ColumnSet(window.partition), own)};
+  const ColumnSet needed = request.needed | columns_of(request.filters);
+  Operands operands(*this, window.input);
+  Window step{window.partition, window.order};
+  const auto lower = [&](ExprPtr& expr, std::optional<ColumnId> filter) {
+    expr = statement().reference(operands.add(expr, filter));
+  };
+  for (bound::WindowCall call : window.calls) {
+    std::optional<ColumnId> filter;
+    if (call.filter) {
+      filter = operands.add_filter(call.filter);
+      call.filter = statement().reference(*filter);
+    }
+    for (ExprPtr& arg : call.args) {
+      lower(arg, filter);
+    }
+    for (bound::FrameBound* edge : {&call.frame.start, &call.frame.end}) {
+      if (edge->range_key) {
+        lower(edge->range_key, {});
+        lower(edge->offset, {});
+      }
+    }
+    step.calls.push_back(std::move(call));
+  }
+  std::vector<SortKey> order;
+  for (const ColumnId column : window.partition) {
+    order.push_back({column});
+  }
+  order.insert(order.end(), window.order.begin(), window.order.end());
+  below.needed = needed | operands.columns() | columns_of(order);
+  Node node = passing(std::move(step), plan_sorted(operands.input(), std::move(below), order),
+                      cost::kHashInsert);
+  for (const bound::WindowCall& call : window.calls) {
+    node.columns.push_back(call.id);
+  }
+  return filter(make_node(std::move(node)), std::move(request.filters), request.needed);
+}
+
+NodePtr Planner::plan_op(const bound::Distinct& distinct, Request request) {
+  const ColumnSet keys(distinct.keys);
+  const auto* sorted = distinct.input->as<bound::Sort>();
+  if (sorted != nullptr && keys.contains(columns_of(sorted->keys))) {
+    const RelPtr unsorted = make_rel(bound::Distinct{sorted->input, distinct.keys});
+    return plan_op(bound::Sort{unsorted, sorted->keys}, std::move(request));
+  }
+  Request below{.filters =
+                    take_filters_within(request.filters, keys, usage_of(*distinct.input).defined)};
+  below.needed = request.needed | columns_of(request.filters) | keys;
+  std::vector<SortKey> order = sorted != nullptr ? sorted->keys : std::vector<SortKey>();
+  const auto first_other =
+      std::ranges::find_if(order, [&](const SortKey& key) { return !keys.contains(key.column); });
+  const bool adjacent =
+      sorted != nullptr && columns_of(std::span(order.begin(), first_other)).contains(keys);
+  if (sorted != nullptr) {
+    below.needed.add(columns_of(order));
+  }
+  const ColumnSet needed = below.needed;
+  Node node = passing(Distinct{distinct.keys, adjacent}, plan(distinct.input, std::move(below)),
+                      cost::kHashProbe);
+  node.estimate.rows = group_count(*this, distinct.keys, node.estimate.rows);
+  if (distinct.keys.size() == 1) {
+    note_distinct(distinct.keys[0], node.estimate.rows);
+  }
+  if (!adjacent) {
+    node.order.clear();  // Rows that spill come out later.
+  }
+  NodePtr result = sort(make_node(std::move(node)), std::move(order), needed, kAllRows);
+  return filter(std::move(result), std::move(request.filters), request.needed);
+}
+
+}  // namespace baton::sql::plan

@@ -1,0 +1,192 @@
+// Chooses how to read one table.
+#include <algorithm>
+#include <utility>
+
+#include "catalog/keys.h"
+#include "sql/plan/cost.h"
+#include "sql/plan/key_conditions.h"
+
+namespace baton::sql::plan {
+namespace {
+
+constexpr double kVirtualTableRows = 100;
+
+std::optional<types::Value> known_value(const ExprPtr& expr) {
+  const auto* fixed = expr->as<bound::Constant>();
+  return fixed != nullptr && !fixed->value.is_null() ? std::optional(fixed->value) : std::nullopt;
+}
+
+// Asks the tree itself, if the whole range is known now.
+std::optional<double> measure_range(const TableScan& scan, const txn::View& view) {
+  std::vector<types::Value> prefix;
+  for (const KeyMatch& match : scan.prefix) {
+    if (!match.is_single() || (!match.values.empty() && !known_value(match.values[0]))) {
+      return std::nullopt;
+    }
+    prefix.push_back(match.values.empty() ? types::Value::null() : *known_value(match.values[0]));
+  }
+  std::optional<catalog::Bound> edges[2];
+  for (const bool high : {false, true}) {
+    const KeyBound& edge = high ? scan.high : scan.low;
+    if (edge.value && !known_value(edge.value)) {
+      return std::nullopt;
+    }
+    if (edge.value) {
+      edges[high] = {*known_value(edge.value), edge.inclusive};
+    }
+  }
+  catalog::RangeBuilder builder;
+  return view.estimate_entries(scan.index->tree,
+                               builder.build(*scan.index, prefix, edges[0], edges[1]));
+}
+
+double range_count(const TableScan& scan) {
+  double ranges = 1;
+  for (const KeyMatch& match : scan.prefix) {
+    ranges *= match.kind == KeyMatch::Kind::kArrayElements
+                  ? kDefaultArrayLength
+                  : std::max<double>(1, match.values.size());
+  }
+  return ranges;
+}
+
+bool has_key_range(const TableScan& scan) {
+  return !scan.prefix.empty() || scan.low.value || scan.high.value;
+}
+
+class ScanPlanner {
+ public:
+  ScanPlanner(Planner& planner, const bound::Scan& scan, const Request& request)
+      : planner_(planner), scan_(scan), table_(*scan.table), request_(request) {
+    columns_ = keep_needed(scan.columns, request.needed);
+    if (request.needed.contains(scan.row)) {
+      columns_.push_back(scan.row);
+    }
+  }
+
+  NodePtr choose() {
+    const catalog::Index* primary = table_.primary_key();
+    if (primary == nullptr) {
+      add_path({.table = &scan_}, request_.filters, {});
+    } else if (consider(*primary)) {
+      return make_node(std::move(paths_.front()));
+    }
+    for (const catalog::Index& index : table_.indexes) {
+      if (index.readable && &index != primary) {
+        consider(index);
+      }
+    }
+    // Every path gives the same rows, and the one whose key covers most has the best estimate.
+    double rows = kAllRows;
+    for (const Node& path : paths_) {
+      rows = std::min(rows, std::max(1.0, path.estimate.rows));
+    }
+    for (Node& path : paths_) {
+      path.estimate.rows = rows;
+    }
+    return make_node(std::move(*std::ranges::min_element(
+        paths_, {}, [&](const Node& path) { return cost_of(path, request_); })));
+  }
+
+ private:
+  // Returns true if nothing can beat this index.
+  bool consider(const catalog::Index& index) {
+    const KeyMatcher matcher(planner_, scan_, index);
+    Conditions rest = request_.filters;
+    std::optional<TableScan> scan = matcher.match(rest);
+    if (!scan) {
+      return false;
+    }
+    const auto direction = matcher.direction_for(*scan, request_.filters, request_.order);
+    const bool gives_order = direction && !request_.order.empty();
+    if (!index.is_primary() && !has_key_range(*scan) && !gives_order && !index.is_partial()) {
+      return false;
+    }
+    scan->direction = direction.value_or(txn::Direction::kForward);
+    scan->index_only = !index.is_primary() && !scan->is_lookup() && matcher.holds(columns_) &&
+                       matcher.holds(keep_needed(scan_.columns, columns_of(rest)));
+    const bool single_row = scan->is_lookup() && range_count(*scan) == 1;
+    add_path(std::move(*scan), std::move(rest), gives_order);
+    return single_row;
+  }
+
+  double count_entries(const TableScan& scan) {
+    if (scan.is_lookup()) {
+      return range_count(scan);
+    }
+    const double rows = planner_.table_rows(table_);
+    note_unique_columns(rows);
+    if (!has_key_range(scan)) {
+      return scan.index != nullptr && scan.index->is_partial()
+                 ? planner_.view().estimate_entries(scan.index->tree, {})
+                 : rows;
+    }
+    if (const std::optional<double> measured = measure_range(scan, planner_.view())) {
+      return *measured;
+    }
+    double fraction = range_count(scan);
+    for (std::size_t part = 0; part < scan.prefix.size(); ++part) {
+      fraction /= distinct_values(scan.index->parts[part]);
+    }
+    if (scan.low.value || scan.high.value) {
+      fraction *= scan.low.value && scan.high.value ? kClosedRangeFraction : kOpenRangeFraction;
+    }
+    return rows * std::min(1.0, fraction);
+  }
+
+  double distinct_values(const catalog::IndexPart& part) const {
+    if (!part.column) {
+      return kDefaultDistinctValues;
+    }
+    return planner_.distinct_values(*planner_.statement().reference(scan_.columns[*part.column]))
+        .value_or(kDefaultDistinctValues);
+  }
+
+  void note_unique_columns(double rows) {
+    for (const catalog::Index& index : table_.indexes) {
+      if (index.unique && !index.is_partial() && index.parts.size() == 1 && index.parts[0].column) {
+        planner_.note_distinct(scan_.columns[*index.parts[0].column], rows);
+      }
+    }
+  }
+
+  void add_path(TableScan scan, Conditions rest, bool gives_order) {
+    const double entries = std::max(1.0, count_entries(scan));
+    const bool visits_table =
+        scan.index != nullptr && !scan.index->is_primary() && !scan.index_only;
+    const double start = scan.is_lookup() ? cost::kLookup : cost::kSeek;
+    const double row_cost = cost::kScanRow + rest.size() * cost::kExpression +
+                            (visits_table ? cost::kBatchedLookup : 0);
+    const Estimate estimate{entries * selectivity(planner_, rest), start,
+                            start * range_count(scan) + entries * row_cost};
+    scan.filter = all_of(std::move(rest));
+    paths_.push_back({std::move(scan),
+                      {},
+                      columns_,
+                      estimate,
+                      gives_order ? request_.order : std::vector<SortKey>()});
+  }
+
+  Planner& planner_;
+  const bound::Scan& scan_;
+  const catalog::Table& table_;
+  const Request& request_;
+  std::vector<ColumnId> columns_;
+  std::vector<Node> paths_;
+};
+
+}  // namespace
+
+NodePtr Planner::plan_op(const bound::Scan& scan, Request request) {
+  if (scan.table->virtual_rows == nullptr) {
+    return ScanPlanner(*this, scan, request).choose();
+  }
+  const double build = kVirtualTableRows * cost::kBatchedLookup;
+  NodePtr node = make_node({VirtualScan{&scan},
+                            {},
+                            keep_needed(scan.columns, request.needed | columns_of(request.filters)),
+                            {kVirtualTableRows, build, build}});
+  return filter(std::move(node), std::move(request.filters), request.needed);
+}
+
+}  // namespace baton::sql::plan

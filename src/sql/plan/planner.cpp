@@ -1,0 +1,377 @@
+// The planner's entry points, its shared helpers, and the operators that need no choices.
+#include "sql/plan/planner.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.h"
+#include "runtime/task.h"
+#include "sql/plan/cost.h"
+
+namespace baton::sql::plan {
+namespace {
+
+// The executor nests about as deeply as the planner, and both run on a fiber's stack.
+constexpr int kMaxDepth = 400;
+constexpr double kDefaultSetRows = 100;
+constexpr double kDefaultLimitRows = 100;
+
+double estimate_count(const ExprPtr& count, double if_null) {
+  const Expr* expr = count.get();
+  while (expr != nullptr && expr->as<bound::Call>() != nullptr &&
+         expr->as<bound::Call>()->function->kind == types::FunctionKind::kCast &&
+         types::is_integer(expr->args[0]->type.id)) {
+    expr = expr->args[0].get();
+  }
+  if (expr == nullptr) {
+    return if_null;
+  }
+  const auto* fixed = expr->as<bound::Constant>();
+  if (fixed == nullptr) {
+    return kDefaultLimitRows;
+  }
+  return fixed->value.is_null() ? if_null : std::max<double>(0, fixed->value.as_int());
+}
+
+// The same order in terms of a Compute's input, or nothing if a key is really computed.
+std::vector<SortKey> order_below(std::vector<SortKey> order, std::span<const NamedExpr> computed,
+                                 const bound::Statement& statement) {
+  for (SortKey& key : order) {
+    const auto found = std::ranges::find(computed, key.column, &NamedExpr::id);
+    if (found == computed.end()) {
+      continue;
+    }
+    const auto* source = found->expr->as<bound::ColumnRef>();
+    if (source == nullptr || !same_ordering(found->expr->type, statement.type_of(source->id))) {
+      return {};
+    }
+    key.column = source->id;
+  }
+  return order;
+}
+
+}  // namespace
+
+bool is_sorted_by(const Node& node, std::span<const SortKey> keys) {
+  return keys.size() <= node.order.size() &&
+         std::equal(keys.begin(), keys.end(), node.order.begin());
+}
+
+ColumnSet columns_of(std::span<const SortKey> keys) {
+  ColumnSet columns;
+  for (const SortKey& key : keys) {
+    columns.add(key.column);
+  }
+  return columns;
+}
+
+NodePtr make_node(Node node) {
+  node.estimate.rows = std::clamp(node.estimate.rows, 1.0, 1e30);
+  return std::make_shared<const Node>(std::move(node));
+}
+
+Node passing(Step step, NodePtr input, double row_cost) {
+  Node node{std::move(step), {}, input->columns, input->estimate, input->order};
+  node.estimate.total += node.estimate.rows * row_cost;
+  node.inputs.push_back(std::move(input));
+  return node;
+}
+
+NodePtr sort(NodePtr input, std::vector<SortKey> keys, const ColumnSet& needed, double goal) {
+  if (is_sorted_by(*input, keys)) {
+    return input;
+  }
+  const double startup = cost_of(*input, Request{.order = keys, .goal = goal});
+  Node node = passing(Sort{keys}, std::move(input));
+  node.columns = keep_needed(node.columns, needed);
+  node.estimate.startup = startup;
+  node.estimate.total = startup + node.estimate.rows * cost::kExpression;
+  node.order = std::move(keys);
+  return make_node(std::move(node));
+}
+
+std::vector<ColumnId> keep_needed(std::span<const ColumnId> columns, const ColumnSet& needed) {
+  std::vector<ColumnId> kept;
+  std::ranges::copy_if(columns, std::back_inserter(kept),
+                       [&](ColumnId id) { return needed.contains(id); });
+  return kept;
+}
+
+void Planner::plan_statement() {
+  ColumnSet needed;
+  for (const bound::OutputColumn& column : statement().output) {
+    needed.add(column.id);
+  }
+  plan_.root = plan_tree(statement().root, std::move(needed), kAllRows);
+  if (modifies_ && statement().returns_rows) {
+    // A client that stops reading must not leave the change half made.
+    plan_.root = make_node(passing(Materialize{}, plan_.root));
+  }
+  plan_subqueries(*plan_.root);
+}
+
+NodePtr Planner::plan_tree(const RelPtr& rel, ColumnSet needed, double goal) {
+  const RelPtr unnested = unnest_subqueries(rel, statement());
+  if (unnested != rel) {
+    plan_.rewritten.push_back(unnested);
+  }
+  return plan(unnested, {.needed = std::move(needed), .goal = goal});
+}
+
+void Planner::plan_subqueries(const Node& node) {
+  for_each_subquery(node, [&](const Expr& expr) { plan_subquery(expr); });
+  for (const NodePtr& input : node.inputs) {
+    plan_subqueries(*input);
+  }
+}
+
+void Planner::plan_subquery(const Expr& expr) {
+  using enum bound::SubqueryKind;
+  const auto& subquery = *expr.as<bound::Subquery>();
+  if (plan_.subqueries.contains(subquery.query.get())) {
+    return;
+  }
+  bound::Usage usage = usage_of(*subquery.query);
+  ColumnSet needed;
+  if (subquery.kind == kAny) {
+    needed = free_columns(*expr.args[0]) & usage.defined;
+  } else if (subquery.kind != kExists) {
+    needed.add(subquery.result);
+  }
+  usage.read.add(needed);
+  SubqueryPlan planned{.number = plan_.subqueries.size() + 1,
+                       .outer_references = usage.free().list()};
+  planned.root = plan_tree(subquery.query, needed, subquery.kind == kExists ? 1 : kAllRows);
+  usage.is_volatile &= !planned.outer_references.empty();
+  planned.repeatable = !is_unrepeatable(usage);
+  if (subquery.kind == kAny && planned.repeatable && planned.outer_references.empty()) {
+    const Expr& test = *expr.args[0];
+    const auto equality = as_equality(test, free_columns(test) - needed, needed);
+    if (equality && equality->right == test.args[1]) {
+      planned.hashed = equality->right;
+    }
+    planned.root = make_node(passing(Materialize{}, planned.root));
+  }
+  const NodePtr root = planned.root;
+  plan_.rewritten.push_back(subquery.query);
+  plan_.subqueries.emplace(subquery.query.get(), std::move(planned));
+  plan_subqueries(*root);
+}
+
+NodePtr Planner::plan(const RelPtr& rel, Request request) {
+  if (++depth_ > kMaxDepth) {
+    throw SqlError(sqlstate::kStatementTooComplex, "query is nested more than {} levels deep",
+                   kMaxDepth);
+  }
+  runtime::yield_point();
+  NodePtr node =
+      std::visit([&](const auto& op) { return plan_op(op, std::move(request)); }, rel->node);
+  --depth_;
+  return node;
+}
+
+NodePtr Planner::plan_sorted(const RelPtr& rel, Request request, const std::vector<SortKey>& keys) {
+  const ColumnSet needed = request.needed;
+  const double goal = request.goal;
+  request.needed.add(columns_of(keys));
+  request.order = keys;
+  return sort(plan(rel, std::move(request)), keys, needed, goal);
+}
+
+ColumnId Planner::column_for(const ExprPtr& expr, std::vector<NamedExpr>& computed) const {
+  const auto found = std::ranges::find_if(
+      computed, [&](const NamedExpr& other) { return same_expression(*other.expr, *expr); });
+  if (found != computed.end()) {
+    return found->id;
+  }
+  return computed.emplace_back(statement().add_column(expr->type), expr).id;
+}
+
+NodePtr Planner::project(NodePtr input, const ColumnSet& kept,
+                         std::span<const NamedExpr> computed) const {
+  if (computed.empty()) {
+    return input;
+  }
+  std::vector<ColumnId> columns = keep_needed(input->columns, kept);
+  std::vector<ExprPtr> list;
+  list.reserve(columns.size() + computed.size());
+  for (const ColumnId id : columns) {
+    list.push_back(statement().reference(id));
+  }
+  int volatiles = 0;
+  for (const NamedExpr& column : computed) {
+    columns.push_back(column.id);
+    list.push_back(column.expr);
+    volatiles += usage_of(*column.expr).is_volatile ? 1 : 0;
+  }
+  Node node =
+      passing(Project{{std::move(list)}, volatiles > 1}, std::move(input), cost::kExpression);
+  node.columns = std::move(columns);
+  return make_node(std::move(node));
+}
+
+NodePtr Planner::filter(NodePtr input, Conditions conditions, const ColumnSet& needed) const {
+  if (conditions.empty()) {
+    return input;
+  }
+  const double fraction = selectivity(*this, conditions);
+  Node node = passing(Filter{all_of(std::move(conditions))}, std::move(input), cost::kExpression);
+  node.columns = keep_needed(node.columns, needed);
+  node.estimate.rows *= fraction;
+  return make_node(std::move(node));
+}
+
+bool Planner::is_unrepeatable(const bound::Usage& usage) const {
+  return usage.is_volatile || std::ranges::any_of(usage.cte_scans, [&](bound::CteId id) {
+           const auto found = ctes_.find(id);
+           return found != ctes_.end() && found->second.varies;
+         });
+}
+
+double Planner::table_rows(const catalog::Table& table) {
+  auto& sizes = plan_.assumed_sizes;
+  const auto found = std::ranges::find(sizes, table.tree, &TableSize::tree);
+  if (found != sizes.end()) {
+    return found->rows;
+  }
+  // An empty table rarely stays so for as long as its plan is cached.
+  constexpr double kLeastRows = 100;
+  const double rows = std::max(kLeastRows, view_.estimate_entries(table.tree, {}));
+  sizes.push_back({table.tree, rows});
+  return rows;
+}
+
+std::optional<double> Planner::distinct_values(const Expr& expr) const {
+  const auto* column = expr.as<bound::ColumnRef>();
+  const auto found = column != nullptr ? distinct_.find(column->id) : distinct_.end();
+  return found != distinct_.end() ? std::optional(found->second) : std::nullopt;
+}
+
+NodePtr Planner::plan_op(const bound::Values& values, Request request) {
+  const double rows = values.rows.size();
+  return filter(make_node({Values{values.rows}, {}, values.columns, {rows, 0, rows}}),
+                std::move(request.filters), request.needed);
+}
+
+NodePtr Planner::plan_op(const bound::ExternalRows& rows, Request request) {
+  return filter(make_node({ExternalRows{}, {}, rows.columns, {kDefaultSetRows}}),
+                std::move(request.filters), request.needed);
+}
+
+NodePtr Planner::plan_op(const bound::ExpandSets& expand, Request request) {
+  std::vector<ColumnId> added;
+  const ColumnSet needed = request.needed | columns_of(request.filters);
+  Request below{.needed = needed};
+  for (const bound::SetCall& call : expand.calls) {
+    added.insert(added.end(), call.columns.begin(), call.columns.end());
+    below.needed.add(free_columns(*call.call));
+  }
+  if (expand.ordinality) {
+    added.push_back(*expand.ordinality);
+  }
+  const ColumnSet defined(added);
+  below.filters = take_if(request.filters,
+                          [&](const bound::Usage& usage) { return !usage.read.overlaps(defined); });
+  if (!columns_of(request.order).overlaps(defined)) {
+    below.order = request.order;
+  }
+  Node node = passing(ExpandSets{&expand}, plan(expand.input, std::move(below)),
+                      kDefaultSetRows * cost::kExpression);
+  node.columns = keep_needed(node.columns, needed);
+  node.columns.insert(node.columns.end(), added.begin(), added.end());
+  node.estimate.rows *= kDefaultSetRows;
+  return filter(make_node(std::move(node)), std::move(request.filters), request.needed);
+}
+
+NodePtr Planner::plan_op(const bound::Filter& filter, Request request) {
+  Conditions conditions;
+  add_conditions(filter.condition, conditions);
+  Conditions here =
+      take_if(conditions, [](const bound::Usage& usage) { return usage.is_volatile; });
+  const ColumnSet own = usage_of(*filter.input).defined;
+  Conditions once =
+      take_if(conditions, [&](const bound::Usage& usage) { return !usage.read.overlaps(own); });
+
+  const ColumnSet needed = request.needed;
+  request.needed.add(columns_of(here));
+  request.goal /= selectivity(*this, here);
+  request.filters.insert(request.filters.begin(), conditions.begin(), conditions.end());
+  NodePtr node = this->filter(plan(filter.input, std::move(request)), std::move(here), needed);
+  return once.empty() ? node : make_node(passing(Gate{all_of(std::move(once))}, std::move(node)));
+}
+
+NodePtr Planner::plan_op(const bound::Compute& compute, Request request) {
+  Request below{.order = order_below(request.order, compute.columns, statement())};
+  Conditions here;
+  for (const ExprPtr& condition : request.filters) {
+    const ExprPtr lowered = substitute(condition, compute.columns);
+    (lowered ? below.filters : here).push_back(lowered ? lowered : condition);
+  }
+  if (below.order.size() == request.order.size()) {
+    below.goal = request.goal / selectivity(*this, here);
+  }
+  const ColumnSet needed = request.needed | columns_of(here);
+  below.needed = needed;
+  std::vector<NamedExpr> computed;
+  for (const NamedExpr& column : compute.columns) {
+    const bound::Usage usage = usage_of(*column.expr);
+    if (needed.contains(column.id) || usage.is_volatile) {
+      computed.push_back(column);
+      below.needed.add(usage.free());
+    }
+  }
+  const std::vector<SortKey> input_order = below.order;
+  const NodePtr input = plan(compute.input, std::move(below));
+  for (const NamedExpr& column : computed) {
+    if (const std::optional<double> values = distinct_values(*column.expr)) {
+      note_distinct(column.id, *values);
+    }
+  }
+  NodePtr node = project(input, needed, computed);
+  if (!input_order.empty() && input_order != request.order && is_sorted_by(*input, input_order)) {
+    Node renamed = *node;
+    renamed.order = request.order;
+    node = make_node(std::move(renamed));
+  }
+  return filter(std::move(node), std::move(here), request.needed);
+}
+
+NodePtr Planner::plan_op(const bound::Sort& sort, Request request) {
+  // As in PostgreSQL, volatile and costly columns are computed after the sort, in its order and
+  // only for the rows that a LIMIT takes.
+  if (const auto* compute = sort.input->as<bound::Compute>()) {
+    const ColumnSet keys = columns_of(sort.keys);
+    std::vector<NamedExpr> before;
+    std::vector<NamedExpr> after;
+    for (const NamedExpr& column : compute->columns) {
+      const bound::Usage usage = usage_of(*column.expr);
+      const bool late = !keys.contains(column.id) && (usage.is_volatile || usage.has_subquery);
+      (late ? after : before).push_back(column);
+    }
+    if (!after.empty()) {
+      const RelPtr early = make_rel(bound::Compute{compute->input, std::move(before)});
+      return plan_op(bound::Compute{make_rel(bound::Sort{early, sort.keys}), std::move(after)},
+                     std::move(request));
+    }
+  }
+  if (std::ranges::mismatch(request.order, sort.keys).in1 != request.order.end()) {
+    request.goal = kAllRows;
+  }
+  return plan_sorted(sort.input, std::move(request), sort.keys);
+}
+
+NodePtr Planner::plan_op(const bound::Limit& limit, Request request) {
+  const double offset = estimate_count(limit.offset, 0);
+  const double count = estimate_count(limit.count, kAllRows);
+  Request below{.needed = request.needed | columns_of(request.filters),
+                .goal = std::max(1.0, offset + count)};
+  below.needed.add(limit.ties);
+  const double goal = below.goal;
+  Node node =
+      passing(Limit{limit.count, limit.offset, limit.ties}, plan(limit.input, std::move(below)));
+  node.estimate.total = cost_of(node, Request{.goal = goal});
+  node.estimate.rows = std::min(count, node.estimate.rows - offset);
+  return filter(make_node(std::move(node)), std::move(request.filters), request.needed);
+}
+
+}  // namespace baton::sql::plan

@@ -1,0 +1,124 @@
+// The planner's inner workings. It makes one pass from the top down: each operator tells its input
+// what it wants in a Request, which is how filters sink, columns are pruned, and an index's order
+// and a LIMIT reach a scan.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <limits>
+#include <span>
+#include <vector>
+
+#include "sql/plan/node.h"
+
+namespace baton::sql::plan {
+
+inline constexpr double kAllRows = std::numeric_limits<double>::infinity();
+
+struct Request {
+  // For an input that is read to its end, in any order, with no filter.
+  static Request of(ColumnSet columns) { return {.needed = std::move(columns)}; }
+
+  ColumnSet needed;            // The node gives at least those of these that the operator has.
+  Conditions filters;          // The node must apply them. None is volatile.
+  std::vector<SortKey> order;  // Worth having. The caller sorts if it does not get it.
+  double goal = kAllRows;      // How many rows, in that order, the caller is likely to read.
+};
+
+bool is_sorted_by(const Node& node, std::span<const SortKey> keys);
+ColumnSet columns_of(std::span<const SortKey> keys);
+
+class Planner {
+ public:
+  Planner(Plan& plan, const txn::View& view) : plan_(plan), view_(view) {}
+
+  void plan_statement();
+  NodePtr plan(const RelPtr& rel, Request request);
+  NodePtr plan_sorted(const RelPtr& rel, Request request, const std::vector<SortKey>& keys);
+
+  bound::Statement& statement() const { return plan_.statement; }
+  const catalog::Catalog& catalog() const { return *plan_.catalog; }
+  const txn::View& view() const { return view_; }
+
+  // The column that holds `expr`: its own if it is one, or else a new one, added to `computed`.
+  ColumnId column_for(const ExprPtr& expr, std::vector<NamedExpr>& computed) const;
+  // Gives the input's `kept` columns, then `computed`.
+  NodePtr project(NodePtr input, const ColumnSet& kept, std::span<const NamedExpr> computed) const;
+  NodePtr filter(NodePtr input, Conditions conditions, const ColumnSet& needed) const;
+
+  // Whether two runs of a tree in one statement can differ through anything but its own columns'
+  // values: it is volatile, or reads a CTE that is computed again.
+  bool is_unrepeatable(const bound::Usage& usage) const;
+
+  double table_rows(const catalog::Table& table);
+  // How many values a column has, if that is known.
+  void note_distinct(ColumnId column, double values) { distinct_[column] = values; }
+  std::optional<double> distinct_values(const Expr& expr) const;
+
+ private:
+  struct CteUse {
+    const bound::Cte* definition = nullptr;  // Null for a recursive query's last round.
+    bool inlined = false;
+    bool varies = false;
+    double rows = 10;
+  };
+
+  NodePtr plan_tree(const RelPtr& rel, ColumnSet needed, double goal);
+  void plan_subqueries(const Node& node);
+  void plan_subquery(const Expr& expr);
+
+  NodePtr plan_op(const bound::Values& values, Request request);
+  NodePtr plan_op(const bound::ExternalRows& rows, Request request);
+  NodePtr plan_op(const bound::ExpandSets& expand, Request request);
+  NodePtr plan_op(const bound::Filter& filter, Request request);
+  NodePtr plan_op(const bound::Compute& compute, Request request);
+  NodePtr plan_op(const bound::Sort& sort, Request request);
+  NodePtr plan_op(const bound::Limit& limit, Request request);
+
+  // plan_scan.cpp
+  NodePtr plan_op(const bound::Scan& scan, Request request);
+
+  // plan_join.cpp
+  NodePtr plan_op(const bound::Join& join, Request request);
+
+  // plan_group.cpp
+  NodePtr plan_op(const bound::Aggregate& aggregate, Request request);
+  NodePtr plan_op(const bound::Window& window, Request request);
+  NodePtr plan_op(const bound::Distinct& distinct, Request request);
+
+  // plan_combine.cpp
+  NodePtr plan_op(const bound::SetOperation& operation, Request request);
+  NodePtr plan_op(const bound::With& with, Request request);
+  NodePtr plan_op(const bound::CteScan& scan, Request request);
+  NodePtr plan_op(const bound::Recursive& recursive, Request request);
+
+  // plan_write.cpp
+  NodePtr plan_op(const bound::Lock& lock, Request request);
+  NodePtr plan_op(const bound::Modify& change, Request request);
+  void note_written(const catalog::Table& table);
+
+  Plan& plan_;
+  const txn::View& view_;
+  int depth_ = 0;
+  bool in_cte_ = false;
+  bool modifies_ = false;
+  absl::flat_hash_map<bound::CteId, CteUse> ctes_;
+  absl::flat_hash_map<ColumnId, double> distinct_;
+};
+
+NodePtr make_node(Node node);
+
+// A node with its input's columns and order, which adds `row_cost` for each of its rows.
+Node passing(Step step, NodePtr input, double row_cost = 0);
+
+NodePtr sort(NodePtr input, std::vector<SortKey> keys, const ColumnSet& needed, double goal);
+
+// Those of `columns` that are needed, in the same order.
+std::vector<ColumnId> keep_needed(std::span<const ColumnId> columns, const ColumnSet& needed);
+
+// Turns IN, EXISTS and NOT EXISTS in WHERE into joins where it can.
+RelPtr unnest_subqueries(const RelPtr& rel, bound::Statement& statement);
+
+txn::Reveals what_count_reveals(const Plan& plan);
+
+}  // namespace baton::sql::plan

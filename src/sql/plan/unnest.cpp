@@ -1,0 +1,103 @@
+// Turns subqueries in WHERE into joins, so that they can use hash tables and indexes.
+#include <utility>
+
+#include "sql/plan/planner.h"
+
+namespace baton::sql::plan {
+namespace {
+
+using bound::JoinKind;
+
+// x IN (an uncorrelated query) is an inner join with the query's distinct rows. Unlike a semi join,
+// that can start from the query, and it keeps the matching row at hand for a READ COMMITTED
+// re-check, which must not run a locking query again.
+RelPtr join_with_distinct(const RelPtr& input, const RelPtr& query, const ExprPtr& test,
+                          bound::Statement& statement) {
+  const ColumnSet inner = usage_of(*query).defined;
+  const ColumnSet outer = free_columns(*test) - inner;
+  Conditions equalities;
+  add_conditions(test, equalities);
+  bound::Compute keys{query};
+  std::vector<ColumnId> ids;
+  for (ExprPtr& condition : equalities) {
+    const auto equality = as_equality(*condition, outer, inner);
+    if (!equality || equality->right != condition->args[1]) {
+      return nullptr;
+    }
+    ids.push_back(statement.add_column(equality->right->type));
+    keys.columns.push_back({ids.back(), equality->right});
+    condition = make_expr(condition->node, condition->type,
+                          {equality->left, statement.reference(ids.back())});
+  }
+  if (ids.empty()) {
+    return nullptr;
+  }
+  const RelPtr distinct = make_rel(bound::Distinct{make_rel(std::move(keys)), std::move(ids)});
+  return make_rel(bound::Join{JoinKind::kInner, input, distinct, all_of(std::move(equalities))});
+}
+
+// Works if the query reads the enclosing row only in the filters at its top.
+RelPtr join_to_test(JoinKind kind, const RelPtr& input, RelPtr query, const ExprPtr& test) {
+  Conditions conditions;
+  add_conditions(test, conditions);
+  for (;;) {
+    if (const auto* filter = query->as<bound::Filter>()) {
+      add_conditions(filter->condition, conditions);
+    } else if (const auto* compute = query->as<bound::Compute>()) {
+      for (ExprPtr& condition : conditions) {
+        condition = substitute(condition, compute->columns);
+        if (!condition) {
+          return nullptr;
+        }
+      }
+    } else if (query->as<bound::Sort>() == nullptr) {
+      break;
+    }
+    for_each_input(*RelPtr(query), [&](const RelPtr& below) { query = below; });
+  }
+  const ColumnSet outer = usage_of(*input).defined;
+  if (free_columns(*query).overlaps(outer) || !columns_of(conditions).overlaps(outer)) {
+    return nullptr;
+  }
+  return make_rel(bound::Join{kind, input, query, all_of(std::move(conditions))});
+}
+
+// Null if the condition has to stay as it is.
+RelPtr as_join(const RelPtr& input, const Expr& condition, bound::Statement& statement) {
+  const bool negated = condition.as<bound::Not>() != nullptr;
+  const Expr& tested = negated ? *condition.args[0] : condition;
+  const auto* subquery = tested.as<bound::Subquery>();
+  if (subquery == nullptr || usage_of(tested).is_volatile) {
+    return nullptr;
+  }
+  if (subquery->kind == bound::SubqueryKind::kExists) {
+    return join_to_test(negated ? JoinKind::kAnti : JoinKind::kSemi, input, subquery->query, {});
+  }
+  if (subquery->kind != bound::SubqueryKind::kAny || negated) {
+    return nullptr;
+  }
+  return free_columns(*subquery->query).empty()
+             ? join_with_distinct(input, subquery->query, tested.args[0], statement)
+             : join_to_test(JoinKind::kSemi, input, subquery->query, tested.args[0]);
+}
+
+}  // namespace
+
+RelPtr unnest_subqueries(const RelPtr& rel, bound::Statement& statement) {
+  const auto* filter = rel->as<bound::Filter>();
+  if (filter != nullptr && usage_of(*filter->condition).has_subquery) {
+    Conditions conditions;
+    add_conditions(filter->condition, conditions);
+    RelPtr input = filter->input;
+    std::erase_if(conditions, [&](const ExprPtr& condition) {
+      RelPtr joined = as_join(input, *condition, statement);
+      return joined && (input = std::move(joined));
+    });
+    input = unnest_subqueries(input, statement);
+    return conditions.empty() ? input
+                              : make_rel(bound::Filter{input, all_of(std::move(conditions))});
+  }
+  return map_inputs(rel, [&](const RelPtr& input) { return unnest_subqueries(input, statement); });
+}
+
+}  // namespace baton::sql::plan
