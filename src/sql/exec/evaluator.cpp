@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "sql/bound/walk.h"
-#include "types/array.h"
 
 namespace baton::sql::exec {
 namespace {
@@ -83,6 +82,50 @@ class FunctionCall final : public Evaluator {
   std::vector<Argument> values_;
 };
 
+// A call that reads only constants and parameters, such as now() - interval '1 day'.
+class OncePerRun final : public Evaluator {
+ public:
+  OncePerRun(types::Type type, const State& state, EvaluatorPtr call)
+      : Evaluator(type), state_(state), call_(std::move(call)) {}
+
+  Argument evaluate(const Rows& rows, Arena& arena) override {
+    // Most statements ask only once, so the value is kept from the second time on.
+    if (std::exchange(asked_in_run_, state_.run_number) != state_.run_number) {
+      kept_.reset();
+      return call_->evaluate(rows, arena);
+    }
+    if (!kept_) {
+      bytes_.reset();
+      kept_ = call_->scalar(arena).copy_to(bytes_);
+    }
+    return as_constant(&*kept_);
+  }
+
+ private:
+  const State& state_;
+  EvaluatorPtr call_;
+  std::uint64_t asked_in_run_ = 0;
+  std::optional<Value> kept_;
+  Arena bytes_;
+};
+
+bool is_fixed_for_run(const Expr& expr) {
+  if (const auto* call = expr.as<bound::Call>()) {
+    return call->function->volatility != types::Volatility::kVolatile &&
+           std::ranges::all_of(expr.args,
+                               [](const ExprPtr& arg) { return is_fixed_for_run(*arg); });
+  }
+  return expr.as<bound::Constant>() != nullptr || expr.as<bound::Parameter>() != nullptr;
+}
+
+EvaluatorPtr make_call(const Expr& expr, const types::Function& function, const Scope& scope) {
+  EvaluatorPtr call = std::make_unique<FunctionCall>(expr, function, scope);
+  if (scope.state.plan != nullptr && is_fixed_for_run(expr)) {
+    return std::make_unique<OncePerRun>(expr.type, scope.state, std::move(call));
+  }
+  return call;
+}
+
 class LetValue final : public Evaluator {
  public:
   LetValue(const Expr& expr, ColumnId name, Scope scope)
@@ -122,40 +165,6 @@ class LetValue final : public Evaluator {
   Buffer<Value> by_row_;
   Value& outer_;  // Subqueries see the value as an outer reference, a row at a time.
   bool read_by_subquery_;
-};
-
-class MappedArray final : public Evaluator {
- public:
-  MappedArray(const Expr& expr, ColumnId element, const Scope& scope)
-      : Evaluator(expr.type),
-        array_(make_evaluator(expr.args[0], scope)),
-        body_(make_evaluator(expr.args[1], scope)),
-        element_(scope.state.outer[element]) {}
-
-  Argument evaluate(const Rows& rows, Arena& arena) override {
-    const Argument arrays = array_->evaluate(rows, arena);
-    Value* out = results(rows.count);
-    for (std::size_t i = 0; i < rows.count; ++i) {
-      const RowIndex row = rows[i];
-      out[i] = arrays[i].is_null() ? Value() : map(arrays[i], {rows.columns, {&row, 1}}, arena);
-    }
-    return as_column();
-  }
-
- private:
-  Value map(Value value, const Rows& row, Arena& arena) {
-    types::Array array = types::Array::unpack(value);
-    array.element_type = types::element_of(type().id);
-    for (Value& element : array.elements) {
-      element_ = element;
-      element = body_->evaluate(row, arena)[0];
-    }
-    return array.pack(arena);
-  }
-
-  EvaluatorPtr array_;
-  EvaluatorPtr body_;
-  Value& element_;
 };
 
 EvaluatorPtr make_column(ColumnId id, types::Type type, const Scope& scope) {
@@ -207,11 +216,9 @@ EvaluatorPtr make_evaluator(const ExprPtr& expr, const Scope& scope) {
         } else if constexpr (std::is_same_v<Kind, bound::ColumnRef>) {
           return make_column(node.id, expr->type, scope);
         } else if constexpr (std::is_same_v<Kind, bound::Call>) {
-          return std::make_unique<FunctionCall>(*expr, *node.function, scope);
+          return make_call(*expr, *node.function, scope);
         } else if constexpr (std::is_same_v<Kind, bound::Let>) {
           return std::make_unique<LetValue>(*expr, node.name, scope);
-        } else if constexpr (std::is_same_v<Kind, bound::ArrayMap>) {
-          return std::make_unique<MappedArray>(*expr, node.element, scope);
         } else if constexpr (std::is_same_v<Kind, bound::Subquery>) {
           return make_subquery(*expr, scope);
         } else if constexpr (std::is_same_v<Kind, bound::InList> ||

@@ -75,7 +75,7 @@ class UpdateOrDelete final : public Modify {
   }
 
   void try_newest(const Batch& batch, std::size_t row, std::string_view key, Outcome first) {
-    if (first == Outcome::kMoved && moved_rows_.contains(key)) {
+    if (first == Outcome::kMoved && moved_rows_.contains(std::string(key))) {
       return;
     }
     if (!second_) {
