@@ -8,6 +8,7 @@
 
 #include <cerrno>
 #include <stdexcept>
+#include <thread>
 
 #include "pgwire/message.h"
 
@@ -205,6 +206,14 @@ std::string RawClient::error_field(char code) const {
     }
   }
   return {};
+}
+
+void await_activity(RawClient& observer, const RawClient& other, std::string_view condition) {
+  const std::string probe = query(fmt::format("SELECT FROM pg_stat_activity WHERE pid = {} AND {}",
+                                              PQbackendPID(other.libpq()), condition));
+  while (observer.exchange(probe) != "T D C(SELECT 1) Z(I)") {
+    std::this_thread::yield();
+  }
 }
 
 }  // namespace baton::test

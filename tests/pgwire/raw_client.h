@@ -65,4 +65,7 @@ class RawClient {
   std::string last_error_;
 };
 
+// Returns once the other client's row of pg_stat_activity meets the condition.
+void await_activity(RawClient& observer, const RawClient& other, std::string_view condition);
+
 }  // namespace baton::test

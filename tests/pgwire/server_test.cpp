@@ -1,12 +1,10 @@
 // Logging in, limits, cancelling, and clients that misbehave.
 #include "pgwire/server.h"
 
-#include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <array>
-#include <thread>
 
 #include "pgwire/raw_client.h"
 #include "support/test_server.h"
@@ -23,14 +21,6 @@ constexpr std::int32_t kVersion3 = 3 << 16;
 
 std::string refusal(const std::string& conninfo) {
   return PQerrorMessage(connect_libpq(conninfo).get());
-}
-
-void await_activity(RawClient& observer, const RawClient& other, std::string_view condition) {
-  const std::string probe = query(fmt::format("SELECT FROM pg_stat_activity WHERE pid = {} AND {}",
-                                              PQbackendPID(other.libpq()), condition));
-  while (observer.exchange(probe) != "T D C(SELECT 1) Z(I)") {
-    std::this_thread::yield();
-  }
 }
 
 void cancel(const RawClient& client) {

@@ -29,7 +29,8 @@ class TestServer {
     server.attach(*store);
   }
 
-  std::string conninfo() const {
+  std::string conninfo() const { return conninfo_of(server); }
+  static std::string conninfo_of(const pgwire::Server& server) {
     return fmt::format(
         "host=127.0.0.1 port={} user=baton dbname=baton password='{}' "
         "sslmode=disable gssencmode=disable",

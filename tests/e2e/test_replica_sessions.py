@@ -1,0 +1,61 @@
+"""What a session can do on a replica, and how it reads its own writes there."""
+
+import psycopg
+import pytest
+from psycopg import errors
+
+
+@pytest.fixture
+def sessions(cluster):
+    with cluster.connect() as primary, cluster.connect(cluster.with_role("sync")[0]) as replica:
+        primary.execute("SET baton.report_commit_lsn = on")
+        primary.execute("CREATE TABLE t (id serial PRIMARY KEY)")
+        catch_up(replica, primary)
+        yield primary, replica
+
+
+def catch_up(replica, primary):
+    position = primary.info.parameter_status("baton.commit_lsn")
+    assert replica.execute(f"WAIT FOR LSN '{position}'").fetchall() == [("success",)]
+
+
+@pytest.mark.sanitize
+def test_waiting_for_a_commit_shows_it(sessions):
+    primary, replica = sessions
+    for written in range(1, 300):
+        primary.execute("INSERT INTO t DEFAULT VALUES")
+        with replica.transaction():
+            replica.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+            catch_up(replica, primary)
+            assert replica.execute("SELECT count(*) FROM t").fetchone() == (written,)
+
+
+def test_a_wait_that_times_out_is_refused(sessions):
+    _, replica = sessions
+    with pytest.raises(errors.QueryCanceled, match="timed out while waiting for target LSN FF/0"):
+        replica.execute("WAIT FOR LSN 'FF/0' WITH (MODE 'standby_replay', TIMEOUT '20ms')")
+    replica.execute("SET statement_timeout = 20")
+    with pytest.raises(errors.QueryCanceled, match="statement timeout"):
+        replica.execute("WAIT FOR LSN 'FF/0'")
+
+
+def test_a_replica_refuses_writes(sessions):
+    _, replica = sessions
+    assert replica.execute("SELECT pg_is_in_recovery()").fetchone() == (True,)
+    for write in ["INSERT INTO t VALUES (1)", "SELECT * FROM t FOR SHARE", "DROP TABLE t",
+                  "SELECT nextval('t_id_seq')", "SELECT 1; LOCK t"]:
+        with pytest.raises(errors.ReadOnlySqlTransaction):
+            replica.execute(write)
+    with pytest.raises(errors.FeatureNotSupported):
+        replica.execute("BEGIN READ WRITE")
+    replica.execute("BEGIN; LOCK t IN ACCESS SHARE MODE; COMMIT")
+
+
+def test_libpq_finds_each_role_among_several_hosts(cluster):
+    env = cluster.env()
+    ports = ",".join(str(cluster.address(node).port) for node in (1, 0, 2))
+    for wanted, in_recovery in [("read-write", False), ("primary", False), ("standby", True)]:
+        with psycopg.connect(host=",".join(["127.0.0.1"] * 3), port=ports, user=env["PGUSER"],
+                             dbname=env["PGDATABASE"], password=env["PGPASSWORD"],
+                             target_session_attrs=wanted) as session:
+            assert session.execute("SELECT pg_is_in_recovery()").fetchone() == (in_recovery,)

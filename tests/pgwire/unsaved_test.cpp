@@ -1,0 +1,103 @@
+// Locks pass on before a commit is saved. No client may learn anything of it until it is.
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "pgwire/raw_client.h"
+#include "support/test_server.h"
+
+namespace baton::test {
+namespace {
+
+// Stands in for a synchronous replica that can fall silent.
+class Acknowledger {
+ public:
+  explicit Acknowledger(txn::Store& store) : log_(store.log()) {
+    const Lsn first = log_.lead(Epoch{1}, log::Log::Replicas::kSynchronous);
+    resume();
+    log_.wait_saved(first, kNever, runtime::Interruptible::kNo);
+    store.promote();
+  }
+
+  void pause() { thread_ = {}; }
+  void resume() {
+    thread_ = std::jthread([this](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+        log_.acknowledge(log_.flush());
+        std::this_thread::sleep_for(std::chrono::microseconds(100));
+      }
+    });
+  }
+
+ private:
+  log::Log& log_;
+  std::jthread thread_;
+};
+
+class Unsaved : public testing::Test {
+ protected:
+  // Leaves the payer waiting for a commit that sets the balance to 77, with its lock given up.
+  void SetUp() override {
+    server.attach(store);
+    const std::string conninfo = TestServer::conninfo_of(server);
+    payer.emplace(conninfo).exchange(
+        query("CREATE TABLE a (id int PRIMARY KEY, balance int); INSERT INTO a VALUES (1, 0)"));
+    observer.emplace(conninfo);
+    payer->exchange(query("BEGIN; UPDATE a SET balance = 77 WHERE id = 1"));
+    replica.pause();
+    payer->send(query("COMMIT"));
+    ASSERT_EQ(next.emplace(conninfo).exchange(query("BEGIN")), "C(BEGIN) Z(T)");
+    // This count would be the same without the unsaved commit, so it need not wait.
+    ASSERT_EQ(next->exchange(query("UPDATE a SET balance = balance + 1 WHERE id = 1")),
+              "C(UPDATE 1) Z(T)");
+  }
+
+  // Runs a statement to its end, then stops the node. Returns all that the client was sent.
+  std::string replies_before_stop(const std::string& sql) {
+    next->send(query(sql));
+    await_activity(*observer, *next, "state LIKE 'idle%' AND query = $$" + sql + "$$");
+    server.refuse("stopping");
+    return next->receive('\0');
+  }
+
+  TempDir dir;
+  txn::Store store{{.storage = {.dir = dir.path(), .memory_bytes = 64 << 20}}};
+  Acknowledger replica{store};
+  pgwire::Server server{TestServer::default_options()};
+  std::optional<RawClient> payer;
+  std::optional<RawClient> next;
+  std::optional<RawClient> observer;
+};
+
+TEST_F(Unsaved, RepliesComeOnceTheCommitIsSaved) {
+  next->send(query("SELECT balance FROM a"));
+  EXPECT_EQ(observer->exchange(query("SELECT balance FROM a")), "T(balance) D(0) C(SELECT 1) Z(I)");
+  replica.resume();
+  EXPECT_EQ(payer->receive(), "C(COMMIT) Z(I)");
+  EXPECT_EQ(next->receive(), "T(balance) D(78) C(SELECT 1) Z(T)");
+}
+
+TEST_F(Unsaved, RowsAreWithheld) {
+  EXPECT_EQ(replies_before_stop("SELECT balance FROM a"), "E(57P01) (closed)");
+}
+
+TEST_F(Unsaved, ACountThatDependsOnContentsIsWithheld) {
+  EXPECT_EQ(replies_before_stop("DELETE FROM a WHERE balance = 78"), "E(57P01) (closed)");
+}
+
+TEST_F(Unsaved, AnErrorIsWithheld) {
+  EXPECT_EQ(replies_before_stop("UPDATE a SET balance = 1 / (balance - 78) WHERE id = 1"),
+            "E(57P01) (closed)");
+}
+
+TEST_F(Unsaved, CopiedRowsAreWithheld) {
+  EXPECT_EQ(replies_before_stop("COPY a TO STDOUT"), "E(57P01) (closed)");
+}
+
+TEST_F(Unsaved, AnUnknownOutcomeIsNeitherSuccessNorFailure) {
+  server.refuse("stopping");
+  EXPECT_EQ(payer->receive(), "(closed)");
+}
+
+}  // namespace
+}  // namespace baton::test
