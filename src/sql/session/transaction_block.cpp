@@ -45,6 +45,8 @@ void TransactionBlock::start(Modes modes) {
   timeout_.start(env_.settings.values().transaction_timeout);
   modes_ = modes;
   active_ = true;
+  in_script_ = queried_ = false;
+  statements_ = 0;
 }
 
 void TransactionBlock::commit() {
@@ -68,8 +70,7 @@ void TransactionBlock::rollback() {
 }
 
 void TransactionBlock::ended(bool committed) {
-  active_ = in_script_ = queried_ = false;
-  statements_ = 0;
+  active_ = false;
   savepoints_.clear();
   timeout_.stop();
   env_.catalogs.end_transaction();
