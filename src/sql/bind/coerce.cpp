@@ -94,16 +94,6 @@ ExprPtr coerce_unknown(Binder& binder, const ExprPtr& expr, Type to, CastContext
   return try_coerce(binder, read_literal(binder, expr, read_as), to, how);
 }
 
-// Rewrites, for each element, what no single function converts.
-ExprPtr coerce_elements(Binder& binder, const ExprPtr& array, Type to, CastContext how) {
-  const ColumnId element =
-      binder.new_column({types::element_of(array->type.id), array->type.typmod});
-  ExprPtr converted =
-      try_coerce(binder, binder.reference(element), {types::element_of(to.id), to.typmod}, how);
-  return converted ? make_expr(bound::ArrayMap{element}, to, {array, std::move(converted)})
-                   : nullptr;
-}
-
 ExprPtr call_resolved(Binder& binder, const types::Resolution& resolution, ExprList args) {
   coerce_arguments(binder, resolution, args);
   return make_expr(bound::Call{resolution.function}, resolution.result, std::move(args));
@@ -126,13 +116,8 @@ ExprPtr try_coerce(Binder& binder, const ExprPtr& expr, Type to, CastContext how
   if (from.id == TypeId::kRecord && to.id == TypeId::kRecord) {
     return relabel(expr, to);
   }
-  if (const auto plan = types::find_cast(from, to, how)) {
-    return apply_cast(*plan, expr, to);
-  }
-  const bool both_arrays =
-      types::is_array(from.id) && types::is_array(to.id) &&
-      types::array_of(types::element_of(to.id)) == to.id;  // Not one of the vector types.
-  return both_arrays ? coerce_elements(binder, expr, to, how) : nullptr;
+  const auto plan = types::find_cast(from, to, how);
+  return plan ? apply_cast(*plan, expr, to) : nullptr;
 }
 
 ExprPtr coerce(Binder& binder, const ExprPtr& expr, Type to, CastContext how) {

@@ -20,15 +20,6 @@ const types::Function* function_of(const bound::Expr& expr) {
   return compare ? compare->op : nullptr;
 }
 
-// The column that a Let or ArrayMap defines for its body.
-std::optional<ColumnId> local_column(const bound::Expr& expr) {
-  if (const auto* let = expr.as<bound::Let>()) {
-    return let->name;
-  }
-  const auto* map = expr.as<bound::ArrayMap>();
-  return map ? std::optional(map->element) : std::nullopt;
-}
-
 class Comparer {
  public:
   bool same(const ExprPtr& left, const ExprPtr& right) {
@@ -62,8 +53,8 @@ class Comparer {
         compare && compare->all != right.as<bound::ArrayCompare>()->all) {
       return false;
     }
-    if (const auto local = local_column(left)) {
-      locals_.emplace_back(*local, *local_column(right));
+    if (const auto* let = left.as<bound::Let>()) {
+      locals_.emplace_back(let->name, right.as<bound::Let>()->name);
     }
     return function_of(left) == function_of(right);
   }
@@ -148,7 +139,7 @@ types::Volatility volatility_of(const bound::Expr& expr) {
 ExprPtr SharedOperands::share(ExprPtr operand) {
   int nodes = 0;
   const bool unrepeatable = any_node(*operand, [&](const bound::Expr& node) {
-    return ++nodes > kMaxRepeatedNodes || node.as<bound::Subquery>() || local_column(node);
+    return ++nodes > kMaxRepeatedNodes || node.as<bound::Subquery>() || node.as<bound::Let>();
   });
   if (!unrepeatable && volatility_of(*operand) != types::Volatility::kVolatile) {
     return operand;

@@ -73,7 +73,7 @@ void bind_with(Scope& scope, const ast::Query& query, const QueryPlace& place) {
 }
 
 // `reader` names a table of `owner` that is still being bound.
-void check_self_reference(const Scope& reader, const Scope& owner, CommonTable& table) {
+void check_self_reference(Scope& reader, const Scope& owner, CommonTable& table) {
   const std::string& name = table.syntax->name;
   if (table.state == State::kBinding) {
     throw SqlError(sqlstate::kInvalidRecursion,
@@ -104,6 +104,7 @@ void check_self_reference(const Scope& reader, const Scope& owner, CommonTable& 
   if (++table.self_references > 1) {
     refuse("more than once");
   }
+  reader.reads_own_rows = true;
 }
 
 BoundQuery bind_values(Scope& scope, const ast::Values& values) {

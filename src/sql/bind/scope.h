@@ -109,6 +109,7 @@ struct Scope {
   Clause clause;
 
   bool recursive = false;  // Then each common table can read any of them.
+  bool reads_own_rows = false;  // It is the step of a recursive query.
   std::vector<CommonTable> common_tables;
   std::vector<bound::Cte> bound_tables;  // In the order that they can run.
   std::vector<bound::LockTarget> locks;

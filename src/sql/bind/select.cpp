@@ -144,6 +144,10 @@ RelPtr apply_grouping(Scope& scope, RelPtr input, TargetList& targets, const Exp
   if (scope.ungrouped_use) {
     throw std::move(*scope.ungrouped_use);
   }
+  if (scope.reads_own_rows && !scope.aggregate.calls.empty()) {
+    throw SqlError(sqlstate::kInvalidRecursion,
+                   "aggregate functions are not allowed in a recursive query's recursive term");
+  }
   for (NamedValue& value : targets.values()) {
     const ExprPtr key = find_key(scope, value.expr);
     value.expr = key ? key : read_group(scope, value.expr);

@@ -24,9 +24,14 @@ void check_chain_length(const std::string& text) {
     std::size_t own = 0;      // Tokens of the current list item.
     std::size_t inner = 0;    // The longest chain in brackets within that item.
     std::size_t longest = 0;  // Over all items.
+    bool in_between = false;  // The next AND is BETWEEN's, and does not end the item.
   };
   std::vector<Group> open(1);
-  for (const Token& token : scan_tokens(text)) {
+  bool after_dot = false;
+  for (Token& token : scan_tokens(text)) {
+    if (std::exchange(after_dot, token.text == ".")) {
+      token.kind = Token::Kind::kOther;  // In `t.end` a keyword is only a name.
+    }
     if (token.text == "(" || token.text == "[" || token.is_word("case")) {
       open.emplace_back();
     } else if (open.size() > 1 &&
@@ -34,8 +39,11 @@ void check_chain_length(const std::string& text) {
       const std::size_t closed = open.back().longest + 1;
       open.pop_back();
       open.back().inner = std::max(open.back().inner, closed);
+    } else if (token.is_word("between")) {
+      open.back().in_between = true;
     } else if (token.text == "," || token.text == ";" || token.is_word("or") ||
-               token.is_word("when")) {
+               token.is_word("when") ||
+               (token.is_word("and") && !std::exchange(open.back().in_between, false))) {
       open.back().own = open.back().inner = 0;
     }
     Group& group = open.back();
