@@ -212,6 +212,13 @@ void ChildAction::apply(const WriteContext& context, const txn::Entry& child,
     writer_ = std::make_unique<TableWriter>(catalog_, child_, compiler_, key_.columns);
   }
   std::string unused;
+  txn::Transaction& transaction = context.transaction();
+  if (transaction.isolation() == txn::Isolation::kRepeatableRead) {
+    // Throws 40001 if the child is newer than the snapshot, which changing it would reveal.
+    transaction.lock(transaction.begin_statement(txn::Transaction::Intent::kWrite), child_.tree,
+                     child.key, txn::LockMode::kNoKeyUpdate, txn::WaitPolicy::kWait,
+                     txn::Basis::kView, unused);
+  }
   txn::Outcome outcome{};
   if (change.action == KeyAction::kCascade && change.deleted) {
     outcome = writer_->erase(context, child, txn::Basis::kNewest, unused);

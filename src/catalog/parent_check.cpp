@@ -50,30 +50,42 @@ bool ParentFinder::exists(const txn::View& view, std::span<const Value> values) 
 }
 
 bool ParentFinder::lock(const WriteContext& context, std::span<const Value> values) {
-  make_key(values);
-  if (key_.size() > txn::kMaxKeyBytes) {
+  txn::Transaction& transaction = context.transaction();
+  if (transaction.isolation() == txn::Isolation::kReadCommitted) {
+    make_key(values);
+    return key_.size() <= txn::kMaxKeyBytes && lock_newest(transaction, context.view);
+  }
+  // The snapshot must have the parent too, but a newer version of its other columns does no harm.
+  if (!exists(transaction.begin_statement(txn::Transaction::Intent::kWrite), values)) {
     return false;
   }
+  if (!lock_newest(transaction, transaction.newest_view())) {
+    throw SqlError(sqlstate::kSerializationFailure,
+                   "could not serialize access due to concurrent update");
+  }
+  return true;
+}
+
+bool ParentFinder::lock_newest(txn::Transaction& transaction, const txn::View& view) {
+  const auto lock_row = [&](std::string_view row_key) {
+    return transaction.lock(view, parent_.tree, row_key, txn::LockMode::kKeyShare,
+                            txn::WaitPolicy::kWait, txn::Basis::kNewest,
+                            unused_) == txn::Outcome::kDone;
+  };
   if (index_.is_primary()) {
-    return lock_row(context, key_);
+    return lock_row(key_);
   }
   // The row may change its key before it is locked, so the entry is read again afterwards.
   std::string locked;
   std::string row_key;
-  while (context.transaction().newest_view().read(index_.tree, key_, row_key)) {
+  while (transaction.newest_view().read(index_.tree, key_, row_key)) {
     if (row_key == locked) {
       return true;
     }
-    locked = lock_row(context, row_key) ? row_key : std::string();
+    locked = lock_row(row_key) ? row_key : std::string();
     runtime::yield_point();
   }
   return false;
-}
-
-bool ParentFinder::lock_row(const WriteContext& context, std::string_view row_key) {
-  return context.transaction().lock(context.view, parent_.tree, row_key, txn::LockMode::kKeyShare,
-                                    txn::WaitPolicy::kWait, txn::Basis::kNewest,
-                                    unused_) == txn::Outcome::kDone;
 }
 
 ParentCheck::ParentCheck(const Catalog& catalog, const Table& child, const ForeignKey& key)

@@ -31,7 +31,7 @@ class ParentFinder {
 
  private:
   void make_key(std::span<const types::Value> values);
-  bool lock_row(const WriteContext& context, std::string_view row_key);
+  bool lock_newest(txn::Transaction& transaction, const txn::View& view);
 
   const Table& parent_;
   const Index& index_;
