@@ -113,12 +113,12 @@ void Session::forget_catalogs() {
 }
 
 // Sequences lie outside snapshots, so an old one must not go on with a replaced counter.
-const Table& Session::newest_shape_of(const Table& sequence) {
-  require_sequence(sequence);
+const Table& Session::newest_shape_of(const Table* sequence) {
+  require_sequence(*sequence);
   if (transaction_.newest_schema_version() == version_) [[likely]] {
-    return sequence;
+    return *sequence;
   }
-  const Oid oid = sequence.oid;  // `sequence` may belong to the catalog that is replaced next.
+  const Oid oid = sequence->oid;  // `sequence` may belong to the catalog that is replaced next.
   const Table* newest = newest_catalog()->find_table(oid);
   if (newest == nullptr) {
     throw SqlError(sqlstate::kUndefinedTable, "sequence with OID {} has been dropped", oid);
@@ -136,7 +136,7 @@ Session::SequenceUse& Session::use_of(const Table& sequence) {
 }
 
 std::int64_t Session::next_value(const Table& sequence) {
-  const Table& shape = newest_shape_of(sequence);
+  const Table& shape = newest_shape_of(&sequence);
   SequenceUse& use = use_of(shape);
   const std::optional<std::int64_t> value = use.counter->next(transaction_, shape.sequence);
   if (!value) {
@@ -170,7 +170,7 @@ std::int64_t Session::last_value() const {
 }
 
 void Session::set_value(const Table& sequence, std::int64_t value, bool called) {
-  const Table& shape = newest_shape_of(sequence);
+  const Table& shape = newest_shape_of(&sequence);
   if (value < shape.sequence.min || value > shape.sequence.max) {
     throw SqlError(sqlstate::kNumericValueOutOfRange,
                    "setval: value {} is out of bounds for sequence \"{}\" ({}..{})", value,

@@ -73,7 +73,7 @@ class Session {
 
   void refresh(const txn::View& view);
   void forget_catalogs();
-  const Table& newest_shape_of(const Table& sequence);
+  const Table& newest_shape_of(const Table* sequence);
   SequenceUse& use_of(const Table& sequence);
 
   Manager& manager_;

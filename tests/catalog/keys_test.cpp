@@ -19,8 +19,8 @@ std::vector<Value> samples(TypeId type) {
             Value::of_int(0), Value::of_int(255),
             Value::of_int(std::numeric_limits<std::int64_t>::max())};
   }
-  return {Value::of_bytes(""), Value::of_bytes("a"), Value::of_bytes("a\xFF"), Value::of_bytes("ab"),
-          Value::of_bytes("\xFF\xFF")};
+  return {Value::of_bytes(""), Value::of_bytes("a"), Value::of_bytes("a\xFF"),
+          Value::of_bytes("ab"), Value::of_bytes("\xFF\xFF")};
 }
 
 // Type, descending, NULLs first, nullable.
@@ -55,8 +55,9 @@ TEST_P(Ranges, HoldExactlyTheValuesWithinTheirBounds) {
           ASSERT_EQ(within(builder.build(index, {}, low, high), key),
                     admits(low, first, 1) && admits(high, first, -1));
           for (const Value prefix : values) {
-            ASSERT_EQ(within(builder.build(index, {&prefix, 1}, low, high), key),
-                      prefix.identical(first) && admits(low, second, 1) && admits(high, second, -1));
+            ASSERT_EQ(
+                within(builder.build(index, {&prefix, 1}, low, high), key),
+                prefix.identical(first) && admits(low, second, 1) && admits(high, second, -1));
           }
         }
       }
@@ -76,8 +77,9 @@ TEST(IndexEntry, DoesNotRepeatAPrimaryKeyThatItEndsWith) {
   std::string row_key;
   append_key(table.indexes[0], std::array{Value::of_int(7)}, row_key);
   std::string buffer;
-  const txn::Entry entry = IndexEntryBuilder(table, table.indexes[1])
-                               .build(std::array{Value::of_int(3), Value::of_int(7)}, row_key, buffer);
+  const txn::Entry entry =
+      IndexEntryBuilder(table, table.indexes[1])
+          .build(std::array{Value::of_int(3), Value::of_int(7)}, row_key, buffer);
   EXPECT_EQ(entry.key.size(), 1 + 8 + 8);
   EXPECT_EQ(row_key_of(table.indexes[1], entry), row_key);
 }

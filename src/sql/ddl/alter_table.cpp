@@ -26,8 +26,9 @@ class Alteration {
       : edit_(edit), target_(std::move(target)), table_(target_.table) {}
 
   void run(const alter::Action& action) {
-    if (!std::holds_alternative<alter::SetOwner>(action) &&
-        !(std::holds_alternative<alter::SetStorage>(action) && target_.index != catalog::kNoOid)) {
+    const bool tunes_index =
+        std::holds_alternative<alter::SetStorage>(action) && target_.index != catalog::kNoOid;
+    if (!tunes_index && !std::holds_alternative<alter::SetOwner>(action)) {
       require_kind(target_, ast::ObjectKind::kTable);
     }
     std::visit([this](const auto& each) { apply(each); }, action);

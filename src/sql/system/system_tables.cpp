@@ -244,6 +244,7 @@ catalog::Table make_table(const Definition& definition, catalog::Oid schema) {
 
 std::vector<catalog::Table> system_tables() {
   std::vector<catalog::Table> tables;
+  tables.reserve(kSystemTables.size() + kInformationTables.size());
   for (const Definition& definition : kSystemTables) {
     tables.push_back(make_table(definition, catalog::kSystemSchema));
   }
