@@ -72,10 +72,9 @@ void time_decoding(const Table& table, std::span<const txn::Entry> entries,
 void time_rows(const WriteContext& context) {
   const Table table = accounts();
   const std::string profile(160, 'p');
-  std::array row{Value::of_int(0),        Value::of_bytes("Ada Lovelace"),
-                 Value::of_int(7),        Value::of_bytes("EUR"),
-                 Value::of_decimal(0, 2), Value::of_decimal(0, 2),
-                 Value::of_int(0),        Value::of_bytes(profile)};
+  std::array row{Value::of_int(0),       Value::of_bytes("Ada Lovelace"), Value::of_int(7),
+                 Value::of_bytes("EUR"), Value::of_decimal(0, 2),         Value::of_decimal(0, 2),
+                 Value::of_int(0),       Value::of_bytes(profile)};
   RowEncoder encoder(table);
   std::vector<txn::Entry> entries;
   for (std::size_t id = 0; id < kRows; ++id) {

@@ -1,7 +1,5 @@
 #include "catalog/row_reader.h"
 
-#include <algorithm>
-
 namespace baton::catalog {
 
 using types::Value;
@@ -11,33 +9,34 @@ RowReader::RowReader(const Table& table, std::span<const ColumnPosition> columns
       columns_(columns.begin(), columns.end()),
       layouts_(table) {}
 
-inline void RowReader::read_column(const Slot& shared_slot, std::span<const txn::Entry> entries,
-                                   LargeValueSource source, Arena& arena, Value* out) const {
-  const Slot slot = shared_slot;  // A copy stays in registers across the stores to `out`.
-  switch (slot.place) {
-    case Slot::Place::kAbsent:
-      std::fill_n(out, entries.size(), slot.missing);
-      break;
-    case Slot::Place::kKey:
-      for (const txn::Entry& entry : entries) {
-        *out++ = slot.load_key(entry.key.data());
-      }
-      break;
-    case Slot::Place::kFixed:
-      for (const txn::Entry& entry : entries) {
-        *out++ = slot.load_fixed(entry.value.data());
-      }
-      break;
-    case Slot::Place::kVariable:
-      for (const txn::Entry& entry : entries) {
-        const Cell cell = slot.load_variable(entry.value.data());
-        std::string_view bytes = cell.value.as_bytes();
-        if (cell.large) [[unlikely]] {
-          bytes = source.read(large_value_tree_, LargePointer::decode(bytes), arena);
-        }
-        *out++ = cell.value.is_null() ? Value::null() : slot.storage.decode(bytes);
-      }
-      break;
+[[gnu::always_inline]] inline Value RowReader::read_value(const Slot& slot, const txn::Entry& entry,
+                                                          LargeValueSource source,
+                                                          Arena& arena) const {
+  if (slot.place == Slot::Place::kFixed) {
+    return slot.load_fixed(entry.value.data());
+  }
+  if (slot.place != Slot::Place::kVariable) {
+    return slot.place == Slot::Place::kKey ? slot.load_key(entry.key.data()) : slot.missing;
+  }
+  const Cell cell = slot.load_variable(entry.value.data());
+  std::string_view bytes = cell.value.as_bytes();
+  if (cell.large) [[unlikely]] {
+    bytes = source.read(large_value_tree_, LargePointer::decode(bytes), arena);
+  }
+  return cell.value.is_null() ? Value::null() : slot.storage.decode(bytes);
+}
+
+// The slot is a copy so that it stays in registers across the stores to `out`.
+void RowReader::read_column(const Slot slot, std::span<const txn::Entry> entries,
+                            LargeValueSource source, Arena& arena, Value* out) const {
+  if (slot.place == Slot::Place::kFixed) {
+    for (const txn::Entry& entry : entries) {
+      *out++ = slot.load_fixed(entry.value.data());
+    }
+    return;
+  }
+  for (const txn::Entry& entry : entries) {
+    *out++ = read_value(slot, entry, source, arena);
   }
 }
 
@@ -63,7 +62,7 @@ void RowReader::read_batch(std::span<const txn::Entry> entries, const txn::View&
 void RowReader::read(const txn::Entry& entry, LargeValueSource source, Arena& arena, Value* out) {
   const RowLayout& layout = layouts_.of(entry.value);
   for (const ColumnPosition position : columns_) {
-    read_column(layout.slots[position], {&entry, 1}, source, arena, out++);
+    *out++ = read_value(layout.slots[position], entry, source, arena);
   }
 }
 
@@ -71,7 +70,7 @@ void RowReader::read_row(const txn::Entry& entry, LargeValueSource source, Arena
                          std::span<Value> row) {
   const RowLayout& layout = layouts_.of(entry.value);
   for (const ColumnPosition position : columns_) {
-    read_column(layout.slots[position], {&entry, 1}, source, arena, &row[position]);
+    row[position] = read_value(layout.slots[position], entry, source, arena);
   }
 }
 

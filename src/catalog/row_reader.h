@@ -38,7 +38,9 @@ class RowReader {
                 std::span<types::Value> row);
 
  private:
-  void read_column(const Slot& slot, std::span<const txn::Entry> entries, LargeValueSource source,
+  types::Value read_value(const Slot& slot, const txn::Entry& entry, LargeValueSource source,
+                          Arena& arena) const;
+  void read_column(Slot slot, std::span<const txn::Entry> entries, LargeValueSource source,
                    Arena& arena, types::Value* out) const;
 
   TreeId large_value_tree_;

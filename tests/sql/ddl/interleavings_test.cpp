@@ -68,9 +68,10 @@ class Interleavings : public testing::Test {
   void expect_index_matches_table() {
     const std::string lookup = "SELECT id FROM t WHERE n = 7";
     ASSERT_NE(testing::PrintToString(run("EXPLAIN " + lookup)).find("by_n"), std::string::npos);
-    EXPECT_EQ(run("SELECT count(*) FROM t AS a WHERE NOT EXISTS "
-                  "(SELECT 1 FROM (SELECT id FROM t WHERE n = a.n OFFSET 0) AS b WHERE b.id = a.id)"),
-              Lines{"0"});
+    EXPECT_EQ(
+        run("SELECT count(*) FROM t AS a WHERE NOT EXISTS "
+            "(SELECT 1 FROM (SELECT id FROM t WHERE n = a.n OFFSET 0) AS b WHERE b.id = a.id)"),
+        Lines{"0"});
     run("DELETE FROM t");
     EXPECT_EQ(run("SELECT pg_relation_size('by_n')"), Lines{"0"});
   }
@@ -87,7 +88,8 @@ TEST_F(Interleavings, AConcurrentBuildKeepsChangesOnBothSidesOfItsPosition) {
       "UPDATE t SET id = id + 5000 WHERE id = 12;"
       "UPDATE t SET id = -id WHERE id = 1902;"
       "INSERT INTO t VALUES (0, 0), (3000, 3000)");
-  EXPECT_EQ(run("SELECT id FROM t WHERE n = 1999"), Lines{"1999"}) << "the half-built index was read";
+  EXPECT_EQ(run("SELECT id FROM t WHERE n = 1999"), Lines{"1999"})
+      << "the half-built index was read";
   EXPECT_EQ(build.finish(), "");
   expect_index_matches_table();
 }
