@@ -10,7 +10,7 @@ using nlohmann::json;
 using replication::Channel;
 using replication::kPatience;
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Call, purpose, cluster_id, from, epoch, names)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Call, purpose, generation, from, epoch, names)
 
 void place_call(Channel& channel, std::string_view secret, const Call& call, Deadline deadline) {
   channel.authenticate(Channel::Side::kDialer, secret, deadline);

@@ -23,7 +23,7 @@ enum class Purpose : std::uint8_t {
 struct Call {
   Purpose purpose = Purpose::kStatus;
   // From a node only.
-  std::string cluster_id;
+  std::string generation;
   Member from;
   Epoch epoch{};
   // A switchover's target, or the disks that are vouched for.

@@ -41,27 +41,27 @@ Folder::Folder(fs::path dir, std::string cluster_name)
   if (::flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) {
     throw refusal(dir_, "is in use by a running node");
   }
-  if (fs::exists(dir_ / kIdentityFile)) {
-    read_identity();
-  } else if (pages::inspect_folder({.dir = dir_}) != pages::FolderState::kEmpty) {
+  cluster_id_ = read_cluster_id(dir_, cluster_name_);
+  if (cluster_id_.empty() && pages::inspect_folder({.dir = dir_}) != pages::FolderState::kEmpty) {
     throw refusal(dir_, "holds data, but has lost the file that says whose it is");
   }
 }
 
-void Folder::read_identity() {
-  std::string name;
-  try {
-    const json identity = json::parse(read_private_file(dir_ / kIdentityFile));
-    if (identity.at("format") != kFormat) {
-      throw refusal(dir_, "was written by a newer version of Baton");
-    }
-    name = identity.at("cluster");
-    cluster_id_ = identity.at("id");
-  } catch (const json::exception&) {
-    throw refusal(dir_, "has a damaged identity file");
+std::string Folder::read_cluster_id(const fs::path& dir, const std::string& cluster_name) {
+  if (!fs::exists(dir / kIdentityFile)) {
+    return "";
   }
-  if (name != cluster_name_) {
-    throw refusal(dir_, fmt::format("belongs to {}, not to {}", owner(name), owner(cluster_name_)));
+  try {
+    const json identity = json::parse(read_private_file(dir / kIdentityFile));
+    if (identity.at("format") != kFormat) {
+      throw refusal(dir, "was written by a newer version of Baton");
+    }
+    if (const std::string name = identity.at("cluster"); name != cluster_name) {
+      throw refusal(dir, fmt::format("belongs to {}, not to {}", owner(name), owner(cluster_name)));
+    }
+    return identity.at("id");
+  } catch (const json::exception&) {
+    throw refusal(dir, "has a damaged identity file");
   }
 }
 
@@ -70,10 +70,6 @@ void Folder::bind(const std::string& cluster_id) {
     const json identity = {{"format", kFormat}, {"cluster", cluster_name_}, {"id", cluster_id}};
     write_private_file(dir_ / kIdentityFile, identity.dump());
     cluster_id_ = cluster_id;
-  } else if (cluster_id.empty()) {
-    throw refusal(dir_, fmt::format("belongs to {}, which this etcd does not know; name the right "
-                                    "etcd, or restore its data",
-                                    owner(cluster_name_)));
   } else if (cluster_id != cluster_id_) {
     throw refusal(dir_, "belongs to another cluster of the same name");
   }

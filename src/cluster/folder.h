@@ -18,6 +18,8 @@ class Folder {
 
   // Empty until the folder has been bound.
   const std::string& cluster_id() const { return cluster_id_; }
+  static std::string read_cluster_id(const std::filesystem::path& dir,
+                                     const std::string& cluster_name);
   // Ties a new folder to the cluster for good, and refuses one that is tied to another.
   void bind(const std::string& cluster_id);
 
@@ -26,8 +28,6 @@ class Folder {
   static std::optional<std::uint16_t> read_peer_port(const std::filesystem::path& dir);
 
  private:
-  void read_identity();
-
   std::filesystem::path dir_;
   std::string cluster_name_;
   std::string cluster_id_;

@@ -104,8 +104,11 @@ void Node::drive(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     step_due_ = false;
     Orders orders = protocol_.step(steward_.facts(), Clock::now());
-    steward_.obey(orders, protocol_.obstacle());
-    log_changes(protocol_.record(), protocol_.stance(), protocol_.obstacle());
+    const bool joined = protocol_.record().revision != 0;
+    steward_.obey(orders, joined ? protocol_.obstacle() : registry_problem_);
+    if (joined) {
+      log_changes(protocol_.record(), protocol_.stance(), protocol_.obstacle());
+    }
     if (orders.request) {
       request_ = std::move(orders.request);
       changed_.notify_all();
@@ -134,9 +137,6 @@ void Node::send(const Beacon& beacon) {
 void Node::log_changes(const Record& record, Stance stance, const std::string& obstacle) {
   static constexpr std::array kStances = {"following", "without a primary", "a candidate",
                                           "the primary", "stepping aside"};
-  if (record.revision == 0) {
-    return;
-  }
   std::string line = fmt::format("epoch {} is {}'s, with voters {}; this node is {}{}{}",
                                  raw(record.epoch), record.primary, fmt::join(record.voters, ", "),
                                  kStances.at(raw(stance)), obstacle.empty() ? "" : ": ", obstacle);
@@ -147,24 +147,27 @@ void Node::log_changes(const Record& record, Stance stance, const std::string& o
 }
 
 void Node::serve_registry(const std::stop_token& stop) {
-  bool reachable = true;
   std::unique_lock lock(mutex_);
   while (changed_.wait(lock, stop, [this] { return request_.has_value(); })) {
     const RegistryRequest request = *std::exchange(request_, std::nullopt);
     lock.unlock();
     std::optional<RegistryState> state;
+    std::string problem;
     try {
       state = consult_registry(request);
     } catch (const RegistryError& error) {
-      if (reachable) {
-        spdlog::warn("{}; there is no failover until it does", error.what());
-      }
+      problem = error.what();
     } catch (const SqlError& error) {
       failed_(error.message);
       return;
     }
-    reachable = state.has_value();
-    tell([&] { protocol_.on_registry(state, Clock::now()); });
+    if (problem.empty() != registry_problem_.empty()) {
+      state ? spdlog::info("etcd works") : spdlog::warn("there is no failover while {}", problem);
+    }
+    tell([&] {
+      protocol_.on_registry(state, Clock::now());
+      registry_problem_ = problem;
+    });
     lock.lock();
   }
 }
@@ -172,14 +175,12 @@ void Node::serve_registry(const std::stop_token& stop) {
 RegistryState Node::consult_registry(const RegistryRequest& request) {
   const Member& self = peers_.self();
   if (!enrolled_) {
-    folder_.bind((folder_.cluster_id().empty() ? registry_.create() : registry_.read()).cluster_id);
+    check_registry(folder_.cluster_id().empty() ? registry_.create() : registry_.read());
     registry_.enrol(self);
     enrolled_ = true;
   }
   RegistryContents contents = registry_.perform(request);
-  if (contents.cluster_id != folder_.cluster_id()) {
-    throw RegistryError("etcd does not hold this cluster's record");
-  }
+  check_registry(contents);
   const auto entry = contents.members.find(self.name);
   if (entry == contents.members.end()) {
     enrolled_ = false;
@@ -190,6 +191,17 @@ RegistryState Node::consult_registry(const RegistryRequest& request) {
   peers_.learn(contents);
   door_.list_nodes(nodes_in(contents));
   return contents.state;
+}
+
+void Node::check_registry(const RegistryContents& contents) {
+  if (contents.cluster_id.empty()) {
+    throw RegistryError("etcd does not know this cluster; if it lost its data, run baton recover");
+  }
+  if (contents.generation != registry_.generation()) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   "the cluster's record in etcd was made anew; start this node again");
+  }
+  folder_.bind(contents.cluster_id);
 }
 
 void Node::answer(replication::Channel& channel) {

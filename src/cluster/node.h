@@ -52,6 +52,7 @@ class Node {
 
   void serve_registry(const std::stop_token& stop);
   RegistryState consult_registry(const RegistryRequest& request);
+  void check_registry(const RegistryContents& contents);
 
   void answer(replication::Channel& channel);
   void hear_beacons(replication::Channel& channel);
@@ -61,8 +62,9 @@ class Node {
   Folder folder_;
   Peers peers_;
 
-  std::mutex mutex_;  // Guards the next four, and is taken before the steward's.
+  std::mutex mutex_;  // Guards the next five, and is taken before the steward's.
   Protocol protocol_;
+  std::string registry_problem_;
   bool step_due_ = false;
   std::optional<RegistryRequest> request_;
   std::condition_variable_any changed_;

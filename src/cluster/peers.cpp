@@ -9,13 +9,13 @@ constexpr Duration kConnectLimit = 400ms;
 
 void Peers::learn(const RegistryContents& contents) {
   const std::scoped_lock lock(mutex_);
-  cluster_id_ = contents.cluster_id;
+  generation_ = contents.generation;
   members_ = contents.members;
 }
 
 bool Peers::learn(const Call& call) {
   const std::scoped_lock lock(mutex_);
-  if (call.cluster_id != cluster_id_) {
+  if (call.generation != generation_) {
     return false;
   }
   members_[call.from.name] = call.from;
@@ -49,7 +49,7 @@ replication::Channel Peers::connect(const Member& peer) {
 
 void Peers::introduce(replication::Channel& channel, Purpose purpose, Epoch epoch) {
   std::unique_lock lock(mutex_);
-  const Call call{.purpose = purpose, .cluster_id = cluster_id_, .from = self_, .epoch = epoch};
+  const Call call{.purpose = purpose, .generation = generation_, .from = self_, .epoch = epoch};
   lock.unlock();
   place_call(channel, secret_, call, after(kSilenceLimit));
 }

@@ -18,7 +18,7 @@ class Peers {
   const Member& self() const { return self_; }
 
   void learn(const RegistryContents& contents);
-  // Returns false if the caller is a node of another cluster.
+  // Returns false if the caller is a node of another cluster, or of this one before etcd lost it.
   bool learn(const Call& call);
   Names other_members();
 
@@ -31,7 +31,7 @@ class Peers {
   const Member self_;
   const std::string secret_;
   std::mutex mutex_;
-  std::string cluster_id_;
+  std::string generation_;
   std::map<std::string, Member> members_;
 };
 

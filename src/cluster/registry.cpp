@@ -31,6 +31,8 @@ RegistryContents parse_range(const json& range, std::size_t prefix_length) {
     json value = json::parse(decode(entry.at("value")));
     if (key == "id") {
       contents.cluster_id = value;
+    } else if (key == "generation") {
+      contents.generation = value;
     } else if (key == "record") {
       value["revision"] = json::parse(entry.at("mod_revision").get<std::string>());
       contents.state.record = value;
@@ -59,8 +61,20 @@ Registry::~Registry() = default;
 RegistryContents Registry::read() { return transact({}, std::nullopt); }
 
 RegistryContents Registry::create() {
-  const Record first{.primary = settings_.first_voters.front(), .voters = settings_.first_voters};
-  return transact({{"id", replication::random_hex(16)}, {"record", without_revision(first)}}, 0);
+  return found(replication::random_hex(16), settings_.first_voters, {});
+}
+
+// The note says only that the cluster has opened before, so that an empty disk counts as one.
+RegistryContents Registry::recreate(const std::string& cluster_id, const Names& voters) {
+  return found(cluster_id, voters, {.epoch = Epoch{1}});
+}
+
+RegistryContents Registry::found(const std::string& cluster_id, const Names& voters, Tip note) {
+  return transact({{"id", cluster_id},
+                   {"generation", replication::random_hex(16)},
+                   {"record", without_revision({.primary = voters.front(), .voters = voters})},
+                   {"note", note}},
+                  0);
 }
 
 RegistryContents Registry::enrol(const Member& member) {
@@ -91,13 +105,22 @@ RegistryContents Registry::transact(const Writes& writes, std::optional<std::uin
                                {"result", "EQUAL"},
                                {"mod_revision", std::to_string(*revision)}});
   }
+  if (revision.value_or(0) != 0) {
+    body["compare"].push_back({{"key", key("generation")},
+                               {"target", "VALUE"},
+                               {"result", "EQUAL"},
+                               {"value", absl::Base64Escape(json(generation_).dump())}});
+  }
   for (const auto& [name, value] : writes) {
     body["success"].push_back(
         {{"request_put", {{"key", key(name)}, {"value", absl::Base64Escape(value.dump())}}}});
   }
   body["success"].push_back(read_all);
   try {
-    return parse_range(post(body).at("responses").back().at("response_range"), prefix_.size());
+    RegistryContents contents =
+        parse_range(post(body).at("responses").back().at("response_range"), prefix_.size());
+    generation_ = generation_.empty() ? contents.generation : generation_;
+    return contents;
   } catch (const json::exception& error) {
     throw RegistryError(fmt::format("etcd's answer makes no sense: {}", error.what()));
   }

@@ -1,6 +1,7 @@
 // One cluster's keys in etcd, under /baton/<name>/. Not thread-safe.
 //
 //   id               random, and copied into every data folder
+//   generation       random, and new whenever these keys are made again after etcd lost them
 //   record           the epoch, the primary and the voters
 //   note             a position that was saved
 //   members/<name>   where a node's newest process listens
@@ -33,6 +34,7 @@ struct Member {
 
 struct RegistryContents {
   std::string cluster_id;  // Empty if the cluster has not been created.
+  std::string generation;
   RegistryState state;
   std::map<std::string, Member> members;
 };
@@ -49,21 +51,28 @@ class Registry {
   explicit Registry(const Settings& settings);
   ~Registry();
 
+  // The first that this object saw.
+  const std::string& generation() const { return generation_; }
+
   RegistryContents read();
-  // Does nothing if the cluster exists.
+  // These two do nothing if the cluster exists. The second is for one that has disks already.
   RegistryContents create();
+  RegistryContents recreate(const std::string& cluster_id, const Names& voters);
   RegistryContents enrol(const Member& member);
+  // Changes nothing in a generation other than the first that this object saw.
   RegistryContents perform(const RegistryRequest& request);
 
  private:
   using Writes = std::map<std::string, nlohmann::json>;
 
+  RegistryContents found(const std::string& cluster_id, const Names& voters, Tip note);
   // With a `revision`, writes only if the record has it.
   RegistryContents transact(const Writes& writes, std::optional<std::uint64_t> revision);
   nlohmann::json post(const nlohmann::json& body);
 
   Settings settings_;
   std::string prefix_;
+  std::string generation_;
   std::size_t endpoint_ = 0;
   std::unique_ptr<httplib::Client> client_;
 };

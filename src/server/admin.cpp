@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <future>
+#include <set>
 #include <thread>
 
 #include "base/error.h"
@@ -46,11 +47,15 @@ NodeStatus status_of(const Config& config, const Member& node) {
   return down;
 }
 
-cluster::RegistryContents read_registry(const Config& config) {
+cluster::Registry registry_of(const Config& config) {
   if (!config.cluster) {
     throw refusal("{} is a standalone node, not part of a cluster", config.name);
   }
-  cluster::RegistryContents contents = cluster::Registry(*config.cluster).read();
+  return cluster::Registry(*config.cluster);
+}
+
+cluster::RegistryContents read_registry(const Config& config) {
+  cluster::RegistryContents contents = registry_of(config).read();
   if (contents.cluster_id.empty()) {
     throw refusal("etcd does not know cluster \"{}\"", config.cluster->name);
   }
@@ -79,6 +84,20 @@ std::string await_primary_after(const Config& config, Epoch epoch, Duration elec
     }
     std::this_thread::sleep_for(20ms);
   }
+}
+
+void recreate_record(const Config& config, const cluster::Names& voters) {
+  const std::size_t wanted = config.cluster->first_voters.size();
+  if (std::set(voters.begin(), voters.end()).size() != wanted || voters.size() != wanted) {
+    throw refusal("etcd does not know cluster \"{}\": name all {} of its last voters",
+                  config.cluster->name, wanted);
+  }
+  const std::string id = cluster::Folder::read_cluster_id(config.data_dir, config.cluster->name);
+  if (id.empty()) {
+    throw refusal("etcd does not know cluster \"{}\", and nor does {}: use a node that has data",
+                  config.cluster->name, config.data_dir.string());
+  }
+  registry_of(config).recreate(id, voters);
 }
 
 }  // namespace
@@ -128,6 +147,10 @@ std::string switchover(const Config& config, const std::string& target) {
 }
 
 std::string recover(const Config& config, const std::vector<std::string>& vouched) {
+  if (registry_of(config).read().cluster_id.empty()) {
+    recreate_record(config, vouched);
+    return await_primary_after(config, Epoch{}, kOpeningLimit);
+  }
   const cluster::RegistryContents contents = read_registry(config);
   const cluster::Record& record = contents.state.record;
   if (const NodeStatus primary = status_of_primary(config, contents); takes_writes(primary)) {

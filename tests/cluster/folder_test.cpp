@@ -30,7 +30,6 @@ TEST_F(BoundFolder, OpensAgainOnlyInItsOwnCluster) {
   EXPECT_THAT(opening("other"), is_refused("belongs to cluster \"ledger\""));
   EXPECT_THAT(opening(""), is_refused("not to a standalone node"));
   EXPECT_THAT(opening("ledger", "id-2"), is_refused("another cluster of the same name"));
-  EXPECT_THAT(opening("ledger", ""), is_refused("this etcd does not know"));
   EXPECT_NO_THROW(opening("ledger")());
 }
 

@@ -163,6 +163,18 @@ TEST_P(Failover, ThreeOldDisksAreRefused) {
   EXPECT_THAT(obstacle(n0), HasSubstr("ends before a position that was saved"));
 }
 
+TEST_P(Failover, AnEtcdThatWasRestoredFromABackupIsRefused) {
+  const RegistryState backup = world.etcd;
+  restart(n0);
+  ASSERT_TRUE(resumes_within(3s));
+  std::ranges::for_each(world.machines, [&](Machine& machine) { world.kill(machine); });
+  world.run_for(1s);
+  world.etcd = backup;
+  std::ranges::for_each(world.machines, [&](Machine& machine) { world.start(machine); });
+  EXPECT_FALSE(resumes_within(20s));
+  EXPECT_THAT(obstacle(n0), HasSubstr("older than the logs"));
+}
+
 TEST_P(Failover, ADeadVoterIsReplacedAndItsSuccessorCanVote) {
   world.kill(n1);
   EXPECT_TRUE(keeps_saving_for(kReplaceAfter + 3s));

@@ -4,6 +4,8 @@ import contextlib
 import os
 import shutil
 import signal
+import tomllib
+import urllib.request
 
 import psutil
 import psycopg
@@ -156,6 +158,23 @@ def test_two_empty_disks_keep_the_cluster_shut_until_an_operator_recovers_it(fou
     with Payers(cluster, ACCOUNTS) as payers:
         payers.wait_for(100)
     payers.check()
+
+
+def test_recover_makes_the_record_again_when_etcd_has_lost_it(cluster, baton):
+    cluster.psql("CREATE TABLE marks (n int); INSERT INTO marks VALUES (1)")
+    epoch = cluster.status()[0]["epoch"]
+    etcd, = tomllib.loads((cluster.folder / "node0.toml").read_text())["cluster"]["etcd"]
+    everything = b'{"key": "AA==", "range_end": "AA=="}'
+    with urllib.request.urlopen(f"{etcd}/v3/kv/deleterange", everything):
+        cluster.psql("INSERT INTO marks VALUES (2)")
+    cluster.kill(0, 1, 2)
+    start(cluster, 0, 1, 2)
+    wait_for_refusal(cluster, 0, "etcd does not know this cluster")
+    recover = ("recover", "--dir", cluster.folder, "--trust")
+    assert "name all 3" in baton(*recover, "node0").stderr
+    assert baton(*recover, "node0,node1,node2").returncode == 0
+    assert cluster.rows("SELECT sum(n) FROM marks") == [(3,)]
+    assert cluster.status()[0]["epoch"] > epoch
 
 
 def test_a_folder_of_another_cluster_is_refused(start_cluster, baton):

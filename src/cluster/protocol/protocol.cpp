@@ -225,9 +225,14 @@ std::optional<Record> Protocol::nominate(const Beacon& own) {
     obstacle_ = std::move(*missing);
     return std::nullopt;
   }
-  obstacle_ = "an election is waiting for etcd";
   const Vote& best = best_vote(votes, record_);
-  return Record{.epoch = successor(record_.epoch),
+  // Only a record that an operator has made anew, at epoch zero, may be behind the logs.
+  if (best.tip.epoch > record_.epoch && record_.epoch != Epoch{}) {
+    obstacle_ = "the record in etcd is older than the logs; delete it and run baton recover";
+    return std::nullopt;
+  }
+  obstacle_ = "an election is waiting for etcd";
+  return Record{.epoch = successor(std::max(record_.epoch, best.tip.epoch)),
                 .primary = best.name,
                 .incarnation = best.incarnation,
                 .voters = record_.voters,

@@ -72,7 +72,7 @@ class Protocol {
   Record record_;
   Tip note_;
   Stance stance_ = Stance::kFollowing;
-  std::string obstacle_ = "waiting for etcd";
+  std::string obstacle_;
   std::map<std::string, Heard> voters_;
 
   // Patience is measured on a clock that skips the time for which this process did not run. After
