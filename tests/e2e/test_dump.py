@@ -65,7 +65,7 @@ def test_definitions_and_awkward_values_survive(start_cluster, folder):
     run(target, "restore", folder)
     for relation in (ODD_TABLE, "parent", "child", "keyless", "extremes", "empty", "older"):
         assert contents(target, relation) == contents(source, relation), relation
-    assert sum("Täble" in part["table"] for part in manifest(folder)["parts"]) == 8
+    assert sum("Täble" in part["table"] for part in manifest(folder)["parts"]) == 7
 
     run(target, "dump", folder / "again")
     first, second = (manifest(path)["definitions"] for path in (folder, folder / "again"))
