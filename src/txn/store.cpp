@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "tree/descent.h"
+#include "tree/page_map.h"
 #include "tree/structure.h"
 #include "txn/cleanup.h"
 #include "txn/core.h"
@@ -183,6 +184,10 @@ std::uint64_t Store::retained_bytes() const {
   const tree::VersionStore& versions = core_->forest.versions;
   const tree::VersionPageNumber begin = versions.begin();
   return (std::max(begin, versions.end()) - begin) * pages::kPageBytes;
+}
+
+std::uint64_t Store::stored_bytes() const {
+  return tree::count_allocated_pages(core_->forest) * pages::kPageBytes + retained_bytes();
 }
 
 std::map<std::string_view, std::uint64_t> Store::counters() const {

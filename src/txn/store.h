@@ -78,6 +78,8 @@ class Store {
   // Oldest first.
   std::vector<HorizonHolder> horizon_holders();
   std::uint64_t retained_bytes() const;
+  // The pages of all trees and of the version store, before compression.
+  std::uint64_t stored_bytes() const;
   // Events on this node since the store opened, by name.
   std::map<std::string_view, std::uint64_t> counters() const;
 
