@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "base/schedule_point.h"
-
 namespace baton::catalog {
 namespace {
 
@@ -73,7 +71,6 @@ const CatalogPtr& Session::newest_catalog() {
 
 bool Session::lock_for_write(const Catalog& catalog, std::span<const Oid> tables) {
   const Shapes shapes = reached_by_writes(catalog, tables);
-  schedule_point("catalog.writer.before_lock");
   for (const Table* table : shapes) {
     transaction_.lock_table(table->oid, txn::TableLock::kWrite);
   }

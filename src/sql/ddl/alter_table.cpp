@@ -38,9 +38,8 @@ class Alteration {
   void save() { edit_.save(table_); }
 
   void apply(const alter::AddColumn& action) {
-    if (action.if_not_exists && table_.find_column(action.column.name)) {
-      edit_.notice(R"(column "{}" of relation "{}" already exists, skipping)", action.column.name,
-                   table_.name);
+    if (table_.find_column(action.column.name)) {
+      edit_.skip_or_throw(action.if_not_exists, duplicate_column(table_, action.column.name));
       return;
     }
     add_column(edit_, table_, action.column);
@@ -52,9 +51,8 @@ class Alteration {
   }
 
   void apply(const alter::DropColumn& action) {
-    if (action.if_exists && !table_.find_column(action.column)) {
-      edit_.notice(R"(column "{}" of relation "{}" does not exist, skipping)", action.column,
-                   table_.name);
+    if (!table_.find_column(action.column)) {
+      edit_.skip_or_throw(action.if_exists, no_such_column(table_, action.column));
       return;
     }
     Dropper(edit_, action.cascade).drop_column(table_.oid, require_column(table_, action.column));
@@ -83,9 +81,10 @@ class Alteration {
   void apply(const alter::DropIdentity& action) {
     Column& column = table_.columns[require_column(table_, action.column)];
     if (column.identity == catalog::Identity::kNone) {
-      skip_or_throw(action.if_exists, {sqlstate::kObjectNotInPrerequisiteState,
-                                       R"(column "{}" of relation "{}" is not an identity column)",
-                                       column.name, table_.name});
+      edit_.skip_or_throw(
+          action.if_exists,
+          {sqlstate::kObjectNotInPrerequisiteState,
+           R"(column "{}" of relation "{}" is not an identity column)", column.name, table_.name});
       return;
     }
     column.identity = catalog::Identity::kNone;
@@ -104,7 +103,7 @@ class Alteration {
     const auto key = std::ranges::find(table_.foreign_keys, name, &catalog::ForeignKey::name);
     Dropper dropper(edit_, action.cascade);
     if (find_constraint_name(table_, name) == nullptr) {
-      skip_or_throw(action.if_exists, no_such_constraint(table_, name));
+      edit_.skip_or_throw(action.if_exists, no_such_constraint(table_, name));
     } else if (key != table_.foreign_keys.end()) {
       dropper.drop_foreign_key(table_.oid, key->oid);
     } else if (std::erase_if(table_.checks,
@@ -128,13 +127,6 @@ class Alteration {
   }
 
   void apply(const alter::SetOwner& action) { require_own_role(edit_, action); }
-
-  void skip_or_throw(bool if_exists, SqlError error) {
-    if (!if_exists) {
-      throw std::move(error);
-    }
-    edit_.notice("{}, skipping", error.message);
-  }
 
   Edit& edit_;
   Locked target_;

@@ -126,8 +126,7 @@ void recast_default(Edit& edit, Table& table, ColumnPosition position) {
 ColumnPosition append_column(Table& table, const std::string& name, Type type) {
   if (table.find_column(name)) {
     throw has_storage(table)
-        ? SqlError(sqlstate::kDuplicateColumn, R"(column "{}" of relation "{}" already exists)",
-                   name, table.name)
+        ? duplicate_column(table, name)
         : SqlError(sqlstate::kDuplicateColumn, "column \"{}\" specified more than once", name);
   }
   if (table.columns.size() >= catalog::kMaxColumns) {

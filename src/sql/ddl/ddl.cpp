@@ -4,6 +4,7 @@
 
 #include <variant>
 
+#include "sql/bound/walk.h"
 #include "sql/ddl/create_table.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/sequences.h"
@@ -13,18 +14,13 @@
 namespace baton::sql::ddl {
 namespace {
 
-template <typename... Cases>
-struct Overloaded : Cases... {
-  using Cases::operator()...;
-};
+using bound::Overloaded;
 
 void create_schema(Edit& edit, const ast::CreateSchema& statement) {
   if (edit.try_claim_schema_name(statement.name)) {
     edit.save(catalog::Schema{edit.new_oid(), statement.name});
-  } else if (statement.if_not_exists) {
-    edit.notice("schema \"{}\" already exists, skipping", statement.name);
   } else {
-    throw SqlError(sqlstate::kDuplicateSchema, "schema \"{}\" already exists", statement.name);
+    edit.skip_or_throw(statement.if_not_exists, duplicate_schema(statement.name));
   }
 }
 

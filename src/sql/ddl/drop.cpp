@@ -11,10 +11,8 @@ void drop_schemas(Edit& edit, const ast::Drop& statement) {
   for (const ast::QualifiedName& name : statement.names) {
     if (const std::optional<catalog::Schema> schema = edit.lock_schema(name.name)) {
       dropper.drop_schema(*schema);
-    } else if (statement.if_exists) {
-      edit.notice("schema \"{}\" does not exist, skipping", name.name);
     } else {
-      throw no_such_schema(name.name);
+      edit.skip_or_throw(statement.if_exists, no_such_schema(name.name));
     }
   }
 }
@@ -48,17 +46,10 @@ void report_missing(Edit& edit, const ast::Drop& statement, const ast::Qualified
   if (!name.schema.empty() && edit.catalog()->find_schema(name.schema) == nullptr) {
     error = no_such_schema(name.schema);
   }
-  if (!statement.if_exists) {
-    throw std::move(error);
-  }
-  edit.notice("{}, skipping", error.message);
+  edit.skip_or_throw(statement.if_exists, std::move(error));
 }
 
 }  // namespace
-
-SqlError no_such_schema(std::string_view name) {
-  return {sqlstate::kInvalidSchemaName, "schema \"{}\" does not exist", name};
-}
 
 // DROP INDEX CONCURRENTLY needs no steps of its own, because no drop waits for a reader.
 void drop(Edit& edit, const ast::Drop& statement) {

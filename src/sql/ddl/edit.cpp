@@ -77,11 +77,9 @@ std::optional<Locked> Edit::try_lock(const ast::QualifiedName& name) {
 
 std::optional<Locked> Edit::lock(const ast::QualifiedName& name, bool if_exists) {
   std::optional<Locked> locked = try_lock(name);
-  if (!locked && !if_exists) {
-    throw SqlError(sqlstate::kUndefinedTable, "relation \"{}\" does not exist", display_name(name));
-  }
   if (!locked) {
-    notice("relation \"{}\" does not exist, skipping", name.name);
+    skip_or_throw(if_exists, {sqlstate::kUndefinedTable, "relation \"{}\" does not exist",
+                              display_name(name)});
   }
   return locked;
 }
@@ -129,8 +127,7 @@ Oid Edit::schema_for(const ast::QualifiedName& name) {
       }
       schema = searched.front();
     } else if (schema == nullptr) {
-      throw SqlError(sqlstate::kInvalidSchemaName, "schema \"{}\" does not exist", name.schema)
-          .at(name.offset);
+      throw no_such_schema(name.schema).at(name.offset);
     }
     if (schema->oid < catalog::kFirstUserOid && schema->oid != catalog::kPublicSchema) {
       throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied to create \"{}.{}\"",
@@ -195,12 +192,7 @@ bool Edit::claim(Oid schema, const std::string& name, bool if_not_exists) {
   if (try_claim(schema, name)) {
     return true;
   }
-  SqlError error(sqlstate::kDuplicateTable, "relation \"{}\" already exists", name);
-  if (!if_not_exists) {
-    throw std::move(error);
-  }
-  error.message += ", skipping";
-  context_.notice(error);
+  skip_or_throw(if_not_exists, {sqlstate::kDuplicateTable, "relation \"{}\" already exists", name});
   return false;
 }
 
@@ -262,6 +254,19 @@ ExpressionDefinition Edit::define(const ast::Expr& expr, ExpressionUse use, cons
   return definition;
 }
 
+void Edit::skip_or_throw(bool allowed, SqlError error) const {
+  if (!allowed) {
+    throw std::move(error);
+  }
+  // As in PostgreSQL, only a notice of something that exists keeps its code.
+  if (error.state != sqlstate::kDuplicateTable && error.state != sqlstate::kDuplicateColumn &&
+      error.state != sqlstate::kDuplicateSchema) {
+    error.state = sqlstate::kSuccessfulCompletion;
+  }
+  error.message += ", skipping";
+  context_.notice(error);
+}
+
 bool Edit::has_fixed_snapshot() const {
   return transaction().isolation() == txn::Isolation::kRepeatableRead &&
          transaction().has_snapshot();
@@ -319,11 +324,28 @@ void require_kind(const Locked& locked, ast::ObjectKind kind) {
   }
 }
 
+SqlError no_such_column(const Table& table, std::string_view name) {
+  return {sqlstate::kUndefinedColumn, R"(column "{}" of relation "{}" does not exist)", name,
+          table.name};
+}
+
+SqlError duplicate_column(const Table& table, std::string_view name) {
+  return {sqlstate::kDuplicateColumn, R"(column "{}" of relation "{}" already exists)", name,
+          table.name};
+}
+
+SqlError no_such_schema(std::string_view name) {
+  return {sqlstate::kInvalidSchemaName, "schema \"{}\" does not exist", name};
+}
+
+SqlError duplicate_schema(std::string_view name) {
+  return {sqlstate::kDuplicateSchema, "schema \"{}\" already exists", name};
+}
+
 ColumnPosition require_column(const Table& table, std::string_view name) {
   const std::optional<ColumnPosition> position = table.find_column(name);
   if (!position) {
-    throw SqlError(sqlstate::kUndefinedColumn, R"(column "{}" of relation "{}" does not exist)",
-                   name, table.name);
+    throw no_such_column(table, name);
   }
   return *position;
 }

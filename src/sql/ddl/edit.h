@@ -87,6 +87,10 @@ class Edit {
     context_.notice(SqlError(sqlstate::kSuccessfulCompletion, format, std::forward<Args>(args)...));
   }
 
+  // Throws the error, or if the statement allowed for it with IF [NOT] EXISTS, gives it as a
+  // notice.
+  void skip_or_throw(bool allowed, SqlError error) const;
+
   // Whether the transaction reads from a snapshot that was taken before this statement.
   bool has_fixed_snapshot() const;
 
@@ -108,6 +112,11 @@ std::string display_name(const ast::QualifiedName& name);
 // Throws 42809 unless the relation is of this kind.
 void require_kind(const Locked& locked, ast::ObjectKind kind);
 std::string_view kind_name(ast::ObjectKind kind);
+
+SqlError no_such_column(const Table& table, std::string_view name);
+SqlError duplicate_column(const Table& table, std::string_view name);
+SqlError no_such_schema(std::string_view name);
+SqlError duplicate_schema(std::string_view name);
 
 // Throws 42703.
 ColumnPosition require_column(const Table& table, std::string_view name);

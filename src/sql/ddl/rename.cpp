@@ -35,7 +35,7 @@ void rename_schema(Edit& edit, const ast::Rename& statement) {
     throw no_such_schema(statement.name.name);
   }
   if (!edit.try_claim_schema_name(statement.new_name)) {
-    throw SqlError(sqlstate::kDuplicateSchema, "schema \"{}\" already exists", statement.new_name);
+    throw duplicate_schema(statement.new_name);
   }
   // Locking the members keeps out a new view that would name them by the old schema.
   std::vector<Oid> views;
@@ -80,8 +80,7 @@ void rename_column(Edit& edit, Table& table, const std::string& from, const std:
     throw SqlError(sqlstate::kUndefinedColumn, "column \"{}\" does not exist", from);
   }
   if (table.find_column(to)) {
-    throw SqlError(sqlstate::kDuplicateColumn, R"(column "{}" of relation "{}" already exists)", to,
-                   table.name);
+    throw duplicate_column(table, to);
   }
   update_views(edit, views_using(*edit.catalog(), table.oid),
                {.relation = table.oid, .column = position, .name = to});

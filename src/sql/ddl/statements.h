@@ -10,6 +10,4 @@ void rename(Edit& edit, const ast::Rename& statement);
 void drop(Edit& edit, const ast::Drop& statement);
 void truncate(Edit& edit, const ast::Truncate& statement);
 
-SqlError no_such_schema(std::string_view name);
-
 }  // namespace baton::sql::ddl

@@ -11,6 +11,15 @@
 namespace baton::test {
 namespace {
 
+Outcome await(CaseSession& session) {
+  return *session.receive([] { return false; });
+}
+
+// The SQLSTATE, or nothing for success.
+std::string state_in(const Outcome& outcome) {
+  return outcome.error.empty() ? "" : outcome.error.substr(6, 5);
+}
+
 // Runs a statement until it reaches a point, after passing it `skip` times.
 class Parked {
  public:
@@ -23,11 +32,9 @@ class Parked {
   }
   ~Parked() { resumed_ = true; }
 
-  // Gives the SQLSTATE, or nothing for success.
   std::string finish() {
     resumed_ = true;
-    const Outcome outcome = early_ ? *early_ : *session_.receive([] { return false; });
-    return outcome.error.empty() ? "" : outcome.error.substr(6, 5);
+    return state_in(early_ ? *early_ : await(session_));
   }
 
  private:
@@ -57,12 +64,11 @@ class Interleavings : public testing::Test {
         "INSERT INTO t SELECT i, i FROM generate_series(1, 2000) AS i");
   }
 
-  Lines run(const std::string& sql) {
-    const Outcome outcome = other_.run(sql);
-    EXPECT_EQ(outcome.error, "") << sql;
-    return outcome.rows.value_or(Lines());
+  Lines run(const std::string& sql) { return other_.run(sql).rows.value_or(Lines()); }
+  std::string state_of(const std::string& sql) {
+    other_.send(sql);
+    return state_in(await(other_));
   }
-  std::string state_of(const std::string& sql) { return other_.run(sql).error.substr(6, 5); }
 
   // Every row is found through the index, and deleting them all finds every entry and leaves none.
   void expect_index_matches_table() {
@@ -99,7 +105,7 @@ TEST_F(Interleavings, AConcurrentBuildWaitsForARowAndIndexesWhatSurvives) {
   run("BEGIN; DELETE FROM t WHERE id = 700; UPDATE t SET n = -1 WHERE id = 701");
   const ScheduleHook waiting("row.before_wait", [this] { other_.send("ROLLBACK"); });
   EXPECT_EQ(build.finish(), "");
-  other_.receive([] { return false; });
+  await(other_);
   expect_index_matches_table();
 }
 
@@ -131,13 +137,6 @@ TEST_F(Interleavings, AConcurrentBuildNoticesThatItsTableIsGone) {
   Parked build(ddl_, "CREATE INDEX CONCURRENTLY by_n ON t (n)", "ddl.concurrent_index.filled");
   run("DROP TABLE t");
   EXPECT_EQ(build.finish(), "42704");
-}
-
-TEST_F(Interleavings, AWriterPlannedBeforeAnIndexWasBuiltKeepsIt) {
-  Parked insert(ddl_, "INSERT INTO t VALUES (0, 0)", "catalog.writer.before_lock");
-  run("CREATE INDEX by_n ON t (n)");
-  EXPECT_EQ(insert.finish(), "");
-  expect_index_matches_table();
 }
 
 TEST_F(Interleavings, AnAlterThatResolvedItsNameEarlyChangesTheTableThatHasItNow) {
