@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <clocale>
+#include <cwctype>
+
 #include "base/bytes.h"
 #include "base/error.h"
 #include "types/io.h"
@@ -42,6 +45,21 @@ std::size_t valid_prefix(std::string_view text) {
     }
   }
   return at;
+}
+
+std::string change_case(std::string_view text, Case wanted) {
+  static const auto unicode = newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);
+  if (unicode == nullptr) {
+    throw SqlError(sqlstate::kSystemError, "the system has no C.UTF-8 locale");
+  }
+  std::string result;
+  result.reserve(text.size());
+  for (bool upper = wanted != Case::kLower; !text.empty();) {
+    const char32_t code = decode(take_character(text));
+    append(upper ? towupper_l(code, unicode) : towlower_l(code, unicode), result);
+    upper = wanted == Case::kTitle ? iswalnum_l(code, unicode) == 0 : upper;
+  }
+  return result;
 }
 
 char32_t decode(std::string_view character) {

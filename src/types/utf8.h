@@ -51,6 +51,10 @@ constexpr std::string_view clip(std::string_view text, std::size_t bytes) {
 // The count of leading bytes that are whole, valid characters other than zero.
 std::size_t valid_prefix(std::string_view text);
 
+// By Unicode's simple mappings. Title case starts each run of letters and digits with a capital.
+enum class Case : std::uint8_t { kLower, kUpper, kTitle };
+std::string change_case(std::string_view text, Case wanted);
+
 char32_t decode(std::string_view character);
 void append(char32_t code_point, std::string& out);
 

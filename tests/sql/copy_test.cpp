@@ -82,7 +82,7 @@ class Copy : public ::testing::Test {
 };
 
 constexpr std::string_view kFormats[] = {"FORMAT text",
-                                         "DELIMITER '-', NULL '', HEADER",
+                                         "DELIMITER '-', NULL '#', HEADER",
                                          "FORMAT csv, HEADER",
                                          "FORMAT csv, DELIMITER ' ', QUOTE '1', NULL 'a'",
                                          "FORMAT csv, ESCAPE '\\', ENCODING 'gb18030'",

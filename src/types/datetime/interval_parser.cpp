@@ -135,6 +135,9 @@ class IntervalParser {
       parse_clock(quantity, negative);
     } else if (take(rest_, '-')) {
       const Quantity months = take_quantity(negative);
+      if (rest_.starts_with('-')) {
+        fail();
+      }
       if (std::abs(months.whole) > 11) {
         overflow();
       }

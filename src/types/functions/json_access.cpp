@@ -54,7 +54,11 @@ void add_extractors(Registry& registry, TypeId type) {
               });
   registry.op(kAsText ? "->>" : "->", {type, kInt4}, result,
               [](const Call& call, Text document, Int index) {
-                return result_of<kAsText>(json::parse(document).element(index), call.arena());
+                Node root = json::parse(document);
+                // To jsonb, a lone scalar is an array of one.
+                const bool itself = call.args[0].type.id == kJsonb && root.is_scalar() &&
+                                    (index == 0 || index == -1);
+                return result_of<kAsText>(itself ? &root : root.element(index), call.arena());
               });
   registry.op(kAsText ? "#>>" : "#>", {type, kTextArray}, result,
               [](const Call& call, Text document, const Array& path) {

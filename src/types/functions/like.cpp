@@ -1,7 +1,7 @@
 // LIKE and ILIKE. A backslash escapes; like_escape() rewrites patterns that use another character.
+#include "base/error.h"
 #include "runtime/task.h"
 #include "types/functions/builtins.h"
-#include "types/scan.h"
 #include "types/utf8.h"
 
 namespace baton::types {
@@ -12,9 +12,7 @@ using enum TypeId;
 constexpr std::size_t kStepsBetweenYields = 1 << 16;
 
 // Only the latest % is ever retried, which is enough and keeps the time at most quadratic.
-template <bool kFoldCase>
 bool like(Text text, Text pattern) {
-  const auto fold = [](char c) { return kFoldCase ? absl::ascii_tolower(c) : c; };
   std::size_t at = 0;
   std::size_t next = 0;
   std::size_t retry_at = 0;
@@ -33,7 +31,7 @@ bool like(Text text, Text pattern) {
     } else if (wanted == '\\' && next + 1 == pattern.size()) {
       throw SqlError(sqlstate::kInvalidEscapeSequence,
                      "LIKE pattern must not end with escape character");
-    } else if (fold(wanted == '\\' ? pattern[next + 1] : wanted) == fold(text[at])) {
+    } else if ((wanted == '\\' ? pattern[next + 1] : wanted) == text[at]) {
       next += wanted == '\\' ? 2 : 1;
       ++at;
     } else if (retry_next == Text::npos) {
@@ -47,6 +45,11 @@ bool like(Text text, Text pattern) {
     }
   }
   return pattern.find_first_not_of('%', next) == Text::npos;
+}
+
+bool ilike(Text text, Text pattern) {
+  return like(utf8::change_case(text, utf8::Case::kLower),
+              utf8::change_case(pattern, utf8::Case::kLower));
 }
 
 std::string with_backslash_escapes(Text pattern, Text escape) {
@@ -71,10 +74,10 @@ std::string with_backslash_escapes(Text pattern, Text escape) {
 void add_like(Registry& registry) {
   for (const TypeId type : {kText, kBpchar, kName}) {
     const auto pair = {type, kText};
-    registry.op("~~", pair, kBool, [](Text a, Text b) { return like<false>(a, b); });
-    registry.op("!~~", pair, kBool, [](Text a, Text b) { return !like<false>(a, b); });
-    registry.op("~~*", pair, kBool, [](Text a, Text b) { return like<true>(a, b); });
-    registry.op("!~~*", pair, kBool, [](Text a, Text b) { return !like<true>(a, b); });
+    registry.op("~~", pair, kBool, [](Text a, Text b) { return like(a, b); });
+    registry.op("!~~", pair, kBool, [](Text a, Text b) { return !like(a, b); });
+    registry.op("~~*", pair, kBool, [](Text a, Text b) { return ilike(a, b); });
+    registry.op("!~~*", pair, kBool, [](Text a, Text b) { return !ilike(a, b); });
   }
   registry.function("like_escape", {kText, kText}, kText, [](Text pattern, Text escape) {
     return with_backslash_escapes(pattern, escape);

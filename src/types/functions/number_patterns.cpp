@@ -88,7 +88,7 @@ std::string digits_for(Value rounded, const NumberPattern& pattern) {
   numeric::append_text(rounded, text);
   const std::size_t size = pattern.whole_digits + pattern.fraction_digits;
   std::erase_if(text, [](char c) { return c == '-' || c == '.'; });
-  if (pattern.has_point && text[0] == '0') {
+  if (pattern.has_point && pattern.whole_digits > 0 && text[0] == '0') {
     text.erase(0, 1);
   }
   if (!numeric::is_finite(rounded) || text.size() > size) {

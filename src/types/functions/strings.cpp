@@ -1,4 +1,4 @@
-// Functions on text. Positions count characters from 1, and case is ASCII's, as in the C locale.
+// Functions on text. Positions count characters from 1.
 #include "types/cast.h"
 #include "types/functions/builtins.h"
 #include "types/io.h"
@@ -197,17 +197,9 @@ std::string translate(Text text, Text from, Text to) {
 
 void add_rewrites(Registry& registry) {
   const auto unary = [&](Text name, auto body) { registry.function(name, {kText}, kText, body); };
-  unary("lower", [](Text text) { return to_lower(text); });
-  unary("upper", [](Text text) { return to_upper(text); });
-  unary("initcap", [](Text text) {
-    std::string result = to_lower(text);
-    for (std::size_t i = 0; i < result.size(); ++i) {
-      if (i == 0 || !absl::ascii_isalnum(result[i - 1])) {
-        result[i] = absl::ascii_toupper(result[i]);
-      }
-    }
-    return result;
-  });
+  unary("lower", [](Text text) { return utf8::change_case(text, utf8::Case::kLower); });
+  unary("upper", [](Text text) { return utf8::change_case(text, utf8::Case::kUpper); });
+  unary("initcap", [](Text text) { return utf8::change_case(text, utf8::Case::kTitle); });
   unary("reverse", [](Text text) {
     std::string result(text.size(), ' ');
     while (!text.empty()) {
