@@ -9,3 +9,7 @@ foreach(client IN ITEMS night_dump night_lag)
   add_executable(${client} clients/${client}.cpp)
   target_link_libraries(${client} PRIVATE night_client)
 endforeach()
+
+find_package(CLI11 REQUIRED)
+add_executable(storage_bench storage/storage_bench.cpp)
+target_link_libraries(storage_bench PRIVATE baton_pages CLI11::CLI11)
