@@ -1,6 +1,7 @@
 #include <latch>
 
 #include "pages/counters.h"
+#include "pages/slice.h"
 #include "runtime/scheduler.h"
 
 namespace baton::pages {
