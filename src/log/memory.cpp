@@ -17,6 +17,10 @@ Mapping::Mapping(std::size_t bytes, HugePages huge) : size_(bytes) {
   madvise(data_, size_, huge == HugePages::kYes ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
 }
 
+void Mapping::populate(std::size_t offset, std::size_t bytes) const {
+  madvise(data_ + offset, bytes, MADV_POPULATE_WRITE);
+}
+
 Mapping::~Mapping() { munmap(data_, size_); }
 
 }  // namespace baton::log

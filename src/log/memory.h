@@ -36,6 +36,9 @@ class Mapping {
   std::size_t size() const { return size_; }
   std::span<char> first(std::size_t bytes) const { return {data_, bytes}; }
 
+  // Has the kernel back these bytes now instead of at their first touch. Changes none of them.
+  void populate(std::size_t offset, std::size_t bytes) const;
+
  private:
   char* data_;
   std::size_t size_;

@@ -34,11 +34,11 @@ bool BufferPool::admit(Frame& frame, PageId page, Contents contents) {
     return true;
   }
   if (!store_.has(page)) {
-    std::memset(frame.data, 0, kPageBytes);
+    std::memset(frame.bytes.data(), 0, kPageBytes);
     return true;
   }
   try {
-    runtime::run_blocking([&] { store_.read(page, frame.data); });
+    runtime::run_blocking([&] { store_.read(page, frame.bytes.data()); });
   } catch (...) {
     frames_.remove(frame);
     frames_.give_back(frame);
@@ -78,17 +78,6 @@ WriteGuard BufferPool::create(PageId page) {
   WriteGuard guard = write_slowly(page, Contents::kAny);
   std::memset(guard.data(), 0, kPageBytes);
   return guard;
-}
-
-std::optional<ReadGuard> BufferPool::read_if_cached(PageId page) {
-  constexpr int kTries = 64;
-  Frame* frame = frames_.find_quickly(page);
-  for (int tries = 0; frame != nullptr && tries < kTries; ++tries, relax_cpu()) {
-    if (const auto guard = ReadGuard::try_begin(frame, page)) {
-      return guard;
-    }
-  }
-  return std::nullopt;
 }
 
 void BufferPool::prefetch(PageId page) {

@@ -42,7 +42,16 @@ class BufferPool {
   WriteGuard create(PageId page);
 
   // Never waits for the disk. Empty too if the page stays latched for more than a moment.
-  std::optional<ReadGuard> read_if_cached(PageId page);
+  std::optional<ReadGuard> read_if_cached(PageId page) {
+    constexpr int kTries = 64;
+    Frame* frame = frames_.find_quickly(page);
+    for (int tries = 0; frame != nullptr && tries < kTries; ++tries, relax_cpu()) {
+      if (const auto guard = ReadGuard::try_begin(frame, page)) [[likely]] {
+        return guard;
+      }
+    }
+    return std::nullopt;
+  }
 
   // Starts loading the page in the background, if it is absent and the queue has room.
   void prefetch(PageId page);

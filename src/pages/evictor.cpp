@@ -39,6 +39,9 @@ void Evictor::run(log::Doorbell& doorbell) {
   const std::size_t wanted = std::min(reserve_, kBackgroundBatchPages);
   WriteBatch batch(store_, wanted);
   while (!stopping_.load()) {
+    if (&doorbell == &sweepers_.front().doorbell) {
+      frames_.warm();
+    }
     if (frames_.free_count() >= reserve_ || evict(batch, wanted, log_.saved()) == 0) {
       doorbell.wait_until(kNever);
     }
@@ -51,6 +54,8 @@ Frame* Evictor::try_take_frame() {
     for (Sweeper& sweeper : sweepers_) {
       sweeper.doorbell.ring();
     }
+  } else if (frames_.needs_warming()) {
+    sweepers_.front().doorbell.ring();
   }
   return frame;
 }

@@ -1,5 +1,6 @@
 #include "pages/frames.h"
 
+#include <algorithm>
 #include <bit>
 #include <mutex>
 #include <new>
@@ -10,14 +11,17 @@ namespace {
 // An optimistic reader can follow a torn offset past its page before it finds out.
 constexpr std::size_t kOverrunBytes = 128 << 10;
 
+constexpr std::size_t kWarmStepBytes = 2 << 20;
+constexpr std::size_t kMostWarmAheadBytes = 16 << 20;
+
 }  // namespace
 
 Frames::Frames(std::size_t capacity)
     : capacity_(capacity),
       bucket_mask_(std::bit_ceil(capacity) - 1),
-      page_memory_(capacity * kPageBytes + kOverrunBytes, log::Mapping::HugePages::kYes),
-      frame_memory_(capacity * sizeof(Frame), log::Mapping::HugePages::kYes),
-      bucket_memory_((bucket_mask_ + 1) * sizeof(std::atomic<Frame*>)),
+      frame_memory_(capacity * sizeof(Frame) + kOverrunBytes, log::Mapping::HugePages::kYes),
+      bucket_memory_((bucket_mask_ + 1) * sizeof(std::atomic<Frame*>),
+                     log::Mapping::HugePages::kYes),
       frames_(reinterpret_cast<Frame*>(frame_memory_.data())),
       buckets_(reinterpret_cast<std::atomic<Frame*>*>(bucket_memory_.data())),
       free_count_(capacity) {
@@ -74,9 +78,22 @@ Frame* Frames::try_take_free() {
     return frame;
   }
   const std::size_t index = used();
-  auto* frame = new (&frames_[index]) Frame{.data = page_memory_.data() + index * kPageBytes};
+  auto* frame = new (&frames_[index]) Frame;
   used_.store(index + 1);
   return frame;
+}
+
+// In proportion to what is in use, so that a small node stays small.
+std::size_t Frames::warm_target() const {
+  const std::size_t used_bytes = used() * sizeof(Frame);
+  const std::size_t wanted = used_bytes + std::min(used_bytes, kMostWarmAheadBytes);
+  return std::min(wanted, frame_memory_.size()) / kWarmStepBytes * kWarmStepBytes;
+}
+
+void Frames::warm() {
+  for (; needs_warming(); warm_ += kWarmStepBytes) {
+    frame_memory_.populate(warm_, kWarmStepBytes);
+  }
 }
 
 void Frames::give_back(Frame& frame) {

@@ -19,6 +19,8 @@ namespace baton::pages {
 
 inline constexpr PageId kNoPage{~std::uint64_t{0}};
 
+// The page follows its latch, so one address gives both and their cache misses overlap. That also
+// makes the stride an odd number of cache lines, which spreads page headers over every cache set.
 struct alignas(kCacheLineBytes) Frame {
   static bool is_latched(std::uint64_t version) { return (version & 1) != 0; }
 
@@ -50,18 +52,18 @@ struct alignas(kCacheLineBytes) Frame {
   std::atomic<std::uint64_t> version = 1;  // Odd while latched.
   std::atomic<PageId> page = kNoPage;
   std::atomic<Frame*> next = nullptr;  // In its bucket.
-  char* data = nullptr;
   std::atomic<bool> referenced = false;  // Since the clock last passed.
   std::atomic<bool> dirty = false;       // Changed since the last copy for the store was begun.
   std::atomic<bool> claimed = false;
-  std::atomic<bool> held_still =
-      false;  // No new latches: a checkpoint cannot get a copy otherwise.
+  std::atomic<bool> held_still = false;  // No new latches, so that a checkpoint gets its copy.
+  alignas(kCacheLineBytes) std::array<char, kPageBytes> bytes;
 };
+static_assert(sizeof(Frame) == kCacheLineBytes + kPageBytes);
 
 class Frames {
  public:
   // What one frame costs, with its share of the table and the free list.
-  static constexpr std::size_t kBytesEach = kPageBytes + sizeof(Frame) + 3 * sizeof(void*);
+  static constexpr std::size_t kBytesEach = sizeof(Frame) + 3 * sizeof(void*);
 
   explicit Frames(std::size_t capacity);
 
@@ -94,24 +96,30 @@ class Frames {
   void give_back(Frame& frame);
   std::size_t free_count() const { return free_count_.load(std::memory_order_relaxed); }
 
+  // The first touch of memory can take milliseconds, so one background thread does it ahead of use.
+  bool needs_warming() const { return warm_.load(std::memory_order_relaxed) < warm_target(); }
+  void warm();
+
  private:
   static constexpr int kMostQuickHops = 8;
 
   // Both spaces are dense, so their low bits spread perfectly and keep neighbours in one line.
   std::size_t bucket_index(PageId page) const { return raw(page) & bucket_mask_; }
   std::atomic<Frame*>& bucket(PageId page) const { return buckets_[bucket_index(page)]; }
+  std::size_t warm_target() const;
   SpinLock& bucket_lock(PageId page);
   std::atomic<Frame*>& link_to(PageId page);
 
   const std::size_t capacity_;
   const std::size_t bucket_mask_;
-  log::Mapping page_memory_;
   log::Mapping frame_memory_;
   log::Mapping bucket_memory_;
   Frame* const frames_;
   std::atomic<Frame*>* const buckets_;
 
   alignas(kCacheLineBytes) std::array<SpinLock, 1024> bucket_locks_;
+
+  std::atomic<std::size_t> warm_ = 0;  // Bytes.
 
   SpinLock free_lock_;
   std::vector<Frame*> free_;             // Guarded by free_lock_.

@@ -15,7 +15,7 @@ namespace baton::pages {
 // The page's exclusive latch. Releasing it invalidates every ReadGuard of the page.
 class [[nodiscard]] WriteGuard {
  public:
-  char* data() const { return frame_->data; }
+  char* data() const { return frame_->bytes.data(); }
   PageId id() const { return frame_->page.load(std::memory_order_relaxed); }
   Lsn lsn() const { return page_lsn(data()); }
 
@@ -42,7 +42,7 @@ class [[nodiscard]] WriteGuard {
 // Reading up to 128 KiB past the page's end is harmless.
 class ReadGuard {
  public:
-  const char* data() const { return frame_->data; }
+  const char* data() const { return frame_->bytes.data(); }
   PageId id() const { return page_; }
   bool valid() const { return frame_->is_unchanged_since(version_); }
 

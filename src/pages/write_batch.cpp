@@ -15,13 +15,13 @@ bool try_copy(const Frame& frame, char* copy) {
     return false;
   }
   const log::RacyReads racy;
-  std::memcpy(copy, frame.data, kPageBytes);
+  std::memcpy(copy, frame.bytes.data(), kPageBytes);
   return frame.is_unchanged_since(version);
 }
 
 Lsn peek_lsn(const Frame& frame) {
   const log::RacyReads racy;
-  return page_lsn(frame.data);
+  return page_lsn(frame.bytes.data());
 }
 
 }  // namespace
