@@ -23,7 +23,19 @@ std::vector<const catalog::Schema*> schemas_of(const Call& call, bool include_im
   return env.statement_catalog().searched_schemas(env.search_path(), include_implicit);
 }
 
+std::uint64_t database_size(const Call& call, std::string_view name) {
+  const Environment& env = env_of(call);
+  if (name != env.database_name()) {
+    throw SqlError(sqlstate::kInvalidCatalogName, "database \"{}\" does not exist", name);
+  }
+  return env.engine.store.stored_bytes();
+}
+
 void add_identity_functions(types::Registry& registry) {
+  registry
+      .function("pg_database_size", {kName}, kInt8,
+                [](const Call& call, std::string_view name) { return database_size(call, name); })
+      .varying();
   registry
       .function("version", {}, kText,
                 [] {

@@ -67,6 +67,12 @@ void horizon_rows(const VirtualContext& context, RowSink& sink) {
   }
 }
 
+void counter_rows(const VirtualContext& context, RowSink& sink) {
+  for (const auto& [name, value] : env_of(context).engine.store.counters()) {
+    sink.add(std::array{text(context, name), Value::of_int(value)});
+  }
+}
+
 void node_rows(const VirtualContext& context, RowSink& sink) {
   for (const NodeRow& node : env_of(context).engine.options.list_nodes()) {
     sink.add(std::array{text(context, node.name), text(context, node.role),
@@ -126,6 +132,7 @@ void add_status_tables(std::vector<catalog::Table>& tables) {
       {{"holder", kText}, {"xmin", kInt8}, {"age_seconds", kFloat8}, {"retained_bytes", kInt8}});
   add("baton_nodes", node_rows,
       {{"name", kText}, {"role", kText}, {"host", kText}, {"port", kInt4}});
+  add("baton_counters", counter_rows, {{"name", kText}, {"value", kInt8}});
   add("pg_prepared_statements", prepared_rows,
       {{"name", kText}, {"statement", kText}, {"parameter_types", types::array_of(kRegType)}});
   add("pg_cursors", cursor_rows,
