@@ -1,7 +1,6 @@
 #include "sql/session/functions.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "sql/session/environment.h"
 #include "types/array.h"
@@ -10,7 +9,6 @@ namespace baton::sql {
 namespace {
 
 using types::Call;
-using types::Row;
 using types::Value;
 using enum types::TypeId;
 
@@ -18,68 +16,45 @@ Environment& env_of(const Call& call) { return call.context.host_as<Environment>
 
 Value void_value() { return Value::of_bytes(""); }
 
+// ---- Who and where ----
+
+std::string version(const Call& /*call*/) {
+  return fmt::format("PostgreSQL {}, 64-bit", find_setting("server_version")->initial);
+}
+
+std::string_view user(const Call& call) { return env_of(call).user_name(); }
+std::string_view database(const Call& call) { return env_of(call).database_name(); }
+std::int32_t pid(const Call& call) { return env_of(call).activity.report().pid; }
+std::int64_t start_time(const Call& call) { return env_of(call).engine.started; }
+
 std::vector<const catalog::Schema*> schemas_of(const Call& call, bool include_implicit) {
   Environment& env = env_of(call);
   return env.statement_catalog().searched_schemas(env.search_path(), include_implicit);
 }
 
+std::optional<std::string> first_schema(const Call& call) {
+  const auto schemas = schemas_of(call, false);
+  return schemas.empty() ? std::nullopt : std::optional(schemas.front()->name);
+}
+
+Value all_schemas(const Call& call, bool include_implicit) {
+  std::vector<Value> names;
+  for (const catalog::Schema* schema : schemas_of(call, include_implicit)) {
+    names.push_back(Value::of_bytes(schema->name));
+  }
+  return types::make_array(kName, names, call.arena());
+}
+
 std::uint64_t database_size(const Call& call, std::string_view name) {
-  const Environment& env = env_of(call);
-  if (name != env.database_name()) {
+  if (name != database(call)) {
     throw SqlError(sqlstate::kInvalidCatalogName, "database \"{}\" does not exist", name);
   }
-  return env.engine.store.stored_bytes();
+  return env_of(call).engine.store.stored_bytes();
 }
 
-void add_identity_functions(types::Registry& registry) {
-  registry
-      .function("pg_database_size", {kName}, kInt8,
-                [](const Call& call, std::string_view name) { return database_size(call, name); })
-      .varying();
-  registry
-      .function("version", {}, kText,
-                [] {
-                  return fmt::format("PostgreSQL {}, 64-bit",
-                                     find_setting("server_version")->initial);
-                })
-      .stable();
-  for (const char* name : {"current_user", "session_user"}) {
-    registry.function(name, {}, kName, [](const Call& call) { return env_of(call).user_name(); })
-        .stable();
-  }
-  registry
-      .function("current_database", {}, kName,
-                [](const Call& call) { return env_of(call).database_name(); })
-      .stable();
-  registry
-      .function("current_schema", {}, kName,
-                [](const Call& call) {
-                  const auto schemas = schemas_of(call, false);
-                  return schemas.empty() ? std::nullopt : std::optional(schemas.front()->name);
-                })
-      .stable();
-  registry
-      .function("current_schemas", {kBool}, kNameArray,
-                [](const Call& call, bool implicit) {
-                  std::vector<Value> names;
-                  for (const catalog::Schema* schema : schemas_of(call, implicit)) {
-                    names.push_back(Value::of_bytes(schema->name));
-                  }
-                  return types::make_array(kName, names, call.arena());
-                })
-      .stable();
-  registry
-      .function("pg_backend_pid", {}, kInt4,
-                [](const Call& call) { return env_of(call).activity.report().pid; })
-      .stable();
-  registry
-      .function("pg_postmaster_start_time", {}, kTimestampTz,
-                [](const Call& call) { return env_of(call).engine.started; })
-      .stable();
-}
+// ---- Settings ----
 
-std::optional<std::string> current_setting(const Call& call, std::string_view name,
-                                           bool missing_ok) {
+std::optional<std::string> find_value(const Call& call, std::string_view name, bool missing_ok) {
   std::optional<std::string> value = env_of(call).show(name);
   if (!value && !missing_ok) {
     throw unknown_setting(name);
@@ -87,34 +62,22 @@ std::optional<std::string> current_setting(const Call& call, std::string_view na
   return value;
 }
 
-void add_setting_functions(types::Registry& registry) {
-  registry
-      .function("current_setting", {kText}, kText,
-                [](const Call& call, std::string_view name) {
-                  return current_setting(call, name, false);
-                })
-      .stable();
-  registry
-      .function("current_setting", {kText, kBool}, kText,
-                [](const Call& call, std::string_view name, bool missing_ok) {
-                  return current_setting(call, name, missing_ok);
-                })
-      .stable();
-  registry
-      .function("set_config", {kText, kText, kBool}, kText,
-                [](Row row) {
-                  if (row[0].is_null()) {
-                    throw SqlError(sqlstate::kNullValueNotAllowed, "SET requires parameter name");
-                  }
-                  const auto text =
-                      row[1].is_null() ? std::nullopt : std::optional(row[1].as_bytes());
-                  env_of(row.call).set(row[0].as_bytes(), text, row[2].is_true());
-                  return current_setting(row.call, row[0].as_bytes(), false);
-                })
-      .varying();
+std::string value_of(const Call& call, std::string_view name) {
+  return *find_value(call, name, false);
 }
 
-Value sleep_seconds(double seconds) {
+std::string set_config(types::Row row) {
+  if (row[0].is_null()) {
+    throw SqlError(sqlstate::kNullValueNotAllowed, "SET requires parameter name");
+  }
+  const auto text = row[1].is_null() ? std::nullopt : std::optional(row[1].as_bytes());
+  env_of(row.call).set(row[0].as_bytes(), text, row[2].is_true());
+  return value_of(row.call, row[0].as_bytes());
+}
+
+// ---- Control ----
+
+Value sleep_seconds(const Call& /*call*/, double seconds) {
   constexpr double kLongestSeconds = 1e9;
   if (seconds > 0) {
     const std::chrono::duration<double> time(std::min(seconds, kLongestSeconds));
@@ -123,91 +86,91 @@ Value sleep_seconds(double seconds) {
   return void_value();
 }
 
-bool interrupt_session(const Call& call, std::int32_t pid, SqlError error) {
+template <SqlError (*kMakeError)()>
+bool interrupt_session(const Call& call, std::int32_t target) {
   Environment& env = env_of(call);
-  if (!env.engine.activities.interrupt(pid, std::move(error))) {
-    env.warn(SqlError(sqlstate::kWarning, "PID {} is not a PostgreSQL backend process", pid));
+  if (!env.engine.activities.interrupt(target, kMakeError())) {
+    env.warn(SqlError(sqlstate::kWarning, "PID {} is not a PostgreSQL backend process", target));
     return false;
   }
   runtime::Task::current().check_interrupt();
   return true;
 }
 
-void add_control_functions(types::Registry& registry) {
-  registry
-      .function("pg_sleep", {kFloat8}, kVoid, [](double seconds) { return sleep_seconds(seconds); })
-      .varying();
-  registry
-      .function("pg_cancel_backend", {kInt4}, kBool,
-                [](const Call& call, std::int32_t pid) {
-                  return interrupt_session(call, pid, cancelled_by_user());
-                })
-      .varying();
-  registry
-      .function("pg_terminate_backend", {kInt4}, kBool,
-                [](const Call& call, std::int32_t pid) {
-                  return interrupt_session(call, pid, terminated_by_administrator());
-                })
-      .varying();
-  // No advisory lock can be taken, so none is ever held. Connection pools call this anyway.
-  registry.function("pg_advisory_unlock_all", {}, kVoid, [] { return void_value(); }).varying();
+// No advisory lock can be taken, so none is ever held. Connection pools call this anyway.
+Value unlock_all(const Call& /*call*/) { return void_value(); }
+
+// ---- Positions. Each is saved, so it means the same after any failover. ----
+
+bool is_replica(const Call& call) { return !env_of(call).engine.store.is_primary(); }
+
+std::uint64_t current_position(const Call& call) {
+  if (is_replica(call)) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "recovery is in progress")
+        .with_hint("Use pg_last_wal_replay_lsn() on a replica.");
+  }
+  return raw(env_of(call).engine.store.published());
 }
 
-// Every position shown is saved, so it means the same after any failover.
-void add_position_functions(types::Registry& registry) {
-  registry
-      .function("pg_is_in_recovery", {}, kBool,
-                [](const Call& call) { return !env_of(call).engine.store.is_primary(); })
-      .varying();
-  for (const char* name :
-       {"pg_current_wal_lsn", "pg_current_wal_flush_lsn", "pg_current_wal_insert_lsn"}) {
-    registry
-        .function(name, {}, kLsn,
-                  [](const Call& call) {
-                    txn::Store& store = env_of(call).engine.store;
-                    if (!store.is_primary()) {
-                      throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
-                                     "recovery is in progress")
-                          .with_hint("Use pg_last_wal_replay_lsn() on a replica.");
-                    }
-                    return raw(store.published());
-                  })
-        .varying();
+std::optional<std::uint64_t> replayed_position(const Call& call) {
+  txn::Store& store = env_of(call).engine.store;
+  return store.is_primary() ? std::nullopt : std::optional(raw(store.published()));
+}
+
+std::optional<std::uint64_t> received_position(const Call& call) {
+  txn::Store& store = env_of(call).engine.store;
+  return store.is_primary() ? std::nullopt : std::optional(raw(store.log().saved()));
+}
+
+std::string export_snapshot(const Call& call) {
+  Environment& env = env_of(call);
+  if (env.running_view() == nullptr) {
+    throw unsupported("pg_export_snapshot() outside a query");
   }
-  registry
-      .function("pg_last_wal_replay_lsn", {}, kLsn,
-                [](const Call& call) {
-                  txn::Store& store = env_of(call).engine.store;
-                  return store.is_primary() ? std::nullopt : std::optional(raw(store.published()));
-                })
-      .varying();
-  registry
-      .function("pg_last_wal_receive_lsn", {}, kLsn,
-                [](const Call& call) {
-                  txn::Store& store = env_of(call).engine.store;
-                  return store.is_primary() ? std::nullopt
-                                            : std::optional(raw(store.log().saved()));
-                })
-      .varying();
-  registry
-      .function("pg_export_snapshot", {}, kText,
-                [](const Call& call) {
-                  Environment& env = env_of(call);
-                  if (env.running_view() == nullptr) {
-                    throw unsupported("pg_export_snapshot() outside a query");
-                  }
-                  return env.block.export_snapshot(*env.running_view());
-                })
-      .varying();
+  return env.block.export_snapshot(*env.running_view());
+}
+
+template <auto kFunction, typename Result, typename... Params>
+auto lambda_for(Result (* /*signature*/)(Params...)) {
+  return [](Params... params) { return kFunction(params...); };
+}
+
+template <auto kFunction>
+types::Function& add(types::Registry& registry, std::string_view name,
+                     types::Registry::Params params, types::TypeId result) {
+  return registry.function(name, params, result, lambda_for<kFunction>(kFunction)).varying();
 }
 
 }  // namespace
 
 void add_session_functions(types::Registry& registry) {
-  add_identity_functions(registry);
-  add_setting_functions(registry);
-  add_control_functions(registry);
-  add_position_functions(registry);
+  add<version>(registry, "version", {}, kText).stable();
+  add<user>(registry, "current_user", {}, kName).stable();
+  add<user>(registry, "session_user", {}, kName).stable();
+  add<database>(registry, "current_database", {}, kName).stable();
+  add<first_schema>(registry, "current_schema", {}, kName).stable();
+  add<all_schemas>(registry, "current_schemas", {kBool}, kNameArray).stable();
+  add<pid>(registry, "pg_backend_pid", {}, kInt4).stable();
+  add<start_time>(registry, "pg_postmaster_start_time", {}, kTimestampTz).stable();
+  add<database_size>(registry, "pg_database_size", {kName}, kInt8);
+
+  add<value_of>(registry, "current_setting", {kText}, kText).stable();
+  add<find_value>(registry, "current_setting", {kText, kBool}, kText).stable();
+  add<set_config>(registry, "set_config", {kText, kText, kBool}, kText);
+
+  add<sleep_seconds>(registry, "pg_sleep", {kFloat8}, kVoid);
+  add<interrupt_session<cancelled_by_user>>(registry, "pg_cancel_backend", {kInt4}, kBool);
+  add<interrupt_session<terminated_by_administrator>>(registry, "pg_terminate_backend", {kInt4},
+                                                      kBool);
+  add<unlock_all>(registry, "pg_advisory_unlock_all", {}, kVoid);
+
+  add<is_replica>(registry, "pg_is_in_recovery", {}, kBool);
+  add<current_position>(registry, "pg_current_wal_lsn", {}, kLsn);
+  add<current_position>(registry, "pg_current_wal_flush_lsn", {}, kLsn);
+  add<current_position>(registry, "pg_current_wal_insert_lsn", {}, kLsn);
+  add<replayed_position>(registry, "pg_last_wal_replay_lsn", {}, kLsn);
+  add<received_position>(registry, "pg_last_wal_receive_lsn", {}, kLsn);
+  add<export_snapshot>(registry, "pg_export_snapshot", {}, kText);
 }
 
 }  // namespace baton::sql
