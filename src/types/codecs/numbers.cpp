@@ -96,6 +96,21 @@ Value read_float(std::string_view input, Type type, Context& /*context*/) {
   return Value::of_double(value);
 }
 
+// PostgreSQL never prints a number that lies exactly halfway between two floats, even where that
+// is shortest and reads back the same. Only large whole numbers come to that.
+template <typename T>
+std::string without_ties(T number) {
+  for (int digits = 0;; ++digits) {
+    const std::string text = fmt::format("{:.{}e}", number, digits);
+    T back = 0;
+    long double exact = 0;
+    if (parse_whole(text, &back) && back == number && parse_whole(text, &exact) &&
+        2 * exact - number != std::nextafter(number, T(exact < number ? -INFINITY : INFINITY))) {
+      return text;
+    }
+  }
+}
+
 // The shortest text that reads back the same, laid out as %g would.
 template <typename T>
 void write_float(Value value, const Context& context, std::string& out) {
@@ -105,9 +120,10 @@ void write_float(Value value, const Context& context, std::string& out) {
     out += std::isnan(number) ? "NaN" : (number < 0 ? "-Infinity" : "Infinity");
   } else if (context.extra_float_digits <= 0) {
     out += fmt::format("{:.{}g}", number, std::max(kDigits + context.extra_float_digits, 1));
+  } else if (const T size = std::fabs(number); size >= T(kPowersOfTen[kDigits])) {
+    out += without_ties(number);
   } else {
-    const T size = std::fabs(number);
-    const bool plain = size == 0 || (size >= T(1e-4) && size < T(kPowersOfTen[kDigits]));
+    const bool plain = size == 0 || size >= T(1e-4);
     std::array<char, 40> buffer;
     out.append(buffer.data(),
                std::to_chars(buffer.begin(), buffer.end(), number,

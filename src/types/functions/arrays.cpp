@@ -21,11 +21,11 @@ auto same_as(Value wanted, TypeId type) {
 }
 
 // A NULL argument counts as an empty array.
-Array flat_argument(Row row, std::size_t index, Text action) {
+Array flat_argument(Row row, std::size_t index, SqlState refusal = sqlstate::kFeatureNotSupported) {
   Array array =
       row[index].is_null() ? Array{element_of(row.type(index).id)} : Array::unpack(row[index]);
   if (array.dimensions.size() > 1) {
-    throw unsupported(fmt::format("{} multidimensional arrays", action));
+    throw SqlError(refusal, "argument must be empty or one-dimensional array");
   }
   array.dimensions.resize(1);
   return array;
@@ -69,18 +69,18 @@ void add_building(Registry& registry) {
   both("array_cat", {kAnyCompatibleArray, kAnyCompatibleArray},
        [](Row row) { return concatenate(row); });
   both("array_append", {kAnyCompatibleArray, kAnyCompatible}, [](Row row) {
-    Array array = flat_argument(row, 0, "appending to");
+    Array array = flat_argument(row, 0, sqlstate::kDataException);
     array.elements.push_back(row[1]);
     return repack(array, row.call.arena());
   });
   both("array_prepend", {kAnyCompatible, kAnyCompatibleArray}, [](Row row) {
-    Array array = flat_argument(row, 1, "prepending to");
+    Array array = flat_argument(row, 1, sqlstate::kDataException);
     array.elements.insert(array.elements.begin(), row[0]);
     return repack(array, row.call.arena());
   });
   registry.function("array_remove", {kAnyCompatibleArray, kAnyCompatible}, kAnyCompatibleArray,
                     [](Row row) {
-                      Array array = flat_argument(row, 0, "removing elements from");
+                      Array array = flat_argument(row, 0);
                       std::erase_if(array.elements, same_as(row[1], array.element_type));
                       return row[0].is_null() ? row[0] : repack(array, row.call.arena());
                     });
@@ -97,7 +97,7 @@ void add_building(Registry& registry) {
   registry.function("array_fill", {kAnyElement, kInt4Array}, kAnyArray, [](Row row) {
     Array filled{row.type(0).id};
     std::size_t count = 1;
-    for (const Value length : flat_argument(row, 1, "taking sizes from").elements) {
+    for (const Value length : flat_argument(row, 1, sqlstate::kArraySubscriptError).elements) {
       filled.dimensions.push_back({static_cast<std::int32_t>(length.as_int())});
       check_array_size(count *= static_cast<std::uint32_t>(length.as_int()));
     }
@@ -108,7 +108,7 @@ void add_building(Registry& registry) {
 
 // The subscripts of the elements that equal the second argument.
 std::vector<Value> positions(Row row) {
-  const Array array = flat_argument(row, 0, "searching for elements in");
+  const Array array = flat_argument(row, 0);
   const auto matches = same_as(row[1], array.element_type);
   std::vector<Value> found;
   for (Int i = 0; i < std::ssize(array.elements); ++i) {

@@ -142,6 +142,9 @@ std::string print(Value number, const NumberPattern& pattern, Arena& arena) {
   bool started = false;
   for (const Item item : pattern.items) {
     const bool is_digit_item = is_digit(item.symbol);
+    if (item.symbol == '.' && pattern.fraction_digits == 0) {
+      continue;
+    }
     if (item.symbol == '.' || (is_digit_item && digits[next] != ' ')) {
       out += std::exchange(started, true) ? "" : before;
       out += is_digit_item ? digits[next] : '.';
