@@ -13,3 +13,6 @@ endforeach()
 find_package(CLI11 REQUIRED)
 add_executable(storage_bench storage/storage_bench.cpp)
 target_link_libraries(storage_bench PRIVATE baton_pages CLI11::CLI11)
+
+add_executable(copy_bench copy/copy_bench.cpp)
+target_link_libraries(copy_bench PRIVATE baton_sql)
