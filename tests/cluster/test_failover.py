@@ -2,15 +2,17 @@
 
 import contextlib
 import os
+import random
 import shutil
 import signal
+import time
 import tomllib
 import urllib.request
 
 import psutil
 import psycopg
 import pytest
-from harness import wait_until
+from harness import is_running, wait_until
 from payers import Payers
 
 ACCOUNTS = 5_000
@@ -35,6 +37,13 @@ def paused(pid):
 def start(cluster, *nodes):
     for node in nodes:
         cluster.start_node(node)
+
+
+def restart(cluster, node, pid, with_empty_disk):
+    wait_until(lambda: not is_running(pid), f"node {node} has ended")
+    if with_empty_disk:
+        shutil.rmtree(cluster.folder / f"node{node}")
+    cluster.start_node(node)
 
 
 def wait_for_refusal(cluster, node, words):
@@ -197,3 +206,30 @@ def test_with_one_replica_both_nodes_are_needed(start_cluster):
     cluster.wait_until_all_serve()
     cluster.psql("INSERT INTO marks VALUES (2)")
     assert cluster.rows("SELECT sum(n) FROM marks") == [(3,)]
+
+
+@pytest.mark.sanitize
+def test_faults_that_strike_during_each_other(four_nodes, baton):
+    """BATON_SEED and BATON_ROUNDS make it a soak test. Timing still differs from run to run."""
+    cluster = four_nodes
+    chance = random.Random(int(os.environ.get("BATON_SEED", 1)))
+    with Payers(cluster, ACCOUNTS) as payers:
+        for _ in range(int(os.environ.get("BATON_ROUNDS", 6))):
+            pids = [node["pid"] for node in cluster.status()]
+            first = cluster.primary()
+            others = chance.sample([node for node in range(4) if node != first], k=3)
+            victims = [first, *others][chance.randrange(2):chance.randint(2, 4)]
+            if chance.random() < 0.3:
+                baton("switchover", "--dir", cluster.folder)
+            with contextlib.ExitStack() as undo:
+                for victim in victims:
+                    if chance.random() < 0.3:
+                        undo.enter_context(paused(pids[victim]))
+                    else:
+                        os.kill(pids[victim], chance.choice([signal.SIGKILL, signal.SIGTERM]))
+                        empty = len(victims) == 1 and chance.random() < 0.5
+                        undo.callback(restart, cluster, victim, pids[victim], empty)
+                    time.sleep(chance.choice([0, 0.05, 0.1, 0.15, 2.1]))
+            cluster.wait_until_all_serve()
+            payers.wait_for(100)
+    payers.check()
