@@ -11,6 +11,7 @@
 #include "catalog/parent_check.h"
 #include "catalog/row_encoder.h"
 #include "catalog/row_reader.h"
+#include "catalog/unfinished_index.h"
 #include "catalog/violations.h"
 
 namespace baton::catalog {
@@ -79,7 +80,7 @@ class TableWriter::Impl {
                     std::string_view row_key);
   void insert_entry(const WriteContext& context, IndexEntries& index, Row row,
                     const txn::Entry& entry);
-  void erase_entry(const WriteContext& context, const Index& index, const txn::Entry& entry);
+  void erase_entry(const WriteContext& context, IndexEntries& index, const txn::Entry& entry);
   void finish_insert(const WriteContext& context, Row row);
   std::optional<std::string_view> claim(const WriteContext& context, const Index& arbiter, Row row,
                                         const txn::Entry& stored);
@@ -268,7 +269,9 @@ void TableWriter::Impl::insert_entry(const WriteContext& context, IndexEntries& 
 void TableWriter::Impl::insert_entry(const WriteContext& context, IndexEntries& index, Row row,
                                      const txn::Entry& entry) {
   const Index& shape = index.index();
-  if (context.transaction().insert(context.view, shape.tree, entry.key, entry.value)) [[likely]] {
+  txn::Transaction& transaction = context.transaction();
+  if (shape.readable ? transaction.insert(context.view, shape.tree, entry.key, entry.value)
+                     : UnfinishedIndex(transaction, table_, index).put(entry)) [[likely]] {
     return;
   }
   if (!shape.unique) {
@@ -278,18 +281,15 @@ void TableWriter::Impl::insert_entry(const WriteContext& context, IndexEntries& 
   throw violations(context).duplicate(shape, index.parts_of(row, context.arena));
 }
 
-void TableWriter::Impl::erase_entry(const WriteContext& context, const Index& index,
+void TableWriter::Impl::erase_entry(const WriteContext& context, IndexEntries& index,
                                     const txn::Entry& entry) {
   txn::Transaction& transaction = context.transaction();
-  // An index that is being filled may lack this row's entry, and if it is unique the key may be
-  // another row's. The fill waits for this row's lock, so neither can change meanwhile.
-  if (!index.readable &&
-      (!transaction.newest_view().read(index.tree, entry.key, found_) || found_ != entry.value)) {
-    return;
-  }
-  if (transaction.erase(context.view, index.tree, entry.key, Basis::kNewest, found_) !=
-      Outcome::kDone) [[unlikely]] {
-    throw SqlError(sqlstate::kIndexCorrupted, "index \"{}\" lacks the entry of a row", index.name);
+  const Index& shape = index.index();
+  if (!shape.readable) {
+    UnfinishedIndex(transaction, table_, index).remove(entry);
+  } else if (transaction.erase(context.view, shape.tree, entry.key, Basis::kNewest, found_) !=
+             Outcome::kDone) [[unlikely]] {
+    throw SqlError(sqlstate::kIndexCorrupted, "index \"{}\" lacks the entry of a row", shape.name);
   }
 }
 
@@ -418,7 +418,7 @@ void TableWriter::Impl::follow_update(const WriteContext& context, std::string_v
       continue;
     }
     if (was) {
-      erase_entry(context, index->index(), *was);
+      erase_entry(context, *index, *was);
     }
     if (now) {
       insert_entry(context, *index, after_, *now);
@@ -453,7 +453,7 @@ Outcome TableWriter::Impl::erase(const WriteContext& context, const txn::Entry& 
   encoder_.write_large_values(context);
   for (IndexEntries& index : indexes_) {
     if (const auto entry = index.entry_of(before_, old.key, context.arena, old_entry_)) {
-      erase_entry(context, index.index(), *entry);
+      erase_entry(context, index, *entry);
     }
   }
   for (ChildAction& child : children_) {

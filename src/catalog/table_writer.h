@@ -30,7 +30,7 @@ class TableWriter {
   // Dropped columns' values are ignored.
   void insert(const WriteContext& context, std::span<const types::Value> row);
 
-  // For ON CONFLICT. If the row collides in one of the `arbiters` (unique indexes of this table),
+  // For ON CONFLICT. If the row collides in one of the `arbiters` (its readable unique indexes),
   // this writes nothing, sets `conflicting_row_key` and returns false. That row is committed or our
   // own, and may be newer than the view.
   bool try_insert(const WriteContext& context, std::span<const types::Value> row,

@@ -66,9 +66,8 @@ void rewrite_column(Edit& edit, const Table& old, Table& table, ColumnPosition p
   const CatalogPtr newest = edit.catalog();
   const auto expression = exec::ShapeCompiler(*newest, edit.context().functions)
                               .compile(old, sql, table.columns[position].type);
-  rewrite_table(edit, old, table, [&](std::span<Value> row, Arena& arena) {
-    row[position] = expression->evaluate(row.first(old.columns.size()), arena);
-  });
+  const ColumnChange change{position, *expression};
+  rewrite_table(edit, old, table, &change);
 }
 
 void set_missing_value(Edit& edit, const Table& table, Column& column) {

@@ -1,19 +1,22 @@
 #include "sql/ddl/concurrent_index.h"
 
+#include <algorithm>
+#include <deque>
 #include <vector>
 
 #include "base/schedule_point.h"
-#include "catalog/index_entries.h"
-#include "catalog/row_reader.h"
+#include "catalog/unfinished_index.h"
 #include "catalog/violations.h"
+#include "sql/ddl/indexes.h"
+#include "sql/ddl/row_cursor.h"
+#include "sql/ddl/table_data.h"
 #include "sql/exec/row_expression.h"
-#include "txn/scan.h"
 
 namespace baton::sql::ddl {
 namespace {
 
 // Writers may wait for a whole batch, so it is kept to about a millisecond.
-constexpr std::size_t kBatchRows = 512;
+constexpr std::size_t kBatchRows = 256;
 
 SqlError dropped_meanwhile() {
   return {sqlstate::kUndefinedObject, "the index was dropped while it was being built"};
@@ -29,98 +32,156 @@ void next_transaction(Edit& edit, bool commit) {
   edit.transaction().begin(txn::Isolation::kReadCommitted);
 }
 
-// One transaction of the fill.
-class Batch {
- public:
-  Batch(Edit& edit, const catalog::Catalog& catalog, const Table& table, const Index& index)
-      : transaction_(edit.transaction()),
-        table_(table),
-        index_(index),
-        view_(transaction_.newest_view()),
-        compiler_(catalog, edit.context().functions),
-        entries_(table, index, compiler_),
-        reader_(table, index.uses),
-        violations_(catalog, table, edit.context().functions),
-        row_(table.columns.size()) {}
+// Everything that is saved now, for longer than the session's own transaction lasts.
+struct Snapshot {
+  explicit Snapshot(Edit& edit)
+      : transaction(edit.transaction().store(), "CREATE INDEX CONCURRENTLY"),
+        view(transaction.begin_statement(txn::Transaction::Intent::kRead)),
+        catalog(edit.context().session.manager().committed(view)) {}
 
-  // Returns the key to go on from, or nothing at the table's end. Only the first row is waited
-  // for, so that the fill never waits while it holds up others.
-  std::optional<std::string> fill(std::string_view from) {
-    txn::Scan scan(view_, table_.tree, {from, std::nullopt}, txn::Direction::kForward);
-    std::size_t rows = 0;
-    for (auto found = scan.next(kBatchRows); !found.empty(); found = scan.next(kBatchRows)) {
-      for (const txn::Entry& entry : found) {
-        const auto policy = rows == 0 ? txn::WaitPolicy::kWait : txn::WaitPolicy::kSkipLocked;
-        if (rows++ == kBatchRows || !add_row(entry.key, policy)) {
-          return std::string(entry.key);
-        }
-      }
-    }
-    return std::nullopt;
+  txn::Transaction transaction;
+  txn::View view;
+  CatalogPtr catalog;
+};
+
+// A snapshot's rows, with the keys of their index entries.
+class IndexedRows {
+ public:
+  IndexedRows(Edit& edit, const Snapshot& snapshot, const Table& table, const Index& index)
+      : compiler_(*snapshot.catalog, edit.context().functions),
+        entries_(table, index, compiler_),
+        cursor_(snapshot.view, table, index.uses),
+        has_row_(cursor_.next()) {}
+
+  const txn::Entry* row() const { return has_row_ ? &cursor_.entry() : nullptr; }
+  void advance() { has_row_ = cursor_.next(); }
+
+  // Empty if a partial index leaves the row out.
+  std::string_view entry_key() {
+    const auto entry = entries_.entry_of(cursor_.decode(), row()->key, cursor_.arena(), buffer_);
+    return entry ? entry->key : std::string_view();
   }
 
  private:
-  // False if the row is busy.
-  bool add_row(std::string_view row_key, txn::WaitPolicy policy) {
-    const txn::Outcome outcome = transaction_.lock(
-        view_, table_.tree, row_key, txn::LockMode::kShare, policy, txn::Basis::kNewest, stored_);
-    // A row that was deleted or moved had a writer who kept the index.
-    if (outcome == txn::Outcome::kDone) {
-      arena_.reset();
-      reader_.read_row({row_key, stored_}, transaction_, arena_, row_);
-      if (const auto entry = entries_.entry_of(row_, row_key, arena_, buffer_)) {
-        add_entry(*entry);
-      }
-    }
-    return outcome != txn::Outcome::kBusy;
-  }
-
-  void add_entry(const txn::Entry& entry) {
-    std::string holder;
-    while (!transaction_.insert(view_, index_.tree, entry.key, entry.value)) {
-      if (transaction_.newest_view().read(index_.tree, entry.key, holder)) {
-        if (holder == entry.value) {
-          return;
-        }
-        throw violations_.existing_duplicate(index_, entries_.parts_of(row_, arena_));
-      }
-    }
-  }
-
-  txn::Transaction& transaction_;
-  const Table& table_;
-  const Index& index_;
-  const txn::View view_;
   exec::ShapeCompiler compiler_;
   catalog::IndexEntries entries_;
-  catalog::RowReader reader_;
-  const catalog::Violations violations_;
-  Arena arena_;
-  std::vector<types::Value> row_;
-  std::string stored_;
+  RowCursor cursor_;
+  bool has_row_;
   std::string buffer_;
 };
 
-void fill(Edit& edit, Oid table, const Index& published) {
-  for (std::optional<std::string> from = ""; from;) {
-    schedule_point("ddl.concurrent_index.before_batch");
-    edit.transaction().lock_table(table, txn::TableLock::kWrite);
+struct Repair {
+  std::string row_key;
+  std::string built_key;  // Of the entry that step 1 made, or empty.
+};
+
+// Moves both on until the batch is full or both have ended.
+void find_repairs(IndexedRows& before, IndexedRows& after, std::deque<Repair>& batch) {
+  while (batch.size() < kBatchRows && (before.row() != nullptr || after.row() != nullptr)) {
+    const txn::Entry* was = before.row();
+    const txn::Entry* now = after.row();
+    const int order = was == nullptr ? 1 : now == nullptr ? -1 : was->key.compare(now->key);
+    if (order != 0 || was->value != now->value) {
+      const std::string_view built = order <= 0 ? before.entry_key() : "";
+      if (built != (order >= 0 ? after.entry_key() : "")) {
+        batch.push_back({std::string(order <= 0 ? was->key : now->key), std::string(built)});
+      }
+    }
+    if (order <= 0) {
+      before.advance();
+    }
+    if (order >= 0) {
+      after.advance();
+    }
+  }
+}
+
+// Takes the repairs that it makes off the batch. Only the first row is waited for, so that it does
+// not wait while it holds up others.
+void make_repairs(Edit& edit, const catalog::Catalog& catalog, catalog::Relation index,
+                  std::deque<Repair>& batch) {
+  txn::Transaction& transaction = edit.transaction();
+  const Table& table = *index.table;
+  exec::ShapeCompiler compiler(catalog, edit.context().functions);
+  catalog::IndexEntries entries(table, *index.index, compiler);
+  catalog::UnfinishedIndex unfinished(transaction, table, entries);
+  catalog::RowReader reader(table, index.index->uses);
+  const txn::View view = transaction.newest_view();
+  std::vector<types::Value> row(table.columns.size());
+  std::string stored;
+  std::string buffer;
+  Arena arena;
+  for (auto policy = txn::WaitPolicy::kWait; !batch.empty();
+       policy = txn::WaitPolicy::kSkipLocked) {
+    const Repair& repair = batch.front();
+    const txn::Outcome outcome =
+        transaction.lock(view, table.tree, repair.row_key, txn::LockMode::kShare, policy,
+                         txn::Basis::kNewest, stored);
+    if (outcome == txn::Outcome::kBusy) {
+      return;
+    }
+    if (!repair.built_key.empty()) {
+      unfinished.remove_if_stale(repair.built_key);
+    }
+    if (outcome == txn::Outcome::kDone) {
+      arena.reset();
+      reader.read_row({repair.row_key, stored}, transaction, arena, row);
+      const auto entry = entries.entry_of(row, repair.row_key, arena, buffer);
+      if (entry && !unfinished.put(*entry)) {
+        throw catalog::Violations(catalog, table, edit.context().functions)
+            .existing_duplicate(*index.index, entries.parts_of(row, arena));
+      }
+    }
+    batch.pop_front();
+  }
+}
+
+// Nothing if a rewrite or a truncation has given the index a new tree, which is complete.
+std::optional<catalog::Relation> find_unfinished(const catalog::Catalog& catalog,
+                                                 const Index& built) {
+  const catalog::Relation relation = catalog.find_relation(built.oid);
+  if (!relation) {
+    throw dropped_meanwhile();
+  }
+  return relation.index->tree == built.tree ? std::optional(relation) : std::nullopt;
+}
+
+void repair(Edit& edit, const Snapshot& first, const Table& table, const Index& built) {
+  const Snapshot second(edit);
+  const auto published = find_unfinished(*second.catalog, built);
+  if (!published) {
+    return;
+  }
+  IndexedRows before(edit, first, table, built);
+  IndexedRows after(edit, second, *published->table, *published->index);
+  std::deque<Repair> batch;
+  for (find_repairs(before, after, batch); !batch.empty(); find_repairs(before, after, batch)) {
+    schedule_point("ddl.concurrent_index.before_repairs");
+    edit.transaction().lock_table(table.oid, txn::TableLock::kWrite);
     const CatalogPtr newest = edit.catalog();
-    const catalog::Relation relation = newest->find_relation(published.oid);
-    if (!relation) {
-      throw dropped_meanwhile();
+    const auto index = find_unfinished(*newest, built);
+    if (!index) {
+      break;
     }
-    // A rewrite or a truncation gives every index a new and complete tree.
-    if (relation.index->tree == published.tree) {
-      from = Batch(edit, *newest, *relation.table, *relation.index).fill(*from);
-    } else {
-      from.reset();
-    }
+    make_repairs(edit, *newest, *index, batch);
     next_transaction(edit, true);
   }
 }
 
-void publish(Edit& edit, Oid table, Oid index) {
+void publish_for_writers(Edit& edit, const Table& built_from, const Index& index) {
+  std::optional<Table> table = edit.lock(built_from.oid);
+  const auto unchanged = [&](ColumnPosition position) {
+    const Column& was = built_from.columns[position];
+    return table->columns[position].name == was.name && table->columns[position].type == was.type;
+  };
+  if (!table || table->tree != built_from.tree || !std::ranges::all_of(index.uses, unchanged)) {
+    throw catalog::outdated_shape(built_from.name);
+  }
+  table->indexes.push_back(index);
+  edit.save(*table);
+}
+
+void publish_for_readers(Edit& edit, Oid table, Oid index) {
   std::optional<Table> shape = edit.lock(table);
   if (!shape || shape->find_index(index) == nullptr) {
     throw dropped_meanwhile();
@@ -142,25 +203,35 @@ void withdraw(Edit& edit, Oid table, Oid index) {
 
 }  // namespace
 
-void build_index_concurrently(Edit& edit, Table table, Index index) {
-  index.readable = false;
-  index.tree = edit.transaction().create_tree();
-  table.indexes.push_back(index);
-  edit.save(table);
+void create_index_concurrently(Edit& edit, const ast::CreateIndex& statement) {
+  next_transaction(edit, true);
+  const Snapshot first(edit);
+  const Table& table = first.catalog->resolve_table(statement.table.schema, statement.table.name,
+                                                    edit.context().facts.search_path());
+  if (table.kind != TableKind::kTable) {
+    throw SqlError(sqlstate::kWrongObjectType, "\"{}\" is not a table", table.name);
+  }
+  std::optional<Index> index = plan_index(edit, table, statement);
+  if (!index) {
+    return;
+  }
+  index->readable = false;
+  build_index(edit, first.view, table, *index);
+  publish_for_writers(edit, table, *index);
   next_transaction(edit, true);
 
   // A fiber must not wait inside a catch block, so the error is carried out of it.
   std::optional<SqlError> failure;
   try {
-    fill(edit, table.oid, index);
-    schedule_point("ddl.concurrent_index.filled");
-    publish(edit, table.oid, index.oid);
+    repair(edit, first, table, *index);
+    next_transaction(edit, true);
+    publish_for_readers(edit, table.oid, index->oid);
     return;
   } catch (const SqlError& error) {
     failure = error;
   }
   if (!failure->ends_session) {
-    withdraw(edit, table.oid, index.oid);
+    withdraw(edit, table.oid, index->oid);
   }
   throw *std::move(failure);
 }

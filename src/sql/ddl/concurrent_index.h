@@ -1,10 +1,11 @@
-// CREATE INDEX CONCURRENTLY, in three steps that are each one or more transactions:
+// CREATE INDEX CONCURRENTLY. Writers wait only while steps 2 and 4 save a shape.
 //
-//   1. Publish the index as write-only. The exclusive lock waits for older writers, and every later
-//      one keeps the index for the rows that it changes.
-//   2. Fill it, a batch at a time. Each row is locked while its entry is added, so the entry is for
-//      the row's newest version and no writer can slip in between.
-//   3. Publish it for readers. A snapshot that sees this also sees every batch.
+//   1. Build the tree from a snapshot, page by page, holding no lock.
+//   2. Publish the index as write-only. The exclusive lock waits for older writers, and every later
+//      one keeps the index for the rows that it changes (catalog/unfinished_index.h).
+//   3. Compare the first snapshot with one from after step 2, and repair the entries of the rows
+//      that differ. Each is locked meanwhile, so its entry is for its newest version.
+//   4. Publish the index for readers. A snapshot that sees this also sees every repair.
 //
 // If a step fails the index is dropped again. Only a crash or a lost session leaves it write-only.
 #pragma once
@@ -13,7 +14,7 @@
 
 namespace baton::sql::ddl {
 
-// The table is locked, and the index has its name but no tree. Step 3 is left uncommitted.
-void build_index_concurrently(Edit& edit, Table table, Index index);
+// Leaves step 4 uncommitted.
+void create_index_concurrently(Edit& edit, const ast::CreateIndex& statement);
 
 }  // namespace baton::sql::ddl

@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "sql/bound/walk.h"
+#include "sql/ddl/concurrent_index.h"
 #include "sql/ddl/create_table.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/sequences.h"
@@ -36,7 +37,9 @@ std::string execute(const ast::Ddl& statement, const Context& context) {
   std::visit(Overloaded{
                  [&](const ast::CreateTable& each) { create_table(edit, each); },
                  [&](const ast::CreateTableAs& each) { rows = create_table_as(edit, each); },
-                 [&](const ast::CreateIndex& each) { create_index(edit, each); },
+                 [&](const ast::CreateIndex& each) {
+                   (each.concurrently ? create_index_concurrently : create_index)(edit, each);
+                 },
                  [&](const ast::CreateSequence& each) { create_sequence(edit, each); },
                  [&](const ast::AlterSequence& each) { alter_sequence(edit, each); },
                  [&](const ast::CreateSchema& each) { create_schema(edit, each); },

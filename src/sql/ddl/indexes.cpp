@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "catalog/column_set.h"
-#include "sql/ddl/concurrent_index.h"
 #include "sql/ddl/storage_options.h"
 #include "sql/ddl/table_data.h"
 #include "sql/parse/parse.h"
@@ -97,8 +96,7 @@ void refresh_index_parts(Edit& edit, Table& table) {
   }
 }
 
-void create_index(Edit& edit, const ast::CreateIndex& statement) {
-  Table table = edit.lock_table(statement.table);
+std::optional<Index> plan_index(Edit& edit, const Table& table, const ast::CreateIndex& statement) {
   Index index = define_index(edit, table, statement.keys, statement.where);
   index.unique = statement.unique;
   set_options(index.options, statement.storage);
@@ -106,15 +104,18 @@ void create_index(Edit& edit, const ast::CreateIndex& statement) {
   if (index.name.empty()) {
     index.name = edit.claim_new_name(table.schema, table.name, keys_name(statement.keys), "idx");
   } else if (!edit.claim(table.schema, index.name, statement.if_not_exists)) {
-    return;
+    return std::nullopt;
   }
-  if (statement.concurrently) {
-    build_index_concurrently(edit, std::move(table), std::move(index));
-    return;
+  return index;
+}
+
+void create_index(Edit& edit, const ast::CreateIndex& statement) {
+  Table table = edit.lock_table(statement.table);
+  if (std::optional<Index> index = plan_index(edit, table, statement)) {
+    build_index(edit, table, *index);
+    table.indexes.push_back(*std::move(index));
+    edit.save(table);
   }
-  build_index(edit, table, index);
-  table.indexes.push_back(std::move(index));
-  edit.save(table);
 }
 
 }  // namespace baton::sql::ddl

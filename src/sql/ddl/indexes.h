@@ -17,6 +17,9 @@ std::string keys_name(std::span<const ast::IndexKey> keys);
 // to be rewritten if that changed an encoding.
 void refresh_index_parts(Edit& edit, Table& table);
 
+// The statement's index with its name claimed, but no tree. Nothing if it is to be skipped.
+std::optional<Index> plan_index(Edit& edit, const Table& table, const ast::CreateIndex& statement);
+
 void create_index(Edit& edit, const ast::CreateIndex& statement);
 
 }  // namespace baton::sql::ddl

@@ -10,9 +10,9 @@
 #include "catalog/row_encoder.h"
 #include "catalog/row_reader.h"
 #include "catalog/violations.h"
+#include "sql/ddl/row_cursor.h"
 #include "sql/exec/row_expression.h"
 #include "sql/exec/sorter.h"
-#include "txn/scan.h"
 
 namespace baton::sql::ddl {
 namespace {
@@ -20,34 +20,14 @@ namespace {
 using catalog::Violations;
 using types::Value;
 
-constexpr std::size_t kScanBatch = 256;
-
-// Calls visit(entry, row, arena) with these columns of each row. The row has `width` positions.
-template <typename Visit>
-void for_each_row(const txn::View& view, const Table& table, catalog::Columns columns,
-                  std::size_t width, Visit visit) {
-  catalog::RowReader reader(table, columns);
-  std::vector<Value> row(width);
-  Arena arena;
-  txn::Scan scan(view, table.tree, {}, txn::Direction::kForward);
-  for (auto entries = scan.next(kScanBatch); !entries.empty(); entries = scan.next(kScanBatch)) {
-    for (const txn::Entry& entry : entries) {
-      reader.read_row(entry, view, arena, row);
-      visit(entry, std::span(row), arena);
-      if (arena.reserved_bytes() > std::size_t{1} << 20) {
-        arena.reset();
-      }
-    }
-  }
-}
-
 template <typename Check>
 void check_each_row(Edit& edit, const Table& table, catalog::Columns columns, Check check) {
-  if (has_storage(table)) {
-    for_each_row(edit.transaction().newest_view(), table, columns, table.columns.size(),
-                 [&](const txn::Entry& /*entry*/, std::span<const Value> row, Arena& arena) {
-                   check(row, arena);
-                 });
+  if (!has_storage(table)) {
+    return;
+  }
+  const txn::View view = edit.transaction().newest_view();
+  for (RowCursor rows(view, table, columns); rows.next();) {
+    check(rows.decode(), rows.arena());
   }
 }
 
@@ -86,15 +66,100 @@ TreeId build_sorted(Edit& edit, exec::Sorter& sorter, bool unique,
 }
 
 SqlError duplicate_error(Edit& edit, const Table& table, const Index& index,
-                         const txn::Entry& stored_row) {
+                         const txn::Entry& stored_row, catalog::LargeValueSource source) {
   const CatalogPtr newest = edit.catalog();
   exec::ShapeCompiler compiler(*newest, edit.context().functions);
   Arena arena;
   std::vector<Value> row(table.columns.size());
-  catalog::RowReader(table, index.uses).read_row(stored_row, edit.transaction(), arena, row);
+  catalog::RowReader(table, index.uses).read_row(stored_row, source, arena, row);
   catalog::IndexEntries entries(table, index, compiler);
   return Violations(*newest, table, edit.context().functions)
       .existing_duplicate(index, entries.parts_of(row, arena));
+}
+
+// Whether the old rows come with strictly rising new keys, as those of a fresh load often do.
+bool keeps_order(const txn::View& view, const Table& old, const Table& table,
+                 const ColumnChange* change) {
+  const Index* key = table.primary_key();
+  if (key == nullptr) {
+    return true;
+  }
+  if (change != nullptr && catalog::contains(key->uses, change->column)) {
+    return false;
+  }
+  std::vector<Value> parts;
+  std::string previous;
+  std::string current;
+  for (RowCursor rows(view, old, key->uses); rows.next(); previous.swap(current)) {
+    if (catalog::gather_key(key->uses, rows.decode(), parts) != 0) {
+      return false;
+    }
+    current.clear();
+    catalog::append_key(*key, parts, current);
+    if (current <= previous) {
+      return false;
+    }
+  }
+  return true;
+}
+
+// The old table's rows as entries of the new one. Their large values are written on the way.
+class NewRows {
+ public:
+  NewRows(Edit& edit, const txn::View& view, const Table& old, const Table& table,
+          const ColumnChange* change)
+      : edit_(edit),
+        table_(table),
+        old_width_(old.columns.size()),
+        change_(change),
+        rows_(view, old, old.live_columns(), table.columns.size()),
+        encoder_(table),
+        context_{edit.context().session, view, rows_.arena(), edit.context().functions} {}
+
+  std::optional<txn::Entry> next() {
+    if (!rows_.next()) {
+      return std::nullopt;
+    }
+    const std::span<Value> row = rows_.decode();
+    if (change_ != nullptr) {
+      row[change_->column] = change_->value.evaluate(row.first(old_width_), rows_.arena());
+    }
+    for (std::size_t position = 0; position < row.size(); ++position) {
+      if (row[position].is_null() && table_.columns[position].not_null) {
+        throw Violations(*edit_.catalog(), table_, context_.printing).existing_null(position);
+      }
+    }
+    const txn::Entry entry{encoder_.key(context_, row), encoder_.encode(context_, row)};
+    encoder_.write_large_values(context_);
+    return entry;
+  }
+
+ private:
+  Edit& edit_;
+  const Table& table_;
+  const std::size_t old_width_;
+  const ColumnChange* change_;
+  RowCursor rows_;
+  catalog::RowEncoder encoder_;
+  const catalog::WriteContext context_;
+};
+
+TreeId copy_rows(Edit& edit, const Table& old, const Table& table, const ColumnChange* change) {
+  const txn::View view = view_for_build(edit);
+  NewRows rows(edit, view, old, table, change);
+  if (keeps_order(view, old, table, change)) {
+    const TreeId tree = edit.transaction().build_tree([&] { return rows.next(); });
+    require_newest_rows(edit, view, table);
+    return tree;
+  }
+  exec::Sorter sorter(edit.context().workspace);
+  while (const std::optional<txn::Entry> entry = rows.next()) {
+    sorter.add(entry->key, entry->value);
+  }
+  require_newest_rows(edit, view, table);
+  return build_sorted(edit, sorter, true, [&](const txn::Entry& entry) {
+    return duplicate_error(edit, table, *table.primary_key(), entry, edit.transaction());
+  });
 }
 
 // Every row will be written anew, in one layout.
@@ -133,61 +198,40 @@ void drop_storage(Edit& edit, const Table& table) {
 }
 
 void build_index(Edit& edit, const Table& table, Index& index) {
-  if (!has_storage(table)) {
-    return;
+  if (has_storage(table)) {
+    const txn::View view = view_for_build(edit);
+    build_index(edit, view, table, index);
+    require_newest_rows(edit, view, table);
   }
+}
+
+void build_index(Edit& edit, const txn::View& view, const Table& table, Index& index) {
   const CatalogPtr newest = edit.catalog();
   exec::ShapeCompiler compiler(*newest, edit.context().functions);
   catalog::IndexEntries entries(table, index, compiler);
   exec::Sorter sorter(edit.context().workspace);
-  const txn::View view = view_for_build(edit);
   std::string buffer;
-  for_each_row(view, table, index.uses, table.columns.size(),
-               [&](const txn::Entry& stored, std::span<const Value> row, Arena& arena) {
-                 if (const auto entry = entries.entry_of(row, stored.key, arena, buffer)) {
-                   sorter.add(entry->key, entry->value);
-                 }
-               });
-  require_newest_rows(edit, view, table);
+  for (RowCursor rows(view, table, index.uses); rows.next();) {
+    if (const auto entry =
+            entries.entry_of(rows.decode(), rows.entry().key, rows.arena(), buffer)) {
+      sorter.add(entry->key, entry->value);
+    }
+  }
   schedule_point("ddl.index.scanned");
   index.tree = build_sorted(edit, sorter, index.unique, [&](const txn::Entry& entry) {
     const bool found = view.read(table.tree, entry.value, buffer);
     CHECK(found, "a row of table {} vanished from a view", table.oid);
-    return duplicate_error(edit, table, index, {entry.value, buffer});
+    return duplicate_error(edit, table, index, {entry.value, buffer}, view);
   });
 }
 
-void rewrite_table(Edit& edit, const Table& old, Table& table, RowChange change) {
+void rewrite_table(Edit& edit, const Table& old, Table& table, const ColumnChange* change) {
   if (!has_storage(old)) {
     return;
   }
   forget_old_layouts(table);
   table.large_value_tree = edit.transaction().create_tree();
-  {
-    const CatalogPtr newest = edit.catalog();
-    const Violations violations(*newest, table, edit.context().functions);
-    const std::vector<ColumnPosition> live = table.live_columns();
-    catalog::RowEncoder encoder(table);
-    exec::Sorter sorter(edit.context().workspace);
-    const txn::View view = view_for_build(edit);
-    for_each_row(view, old, old.live_columns(), table.columns.size(),
-                 [&](const txn::Entry& /*stored*/, std::span<Value> row, Arena& arena) {
-                   change(row, arena);
-                   for (const ColumnPosition position : live) {
-                     if (row[position].is_null() && table.columns[position].not_null) {
-                       throw violations.existing_null(position);
-                     }
-                   }
-                   const catalog::WriteContext context{edit.context().session, view, arena,
-                                                       edit.context().functions};
-                   sorter.add(encoder.key(context, row), encoder.encode(context, row));
-                   encoder.write_large_values(context);
-                 });
-    require_newest_rows(edit, view, table);
-    table.tree = build_sorted(edit, sorter, true, [&](const txn::Entry& entry) {
-      return duplicate_error(edit, table, *table.primary_key(), entry);
-    });
-  }
+  table.tree = copy_rows(edit, old, table, change);
   for (Index& index : table.indexes) {
     if (index.is_primary()) {
       index.tree = table.tree;
@@ -196,10 +240,6 @@ void rewrite_table(Edit& edit, const Table& old, Table& table, RowChange change)
     }
   }
   drop_storage(edit, old);
-}
-
-void rewrite_table(Edit& edit, const Table& old, Table& table) {
-  rewrite_table(edit, old, table, [](std::span<Value> /*row*/, Arena& /*arena*/) {});
 }
 
 void validate_not_null(Edit& edit, const Table& table, ColumnPosition column) {

@@ -5,12 +5,8 @@
 // saved. Nothing is changed in place: older snapshots keep the old trees.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
-#include <span>
-
+#include "catalog/row_expression.h"
 #include "sql/ddl/edit.h"
-#include "types/value.h"
 
 namespace baton::sql::ddl {
 
@@ -23,14 +19,19 @@ void drop_storage(Edit& edit, const Table& table);
 
 // Gives the index a tree with every row's entry. Throws 23505.
 void build_index(Edit& edit, const Table& table, Index& index);
+// The same for the rows that a view sees, which needs no lock.
+void build_index(Edit& edit, const txn::View& view, const Table& table, Index& index);
 
-// Changes a row of the old shape, which has room for the new shape's columns, into a new one.
-using RowChange = absl::FunctionRef<void(std::span<types::Value> row, Arena& arena)>;
+// A column's new value, from a row of the old shape.
+struct ColumnChange {
+  ColumnPosition column;
+  catalog::RowExpression& value;
+};
 
 // Copies the rows of `old` into new trees for `table`, and builds its indexes. It checks NOT NULL
 // and uniqueness.
-void rewrite_table(Edit& edit, const Table& old, Table& table, RowChange change);
-void rewrite_table(Edit& edit, const Table& old, Table& table);
+void rewrite_table(Edit& edit, const Table& old, Table& table,
+                   const ColumnChange* change = nullptr);
 
 // These throw if a row breaks the constraint.
 void validate_not_null(Edit& edit, const Table& table, ColumnPosition column);

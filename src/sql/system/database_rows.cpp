@@ -104,8 +104,7 @@ void pg_roles_rows(const VirtualContext& context, RowSink& sink) {
               {"rolinherit", true},
               {"rolcanlogin", owner},
               {"rolconnlimit", -1},
-              {"rolpassword", "********"},
-              {"rolbypassrls", owner}});
+              {"rolpassword", "********"}});
   }
 }
 
@@ -114,7 +113,6 @@ void pg_user_rows(const VirtualContext& context, RowSink& sink) {
       .add({{"usename", context.facts.user_name()},
             {"usesysid", kOwnerRole},
             {"usesuper", true},
-            {"usebypassrls", true},
             {"passwd", "********"}});
 }
 

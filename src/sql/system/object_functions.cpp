@@ -58,8 +58,9 @@ void add_lookups(Registry& registry) {
                 [](const Call& call, Oid oid) { return is_visible(call, oid); })
       .stable();
   // Every object of these kinds is in pg_catalog, which is always searched.
-  for (const char* name : {"pg_type_is_visible", "pg_collation_is_visible",
-                           "pg_function_is_visible", "pg_operator_is_visible"}) {
+  for (const char* name :
+       {"pg_type_is_visible", "pg_collation_is_visible", "pg_function_is_visible",
+        "pg_operator_is_visible", "pg_opclass_is_visible", "pg_opfamily_is_visible"}) {
     registry.function(name, {kOid}, kBool, [](Oid /*oid*/) { return true; }).stable();
   }
   const auto by_name = [](const Call& call, std::string_view name) {

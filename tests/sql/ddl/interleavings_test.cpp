@@ -20,42 +20,39 @@ std::string state_in(const Outcome& outcome) {
   return outcome.error.empty() ? "" : outcome.error.substr(6, 5);
 }
 
-// Runs a statement until it reaches a point, after passing it `skip` times.
-class Parked {
+// Parks the first statement that reaches a point.
+class Stop {
  public:
-  Parked(CaseSession& session, const std::string& sql, std::string point, int skip = 0)
-      : session_(session), skip_(skip), hook_(std::move(point), [this] { park(); }) {
-    session.send(sql);
-    while (!reached_ && !(early_ = session.receive([&] { return reached_.load(); }))) {
-    }
-    EXPECT_FALSE(early_.has_value()) << sql << " never reached the point";
-  }
-  ~Parked() { resumed_ = true; }
+  explicit Stop(std::string point) : hook_(std::move(point), [state = state_] { state->park(); }) {}
+  ~Stop() { resume(); }
 
-  std::string finish() {
-    resumed_ = true;
-    return state_in(early_ ? *early_ : await(session_));
+  void await(CaseSession& session) {
+    ASSERT_FALSE(session.receive([&] { return state_->reached.load(); }))
+        << "the point was never reached";
   }
+  void resume() { state_->resumed = true; }
 
  private:
-  // The fiber sleeps, so that other sessions on its worker go on.
-  void park() {
-    if (skip_-- == 0) {
-      for (reached_ = true; !resumed_;) {
+  struct State {
+    // The fiber sleeps, so that other sessions on its worker go on.
+    void park() {
+      for (const bool first = !reached.exchange(true); first && !resumed;) {
         runtime::sleep_for(std::chrono::milliseconds(1));
       }
     }
-  }
 
-  CaseSession& session_;
-  std::optional<Outcome> early_;
-  std::atomic<int> skip_;
-  std::atomic<bool> reached_ = false;
-  std::atomic<bool> resumed_ = false;
+    std::atomic<bool> reached = false;
+    std::atomic<bool> resumed = false;
+  };
+
+  std::shared_ptr<State> state_ = std::make_shared<State>();
   ScheduleHook hook_;
 };
 
-constexpr const char* kBeforeBatch = "ddl.concurrent_index.before_batch";
+constexpr const char* kScanned = "ddl.index.scanned";
+constexpr const char* kBeforeRepairs = "ddl.concurrent_index.before_repairs";
+constexpr const char* kBuild = "CREATE INDEX CONCURRENTLY by_n ON t (n)";
+constexpr const char* kUniqueBuild = "CREATE UNIQUE INDEX CONCURRENTLY by_n ON t (n)";
 
 class Interleavings : public testing::Test {
  protected:
@@ -68,6 +65,21 @@ class Interleavings : public testing::Test {
   std::string state_of(const std::string& sql) {
     other_.send(sql);
     return state_in(await(other_));
+  }
+
+  // Runs `missed` while no writer knows of the index, and parks the build before it repairs that.
+  void start_build(const char* build, const std::string& missed) {
+    Stop scanned(kScanned);
+    repairs_.emplace(kBeforeRepairs);
+    ddl_.send(build);
+    scanned.await(ddl_);
+    run(missed);
+    scanned.resume();
+    repairs_->await(ddl_);
+  }
+  std::string finish_build() {
+    repairs_->resume();
+    return state_in(await(ddl_));
   }
 
   // Every row is found through the index, and deleting them all finds every entry and leaves none.
@@ -85,72 +97,101 @@ class Interleavings : public testing::Test {
   TestServer server_;
   CaseSession ddl_{server_.conninfo()};
   CaseSession other_{server_.conninfo()};
+  std::optional<Stop> repairs_;
 };
 
-TEST_F(Interleavings, AConcurrentBuildKeepsChangesOnBothSidesOfItsPosition) {
-  Parked build(ddl_, "CREATE INDEX CONCURRENTLY by_n ON t (n)", kBeforeBatch, 2);
-  run("UPDATE t SET n = -n WHERE id IN (10, 1900);"
-      "DELETE FROM t WHERE id IN (11, 1901);"
-      "UPDATE t SET id = id + 5000 WHERE id = 12;"
-      "UPDATE t SET id = -id WHERE id = 1902;"
-      "INSERT INTO t VALUES (0, 0), (3000, 3000)");
-  EXPECT_EQ(run("SELECT id FROM t WHERE n = 1999"), Lines{"1999"})
-      << "the half-built index was read";
-  EXPECT_EQ(build.finish(), "");
+TEST_F(Interleavings, AConcurrentBuildRepairsWhatItMissedAndKeepsWhatFollows) {
+  start_build(kBuild,
+              "UPDATE t SET n = -n WHERE id BETWEEN 10 AND 900;"
+              "DELETE FROM t WHERE id IN (1, 1901, 1902, 2000);"
+              "UPDATE t SET id = -id WHERE id = 1903;"
+              "INSERT INTO t VALUES (0, 0), (3000, 3000)");
+  run("UPDATE t SET n = -n WHERE id IN (11, 899, 1500);"
+      "UPDATE t SET n = 5 WHERE id IN (12, 898);"
+      "DELETE FROM t WHERE id IN (13, 897, 3000);"
+      "INSERT INTO t VALUES (1, 1), (1901, 1901), (1902, 77)");
+  EXPECT_EQ(run("SELECT id FROM t WHERE n = -20"), Lines{"20"}) << "the unfinished index was read";
+  EXPECT_EQ(finish_build(), "");
   expect_index_matches_table();
 }
 
-TEST_F(Interleavings, AConcurrentBuildWaitsForARowAndIndexesWhatSurvives) {
-  Parked build(ddl_, "CREATE INDEX CONCURRENTLY by_n ON t (n)", kBeforeBatch);
-  run("BEGIN; DELETE FROM t WHERE id = 700; UPDATE t SET n = -1 WHERE id = 701");
-  const ScheduleHook waiting("row.before_wait", [this] { other_.send("ROLLBACK"); });
-  EXPECT_EQ(build.finish(), "");
-  await(other_);
+TEST_F(Interleavings, ARepairWaitsForARowAndIndexesWhatSurvives) {
+  start_build(kBuild, "UPDATE t SET n = -n WHERE id IN (699, 700, 701)");
+  run("BEGIN; DELETE FROM t WHERE id = 700; UPDATE t SET n = 701 WHERE id = 701");
+  Stop waiting("row.before_wait");
+  repairs_->resume();
+  waiting.await(ddl_);
+  run("ROLLBACK");
+  waiting.resume();
+  EXPECT_EQ(finish_build(), "");
+  expect_index_matches_table();
+}
+
+TEST_F(Interleavings, AStaleEntryIsNoDuplicate) {
+  start_build(kUniqueBuild,
+              "DELETE FROM t WHERE id = 1900; UPDATE t SET n = 1000 - n WHERE id IN (400, 600)");
+  EXPECT_EQ(state_of("INSERT INTO t VALUES (0, 1900)"), "");
+  EXPECT_EQ(state_of("INSERT INTO t VALUES (-1, 7)"), "23505");
+  EXPECT_EQ(finish_build(), "");
   expect_index_matches_table();
 }
 
 TEST_F(Interleavings, DeletingAnUnindexedTwinLeavesTheOtherRowsEntry) {
-  run("UPDATE t SET n = 7 WHERE id = 1900");
-  Parked build(ddl_, "CREATE UNIQUE INDEX CONCURRENTLY by_n ON t (n)", kBeforeBatch, 1);
+  start_build(kUniqueBuild, "UPDATE t SET n = 7 WHERE id = 1900");
   run("DELETE FROM t WHERE id = 1900");
-  EXPECT_EQ(build.finish(), "");
+  EXPECT_EQ(finish_build(), "");
   EXPECT_EQ(state_of("INSERT INTO t VALUES (0, 7)"), "23505");
   expect_index_matches_table();
 }
 
-TEST_F(Interleavings, ADuplicateOfARowNotYetIndexedFailsTheBuild) {
-  Parked build(ddl_, "CREATE UNIQUE INDEX CONCURRENTLY by_n ON t (n)", kBeforeBatch, 1);
-  EXPECT_EQ(state_of("INSERT INTO t VALUES (0, 7)"), "23505");
-  run("INSERT INTO t VALUES (0, 1900)");
-  EXPECT_EQ(build.finish(), "23505");
-  run("INSERT INTO t VALUES (-1, 7)");
+TEST_F(Interleavings, ADuplicateThatTheBuildMissedFailsIt) {
+  start_build(kUniqueBuild, "INSERT INTO t VALUES (0, 7)");
+  EXPECT_EQ(finish_build(), "23505");
+  EXPECT_EQ(state_of("INSERT INTO t VALUES (-1, 8)"), "");
 }
 
-TEST_F(Interleavings, AConcurrentBuildSurvivesARewriteThatReordersTheTable) {
-  Parked build(ddl_, "CREATE INDEX CONCURRENTLY by_n ON t (n)", kBeforeBatch, 1);
+TEST_F(Interleavings, AConcurrentBuildSurvivesARewriteOnceItIsPublished) {
+  start_build(kBuild, "UPDATE t SET n = -1 WHERE id = 1");
   run("ALTER TABLE t ALTER COLUMN id TYPE bigint USING -id");
-  EXPECT_EQ(build.finish(), "");
+  EXPECT_EQ(finish_build(), "");
   expect_index_matches_table();
 }
 
 TEST_F(Interleavings, AConcurrentBuildNoticesThatItsTableIsGone) {
-  Parked build(ddl_, "CREATE INDEX CONCURRENTLY by_n ON t (n)", "ddl.concurrent_index.filled");
+  start_build(kBuild, "DELETE FROM t WHERE id = 1");
   run("DROP TABLE t");
-  EXPECT_EQ(build.finish(), "42704");
+  EXPECT_EQ(finish_build(), "42704");
+}
+
+TEST_F(Interleavings, ATreeBuiltForAnEarlierShapeIsNotPublished) {
+  for (const char* change : {"TRUNCATE t", "ALTER TABLE t DROP COLUMN n"}) {
+    Stop scanned(kScanned);
+    ddl_.send(kBuild);
+    scanned.await(ddl_);
+    run(change);
+    scanned.resume();
+    EXPECT_EQ(state_in(await(ddl_)), "40001") << change;
+  }
 }
 
 TEST_F(Interleavings, AnAlterThatResolvedItsNameEarlyChangesTheTableThatHasItNow) {
-  Parked alter(ddl_, "ALTER TABLE t ADD COLUMN extra int DEFAULT 5", "ddl.before_lock");
+  Stop resolved("ddl.before_lock");
+  ddl_.send("ALTER TABLE t ADD COLUMN extra int DEFAULT 5");
+  resolved.await(ddl_);
   run("ALTER TABLE t RENAME TO old; CREATE TABLE t AS SELECT 1 AS id");
-  EXPECT_EQ(alter.finish(), "");
+  resolved.resume();
+  EXPECT_EQ(state_in(await(ddl_)), "");
   EXPECT_EQ(run("SELECT * FROM t"), Lines{"1|5"});
   EXPECT_EQ(run("SELECT * FROM old WHERE id = 1"), Lines{"1|1"});
 }
 
 TEST_F(Interleavings, ReadersGoOnWhileAnIndexIsBuilt) {
-  Parked build(ddl_, "CREATE INDEX by_n ON t (n)", "ddl.index.scanned");
+  Stop scanned(kScanned);
+  ddl_.send("CREATE INDEX by_n ON t (n)");
+  scanned.await(ddl_);
   EXPECT_EQ(run("SELECT id FROM t WHERE n = 7"), Lines{"7"});
-  EXPECT_EQ(build.finish(), "");
+  scanned.resume();
+  EXPECT_EQ(state_in(await(ddl_)), "");
 }
 
 }  // namespace

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <algorithm>
+#include <span>
+#include <vector>
+
+#include "catalog/column_set.h"
+#include "catalog/row_reader.h"
+#include "txn/scan.h"
+
+namespace baton::sql::ddl {
+
+// Walks a table's rows in key order. The view and the table must outlive it.
+class RowCursor {
+ public:
+  // Rows have at least `width` positions, of which `columns` are read.
+  RowCursor(const txn::View& view, const catalog::Table& table, catalog::Columns columns,
+            std::size_t width = 0)
+      : view_(view),
+        scan_(view, table.tree, {}, txn::Direction::kForward),
+        reader_(table, columns),
+        row_(std::max(width, table.columns.size())) {}
+
+  // False at the end. Whatever came from the last row, or from the arena, is no longer valid.
+  bool next() {
+    if (++position_ >= entries_.size()) {
+      entries_ = scan_.next(kBatchRows);
+      position_ = 0;
+    }
+    if (arena_.reserved_bytes() > kArenaBytes) {
+      arena_.reset();
+    }
+    return !entries_.empty();
+  }
+
+  const txn::Entry& entry() const { return entries_[position_]; }
+  Arena& arena() { return arena_; }
+
+  std::span<types::Value> decode() {
+    reader_.read_row(entry(), view_, arena_, row_);
+    return row_;
+  }
+
+ private:
+  static constexpr std::size_t kBatchRows = 256;
+  static constexpr std::size_t kArenaBytes = 1 << 20;
+
+  const txn::View& view_;
+  txn::Scan scan_;
+  catalog::RowReader reader_;
+  std::span<const txn::Entry> entries_;
+  std::size_t position_ = 0;
+  std::vector<types::Value> row_;
+  Arena arena_;
+};
+
+}  // namespace baton::sql::ddl
