@@ -31,6 +31,15 @@ class Doorbell {
   std::condition_variable changed_;
 };
 
+// Sets `value` to `to` unless it is already higher, and returns what it was.
+template <typename T>
+T raise(std::atomic<T>& value, T to) {
+  T seen = value.load();
+  while (seen < to && !value.compare_exchange_weak(seen, to)) {
+  }
+  return seen;
+}
+
 // Stops the process if `work` throws. After a failed write or sync nobody knows what the disk
 // holds, and a retry can succeed without the data, so the only safe way on is recovery.
 void stop_node_on_failure(const std::function<void()>& work);

@@ -52,4 +52,9 @@ void throw_damaged_log(Lsn position) {
                  format_position(position));
 }
 
+void throw_missing_log(Lsn position) {
+  throw SqlError(sqlstate::kUndefinedFile, "the log at position {} is no longer kept",
+                 format_position(position));
+}
+
 }  // namespace baton::log

@@ -40,5 +40,6 @@ inline Lsn start_of(const Record& record) {
 std::string format_position(Lsn position);
 
 [[noreturn]] void throw_damaged_log(Lsn position);
+[[noreturn]] void throw_missing_log(Lsn position);
 
 }  // namespace baton::log

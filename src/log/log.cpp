@@ -17,10 +17,6 @@ using namespace std::chrono_literals;
 // How long log that nobody waits for may stay unwritten.
 constexpr Duration kPrimaryDelay = 5ms;
 constexpr Duration kFollowerDelay = 100ms;
-constexpr Duration kHousekeepingPeriod = 1s;
-
-constexpr std::size_t kReadBytes = 512 << 10;
-static_assert(kReadBytes >= kMaxRecordBytes);
 
 Control new_control(const LogOptions& options, const History& history) {
   CHECK(options.segment_bytes >= kBlockBytes && options.segment_bytes % kBlockBytes == 0,
@@ -31,50 +27,26 @@ Control new_control(const LogOptions& options, const History& history) {
           .epochs = history.epochs};
 }
 
-void raise(std::atomic<Lsn>& position, Lsn to) {
-  for (Lsn seen = position.load(); seen < to && !position.compare_exchange_weak(seen, to);) {
-  }
-}
-
-[[noreturn]] void throw_gone(Lsn position) {
-  throw SqlError(sqlstate::kUndefinedFile, "the log at position {} is no longer kept",
-                 format_position(position));
-}
-
-Hold hold_or_throw(Log& log, Lsn from) {
-  if (auto hold = log.hold(from)) {
-    return std::move(*hold);
-  }
-  throw_gone(from);
-}
-
 }  // namespace
 
 Log::Log(const LogOptions& options, Lsn known_saved)
-    : keep_bytes_(options.keep_bytes),
-      control_(*options.disk, options.dir, new_control(options, {})),
+    : control_(*options.disk, options.dir, new_control(options, {})),
       segments_(*options.disk, options.dir, control_.get().segment_bytes),
       holds_(control_.get().oldest),
-      recovery_start_(known_saved),
+      housekeeper_(control_, segments_, holds_, options.keep_bytes),
       ring_(options.buffer_bytes),
       saved_(raw(std::max(known_saved, control_.get().saved))),
       writer_(ring_, segments_,
               {.batch_started = [this] { notify_listener(); },
                .durable_moved = [this] { on_durable(); }}) {
   const Lsn end = recover(known_saved);
-  last_segment_.store(segments_.segment_start(end));
   writer_.set_delay(kFollowerDelay);
   writer_.restart_at(end, end + kMaxWriteBytes);
   forget_epochs_from(end);
-  housekeeper_ = start_thread("log housekeeper", [this] { keep_house(); });
+  housekeeper_.start(known_saved, [this] { return Housekeeper::Positions{durable(), saved()}; });
 }
 
-Log::~Log() {
-  stopping_.store(true);
-  housekeeping_.ring();
-  housekeeper_.join();
-  stop_node_on_failure([this] { note_saved_in_control(); });
-}
+Log::~Log() { housekeeper_.stop(); }
 
 void Log::create_after(const LogOptions& options, const History& history) {
   CHECK(!options.disk->exists(options.dir), "a log is already there");
@@ -84,7 +56,7 @@ void Log::create_after(const LogOptions& options, const History& history) {
 Lsn Log::recover(Lsn known_saved) {
   if (known_saved < oldest() ||
       (known_saved > oldest() && !segments_.has(Lsn{raw(known_saved) - 1}))) {
-    throw_gone(known_saved);
+    throw_missing_log(known_saved);
   }
   const Lsn end = find_end(segments_, known_saved);
   if (end < saved()) {
@@ -140,7 +112,7 @@ Lsn Log::lead(Epoch epoch, Replicas replicas) {
   elsewhere_.store(Lsn{});
   epoch_record_.store(start + sizeof(Frame) + payload.size());
   role_.store(replicas == Replicas::kNone ? Role::kAlone : Role::kPrimary);
-  syncs_are_awaited_.store(true);
+  housekeeper_.expect_waited_syncs();
   writer_.set_delay(kPrimaryDelay);
   const Lsn end = append(RecordType::kEpoch, payload);
   request_flush();
@@ -218,12 +190,12 @@ bool Log::wait_saved(Lsn position, Deadline deadline, runtime::Interruptible int
 bool Log::wait_durable(Lsn position, Deadline deadline) { return writer_.wait(position, deadline); }
 
 void Log::request_flush() {
-  syncs_are_awaited_.store(true);
+  housekeeper_.expect_waited_syncs();
   writer_.request(appended());
 }
 
 Lsn Log::flush() {
-  syncs_are_awaited_.store(true);
+  housekeeper_.expect_waited_syncs();
   writer_.flush();
   return durable();
 }
@@ -263,10 +235,12 @@ void Log::on_durable() {
     update_saved();
   }
   notify_listener();
-  const Lsn segment = segments_.segment_start(durable());
-  if (last_segment_.exchange(segment) != segment) {
-    housekeeping_.ring();
-  }
+  housekeeper_.on_durable(durable());
+}
+
+void Log::remember_saved() {
+  writer_.wait(saved(), kNever);
+  housekeeper_.note_saved();
 }
 
 void Log::set_listener(std::function<void()> listener) {
@@ -278,95 +252,6 @@ void Log::notify_listener() {
   const std::scoped_lock lock(listener_mutex_);
   if (listener_) {
     listener_();
-  }
-}
-
-// ---- Reading ----
-
-std::size_t Log::readable_bytes(Lsn from, Lsn limit) const {
-  const Lsn end = limit <= durable() ? limit : std::min(limit, std::max(durable(), ring_.filled()));
-  return end > from ? end - from : 0;
-}
-
-void Log::copy(Lsn from, std::span<char> out) {
-  const std::shared_lock lock(cut_mutex_);
-  while (!out.empty() && !ring_.copy(from, out)) {
-    // The ring lets go only of whole blocks that are durable, so these are not being written.
-    const Hold hold = hold_or_throw(*this, from);
-    const Lsn first{round_down_to_block(raw(from))};
-    const Lsn end = std::min(from + out.size(), Lsn{round_down_to_block(raw(durable()))});
-    const Mapping blocks(round_up_to_block(end - first));
-    segments_.read(first, blocks.first(blocks.size()));
-    std::memcpy(out.data(), blocks.data() + (from - first), end - from);
-    out = out.subspan(end - from);
-    from = end;
-  }
-}
-
-std::size_t Log::read_bytes(Lsn from, Lsn limit, std::size_t max_bytes, std::string& out) {
-  const std::size_t bytes = std::min(max_bytes, readable_bytes(from, limit));
-  out.resize(out.size() + bytes);
-  copy(from, std::span(out).last(bytes));
-  return bytes;
-}
-
-Reader::Reader(Log& log, Lsn from)
-    : log_(log), hold_(hold_or_throw(log, from)), position_(from), buffer_(kReadBytes) {}
-
-std::span<const Record> Reader::next(Lsn limit) {
-  const std::size_t bytes = std::min(kReadBytes, log_.readable_bytes(position_, limit));
-  log_.copy(position_, buffer_.first(bytes));
-  const Parsed parsed = parse_records({buffer_.data(), bytes}, position_, records_);
-  // A damaged length can also make a record seem to run past the log's end.
-  const bool stuck = bytes > 0 && position_ + bytes == log_.saved();
-  if (records_.empty() && (parsed.damaged || stuck)) {
-    throw_damaged_log(position_);
-  }
-  position_ = position_ + parsed.bytes;
-  hold_.advance(position_);
-  return records_;
-}
-
-// ---- Keeping ----
-
-void Log::note_saved_in_control() {
-  const Lsn position = std::min(saved(), durable());
-  control_.change([&](Control& control) {
-    control.saved = std::max(control.saved, position);
-    control.oldest = oldest();
-  });
-}
-
-void Log::remember_saved() {
-  writer_.wait(saved(), kNever);
-  note_saved_in_control();
-}
-
-void Log::release_before(Lsn position) {
-  raise(recovery_start_, position);
-  housekeeping_.ring();
-}
-
-void Log::keep_house() {
-  const Lsn opened_in = last_segment_.load();
-  for (Deadline next_note = after(kHousekeepingPeriod); !stopping_.load();) {
-    const Lsn end = durable();
-    const Lsn was_oldest = segments_.segment_start(oldest());
-    // The byte before the start of recovery stays, so a lost segment never looks like an empty one.
-    const Lsn wanted{
-        std::min(raw(recovery_start_.load()) - 1, raw(end) - std::min(raw(end), keep_bytes_ + 1))};
-    const Lsn now_oldest = holds_.raise_oldest(segments_.segment_start(wanted));
-    if (segments_.segment_start(now_oldest) > was_oldest || Clock::now() >= next_note) {
-      note_saved_in_control();
-      next_note = after(kHousekeepingPeriod);
-    }
-    segments_.recycle_before(now_oldest, end);
-
-    // Filling a file doubles the bytes written, so a lazy or idle log does without.
-    const bool wants_ready_files = syncs_are_awaited_.load() && last_segment_.load() != opened_in;
-    if (!wants_ready_files || !segments_.prepare_ahead(end)) {
-      housekeeping_.wait_until(next_note);
-    }
   }
 }
 

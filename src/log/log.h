@@ -15,16 +15,15 @@
 #include <span>
 #include <string>
 #include <string_view>
-#include <thread>
 #include <vector>
 
 #include "base/clock.h"
 #include "base/ids.h"
-#include "log/background.h"
 #include "log/control.h"
 #include "log/disk.h"
 #include "log/history.h"
 #include "log/holds.h"
+#include "log/housekeeper.h"
 #include "log/record.h"
 #include "log/ring.h"
 #include "log/segments.h"
@@ -121,7 +120,7 @@ class Log {
   // happens by itself, about once a second.
   void remember_saved();
   // The log will never again be opened with a `known_saved` below `position`.
-  void release_before(Lsn position);
+  void release_before(Lsn position) { housekeeper_.release_before(position); }
 
  private:
   friend class Reader;
@@ -139,14 +138,11 @@ class Log {
   void notify_listener();
   std::size_t readable_bytes(Lsn from, Lsn limit) const;
   void copy(Lsn from, std::span<char> out);
-  void note_saved_in_control();
-  void keep_house();
 
-  const std::uint64_t keep_bytes_;
   ControlFile control_;
   Segments segments_;
   Holds holds_;
-  std::atomic<Lsn> recovery_start_;
+  Housekeeper housekeeper_;
 
   Ring ring_;
   std::shared_mutex cut_mutex_;  // Shared by those who copy out of the ring.
@@ -163,12 +159,7 @@ class Log {
   std::mutex listener_mutex_;
   std::function<void()> listener_;  // Guarded by listener_mutex_.
 
-  std::atomic<bool> syncs_are_awaited_ = false;
-  std::atomic<Lsn> last_segment_{};
-  std::atomic<bool> stopping_ = false;
-  Doorbell housekeeping_;
-  Writer writer_;
-  std::jthread housekeeper_;
+  Writer writer_;  // Last, because its thread calls back into the rest.
 };
 
 // Reads records in order, from memory when they are recent. Keeps the log that it has yet to read.

@@ -112,9 +112,7 @@ void BufferPool::forget(PageId page) {
 }
 
 void BufferPool::drop_versions_before(PageId end) {
-  PageId from = versions_start_.load();
-  while (from < end && !versions_start_.compare_exchange_weak(from, end)) {
-  }
+  const PageId from = log::raise(versions_start_, end);
   if (from >= end) {
     return;
   }

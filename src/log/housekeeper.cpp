@@ -1,0 +1,79 @@
+#include "log/housekeeper.h"
+
+#include <algorithm>
+#include <chrono>
+
+namespace baton::log {
+namespace {
+
+constexpr Duration kNotePeriod = std::chrono::seconds(1);
+
+}  // namespace
+
+Housekeeper::Housekeeper(ControlFile& control, Segments& segments, Holds& holds,
+                         std::uint64_t keep_bytes)
+    : control_(control), segments_(segments), holds_(holds), keep_bytes_(keep_bytes) {}
+
+void Housekeeper::start(Lsn recovery_start, std::function<Positions()> positions) {
+  positions_ = std::move(positions);
+  recovery_start_.store(recovery_start);
+  last_segment_.store(segments_.segment_start(positions_().durable));
+  thread_ = start_thread("log housekeeper", [this] { run(); });
+}
+
+void Housekeeper::stop() {
+  stopping_.store(true);
+  doorbell_.ring();
+  thread_.join();
+}
+
+void Housekeeper::note_saved() {
+  const auto [durable, saved] = positions_();
+  const Lsn both = std::min(durable, saved);
+  control_.change([&](Control& control) {
+    control.saved = std::max(control.saved, both);
+    control.oldest = holds_.oldest();
+  });
+}
+
+void Housekeeper::release_before(Lsn recovery_start) {
+  raise(recovery_start_, recovery_start);
+  doorbell_.ring();
+}
+
+void Housekeeper::on_durable(Lsn position) {
+  const Lsn segment = segments_.segment_start(position);
+  if (last_segment_.exchange(segment) != segment) {
+    doorbell_.ring();
+  }
+}
+
+// The byte before the start of recovery stays, so that a lost segment never looks like an empty one.
+Lsn Housekeeper::raise_oldest(Lsn end) {
+  const Lsn newest_kept{raw(end) - std::min(raw(end), keep_bytes_ + 1)};
+  const Lsn wanted = std::min(Lsn{raw(recovery_start_.load()) - 1}, newest_kept);
+  return holds_.raise_oldest(segments_.segment_start(wanted));
+}
+
+void Housekeeper::run() {
+  const Lsn opened_in = last_segment_.load();
+  for (Deadline next_note = after(kNotePeriod); !stopping_.load();) {
+    const Lsn end = positions_().durable;
+    const Lsn was_first = segments_.segment_start(holds_.oldest());
+    const Lsn first = segments_.segment_start(raise_oldest(end));
+    // The control file must stop promising a segment before the segment goes.
+    if (first > was_first || Clock::now() >= next_note) {
+      note_saved();
+      next_note = after(kNotePeriod);
+    }
+    segments_.recycle_before(first, end);
+
+    const bool wants_prepared = syncs_are_awaited_.load() && last_segment_.load() != opened_in;
+    if (!wants_prepared || !segments_.prepare_ahead(end)) {
+      doorbell_.wait_until(next_note);
+    }
+  }
+  note_saved();
+}
+
+}  // namespace baton::log

@@ -1,0 +1,58 @@
+// The log's slow chores, on their own thread: noting the saved position, recycling segments that
+// nobody needs, and preparing new ones. Thread-safe.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <thread>
+
+#include "base/ids.h"
+#include "log/background.h"
+#include "log/control.h"
+#include "log/holds.h"
+#include "log/segments.h"
+
+namespace baton::log {
+
+class Housekeeper {
+ public:
+  struct Positions {
+    Lsn durable;
+    Lsn saved;
+  };
+
+  Housekeeper(ControlFile& control, Segments& segments, Holds& holds, std::uint64_t keep_bytes);
+
+  void start(Lsn recovery_start, std::function<Positions()> positions);
+  // Notes the saved position one last time.
+  void stop();
+
+  // Durably records how far the log is both saved and on this disk.
+  void note_saved();
+  void release_before(Lsn recovery_start);
+  void on_durable(Lsn position);
+
+  // Preparing a segment doubles the bytes written, so it is done only after this call, and only
+  // once the log has outgrown the segment that it was opened in.
+  void expect_waited_syncs() { syncs_are_awaited_.store(true); }
+
+ private:
+  void run();
+  Lsn raise_oldest(Lsn end);
+
+  ControlFile& control_;
+  Segments& segments_;
+  Holds& holds_;
+  const std::uint64_t keep_bytes_;
+  std::function<Positions()> positions_;
+
+  std::atomic<Lsn> recovery_start_{};
+  std::atomic<Lsn> last_segment_{};
+  std::atomic<bool> syncs_are_awaited_ = false;
+  std::atomic<bool> stopping_ = false;
+  Doorbell doorbell_;
+  std::jthread thread_;
+};
+
+}  // namespace baton::log
