@@ -48,7 +48,8 @@ void Housekeeper::on_durable(Lsn position) {
   }
 }
 
-// The byte before the start of recovery stays, so that a lost segment never looks like an empty one.
+// The byte before the start of recovery stays, so that a lost segment never looks like an empty
+// one.
 Lsn Housekeeper::raise_oldest(Lsn end) {
   const Lsn newest_kept{raw(end) - std::min(raw(end), keep_bytes_ + 1)};
   const Lsn wanted = std::min(Lsn{raw(recovery_start_.load()) - 1}, newest_kept);

@@ -30,7 +30,8 @@ Control new_control(const LogOptions& options, const History& history) {
 }  // namespace
 
 Log::Log(const LogOptions& options, Lsn known_saved)
-    : control_(*options.disk, options.dir, new_control(options, {})),
+    : on_damage_(options.on_damage),
+      control_(*options.disk, options.dir, new_control(options, {})),
       segments_(*options.disk, options.dir, control_.get().segment_bytes),
       holds_(control_.get().oldest),
       housekeeper_(control_, segments_, holds_, options.keep_bytes),
@@ -60,6 +61,7 @@ Lsn Log::recover(Lsn known_saved) {
   }
   const Lsn end = find_end(segments_, known_saved);
   if (end < saved()) {
+    on_damage_();
     throw_damaged_log(end);
   }
   segments_.sync(Lsn{raw(end) - std::min(raw(end), kMaxWriteBytes)}, end + kMaxWriteBytes);

@@ -38,6 +38,8 @@ struct LogOptions {
   std::size_t segment_bytes = 16 << 20;  // For a new log. An existing one keeps its own.
   std::uint64_t keep_bytes = 0;          // The newest log that is always kept, for absent replicas.
   Disk* disk = &system_disk();
+  // Runs, on any thread, just before a damaged record on this disk is reported by a throw.
+  std::function<void()> on_damage = [] {};
 };
 
 class Log {
@@ -139,6 +141,7 @@ class Log {
   std::size_t readable_bytes(Lsn from, Lsn limit) const;
   void copy(Lsn from, std::span<char> out);
 
+  const std::function<void()> on_damage_;
   ControlFile control_;
   Segments segments_;
   Holds holds_;

@@ -58,6 +58,7 @@ std::span<const Record> Reader::next(Lsn limit) {
   // A damaged length can also make a record seem to run past the log's end.
   const bool stuck = bytes > 0 && position_ + bytes == log_.saved();
   if (records_.empty() && (parsed.damaged || stuck)) {
+    log_.on_damage_();
     throw_damaged_log(position_);
   }
   position_ = position_ + parsed.bytes;

@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 
 #include "base/clock.h"
@@ -21,6 +22,8 @@ struct StorageOptions {
   std::uint64_t keep_log_bytes = 0;                    // Newest log kept for absent replicas.
   std::size_t log_segment_bytes = 16 << 20;
   log::Disk* disk = &log::system_disk();
+  // If set, runs on any thread just before a damaged page or log record is reported by a throw.
+  std::function<void()> on_damage;
 };
 
 enum class FolderState { kEmpty, kPartialCopy, kWhole };
@@ -37,6 +40,7 @@ class Folder {
   Folder(const StorageOptions& options, Purpose purpose);
 
   log::Disk& disk() const { return *options_.disk; }
+  std::function<void()> on_damage() const;
   log::LogOptions log_options() const;
   std::size_t pool_bytes() const;
   std::filesystem::path checkpoint_file() const;

@@ -109,8 +109,7 @@ void FolderSource::write_log(std::string& chunk) {
 }
 
 FolderSink::FolderSink(const StorageOptions& options)
-    : folder_(options, Folder::Purpose::kReplace),
-      store_(folder_.disk(), folder_.checkpoint_file(), folder_.pages_dir()) {
+    : folder_(options, Folder::Purpose::kReplace), store_(folder_) {
   store_.prepare();
 }
 

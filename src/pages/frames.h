@@ -51,7 +51,7 @@ struct alignas(kCacheLineBytes) Frame {
 
   std::atomic<std::uint64_t> version = 1;  // Odd while latched.
   std::atomic<PageId> page = kNoPage;
-  std::atomic<Frame*> next = nullptr;  // In its bucket.
+  std::atomic<Frame*> next = nullptr;    // In its bucket.
   std::atomic<bool> referenced = false;  // Since the clock last passed.
   std::atomic<bool> dirty = false;       // Changed since the last copy for the store was begun.
   std::atomic<bool> claimed = false;

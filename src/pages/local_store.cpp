@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/error.h"
 #include "base/schedule_point.h"
 #include "log/file_format.h"
 
@@ -16,9 +17,11 @@ constexpr log::FileFormat kCheckpointFormat{"BATONCKP", 1};
 
 }  // namespace
 
-LocalStore::LocalStore(log::Disk& disk, std::filesystem::path checkpoint_file,
-                       std::filesystem::path dir)
-    : disk_(disk), checkpoint_file_(std::move(checkpoint_file)), dir_(std::move(dir)) {
+LocalStore::LocalStore(const Folder& folder)
+    : disk_(folder.disk()),
+      checkpoint_file_(folder.checkpoint_file()),
+      dir_(folder.pages_dir()),
+      on_damage_(folder.on_damage()) {
   if (!disk_.exists(checkpoint_file_)) {
     return;
   }
@@ -110,10 +113,13 @@ bool LocalStore::has_dropped_files() const {
 }
 
 void LocalStore::read(PageId page, char* out) {
-  if (const auto slice = find(page)) {
-    slice->read(page, out);
-  } else {
+  const auto slice = find(page);
+  if (!slice) {
     std::fill_n(out, kPageBytes, 0);
+  } else if (!slice->read(page, out)) {
+    on_damage_();
+    throw SqlError(sqlstate::kDataCorrupted, "page {} in file \"{}\" is damaged", raw(page),
+                   path_of(slice_start(page)).string());
   }
 }
 

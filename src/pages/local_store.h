@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "log/disk.h"
+#include "pages/folder.h"
 #include "pages/page_store.h"
 #include "pages/slice.h"
 
@@ -16,7 +17,7 @@ namespace baton::pages {
 class LocalStore final : public PageStore {
  public:
   // Changes nothing on disk, so that a folder that is refused stays untouched.
-  LocalStore(log::Disk& disk, std::filesystem::path checkpoint_file, std::filesystem::path dir);
+  explicit LocalStore(const Folder& folder);
   // Call before writing. Creates a new store, or removes files that the checkpoint does not name.
   void prepare();
 
@@ -42,6 +43,7 @@ class LocalStore final : public PageStore {
   log::Disk& disk_;
   const std::filesystem::path checkpoint_file_;
   const std::filesystem::path dir_;
+  const std::function<void()> on_damage_;
 
   // Never held across I/O, so a fiber may take it.
   mutable std::mutex mutex_;

@@ -51,7 +51,8 @@ void Slice::load_map() {
   for (std::size_t index = 0; index < root_.size(); ++index) {
     auto* map_page = reinterpret_cast<char*>(&map_[index * kEntriesPerMapPage]);
     if (!read_extent(map_page_id(index), root_[index], map_page)) {
-      throw_damaged("the page map");
+      throw SqlError(sqlstate::kDataCorrupted, "the page map in file \"{}\" is damaged",
+                     path_.string());
     }
   }
   std::ranges::for_each(map_, [this](Extent extent) { blocks_.mark_live(extent); });
@@ -61,10 +62,6 @@ void Slice::load_map() {
 
 PageId Slice::map_page_id(std::size_t index) const {
   return PageId{kMapPageBit | (raw(first_) + index)};
-}
-
-void Slice::throw_damaged(std::string_view what) const {
-  throw SqlError(sqlstate::kDataCorrupted, "{} in file \"{}\" is damaged", what, path_.string());
 }
 
 Extent Slice::find(PageId page) const {
@@ -94,16 +91,16 @@ bool Slice::read_extent(PageId page, Extent extent, char* out) {
   return unpack_page(page, extent, packed.data(), out);
 }
 
-void Slice::read(PageId page, char* out) {
+bool Slice::read(PageId page, char* out) {
   while (true) {
     const Extent extent = find(page);
     schedule_point("pages.read.located");
     if (read_extent(page, extent, out)) {
-      return;
+      return true;
     }
     // A folder copy reads beside write-back, so the page may have moved and its blocks been reused.
     if (find(page) == extent) {
-      throw_damaged(fmt::format("page {}", raw(page)));
+      return false;
     }
   }
 }

@@ -37,7 +37,8 @@ class Slice {
 
   bool has(PageId page) const { return find(page).blocks != 0; }
   std::optional<PageId> first_stored_from(PageId page) const;
-  void read(PageId page, char* out);
+  // Returns false if the page is damaged.
+  bool read(PageId page, char* out);
   void write(std::span<const PageImage> pages);
 
   // One thread at a time. Makes the pages written so far durable, and keeps both them and those of
@@ -51,7 +52,6 @@ class Slice {
   Extent find(PageId page) const;
   PageId map_page_id(std::size_t index) const;
   bool read_extent(PageId page, Extent extent, char* out);
-  [[noreturn]] void throw_damaged(std::string_view what) const;
   void load_map();
   std::vector<Extent> write_to_free_blocks(std::span<const PageImage> pages);
   void ensure_file_has(std::uint32_t blocks);

@@ -13,7 +13,7 @@ constexpr std::size_t kFewestFrames = 64;
 
 Storage::Storage(const StorageOptions& options)
     : folder_(options, Folder::Purpose::kOpen),
-      store_(folder_.disk(), folder_.checkpoint_file(), folder_.pages_dir()),
+      store_(folder_),
       log_(folder_.log_options(), store_.last_checkpoint().redo),
       frames_(std::max(folder_.pool_bytes() / Frames::kBytesEach, kFewestFrames)),
       evictor_(frames_, store_, log_),

@@ -188,9 +188,13 @@ TEST_F(SavedLog, AMissingControlFileIsAnError) {
 }
 
 TEST_F(SavedLog, AReaderReportsDamageThatComesAfterOpening) {
-  Log log(small_log(disk), kLogStart);
+  int reports = 0;
+  LogOptions options = small_log(disk);
+  options.on_damage = [&] { ++reports; };
+  Log log(options, kLogStart);
   disk.tamper(second_segment, [](std::string& bytes) { bytes[9000] ^= 1; });
   EXPECT_THAT([&] { read_payloads(log); }, throws_state(sqlstate::kDataCorrupted));
+  EXPECT_EQ(reports, 1);
 }
 
 TEST_F(SavedLog, ANewerFormatIsRefused) {
