@@ -71,11 +71,6 @@ struct Let {
   ColumnId name;
 };
 
-// The array args[0] with args[1] applied to each element, which it reads as the column `element`.
-struct ArrayMap {
-  ColumnId element;
-};
-
 enum class SubqueryKind : std::uint8_t {
   kScalar,  // The one row's value, NULL for no row, and 21000 for several.
   kExists,
@@ -91,7 +86,7 @@ struct Subquery {
 };
 
 using ExprNode = std::variant<Constant, Parameter, ColumnRef, Call, And, Or, Not, IsNull, Case,
-                              Coalesce, InList, ArrayCompare, Let, ArrayMap, Subquery>;
+                              Coalesce, InList, ArrayCompare, Let, Subquery>;
 
 struct Expr {
   ExprNode node;

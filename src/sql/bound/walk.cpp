@@ -188,7 +188,6 @@ void Usage::add(const Expr& expr) {
                    is_volatile |= call.function->volatility == types::Volatility::kVolatile;
                  },
                  [&](const Let& let) { defined.add(let.name); },
-                 [&](const ArrayMap& map) { defined.add(map.element); },
                  [&](const Subquery& subquery) { add_subquery(subquery, *this); },
                  [](const auto& /*other*/) {},
              },

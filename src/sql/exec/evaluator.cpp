@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "sql/bound/walk.h"
-#include "types/array.h"
 
 namespace baton::sql::exec {
 namespace {
@@ -168,40 +167,6 @@ class LetValue final : public Evaluator {
   bool read_by_subquery_;
 };
 
-class MappedArray final : public Evaluator {
- public:
-  MappedArray(const Expr& expr, ColumnId element, const Scope& scope)
-      : Evaluator(expr.type),
-        array_(make_evaluator(expr.args[0], scope)),
-        body_(make_evaluator(expr.args[1], scope)),
-        element_(scope.state.outer[element]) {}
-
-  Argument evaluate(const Rows& rows, Arena& arena) override {
-    const Argument arrays = array_->evaluate(rows, arena);
-    Value* out = results(rows.count);
-    for (std::size_t i = 0; i < rows.count; ++i) {
-      const RowIndex row = rows[i];
-      out[i] = arrays[i].is_null() ? Value() : map(arrays[i], {rows.columns, {&row, 1}}, arena);
-    }
-    return as_column();
-  }
-
- private:
-  Value map(Value value, const Rows& row, Arena& arena) {
-    types::Array array = types::Array::unpack(value);
-    array.element_type = types::element_of(type().id);
-    for (Value& element : array.elements) {
-      element_ = element;
-      element = body_->evaluate(row, arena)[0];
-    }
-    return array.pack(arena);
-  }
-
-  EvaluatorPtr array_;
-  EvaluatorPtr body_;
-  Value& element_;
-};
-
 EvaluatorPtr make_column(ColumnId id, types::Type type, const Scope& scope) {
   const auto named = std::ranges::find(scope.named, id, &Scope::Named::id);
   if (named != scope.named.end()) {
@@ -254,8 +219,6 @@ EvaluatorPtr make_evaluator(const ExprPtr& expr, const Scope& scope) {
           return make_call(*expr, *node.function, scope);
         } else if constexpr (std::is_same_v<Kind, bound::Let>) {
           return std::make_unique<LetValue>(*expr, node.name, scope);
-        } else if constexpr (std::is_same_v<Kind, bound::ArrayMap>) {
-          return std::make_unique<MappedArray>(*expr, node.element, scope);
         } else if constexpr (std::is_same_v<Kind, bound::Subquery>) {
           return make_subquery(*expr, scope);
         } else if constexpr (std::is_same_v<Kind, bound::InList> ||

@@ -318,9 +318,6 @@ std::string Describer::print(const Expr& expr) const {
           [&](const Let& let) {
             return fmt::format("({} WITH {} = {})", arg(1), name(let.name), arg(0));
           },
-          [&](const ArrayMap&) {
-            return fmt::format("({})::{}", arg(0), types::format_type(expr.type));
-          },
           [&](const Subquery& subquery) {
             const bool hashed = plan_.subqueries.at(subquery.query.get()).hashed != nullptr;
             return fmt::format("({}{})", hashed ? "hashed " : "", subquery_name(expr));
