@@ -1,5 +1,7 @@
 // Joins by hashing one side. If that side outgrows its memory, both sides are split on disk by the
-// hash of their keys, and each pair of parts is joined by itself in the same way.
+// hash of their keys, and each pair of parts is joined by itself in the same way. A part that
+// cannot be split, because its rows share one key, is built a slice at a time, and its probe rows
+// are read again for each slice.
 #include <optional>
 #include <utility>
 
@@ -120,6 +122,7 @@ class HashJoin final : public Operator {
   void start() override {
     pending_.clear();
     part_ = {};
+    matched_earlier_.clear();
     input(0).open();
     phase_ = step_.keeps_table && holds_whole_input_ ? Phase::kNextProbe : Phase::kBuild;
     if (phase_ == Phase::kBuild) {
@@ -154,13 +157,18 @@ class HashJoin final : public Operator {
           phase_ = add_lone_build_rows() ? Phase::kLoneBuildRows : Phase::kNextPart;
           break;
         case Phase::kNextPart:
+          phase_ = Phase::kBuild;
+          if (has_more_slices_) {
+            part_.probe->rewind();
+            break;
+          }
+          matched_earlier_.clear();
           if (pending_.empty()) {
             free_table();
             return {};
           }
           part_ = std::move(pending_.back());
           pending_.pop_back();
-          phase_ = Phase::kBuild;
           break;
       }
     }
@@ -177,17 +185,22 @@ class HashJoin final : public Operator {
   // Returns false if it split the rows instead.
   bool build() {
     table_.clear();
-    holds_whole_input_ = false;
+    holds_whole_input_ = has_more_slices_ = false;
+    probe_ = {};
+    probe_rows_read_ = 0;
     while (const Batch batch = build_source().next(kBatchRows)) {
       add_build_rows(batch);
       if (memory_.allows(table_.bytes())) {
         continue;
       }
-      if (table_.size() > 1 && part_.depth < kMaxDepth) {
+      const bool may_split =
+          table_.size() > 1 && part_.depth < kMaxDepth && matched_earlier_.empty();
+      if (part_.build && !may_split) {
+        has_more_slices_ = true;
+      } else {
         split();
-        return false;
       }
-      memory_.require(table_.bytes());
+      return has_more_slices_;
     }
     holds_whole_input_ = !part_.build;
     return true;
@@ -238,12 +251,17 @@ class HashJoin final : public Operator {
       partition(batch, probe_keys_, probes);
     }
     for (std::size_t i = 0; std::unique_ptr<SpilledRows> & probe : probes.finish()) {
-      pending_.push_back({std::move(probe), std::move(build_parts[i++]), part_.depth + 1});
+      std::unique_ptr<SpilledRows>& build = build_parts[i++];
+      if (!probe->empty() || (!build->empty() && step_.build_rows == Lone::kUnmatched)) {
+        pending_.push_back({std::move(probe), std::move(build), part_.depth + 1});
+      }
     }
   }
 
   bool next_probe(std::size_t wanted) {
-    const bool can_give_rows = table_.size() != 0 || step_.probe_rows == Lone::kUnmatched;
+    const bool can_give_rows =
+        table_.size() != 0 || step_.probe_rows == Lone::kUnmatched || !matched_earlier_.empty();
+    probe_rows_read_ += probe_.rows;
     // After a batch with no result, there is no telling how many more rows it will take.
     probe_ = can_give_rows ? probe_source().next(gave_rows_ ? wanted : kBatchRows) : Batch();
     gave_rows_ = false;
@@ -256,7 +274,8 @@ class HashJoin final : public Operator {
     for (std::size_t row = 0; row < probe_.rows; ++row) {
       const bool found = groups[row] != nullptr && !has_null(keys, step_.probe_keys.size(), row);
       candidates_[row] = found ? chain_of(groups[row]).first : nullptr;
-      matched_[row] = false;
+      matched_[row] = probe_rows_read_ + row < matched_earlier_.size() &&
+                      matched_earlier_[probe_rows_read_ + row];
       if (!step_.pairs && !condition_ && candidates_[row] != nullptr) {
         settle_without_pairs(row);
       }
@@ -278,12 +297,7 @@ class HashJoin final : public Operator {
   // Returns false once the probe batch is done.
   bool match() {
     if (probe_row_ == probe_.rows) {
-      for (std::size_t row = 0; step_.probe_rows != Lone::kNone && row < probe_.rows; ++row) {
-        if (matched_[row] == (step_.probe_rows == Lone::kMatched)) {
-          pairs_.add(row, nullptr);
-        }
-      }
-      gave_rows_ |= pairs_.count != 0;
+      end_probe_batch();
       return false;
     }
     collect_candidates();
@@ -301,6 +315,20 @@ class HashJoin final : public Operator {
     pairs_.count = step_.pairs ? pairs_.count : 0;
     gave_rows_ |= pairs_.count != 0;
     return true;
+  }
+
+  void end_probe_batch() {
+    if (has_more_slices_) {
+      matched_earlier_.resize(std::max(matched_earlier_.size(), probe_rows_read_ + probe_.rows));
+      std::copy_n(matched_, probe_.rows, matched_earlier_.begin() + probe_rows_read_);
+      return;
+    }
+    for (std::size_t row = 0; step_.probe_rows != Lone::kNone && row < probe_.rows; ++row) {
+      if (matched_[row] == (step_.probe_rows == Lone::kMatched)) {
+        pairs_.add(row, nullptr);
+      }
+    }
+    gave_rows_ |= pairs_.count != 0;
   }
 
   void collect_candidates() {
@@ -366,6 +394,9 @@ class HashJoin final : public Operator {
   Phase phase_ = Phase::kBuild;
   Part part_;  // With no files, the inputs themselves.
   std::vector<Part> pending_;
+  bool has_more_slices_ = false;
+  std::vector<bool> matched_earlier_;  // For each of the part's probe rows, in an earlier slice.
+  std::size_t probe_rows_read_ = 0;    // Before this batch.
   Batch probe_;
   std::size_t probe_row_ = 0;
   bool gave_rows_ = true;

@@ -12,6 +12,37 @@ constexpr std::uint64_t kNullHash = 0x5851F42D4C957F2DU;
 constexpr std::size_t kSlotsInCache = 1 << 15;
 constexpr std::size_t kSlotsBetweenYields = 1 << 14;
 
+constexpr std::size_t kShortBytes = 8;
+
+// With its length, this identifies a short string. Library calls cost several times as much.
+inline std::uint64_t short_word(std::string_view bytes) {
+  const char* data = bytes.data();
+  const std::size_t size = bytes.size();
+  if (size >= 4) {
+    return std::uint64_t{load<std::uint32_t>(data)} << 32 | load<std::uint32_t>(data + size - 4);
+  }
+  return size == 0 ? 0
+                   : load<std::uint8_t>(data) << 16 | load<std::uint8_t>(data + size / 2) << 8 |
+                         load<std::uint8_t>(data + size - 1);
+}
+
+template <bool kIgnorePadding>
+std::uint64_t hash_string(Value value, const types::Ordering& ordering) {
+  std::string_view bytes = value.as_bytes();
+  while (kIgnorePadding && bytes.ends_with(' ')) {
+    bytes.remove_suffix(1);
+  }
+  return bytes.size() <= kShortBytes ? short_word(bytes) + bytes.size() : ordering.hash(value);
+}
+
+inline bool is_same(Value left, Value right) {
+  if (left.has_bytes() && right.has_bytes() && left.as_bytes().size() <= kShortBytes) {
+    return left.as_bytes().size() == right.as_bytes().size() &&
+           short_word(left.as_bytes()) == short_word(right.as_bytes());
+  }
+  return left.identical(right);
+}
+
 template <typename Hash>
 void mix_column(const Value* values, std::size_t rows, std::uint64_t* hashes, const Hash& hash) {
   for (std::size_t row = 0; row < rows; ++row) {
@@ -31,28 +62,31 @@ KeyTable::KeyTable(std::span<const types::Type> key_types, std::size_t payload_b
 }
 
 void KeyTable::hash(const Batch& keys) {
+  static const types::Ordering& padded = types::ordering_of(types::TypeId::kBpchar);
   std::uint64_t* hashes = hashes_.reserve(keys.rows);
   std::fill_n(hashes, keys.rows, 0);
   for (std::size_t column = 0; column < orderings_.size(); ++column) {
-    if (orderings_[column]->kind == types::OrderKind::kInteger) {
-      mix_column(keys.columns[column], keys.rows, hashes, [](Value key) { return key.as_int(); });
+    const types::Ordering& ordering = *orderings_[column];
+    const auto mix = [&](const auto& hash) {
+      mix_column(keys.columns[column], keys.rows, hashes, hash);
+    };
+    if (ordering.kind == types::OrderKind::kInteger) {
+      mix([](Value key) { return key.as_int(); });
+    } else if (ordering.kind == types::OrderKind::kBytes) {
+      mix([&](Value key) { return hash_string<false>(key, ordering); });
+    } else if (&ordering == &padded) {
+      mix([&](Value key) { return hash_string<true>(key, ordering); });
     } else {
-      mix_column(keys.columns[column], keys.rows, hashes, orderings_[column]->hash);
+      mix(ordering.hash);
     }
   }
 }
 
-// Brings in the batch's slots and then its groups, so that their cache misses overlap.
+// Lets the cache misses of a batch's slots overlap.
 void KeyTable::prefetch(std::size_t rows) const {
   const std::size_t mask = slots_.size() - 1;
   for (std::size_t row = 0; row < rows; ++row) {
     __builtin_prefetch(&slots_[hashes_[row] & mask]);
-  }
-  for (std::size_t row = 0; row < rows; ++row) {
-    if (const Slot slot = slots_[hashes_[row] & mask]; slot.group != 0) {
-      __builtin_prefetch(group(slot.group - 1));
-      __builtin_prefetch(group(slot.group - 1) + group_bytes_ - 1);
-    }
   }
 }
 
@@ -60,8 +94,8 @@ inline bool KeyTable::has_key(const char* group, const Batch& keys, std::size_t 
   const Value* key = key_of(group);
   for (std::size_t column = 0; column < orderings_.size(); ++column) {
     const Value wanted = keys.columns[column][row];
-    if (!wanted.identical(key[column]) && (wanted.is_null() || key[column].is_null() ||
-                                           orderings_[column]->compare(wanted, key[column]) != 0)) {
+    if (!is_same(wanted, key[column]) && (wanted.is_null() || key[column].is_null() ||
+                                          orderings_[column]->compare(wanted, key[column]) != 0)) {
       return false;
     }
   }
@@ -82,41 +116,85 @@ inline char* KeyTable::add(const Batch& keys, std::size_t row) {
   return added;
 }
 
-template <bool kAdd>
-char* const* KeyTable::look_up(const Batch& keys) {
-  hash(keys);
-  resize(slots_for(size_ + (kAdd ? keys.rows : 0)));
-  if (slots_.size() > kSlotsInCache) {
-    prefetch(keys.rows);
-  }
-  char** found = found_.reserve(keys.rows);
-  added_.reserve(keys.rows);
-  added_count_ = 0;
+// The first group whose hash is the row's is nearly always the right one. Returns whether every row
+// has one.
+bool KeyTable::guess_groups(std::size_t rows) {
+  const Slot* slots = slots_.data();
   const std::size_t mask = slots_.size() - 1;
-  for (std::size_t row = 0; row < keys.rows; ++row) {
-    const auto hash = static_cast<std::uint32_t>(hashes_[row]);
-    for (std::size_t index = hash & mask;; index = (index + 1) & mask) {
-      Slot& slot = slots_[index];
-      if (slot.group == 0) {
-        found[row] = kAdd ? add(keys, row) : nullptr;
-        if constexpr (kAdd) {
-          slot = {hash, static_cast<std::uint32_t>(size_)};
-        }
-        break;
-      }
-      if (slot.hash == hash && has_key(found[row] = group(slot.group - 1), keys, row)) {
-        break;
+  const std::uint64_t* hashes = hashes_.data();
+  char** found = found_.reserve(rows);
+  bool all = true;
+  for (std::size_t row = 0; row < rows; ++row) {
+    const auto hash = static_cast<std::uint32_t>(hashes[row]);
+    std::size_t index = hash & mask;
+    while (slots[index].hash != hash && slots[index].group != 0) {
+      index = (index + 1) & mask;
+    }
+    all &= slots[index].group != 0;
+    found[row] = slots[index].group != 0 ? group(slots[index].group - 1) : nullptr;
+    __builtin_prefetch(found[row]);
+  }
+  return all;
+}
+
+// Forgets the guesses whose keys are not plainly the rows'. Returns whether there were none.
+bool KeyTable::check_guesses(const Batch& keys) {
+  char** found = found_.data();
+  bool all = true;
+  for (std::size_t column = 0; column < orderings_.size(); ++column) {
+    const Value* wanted = keys.columns[column];
+    const std::size_t offset = payload_bytes_ + column * sizeof(Value);
+    for (std::size_t row = 0, rows = keys.rows; row < rows; ++row) {
+      if (found[row] != nullptr && !is_same(wanted[row], load<Value>(found[row] + offset))) {
+        found[row] = nullptr;
+        all = false;
       }
     }
   }
-  return found;
+  return all;
 }
 
-char* const* KeyTable::find(const Batch& keys) { return look_up<false>(keys); }
-char* const* KeyTable::find_or_add(const Batch& keys) { return look_up<true>(keys); }
+inline char* KeyTable::search(const Batch& keys, std::size_t row, bool may_add) {
+  const auto hash = static_cast<std::uint32_t>(hashes_[row]);
+  const std::size_t mask = slots_.size() - 1;
+  std::size_t index = hash & mask;
+  for (; slots_[index].group != 0; index = (index + 1) & mask) {
+    if (slots_[index].hash == hash && has_key(group(slots_[index].group - 1), keys, row)) {
+      return group(slots_[index].group - 1);
+    }
+  }
+  if (!may_add) {
+    return nullptr;
+  }
+  char* added = add(keys, row);
+  slots_[index] = {hash, static_cast<std::uint32_t>(size_)};
+  return added;
+}
+
+char* const* KeyTable::look_up(const Batch& keys, bool may_add) {
+  hash(keys);
+  resize(slots_for(size_ + (may_add ? keys.rows : 0)));
+  if (slots_.size() > kSlotsInCache) {
+    prefetch(keys.rows);
+  }
+  added_.reserve(keys.rows);
+  added_count_ = 0;
+  const bool all_guessed = guess_groups(keys.rows);
+  if (!check_guesses(keys) || (may_add && !all_guessed)) {
+    for (std::size_t row = 0; row < keys.rows; ++row) {
+      found_[row] = found_[row] != nullptr ? found_[row] : search(keys, row, may_add);
+    }
+  }
+  return found_.data();
+}
 
 std::size_t KeyTable::slots_for(std::size_t groups) const {
-  return std::max(slots_.size(), std::bit_ceil(2 * groups + 1));
+  if (2 * groups < slots_.size()) {
+    return slots_.size();
+  }
+  // A small table grows faster, since its slots cost less than moving them.
+  return std::bit_ceil(2 * groups + 1) *
+         (groups > kChunkGroups && 4 * groups < kSlotsInCache ? 2 : 1);
 }
 
 void KeyTable::resize(std::size_t slots) {

@@ -19,8 +19,8 @@ class KeyTable {
   KeyTable(std::span<const types::Type> key_types, std::size_t payload_bytes);
 
   // The group of each row, or null if there is none. The array lasts until the next lookup.
-  char* const* find(const Batch& keys);
-  char* const* find_or_add(const Batch& keys);
+  char* const* find(const Batch& keys) { return look_up(keys, false); }
+  char* const* find_or_add(const Batch& keys) { return look_up(keys, true); }
 
   // Of the last lookup's rows: their hashes, and those that made a new group.
   const std::uint64_t* hashes() const { return hashes_.data(); }
@@ -51,8 +51,10 @@ class KeyTable {
     std::uint32_t group = 0;  // Its number plus one, or zero if the slot is free.
   };
 
-  template <bool kAdd>
-  char* const* look_up(const Batch& keys);
+  char* const* look_up(const Batch& keys, bool may_add);
+  bool guess_groups(std::size_t rows);
+  bool check_guesses(const Batch& keys);
+  char* search(const Batch& keys, std::size_t row, bool may_add);
   void prefetch(std::size_t rows) const;
   bool has_key(const char* group, const Batch& keys, std::size_t row) const;
   char* add(const Batch& keys, std::size_t row);

@@ -37,7 +37,7 @@ class SpillFile {
   std::uint64_t size_ = 0;
 };
 
-// Records that are written once and then read once, in order. Many streams can share a file.
+// Records that are written once and then read in order. Many streams can share a file.
 class SpillStream {
  public:
   explicit SpillStream(std::shared_ptr<SpillFile> file) : file_(std::move(file)) {}
@@ -56,6 +56,10 @@ class SpillStream {
   // bytes of earlier records.
   bool advance();
   ByteReader& in() { return in_; }
+  void rewind() {
+    blocks_read_ = 0;
+    in_ = ByteReader({});
+  }
 
  private:
   static constexpr std::size_t kBlockBytes = 60 << 10;
@@ -78,6 +82,7 @@ class SpilledRows final : public RowSource {
   void end_writing() { stream_.end_writing(); }
   bool empty() const { return stream_.empty(); }
   Batch next(std::size_t limit) override;
+  void rewind() { stream_.rewind(); }
 
  private:
   SpillStream stream_;

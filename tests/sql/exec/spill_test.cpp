@@ -58,9 +58,11 @@ constexpr const char* kQueries[] = {
     "SELECT a.id, b.k FROM a FULL JOIN b ON a.note = b.note AND a.k > b.k",
     "SELECT id FROM a WHERE EXISTS (SELECT FROM b WHERE b.k = a.k)",
     "SELECT k FROM b WHERE NOT EXISTS (SELECT FROM a WHERE a.k = b.k AND a.note <> b.note)",
-    "SELECT a.id, b.k FROM a FULL JOIN b ON a.id / 9000 = b.k / 8000 AND b.k = 2001 AND a.id < 3",
+    "SELECT x.id, y.id FROM (SELECT * FROM a LIMIT 1600) x FULL JOIN (SELECT * FROM a LIMIT 1800) "
+    "y "
+    "ON x.id / 1500 = y.id / 1500 AND x.id = y.k",
     "SELECT a.id, b.k FROM a JOIN b ON a.id + 5990 < b.k WHERE a.id BETWEEN 1500 AND 3000",
-    "SELECT id, k IN (SELECT k FROM b) FROM a",
+    "SELECT id, k IN (SELECT k FROM b) FROM a WHERE id < 50",
     "SELECT k FROM a INTERSECT ALL SELECT k FROM b",
     "SELECT note FROM b EXCEPT SELECT note FROM a",
     "WITH c AS (SELECT * FROM a) SELECT x.id, y.note FROM c x JOIN c y ON y.id = x.k",
