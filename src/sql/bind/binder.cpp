@@ -15,6 +15,11 @@ constexpr int kQueryLevels = 4;
 
 }  // namespace
 
+SqlError indeterminate_parameter(std::size_t index) {
+  return {sqlstate::kIndeterminateDatatype, "could not determine data type of parameter ${}",
+          index + 1};
+}
+
 Binder::Binder(const BindContext& bind_context)
     : catalog(bind_context.catalog),
       search_path(bind_context.search_path),
@@ -52,8 +57,7 @@ ExprPtr Binder::settle_parameter(bound::Parameter parameter, TypeId type) {
 void Binder::check_parameters_settled() const {
   for (std::size_t i = 0; i < statement.parameters.size(); ++i) {
     if (statement.parameters[i].id == TypeId::kUnknown) {
-      throw SqlError(sqlstate::kIndeterminateDatatype,
-                     "could not determine data type of parameter ${}", i + 1);
+      throw indeterminate_parameter(i);
     }
   }
 }

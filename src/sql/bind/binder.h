@@ -110,6 +110,8 @@ class Binder {
   std::vector<std::unique_ptr<std::vector<RecordField>>> record_shapes_;
 };
 
+SqlError indeterminate_parameter(std::size_t index);
+
 // Runs `bind`, and points at `offset` any error that has no place of its own.
 template <typename Bind>
 decltype(auto) located(int offset, const Bind& bind) {

@@ -156,6 +156,14 @@ ExprPtr settle_type(Binder& binder, const ExprPtr& expr) {
                    : relabel(expr, TypeId::kText);
 }
 
+ExprPtr settle_literal(Binder& binder, const ExprPtr& expr) {
+  if (const auto* parameter = expr->as<bound::Parameter>();
+      parameter && expr->type.id == TypeId::kUnknown) {
+    throw indeterminate_parameter(parameter->index);
+  }
+  return settle_type(binder, expr);
+}
+
 Type common_type(const ExprList& exprs, std::string_view construct) {
   const Type first = exprs.front()->type;
   if (first.id != TypeId::kUnknown &&
@@ -205,10 +213,11 @@ std::vector<TypeId> types_of(const ExprList& exprs) {
 }
 
 void coerce_arguments(Binder& binder, const types::Resolution& resolution, ExprList& args) {
+  const std::vector<TypeId>& declared = resolution.function->params;
   for (std::size_t i = 0; i < args.size(); ++i) {
-    const TypeId type = resolution.args[i];
-    args[i] =
-        type == TypeId::kUnknown ? settle_type(binder, args[i]) : coerce(binder, args[i], type);
+    const bool takes_anything = declared[std::min(i, declared.size() - 1)] == TypeId::kAny;
+    args[i] = takes_anything ? settle_literal(binder, args[i])
+                             : coerce(binder, args[i], resolution.args[i]);
   }
 }
 

@@ -23,6 +23,8 @@ ExprPtr coerce_to_column(Binder& binder, const ExprPtr& expr, const catalog::Col
 
 // Makes an unknown literal or parameter text.
 ExprPtr settle_type(Binder& binder, const ExprPtr& expr);
+// The same where any type would do, which tells nothing about a parameter: that gives 42P18.
+ExprPtr settle_literal(Binder& binder, const ExprPtr& expr);
 
 // Keeps a type modifier that all of them have.
 Type common_type(const ExprList& exprs, std::string_view construct);

@@ -334,11 +334,14 @@ ExprPtr bind_node(Scope& scope, const ast::Subquery& subquery) {
 }
 
 ExprPtr null_if_equal(Binder& binder, const ExprPtr& left, const ExprPtr& right) {
-  const ExprPtr equals = compare(binder, "=", left, right);
+  // The result has the type that = takes, but PostgreSQL compares dates and times without a cast.
+  const bool keeps_type = types::type_info(left->type.id).category == types::Category::kDateTime ||
+                          left->type.id == TypeId::kFloat4;
   SharedOperands operands(binder);
-  const ExprPtr value = operands.share(equals->args[0]);
-  return operands.finish(if_else(make_expr(equals->node, equals->type, {value, equals->args[1]}),
-                                 null_constant(value->type), value));
+  const ExprPtr value =
+      operands.share(keeps_type ? left : compare(binder, "=", left, right)->args[0]);
+  return operands.finish(
+      if_else(compare(binder, "=", value, right), null_constant(value->type), value));
 }
 
 ExprPtr bind_row_subquery(Scope& scope, const ast::Query& query) {

@@ -175,7 +175,7 @@ ExprPtr make_record(Binder& binder, const std::vector<NamedValue>& fields) {
   std::vector<RecordField> shape;
   for (const NamedValue& field : fields) {
     args.push_back(binder.text_constant(field.name));
-    args.push_back(settle_type(binder, field.expr));
+    args.push_back(settle_literal(binder, field.expr));
     shape.push_back({field.name, args.back()->type});
   }
   return make_expr(bound::Call{&syntax_functions().row}, binder.record_type(std::move(shape)),

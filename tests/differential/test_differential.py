@@ -1,0 +1,46 @@
+"""Generated schemas, data and statements give the same results on Baton and on PostgreSQL 15.
+
+BATON_SEEDS=11-2000 runs other seeds. A difference that they find becomes a case in tests/sql/cases.
+"""
+
+import os
+from collections.abc import Iterator
+from typing import Any
+
+import pytest
+from comparison import compare
+from driver.cluster import Session
+from oracle import postgres_session
+from outcomes import Statement
+from workloads import WORKLOADS
+
+FIRST_SEED, LAST_SEED = map(int, os.environ.get("BATON_SEEDS", "1-10").split("-"))
+
+
+@pytest.fixture(scope="module")
+def postgres() -> Iterator[Session]:
+    with postgres_session() as session:
+        yield session
+
+
+@pytest.mark.sanitize
+@pytest.mark.parametrize("workload", WORKLOADS)
+def test_agrees_with_postgresql(workload: str, postgres: Session, standalone: Any) -> None:
+    statements = answered = 0
+    with standalone.connect() as baton:
+        for seed in range(FIRST_SEED, LAST_SEED + 1):
+            report = compare(WORKLOADS[workload], seed, postgres, baton)
+            if report.differences:
+                shortest = min(report.differences, key=lambda found: len(found.statement.sql))
+                schema = ";\n".join(report.schema)
+                pytest.fail(f"seed {seed} has {len(report.differences)} differences\n"
+                            f"{schema};\n{shortest}", pytrace=False)
+            statements += report.statements
+            answered += report.answered
+    assert answered > statements / 10, "too few statements gave rows to prove anything"
+
+
+def test_a_different_answer_is_noticed(postgres: Session, standalone: Any) -> None:
+    with standalone.connect() as baton:
+        report = compare(lambda _: iter([Statement("SELECT version()")]), 1, postgres, baton)
+    assert len(report.differences) == report.statements

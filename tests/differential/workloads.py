@@ -1,0 +1,113 @@
+"""Each workload turns a seed's tables into statements to run on both servers."""
+
+from collections.abc import Callable, Iterator
+
+from expressions import Value
+from outcomes import Statement
+from queries import Queries, table_source
+from schemas import Column, Table, random_cell
+from sqltypes import Kind
+
+Workload = Callable[[Queries], Iterator[Statement]]
+
+
+def expressions(queries: Queries) -> Iterator[Statement]:
+    """Deep expressions over one table, compared to the digit."""
+    source = table_source(queries.random.choice(queries.tables), "r")
+    kind = queries.expressions.kind()
+    expression = queries.expressions.make(kind, source.values, queries.random.randint(1, 3))
+    yield Statement(f"SELECT id, {expression} FROM {source.sql}", exact=True)
+
+
+def type_resolution(queries: Queries) -> Iterator[Statement]:
+    """Operands of the wrong type or of none, so that the choice of a function or error shows."""
+    maker = queries.expressions
+    maker.mistake_rate = 0.3
+    maker.parameters = [] if maker.chance(0.4) else None
+    kind = maker.kind()
+    form = maker.make(kind, (), 1)
+    yield Statement(f"SELECT {form}", maker.parameters, exact=True)
+
+
+def selects(queries: Queries) -> Iterator[Statement]:
+    queries.start_statement()
+    query = queries.query(queries.kinds(), ())
+    yield Statement(query.sql, ordered=query.ordered)
+
+
+def views(queries: Queries) -> Iterator[Statement]:
+    """A view is stored as text, so this checks that queries print as they were written."""
+    queries.start_statement()
+    kinds = queries.kinds()
+    yield Statement(f"CREATE VIEW v AS {queries.query(kinds, ()).sql}")
+    values = [Value(f"v.c{number}", kind) for number, kind in enumerate(kinds)]
+    yield Statement(f"SELECT * FROM v WHERE {queries.expressions.condition(values, 1)}")
+    yield Statement("DROP VIEW v")
+
+
+def new_value(queries: Queries, column: Column, scope: list[Value]) -> str:
+    """Something that fits the column, and keeps its values small however often it is applied."""
+    if queries.chance(0.1):
+        return "DEFAULT"
+    if queries.chance(0.4) or column.type.kind not in (Kind.INTEGER, Kind.BOOL, Kind.TEXT):
+        return random_cell(queries.random, column)
+    value = queries.expressions.make(column.type.kind, scope, queries.depth())
+    bounded = {Kind.INTEGER: f"{value} % 50", Kind.TEXT: f"left({value}, 4)", Kind.BOOL: value}
+    return bounded[column.type.kind]
+
+
+def set_list(queries: Queries, table: Table, scope: list[Value]) -> str:
+    columns = queries.random.sample(table.columns[1:], queries.random.randint(1, 2))
+    return ", ".join(f"{column.name} = {new_value(queries, column, scope)}" for column in columns)
+
+
+def insert(queries: Queries, table: Table) -> str:
+    random = queries.random
+    rows = [", ".join([str(key), *(new_value(queries, column, []) for column in table.columns[1:])])
+            for key in random.sample(range(40), random.randint(1, 4))]
+    scope = [*table_source(table, "r").values, *table_source(table, "excluded").values]
+    conflict = random.choice((
+        "", " ON CONFLICT DO NOTHING",
+        f" ON CONFLICT (id) DO UPDATE SET {set_list(queries, table, scope)}",
+        f" ON CONFLICT (id) DO UPDATE SET {set_list(queries, table, scope)} "
+        f"WHERE {queries.expressions.condition(scope, 1)}"))
+    return f"INSERT INTO {table.name} AS r VALUES ({'), ('.join(rows)}){conflict}"
+
+
+def update_or_delete(queries: Queries, table: Table) -> str:
+    target = table_source(table, "r")
+    scope, other, tests = list(target.values), "", []
+    if queries.chance(0.3):
+        # At most one row matches, so the change does not depend on the plan.
+        joined = table_source(queries.random.choice(queries.tables), "j")
+        scope += joined.values
+        other = joined.sql
+        tests.append(f"j.id = r.{queries.random.choice(table.columns[:2]).name}")
+    tests.append(queries.expressions.condition(scope, queries.depth()))
+    where = " AND ".join(tests)
+    if queries.chance(0.25):
+        using = other and f"USING {other}"
+        return f"DELETE FROM {target.sql} {using} WHERE {where} AND r.id % 2 = 0"
+    changes = set_list(queries, table, scope)
+    return f"UPDATE {target.sql} SET {changes} {other and 'FROM ' + other} WHERE {where}"
+
+
+def changes(queries: Queries) -> Iterator[Statement]:
+    """A change, then the whole table, then a part of it that an index may give."""
+    queries.start_statement()
+    table = queries.random.choice(queries.tables)
+    sql = insert(queries, table) if queries.chance(0.4) else update_or_delete(queries, table)
+    yield Statement(queries.random.choice((
+        sql, f"{sql} RETURNING r.*",
+        f"WITH done AS ({sql} RETURNING r.id) SELECT id, (SELECT count(*) FROM {table.name}) "
+        "FROM done")))
+    source = table_source(table, "r")
+    yield Statement(f"SELECT * FROM {source.sql}", exact=True)
+    yield Statement(f"SELECT id FROM {source.sql} "
+                    f"WHERE {queries.expressions.condition(source.values, 0)}")
+
+
+WORKLOADS: dict[str, Workload] = {
+    workload.__name__: workload
+    for workload in (expressions, type_resolution, selects, views, changes)
+}
