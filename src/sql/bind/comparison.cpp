@@ -12,7 +12,8 @@
 namespace baton::sql::binding {
 namespace {
 
-// Each field of an ordered comparison nests the rest two levels deeper.
+// Each field of an ordered comparison nests the rest deeper: an AND, an OR and up to two Lets.
+constexpr std::size_t kLevelsPerField = 4;
 constexpr std::size_t kMaxComparedFields = 32;
 
 bool is_row(const ast::Expr& expr) { return expr.as<ast::RowConstructor>() != nullptr; }
@@ -20,7 +21,12 @@ bool is_row(const ast::Expr& expr) { return expr.as<ast::RowConstructor>() != nu
 // The fields of a row constructor, or the one value of anything else.
 ExprList bind_fields(Scope& scope, const ast::Expr& expr) {
   const auto* row = expr.as<ast::RowConstructor>();
-  return row ? bind_row_fields(scope, *row) : ExprList{bind_expr(scope, expr)};
+  if (row == nullptr) {
+    return {bind_expr(scope, expr)};
+  }
+  const Binder::Nesting nesting(scope.binder,
+                                kLevelsPerField * std::min(row->fields.size(), kMaxComparedFields));
+  return bind_row_fields(scope, *row);
 }
 
 ExprList share_all(SharedOperands& operands, ExprList values) {

@@ -107,6 +107,10 @@ ExprPtr bind_node(Scope& scope, const ast::Subscript& subscript) {
   if (array->type.id == TypeId::kJsonb) {
     return bind_json_path(scope, array, steps);
   }
+  if (array->type.id == TypeId::kName && steps.size() == 1 && !subscript.slice) {
+    return make_expr(bound::Call{&syntax_functions().name_byte}, TypeId::kChar,
+                     {array, bind_position(scope, *subscript.upper)});
+  }
   if (!holds_array(array)) {
     throw SqlError(sqlstate::kDatatypeMismatch,
                    "cannot subscript type {} because it does not support subscripting",

@@ -194,7 +194,7 @@ std::vector<const catalog::Index*> find_arbiters(Scope& scope, const ast::OnConf
   for (const catalog::Index& index : table.indexes) {
     const bool named =
         index.name == clause.constraint && index.constraint != catalog::IndexConstraint::kNone;
-    if (index.unique &&
+    if (index.unique && index.readable &&
         (!clause.constraint.empty() ? named : clause.keys.empty() || finder.matches(index))) {
       arbiters.push_back(&index);
     }

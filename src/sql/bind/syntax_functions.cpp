@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "catalog/shape.h"
 #include "types/array.h"
 #include "types/kernel.h"
 #include "types/ordering.h"
@@ -56,6 +57,16 @@ Value take_slice(Row row) {
     bounds.push_back({bound_at(i), bound_at(i + 2)});
   }
   return types::array_slice(row[0], bounds, row.call.arena());
+}
+
+// PostgreSQL pads a name with zeros to 64 bytes.
+Value take_name_byte(Row row) {
+  const std::int64_t index = row[1].as_int();
+  if (has_null(row) || index < 0 || index > std::int64_t{catalog::kMaxNameBytes}) {
+    return Value::null();
+  }
+  const std::string_view name = row[0].as_bytes();
+  return Value::of_int(index < std::ssize(name) ? static_cast<unsigned char>(name[index]) : 0);
 }
 
 Value build_record(Row row) {
@@ -125,6 +136,7 @@ const SyntaxFunctions& syntax_functions() {
       .nested_array = of_row<build_nested_array>("array", false),
       .element = of_row<take_element>("element", true),
       .slice = of_row<take_slice>("slice", true),
+      .name_byte = of_row<take_name_byte>("element", true),
       .row = of_row<build_record>("row", false),
       .field = of_row<take_field>("field", true),
       .greatest = {.name = "greatest", .strict = false, .kernel = extreme<1>},

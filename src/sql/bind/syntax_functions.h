@@ -11,6 +11,7 @@ struct SyntaxFunctions {
   types::Function nested_array;  // ARRAY[array, ...]
   types::Function element;       // (array, subscript, ...)
   types::Function slice;         // (array, has lower, lower, has upper, upper, ...)
+  types::Function name_byte;  // (name, subscript from zero)
   types::Function row;           // (name, value, ...)
   types::Function field;         // (record, index)
   types::Function greatest;
