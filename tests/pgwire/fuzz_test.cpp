@@ -72,6 +72,8 @@ class Fuzzer {
                  "LOCK t",
                  "DECLARE a CURSOR FOR SELECT * FROM t",
                  "DECLARE b CURSOR WITH HOLD FOR SELECT 'x', 1 / (2 - id) FROM t",
+                 "DECLARE a SCROLL CURSOR FOR SELECT generate_series(1, 3)",
+                 "FETCH BACKWARD 2 a",
                  "FETCH a",
                  "FETCH ALL b",
                  "MOVE 2 a",

@@ -99,6 +99,16 @@ TEST_F(Protocol, AWriteIsWholeThoughOnlyOneOfItsRowsIsFetched) {
   EXPECT_EQ(client.exchange(query("SELECT count(*) FROM t")), "T(count) D(2000) C(SELECT 1) Z(I)");
 }
 
+TEST_F(Protocol, ALockingQueryLocksOnlyTheRowsThatAreFetched) {
+  const std::string take = "SELECT id FROM t ORDER BY id FOR UPDATE SKIP LOCKED";
+  client.exchange(query("INSERT INTO t VALUES (1), (2), (3)"));
+  client.exchange(query("BEGIN"));
+  EXPECT_EQ(client.exchange(parse("", take) + bind("", "") + execute("", 1) + sync()),
+            "1 2 D(1) s Z(T)");
+  EXPECT_EQ(RawClient(database.conninfo()).exchange(query(take)),
+            "T(id) D(2) D(3) C(SELECT 2) Z(I)");
+}
+
 TEST_F(Protocol, AWriteCannotBeRunTwiceFromOnePortal) {
   EXPECT_EQ(client.exchange(pipelined("INSERT INTO t VALUES (1)") + execute() + sync()),
             "1 2 C(INSERT 0 1) E(55000) Z(I)");

@@ -83,6 +83,18 @@ TEST(Limits, ConnectionsAndMessagesAreBounded) {
   EXPECT_EQ(refusal(node.conninfo()), "");
 }
 
+TEST(Limits, AHeldCursorSpillsAndAScrollCursorIsRefusedPastTheBudget) {
+  pgwire::ServerOptions options = TestServer::default_options();
+  options.workspace.memory_bytes = 1 << 20;
+  const TestServer node(options);
+  RawClient client(node.conninfo());
+  const std::string rows = "FOR SELECT n, repeat('x', n % 200) FROM generate_series(1, 50000) AS n";
+  EXPECT_EQ(client.exchange(query("DECLARE c SCROLL CURSOR WITH HOLD " + rows)), "E(53200) Z(I)");
+  EXPECT_EQ(client.exchange(query("DECLARE c CURSOR WITH HOLD " + rows)), "C(DECLARE CURSOR) Z(I)");
+  EXPECT_EQ(client.exchange(query("FETCH ABSOLUTE 49803 c; MOVE ALL c")),
+            "T(n,repeat) D(49803,xxx) C(FETCH 1) C(MOVE 197) Z(I)");
+}
+
 TEST(Server, RefusesAndEndsSessionsUntilAttachedAgain) {
   TestServer node;
   RawClient writer(node.conninfo());

@@ -1,4 +1,5 @@
-// DECLARE, FETCH, MOVE and CLOSE. Cursors only go forward.
+// DECLARE, FETCH, MOVE and CLOSE. A cursor runs its query as rows are fetched, and only goes
+// forward. A SCROLL cursor runs it at once and keeps the rows.
 #include <algorithm>
 #include <limits>
 
@@ -7,12 +8,32 @@
 namespace baton::sql {
 namespace {
 
-constexpr std::uint64_t kAllRows = std::numeric_limits<std::int64_t>::max();
+using Direction = ast::Fetch::Direction;
+
+// More than any result has, and small enough to add to a position.
+constexpr std::int64_t kAllRows = std::numeric_limits<std::int64_t>::max() / 4;
+
+std::int64_t count_of(const ast::Fetch& fetch) {
+  const std::int64_t count = std::clamp(fetch.count.value_or(kAllRows), -kAllRows, kAllRows);
+  return fetch.direction == Direction::kBackward ? -count : count;
+}
+
+bool takes_every_row(const ast::Fetch& fetch) {
+  return fetch.direction == Direction::kForward || fetch.direction == Direction::kBackward;
+}
+
+std::uint64_t drain(exec::RowSource& rows) {
+  std::uint64_t count = 0;
+  while (const exec::Batch batch = rows.next(exec::kBatchRows)) {
+    count += batch.rows;
+  }
+  return count;
+}
 
 // A number of a cursor's next rows.
-class FetchedRows final : public exec::RowSource {
+class NextRows final : public exec::RowSource {
  public:
-  FetchedRows(PortalPtr cursor, std::uint64_t count) : cursor_(std::move(cursor)), left_(count) {}
+  NextRows(PortalPtr cursor, std::uint64_t count) : cursor_(std::move(cursor)), left_(count) {}
 
   exec::Batch next(std::size_t limit) override {
     const exec::Batch batch = left_ == 0 ? exec::Batch{} : cursor_->next(std::min(limit, left_));
@@ -20,64 +41,80 @@ class FetchedRows final : public exec::RowSource {
     return batch;
   }
 
-  std::uint64_t skip() {
-    std::uint64_t skipped = 0;
-    while (const exec::Batch batch = next(exec::kBatchRows)) {
-      skipped += batch.rows;
-    }
-    return skipped;
-  }
-
  private:
   PortalPtr cursor_;
   std::uint64_t left_;
 };
 
-struct Motion {
-  std::uint64_t skip = 0;
-  std::uint64_t take = 0;
-};
+std::unique_ptr<exec::RowSource> advance(const PortalPtr& cursor, const ast::Fetch& fetch) {
+  const auto position = static_cast<std::int64_t>(cursor->position());
+  const std::int64_t distance =
+      count_of(fetch) - (fetch.direction == Direction::kAbsolute ? position : 0);
+  if (distance < 0 || (distance == 0 && position != 0)) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "cursor can only scan forward")
+        .with_hint("Declare it with SCROLL option to enable backward scan.");
+  }
+  const std::int64_t taken =
+      takes_every_row(fetch) ? distance : std::min<std::int64_t>(distance, 1);
+  NextRows skipped(cursor, distance - taken);
+  drain(skipped);
+  return std::make_unique<NextRows>(cursor, taken);
+}
 
-Motion motion_of(const ast::Fetch& fetch, std::uint64_t position) {
-  using Direction = ast::Fetch::Direction;
-  const std::int64_t count = fetch.count.value_or(kAllRows);
-  if (fetch.direction == Direction::kForward && count > 0) {
-    return {0, static_cast<std::uint64_t>(count)};
+// Rows are numbered from one, and a cursor can also stand before the first or after the last.
+std::unique_ptr<exec::RowSource> scroll(Environment& env, Portal& cursor, const ast::Fetch& fetch) {
+  StoredRows& all = *cursor.scrollable_rows;
+  const auto end = static_cast<std::int64_t>(all.size()) + 1;
+  const std::int64_t count = count_of(fetch);
+  const std::int64_t from = cursor.scroll_position;
+  const std::int64_t origin = fetch.direction != Direction::kAbsolute ? from : count < 0 ? end : 0;
+  const std::int64_t to = std::clamp<std::int64_t>(origin + count, 0, end);
+  const std::int64_t step = to < from ? -1 : 1;
+  auto rows = std::make_unique<StoredRows>(env.engine.workspace, cursor.columns->size());
+  for (std::int64_t row = takes_every_row(fetch) && to != from ? from + step : to; row != to + step;
+       row += step) {
+    if (row != 0 && row != end) {
+      rows->add(all.slice(row - 1, 1));
+    }
+    if (row % exec::kBatchRows == 0) {
+      runtime::yield_point();
+    }
   }
-  if (fetch.direction == Direction::kRelative && count > 0) {
-    return {static_cast<std::uint64_t>(count) - 1, 1};
+  cursor.scroll_position = to;
+  return rows;
+}
+
+void check_declaration(Environment& env, const ast::DeclareCursor& declare) {
+  if (!declare.hold) {
+    env.block.require_block("DECLARE CURSOR");
   }
-  if (fetch.direction == Direction::kAbsolute && std::cmp_greater(count, position)) {
-    return {count - position - 1, 1};
+  if (changes_rows(*declare.query)) {
+    throw SqlError(sqlstate::kFeatureNotSupported,
+                   "DECLARE CURSOR must not contain data-modifying statements in WITH");
   }
-  if (count == 0 && position == 0) {
-    return {};
+  if ((declare.hold || declare.scroll) && !declare.query->locking.empty()) {
+    throw unsupported("a WITH HOLD or SCROLL cursor that locks rows");
   }
-  throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "cursor can only scan forward");
 }
 
 }  // namespace
 
 void start(Environment& env, Portal& portal, const ast::DeclareCursor& declare) {
-  if (declare.scroll) {
-    throw unsupported("DECLARE SCROLL CURSOR");
-  }
-  if (!declare.hold) {
-    env.block.require_block("DECLARE CURSOR");
-  }
+  check_declaration(env, declare);
   const PreparedPtr& query = portal.statement()->inner();
   const PortalPtr cursor = env.portals.open(declare.name, query);
   for (const types::Value parameter : portal.parameters) {
     cursor->parameters.push_back(parameter.copy_to(cursor->arena));
   }
   cursor->start_query(env, query);
-  // Changes must be whole before another statement runs, however few rows are fetched.
-  if (cursor->is_writing() && declare.query->locking.empty()) {
-    cursor->store_rest(env);
-  }
   cursor->columns = query->columns();
   cursor->formats = {declare.binary ? Format::kBinary : Format::kText};
   cursor->outlives_transaction = declare.hold;
+  if (declare.scroll) {
+    auto rows = std::make_unique<StoredRows>(env.engine.workspace, cursor->columns->size());
+    rows->add_all(*cursor);
+    cursor->scrollable_rows = std::move(rows);
+  }
   portal.start_command("DECLARE CURSOR");
 }
 
@@ -86,11 +123,9 @@ void start(Environment& env, Portal& portal, const ast::Fetch& fetch) {
   if (!cursor->statement()->is_query() || cursor->state() == Portal::State::kReady) {
     throw unsupported("FETCH from a portal that is not a running query");
   }
-  const Motion motion = motion_of(fetch, cursor->position());
-  FetchedRows(cursor, motion.skip).skip();
-  auto rows = std::make_unique<FetchedRows>(cursor, motion.take);
+  auto rows = cursor->scrollable_rows ? scroll(env, *cursor, fetch) : advance(cursor, fetch);
   if (fetch.move) {
-    portal.start_command(fmt::format("MOVE {}", rows->skip()));
+    portal.start_command(fmt::format("MOVE {}", drain(*rows)));
     return;
   }
   // In the extended protocol, Bind's formats overrule the cursor's.

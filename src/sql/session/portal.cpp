@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 
 #include "sql/session/environment.h"
-#include "sql/session/stored_rows.h"
 
 namespace baton::sql {
 namespace {
@@ -51,19 +50,16 @@ exec::Batch Portal::next(std::size_t limit) {
   return batch;
 }
 
-bool Portal::is_writing() const { return query_ && !query_->plan().written_tables.empty(); }
-
 void Portal::store_rest(Environment& env) {
-  if (!query_) {
+  if (state_ != State::kStarted || stored_) {
     return;
   }
-  auto stored =
-      std::make_unique<StoredRows>(env.engine.workspace, query_->plan().statement.output.size());
-  while (const exec::Batch batch = query_->next(exec::kBatchRows)) {
-    stored->add(batch);
-  }
+  auto stored = std::make_unique<StoredRows>(env.engine.workspace, columns ? columns->size() : 0,
+                                             StoredRows::Spill::kIfNeeded);
+  stored->add_all(query_ ? *query_ : *rows_);
   end_rows();
   rows_ = std::move(stored);
+  stored_ = true;
 }
 
 std::string Portal::tag(std::uint64_t rows) const {
@@ -86,6 +82,8 @@ void Portal::end_rows() {
 
 void Portal::close() {
   end_rows();
+  stored_ = false;
+  scrollable_rows.reset();
   state_ = State::kClosed;
 }
 

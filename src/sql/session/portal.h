@@ -15,10 +15,11 @@
 
 #include "base/arena.h"
 #include "sql/session/query_run.h"
+#include "sql/session/stored_rows.h"
 
 namespace baton::sql {
 
-class Portal {
+class Portal final : public exec::RowSource {
  public:
   enum class State { kClosed, kReady, kStarted, kDone };
 
@@ -34,10 +35,8 @@ class Portal {
   void start_counted(std::string_view tag, std::unique_ptr<exec::RowSource> rows);
 
   // Any error closes the portal.
-  exec::Batch next(std::size_t limit);
-  // Whether it has yet to finish changing rows.
-  bool is_writing() const;
-  // Runs a query to its end, and keeps the rows that are left.
+  exec::Batch next(std::size_t limit) override;
+  // Runs it to its end, and keeps the rows that are left.
   void store_rest(Environment& env);
   // `rows` is how many the client has just been sent.
   std::string tag(std::uint64_t rows) const;
@@ -49,6 +48,9 @@ class Portal {
   ColumnsPtr columns;
   std::vector<Format> formats;
   bool outlives_transaction = false;
+  // Of a SCROLL cursor.
+  std::unique_ptr<StoredRows> scrollable_rows;
+  std::int64_t scroll_position = 0;
 
  private:
   friend class Portals;
@@ -61,6 +63,7 @@ class Portal {
   PreparedPtr statement_;
   std::optional<QueryRun> query_;
   std::unique_ptr<exec::RowSource> rows_;
+  bool stored_ = false;
   std::uint64_t position_ = 0;
   std::string tag_;
   Count count_ = Count::kNone;

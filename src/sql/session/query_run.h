@@ -37,6 +37,9 @@ class QueryRun final : public exec::RowSource {
   std::unique_ptr<exec::Execution> execution_;
 };
 
+// Whether it inserts, updates or deletes, itself or in WITH.
+bool changes_rows(const ast::Query& query);
+
 // "SELECT", "INSERT", "UPDATE" or "DELETE".
 std::string_view command_name(bound::Command command);
 

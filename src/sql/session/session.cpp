@@ -30,6 +30,11 @@ bool is_allowed_after_failure(const ast::Statement* statement) {
                                                          control->kind == Kind::kRollbackTo));
 }
 
+// Anything else must be whole before another statement runs, however few rows are asked for.
+bool can_pause(const Prepared& statement) {
+  return statement.is_query() && !changes_rows(**statement.statement()->as<ast::QueryPtr>());
+}
+
 types::Value read_parameter(const Parameter& parameter, types::Type type, types::Context& context) {
   if (!parameter.bytes) {
     return types::Value::null();
@@ -60,8 +65,8 @@ Session::Session(Engine& engine, Client& client, const Login& login)
       idle_timeout_(idle_timed_out),
       idle_in_transaction_timeout_(idle_in_transaction_timed_out) {}
 
-void Session::begin_step(const SqlText& text) {
-  const bool is_new = text != text_ || !env_.activity.report().is_active();
+void Session::begin_step(const SqlText& text, Step step) {
+  const bool is_new = step == Step::kNew || text != text_ || !env_.activity.report().is_active();
   if (is_new) {
     env_.functions.statement_start = types::current_timestamp();
     text_ = text;
@@ -99,7 +104,7 @@ void Session::run(std::string_view text) {
     env_.client.complete_empty();
   }
   for (ast::Statement& statement : statements) {
-    begin_step(shared_text);
+    begin_step(shared_text, Step::kFollowing);
     if (statements.size() > 1) {
       env_.block.mark_as_script();
     }
@@ -197,13 +202,12 @@ bool Session::execute(std::string_view portal_name, std::uint64_t max_rows) {
     env_.client.complete_empty();
     return true;
   }
-  begin_step(statement.text());
+  begin_step(statement.text(), Step::kFollowing);
   refuse_if_failed(statement);
   if (portal->state() == Portal::State::kReady) {
     require_same_columns(portal->columns, result_columns(env_, statement));
     start_statement(env_, *portal);
-    // Changes must be whole before another statement runs, however few rows are asked for.
-    if (max_rows != 0 && portal->is_writing()) {
+    if (max_rows != 0 && !can_pause(statement)) {
       portal->store_rest(env_);
     }
   } else if (!portal->columns) {

@@ -69,7 +69,10 @@ class Session {
   void end_idle();
 
  private:
-  void begin_step(const SqlText& text);
+  // A following step shares its start time with the one before, if their text is the same.
+  enum class Step : bool { kNew, kFollowing };
+
+  void begin_step(const SqlText& text, Step step = Step::kNew);
   void refuse_if_failed(const Prepared& statement) const;
   void run_statement(const PreparedPtr& statement, bool is_last);
   // Returns the command tag, or nothing if rows are left.

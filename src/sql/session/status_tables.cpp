@@ -96,7 +96,7 @@ void cursor_rows(const VirtualContext& context, RowSink& sink) {
     sink.add(std::array{text(context, name), text(context, *portal->statement()->text()),
                         Value::of_bool(portal->outlives_transaction),
                         Value::of_bool(format_at(portal->formats, 0) == Format::kBinary),
-                        Value::of_bool(false)});
+                        Value::of_bool(portal->scrollable_rows != nullptr)});
   }
 }
 

@@ -1,53 +1,45 @@
-// A whole result kept in memory, within the node's budget for queries.
+// A whole result, written and then read once. What exceeds the memory budget goes to a file.
 #pragma once
 
-#include <algorithm>
-#include <span>
+#include <initializer_list>
+#include <optional>
+#include <string_view>
 #include <vector>
 
 #include "base/arena.h"
 #include "sql/exec/batch.h"
+#include "sql/exec/spill.h"
 #include "sql/exec/workspace.h"
 
 namespace baton::sql {
 
 class StoredRows final : public exec::RowSource {
  public:
-  StoredRows(exec::Workspace& workspace, std::size_t width)
-      : memory_(workspace), columns_(width), window_(width) {}
+  // With kNever, exceeding the budget throws 53200.
+  enum class Spill : bool { kNever, kIfNeeded };
 
-  void add(const exec::Batch& batch) {
-    for (std::size_t column = 0; column < columns_.size(); ++column) {
-      for (const types::Value value : std::span(batch.columns[column], batch.rows)) {
-        columns_[column].push_back(value.copy_to(arena_));
-      }
-    }
-    rows_ += batch.rows;
-    memory_.require(arena_.reserved_bytes() + 2 * rows_ * columns_.size() * sizeof(types::Value));
-  }
+  StoredRows(exec::Workspace& workspace, std::size_t width, Spill spill = Spill::kNever);
 
-  void add_texts(std::initializer_list<std::string_view> texts) {
-    for (auto column = columns_.begin(); const std::string_view text : texts) {
-      column++->push_back(types::Value::of_bytes(arena_.copy(text)));
-    }
-    ++rows_;
-  }
+  void add(const exec::Batch& batch);
+  void add_all(exec::RowSource& source);
+  void add_texts(std::initializer_list<std::string_view> texts);
 
-  exec::Batch next(std::size_t limit) override {
-    std::ranges::transform(columns_, window_.begin(),
-                           [&](const auto& column) { return column.data() + read_; });
-    const std::size_t rows = std::min(limit, rows_ - read_);
-    read_ += rows;
-    return {rows, window_.data()};
-  }
+  exec::Batch next(std::size_t limit) override;
+
+  // For rows that never spill, which can be read in any order.
+  std::size_t size() const { return rows_; }
+  exec::Batch slice(std::size_t first, std::size_t count);
 
  private:
+  exec::Workspace& workspace_;
+  Spill spill_;
   exec::Reservation memory_;
   Arena arena_;
   std::vector<std::vector<types::Value>> columns_;
   std::vector<const types::Value*> window_;
   std::size_t rows_ = 0;
   std::size_t read_ = 0;
+  std::optional<exec::SpilledRows> spilled_;  // The rows after those in memory.
 };
 
 }  // namespace baton::sql

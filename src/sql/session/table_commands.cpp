@@ -48,7 +48,8 @@ void check_vacuum_option(const ast::Option& option, std::string_view command) {
 
 void start(Environment& env, Portal& portal, const ast::Ddl& ddl) {
   env.block.require_writable(ddl::command_name(ddl));
-  if (ddl::runs_own_transactions(ddl)) {
+  const bool stands_alone = ddl::runs_own_transactions(ddl);
+  if (stands_alone) {
     env.block.require_alone(ddl::command_name(ddl) + " CONCURRENTLY");
     env.portals.close_uncommitted();
   }
@@ -57,6 +58,9 @@ void start(Environment& env, Portal& portal, const ast::Ddl& ddl) {
   const auto notice = [&](const SqlError& message) { env.notice(message); };
   portal.start_command(
       ddl::execute(ddl, {env.catalogs, env, env.functions, env.engine.workspace, notice}));
+  if (stands_alone) {
+    env.block.commit_if_implicit();
+  }
 }
 
 // Readers need no lock, since schema changes never disturb them. Every mode that would keep any
