@@ -18,6 +18,7 @@ using nlohmann::json;
 constexpr int kFormat = 1;
 constexpr const char* kIdentityFile = "identity";
 constexpr const char* kContactFile = "contact";
+constexpr const char* kDamageFile = "damaged";
 
 SqlError refusal(const fs::path& dir, std::string_view why) {
   return {sqlstate::kObjectNotInPrerequisiteState, "the data folder {} {}", dir.string(), why};
@@ -41,6 +42,7 @@ Folder::Folder(fs::path dir, std::string cluster_name)
   if (::flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) {
     throw refusal(dir_, "is in use by a running node");
   }
+  damaged_ = fs::exists(dir_ / kDamageFile);
   cluster_id_ = read_cluster_id(dir_, cluster_name_);
   if (cluster_id_.empty() && pages::inspect_folder({.dir = dir_}) != pages::FolderState::kEmpty) {
     throw refusal(dir_, "holds data, but has lost the file that says whose it is");
@@ -72,6 +74,15 @@ void Folder::bind(const std::string& cluster_id) {
     cluster_id_ = cluster_id;
   } else if (cluster_id != cluster_id_) {
     throw refusal(dir_, "belongs to another cluster of the same name");
+  }
+}
+
+void Folder::set_damaged(bool damaged) {
+  if (!damaged) {
+    fs::remove(dir_ / kDamageFile);
+    damaged_ = false;
+  } else if (!damaged_.exchange(true)) {
+    write_private_file(dir_ / kDamageFile, json{{"format", kFormat}}.dump());
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <filesystem>
 #include <optional>
@@ -23,6 +24,10 @@ class Folder {
   // Ties a new folder to the cluster for good, and refuses one that is tied to another.
   void bind(const std::string& cluster_id);
 
+  // The mark outlives the process, which damage may well end. Thread-safe.
+  bool damaged() const { return damaged_; }
+  void set_damaged(bool damaged);
+
   // Lets commands on this machine find the node without etcd.
   void publish_peer_port(std::uint16_t port) const;
   static std::optional<std::uint16_t> read_peer_port(const std::filesystem::path& dir);
@@ -32,6 +37,7 @@ class Folder {
   std::string cluster_name_;
   std::string cluster_id_;
   runtime::Descriptor lock_;
+  std::atomic<bool> damaged_ = false;
 };
 
 }  // namespace baton::cluster

@@ -61,7 +61,7 @@ Node::Node(const NodeOptions& options, Door& door, std::function<void(const std:
              options.cluster.secret),
       protocol_(options.name, peers_.self().incarnation, Clock::now()),
       registry_(options.cluster),
-      steward_(options.store, door, peers_,
+      steward_(options.store, folder_, door, peers_,
                {.facts_changed = [this] { tell([] {}); }, .failed = failed_}) {
   folder_.publish_peer_port(listener.port());
   acceptor_.emplace(std::move(listener), options.cluster.secret,

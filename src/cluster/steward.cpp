@@ -16,8 +16,10 @@ constexpr Duration kLongestRetry = 200ms;
 
 }  // namespace
 
-Steward::Steward(txn::StoreOptions options, Door& door, Peers& peers, Callbacks callbacks)
+Steward::Steward(txn::StoreOptions options, Folder& folder, Door& door, Peers& peers,
+                 Callbacks callbacks)
     : options_(std::move(options)),
+      folder_(folder),
       door_(door),
       peers_(peers),
       callbacks_(std::move(callbacks)),
@@ -40,6 +42,7 @@ Facts Steward::facts() {
   const std::scoped_lock lock(mutex_);
   Facts facts{.duty = duty_,
               .tip = {.end = log::kLogStart},
+              .damaged = folder_.damaged(),
               .trusted = trusted_,
               .connected = connected_,
               .open = open_};
@@ -47,7 +50,8 @@ Facts Steward::facts() {
     const log::Log& log = store_->log();
     facts.saved = log.saved();
     facts.tip = {log.last_epoch(), log.appended()};
-    readable_ = readable_ || open_ || (readable_at_ && store_->published() >= *readable_at_);
+    facts.replayed = store_->published();
+    readable_ = readable_ || open_ || (readable_at_ && facts.replayed >= *readable_at_);
     facts.readable = readable_;
   }
   if (feed_) {
@@ -124,6 +128,7 @@ void Steward::update(Change change) {
 
 void Steward::run() {
   pthread_setname_np(pthread_self(), "steward");
+  options_.storage.on_damage = [this] { note_damage(); };
   try {
     while (true) {
       std::unique_lock lock(mutex_);
@@ -145,13 +150,41 @@ void Steward::run() {
   close_store();
 }
 
-void Steward::open_store() {
-  if (store_ || pages::inspect_folder(options_.storage) == pages::FolderState::kPartialCopy) {
+// On any thread, which may hold a page's latch.
+void Steward::note_damage() {
+  if (folder_.damaged()) {
     return;
   }
-  auto store = std::make_unique<txn::Store>(options_);
-  follower_ = std::make_unique<replication::Follower>(*store);
-  update([&] { store_ = std::move(store); });
+  spdlog::error("this node's data is damaged, and will be replaced with a copy of the primary's");
+  folder_.set_damaged(true);
+  const std::scoped_lock lock(mutex_);
+  if (upstream_ != nullptr) {
+    upstream_->shutdown();
+  }
+}
+
+void Steward::open_store() {
+  if (store_) {
+    return;
+  }
+  std::unique_ptr<txn::Store> store;
+  try {
+    if (!folder_.damaged() &&
+        pages::inspect_folder(options_.storage) != pages::FolderState::kPartialCopy) {
+      store = std::make_unique<txn::Store>(options_);
+      follower_ = std::make_unique<replication::Follower>(*store);
+    }
+  } catch (const SqlError& error) {
+    if (error.state != sqlstate::kDataCorrupted && error.state != sqlstate::kUndefinedFile) {
+      throw;
+    }
+    spdlog::error("{}", error.message);
+    note_damage();
+  }
+  update([&] {
+    store_ = std::move(store);
+    trusted_ = trusted_ && store_;
+  });
 }
 
 void Steward::close_store() {
@@ -180,7 +213,7 @@ void Steward::close_store() {
 void Steward::lead(const Duty& duty) {
   if (!store_) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
-                   "this node was elected, but its folder holds only an unfinished copy");
+                   "this node was elected, but its folder is damaged or half copied");
   }
   log::Log& log = store_->log();
   log.flush();
@@ -221,6 +254,12 @@ void Steward::follow(const Duty& duty) {
         last_problem = error.what();
         spdlog::info("cannot follow {}: {}", duty.follow, last_problem);
       }
+    } catch (const SqlError& error) {
+      if (error.state != sqlstate::kDataCorrupted) {
+        throw;
+      }
+      spdlog::error("{} sent damaged data: {}", duty.follow, error.message);
+      wait_for_change(duty, 1s);
     }
     retry = std::min(connected_ ? kFirstRetry : retry * 3 / 2, kLongestRetry);
     update([&] { connected_ = false; });
@@ -237,20 +276,19 @@ void Steward::follow_once(const Duty& duty) {
     }
   });
   peers_.introduce(channel, Purpose::kFollow, duty.epoch);
-  replication::Answer answer{.copy = true};
-  if (store_) {
-    answer = follower_->request(channel);
-  } else {
-    replication::request_copy(channel);
-  }
+  const auto request = [&] {
+    return store_ && !folder_.damaged() ? follower_->request(channel)
+                                        : replication::request_copy(channel);
+  };
+  replication::Answer answer = request();
   update([&] { connected_ = true; });
-  while (answer.copy) {
+  for (; answer.copy; answer = request()) {
     spdlog::info("replacing this node's data with a copy from {}", duty.follow);
     update([&] { trusted_ = false; });
     close_store();
     replication::receive_copy(channel, options_.storage);
+    folder_.set_damaged(false);
     open_store();
-    answer = follower_->request(channel);
   }
   spdlog::info("following {} in epoch {}", duty.follow, raw(duty.epoch));
   follower_->follow(channel, answer, kSilenceLimit, [&] {

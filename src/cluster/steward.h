@@ -2,7 +2,8 @@
 // leading, and opening or closing the door to clients. Thread-safe.
 //
 // Slow work, such as opening, copying and promoting the store, runs on the steward's own thread, so
-// that the protocol keeps talking meanwhile.
+// that the protocol keeps talking meanwhile. A folder that is damaged or half copied is not opened:
+// it counts as an empty disk until a primary has replaced it.
 #pragma once
 
 #include <condition_variable>
@@ -13,6 +14,7 @@
 #include <thread>
 
 #include "cluster/door.h"
+#include "cluster/folder.h"
 #include "cluster/peers.h"
 #include "cluster/protocol/types.h"
 #include "cluster/status.h"
@@ -30,7 +32,7 @@ class Steward {
   };
 
   // Touches the data folder only once it has orders.
-  Steward(txn::StoreOptions options, Door& door, Peers& peers, Callbacks callbacks);
+  Steward(txn::StoreOptions options, Folder& folder, Door& door, Peers& peers, Callbacks callbacks);
   ~Steward();
 
   // Ends every session and stream, and closes the store.
@@ -52,13 +54,15 @@ class Steward {
   template <typename Change>
   void update(Change change);
 
+  void note_damage();
   void open_store();
   void close_store();
   void lead(const Duty& duty);
   void follow(const Duty& duty);
   void follow_once(const Duty& duty);
 
-  const txn::StoreOptions options_;
+  txn::StoreOptions options_;
+  Folder& folder_;
   Door& door_;
   Peers& peers_;
   const Callbacks callbacks_;

@@ -115,7 +115,7 @@ void Follower::stop_confirming() {
   answered_.advance(std::numeric_limits<std::uint64_t>::max());
 }
 
-void request_copy(Channel& channel) { ask(channel, {.has_folder = false}); }
+Answer request_copy(Channel& channel) { return ask(channel, {.has_folder = false}); }
 
 void receive_copy(Channel& channel, const pages::StorageOptions& folder) {
   pages::FolderSink sink(folder);

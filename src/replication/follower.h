@@ -49,7 +49,7 @@ class Follower {
 };
 
 // Asks for a copy, for a node whose folder cannot be opened.
-void request_copy(Channel& channel);
+Answer request_copy(Channel& channel);
 
 // After an answer to copy: replaces the folder, which must be closed, with the primary's.
 void receive_copy(Channel& channel, const pages::StorageOptions& folder);

@@ -18,10 +18,9 @@ namespace {
 // Beyond what the primary keeps for each replica: enough for one to carry on with a new primary.
 constexpr std::uint64_t kKeptLogBytes = 128 << 20;
 
-// Half of the memory is for pages and log, and a quarter for queries. The rest covers sessions,
-// plans, locks and the table of commits.
-std::size_t storage_memory(const Config& config) { return config.memory_bytes / 2; }
-std::size_t query_memory(const Config& config) { return config.memory_bytes / 4; }
+// What these two leave is for sessions, plans and locks.
+std::size_t storage_memory(const Config& config) { return config.memory_bytes / 100 * 70; }
+std::size_t query_memory(const Config& config) { return config.memory_bytes / 100 * 15; }
 
 class SqlDoor : public cluster::Door {
  public:

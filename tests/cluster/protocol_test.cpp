@@ -86,6 +86,17 @@ TEST_P(Failover, APrimaryWithAHungDiskIsReplaced) {
   EXPECT_TRUE(resumes_within(kStallLimit + 1s));
 }
 
+TEST_P(Failover, ANewPrimaryMayTakeLongToReplayItsLog) {
+  world.run_for(30s);
+  for (Machine* machine : {&n0, &n1, &n2}) {
+    machine->replayed_per_tick = 1;
+    restart(*machine);
+  }
+  EXPECT_FALSE(resumes_within(4 * kStallLimit));
+  EXPECT_TRUE(world.run_until([&] { return world.primary(); }, 60s));
+  EXPECT_EQ(world.etcd.record.epoch, Epoch{2});
+}
+
 TEST_P(Failover, OneVoterAloneCannotDeposeThePrimary) {
   world.cuts = {{"n0", "n1"}, {"n1", "n0"}};
   EXPECT_TRUE(keeps_saving_for(30s));

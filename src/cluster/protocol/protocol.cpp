@@ -125,16 +125,34 @@ std::string Protocol::begin_switchover(const std::string& target) {
   if (!target.empty() && !contains(tenure_->counted(), target)) {
     throw refusal(target + " is not a synchronous replica");
   }
+  const Beacon* heir = find_heir(target);
+  if (heir == nullptr) {
+    throw refusal("the synchronous replica is down or has not caught up");
+  }
+  if (!tenure_->begin_switchover(heir->from, heir->incarnation, awake_)) {
+    throw refusal("another change of voters is under way");
+  }
+  return heir->from;
+}
+
+const Beacon* Protocol::find_heir(const std::string& target) const {
   for (const auto& [voter, heard] : voters_) {
     const bool ready = heard.beacon.trusted && awake_ - heard.awake < kBeaconLifetime;
     if (ready && (target.empty() || voter == target)) {
-      if (!tenure_->begin_switchover(voter, heard.beacon.incarnation, awake_)) {
-        throw refusal("another change of voters is under way");
-      }
-      return voter;
+      return &heard.beacon;
     }
   }
-  throw refusal("the synchronous replica is down or has not caught up");
+  return nullptr;
+}
+
+// A damaged node drops its data, and so its vote. The others must be able to elect without it.
+void Protocol::hand_over_if_others_can_elect() {
+  const Names others = tenure_->counted();
+  const auto ready = [this](const std::string& voter) { return find_heir(voter) != nullptr; };
+  if (std::ranges::count_if(others, ready) == 2) {
+    const Beacon& heir = *find_heir({});
+    tenure_->begin_switchover(heir.from, heir.incarnation, awake_);
+  }
 }
 
 void Protocol::vouch(Names disks) {
@@ -174,6 +192,9 @@ void Protocol::decide_stance(const Facts& facts, Deadline now) {
     count_votes(describe(facts, now));
   }
   if (tenure_) {
+    if (facts.damaged) {
+      hand_over_if_others_can_elect();
+    }
     tenure_->step(facts, awake_);
     stance_ = tenure_->ailing(awake_) ? Stance::kAiling : Stance::kLeading;
     if (stance_ == Stance::kAiling) {

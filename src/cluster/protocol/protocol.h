@@ -57,6 +57,8 @@ class Protocol {
   bool is_voter() const { return contains(record_.voters, name_); }
   void adopt(const Record& record);
   void hear_primary(const Beacon& beacon, Deadline now);
+  const Beacon* find_heir(const std::string& target) const;
+  void hand_over_if_others_can_elect();
   void decide_stance(const Facts& facts, Deadline now);
   void count_votes(const Beacon& own);
   std::optional<Record> nominate(const Beacon& own);

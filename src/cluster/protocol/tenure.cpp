@@ -17,7 +17,7 @@ bool holds(const Facts& facts, const std::string& follower, Lsn position) {
 }  // namespace
 
 Tenure::Tenure(Record record, Duration awake)
-    : record_(std::move(record)), last_heard_(awake), last_granted_(awake), last_saved_(awake) {}
+    : record_(std::move(record)), last_heard_(awake), last_granted_(awake), last_progress_(awake) {}
 
 void Tenure::on_record(Record record) {
   record_ = std::move(record);
@@ -59,9 +59,11 @@ bool Tenure::begin_switchover(const std::string& target, Incarnation incarnation
 bool Tenure::switching_over() const { return change_ && change_->record.epoch != record_.epoch; }
 
 void Tenure::step(const Facts& facts, Duration awake) {
-  if (facts.saved != saved_ || (facts.open && facts.saved >= facts.tip.end)) {
+  const bool idle = facts.open && facts.saved >= facts.tip.end;
+  if (idle || facts.saved != saved_ || facts.replayed != replayed_) {
     saved_ = facts.saved;
-    last_saved_ = awake;
+    replayed_ = facts.replayed;
+    last_progress_ = awake;
   }
   if (facts.duty.lead && !change_) {
     watch_voters(facts, awake);
@@ -136,7 +138,7 @@ Names Tenure::fed() const {
 }
 
 bool Tenure::ailing(Duration awake) const {
-  return awake - last_granted_ > kSilenceLimit || awake - last_saved_ > kStallLimit;
+  return awake - last_granted_ > kSilenceLimit || awake - last_progress_ > kStallLimit;
 }
 
 bool Tenure::hears_voters(Duration awake) const {

@@ -14,7 +14,7 @@
 
 namespace baton::cluster {
 
-// A primary is ailing when log has waited this long with none of it being saved.
+// A primary is ailing when it has had log to save, or to replay, and got nowhere for this long.
 inline constexpr Duration kStallLimit = std::chrono::seconds(5);
 // A voter is replaced when it has been away, or behind, for this long.
 inline constexpr Duration kReplaceAfter = std::chrono::seconds(10);
@@ -67,7 +67,8 @@ class Tenure {
   Duration last_heard_;
   Duration last_granted_;
   Lsn saved_{};
-  Duration last_saved_;
+  Lsn replayed_{};
+  Duration last_progress_;
   std::map<std::string, Progress> progress_;
   std::optional<Change> change_;
   std::optional<Record> proposal_;

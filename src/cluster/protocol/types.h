@@ -106,6 +106,8 @@ struct Facts {
   Duty duty;  // In effect: work for every earlier duty had ended before `tip` was read.
   Tip tip;
   Lsn saved{};
+  Lsn replayed{};
+  bool damaged = false;  // It has met a page or a log record that fails its checksum.
   // Since it started or last dropped its log, it has led, or has durably held a primary's log up
   // to where that primary had appended when they connected.
   bool trusted = false;

@@ -33,6 +33,7 @@ Facts World::facts(const Machine& machine) {
       .duty = process.duty,
       .tip = {machine.log.empty() ? Epoch{} : machine.log.back(), position(machine.log.size())},
       .saved = position(process.saved),
+      .replayed = position(process.replayed),
       .trusted = process.trusted,
       .readable = process.readable || process.open(),
       .connected = process.catch_up_to.has_value(),
@@ -60,6 +61,7 @@ void World::check_voters() {
 void World::do_duty(Machine& machine) {
   Process& process = *machine.process;
   const bool disk_works = now >= machine.disk_hung_until;
+  process.replayed = std::min(process.saved, process.replayed + machine.replayed_per_tick);
   if (process.duty != process.orders.duty && disk_works && chance(0.8)) {
     take_up_duty(machine);
   }

@@ -43,6 +43,7 @@ struct Process {
   Orders orders;
   Duty duty;
   std::size_t saved = 0;
+  std::size_t replayed = 0;
   bool trusted = false;
   bool readable = false;
 
@@ -56,12 +57,13 @@ struct Process {
   std::size_t acknowledged = 0;
   std::map<std::string, Stream> streams;
 
-  bool open() const { return duty.lead && saved >= first_record; }
+  bool open() const { return duty.lead && replayed >= first_record; }
 };
 
 struct Machine {
   std::string name;
   double clock_rate = 1;
+  std::size_t replayed_per_tick = 1000;
   Records log;
   std::size_t durable = 0;
   Records backup;        // An earlier state of the disk.
