@@ -1,1 +1,2 @@
-baton_layer(catalog baton_txn baton_types absl::flat_hash_map absl::node_hash_map PkgConfig::lz4)
+baton_layer(catalog baton_txn baton_types absl::flat_hash_map absl::node_hash_map PkgConfig::lz4
+            PkgConfig::xxhash)

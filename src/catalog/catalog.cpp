@@ -15,7 +15,8 @@ constexpr std::string_view kSystemSchemaName = "pg_catalog";
 Catalog::Catalog(std::vector<Schema> schemas, std::vector<TablePtr> tables)
     : schemas_(std::move(schemas)), tables_(std::move(tables)) {
   std::ranges::sort(schemas_, {}, &Schema::oid);
-  std::ranges::sort(tables_, {}, [](const TablePtr& table) { return table->oid; });
+  by_oid_.reserve(2 * tables_.size());
+  by_name_.reserve(2 * tables_.size());
   const auto add = [this](Relation relation) {
     by_oid_[relation.oid()] = relation;
     by_name_[{relation.table->schema, relation.name()}] = relation;

@@ -32,6 +32,7 @@ using TablePtr = std::shared_ptr<const Table>;
 
 class Catalog {
  public:
+  // The tables are in OID order.
   Catalog(std::vector<Schema> schemas, std::vector<TablePtr> tables);
 
   // In OID order, system objects included.

@@ -1,28 +1,17 @@
 #include "catalog/manager.h"
 
 #include <algorithm>
-#include <array>
 #include <mutex>
 
 #include "catalog/shape_rows.h"
-#include "catalog/virtual_table.h"
 
 namespace baton::catalog {
-namespace {
-
-// Columns: last_value, log_cnt, is_called.
-void sequence_row(const VirtualContext& context, RowSink& sink) {
-  const CounterState state = context.session.read_sequence(context.table);
-  sink.add(std::array{types::Value::of_int(state.last), types::Value::of_int(0),
-                      types::Value::of_bool(state.called)});
-}
-
-}  // namespace
 
 Manager::Manager(std::vector<Table> system_tables) {
   for (Table& table : system_tables) {
     system_tables_.push_back(std::make_shared<const Table>(std::move(table)));
   }
+  std::ranges::sort(system_tables_, {}, [](const TablePtr& table) { return table->oid; });
 }
 
 CatalogPtr Manager::committed(const txn::View& view) {
@@ -46,17 +35,21 @@ CatalogPtr Manager::committed(const txn::View& view) {
 }
 
 CatalogPtr Manager::load(const txn::View& view) {
-  StoredShapes shapes = read_shapes(view);
+  CatalogPtr last;
+  {
+    const std::scoped_lock lock(lock_);
+    last = last_loaded_;
+  }
+  StoredShapes shapes = read_shapes(view, last ? last->tables() : std::span<const TablePtr>());
   shapes.schemas.push_back({kSystemSchema, "pg_catalog"});
   shapes.schemas.push_back({kInformationSchema, "information_schema"});
-  std::vector<TablePtr> tables = system_tables_;
-  for (Table& table : shapes.tables) {
-    if (table.kind == TableKind::kSequence) {
-      table.virtual_rows = sequence_row;
-    }
-    tables.push_back(std::make_shared<const Table>(std::move(table)));
-  }
-  return std::make_shared<const Catalog>(std::move(shapes.schemas), std::move(tables));
+  shapes.tables.insert(shapes.tables.begin(), system_tables_.begin(), system_tables_.end());
+  CatalogPtr loaded =
+      std::make_shared<const Catalog>(std::move(shapes.schemas), std::move(shapes.tables));
+  CatalogPtr replaced;  // Freed after the spin lock is released.
+  const std::scoped_lock lock(lock_);
+  replaced = std::exchange(last_loaded_, loaded);
+  return loaded;
 }
 
 CatalogPtr Manager::find_cached(Lsn version) {

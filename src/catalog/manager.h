@@ -22,7 +22,7 @@ class Manager {
   // The catalog of a view whose transaction has not written to the catalog.
   CatalogPtr committed(const txn::View& view);
 
-  // Reads whatever the view sees, and does not remember it.
+  // Reads whatever the view sees, and does not cache it.
   CatalogPtr load(const txn::View& view);
 
   Counters& counters() { return counters_; }
@@ -37,6 +37,7 @@ class Manager {
   runtime::Mutex loading_;  // So that a new version is read once, not by every session.
   SpinLock lock_;
   std::deque<std::pair<Lsn, CatalogPtr>> cache_;  // Guarded by lock_. Newest use first.
+  CatalogPtr last_loaded_;  // Guarded by lock_. The next one shares its unchanged tables.
 };
 
 }  // namespace baton::catalog

@@ -169,6 +169,10 @@ struct Table {
   // Set for kSystem and kSequence, whose rows are computed (virtual_table.h).
   VirtualRows virtual_rows = nullptr;
 
+  // A hash of the stored form, by which catalogs share a shape. Two transactions can give one
+  // revision different shapes, if one rolls back.
+  std::uint64_t fingerprint = 0;
+
   // Null if rows are keyed by a hidden row number.
   const Index* primary_key() const;
   const Index* find_index(Oid index) const;

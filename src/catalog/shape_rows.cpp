@@ -1,6 +1,9 @@
 #include "catalog/shape_rows.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
+#include <array>
 #include <concepts>
 #include <tuple>
 
@@ -8,13 +11,13 @@
 #include "base/check.h"
 #include "base/error.h"
 #include "catalog/keys.h"
+#include "catalog/virtual_table.h"
 #include "txn/scan.h"
 
 namespace baton::catalog {
 namespace {
 
 constexpr std::uint64_t kFormatVersion = 1;
-constexpr std::size_t kOidKeyBytes = 8;
 constexpr std::size_t kScanBatch = 256;
 
 enum class ShapeKind : std::uint8_t { kSchema, kTable };
@@ -106,6 +109,17 @@ std::string encode(ShapeKind kind, Shape shape) {
   return bytes;
 }
 
+// Columns: last_value, log_cnt, is_called.
+void sequence_row(const VirtualContext& context, RowSink& sink) {
+  const CounterState state = context.session.read_sequence(context.table);
+  sink.add(std::array{types::Value::of_int(state.last), types::Value::of_int(0),
+                      types::Value::of_bool(state.called)});
+}
+
+std::uint64_t fingerprint_of(std::string_view bytes) {
+  return XXH3_64bits(bytes.data(), bytes.size());
+}
+
 void decode(std::string_view bytes, StoredShapes& shapes) {
   ByteReader in(bytes);
   if (const std::uint64_t format = in.varint(); format != kFormatVersion) {
@@ -116,7 +130,10 @@ void decode(std::string_view bytes, StoredShapes& shapes) {
   if (in.varint<ShapeKind>() == ShapeKind::kSchema) {
     get(in, shapes.schemas.emplace_back());
   } else {
-    get(in, shapes.tables.emplace_back());
+    Table table{.fingerprint = fingerprint_of(bytes)};
+    get(in, table);
+    table.virtual_rows = table.kind == TableKind::kSequence ? sequence_row : nullptr;
+    shapes.tables.push_back(std::make_shared<const Table>(std::move(table)));
   }
 }
 
@@ -155,27 +172,32 @@ void replace_pieces(txn::Transaction& transaction, Oid oid, std::string_view byt
 
 }  // namespace
 
-StoredShapes read_shapes(const txn::View& view) {
+StoredShapes read_shapes(const txn::View& view, std::span<const TablePtr> known) {
   StoredShapes shapes;
-  txn::Scan scan(view, txn::kCatalogTree, {}, txn::Direction::kForward);
-  std::string oid_key;
+  Oid oid = kNoOid;
   std::string bytes;
-  const auto flush = [&] {
-    if (!bytes.empty()) {
-      decode(bytes, shapes);
-      bytes.clear();
+  const auto finish_shape = [&] {
+    while (!known.empty() && known.front()->oid < oid) {
+      known = known.subspan(1);
     }
+    if (!known.empty() && known.front()->fingerprint == fingerprint_of(bytes)) {
+      shapes.tables.push_back(known.front());
+    } else if (!bytes.empty()) {
+      decode(bytes, shapes);
+    }
+    bytes.clear();
   };
+  txn::Scan scan(view, txn::kCatalogTree, {}, txn::Direction::kForward);
   for (auto entries = scan.next(kScanBatch); !entries.empty(); entries = scan.next(kScanBatch)) {
     for (const txn::Entry& entry : entries) {
-      if (entry.key.substr(0, kOidKeyBytes) != oid_key) {
-        flush();
-        oid_key = entry.key.substr(0, kOidKeyBytes);
+      if (const Oid next = __builtin_bswap64(load<std::uint64_t>(entry.key.data())); next != oid) {
+        finish_shape();
+        oid = next;
       }
       bytes += entry.value;
     }
   }
-  flush();
+  finish_shape();
 
   if (std::ranges::find(shapes.schemas, kPublicSchema, &Schema::oid) == shapes.schemas.end()) {
     shapes.schemas.push_back({kPublicSchema, "public"});

@@ -7,9 +7,10 @@
 // without a row, and dropping it writes a row with no name.
 #pragma once
 
+#include <span>
 #include <vector>
 
-#include "catalog/shape.h"
+#include "catalog/catalog.h"
 #include "txn/transaction.h"
 #include "txn/view.h"
 
@@ -17,10 +18,11 @@ namespace baton::catalog {
 
 struct StoredShapes {
   std::vector<Schema> schemas;
-  std::vector<Table> tables;
+  std::vector<TablePtr> tables;  // In OID order.
 };
 
-StoredShapes read_shapes(const txn::View& view);
+// A table that is the same as one of `known`, which is in OID order, is shared and not decoded.
+StoredShapes read_shapes(const txn::View& view, std::span<const TablePtr> known);
 
 // The caller holds the exclusive table lock on the OID, or has just made it.
 void write_shape(txn::Transaction& transaction, const Schema& schema);

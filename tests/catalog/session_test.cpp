@@ -26,6 +26,23 @@ TEST_F(Catalogs, SessionsShareOneObjectForEachVersion) {
   EXPECT_EQ(other->catalog(), client().catalog());
 }
 
+TEST_F(Catalogs, VersionsShareUnchangedTablesButNotOnesThatWereRolledBack) {
+  Table steady = new_table("steady", {});
+  Table changing = new_table("first", {});
+  client().save(steady);
+  client().save(changing);
+  client().commit();
+  const CatalogPtr before = client().catalog();
+  for (const char* name : {"undone", "also undone"}) {
+    Table renamed = changing;
+    renamed.name = name;
+    client().save(renamed);
+    EXPECT_EQ(client().catalog()->table(changing.oid).name, name);
+    EXPECT_EQ(client().catalog()->find_table(steady.oid), before->find_table(steady.oid));
+    client().rollback();
+  }
+}
+
 TEST_F(Catalogs, AnOldSnapshotKeepsItsShapeAfterTheCacheHasForgottenIt) {
   Table table = new_table("v0", {{"a", TypeId::kInt4}});
   client().save(table);

@@ -16,9 +16,9 @@ using types::Value;
 using Text = std::optional<std::string>;
 using enum types::TypeId;
 
-Definitions definitions(const Call& call) {
+Definitions definitions(const Call& call, bool pretty) {
   Host& host = host_of(call);
-  return {host.statement_catalog(), host.facts().search_path()};
+  return {host.statement_catalog(), host.facts().search_path(), pretty};
 }
 
 Text type_name(Row row) {
@@ -46,31 +46,36 @@ Text index_definition(const Call& call, Oid oid, std::int64_t part, bool pretty)
     return std::nullopt;
   }
   if (part == 0) {
-    return definitions(call).index(relation, pretty);
+    return definitions(call, pretty).index(relation);
   }
   const std::vector<catalog::IndexPart>& parts = relation.index->parts;
   return part > 0 && part <= std::ssize(parts)
-             ? definitions(call).index_part(*relation.table, parts[part - 1])
+             ? definitions(call, pretty).index_part(*relation.table, parts[part - 1])
              : "";
 }
 
-Text constraint_definition(const Call& call, Oid oid) {
+Text constraint_definition(const Call& call, Oid oid, bool pretty) {
   const auto constraint = find_constraint(host_of(call).statement_catalog(), oid);
-  return constraint ? Text(definitions(call).constraint(*constraint)) : std::nullopt;
+  return constraint ? Text(definitions(call, pretty).constraint(*constraint)) : std::nullopt;
 }
 
 Text view_definition(const Call& call, Oid oid) {
   const catalog::Table* view = host_of(call).statement_catalog().find_table(oid);
   return view != nullptr && view->kind == catalog::TableKind::kView
-             ? Text(definitions(call).view(*view))
+             ? Text(definitions(call, false).view(*view))
              : std::nullopt;
 }
 
-// These take a last argument that asks for another layout, and there is only one.
-template <typename Lambda>
+// Registers the function with and without a last argument that asks for the pretty form. `body`
+// takes the Row, which has no NULL, and that argument's value.
+template <typename Body>
 void add_with_pretty(types::Registry& registry, std::string_view name,
-                     std::vector<types::TypeId> params, Lambda body) {
-  const auto kernel = types::strict_kernel(body);
+                     std::vector<types::TypeId> params, Body /*body*/) {
+  const types::Kernel kernel = types::row_kernel([](Row row) -> Text {
+    const std::size_t last = row.size() - 1;
+    return row.has_null() ? std::nullopt
+                          : Text(Body{}(row, row.type(last).id == kBool && row[last].as_bool()));
+  });
   registry.add(types::FunctionKind::kScalar, name, params, kText, kernel).stable();
   params.push_back(kBool);
   registry.add(types::FunctionKind::kScalar, name, params, kText, kernel).stable();
@@ -81,7 +86,7 @@ void add_with_pretty(types::Registry& registry, std::string_view name,
 void add_absent_kinds(types::Registry& registry) {
   const auto nothing = [](Oid /*oid*/) { return Value::null(); };
   for (const char* name : {"pg_get_triggerdef", "pg_get_ruledef"}) {
-    add_with_pretty(registry, name, {kOid}, nothing);
+    add_with_pretty(registry, name, {kOid}, [](Row /*row*/, bool /*pretty*/) { return Text(); });
   }
   for (const char* name :
        {"pg_get_partkeydef", "pg_get_partition_constraintdef", "pg_get_statisticsobjdef",
@@ -98,16 +103,17 @@ void add_absent_kinds(types::Registry& registry) {
 void add_definition_functions(types::Registry& registry) {
   registry.function("format_type", {kOid, kInt4}, kText, [](Row row) { return type_name(row); })
       .stable();
-  add_with_pretty(registry, "pg_get_expr", {kNodeTree, kOid},
-                  [](const Call& call, std::string_view sql, Oid /*table*/) {
-                    return definitions(call).expression(sql);
-                  });
-  add_with_pretty(registry, "pg_get_constraintdef", {kOid},
-                  [](const Call& call, Oid oid) { return constraint_definition(call, oid); });
-  add_with_pretty(registry, "pg_get_viewdef", {kOid},
-                  [](const Call& call, Oid oid) { return view_definition(call, oid); });
-  add_with_pretty(registry, "pg_get_viewdef", {kText}, [](const Call& call, std::string_view name) {
-    return view_definition(call, host_of(call).object_oid(kRegClass, name));
+  add_with_pretty(registry, "pg_get_expr", {kNodeTree, kOid}, [](Row row, bool pretty) {
+    return definitions(row.call, pretty).expression(row[0].as_bytes());
+  });
+  add_with_pretty(registry, "pg_get_constraintdef", {kOid}, [](Row row, bool pretty) {
+    return constraint_definition(row.call, row[0].as_int(), pretty);
+  });
+  add_with_pretty(registry, "pg_get_viewdef", {kOid}, [](Row row, bool /*pretty*/) {
+    return view_definition(row.call, row[0].as_int());
+  });
+  add_with_pretty(registry, "pg_get_viewdef", {kText}, [](Row row, bool /*pretty*/) {
+    return view_definition(row.call, host_of(row.call).object_oid(kRegClass, row[0].as_bytes()));
   });
   registry
       .function("pg_get_indexdef", {kOid}, kText,

@@ -49,10 +49,18 @@ std::string action_clause(std::string_view event, KeyAction action) {
   }
 }
 
+// Whether it is printed inside parentheses that it needs only as part of another expression.
+bool is_wrapped(const ast::Expr& expr) {
+  return expr.as<ast::Operator>() || expr.as<ast::ArrayComparison>() || expr.as<ast::Logical>() ||
+         expr.as<ast::IsTest>() || expr.as<ast::IsDistinct>() || expr.as<ast::InList>() ||
+         expr.as<ast::Between>();
+}
+
 }  // namespace
 
 std::string Definitions::expression(std::string_view sql) const {
-  return display_expression(sql, catalog_, path_);
+  const std::string text = display_expression(sql, catalog_, path_);
+  return pretty_ && is_wrapped(*parse_expression(text)) ? text.substr(1, text.size() - 2) : text;
 }
 
 std::string Definitions::qualified_name(const catalog::Table& table) const {
@@ -68,7 +76,7 @@ std::string Definitions::index_part(const catalog::Table& table,
   return parse_expression(text)->as<ast::FunctionCall>() != nullptr ? text : "(" + text + ")";
 }
 
-std::string Definitions::index(catalog::Relation index, bool pretty) const {
+std::string Definitions::index(catalog::Relation index) const {
   const catalog::Index& shape = *index.index;
   std::vector<std::string> parts;
   for (const catalog::IndexPart& part : shape.parts) {
@@ -80,7 +88,7 @@ std::string Definitions::index(catalog::Relation index, bool pretty) const {
   return fmt::format(
       "CREATE {}INDEX {} ON {} USING btree ({}){}{}", shape.unique ? "UNIQUE " : "",
       quote_identifier(shape.name),
-      pretty ? regclass_name({index.table}, catalog_, path_) : qualified_name(*index.table),
+      pretty_ ? regclass_name({index.table}, catalog_, path_) : qualified_name(*index.table),
       fmt::join(parts, ", "), with_clause(shape.options),
       shape.is_partial() ? " WHERE " + expression(shape.predicate_sql) : "");
 }

@@ -13,12 +13,13 @@ namespace baton::sql::system {
 
 class Definitions {
  public:
-  Definitions(const catalog::Catalog& catalog, catalog::SearchPath path)
-      : catalog_(catalog), path_(path) {}
+  // `pretty` leaves out an expression's outer parentheses. Without it, an index's table always has
+  // its schema.
+  Definitions(const catalog::Catalog& catalog, catalog::SearchPath path, bool pretty = false)
+      : catalog_(catalog), path_(path), pretty_(pretty) {}
 
   std::string expression(std::string_view sql) const;
-  // Unless `pretty`, the table always has its schema.
-  std::string index(catalog::Relation index, bool pretty) const;
+  std::string index(catalog::Relation index) const;
   std::string index_part(const catalog::Table& table, const catalog::IndexPart& part) const;
   std::string constraint(const Constraint& constraint) const;
   std::string view(const catalog::Table& view) const;
@@ -29,6 +30,7 @@ class Definitions {
 
   const catalog::Catalog& catalog_;
   catalog::SearchPath path_;
+  bool pretty_;
 };
 
 }  // namespace baton::sql::system

@@ -85,7 +85,7 @@ void pg_indexes_rows(const VirtualContext& context, RowSink& sink) {
       rows.add({{"schemaname", context.catalog.schema_name(table->schema)},
                 {"tablename", table->name},
                 {"indexname", index.name},
-                {"indexdef", definitions(context).index({table, &index}, false)}});
+                {"indexdef", definitions(context).index({table, &index})}});
     }
   }
 }
