@@ -37,14 +37,12 @@ void run(const std::string& file, const std::vector<Column>& columns) {
     const double start = cpu_seconds();
     batch = loader.next(exec::kBatchRows);
     const double parsed = cpu_seconds();
-    std::string messages;
-    messages.reserve(1 << 17);
     for (std::size_t row = 0; row < batch.rows; ++row) {
-      dumper.write_row(batch, row, messages);
+      dumper.add_row(batch, row);
     }
     parsing += parsed - start;
     printing += cpu_seconds() - parsed;
-    for (ByteReader in(messages); !in.done();) {
+    for (ByteReader in(dumper.take_messages()); !in.done();) {
       in.fixed<char>();
       const std::string_view line = in.bytes(types::swap_bytes(in.fixed<std::uint32_t>()) - 4);
       CHECK(unmatched.starts_with(line), "printed a different row: {}", line);

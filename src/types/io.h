@@ -14,11 +14,17 @@ using Reader = Value (*)(std::string_view input, Type type, Context& context);
 // Appends to `out`.
 using Writer = void (*)(Value value, const Context& context, std::string& out);
 
+// Writes the same text as write_text to the 64 bytes at `to`, and returns its end. It returns null,
+// having written nothing, for a value that is too long for that.
+using ShortWriter = char* (*)(Value value, const Context& context, char* to);
+
 struct Codec {
   Reader read_text;  // The input must already be valid UTF-8: see check_utf8().
   Writer write_text;
   Reader read_binary;
   Writer write_binary;
+  // For integers, numeric, dates and times, whose text has only letters, digits and "+-.: ".
+  ShortWriter write_short_text = nullptr;
 };
 
 // Look this up once for a column, not for each value.

@@ -33,6 +33,7 @@ std::int64_t to_int(Value value, std::string_view target);
 
 Value parse(std::string_view text, Arena& arena);
 void append_text(Value value, std::string& out);
+char* write_short_text(Value value, char* to);  // As a ShortWriter in io.h does.
 Value from_binary(std::string_view bytes, Arena& arena);
 void append_binary(Value value, std::string& out);
 

@@ -42,12 +42,7 @@ std::vector<std::string_view> split(std::string_view text, std::string_view sepa
 }
 
 void append_int(std::int64_t value, std::string& out) {
-  std::array<char, 24> buffer;
-  char* start = write_digits_before(buffer.end(), magnitude(value));
-  if (value < 0) {
-    *--start = '-';
-  }
-  out.append(start, buffer.end() - start);
+  append_short(out, [&](char* to) { return write_int(to, value); });
 }
 
 void append_hex(std::string_view bytes, std::string& out) {

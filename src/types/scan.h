@@ -125,13 +125,38 @@ inline char* write_two_digits(char* to, std::uint64_t value) {
   return to + 2;
 }
 
-// Writes so that the digits stop just before `end`, and returns where they start.
-inline char* write_digits_before(char* end, std::uint64_t value) {
-  for (; value >= 100; value /= 100) {
-    write_two_digits(end -= 2, value % 100);
+// Room enough for any integer, date or time, and for most numerics.
+inline constexpr std::size_t kShortTextBytes = 64;
+
+// Each write function returns the end of what it wrote.
+inline char* write_digits(char* to, std::uint64_t value, int count) {
+  int left = count;
+  for (; left >= 2; left -= 2, value /= 100) {
+    write_two_digits(to + left - 2, value % 100);
   }
-  write_two_digits(end - 2, value);
-  return end - (value >= 10 ? 2 : 1);
+  if (left == 1) {
+    *to = static_cast<char>('0' + value);
+  }
+  return to + count;
+}
+
+// With a minus sign if `negative`. The value is below 10^19.
+inline char* write_magnitude(char* to, std::uint64_t value, bool negative) {
+  *to = '-';
+  const int fewest = static_cast<int>(std::bit_width(value)) * 1233 >> 12;  // Times log10(2).
+  const bool more = fewest < 19 && (value | 1) >= static_cast<std::uint64_t>(kPowersOfTen[fewest]);
+  return write_digits(to + (negative ? 1 : 0), value, fewest + (more ? 1 : 0));
+}
+
+inline char* write_int(char* to, std::int64_t value) {
+  return write_magnitude(to, magnitude(value), value < 0);
+}
+
+// Appends what `write` puts in kShortTextBytes.
+template <typename Write>
+void append_short(std::string& out, Write write) {
+  std::array<char, kShortTextBytes> buffer;
+  out.append(buffer.data(), write(buffer.data()) - buffer.data());
 }
 
 void append_int(std::int64_t value, std::string& out);

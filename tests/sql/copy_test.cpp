@@ -58,19 +58,17 @@ class Copy : public ::testing::Test {
     for (const Value& value : values) {
       pointers.push_back(&value);
     }
-    std::string messages;
     Dumper dumper(columns, options(option_list), samples.context);
-    dumper.write_start(messages);
     for (int row = 0; row < count; ++row) {
       for (std::size_t i = 0; i < columns.size(); ++i) {
         values[i] = samples.below(6) == 0 ? Value::null() : samples.value(columns[i].type.id);
       }
-      dumper.write_row({1, pointers.data()}, 0, messages);
+      dumper.add_row({1, pointers.data()}, 0);
       rows.push_back(show({1, pointers.data()}, 0));
     }
-    dumper.write_end(messages);
+    dumper.add_end();
     std::string data;
-    for (ByteReader in(messages); !in.done();) {
+    for (ByteReader in(dumper.take_messages()); !in.done();) {
       EXPECT_EQ(in.fixed<char>(), 'd');
       data += in.bytes(types::swap_bytes(in.fixed<std::uint32_t>()) - 4);
     }

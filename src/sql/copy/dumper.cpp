@@ -7,24 +7,14 @@
 namespace baton::sql::copy {
 namespace {
 
-using types::TypeId;
+constexpr std::string_view kMessageHeader{"d\0\0\0\0", 5};
 
-// Returns where the message's data starts.
-std::size_t begin_message(std::string& out) { return out.append("d\0\0\0\0", 5).size(); }
-
-void end_message(std::size_t start, std::string& out) {
-  store(&out[start - 4], types::swap_bytes(static_cast<std::uint32_t>(out.size() - start + 4)));
-}
-
-// Numbers and times are written with letters, digits and a few signs. So they need no check
-// unless the options give one of those a meaning.
-bool is_never_special(TypeId type, const Options& options) {
+// Whether numbers and times can go out unchecked: no character of theirs has a special meaning.
+bool short_text_is_safe(const Options& options) {
   const auto is_ordinary = [](char c) {
     return absl::ascii_isalnum(c) || std::string_view("+-.: ").find(c) != std::string_view::npos;
   };
-  const bool simple = types::is_integer(type) || type == TypeId::kNumeric ||
-                      types::type_info(type).category == types::Category::kDateTime;
-  return simple && !is_ordinary(options.delimiter) && !is_ordinary(options.quote) &&
+  return !is_ordinary(options.delimiter) && !is_ordinary(options.quote) &&
          (options.format == Format::kText || options.null.empty());
 }
 
@@ -38,134 +28,157 @@ Dumper::Dumper(const std::vector<Column>& columns, const Options& options,
   const bool binary = options.format == Format::kBinary;
   const auto quoted = chosen_columns(options.force_quote, columns, "FORCE_QUOTE");
   for (std::size_t i = 0; i < columns.size(); ++i) {
-    const TypeId type = columns[i].type.id;
+    const types::TypeId type = columns[i].type.id;
     const types::Codec& codec = types::codec_of(type);
-    sources_.push_back({columns[i].name, binary ? codec.write_binary : codec.write_text, quoted[i],
-                        !quoted[i] && is_never_special(type, options)});
+    sources_.push_back(
+        {binary ? codec.write_binary : codec.write_text,
+         !quoted[i] && short_text_is_safe(options) ? codec.write_short_text : nullptr,
+         types::type_info(type).category == types::Category::kString, quoted[i]});
   }
   if (binary) {
     preamble_.assign(kBinarySignature).append(8, '\0');  // No flags and no extension.
   } else if (!options.charset.empty()) {
     transcoder_.emplace("UTF-8", options.charset);
   }
+  if (options.header != Header::kNone) {
+    const std::size_t start = begin_message();
+    for (const Column& column : columns) {
+      add_protected(column.name, false);
+      add_bytes({&options_.delimiter, 1});
+    }
+    end_line(start);
+  }
 }
 
-void Dumper::write_start(std::string& out) {
-  if (options_.header == Header::kNone) {
-    return;
-  }
-  const std::size_t start = begin_message(out);
-  for (const Source& source : sources_) {
-    const std::size_t field = out.size();
-    protect(field, false, out += source.name);
-    out.push_back(options_.delimiter);
-  }
-  end_line(start, out);
-}
-
-void Dumper::write_row(const exec::Batch& batch, std::size_t row, std::string& out) {
+void Dumper::add_row(const exec::Batch& batch, std::size_t row) {
   if (options_.format == Format::kBinary) {
-    write_binary_row(batch, row, out);
+    add_binary_row(batch, row);
   } else {
-    write_line(batch, row, out);
+    add_line(batch, row);
   }
 }
 
-void Dumper::write_end(std::string& out) {
+void Dumper::add_end() {
   if (options_.format == Format::kBinary) {
-    const std::size_t start = begin_message(out);
-    types::append_big_endian<std::int16_t>(-1, out += preamble_);
-    end_message(start, out);
+    const std::size_t start = begin_message();
+    add_bytes(preamble_ + "\xFF\xFF");
+    end_message(start);
   }
 }
 
-void Dumper::write_line(const exec::Batch& batch, std::size_t row, std::string& out) {
-  const std::size_t start = begin_message(out);
+void Dumper::add_line(const exec::Batch& batch, std::size_t row) {
+  const std::size_t start = begin_message();
   const types::Value* const* column = batch.columns;
   for (const Source& source : sources_) {
     const types::Value value = (*column++)[row];
-    const std::size_t field = out.size();
-    if (value.is_null()) {
-      out += options_.null;
-    } else {
-      source.write(value, context_, out);
-      if (!source.never_special) {
-        protect(field, source.always_quoted, out);
-      }
+    char* end = nullptr;
+    if (source.write_short != nullptr && !value.is_null()) {
+      end = source.write_short(value, context_, reserve(types::kShortTextBytes + 1));
     }
-    out.push_back(options_.delimiter);
+    if (end == nullptr) {
+      add_field(source, value);
+      end = reserve(1);
+    }
+    *end = options_.delimiter;
+    commit(end + 1);
   }
-  end_line(start, out);
+  end_line(start);
 }
 
-void Dumper::write_binary_row(const exec::Batch& batch, std::size_t row, std::string& out) {
-  const std::size_t start = begin_message(out);
-  out += preamble_;
+void Dumper::add_binary_row(const exec::Batch& batch, std::size_t row) {
+  scratch_ = preamble_;
   preamble_.clear();
-  types::append_big_endian(static_cast<std::int16_t>(sources_.size()), out);
+  types::append_big_endian(static_cast<std::int16_t>(sources_.size()), scratch_);
   for (std::size_t i = 0; i < sources_.size(); ++i) {
-    types::append_sized(batch.columns[i][row], sources_[i].write, context_, out);
+    types::append_sized(batch.columns[i][row], sources_[i].write, context_, scratch_);
   }
-  end_message(start, out);
+  const std::size_t start = begin_message();
+  add_bytes(scratch_);
+  end_message(start);
 }
 
-void Dumper::protect(std::size_t start, bool always_quoted, std::string& out) {
-  const std::string_view text(out.data() + start, out.size() - start);
+void Dumper::add_field(const Source& source, types::Value value) {
+  if (value.is_null()) {
+    add_bytes(options_.null);
+  } else if (source.is_string) {
+    add_protected(value.as_bytes(), source.always_quoted);
+  } else {
+    scratch_.clear();
+    source.write(value, context_, scratch_);
+    add_protected(scratch_, source.always_quoted);
+  }
+}
+
+void Dumper::add_protected(std::string_view text, bool always_quoted) {
   const bool has_special = special_.occur_in(text);
-  if (options_.format == Format::kText) {
-    if (has_special) {
-      escape(start, out);
-    }
-    return;
-  }
   const char breakers[] = {options_.delimiter, options_.quote, '\n', '\r'};
-  if (always_quoted || text == options_.null || (sources_.size() == 1 && text == "\\.") ||
-      (has_special && text.find_first_of(breakers, 0, sizeof breakers) != std::string_view::npos)) {
-    quote(start, out);
+  if (options_.format == Format::kText && has_special) {
+    add_escaped(text);
+  } else if (options_.format == Format::kCsv &&
+             (always_quoted || text == options_.null || (sources_.size() == 1 && text == "\\.") ||
+              (has_special && text.find_first_of(breakers, 0, sizeof breakers) != text.npos))) {
+    add_quoted(text);
+  } else {
+    add_bytes(text);
   }
 }
 
-void Dumper::escape(std::size_t start, std::string& out) {
-  scratch_.assign(out, start);
-  out.resize(start);
-  for (const char c : scratch_) {
+void Dumper::add_escaped(std::string_view text) {
+  char* to = reserve(2 * text.size());
+  for (const char c : text) {
     const bool control = c >= '\b' && c <= '\r';
     if (control || c == '\\' || c == options_.delimiter) {
-      out.push_back('\\');
+      *to++ = '\\';
     }
-    out.push_back(control ? kControlLetters[c - '\b'] : c);
+    *to++ = control ? kControlLetters[c - '\b'] : c;
   }
+  commit(to);
 }
 
-void Dumper::quote(std::size_t start, std::string& out) {
-  scratch_.assign(out, start);
-  out.resize(start);
-  out.push_back(options_.quote);
-  for (const char c : scratch_) {
+void Dumper::add_quoted(std::string_view text) {
+  char* to = reserve(2 * text.size() + 2);
+  *to++ = options_.quote;
+  for (const char c : text) {
     if (c == options_.quote || c == options_.escape) {
-      out.push_back(options_.escape);
+      *to++ = options_.escape;
     }
-    out.push_back(c);
+    *to++ = c;
   }
-  out.push_back(options_.quote);
+  *to++ = options_.quote;
+  commit(to);
+}
+
+void Dumper::add_bytes(std::string_view bytes) {
+  used_ += bytes.copy(reserve(bytes.size()), bytes.size());
+}
+
+std::size_t Dumper::begin_message() {
+  add_bytes(kMessageHeader);
+  return used_;
 }
 
 // Every field was followed by a delimiter, and the last one becomes the newline.
-void Dumper::end_line(std::size_t start, std::string& out) {
+void Dumper::end_line(std::size_t start) {
   if (sources_.empty()) {
-    out.push_back('\n');
+    add_bytes("\n");
   }
-  out.back() = '\n';
+  buffer_[used_ - 1] = '\n';
   if (transcoder_) {
-    std::string_view line = scratch_.assign(out, start);
-    out.resize(start);
-    if (!transcoder_->convert(line, out)) {
+    std::string_view line(&buffer_[start], used_ - start);
+    scratch_.clear();
+    if (!transcoder_->convert(line, scratch_)) {
       throw SqlError(sqlstate::kUntranslatableCharacter,
                      "character \"{}\" has no equivalent in encoding \"{}\"",
                      types::utf8::prefix(line, 1), options_.charset);
     }
+    used_ = start;
+    add_bytes(scratch_);
   }
-  end_message(start, out);
+  end_message(start);
+}
+
+void Dumper::end_message(std::size_t start) {
+  store(&buffer_[start - 4], types::swap_bytes(static_cast<std::uint32_t>(used_ - start + 4)));
 }
 
 }  // namespace baton::sql::copy

@@ -1,5 +1,4 @@
-// Turns batches into the data of a COPY TO. Each row is one CopyData message, as drivers expect,
-// and is written straight into the buffer that goes to the client.
+// Turns batches into the data of a COPY TO. Each row is one CopyData message, as drivers expect.
 #pragma once
 
 #include <optional>
@@ -16,29 +15,45 @@ namespace baton::sql::copy {
 
 class Dumper {
  public:
-  // The context must outlive it.
+  // It starts with the header, if there is one. The context must outlive it.
   Dumper(const std::vector<Column>& columns, const Options& options, const types::Context& context);
 
-  // Each appends whole messages to `out`.
-  void write_start(std::string& out);
-  void write_row(const exec::Batch& batch, std::size_t row, std::string& out);
-  void write_end(std::string& out);
+  void add_row(const exec::Batch& batch, std::size_t row);
+  void add_end();
+
+  std::size_t pending_bytes() const { return used_; }
+  // The messages added since the last call. Valid until more are added.
+  std::string_view take_messages() { return {buffer_.data(), std::exchange(used_, 0)}; }
 
  private:
   struct Source {
-    std::string name;
     types::Writer write;
+    types::ShortWriter write_short;  // Null unless its text can need neither quotes nor escapes.
+    bool is_string;
     bool always_quoted;
-    bool never_special;  // Its text can need neither quotes nor escapes.
   };
 
-  void write_line(const exec::Batch& batch, std::size_t row, std::string& out);
-  void write_binary_row(const exec::Batch& batch, std::size_t row, std::string& out);
-  // These rewrite what `out` holds from `start` on.
-  void protect(std::size_t start, bool always_quoted, std::string& out);
-  void escape(std::size_t start, std::string& out);
-  void quote(std::size_t start, std::string& out);
-  void end_line(std::size_t start, std::string& out);
+  void add_line(const exec::Batch& batch, std::size_t row);
+  void add_binary_row(const exec::Batch& batch, std::size_t row);
+  void add_field(const Source& source, types::Value value);
+  void add_protected(std::string_view text, bool always_quoted);
+  void add_escaped(std::string_view text);
+  void add_quoted(std::string_view text);
+  void add_bytes(std::string_view bytes);
+
+  // Returns where the message's data starts, which the other two take.
+  std::size_t begin_message();
+  void end_line(std::size_t start);
+  void end_message(std::size_t start);
+
+  // Write up to `bytes` at the result, then give the end of them to commit().
+  char* reserve(std::size_t bytes) {
+    if (used_ + bytes > buffer_.size()) [[unlikely]] {
+      buffer_.resize(2 * used_ + bytes);
+    }
+    return buffer_.data() + used_;
+  }
+  void commit(const char* end) { used_ = end - buffer_.data(); }
 
   Options options_;
   const types::Context& context_;
@@ -47,6 +62,8 @@ class Dumper {
   std::optional<Transcoder> transcoder_;
   std::string preamble_;  // Of the binary format. It goes out with the first row.
   std::string scratch_;
+  std::string buffer_;
+  std::size_t used_ = 0;
 };
 
 }  // namespace baton::sql::copy

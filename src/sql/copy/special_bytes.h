@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 #include <cstdint>
+#include <string_view>
 
 #include "base/bytes.h"
 
@@ -29,8 +30,12 @@ class SpecialBytes {
     return at;
   }
 
+  // The last block overlaps the one before, which spares a long text the loop over single bytes.
   bool occur_in(std::string_view text) const {
-    return find(text.begin(), text.end()) != text.end();
+    const std::size_t tail = text.size() < kBlockBytes ? 0 : text.size() % kBlockBytes;
+    const char* const end = text.end();
+    return find(text.begin(), end - tail) != end - tail ||
+           (tail != 0 && find(end - kBlockBytes, end) != end);
   }
 
  private:

@@ -74,21 +74,18 @@ std::uint64_t copy_to(Environment& env, const SqlText& text, const ast::Copy& st
   copy::Dumper dumper(columns, options, env.functions);
   env.client.begin_copy_out(wire_format(options), columns.size());
 
-  std::string messages;
   std::uint64_t rows = 0;
-  dumper.write_start(messages);
   while (const exec::Batch batch = run.next(exec::kBatchRows)) {
     for (std::size_t row = 0; row < batch.rows; ++row) {
-      dumper.write_row(batch, row, messages);
-      if (messages.size() >= kSendBytes) {
-        env.client.write_copy_data(messages);
-        messages.clear();
+      dumper.add_row(batch, row);
+      if (dumper.pending_bytes() >= kSendBytes) {
+        env.client.write_copy_data(dumper.take_messages());
       }
     }
     rows += batch.rows;
   }
-  dumper.write_end(messages);
-  env.client.write_copy_data(messages);
+  dumper.add_end();
+  env.client.write_copy_data(dumper.take_messages());
   env.client.end_copy_out();
   return rows;
 }

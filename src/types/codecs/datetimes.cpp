@@ -43,26 +43,33 @@ void write_binary_interval(Value value, const Context& /*context*/, std::string&
   append_big_endian(interval.months, out);
 }
 
+// `Bits` is the binary form.
+template <typename Bits, typename Write>
+constexpr Codec short_codec(Reader text_reader, Reader binary_reader, Write write) {
+  return {text_reader,
+          [](Value value, const Context& context, std::string& out) {
+            append_short(out, [&](char* to) { return Write{}(value, context, to); });
+          },
+          binary_reader, write_big_endian<Bits>, write};
+}
+
 }  // namespace
 
-const Codec kDate = {
-    read_text<parse_date>,
-    [](Value value, const Context&, std::string& out) { append_date(value.as_int(), out); },
-    read_binary_date, write_big_endian<std::int32_t>};
-const Codec kTime = {
-    read_text<parse_time>,
-    [](Value value, const Context&, std::string& out) { append_clock(value.as_int(), out); },
-    read_binary_time, write_big_endian<std::int64_t>};
-const Codec kTimestamp = {read_text<parse_timestamp>,
-                          [](Value value, const Context&, std::string& out) {
-                            append_timestamp(value.as_int(), nullptr, out);
-                          },
-                          read_binary_timestamp, write_big_endian<std::int64_t>};
-const Codec kTimestampTz = {read_text<parse_timestamptz>,
-                            [](Value value, const Context& context, std::string& out) {
-                              append_timestamp(value.as_int(), &context.zone, out);
-                            },
-                            read_binary_timestamp, write_big_endian<std::int64_t>};
+const Codec kDate = short_codec<std::int32_t>(
+    read_text<parse_date>, read_binary_date,
+    [](Value value, const Context&, char* to) { return write_date(to, value.as_int()); });
+const Codec kTime = short_codec<std::int64_t>(
+    read_text<parse_time>, read_binary_time,
+    [](Value value, const Context&, char* to) { return write_clock(to, value.as_int()); });
+const Codec kTimestamp = short_codec<std::int64_t>(
+    read_text<parse_timestamp>, read_binary_timestamp, [](Value value, const Context&, char* to) {
+      return write_timestamp(to, value.as_int(), nullptr);
+    });
+const Codec kTimestampTz =
+    short_codec<std::int64_t>(read_text<parse_timestamptz>, read_binary_timestamp,
+                              [](Value value, const Context& context, char* to) {
+                                return write_timestamp(to, value.as_int(), &context.zone);
+                              });
 const Codec kInterval = {[](std::string_view input, Type type, Context& context) {
                            return to_value(parse_interval(input, type.typmod), context.arena);
                          },

@@ -56,7 +56,8 @@ void write_integer(Value value, const Context& /*context*/, std::string& out) {
 
 template <typename T>
 constexpr Codec integer_codec() {
-  return {read_integer<T>, write_integer, read_big_endian<T>, write_big_endian<T>};
+  return {read_integer<T>, write_integer, read_big_endian<T>, write_big_endian<T>,
+          [](Value value, const Context&, char* to) { return write_int(to, value.as_int()); }};
 }
 
 Value read_lsn(std::string_view input, Type /*type*/, Context& /*context*/) {
@@ -169,6 +170,7 @@ const Codec kNumeric = {
     read_numeric<numeric::parse>,
     [](Value value, const Context&, std::string& out) { numeric::append_text(value, out); },
     read_numeric<numeric::from_binary>,
-    [](Value value, const Context&, std::string& out) { numeric::append_binary(value, out); }};
+    [](Value value, const Context&, std::string& out) { numeric::append_binary(value, out); },
+    [](Value value, const Context&, char* to) { return numeric::write_short_text(value, to); }};
 
 }  // namespace baton::types::codecs

@@ -212,7 +212,7 @@ void append_interval(Interval interval, std::string& out) {
   }
   if (interval.micros != 0 || out.size() == start) {
     start_part(interval.micros);
-    append_clock(magnitude(interval.micros), out);
+    append_short(out, [&](char* to) { return write_clock(to, magnitude(interval.micros)); });
   }
 }
 

@@ -13,11 +13,12 @@ std::int64_t parse_time(std::string_view text, const Context& context);
 std::int64_t parse_timestamp(std::string_view text, const Context& context);
 std::int64_t parse_timestamptz(std::string_view text, const Context& context);
 
-void append_date(std::int64_t date, std::string& out);
+// Each writes at most kShortTextBytes, and returns the end of them.
+char* write_date(char* to, std::int64_t date);
 // "13:05:09.25". There may be more than 24 hours.
-void append_clock(std::uint64_t micros, std::string& out);
+char* write_clock(char* to, std::uint64_t micros);
 // With the offset of `zone`, unless that is null.
-void append_timestamp(std::int64_t timestamp, const absl::TimeZone* zone, std::string& out);
+char* write_timestamp(char* to, std::int64_t timestamp, const absl::TimeZone* zone);
 
 // The value of the digits after a point.
 double parse_fraction(std::string_view digits);

@@ -57,6 +57,8 @@ std::optional<std::int64_t> take_exponent(std::string_view& text) {
   return negative ? -exponent : exponent;
 }
 
+bool is_short(Value value) { return !value.has_bytes() && value.scale() <= 18; }
+
 void append_wide_text(Value value, std::string& out) {
   if (!is_finite(value)) {
     out += is_nan(value) ? "NaN" : (sign(value) < 0 ? "-Infinity" : "Infinity");
@@ -104,25 +106,23 @@ Value parse(std::string_view text, Arena& arena) {
   return parsed.rescaled(kept_scale).to_value(arena);
 }
 
+char* write_short_text(Value value, char* to) {
+  if (!is_short(value)) {
+    return nullptr;
+  }
+  const std::uint64_t digits = magnitude(value.as_int());
+  const std::uint64_t unit = kPowersOfTen[value.scale()];
+  to = write_magnitude(to, digits / unit, value.as_int() < 0);
+  *to = '.';
+  return unit == 1 ? to : write_digits(to + 1, digits % unit, static_cast<int>(value.scale()));
+}
+
 void append_text(Value value, std::string& out) {
-  if (value.has_bytes() || value.scale() > 18) {
+  if (is_short(value)) {
+    append_short(out, [&](char* to) { return write_short_text(value, to); });
+  } else {
     append_wide_text(value, out);
-    return;
   }
-  std::array<char, 32> buffer;
-  char* start = buffer.end();
-  std::uint64_t rest = magnitude(value.as_int());
-  if (value.scale() > 0) {
-    for (std::uint32_t i = 0; i < value.scale(); ++i, rest /= 10) {
-      *--start = static_cast<char>('0' + rest % 10);
-    }
-    *--start = '.';
-  }
-  start = write_digits_before(start, rest);
-  if (value.as_int() < 0) {
-    *--start = '-';
-  }
-  out.append(start, buffer.end() - start);
 }
 
 Value from_binary(std::string_view bytes, Arena& arena) {
@@ -189,7 +189,7 @@ Value from_double(double value, int significant_digits, Arena& arena) {
 
 double to_double(Value value) {
   // Both operands are exact here, so their quotient is correctly rounded.
-  if (!value.has_bytes() && value.scale() <= 18 && magnitude(value.as_int()) < (1ULL << 53)) {
+  if (is_short(value) && magnitude(value.as_int()) < (1ULL << 53)) {
     return static_cast<double>(value.as_int()) / static_cast<double>(kPowersOfTen[value.scale()]);
   }
   std::string text;
