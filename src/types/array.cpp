@@ -38,7 +38,7 @@ Value pack_array(TypeId element_type, std::span<const Dimension> dimensions,
     pack_value(element, bytes);
     check_value_size(bytes.size());
   }
-  return Value::of_bytes(arena.copy(bytes));
+  return to_value(bytes, &arena);
 }
 
 // Copies the elements inside `kept` from the part of the array that `elements` holds.
@@ -186,7 +186,7 @@ Value make_record(std::span<const Field> fields, Arena& arena) {
     pack_value(field.value, bytes);
     check_value_size(bytes.size());
   }
-  return Value::of_bytes(arena.copy(bytes));
+  return to_value(bytes, &arena);
 }
 
 std::vector<Field> record_fields(Value record) {

@@ -39,7 +39,7 @@ void convert_through_text(const Call& call, Value* out) {
     if (!out[row].is_null()) {
       text.clear();
       write(out[row], call.context, text);
-      check_value_size(text.size());
+      check_room(text.size(), call.arena());
       out[row] = read(call.arena().copy(text), call.result_type, call.context);
     }
   }

@@ -51,7 +51,7 @@ struct Repr<std::string_view> {
 template <>
 struct Repr<std::string> {
   static Value to(const std::string& value, Arena* arena) {
-    check_value_size(value.size());
+    check_room(value.size(), *arena);
     return Value::of_bytes(arena->copy(value));
   }
 };

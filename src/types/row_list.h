@@ -11,7 +11,7 @@ namespace baton::types {
 class RowList final : public RowSource {
  public:
   // Adds the next value, row by row and left to right. Its bytes are copied.
-  void add(Value value) { values_.push_back(value.copy_to(arena_)); }
+  void add(Value value);
 
   std::size_t next(Context& context, std::span<Value* const> columns,
                    std::size_t capacity) override;

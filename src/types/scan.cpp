@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "types/array.h"
+
 namespace baton::types {
 
 void throw_invalid_text(std::string_view type_name, std::string_view input) {
@@ -31,11 +33,20 @@ bool equals_ignoring_case(std::string_view left, std::string_view right) {
   return std::ranges::equal(left, right, {}, absl::ascii_tolower, absl::ascii_tolower);
 }
 
+std::size_t find_bytes(std::string_view text, std::string_view wanted) {
+  if (text.empty() || wanted.empty()) {
+    return text.find(wanted);
+  }
+  const void* found = memmem(text.data(), text.size(), wanted.data(), wanted.size());
+  return found == nullptr ? std::string_view::npos : static_cast<const char*>(found) - text.data();
+}
+
 std::vector<std::string_view> split(std::string_view text, std::string_view separator) {
   std::vector<std::string_view> parts;
-  for (std::size_t at = 0; !separator.empty() && (at = text.find(separator)) != text.npos;) {
+  for (std::size_t at = 0; !separator.empty() && (at = find_bytes(text, separator)) != text.npos;) {
     parts.push_back(text.substr(0, at));
-    text.remove_prefix(at + separator.size());
+    check_array_size(parts.size());
+text.remove_prefix(at + separator.size());
   }
   parts.push_back(text);
   return parts;

@@ -44,7 +44,10 @@ std::string to_lower(std::string_view text);
 std::string to_upper(std::string_view text);
 bool equals_ignoring_case(std::string_view left, std::string_view right);
 
-// Always at least one part.
+// Like string_view::find, but in linear time whatever the input.
+std::size_t find_bytes(std::string_view text, std::string_view wanted);
+
+// Always at least one part. Throws 54000 if there are more than an array can hold.
 std::vector<std::string_view> split(std::string_view text, std::string_view separator);
 inline std::vector<std::string_view> split(std::string_view text, char separator) {
   return split(text, {&separator, 1});

@@ -23,7 +23,8 @@ Value fit_string(std::string_view text, Type type, bool truncate, Arena& arena) 
     return Value::of_bytes(text);
   }
   const std::size_t size = text.size() + (limit - length);
-  char* padded = arena.allocate(size);
+  check_room(size, arena);
+char* padded = arena.allocate(size);
   std::fill(padded + text.copy(padded, text.size()), padded + size, ' ');
   return Value::of_bytes({padded, size});
 }

@@ -1,6 +1,7 @@
 #include "types/value.h"
 
 #include "base/error.h"
+#include "runtime/task.h"
 
 namespace baton::types {
 namespace {
@@ -48,6 +49,20 @@ void check_value_size(std::size_t bytes) {
     throw SqlError(sqlstate::kProgramLimitExceeded, "requested length too large")
         .with_detail(fmt::format("A value can have at most {} bytes.", kMaxValueBytes));
   }
+}
+
+void check_room(std::size_t bytes, const Arena& arena) {
+  constexpr std::size_t kLargeBytes = 1 << 16;
+  constexpr std::size_t kMaxBatchBytes = 4 * kMaxValueBytes;
+  if (bytes < kLargeBytes) {
+    return;
+  }
+  check_value_size(bytes);
+  if (arena.reserved_bytes() + bytes > kMaxBatchBytes) {
+    throw SqlError(sqlstate::kOutOfMemory, "out of memory")
+        .with_detail(fmt::format("The values computed for one batch of rows can take at most {} bytes.", kMaxBatchBytes));
+  }
+  runtime::yield_point();
 }
 
 }  // namespace baton::types

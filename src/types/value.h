@@ -83,5 +83,7 @@ Value unpack_value(ByteReader& in);
 
 // Throws 54000 above kMaxValueBytes.
 void check_value_size(std::size_t bytes);
+// The same before a large value goes into `arena`, and 53200 if a batch of such has filled it.
+void check_room(std::size_t bytes, const Arena& arena);
 
 }  // namespace baton::types

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/error.h"
+#include "runtime/task.h"
 #include "types/scan.h"
 
 namespace baton::sql::copy {
@@ -39,7 +40,9 @@ std::string charset_of(std::string_view encoding) {
 }
 
 Transcoder::Transcoder(const std::string& from, const std::string& to)
-    : converter_(iconv_open(to.c_str(), from.c_str())) {
+    {
+// This may load a module from disk.
+runtime::run_blocking([&] { converter_ = iconv_open(to.c_str(), from.c_str()); });
   if (reinterpret_cast<std::intptr_t>(converter_) == -1) {
     throw unsupported(fmt::format("conversion from {} to {}", from, to));
   }

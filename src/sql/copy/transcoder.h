@@ -24,7 +24,7 @@ class Transcoder {
   bool convert(std::string_view& input, std::string& out);
 
  private:
-  iconv_t converter_;
+  iconv_t converter_ = nullptr;
 };
 
 }  // namespace baton::sql::copy

@@ -131,7 +131,9 @@ void add_numeric_functions(Registry& registry) {
   unary("ln", kOnNumeric<numeric::ln>);
   unary("log", common_log);
   unary("log10", common_log);
-  unary("trim_scale", kOnNumeric<numeric::trim_scale>);
+  registry.function("min_scale", {kNumeric}, kInt4, [](const Call& call, Value value) {
+ return numeric::is_finite(value) ? std::optional(numeric::scale_of(numeric::trim_scale(value, call.arena()))) : std::nullopt; });
+unary("trim_scale", kOnNumeric<numeric::trim_scale>);
   unary("sign", [](Value a) { return numeric::is_nan(a) ? a : Value::of_int(numeric::sign(a)); });
   registry.function("scale", {kNumeric}, kInt4, [](Value value) {
     return numeric::is_finite(value) ? std::optional(numeric::scale_of(value)) : std::nullopt;

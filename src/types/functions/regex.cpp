@@ -191,7 +191,8 @@ std::string from_similar(Text pattern, Text escape) {
     if (c == escape && !in_class && take(pattern, '"')) {
       regex += ++quotes == 1 ? "){1,1}?(" : "){1,1}(?:";
     } else if (c == escape) {
-      regex.append(pattern.empty() ? "" : "\\").append(utf8::take_character(pattern));
+      const Text escaped = utf8::take_character(pattern);
+regex.append(escaped.size() == 1 ? "\\" : "").append(escaped);
     } else if (in_class || c == "[") {
       regex += c == "\\" ? "\\\\" : c;
       in_class = c != "]";
@@ -245,6 +246,16 @@ void add_extractors(Registry& registry) {
                   result = make_array(kText, captures(groups), row.call.arena());
                 });
     return result;
+  });
+  registry.function("regexp_substr", {kText, kText}, kText, [](Text text, Text pattern) {
+    std::optional<Text> found;
+    for_matches(text, *compile(pattern), false, [&](const Groups& groups, std::size_t) { found = text_of(groups[0]); });
+    return found;
+  });
+  registry.function("regexp_instr", {kText, kText}, kInt4, [](Text text, Text pattern) {
+    Int position = 0;
+    for_matches(text, *compile(pattern), false, [&](const Groups&, std::size_t start) { position = 1 + utf8::length(text.substr(0, start)); });
+    return position;
   });
   registry.function("regexp_count", {kText, kText}, kInt4, [](Text text, Text pattern) {
     Int count = 0;

@@ -1,4 +1,5 @@
 // Functions on text. Positions count characters from 1.
+#include "runtime/task.h"
 #include "types/cast.h"
 #include "types/functions/builtins.h"
 #include "types/io.h"
@@ -11,7 +12,7 @@ namespace {
 using enum TypeId;
 
 Text concatenate(Text left, Text right, Arena& arena) {
-  check_value_size(left.size() + right.size());
+  check_room(left.size() + right.size(), arena);
   char* bytes = arena.allocate(left.size() + right.size());
   right.copy(bytes + left.copy(bytes, left.size()), right.size());
   return {bytes, left.size() + right.size()};
@@ -108,7 +109,7 @@ void add_parts(Registry& registry) {
                      row.type(0).id == kBytea);
   };
   const auto find = [](const Call& call, Text text, Text wanted) -> Int {
-    const std::size_t at = text.find(wanted);
+    const std::size_t at = find_bytes(text, wanted);
     if (at == Text::npos) {
       return 0;
     }
@@ -143,16 +144,24 @@ void add_parts(Registry& registry) {
   registry.op("^@", {kText, kText}, kBool, starts_with);
 }
 
+// Looking up each character of a long text in a long set takes long, so this yields.
+std::size_t find_in_set(Text set, Text character) {
+  if (set.size() > 1024) {
+    runtime::yield_point();
+  }
+  return set.find(character);
+}
+
 template <bool kLeft, bool kRight>
 constexpr auto kTrim = [](Row row) {
   Text text = row[0].as_bytes();
   const Text unwanted = row.size() > 1 ? row[1].as_bytes() : " ";
-  while (kLeft && !text.empty() && unwanted.find(utf8::prefix(text, 1)) != Text::npos) {
+  while (kLeft && !text.empty() && find_in_set(unwanted, utf8::prefix(text, 1)) != Text::npos) {
     utf8::take_character(text);
   }
   while (kRight && !text.empty()) {
     const Text shorter = utf8::clip(text, text.size() - 1);
-    if (unwanted.find(text.substr(shorter.size())) == Text::npos) {
+    if (find_in_set(unwanted, text.substr(shorter.size())) == Text::npos) {
       break;
     }
     text = shorter;
@@ -188,7 +197,7 @@ std::string translate(Text text, Text from, Text to) {
   std::string result;
   while (!text.empty()) {
     const Text character = utf8::take_character(text);
-    const std::size_t at = from.find(character);
+    const std::size_t at = find_in_set(from, character);
     result += at == Text::npos ? character
                                : utf8::prefix(utf8::skip(to, utf8::length(from.substr(0, at))), 1);
   }
