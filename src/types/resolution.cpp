@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "types/cast.h"
 #include "types/registry.h"
+#include "types/scan.h"
 
 namespace baton::types {
 namespace {
@@ -186,6 +187,22 @@ std::string describe_call(std::string_view name, Args args, bool is_operator) {
   return fmt::format("{}", fmt::join(names, " "));
 }
 
+// Whether PostgreSQL documents a function of this name that is not here. A * ends a prefix.
+bool is_missing_feature(std::string_view name) {
+  constexpr std::string_view kMissing =
+      "acosd asind atan2d atand cosd cot cotd sind tand factorial setseed bit_count get_bit "
+      "set_bit "
+      "set_byte convert normalize is_normalized to_ascii unistr parse_ident timeofday json_object "
+      "jsonb_object json_strip_nulls jsonb_set_lax jsonb_path_* json_populate_* jsonb_populate_* "
+      "json_to_* jsonb_to_* enum_* range_* int4range int8range numrange daterange tsrange "
+      "tstzrange "
+      "to_tsvector to_tsquery plainto_tsquery websearch_to_tsquery ts_* xml* xpath* lo_*";
+  return std::ranges::any_of(split(kMissing, ' '), [&](std::string_view entry) {
+    return entry.ends_with('*') ? name.starts_with(entry.substr(0, entry.size() - 1))
+                                : name == entry;
+  });
+}
+
 [[noreturn]] void throw_unresolved(std::string_view name, Args args, bool is_operator,
                                    bool ambiguous) {
   const std::string_view kind = is_operator ? "operator" : "function";
@@ -202,6 +219,9 @@ std::string describe_call(std::string_view name, Args args, bool is_operator) {
 
 Resolution resolve(std::span<const Function* const> overloads, std::string_view name, Args args,
                    bool is_operator) {
+  if (overloads.empty() && is_missing_feature(name)) {
+    throw unsupported(fmt::format("function {}", name));
+  }
   Candidates candidates;
   for (const Function* function : overloads) {
     if ((function->kind == FunctionKind::kOperator) == is_operator &&

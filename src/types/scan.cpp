@@ -46,7 +46,7 @@ std::vector<std::string_view> split(std::string_view text, std::string_view sepa
   for (std::size_t at = 0; !separator.empty() && (at = find_bytes(text, separator)) != text.npos;) {
     parts.push_back(text.substr(0, at));
     check_array_size(parts.size());
-text.remove_prefix(at + separator.size());
+    text.remove_prefix(at + separator.size());
   }
   parts.push_back(text);
   return parts;

@@ -24,7 +24,7 @@ Value fit_string(std::string_view text, Type type, bool truncate, Arena& arena) 
   }
   const std::size_t size = text.size() + (limit - length);
   check_room(size, arena);
-char* padded = arena.allocate(size);
+  char* padded = arena.allocate(size);
   std::fill(padded + text.copy(padded, text.size()), padded + size, ' ');
   return Value::of_bytes({padded, size});
 }

@@ -53,14 +53,16 @@ void check_value_size(std::size_t bytes) {
 
 void check_room(std::size_t bytes, const Arena& arena) {
   constexpr std::size_t kLargeBytes = 1 << 16;
-  constexpr std::size_t kMaxBatchBytes = 4 * kMaxValueBytes;
+  constexpr std::size_t kMaxBatchBytes = 2 * kMaxValueBytes;
   if (bytes < kLargeBytes) {
     return;
   }
   check_value_size(bytes);
   if (arena.reserved_bytes() + bytes > kMaxBatchBytes) {
     throw SqlError(sqlstate::kOutOfMemory, "out of memory")
-        .with_detail(fmt::format("The values computed for one batch of rows can take at most {} bytes.", kMaxBatchBytes));
+        .with_detail(
+            fmt::format("The values computed for one batch of rows can take at most {} bytes.",
+                        kMaxBatchBytes));
   }
   runtime::yield_point();
 }

@@ -23,6 +23,15 @@ std::string excerpt(std::string_view text) {
   return fmt::format(": \"{}{}\"", shown, shown.size() < text.size() ? "..." : "");
 }
 
+std::string hint_for_one_field(std::string_view field) {
+  if (types::trim_spaces(field).empty()) {
+    return "A blank line is a row. Remove it.";
+  }
+  return field.find_first_of(",;|\t") == std::string_view::npos
+             ? ""
+             : "The line has no delimiter. Check the FORMAT and DELIMITER options.";
+}
+
 }  // namespace
 
 Loader::Loader(std::string table, std::vector<Column> columns, const Options& options,
@@ -110,7 +119,8 @@ void Loader::use_fields() {
 
 void Loader::check_field_count() const {
   if (fields_.size() < targets_.size()) {
-    throw malformed("missing data for column \"{}\"", targets_[fields_.size()].column.name);
+    throw malformed("missing data for column \"{}\"", targets_[fields_.size()].column.name)
+        .with_hint(fields_.size() == 1 ? hint_for_one_field(fields_[0].bytes) : "");
   }
   // An empty line is one empty field, and also the row of a table without columns.
   if (fields_.size() > targets_.size() && !(targets_.empty() && fields_[0].bytes.empty())) {

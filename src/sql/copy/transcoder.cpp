@@ -39,10 +39,9 @@ std::string charset_of(std::string_view encoding) {
                  "argument to option \"encoding\" must be a valid encoding name");
 }
 
-Transcoder::Transcoder(const std::string& from, const std::string& to)
-    {
-// This may load a module from disk.
-runtime::run_blocking([&] { converter_ = iconv_open(to.c_str(), from.c_str()); });
+Transcoder::Transcoder(const std::string& from, const std::string& to) {
+  // This may load a module from disk.
+  runtime::run_blocking([&] { converter_ = iconv_open(to.c_str(), from.c_str()); });
   if (reinterpret_cast<std::intptr_t>(converter_) == -1) {
     throw unsupported(fmt::format("conversion from {} to {}", from, to));
   }

@@ -89,12 +89,18 @@ class NumericSum {
     if (!value.has_bytes() && value.scale() == scale_ &&
         !__builtin_add_overflow(mantissa_, value.as_int(), &sum)) [[likely]] {
       mantissa_ = sum;
+    } else if (!value.has_bytes() && mantissa_ == 0 && value.scale() > scale_) {
+      mantissa_ = value.as_int();
+      scale_ = value.scale();
     } else {
       carry(value, step);
     }
   }
 
   Value total(Arena& arena) const {
+    if (earlier_ == nullptr && mantissa_ != INT64_MIN) {
+      return Value::of_decimal(mantissa_, scale_);
+    }
     const Value recent = numeric::from_int128(mantissa_, static_cast<int>(scale_), arena);
     return earlier_ == nullptr ? recent
                                : numeric::add(earlier_->get(), recent, arena).copy_to(arena);

@@ -138,13 +138,18 @@ Int move_position(std::uint64_t position, Value bytes) {
   return static_cast<Int>(moved);
 }
 
-void add_log_positions(Registry& registry) { const auto distance = [](const Call& call, std::uint64_t later, std::uint64_t earlier) {
+void add_log_positions(Registry& registry) {
+  const auto distance = [](const Call& call, std::uint64_t later, std::uint64_t earlier) {
     return numeric::from_int128(__int128_t{later} - earlier, 0, call.arena());
   };
   registry.op("-", {kLsn, kLsn}, kNumeric, distance);
   registry.function("pg_wal_lsn_diff", {kLsn, kLsn}, kNumeric, distance);
-registry.op("+", {kLsn, kNumeric}, kLsn, [](std::uint64_t position, Value bytes) { return move_position(position, bytes); });
-registry.op("-", {kLsn, kNumeric}, kLsn, [](const Call& call, std::uint64_t position, Value bytes) { return move_position(position, numeric::negate(bytes, call.arena())); });
+  registry.op("+", {kLsn, kNumeric}, kLsn,
+              [](std::uint64_t position, Value bytes) { return move_position(position, bytes); });
+  registry.op("-", {kLsn, kNumeric}, kLsn,
+              [](const Call& call, std::uint64_t position, Value bytes) {
+                return move_position(position, numeric::negate(bytes, call.arena()));
+              });
 }
 
 }  // namespace
@@ -158,6 +163,7 @@ void add_arithmetic(Registry& registry) {
   for (const TypeId type : {kInt2, kInt4, kInt8, kFloat4, kFloat8, kNumeric}) {
     registry.op("+", {type}, type, [](Value a) { return a; });
   }
-  add_log_positions(registry); }
+  add_log_positions(registry);
+}
 
 }  // namespace baton::types

@@ -95,14 +95,17 @@ void add_building(Registry& registry) {
                                               row[2]);
                       return array.pack(row.call.arena());
                     });
-  registry.function("trim_array", {kAnyArray, kInt4}, kAnyArray, [](const Call& call, Value array, Int count) {
-    const Dimensions dimensions = Array::unpack(array).dimensions;
-    const auto [length, lower] = dimensions.empty() ? Dimension{} : dimensions[0];
-    if (count < 0 || count > length) {
-      throw SqlError(sqlstate::kArraySubscriptError, "number of elements to trim must be between 0 and {}", length);
-    }
-    return array_slice(array, std::array{SliceBounds{.upper = lower + length - count - 1}}, call.arena());
-  });
+  registry.function(
+      "trim_array", {kAnyArray, kInt4}, kAnyArray, [](const Call& call, Value array, Int count) {
+        const Dimensions dimensions = Array::unpack(array).dimensions;
+        const auto [length, lower] = dimensions.empty() ? Dimension{} : dimensions[0];
+        if (count < 0 || count > length) {
+          throw SqlError(sqlstate::kArraySubscriptError,
+                         "number of elements to trim must be between 0 and {}", length);
+        }
+        return array_slice(array, std::array{SliceBounds{.upper = lower + length - count - 1}},
+                           call.arena());
+      });
   registry.function("array_fill", {kAnyElement, kInt4Array}, kAnyArray, [](Row row) {
     Array filled{row.type(0).id};
     std::size_t count = 1;
@@ -219,7 +222,8 @@ std::optional<std::string> array_to_string(Row row) {
   return joined;
 }
 
-std::vector<Value> split_string(Row row) { Text text = row[0].as_bytes();
+std::vector<Value> split_string(Row row) {
+  Text text = row[0].as_bytes();
   std::vector<Value> elements;
   const auto add = [&](Text part) {
     const Value value = Value::of_bytes(part);
@@ -232,7 +236,8 @@ std::vector<Value> split_string(Row row) { Text text = row[0].as_bytes();
   if (!text.empty()) {
     std::ranges::for_each(split(text, row[1].as_bytes()), add);
   }
-  return elements; }
+  return elements;
+}
 
 std::unique_ptr<RowSource> string_to_table(const Call& call) {
   auto rows = std::make_unique<RowList>();
@@ -244,12 +249,15 @@ std::unique_ptr<RowSource> string_to_table(const Call& call) {
 
 void add_text_forms(Registry& registry) {
   const auto join = [](Row row) { return array_to_string(row); };
-  const auto cut = [](Row row) { return row[0].is_null() ? row[0] : make_array(kText, split_string(row), row.call.arena()); };
+  const auto cut = [](Row row) {
+    return row[0].is_null() ? row[0] : make_array(kText, split_string(row), row.call.arena());
+  };
   registry.function("array_to_string", {kAnyArray, kText}, kText, join).stable();
   registry.function("array_to_string", {kAnyArray, kText, kText}, kText, join).stable();
   registry.set_function("string_to_table", {kText, kText}, kText, string_to_table).strict = false;
-registry.set_function("string_to_table", {kText, kText, kText}, kText, string_to_table).strict = false;
-registry.function("string_to_array", {kText, kText}, kTextArray, cut);
+  registry.set_function("string_to_table", {kText, kText, kText}, kText, string_to_table).strict =
+      false;
+  registry.function("string_to_array", {kText, kText}, kTextArray, cut);
   registry.function("string_to_array", {kText, kText, kText}, kTextArray, cut);
 }
 

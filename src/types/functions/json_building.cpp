@@ -168,17 +168,19 @@ std::string set_path(Row row) {
 std::string insert_at_path(Row row) {
   Node value = json::parse(row[2].as_bytes());
   const bool after = row.size() > 3 && row[3].as_bool();
-  return change_at(parse_container(row[0].as_bytes(), "set path in"), Array::unpack(row[1]).elements,
-                   [&](Node& parent, Text step) {
-    const Node* existing = parent.step(step);
-    if (existing != nullptr && parent.kind == Kind::kObject) {
-      throw SqlError(sqlstate::kInvalidParameterValue, "cannot replace existing key");
-    }
-    const auto outside = step.starts_with('-') ? 0 : std::ssize(parent.children);
-    const auto index = existing != nullptr ? existing - parent.children.data() + (after ? 1 : 0) : outside;
-    value.key = parent.kind == Kind::kObject ? step : "";
-    parent.children.insert(parent.children.begin() + index, std::move(value));
-  });
+  return change_at(
+      parse_container(row[0].as_bytes(), "set path in"), Array::unpack(row[1]).elements,
+      [&](Node& parent, Text step) {
+        const Node* existing = parent.step(step);
+        if (existing != nullptr && parent.kind == Kind::kObject) {
+          throw SqlError(sqlstate::kInvalidParameterValue, "cannot replace existing key");
+        }
+        const auto outside = step.starts_with('-') ? 0 : std::ssize(parent.children);
+        const auto index =
+            existing != nullptr ? existing - parent.children.data() + (after ? 1 : 0) : outside;
+        value.key = parent.kind == Kind::kObject ? step : "";
+        parent.children.insert(parent.children.begin() + index, std::move(value));
+      });
 }
 
 void strip_nulls(Node& node) {
@@ -210,8 +212,9 @@ void add_changes(Registry& registry) {
   });
   add_with_optional(registry, "jsonb_set", {kJsonb, kTextArray, kJsonb, kBool}, 3, kJsonb,
                     [](Row row) { return set_path(row); });
-  add_with_optional(registry, "jsonb_insert", {kJsonb, kTextArray, kJsonb, kBool}, 3, kJsonb, [](Row row) { return insert_at_path(row); });
-registry.function("jsonb_strip_nulls", {kJsonb}, kJsonb, [](Text document) {
+  add_with_optional(registry, "jsonb_insert", {kJsonb, kTextArray, kJsonb, kBool}, 3, kJsonb,
+                    [](Row row) { return insert_at_path(row); });
+  registry.function("jsonb_strip_nulls", {kJsonb}, kJsonb, [](Text document) {
     Node root = json::parse(document);
     strip_nulls(root);
     return json::canonical(root);

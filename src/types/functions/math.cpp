@@ -79,6 +79,9 @@ void add_float_functions(Registry& registry) {
   unary("sinh", kOnDomain<std::sinh>);
   unary("cosh", kOnDomain<std::cosh>);
   unary("tanh", kOnDomain<std::tanh>);
+  unary("asinh", kOnDomain<std::asinh>);
+  unary("acosh", kOnDomain<std::acosh>);
+  unary("atanh", kOnDomain<std::atanh>);
   unary("log", common_log);
   unary("log10", common_log);
   unary("ln", [](double value) { return std::log(logarithm_argument(value)); });
@@ -132,8 +135,11 @@ void add_numeric_functions(Registry& registry) {
   unary("log", common_log);
   unary("log10", common_log);
   registry.function("min_scale", {kNumeric}, kInt4, [](const Call& call, Value value) {
- return numeric::is_finite(value) ? std::optional(numeric::scale_of(numeric::trim_scale(value, call.arena()))) : std::nullopt; });
-unary("trim_scale", kOnNumeric<numeric::trim_scale>);
+    return numeric::is_finite(value)
+               ? std::optional(numeric::scale_of(numeric::trim_scale(value, call.arena())))
+               : std::nullopt;
+  });
+  unary("trim_scale", kOnNumeric<numeric::trim_scale>);
   unary("sign", [](Value a) { return numeric::is_nan(a) ? a : Value::of_int(numeric::sign(a)); });
   registry.function("scale", {kNumeric}, kInt4, [](Value value) {
     return numeric::is_finite(value) ? std::optional(numeric::scale_of(value)) : std::nullopt;

@@ -192,7 +192,7 @@ std::string from_similar(Text pattern, Text escape) {
       regex += ++quotes == 1 ? "){1,1}?(" : "){1,1}(?:";
     } else if (c == escape) {
       const Text escaped = utf8::take_character(pattern);
-regex.append(escaped.size() == 1 ? "\\" : "").append(escaped);
+      regex.append(escaped.size() == 1 ? "\\" : "").append(escaped);
     } else if (in_class || c == "[") {
       regex += c == "\\" ? "\\\\" : c;
       in_class = c != "]";
@@ -249,12 +249,15 @@ void add_extractors(Registry& registry) {
   });
   registry.function("regexp_substr", {kText, kText}, kText, [](Text text, Text pattern) {
     std::optional<Text> found;
-    for_matches(text, *compile(pattern), false, [&](const Groups& groups, std::size_t) { found = text_of(groups[0]); });
+    for_matches(text, *compile(pattern), false,
+                [&](const Groups& groups, std::size_t) { found = text_of(groups[0]); });
     return found;
   });
   registry.function("regexp_instr", {kText, kText}, kInt4, [](Text text, Text pattern) {
     Int position = 0;
-    for_matches(text, *compile(pattern), false, [&](const Groups&, std::size_t start) { position = 1 + utf8::length(text.substr(0, start)); });
+    for_matches(text, *compile(pattern), false, [&](const Groups&, std::size_t start) {
+      position = 1 + utf8::length(text.substr(0, start));
+    });
     return position;
   });
   registry.function("regexp_count", {kText, kText}, kInt4, [](Text text, Text pattern) {

@@ -43,6 +43,8 @@ struct ExactSpread {
   Int count;
 };
 
+using Estimate = std::optional<double>;
+
 // Sums of squared and crossed distances from the means, updated as Youngs and Cramer describe,
 // which loses little precision.
 struct Moments {
@@ -58,6 +60,8 @@ struct Moments {
     xy += dx * dy * weight;
   }
 
+  Estimate unless_empty(double value) const { return count == 0 ? Estimate() : value; }
+
   double count;
   double sum_x;
   double sum_y;
@@ -65,8 +69,6 @@ struct Moments {
   double yy;
   double xy;
 };
-
-using Estimate = std::optional<double>;
 
 // Over one argument, or over (y, x).
 template <typename Formula>
@@ -115,6 +117,13 @@ void add_statistics(Registry& registry) {
   add_paired(registry, "covar_samp", kCovariance<1, false>);
   add_paired(
       registry, "regr_count", [](const Moments& m) { return static_cast<Int>(m.count); }, kInt8);
+  add_paired(registry, "regr_avgx",
+             [](const Moments& m) { return m.unless_empty(m.sum_x / m.count); });
+  add_paired(registry, "regr_avgy",
+             [](const Moments& m) { return m.unless_empty(m.sum_y / m.count); });
+  add_paired(registry, "regr_sxx", [](const Moments& m) { return m.unless_empty(m.xx); });
+  add_paired(registry, "regr_syy", [](const Moments& m) { return m.unless_empty(m.yy); });
+  add_paired(registry, "regr_sxy", [](const Moments& m) { return m.unless_empty(m.xy); });
   add_paired(registry, "corr", [](const Moments& m) {
     return m.xx == 0 || m.yy == 0 ? Estimate() : m.xy / std::sqrt(m.xx * m.yy);
   });
