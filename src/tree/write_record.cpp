@@ -32,7 +32,11 @@ WriteRecord WriteRecord::decode(std::string_view payload) {
   return record;
 }
 
-void WriteRecord::prefetch(Forest& forest, std::span<const log::Record> records) {
+PageId WriteRecord::leaf_of(std::string_view payload) {
+  return ByteReader(payload).varint<PageId>();
+}
+
+void WriteRecord::prefetch_entries(Forest& forest, std::span<const log::Record> records) {
   absl::InlinedVector<std::pair<NodeView, int>, 64> entries;
   for (const log::Record& record : records) {
     if (record.type == log::RecordType::kWrite) {

@@ -31,9 +31,10 @@ struct WriteRecord {
   // The version is in place before the leaf that points to it.
   void replay(Forest& forest, Lsn position) const;
 
-  // Brings the entries that the records change into memory and towards the CPU, a step for all of
-  // them at a time. Records of other types are passed over.
-  static void prefetch(Forest& forest, std::span<const log::Record> records);
+  static PageId leaf_of(std::string_view payload);
+  // Brings the entries that the records change towards the CPU, a step for all of them at a time.
+  // Records of other types are passed over.
+  static void prefetch_entries(Forest& forest, std::span<const log::Record> records);
 };
 
 }  // namespace baton::tree

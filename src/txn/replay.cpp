@@ -14,8 +14,12 @@ namespace {
 
 using log::RecordType;
 
-// Records applied between publications. Their pages are asked for first.
+// Records applied between publications. The next batch's pages load meanwhile.
 constexpr std::size_t kBatchRecords = 256;
+
+std::span<const log::Record> first_batch(std::span<const log::Record> records) {
+  return records.first(std::min(records.size(), kBatchRecords));
+}
 
 }  // namespace
 
@@ -45,21 +49,28 @@ void Replay::run(const std::stop_token& stop) {
         return;
       }
     }
+    request_pages(first_batch(records));
     while (!records.empty()) {
-      const std::size_t count = std::min(records.size(), kBatchRecords);
-      apply_all(records.first(count));
-      records = records.subspan(count);
+      const std::span<const log::Record> batch = first_batch(records);
+      records = records.subspan(batch.size());
+      request_pages(first_batch(records));
+      apply_all(batch);
+    }
+  }
+}
+
+void Replay::request_pages(std::span<const log::Record> records) {
+  for (const log::Record& record : records) {
+    if (record.type == RecordType::kWrite) {
+      core_.forest.pool.prefetch(tree::WriteRecord::leaf_of(record.payload));
+    } else if (record.type == RecordType::kPages) {
+      tree::PageChange::prefetch(core_.forest, record);
     }
   }
 }
 
 void Replay::apply_all(std::span<const log::Record> records) {
-  tree::WriteRecord::prefetch(core_.forest, records);
-  for (const log::Record& record : records) {
-    if (record.type == RecordType::kPages) {
-      tree::PageChange::prefetch(core_.forest, record);
-    }
-  }
+  tree::WriteRecord::prefetch_entries(core_.forest, records);
   const std::scoped_lock lock(mutex_);
   for (const log::Record& record : records) {
     schedule_point("replay.before_record");

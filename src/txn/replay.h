@@ -31,6 +31,7 @@ class Replay {
 
  private:
   void run(const std::stop_token& stop);
+  void request_pages(std::span<const log::Record> records);
   void apply_all(std::span<const log::Record> records);
   void apply(const log::Record& record);
   void apply_write(const log::Record& record);
