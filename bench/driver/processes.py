@@ -4,12 +4,16 @@ import contextlib
 import random
 import socket
 import subprocess
+from collections import deque
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
 ROOT = Path(__file__).resolve().parents[2]
 NIGHT = ROOT / "bench" / "night"
+
+MOST_CLAIMS = 128
+claims: deque[socket.socket] = deque()  # On the ports that free_ports() gave out last.
 
 Cores = Sequence[int]
 Command = Sequence[str | Path]
@@ -56,11 +60,19 @@ def started(command: Command, **options: Any) -> Iterator["subprocess.Popen[str]
 
 
 def free_ports(count: int) -> int:
-    """The first of `count` consecutive free ports, below those that the kernel hands out."""
+    """The first of `count` consecutive free ports, below those that the kernel hands out.
+
+    A port also looks free while its node is starting or has been killed. So each is claimed under
+    a name that only one process can hold, which keeps tests that run side by side apart.
+    """
+    while len(claims) > MOST_CLAIMS:
+        claims.popleft().close()
     while True:
         first = random.SystemRandom().randrange(10_000, 32_000 - count)
         with contextlib.suppress(OSError):
             for port in range(first, first + count):
+                claims.append(socket.socket(socket.AF_UNIX))
+                claims[-1].bind(f"\0baton-port-{port}")
                 with socket.socket() as probe:
                     probe.bind(("127.0.0.1", port))
             return first
