@@ -1,4 +1,4 @@
-// Estimates of rows and of time.
+// Estimates of time.
 #pragma once
 
 #include "sql/plan/planner.h"
@@ -19,18 +19,6 @@ inline constexpr double kJoinedRow = 10;
 inline constexpr double kSortRow = 120;
 inline constexpr double kWriteRow = 2000;
 }  // namespace cost
-
-// What is assumed of a column with no better source.
-inline constexpr double kDefaultDistinctValues = 200;
-inline constexpr double kOpenRangeFraction = 1.0 / 3;
-inline constexpr double kClosedRangeFraction = 0.005;
-inline constexpr double kDefaultArrayLength = 10;
-
-// The fraction of rows that pass.
-double selectivity(const Planner& planner, const Expr& condition);
-double selectivity(const Planner& planner, const Conditions& conditions);
-
-double group_count(const Planner& planner, std::span<const ColumnId> keys, double input_rows);
 
 // What it costs to meet a request with this node, a sort included, if the caller reads that
 // fraction of its rows.

@@ -43,7 +43,7 @@ class StepDescriber {
   StepDescriber(const Describer& describer, Description& out) : names_(describer), out_(out) {}
 
   void operator()(const TableScan& scan) {
-    const bool whole = scan.key_conditions.empty() && !scan.low.value && !scan.high.value;
+    const bool whole = !scan.has_key_range();
     const bool backward = scan.direction == txn::Direction::kBackward;
     if (scan.index == nullptr || (scan.index->is_primary() && whole && !backward)) {
       out_.title = "Seq Scan on " + table_name(*scan.table);

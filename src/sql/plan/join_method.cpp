@@ -24,7 +24,8 @@ class MethodFinder {
       return {nested_loop(inner)};
     }
     const NodePtr right = step_.right.alone();
-    const double matches = right->estimate.rows * selectivity(planner_, step_.conditions);
+    const double matches =
+        right->estimate.rows * planner_.estimator().selectivity(step_.conditions);
     rows_ = joined_rows(matches, right->estimate.rows);
     std::vector<NodePtr> methods{hash_join(right, false), hash_join(right, true)};
     if (step_.kind != JoinKind::kFull && !step_.conditions.empty() && step_.right.is_table()) {

@@ -30,6 +30,18 @@ ExprPtr rename_positions(const ExprPtr& expr, const bound::Scan& table) {
 bool bounds_below(Op op) { return op == Op::kGt || op == Op::kGe; }
 bool bounds_above(Op op) { return op == Op::kLt || op == Op::kLe; }
 
+// The text that every match of a LIKE begins with.
+std::string_view like_prefix(const Expr& condition) {
+  const auto* call = condition.as<bound::Call>();
+  if (call == nullptr || call->function->name != "~~" ||
+      condition.args[0]->type.id != types::TypeId::kText) {
+    return {};
+  }
+  const auto* pattern = condition.args[1]->as<bound::Constant>();
+  const std::string_view text = pattern != nullptr ? pattern->value.as_bytes() : "";
+  return text.substr(0, text.find_first_of("%_\\"));
+}
+
 const Expr* tested_for_not_null(const Expr& condition) {
   return condition.as<bound::Not>() != nullptr && condition.args[0]->as<bound::IsNull>() != nullptr
              ? condition.args[0]->args[0].get()
@@ -128,6 +140,12 @@ ExprPtr KeyMatcher::implied_bound(const Expr& condition, std::size_t part, bool 
     const Op op = comparison->op;
     return op == Op::kEq || (low ? bounds_below(op) : bounds_above(op)) ? comparison->right
                                                                         : nullptr;
+  }
+  if (std::string prefix(like_prefix(condition));
+      !prefix.empty() && is_part(*condition.args[0], part)) {
+    prefix += low ? "" : "\xFF";  // No byte of UTF-8 is as high.
+    return constant(types::Value::of_bytes(planner_.statement().arena.copy(prefix)),
+                    types::TypeId::kText);
   }
   const bool needs_all = condition.as<bound::Or>() != nullptr;
   if (!needs_all && condition.as<bound::And>() == nullptr) {

@@ -33,6 +33,7 @@ struct KeyBound {
 struct TableScan {
   // Whether the prefix names whole keys, each of which has one row at most.
   bool is_lookup() const;
+  bool has_key_range() const { return !prefix.empty() || low.value || high.value; }
 
   const bound::Scan* table;
   const catalog::Index* index = nullptr;  // Null for a table with no primary key.

@@ -7,11 +7,12 @@
 
 namespace baton::sql::plan {
 
-PlanPtr make_plan(bound::Statement statement, catalog::CatalogPtr catalog, const txn::View& view) {
+PlanPtr make_plan(bound::Statement statement, catalog::CatalogPtr catalog, const txn::View& view,
+                  Statistics* statistics) {
   auto plan = std::make_shared<Plan>();
   plan->catalog = std::move(catalog);
   plan->statement = std::move(statement);
-  Planner(*plan, view).plan_statement();
+  Planner(*plan, view, statistics).plan_statement();
   plan->reveals = what_count_reveals(*plan);
   return plan;
 }

@@ -50,8 +50,12 @@ struct Plan {
 
 using PlanPtr = std::shared_ptr<const Plan>;
 
-// Any view that sees the catalog's trees will do. It only supplies estimates.
-PlanPtr make_plan(bound::Statement statement, catalog::CatalogPtr catalog, const txn::View& view);
+class Statistics;
+
+// Any view that sees the catalog's trees will do. It only supplies estimates, which without the
+// node's statistics come from the sizes of key ranges alone.
+PlanPtr make_plan(bound::Statement statement, catalog::CatalogPtr catalog, const txn::View& view,
+                  Statistics* statistics = nullptr);
 
 // Whether a table has grown or shrunk so much that the statement is worth planning again. It costs
 // a few page reads, or nothing for a plan that depends on no size, so ask about once a second.

@@ -201,7 +201,7 @@ NodePtr Planner::plan_op(const bound::Aggregate& aggregate, Request request) {
   }
   below.needed = operands.columns();
   NodePtr input = plan(operands.input(), std::move(below));
-  double groups = group_count(*this, step.keys, input->estimate.rows);
+  double groups = estimator_.group_count(step.keys, input->estimate.rows);
   std::vector<NamedExpr> groupings;
   if (!aggregate.grouping_sets.empty()) {
     input = expand_grouping_sets(*this, std::move(input), aggregate, step);
@@ -216,7 +216,7 @@ NodePtr Planner::plan_op(const bound::Aggregate& aggregate, Request request) {
     }
   }
   if (columns.size() == 1) {
-    note_distinct(columns[0], groups);
+    estimator_.note_distinct(columns[0], groups);
   }
   for (const AggregateCall& call : step.calls) {
     columns.push_back(call.id);
@@ -291,9 +291,9 @@ NodePtr Planner::plan_op(const bound::Distinct& distinct, Request request) {
   const ColumnSet needed = below.needed;
   Node node = passing(Distinct{distinct.keys, adjacent}, plan(distinct.input, std::move(below)),
                       cost::kHashProbe);
-  node.estimate.rows = group_count(*this, distinct.keys, node.estimate.rows);
+  node.estimate.rows = estimator_.group_count(distinct.keys, node.estimate.rows);
   if (distinct.keys.size() == 1) {
-    note_distinct(distinct.keys[0], node.estimate.rows);
+    estimator_.note_distinct(distinct.keys[0], node.estimate.rows);
   }
   if (!adjacent) {
     node.order.clear();  // Rows that spill come out later.

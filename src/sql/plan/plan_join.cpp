@@ -111,7 +111,7 @@ class InnerJoinSearch {
       rows *= input.alone()->estimate.rows;
     }
     for (const Link& link : links_) {
-      rows *= selectivity(planner_, *link.condition);
+      rows *= planner_.estimator().selectivity(*link.condition);
     }
     return std::min(1.0, request_.goal / rows);
   }
@@ -243,7 +243,7 @@ NodePtr plan_fixed_join(Planner& planner, const bound::Join& join, Request reque
     });
     if (left_columns.contains(columns_of(request.order))) {
       left_request.order = request.order;
-      left_request.goal = request.goal / selectivity(planner, request.filters);
+      left_request.goal = request.goal / planner.estimator().selectivity(request.filters);
     }
   }
   const ColumnSet needed = request.needed | columns_of(request.filters);

@@ -2,7 +2,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "catalog/keys.h"
 #include "sql/plan/cost.h"
 #include "sql/plan/key_conditions.h"
 
@@ -10,49 +9,6 @@ namespace baton::sql::plan {
 namespace {
 
 constexpr double kVirtualTableRows = 100;
-
-std::optional<types::Value> known_value(const ExprPtr& expr) {
-  const auto* fixed = expr->as<bound::Constant>();
-  return fixed != nullptr && !fixed->value.is_null() ? std::optional(fixed->value) : std::nullopt;
-}
-
-// Asks the tree itself, if the whole range is known now.
-std::optional<double> measure_range(const TableScan& scan, const txn::View& view) {
-  std::vector<types::Value> prefix;
-  for (const KeyMatch& match : scan.prefix) {
-    if (!match.is_single() || (!match.values.empty() && !known_value(match.values[0]))) {
-      return std::nullopt;
-    }
-    prefix.push_back(match.values.empty() ? types::Value::null() : *known_value(match.values[0]));
-  }
-  std::optional<catalog::Bound> edges[2];
-  for (const bool high : {false, true}) {
-    const KeyBound& edge = high ? scan.high : scan.low;
-    if (edge.value && !known_value(edge.value)) {
-      return std::nullopt;
-    }
-    if (edge.value) {
-      edges[high] = {*known_value(edge.value), edge.inclusive};
-    }
-  }
-  catalog::RangeBuilder builder;
-  return view.estimate_entries(scan.index->tree,
-                               builder.build(*scan.index, prefix, edges[0], edges[1]));
-}
-
-double range_count(const TableScan& scan) {
-  double ranges = 1;
-  for (const KeyMatch& match : scan.prefix) {
-    ranges *= match.kind == KeyMatch::Kind::kArrayElements
-                  ? kDefaultArrayLength
-                  : std::max<double>(1, match.values.size());
-  }
-  return ranges;
-}
-
-bool has_key_range(const TableScan& scan) {
-  return !scan.prefix.empty() || scan.low.value || scan.high.value;
-}
 
 class ScanPlanner {
  public:
@@ -99,7 +55,7 @@ class ScanPlanner {
     }
     const auto direction = matcher.direction_for(*scan, request_.filters, request_.order);
     const bool gives_order = direction && !request_.order.empty();
-    if (!index.is_primary() && !has_key_range(*scan) && !gives_order && !index.is_partial()) {
+    if (!index.is_primary() && !scan->has_key_range() && !gives_order && !index.is_partial()) {
       return false;
     }
     scan->direction = direction.value_or(txn::Direction::kForward);
@@ -110,54 +66,15 @@ class ScanPlanner {
     return single_row;
   }
 
-  double count_entries(const TableScan& scan) {
-    if (scan.is_lookup()) {
-      return range_count(scan);
-    }
-    const double rows = planner_.table_rows(table_);
-    note_unique_columns(rows);
-    if (!has_key_range(scan)) {
-      return scan.index != nullptr && scan.index->is_partial()
-                 ? planner_.view().estimate_entries(scan.index->tree, {})
-                 : rows;
-    }
-    if (const std::optional<double> measured = measure_range(scan, planner_.view())) {
-      return *measured;
-    }
-    double fraction = range_count(scan);
-    for (std::size_t part = 0; part < scan.prefix.size(); ++part) {
-      fraction /= distinct_values(scan.index->parts[part]);
-    }
-    if (scan.low.value || scan.high.value) {
-      fraction *= scan.low.value && scan.high.value ? kClosedRangeFraction : kOpenRangeFraction;
-    }
-    return rows * std::min(1.0, fraction);
-  }
-
-  double distinct_values(const catalog::IndexPart& part) const {
-    if (!part.column) {
-      return kDefaultDistinctValues;
-    }
-    return planner_.distinct_values(*planner_.statement().reference(scan_.columns[*part.column]))
-        .value_or(kDefaultDistinctValues);
-  }
-
-  void note_unique_columns(double rows) {
-    for (const catalog::Index& index : table_.indexes) {
-      if (index.unique && !index.is_partial() && index.parts.size() == 1 && index.parts[0].column) {
-        planner_.note_distinct(scan_.columns[*index.parts[0].column], rows);
-      }
-    }
-  }
-
   void add_path(TableScan scan, Conditions rest, bool gives_order) {
-    const double entries = std::max(1.0, count_entries(scan));
+    const double entries = std::max(1.0, planner_.estimator().scanned_entries(scan));
     const bool visits_table =
         scan.index != nullptr && !scan.index->is_primary() && !scan.index_only;
     const double start = scan.is_lookup() ? cost::kLookup : cost::kSeek;
     const double row_cost = cost::kScanRow + rest.size() * cost::kExpression +
                             (visits_table ? cost::kBatchedLookup : 0);
-    const Estimate estimate{entries * selectivity(planner_, rest), start,
+    const double fraction = entries > 1 ? planner_.estimator().selectivity(rest) : 1;
+    const Estimate estimate{entries * fraction, start,
                             start * range_count(scan) + entries * row_cost};
     scan.filter = all_of(std::move(rest));
     paths_.push_back({std::move(scan),
@@ -179,6 +96,7 @@ class ScanPlanner {
 
 NodePtr Planner::plan_op(const bound::Scan& scan, Request request) {
   if (scan.table->virtual_rows == nullptr) {
+    estimator_.note_table(scan);
     return ScanPlanner(*this, scan, request).choose();
   }
   const double build = kVirtualTableRows * cost::kBatchedLookup;

@@ -16,23 +16,6 @@ constexpr int kMaxDepth = 400;
 constexpr double kDefaultSetRows = 100;
 constexpr double kDefaultLimitRows = 100;
 
-double estimate_count(const ExprPtr& count, double if_null) {
-  const Expr* expr = count.get();
-  while (expr != nullptr && expr->as<bound::Call>() != nullptr &&
-         expr->as<bound::Call>()->function->kind == types::FunctionKind::kCast &&
-         types::is_integer(expr->args[0]->type.id)) {
-    expr = expr->args[0].get();
-  }
-  if (expr == nullptr) {
-    return if_null;
-  }
-  const auto* fixed = expr->as<bound::Constant>();
-  if (fixed == nullptr) {
-    return kDefaultLimitRows;
-  }
-  return fixed->value.is_null() ? if_null : std::max<double>(0, fixed->value.as_int());
-}
-
 // The same order in terms of a Compute's input, or nothing if a key is really computed.
 std::vector<SortKey> order_below(std::vector<SortKey> order, std::span<const NamedExpr> computed,
                                  const bound::Statement& statement) {
@@ -210,11 +193,11 @@ NodePtr Planner::project(NodePtr input, const ColumnSet& kept,
   return make_node(std::move(node));
 }
 
-NodePtr Planner::filter(NodePtr input, Conditions conditions, const ColumnSet& needed) const {
+NodePtr Planner::filter(NodePtr input, Conditions conditions, const ColumnSet& needed) {
   if (conditions.empty()) {
     return input;
   }
-  const double fraction = selectivity(*this, conditions);
+  const double fraction = estimator_.selectivity(conditions);
   Node node = passing(Filter{all_of(std::move(conditions))}, std::move(input), cost::kExpression);
   node.columns = keep_needed(node.columns, needed);
   node.estimate.rows *= fraction;
@@ -226,25 +209,6 @@ bool Planner::is_unrepeatable(const bound::Usage& usage) const {
            const auto found = ctes_.find(id);
            return found != ctes_.end() && found->second.varies;
          });
-}
-
-double Planner::table_rows(const catalog::Table& table) {
-  auto& sizes = plan_.assumed_sizes;
-  const auto found = std::ranges::find(sizes, table.tree, &TableSize::tree);
-  if (found != sizes.end()) {
-    return found->rows;
-  }
-  // An empty table rarely stays so for as long as its plan is cached.
-  constexpr double kLeastRows = 100;
-  const double rows = std::max(kLeastRows, view_.estimate_entries(table.tree, {}));
-  sizes.push_back({table.tree, rows});
-  return rows;
-}
-
-std::optional<double> Planner::distinct_values(const Expr& expr) const {
-  const auto* column = expr.as<bound::ColumnRef>();
-  const auto found = column != nullptr ? distinct_.find(column->id) : distinct_.end();
-  return found != distinct_.end() ? std::optional(found->second) : std::nullopt;
 }
 
 NodePtr Planner::plan_op(const bound::Values& values, Request request) {
@@ -294,7 +258,7 @@ NodePtr Planner::plan_op(const bound::Filter& filter, Request request) {
 
   const ColumnSet needed = request.needed;
   request.needed.add(columns_of(here));
-  request.goal /= selectivity(*this, here);
+  request.goal /= estimator_.selectivity(here);
   request.filters.insert(request.filters.begin(), conditions.begin(), conditions.end());
   NodePtr node = this->filter(plan(filter.input, std::move(request)), std::move(here), needed);
   return once.empty() ? node : make_node(passing(Gate{all_of(std::move(once))}, std::move(node)));
@@ -308,7 +272,7 @@ NodePtr Planner::plan_op(const bound::Compute& compute, Request request) {
     (lowered ? below.filters : here).push_back(lowered ? lowered : condition);
   }
   if (below.order.size() == request.order.size()) {
-    below.goal = request.goal / selectivity(*this, here);
+    below.goal = request.goal / estimator_.selectivity(here);
   }
   const ColumnSet needed = request.needed | columns_of(here);
   below.needed = needed;
@@ -323,9 +287,7 @@ NodePtr Planner::plan_op(const bound::Compute& compute, Request request) {
   const std::vector<SortKey> input_order = below.order;
   const NodePtr input = plan(compute.input, std::move(below));
   for (const NamedExpr& column : computed) {
-    if (const std::optional<double> values = distinct_values(*column.expr)) {
-      note_distinct(column.id, *values);
-    }
+    estimator_.note_copy(column.id, *column.expr);
   }
   NodePtr node = project(input, needed, computed);
   if (!input_order.empty() && input_order != request.order && is_sorted_by(*input, input_order)) {
@@ -361,8 +323,12 @@ NodePtr Planner::plan_op(const bound::Sort& sort, Request request) {
 }
 
 NodePtr Planner::plan_op(const bound::Limit& limit, Request request) {
-  const double offset = estimate_count(limit.offset, 0);
-  const double count = estimate_count(limit.count, kAllRows);
+  const auto estimate = [&](const ExprPtr& clause) {
+    const std::optional<types::Value> value = estimator_.preview(*clause);
+    return value ? std::max<double>(0, value->as_int()) : kDefaultLimitRows;
+  };
+  const double offset = limit.offset ? estimate(limit.offset) : 0;
+  const double count = limit.count ? estimate(limit.count) : kAllRows;
   Request below{.needed = request.needed | columns_of(request.filters),
                 .goal = std::max(1.0, offset + count)};
   below.needed.add(limit.ties);

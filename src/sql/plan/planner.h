@@ -9,6 +9,7 @@
 #include <span>
 #include <vector>
 
+#include "sql/plan/estimator.h"
 #include "sql/plan/node.h"
 
 namespace baton::sql::plan {
@@ -30,7 +31,8 @@ ColumnSet columns_of(std::span<const SortKey> keys);
 
 class Planner {
  public:
-  Planner(Plan& plan, const txn::View& view) : plan_(plan), view_(view) {}
+  Planner(Plan& plan, const txn::View& view, Statistics* statistics)
+      : plan_(plan), estimator_(plan, view, statistics) {}
 
   void plan_statement();
   NodePtr plan(const RelPtr& rel, Request request);
@@ -38,22 +40,17 @@ class Planner {
 
   bound::Statement& statement() const { return plan_.statement; }
   const catalog::Catalog& catalog() const { return *plan_.catalog; }
-  const txn::View& view() const { return view_; }
+  Estimator& estimator() { return estimator_; }
 
   // The column that holds `expr`: its own if it is one, or else a new one, added to `computed`.
   ColumnId column_for(const ExprPtr& expr, std::vector<NamedExpr>& computed) const;
   // Gives the input's `kept` columns, then `computed`.
   NodePtr project(NodePtr input, const ColumnSet& kept, std::span<const NamedExpr> computed) const;
-  NodePtr filter(NodePtr input, Conditions conditions, const ColumnSet& needed) const;
+  NodePtr filter(NodePtr input, Conditions conditions, const ColumnSet& needed);
 
   // Whether two runs of a tree in one statement can differ through anything but its own columns'
   // values: it is volatile, or reads a CTE that is computed again.
   bool is_unrepeatable(const bound::Usage& usage) const;
-
-  double table_rows(const catalog::Table& table);
-  // How many values a column has, if that is known.
-  void note_distinct(ColumnId column, double values) { distinct_[column] = values; }
-  std::optional<double> distinct_values(const Expr& expr) const;
 
  private:
   struct CteUse {
@@ -98,12 +95,11 @@ class Planner {
   void note_written(const catalog::Table& table);
 
   Plan& plan_;
-  const txn::View& view_;
+  Estimator estimator_;
   int depth_ = 0;
   bool in_cte_ = false;
   bool modifies_ = false;
   absl::flat_hash_map<bound::CteId, CteUse> ctes_;
-  absl::flat_hash_map<ColumnId, double> distinct_;
 };
 
 NodePtr make_node(Node node);

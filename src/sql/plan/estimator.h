@@ -1,0 +1,73 @@
+// Estimates how many rows a table has, a condition passes and a grouping makes, for one plan.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "sql/plan/node.h"
+#include "sql/plan/statistics.h"
+
+namespace baton::sql::plan {
+
+// What is assumed with no better source.
+inline constexpr double kDefaultDistinctValues = 200;
+inline constexpr double kOpenRangeFraction = 1.0 / 3;
+inline constexpr double kClosedRangeFraction = 0.005;
+inline constexpr double kDefaultArrayLength = 10;
+
+class Estimator {
+ public:
+  // `statistics` may be null. The sizes that it relies on are added to the plan's.
+  Estimator(Plan& plan, const txn::View& view, Statistics* statistics)
+      : plan_(plan), view_(view), statistics_(statistics) {}
+
+  // What columns are, as the planner finds out.
+  void note_table(const bound::Scan& scan);
+  void note_copy(ColumnId column, const Expr& source);
+  void note_distinct(ColumnId column, double values) { facts_[column] = {.distinct = values}; }
+
+  double table_rows(const catalog::Table& table);
+  // The entries that a scan's key conditions select, from the tree itself if their values are
+  // known.
+  double scanned_entries(const TableScan& scan);
+
+  // The fraction of rows that pass.
+  double selectivity(const Expr& condition);
+  double selectivity(const Conditions& conditions);
+
+  double group_count(std::span<const ColumnId> keys, double input_rows);
+
+  // About what the expression's value will be, if it reads no column or parameter and is not NULL.
+  std::optional<types::Value> preview(const Expr& expr);
+
+ private:
+  struct Facts {
+    const catalog::Table* table = nullptr;
+    catalog::ColumnPosition position = 0;
+    std::optional<double> distinct;
+    std::shared_ptr<const ColumnSample> sample;
+  };
+
+  Facts* facts_of(const Expr& expr);
+  const ColumnSample* sample_of(const Expr& expr);
+  std::optional<double> distinct_values(const Expr& expr);
+  std::optional<double> sampled_fraction(const Comparison& comparison);
+  double comparison_fraction(const Comparison& comparison);
+  double membership_fraction(const Expr& condition);
+  double range_fraction(const Comparison& low, const Comparison& high);
+  std::optional<double> measure_range(const TableScan& scan);
+
+  Plan& plan_;
+  const txn::View& view_;
+  Statistics* statistics_;
+  absl::flat_hash_map<ColumnId, Facts> facts_;
+  Arena previews_;
+};
+
+// How many separate key ranges a scan reads.
+double range_count(const TableScan& scan);
+
+}  // namespace baton::sql::plan

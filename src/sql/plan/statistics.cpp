@@ -1,0 +1,133 @@
+#include "sql/plan/statistics.h"
+
+#include <algorithm>
+#include <cmath>
+#include <mutex>
+#include <utility>
+
+#include "catalog/row_reader.h"
+#include "txn/scan.h"
+
+namespace baton::sql::plan {
+namespace {
+
+using types::Value;
+
+constexpr std::size_t kSampleRows = 500;
+constexpr std::size_t kMaxSampleBytes = 32 << 10;
+constexpr std::size_t kMaxSamples = 512;
+constexpr double kStaleGrowth = 0.25;
+constexpr std::chrono::minutes kLifetime{10};
+
+// Visits rows spread through the table, one from each place, since neighbours tend to be alike.
+// Stopping early still leaves them spread. A small table is visited whole.
+void visit_sample(const catalog::Table& table, double table_rows, const txn::View& view,
+                  absl::FunctionRef<bool(const txn::Entry&)> visit) {
+  txn::Scan scan(view, table.tree, {}, txn::Direction::kForward);
+  const bool whole = table_rows <= 2 * kSampleRows;
+  const double golden_step = (std::sqrt(5.0) - 1) / 2;
+  for (std::size_t i = 0; i < (whole ? 2 : 1) * kSampleRows; ++i) {
+    if (!whole) {
+      scan.restart({view.key_near(table.tree, std::fmod(static_cast<double>(i) * golden_step, 1))});
+    }
+    const std::span<const txn::Entry> found = scan.next(1);
+    if (found.empty() ? whole : !visit(found.front())) {
+      return;
+    }
+  }
+}
+
+}  // namespace
+
+ColumnSample::ColumnSample(const catalog::Table& table, catalog::ColumnPosition column,
+                           double table_rows, const txn::View& view)
+    : ordering_(types::ordering_of(table.columns[column].type.id)),
+      table_rows_(table_rows),
+      expires_(after(kLifetime)) {
+  catalog::RowReader reader(table, {&column, 1});
+  visit_sample(table, table_rows, view, [&](const txn::Entry& entry) {
+    Arena scratch;
+    Value value;
+    reader.read(entry, view, scratch, &value);
+    if (value.has_bytes() && arena_.reserved_bytes() + value.as_bytes().size() > kMaxSampleBytes) {
+      return false;
+    }
+    ++rows_;
+    if (!value.is_null()) {
+      values_.push_back(value.copy_to(arena_));
+    }
+    return true;
+  });
+  std::ranges::sort(values_,
+                    [&](Value one, Value other) { return ordering_.compare(one, other) < 0; });
+  estimate_distinct();
+}
+
+// Haas and Stokes's estimator: the more values appear only once, the more were missed.
+void ColumnSample::estimate_distinct() {
+  double seen = 0;
+  double seen_once = 0;
+  for (std::size_t first = 0, end = 0; first < values_.size(); first = end) {
+    while (end < values_.size() && ordering_.compare(values_[first], values_[end]) == 0) {
+      ++end;
+    }
+    ++seen;
+    seen_once += end - first == 1 ? 1 : 0;
+  }
+  const double sampled = values_.size();
+  const double all = std::max(sampled, table_rows_ * (1 - null_fraction()));
+  distinct_values_ =
+      seen == 0 ? 1 : sampled * seen / (sampled - seen_once + seen_once * sampled / all);
+}
+
+double ColumnSample::fraction(types::Comparison op, Value value) const {
+  using enum types::Comparison;
+  const auto equal = std::ranges::equal_range(
+      values_, value, [&](Value one, Value other) { return ordering_.compare(one, other) < 0; });
+  const double rows = std::max(rows_, 1.0);
+  const double present = 1 - null_fraction();
+  const double below = static_cast<double>(equal.begin() - values_.begin()) / rows;
+  const double seen = static_cast<double>(equal.size()) / rows;
+  switch (op) {
+    case kEq:
+      return equal.size() > 1 ? seen : std::min(1 / rows, 1 / distinct_values_);
+    case kLt:
+      return below;
+    case kLe:
+      return below + seen;
+    case kGt:
+      return present - below - seen;
+    case kGe:
+      return present - below;
+    default:
+      return present - seen;
+  }
+}
+
+bool ColumnSample::is_stale(double table_rows) const {
+  return std::abs(table_rows - table_rows_) > table_rows_ * kStaleGrowth || Clock::now() > expires_;
+}
+
+std::shared_ptr<const ColumnSample> Statistics::of(const catalog::Table& table,
+                                                   catalog::ColumnPosition column,
+                                                   double table_rows, const txn::View& view) {
+  const Key key{table.oid, table.tree, column, table.columns[column].type.id};
+  std::shared_ptr<const ColumnSample> known;
+  {
+    const std::scoped_lock guard(lock_);
+    const auto found = samples_.find(key);
+    known = found != samples_.end() ? found->second : nullptr;
+  }
+  if (known && !known->is_stale(table_rows)) {
+    return known;
+  }
+  auto fresh = std::make_shared<const ColumnSample>(table, column, table_rows, view);
+  Samples evicted;  // Freed after the lock is released.
+  const std::scoped_lock guard(lock_);
+  if (samples_.size() >= kMaxSamples) {
+    evicted.swap(samples_);
+  }
+  return samples_[key] = std::move(fresh);
+}
+
+}  // namespace baton::sql::plan

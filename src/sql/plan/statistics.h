@@ -1,0 +1,64 @@
+// What the planner knows of columns' values. A column is sampled when a plan first asks about it,
+// and again once its table has changed size or the sample is old, so nothing has to be run to keep
+// it fresh. Statistics choose between plans and never change an answer.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <tuple>
+#include <vector>
+
+#include "base/arena.h"
+#include "base/clock.h"
+#include "base/spin_lock.h"
+#include "catalog/shape.h"
+#include "txn/view.h"
+#include "types/function.h"
+#include "types/ordering.h"
+
+namespace baton::sql::plan {
+
+// Immutable.
+class ColumnSample {
+ public:
+  // The column's type must have an ordering.
+  ColumnSample(const catalog::Table& table, catalog::ColumnPosition column, double table_rows,
+               const txn::View& view);
+
+  bool is_empty() const { return rows_ == 0; }
+  double distinct_values() const { return distinct_values_; }
+  double null_fraction() const { return rows_ == 0 ? 0 : 1 - values_.size() / rows_; }
+  // Of all rows, those for which `column op value` holds.
+  double fraction(types::Comparison op, types::Value value) const;
+
+  bool is_stale(double table_rows) const;
+
+ private:
+  void estimate_distinct();
+
+  const types::Ordering& ordering_;
+  const double table_rows_;
+  const Deadline expires_;
+  double rows_ = 0;
+  Arena arena_;
+  std::vector<types::Value> values_;  // Sorted, without NULLs.
+  double distinct_values_ = 1;
+};
+
+// One for each node. Thread-safe.
+class Statistics {
+ public:
+  std::shared_ptr<const ColumnSample> of(const catalog::Table& table,
+                                         catalog::ColumnPosition column, double table_rows,
+                                         const txn::View& view);
+
+ private:
+  using Key = std::tuple<catalog::Oid, TreeId, catalog::ColumnPosition, types::TypeId>;
+  using Samples = absl::flat_hash_map<Key, std::shared_ptr<const ColumnSample>>;
+
+  SpinLock lock_;  // Guards the samples.
+  Samples samples_;
+};
+
+}  // namespace baton::sql::plan
