@@ -196,6 +196,20 @@ void read_ahead(Forest& forest, const Path& path, int step) {
   }
 }
 
+std::string key_near(Forest& forest, TreeId tree, double fraction) {
+  std::string key;
+  trace(forest, tree, [&](const NodeView& node) {
+    const int count = node.count();
+    const int slot = std::clamp(static_cast<int>(fraction * count), 0, std::max(count - 1, 0));
+    fraction = std::clamp(fraction * count - slot, 0.0, 1.0);
+    if (count > 0) {
+      key = node.key(slot);
+    }
+    return slot;
+  });
+  return key;
+}
+
 // A path through the middle of the tree stands for the size of every subtree.
 double estimate_between(Forest& forest, TreeId tree, const Target& lower, const Target& upper) {
   const Places typical =

@@ -101,6 +101,10 @@ void View::read_many(TreeId tree, std::span<const std::string_view> keys, Arena&
   }
 }
 
+std::string View::key_near(TreeId tree, double fraction) const {
+  return tree::key_near(core_->forest, tree, fraction);
+}
+
 double View::estimate_entries(TreeId tree, const KeyRange& range) const {
   const tree::Target upper =
       range.upper ? tree::Target{*range.upper} : tree::Target{.side = tree::Target::Side::kPastAll};

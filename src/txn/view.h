@@ -47,6 +47,8 @@ class [[nodiscard]] View {
 
   // About how many entries the range holds, from a few page reads. For planning.
   double estimate_entries(TreeId tree, const KeyRange& range) const;
+  // A key about that far through the tree, from 0 to 1, to scan from. For sampling.
+  std::string key_near(TreeId tree, double fraction) const;
 
   // Whether a read has passed over a version by another transaction that this view does not see.
   bool met_newer_version() const { return met_newer_version_; }

@@ -49,7 +49,7 @@ class EntryDecoder {
 };
 
 // Reads rows through an index a batch at a time, so that their cache misses overlap. Results last
-// until the next call, and their bytes as long as the arena.
+// until the next call, and no longer than the arena.
 class RowFetcher {
  public:
   RowFetcher(const catalog::Table& table, const catalog::Index& index)
@@ -75,6 +75,8 @@ class RowFetcher {
   const catalog::Table& table_;
   const catalog::Index& index_;
   std::string key_;
+  std::string index_value_;  // These two serve a lone key, which has no misses to overlap.
+  std::string row_value_;
   std::vector<std::string_view> keys_;
   std::vector<RowIndex> labels_;
   std::vector<std::optional<std::string_view>> values_;
