@@ -109,14 +109,6 @@ void list_options(Row row, RowList& list) {
   }
 }
 
-void list_elements(Row row, RowList& list) {
-  std::int64_t number = 0;
-  for (const Value element : types::Array::unpack(row[0]).elements) {
-    list.add(element);
-    list.add(Value::of_int(++number));
-  }
-}
-
 // What the owner, and everyone, may do with a new object of the kind that this letter names.
 Value default_privileges(const Call& call, char kind, Oid owner) {
   struct Defaults {
@@ -237,10 +229,6 @@ void add_object_functions(Registry& registry) {
       .set_function("pg_options_to_table", {kTextArray}, kRecord,
                     types::list_opener([](Row row, RowList& list) { list_options(row, list); }))
       .with_columns({{"option_name", kText}, {"option_value", kText}});
-  registry
-      .set_function("_pg_expandarray", {kAnyArray}, kRecord,
-                    types::list_opener([](Row row, RowList& list) { list_elements(row, list); }))
-      .with_columns({{"x", kAnyElement}, {"n", kInt4}});
   add_size<kOwnTree>(registry, "pg_relation_size");
   add_size<kOwnTree | kLargeValues>(registry, "pg_table_size");
   add_size<kIndexes>(registry, "pg_indexes_size");
