@@ -14,7 +14,8 @@ NIGHT ?= --size small
 SANITIZE_build-asan := address,undefined
 SANITIZE_build-tsan := thread
 
-.PHONY: all night test lint format sanitize sanitize-asan sanitize-tsan clean
+.PHONY: all night test format clean
+.PHONY: lint lint-format lint-python lint-shell lint-cpp sanitize sanitize-asan sanitize-tsan
 .NOTPARALLEL:  # Ninja and the test runners use every core already.
 
 all: packages-build build/build.ninja
@@ -30,11 +31,19 @@ test: packages-test build/build.ninja
 	$(PYTEST)
 	models/check.sh
 
-lint: packages-lint build/build.ninja
+lint: lint-format lint-python lint-shell lint-cpp
+
+lint-format: packages-lint
 	@clang-format-19 --dry-run --Werror $(CXX_FILES)
+
+lint-python: packages-lint
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy
+
+lint-shell: packages-lint
 	shellcheck $(SHELL_FILES)
+
+lint-cpp: packages-lint build/build.ninja
 	run-clang-tidy-19 -p build -j $(CORES) -quiet -extra-arg=-Wno-unknown-warning-option
 
 format: packages-lint
