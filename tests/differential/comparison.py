@@ -9,8 +9,6 @@ from queries import Queries
 from schemas import make_schema
 from workloads import Workload
 
-ROUNDS = 150
-
 
 @dataclass(frozen=True)
 class Difference:
@@ -45,7 +43,7 @@ class Report:
 
 def compare(workload: Workload, seed: int, postgres: Session, baton: Session) -> Report:
     random = Random(seed)
-    tables, schema = make_schema(random)
+    tables, schema = make_schema(random, workload.row_counts)
     for session in (postgres, baton):
         session.execute("DROP SCHEMA IF EXISTS generated CASCADE; CREATE SCHEMA generated; "
                         "SET search_path = generated; SET TimeZone = 'America/New_York'")
@@ -53,8 +51,8 @@ def compare(workload: Workload, seed: int, postgres: Session, baton: Session) ->
             session.execute(sql)
 
     report, queries = Report(schema), Queries(random, tables)
-    for _ in range(ROUNDS):
-        for statement in workload(queries):
+    for _ in range(workload.rounds):
+        for statement in workload.make_round(queries):
             expected = run(postgres, statement)
             try:
                 actual = run(baton, statement)

@@ -1,12 +1,12 @@
 """Random tables, indexes and rows."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from random import Random
 
 from sqltypes import COMMON_KINDS, TYPES, Kind, SqlType, quote, types_of
 
 TABLES = 4
-ROW_COUNTS = (0, 1, 5, 12, 12, 30, 30)
 
 
 @dataclass(frozen=True)
@@ -66,14 +66,14 @@ def insert_rows(random: Random, table: Table, count: int) -> str:
     return f"INSERT INTO {table.name} VALUES ({'), ('.join(rows)})"
 
 
-def make_schema(random: Random) -> tuple[list[Table], list[str]]:
+def make_schema(random: Random, row_counts: Sequence[int]) -> tuple[list[Table], list[str]]:
     """The tables, and the statements that create and fill them."""
     tables = [make_table(random, f"t{number}") for number in range(TABLES)]
     statements = []
     for table in tables:
         statements.append(create_table(random, table))
         steps = [create_index(random, table) for _ in range(random.randint(0, 3))]
-        if count := random.choice(ROW_COUNTS):
+        if count := random.choice(row_counts):
             steps.insert(random.randint(0, len(steps)), insert_rows(random, table, count))
         statements += steps
     return tables, statements

@@ -12,7 +12,7 @@ from comparison import compare
 from driver.cluster import Session
 from oracle import postgres_session
 from outcomes import Statement
-from workloads import WORKLOADS
+from workloads import WORKLOADS, Workload
 
 FIRST_SEED, LAST_SEED = map(int, os.environ.get("BATON_SEEDS", "1-10").split("-"))
 
@@ -42,5 +42,6 @@ def test_agrees_with_postgresql(workload: str, postgres: Session, standalone: An
 
 def test_a_different_answer_is_noticed(postgres: Session, standalone: Any) -> None:
     with standalone.connect() as baton:
-        report = compare(lambda _: iter([Statement("SELECT version()")]), 1, postgres, baton)
-    assert len(report.differences) == report.statements
+        versions = Workload(lambda _: iter([Statement("SELECT version()")]), rounds=1)
+        report = compare(versions, 1, postgres, baton)
+    assert len(report.differences) == 1

@@ -1,14 +1,20 @@
 """Each workload turns a seed's tables into statements to run on both servers."""
 
 from collections.abc import Callable, Iterator
+from dataclasses import dataclass
 
 from expressions import Value
 from outcomes import Statement
-from queries import Queries, table_source
+from queries import Queries, column_names, table_source
 from schemas import Column, Table, random_cell
 from sqltypes import Kind
 
-Workload = Callable[[Queries], Iterator[Statement]]
+
+@dataclass(frozen=True)
+class Workload:
+    make_round: Callable[[Queries], Iterator[Statement]]
+    rounds: int = 150
+    row_counts: tuple[int, ...] = (0, 1, 5, 12, 12, 30, 30)
 
 
 def expressions(queries: Queries) -> Iterator[Statement]:
@@ -33,6 +39,16 @@ def selects(queries: Queries) -> Iterator[Statement]:
     queries.start_statement()
     query = queries.query(queries.kinds(), ())
     yield Statement(query.sql, ordered=query.ordered)
+
+
+def large_selects(queries: Queries) -> Iterator[Statement]:
+    """Over tables of several batches, with at most one join, whose rows are counted."""
+    queries.start_statement()
+    queries.budget = min(queries.budget, 1)
+    kinds = queries.kinds()
+    names = ", ".join(column_names(kinds))
+    yield Statement(f"SELECT {names}, count(*) FROM ({queries.query(kinds, ()).sql}) AS q "
+                    f"GROUP BY {names} ORDER BY count(*) DESC, {names} LIMIT 100", ordered=True)
 
 
 def views(queries: Queries) -> Iterator[Statement]:
@@ -107,7 +123,13 @@ def changes(queries: Queries) -> Iterator[Statement]:
                     f"WHERE {queries.expressions.condition(source.values, 0)}")
 
 
-WORKLOADS: dict[str, Workload] = {
-    workload.__name__: workload
-    for workload in (expressions, type_resolution, selects, views, changes)
+LARGE = (20, 300, 1300)
+WORKLOADS = {
+    "expressions": Workload(expressions),
+    "type_resolution": Workload(type_resolution),
+    "selects": Workload(selects, rounds=400),
+    "large_selects": Workload(large_selects, rounds=30, row_counts=LARGE),
+    "views": Workload(views, rounds=40),
+    "changes": Workload(changes, rounds=60),
+    "large_changes": Workload(changes, rounds=10, row_counts=LARGE),
 }
