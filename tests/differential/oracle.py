@@ -25,7 +25,7 @@ def postgres_session() -> Iterator[Session]:
             run([PROGRAMS / program, "-D", f"{folder}/data", *arguments], user=owner, cwd=folder)
 
         as_owner("initdb", "--username=oracle", "--auth=trust", "--locale=C", "--encoding=UTF8",
-                 "--no-sync")
+                 "--lc-ctype=C.UTF-8", "--no-sync")
         as_owner("pg_ctl", "start", "-l", f"{folder}/log", "-o",
                  f"-k {folder} -p 5432 -c listen_addresses= -c fsync=off -c jit=off")
         try:

@@ -10,6 +10,7 @@ from psycopg.pq.abc import PGresult
 NUMERIC, FLOAT8, INTERVAL = 1700, 701, 1186
 EQUIVALENT_ERRORS = {
     "22008": "22007",  # A bare number is a bad date either way.
+    "22015": "22007",  # As is a date for an interval.
     "42725": "42883",  # PostgreSQL finds a bad call ambiguous among types that Baton lacks.
 }
 MICROSECONDS = {"year": 360 * 86400 * 10**6, "mon": 30 * 86400 * 10**6, "day": 86400 * 10**6}

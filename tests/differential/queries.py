@@ -54,6 +54,7 @@ class Queries:
         self.chance = self.expressions.chance
         self.aliases = count()
         self.budget = 0  # How many more joins and subqueries the statement may have.
+        self.join_on_keys = False  # Keeps joins of large tables small.
         self.common_tables: list[tuple[str, Sequence[Kind]]] = []
 
     def start_statement(self) -> None:
@@ -179,6 +180,8 @@ class Queries:
             tests = [self.link(left.values, right.values)]
             if join != "FULL JOIN" and self.chance(0.4):
                 tests = [*tests[:self.random.randint(0, 1)], self.expressions.condition(both, 1)]
+            if self.join_on_keys and left.row_key:
+                tests.append(self.link([Value(left.row_key[0], Kind.INTEGER)], right.values))
             match = f"ON {' AND '.join(tests)}"
             if len(left.row_key) == len(right.row_key) == 1 and self.chance(0.15):
                 match = "USING (id)"

@@ -45,6 +45,7 @@ def large_selects(queries: Queries) -> Iterator[Statement]:
     """Over tables of several batches, with at most one join, whose rows are counted."""
     queries.start_statement()
     queries.budget = min(queries.budget, 1)
+    queries.join_on_keys = True
     kinds = queries.kinds()
     names = ", ".join(column_names(kinds))
     yield Statement(f"SELECT {names}, count(*) FROM ({queries.query(kinds, ()).sql}) AS q "

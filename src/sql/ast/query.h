@@ -11,6 +11,7 @@ using FromPtr = std::shared_ptr<const FromItem>;
 struct Alias {
   std::string name;  // Empty if there is none.
   Names columns;
+  std::vector<TypeName> column_types;  // For a function that gives records: `AS r (a int, b text)`.
 };
 
 struct FromTable {

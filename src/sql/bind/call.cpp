@@ -8,6 +8,7 @@
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/expression.h"
 #include "sql/bind/grouping.h"
+#include "sql/bind/json_records.h"
 #include "sql/bind/window.h"
 #include "sql/functions.h"
 
@@ -193,6 +194,10 @@ ExprPtr bind_node(Scope& scope, const ast::FunctionCall& call) {
       throw unsupported(fmt::format("{} with WITHIN GROUP", name));
     }
     throw SqlError(sqlstate::kWrongObjectType, "window function {} requires an OVER clause", name);
+  }
+  if (makes_json_records(name)) {
+    throw SqlError(sqlstate::kSyntaxError,
+                   "a column definition list is required for functions returning \"record\"");
   }
   if (names_aggregate(name)) {
     return bind_group_aggregate(scope, call);

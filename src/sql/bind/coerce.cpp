@@ -222,6 +222,13 @@ void coerce_arguments(Binder& binder, const types::Resolution& resolution, ExprL
 }
 
 ExprPtr call_operator(Binder& binder, std::string_view name, ExprList args) {
+  for (ExprPtr& arg : args) {
+    // Syntax such as BETWEEN repeats a parameter, whose first use may have settled its type.
+    if (const auto* parameter = arg->as<bound::Parameter>();
+        parameter && arg->type.id == TypeId::kUnknown) {
+      arg = binder.parameter(parameter->index + 1);
+    }
+  }
   const types::Resolution resolution = functions().resolve_operator(name, types_of(args));
   return call_resolved(binder, resolution, std::move(args));
 }

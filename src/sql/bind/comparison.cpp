@@ -179,8 +179,8 @@ BoundQuery bind_nested_query(Scope& scope, const ast::Query& query) {
     throw SqlError(sqlstate::kFeatureNotSupported, "cannot use subquery in {}",
                    scope.clause.name.substr(0, scope.clause.name.size() - 1));
   }
-  return settle_columns(scope.binder,
-                        bind_query(scope.binder, &scope, query, {.in_expression = true}));
+  const Override<std::string_view> within(scope.barrier_to_recursion, "a subquery");
+  return settle_columns(scope.binder, bind_query(scope.binder, &scope, query));
 }
 
 ExprPtr scalar_subquery(Binder& binder, RelPtr rel, const ExprPtr& value) {

@@ -81,6 +81,14 @@ std::vector<bound::OutputColumn> record_view(const ast::Query& query, const Bind
   return bind_statement(binder, query).output;
 }
 
+Rename relation_namer(const catalog::Catalog& catalog, catalog::SearchPath search_path) {
+  return [&catalog, search_path](const std::string& oid) {
+    const catalog::Relation relation =
+        catalog.find_relation(resolve_regclass(oid, catalog, search_path));
+    return relation ? regclass_name(relation, catalog, search_path) : oid;
+  };
+}
+
 }  // namespace
 
 ExpressionDefinition define_expression(const ast::Expr& expr, ExpressionUse use,
@@ -122,11 +130,12 @@ bound::RowExpr bind_stored_expression(std::string_view sql, const catalog::Table
 
 std::string display_expression(std::string_view sql, const catalog::Catalog& catalog,
                                catalog::SearchPath search_path) {
-  return to_sql_with_relation_names(*parse_expression(sql), [&](const std::string& oid) {
-    const catalog::Relation relation =
-        catalog.find_relation(resolve_regclass(oid, catalog, search_path));
-    return relation ? regclass_name(relation, catalog, search_path) : oid;
-  });
+  return to_sql_with_relation_names(*parse_expression(sql), relation_namer(catalog, search_path));
+}
+
+std::string display_view(std::string_view sql, const catalog::Catalog& catalog,
+                         catalog::SearchPath search_path) {
+  return to_sql_with_relation_names(*parse_query(sql), relation_namer(catalog, search_path));
 }
 
 ViewDefinition define_view(const ast::Query& query, const BindContext& context) {

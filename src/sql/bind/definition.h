@@ -36,6 +36,8 @@ bound::RowExpr bind_stored_expression(std::string_view sql, const catalog::Table
 // Stored text as a user should see it, with relations by name.
 std::string display_expression(std::string_view sql, const catalog::Catalog& catalog,
                                catalog::SearchPath search_path);
+std::string display_view(std::string_view sql, const catalog::Catalog& catalog,
+                         catalog::SearchPath search_path);
 
 struct ViewDefinition {
   // Has no stars, and names every table with its schema, so it needs no search path.

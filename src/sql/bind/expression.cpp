@@ -135,6 +135,10 @@ ExprPtr bind_node(Scope& scope, const ast::SessionValue& value) {
   if (keyword == "current_time") {
     throw unsupported("CURRENT_TIME, whose type is time with time zone,");
   }
+  if (keyword == "user" || keyword == "current_role" || keyword == "current_catalog") {
+    return call_scalar(binder, keyword == "current_catalog" ? "current_database" : "current_user",
+                       {});
+  }
   return keyword == "current_timestamp" ? now_as(TypeId::kTimestampTz)
          : keyword == "localtimestamp"  ? now_as(TypeId::kTimestamp)
          : keyword == "current_date"    ? now_as(TypeId::kDate)

@@ -6,6 +6,7 @@
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/expression.h"
 #include "sql/bind/join.h"
+#include "sql/bind/json_records.h"
 #include "sql/bind/names.h"
 #include "sql/bind/targets.h"
 #include "sql/parse/parse.h"
@@ -238,6 +239,11 @@ class FromBinder {
   }
 
   RelPtr bind_item(const ast::FromFunctions& functions, const ast::FromItem& item) {
+    if (!item.alias.column_types.empty()) {
+      const BoundQuery rows = bind_json_records(scope_, functions, item.alias);
+      add_entry(Kind::kFunction, name_of(*functions.calls.front()), rows.columns, item.alias);
+      return rows.rel;
+    }
     const ast::ExprList calls = split_unnest(functions.calls);
     const bool alias_names_column = calls.size() == 1 && !item.alias.name.empty();
     bound::ExpandSets expand{.input = one_empty_row()};

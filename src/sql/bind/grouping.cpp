@@ -154,6 +154,9 @@ ExprPtr regroup_column(Scope& scope, const ExprPtr& expr, const Ungrouped& repor
     return make_expr(key->node, expr->type);
   }
   for (const RangeEntry& entry : scope.entries) {
+    if (entry.marker && entry.marker->id == id) {
+      report(fmt::format("{}.*", entry.name), id);
+    }
     const auto found = std::ranges::find_if(
         entry.columns, [&](const ScopeColumn& other) { return !other.merged && other.id == id; });
     if (found == entry.columns.end()) {

@@ -113,6 +113,18 @@ Matched match_sides(Scope& scope, const ast::Join& join, Columns left, Columns r
   return result;
 }
 
+// Lets a whole-row reference tell a missing row from a row of NULLs. The planner drops the column
+// if nothing reads it.
+RelPtr add_witnesses(Scope& scope, std::size_t first, RelPtr side) {
+  ColumnMaker maker(scope.binder);
+  for (RangeEntry& entry : std::span(scope.entries).subspan(first)) {
+    if (entry.name_visible && entry.witness() == nullptr) {
+      entry.marker = {.name = "*", .id = maker.column_for(bool_constant(true))};
+    }
+  }
+  return maker.compute(std::move(side));
+}
+
 void add_join_entry(Scope& scope, std::size_t first, Columns columns, const ast::Alias& alias) {
   const bool aliased = !alias.name.empty();
   for (RangeEntry& entry : std::span(scope.entries).subspan(first)) {
@@ -140,8 +152,12 @@ RelPtr bind_join(Scope& scope, const ast::Join& join, const ast::Alias& alias,
   const bool left_nullable = join.kind == Kind::kRight || join.kind == Kind::kFull;
   const bool right_nullable = join.kind == Kind::kLeft || join.kind == Kind::kFull;
   const auto bind_part = [&](const ast::FromItem& item, bool nullable) {
-    const Override side(scope.on_nullable_side, scope.on_nullable_side || nullable);
-    return bind_side(item);
+    if (!nullable) {
+      return bind_side(item);
+    }
+    const Override<std::string_view> side(scope.barrier_to_recursion, "an outer join");
+    const std::size_t first_entry = scope.entries.size();
+    return add_witnesses(scope, first_entry, bind_side(item));
   };
   const auto set_flag = [&](std::size_t from, std::size_t to, bool RangeEntry::* flag, bool value) {
     for (std::size_t i = from; i < to; ++i) {

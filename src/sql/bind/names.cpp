@@ -155,19 +155,9 @@ ExprPtr null_if_unmatched(Scope& user, const FoundEntry& found, ExprPtr value, i
   if (!found.entry->nullable) {
     return value;
   }
-  if (const catalog::Table* table = found.entry->table) {
-    for (ScopeColumn& column : found.entry->columns) {
-      if (table->columns[column.origin.number - 1].not_null ||
-          table->kind == catalog::TableKind::kSystem) {
-        const Type type = value->type;
-        return if_else(is_null(use_column(user, *found.owner, column, offset).expr),
-                       null_constant(type), std::move(value));
-      }
-    }
-  }
-  throw unsupported(
-      "a whole-row reference to the nullable side of an outer join, other than to a "
-      "table with a NOT NULL column,");
+  const Type type = value->type;
+  return if_else(is_null(use_column(user, *found.owner, *found.entry->witness(), offset).expr),
+                 null_constant(type), std::move(value));
 }
 
 NamedValue whole_row(Scope& user, const FoundEntry& found, int offset) {
@@ -291,7 +281,8 @@ bool has_column(Scope& scope, std::string_view name) {
 
 void record_use(Scope& scope, const ScopeColumn& column) {
   Recording* recording = scope.binder.recording;
-  if (recording != nullptr && scope.entries[column.source].table != nullptr) {
+  if (recording != nullptr && column.origin.number > 0 &&
+      scope.entries[column.source].table != nullptr) {
     recording->uses[column.origin.table].insert(column.origin.number - 1);
   }
 }

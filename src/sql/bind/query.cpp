@@ -90,11 +90,8 @@ void check_self_reference(Scope& reader, const Scope& owner, CommonTable& table)
   }
   const Scope* outermost = &reader;
   for (const Scope* level = &reader; level != &owner; level = level->parent) {
-    if (level->in_expression) {
-      refuse("within a subquery");
-    }
-    if (level->on_nullable_side) {
-      refuse("within an outer join");
+    if (!level->barrier_to_recursion.empty()) {
+      refuse(fmt::format("within {}", level->barrier_to_recursion));
     }
     outermost = level;
   }
@@ -195,7 +192,14 @@ BoundQuery bind_set_operation(Scope& scope, const ast::Query& query, CommonTable
     recursive->state = State::kBindingStart;
     recursive->definition = &scope;
   }
+  // A round's result must not shrink when the round before gave more rows.
+  if (operation.all && operation.kind != Kind::kUnion) {
+    scope.barrier_to_recursion = operation_name(operation);
+  }
   BoundQuery left = bind_query(binder, &scope, *operation.left);
+  if (operation.kind == Kind::kExcept) {
+    scope.barrier_to_recursion = operation_name(operation);
+  }
   if (recursive != nullptr) {
     begin_step(binder, *recursive, left);
   }
@@ -246,7 +250,6 @@ BoundQuery bind_query(Binder& binder, Scope* parent, const ast::Query& query,
                       const QueryPlace& place) {
   const Binder::Nesting nesting = binder.enter_query();
   Scope scope(binder, parent);
-  scope.in_expression = place.in_expression;
   bind_with(scope, query, place);
   BoundQuery result = bind_body(scope, query, place);
   if (!scope.bound_tables.empty()) {

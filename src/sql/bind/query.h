@@ -19,7 +19,6 @@ struct RowLock {
 };
 
 struct QueryPlace {
-  bool in_expression = false;
   bool outermost = false;
   std::optional<RowLock> lock;       // From a FOR UPDATE around it.
   CommonTable* recursive = nullptr;  // It defines this table, and may read it.

@@ -12,6 +12,15 @@ bool names_conflict(const RangeEntry& a, const RangeEntry& b) {
 
 }  // namespace
 
+ScopeColumn* RangeEntry::witness() {
+  for (ScopeColumn& column : columns) {
+    if (table != nullptr && table->columns[column.origin.number - 1].not_null) {
+      return &column;
+    }
+  }
+  return marker ? &*marker : nullptr;
+}
+
 RangeEntry& Scope::add_entry(RangeEntry entry) {
   for (const RangeEntry& other : entries) {
     if (names_conflict(entry, other)) {

@@ -33,16 +33,20 @@ struct ScopeColumn {
 struct RangeEntry {
   enum class Kind { kTable, kSubquery, kCommonTable, kFunction, kJoin };
 
+  // A column that is NULL only where an outer join found no row, or null if there is none.
+  ScopeColumn* witness();
+
   Kind kind = Kind::kTable;
   std::string_view name;
   const catalog::Table* table = nullptr;  // For kTable, which includes views.
   bool aliased = false;
   std::vector<ScopeColumn> columns;
-  bool name_visible = true;        // False under a join that has an alias.
-  bool columns_visible = true;     // False under any join, whose own entry lists them.
-  bool lateral_forbidden = false;  // While the right side of its RIGHT or FULL join is bound.
-  bool nullable = false;           // An outer join may find no row for it.
-  bool scalar = false;             // A function whose one column stands for the whole row.
+  std::optional<ScopeColumn> marker;  // Added by an outer join, if there is no other witness.
+  bool name_visible = true;           // False under a join that has an alias.
+  bool columns_visible = true;        // False under any join, whose own entry lists them.
+  bool lateral_forbidden = false;     // While the right side of its RIGHT or FULL join is bound.
+  bool nullable = false;              // An outer join may find no row for it.
+  bool scalar = false;                // A function whose one column stands for the whole row.
   bool locked = false;
 };
 
@@ -100,15 +104,15 @@ struct Scope {
 
   Binder& binder;
   Scope* parent;
-  bool in_expression = false;     // It is a subquery within an expression.
-  bool on_nullable_side = false;  // Of an outer join, while that side is bound.
+  // Names the place being bound, such as "an outer join", if no recursive reference may be in it.
+  std::string_view barrier_to_recursion;
   std::vector<RangeEntry> entries;
   std::size_t first_visible = 0;  // ON sees only its join, and a plain subquery in FROM nothing.
   std::uint64_t column_uses = 0;
   std::vector<ColumnId> outer_columns;  // Of enclosing queries, that its own expressions read.
   Clause clause;
 
-  bool recursive = false;  // Then each common table can read any of them.
+  bool recursive = false;       // Then each common table can read any of them.
   bool reads_own_rows = false;  // It is the step of a recursive query.
   std::vector<CommonTable> common_tables;
   std::vector<bound::Cte> bound_tables;  // In the order that they can run.

@@ -105,6 +105,14 @@ Value check_frame_distance(Row row) {
   return row[0];
 }
 
+Value check_object(Row row) {
+  if (!row[0].is_null() && row[0].as_bytes() != "object") {
+    throw SqlError(sqlstate::kInvalidParameterValue, "cannot make a record from a JSON {}",
+                   row[0].as_bytes());
+  }
+  return Value::of_bool(true);
+}
+
 void keep_first(const types::Call& call, const types::States& states) {
   for (std::size_t row = 0; row < call.rows; ++row) {
     Value& kept = *reinterpret_cast<Value*>(states[row]);
@@ -142,6 +150,7 @@ const SyntaxFunctions& syntax_functions() {
       .greatest = {.name = "greatest", .strict = false, .kernel = extreme<1>},
       .least = {.name = "least", .strict = false, .kernel = extreme<-1>},
       .frame_distance = of_row<check_frame_distance>("distance", false),
+      .require_object = of_row<check_object>("require_object", false),
       .group_value = {.name = "any_value",
                       .kind = types::FunctionKind::kAggregate,
                       .aggregate = {sizeof(Value), keep_first, kept_value}}};

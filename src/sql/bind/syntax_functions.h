@@ -11,12 +11,13 @@ struct SyntaxFunctions {
   types::Function nested_array;  // ARRAY[array, ...]
   types::Function element;       // (array, subscript, ...)
   types::Function slice;         // (array, has lower, lower, has upper, upper, ...)
-  types::Function name_byte;  // (name, subscript from zero)
+  types::Function name_byte;     // (name, subscript from zero)
   types::Function row;           // (name, value, ...)
   types::Function field;         // (record, index)
   types::Function greatest;
   types::Function least;
   types::Function frame_distance;  // (distance, zero): the distance, unless it is negative or NULL.
+  types::Function require_object;  // (what json_typeof gave): true, unless it is no object.
   types::Function group_value;  // An aggregate of a column that is the same throughout its group.
 };
 

@@ -171,6 +171,28 @@ std::optional<std::size_t> TargetList::find_by_name(std::string_view name,
   return found;
 }
 
+// Bound subqueries cannot be compared, so one that is written twice is known by its text.
+std::optional<std::size_t> TargetList::find_by_text(const ast::Expr& item) {
+  std::string text;
+  for (std::size_t i = 0; i < syntax_.size(); ++i) {
+    if (syntax_[i] == nullptr || syntax_[i]->expr->node.index() != item.node.index()) {
+      continue;
+    }
+    if (text.empty()) {
+      text = to_sql(item);
+    }
+    if (to_sql(*syntax_[i]->expr) == text) {
+      settle(i);
+      if (Recording* recording = scope_.binder.recording) {
+        recording->substitutions.emplace(&item,
+                                         to_sql(*syntax_[i]->expr, recording->substitutions));
+      }
+      return i;
+    }
+  }
+  return std::nullopt;
+}
+
 std::optional<std::size_t> TargetList::find_by_label(const ast::Expr& item,
                                                      std::string_view clause) {
   if (const std::string* name = bare_name(item)) {
@@ -178,7 +200,7 @@ std::optional<std::size_t> TargetList::find_by_label(const ast::Expr& item,
   }
   const auto* literal = item.as<ast::Literal>();
   if (literal == nullptr) {
-    return std::nullopt;
+    return item.as<ast::ColumnRef>() ? std::nullopt : find_by_text(item);
   }
   if (literal->kind != ast::Literal::Kind::kInteger) {
     throw SqlError(sqlstate::kSyntaxError, "non-integer constant in {}", clause).at(item.offset);
@@ -195,6 +217,10 @@ ExprPtr TargetList::bind_group_key(const ast::Expr& item) {
   const std::string* name = bare_name(item);
   if (name == nullptr || !located(item.offset, [&] { return has_column(scope_, *name); })) {
     if (const auto index = find_by_label(item, "GROUP BY")) {
+      if (Recording* recording = scope_.binder.recording) {
+        // By number, since a table may later gain a column of that name, which would win.
+        recording->substitutions[&item] = std::to_string(*index + 1);
+      }
       return values_[*index].expr;
     }
   }

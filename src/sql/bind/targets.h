@@ -29,6 +29,7 @@ class TargetList {
   void bind(std::size_t index);
   std::optional<std::size_t> find_by_name(std::string_view name, std::string_view clause);
   std::optional<std::size_t> find_by_label(const ast::Expr& item, std::string_view clause);
+  std::optional<std::size_t> find_by_text(const ast::Expr& item);
   std::size_t settle(std::size_t index);
 
   Scope& scope_;

@@ -28,13 +28,17 @@ ast::FromItem convert_join(const JoinExpr& join, Depth depth) {
 }
 
 ast::FromItem convert_functions(const RangeFunction& range, Depth depth) {
-  refuse_if(range.coldeflist, "a column definition list");
+  ast::Alias alias = convert_alias(range.alias);
+  for_each<ColumnDef>(range.coldeflist, [&](const ColumnDef& column) {
+    refuse_if(column.collClause, "COLLATE in a column definition list");
+    alias.columns.emplace_back(column.colname);
+    alias.column_types.push_back(convert_type(*column.typeName));
+  });
   const auto call = [&](const List& call_and_columns) {
-    refuse_if(nth(&call_and_columns, 1), "a column definition list");
+    refuse_if(nth(&call_and_columns, 1), "a column definition list within ROWS FROM");
     return convert_expr(nth(&call_and_columns, 0), depth);
   };
-  return {ast::FromFunctions{map<List>(range.functions, call), range.ordinality},
-          convert_alias(range.alias)};
+  return {ast::FromFunctions{map<List>(range.functions, call), range.ordinality}, std::move(alias)};
 }
 
 ast::FromPtr convert_from_item(const Node& node, Depth depth) {

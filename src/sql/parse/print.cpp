@@ -12,7 +12,6 @@
 namespace baton::sql {
 namespace {
 
-using Rename = std::function<std::string(const std::string&)>;
 using types::quote_identifier;
 
 // The word for an enum's value, from a list in the enum's order.
@@ -276,10 +275,18 @@ class Printer {
   }
   void add(const ast::FromItem& item) {
     put(item.node);
-    if (!put_substitute(&item.alias) && !item.alias.name.empty()) {
-      put(" ", quote_identifier(item.alias.name));
-      put_column_list(item.alias.columns);
+    const ast::Alias& alias = item.alias;
+    put_if(!alias.column_types.empty(), " AS");
+    put_if(!alias.name.empty(), " ", quote_identifier(alias.name));
+    if (alias.column_types.empty()) {
+      put_column_list(alias.columns);
+      return;
     }
+    for (std::size_t i = 0; i < alias.columns.size(); ++i) {
+      put(i == 0 ? "(" : ", ", quote_identifier(alias.columns[i]), " ",
+          type_text(alias.column_types[i]));
+    }
+    put(")");
   }
   void add(const ast::Target& target) {
     put(target.expr);
@@ -363,6 +370,10 @@ std::string to_sql(const ast::Expr& expr, const Rename& column_name) {
 
 std::string to_sql_with_relation_names(const ast::Expr& expr, const Rename& relation_name) {
   return Printer({}, nullptr, &relation_name).print(expr);
+}
+
+std::string to_sql_with_relation_names(const ast::Query& query, const Rename& relation_name) {
+  return Printer({}, nullptr, &relation_name).print(query);
 }
 
 }  // namespace baton::sql

@@ -12,8 +12,9 @@
 namespace baton::sql {
 
 // Text to print in place of some parts of a tree, by the address of: an Expr, a Target's alias, a
-// FromTable's name, a FromItem's alias, or a NATURAL Join's `natural` (for its USING list).
+// FromTable's name, or a NATURAL Join's `natural` (for its USING list).
 using Substitutions = absl::flat_hash_map<const void*, std::string>;
+using Rename = std::function<std::string(const std::string&)>;
 
 std::string to_sql(const ast::Expr& expr, const Substitutions& substitutions = {});
 // Only for a query that changes nothing.
@@ -21,11 +22,10 @@ std::string to_sql(const ast::Query& query, const Substitutions& substitutions =
 
 // Prints an expression over one table, each column without a qualifier and under the name that
 // `column_name` gives for it. That serves to rename a column, or to list the columns used.
-std::string to_sql(const ast::Expr& expr,
-                   const std::function<std::string(const std::string&)>& column_name);
+std::string to_sql(const ast::Expr& expr, const Rename& column_name);
 
-// Prints each literal that is cast to regclass as `relation_name` gives it.
-std::string to_sql_with_relation_names(
-    const ast::Expr& expr, const std::function<std::string(const std::string&)>& relation_name);
+// These print each literal that is cast to regclass as `relation_name` gives it.
+std::string to_sql_with_relation_names(const ast::Expr& expr, const Rename& relation_name);
+std::string to_sql_with_relation_names(const ast::Query& query, const Rename& relation_name);
 
 }  // namespace baton::sql
