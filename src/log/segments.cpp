@@ -12,6 +12,8 @@ namespace {
 
 constexpr FileFormat kSegmentFormat{"BATONLOG", 1};
 
+constexpr const char* kUnwantedSuffix = ".old";
+
 constexpr std::size_t kPreparedAhead = 2;
 constexpr std::size_t kMostAhead = 12;
 
@@ -22,13 +24,15 @@ constexpr auto kFillPause = std::chrono::microseconds(500);
 }  // namespace
 
 Segments::Segments(Disk& disk, Path dir, std::uint64_t segment_bytes)
-    : disk_(disk), dir_(std::move(dir)), bytes_(segment_bytes) {
+    : disk_(disk), dir_(std::move(dir)), bytes_(segment_bytes), remover_(disk) {
+  disk_.sync_folder(dir_);
   for (const std::string& name : disk_.list(dir_)) {
     if (const auto start = parse_numbered_name(name)) {
       present_.insert(Lsn{*start});
+    } else if (name.ends_with(kUnwantedSuffix)) {
+      remover_.add(dir_ / name);
     }
   }
-  disk_.sync_folder(dir_);
 }
 
 Segments::Path Segments::path_of(Lsn start) const { return dir_ / numbered_name(raw(start)); }
@@ -139,7 +143,10 @@ void Segments::recycle_before(Lsn oldest, Lsn end) {
     if (count_ahead(end) < kMostAhead) {
       install_ahead(file, end);
     } else {
-      disk_.remove(file);
+      const Path unwanted = file.string() + kUnwantedSuffix;
+      disk_.rename(file, unwanted);
+      disk_.sync_folder(dir_);
+      remover_.add(unwanted);
     }
   }
 }

@@ -18,6 +18,7 @@
 
 #include "base/ids.h"
 #include "log/disk.h"
+#include "log/remover.h"
 
 namespace baton::log {
 
@@ -60,6 +61,8 @@ class Segments {
 
   std::unique_ptr<File> writing_;
   Lsn writing_start_{};
+
+  Remover remover_;
 };
 
 }  // namespace baton::log

@@ -21,7 +21,8 @@ LocalStore::LocalStore(const Folder& folder)
     : disk_(folder.disk()),
       checkpoint_file_(folder.checkpoint_file()),
       dir_(folder.pages_dir()),
-      on_damage_(folder.on_damage()) {
+      on_damage_(folder.on_damage()),
+      remover_(disk_) {
   if (!disk_.exists(checkpoint_file_)) {
     return;
   }
@@ -114,13 +115,16 @@ bool LocalStore::has_dropped_files() const {
 
 void LocalStore::read(PageId page, char* out) {
   const auto slice = find(page);
-  if (!slice) {
-    std::fill_n(out, kPageBytes, 0);
-  } else if (!slice->read(page, out)) {
+  if (slice && slice->read(page, out)) {
+    return;
+  }
+  // The page may have been dropped, and its file cut short, during the read.
+  if (slice && find(page)) {
     on_damage_();
     throw SqlError(sqlstate::kDataCorrupted, "page {} in file \"{}\" is damaged", raw(page),
                    path_of(slice_start(page)).string());
   }
+  std::fill_n(out, kPageBytes, 0);
 }
 
 void LocalStore::write(std::span<const PageImage> pages) {
@@ -169,13 +173,12 @@ bool LocalStore::commit(const Checkpoint& checkpoint, const std::function<bool()
   for (const auto& [first, slice] : kept) {
     slice->end_checkpoint();
   }
-  Slices closing;  // Closing a removed file frees its blocks, which is slow, so not under mutex_.
-  {
-    const std::scoped_lock lock(mutex_);
-    checkpoint_ = checkpoint;
-    std::ranges::for_each(dropped, [&](PageId first) { closing.insert(slices_.extract(first)); });
+  const std::scoped_lock lock(mutex_);
+  checkpoint_ = checkpoint;
+  for (const PageId first : dropped) {
+    slices_.erase(first);
+    remover_.add(path_of(first));
   }
-  std::ranges::for_each(dropped, [&](PageId first) { disk_.remove(path_of(first)); });
   return true;
 }
 

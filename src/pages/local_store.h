@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "log/disk.h"
+#include "log/remover.h"
 #include "pages/folder.h"
 #include "pages/page_store.h"
 #include "pages/slice.h"
@@ -44,6 +45,7 @@ class LocalStore final : public PageStore {
   const std::filesystem::path checkpoint_file_;
   const std::filesystem::path dir_;
   const std::function<void()> on_damage_;
+  log::Remover remover_;
 
   // Never held across I/O, so a fiber may take it.
   mutable std::mutex mutex_;

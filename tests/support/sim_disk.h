@@ -198,6 +198,10 @@ class SimDisk final : public log::Disk {
     void resize(std::uint64_t bytes) override {
       const std::scoped_lock lock(disk_.mutex_);
       inode_->bytes.resize(bytes);
+      inode_->synced.resize(std::min(inode_->synced.size(), bytes));
+      auto& sectors = inode_->unsynced_sectors;
+      sectors.erase(sectors.lower_bound(bytes), sectors.end());
+      disk_.count_change();
     }
     bool try_lock() override {
       const std::scoped_lock lock(disk_.mutex_);

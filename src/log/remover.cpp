@@ -1,0 +1,63 @@
+#include "log/remover.h"
+
+#include <chrono>
+
+namespace baton::log {
+namespace {
+
+// About 200 MB a second.
+constexpr std::uint64_t kStepBytes = 4 << 20;
+constexpr auto kPause = std::chrono::milliseconds(20);
+
+}  // namespace
+
+Remover::Remover(Disk& disk) : disk_(disk), thread_(start_thread("remover", [this] { run(); })) {}
+
+Remover::~Remover() {
+  stopping_.store(true);
+  doorbell_.ring();
+}
+
+void Remover::add(std::filesystem::path file) {
+  const std::scoped_lock lock(mutex_);
+  files_.push_back(std::move(file));
+  doorbell_.ring();
+}
+
+std::optional<std::filesystem::path> Remover::take() {
+  const std::scoped_lock lock(mutex_);
+  if (files_.empty()) {
+    return std::nullopt;
+  }
+  std::optional file = std::move(files_.front());
+  files_.pop_front();
+  return file;
+}
+
+void Remover::run() {
+  while (!stopping_.load()) {
+    if (const auto file = take()) {
+      remove(*file);
+    } else {
+      doorbell_.wait_until(kNever);
+    }
+  }
+}
+
+void Remover::remove(const std::filesystem::path& path) {
+  if (!disk_.exists(path)) {
+    return;
+  }
+  const auto file = disk_.open(path, Disk::Create::kNo);
+  for (std::uint64_t bytes = file->size(); bytes >= kStepBytes; bytes -= kStepBytes) {
+    if (stopping_.load()) {
+      return;
+    }
+    file->resize(bytes - kStepBytes);
+    file->sync();  // Blocks are discarded when their release is committed.
+    std::this_thread::sleep_for(kPause);
+  }
+  disk_.remove(path);
+}
+
+}  // namespace baton::log

@@ -1,0 +1,41 @@
+// Removes files a few megabytes at a time, on its own thread. Thread-safe.
+//
+// A file system that discards freed blocks holds up every sync on the disk while it does, so
+// removing a large file at once would stall commits.
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <filesystem>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "log/background.h"
+#include "log/disk.h"
+
+namespace baton::log {
+
+class Remover {
+ public:
+  explicit Remover(Disk& disk);
+  // Leaves the rest, so the owner adds them again at its next start.
+  ~Remover();
+
+  // After a crash the file may be there at any length, so its name must already mean nothing.
+  void add(std::filesystem::path file);
+
+ private:
+  std::optional<std::filesystem::path> take();
+  void run();
+  void remove(const std::filesystem::path& path);
+
+  Disk& disk_;
+  std::mutex mutex_;
+  std::deque<std::filesystem::path> files_;  // Guarded by mutex_.
+  std::atomic<bool> stopping_ = false;
+  Doorbell doorbell_;
+  std::jthread thread_;
+};
+
+}  // namespace baton::log

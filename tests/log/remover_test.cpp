@@ -1,0 +1,33 @@
+#include "log/remover.h"
+
+#include "log/log_helpers.h"
+
+namespace baton::log {
+namespace {
+
+using namespace test;
+
+TEST(Remover, RemovesFilesOfAnySizeAndPassesOverMissingOnes) {
+  SimDisk disk;
+  disk.create_folder("/files");
+  disk.open("/files/large", Disk::Create::kIfMissing)->resize(9 << 20);
+  disk.open("/files/empty", Disk::Create::kIfMissing);
+  disk.open("/files/kept", Disk::Create::kIfMissing);
+  Remover remover(disk);
+  for (const char* file : {"/files/missing", "/files/large", "/files/empty"}) {
+    remover.add(file);
+  }
+  EXPECT_TRUE(eventually([&] { return disk.list("/files") == std::vector<std::string>{"kept"}; }));
+}
+
+TEST(Remover, ALogFinishesRemovingWhatACrashLeft) {
+  SimDisk disk;
+  const Disk::Path leftover = "/log/0000000000000000.old";
+  disk.create_folder("/log");
+  disk.open(leftover, Disk::Create::kIfMissing)->resize(kBlockBytes);
+  const Log log(small_log(disk), kLogStart);
+  EXPECT_TRUE(eventually([&] { return !disk.exists(leftover); }));
+}
+
+}  // namespace
+}  // namespace baton::log
