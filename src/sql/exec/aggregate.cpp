@@ -31,6 +31,53 @@ std::vector<ColumnId> operands_of(const plan::AggregateCall& call) {
   return columns;
 }
 
+// Spares the sort for a DISTINCT call most repeats of a few values. It forgets freely.
+class RecentValues {
+ public:
+  // The rows that may be new. Their groups replace the targets'.
+  std::span<const RowIndex> drop_repeats(const Value* values, std::size_t rows, Targets& targets) {
+    if (seen_.empty() && (rows_passed_ += rows) > kEntries) {
+      seen_.resize(kEntries);
+    }
+    RowIndex* fresh = rows_.reserve(rows);
+    char** groups = groups_.reserve(rows);
+    std::size_t count = 0;
+    for (std::size_t row = 0; row < rows; ++row) {
+      char* group = targets.groups[targets.one_for_all ? 0 : row];
+      if (seen_.empty() || values[row].has_bytes() || !repeats(group, values[row])) {
+        groups[count] = group;
+        fresh[count++] = row;
+      }
+    }
+    targets.groups = groups;
+    return {fresh, count};
+  }
+
+  void clear() {
+    seen_.clear();
+    rows_passed_ = 0;
+  }
+
+ private:
+  static constexpr std::size_t kEntries = 1 << 15;
+
+  struct Entry {
+    const char* group = nullptr;
+    Value value;
+  };
+
+  bool repeats(const char* group, Value value) {
+    const auto hash = types::combine_hashes(std::bit_cast<std::uint64_t>(group), value.as_int());
+    const Entry old = std::exchange(seen_[hash % kEntries], {group, value});
+    return old.group == group && old.value.identical(value);
+  }
+
+  std::vector<Entry> seen_;  // Made only for a large input.
+  std::size_t rows_passed_ = 0;
+  Buffer<RowIndex> rows_;
+  Buffer<char*> groups_;
+};
+
 class Accumulator {
  public:
   Accumulator(const plan::AggregateCall& call, State& state, Layout input, std::size_t offset)
@@ -42,6 +89,9 @@ class Accumulator {
     if (!call.order.empty()) {
       sorter_.emplace(state, operands_of(call), call.order, call.args);
     }
+    if (call.distinct && call.args.size() == 1) {
+      unseen_.emplace(operands_of(call), operands_of(call));
+    }
   }
 
   std::size_t end_offset() const { return offset_ + function_.state_bytes(); }
@@ -49,11 +99,16 @@ class Accumulator {
   void start_pass() {
     if (sorter_) {
       sorter_->start();
+      recent_.clear();
     }
   }
 
   void add(const Batch& batch, Targets targets, Arena& scratch) {
-    const Batch operands = filter_ ? apply_filter(batch, targets) : operands_.all(batch);
+    Batch operands = filter_ ? apply_filter(batch, targets) : operands_.all(batch);
+    if (operands && unseen_) {
+      operands = unseen_->some(operands,
+                               recent_.drop_repeats(operands.columns[0], operands.rows, targets));
+    }
     if (operands && sorter_) {
       sorter_->add(operands, targets.one_for_all ? nullptr : targets.groups);
     } else if (operands) {
@@ -95,6 +150,8 @@ class Accumulator {
   std::optional<std::size_t> filter_;
   Picker operands_;  // The arguments, then the sort keys.
   std::optional<RowSorter> sorter_;
+  RecentValues recent_;
+  std::optional<Picker> unseen_;
   Buffer<RowIndex> passed_rows_;
   Buffer<char*> passed_groups_;
 };

@@ -127,6 +127,7 @@ class LookupJoin final : public Operator {
     }
     key_columns_.resize(key_sources_.size());
     key_.resize(key_sources_.size());
+    expect_rows_of(*step.lookup.table->table);
   }
 
  private:

@@ -39,6 +39,13 @@ void Operator::open() {
   awaits_first_row_ = true;
 }
 
+void Operator::expect_rows_of(const catalog::Table& table) {
+  if (table.large_value_tree != TreeId{} &&
+      state_.view().estimate_entries(table.large_value_tree, {}) > 0) {
+    affordable_rows_ = 1;
+  }
+}
+
 void Operator::start() { input().open(); }
 
 void Operator::fetch(std::size_t wanted) {
@@ -48,7 +55,12 @@ void Operator::fetch(std::size_t wanted) {
   }
   arena_.reset();
   const Deadline began = activity_ != nullptr ? Clock::now() : Deadline();
-  current_ = produce(wanted);
+  current_ = produce(std::min(wanted, affordable_rows_));
+  if (arena_.reserved_bytes() > kBatchBytes) [[unlikely]] {
+    affordable_rows_ = 1 + current_.rows * kBatchBytes / arena_.reserved_bytes();
+  } else {
+    affordable_rows_ = std::min(2 * affordable_rows_, kBatchRows);
+  }
   given_ = 0;
   ended_ = !current_;
   largest_batch_ = std::max(largest_batch_, current_.rows);

@@ -41,12 +41,17 @@ class Operator : public RowSource {
   // Lets go of the run's data. Returns false if what is left should not be kept either.
   virtual bool release() { return true; }
 
+  // Batches start small and grow for as long as their values do not fill the arena. This starts
+  // them at one row if the table has values that are stored apart, which can be of any size.
+  void expect_rows_of(const catalog::Table& table);
+
   Operator& input(std::size_t index = 0) const { return *inputs_[index]; }
   Scope input_scope() const { return {state_, input().layout()}; }
   std::vector<types::Type> types_of(std::span<const ColumnId> columns) const;
 
   // The most rows that an operator may have handled at once, and still be kept.
   static constexpr std::size_t kKeptRows = 8;
+  static constexpr std::size_t kBatchBytes = 1 << 20;
 
   const plan::Node& node_;
   State& state_;
@@ -59,6 +64,7 @@ class Operator : public RowSource {
   Batch current_;
   std::size_t given_ = 0;  // Of the current batch's rows.
   bool ended_ = false;
+  std::size_t affordable_rows_ = 64;
   std::size_t largest_batch_ = 0;
   std::size_t work_since_yield_ = 0;
   std::vector<const Value*> remainder_;

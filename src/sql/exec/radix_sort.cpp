@@ -10,7 +10,6 @@
 namespace baton::sql::exec {
 namespace {
 
-constexpr std::size_t kCarriedBytes = 16;
 constexpr std::size_t kComparisonSortEntries = 48;
 constexpr std::size_t kEntriesBetweenYields = 8192;
 
@@ -26,10 +25,9 @@ SortEntry::SortEntry(std::string_view key, std::string_view value, Arena& arena)
 }
 
 void SortEntry::carry_from(std::size_t offset) {
-  char bytes[kCarriedBytes] = {};
-  if (const std::string_view whole = key(); offset < whole.size()) {
-    whole.copy(bytes, kCarriedBytes, offset);
-  }
+  char bytes[kCarriedBytes + 1] = {};
+  key().copy(bytes, kCarriedBytes, offset);
+  bytes[kCarriedBytes] = std::min(key().size() - offset, kCarriedBytes + 1);
   words_[0] = __builtin_bswap64(load<std::uint64_t>(bytes));
   words_[1] = __builtin_bswap64(load<std::uint64_t>(bytes + 8));
 }
@@ -97,20 +95,16 @@ class RadixSort {
   }
 
   void go_deeper(const Range& range) {
-    const std::size_t offset = range.offset + kCarriedBytes;
-    std::size_t shortest = SIZE_MAX;
-    std::size_t longest = 0;
-    for (SortEntry& entry : range.entries) {
-      shortest = std::min(shortest, entry.key().size());
-      longest = std::max(longest, entry.key().size());
-      entry.carry_from(offset);
+    if (!range.entries.front().key_goes_on()) {
+      return;
+    }
+    const std::size_t offset = range.offset + SortEntry::kCarriedBytes;
+    for (std::size_t i = 0; i < range.entries.size(); ++i) {
+      prefetch_ahead(range.entries, i);
+      range.entries[i].carry_from(offset);
       pace();
     }
-    if (longest > offset) {
-      pending_.push_back({range.entries, offset});
-    } else if (shortest != longest) {
-      std::ranges::sort(range.entries, {}, [](const SortEntry& one) { return one.key().size(); });
-    }
+    pending_.push_back({range.entries, offset});
   }
 
   void distribute(const Range& range, int shift) {

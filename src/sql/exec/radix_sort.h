@@ -1,6 +1,7 @@
 // The in-memory part of sorting: records ordered by the bytes of their keys.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <string_view>
@@ -10,7 +11,8 @@
 
 namespace baton::sql::exec {
 
-// Carries sixteen bytes of the key, so that most of a sort never visits the records.
+// Carries fifteen bytes of the key and whether more follow, so that most of a sort never visits the
+// records.
 class SortEntry {
  public:
   // Copies the record into the arena.
@@ -18,26 +20,42 @@ class SortEntry {
 
   std::string_view key() const { return {record_ + kHeaderBytes, load<std::uint32_t>(record_)}; }
   std::string_view value() const { return {key().end(), load<std::uint32_t>(record_ + 4)}; }
-  void prefetch() const { __builtin_prefetch(record_); }
+  void prefetch() const {
+    __builtin_prefetch(record_);
+    __builtin_prefetch(record_ + kTypicalRecordBytes);
+  }
 
   // Only for entries whose keys agree before the bytes that they carry.
   friend bool operator<(const SortEntry& left, const SortEntry& right) {
     if (left.words_[0] != right.words_[0]) {
       return left.words_[0] < right.words_[0];
     }
-    return left.words_[1] != right.words_[1] ? left.words_[1] < right.words_[1]
-                                             : left.key() < right.key();
+    if (left.words_[1] != right.words_[1]) {
+      return left.words_[1] < right.words_[1];
+    }
+    return left.key_goes_on() && left.key() < right.key();
   }
 
  private:
   friend class RadixSort;
   static constexpr std::size_t kHeaderBytes = 8;
+  static constexpr std::size_t kTypicalRecordBytes = 48;
+
+  static constexpr std::size_t kCarriedBytes = 15;
 
   void carry_from(std::size_t offset);
+  bool key_goes_on() const { return (words_[1] & 0xFF) > kCarriedBytes; }
 
-  std::uint64_t words_[2];  // Big-endian, padded with zeros.
+  // Big-endian and padded with zeros. The last byte counts the key's bytes from here, up to 16.
+  std::uint64_t words_[2];
   const char* record_;
 };
+
+// For a walk along entries whose records lie all over the arena.
+inline void prefetch_ahead(std::span<const SortEntry> entries, std::size_t index) {
+  constexpr std::size_t kLookAhead = 16;
+  entries[std::min(index + kLookAhead, entries.size() - 1)].prefetch();
+}
 
 // Includes yield points. Afterwards the entries can no longer be compared.
 void radix_sort(std::span<SortEntry> entries);

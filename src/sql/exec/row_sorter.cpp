@@ -6,6 +6,13 @@
 
 namespace baton::sql::exec {
 
+namespace {
+
+// All that a user-space address has. With an integer after it, a key still fits in a SortEntry.
+constexpr std::size_t kAddressBytes = 6;
+
+}  // namespace
+
 RowSorter::RowSorter(const State& state, Layout layout, std::span<const bound::SortKey> keys,
                      std::span<const ColumnId> kept)
     : workspace_(state.workspace()), kept_(positions_of(layout, kept)), output_(kept.size()) {
@@ -42,7 +49,7 @@ void RowSorter::add(const Batch& batch, char* const* groups) {
     key_.clear();
     value_.clear();
     if (has_groups_) {
-      ByteWriter(key_).fixed(groups[row]);
+      key_.append(reinterpret_cast<const char*>(&groups[row]), kAddressBytes);
     }
     for (const Key& key : keys_) {
       key.codec.append(batch.columns[key.position][row], key_);
@@ -83,7 +90,8 @@ Batch RowSorter::next(std::size_t limit, Arena& arena, bool distinct) {
       key_ = record->key;
     }
     if (has_groups_) {
-      groups_[rows] = load<char*>(record->key.data());
+      groups_[rows] = nullptr;
+      record->key.copy(reinterpret_cast<char*>(&groups_[rows]), kAddressBytes);
     }
     ByteReader in(record->value);
     if (is_bounded_) {

@@ -147,10 +147,8 @@ class Sorter::Impl {
     }
   }
 
-  // Sorted entries point all over the arena.
   const SortEntry& visit(std::size_t index) const {
-    constexpr std::size_t kLookAhead = 12;
-    entries_[std::min(index + kLookAhead, entries_.size() - 1)].prefetch();
+    prefetch_ahead(entries_, index);
     return entries_[index];
   }
 

@@ -58,6 +58,9 @@ class TableScan final : public Operator {
     if (step.filter) {
       filter_.emplace(step, state);
     }
+    if (!is_lookup_ || !std::ranges::all_of(step.prefix, &plan::KeyMatch::is_single)) {
+      expect_rows_of(*step.table->table);
+    }
   }
 
  private:
@@ -68,8 +71,7 @@ class TableScan final : public Operator {
   }
 
   Batch produce(std::size_t wanted) override {
-    // The more rows the filter turns away, the more are read at once.
-    for (;; wanted = std::min(2 * wanted, kBatchRows), arena_.reset()) {
+    for (;; arena_.reset()) {
       Entries entries = is_lookup_ ? look_up(wanted) : scan(wanted);
       if (entries.empty()) {
         return {};
@@ -79,6 +81,8 @@ class TableScan final : public Operator {
         decoder_.decode(entries, state_.view(), arena_, output_.starts());
         return output_.batch(entries.size());
       }
+      // The more rows the filter turns away, the more are read at once.
+      wanted = arena_.reserved_bytes() > kBatchBytes ? wanted : std::min(2 * wanted, kBatchRows);
     }
   }
 

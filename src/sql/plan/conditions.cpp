@@ -253,6 +253,36 @@ std::optional<Comparison> as_comparison(const Expr& expr) {
   return Comparison{call->function->comparison, expr.args[0], expr.args[1]};
 }
 
+Conditions implied_equalities(const Conditions& links, const Conditions& known,
+                              const ColumnSet& columns) {
+  Conditions implied;
+  for (const ExprPtr& fact : known) {
+    const std::optional<Comparison> fixed = as_comparison(*fact);
+    if (!fixed || fixed->op != types::Comparison::kEq ||
+        fixed->left->as<bound::ColumnRef>() == nullptr) {
+      continue;
+    }
+    if (const bound::Usage value = usage_of(*fixed->right);
+        !value.read.empty() || value.is_volatile || value.has_subquery) {
+      continue;
+    }
+    for (const ExprPtr& link : links) {
+      const std::optional<Comparison> equal = as_comparison(*link);
+      if (!equal || equal->op != types::Comparison::kEq) {
+        continue;
+      }
+      for (const Comparison& side : {*equal, equal->mirrored()}) {
+        const auto* other = side.right->as<bound::ColumnRef>();
+        if (other != nullptr && columns.contains(other->id) &&
+            same_expression(*side.left, *fixed->left)) {
+          implied.push_back(make_expr(fact->node, fact->type, {side.right, fixed->right}));
+        }
+      }
+    }
+  }
+  return implied;
+}
+
 std::optional<Comparison> as_equality(const Expr& expr, const ColumnSet& others,
                                       const ColumnSet& columns) {
   const std::optional<Comparison> found = as_comparison(expr);

@@ -56,6 +56,10 @@ struct Comparison {
 
 std::optional<Comparison> as_comparison(const Expr& expr);
 
+// From a = b among `links` and a = $1 among `known`, b = $1, for each b in `columns`.
+Conditions implied_equalities(const Conditions& links, const Conditions& known,
+                              const ColumnSet& columns);
+
 // An equality whose right side reads `columns` and none of `others`, and whose left side reads none
 // of `columns`. Neither is volatile.
 std::optional<Comparison> as_equality(const Expr& expr, const ColumnSet& others,

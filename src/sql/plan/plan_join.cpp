@@ -96,6 +96,8 @@ class InnerJoinSearch {
       }
     }
     for (std::size_t i = 0; i < rels_.size(); ++i) {
+      std::ranges::copy(implied_equalities(conditions_, conditions_, usages[i].defined),
+                        std::back_inserter(filters[i]));
       inputs_.emplace_back(planner_, rels_[i], Request{all_needed, std::move(filters[i])});
       prerequisites_.push_back(members_of(usages[i].free()));
     }
@@ -241,6 +243,8 @@ NodePtr plan_fixed_join(Planner& planner, const bound::Join& join, Request reque
     right_request.filters = take_if(conditions, [&](const bound::Usage& usage) {
       return !usage.is_volatile && !usage.read.overlaps(left_columns);
     });
+    std::ranges::copy(implied_equalities(conditions, left_request.filters, right_usage.defined),
+                      std::back_inserter(right_request.filters));
     if (left_columns.contains(columns_of(request.order))) {
       left_request.order = request.order;
       left_request.goal = request.goal / planner.estimator().selectivity(request.filters);
