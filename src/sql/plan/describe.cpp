@@ -152,6 +152,11 @@ class StepDescriber {
   }
   void conditions(const TableScan& scan) {
     detail("Index Cond", all_of(scan.key_conditions));
+    if (scan.key_conditions.size() ==
+        scan.prefix.size()) {  // Any bounds are implied by the filter.
+      detail("Index From", scan.low.value);
+      detail("Index To", scan.high.value);
+    }
     detail("Filter", scan.filter);
   }
   void detail(std::string_view label, const ExprPtr& expr) {

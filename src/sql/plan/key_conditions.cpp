@@ -30,8 +30,8 @@ ExprPtr rename_positions(const ExprPtr& expr, const bound::Scan& table) {
 bool bounds_below(Op op) { return op == Op::kGt || op == Op::kGe; }
 bool bounds_above(Op op) { return op == Op::kLt || op == Op::kLe; }
 
-// The text that every match of a LIKE begins with.
-std::string_view like_prefix(const Expr& condition) {
+// A text that no match of a LIKE comes before, or after. Empty if there is none.
+std::string like_bound(const Expr& condition, bool low) {
   const auto* call = condition.as<bound::Call>();
   if (call == nullptr || call->function->name != "~~" ||
       condition.args[0]->type.id != types::TypeId::kText) {
@@ -39,7 +39,18 @@ std::string_view like_prefix(const Expr& condition) {
   }
   const auto* pattern = condition.args[1]->as<bound::Constant>();
   const std::string_view text = pattern != nullptr ? pattern->value.as_bytes() : "";
-  return text.substr(0, text.find_first_of("%_\\"));
+  std::string prefix(text.substr(0, text.find_first_of("%_\\")));
+  if (low) {
+    return prefix;
+  }
+  // Raising only an ASCII character keeps it valid UTF-8.
+  while (!prefix.empty() && static_cast<unsigned char>(prefix.back()) >= 0x7F) {
+    prefix.pop_back();
+  }
+  if (!prefix.empty()) {
+    ++prefix.back();
+  }
+  return prefix;
 }
 
 const Expr* tested_for_not_null(const Expr& condition) {
@@ -141,10 +152,9 @@ ExprPtr KeyMatcher::implied_bound(const Expr& condition, std::size_t part, bool 
     return op == Op::kEq || (low ? bounds_below(op) : bounds_above(op)) ? comparison->right
                                                                         : nullptr;
   }
-  if (std::string prefix(like_prefix(condition));
-      !prefix.empty() && is_part(*condition.args[0], part)) {
-    prefix += low ? "" : "\xFF";  // No byte of UTF-8 is as high.
-    return constant(types::Value::of_bytes(planner_.statement().arena.copy(prefix)),
+  if (const std::string edge = like_bound(condition, low);
+      !edge.empty() && is_part(*condition.args[0], part)) {
+    return constant(types::Value::of_bytes(planner_.statement().arena.copy(edge)),
                     types::TypeId::kText);
   }
   const bool needs_all = condition.as<bound::Or>() != nullptr;
