@@ -225,7 +225,8 @@ void Steward::lead(const Duty& duty) {
     duty_ = duty;
     trusted_ = true;
   });
-  while (!log.wait_saved(first, after(20ms), runtime::Interruptible::kNo)) {
+  // promote() would wait for this too, but could not be called off.
+  while (!store_->wait_published(first, after(20ms))) {
     if (wait_for_change(duty, {})) {
       return;
     }

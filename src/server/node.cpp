@@ -18,9 +18,16 @@ namespace {
 // Beyond what the primary keeps for each replica: enough for one to carry on with a new primary.
 constexpr std::uint64_t kKeptLogBytes = 128 << 20;
 
+// What a node needs whatever its size: stacks, and buffers for its disks and peers.
+constexpr std::uint64_t kFixedMemoryBytes = 16 << 20;
+
 // What these two leave is for sessions, plans and locks.
-std::size_t storage_memory(const Config& config) { return config.memory_bytes / 100 * 70; }
-std::size_t query_memory(const Config& config) { return config.memory_bytes / 100 * 15; }
+std::size_t storage_memory(const Config& config) {
+  return (config.memory_bytes - kFixedMemoryBytes) / 100 * 70;
+}
+std::size_t query_memory(const Config& config) {
+  return (config.memory_bytes - kFixedMemoryBytes) / 100 * 15;
+}
 
 class SqlDoor : public cluster::Door {
  public:

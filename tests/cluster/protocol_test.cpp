@@ -97,6 +97,17 @@ TEST_P(Failover, ANewPrimaryMayTakeLongToReplayItsLog) {
   EXPECT_EQ(world.etcd.record.epoch, Epoch{2});
 }
 
+TEST_P(Failover, OfTwoEqualLogsTheOneWithLessToReplayIsElected) {
+  n1.replayed_per_tick = 0;
+  world.run_for(1s);
+  n0.replayed_per_tick = 0;
+  n0.process->replayed = 0;  // Which stops its writes.
+  world.run_for(1s);
+  world.kill(n0);
+  EXPECT_TRUE(resumes_within(1s));
+  EXPECT_EQ(world.primary(), &n2);
+}
+
 TEST_P(Failover, OneVoterAloneCannotDeposeThePrimary) {
   world.cuts = {{"n0", "n1"}, {"n1", "n0"}};
   EXPECT_TRUE(keeps_saving_for(30s));

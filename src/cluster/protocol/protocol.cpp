@@ -23,6 +23,7 @@ Vote vote_of(const Beacon& beacon, bool trusted) {
   return {.name = beacon.from,
           .incarnation = beacon.incarnation,
           .tip = beacon.tip,
+          .replayed = beacon.replayed,
           .trusted = trusted};
 }
 
@@ -271,6 +272,7 @@ Beacon Protocol::describe(const Facts& facts, Deadline now) const {
           .trusted = facts.trusted,
           .promised = now < promise_.until,
           .tip = facts.tip,
+          .replayed = facts.replayed,
           .lease_asked = asks ? now.time_since_epoch().count() : 0,
           .lease_granted = promise_.holder.epoch == record_.epoch ? promise_.asked : 0};
 }

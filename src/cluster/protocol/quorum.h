@@ -13,6 +13,7 @@ struct Vote {
   std::string name;
   Incarnation incarnation{};
   Tip tip;
+  Lsn replayed{};
   bool trusted = false;
 };
 
@@ -21,8 +22,8 @@ struct Vote {
 std::optional<std::string> why_no_quorum(const std::vector<Vote>& votes, const Record& record,
                                          Tip note, const Names& vouched);
 
-// The best log. Among equals the last primary is preferred, and then the record's order, so that
-// every voter picks the same one. There must be a vote.
+// The best log. Among equals it prefers a running replica with the least left to replay, then the
+// last primary, then the record's order. There must be a vote.
 const Vote& best_vote(const std::vector<Vote>& votes, const Record& record);
 
 }  // namespace baton::cluster

@@ -87,6 +87,7 @@ struct Beacon {
   bool trusted = false;
   bool promised = false;  // A primary may still hold a read lease from it.
   Tip tip;
+  Lsn replayed{};
   // Times on the primary's clock, or zero. A primary sends the first, and a voter returns it.
   Duration::rep lease_asked = 0;
   Duration::rep lease_granted = 0;
