@@ -13,7 +13,10 @@ build=(
 )
 # Debian ships pgbench with the server.
 night=("${build[@]}" postgresql-15 postgresql-client-15 python3-numpy python3-psutil python3-psycopg)
-test=("${night[@]}" python3-pytest python3-pytest-xdist spin)
+test=(
+  "${night[@]}" python3-pytest python3-pytest-xdist spin
+  default-jdk-headless libpostgresql-jdbc-java pgbouncer python3-asyncpg sysbench
+)
 lint=("${test[@]}" clang-format-19 clang-tidy-19 flake8 mypy shellcheck)
 
 case ${1:-} in

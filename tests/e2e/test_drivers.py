@@ -63,7 +63,8 @@ def test_asyncpg_pools_copies_and_follows_a_schema_change(standalone):
         with pytest.raises(asyncio.TimeoutError):
             await pool.execute("SELECT pg_sleep(1000)", timeout=0.05)
         async with pool.acquire() as session, session.transaction(isolation="repeatable_read"):
-            assert [row[0] async for row in session.cursor("SELECT added FROM t", prefetch=2)] == [9] * 5
+            rows = session.cursor("SELECT added FROM t", prefetch=2)
+            assert [row[0] async for row in rows] == [9] * 5
 
     async def main():
         env = standalone.environment()
@@ -127,9 +128,9 @@ def test_pgbouncer_keeps_clients_settings_apart(pooled):
 @pytest.mark.parametrize("prepared", ["auto", "disable"])
 def test_sysbench_reads_and_writes(standalone, prepared):
     env = standalone.environment()
-    options = ["--db-driver=pgsql", f"--pgsql-host={env['PGHOST']}", f"--pgsql-port={env['PGPORT']}",
+    options = [f"--pgsql-host={env['PGHOST']}", f"--pgsql-port={env['PGPORT']}",
                f"--pgsql-user={env['PGUSER']}", f"--pgsql-db={env['PGDATABASE']}",
-               f"--pgsql-password={env['PGPASSWORD']}", f"--db-ps-mode={prepared}",
+               "--db-driver=pgsql", f"--db-ps-mode={prepared}",
                "--table-size=5000", "--threads=4", "--events=200", "--time=0"]
     standalone.run("sysbench", *options, "oltp_read_write", "prepare")
     standalone.run("sysbench", *options, "oltp_read_write", "run")

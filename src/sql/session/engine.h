@@ -7,6 +7,7 @@
 
 #include "catalog/manager.h"
 #include "sql/exec/workspace.h"
+#include "sql/plan/statistics.h"
 #include "sql/session/activity.h"
 #include "sql/session/node_row.h"
 #include "txn/store.h"
@@ -29,6 +30,7 @@ struct Engine {
   const std::int64_t started;  // A timestamptz.
   catalog::Manager catalogs;
   exec::Workspace workspace;
+  plan::Statistics statistics;
   Activities activities;
 };
 

@@ -88,7 +88,7 @@ void Prepared::replan(Environment& env, const txn::View& view) {
   if (plan_) {
     require_same_columns(columns_, columns);
   }
-  plan_ = plan::make_plan(std::move(bound), catalog, view);
+  plan_ = plan::make_plan(std::move(bound), catalog, view, &env.engine.statistics);
   parameter_types_ = plan_->statement.parameters;
   columns_ = columns;
   planned_under_ = env.settings.current();
