@@ -100,7 +100,7 @@ txn::Entry IndexEntryBuilder::build(std::span<const types::Value> parts, std::st
   bool identifies_row = index_.unique;
   for (std::size_t i = 0; i < columns_.size(); ++i) {
     columns_[i].append(parts[i], buffer);
-    identifies_row &= !parts[i].is_null();
+    identifies_row &= !parts[i].is_null() || !index_.nulls_distinct;
   }
   if (!identifies_row && !ends_with_row_key_) {
     buffer += row_key;

@@ -2,7 +2,7 @@
 //
 //   table              key: primary key or row number    value: the row
 //   unique index       key: parts                        value: the row's key
-//     with a NULL      key: parts, then the row's key    value: the row's key
+//     distinct NULL    key: parts, then the row's key    value: the row's key
 //   other index        key: parts, then the row's key    value: the length of the row's key
 //
 // Parts that end with the primary key's columns are not followed by the row's key again.

@@ -38,6 +38,7 @@ inline constexpr std::size_t kMaxNameBytes = 63;
 struct Schema {
   Oid oid = kNoOid;
   std::string name;
+  std::string comment;
 };
 
 enum class Identity : std::uint8_t { kNone, kByDefault, kAlways };
@@ -57,6 +58,7 @@ struct Column {
   std::uint16_t dropped_in = 0;
   // What older rows hold instead, as types::pack_value wrote it. Nothing means NULL.
   std::optional<std::string> missing_value;
+  std::string comment;
 };
 
 struct IndexPart {
@@ -76,7 +78,9 @@ struct Index {
   std::string name;
   TreeId tree{};  // The primary key's is the table's own, and its entries are the rows.
   std::vector<IndexPart> parts;
+  std::vector<ColumnPosition> included;  // INCLUDE columns, which are recorded but not stored.
   bool unique = false;
+  bool nulls_distinct = true;
   IndexConstraint constraint = IndexConstraint::kNone;
   Oid constraint_oid = kNoOid;
   std::string predicate_sql;         // Empty unless it is partial.
@@ -84,6 +88,8 @@ struct Index {
   // False while it is built concurrently: writers keep it and readers must not use it.
   bool readable = true;
   std::vector<std::string> options;  // Storage hints, as "name=value".
+  std::string comment;
+  std::string constraint_comment;
 
   bool is_primary() const { return constraint == IndexConstraint::kPrimaryKey; }
   bool is_partial() const { return !predicate_sql.empty(); }
@@ -95,6 +101,7 @@ struct Check {
   std::string sql;
   std::vector<ColumnPosition> uses;
   bool validated = true;
+  std::string comment;
 };
 
 enum class KeyAction : std::uint8_t { kNoAction, kRestrict, kCascade, kSetNull, kSetDefault };
@@ -110,6 +117,7 @@ struct ForeignKey {
   KeyAction on_delete = KeyAction::kNoAction;
   bool match_full = false;
   bool validated = true;
+  std::string comment;
 };
 
 struct Sequence {
@@ -148,6 +156,7 @@ struct Table {
   std::uint64_t revision = 0;  // Rises with every change to this shape.
   std::vector<Column> columns;
   std::vector<std::string> options;  // Storage hints, as "name=value".
+  std::string comment;
 
   // kTable.
   TreeId tree{};

@@ -24,23 +24,24 @@ enum class ShapeKind : std::uint8_t { kSchema, kTable };
 
 // Each shape's stored fields, listed once for both writing and reading.
 auto fields(types::Type& t) { return std::tie(t.id, t.typmod); }
-auto fields(Schema& s) { return std::tie(s.oid, s.name); }
+auto fields(Schema& s) { return std::tie(s.oid, s.name, s.comment); }
 auto fields(Column& c) {
   return std::tie(c.name, c.type, c.not_null, c.dropped, c.default_sql, c.default_oid,
                   c.default_uses, c.identity, c.identity_sequence, c.added_in, c.dropped_in,
-                  c.missing_value);
+                  c.missing_value, c.comment);
 }
 auto fields(IndexPart& p) {
   return std::tie(p.column, p.expression_sql, p.type, p.descending, p.nulls_first, p.nullable);
 }
 auto fields(Index& i) {
-  return std::tie(i.oid, i.name, i.tree, i.parts, i.unique, i.constraint, i.constraint_oid,
-                  i.predicate_sql, i.uses, i.readable, i.options);
+  return std::tie(i.oid, i.name, i.tree, i.parts, i.included, i.unique, i.nulls_distinct,
+                  i.constraint, i.constraint_oid, i.predicate_sql, i.uses, i.readable, i.options,
+                  i.comment, i.constraint_comment);
 }
-auto fields(Check& c) { return std::tie(c.oid, c.name, c.sql, c.uses, c.validated); }
+auto fields(Check& c) { return std::tie(c.oid, c.name, c.sql, c.uses, c.validated, c.comment); }
 auto fields(ForeignKey& k) {
   return std::tie(k.oid, k.name, k.columns, k.parent, k.parent_index, k.parent_columns, k.on_update,
-                  k.on_delete, k.match_full, k.validated);
+                  k.on_delete, k.match_full, k.validated, k.comment);
 }
 auto fields(Sequence& s) {
   return std::tie(s.type, s.start, s.increment, s.min, s.max, s.cache, s.cycle, s.counter,
@@ -48,8 +49,8 @@ auto fields(Sequence& s) {
 }
 auto fields(Dependency& d) { return std::tie(d.relation, d.columns); }
 auto fields(Table& t) {
-  return std::tie(t.oid, t.schema, t.name, t.kind, t.revision, t.columns, t.options, t.tree,
-                  t.large_value_tree, t.row_counter, t.layout_version, t.indexes, t.checks,
+  return std::tie(t.oid, t.schema, t.name, t.kind, t.revision, t.columns, t.options, t.comment,
+                  t.tree, t.large_value_tree, t.row_counter, t.layout_version, t.indexes, t.checks,
                   t.foreign_keys, t.referenced_by, t.view_sql, t.view_uses, t.sequence);
 }
 
@@ -200,7 +201,7 @@ StoredShapes read_shapes(const txn::View& view, std::span<const TablePtr> known)
   finish_shape();
 
   if (std::ranges::find(shapes.schemas, kPublicSchema, &Schema::oid) == shapes.schemas.end()) {
-    shapes.schemas.push_back({kPublicSchema, "public"});
+    shapes.schemas.push_back({kPublicSchema, "public", "standard public schema"});
   }
   std::erase_if(shapes.schemas, [](const Schema& schema) { return schema.name.empty(); });
   return shapes;

@@ -7,6 +7,7 @@
 namespace baton::sql::ast {
 
 enum class ObjectKind { kTable, kIndex, kSequence, kView, kSchema };
+enum class ObjectPart { kObject, kColumn, kConstraint };
 
 // An absent field was not mentioned.
 struct SequenceOptions {
@@ -35,7 +36,10 @@ struct Constraint {
   Kind kind = Kind::kCheck;
   std::string name;  // Empty if none was given.
   Names columns;
-  Options storage;  // WITH (...) of a key's index.
+  Names included;
+  bool nulls_distinct = true;
+  std::string index;  // USING INDEX, in place of columns.
+  Options storage;    // WITH (...) of a key's index.
   ExprPtr check;
   QualifiedName referenced_table;
   Names referenced_columns;  // Empty for the primary key.
@@ -56,10 +60,21 @@ struct ColumnDefinition {
   int offset = -1;
 };
 
+struct Like {
+  QualifiedName table;
+  std::size_t position = 0;  // How many column definitions come before it.
+  bool defaults = false;
+  bool identity = false;
+  bool checks = false;
+  bool indexes = false;
+  bool comments = false;
+};
+
 struct CreateTable {
   QualifiedName name;
   bool if_not_exists = false;
   std::vector<ColumnDefinition> columns;
+  std::vector<Like> likes;
   std::vector<Constraint> constraints;
   Options storage;
 };
@@ -81,6 +96,8 @@ struct CreateIndex {
   bool concurrently = false;
   bool if_not_exists = false;
   std::vector<IndexKey> keys;
+  Names included;
+  bool nulls_distinct = true;
   ExprPtr where;
   Options storage;
 };
@@ -137,6 +154,11 @@ struct AddIdentity {
   std::string column;
   Identity identity;
 };
+struct SetIdentity {
+  std::string column;
+  std::optional<bool> always;
+  SequenceOptions sequence;
+};
 struct DropIdentity {
   std::string column;
   bool if_exists = false;
@@ -160,9 +182,9 @@ struct SetOwner {
   std::string role;  // Empty for CURRENT_USER and its kin.
 };
 
-using Action =
-    std::variant<AddColumn, DropColumn, SetType, SetDefault, SetNotNull, AddIdentity, DropIdentity,
-                 AddConstraint, DropConstraint, ValidateConstraint, SetStorage, SetOwner>;
+using Action = std::variant<AddColumn, DropColumn, SetType, SetDefault, SetNotNull, AddIdentity,
+                            SetIdentity, DropIdentity, AddConstraint, DropConstraint,
+                            ValidateConstraint, SetStorage, SetOwner>;
 
 }  // namespace alter
 
@@ -175,13 +197,27 @@ struct AlterTable {
 };
 
 struct Rename {
-  enum class Part { kObject, kColumn, kConstraint };
   ObjectKind kind = ObjectKind::kTable;
   QualifiedName name;
   bool if_exists = false;
-  Part part = Part::kObject;
+  ObjectPart part = ObjectPart::kObject;
   std::string old_name;  // Of the column or constraint.
   std::string new_name;
+};
+
+struct SetSchema {
+  ObjectKind kind = ObjectKind::kTable;
+  QualifiedName name;
+  bool if_exists = false;
+  std::string schema;
+};
+
+struct Comment {
+  ObjectKind kind = ObjectKind::kTable;
+  QualifiedName name;
+  ObjectPart part = ObjectPart::kObject;
+  std::string part_name;
+  std::string text;  // Empty removes it.
 };
 
 struct Drop {
@@ -198,7 +234,8 @@ struct Truncate {
   bool cascade = false;
 };
 
-using Ddl = std::variant<CreateTable, CreateTableAs, CreateIndex, CreateSequence, AlterSequence,
-                         CreateSchema, CreateView, AlterTable, Rename, Drop, Truncate>;
+using Ddl =
+    std::variant<CreateTable, CreateTableAs, CreateIndex, CreateSequence, AlterSequence,
+                 CreateSchema, CreateView, AlterTable, Rename, SetSchema, Comment, Drop, Truncate>;
 
 }  // namespace baton::sql::ast

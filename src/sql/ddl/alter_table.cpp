@@ -4,6 +4,7 @@
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/dropper.h"
+#include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/storage_options.h"
 
@@ -78,13 +79,27 @@ class Alteration {
     save();
   }
 
+  SqlError not_an_identity(const Column& column) const {
+    return {sqlstate::kObjectNotInPrerequisiteState,
+            R"(column "{}" of relation "{}" is not an identity column)", column.name, table_.name};
+  }
+
+  void apply(const alter::SetIdentity& action) {
+    Column& column = table_.columns[require_column(table_, action.column)];
+    if (column.identity == catalog::Identity::kNone) {
+      throw not_an_identity(column);
+    }
+    change_sequence(edit_, column.identity_sequence, action.sequence);
+    if (action.always) {
+      column.identity = *action.always ? catalog::Identity::kAlways : catalog::Identity::kByDefault;
+      save();
+    }
+  }
+
   void apply(const alter::DropIdentity& action) {
     Column& column = table_.columns[require_column(table_, action.column)];
     if (column.identity == catalog::Identity::kNone) {
-      edit_.skip_or_throw(
-          action.if_exists,
-          {sqlstate::kObjectNotInPrerequisiteState,
-           R"(column "{}" of relation "{}" is not an identity column)", column.name, table_.name});
+      edit_.skip_or_throw(action.if_exists, not_an_identity(column));
       return;
     }
     column.identity = catalog::Identity::kNone;

@@ -259,7 +259,7 @@ void set_type(Edit& edit, Table& table, const ast::alter::SetType& action) {
                                  newest->table(views.front()).name, column.name));
   }
   if (column.identity != Identity::kNone) {
-    retype_sequence(edit, column.identity_sequence, column.type);
+    change_sequence(edit, column.identity_sequence, {}, column.type);
   } else if (!column.default_sql.empty()) {
     recast_default(edit, table, position);
   }

@@ -47,6 +47,71 @@ std::vector<ast::IndexKey> index_keys(const Table& table, const ast::Constraint&
   return keys;
 }
 
+bool is_same_key(const Index& left, const Index& right) {
+  return left.uses == right.uses && left.included == right.included &&
+         left.nulls_distinct == right.nulls_distinct;
+}
+
+void name_key(Edit& edit, Table& table, Index& index, const std::string& name) {
+  edit.claim(table.schema, name);
+  require_new_constraint_name(table, name);
+  index.name = name;
+}
+
+// Nothing if CREATE TABLE declares the same key twice.
+std::optional<Index> define_key(Edit& edit, Table& table, const ast::Constraint& constraint) {
+  const bool primary = constraint.kind == Kind::kPrimaryKey;
+  const std::vector<ast::IndexKey> keys = index_keys(table, constraint);
+  Index index = define_index(edit, table, keys, constraint.included, nullptr);
+  index.unique = true;
+  index.nulls_distinct = constraint.nulls_distinct;
+  set_options(index.options, constraint.storage);
+  if (!constraint.name.empty()) {
+    name_key(edit, table, index, constraint.name);
+    return index;
+  }
+  if (!has_storage(table) && std::ranges::any_of(table.indexes, [&](const Index& other) {
+        return is_same_key(index, other);
+      })) {
+    return std::nullopt;
+  }
+  index.name = make_name(table.name, primary ? "" : keys_name(keys, constraint.included),
+                         primary ? "pkey" : "key", [&](const std::string& name) {
+                           return find_constraint_name(table, name) == nullptr &&
+                                  edit.try_claim(table.schema, name);
+                         });
+  return index;
+}
+
+// Takes the index that USING INDEX names out of the table.
+Index adopt_index(Edit& edit, Table& table, const ast::Constraint& constraint) {
+  const auto found = std::ranges::find(table.indexes, constraint.index, &Index::name);
+  if (found == table.indexes.end()) {
+    throw SqlError(sqlstate::kUndefinedObject, "index \"{}\" does not exist", constraint.index);
+  }
+  if (found->constraint != IndexConstraint::kNone || !found->readable) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "index \"{}\" is {}", found->name,
+                   found->readable ? "already associated with a constraint" : "not valid");
+  }
+  const auto is_plain = [](const catalog::IndexPart& part) {
+    return part.column && !part.descending && !part.nulls_first;
+  };
+  if (!found->unique || found->is_partial() || found->uses.size() != found->parts.size() ||
+      !std::ranges::all_of(found->parts, is_plain)) {
+    throw SqlError(sqlstate::kWrongObjectType, "\"{}\" is not a unique index of plain columns",
+                   found->name)
+        .with_detail("Cannot create a primary key or unique constraint using such an index.");
+  }
+  Index index = std::move(*found);
+  table.indexes.erase(found);
+  if (constraint.name.empty() || constraint.name == index.name) {
+    require_new_constraint_name(table, index.name);
+  } else {
+    name_key(edit, table, index, constraint.name);
+  }
+  return index;
+}
+
 void add_key(Edit& edit, Table& table, const ast::Constraint& constraint) {
   const bool primary = constraint.kind == Kind::kPrimaryKey;
   if (primary && table.primary_key() != nullptr) {
@@ -54,39 +119,26 @@ void add_key(Edit& edit, Table& table, const ast::Constraint& constraint) {
                    "multiple primary keys for table \"{}\" are not allowed", table.name)
         .at(constraint.offset);
   }
-  const std::vector<ast::IndexKey> keys = index_keys(table, constraint);
-  Index index = define_index(edit, table, keys, nullptr);
-  // CREATE TABLE makes one index for a key that is declared twice.
-  if (!has_storage(table) && !primary && constraint.name.empty() &&
-      std::ranges::find(table.indexes, index.uses, &Index::uses) != table.indexes.end()) {
-    return;
-  }
-  index.unique = true;
-  index.constraint = primary ? IndexConstraint::kPrimaryKey : IndexConstraint::kUnique;
-  index.constraint_oid = edit.new_oid();
-  set_options(index.options, constraint.storage);
-  if (constraint.name.empty()) {
-    index.name = make_name(table.name, primary ? "" : keys_name(keys), primary ? "pkey" : "key",
-                           [&](const std::string& name) {
-                             return find_constraint_name(table, name) == nullptr &&
-                                    edit.try_claim(table.schema, name);
-                           });
-  } else {
-    index.name = constraint.name;
-    edit.claim(table.schema, index.name);
-    require_new_constraint_name(table, index.name);
-  }
-
-  if (!primary) {
-    build_index(edit, table, index);
-    table.indexes.push_back(std::move(index));
-    return;
-  }
   const Table old = table;
-  for (const ColumnPosition position : index.uses) {
+  const bool adopts = !constraint.index.empty();
+  std::optional<Index> index =
+      adopts ? adopt_index(edit, table, constraint) : define_key(edit, table, constraint);
+  if (!index) {
+    return;
+  }
+  index->constraint = primary ? IndexConstraint::kPrimaryKey : IndexConstraint::kUnique;
+  index->constraint_oid = edit.new_oid();
+  if (!primary) {
+    if (!adopts) {
+      build_index(edit, table, *index);
+    }
+    table.indexes.push_back(*std::move(index));
+    return;
+  }
+  for (const ColumnPosition position : index->uses) {
     table.columns[position].not_null = true;
   }
-  table.indexes.insert(table.indexes.begin(), std::move(index));
+  table.indexes.insert(table.indexes.begin(), *std::move(index));
   refresh_index_parts(edit, table);
   rewrite_table(edit, old, table);
 }

@@ -6,6 +6,9 @@
 
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
+#include "sql/ddl/indexes.h"
+#include "sql/ddl/like.h"
+#include "sql/ddl/statements.h"
 #include "sql/ddl/storage_options.h"
 #include "sql/ddl/table_data.h"
 #include "sql/exec/execution.h"
@@ -74,10 +77,11 @@ void create_table(Edit& edit, const ast::CreateTable& statement) {
   if (!table) {
     return;
   }
-  for (const ast::ColumnDefinition& column : statement.columns) {
+  ExpandedTable expanded = expand_likes(edit, statement);
+  for (const ast::ColumnDefinition& column : expanded.table.columns) {
     define_column(edit, *table, column);
   }
-  const std::vector<const ast::Constraint*> constraints = constraints_as_written(statement);
+  const std::vector<const ast::Constraint*> constraints = constraints_as_written(expanded.table);
   for (const Kind kind : {Kind::kCheck, Kind::kPrimaryKey, Kind::kUnique}) {
     for (const ast::Constraint* constraint : constraints) {
       if (constraint->kind == kind) {
@@ -92,6 +96,15 @@ void create_table(Edit& edit, const ast::CreateTable& statement) {
       add_constraint(edit, *table, *constraint);
       edit.save(*table);
     }
+  }
+  const ast::QualifiedName name{edit.catalog()->schema_name(table->schema), table->name};
+  for (ast::CreateIndex& index : expanded.indexes) {
+    index.table = name;
+    create_index(edit, index);
+  }
+  for (ast::Comment& each : expanded.comments) {
+    each.name = name;
+    comment(edit, each);
   }
 }
 

@@ -169,7 +169,7 @@ void Dropper::drop_column(Oid table, ColumnPosition position) {
     }
   }
   for (const Index& index : before.indexes) {
-    if (catalog::contains(index.uses, position)) {
+    if (catalog::contains(index.uses, position) || catalog::contains(index.included, position)) {
       remove_index(table, index.oid, subject);
     }
   }

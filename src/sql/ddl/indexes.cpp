@@ -51,8 +51,8 @@ std::string_view key_name(const ast::IndexKey& key) {
 }  // namespace
 
 Index define_index(Edit& edit, const Table& table, std::span<const ast::IndexKey> keys,
-                   const ast::ExprPtr& predicate) {
-  if (keys.size() > catalog::kMaxIndexParts) {
+                   const ast::Names& included, const ast::ExprPtr& predicate) {
+  if (keys.size() + included.size() > catalog::kMaxIndexParts) {
     throw SqlError(sqlstate::kTooManyColumns, "cannot use more than {} columns in an index",
                    catalog::kMaxIndexParts);
   }
@@ -68,6 +68,9 @@ Index define_index(Edit& edit, const Table& table, std::span<const ast::IndexKey
     resolve_part(edit, table, part, key.expr.get(), index.uses);
     index.parts.push_back(std::move(part));
   }
+  for (const std::string& name : included) {
+    index.included.push_back(require_column(table, name));
+  }
   if (predicate) {
     ExpressionDefinition definition =
         edit.define(*predicate, ExpressionUse::kIndexPredicate, table);
@@ -78,11 +81,14 @@ Index define_index(Edit& edit, const Table& table, std::span<const ast::IndexKey
   return index;
 }
 
-std::string keys_name(std::span<const ast::IndexKey> keys) {
+std::string keys_name(std::span<const ast::IndexKey> keys, const ast::Names& included) {
   std::string name;
   for (const ast::IndexKey& key : keys) {
     name += name.empty() ? "" : "_";
     name += key_name(key);
+  }
+  for (const std::string& column : included) {
+    name += "_" + column;
   }
   return name;
 }
@@ -97,12 +103,14 @@ void refresh_index_parts(Edit& edit, Table& table) {
 }
 
 std::optional<Index> plan_index(Edit& edit, const Table& table, const ast::CreateIndex& statement) {
-  Index index = define_index(edit, table, statement.keys, statement.where);
+  Index index = define_index(edit, table, statement.keys, statement.included, statement.where);
+  index.nulls_distinct = statement.nulls_distinct;
   index.unique = statement.unique;
   set_options(index.options, statement.storage);
   index.name = statement.name;
   if (index.name.empty()) {
-    index.name = edit.claim_new_name(table.schema, table.name, keys_name(statement.keys), "idx");
+    index.name = edit.claim_new_name(table.schema, table.name,
+                                     keys_name(statement.keys, statement.included), "idx");
   } else if (!edit.claim(table.schema, index.name, statement.if_not_exists)) {
     return std::nullopt;
   }

@@ -8,10 +8,10 @@ namespace baton::sql::ddl {
 
 // The shape of an index with these keys, with no name or tree yet.
 Index define_index(Edit& edit, const Table& table, std::span<const ast::IndexKey> keys,
-                   const ast::ExprPtr& predicate);
+                   const ast::Names& included, const ast::ExprPtr& predicate);
 
 // What a default name says of the keys, such as "a_b_lower".
-std::string keys_name(std::span<const ast::IndexKey> keys);
+std::string keys_name(std::span<const ast::IndexKey> keys, const ast::Names& included);
 
 // Brings every index's parts up to date with the column types and the primary key. The table has
 // to be rewritten if that changed an encoding.

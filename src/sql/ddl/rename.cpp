@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/ddl/constraints.h"
+#include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/views.h"
 #include "sql/parse/parse.h"
@@ -115,7 +116,42 @@ void rename_constraint(Edit& edit, Table& table, const std::string& from, const 
   *name = to;
 }
 
+void move_to_schema(Edit& edit, Table table, Oid schema) {
+  if (!views_using(*edit.catalog(), table.oid).empty()) {
+    throw unsupported("SET SCHEMA on a relation that a view uses");
+  }
+  edit.claim(schema, table.name);
+  for (const Index& index : table.indexes) {
+    edit.claim(schema, index.name);
+  }
+  table.schema = schema;
+  edit.save(table);
+  for (const Oid sequence : owned_sequences(*edit.catalog(), table.oid)) {
+    if (std::optional<Table> shape = edit.lock(sequence)) {
+      move_to_schema(edit, *std::move(shape), schema);
+    }
+  }
+}
+
 }  // namespace
+
+void set_schema(Edit& edit, const ast::SetSchema& statement) {
+  const std::optional<Locked> target = edit.lock(statement.name, statement.if_exists);
+  if (!target) {
+    return;
+  }
+  if (statement.kind != ast::ObjectKind::kTable || target->index != catalog::kNoOid) {
+    require_kind(*target, statement.kind);
+  }
+  if (target->table.sequence.owner_table != catalog::kNoOid) {
+    throw SqlError(sqlstate::kFeatureNotSupported,
+                   "cannot move an owned sequence into another schema");
+  }
+  const Oid schema = edit.schema_for({statement.schema, target->table.name});
+  if (schema != target->table.schema) {
+    move_to_schema(edit, target->table, schema);
+  }
+}
 
 void rename(Edit& edit, const ast::Rename& statement) {
   if (statement.kind == ast::ObjectKind::kSchema) {
@@ -128,12 +164,12 @@ void rename(Edit& edit, const ast::Rename& statement) {
   }
   const bool of_view = target->table.kind == TableKind::kView;
   if (statement.kind != ast::ObjectKind::kTable ||
-      (statement.part != ast::Rename::Part::kObject && !of_view)) {
+      (statement.part != ast::ObjectPart::kObject && !of_view)) {
     require_kind(*target, statement.kind);
   }
-  if (statement.part == ast::Rename::Part::kObject) {
+  if (statement.part == ast::ObjectPart::kObject) {
     rename_relation(edit, *target, statement.new_name);
-  } else if (statement.part == ast::Rename::Part::kColumn) {
+  } else if (statement.part == ast::ObjectPart::kColumn) {
     rename_column(edit, target->table, statement.old_name, statement.new_name);
   } else {
     rename_constraint(edit, target->table, statement.old_name, statement.new_name);

@@ -152,15 +152,23 @@ void create_sequence(Edit& edit, const ast::CreateSequence& statement) {
 }
 
 void alter_sequence(Edit& edit, const ast::AlterSequence& statement) {
-  std::optional<Locked> locked = edit.lock(statement.name, statement.if_exists);
+  const std::optional<Locked> locked = edit.lock(statement.name, statement.if_exists);
   if (!locked) {
     return;
   }
   require_kind(*locked, ast::ObjectKind::kSequence);
-  const ast::SequenceOptions& options = statement.options;
-  Sequence& sequence = locked->table.sequence;
-  if (options.type) {
-    set_type(sequence, resolve_type(*options.type));
+  change_sequence(edit, locked->table.oid, statement.options);
+}
+
+void change_sequence(Edit& edit, Oid oid, const ast::SequenceOptions& options,
+                     std::optional<types::Type> type) {
+  std::optional<Table> shape = edit.lock(oid);
+  if (!shape) {
+    return;
+  }
+  Sequence& sequence = shape->sequence;
+  if (type || options.type) {
+    set_type(sequence, type ? *type : resolve_type(*options.type));
   }
   apply_options(sequence, options, false);
   if (options.restart) {
@@ -169,9 +177,9 @@ void alter_sequence(Edit& edit, const ast::AlterSequence& statement) {
     require_last_value_within(edit, sequence);
   }
   if (options.owned_by) {
-    set_owner(edit, locked->table, *options.owned_by);
+    set_owner(edit, *shape, *options.owned_by);
   }
-  edit.save(locked->table);
+  edit.save(*shape);
 }
 
 Oid create_owned_sequence(Edit& edit, const Table& table, ColumnPosition column,
@@ -196,21 +204,6 @@ Oid create_owned_sequence(Edit& edit, const Table& table, ColumnPosition column,
   shape.sequence.owner_column = column;
   edit.save(shape);
   return shape.oid;
-}
-
-void retype_sequence(Edit& edit, Oid sequence, types::Type type) {
-  Table shape = *edit.lock(sequence);
-  set_type(shape.sequence, type);
-  apply_options(shape.sequence, {}, false);
-  require_last_value_within(edit, shape.sequence);
-  edit.save(shape);
-}
-
-void restart_sequence(Edit& edit, Oid sequence) {
-  if (std::optional<Table> shape = edit.lock(sequence)) {
-    restart(edit, shape->sequence, std::nullopt);
-    edit.save(*shape);
-  }
 }
 
 std::vector<Oid> owned_sequences(const catalog::Catalog& catalog, Oid table,

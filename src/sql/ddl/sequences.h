@@ -11,9 +11,9 @@ void alter_sequence(Edit& edit, const ast::AlterSequence& statement);
 Oid create_owned_sequence(Edit& edit, const Table& table, ColumnPosition column,
                           ast::SequenceOptions options);
 
-// Follows a change of an identity column's type.
-void retype_sequence(Edit& edit, Oid sequence, types::Type type);
-void restart_sequence(Edit& edit, Oid sequence);
+// Does nothing if it has been dropped. `type` stands in for the options' own.
+void change_sequence(Edit& edit, Oid oid, const ast::SequenceOptions& options,
+                     std::optional<types::Type> type = std::nullopt);
 
 // With no column, those that any column of the table owns.
 std::vector<Oid> owned_sequences(const catalog::Catalog& catalog, Oid table,

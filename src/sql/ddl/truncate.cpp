@@ -39,7 +39,7 @@ void truncate(Edit& edit, const ast::Truncate& statement) {
     edit.save(table);
     if (statement.restart_identity) {
       for (const Oid sequence : owned_sequences(*edit.catalog(), table.oid)) {
-        restart_sequence(edit, sequence);
+        change_sequence(edit, sequence, {.restart = std::optional<std::int64_t>()});
       }
     }
   }

@@ -83,6 +83,8 @@ void create_view(Edit& edit, const ast::CreateView& statement) {
     require_same_columns(replaced->table, view);
     view.oid = replaced->table.oid;
     view.revision = replaced->table.revision;
+    view.comment = replaced->table.comment;
+    std::ranges::copy(replaced->table.columns, view.columns.begin());
     require_no_cycle(*newest, view);
   } else {
     view.oid = edit.new_oid();

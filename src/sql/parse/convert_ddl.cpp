@@ -54,12 +54,15 @@ ast::CreateTableAs convert_table_as(const CreateTableAsStmt& statement) {
   return convert_into(*statement.into, convert_query(statement.query, {}), statement.if_not_exists);
 }
 
+std::string included_column(const IndexElem& element) {
+  refuse_if(element.name == nullptr, "an expression in INCLUDE");
+  return element.name;
+}
+
 ast::CreateIndex convert_index(const IndexStmt& index) {
   if (std::string_view(index.accessMethod) != "btree") {
     throw unsupported(fmt::format("index method \"{}\"", index.accessMethod));
   }
-  refuse_if(index.indexIncludingParams, "INCLUDE");
-  refuse_if(index.nulls_not_distinct, "NULLS NOT DISTINCT");
   check_placement(nullptr, index.tableSpace);
   return {.name = text(index.idxname),
           .table = convert_name(*index.relation),
@@ -67,6 +70,8 @@ ast::CreateIndex convert_index(const IndexStmt& index) {
           .concurrently = index.concurrent,
           .if_not_exists = index.if_not_exists,
           .keys = convert_index_keys(index.indexParams, {}),
+          .included = map<IndexElem>(index.indexIncludingParams, included_column),
+          .nulls_distinct = !index.nulls_not_distinct,
           .where = convert_expr(index.whereClause, {}),
           .storage = convert_options(index.options)};
 }
@@ -85,7 +90,7 @@ ast::CreateView convert_view(const ViewStmt& view) {
 }
 
 std::optional<ast::Ddl> convert_rename(const RenameStmt& rename) {
-  using Part = ast::Rename::Part;
+  using Part = ast::ObjectPart;
   const Part part = rename.renameType == OBJECT_COLUMN          ? Part::kColumn
                     : rename.renameType == OBJECT_TABCONSTRAINT ? Part::kConstraint
                                                                 : Part::kObject;
@@ -105,17 +110,49 @@ std::optional<ast::Ddl> convert_rename(const RenameStmt& rename) {
                      .new_name = rename.newname};
 }
 
+ast::QualifiedName object_name(const Node& object) {
+  return object.type == T_String ? ast::QualifiedName{.name = as<String>(&object).sval}
+                                 : convert_name(&as<List>(&object), -1);
+}
+
+std::optional<ast::Ddl> convert_set_schema(const AlterObjectSchemaStmt& statement) {
+  const auto kind = convert_object_kind(statement.objectType);
+  if (!kind) {
+    return std::nullopt;
+  }
+  return ast::SetSchema{*kind, convert_name(*statement.relation), statement.missing_ok,
+                        statement.newschema};
+}
+
+std::optional<ast::Ddl> convert_comment(const CommentStmt& statement) {
+  ast::Comment comment{.text = text(statement.comment)};
+  if (statement.objtype == OBJECT_COLUMN || statement.objtype == OBJECT_TABCONSTRAINT) {
+    const ast::Names path = names(&as<List>(statement.object));
+    if (path.size() != 2 && path.size() != 3) {
+      throw SqlError(sqlstate::kSyntaxError, "the name must be [schema.]table.column");
+    }
+    comment.name = {path.size() == 3 ? path.front() : "", path[path.size() - 2]};
+    comment.part = statement.objtype == OBJECT_COLUMN ? ast::ObjectPart::kColumn
+                                                      : ast::ObjectPart::kConstraint;
+    comment.part_name = path.back();
+    return comment;
+  }
+  const auto kind = convert_object_kind(statement.objtype);
+  if (!kind) {
+    return std::nullopt;
+  }
+  comment.kind = *kind;
+  comment.name = object_name(*statement.object);
+  return comment;
+}
+
 std::optional<ast::Ddl> convert_drop(const DropStmt& drop) {
   const auto kind = convert_object_kind(drop.removeType);
   if (!kind) {
     return std::nullopt;
   }
-  const auto name = [](const Node& object) {
-    return object.type == T_String ? ast::QualifiedName{.name = as<String>(&object).sval}
-                                   : convert_name(&as<List>(&object), -1);
-  };
-  return ast::Drop{*kind, map(drop.objects, name), drop.missing_ok, drop.behavior == DROP_CASCADE,
-                   drop.concurrent};
+  return ast::Drop{*kind, map(drop.objects, object_name), drop.missing_ok,
+                   drop.behavior == DROP_CASCADE, drop.concurrent};
 }
 
 std::optional<ast::Ddl> convert_owner(const AlterOwnerStmt& statement) {
@@ -183,7 +220,7 @@ ast::SequenceOptions convert_sequence_options(const List* list) {
       set(result.owned_by, owner_column(option));
     } else if (name == "sequence_name") {
       set(result.name, convert_name(&as<List>(option.arg), option.location));
-    } else {
+    } else if (name != "generated") {  // Which SET GENERATED puts among them.
       throw unsupported(fmt::format("sequence option \"{}\"", name)).at(option.location);
     }
   });
@@ -236,6 +273,10 @@ std::optional<ast::Ddl> convert_ddl(const Node& node) {
       return convert_owner(as<AlterOwnerStmt>(&node));
     case T_RenameStmt:
       return convert_rename(as<RenameStmt>(&node));
+    case T_AlterObjectSchemaStmt:
+      return convert_set_schema(as<AlterObjectSchemaStmt>(&node));
+    case T_CommentStmt:
+      return convert_comment(as<CommentStmt>(&node));
     case T_DropStmt:
       return convert_drop(as<DropStmt>(&node));
     case T_TruncateStmt:

@@ -26,9 +26,6 @@ ast::Constraint convert_constraint(const Constraint& constraint) {
   refuse_if(constraint.contype == CONSTR_EXCLUSION, "an exclusion constraint", offset);
   refuse_if(constraint.deferrable || constraint.initdeferred, "a deferrable constraint", offset);
   refuse_if(constraint.is_no_inherit, "NO INHERIT", offset);
-  refuse_if(constraint.nulls_not_distinct, "NULLS NOT DISTINCT", offset);
-  refuse_if(constraint.including, "INCLUDE", offset);
-  refuse_if(constraint.indexname, "a constraint USING INDEX", offset);
   refuse_if(constraint.fk_del_set_cols, "a column list for a foreign key's action", offset);
   check_placement(nullptr, constraint.indexspace);
 
@@ -47,13 +44,38 @@ ast::Constraint convert_constraint(const Constraint& constraint) {
   } else {
     result.kind = constraint.contype == CONSTR_PRIMARY ? Kind::kPrimaryKey : Kind::kUnique;
     result.columns = names(constraint.keys);
+    result.included = names(constraint.including);
+    result.nulls_distinct = !constraint.nulls_not_distinct;
+    result.index = text(constraint.indexname);
     result.storage = convert_options(constraint.options);
   }
   return result;
 }
 
+constexpr char kAlways = 'a';
+
+ast::alter::SetIdentity convert_set_identity(const std::string& column, const List& options) {
+  ast::alter::SetIdentity result{.column = column, .sequence = convert_sequence_options(&options)};
+  for_each<DefElem>(&options, [&](const DefElem& option) {
+    if (std::string_view(option.defname) == "generated") {
+      result.always = as<Integer>(option.arg).ival == kAlways;
+    }
+  });
+  return result;
+}
+
+ast::Like convert_like(const TableLikeClause& like, std::size_t position) {
+  const auto has = [&](TableLikeOption option) { return (like.options & option) != 0; };
+  return {.table = convert_name(*like.relation),
+          .position = position,
+          .defaults = has(CREATE_TABLE_LIKE_DEFAULTS),
+          .identity = has(CREATE_TABLE_LIKE_IDENTITY),
+          .checks = has(CREATE_TABLE_LIKE_CONSTRAINTS),
+          .indexes = has(CREATE_TABLE_LIKE_INDEXES),
+          .comments = has(CREATE_TABLE_LIKE_COMMENTS)};
+}
+
 ast::Identity convert_identity(const Constraint& constraint) {
-  constexpr char kAlways = 'a';
   return {constraint.generated_when == kAlways, convert_sequence_options(constraint.options)};
 }
 
@@ -127,8 +149,6 @@ std::string_view action_name(AlterTableType type) {
       return "SET COMPRESSION";
     case AT_AlterConstraint:
       return "ALTER CONSTRAINT";
-    case AT_SetIdentity:
-      return "ALTER COLUMN with identity options";
     case AT_ClusterOn:
     case AT_DropCluster:
       return "CLUSTER";
@@ -183,6 +203,8 @@ ast::alter::Action convert_command(const AlterTableCmd& command, std::string_vie
       return alter::SetNotNull{name, command.subtype == AT_SetNotNull};
     case AT_AddIdentity:
       return alter::AddIdentity{name, convert_identity(as<Constraint>(command.def))};
+    case AT_SetIdentity:
+      return convert_set_identity(name, as<List>(command.def));
     case AT_DropIdentity:
       return alter::DropIdentity{name, command.missing_ok};
     case AT_AddConstraint:
@@ -214,8 +236,9 @@ ast::CreateTable convert_create_table(const CreateStmt& statement) {
                           .if_not_exists = statement.if_not_exists,
                           .storage = convert_options(statement.options)};
   for_each(statement.tableElts, [&](const Node& element) {
-    refuse_if(element.type == T_TableLikeClause, "CREATE TABLE ... LIKE");
-    if (element.type == T_ColumnDef) {
+    if (element.type == T_TableLikeClause) {
+      result.likes.push_back(convert_like(as<TableLikeClause>(&element), result.columns.size()));
+    } else if (element.type == T_ColumnDef) {
       result.columns.push_back(convert_column(as<ColumnDef>(&element), result.name.name));
     } else {
       result.constraints.push_back(convert_constraint(as<Constraint>(&element)));

@@ -1,4 +1,5 @@
 // The system tables that describe the database as a whole: schemas, types, roles and settings.
+#include "sql/system/comments.h"
 #include "sql/system/row_builder.h"
 #include "sql/system/table_rows.h"
 #include "sql/system/well_known.h"
@@ -20,12 +21,13 @@ void pg_namespace_rows(const VirtualContext& context, RowSink& sink) {
 }
 
 void pg_description_rows(const VirtualContext& context, RowSink& sink) {
-  if (context.catalog.find_schema(catalog::kPublicSchema) != nullptr) {
-    RowBuilder(context, sink)
-        .add({{"objoid", catalog::kPublicSchema},
-              {"classoid", kNamespaceTable},
-              {"description", kPublicSchemaComment}});
-  }
+  RowBuilder rows(context, sink);
+  for_each_comment(context.catalog, [&](const Comment& comment) {
+    rows.add({{"objoid", comment.object},
+              {"classoid", comment.system_table},
+              {"objsubid", comment.column},
+              {"description", comment.text}});
+  });
 }
 
 void pg_type_rows(const VirtualContext& context, RowSink& sink) {

@@ -2,9 +2,9 @@
 // not such an object.
 #include <array>
 
+#include "sql/system/comments.h"
 #include "sql/system/definitions.h"
 #include "sql/system/functions.h"
-#include "sql/system/well_known.h"
 
 namespace baton::sql::system {
 namespace {
@@ -48,7 +48,7 @@ Text index_definition(const Call& call, Oid oid, std::int64_t part, bool pretty)
   if (part == 0) {
     return definitions(call, pretty).index(relation);
   }
-  const std::vector<catalog::IndexPart>& parts = relation.index->parts;
+  const std::vector<catalog::IndexPart> parts = listed_parts(relation);
   return part > 0 && part <= std::ssize(parts)
              ? definitions(call, pretty).index_part(*relation.table, parts[part - 1])
              : "";
@@ -64,6 +64,11 @@ Text view_definition(const Call& call, Oid oid) {
   return view != nullptr && view->kind == catalog::TableKind::kView
              ? Text(definitions(call, false).view(*view))
              : std::nullopt;
+}
+
+Text comment_on(const Call& call, Oid oid, int column) {
+  const std::string_view text = find_comment(host_of(call).statement_catalog(), oid, column);
+  return text.empty() ? std::nullopt : Text(text);
 }
 
 // Registers the function with and without a last argument that asks for the pretty form. `body`
@@ -82,7 +87,7 @@ void add_with_pretty(types::Registry& registry, std::string_view name,
 }
 
 // Baton has no triggers, rules, partitions, extended statistics, functions with an OID, or comments
-// on users' objects. So for these, no OID is such an object.
+// on databases and roles. So for these, no OID is such an object.
 void add_absent_kinds(types::Registry& registry) {
   const auto nothing = [](Oid /*oid*/) { return Value::null(); };
   for (const char* name : {"pg_get_triggerdef", "pg_get_ruledef"}) {
@@ -94,7 +99,6 @@ void add_absent_kinds(types::Registry& registry) {
         "pg_get_function_arguments", "pg_get_function_identity_arguments"}) {
     registry.function(name, {kOid}, kText, nothing).stable();
   }
-  registry.function("col_description", {kOid, kInt4}, kText, nothing).stable();
   registry.function("shobj_description", {kOid, kName}, kText, nothing).stable();
 }
 
@@ -126,9 +130,12 @@ void add_definition_functions(types::Registry& registry) {
                 })
       .stable();
 
-  const auto comment = [](Oid oid) {
-    return oid == catalog::kPublicSchema ? Value::of_bytes(kPublicSchemaComment) : Value::null();
-  };
+  registry
+      .function("col_description", {kOid, kInt4}, kText,
+                [](const Call& call, Oid oid, int column) { return comment_on(call, oid, column); })
+      .stable();
+  // No two objects share an OID, so the name of the system table adds nothing.
+  const auto comment = [](const Call& call, Oid oid) { return comment_on(call, oid, 0); };
   registry.function("obj_description", {kOid}, kText, comment).stable();
   registry.function("obj_description", {kOid, kName}, kText, comment).stable();
   add_absent_kinds(registry);

@@ -24,6 +24,16 @@ std::string column_list(const catalog::Table& table,
   return fmt::format("({})", fmt::join(names, ", "));
 }
 
+std::string include_clause(const catalog::Table& table, const catalog::Index* index) {
+  return index != nullptr && !index->included.empty()
+             ? " INCLUDE " + column_list(table, index->included)
+             : "";
+}
+
+std::string_view nulls_clause(const catalog::Index* index) {
+  return index != nullptr && !index->nulls_distinct ? " NULLS NOT DISTINCT" : "";
+}
+
 std::string with_clause(std::span<const std::string> options) {
   std::vector<std::string> items;
   for (const std::string_view option : options) {
@@ -58,6 +68,14 @@ bool is_wrapped(const ast::Expr& expr) {
 
 }  // namespace
 
+std::vector<catalog::IndexPart> listed_parts(catalog::Relation index) {
+  std::vector<catalog::IndexPart> parts = index.index->parts;
+  for (const catalog::ColumnPosition position : index.index->included) {
+    parts.push_back({.column = position, .type = index.table->columns[position].type});
+  }
+  return parts;
+}
+
 std::string Definitions::expression(std::string_view sql) const {
   const std::string text = display_expression(sql, catalog_, path_);
   return pretty_ && is_wrapped(*parse_expression(text)) ? text.substr(1, text.size() - 2) : text;
@@ -86,20 +104,22 @@ std::string Definitions::index(catalog::Relation index) const {
     }
   }
   return fmt::format(
-      "CREATE {}INDEX {} ON {} USING btree ({}){}{}", shape.unique ? "UNIQUE " : "",
+      "CREATE {}INDEX {} ON {} USING btree ({}){}{}{}{}", shape.unique ? "UNIQUE " : "",
       quote_identifier(shape.name),
       pretty_ ? regclass_name({index.table}, catalog_, path_) : qualified_name(*index.table),
-      fmt::join(parts, ", "), with_clause(shape.options),
+      fmt::join(parts, ", "), include_clause(*index.table, &shape), nulls_clause(&shape),
+      with_clause(shape.options),
       shape.is_partial() ? " WHERE " + expression(shape.predicate_sql) : "");
 }
 
 std::string Definitions::constraint(const Constraint& constraint) const {
-  return fmt::format("{} {}{}{}", constraint_keyword(constraint),
-                     constraint.check != nullptr
-                         ? "(" + expression(constraint.check->sql) + ")"
-                         : column_list(*constraint.table, constraint.columns),
-                     constraint.foreign_key != nullptr ? foreign_key(*constraint.foreign_key) : "",
-                     constraint.validated ? "" : " NOT VALID");
+  return fmt::format(
+      "{}{} {}{}{}{}", constraint_keyword(constraint), nulls_clause(constraint.index),
+      constraint.check != nullptr ? "(" + expression(constraint.check->sql) + ")"
+                                  : column_list(*constraint.table, constraint.columns),
+      include_clause(*constraint.table, constraint.index),
+      constraint.foreign_key != nullptr ? foreign_key(*constraint.foreign_key) : "",
+      constraint.validated ? "" : " NOT VALID");
 }
 
 std::string Definitions::foreign_key(const catalog::ForeignKey& key) const {
@@ -112,14 +132,15 @@ std::string Definitions::foreign_key(const catalog::ForeignKey& key) const {
 
 // The text has to give the view's column names, which need not be its query's.
 std::string Definitions::view(const catalog::Table& view) const {
+  const std::string text = display_view(view.view_sql, catalog_, path_);
   const types::Context session;
   const std::vector<bound::OutputColumn> output =
       bind_query(*parse_query(view.view_sql), {catalog_, path_, session}).output;
   if (std::ranges::equal(output, view.columns, {}, &bound::OutputColumn::name,
                          &catalog::Column::name)) {
-    return fmt::format(" {};", view.view_sql);
+    return fmt::format(" {};", text);
   }
-  return fmt::format(" SELECT * FROM ({}) AS {} {};", view.view_sql, quote_identifier(view.name),
+  return fmt::format(" SELECT * FROM ({}) AS {} {};", text, quote_identifier(view.name),
                      column_list(view, view.live_columns()));
 }
 

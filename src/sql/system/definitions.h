@@ -5,11 +5,15 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "catalog/catalog.h"
 #include "sql/system/constraint_list.h"
 
 namespace baton::sql::system {
+
+// An index's parts and then its INCLUDE columns, which is how clients number them.
+std::vector<catalog::IndexPart> listed_parts(catalog::Relation index);
 
 class Definitions {
  public:

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "sql/system/constraint_list.h"
+#include "sql/system/definitions.h"
 #include "sql/system/row_builder.h"
 #include "sql/system/table_rows.h"
 #include "sql/system/tree_size.h"
@@ -161,7 +162,7 @@ void pg_class_rows(const VirtualContext& context, RowSink& sink) {
       start_class(rows, context, {table.get(), &index}, index.tree)
           .set({{"relam", kBtreeMethod},
                 {"relkind", 'i'},
-                {"relnatts", index.parts.size()},
+                {"relnatts", index.parts.size() + index.included.size()},
                 {"reloptions", rows.texts(index.options)}})
           .finish();
     }
@@ -183,7 +184,7 @@ void pg_attribute_rows(const VirtualContext& context, RowSink& sink) {
     }
     for (const Index& index : table->indexes) {
       number = 0;
-      for (const IndexPart& part : index.parts) {
+      for (const IndexPart& part : listed_parts({table.get(), &index})) {
         start_attribute(rows, index.oid, part.column ? table->columns[*part.column].name : "expr",
                         ++number, part.type)
             .finish();
@@ -218,16 +219,17 @@ void pg_index_rows(const VirtualContext& context, RowSink& sink) {
       rows.add(
           {{"indexrelid", index.oid},
            {"indrelid", table->oid},
-           {"indnatts", index.parts.size()},
+           {"indnatts", index.parts.size() + index.included.size()},
            {"indnkeyatts", index.parts.size()},
            {"indisunique", index.unique},
+           {"indnullsnotdistinct", !index.nulls_distinct},
            {"indisprimary", index.is_primary()},
            {"indimmediate", true},
            {"indisvalid", index.readable},
            {"indisready", true},
            {"indislive", true},
-           {"indkey",
-            vector(TypeId::kInt2, [](Part p) { return p.column ? number_of(*p.column) : 0; })},
+           {"indkey", rows.numbers(TypeId::kInt2, 0, listed_parts({table.get(), &index}),
+                                   [](Part p) { return p.column ? number_of(*p.column) : 0; })},
            {"indcollation", vector(TypeId::kOid, [](Part p) { return collation_of(p.type.id); })},
            {"indclass", vector(TypeId::kOid, [](Part /*part*/) { return 0; })},
            {"indoption",

@@ -25,8 +25,6 @@ inline constexpr types::Oid kDefaultTable = 2604;
 inline constexpr types::Oid kConstraintTable = 2606;
 inline constexpr types::Oid kNamespaceTable = 2615;
 
-inline constexpr std::string_view kPublicSchemaComment = "standard public schema";
-
 inline types::Oid collation_of(types::TypeId type) {
   if (type == types::TypeId::kName) {
     return kCCollation;

@@ -1,0 +1,111 @@
+#include "sql/ddl/like.h"
+
+#include "sql/parse/parse.h"
+
+namespace baton::sql::ddl {
+namespace {
+
+ast::ExprPtr expression_of(const std::string& sql) {
+  return sql.empty() ? nullptr : parse_expression(sql);
+}
+
+ast::Names names_of(const Table& table, const std::vector<ColumnPosition>& columns) {
+  ast::Names names;
+  for (const ColumnPosition position : columns) {
+    names.push_back(table.columns[position].name);
+  }
+  return names;
+}
+
+ast::ColumnDefinition copy_column(const catalog::Catalog& catalog, const Column& column,
+                                  const ast::Like& like) {
+  const ast::ExprPtr cast = parse_expression("NULL::" + types::format_type(column.type));
+  ast::ColumnDefinition copy{.name = column.name,
+                             .type = cast->as<ast::Cast>()->type,
+                             .not_null = column.not_null};
+  if (column.type.typmod < 0) {
+    copy.type.modifiers.clear();  // A bare "character" reads back as character(1).
+  }
+  if (like.defaults) {
+    copy.default_value = expression_of(column.default_sql);
+  }
+  if (like.identity && column.identity != catalog::Identity::kNone) {
+    const catalog::Sequence& sequence = catalog.table(column.identity_sequence).sequence;
+    copy.identity = {column.identity == catalog::Identity::kAlways,
+                     {.increment = sequence.increment,
+                      .min_value = sequence.min,
+                      .max_value = sequence.max,
+                      .start = sequence.start,
+                      .cache = sequence.cache,
+                      .cycle = sequence.cycle}};
+  }
+  return copy;
+}
+
+void copy_index(const Table& source, const Index& index, ExpandedTable& into) {
+  ast::Options storage;
+  for (const std::string& option : index.options) {
+    const std::size_t equals = option.find('=');
+    storage.push_back({option.substr(0, equals), option.substr(equals + 1)});
+  }
+  if (index.constraint != catalog::IndexConstraint::kNone) {
+    using Kind = ast::Constraint::Kind;
+    into.table.constraints.push_back(
+        {.kind = index.is_primary() ? Kind::kPrimaryKey : Kind::kUnique,
+         .columns = names_of(source, index.uses),
+         .included = names_of(source, index.included),
+         .nulls_distinct = index.nulls_distinct,
+         .storage = storage});
+    return;
+  }
+  ast::CreateIndex copy{.unique = index.unique,
+                        .included = names_of(source, index.included),
+                        .nulls_distinct = index.nulls_distinct,
+                        .where = expression_of(index.predicate_sql),
+                        .storage = storage};
+  for (const catalog::IndexPart& part : index.parts) {
+    copy.keys.push_back({part.column ? source.columns[*part.column].name : "",
+                         expression_of(part.expression_sql), part.descending, part.nulls_first});
+  }
+  into.indexes.push_back(std::move(copy));
+}
+
+void expand(const catalog::Catalog& catalog, const Table& source, const ast::Like& like,
+            ExpandedTable& into) {
+  auto place = into.table.columns.begin() + like.position;
+  for (const ColumnPosition position : source.live_columns()) {
+    const Column& column = source.columns[position];
+    place = into.table.columns.insert(place, copy_column(catalog, column, like)) + 1;
+    if (like.comments && !column.comment.empty()) {
+      into.comments.push_back(
+          {.part = ast::ObjectPart::kColumn, .part_name = column.name, .text = column.comment});
+    }
+  }
+  for (const catalog::Check& check : source.checks) {
+    if (like.checks) {
+      into.table.constraints.push_back({.name = check.name, .check = expression_of(check.sql)});
+    }
+  }
+  for (const Index& index : source.indexes) {
+    if (like.indexes && index.readable) {
+      copy_index(source, index, into);
+    }
+  }
+}
+
+}  // namespace
+
+ExpandedTable expand_likes(Edit& edit, const ast::CreateTable& statement) {
+  ExpandedTable expanded{statement};
+  expanded.table.likes.clear();
+  // From the last, so that the positions of the others still hold.
+  for (auto like = statement.likes.rbegin(); like != statement.likes.rend(); ++like) {
+    const CatalogPtr newest = edit.catalog();
+    const Table& source = newest->resolve_table(like->table.schema, like->table.name,
+                                                edit.context().facts.search_path());
+    expand(*newest, source, *like, expanded);
+  }
+  return expanded;
+}
+
+}  // namespace baton::sql::ddl
