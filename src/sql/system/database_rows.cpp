@@ -1,4 +1,6 @@
 // The system tables that describe the database as a whole: schemas, types, roles and settings.
+#include <array>
+
 #include "sql/system/comments.h"
 #include "sql/system/row_builder.h"
 #include "sql/system/table_rows.h"
@@ -13,10 +15,15 @@ using catalog::VirtualContext;
 void pg_namespace_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
   for (const catalog::Schema& schema : context.catalog.schemas()) {
-    rows.add(
-        {{"oid", schema.oid},
-         {"nspname", schema.name},
-         {"nspowner", schema.oid == catalog::kPublicSchema ? kDatabaseOwnerRole : kOwnerRole}});
+    rows.start({{"oid", schema.oid}, {"nspname", schema.name}, {"nspowner", kOwnerRole}});
+    // As PostgreSQL sets it up, or pg_dump would write statements to make up the difference.
+    if (schema.name == "public") {
+      const std::array grants{types::Value::of_bytes("pg_database_owner=UC/pg_database_owner"),
+                              types::Value::of_bytes("=U/pg_database_owner")};
+      rows.set({{"nspowner", kDatabaseOwnerRole},
+                {"nspacl", types::make_array(types::TypeId::kAclItem, grants, context.arena)}});
+    }
+    rows.finish();
   }
 }
 
