@@ -20,12 +20,24 @@ constexpr Duration kLaterDeadlockChecks = 1s;
 
 }  // namespace
 
+bool BriefSpin::pause() {
+  constexpr int kMostLooks = 6;
+  if (++looks_ > kMostLooks) {
+    return false;
+  }
+  for (const Deadline until = after(4us); Clock::now() < until;) {
+    relax_cpu();
+  }
+  return true;
+}
+
 // Guarded by its shard's lock.
 struct Lock {
   struct Holder {
     Locker* locker;
     LockMode mode;
     std::uint64_t serial;  // Rises with each grant.
+    bool offered;          // The locker has been woken, and has yet to claim it.
   };
 
   LockTable::Shard& shard;
@@ -36,8 +48,15 @@ struct Lock {
   std::uint64_t next_serial = 0;
   bool key_share_awaited = false;  // At any time in this lock's life.
 
-  void add_holder(Locker& locker, LockMode mode) {
-    holders.push_back({&locker, mode, next_serial++});
+  void add_holder(Locker& locker, LockMode mode, bool offered = false) {
+    holders.push_back({&locker, mode, next_serial++, offered});
+  }
+  Holder* find_holder(const Locker& locker, LockMode mode) {
+    Holder* found = std::ranges::find_if(holders, [&](const Holder& holder) {
+      return holder.locker == &locker && holder.mode == mode;
+    });
+    CHECK(found != holders.end(), "a lock is not held by its owner");
+    return found;
   }
   bool is_held_by(const Locker& locker, LockMode at_least) const {
     return std::ranges::any_of(holders, [&](const Holder& holder) {
@@ -49,6 +68,12 @@ struct Lock {
       return holder.locker != &locker && conflict(holder.mode, mode);
     });
   }
+  bool is_used_against(const Locker& locker, LockMode mode) const {
+    return std::ranges::any_of(holders, [&](const Holder& holder) {
+      return holder.locker != &locker && !holder.offered && conflict(holder.mode, mode);
+    });
+  }
+  bool is_on_offer() const { return std::ranges::any_of(holders, &Holder::offered); }
   bool is_awaited_against(LockMode mode) const {
     return std::ranges::any_of(waiters, [&](const Locker& waiter) {
       return !waiter.standing_aside && conflict(waiter.awaited_mode, mode);
@@ -57,7 +82,7 @@ struct Lock {
 
   void grant(Locker& waiter, runtime::WakeBatch& wakes) {
     waiters.erase(waiters.iterator_to(waiter));
-    add_holder(waiter, waiter.awaited_mode);
+    add_holder(waiter, waiter.awaited_mode, !waiter.insists);
     wakes.unpark(*waiter.task, runtime::Turn::kNext);
     waiter.awaited = nullptr;
   }
@@ -150,8 +175,8 @@ LockTable::Result LockTable::request(Locker& locker, const Request& request, Gra
   grant = {&lock, request.mode};
   // A holder goes before the queue, which may be waiting for it.
   const bool upgrading = lock.is_held_by(locker, LockMode::kKeyShare);
-  if (!lock.is_held_against(locker, request.mode) &&
-      (upgrading || !lock.is_awaited_against(request.mode))) {
+  if (!lock.is_used_against(locker, request.mode) &&
+      (upgrading || lock.is_on_offer() || !lock.is_awaited_against(request.mode))) {
     lock.add_holder(locker, request.mode);
     return Result::kGranted;
   }
@@ -162,6 +187,7 @@ LockTable::Result LockTable::request(Locker& locker, const Request& request, Gra
   locker.awaited = &lock;
   locker.awaited_mode = request.mode;
   locker.standing_aside = false;
+  locker.insists = request.name.tree == TreeId{};  // Tables are not held briefly.
   locker.task = &runtime::Task::current();
   lock.waiters.insert(upgrading ? lock.waiters.begin() : lock.waiters.end(), locker);
   return Result::kQueued;
@@ -204,12 +230,35 @@ void LockTable::settle(Lock& lock, runtime::WakeBatch& wakes) {
 void LockTable::release(Locker& locker, const Grant& grant, runtime::WakeBatch& wakes) {
   Lock& lock = *grant.lock;
   const std::scoped_lock guard(lock.shard.lock);
-  auto* holder = std::ranges::find_if(lock.holders, [&](const Lock::Holder& candidate) {
-    return candidate.locker == &locker && candidate.mode == grant.mode;
-  });
-  CHECK(holder != lock.holders.end(), "a lock is released twice");
-  lock.holders.erase(holder);
+  lock.holders.erase(lock.find_holder(locker, grant.mode));
   settle(lock, wakes);
+}
+
+// Returns whether the lock is now the locker's. If not, the locker is in its queue.
+bool LockTable::claim(Locker& locker, const Grant& grant) {
+  Lock& lock = *grant.lock;
+  for (BriefSpin spin;;) {
+    std::unique_lock guard(lock.shard.lock);
+    if (locker.awaited != nullptr) {
+      return false;
+    }
+    if (!lock.is_used_against(locker, grant.mode)) {
+      lock.find_holder(locker, grant.mode)->offered = false;
+      return true;
+    }
+    guard.unlock();
+    if (!spin.pause()) {
+      break;
+    }
+  }
+  runtime::WakeBatch wakes;
+  const std::scoped_lock guard(lock.shard.lock);
+  lock.holders.erase(lock.find_holder(locker, grant.mode));
+  locker.awaited = &lock;
+  locker.insists = true;
+  lock.waiters.push_front(locker);
+  settle(lock, wakes);
+  return false;
 }
 
 void LockTable::withdraw(Locker& locker, const Grant& grant) {
@@ -235,12 +284,8 @@ void LockTable::wait(Locker& locker, const Grant& grant, const Limits& limits) {
   while (true) {
     const Deadline courtesy_step = limits.considerate ? courtesy.next_step() : kNever;
     task.park_until(std::min({limits.deadline, deadlock_check, courtesy_step}));
-    {
-      // The granter unparks first, so its lock tells when it has finished.
-      const std::scoped_lock guard(grant.lock->shard.lock);
-      if (locker.awaited == nullptr) {
-        break;
-      }
+    if (claim(locker, grant)) {
+      break;
     }
     task.check_interrupt();
     const Deadline now = Clock::now();
@@ -290,6 +335,7 @@ bool LockTable::is_deadlocked(Locker& locker) {
   }
   Lock& lock = *locker.awaited;
   if (!lock.is_held_against(locker, locker.awaited_mode)) {  // Only the queue's order is at fault.
+    locker.insists = true;
     lock.grant(locker, wakes);
     return false;
   }

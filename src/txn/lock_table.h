@@ -3,6 +3,11 @@
 // Most row locks never appear here: a writer's stamp on the row is its lock until somebody has to
 // wait, and then the waiter enters the writer as a holder. Waiters are served in order, but pass
 // those whose modes do not conflict with theirs.
+//
+// A waiter takes far longer to wake than a short transaction holds a row. If the row stood idle for
+// it meanwhile, every newcomer would queue too, and a hot row would run at the pace of wake-ups. So
+// a waiter is first *offered* the lock, and newcomers may use it until the waiter arrives. One that
+// arrives to find it taken goes back to the head of the queue, and next time nobody may pass.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -40,12 +45,23 @@ struct LockName {
 
 struct Lock;
 
+// Paces a few looks at a lock whose holder is probably running, and about to finish.
+class BriefSpin {
+ public:
+  // Returns false, without a pause, once it is time to queue instead.
+  bool pause();
+
+ private:
+  int looks_ = 0;
+};
+
 // One transaction, as the lock table knows it. It waits for one lock at a time.
 struct Locker : boost::intrusive::list_base_hook<> {
   // All guarded by the shard of `awaited`.
   std::atomic<Lock*> awaited = nullptr;
   LockMode awaited_mode{};
   bool standing_aside = false;  // Later requests may pass this one.
+  bool insists = false;         // It gets the lock itself, not an offer.
   runtime::Task* task = nullptr;
 };
 
@@ -96,6 +112,7 @@ class LockTable {
   Shard& shard_of(const LockName& name);
   static Lock& find_or_add(Shard& shard, const LockName& name);
   static void settle(Lock& lock, runtime::WakeBatch& wakes);
+  bool claim(Locker& locker, const Grant& grant);
   void withdraw(Locker& locker, const Grant& grant);
   bool is_deadlocked(Locker& locker);
 

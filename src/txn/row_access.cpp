@@ -58,7 +58,8 @@ void RowAccess::give_back_lock() {
 bool RowAccess::acquire(LockMode mode, Hold hold, WaitPolicy policy,
                         std::optional<std::size_t> value_bytes) {
   Locker& locker = transaction_.self_.locker;
-  while (true) {
+  BriefSpin spin;
+  for (bool may_queue = false;;) {
     latch(value_bytes);
     if (entry_->exists()) {
       const Stamp stamp = entry_->stamp();
@@ -73,7 +74,7 @@ bool RowAccess::acquire(LockMode mode, Hold hold, WaitPolicy policy,
     }
     Grant grant;
     const LockTable::Result result = core_.locks.request(
-        locker, {row_, mode, policy == WaitPolicy::kWait, hold == Hold::kByStamp}, grant);
+        locker, {row_, mode, may_queue, hold == Hold::kByStamp}, grant);
     if (result == LockTable::Result::kNotNeeded) {
       return true;
     }
@@ -83,7 +84,11 @@ bool RowAccess::acquire(LockMode mode, Hold hold, WaitPolicy policy,
     }
     entry_.reset();
     if (result == LockTable::Result::kBusy) {
-      return false;
+      if (policy != WaitPolicy::kWait) {
+        return false;
+      }
+      may_queue = !spin.pause();
+      continue;
     }
     schedule_point("row.before_wait");
     core_.locks.wait(locker, grant, {transaction_.lock_deadline()});
