@@ -18,6 +18,9 @@ using namespace std::chrono_literals;
 constexpr Duration kFirstDeadlockCheck = 200ms;
 constexpr Duration kLaterDeadlockChecks = 1s;
 
+constexpr std::size_t kLongQueue = 5;
+constexpr std::size_t kMostOffers = 8;
+
 }  // namespace
 
 bool BriefSpin::pause() {
@@ -46,6 +49,7 @@ struct Lock {
   absl::InlinedVector<Holder, 2> holders;
   boost::intrusive::list<Locker> waiters;
   std::uint64_t next_serial = 0;
+  std::size_t offers_allowed = 1;
   bool key_share_awaited = false;  // At any time in this lock's life.
 
   void add_holder(Locker& locker, LockMode mode, bool offered = false) {
@@ -74,6 +78,13 @@ struct Lock {
     });
   }
   bool is_on_offer() const { return std::ranges::any_of(holders, &Holder::offered); }
+  bool can_go_to(const Locker& waiter) const {
+    const auto offers =
+        static_cast<std::size_t>(std::ranges::count(holders, true, &Holder::offered));
+    return !is_held_against(waiter, waiter.awaited_mode) ||
+           (!waiter.insists && waiters.size() >= kLongQueue && offers < offers_allowed &&
+            !is_used_against(waiter, waiter.awaited_mode));
+  }
   bool is_awaited_against(LockMode mode) const {
     return std::ranges::any_of(waiters, [&](const Locker& waiter) {
       return !waiter.standing_aside && conflict(waiter.awaited_mode, mode);
@@ -210,8 +221,7 @@ void LockTable::settle(Lock& lock, runtime::WakeBatch& wakes) {
   for (auto next = lock.waiters.begin(); next != lock.waiters.end();) {
     Locker& waiter = *next++;
     const LockMode mode = waiter.awaited_mode;
-    if (!(strongest_ahead && conflict(*strongest_ahead, mode)) &&
-        !lock.is_held_against(waiter, mode)) {
+    if (!(strongest_ahead && conflict(*strongest_ahead, mode)) && lock.can_go_to(waiter)) {
       lock.grant(waiter, wakes);
     } else if (!waiter.standing_aside) {
       strongest_ahead = std::max(mode, strongest_ahead.value_or(mode));
@@ -244,6 +254,7 @@ bool LockTable::claim(Locker& locker, const Grant& grant) {
     }
     if (!lock.is_used_against(locker, grant.mode)) {
       lock.find_holder(locker, grant.mode)->offered = false;
+      lock.offers_allowed = std::min(lock.offers_allowed + 1, kMostOffers);
       return true;
     }
     guard.unlock();
@@ -256,6 +267,7 @@ bool LockTable::claim(Locker& locker, const Grant& grant) {
   lock.holders.erase(lock.find_holder(locker, grant.mode));
   locker.awaited = &lock;
   locker.insists = true;
+  lock.offers_allowed = 1;
   lock.waiters.push_front(locker);
   settle(lock, wakes);
   return false;

@@ -8,6 +8,7 @@
 // it meanwhile, every newcomer would queue too, and a hot row would run at the pace of wake-ups. So
 // a waiter is first *offered* the lock, and newcomers may use it until the waiter arrives. One that
 // arrives to find it taken goes back to the head of the queue, and next time nobody may pass.
+// While offers are being taken up, a long queue gets several at once, so that its wake-ups overlap.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

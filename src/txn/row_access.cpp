@@ -73,8 +73,8 @@ bool RowAccess::acquire(LockMode mode, Hold hold, WaitPolicy policy,
       }
     }
     Grant grant;
-    const LockTable::Result result = core_.locks.request(
-        locker, {row_, mode, may_queue, hold == Hold::kByStamp}, grant);
+    const LockTable::Result result =
+        core_.locks.request(locker, {row_, mode, may_queue, hold == Hold::kByStamp}, grant);
     if (result == LockTable::Result::kNotNeeded) {
       return true;
     }
