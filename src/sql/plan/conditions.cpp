@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "runtime/task.h"
 #include "types/ordering.h"
 
 namespace baton::sql::plan {
@@ -22,6 +23,7 @@ bool fits(const Expr& expr, std::size_t& nodes_left) {
 }
 
 bool holds(const Conditions& conditions, const Expr& wanted) {
+  runtime::yield_point();
   return std::ranges::any_of(conditions,
                              [&](const ExprPtr& other) { return same_expression(*other, wanted); });
 }
@@ -256,7 +258,9 @@ std::optional<Comparison> as_comparison(const Expr& expr) {
 Conditions implied_equalities(const Conditions& links, const Conditions& known,
                               const ColumnSet& columns) {
   Conditions implied;
+  ColumnSet open = columns;
   for (const ExprPtr& fact : known) {
+    runtime::yield_point();
     const std::optional<Comparison> fixed = as_comparison(*fact);
     if (!fixed || fixed->op != types::Comparison::kEq ||
         fixed->left->as<bound::ColumnRef>() == nullptr) {
@@ -273,9 +277,10 @@ Conditions implied_equalities(const Conditions& links, const Conditions& known,
       }
       for (const Comparison& side : {*equal, equal->mirrored()}) {
         const auto* other = side.right->as<bound::ColumnRef>();
-        if (other != nullptr && columns.contains(other->id) &&
+        if (other != nullptr && open.contains(other->id) &&
             same_expression(*side.left, *fixed->left)) {
           implied.push_back(make_expr(fact->node, fact->type, {side.right, fixed->right}));
+          open = open - ColumnSet({&other->id, 1});
         }
       }
     }

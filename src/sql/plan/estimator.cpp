@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "catalog/keys.h"
+#include "runtime/task.h"
 
 namespace baton::sql::plan {
 namespace {
@@ -239,6 +240,7 @@ double Estimator::selectivity(const Conditions& conditions) {
     }
   }
   for (const ExprPtr& condition : conditions) {
+    runtime::yield_point();
     const std::optional<Comparison> high = as_bound(*condition, false);
     const auto low = std::ranges::find_if(lows, [&](const Comparison& candidate) {
       return high && same_expression(*candidate.left, *high->left);

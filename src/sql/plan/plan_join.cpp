@@ -109,8 +109,8 @@ class InnerJoinSearch {
       return 1;
     }
     double rows = 1;
-    for (JoinInput& input : inputs_) {
-      rows *= input.alone()->estimate.rows;
+    for (std::size_t i = 0; i < inputs_.size(); ++i) {
+      rows *= prerequisites_[i] == 0 ? inputs_[i].alone()->estimate.rows : 1;
     }
     for (const Link& link : links_) {
       rows *= planner_.estimator().selectivity(*link.condition);
@@ -119,9 +119,6 @@ class InnerJoinSearch {
   }
 
   std::vector<Partial> starts() {
-    for (JoinInput& input : inputs_) {
-      input.alone();  // Also notes what is known of its columns.
-    }
     fraction_ = fraction_read();
     std::vector<Partial> round;
     for (std::size_t i = 0; i < inputs_.size(); ++i) {

@@ -8,6 +8,9 @@ namespace {
 
 using bound::JoinKind;
 
+// Each join deepens the tree, and the parser bounds only a statement's own nesting.
+constexpr int kMaxJoinsForEachFilter = 8;
+
 // x IN (an uncorrelated query) is an inner join with the query's distinct rows. Unlike a semi join,
 // that can start from the query, and it keeps the matching row at hand for a READ COMMITTED
 // re-check, which must not run a locking query again.
@@ -89,9 +92,15 @@ RelPtr unnest_subqueries(const RelPtr& rel, bound::Statement& statement) {
     Conditions conditions;
     add_conditions(filter->condition, conditions);
     RelPtr input = filter->input;
+    int joins = 0;
     std::erase_if(conditions, [&](const ExprPtr& condition) {
-      RelPtr joined = as_join(input, *condition, statement);
-      return joined && (input = std::move(joined));
+      const RelPtr joined =
+          joins < kMaxJoinsForEachFilter ? as_join(input, *condition, statement) : nullptr;
+      if (joined) {
+        input = joined;
+        ++joins;
+      }
+      return joined != nullptr;
     });
     input = unnest_subqueries(input, statement);
     return conditions.empty() ? input
