@@ -13,6 +13,7 @@ constexpr std::size_t kWorkBetweenYields = 512;
 }  // namespace
 
 Operator::Operator(const plan::Node& node, State& state) : node_(node), state_(state) {
+  state.stack.check();
   inputs_.reserve(node.inputs.size());
   for (const plan::NodePtr& input : node.inputs) {
     inputs_.push_back(make_operator(*input, state));
@@ -23,6 +24,7 @@ Operator::Operator(const plan::Node& node, State& state) : node_(node), state_(s
 }
 
 void Operator::open() {
+  state_.stack.check();
   current_ = {};
   given_ = 0;
   ended_ = false;
@@ -49,6 +51,7 @@ void Operator::expect_rows_of(const catalog::Table& table) {
 void Operator::start() { input().open(); }
 
 void Operator::fetch(std::size_t wanted) {
+  state_.stack.check();
   if ((work_since_yield_ += current_.rows + kWorkForEachBatch) >= kWorkBetweenYields) {
     work_since_yield_ = 0;
     runtime::yield_point();

@@ -28,6 +28,7 @@ void Run::restart(const Context& context) {
 
 Batch Run::next(std::size_t limit) {
   failed_ = true;
+  state_.stack = {};
   const bool is_first = !std::exchange(is_open_, true);
   if (is_first) {
     root_->open();

@@ -12,6 +12,7 @@
 #include "catalog/table_writer.h"
 #include "sql/exec/columns.h"
 #include "sql/exec/execution.h"
+#include "sql/plan/stack_limit.h"
 
 namespace baton::sql::exec {
 
@@ -47,6 +48,7 @@ struct State {
   std::uint64_t run_number = 1;  // Tells whether a cached result is from an earlier run.
   std::uint64_t rows_changed = 0;
   Activity* activity = nullptr;
+  plan::StackLimit stack;
 
   // The current value of each outer reference. Readers keep pointers to these.
   absl::node_hash_map<ColumnId, Value> outer;

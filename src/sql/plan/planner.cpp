@@ -4,15 +4,12 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/error.h"
 #include "runtime/task.h"
 #include "sql/plan/cost.h"
 
 namespace baton::sql::plan {
 namespace {
 
-// The executor nests about as deeply as the planner, and both run on a fiber's stack.
-constexpr int kMaxDepth = 400;
 constexpr double kDefaultSetRows = 100;
 constexpr double kDefaultLimitRows = 100;
 
@@ -142,15 +139,9 @@ void Planner::plan_subquery(const Expr& expr) {
 }
 
 NodePtr Planner::plan(const RelPtr& rel, Request request) {
-  if (++depth_ > kMaxDepth) {
-    throw SqlError(sqlstate::kStatementTooComplex, "query is nested more than {} levels deep",
-                   kMaxDepth);
-  }
+  stack_.check();
   runtime::yield_point();
-  NodePtr node =
-      std::visit([&](const auto& op) { return plan_op(op, std::move(request)); }, rel->node);
-  --depth_;
-  return node;
+  return std::visit([&](const auto& op) { return plan_op(op, std::move(request)); }, rel->node);
 }
 
 NodePtr Planner::plan_sorted(const RelPtr& rel, Request request, const std::vector<SortKey>& keys) {

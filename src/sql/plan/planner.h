@@ -11,6 +11,7 @@
 
 #include "sql/plan/estimator.h"
 #include "sql/plan/node.h"
+#include "sql/plan/stack_limit.h"
 
 namespace baton::sql::plan {
 
@@ -96,7 +97,7 @@ class Planner {
 
   Plan& plan_;
   Estimator estimator_;
-  int depth_ = 0;
+  StackLimit stack_;
   bool in_cte_ = false;
   bool modifies_ = false;
   absl::flat_hash_map<bound::CteId, CteUse> ctes_;

@@ -35,18 +35,23 @@ TEST_F(PlanLimits, ThousandsOfSubqueriesInOneFilter) {
   EXPECT_EQ(answer(sql), "2");
 }
 
-TEST_F(PlanLimits, ALongChainOfCtesIsRefused) {
-  for (const char* body : {"(SELECT x FROM c{})", "MATERIALIZED (SELECT x FROM c{})",
-                           "(SELECT (SELECT x FROM c{}) AS x)"}) {
-    const auto chain = [&](int length) {
-      std::string sql = "WITH c0 AS (SELECT 7 AS x)";
-      for (int i = 0; i < length; ++i) {
-        sql += fmt::format(", c{} AS ", i + 1) + fmt::format(fmt::runtime(body), i);
-      }
-      return sql + fmt::format(" SELECT x FROM c{}", length);
-    };
-    EXPECT_EQ(answer(chain(50)), "7") << body;
-    EXPECT_EQ(answer(chain(900)), "54001") << body;
+TEST_F(PlanLimits, AChainOfDeepCtesIsRefused) {
+  for (const char* level : {"SELECT x + 0 AS x FROM ({}) s LIMIT 1", "SELECT ({}) AS x"}) {
+    for (const char* keyword : {"", "MATERIALIZED"}) {
+      const auto chain = [&](int length) {
+        std::string sql = "WITH c0 AS (SELECT 7 AS x)";
+        for (int i = 0; i < length; ++i) {
+          std::string body = fmt::format("SELECT x FROM c{}", i);
+          for (int depth = 0; depth < 20; ++depth) {
+            body = fmt::format(fmt::runtime(level), body);
+          }
+          sql += fmt::format(", c{} AS {} ({})", i + 1, keyword, body);
+        }
+        return sql + fmt::format(" SELECT x FROM c{}", length);
+      };
+      EXPECT_EQ(answer(chain(2)), "7") << level << keyword;
+      EXPECT_EQ(answer(chain(250)), "54001") << level << keyword;
+    }
   }
 }
 

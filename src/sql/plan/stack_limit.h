@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstddef>
+
+#include "base/error.h"
+
+namespace baton::sql::plan {
+
+// The parser bounds how deeply a statement nests, but CTEs that read each other stack their depths.
+// This measures from where it is made, and leaves the rest of a fiber's stack for one such level.
+class StackLimit {
+ public:
+  void check() const {
+    if (start_ - here() > kBytes) [[unlikely]] {
+      throw SqlError(sqlstate::kStatementTooComplex, "stack depth limit exceeded")
+          .with_hint("Store some of the query's steps in tables.");
+    }
+  }
+
+ private:
+  static constexpr std::ptrdiff_t kBytes = 400 << 10;
+
+  static const char* here() { return static_cast<const char*>(__builtin_frame_address(0)); }
+
+  const char* start_ = here();
+};
+
+}  // namespace baton::sql::plan
