@@ -8,7 +8,7 @@ build=(
   etcd-server tzdata
   libabsl-dev libboost-context-dev libcli11-dev libcpp-httplib-dev libfmt-dev libgmock-dev
   libgmp-dev libgtest-dev liblz4-dev libmimalloc-dev libmpfr-dev libpg-query-dev libpq-dev
-  libprotobuf-c-dev libre2-dev libspdlog-dev libssl-dev libtomlplusplus-dev liburing-dev
+  libre2-dev libspdlog-dev libssl-dev libtomlplusplus-dev liburing-dev
   libxxhash-dev libzstd-dev nlohmann-json3-dev postgresql-server-dev-15 rapidjson-dev
 )
 # Debian ships pgbench with the server.

@@ -36,7 +36,7 @@ class Difference:
 @dataclass
 class Report:
     schema: list[str]
-    statements: int = 0
+    queries: int = 0  # The statements that have a result.
     answered: int = 0  # Those that gave at least one row on both servers.
     differences: list[Difference] = field(default_factory=list)
 
@@ -58,7 +58,7 @@ def compare(workload: Workload, seed: int, postgres: Session, baton: Session) ->
                 actual = run(baton, statement)
             except ConnectionError as error:
                 raise ConnectionError(f"seed {seed}: {statement.sql}") from error
-            report.statements += 1
+            report.queries += bool(expected.columns)
             report.answered += bool(expected.rows and actual.rows)
             if expected != actual:
                 report.differences.append(Difference(statement, expected, actual))

@@ -28,7 +28,7 @@ class Expressions:
         self.subqueries = subqueries
         self.subquery_rate = 0.0
         self.mistake_rate = 0.0  # How often an operand has the wrong kind, or no type at all.
-        self.parameters: list[str] | None = None  # Collects their values, if they are allowed.
+        self.use_parameters = False
 
     def chance(self, probability: float) -> bool:
         return self.random.random() < probability
@@ -79,12 +79,11 @@ class Expressions:
         return f"{quote(text)}::{sql_type.name}"
 
     def untyped(self, kind: Kind) -> str:
-        """A literal or parameter whose type the context decides."""
+        """A literal, or a parameter as Statement.of() takes it, whose context gives its type."""
         text = self.random.choice(self.random.choice(types_of(kind)).values)
-        if self.parameters is None:
-            return "NULL" if self.chance(0.2) else quote(text)
-        self.parameters.append(text)
-        return f"${len(self.parameters)}"
+        if self.use_parameters:
+            return f"<<{text}>>"
+        return "NULL" if self.chance(0.2) else quote(text)
 
     def condition(self, scope: Scope, depth: int) -> str:
         """Often of a shape that an index can serve."""
@@ -93,7 +92,8 @@ class Expressions:
         value = self.random.choice(scope)
 
         def constant() -> str:
-            return self.untyped(value.kind) if self.chance(0.3) else self.literal(value.kind)
+            untyped = self.chance(0.7 if self.use_parameters else 0.2)
+            return self.untyped(value.kind) if untyped else self.literal(value.kind)
 
         roll = self.random.random()
         if roll < 0.6:

@@ -1,16 +1,20 @@
 """Runs a statement and reduces the reply to what two servers must agree on."""
 
+import re
 from dataclasses import dataclass, field
 from decimal import Decimal
+from itertools import count
 
 from driver.cluster import Session
 from psycopg.pq import DiagnosticField, ExecStatus
 from psycopg.pq.abc import PGresult
 
+PARAMETER = re.compile("<<(.*?)>>")
 NUMERIC, FLOAT8, INTERVAL = 1700, 701, 1186
 EQUIVALENT_ERRORS = {
     "22008": "22007",  # A bare number is a bad date either way.
     "22015": "22007",  # As is a date for an interval.
+    "42P08": "42883",  # One parameter cannot meet two unrelated types.
     "42725": "42883",  # PostgreSQL finds a bad call ambiguous among types that Baton lacks.
 }
 MICROSECONDS = {"year": 360 * 86400 * 10**6, "mon": 30 * 86400 * 10**6, "day": 86400 * 10**6}
@@ -23,6 +27,13 @@ class Statement:
     ordered: bool = False
     # Otherwise either of two equal values will do, since a group may show 1.0 or 1.00.
     exact: bool = False
+
+    @staticmethod
+    def of(text: str, ordered: bool = False, exact: bool = False) -> "Statement":
+        """Makes a parameter of each <<value>> in the text."""
+        numbers = count(1)
+        sql = PARAMETER.sub(lambda _: f"${next(numbers)}", text)
+        return Statement(sql, PARAMETER.findall(text) or None, ordered, exact)
 
 
 @dataclass

@@ -59,8 +59,9 @@ class Queries:
 
     def start_statement(self) -> None:
         self.aliases = count()
-        self.budget = self.random.choice((0, 1, 1, 2, 2, 3, 4))
+        self.budget = self.random.choice((0, 1, 1, 2, 2, 3, 4, 5))
         self.expressions.subquery_rate = 0.1
+        self.expressions.use_parameters = self.chance(0.3)
 
     def spend(self, probability: float) -> bool:
         if self.budget == 0 or not self.chance(probability):
@@ -127,11 +128,15 @@ class Queries:
             tests.append(self.link(source.values, outer))
         clauses = f" WHERE {' AND '.join(tests)}" if tests else ""
         if self.chance(0.3):
-            scope, grouping = self.group(source, kinds)
+            scope, grouping = self.group(source, kinds, not tests and " JOIN " not in source.sql)
             clauses += grouping
         elif source.row_key and self.chance(0.2):
             calls = [expressions.window_call(source.values, source.row_key) for _ in range(8)]
             return self.select_list(distinct, kinds, calls, source.sql + clauses, flat=True)
+        elif self.chance(0.06):
+            sets = [Value(f"unnest({expressions.leaf(Kind.ARRAY, scope)})", Kind.INTEGER),
+                    Value("generate_series(1, 2)", Kind.INTEGER), *source.values]
+            return self.select_list(distinct, kinds, sets, source.sql + clauses, flat=True)
         return self.select_list(distinct, kinds, scope, source.sql + clauses, flat=False)
 
     def select_list(self, distinct: str, kinds: Sequence[Kind], scope: Scope, rest: str,
@@ -140,9 +145,12 @@ class Queries:
                    for name, kind in zip(column_names(kinds), kinds)]
         return f"SELECT {distinct}{', '.join(targets)} FROM {rest}"
 
-    def group(self, source: Source, kinds: Sequence[Kind]) -> tuple[list[Value], str]:
+    def group(self, source: Source, kinds: Sequence[Kind],
+              unfiltered: bool) -> tuple[list[Value], str]:
         """The values of a group, and its GROUP BY and HAVING."""
         keys = self.random.sample(source.values, min(len(source.values), self.random.randint(0, 2)))
+        if keys and self.chance(0.2):
+            keys[0] = Value(f"({keys[0].sql} IS NULL)", Kind.BOOL)
         values = list(keys)
         for kind in (*kinds, Kind.INTEGER):
             # An aggregate with no column of its own query would belong to a subquery around it.
@@ -153,7 +161,8 @@ class Queries:
                                     kind if anchored else Kind.INTEGER))
         listed = ", ".join(key.sql for key in keys)
         grouping = "()"
-        if keys and self.chance(0.2):
+        # PostgreSQL 15 wrongly skips sorting a grouping set's key that a filter made constant.
+        if keys and unfiltered and self.chance(0.5):
             grouping = self.random.choice((f"ROLLUP ({listed})", f"CUBE ({listed})",
                                            f"GROUPING SETS (({listed}), (), {keys[0].sql})"))
         elif keys:
@@ -186,9 +195,17 @@ class Queries:
             if len(left.row_key) == len(right.row_key) == 1 and self.chance(0.15):
                 match = "USING (id)"
             keyed = left.row_key and right.row_key
+            if self.chance(0.2) and not sees_left and match.startswith("ON") and self.spend(1):
+                right = self.nested_join(right, outer)
+                both, keyed = [*left.values, *right.values], []
             left = Source(f"{left.sql} {join} {right.sql} {match}", both,
                           [*left.row_key, *right.row_key] if keyed else [])
         return left
+
+    def nested_join(self, left: Source, outer: Scope) -> Source:
+        right = self.from_item(outer, lateral=())
+        return Source(f"({left.sql} {self.random.choice(JOINS)} {right.sql} "
+                      f"ON {self.link(left.values, right.values)})", [*left.values, *right.values])
 
     def from_item(self, outer: Scope, lateral: Scope) -> Source:
         alias, visible = self.alias(), [*lateral, *outer]

@@ -26,7 +26,7 @@ def postgres() -> Iterator[Session]:
 @pytest.mark.sanitize
 @pytest.mark.parametrize("workload", WORKLOADS)
 def test_agrees_with_postgresql(workload: str, postgres: Session, standalone: Any) -> None:
-    statements = answered = 0
+    queries = answered = 0
     with standalone.connect() as baton:
         for seed in range(FIRST_SEED, LAST_SEED + 1):
             report = compare(WORKLOADS[workload], seed, postgres, baton)
@@ -35,9 +35,9 @@ def test_agrees_with_postgresql(workload: str, postgres: Session, standalone: An
                 schema = ";\n".join(report.schema)
                 pytest.fail(f"seed {seed} has {len(report.differences)} differences\n"
                             f"{schema};\n{shortest}", pytrace=False)
-            statements += report.statements
+            queries += report.queries
             answered += report.answered
-    assert answered > statements / 10, "too few statements gave rows to prove anything"
+    assert answered > queries / 10, "too few queries gave rows to prove anything"
 
 
 def test_a_different_answer_is_noticed(postgres: Session, standalone: Any) -> None:

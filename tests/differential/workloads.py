@@ -22,23 +22,23 @@ def expressions(queries: Queries) -> Iterator[Statement]:
     source = table_source(queries.random.choice(queries.tables), "r")
     kind = queries.expressions.kind()
     expression = queries.expressions.make(kind, source.values, queries.random.randint(1, 3))
-    yield Statement(f"SELECT id, {expression} FROM {source.sql}", exact=True)
+    yield Statement.of(f"SELECT id, {expression} FROM {source.sql}", exact=True)
 
 
 def type_resolution(queries: Queries) -> Iterator[Statement]:
     """Operands of the wrong type or of none, so that the choice of a function or error shows."""
     maker = queries.expressions
     maker.mistake_rate = 0.3
-    maker.parameters = [] if maker.chance(0.4) else None
+    maker.use_parameters = maker.chance(0.4)
     kind = maker.kind()
     form = maker.make(kind, (), 1)
-    yield Statement(f"SELECT {form}", maker.parameters, exact=True)
+    yield Statement.of(f"SELECT {form}", exact=True)
 
 
 def selects(queries: Queries) -> Iterator[Statement]:
     queries.start_statement()
     query = queries.query(queries.kinds(), ())
-    yield Statement(query.sql, ordered=query.ordered)
+    yield Statement.of(query.sql, ordered=query.ordered)
 
 
 def large_selects(queries: Queries) -> Iterator[Statement]:
@@ -48,18 +48,19 @@ def large_selects(queries: Queries) -> Iterator[Statement]:
     queries.join_on_keys = True
     kinds = queries.kinds()
     names = ", ".join(column_names(kinds))
-    yield Statement(f"SELECT {names}, count(*) FROM ({queries.query(kinds, ()).sql}) AS q "
-                    f"GROUP BY {names} ORDER BY count(*) DESC, {names} LIMIT 100", ordered=True)
+    yield Statement.of(f"SELECT {names}, count(*) FROM ({queries.query(kinds, ()).sql}) AS q "
+                       f"GROUP BY {names} ORDER BY count(*) DESC, {names} LIMIT 100", ordered=True)
 
 
 def views(queries: Queries) -> Iterator[Statement]:
     """A view is stored as text, so this checks that queries print as they were written."""
     queries.start_statement()
+    queries.expressions.use_parameters = False
     kinds = queries.kinds()
-    yield Statement(f"CREATE VIEW v AS {queries.query(kinds, ()).sql}")
+    yield Statement.of(f"CREATE VIEW v AS {queries.query(kinds, ()).sql}")
     values = [Value(f"v.c{number}", kind) for number, kind in enumerate(kinds)]
-    yield Statement(f"SELECT * FROM v WHERE {queries.expressions.condition(values, 1)}")
-    yield Statement("DROP VIEW v")
+    yield Statement.of(f"SELECT * FROM v WHERE {queries.expressions.condition(values, 1)}")
+    yield Statement.of("DROP VIEW v")
 
 
 def new_value(queries: Queries, column: Column, scope: list[Value]) -> str:
@@ -82,13 +83,18 @@ def insert(queries: Queries, table: Table) -> str:
     random = queries.random
     rows = [", ".join([str(key), *(new_value(queries, column, []) for column in table.columns[1:])])
             for key in random.sample(range(40), random.randint(1, 4))]
+    source = f"VALUES ({'), ('.join(rows)})"
+    if queries.chance(0.25):
+        names = ", ".join(column.name for column in table.columns[1:])
+        source = (f"SELECT id + {random.randint(1, 9)}, {names} FROM {table.name} "
+                  "ORDER BY id DESC LIMIT 6")
     scope = [*table_source(table, "r").values, *table_source(table, "excluded").values]
     conflict = random.choice((
         "", " ON CONFLICT DO NOTHING",
         f" ON CONFLICT (id) DO UPDATE SET {set_list(queries, table, scope)}",
         f" ON CONFLICT (id) DO UPDATE SET {set_list(queries, table, scope)} "
         f"WHERE {queries.expressions.condition(scope, 1)}"))
-    return f"INSERT INTO {table.name} AS r VALUES ({'), ('.join(rows)}){conflict}"
+    return f"INSERT INTO {table.name} AS r {source}{conflict}"
 
 
 def update_or_delete(queries: Queries, table: Table) -> str:
@@ -114,14 +120,14 @@ def changes(queries: Queries) -> Iterator[Statement]:
     queries.start_statement()
     table = queries.random.choice(queries.tables)
     sql = insert(queries, table) if queries.chance(0.4) else update_or_delete(queries, table)
-    yield Statement(queries.random.choice((
+    yield Statement.of(queries.random.choice((
         sql, f"{sql} RETURNING r.*",
         f"WITH done AS ({sql} RETURNING r.id) SELECT id, (SELECT count(*) FROM {table.name}) "
         "FROM done")))
     source = table_source(table, "r")
-    yield Statement(f"SELECT * FROM {source.sql}", exact=True)
-    yield Statement(f"SELECT id FROM {source.sql} "
-                    f"WHERE {queries.expressions.condition(source.values, 0)}")
+    yield Statement.of(f"SELECT * FROM {source.sql}", exact=True)
+    yield Statement.of(f"SELECT id FROM {source.sql} "
+                       f"WHERE {queries.expressions.condition(source.values, 0)}")
 
 
 LARGE = (20, 300, 1300)

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/parse/size_check.h"
 #include "sql/parse/tokens.h"
 #include "sql/parse/wait_for.h"
 // Last, for its macros.
@@ -13,46 +14,6 @@
 
 namespace baton::sql {
 namespace {
-
-// To place some of its errors, the grammar recurses down a chain such as 1+1+1... with no limit.
-// A chain of this many tokens fits on a fiber's stack, and is far beyond kMaxNestingDepth.
-constexpr std::size_t kMaxChainTokens = 16384;
-
-// An upper bound on the tokens along any path down an expression, without building it.
-void check_chain_length(const std::string& text) {
-  struct Group {
-    std::size_t own = 0;      // Tokens of the current list item.
-    std::size_t inner = 0;    // The longest chain in brackets within that item.
-    std::size_t longest = 0;  // Over all items.
-    bool in_between = false;  // The next AND is BETWEEN's, and does not end the item.
-  };
-  std::vector<Group> open(1);
-  bool after_dot = false;
-  for (Token& token : scan_tokens(text)) {
-    if (std::exchange(after_dot, token.text == ".")) {
-      token.kind = Token::Kind::kOther;  // In `t.end` a keyword is only a name.
-    }
-    if (token.text == "(" || token.text == "[" || token.is_word("case")) {
-      open.emplace_back();
-    } else if (open.size() > 1 &&
-               (token.text == ")" || token.text == "]" || token.is_word("end"))) {
-      const std::size_t closed = open.back().longest + 1;
-      open.pop_back();
-      open.back().inner = std::max(open.back().inner, closed);
-    } else if (token.is_word("between")) {
-      open.back().in_between = true;
-    } else if (token.text == "," || token.text == ";" || token.is_word("or") ||
-               token.is_word("when") ||
-               (token.is_word("and") && !std::exchange(open.back().in_between, false))) {
-      open.back().own = open.back().inner = 0;
-    }
-    Group& group = open.back();
-    group.longest = std::max(group.longest, ++group.own + group.inner);
-    if (group.longest > kMaxChainTokens) {
-      throw nested_too_deeply().at(token.offset);
-    }
-  }
-}
 
 // PostgreSQL counts characters from one.
 int byte_offset(std::string_view text, int character) {
@@ -85,7 +46,7 @@ SqlError unsupported_statement(const std::string& statement, int offset) {
       "data",    "refresh", "constraint", "set",    "import",  "large"};
   std::string name;
   for (const Token& token : scan_tokens(statement)) {
-    name += (name.empty() ? "" : " ") + absl::AsciiStrToUpper(std::string(token.text));
+    name += (name.empty() ? "" : " ") + absl::AsciiStrToUpper(token.text);
     if (std::ranges::none_of(kWordsThatGoOn, [&](auto word) { return token.is_word(word); })) {
       break;
     }
@@ -148,9 +109,7 @@ SqlError nested_too_deeply() {
 
 std::vector<ast::Statement> parse(std::string_view text) {
   std::string terminated(text);
-  if (text.size() > kMaxChainTokens) {
-    check_chain_length(terminated);
-  }
+  check_size(terminated);
   std::vector<ast::Statement> waits;
   try {
     return parse_with_grammar(terminated);

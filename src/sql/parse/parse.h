@@ -1,7 +1,8 @@
 // SQL text to syntax trees, with PostgreSQL 15's grammar. Thread-safe, and never yields.
 //
 // Throws SqlError: 42601 with an offset for bad syntax, 54001 for nesting beyond kMaxNestingDepth,
-// and 0A000 naming any statement or clause that the syntax tree cannot carry.
+// 54000 beyond kMaxTokens, and 0A000 naming any statement or clause that the syntax tree cannot
+// carry.
 #pragma once
 
 #include <string_view>
@@ -16,6 +17,9 @@ namespace baton::sql {
 // A nested query counts as four levels.
 inline constexpr int kMaxNestingDepth = 400;
 SqlError nested_too_deeply();
+
+// In one text. It bounds the memory of the trees, and the time spent without yielding.
+inline constexpr std::size_t kMaxTokens = 2'000'000;
 
 // The text is valid UTF-8. Empty statements are left out.
 std::vector<ast::Statement> parse(std::string_view text);

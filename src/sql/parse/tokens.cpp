@@ -1,61 +1,90 @@
 #include "sql/parse/tokens.h"
 
-#include <absl/cleanup/cleanup.h>
-#include <absl/strings/match.h>
-#include <pg_query.h>
-#include <pg_query/pg_query.pb-c.h>
+#include <csetjmp>
 
-#include <span>
+#include "sql/parse/raw_tree.h"
 
-#include "base/check.h"
+extern "C" {
+#include <common/keywords.h>
+#include <parser/scanner.h>
+
+// Where the scanner jumps on an error. libpg_query has one for each thread, which PostgreSQL's own
+// declaration does not say.
+extern __thread sigjmp_buf* error_jump __asm__("PG_exception_stack");
+}
 
 namespace baton::sql {
 namespace {
 
-Token::Kind kind_of(const PgQuery__ScanToken& token) {
-  switch (token.token) {
-    case PG_QUERY__TOKEN__IDENT:
-      return Token::Kind::kWord;
-    case PG_QUERY__TOKEN__SCONST:
-      return Token::Kind::kString;
-    case PG_QUERY__TOKEN__ICONST:
-    case PG_QUERY__TOKEN__FCONST:
-      return Token::Kind::kNumber;
+// scanner.h fixes these numbers. Comments, which libpg_query adds, and keywords come after them.
+constexpr int kEnd = 0;
+constexpr int kIdentifier = 258;
+constexpr int kDecimal = 260;
+constexpr int kString = 261;
+constexpr int kInteger = 266;
+constexpr int kLastSymbol = 274;
+
+class Scanner {
+ public:
+  explicit Scanner(const std::string& text)
+      : scanner_(scanner_init(text.c_str(), &state_.core, &ScanKeywords, ScanKeywordTokens)) {}
+
+  // Nothing here may need a destructor, because an error jumps back into it.
+  int next(core_YYSTYPE& value, int& offset) {
+    sigjmp_buf on_error;
+    error_jump = &on_error;
+    if (sigsetjmp(on_error, 0) != 0) {
+      error_jump = nullptr;
+      FlushErrorState();
+      return kEnd;
+    }
+    const int number = core_yylex(&value, &offset, scanner_);
+    error_jump = nullptr;
+    return number;
+  }
+
+ private:
+  raw_tree::MemoryScope memory_;
+  struct {
+    core_yy_extra_type core;
+    std::int64_t token_end;  // libpg_query's struct has this one more field.
+  } state_{};
+  core_yyscan_t scanner_;
+};
+
+Token make_token(int number, const core_YYSTYPE& value, char first, int offset) {
+  switch (number) {
+    case kIdentifier:
+      return {Token::Kind::kIdentifier, value.str, offset};
+    case kString:
+      return {Token::Kind::kString, value.str, offset};
+    case kDecimal:
+      return {Token::Kind::kNumber, value.str, offset};
+    case kInteger:
+      return {Token::Kind::kNumber, std::to_string(value.ival), offset};
     default:
-      return token.keyword_kind == PG_QUERY__KEYWORD_KIND__NO_KEYWORD ? Token::Kind::kOther
-                                                                      : Token::Kind::kWord;
+      return number > kLastSymbol ? Token{Token::Kind::kKeyword, value.keyword, offset}
+                                  : Token{Token::Kind::kSymbol, {first}, offset};
   }
 }
 
 }  // namespace
 
-bool Token::is_word(std::string_view word) const {
-  return kind == Kind::kWord &&
-         absl::EqualsIgnoreCase({text.data(), text.size()}, {word.data(), word.size()});
+void for_each_token(const std::string& text, absl::FunctionRef<void(const Token&)> visit) {
+  Scanner scanner(text);
+  core_YYSTYPE value{};
+  int offset = 0;
+  while (const int number = scanner.next(value, offset)) {
+    const bool is_comment = number > kLastSymbol && (text[offset] == '-' || text[offset] == '/');
+    if (!is_comment) {
+      visit(make_token(number, value, text[offset], offset));
+    }
+  }
 }
 
 std::vector<Token> scan_tokens(const std::string& text) {
-  const PgQueryScanResult packed = pg_query_scan(text.c_str());
-  const absl::Cleanup free_packed = [&] { pg_query_free_scan_result(packed); };
-  if (packed.error != nullptr) {
-    return {};
-  }
-  PgQuery__ScanResult* scanned = pg_query__scan_result__unpack(
-      nullptr, packed.pbuf.len, reinterpret_cast<const std::uint8_t*>(packed.pbuf.data));
-  CHECK(scanned != nullptr, "libpg_query cannot unpack its own tokens");
-  const absl::Cleanup free_scanned = [&] {
-    pg_query__scan_result__free_unpacked(scanned, nullptr);
-  };
-
   std::vector<Token> tokens;
-  for (const PgQuery__ScanToken* token : std::span(scanned->tokens, scanned->n_tokens)) {
-    if (token->token != PG_QUERY__TOKEN__SQL_COMMENT &&
-        token->token != PG_QUERY__TOKEN__C_COMMENT) {
-      tokens.push_back({kind_of(*token),
-                        std::string_view(text).substr(token->start, token->end - token->start),
-                        token->start});
-    }
-  }
+  for_each_token(text, [&](const Token& token) { tokens.push_back(token); });
   return tokens;
 }
 

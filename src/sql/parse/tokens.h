@@ -1,6 +1,8 @@
 // PostgreSQL's scanner on its own, for the few jobs that its grammar cannot do for us.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <string>
 #include <string_view>
 #include <vector>
@@ -8,17 +10,23 @@
 namespace baton::sql {
 
 struct Token {
-  enum class Kind { kWord, kString, kNumber, kOther };
+  enum class Kind { kKeyword, kIdentifier, kString, kNumber, kSymbol };
 
-  bool is_word(std::string_view word) const;
+  bool is_keyword(std::string_view word) const { return kind == Kind::kKeyword && text == word; }
+  bool is_word(std::string_view word) const { return is_word() && text == word; }
+  bool is_word() const { return kind == Kind::kKeyword || kind == Kind::kIdentifier; }
+  bool is_symbol(char symbol) const { return kind == Kind::kSymbol && text.front() == symbol; }
 
-  Kind kind = Kind::kOther;
-  std::string_view text;  // As written.
+  Kind kind = Kind::kSymbol;
+  // Without quotes, and in lower case for an unquoted word. A symbol has only its first character.
+  std::string text;
   int offset = 0;
 };
 
-// The tokens point into `text`, and leave out comments. There are none if the scanner finds an
-// error, which is left for the parser to report.
+// Leaves out comments. Stops at the first error, which the parser will find again and report.
+// `visit` may throw, but must not yield or parse.
+void for_each_token(const std::string& text, absl::FunctionRef<void(const Token&)> visit);
+
 std::vector<Token> scan_tokens(const std::string& text);
 
 }  // namespace baton::sql

@@ -1,9 +1,8 @@
 #include "sql/parse/wait_for.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 #include <span>
+#include <utility>
 
 #include "sql/parse/parse.h"
 #include "sql/parse/tokens.h"
@@ -22,11 +21,11 @@ class WaitParser {
     expect(next_is(Token::Kind::kString));
     ast::WaitForLsn wait{.position = take_value()};
     if (accept_word("with")) {
-      expect(accept_symbol("("));
+      expect(accept_symbol('('));
       do {
         wait.options.push_back(take_option());
-      } while (accept_symbol(","));
-      expect(accept_symbol(")"));
+      } while (accept_symbol(','));
+      expect(accept_symbol(')'));
     }
     expect(tokens_.empty());
     return wait;
@@ -34,33 +33,26 @@ class WaitParser {
 
  private:
   ast::Option take_option() {
-    expect(next_is(Token::Kind::kWord));
+    expect(!tokens_.empty() && tokens_.front().is_word());
     const int offset = tokens_.front().offset;
     ast::Option option{.name = take_value(), .offset = offset};
-    if (accept_symbol("-")) {
+    if (accept_symbol('-')) {
       expect(next_is(Token::Kind::kNumber));
       option.value = "-" + take_value();
-    } else if (!tokens_.empty() && !next_is(Token::Kind::kOther)) {
+    } else if (!tokens_.empty() && !next_is(Token::Kind::kSymbol)) {
       option.value = take_value();
     }
     return option;
   }
 
-  std::string take_value() {
-    const Token token = tokens_.front();
-    tokens_ = tokens_.subspan(1);
-    if (token.kind == Token::Kind::kString) {
-      return parse_expression(token.text)->as<ast::Literal>()->text;
-    }
-    return absl::AsciiStrToLower(std::string(token.text));
-  }
+  std::string take_value() { return std::exchange(tokens_, tokens_.subspan(1)).front().text; }
 
   bool next_is(Token::Kind kind) const { return !tokens_.empty() && tokens_.front().kind == kind; }
   bool accept_word(std::string_view word) {
     return skip_if(!tokens_.empty() && tokens_.front().is_word(word));
   }
-  bool accept_symbol(std::string_view symbol) {
-    return skip_if(!tokens_.empty() && tokens_.front().text == symbol);
+  bool accept_symbol(char symbol) {
+    return skip_if(!tokens_.empty() && tokens_.front().is_symbol(symbol));
   }
   bool skip_if(bool matches) {
     tokens_ = tokens_.subspan(matches ? 1 : 0);
@@ -89,7 +81,7 @@ std::vector<ast::Statement> take_wait_statements(std::string& text) {
   const std::vector<Token> tokens = scan_tokens(text);
   for (auto first = tokens.begin(); first != tokens.end();) {
     const auto last =
-        std::find_if(first, tokens.end(), [](const Token& token) { return token.text == ";"; });
+        std::find_if(first, tokens.end(), [](const Token& token) { return token.is_symbol(';'); });
     if (last - first >= 2 && first[0].is_word("wait") && first[1].is_word("for")) {
       const std::size_t start = first->offset;
       const std::size_t end = last == tokens.end() ? text.size() : last->offset;

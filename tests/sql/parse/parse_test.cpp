@@ -90,6 +90,19 @@ TEST(Parse, RefusesDeepNesting) {
   }
 }
 
+TEST(Parse, LimitsTokensButNotTheLengthOfOne) {
+  EXPECT_EQ(error_of("SELECT 1 IN (1" + repeat(",1", kMaxTokens / 2) + ")").state,
+            sqlstate::kProgramLimitExceeded);
+  EXPECT_EQ(parse("SELECT '" + repeat("1+", kMaxTokens) + "' /* ( */").size(), 1);
+}
+
+TEST(Parse, ReportsAScannerErrorInALongText) {
+  const std::string text = "SELECT 1" + repeat(", 1", 10000) + ", 'never closed";
+  for (int attempt = 0; attempt < 10; ++attempt) {  // PostgreSQL stacks at most five errors.
+    EXPECT_EQ(error_of(text).offset, text.find('\''));
+  }
+}
+
 TEST(Parse, AcceptsLongLists) {
   EXPECT_EQ(parse_query("VALUES (0)" + repeat(",(1+1)", 20000))->as<ast::Values>()->rows.size(),
             20001);

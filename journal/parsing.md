@@ -1,0 +1,67 @@
+# From text to a bound statement
+
+Times are the best of seven runs of a loop around `parse()` and `bind_query()`, on one core of a
+machine that was shared with other builds, so the same code varied by about a third between runs.
+
+## Problem
+
+A client that does not prepare has every statement parsed and bound, and a payment of five statements
+has about 30 µs of CPU. Loaders send INSERTs of half a megabyte. Both run on a fiber's 1 MiB stack.
+
+## The tree
+
+libpg_query offers JSON, protobuf or PostgreSQL's raw structs. The first two were measured beforehand
+at 24 and 26 µs for a short UPDATE, so only the raw route was built. Our own tree is plain values behind
+`shared_ptr`. An arena was considered and not built, because the simple form is cheap enough:
+
+| Statement | Parse | Bind |
+|---|---|---|
+| SELECT by key | 1.2 µs | 1.2 µs |
+| The night's UPDATE | 1.8 µs | 1.7 µs |
+| INSERT of five values | 2.5 µs | 1.8 µs |
+| INSERT of 10,000 rows | 6.3 ms | 3.5 ms |
+| INSERT of 100,000 rows | 68 ms | 37 ms |
+
+The raw route needs PostgreSQL's headers, which are not quite the library's. Comparing every enum with
+`pg_query.proto` found `LimitOption` renumbered. Read through the header, a plain LIMIT would have
+become WITH TIES.
+
+## Checking size before the grammar runs
+
+A depth limit in our converter is not enough. The grammar calls `exprLocation`, which recurses with no
+limit, to place errors such as a second ORDER BY. So a long text is scanned first.
+
+| Scanner | Parse of 100,000 rows | |
+|---|---|---|
+| `pg_query_scan`, the public call (5a1ec62) | 195 ms | Packs every token into protobuf, and we unpack it. It holds them all before any limit can apply |
+| `core_yylex` directly (kept) | 68 ms | Streams, and stops at the token limit. It needs its own `sigsetjmp` |
+
+The public call came first, on the guess that long statements were too rare to matter. A profile showed
+its protobuf code costing more than the grammar.
+
+## What the limit missed
+
+Counting the syntax tree's depth let one test kill the server: comparisons of 32-field rows, nested 65
+deep. Each is two levels as written and over 60 once it is lowered to AND and OR. The binder now
+charges a row comparison for its fields.
+
+## Stored text
+
+Views, defaults and checks are stored as SQL text, not as serialized bound trees, so the catalog's
+format does not change when the binder does. Text as written would change meaning with the search path,
+the time zone or a new column. It is therefore printed again with what the binder resolved, as
+`tests/sql/cases/binding/stored_text.case` shows. The cost is that a rename must rewrite the views that
+use the name, and that a view is parsed each time a statement on it is bound.
+
+## What comparing with PostgreSQL found
+
+The generator was first run against PostgreSQL on both sides, with different planner settings, to see
+that its queries have one right answer. Against Baton it then found four kinds of difference: the type
+of `NULLIF` over two kinds of timestamp, `-> 0` on a `jsonb` scalar, interval input that took a date,
+and parameters that got a type where PostgreSQL's rules give another or none. It found no wrong rows from
+joins, groups, windows or indexes.
+
+One difference was PostgreSQL's. Version 15 answers this with 2 and not NULL, so the generator leaves
+filters off grouping sets:
+
+    SELECT g FROM generate_series(1, 3) g WHERE g = 2 GROUP BY ROLLUP (g) ORDER BY 1 DESC LIMIT 1;
