@@ -16,8 +16,8 @@ night=("${build[@]}" postgresql-15 postgresql-client-15 python3-numpy python3-ps
 test=(
   "${night[@]}" python3-pytest python3-pytest-xdist spin
   default-jdk-headless libpostgresql-jdbc-java pgbouncer python3-asyncpg sysbench
-
-  python3-psycopg2 python3-sqlalchemy)
+  python3-psycopg2 python3-sqlalchemy
+)
 lint=("${test[@]}" clang-format-19 clang-tidy-19 flake8 mypy shellcheck)
 
 case ${1:-} in
