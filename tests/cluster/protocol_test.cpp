@@ -128,6 +128,14 @@ TEST_P(Failover, WithoutEtcdCommitsGoOnButARestartedVoterWaits) {
   EXPECT_FALSE(n1.process->trusted);
 }
 
+TEST_P(Failover, WithoutEtcdAVoterThatWasAwayCountsAgainWhenItReturns) {
+  cut_off_etcd();
+  n1.paused_until = world.now + 2 * kReplaceAfter;
+  world.run_for(3 * kReplaceAfter);
+  world.kill(n2);
+  EXPECT_TRUE(keeps_saving_for(10s));
+}
+
 TEST_P(Failover, TheBestLogIsElectedEvenIfItCannotReachEtcd) {
   world.cuts = {{"n0", "n1"}, {"n2", "etcd"}};
   world.run_for(1s);

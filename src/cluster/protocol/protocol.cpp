@@ -196,7 +196,7 @@ void Protocol::decide_stance(const Facts& facts, Deadline now) {
     if (facts.damaged) {
       hand_over_if_others_can_elect();
     }
-    tenure_->step(facts, awake_);
+    tenure_->step(facts, !last_request_failed_, awake_);
     stance_ = tenure_->ailing(awake_) ? Stance::kAiling : Stance::kLeading;
     if (stance_ == Stance::kAiling) {
       obstacle_ = "the primary cannot save commits on a synchronous replica";

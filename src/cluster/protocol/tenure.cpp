@@ -32,8 +32,8 @@ void Tenure::on_beacon(const Beacon& beacon, Duration awake) {
   }
   last_heard_ = awake;
   const Deadline until = Deadline(Duration(beacon.lease_granted)) + kLease;
-  if (beacon.lease_granted != 0 && until > lease_) {
-    lease_ = until;
+  if (Deadline& grant = grants_[beacon.from]; beacon.lease_granted != 0 && until > grant) {
+    grant = until;
     last_granted_ = awake;
   }
 }
@@ -58,14 +58,14 @@ bool Tenure::begin_switchover(const std::string& target, Incarnation incarnation
 
 bool Tenure::switching_over() const { return change_ && change_->record.epoch != record_.epoch; }
 
-void Tenure::step(const Facts& facts, Duration awake) {
+void Tenure::step(const Facts& facts, bool etcd_answers, Duration awake) {
   const bool idle = facts.open && facts.saved >= facts.tip.end;
   if (idle || facts.saved != saved_ || facts.replayed != replayed_) {
     saved_ = facts.saved;
     replayed_ = facts.replayed;
     last_progress_ = awake;
   }
-  if (facts.duty.lead && !change_) {
+  if (facts.duty.lead && etcd_answers && !change_) {
     watch_voters(facts, awake);
   }
   if (change_) {
@@ -135,6 +135,15 @@ Names Tenure::fed() const {
     names.push_back(change_->joining);
   }
   return names;
+}
+
+Deadline Tenure::lease() const {
+  const Names voters = counted();
+  Deadline lease{};
+  for (const auto& [voter, grant] : grants_) {
+    lease = contains(voters, voter) ? std::max(lease, grant) : lease;
+  }
+  return lease;
 }
 
 bool Tenure::ailing(Duration awake) const {

@@ -33,11 +33,13 @@ class Tenure {
   bool begin_switchover(const std::string& target, Incarnation incarnation, Duration awake);
   bool switching_over() const;
 
-  void step(const Facts& facts, Duration awake);
+  // No replacement begins while etcd is away: it would leave a voter uncounted until etcd is back.
+  void step(const Facts& facts, bool etcd_answers, Duration awake);
 
   Names counted() const;
   Names fed() const;
-  Deadline lease() const { return lease_; }
+  // A leaving voter's grant is worth nothing, since the next election may not include it.
+  Deadline lease() const;
   bool ailing(Duration awake) const;
   // Asking for a lease that cannot arrive would only delay this primary's successor.
   bool hears_voters(Duration awake) const;
@@ -63,7 +65,7 @@ class Tenure {
   void advance_change(const Facts& facts, Duration awake);
 
   Record record_;
-  Deadline lease_{};
+  std::map<std::string, Deadline> grants_;
   Duration last_heard_;
   Duration last_granted_;
   Lsn saved_{};
