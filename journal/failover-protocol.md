@@ -22,6 +22,12 @@ one is untrusted, and an ex-primary alone is no majority: the cluster would stay
 data present. So an ailing primary ends its sessions and lets others replace it, but goes on feeding
 followers, and reopens if one catches up first.
 
+## A switchover drains first
+
+Handing over at full speed left 54 commits with an unknown outcome in 30 switchovers under 16 clients.
+The read lease already makes statements wait, so the primary now withdraws it at least 20 ms before it
+writes the record. The same run left none. The median gap in commits rose from 39 to 67 ms.
+
 ## What the simulation found, and what it missed
 
 Its first version passed 2,000 seeds at once, which proved little: the cluster was down for most of

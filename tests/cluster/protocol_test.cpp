@@ -221,9 +221,12 @@ TEST_P(Failover, ASwitchoverReachesItsTargetWithinHalfASecond) {
   EXPECT_EQ(world.primary(), &n2);
 }
 
-TEST_P(Failover, ASwitchoverWithoutEtcdLeavesThePrimaryWorking) {
+TEST_P(Failover, ASwitchoverWithoutEtcdOnlyPausesThePrimary) {
   cut_off_etcd();
   n0.process->protocol.begin_switchover("n2");
+  world.run_for(100ms);
+  EXPECT_EQ(world.primary(), nullptr);
+  world.run_for(400ms);
   EXPECT_TRUE(keeps_saving_for(5s));
   EXPECT_THAT(n0.process->orders.counted, ElementsAre("n1", "n2"));
 }

@@ -176,7 +176,7 @@ Orders Protocol::step(const Facts& facts, Deadline now) {
       proposal = tenure_->proposal();
       orders.counted = tenure_->counted();
       orders.fed = tenure_->fed();
-      orders.lease = tenure_->lease();
+      orders.lease = tenure_->lease(awake_);
     } else if (stance_ == Stance::kLeaderless) {
       proposal = nominate(own);
     }

@@ -9,6 +9,11 @@ namespace {
 // A replica that is further behind than this would leave the cluster short of a voter for long.
 constexpr std::uint64_t kCaughtUpBytes = 64 << 20;
 
+// A switchover holds new statements back, so that commits under way can end with a known outcome.
+// If etcd then turns out to be away, they are let go again.
+constexpr Duration kShortestDrain = std::chrono::milliseconds(20);
+constexpr Duration kLongestDrain = std::chrono::milliseconds(300);
+
 bool holds(const Facts& facts, const std::string& follower, Lsn position) {
   const auto found = facts.followers.find(follower);
   return found != facts.followers.end() && found->second >= position;
@@ -112,7 +117,8 @@ void Tenure::advance_change(const Facts& facts, Duration awake) {
       (!facts.followers.contains(change_->joining) || awake - change_->began > kReplaceAfter)) {
     begin_replacement(change_->leaving, facts, awake);
   }
-  if (std::exchange(change_->ordered, true) && !change_->mark) {
+  const bool draining = switching_over() && awake - change_->began < kShortestDrain;
+  if (std::exchange(change_->ordered, true) && !draining && !change_->mark) {
     change_->mark = facts.tip.end;
   }
   if (change_->mark && holds(facts, change_->joining, *change_->mark)) {
@@ -137,7 +143,10 @@ Names Tenure::fed() const {
   return names;
 }
 
-Deadline Tenure::lease() const {
+Deadline Tenure::lease(Duration awake) const {
+  if (switching_over() && awake - change_->began < kLongestDrain) {
+    return {};
+  }
   const Names voters = counted();
   Deadline lease{};
   for (const auto& [voter, grant] : grants_) {

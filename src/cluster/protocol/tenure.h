@@ -39,7 +39,7 @@ class Tenure {
   Names counted() const;
   Names fed() const;
   // A leaving voter's grant is worth nothing, since the next election may not include it.
-  Deadline lease() const;
+  Deadline lease(Duration awake) const;
   bool ailing(Duration awake) const;
   // Asking for a lease that cannot arrive would only delay this primary's successor.
   bool hears_voters(Duration awake) const;
