@@ -90,6 +90,7 @@ TEST(Functions, ResolveToThemselvesAndSurviveEdgeCases) {
   test::Samples samples(1);
   for (const Function& function : registry().all()) {
     std::vector<TypeId> types;
+    types.reserve(function.params.size());
     for (const TypeId param : function.params) {
       types.push_back(sample_type(param).value_or(kInvalid));
     }

@@ -118,6 +118,14 @@ TEST_P(EveryOrderedType, NullsGoWhereTheyAreAsked) {
   }
 }
 
+TEST(Integers, PrintEveryGroupOfDigits) {
+  for (std::int64_t group = 0; group < 10000; ++group) {
+    for (const std::int64_t value : {group, group * 10001, -group * 1'0001'0001'0001}) {
+      ASSERT_EQ(to_text(Value::of_int(value), TypeId::kInt8, {}), std::to_string(value));
+    }
+  }
+}
+
 std::vector<TypeId> ordered_types() {
   std::vector<TypeId> types = test::Samples::all_types();
   std::erase(types, TypeId::kJson);

@@ -18,7 +18,9 @@ double round_to_micros(double value) { return std::rint(value * 1e6) / 1e6; }
 // Fractions of a month become days, and fractions of a day become time.
 Interval from_fractions(double months, double days, double micros) {
   constexpr double kSecondsPerDay = 86400;
-  if (!(std::fabs(months) < 0x1p31 && std::fabs(days) < 0x1p31 && std::fabs(micros) < 0x1p63)) {
+  const bool fits =
+      std::fabs(months) < 0x1p31 && std::fabs(days) < 0x1p31 && std::fabs(micros) < 0x1p63;
+  if (!fits) {
     throw_interval_overflow();
   }
   const double extra_days = round_to_micros((months - std::trunc(months)) * 30);

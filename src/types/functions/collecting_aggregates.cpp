@@ -101,7 +101,8 @@ struct Percentile {
     const std::vector<Value> values = list.values();
     const TypeId type = call.args[1].type.id;
     const auto pick = [&](Value fraction) {
-      if (!(fraction.as_double() >= 0 && fraction.as_double() <= 1)) {
+      if (std::isnan(fraction.as_double()) || fraction.as_double() < 0 ||
+          fraction.as_double() > 1) {
         throw SqlError(sqlstate::kNumericValueOutOfRange,
                        "percentile value {} is not between 0 and 1", fraction.as_double());
       }

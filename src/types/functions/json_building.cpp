@@ -150,10 +150,10 @@ std::string change_at(Node root, std::span<const Value> path, Change change) {
 }
 
 std::string set_path(Row row) {
-  Node value = json::parse(row[2].as_bytes());
   const bool create = row.size() < 4 || row[3].as_bool();
   return change_at(parse_container(row[0].as_bytes(), "set path in"),
                    Array::unpack(row[1]).elements, [&](Node& parent, Text step) {
+                     Node value = json::parse(row[2].as_bytes());
                      value.key = parent.kind == Kind::kObject ? step : "";
                      if (Node* existing = parent.step(step)) {
                        *existing = std::move(value);
@@ -166,7 +166,6 @@ std::string set_path(Row row) {
 }
 
 std::string insert_at_path(Row row) {
-  Node value = json::parse(row[2].as_bytes());
   const bool after = row.size() > 3 && row[3].as_bool();
   return change_at(
       parse_container(row[0].as_bytes(), "set path in"), Array::unpack(row[1]).elements,
@@ -178,6 +177,7 @@ std::string insert_at_path(Row row) {
         const auto outside = step.starts_with('-') ? 0 : std::ssize(parent.children);
         const auto index =
             existing != nullptr ? existing - parent.children.data() + (after ? 1 : 0) : outside;
+        Node value = json::parse(row[2].as_bytes());
         value.key = parent.kind == Kind::kObject ? step : "";
         parent.children.insert(parent.children.begin() + index, std::move(value));
       });
