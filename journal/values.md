@@ -18,8 +18,8 @@ try that, then 128 bits, then GMP. MPFR computes logarithms and powers.
 
 **What was wrong at first.**
 - `sum(numeric)` began each group at scale 0, so every group's first value took the slow path. A
-  profile of `recent_activity.sql` put that at about 20% of the query. An empty sum now adopts the
-  scale of its first value.
+  profile of `recent_activity.sql` put that at about 20% of the query. Comparing or adding numerics of
+  different scales, as in `amount > 500`, had the same fault. All now rescale inline in 64 bits.
 - `upper` and `lower` changed only ASCII, on the reasoning that collation is C. A case run against a
   UTF-8 PostgreSQL showed `upper('é')` differing, and users would expect `É`.
 - The shortest digits that read back as the same float are not always PostgreSQL's: it prints

@@ -4,9 +4,11 @@
 // inline, as Value::of_decimal. Only larger ones, NaN and the infinities have bytes.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 
+#include "types/scan.h"
 #include "types/type.h"
 #include "types/value.h"
 
@@ -37,11 +39,29 @@ char* write_short_text(Value value, char* to);  // As a ShortWriter in io.h does
 Value from_binary(std::string_view bytes, Arena& arena);
 void append_binary(Value value, std::string& out);
 
+// Brings two inline values to the larger of their scales. False, with neither changed, if either
+// has bytes or would overflow.
+inline bool align(Value& left, Value& right) {
+  if (left.has_bytes() || right.has_bytes()) {
+    return false;
+  }
+  const std::uint32_t scale = std::max(left.scale(), right.scale());
+  const auto raise = [scale](Value& value) {
+    const std::uint32_t extra = scale - value.scale();
+    std::int64_t mantissa = 0;
+    const bool fits = extra < kPowersOfTen.size() &&
+                      !__builtin_mul_overflow(value.as_int(), kPowersOfTen[extra], &mantissa);
+    value = fits ? Value::of_decimal(mantissa, scale) : value;
+    return fits;
+  };
+  return left.scale() == right.scale() || (left.scale() < scale ? raise(left) : raise(right));
+}
+
 Value add_slowly(Value left, Value right, Arena& arena);
 inline Value add(Value left, Value right, Arena& arena) {
   std::int64_t sum = 0;
-  if (!left.has_bytes() && !right.has_bytes() && left.scale() == right.scale() &&
-      !__builtin_add_overflow(left.as_int(), right.as_int(), &sum) && sum != INT64_MIN) {
+  if (align(left, right) && !__builtin_add_overflow(left.as_int(), right.as_int(), &sum) &&
+      sum != INT64_MIN) {
     return Value::of_decimal(sum, left.scale());
   }
   return add_slowly(left, right, arena);
@@ -76,8 +96,8 @@ Value power(Value base, Value exponent, Arena& arena);
 // NaN equals itself and is above everything else.
 int compare_slowly(Value left, Value right);
 inline int compare(Value left, Value right) {
-  if (!left.has_bytes() && !right.has_bytes() && left.scale() == right.scale()) {
-    return (left.as_int() > right.as_int()) - (left.as_int() < right.as_int());
+  if (align(left, right)) {
+    return three_way(left.as_int(), right.as_int());
   }
   return compare_slowly(left, right);
 }

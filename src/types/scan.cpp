@@ -34,7 +34,8 @@ bool equals_ignoring_case(std::string_view left, std::string_view right) {
 }
 
 std::size_t find_bytes(std::string_view text, std::string_view wanted) {
-  if (text.empty() || wanted.empty()) {
+  constexpr std::size_t kShortBytes = 256;  // Below this, memmem costs more to start than it saves.
+  if (text.size() < kShortBytes || wanted.empty()) {
     return text.find(wanted);
   }
   const void* found = memmem(text.data(), text.size(), wanted.data(), wanted.size());

@@ -81,49 +81,38 @@ class KeptValue {
   GrowingBytes bytes_;
 };
 
-// An exact sum. Values of one scale are added in an int64 until it would overflow.
+// An exact sum. It stays inline until that would overflow.
 class NumericSum {
  public:
   void add(Value value, const Step& step) {
-    std::int64_t sum = 0;
-    if (!value.has_bytes() && value.scale() == scale_ &&
-        !__builtin_add_overflow(mantissa_, value.as_int(), &sum)) [[likely]] {
-      mantissa_ = sum;
-    } else if (!value.has_bytes() && mantissa_ == 0 && value.scale() > scale_) {
-      mantissa_ = value.as_int();
-      scale_ = value.scale();
+    const Value sum = numeric::add(recent(), value, step.call.arena());
+    if (sum.has_bytes()) [[unlikely]] {
+      carry(sum, step);
     } else {
-      carry(value, step);
+      recent_ = sum;
     }
   }
 
   Value total(Arena& arena) const {
-    if (earlier_ == nullptr && mantissa_ != INT64_MIN) {
-      return Value::of_decimal(mantissa_, scale_);
-    }
-    const Value recent = numeric::from_int128(mantissa_, static_cast<int>(scale_), arena);
-    return earlier_ == nullptr ? recent
-                               : numeric::add(earlier_->get(), recent, arena).copy_to(arena);
+    return earlier_ == nullptr ? recent()
+                               : numeric::add(earlier_->get(), recent(), arena).copy_to(arena);
   }
 
  private:
-  void carry(Value value, const Step& step) {
-    const Value sum = numeric::add(total(step.call.arena()), value, step.call.arena());
-    if (!sum.has_bytes() && earlier_ == nullptr) {
-      mantissa_ = sum.as_int();
-      scale_ = sum.scale();
-      return;
-    }
+  // The NULL that a state starts with reads as zero.
+  Value recent() const { return Value::of_decimal(recent_.as_int(), recent_.scale()); }
+
+  void carry(Value sum, const Step& step) {
     if (earlier_ == nullptr) {
       earlier_ = new (step.lasting.allocate(sizeof(KeptValue))) KeptValue{};
+    } else {
+      sum = numeric::add(earlier_->get(), sum, step.call.arena());
     }
     earlier_->set(sum, step.lasting);
-    mantissa_ = 0;
-    scale_ = value.has_bytes() ? 0 : value.scale();
+    recent_ = Value::null();
   }
 
-  std::int64_t mantissa_;
-  std::uint32_t scale_;
+  Value recent_;
   KeptValue* earlier_;  // What no longer fitted, if anything.
 };
 

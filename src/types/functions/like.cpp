@@ -2,6 +2,7 @@
 #include "base/error.h"
 #include "runtime/task.h"
 #include "types/functions/builtins.h"
+#include "types/scan.h"
 #include "types/utf8.h"
 
 namespace baton::types {
@@ -9,42 +10,66 @@ namespace {
 
 using enum TypeId;
 
-constexpr std::size_t kStepsBetweenYields = 1 << 16;
+constexpr std::size_t kLongTextBytes = 1024;
 
-// Only the latest % is ever retried, which is enough and keeps the time at most quadratic.
-bool like(Text text, Text pattern) {
-  std::size_t at = 0;
-  std::size_t next = 0;
-  std::size_t retry_at = 0;
-  std::size_t retry_next = Text::npos;
-  for (std::size_t steps = 1; at < text.size(); ++steps) {
-    const char wanted = next < pattern.size() ? pattern[next] : '\0';
-    if (wanted == '%') {
-      retry_next = ++next;
-      retry_at = at;
-      if (next == pattern.size()) {
-        return true;
-      }
-    } else if (wanted == '_') {
-      ++next;
-      at += utf8::width(text[at]);
-    } else if (wanted == '\\' && next + 1 == pattern.size()) {
+// Matches the pattern up to its next % or its end, and removes what matched from both.
+bool take_segment(Text& text, Text& pattern) {
+  while (!pattern.empty() && pattern[0] != '%') {
+    if (text.empty()) {
+      return false;
+    }
+    if (take(pattern, '_')) {
+      utf8::take_character(text);
+      continue;
+    }
+    if (take(pattern, '\\') && pattern.empty()) {
       throw SqlError(sqlstate::kInvalidEscapeSequence,
                      "LIKE pattern must not end with escape character");
-    } else if ((wanted == '\\' ? pattern[next + 1] : wanted) == text[at]) {
-      next += wanted == '\\' ? 2 : 1;
-      ++at;
-    } else if (retry_next == Text::npos) {
-      return false;
-    } else {
-      next = retry_next;
-      at = retry_at += utf8::width(text[retry_at]);
     }
-    if (steps % kStepsBetweenYields == 0) {
+    if (!take(text, pattern[0])) {
+      return false;
+    }
+    pattern.remove_prefix(1);
+  }
+  return true;
+}
+
+// The same after a %. The earliest match will do, since the next % can take up any slack, except
+// that the pattern's last segment must end with the text.
+bool find_segment(Text& text, Text& pattern) {
+  Text after_literal = pattern;
+  const Text literal =
+      take_while(after_literal, [](char c) { return c != '%' && c != '_' && c != '\\'; });
+  for (std::size_t at = 0; (at = find_bytes(text, literal)) != Text::npos && !text.empty();) {
+    Text rest = text.substr(at + literal.size());
+    Text unmatched = after_literal;
+    if (take_segment(rest, unmatched) && (!unmatched.empty() || rest.empty())) {
+      text = rest;
+      pattern = unmatched;
+      return true;
+    }
+    text = utf8::skip(text.substr(at), 1);
+    if (text.size() >= kLongTextBytes) {
       runtime::yield_point();
     }
   }
-  return pattern.find_first_not_of('%', next) == Text::npos;
+  return false;
+}
+
+bool like(Text text, Text pattern) {
+  if (!take_segment(text, pattern)) {
+    return false;
+  }
+  while (!pattern.empty()) {
+    take_while(pattern, [](char c) { return c == '%'; });
+    if (pattern.empty()) {
+      return true;
+    }
+    if (!find_segment(text, pattern)) {
+      return false;
+    }
+  }
+  return text.empty();
 }
 
 bool ilike(Text text, Text pattern) {
