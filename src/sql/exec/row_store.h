@@ -21,7 +21,7 @@ class RowStore {
   std::size_t size() const { return size_; }
   void clear();
 
-  // Keeps what it last read in memory, whatever happens to the store.
+  // For one store. Keeps what it last read in memory, whatever happens to the store.
   class Reader {
    public:
     // From 1 to `limit` rows, starting with `first`, which must exist.
@@ -33,11 +33,13 @@ class RowStore {
     const Chunk& chunk_of(RowStore& store, std::size_t row);
 
     std::shared_ptr<Chunk> chunk_;
+    std::uint64_t generation_ = 0;
     std::vector<const Value*> columns_;
   };
 
  private:
   struct Slot {
+    std::size_t first;
     std::shared_ptr<Chunk> resident;
     Extent on_disk;
     std::weak_ptr<Chunk> loaded;
@@ -50,7 +52,8 @@ class RowStore {
   const std::size_t width_;
   Reservation memory_;
   std::size_t resident_bytes_ = 0;
-  std::vector<Slot> slots_;  // One for each kBatchRows rows.
+  std::vector<Slot> slots_;
+  std::uint64_t generation_ = 0;  // Counts clear().
   std::size_t size_ = 0;
   std::unique_ptr<SpillFile> file_;
 };

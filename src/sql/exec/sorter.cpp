@@ -12,7 +12,8 @@
 namespace baton::sql::exec {
 namespace {
 
-constexpr std::size_t kMergeWidth = 64;
+constexpr std::size_t kMaxMergeWidth = 64;
+constexpr std::size_t kMergeBytes = 16 << 20;  // A merge holds a record of each run.
 // Above this, picking the best records again and again costs more than sorting them all.
 constexpr std::size_t kMaxKeptRecords = 100'000;
 constexpr std::size_t kMinRecordsBetweenTrims = 32;
@@ -116,7 +117,7 @@ class Sorter::Impl {
     spill();
     entries_ = std::vector<SortEntry>();
     memory_.release();
-    while (runs_.size() > kMergeWidth) {
+    while (runs_.size() > merge_width()) {
       Merge merge(take_runs());
       SpillStream& run = runs_.emplace_back(file_);
       while (const std::optional<txn::Entry> entry = merge.next()) {
@@ -174,6 +175,7 @@ class Sorter::Impl {
     SpillStream& run = runs_.emplace_back(file_);
     for (std::size_t i = 0; i < entries_.size(); ++i) {
       const SortEntry& entry = visit(i);
+      largest_record_ = std::max(largest_record_, entry.key().size() + entry.value().size());
       write_record(run, entry.key(), entry.value());
       pace();
     }
@@ -182,9 +184,13 @@ class Sorter::Impl {
     records_ = Arena();
   }
 
+  std::size_t merge_width() const {
+    return std::clamp<std::size_t>(kMergeBytes / largest_record_, 2, kMaxMergeWidth);
+  }
+
   std::vector<SpillStream> take_runs() {
     std::vector<SpillStream> taken;
-    for (; !runs_.empty() && taken.size() < kMergeWidth; runs_.pop_front()) {
+    for (; !runs_.empty() && taken.size() < merge_width(); runs_.pop_front()) {
       taken.push_back(std::move(runs_.front()));
     }
     return taken;
@@ -200,6 +206,7 @@ class Sorter::Impl {
   std::vector<SortEntry> entries_;
   std::size_t position_ = 0;
   std::size_t steps_ = 0;
+  std::size_t largest_record_ = 1;
   std::shared_ptr<SpillFile> file_;
   std::deque<SpillStream> runs_;
   std::optional<Merge> merge_;

@@ -10,6 +10,8 @@ namespace {
 
 using bound::WindowFunction;
 
+constexpr std::size_t kQuickFrameRows = 32;
+
 ColumnId column_of(const ExprPtr& expr) { return expr->as<bound::ColumnRef>()->id; }
 
 std::vector<ColumnId> argument_columns(const bound::WindowCall& call) {
@@ -164,7 +166,7 @@ void WindowCall::accumulate(RowStore& partition, RowRange rows) {
       memory_.require(states_.reserved_bytes());
     }
     rows.begin += batch.rows;
-    if (rows.begin % kBatchRows == 0) {
+    if (batch.rows > kQuickFrameRows) {
       runtime::yield_point();
     }
   }

@@ -70,6 +70,8 @@ constexpr const char* kQueries[] = {
     "FROM a WINDOW w AS (ORDER BY id)",
     "WITH RECURSIVE r AS (SELECT id, note, 0 AS depth FROM a UNION ALL "
     "SELECT id, note, depth + 1 FROM r WHERE depth < 2) SELECT * FROM r",
+    "WITH c AS MATERIALIZED (SELECT id, repeat(note, 9000) AS big FROM a WHERE id <= 150) "
+    "SELECT id, md5(lag(big, 40) OVER (ORDER BY big, id)) FROM c",
     "UPDATE a SET amount = amount + 1 RETURNING *",
 };
 
