@@ -36,7 +36,8 @@ class RecentValues {
  public:
   // The rows that may be new. Their groups replace the targets'.
   std::span<const RowIndex> drop_repeats(const Value* values, std::size_t rows, Targets& targets) {
-    if (seen_.empty() && (rows_passed_ += rows) > kEntries) {
+    rows_passed_ += rows;
+    if (seen_.empty() && rows_passed_ > kEntries) {
       seen_.resize(kEntries);
     }
     RowIndex* fresh = rows_.reserve(rows);

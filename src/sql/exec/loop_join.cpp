@@ -35,10 +35,14 @@ class NestedLoop final : public Operator {
     count_ = 0;
     while (count_ < wanted) {
       if (row_ == left_.rows) {
-        if (count_ != 0 || !(left_ = input().next(wanted))) {
+        if (count_ != 0) {
           break;
         }
+        left_ = input().next(wanted);
         row_ = 0;
+        if (!left_) {
+          break;
+        }
       }
       // Operators above may have given these references other values since the last call.
       outer_.set(left_.columns, row_);

@@ -52,7 +52,8 @@ void Operator::start() { input().open(); }
 
 void Operator::fetch(std::size_t wanted) {
   state_.stack.check();
-  if ((work_since_yield_ += current_.rows + kWorkForEachBatch) >= kWorkBetweenYields) {
+  work_since_yield_ += current_.rows + kWorkForEachBatch;
+  if (work_since_yield_ >= kWorkBetweenYields) {
     work_since_yield_ = 0;
     runtime::yield_point();
   }

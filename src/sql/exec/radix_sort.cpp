@@ -60,7 +60,8 @@ class RadixSort {
   }
 
   void pace(std::size_t entries = 1) {
-    if ((work_ += entries) >= kEntriesBetweenYields) [[unlikely]] {
+    work_ += entries;
+    if (work_ >= kEntriesBetweenYields) [[unlikely]] {
       work_ = 0;
       runtime::yield_point();
     }

@@ -48,7 +48,7 @@ void RowSorter::add(const Batch& batch, char* const* groups) {
     }
     key_.clear();
     value_.clear();
-    if (has_groups_) {
+    if (groups != nullptr) {
       key_.append(reinterpret_cast<const char*>(&groups[row]), kAddressBytes);
     }
     for (const Key& key : keys_) {

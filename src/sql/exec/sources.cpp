@@ -193,10 +193,14 @@ class ExpandSets final : public Operator {
     std::size_t count = 0;
     while (count < wanted) {
       if (row_ == batch_.rows) {
-        if (count != 0 || !(batch_ = input().next(wanted))) {
+        if (count != 0) {
           break;
         }
+        batch_ = input().next(wanted);
         row_ = 0;
+        if (!batch_) {
+          break;
+        }
       }
       count += expand_row(count, wanted - count);
     }

@@ -69,7 +69,10 @@ class Project final : public Operator {
   }
 
   Batch produce(std::size_t wanted) override {
-    if (next_list_ == 0 && !(batch_ = input().next(row_at_a_time_ ? 1 : wanted))) {
+    if (next_list_ == 0) {
+      batch_ = input().next(row_at_a_time_ ? 1 : wanted);
+    }
+    if (!batch_) {
       return {};
     }
     for (std::size_t column = 0; column < columns_.size(); ++column) {

@@ -76,7 +76,8 @@ class TableScan final : public Operator {
       if (entries.empty()) {
         return {};
       }
-      if (!filter_ || !(entries = filter_->apply(entries, state_.view(), arena_)).empty()) {
+      entries = filter_ ? filter_->apply(entries, state_.view(), arena_) : entries;
+      if (!entries.empty()) {
         output_.reserve(entries.size());
         decoder_.decode(entries, state_.view(), arena_, output_.starts());
         return output_.batch(entries.size());

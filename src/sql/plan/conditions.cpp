@@ -192,11 +192,19 @@ ExprPtr is_not_null(ExprPtr operand) {
                    {make_expr(bound::IsNull{}, TypeId::kBool, {std::move(operand)})});
 }
 
-ExprPtr substitute(const ExprPtr& expr, std::span<const NamedExpr> definitions) {
-  bool grew = false;
-  ExprPtr result = replace_columns(expr, definitions, grew);
-  std::size_t nodes_left = kMaxSubstitutedNodes;
-  return result && grew && !fits(*result, nodes_left) ? nullptr : result;
+Conditions take_substituted(Conditions& conditions, std::span<const NamedExpr> definitions) {
+  Conditions taken;
+  std::erase_if(conditions, [&](const ExprPtr& condition) {
+    bool grew = false;
+    ExprPtr result = replace_columns(condition, definitions, grew);
+    std::size_t nodes_left = kMaxSubstitutedNodes;
+    if (!result || (grew && !fits(*result, nodes_left))) {
+      return false;
+    }
+    taken.push_back(std::move(result));
+    return true;
+  });
+  return taken;
 }
 
 bool same_expression(const Expr& left, const Expr& right) {

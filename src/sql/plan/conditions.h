@@ -33,9 +33,9 @@ Conditions take_if(Conditions& conditions, absl::FunctionRef<bool(const bound::U
 ExprPtr constant(types::Value value, types::Type type);
 ExprPtr is_not_null(ExprPtr operand);
 
-// `expr` with columns replaced by their definitions. Null if that would repeat something volatile
-// or large, or would have to reach inside a subquery.
-ExprPtr substitute(const ExprPtr& expr, std::span<const NamedExpr> definitions);
+// Takes conditions out of the list, and returns them with columns replaced by their definitions. It
+// leaves those in which that would repeat something volatile or large, or reach inside a subquery.
+Conditions take_substituted(Conditions& conditions, std::span<const NamedExpr> definitions);
 
 bool same_expression(const Expr& left, const Expr& right);
 

@@ -156,9 +156,8 @@ NodePtr expand_grouping_sets(const Planner& planner, NodePtr input, const bound:
 
 // Filters on the keys alone select whole groups, so they can run first.
 Conditions take_key_filters(Conditions& filters, const bound::Aggregate& aggregate) {
-  Conditions lowered;
   if (aggregate.keys.empty() || !aggregate.grouping_sets.empty()) {
-    return lowered;
+    return {};
   }
   ColumnSet results;
   for (const bound::AggregateCall& call : aggregate.calls) {
@@ -167,11 +166,10 @@ Conditions take_key_filters(Conditions& filters, const bound::Aggregate& aggrega
   for (const bound::GroupingCall& grouping : aggregate.groupings) {
     results.add(grouping.id);
   }
-  std::erase_if(filters, [&](const ExprPtr& filter) {
-    ExprPtr below =
-        free_columns(*filter).overlaps(results) ? nullptr : substitute(filter, aggregate.keys);
-    return below && lowered.emplace_back(std::move(below));
-  });
+  Conditions on_keys =
+      take_if(filters, [&](const bound::Usage& usage) { return !usage.read.overlaps(results); });
+  Conditions lowered = take_substituted(on_keys, aggregate.keys);
+  filters.insert(filters.end(), on_keys.begin(), on_keys.end());
   return lowered;
 }
 
@@ -257,6 +255,7 @@ NodePtr Planner::plan_op(const bound::Window& window, Request request) {
     step.calls.push_back(std::move(call));
   }
   std::vector<SortKey> order;
+  order.reserve(window.partition.size() + window.order.size());
   for (const ColumnId column : window.partition) {
     order.push_back({column});
   }

@@ -257,11 +257,8 @@ NodePtr Planner::plan_op(const bound::Filter& filter, Request request) {
 
 NodePtr Planner::plan_op(const bound::Compute& compute, Request request) {
   Request below{.order = order_below(request.order, compute.columns, statement())};
-  Conditions here;
-  for (const ExprPtr& condition : request.filters) {
-    const ExprPtr lowered = substitute(condition, compute.columns);
-    (lowered ? below.filters : here).push_back(lowered ? lowered : condition);
-  }
+  Conditions here = std::move(request.filters);
+  below.filters = take_substituted(here, compute.columns);
   if (below.order.size() == request.order.size()) {
     below.goal = request.goal / estimator_.selectivity(here);
   }

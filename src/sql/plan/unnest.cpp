@@ -47,11 +47,9 @@ RelPtr join_to_test(JoinKind kind, const RelPtr& input, RelPtr query, const Expr
     if (const auto* filter = query->as<bound::Filter>()) {
       add_conditions(filter->condition, conditions);
     } else if (const auto* compute = query->as<bound::Compute>()) {
-      for (ExprPtr& condition : conditions) {
-        condition = substitute(condition, compute->columns);
-        if (!condition) {
-          return nullptr;
-        }
+      Conditions lowered = take_substituted(conditions, compute->columns);
+      if (!std::exchange(conditions, std::move(lowered)).empty()) {
+        return nullptr;
       }
     } else if (query->as<bound::Sort>() == nullptr) {
       break;

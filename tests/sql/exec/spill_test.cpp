@@ -58,20 +58,20 @@ constexpr const char* kQueries[] = {
     "SELECT a.id, b.k FROM a FULL JOIN b ON a.note = b.note AND a.k > b.k",
     "SELECT id FROM a WHERE EXISTS (SELECT FROM b WHERE b.k = a.k)",
     "SELECT k FROM b WHERE NOT EXISTS (SELECT FROM a WHERE a.k = b.k AND a.note <> b.note)",
-    "SELECT x.id, y.id FROM (SELECT * FROM a LIMIT 1600) x FULL JOIN (SELECT * FROM a LIMIT 1800) "
-    "y "
-    "ON x.id / 1500 = y.id / 1500 AND x.id = y.k",
+    "SELECT x.id, y.id FROM (SELECT * FROM a LIMIT 1600) x FULL JOIN (SELECT * FROM a LIMIT 1800) "(
+        "y "
+        "ON x.id / 1500 = y.id / 1500 AND x.id = y.k"),
     "SELECT a.id, b.k FROM a JOIN b ON a.id + 5990 < b.k WHERE a.id BETWEEN 1500 AND 3000",
     "SELECT id, k IN (SELECT k FROM b) FROM a WHERE id < 50",
     "SELECT k FROM a INTERSECT ALL SELECT k FROM b",
     "SELECT note FROM b EXCEPT SELECT note FROM a",
     "WITH c AS (SELECT * FROM a) SELECT x.id, y.note FROM c x JOIN c y ON y.id = x.k",
-    "SELECT id, lag(note, 700) OVER w, sum(amount) OVER (w ROWS 3 PRECEDING), count(*) OVER () "
-    "FROM a WINDOW w AS (ORDER BY id)",
-    "WITH RECURSIVE r AS (SELECT id, note, 0 AS depth FROM a UNION ALL "
-    "SELECT id, note, depth + 1 FROM r WHERE depth < 2) SELECT * FROM r",
-    "WITH c AS MATERIALIZED (SELECT id, repeat(note, 9000) AS big FROM a WHERE id <= 150) "
-    "SELECT id, md5(lag(big, 40) OVER (ORDER BY big, id)) FROM c",
+    ("SELECT id, lag(note, 700) OVER w, sum(amount) OVER (w ROWS 3 PRECEDING), count(*) OVER () "
+     "FROM a WINDOW w AS (ORDER BY id)"),
+    ("WITH RECURSIVE r AS (SELECT id, note, 0 AS depth FROM a UNION ALL "
+     "SELECT id, note, depth + 1 FROM r WHERE depth < 2) SELECT * FROM r"),
+    ("WITH c AS MATERIALIZED (SELECT id, repeat(note, 9000) AS big FROM a WHERE id <= 150) "
+     "SELECT id, md5(lag(big, 40) OVER (ORDER BY big, id)) FROM c"),
     "UPDATE a SET amount = amount + 1 RETURNING *",
 };
 
