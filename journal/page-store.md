@@ -73,6 +73,15 @@ same few cache sets. The latch is now the cache line before its page. `engine_be
 849 and 764. At load 50 to 65 that shows nothing either way. I kept it because it is no more code
 and has one dependent load fewer.
 
+## Prefetch threads evict too
+
+Replay crawled when the data was larger than memory. A prefetch was dropped when no frame was free,
+and one evictor could not write fast enough, so replay did its own reads and writes one at a time.
+Now a prefetch thread evicts for itself, and a sixteenth of the pool is kept free instead of a
+thirty-second. Recovering 64,000 payments over 600,000 accounts with `memory = "48MB"`, at load 80,
+took 16.1 and 17.1 s before, and 8.8 and 7.7 s after. Evicting eight pages at a time instead of two
+was no faster (6.7 to 8.9 s) and cost 7 MB more.
+
 ## Do the tests notice?
 
 Each of these was broken once, and each made a test fail: reusing the last checkpoint's blocks; not

@@ -21,7 +21,7 @@ Evictor::Evictor(Frames& frames, PageStore& store, log::Log& log)
     : frames_(frames),
       store_(store),
       log_(log),
-      reserve_(std::clamp<std::size_t>(frames.capacity() / 32, 2, 1024)),
+      reserve_(std::clamp<std::size_t>(frames.capacity() / 16, 2, 1024)),
       sweepers_(std::min(1 + frames.capacity() / kFramesPerSweeper, kMostSweepers)) {
   for (Sweeper& sweeper : sweepers_) {
     sweeper.thread = log::start_thread("evictor", [this, &sweeper] { run(sweeper.doorbell); });
@@ -48,7 +48,7 @@ void Evictor::run(log::Doorbell& doorbell) {
   }
 }
 
-Frame* Evictor::try_take_frame() {
+Frame* Evictor::take_if_free() {
   Frame* frame = frames_.try_take_free();
   if (frames_.free_count() < reserve_ * 3 / 4) {
     for (Sweeper& sweeper : sweepers_) {
@@ -60,16 +60,29 @@ Frame* Evictor::try_take_frame() {
   return frame;
 }
 
-Frame& Evictor::take_frame() {
-  for (runtime::Backoff backoff;; backoff.pause()) {
-    if (Frame* frame = try_take_frame()) {
-      return *frame;
+// Writes, not reads, limit a pool that is mostly dirty, so whoever loads pages helps with them.
+Frame* Evictor::try_take_frame() {
+  while (true) {
+    if (Frame* frame = take_if_free()) {
+      return frame;
     }
-    runtime::run_blocking([this] { evict_in_foreground(); });
+    WriteBatch batch(store_, kForegroundBatchPages);
+    if (evict(batch, kForegroundBatchPages, log_.saved()) == 0) {
+      return nullptr;
+    }
   }
 }
 
-void Evictor::evict_in_foreground() {
+Frame& Evictor::take_frame() {
+  for (runtime::Backoff backoff;; backoff.pause()) {
+    if (Frame* frame = take_if_free()) {
+      return *frame;
+    }
+    runtime::run_blocking([this] { evict_or_wait(); });
+  }
+}
+
+void Evictor::evict_or_wait() {
   WriteBatch batch(store_, kForegroundBatchPages);
   if (evict(batch, kForegroundBatchPages, log_.saved()) > 0) {
     return;

@@ -22,7 +22,7 @@ class Evictor {
 
   // Returns a latched frame with no page. Evicts one itself if it has to, or waits until it can.
   Frame& take_frame();
-  // The same, but only if one is free now.
+  // The same for a background thread, but it gives up where that would wait for the log.
   Frame* try_take_frame();
 
   // Frees the frame unless it is dirty or in use.
@@ -40,7 +40,8 @@ class Evictor {
   };
 
   void run(log::Doorbell& doorbell);
-  void evict_in_foreground();
+  Frame* take_if_free();
+  void evict_or_wait();
   std::size_t evict(WriteBatch& batch, std::size_t wanted, Lsn limit);
 
   Frames& frames_;
