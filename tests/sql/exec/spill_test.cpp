@@ -1,5 +1,6 @@
 // Memory never changes an answer: each query runs with plenty, and again with almost none.
-#include <fmt/core.h>
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -45,41 +46,40 @@ class Database {
   CaseSession session_;
 };
 
-constexpr const char* kQueries[] = {
-    "SELECT * FROM a ORDER BY note DESC, amount",
-    "SELECT id FROM a ORDER BY k NULLS FIRST, id LIMIT 3000 OFFSET 2000",
-    "SELECT k, count(*), sum(amount), max(note) FROM a GROUP BY k",
-    "SELECT k, count(DISTINCT note), string_agg(note, ',' ORDER BY id) FROM a GROUP BY k",
-    "SELECT count(DISTINCT note), sum(DISTINCT k) FROM a",
-    "SELECT k, note, count(*) FROM a GROUP BY CUBE (k, note)",
-    "SELECT DISTINCT k, note FROM a",
-    "SELECT a.id, b.note FROM a JOIN b USING (k)",
-    "SELECT a.id, b.note FROM a LEFT JOIN b ON a.k = b.k AND a.note < b.note",
-    "SELECT a.id, b.k FROM a FULL JOIN b ON a.note = b.note AND a.k > b.k",
-    "SELECT id FROM a WHERE EXISTS (SELECT FROM b WHERE b.k = a.k)",
-    "SELECT k FROM b WHERE NOT EXISTS (SELECT FROM a WHERE a.k = b.k AND a.note <> b.note)",
-    "SELECT x.id, y.id FROM (SELECT * FROM a LIMIT 1600) x FULL JOIN (SELECT * FROM a LIMIT 1800) "(
-        "y "
-        "ON x.id / 1500 = y.id / 1500 AND x.id = y.k"),
-    "SELECT a.id, b.k FROM a JOIN b ON a.id + 5990 < b.k WHERE a.id BETWEEN 1500 AND 3000",
-    "SELECT id, k IN (SELECT k FROM b) FROM a WHERE id < 50",
-    "SELECT k FROM a INTERSECT ALL SELECT k FROM b",
-    "SELECT note FROM b EXCEPT SELECT note FROM a",
-    "WITH c AS (SELECT * FROM a) SELECT x.id, y.note FROM c x JOIN c y ON y.id = x.k",
-    ("SELECT id, lag(note, 700) OVER w, sum(amount) OVER (w ROWS 3 PRECEDING), count(*) OVER () "
-     "FROM a WINDOW w AS (ORDER BY id)"),
-    ("WITH RECURSIVE r AS (SELECT id, note, 0 AS depth FROM a UNION ALL "
-     "SELECT id, note, depth + 1 FROM r WHERE depth < 2) SELECT * FROM r"),
-    ("WITH c AS MATERIALIZED (SELECT id, repeat(note, 9000) AS big FROM a WHERE id <= 150) "
-     "SELECT id, md5(lag(big, 40) OVER (ORDER BY big, id)) FROM c"),
-    "UPDATE a SET amount = amount + 1 RETURNING *",
-};
+constexpr const char* kQueries = R"(
+  SELECT * FROM a ORDER BY note DESC, amount;
+  SELECT id FROM a ORDER BY k NULLS FIRST, id LIMIT 3000 OFFSET 2000;
+  SELECT k, count(*), sum(amount), max(note) FROM a GROUP BY k;
+  SELECT k, count(DISTINCT note), string_agg(note, ',' ORDER BY id) FROM a GROUP BY k;
+  SELECT count(DISTINCT note), sum(DISTINCT k) FROM a;
+  SELECT k, note, count(*) FROM a GROUP BY CUBE (k, note);
+  SELECT DISTINCT k, note FROM a;
+  SELECT a.id, b.note FROM a JOIN b USING (k);
+  SELECT a.id, b.note FROM a LEFT JOIN b ON a.k = b.k AND a.note < b.note;
+  SELECT a.id, b.k FROM a FULL JOIN b ON a.note = b.note AND a.k > b.k;
+  SELECT id FROM a WHERE EXISTS (SELECT FROM b WHERE b.k = a.k);
+  SELECT k FROM b WHERE NOT EXISTS (SELECT FROM a WHERE a.k = b.k AND a.note <> b.note);
+  SELECT x.id, y.id FROM (SELECT * FROM a LIMIT 1600) x FULL JOIN (SELECT * FROM a LIMIT 1800) y
+    ON x.id / 1500 = y.id / 1500 AND x.id = y.k;
+  SELECT a.id, b.k FROM a JOIN b ON a.id + 5990 < b.k WHERE a.id BETWEEN 1500 AND 3000;
+  SELECT id, k IN (SELECT k FROM b) FROM a WHERE id < 50;
+  SELECT k FROM a INTERSECT ALL SELECT k FROM b;
+  SELECT note FROM b EXCEPT SELECT note FROM a;
+  WITH c AS (SELECT * FROM a) SELECT x.id, y.note FROM c x JOIN c y ON y.id = x.k;
+  SELECT id, lag(note, 700) OVER w, sum(amount) OVER (w ROWS 3 PRECEDING), count(*) OVER () FROM a
+    WINDOW w AS (ORDER BY id);
+  WITH RECURSIVE r AS (SELECT id, note, 0 AS depth FROM a UNION ALL SELECT id, note, depth + 1
+    FROM r WHERE depth < 2) SELECT * FROM r;
+  WITH c AS MATERIALIZED (SELECT id, repeat(note, 9000) AS big FROM a WHERE id <= 150) SELECT id,
+    md5(lag(big, 40) OVER (ORDER BY big, id)) FROM c;
+  UPDATE a SET amount = amount + 1 RETURNING *)";
 
 TEST(Spill, GivesTheSameAnswers) {
   Database roomy(256 << 20, 0);
   Database cramped(kLittleMemory);
   Database diskless(kLittleMemory, 0);
-  for (const std::string query : kQueries) {
+  for (const absl::string_view piece : absl::StrSplit(kQueries, ';')) {
+    const std::string query(absl::StripAsciiWhitespace(piece));
     SCOPED_TRACE(query);
     Outcome expected = roomy.run(query);
     Outcome actual = cramped.run(query);
