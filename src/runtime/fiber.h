@@ -14,6 +14,10 @@ namespace baton::runtime {
 
 class Worker;
 
+inline constexpr Duration kTimeSlice = std::chrono::microseconds(200);
+// Work is long once it has used up this many.
+inline constexpr int kShortSlices = 25;
+
 class Fiber final : public Task,
                     public boost::intrusive::list_base_hook<>,  // In a run queue.
                     public boost::intrusive::set_base_hook<> {  // Among the timers.
@@ -29,11 +33,13 @@ class Fiber final : public Task,
   bool resume();
   void suspend() { context_.suspend(); }
 
+  bool is_long() const { return short_slices_left == 0; }
+
   // These belong to the worker.
   std::shared_ptr<Fiber> keep_alive;
   Fiber* next_in_inbox = nullptr;
   Turn turn = Turn::kInOrder;
-  bool is_long = false;
+  int short_slices_left = kShortSlices;
   Deadline timer = kNever;
 
  private:

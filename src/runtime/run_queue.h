@@ -1,7 +1,8 @@
 // Decides which of a worker's ready fibers runs next. Not thread-safe.
 //
 // Fibers that others wait for go first. After them, short and long work share the worker's time
-// in a fixed ratio while both have some ready, so neither can starve the other.
+// in a fixed ratio while both have some ready, so neither can starve the other. Within each kind,
+// fibers take turns.
 #pragma once
 
 #include <algorithm>
@@ -12,15 +13,13 @@
 
 namespace baton::runtime {
 
-inline constexpr Duration kTimeSlice = std::chrono::microseconds(200);
-
 class RunQueue {
  public:
   bool empty() const { return next_.empty() && short_.empty() && long_.empty(); }
   bool has_urgent() const { return !next_.empty(); }
 
   void push(Fiber& fiber) {
-    (fiber.turn == Turn::kNext ? next_ : fiber.is_long ? long_ : short_).push_back(fiber);
+    (fiber.turn == Turn::kNext ? next_ : fiber.is_long() ? long_ : short_).push_back(fiber);
   }
 
   Fiber& pop() {
@@ -40,7 +39,7 @@ class RunQueue {
   }
 
  private:
-  static constexpr int kShortPerLong = 2;
+  static constexpr int kShortPerLong = 3;
 
   boost::intrusive::list<Fiber> next_;
   boost::intrusive::list<Fiber> short_;

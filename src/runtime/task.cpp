@@ -126,7 +126,13 @@ void yield_if_due() {
 
 void begin_short_work() {
   if (Fiber* fiber = Fiber::running()) {
-    fiber->is_long = false;
+    fiber->short_slices_left = kShortSlices;
+  }
+}
+
+void begin_long_work() {
+  if (Fiber* fiber = Fiber::running()) {
+    fiber->short_slices_left = 0;
   }
 }
 

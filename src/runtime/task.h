@@ -135,8 +135,10 @@ void yield_point();
 // The same for work that must finish, such as a rollback. It never throws.
 void yield_if_due();
 
-// A fiber that uses up a time slice counts as long work, until it calls this.
+// Short work becomes long after about five milliseconds. Long work has a smaller share of the
+// worker, but any number of short requests cannot take that away.
 void begin_short_work();
+void begin_long_work();
 
 void sleep_for(Duration duration, Interruptible interruptible = Interruptible::kNo);
 

@@ -4,6 +4,7 @@
 #include <sys/eventfd.h>
 #include <sys/timerfd.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <span>
@@ -82,7 +83,7 @@ void Worker::run() {
 
 void Worker::run_one() {
   Fiber& fiber = ready_.pop();
-  const bool was_long = fiber.is_long;
+  const bool was_long = fiber.is_long();
   if (!fiber.resume()) {
     cancel_timer(fiber);
     fiber.keep_alive.reset();
@@ -165,9 +166,9 @@ void Worker::yield(Fiber& fiber) {
 
 void Worker::yield_if_due(Fiber& fiber) {
   if (Clock::now() - now_ >= kTimeSlice) {
-    fiber.is_long = true;
+    fiber.short_slices_left = std::max(fiber.short_slices_left - 1, 0);
     yield(fiber);
-  } else if (fiber.is_long) {
+  } else if (fiber.short_slices_left < kShortSlices) {
     take_inbox();
     if (ready_.has_urgent()) {
       yield(fiber);

@@ -93,6 +93,7 @@ std::uint64_t copy_to(Environment& env, const SqlText& text, const ast::Copy& st
 }  // namespace
 
 void start(Environment& env, Portal& portal, const ast::Copy& copy) {
+  runtime::begin_long_work();
   const copy::Options options = copy::read_options(copy);
   const std::uint64_t rows = copy.from ? copy_from(env, copy, options)
                                        : copy_to(env, portal.statement()->text(), copy, options);
