@@ -109,6 +109,35 @@ TEST(Server, RefusesAndEndsSessionsUntilAttachedAgain) {
   EXPECT_EQ(RawClient(node.conninfo()).exchange(query("TABLE t")), "T(id) C(SELECT 0) Z(I)");
 }
 
+TEST(Server, SessionsThatShareAPlanKeepTheirOwnPathsSettingsAndSequences) {
+  pgwire::ServerOptions options = TestServer::default_options();
+  options.workers = 1;
+  const TestServer node(options);
+  const auto run = [](RawClient& client, const char* text) {
+    return client.exchange(pipelined(text) + sync());
+  };
+  const char* insert = "INSERT INTO t DEFAULT VALUES RETURNING *, current_setting('app.name')";
+  RawClient(node.conninfo()).exchange(query(R"(
+      CREATE TABLE t (id serial, note text DEFAULT current_setting('app.name')
+                      CHECK (note = current_setting('app.name')));
+      CREATE SCHEMA s;
+      CREATE TABLE s.t (other int DEFAULT 7))"));
+  RawClient second(node.conninfo() + " options=-capp.name=second");
+  {
+    RawClient first(node.conninfo() + " options=-capp.name=first");
+    EXPECT_THAT(run(first, insert), HasSubstr("D(1,first,first)"));
+    EXPECT_THAT(run(second, insert), HasSubstr("D(2,second,second)"));
+    EXPECT_THAT(run(first, "SELECT lastval()"), HasSubstr("D(1)"));
+    EXPECT_THAT(run(second, "SELECT lastval()"), HasSubstr("D(2)"));
+    first.exchange(query("SET search_path = s"));
+    EXPECT_THAT(run(first, insert), HasSubstr("D(7,first)"));
+    first.exchange(query("RESET search_path; BEGIN; ALTER TABLE t ADD secret int DEFAULT 9"));
+    EXPECT_THAT(run(first, "TABLE t"), HasSubstr("D(1,first,9)"));
+    EXPECT_THAT(run(second, "TABLE t"), HasSubstr("D(1,first) D(2,second)"));
+  }
+  EXPECT_THAT(run(second, insert), HasSubstr("D(3,second,second)"));
+}
+
 TEST(Server, ReportsACommitsPositionWithItsReply) {
   const TestServer node;
   RawClient client(node.conninfo() + " options=-cbaton.report_commit_lsn=on");

@@ -63,7 +63,7 @@ std::uint64_t copy_to(Environment& env, const SqlText& text, const ast::Copy& st
     const txn::View view = env.open_view(txn::Transaction::Intent::kRead);
     copy::resolve_target(statement, *env.catalogs.catalog(view), env.search_path());
   }
-  QueryRun run(env, Prepared::of_query(text, copy::query_of(statement)), {});
+  QueryRun run(env, *Prepared::of_query(text, copy::query_of(statement)), {});
   if (!run.plan().statement.returns_rows) {
     throw SqlError(sqlstate::kFeatureNotSupported, "COPY query must have a RETURNING clause");
   }

@@ -22,4 +22,9 @@ Engine::Engine(txn::Store& attached, EngineOptions chosen)
       catalogs(all_system_tables()),
       workspace(options.workspace) {}
 
+PlanCache& Engine::plan_cache() {
+  const std::scoped_lock lock(mutex_);
+  return plan_caches_[std::this_thread::get_id()];
+}
+
 }  // namespace baton::sql

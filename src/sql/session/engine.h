@@ -2,7 +2,9 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "catalog/manager.h"
@@ -10,6 +12,7 @@
 #include "sql/plan/statistics.h"
 #include "sql/session/activity.h"
 #include "sql/session/node_row.h"
+#include "sql/session/plan_cache.h"
 #include "txn/store.h"
 
 namespace baton::sql {
@@ -22,8 +25,12 @@ struct EngineOptions {
   std::function<std::vector<NodeRow>()> list_nodes = [] { return std::vector<NodeRow>(); };
 };
 
-struct Engine {
+class Engine {
+ public:
   Engine(txn::Store& attached, EngineOptions chosen);
+
+  // The calling thread's.
+  PlanCache& plan_cache();
 
   txn::Store& store;
   const EngineOptions options;
@@ -32,6 +39,10 @@ struct Engine {
   exec::Workspace workspace;
   plan::Statistics statistics;
   Activities activities;
+
+ private:
+  runtime::Mutex mutex_;
+  std::map<std::thread::id, PlanCache> plan_caches_;
 };
 
 }  // namespace baton::sql

@@ -80,6 +80,7 @@ class Environment final : public system::Host, public catalog::SessionFacts {
   std::vector<catalog::SettingRow> all_settings() const override;
 
   Engine& engine;
+  PlanCache& plans = engine.plan_cache();
   Client& client;
   txn::Transaction transaction;
   Activity activity;

@@ -13,7 +13,7 @@ constexpr std::size_t kMaxNamedPortals = 10'000;
 }  // namespace
 
 void Portal::start_query(Environment& env, const PreparedPtr& query) {
-  query_.emplace(env, query, parameters);
+  query_.emplace(env, *query, parameters);
   const bound::Command command = query_->plan().statement.command;
   // An insert's tag has an OID in it, which has been zero since PostgreSQL 12.
   tag_ = command == bound::Command::kInsert ? "INSERT 0" : command_name(command);

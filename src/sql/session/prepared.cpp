@@ -9,8 +9,6 @@ namespace baton::sql {
 namespace {
 
 constexpr std::size_t kMaxNamedStatements = 100'000;
-constexpr std::size_t kRecentQueries = 16;
-constexpr std::size_t kMaxRecentQueryBytes = 2000;
 constexpr std::int64_t kSizeCheckMicroseconds = 1'000'000;
 
 ast::QueryPtr inner_query(const ast::Statement& statement) {
@@ -20,6 +18,23 @@ ast::QueryPtr inner_query(const ast::Statement& statement) {
   const auto* explain = statement.as<ast::Explain>();
   const auto* query = explain != nullptr ? std::get_if<ast::QueryPtr>(&explain->subject) : nullptr;
   return query != nullptr ? *query : nullptr;
+}
+
+bool is_outgrown(PlannedQuery& planned, std::int64_t now, const txn::View& view) {
+  if (!planned.outgrown && std::abs(now - planned.sizes_checked) >= kSizeCheckMicroseconds) {
+    planned.sizes_checked = now;
+    planned.outgrown = plan::is_outgrown(*planned.plan, view);
+  }
+  return planned.outgrown;
+}
+
+bool suits(PlannedQuery& planned, Environment& env, const txn::View& view) {
+  return planned.plan->catalog == env.catalogs.catalog(view) &&
+         !is_outgrown(planned, env.functions.statement_start, view);
+}
+
+bool has_path(const PlannedQuery& planned, const Environment& env) {
+  return std::ranges::equal(planned.search_path, env.search_path());
 }
 
 absl::string_view key_of(std::string_view name) { return {name.data(), name.size()}; }
@@ -43,66 +58,67 @@ void Prepared::analyze(Environment& env) {
     plan_for(env, env.open_view(txn::Transaction::Intent::kRead));
   } else if (inner_) {
     inner_->analyze(env);
-    parameter_types_ = inner_->parameter_types_;
   } else if (declared_) {
     for (const types::TypeId type : *declared_) {
-      parameter_types_.emplace_back(types::find_type(type) != nullptr ? type
-                                                                      : types::TypeId::kText);
+      unused_parameters_.emplace_back(types::find_type(type) != nullptr ? type
+                                                                        : types::TypeId::kText);
     }
   }
 }
 
-bool Prepared::is_planned_for(Environment& env, const txn::View& view) const {
-  return plan_ && plan_->catalog == env.catalogs.catalog(view) &&
-         (planned_under_ == env.settings.current() ||
-          planned_under_->values().search_path == env.settings.values().search_path);
+std::span<const types::Type> Prepared::parameter_types() const {
+  if (planned_) {
+    return planned_->plan->statement.parameters;
+  }
+  return inner_ ? inner_->parameter_types() : unused_parameters_;
 }
 
 const plan::Plan& Prepared::plan_for(Environment& env, const txn::View& view) {
-  const std::int64_t now = env.functions.statement_start;
-  if (!is_planned_for(env, view)) {
+  if (!planned_ || !suits(*planned_, env, view) ||
+      (planned_under_ != env.settings.current() && !has_path(*planned_, env))) {
     replan(env, view);
-    sizes_checked_ = now;
-  } else if (std::abs(now - sizes_checked_) >= kSizeCheckMicroseconds) {
-    sizes_checked_ = now;
-    if (plan::is_outgrown(*plan_, view)) {
-      replan(env, view);
-    }
   }
-  return *plan_;
+  planned_under_ = env.settings.current();
+  return *planned_->plan;
 }
 
 void Prepared::replan(Environment& env, const txn::View& view) {
-  const catalog::CatalogPtr catalog = env.catalogs.catalog(view);
-  const BindContext context = env.bind_context(catalog);
-  const ast::Query& query = **statement_->as<ast::QueryPtr>();
   // Once inferred, parameter types stay as they are, since the client goes on sending those.
   std::vector<types::TypeId> types = declared_.value_or(std::vector<types::TypeId>());
-  if (plan_) {
-    types.resize(parameter_types_.size());
-    std::ranges::transform(parameter_types_, types.begin(), &types::Type::id);
+  if (planned_) {
+    types.resize(parameter_types().size());
+    std::ranges::transform(parameter_types(), types.begin(), &types::Type::id);
   }
+  PlannedQueryPtr next = shares_plans_ ? env.plans.find(*text_, types) : nullptr;
+  if (!next || !has_path(*next, env) || !suits(*next, env, view)) {
+    next = make_planned(env, view, std::move(types));
+    if (shares_plans_) {
+      env.plans.add(next);
+    }
+  }
+  if (planned_) {
+    require_same_columns(planned_->columns, next->columns);
+  }
+  planned_ = std::move(next);
+}
+
+PlannedQueryPtr Prepared::make_planned(Environment& env, const txn::View& view,
+                                       std::vector<types::TypeId> types) const {
+  const catalog::CatalogPtr catalog = env.catalogs.catalog(view);
+  const BindContext context = env.bind_context(catalog);
+  const ast::QueryPtr& query = *statement_->as<ast::QueryPtr>();
   bound::Statement bound =
-      declared_ ? bind_query(query, context, types) : bind_query(query, context);
-  const ColumnsPtr columns = bound.returns_rows ? std::make_shared<Columns>(bound.output) : nullptr;
-  if (plan_) {
-    require_same_columns(columns_, columns);
-  }
-  plan_ = plan::make_plan(std::move(bound), catalog, view, &env.engine.statistics);
-  parameter_types_ = plan_->statement.parameters;
-  columns_ = columns;
-  planned_under_ = env.settings.current();
-  spare_execution_.reset();
-}
-
-std::unique_ptr<exec::Execution> Prepared::borrow_execution() {
-  return spare_execution_ ? std::move(spare_execution_) : std::make_unique<exec::Execution>(plan_);
-}
-
-void Prepared::give_back(std::unique_ptr<exec::Execution> execution) {
-  if (&execution->plan() == plan_.get()) {
-    spare_execution_ = std::move(execution);
-  }
+      declared_ ? bind_query(*query, context, types) : bind_query(*query, context);
+  ColumnsPtr columns = bound.returns_rows ? std::make_shared<Columns>(bound.output) : nullptr;
+  return std::make_shared<PlannedQuery>(PlannedQuery{
+      .plan = plan::make_plan(std::move(bound), catalog, view, &env.engine.statistics),
+      .columns = std::move(columns),
+      .sizes_checked = env.functions.statement_start,
+      .text = text_,
+      .query = query,
+      .search_path = {context.search_path.begin(), context.search_path.end()},
+      .declared_types = std::move(types),
+  });
 }
 
 void require_same_columns(const ColumnsPtr& told, const ColumnsPtr& actual) {
@@ -154,26 +170,6 @@ void PreparedStatements::remove(std::string_view name) {
     unnamed_.reset();
   } else {
     named_.erase(key_of(name));
-  }
-}
-
-void PreparedStatements::remove_named() {
-  named_.clear();
-  recent_.clear();
-}
-
-PreparedPtr PreparedStatements::find_recent(std::string_view text,
-                                            std::span<const types::TypeId> types) const {
-  const auto found = std::ranges::find_if(recent_, [&](const PreparedPtr& query) {
-    return *query->text() == text && std::ranges::equal(*query->declared_types(), types);
-  });
-  return found != recent_.end() ? *found : nullptr;
-}
-
-void PreparedStatements::remember(PreparedPtr query) {
-  if (query->text()->size() <= kMaxRecentQueryBytes) {
-    recent_.insert(recent_.begin(), std::move(query));
-    recent_.resize(std::min(recent_.size(), kRecentQueries));
   }
 }
 

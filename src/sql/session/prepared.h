@@ -12,10 +12,7 @@
 #include <vector>
 
 #include "sql/ast/statement.h"
-#include "sql/exec/execution.h"
-#include "sql/plan/plan.h"
-#include "sql/session/activity.h"
-#include "sql/session/client.h"
+#include "sql/session/plan_cache.h"
 
 namespace baton::sql {
 
@@ -41,33 +38,29 @@ class Prepared {
 
   // Plans any query in it. That fixes its parameter types and columns for good.
   void analyze(Environment& env);
-  std::span<const types::Type> parameter_types() const { return parameter_types_; }
+  // For a query that is the whole of its text, whose plans other sessions can therefore use.
+  void share_plans() { shares_plans_ = true; }
+  std::span<const types::Type> parameter_types() const;
 
-  // The rest is for queries.
-  const ColumnsPtr& columns() const { return columns_; }
-  const plan::PlanPtr& last_plan() const { return plan_; }
-  bool is_planned_for(Environment& env, const txn::View& view) const;
+  // The rest is for queries. The first is null until one is planned.
+  const PlannedQueryPtr& planned() const { return planned_; }
+  ColumnsPtr columns() const { return planned_ ? planned_->columns : nullptr; }
   // Throws 0A000 if a new plan has other columns than the client was told of.
   const plan::Plan& plan_for(Environment& env, const txn::View& view);
 
-  // An execution of the last plan. One is kept, so that a short statement allocates nothing.
-  std::unique_ptr<exec::Execution> borrow_execution();
-  void give_back(std::unique_ptr<exec::Execution> execution);
-
  private:
   void replan(Environment& env, const txn::View& view);
+  PlannedQueryPtr make_planned(Environment& env, const txn::View& view,
+                               std::vector<types::TypeId> types) const;
 
+  PlannedQueryPtr planned_;
+  SettingsPtr planned_under_;
   SqlText text_;
+  PreparedPtr inner_;
+  bool shares_plans_ = false;
   std::optional<ast::Statement> statement_;
   DeclaredTypes declared_;
-  PreparedPtr inner_;
-  std::vector<types::Type> parameter_types_;
-  ColumnsPtr columns_;
-
-  plan::PlanPtr plan_;
-  SettingsPtr planned_under_;
-  std::int64_t sizes_checked_ = 0;  // A timestamptz.
-  std::unique_ptr<exec::Execution> spare_execution_;
+  std::vector<types::Type> unused_parameters_;  // Declared for a statement with no query.
 };
 
 // Throws 0A000 unless a client that was told of one set of columns can read the other.
@@ -82,17 +75,12 @@ class PreparedStatements {
   // Throws 26000.
   const PreparedPtr& get(std::string_view name) const;
   void remove(std::string_view name);
-  void remove_named();
+  void remove_named() { named_.clear(); }
   const auto& named() const { return named_; }
-
-  // Drivers prepare the same few queries over and over under the empty name.
-  PreparedPtr find_recent(std::string_view text, std::span<const types::TypeId> types) const;
-  void remember(PreparedPtr query);
 
  private:
   PreparedPtr unnamed_;
   absl::flat_hash_map<std::string, PreparedPtr> named_;
-  std::vector<PreparedPtr> recent_;  // Newest first.
 };
 
 }  // namespace baton::sql

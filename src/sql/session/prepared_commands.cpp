@@ -102,10 +102,10 @@ void start(Environment& env, Portal& portal, const ast::Explain& explain) {
   const PreparedPtr query =
       execute != nullptr ? bind_arguments(env, portal, *execute) : portal.statement()->inner();
   const txn::View view = open_for_explain(env, *query, options.analyze);
-  const Environment::Running running(env, query->last_plan()->catalog, view);
+  const Environment::Running running(env, query->planned()->plan->catalog, view);
   auto rows = std::make_unique<StoredRows>(env.engine.workspace, 1);
-  for (const std::string& line :
-       exec::explain(query->last_plan(), env.execution_context(view, portal.parameters), options)) {
+  for (const std::string& line : exec::explain(
+           query->planned()->plan, env.execution_context(view, portal.parameters), options)) {
     rows->add_texts({line});
   }
   portal.start_command("EXPLAIN", std::move(rows));

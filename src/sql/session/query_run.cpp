@@ -47,15 +47,15 @@ txn::View open_statement(Environment& env, const plan::Plan* last_plan,
 }
 
 txn::View open_statement(Environment& env, Prepared& query) {
-  return open_statement(env, query.last_plan().get(),
+  return open_statement(env, query.planned() ? query.planned()->plan.get() : nullptr,
                         [&](const txn::View& view) -> auto& { return query.plan_for(env, view); });
 }
 
-QueryRun::QueryRun(Environment& env, PreparedPtr query, std::span<const types::Value> parameters)
+QueryRun::QueryRun(Environment& env, Prepared& query, std::span<const types::Value> parameters)
     : env_(env),
-      query_(std::move(query)),
-      view_(open_statement(env, *query_)),
-      execution_(query_->borrow_execution()) {
+      view_(open_statement(env, query)),
+      planned_(query.planned()),
+      execution_(planned_->borrow_execution()) {
   absl::Cleanup finish = [&] { execution_->finish(); };
   const Environment::Running running(env_, plan().catalog, view_);
   execution_->start(env_.execution_context(view_, parameters));
@@ -64,7 +64,7 @@ QueryRun::QueryRun(Environment& env, PreparedPtr query, std::span<const types::V
 
 QueryRun::~QueryRun() {
   execution_->finish();
-  query_->give_back(std::move(execution_));
+  planned_->give_back(std::move(execution_));
 }
 
 exec::Batch QueryRun::next(std::size_t limit) {

@@ -23,7 +23,7 @@ txn::View open_statement(Environment& env, Prepared& query);
 class QueryRun final : public exec::RowSource {
  public:
   // The parameters must outlive it.
-  QueryRun(Environment& env, PreparedPtr query, std::span<const types::Value> parameters);
+  QueryRun(Environment& env, Prepared& query, std::span<const types::Value> parameters);
   ~QueryRun() override;
 
   const plan::Plan& plan() const { return execution_->plan(); }
@@ -32,8 +32,8 @@ class QueryRun final : public exec::RowSource {
 
  private:
   Environment& env_;
-  PreparedPtr query_;
   txn::View view_;
+  PlannedQueryPtr planned_;
   std::unique_ptr<exec::Execution> execution_;
 };
 

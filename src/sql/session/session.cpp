@@ -133,17 +133,12 @@ void Session::run_statement(const PreparedPtr& statement, bool is_last) {
   runtime::yield_if_due();
 }
 
-void Session::prepare(std::string_view name, std::string_view text,
-                      std::span<const types::TypeId> types) {
-  if (name.empty()) {
-    env_.statements.remove(name);
-    if (PreparedPtr recent = env_.statements.find_recent(text, types)) {
-      begin_step(recent->text());
-      refuse_if_failed(*recent);
-      if (recent->is_planned_for(env_, env_.open_view(txn::Transaction::Intent::kRead))) {
-        return env_.statements.add(name, std::move(recent));
-      }
-    }
+// A text that another session on this thread has prepared need not even be parsed.
+PreparedPtr Session::read_statement(std::string_view text, std::span<const types::TypeId> types) {
+  DeclaredTypes declared(std::in_place, types.begin(), types.end());
+  if (const PlannedQueryPtr known = env_.plans.find(text, types)) {
+    begin_step(known->text);
+    return Prepared::of_query(text_, known->query, std::move(declared));
   }
   types::check_utf8(text);
   begin_step(std::make_shared<const std::string>(text));
@@ -152,14 +147,20 @@ void Session::prepare(std::string_view name, std::string_view text,
     throw SqlError(sqlstate::kSyntaxError,
                    "cannot insert multiple commands into a prepared statement");
   }
-  auto prepared = std::make_shared<Prepared>(
+  return std::make_shared<Prepared>(
       text_, statements.empty() ? std::nullopt : std::optional(std::move(statements.front())),
-      std::vector(types.begin(), types.end()));
-  refuse_if_failed(*prepared);
-  prepared->analyze(env_);
-  if (name.empty() && prepared->is_query()) {
-    env_.statements.remember(prepared);
+      std::move(declared));
+}
+
+void Session::prepare(std::string_view name, std::string_view text,
+                      std::span<const types::TypeId> types) {
+  if (name.empty()) {
+    env_.statements.remove(name);
   }
+  PreparedPtr prepared = read_statement(text, types);
+  refuse_if_failed(*prepared);
+  prepared->share_plans();
+  prepared->analyze(env_);
   env_.statements.add(name, std::move(prepared));
 }
 
@@ -190,7 +191,7 @@ void Session::bind(std::string_view portal_name, std::string_view statement_name
   }
   // A named portal may be run much later, and must not see what is done meanwhile.
   if (!portal_name.empty() && statement->is_query() &&
-      statement->last_plan()->written_tables.empty()) {
+      statement->planned()->plan->written_tables.empty()) {
     start_statement(env_, portal);
   }
 }

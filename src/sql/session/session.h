@@ -73,6 +73,7 @@ class Session {
   enum class Step : bool { kNew, kFollowing };
 
   void begin_step(const SqlText& text, Step step = Step::kNew);
+  PreparedPtr read_statement(std::string_view text, std::span<const types::TypeId> types);
   void refuse_if_failed(const Prepared& statement) const;
   void run_statement(const PreparedPtr& statement, bool is_last);
   // Returns the command tag, or nothing if rows are left.

@@ -1,0 +1,53 @@
+#include "sql/session/plan_cache.h"
+
+namespace baton::sql {
+namespace {
+
+constexpr std::size_t kMaxEntries = 128;
+constexpr std::size_t kMaxTextBytes = 4000;
+// A run keeps its execution while it waits for a lock, so many can be out at once.
+constexpr std::size_t kMaxSpareExecutions = 16;
+
+}  // namespace
+
+std::unique_ptr<exec::Execution> PlannedQuery::borrow_execution() {
+  if (spare_executions.empty()) {
+    return std::make_unique<exec::Execution>(plan);
+  }
+  std::unique_ptr<exec::Execution> execution = std::move(spare_executions.back());
+  spare_executions.pop_back();
+  return execution;
+}
+
+void PlannedQuery::give_back(std::unique_ptr<exec::Execution> execution) {
+  if (spare_executions.size() < kMaxSpareExecutions) {
+    spare_executions.push_back(std::move(execution));
+  }
+}
+
+PlanCache::Key PlanCache::key_of(std::string_view text,
+                                 std::span<const types::TypeId> declared_types) {
+  return {text,
+          {reinterpret_cast<const char*>(declared_types.data()), declared_types.size_bytes()}};
+}
+
+PlannedQueryPtr PlanCache::find(std::string_view text,
+                                std::span<const types::TypeId> declared_types) const {
+  const auto found = entries_.find(key_of(text, declared_types));
+  return found != entries_.end() ? found->second : nullptr;
+}
+
+// A prepared statement holds on to its own plan, so dropping any entry is cheap.
+void PlanCache::add(const PlannedQueryPtr& planned) {
+  if (planned->text->size() > kMaxTextBytes) {
+    return;
+  }
+  const Key key = key_of(*planned->text, planned->declared_types);
+  entries_.erase(key);
+  if (entries_.size() == kMaxEntries) {
+    entries_.erase(entries_.begin());
+  }
+  entries_.emplace(key, planned);
+}
+
+}  // namespace baton::sql
