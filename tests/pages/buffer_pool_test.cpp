@@ -1,6 +1,5 @@
 #include <latch>
 
-#include "log/file_format.h"
 #include "pages/counters.h"
 #include "pages/slice.h"
 #include "runtime/scheduler.h"
@@ -93,26 +92,6 @@ TEST_F(Pool, DroppedVersionPagesReadAsZerosAndGiveBackTheirFiles) {
   EXPECT_EQ(reopened.count(pages[1]), 0U);
   EXPECT_EQ(reopened.count(pages[2]), 1U);
   EXPECT_EQ(reopened.count(PageId{0}), 3U);
-}
-
-TEST_F(Pool, APageThatIsDroppedWhileItIsReadIsNotDamage) {
-  counters.lead();
-  const PageId page = version_page(0);
-  counters.add(PageId{0}, page);
-  add_to_pages(0, 2 * kMoreThanThePool);
-  ASSERT_FALSE(pool.read_if_cached(page));
-  const PageId end = version_page(pages_in_slice(page));
-  std::jthread dropper;
-  bool dropped = false;
-  const ScheduleHook hook("pages.read.located", [&] {
-    if (std::exchange(dropped, true)) {
-      return;
-    }
-    disk.open("/node/pages/" + log::numbered_name(raw(page)), log::Disk::Create::kNo)->resize(0);
-    dropper = std::jthread([&] { pool.drop_versions_before(end); });
-    EXPECT_TRUE(eventually([&] { return disk.list("/node/pages").size() == 1; }));
-  });
-  EXPECT_EQ(counters.count(page), 0U);
 }
 
 TEST_F(Pool, UnsavedPagesStayOffTheDiskUntilTheyAreSaved) {

@@ -30,6 +30,24 @@ TEST(Folder, WorksOnARealDiskAndHasOneOwner) {
   expect_counts(counters, workloads, end);
 }
 
+TEST(LocalStore, APageThatIsDroppedWhileItIsReadIsNotDamage) {
+  SimDisk disk;
+  const Folder folder(tiny_storage(disk), Folder::Purpose::kOpen);
+  LocalStore store(folder);
+  store.prepare();
+  const PageId page = version_page(0);
+  std::string bytes(kPageBytes, 'x');
+  store.write(std::array{PageImage{page, bytes.data()}});
+
+  const ScheduleHook hook("pages.read.located", [&] {
+    store.drop_versions_before(version_page(pages_in_slice(page)));
+    disk.open(folder.pages_dir() / log::numbered_name(raw(page)), log::Disk::Create::kNo)
+        ->resize(0);
+  });
+  store.read(page, bytes.data());
+  EXPECT_EQ(bytes, std::string(kPageBytes, '\0'));
+}
+
 // Pages 1 and 2, checkpointed, in that order after the file's header.
 class StoredPages : public testing::Test {
  protected:
