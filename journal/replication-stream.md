@@ -18,3 +18,11 @@ The choice is worth measuring again on a quiet machine.
 
 With 2 replicas instead of 12, the second variant used 0.27 cores. Ten replicas that get a batch every
 5 ms therefore cost the primary under a tenth of a core at 11 MB/s, and we built no relay for them.
+
+## Congestion control
+
+On separate machines whose default was BBR, commits stalled in a run of gaps (30, 10, 12, 10 and
+10 ms) every 10 to 20 s. That fits BBR's probe of the round trip, which holds a connection to four
+packets for 200 ms. With the system set to cubic, 32 s showed none of it; there was one run of each.
+Peer connections now ask for reno before they connect, since any process may choose it. Reno itself
+has not been measured there.

@@ -46,7 +46,8 @@ std::vector<NodeStatus> nodes_in(const RegistryContents& contents) {
 }  // namespace
 
 Node::Node(const NodeOptions& options, Door& door, std::function<void(const std::string&)> failed)
-    : Node(options, door, std::move(failed), runtime::Listener(options.peer_address)) {}
+    : Node(options, door, std::move(failed),
+           runtime::Listener(options.peer_address, runtime::Congestion::kLossBased)) {}
 
 Node::Node(const NodeOptions& options, Door& door, std::function<void(const std::string&)> failed,
            runtime::Listener listener)

@@ -43,8 +43,8 @@ Member Peers::find(const std::string& name) {
 }
 
 replication::Channel Peers::connect(const Member& peer) {
-  return replication::Channel(
-      runtime::Socket::connect({peer.host, peer.peer_port}, after(kConnectLimit)));
+  return replication::Channel(runtime::Socket::connect(
+      {peer.host, peer.peer_port}, after(kConnectLimit), runtime::Congestion::kLossBased));
 }
 
 void Peers::introduce(replication::Channel& channel, Purpose purpose, Epoch epoch) {

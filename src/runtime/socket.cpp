@@ -41,10 +41,14 @@ AddressList resolve(const Address& address) {
   return {found, &freeaddrinfo};
 }
 
-Descriptor open_socket(const addrinfo& target) {
+Descriptor open_socket(const addrinfo& target, Congestion congestion) {
   Descriptor fd(socket(target.ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!fd.is_open()) {
     throw failure("open a socket");
+  }
+  if (congestion == Congestion::kLossBased) {
+    constexpr std::string_view kAlwaysAllowed = "reno";
+    setsockopt(fd.get(), IPPROTO_TCP, TCP_CONGESTION, kAlwaysAllowed.data(), kAlwaysAllowed.size());
   }
   return fd;
 }
@@ -53,9 +57,9 @@ void set_option(const Descriptor& fd, int level, int option, int value) {
   setsockopt(fd.get(), level, option, &value, sizeof value);
 }
 
-Descriptor listen_on(const Address& address) {
+Descriptor listen_on(const Address& address, Congestion congestion) {
   const AddressList targets = resolve(address);
-  Descriptor fd = open_socket(*targets);
+  Descriptor fd = open_socket(*targets, congestion);
   set_option(fd, SOL_SOCKET, SO_REUSEADDR, 1);
   if (bind(fd.get(), targets->ai_addr, targets->ai_addrlen) != 0 ||
       listen(fd.get(), SOMAXCONN) != 0) {
@@ -129,11 +133,11 @@ Socket::~Socket() {
   }
 }
 
-Socket Socket::connect(const Address& address, Deadline deadline) {
+Socket Socket::connect(const Address& address, Deadline deadline, Congestion congestion) {
   const AddressList targets = resolve(address);
   int code = 0;
   for (const addrinfo* target = targets.get(); target != nullptr; target = target->ai_next) {
-    Socket socket(open_socket(*target));
+    Socket socket(open_socket(*target, congestion));
     // Asking again reports how the first attempt has ended.
     do {
       code = ::connect(socket.fd_.get(), target->ai_addr, target->ai_addrlen) == 0 ? 0 : errno;
@@ -243,7 +247,8 @@ void Socket::on_hang_up(std::function<void()> action) { watch()->on_hang_up = st
 
 Address Socket::peer() const { return address_of(fd_, &getpeername); }
 
-Listener::Listener(const Address& address) : socket_(listen_on(address)) {}
+Listener::Listener(const Address& address, Congestion congestion)
+    : socket_(listen_on(address, congestion)) {}
 
 std::uint16_t Listener::port() const { return address_of(socket_.fd_, &getsockname).port; }
 

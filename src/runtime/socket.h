@@ -41,9 +41,14 @@ struct Address {
   friend bool operator==(const Address&, const Address&) = default;
 };
 
+// kLossBased is for traffic that commits wait for. A system's default may be BBR, which paces
+// bursts and every ten seconds holds a connection to four packets.
+enum class Congestion : bool { kSystemDefault, kLossBased };
+
 class Socket {
  public:
-  static Socket connect(const Address& address, Deadline deadline);
+  static Socket connect(const Address& address, Deadline deadline,
+                        Congestion congestion = Congestion::kSystemDefault);
   Socket(Socket&&) noexcept;
   Socket& operator=(Socket&&) noexcept;
   ~Socket();
@@ -83,7 +88,7 @@ class Socket {
 class Listener {
  public:
   // Port zero picks a free one.
-  explicit Listener(const Address& address);
+  explicit Listener(const Address& address, Congestion congestion = Congestion::kSystemDefault);
 
   std::uint16_t port() const;
 
