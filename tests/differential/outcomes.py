@@ -15,6 +15,7 @@ EQUIVALENT_ERRORS = {
     "22008": "22007",  # A bare number is a bad date either way.
     "22015": "22007",  # As is a date for an interval.
     "42P08": "42883",  # One parameter cannot meet two unrelated types.
+    "42P20": "42803",  # A window call in an aggregate in HAVING breaks two rules.
     "42725": "42883",  # PostgreSQL finds a bad call ambiguous among types that Baton lacks.
 }
 MICROSECONDS = {"year": 360 * 86400 * 10**6, "mon": 30 * 86400 * 10**6, "day": 86400 * 10**6}
@@ -27,6 +28,7 @@ class Statement:
     ordered: bool = False
     # Otherwise either of two equal values will do, since a group may show 1.0 or 1.00.
     exact: bool = False
+    check_rows: bool = True  # Off for a query that may have several right answers.
 
     @staticmethod
     def of(text: str, ordered: bool = False, exact: bool = False) -> "Statement":
@@ -97,8 +99,8 @@ def run(session: Session, statement: Statement) -> Outcome:
     else:
         result = connection.exec_prepared(b"", [text.encode() for text in statement.parameters])
     return failure(result) or Outcome(
-        tag=(result.command_status or b"").decode(),
+        tag=(result.command_status or b"").decode() if statement.check_rows else "",
         parameter_types=[described.param_type(index) for index in range(described.nparams)],
         columns=[(described.fname(column), described.ftype(column), described.fmod(column))
                  for column in range(described.nfields)],
-        rows=read_rows(result, statement))
+        rows=read_rows(result, statement) if statement.check_rows else [()])

@@ -1,5 +1,6 @@
 """Each workload turns a seed's tables into statements to run on both servers."""
 
+import re
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
@@ -8,6 +9,17 @@ from outcomes import Statement
 from queries import Queries, column_names, table_source
 from schemas import Column, Table, random_cell
 from sqltypes import Kind
+
+COLUMN = re.compile(r"\br\d+\.(\w+)")
+MISPLACED = (
+    "{name}", "(SELECT {same})", "(SELECT (SELECT {name}))", "(VALUES ({same}))",
+    "mode() WITHIN GROUP (ORDER BY {same})", "(SELECT mode() WITHIN GROUP (ORDER BY {same}))",
+    "lag({same}) OVER ()", "(SELECT lag({same}) OVER (PARTITION BY {same} ORDER BY {other}))",
+    "CASE WHEN {other} IS NULL THEN {same} END",
+    "CASE WHEN (SELECT count({other})) > 0 THEN {same} END",
+    "(SELECT {same} GROUP BY 1 ORDER BY count(*))", "(SELECT {same} UNION SELECT {same} LIMIT 1)",
+    "(SELECT {same} FROM t0 GROUP BY {other} LIMIT 1)",
+)
 
 
 @dataclass(frozen=True)
@@ -39,6 +51,20 @@ def selects(queries: Queries) -> Iterator[Statement]:
     queries.start_statement()
     query = queries.query(queries.kinds(), ())
     yield Statement.of(query.sql, ordered=query.ordered)
+
+
+def misplaced(queries: Queries) -> Iterator[Statement]:
+    """One column is replaced by something that may not belong there. Only acceptance counts."""
+    random = queries.random
+    queries.start_statement()
+    queries.expressions.use_parameters = False
+    sql = queries.query(queries.kinds(), ()).sql
+    # PostgreSQL runs a full join only on a plain equality.
+    if "FULL JOIN" not in sql and (columns := list(COLUMN.finditer(sql))):
+        old = random.choice(columns)
+        new = random.choice(MISPLACED).format(
+            same=old[0], other=random.choice(columns)[0], name=old[1])
+        yield Statement(f"{sql[:old.start()]}{new}{sql[old.end():]}", check_rows=False)
 
 
 def large_selects(queries: Queries) -> Iterator[Statement]:
@@ -135,6 +161,7 @@ WORKLOADS = {
     "expressions": Workload(expressions),
     "type_resolution": Workload(type_resolution),
     "selects": Workload(selects, rounds=400),
+    "misplaced": Workload(misplaced),
     "large_selects": Workload(large_selects, rounds=30, row_counts=LARGE),
     "views": Workload(views, rounds=40),
     "changes": Workload(changes, rounds=60),

@@ -115,6 +115,7 @@ ExprPtr add_set_call(Scope& scope, const types::Resolution& resolution, const Ex
     throw SqlError(sqlstate::kFeatureNotSupported, "set-returning functions are not allowed in {}",
                    scope.clause.name);
   }
+  ++scope.set_calls;
   Binder& binder = scope.binder;
   auto set = std::ranges::find_if(
       scope.sets, [&](const PendingSet& other) { return equal(other.call.call, call); });

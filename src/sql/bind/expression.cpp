@@ -97,7 +97,7 @@ ExprPtr bind_extreme(Scope& scope, ExprList args, const types::Function& functio
 }
 
 void refuse_new_sets(const Scope& scope, std::size_t sets_before, std::string_view construct) {
-  if (scope.sets.size() > sets_before) {
+  if (scope.set_calls > sets_before) {
     throw SqlError(sqlstate::kFeatureNotSupported, "set-returning functions are not allowed in {}",
                    construct);
   }
@@ -108,7 +108,7 @@ ExprPtr bind_node(Scope& scope, const ast::SpecialCall& call) {
   if (call.kind == Kind::kGrouping) {
     return bind_grouping_call(scope, call.arguments);
   }
-  const std::size_t sets_before = scope.sets.size();
+  const std::size_t sets_before = scope.set_calls;
   ExprList args = bind_exprs(scope, call.arguments);
   switch (call.kind) {
     case Kind::kNullIf:
@@ -174,7 +174,7 @@ ExprPtr bind_node(Scope& scope, const ast::Collate& collate) {
 
 ExprPtr bind_node(Scope& scope, const ast::Case& syntax) {
   Binder& binder = scope.binder;
-  const std::size_t sets_before = scope.sets.size();
+  const std::size_t sets_before = scope.set_calls;
   SharedOperands operands(binder);
   const ExprPtr subject =
       syntax.argument ? operands.share(settle_type(binder, bind_expr(scope, *syntax.argument)))

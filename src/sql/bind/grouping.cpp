@@ -153,6 +153,11 @@ ExprPtr regroup_column(Scope& scope, const ExprPtr& expr, const Ungrouped& repor
   if (const ExprPtr key = find_key(scope, column)) {
     return make_expr(key->node, expr->type);
   }
+  for (const PendingSet& set : std::span(scope.sets).first(scope.sets_beneath_grouping)) {
+    if (std::ranges::count(set.call.columns, id) > 0) {
+      throw unsupported("a set-returning call both inside a GROUP BY expression and outside it");
+    }
+  }
   for (const RangeEntry& entry : scope.entries) {
     if (entry.marker && entry.marker->id == id) {
       report(fmt::format("{}.*", entry.name), id);
@@ -193,14 +198,9 @@ ExprPtr regroup(Scope& scope, const ExprPtr& expr, const Ungrouped& report) {
 
 BoundAggregate bind_over_rows_of(Scope& owner, Scope& scope, const ast::FunctionCall& call) {
   const Override in_aggregate(owner.in_aggregate, true);
-  const std::size_t windows = scope.window_calls;
-  const std::size_t sets = scope.sets.size();
+  const std::size_t sets = scope.set_calls;
   BoundAggregate result = bind_aggregate_call(scope, call);
-  if (scope.window_calls > windows) {
-    throw SqlError(sqlstate::kGroupingError,
-                   "aggregate function calls cannot contain window function calls");
-  }
-  if (scope.sets.size() > sets) {
+  if (scope.set_calls > sets) {
     throw SqlError(sqlstate::kFeatureNotSupported,
                    "aggregate function calls cannot contain set-returning function calls");
   }
@@ -212,6 +212,7 @@ struct OuterState {
   Scope* scope;
   std::uint64_t column_uses;
   bool had_ungrouped_use;
+  std::uint64_t common_table_uses;
 };
 
 }  // namespace
@@ -228,7 +229,8 @@ void bind_group_by(Scope& scope, const ast::ExprList& items,
 ExprPtr bind_group_aggregate(Scope& scope, const ast::FunctionCall& call) {
   std::vector<OuterState> before;
   for (Scope* level = &scope; level != nullptr; level = level->parent) {
-    before.push_back({level, level->column_uses, level->ungrouped_use != nullptr});
+    before.push_back(
+        {level, level->column_uses, level->ungrouped_use != nullptr, level->common_table_uses});
   }
   BoundAggregate aggregate = bind_over_rows_of(scope, scope, call);
   const auto innermost = std::ranges::find_if(
@@ -242,6 +244,12 @@ ExprPtr bind_group_aggregate(Scope& scope, const ast::FunctionCall& call) {
                    owner.clause.name);
   }
   if (&owner != &scope) {
+    if (std::any_of(before.begin(), innermost, [](const OuterState& state) {
+          return state.scope->common_table_uses > state.common_table_uses;
+        })) {
+      throw SqlError(sqlstate::kFeatureNotSupported,
+                     "outer-level aggregate cannot use a nested CTE");
+    }
     // The arguments were taken to read that query's groups, but they read its rows.
     if (!innermost->had_ungrouped_use) {
       owner.ungrouped_use.reset();

@@ -27,12 +27,6 @@ std::vector<std::string_view> shared_names(const ast::Join& join, const Columns&
   return names;
 }
 
-void refuse_renaming(const Scope& scope, const ScopeColumn& column) {
-  if (is_being_renamed(scope, column)) {
-    throw unsupported("renaming a column that a view uses in USING or under a join's alias");
-  }
-}
-
 // Removes the column from its side.
 ScopeColumn take_column(Scope& scope, Columns& columns, std::string_view name,
                         std::string_view side) {

@@ -160,10 +160,19 @@ ExprPtr null_if_unmatched(Scope& user, const FoundEntry& found, ExprPtr value, i
                  null_constant(type), std::move(value));
 }
 
+// Stored text of one table has no qualifiers, so that the table can be renamed.
+void refuse_row_in_stored_expression(const Scope& scope) {
+  if (scope.binder.recording != nullptr && !records_view(scope)) {
+    throw unsupported("a whole-row reference in a check, default or index");
+  }
+}
+
 NamedValue whole_row(Scope& user, const FoundEntry& found, int offset) {
+  refuse_row_in_stored_expression(user);
   std::vector<NamedValue> fields;
   fields.reserve(found.entry->columns.size());
   for (ScopeColumn& column : found.entry->columns) {
+    refuse_renaming(*found.owner, column);
     fields.push_back(use_column(user, *found.owner, column, offset));
   }
   if (found.entry->scalar) {
@@ -213,6 +222,7 @@ NamedValue bind_unqualified(Scope& scope, const ast::Expr& expr, const std::stri
 
 std::vector<NamedValue> expand_entries(Scope& scope, const ast::Expr& star,
                                        std::span<const std::string> path) {
+  refuse_row_in_stored_expression(scope);
   std::vector<NamedValue> values;
   std::vector<std::string> stored_names;
   const auto expand = [&](Scope& owner, RangeEntry& entry) {
@@ -294,6 +304,13 @@ bool is_being_renamed(const Scope& scope, const ScopeColumn& column) {
   return recording != nullptr && table != nullptr && recording->renaming.relation == table->oid &&
          recording->renaming.column == column.origin.number - 1 &&
          column.name.data() == table->columns[column.origin.number - 1].name.data();
+}
+
+void refuse_renaming(const Scope& scope, const ScopeColumn& column) {
+  if (is_being_renamed(scope, column)) {
+    throw unsupported(
+        "renaming a column that a view uses in USING, in a whole row or under a join's alias");
+  }
 }
 
 }  // namespace baton::sql::binding

@@ -18,5 +18,7 @@ bool has_column(Scope& scope, std::string_view name);
 void record_use(Scope& scope, const ScopeColumn& column);
 // Whether the text is being rewritten because this column gets a new name.
 bool is_being_renamed(const Scope& scope, const ScopeColumn& column);
+// For a use of the column that the text cannot be rewritten to follow.
+void refuse_renaming(const Scope& scope, const ScopeColumn& column);
 
 }  // namespace baton::sql::binding

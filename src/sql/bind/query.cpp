@@ -280,6 +280,7 @@ const CommonTable* find_common_table(Scope& scope, std::string_view name) {
       } else if (table.state != State::kBound) {
         check_self_reference(scope, *level, table);
       }
+      ++level->common_table_uses;
       return &table;
     }
   }

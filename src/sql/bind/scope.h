@@ -115,6 +115,7 @@ struct Scope {
   bool recursive = false;       // Then each common table can read any of them.
   bool reads_own_rows = false;  // It is the step of a recursive query.
   std::vector<CommonTable> common_tables;
+  std::uint64_t common_table_uses = 0;
   std::vector<bound::Cte> bound_tables;  // In the order that they can run.
   std::vector<bound::LockTarget> locks;
 
@@ -128,6 +129,8 @@ struct Scope {
   std::vector<PendingWindow> windows;
   std::size_t window_calls = 0;  // Counts repeated ones too.
   std::vector<PendingSet> sets;
+  std::size_t set_calls = 0;              // Counts repeated ones too.
+  std::size_t sets_beneath_grouping = 0;  // The first ones, which GROUP BY asked for.
 };
 
 // Changes a variable until the end of the block.

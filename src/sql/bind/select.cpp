@@ -138,9 +138,8 @@ BoundQuery finish(Scope& scope, const ast::Query& query, RelPtr rel, TargetList&
   return {std::move(rel), std::move(values)};
 }
 
-// Makes everything above the grouping read groups. The first sets ran beneath it, for GROUP BY.
-RelPtr apply_grouping(Scope& scope, RelPtr input, TargetList& targets, const ExprPtr& having,
-                      std::size_t sets_beneath) {
+// Makes everything above the grouping read groups.
+RelPtr apply_grouping(Scope& scope, RelPtr input, TargetList& targets, const ExprPtr& having) {
   if (scope.ungrouped_use) {
     throw std::move(*scope.ungrouped_use);
   }
@@ -155,7 +154,7 @@ RelPtr apply_grouping(Scope& scope, RelPtr input, TargetList& targets, const Exp
   for (ExprPtr* expr : window_inputs(scope)) {
     *expr = read_group(scope, *expr);
   }
-  for (PendingSet& set : std::span(scope.sets).subspan(sets_beneath)) {
+  for (PendingSet& set : std::span(scope.sets).subspan(scope.sets_beneath_grouping)) {
     set.call.call = read_group(scope, set.call.call);
   }
   ExprPtr condition = read_group(scope, having);
@@ -194,12 +193,11 @@ BoundQuery bind_select(Scope& scope, const ast::Query& query, std::optional<RowL
 
   scope.clause = kSelectList;
   TargetList targets(scope, select.targets);
-  std::size_t sets_beneath = 0;
   if (!select.group_by.empty()) {
     const Override in_group_by(scope.clause, kGroupBy);
     bind_group_by(scope, select.group_by,
                   [&](const ast::Expr& item) { return targets.bind_group_key(item); });
-    sets_beneath = scope.sets.size();
+    scope.sets_beneath_grouping = scope.sets.size();
     rel = expand_sets(std::move(rel), scope.sets);
   }
   declare_windows(scope, select.windows);
@@ -217,10 +215,10 @@ BoundQuery bind_select(Scope& scope, const ast::Query& query, std::optional<RowL
   }
 
   if (scope.has_group_by || having || !scope.aggregate.calls.empty()) {
-    rel = apply_grouping(scope, std::move(rel), targets, having, sets_beneath);
+    rel = apply_grouping(scope, std::move(rel), targets, having);
   }
   rel = apply_windows(scope, std::move(rel));
-  rel = expand_sets(std::move(rel), std::span(scope.sets).subspan(sets_beneath));
+  rel = expand_sets(std::move(rel), std::span(scope.sets).subspan(scope.sets_beneath_grouping));
   return finish(scope, query, std::move(rel), targets, ordering);
 }
 

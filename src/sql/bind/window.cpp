@@ -246,13 +246,17 @@ ExprPtr bind_window_call(Scope& scope, const ast::FunctionCall& call) {
     throw SqlError(sqlstate::kWindowingError, "window functions are not allowed in {}",
                    scope.clause.name);
   }
+  if (scope.in_aggregate) {
+    throw SqlError(sqlstate::kGroupingError,
+                   "aggregate function calls cannot contain window function calls");
+  }
   const std::size_t calls_before = ++scope.window_calls;
-  const std::size_t sets_before = scope.sets.size();
+  const std::size_t sets_before = scope.set_calls;
   auto [result, type] = bind_function(scope, call);
   if (scope.window_calls > calls_before) {
     throw SqlError(sqlstate::kWindowingError, "window function calls cannot be nested");
   }
-  if (scope.sets.size() > sets_before) {
+  if (scope.set_calls > sets_before) {
     throw SqlError(sqlstate::kFeatureNotSupported,
                    "window function calls cannot contain set-returning function calls");
   }
