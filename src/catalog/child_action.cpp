@@ -86,10 +86,11 @@ void ChildAction::finish(const WriteContext& context, int depth) {
   Arena scratch;
   const txn::View view = context.transaction().newest_view();
   const WriteContext newest{context.session, view, scratch, context.printing};
-  if (const Index* index = index_over(child_, key_.columns)) {
-    search_index(newest, *index, changes);
-  } else {
-    search_table(newest, changes);
+  const Index* index = index_over(child_, key_.columns);
+  for (bool complete = false; !complete;) {
+    const txn::View searched = context.transaction().newest_view();
+    const Pass pass{newest, searched, changes};
+    complete = index != nullptr ? search_index(pass, *index) : search_table(pass);
   }
   if (writer_) {
     writer_->finish(newest, depth + 1);
@@ -135,13 +136,12 @@ ChildAction::Changes ChildAction::unpack(std::string_view noted, const WriteCont
   return changes;
 }
 
-void ChildAction::search_index(const WriteContext& context, const Index& index,
-                               const Changes& changes) {
+bool ChildAction::search_index(const Pass& pass, const Index& index) {
+  bool complete = true;
   RangeBuilder ranges;
   std::vector<Value> prefix(key_.columns.size());
-  // The view does not see these changes, so a child that moves to another noted key stays there.
-  txn::Scan scan(context.view, index.tree, {"", ""}, txn::Direction::kForward);
-  for (const auto& [unused, change] : changes) {
+  txn::Scan scan(pass.view, index.tree, {"", ""}, txn::Direction::kForward);
+  for (const auto& [unused, change] : pass.changes) {
     for (std::size_t i = 0; i < prefix.size(); ++i) {
       const auto column = std::ranges::find(key_.columns, *index.parts[i].column);
       prefix[i] = change.before[column - key_.columns.begin()];
@@ -149,55 +149,59 @@ void ChildAction::search_index(const WriteContext& context, const Index& index,
     scan.restart(ranges.build(index, prefix, std::nullopt, std::nullopt));
     for (auto found = scan.next(kScanBatch); !found.empty(); found = scan.next(kScanBatch)) {
       for (const txn::Entry& entry : found) {
-        act_on(context, std::string(index.is_primary() ? entry.key : row_key_of(index, entry)),
-               changes);
+        complete &=
+            act_on(pass, std::string(index.is_primary() ? entry.key : row_key_of(index, entry)));
       }
     }
   }
+  return complete;
 }
 
-void ChildAction::search_table(const WriteContext& context, const Changes& changes) {
-  txn::Scan scan(context.view, child_.tree, {}, txn::Direction::kForward);
+bool ChildAction::search_table(const Pass& pass) {
+  bool complete = true;
+  txn::Scan scan(pass.view, child_.tree, {}, txn::Direction::kForward);
   for (auto found = scan.next(kScanBatch); !found.empty(); found = scan.next(kScanBatch)) {
     for (const txn::Entry& entry : found) {
-      if (change_for(entry, context.view, context.arena, changes) != nullptr) {
-        act_on(context, std::string(entry.key), changes);
+      if (change_for(entry, pass.view, pass) != nullptr) {
+        complete &= act_on(pass, std::string(entry.key));
       }
     }
-    context.arena.reset();
+    pass.context.arena.reset();
   }
+  return complete;
 }
 
 const ChildAction::Change* ChildAction::change_for(const txn::Entry& child, LargeValueSource source,
-                                                   Arena& arena, const Changes& changes) {
+                                                   const Pass& pass) {
   values_.resize(key_.columns.size());
-  reader_.read(child, source, arena, values_.data());
-  const auto found = changes.find(identity(values_));
-  return found != changes.end() ? &found->second : nullptr;
+  reader_.read(child, source, pass.context.arena, values_.data());
+  const auto found = pass.changes.find(identity(values_));
+  return found != pass.changes.end() ? &found->second : nullptr;
 }
 
-// Locks the child's newest version, wherever it has moved, and acts if it still has a noted key.
-void ChildAction::act_on(const WriteContext& context, std::string row_key, const Changes& changes) {
+bool ChildAction::act_on(const Pass& pass, const std::string& row_key) {
   const txn::LockMode mode = refuses(key_.on_delete) && refuses(key_.on_update)
                                  ? txn::LockMode::kShare
                                  : txn::LockMode::kNoKeyUpdate;
+  txn::Transaction& transaction = pass.context.transaction();
+  const auto lock = [&](const txn::View& view, std::string& value) {
+    return transaction.lock(view, child_.tree, row_key, mode, txn::WaitPolicy::kWait,
+                            txn::Basis::kView, value);
+  };
   std::string newest;
-  txn::Outcome outcome = txn::Outcome::kMoved;
-  while (outcome == txn::Outcome::kMoved) {
-    outcome = context.transaction().lock(context.view, child_.tree, row_key, mode,
-                                         txn::WaitPolicy::kWait, txn::Basis::kNewest, newest);
-    if (outcome == txn::Outcome::kMoved) {
-      row_key = newest;
+  const txn::Outcome outcome = lock(pass.view, newest);
+  if (outcome == txn::Outcome::kGone || outcome == txn::Outcome::kMoved) {
+    return false;
+  }
+  // A child that has been given another noted key stays there.
+  if (std::string unused; lock(pass.context.view, unused) != txn::Outcome::kSelfModified) {
+    const txn::Entry child{row_key, newest};
+    if (const Change* change = change_for(child, transaction, pass)) {
+      apply(pass.context, child, *change);
     }
+    pass.context.arena.reset();
   }
-  if (outcome != txn::Outcome::kDone) {
-    return;
-  }
-  const txn::Entry child{row_key, newest};
-  if (const Change* change = change_for(child, context.transaction(), context.arena, changes)) {
-    apply(context, child, *change);
-  }
-  context.arena.reset();
+  return true;
 }
 
 void ChildAction::apply(const WriteContext& context, const txn::Entry& child,

@@ -3,6 +3,8 @@
 //
 // Children are read at the log's appended end. A transaction that adds a child holds kKeyShare on
 // the parent, so it has ended before the parent's change goes through, and its child is seen.
+// But a child can change its own primary key without that lock, and another row can then take its
+// place. So the search is repeated until it has locked every child that it saw.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -44,13 +46,20 @@ class ChildAction {
   // By the key that was taken away, as identity() gives it.
   using Changes = absl::flat_hash_map<std::string, Change>;
 
+  // One search for children.
+  struct Pass {
+    const WriteContext& context;  // Its view is the first pass's, and every change is made with it.
+    const txn::View& view;
+    const Changes& changes;
+  };
+
   std::string identity(std::span<const types::Value> values) const;
   Changes unpack(std::string_view noted, const WriteContext& context, Arena& arena);
-  void search_index(const WriteContext& context, const Index& index, const Changes& changes);
-  void search_table(const WriteContext& context, const Changes& changes);
-  const Change* change_for(const txn::Entry& child, LargeValueSource source, Arena& arena,
-                           const Changes& changes);
-  void act_on(const WriteContext& context, std::string row_key, const Changes& changes);
+  // These three return false if a child was deleted or moved before it could be locked.
+  bool search_index(const Pass& pass, const Index& index);
+  bool search_table(const Pass& pass);
+  bool act_on(const Pass& pass, const std::string& row_key);
+  const Change* change_for(const txn::Entry& child, LargeValueSource source, const Pass& pass);
   void apply(const WriteContext& context, const txn::Entry& child, const Change& change);
   types::Value new_value(const WriteContext& context, const Change& change, std::size_t i);
 
