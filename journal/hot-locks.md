@@ -1,0 +1,41 @@
+# Handing on a hot row's lock
+
+## Problem
+
+The design said that waiters queue in order and "a hot lock's next holder runs at once". The first
+version granted the lock to the first waiter and woke it. On an 8-core virtual machine, with pgbench on
+the same cores and two replicas 2 ms away, Zipfian payments stopped at 30,000 a second with a quarter of
+the CPU idle. p50 was 4 ms and p99 170 ms, which is the shape of one long queue.
+
+The hottest account takes 6.5% of payments, so that was 1,560 hand-overs a second, or 640 us each, for a
+lock that is *used* for about 15. The rest was the next holder's thread waking up and finding a core.
+Once a queue exists, every newcomer joins it, so it never drains: a convoy.
+
+## Options
+
+| | Zipfian, unthrottled | p99 | One account in 30% | p99 |
+|---|---|---|---|---|
+| Grant and wake (`b37046c`) | 30,300/s | 170 ms | not run | |
+| Offer, let newcomers pass, spin 24 us before queueing (`8241ae7`) | 42,000/s | 36 ms | 24,100/s | 183 ms |
+| The same, with up to 8 offers out for a long queue (`6e2fd11`, kept) | 45,700/s | 32 ms | 25,900/s | 91 ms |
+| The kept one, with 3 workers on cores of their own | 45,400/s | 16 ms | 44,000/s | 17 ms |
+
+384 clients, one run of 10-14 s each, on different amounts of accumulated data. In the last line the
+three workers were 96-98% busy, so the lock was no longer the limit at either skew.
+
+Not built: running the next holder on the releasing thread. It is the literal reading of the design and
+has no wake-up at all, but fibers would change threads, and with them every thread-local, timer and
+socket registration.
+
+## What it gives up
+
+Strict order. A waiter can be passed while it wakes. If it arrives to find the row taken, it goes back to
+the head and is then granted the lock outright, so it is passed for at most one wake-up. PostgreSQL lets
+newcomers take a just-released row too.
+
+## Wrong guesses
+
+- That the limit was the log's sync. `strace` showed 0.7 ms a write and none over 8 ms.
+- That it was pgbench's two threads. Four and eight were slower.
+- That more workers would help. With eight sharing cores with the clients, a preempted lock holder stalls
+  everyone behind it, and the kernel's share doubles, because each request wakes a sleeping thread.
