@@ -69,9 +69,9 @@ class Upsert final : public Modify {
     }
   }
 
-  Outcome lock(txn::LockMode mode) {
+  Outcome lock(txn::LockMode mode, txn::Basis basis = txn::Basis::kView) {
     return state_.transaction().lock(state_.view(), table_.tree, key_, mode, txn::WaitPolicy::kWait,
-                                     txn::Basis::kView, entry_);
+                                     basis, entry_);
   }
 
   // Under REPEATABLE READ a row that the snapshot cannot see must not decide the outcome, and
@@ -96,7 +96,11 @@ class Upsert final : public Modify {
               "duplicate constrained values.");
     }
     if (outcome != Outcome::kDone) {
-      locked_key_ = outcome == Outcome::kChanged ? std::optional(key_) : std::nullopt;
+      // The row that the view saw may have left the key, and another have taken it since.
+      const bool is_locked =
+          outcome == Outcome::kChanged ||
+          lock(txn::LockMode::kNoKeyUpdate, txn::Basis::kNewest) == Outcome::kDone;
+      locked_key_ = is_locked ? std::optional(key_) : std::nullopt;
       return false;
     }
     const txn::Entry entry{key_, entry_};
