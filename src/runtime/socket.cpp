@@ -14,7 +14,6 @@
 #include <limits>
 #include <system_error>
 
-#include "runtime/ring.h"
 #include "runtime/worker.h"
 
 namespace baton::runtime {
@@ -82,15 +81,6 @@ Address address_of(const Descriptor& fd, decltype(&getpeername) query) {
     throw failure("read a socket's address");
   }
   return {host.data(), static_cast<std::uint16_t>(std::stoi(port.data()))};
-}
-
-Ring* own_ring() { return Worker::current() != nullptr ? Worker::current()->ring() : nullptr; }
-
-std::optional<std::size_t> transferred(std::optional<int> result, std::string_view action) {
-  if (result && *result < 0) {
-    throw failure(action, -*result);
-  }
-  return result;
 }
 
 bool wait_on_thread(pollfd request, Deadline deadline) {
@@ -173,14 +163,8 @@ Watch* Socket::watch() {
 
 // Call when the socket is known to be drained or full. Returns false at the deadline.
 bool Socket::wait(Direction direction, Deadline deadline, Interruptible interruptible) {
-  const short events = direction == Direction::kIn ? POLLIN : POLLOUT;
-  if (Ring* ring = own_ring()) {
-    const auto prepare = [&](io_uring_sqe* entry) {
-      io_uring_prep_poll_add(entry, fd_.get(), events);
-    };
-    return ring->run(prepare, deadline, interruptible).has_value();
-  }
   if (watch() == nullptr) {
+    const short events = direction == Direction::kIn ? POLLIN : POLLOUT;
     return wait_on_thread({.fd = fd_.get(), .events = events}, deadline);
   }
   Watch::Side& side = direction == Direction::kIn ? watch_->in : watch_->out;
@@ -201,13 +185,6 @@ bool Socket::wait(Direction direction, Deadline deadline, Interruptible interrup
 
 std::optional<std::size_t> Socket::read_some(std::span<char> into, Deadline deadline,
                                              Interruptible interruptible) {
-  if (Ring* ring = own_ring()) {
-    const auto prepare = [&](io_uring_sqe* entry) {
-      io_uring_prep_recv(entry, fd_.get(), into.data(), into.size(), 0);
-      entry->ioprio |= IORING_RECVSEND_POLL_FIRST;
-    };
-    return transferred(ring->run(prepare, deadline, interruptible), "receive");
-  }
   Watch* state = watch();
   for (bool ready = state == nullptr || state->in.ready;; ready = false) {
     if (!ready && !wait(Direction::kIn, deadline, interruptible)) {
@@ -229,12 +206,6 @@ std::optional<std::size_t> Socket::read_some(std::span<char> into, Deadline dead
 
 std::size_t Socket::write_some(std::string_view bytes, Deadline deadline,
                                Interruptible interruptible) {
-  if (Ring* ring = own_ring()) {
-    const auto prepare = [&](io_uring_sqe* entry) {
-      io_uring_prep_send(entry, fd_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
-    };
-    return transferred(ring->run(prepare, deadline, interruptible), "send").value_or(0);
-  }
   do {
     const ssize_t count = send(fd_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
     if (count >= 0) {

@@ -12,7 +12,6 @@
 #include <utility>
 
 #include "base/check.h"
-#include "runtime/ring.h"
 
 namespace baton::runtime {
 namespace {
@@ -67,8 +66,6 @@ Worker::Worker(unsigned index)
 
 void Worker::run() {
   current_ = this;
-  Ring ring(epoll_.get());
-  ring_ = ring.is_open() ? &ring : nullptr;
   now_ = Clock::now();
   while (!stopping_.load() || fiber_count_.load() != 0) {
     take_inbox();
@@ -180,8 +177,7 @@ void Worker::yield_if_due(Fiber& fiber) {
 }
 
 bool Worker::watch(int fd, Watch& watch) {
-  return add_to_epoll(epoll_, fd, ring_ != nullptr ? EPOLLRDHUP : EPOLLIN | EPOLLOUT | EPOLLRDHUP,
-                      &watch);
+  return add_to_epoll(epoll_, fd, EPOLLIN | EPOLLOUT | EPOLLRDHUP, &watch);
 }
 
 void Worker::unwatch(int fd) { epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, fd, nullptr); }
@@ -203,10 +199,6 @@ void Worker::sleep() {
 }
 
 void Worker::poll(int timeout_ms) {
-  if (ring_ != nullptr && !ring_->turn(std::exchange(timeout_ms, 0) != 0)) {
-    last_poll_ = now_ = Clock::now();
-    return;
-  }
   std::array<epoll_event, 256> events;
   const int count = epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
   CHECK(count >= 0 || errno == EINTR, "epoll_wait failed with error {}", errno);

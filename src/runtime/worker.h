@@ -18,8 +18,6 @@
 
 namespace baton::runtime {
 
-class Ring;
-
 // What a worker knows of one socket. Whoever finds it drained or full clears `ready`.
 struct Watch {
   struct Side {
@@ -58,7 +56,6 @@ class Worker {
   // Returns success.
   bool watch(int fd, Watch& watch);
   void unwatch(int fd);
-  Ring* ring() const { return ring_; }
 
  private:
   struct EarlierTimer {
@@ -78,7 +75,6 @@ class Worker {
   const Descriptor epoll_;
   const Descriptor doorbell_;
   const Descriptor alarm_;
-  Ring* ring_ = nullptr;  // Null where io_uring is forbidden.
   RunQueue ready_;
   boost::intrusive::multiset<Fiber, boost::intrusive::compare<EarlierTimer>> timers_;
   Deadline now_;  // When the running fiber was resumed.
