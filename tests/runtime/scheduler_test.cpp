@@ -158,6 +158,7 @@ TEST(Scheduler, ShortAndLongWorkBothProgress) {
   {
     Scheduler scheduler(1);
     scheduler.spawn([&] {
+      begin_long_work();
       for (; unfinished(); ++long_turns) {
         yield_point();
       }
