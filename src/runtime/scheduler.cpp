@@ -1,6 +1,7 @@
 #include "runtime/scheduler.h"
 
 #include <pthread.h>
+#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -24,6 +25,8 @@ void run_worker(Worker& worker) {
 
 Scheduler::Scheduler(unsigned workers) {
   CHECK(workers > 0, "a scheduler needs a worker");
+  // This also sets up spdlog, where ThreadSanitizer cannot see its locking, before workers log.
+  spdlog::debug("starting {} workers", workers);
   for (unsigned index = 0; index < workers; ++index) {
     workers_.push_back(std::make_shared<Worker>(index));
   }
