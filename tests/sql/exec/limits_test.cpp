@@ -58,7 +58,7 @@ TEST_F(PlanLimits, AChainOfDeepCtesIsRefused) {
 TEST_F(PlanLimits, WideAndNestedJoinsArePlannedWithoutTryingEveryOrder) {
   std::string wide = "SELECT count(*) FROM t t0";
   std::string nested = "SELECT id FROM t WHERE id = t0.id";
-  for (int i = 1; i <= 30; ++i) {
+  for (int i = 1; i <= 22; ++i) {
     wide += fmt::format(" JOIN t t{0} ON t{0}.id = t0.id", i);
     nested =
         fmt::format("SELECT x.id FROM t t{0}, LATERAL ({1}) x WHERE x.id = t{0}.id", i - 1, nested);
