@@ -40,10 +40,3 @@ try. The Spin models carry their own broken variants, which `models/check.sh` ru
   that third test exists.
 - "Scan takes a whole leaf" was caught only by that same test. The parked scans missed it, because their
   log merges and then splits back to nearly the same fences.
-
-## Above the engine
-
-| Protection removed | Test that failed | How |
-|---|---|---|
-| Replies leave without waiting for the commits that they reflect | `Unsaved.RowsAreWithheld` and 3 more, in `tests/pgwire` | assertion |
-| Fibers share their thread's exception state | `EachFiberKeepsItsOwnCaughtException`, in `tests/runtime` | assertion |

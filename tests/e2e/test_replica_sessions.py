@@ -46,3 +46,14 @@ def test_a_replica_takes_only_the_locks_and_modes_of_a_reader(sessions):
     with pytest.raises(errors.FeatureNotSupported):
         replica.execute("BEGIN READ WRITE")
     replica.execute("BEGIN; LOCK t IN ACCESS SHARE MODE; COMMIT")
+
+
+def test_a_session_stays_through_its_nodes_promotion_and_can_then_write(cluster):
+    cluster.psql("CREATE TABLE t (id int PRIMARY KEY)")
+    cluster.wait_for_replicas()
+    with cluster.connect(1) as first, cluster.connect(2) as second:
+        assert first.info.parameter_status("in_hot_standby") == "on"
+        cluster.kill(0)
+        promoted = {1: first, 2: second}[cluster.primary()]
+        assert promoted.execute("INSERT INTO t VALUES (1)").rowcount == 1
+        assert promoted.info.parameter_status("in_hot_standby") == "off"
