@@ -180,6 +180,28 @@ def test_a_dead_replicas_work_is_redone_from_the_same_snapshot(start_cluster, fo
     target.check_night()
 
 
+def test_a_dump_outlives_its_exporter_and_a_failover(start_cluster, folder, baton):
+    source = start_cluster()
+    source.load_night(ACCOUNTS)
+
+    def kill_primary():
+        source.kill(0)
+        payers.wait_for(200)
+
+    with (Payers(source, ACCOUNTS) as payers,
+          Relay(source.address(1), INTO_THE_FIRST_PART, kill_primary) as replica):
+        hosts = (f"host=127.0.0.1,127.0.0.1 port={replica.port},{source.port} "
+                 "target_session_attrs=read-write")  # The one worker takes the first host.
+        dump = baton("dump", "-d", hosts, "-f", folder, "-j", 1, "--part-rows", 5000,
+                     env=source.environment())
+    assert dump.returncode == 0, dump.stderr
+    assert source.primary() != 0
+
+    target = start_cluster(replicas=0)
+    run(target, "restore", folder)
+    target.check_night()
+
+
 def test_workers_find_the_replicas_by_themselves(cluster, folder):
     cluster.load_night(ACCOUNTS)
     rows_came_from_the_primary = threading.Event()
