@@ -58,8 +58,9 @@ use the name, and that a view is parsed each time a statement on it is bound.
 The generator was first run against PostgreSQL on both sides, with different planner settings, to see
 that its queries have one right answer. Against Baton it then found four kinds of difference: the type
 of `NULLIF` over two kinds of timestamp, `-> 0` on a `jsonb` scalar, interval input that took a date,
-and parameters that got a type where PostgreSQL's rules give another or none. It found no wrong rows from
-joins, groups, windows or indexes. Queries written on purpose to be odd found a crash that it had not:
+and parameters that got a type where PostgreSQL's rules give another or none. Later it found that
+`(SELECT x AS a, x AS b)` gave both columns one id, so that grouping by one grouped by the other. It found
+no wrong rows from joins, windows or indexes. Queries written on purpose to be odd found a crash that it had not:
 `SELECT unnest(a) ... GROUP BY unnest(a) + 1` read a column from beneath the grouping.
 
 One difference was PostgreSQL's. Version 15 answers this with 2 and not NULL, so the generator leaves

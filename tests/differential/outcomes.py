@@ -10,7 +10,7 @@ from psycopg.pq import DiagnosticField, ExecStatus
 from psycopg.pq.abc import PGresult
 
 PARAMETER = re.compile("<<(.*?)>>")
-NUMERIC, FLOAT8, INTERVAL = 1700, 701, 1186
+NUMERIC, FLOAT8, INTERVAL, BPCHAR = 1700, 701, 1186, 1042
 EQUIVALENT_ERRORS = {
     "22008": "22007",  # A bare number is a bad date either way.
     "22015": "22007",  # As is a date for an interval.
@@ -60,6 +60,8 @@ def interval_length(text: str) -> Decimal:
 
 
 def canonical(text: str, type_oid: int) -> str:
+    if type_oid == BPCHAR:
+        return text.rstrip(" ")
     if type_oid in (NUMERIC, FLOAT8):
         return str(Decimal(text).normalize() + 0)
     return str(interval_length(text).normalize() + 0) if type_oid == INTERVAL else text

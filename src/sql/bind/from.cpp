@@ -172,7 +172,7 @@ class FromBinder {
                    std::optional<RowLock> lock) {
     const BoundQuery query = binder_.in_stored_text([&] {
       const ast::Query& syntax = *binder_.view_queries.emplace_back(parse_query(view.view_sql));
-      return settle_columns(binder_, bind_query(binder_, nullptr, syntax, {.lock = lock}));
+      return separate_columns(binder_, bind_query(binder_, nullptr, syntax, {.lock = lock}));
     });
     if (query.columns.size() != view.columns.size()) {
       throw SqlError(sqlstate::kInvalidObjectDefinition,
@@ -189,7 +189,7 @@ class FromBinder {
       const Override visible(scope_.first_visible,
                              subquery.lateral ? std::size_t{0} : scope_.entries.size());
       query =
-          settle_columns(binder_, bind_query(binder_, &scope_, *subquery.query, {.lock = lock}));
+          separate_columns(binder_, bind_query(binder_, &scope_, *subquery.query, {.lock = lock}));
     }
     add_entry(Kind::kSubquery, {}, query.columns, item.alias).locked = lock.has_value();
     return query.rel;

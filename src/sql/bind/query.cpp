@@ -1,5 +1,7 @@
 #include "sql/bind/query.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "sql/bind/coerce.h"
@@ -264,6 +266,22 @@ BoundQuery settle_columns(Binder& binder, BoundQuery query) {
     column.expr = maker.reference_for(settle_type(binder, column.expr), column.name);
   }
   query.rel = maker.compute(std::move(query.rel));
+  return query;
+}
+
+BoundQuery separate_columns(Binder& binder, BoundQuery query) {
+  query = settle_columns(binder, std::move(query));
+  absl::flat_hash_set<ColumnId> seen;
+  std::vector<bound::NamedExpr> copies;
+  for (NamedValue& column : query.columns) {
+    if (!seen.insert(column.expr->as<bound::ColumnRef>()->id).second) {
+      copies.push_back({binder.new_column(column.expr->type, column.name), column.expr});
+      column.expr = binder.reference(copies.back().id);
+    }
+  }
+  if (!copies.empty()) {
+    query.rel = make_rel(bound::Compute{std::move(query.rel), std::move(copies)});
+  }
   return query;
 }
 

@@ -32,6 +32,8 @@ bound::Statement bind_statement(Binder& binder, const ast::Query& query);
 
 // Makes every column one of the relation's. Those of unknown type become text.
 BoundQuery settle_columns(Binder& binder, BoundQuery query);
+// For FROM, where grouping sets can tell apart two columns that show the same value.
+BoundQuery separate_columns(Binder& binder, BoundQuery query);
 // Only for settled columns.
 bound::Query with_column_ids(const BoundQuery& query);
 
