@@ -41,6 +41,7 @@ endforeach()
 
 add_subdirectory(bench)
 add_subdirectory(bench/engine)
+add_subdirectory(bench/handoffs)
 add_subdirectory(bench/rows)
 
 include(CTest)

@@ -10,11 +10,13 @@ SHELL_FILES = .ci/run $(shell find scripts models -name '*.sh')
 
 # Passed to bench/run_night.py, as in `make night NIGHT="--size full"`.
 NIGHT ?= --size small
+# Passed to both stress runs of bench/run_handoffs.py.
+HANDOFFS ?= --seconds 600
 
 SANITIZE_build-asan := address,undefined
 SANITIZE_build-tsan := thread
 
-.PHONY: all night test format clean
+.PHONY: all night handoffs test format clean
 .PHONY: lint lint-format lint-python lint-shell lint-cpp sanitize sanitize-asan sanitize-tsan
 .NOTPARALLEL:  # Ninja and the test runners use every core already.
 
@@ -24,6 +26,11 @@ all: packages-build build/build.ninja
 night: packages-night build/build.ninja
 	cmake --build build --target baton night_dump night_lag
 	bench/run_night.py $(NIGHT)
+
+handoffs: packages-night build/build.ninja
+	cmake --build build --target baton stress_imports stress_scans
+	bench/run_handoffs.py imports $(HANDOFFS)
+	bench/run_handoffs.py scans $(HANDOFFS)
 
 test: packages-test build/build.ninja
 	cmake --build build

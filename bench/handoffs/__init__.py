@@ -1,0 +1,1 @@
+"""Stress tests of the handoffs, and measures of what long snapshots cost."""
