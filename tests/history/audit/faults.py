@@ -1,0 +1,263 @@
+"""The faults. Each starts from a whole cluster, and docs/cluster.md says that it survives them.
+
+The seed fixes their order, victims' roles and lengths. It cannot fix the timing of real processes.
+"""
+
+import contextlib
+import random
+import signal
+import time
+from collections.abc import Callable, Iterator
+from functools import partial
+
+from .lab import ETCD, PATIENCE_SECONDS, Lab, Status
+from .network import Namespaces
+from .records import Fault
+
+ROLES = ["primary", "sync", "replica"]
+SILENCE_SECONDS = 2
+LEASE_SECONDS = 60
+VOTER_REPLACED_SECONDS = 10
+
+
+class Stuck(Exception):
+    """The cluster did not become whole again."""
+
+
+class Nemesis:
+    def __init__(self, lab: Lab, seed: int):
+        self.lab = lab
+        self.chance = random.Random(seed)
+        self.roles: dict[str, list[str]] = {}
+        self.faults: dict[str, Callable[[], None]] = {
+            f"{fault.__name__}_{role}": partial(fault, role) for role in ROLES
+            for fault in (self.kill, self.pause, self.restart, self.empty_disk, self.old_disk)}
+        whole = [self.kill_all, self.kill_all_and_empty_a_disk, self.kill_all_and_age_a_disk,
+                 self.lose_unsaved_tail, self.pause_both_syncs, self.lose_etcd_member,
+                 self.lose_etcd, self.second_failure, self.replace_voter, self.switchover,
+                 self.broken_switchover, self.rolling_restart, self.lapse_lease]
+        if isinstance(lab.network, Namespaces):
+            self.faults |= {f"{fault.__name__}_{role}": partial(fault, role) for role in ROLES
+                            for fault in (self.isolate, self.cut_one_way)}
+            whole += [self.cut_one_link, self.split_at_random, self.isolate_two_primaries]
+        self.faults |= {fault.__name__: fault for fault in whole}
+
+    def inject(self, name: str) -> None:
+        self.linger(0.5, 1.5)
+        self.lab.note(f"--- {name}, with {self.roles}")
+        start = time.monotonic()
+        self.faults[name]()
+        self.wait_until_whole()
+        self.lab.journal.add(Fault(name, start, time.monotonic(), name == "lapse_lease"))
+
+    def wait_until_whole(self, intact: list[str] | None = None) -> None:
+        """`intact` names the voters to vouch for, should the cluster ask for an operator."""
+        deadline = time.monotonic() + PATIENCE_SECONDS
+        while not self.is_whole(status := self.lab.status()):
+            self.lab.revive_crashed()
+            if time.monotonic() > deadline:
+                for node in status:
+                    if not node["serving"]:
+                        self.lab.save_stacks(node["name"], self.lab.running[node["name"]].pid)
+                raise Stuck(f"the cluster did not become whole: {status}")
+            if intact and any("disks are empty or old" in node["detail"] for node in status):
+                now = time.monotonic()
+                self.operate("recover", "--trust", ",".join(intact))
+                self.lab.journal.add(Fault("recover", now, time.monotonic()))
+            time.sleep(0.1)
+
+    def is_whole(self, status: list[Status]) -> bool:
+        self.roles = {role: [node["name"] for node in status if node["role"] == role]
+                      for role in ROLES}
+        return (all(node["serving"] and node["trusted"] for node in status)
+                and len({node["epoch"] for node in status}) == 1
+                and (len(self.roles["primary"]), len(self.roles["sync"])) == (1, 2))
+
+    def operate(self, *arguments: str) -> None:
+        done = self.lab.baton(*arguments)
+        self.lab.note(f"{arguments}: {done.stdout.strip()} {done.stderr.strip()}")
+
+    def one(self, *roles: str) -> str:
+        return self.chance.choice([name for role in roles for name in self.roles[role]])
+
+    def voters(self) -> list[str]:
+        return self.roles["primary"] + self.roles["sync"]
+
+    def linger(self, least: float, most: float) -> None:
+        time.sleep(self.chance.uniform(least, most))
+
+    @contextlib.contextmanager
+    def killed(self, *names: str, gently: bool = False) -> Iterator[None]:
+        self.lab.end(*names, gently=gently)
+        yield
+        self.lab.start(*names)
+
+    @contextlib.contextmanager
+    def paused(self, *names: str) -> Iterator[None]:
+        self.lab.send(signal.SIGSTOP, *names)
+        yield
+        self.lab.send(signal.SIGCONT, *names)
+
+    def killed_or_paused(self, *names: str) -> contextlib.AbstractContextManager[None]:
+        return self.killed(*names) if self.chance.random() < 0.5 else self.paused(*names)
+
+    def kill(self, role: str) -> None:
+        with self.killed(self.one(role)):
+            self.linger(0, self.chance.choice([0, 2]))
+
+    def pause(self, role: str) -> None:
+        with self.paused(self.one(role)):
+            self.linger(*self.chance.choice([(0.8, 2.5), (4, 6), (4, 6)]))
+
+    def restart(self, role: str) -> None:
+        with self.killed(self.one(role), gently=True):
+            self.linger(0, 1)
+
+    def empty_disk(self, role: str) -> None:
+        with self.killed(name := self.one(role)):
+            self.lab.empty_disk(name)
+        if self.chance.random() < 0.5:  # Once more, while it catches up.
+            self.linger(0, 0.7)
+            self.lab.end(name)
+            self.lab.start(name)
+
+    def old_disk(self, role: str) -> None:
+        name = self.with_a_copied_disk(role)
+        with self.killed(name):
+            self.lab.put_back_disk(name)
+
+    def with_a_copied_disk(self, role: str) -> str:
+        with self.killed(name := self.one("sync" if role == "primary" else role)):
+            self.lab.copy_disk(name)
+        self.wait_until_whole()
+        if role == "primary":
+            self.operate("switchover", "--to", name)
+            self.wait_until_whole()
+        self.linger(0.5, 2)
+        return name
+
+    def kill_all(self) -> None:
+        self.lab.end(*self.lab.nodes, *ETCD)
+        for name in self.chance.sample(self.lab.nodes + ETCD, len(self.lab.nodes + ETCD)):
+            self.lab.start(name)
+            self.linger(0, 0.3)
+
+    def kill_all_and_spoil(self, name: str, spoil: Callable[[str], None]) -> None:
+        with self.killed(*self.lab.nodes):
+            spoil(name)
+        self.wait_until_whole(intact=[voter for voter in self.voters() if voter != name])
+
+    def kill_all_and_empty_a_disk(self) -> None:
+        self.kill_all_and_spoil(self.one("primary", "sync"), self.lab.empty_disk)
+
+    def kill_all_and_age_a_disk(self) -> None:
+        name = self.with_a_copied_disk(self.chance.choice(["primary", "sync"]))
+        self.kill_all_and_spoil(name, self.lab.put_back_disk)
+
+    def lose_unsaved_tail(self) -> None:
+        """The primary appends commits that nobody else gets, and then loses them."""
+        primary, syncs = self.one("primary"), self.roles["sync"]
+        with self.killed(*syncs):
+            self.linger(0.1, 1)
+            self.lab.end(primary)
+            self.lab.empty_disk(primary)
+        self.lab.start(primary)
+        self.wait_until_whole(intact=syncs)
+
+    def pause_both_syncs(self) -> None:
+        with self.paused(*self.roles["sync"]):
+            self.linger(0.5, 4)
+
+    def lose_etcd_member(self) -> None:
+        with self.killed_or_paused(self.chance.choice(ETCD)), self.killed(self.one("primary")):
+            self.linger(2, 4)
+
+    def lose_etcd(self) -> None:
+        with self.killed_or_paused(*self.chance.sample(ETCD, self.chance.randint(2, 3))):
+            self.linger(1, 3)
+            with self.killed_or_paused(self.one(*ROLES)):
+                self.linger(1, 3)
+
+    def second_failure(self) -> None:
+        second = self.one("sync")
+        noticed = self.chance.choice([0, SILENCE_SECONDS - 0.05])
+        with self.paused(self.one("primary")) if noticed else self.killed(self.one("primary")):
+            self.linger(noticed, noticed + 0.2)
+            with self.killed_or_paused(second):
+                self.linger(0, 3)
+            self.linger(0, 1)
+
+    def replace_voter(self) -> None:
+        """The primary fails just as a replica takes a silent voter's place."""
+        with self.killed_or_paused(self.one("sync")):
+            self.linger(VOTER_REPLACED_SECONDS - 0.2, VOTER_REPLACED_SECONDS + 2.5)
+            with self.killed_or_paused(self.one("primary")):
+                self.linger(1, 3)
+
+    def switchover(self) -> None:
+        self.operate("switchover", "--to", self.one("sync"))
+
+    def broken_switchover(self) -> None:
+        target = self.one("sync")
+        victim = self.chance.choice([target, self.one("primary")])
+        with self.lab.started("switchover", "--to", target):
+            self.linger(0, 0.15)
+            with self.killed_or_paused(victim):
+                self.linger(0, 3)
+
+    def rolling_restart(self) -> None:
+        for name in self.chance.sample(self.lab.nodes, len(self.lab.nodes)):
+            self.lab.end(name, gently=True)
+            self.lab.start(name)
+            self.wait_until_whole()
+
+    def lapse_lease(self) -> None:
+        name = self.one("replica")
+        with self.apart([name]) if isinstance(self.lab.network, Namespaces) else self.paused(name):
+            self.linger(LEASE_SECONDS + 5, LEASE_SECONDS + 10)
+
+    @contextlib.contextmanager
+    def cut(self, *links: tuple[list[str], list[str]]) -> Iterator[None]:
+        """Each link is senders and receivers."""
+        network = self.lab.network
+        assert isinstance(network, Namespaces)
+        self.lab.note(f"cut {links}")
+        for senders, receivers in links:
+            network.drop(senders, receivers)
+        yield
+        network.heal()
+        self.lab.note("heal")
+
+    def all_but(self, side: list[str]) -> list[str]:
+        return [name for name in self.lab.nodes + ETCD if name not in side]
+
+    def apart(self, side: list[str]) -> contextlib.AbstractContextManager[None]:
+        return self.cut((side, self.all_but(side)), (self.all_but(side), side))
+
+    def isolate(self, role: str) -> None:
+        with self.apart([self.one(role)]):
+            self.linger(1.5, 6)
+
+    def cut_one_way(self, role: str) -> None:
+        side = [self.one(role)]
+        rest = self.all_but(side + self.chance.choice([[], ETCD]))
+        with self.cut(self.chance.choice([(side, rest), (rest, side)])):
+            self.linger(1.5, 6)
+
+    def cut_one_link(self) -> None:
+        primary, sync = [self.one("primary")], [self.one("sync")]
+        with self.cut((primary, sync), (sync, primary)):
+            self.linger(3, VOTER_REPLACED_SECONDS + 3)
+
+    def split_at_random(self) -> None:
+        others = self.all_but(self.roles["primary"])
+        with self.apart(self.roles["primary"] + self.chance.sample(others, len(others) // 2)):
+            self.linger(3, VOTER_REPLACED_SECONDS + 3)
+
+    def isolate_two_primaries(self) -> None:
+        """The first comes back, with its unsaved tail, just as its successor is cut off."""
+        with self.apart(first := self.roles["primary"]):
+            self.linger(3, 4)
+            self.is_whole(self.lab.status())
+        with self.apart([name for name in self.roles["primary"] if name not in first] or first):
+            self.linger(2, 5)

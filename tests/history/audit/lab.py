@@ -1,0 +1,147 @@
+"""A cluster on this machine, deployed as docs/cluster.md says, whose every process is our child."""
+
+import contextlib
+import json
+import os
+import secrets
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+from typing import Any
+
+from .network import Loopback
+from .records import Incident, Journal
+
+ETCD = ["etcd0", "etcd1", "etcd2"]
+PATIENCE_SECONDS = 120  # Only ends a run that is stuck.
+DIE_WITH_US = ["setpriv", "--pdeathsig=KILL"]
+Status = dict[str, Any]
+
+
+def node_names(count: int) -> list[str]:
+    return [f"node{number}" for number in range(count)]
+
+
+def ports_needed(nodes: int) -> int:
+    return 2 * (nodes + len(ETCD))
+
+
+class Lab:
+    def __init__(self, program: Path, folder: Path, nodes: int, port: int, memory: str,
+                 network: Loopback, journal: Journal):
+        self.program = program
+        self.folder = folder
+        self.network = network
+        self.journal = journal
+        self.nodes = node_names(nodes)
+        self.ports = {name: port + 2 * place for place, name in enumerate(self.nodes + ETCD)}
+        self.running: dict[str, subprocess.Popen[bytes]] = {}
+        os.environ.update(PGUSER="baton", PGDATABASE="baton", PGPASSWORD=secrets.token_hex(16))
+        self.write_settings(memory)
+
+    def endpoint(self, name: str, for_peers: bool = False) -> str:
+        return f"{self.network.address(name)}:{self.ports[name] + for_peers}"
+
+    def write_settings(self, memory: str) -> None:
+        verifier = subprocess.check_output([self.program, "verifier"], text=True,
+                                           input=os.environ["PGPASSWORD"]).strip()
+        cluster = {"name": "audit", "secret": secrets.token_hex(32), "first_voters": self.nodes[:3],
+                   "etcd": [f"http://{self.endpoint(member)}" for member in ETCD]}
+        for name in self.nodes:
+            node = {"name": name, "data_dir": name, "host": self.network.address(name),
+                    "port": self.ports[name], "peer_port": self.ports[name] + 1, "workers": 3,
+                    "memory": memory, "password_verifier": verifier}
+            path = self.folder / f"{name}.toml"
+            path.touch(0o600)
+            path.write_text(f"{toml(node)}\n[cluster]\n{toml(cluster)}")
+
+    def command(self, name: str) -> list[str]:
+        if name in self.nodes:
+            return [str(self.program), "serve", f"--config={self.folder / name}.toml"]
+        clients, peers = (f"http://{self.endpoint(name, for_peers)}" for for_peers in (False, True))
+        members = ",".join(f"{member}=http://{self.endpoint(member, True)}" for member in ETCD)
+        return ["etcd", f"--name={name}", f"--data-dir={self.folder / name}",
+                f"--listen-client-urls={clients}", f"--advertise-client-urls={clients}",
+                f"--listen-peer-urls={peers}", f"--initial-advertise-peer-urls={peers}",
+                f"--initial-cluster={members}"]
+
+    def note(self, text: str) -> None:
+        with (self.folder / "faults.log").open("a") as log:
+            print(f"{time.strftime('%T')} {time.monotonic():.6f} {text}", file=log)
+
+    def start(self, *names: str) -> None:
+        self.note(f"start {names}")
+        for name in names:
+            with (self.folder / f"{name}.log").open("a") as log:
+                self.running[name] = subprocess.Popen(
+                    [*DIE_WITH_US, *self.network.launcher(name), *self.command(name)],
+                    stdout=log, stderr=log)
+
+    def send(self, number: signal.Signals, *names: str) -> None:
+        self.note(f"{number.name} {names}")
+        for name in names:
+            self.running[name].send_signal(number)
+
+    def end(self, *names: str, gently: bool = False) -> None:
+        number = signal.SIGTERM if gently else signal.SIGKILL
+        self.send(number, *names)
+        for name in names:
+            process = self.running.pop(name)
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                process.wait(PATIENCE_SECONDS)
+            if process.poll() is None:
+                self.save_stacks(name, process.pid)
+                process.kill()
+            status = process.wait()
+            if status != (0 if gently else -number):
+                self.journal.add(Incident(f"{name} ended with status {status} at {number.name}"))
+
+    def save_stacks(self, name: str, pid: int) -> None:
+        """To explain a hang."""
+        if shutil.which("gdb"):
+            with (self.folder / f"{name}.stacks").open("a") as out:
+                subprocess.run(["gdb", "-batch", f"--pid={pid}", "-ex", "thread apply all bt 25"],
+                               stdout=out, stderr=out, check=False)
+
+    def revive_crashed(self) -> None:
+        for name, process in list(self.running.items()):
+            if process.poll() is not None:
+                self.journal.add(Incident(f"{name} ended by itself, with status "
+                                          f"{process.returncode}, by {time.strftime('%T')}"))
+                time.sleep(1)
+                self.start(name)
+
+    def baton(self, *arguments: str) -> "subprocess.CompletedProcess[str]":
+        return subprocess.run([self.program, *arguments, "--dir", self.folder], text=True,
+                              capture_output=True, timeout=PATIENCE_SECONDS, check=False)
+
+    def started(self, *arguments: str) -> "subprocess.Popen[bytes]":
+        return subprocess.Popen([self.program, *arguments, "--dir", self.folder],
+                                stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+
+    def status(self) -> list[Status]:
+        return list(json.loads(self.baton("status", "--json").stdout)["nodes"])
+
+    def empty_disk(self, name: str) -> None:
+        self.note(f"empty {name}")
+        shutil.rmtree(self.folder / name)
+
+    def copy_disk(self, name: str) -> None:
+        subprocess.run(["cp", "-a", self.folder / name, self.folder / f"{name}.old"], check=True)
+
+    def put_back_disk(self, name: str) -> None:
+        self.empty_disk(name)
+        self.note(f"put back the old disk of {name}")
+        (self.folder / f"{name}.old").rename(self.folder / name)
+
+    def close(self, keep_data: bool) -> None:
+        self.end(*self.running)
+        for data in [] if keep_data else list(self.folder.iterdir()):
+            if data.is_dir():
+                shutil.rmtree(data)
+
+
+def toml(table: dict[str, Any]) -> str:
+    return "".join(f"{key} = {json.dumps(value)}\n" for key, value in table.items())

@@ -1,0 +1,133 @@
+"""Records a history and checks it. The exit status is 1 if a promise was broken."""
+
+import argparse
+import time
+from collections import Counter
+from collections.abc import Iterator
+from pathlib import Path
+
+from . import checker, recorder, records
+from .faults import Nemesis, Stuck
+from .lab import ETCD, Lab, node_names
+from .network import Loopback, Namespaces
+from .records import Fault, Incident, Journal
+
+ROOT = Path(__file__).resolve().parents[3]
+BREACHES_SHOWN = 5
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    modes = parser.add_subparsers(dest="mode", required=True)
+    local = modes.add_parser("local", help="start a cluster here, and inject faults")
+    record = modes.add_parser("record", help="use a running cluster, while you inject the faults. "
+                              "The login comes from PGUSER, PGDATABASE and PGPASSWORD. It replaces "
+                              "the audit_* and pgbench_* tables")
+    check = modes.add_parser("check", help="check histories again, and add up their counts")
+    check.add_argument("folders", type=Path, nargs="+")
+    for mode in (local, record):
+        mode.add_argument("--out", type=Path, required=True, help="a new folder for the history")
+        mode.add_argument("--seconds", type=float, default=300)
+        mode.add_argument("--seed", type=int, default=1)
+        mode.add_argument("--processes", type=int, default=4, help="of recording clients")
+        mode.add_argument("--pgbench-scale", type=int, default=4)
+        mode.add_argument("--pgbench-rate", type=int, default=2000)
+    local.add_argument("--baton", type=Path, default=ROOT / "build" / "baton")
+    local.add_argument("--nodes", type=int, default=5, help="at least 4")
+    local.add_argument("--port", type=int, default=7000, help="the first of 2 a node, and 6 more")
+    local.add_argument("--memory", default="64MB")
+    local.add_argument("--faults", type=lambda text: text.split(","), metavar="NAME,...",
+                       help="from audit/faults.py; all of them by default")
+    local.add_argument("--once", action="store_true", help="each fault once, whatever the time")
+    local.add_argument("--partitions", action="store_true",
+                       help="give each process a network namespace; needs root and nftables")
+    record.add_argument("--hosts", type=lambda text: text.split(","), required=True,
+                        metavar="HOST:PORT,...", help="every node")
+    record.add_argument("--gone", type=int, nargs="*", default=[], metavar="N",
+                        help="places in --hosts of nodes that need not answer at the end")
+    record.add_argument("--leases-may-lapse", action="store_true",
+                        help="a replica may be cut off for a minute, so 40001 is allowed")
+    return parser.parse_args()
+
+
+def load_for(options: argparse.Namespace, hosts: list[str]) -> recorder.Load:
+    return recorder.Load(hosts, options.out, options.seed, options.processes,
+                         options.pgbench_scale, options.pgbench_rate)
+
+
+def schedule(options: argparse.Namespace, nemesis: Nemesis) -> Iterator[str]:
+    names = options.faults or list(nemesis.faults)
+    if options.once:
+        yield from names
+        return
+    deadline = time.monotonic() + options.seconds
+    while True:
+        for name in nemesis.chance.sample(names, len(names)):
+            if time.monotonic() > deadline:
+                return
+            yield name
+
+
+def run_local(options: argparse.Namespace, journal: Journal) -> bool:
+    network = Namespaces(node_names(options.nodes) + ETCD) if options.partitions else Loopback()
+    lab = Lab(options.baton.absolute(), options.out.absolute(), options.nodes, options.port,
+              options.memory, network, journal)
+    load = load_for(options, [lab.endpoint(name) for name in lab.nodes])
+    nemesis = Nemesis(lab, options.seed)
+    if unknown := set(options.faults or []) - set(nemesis.faults):
+        raise SystemExit(f"{sorted(unknown)} are not among the faults {list(nemesis.faults)}")
+    kept = False
+    try:
+        lab.start(*ETCD, *lab.nodes)
+        nemesis.wait_until_whole()
+        recorder.prepare(load)
+        with recorder.recording(load):
+            try:
+                for name in schedule(options, nemesis):
+                    nemesis.inject(name)
+            except Stuck as stuck:
+                journal.add(Incident(str(stuck)))
+        recorder.record_finals(load, journal, gone=[])
+        kept = report([options.out])
+    finally:
+        lab.close(keep_data=not kept)
+    return kept
+
+
+def run_record(options: argparse.Namespace, journal: Journal) -> bool:
+    load = load_for(options, options.hosts)
+    recorder.prepare(load)
+    start = time.monotonic()
+    with recorder.recording(load):
+        print("recording", flush=True)
+        time.sleep(options.seconds)
+    if options.leases_may_lapse:
+        journal.add(Fault("external", start, time.monotonic(), lapses_leases=True))
+    recorder.record_finals(load, journal, options.gone)
+    return report([options.out])
+
+
+def report(folders: list[Path]) -> bool:
+    counts: Counter[str] = Counter()
+    verdicts = []
+    for folder in folders:
+        history = records.load(folder)
+        counts += checker.tally(history)
+        for promise, breaches in checker.check(history).items():
+            verdicts.append(f"BROKEN in {folder}, {len(breaches)} times: {promise}")
+            verdicts += [f"    {breach}" for breach in breaches[:BREACHES_SHOWN]]
+    for what, count in sorted(counts.items()):
+        print(f"{count:>10,}  {what}")
+    if not counts["write ok"]:
+        verdicts.append("No commit was acknowledged, so this history shows nothing")
+    print("\n".join(verdicts) or "Every promise was kept")
+    return not verdicts
+
+
+def main() -> int:
+    options = parse_arguments()
+    if options.mode == "check":
+        return 0 if report(options.folders) else 1
+    options.out.mkdir(parents=True)
+    run = run_local if options.mode == "local" else run_record
+    return 0 if run(options, Journal(options.out, "runner")) else 1

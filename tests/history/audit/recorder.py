@@ -1,0 +1,168 @@
+"""Makes the tables, runs the clients and pgbench, and reads what each node holds afterwards."""
+
+import contextlib
+import itertools
+import multiprocessing
+import subprocess
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from multiprocessing.connection import Connection
+from pathlib import Path
+from typing import TypeVar
+
+from . import clients, statements
+from .records import Final, Incident, Journal
+from .wire import Failure, Session
+
+Result = TypeVar("Result")
+PATIENCE_SECONDS = 120  # Only ends a run that is stuck.
+TXNS_PER_PROCESS = 10**8
+
+
+@dataclass(frozen=True)
+class Load:
+    hosts: list[str]
+    folder: Path
+    seed: int
+    processes: int
+    pgbench_scale: int
+    pgbench_rate: int
+
+
+def retry(attempt: Callable[[], Result]) -> Result:
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while True:
+        try:
+            return attempt()
+        except Failure:
+            if time.monotonic() > deadline:
+                raise
+            time.sleep(0.1)
+
+
+def on_primary(hosts: list[str], *sql: str) -> str:
+    """Commit the statements, which must be safe to repeat, and return the log's position."""
+    def attempt() -> str:
+        problems = []
+        for host in hosts:
+            try:
+                with Session(host, PATIENCE_SECONDS) as session:
+                    if session.on_primary():
+                        session.ask(*sql)
+                        return session.row("SELECT pg_current_wal_lsn()")[0]
+            except Failure as failure:
+                problems.append(str(failure))
+        raise Failure(f"no primary took a commit: {problems}")
+    return retry(attempt)
+
+
+def caught_up(host: str, lsn: str) -> Session:
+    session = Session(host, PATIENCE_SECONDS)
+    if not session.on_primary():
+        session.ask(f"WAIT FOR LSN '{lsn}' WITH (TIMEOUT '10s')")
+    return session
+
+
+def pgbench(load: Load, *arguments: str) -> list[str]:
+    names, _, ports = zip(*(host.rpartition(":") for host in load.hosts))
+    return ["pgbench", *arguments, f"host={','.join(names)} port={','.join(ports)} "
+            "target_session_attrs=read-write connect_timeout=2"]
+
+
+def prepare(load: Load) -> None:
+    on_primary(load.hosts, "SELECT 1")
+    subprocess.run(pgbench(load, "-i", "-I", "dtpG", f"--scale={load.pgbench_scale}"),
+                   check=True, capture_output=True)
+    lsn = on_primary(load.hosts, *statements.CREATE)
+    for host in load.hosts:
+        retry(lambda: caught_up(host, lsn)).close()
+
+
+def keep_running_pgbench(load: Load, stopping: threading.Event) -> None:
+    """It ends at its first lost connection, and hangs on a silent one."""
+    command = pgbench(load, "-n", "--client=8", "--jobs=2", "--time=4", "--protocol=prepared",
+                      f"--rate={load.pgbench_rate}", "--latency-limit=500")
+    with (load.folder / "pgbench.log").open("w") as log:
+        while not stopping.wait(0.1):
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                subprocess.run(command, stdout=log, stderr=log, timeout=6, check=False)
+
+
+def keep_stepping(client: clients.Client, stopping: threading.Event) -> None:
+    while not stopping.is_set():
+        try:
+            client.step()
+        except Failure:  # It could not connect, so nothing was sent.
+            stopping.wait(0.05)
+
+
+def run_clients(load: Load, number: int, parent: Connection) -> None:
+    """One process. It runs until the parent closes the pipe, or dies."""
+    stopping = threading.Event()
+    shared = clients.Shared(load.hosts, Journal(load.folder, f"clients{number}"),
+                            itertools.count((number + 1) * TXNS_PER_PROCESS), stopping.wait)
+    seeds = (f"{load.seed} {number} {client}" for client in itertools.count())
+    team: list[clients.Client] = [clients.Writer(shared, next(seeds)) for _ in range(3)]
+    team.append(clients.Sharer(shared, next(seeds)))
+    for node in range(len(load.hosts)):
+        team += [clients.Sleeper(shared, next(seeds), node) for _ in range(2)]
+        if node % load.processes == number:
+            team += [role(shared, next(seeds), node) for role in (clients.Reader, clients.Holder)]
+    if number == 0:
+        team.append(clients.Reshaper(shared, next(seeds)))
+    with ThreadPoolExecutor(len(team)) as pool:
+        running = [pool.submit(keep_stepping, client, stopping) for client in team]
+        parent.poll(None)
+        stopping.set()
+    for client in running:
+        client.result()
+
+
+@contextlib.contextmanager
+def recording(load: Load) -> Iterator[None]:
+    context = multiprocessing.get_context("spawn")
+    theirs, ours = context.Pipe(duplex=False)
+    processes = [context.Process(target=run_clients, args=(load, number, theirs))
+                 for number in range(load.processes)]
+    for process in processes:
+        process.start()
+    stopping = threading.Event()
+    with ThreadPoolExecutor(1) as pool:
+        bench = pool.submit(keep_running_pgbench, load, stopping)
+        try:
+            yield
+        finally:
+            stopping.set()
+            ours.close()
+            for process in processes:
+                process.join()
+    bench.result()
+    if any(process.exitcode for process in processes):
+        raise RuntimeError("a client crashed, so the history is not whole")
+
+
+def read_final(host: str, node: int, lsn: str) -> Final:
+    with caught_up(host, lsn) as session:
+        session.ask(clients.BEGIN_READ)
+        entries = session.ask(statements.ENTRIES)[0].rows
+        return Final(node, sorted([int(value) for value in row] for row in entries),
+                     clients.read_view(session, with_scans=True),
+                     int(session.row(statements.ENTRIES_BY_INDEX)[0]),
+                     [int(total) for total in session.row(statements.BOOKS)])
+
+
+def record_finals(load: Load, journal: Journal, gone: list[int]) -> None:
+    hosts = {node: host for node, host in enumerate(load.hosts) if node not in gone}
+    try:
+        lsn = on_primary(list(hosts.values()), *statements.SEAL)
+    except Failure as failure:
+        journal.add(Incident(f"after the run, {failure}"))
+        return
+    for node, host in hosts.items():
+        try:
+            journal.add(retry(lambda: read_final(host, node, lsn)))
+        except Failure as failure:
+            journal.add(Incident(f"after the run, node {node} gave no answer: {failure}"))

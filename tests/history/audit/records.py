@@ -1,0 +1,118 @@
+"""A history: the files that clients write and the checker reads, one JSON record a line.
+
+Times are seconds on the monotonic clock of the one machine that runs every client. Nodes are
+numbered by their place in the list of hosts.
+"""
+
+import json
+import threading
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, Literal
+
+Outcome = Literal["ok", "failed", "unknown"]
+Kind = Literal["write", "read", "import", "upkeep"]
+
+
+@dataclass
+class View:
+    """The database as one snapshot showed it. model.py says what that should be."""
+    end: float
+    counts: list[int]  # By lane.
+    writers: list[int]  # By lane, the transaction that made that count.
+    shape: str
+    scans: dict[str, str] = field(default_factory=dict)  # The queue's digest, by way of reading it.
+
+
+@dataclass
+class Operation:
+    """One transaction. It is `unknown` only if its commit was sent and nothing came back."""
+    kind: Kind
+    form: str
+    node: int
+    on_primary: bool  # The session had been told so before `start`.
+    start: float
+    end: float = 0
+    outcome: Outcome = "failed"
+    sqlstate: str = ""
+    message: str = ""
+    views: list[View] = field(default_factory=list)  # If several, of one REPEATABLE READ snapshot.
+    serials: list[int] = field(default_factory=list)  # Sequence values that it was given.
+    # Writes.
+    txn: int = 0
+    lanes: list[int] = field(default_factory=list)  # Those that it meant to advance.
+    saw: list[list[int]] = field(default_factory=list)  # Lane, count and writer, under a row lock.
+    commit_lsn: int = 0
+    # Reads.
+    waited_for: int = 0  # WAIT FOR LSN succeeded with this, before the first view.
+    token: str = ""  # Exported or imported.
+
+
+@dataclass
+class Final:
+    """What one node holds after the run."""
+    node: int
+    entries: list[list[int]]  # Lane, count, transaction and serial.
+    view: View
+    entries_by_index: int
+    books: list[int]  # pgbench's four totals.
+
+
+@dataclass
+class Fault:
+    name: str
+    start: float
+    end: float
+    lapses_leases: bool = False  # It may keep a replica from the primary for a lease's length.
+
+
+@dataclass
+class Incident:
+    """A node ended unasked, or the cluster did not open when it should have."""
+    text: str
+
+
+@dataclass
+class History:
+    operations: list[Operation] = field(default_factory=list)
+    finals: list[Final] = field(default_factory=list)
+    faults: list[Fault] = field(default_factory=list)
+    incidents: list[Incident] = field(default_factory=list)
+
+
+class Journal:
+    """One file of a history. Thread-safe."""
+
+    def __init__(self, folder: Path, name: str):
+        self.file = (folder / f"{name}.jsonl").open("x", buffering=1)
+        self.lock = threading.Lock()
+
+    def add(self, record: Operation | Final | Fault | Incident) -> None:
+        line = json.dumps([type(record).__name__, record], default=vars, separators=(",", ":"))
+        with self.lock:
+            self.file.write(line + "\n")
+
+    def close(self) -> None:
+        self.file.close()
+
+
+def load(folder: Path) -> History:
+    history = History()
+    for path in sorted(folder.glob("*.jsonl")):
+        with path.open() as lines:
+            for line in lines:
+                add_record(history, *json.loads(line))
+    return history
+
+
+def add_record(history: History, kind: str, fields: dict[str, Any]) -> None:
+    if kind == "Operation":
+        fields["views"] = [View(**view) for view in fields["views"]]
+        history.operations.append(Operation(**fields))
+    elif kind == "Final":
+        fields["view"] = View(**fields["view"])
+        history.finals.append(Final(**fields))
+    elif kind == "Fault":
+        history.faults.append(Fault(**fields))
+    else:
+        history.incidents.append(Incident(**fields))

@@ -1,0 +1,106 @@
+"""The SQL for the tables that model.py describes."""
+
+import random
+
+from .model import LANES, SHAPE_LANE, SHAPED_ROWS, SLOTS, WINDOW
+
+PADDING = "repeat(txn::text, 40)"
+
+
+def fill_shaped(txn: int) -> str:
+    return f"INSERT INTO audit_shaped SELECT n, {txn} FROM generate_series(1, {SHAPED_ROWS}) n"
+
+
+CREATE = [
+    "DROP TABLE IF EXISTS audit_lanes, audit_entries, audit_queue, audit_shaped",
+    "DROP SEQUENCE IF EXISTS audit_serial",
+    "CREATE SEQUENCE audit_serial",
+    """CREATE TABLE audit_lanes (lane int PRIMARY KEY, n bigint NOT NULL CHECK (n >= 0),
+                                 txn bigint, previous bigint)""",
+    "CREATE INDEX ON audit_lanes (txn)",
+    f"INSERT INTO audit_lanes SELECT n, 0, 0, 0 FROM generate_series(0, {LANES - 1}) n",
+    # Nothing here is unique, so that the server cannot turn a lost update into an error.
+    """CREATE TABLE audit_entries (lane int, n bigint, txn bigint,
+                                   serial bigint DEFAULT nextval('audit_serial'))""",
+    "CREATE INDEX ON audit_entries (serial)",
+    """CREATE TABLE audit_queue (lane int, n bigint, slot int, txn bigint, tag bigint, pad text,
+                                 PRIMARY KEY (lane, n, slot))""",
+    "CREATE INDEX audit_tag_0 ON audit_queue (tag, pad)",
+    "CREATE TABLE audit_shaped (id int PRIMARY KEY, c0 bigint)",
+    fill_shaped(0),
+]
+
+# Waits for open writers and refuses later ones, which settles every unknown outcome.
+SEAL = ["ALTER TABLE audit_entries DROP CONSTRAINT IF EXISTS sealed",
+        "ALTER TABLE audit_entries ADD CONSTRAINT sealed CHECK (false) NOT VALID"]
+
+VIEW = """SELECT
+    (SELECT string_agg(n || ':' || txn, ' ' ORDER BY lane) FROM audit_lanes),
+    (SELECT string_agg(row_to_json(s)::text, ' ' ORDER BY id) FROM audit_shaped s)"""
+
+
+def scan(rows: str) -> str:
+    return f"""SELECT string_agg(lane || ':' || n || ':' || slot || ':' || txn
+                                 || CASE WHEN pad = {PADDING} THEN '' ELSE pad END, ' ')
+               FROM (SELECT * FROM audit_queue {rows} LIMIT 100000) q"""
+
+
+SCANS = {"forward": scan("ORDER BY lane, n, slot"),
+         "backward": scan("ORDER BY lane DESC, n DESC, slot DESC"),
+         # Bounds that the planner cannot see make the index look worth using.
+         "index": scan("WHERE tag BETWEEN (SELECT 0) AND (SELECT 999) ORDER BY tag DESC")}
+
+ENTRIES = "SELECT lane, n, txn, serial FROM audit_entries"
+ENTRIES_BY_INDEX = """SELECT count(*) FROM audit_entries a
+                      WHERE (SELECT b.txn FROM audit_entries b WHERE b.serial = a.serial
+                             ORDER BY b.serial LIMIT 1) = a.txn"""
+BOOKS = """SELECT (SELECT sum(abalance) FROM pgbench_accounts),
+                  (SELECT sum(tbalance) FROM pgbench_tellers),
+                  (SELECT sum(bbalance) FROM pgbench_branches),
+                  (SELECT coalesce(sum(delta), 0) FROM pgbench_history)"""
+NEXT_SERIAL = "SELECT nextval('audit_serial') AS serial"
+
+
+def lock(lane: int) -> str:
+    return f"SELECT lane, n, txn AS writer FROM audit_lanes WHERE lane = {lane} FOR UPDATE"
+
+
+def advance(lane: int, txn: int, count: int | None = None) -> list[str]:
+    """Without `count`, the server adds one to whatever it finds."""
+    row = f"audit_lanes WHERE lane = {lane}"
+    return [
+        f"""UPDATE audit_lanes SET n = {count or 'n + 1'}, previous = txn, txn = {txn}
+            WHERE lane = {lane} RETURNING lane, n - 1, previous AS writer""",
+        f"INSERT INTO audit_entries SELECT lane, n, txn FROM {row} RETURNING serial",
+        f"""INSERT INTO audit_queue (lane, n, slot, txn, tag, pad)
+            SELECT lane, n, slot, txn, abs(txn * 7 + slot) % 1000, {PADDING}
+            FROM generate_series(0, {SLOTS - 1}) slot, {row}""",
+        f"DELETE FROM audit_queue WHERE lane = {lane} AND n = (SELECT n - {WINDOW} FROM {row})",
+    ]
+
+
+def reshape(chance: random.Random, count: int, txn: int) -> list[str]:
+    """One of several ways to give the shaped table the shape for `count`."""
+    old, new, alter = f"c{count - 1}", f"c{count}", "ALTER TABLE audit_shaped"
+    rename = f"{alter} RENAME {old} TO {new}"
+    recreate = ["DROP TABLE audit_shaped",
+                f"CREATE TABLE audit_shaped (id int PRIMARY KEY, {new} bigint)", fill_shaped(txn)]
+    return advance(SHAPE_LANE, txn, count) + chance.choice([
+        [f"{alter} ADD {new} bigint DEFAULT {txn}", f"{alter} DROP {old}"],
+        [rename, f"UPDATE audit_shaped SET {new} = {txn}"],
+        [rename, f"{alter} ALTER {new} DROP DEFAULT",
+         f"{alter} ALTER {new} TYPE numeric USING {txn}"],
+        [rename, "TRUNCATE audit_shaped", fill_shaped(txn)],
+        recreate])
+
+
+def upkeep(chance: random.Random, turn: int) -> list[str]:
+    """Changes to the queue, under its writers, that must not change any answer."""
+    build = f"audit_tag_{turn % 2} ON audit_queue (tag, pad)"
+    drop = f"DROP INDEX IF EXISTS audit_tag_{turn % 2}"
+    alter = "ALTER TABLE audit_queue"
+    return chance.choice([
+        [drop, f"CREATE INDEX CONCURRENTLY {build}", f"DROP INDEX IF EXISTS audit_tag_{~turn % 2}"],
+        [f"{drop}; CREATE INDEX {build}; DROP INDEX IF EXISTS audit_tag_{~turn % 2}"],
+        [f"{alter} ALTER tag TYPE int", f"{alter} ALTER tag TYPE bigint"],
+        ["CHECKPOINT"]])

@@ -1,0 +1,135 @@
+"""A session that gives up at a deadline, and keeps whatever came back before an error."""
+
+import select
+import time
+from dataclasses import dataclass
+
+from psycopg import OperationalError, pq
+
+Status = pq.ExecStatus
+
+
+@dataclass
+class Reply:
+    tag: str
+    columns: list[str]
+    rows: list[list[str]]
+
+
+class Failure(Exception):
+    """`sqlstate` is empty unless the server sent an error."""
+
+    def __init__(self, message: str, sqlstate: str = ""):
+        super().__init__(message)
+        self.sqlstate = sqlstate
+        self.replies: list[Reply] = []
+
+
+def text(value: bytes | None) -> str:
+    return (value or b"").decode(errors="replace")
+
+
+def parse_lsn(lsn: str) -> int:
+    high, low = lsn.split("/")
+    return int(high, 16) << 32 | int(low, 16)
+
+
+def format_lsn(lsn: int) -> str:
+    return f"{lsn >> 32:X}/{lsn & 0xFFFFFFFF:X}"
+
+
+class Session:
+    """The login comes from the PG* variables. After a Failure, use `recover` or `close`."""
+
+    def __init__(self, host: str, patience: float, settings: str = ""):
+        name, _, port = host.rpartition(":")
+        self.patience = patience
+        self.connection = pq.PGconn.connect(
+            f"host={name} port={port} connect_timeout=3 sslmode=disable gssencmode=disable "
+            f"options='-c baton.report_commit_lsn=on {settings}'".encode())
+        if self.connection.status != pq.ConnStatus.OK:
+            message = text(self.connection.error_message)
+            self.close()
+            raise Failure(message)
+
+    def __enter__(self) -> "Session":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self.connection.finish()
+
+    def parameter(self, name: str) -> str:
+        return text(self.connection.parameter_status(name.encode()))
+
+    def on_primary(self) -> bool:
+        return self.parameter("in_hot_standby") == "off"
+
+    def recover(self) -> bool:
+        """Roll back, and say whether the session can go on."""
+        idle = (pq.TransactionStatus.IDLE, pq.TransactionStatus.INERROR)
+        if self.connection.transaction_status not in idle or self.connection.pipeline_status:
+            return False
+        try:
+            self.ask("ROLLBACK")
+        except Failure:
+            return False
+        return True
+
+    def row(self, statement: str) -> list[str]:
+        return self.ask(statement)[0].rows[0]
+
+    def ask(self, *statements: str, pipelined: bool = False) -> list[Reply]:
+        """Send them as one simple query, or as one pipeline of extended ones."""
+        replies: list[Reply] = []
+        errors: list[Failure] = []
+        deadline = time.monotonic() + self.patience
+        try:
+            self.send(statements, pipelined)
+            while result := self.next_result(deadline, pipelined):
+                if result.status == Status.FATAL_ERROR:
+                    errors.append(Failure(text(result.error_message),
+                                          text(result.error_field(pq.DiagnosticField.SQLSTATE))))
+                elif result.status != Status.PIPELINE_ABORTED:
+                    replies.append(read_reply(result))
+        except OperationalError as error:
+            errors.append(Failure(str(error)))
+        if errors:
+            errors[0].replies = replies
+            raise errors[0]
+        return replies
+
+    def send(self, statements: tuple[str, ...], pipelined: bool) -> None:
+        if not pipelined:
+            self.connection.send_query(";".join(statements).encode())
+            return
+        self.connection.enter_pipeline_mode()
+        for statement in statements:
+            self.connection.send_query_params(statement.encode(), None)
+        self.connection.pipeline_sync()
+
+    def next_result(self, deadline: float, pipelined: bool) -> pq.abc.PGresult | None:
+        while True:
+            while self.connection.is_busy():
+                poller = select.poll()
+                poller.register(self.connection.socket, select.POLLIN)
+                if not poller.poll(max(0, deadline - time.monotonic()) * 1000):
+                    raise OperationalError("the client gave up waiting")
+                self.connection.consume_input()
+            result = self.connection.get_result()
+            if result is not None and result.status == Status.PIPELINE_SYNC:
+                self.connection.exit_pipeline_mode()
+                return None
+            if result is not None or not pipelined:
+                return result
+            if self.connection.status != pq.ConnStatus.OK:
+                raise OperationalError("the connection was lost")
+
+
+def read_reply(result: pq.abc.PGresult) -> Reply:
+    columns = range(result.nfields)
+    return Reply(text(result.command_status), [text(result.fname(column)) for column in columns],
+                 [[text(result.get_value(row, column)) for column in columns]
+                  for row in range(result.ntuples)])

@@ -1,0 +1,276 @@
+"""The checker passes a faultless history, and fails it for each way of doctoring it."""
+
+import pytest
+from audit import checker, model, records
+from audit.records import Fault, Final, History, Incident, Journal, Operation, View
+
+# Transaction and lanes, in commit order. Number n runs from time 10n to 10n + 1, at position 100n.
+COMMITS = [(1, [1, 2]), (2, [3]), (3, [4]), (4, [model.SHAPE_LANE]), (5, [1, 3])]
+ALL = [txn for txn, _ in COMMITS]
+
+
+def entries_of(txns):
+    counts, entries = [0] * model.LANES, []
+    for txn, lanes in COMMITS:
+        for lane in lanes if txn in txns else []:
+            counts[lane] += 1
+            entries.append([lane, counts[lane], txn, txn * 100 + lane])
+    return sorted(entries)
+
+
+def view_of(txns, end, without_lane=None):
+    counts, writers, queue = [0] * model.LANES, [0] * model.LANES, []
+    for lane, count, txn, _ in entries_of(txns):
+        if lane != without_lane:
+            counts[lane], writers[lane] = count, txn
+            queue += [model.queue_item(lane, count, slot, txn) for slot in range(model.SLOTS)]
+    shape = model.shape(counts[model.SHAPE_LANE], writers[model.SHAPE_LANE])
+    scans = dict.fromkeys(["forward", "backward", "index"], model.digest(queue))
+    return View(end, counts, writers, shape, scans)
+
+
+def read(txns, at, node=1, form="report", kind="read", **fields):
+    """Node 0 is the primary."""
+    return Operation(kind, form, node, node == 0, at, at + 2, "ok",
+                     views=[view_of(txns, at + 0.5), view_of(txns, at + 1.5)], **fields)
+
+
+def write(txn, lanes, outcome="ok", **fields):
+    return Operation("write", "in_one_message", 0, True, 10 * txn, 10 * txn + 1, outcome, txn=txn,
+                     lanes=lanes, **fields)
+
+
+class Story:
+    """A faultless history, with names for the parts that get doctored."""
+
+    def __init__(self):
+        self.writes = {txn: write(txn, lanes, commit_lsn=100 * txn,
+                                  serials=[txn * 100 + lane for lane in lanes])
+                       for txn, lanes in COMMITS}
+        self.writes[5].saw = [[1, 1, 1], [3, 1, 2]]
+        self.refused = write(6, [2], "failed", sqlstate="40001", serials=[602], saw=[[2, 1, 1]])
+        self.lost = write(7, [2], "unknown")
+        self.report = read([1, 2], 45)
+        self.export = read([1, 2, 3], 32, node=0, form="export", token="t")
+        self.imported = read([1, 2, 3], 60, form="import", kind="import", token="t")
+        self.waiter = read([1, 2, 3, 4], 55, form="wait_then_glance", waited_for=499)
+        self.history = History(
+            [*self.writes.values(), self.refused, self.lost, self.report, self.export,
+             self.imported, self.waiter],
+            [Final(node, entries_of(ALL), view_of(ALL, 100), 7, [9] * 4) for node in (0, 1)])
+        self.add = self.history.operations.append
+        self.replica = self.history.finals[1]
+
+    def make_concurrent(self, *txns):
+        for txn in txns:
+            self.writes[txn].start, self.writes[txn].end, self.writes[txn].commit_lsn = 20, 31, 0
+
+
+DOCTORS = []
+
+
+def breaks(*promises):
+    """The doctoring must break exactly these."""
+    def register(doctor):
+        DOCTORS.append(pytest.param(doctor, set(promises), id=doctor.__name__))
+    return register
+
+
+@breaks("acknowledged_commits_survive")
+def lose_a_commit(story):
+    story.lost.outcome = "ok"
+
+
+@breaks("acknowledged_commits_survive", "nodes_end_equal")
+def lose_a_commit_on_one_node(story):
+    story.history.finals[1] = Final(1, entries_of(ALL[:4]), view_of(ALL[:4], 100), 5, [9] * 4)
+
+
+@breaks("failed_commits_never_appear")
+def keep_a_refused_commit(story):
+    story.writes[5].outcome = "failed"
+
+
+@breaks("failed_commits_never_appear")
+def keep_a_write_from_nowhere(story):
+    story.history.operations.remove(story.writes[3])
+
+
+@breaks("nothing_seen_vanishes")
+def show_a_commit_that_is_then_lost(story):
+    for view in story.waiter.views:
+        view.counts[2], view.writers[2] = 2, story.lost.txn
+
+
+@breaks("nothing_seen_vanishes")
+def return_an_unsaved_row_to_a_failed_writer(story):
+    story.refused.saw = [[2, 1, story.lost.txn]]
+
+
+@breaks("sequences_never_repeat")
+def repeat_a_value_that_a_failed_writer_saw(story):
+    story.lost.serials = [602]
+
+
+@breaks("sequences_never_repeat")
+def repeat_a_value_in_a_commit_that_was_never_answered(story):
+    story.writes[5].outcome, story.writes[5].serials = "unknown", []
+    story.refused.serials = [501]
+
+
+@breaks("transactions_are_atomic")
+def show_half_a_transaction(story):
+    story.writes[1].commit_lsn = 0
+    story.add(Operation("read", "glance", 2, False, 5, views=[view_of([1], 11, without_lane=2)]))
+
+
+@breaks("transactions_are_atomic")
+def keep_half_a_transaction(story):
+    story.writes[3].lanes = [4, 5]
+
+
+@breaks("transactions_are_atomic")
+def unbalance_pgbench(story):
+    story.replica.books[0] += 1
+
+
+@breaks("reads_are_prefixes_of_one_order")
+def fork(story):
+    story.make_concurrent(2, 3)
+    story.add(read([1, 3], 45, node=2))
+
+
+@breaks("reads_are_prefixes_of_one_order")
+def reorder_commits_that_did_not_overlap(story):
+    story.report.views = [view_of([1, 3], 46)]
+    story.writes[2].commit_lsn = 0
+
+
+@breaks("reads_are_prefixes_of_one_order")
+def reorder_commits_against_their_positions(story):
+    story.writes[2].commit_lsn = 350
+
+
+@breaks("the_primary_is_never_stale")
+def answer_from_a_deposed_primary(story):
+    story.add(read([1, 2, 3], 42, node=0))
+
+
+@breaks("the_primary_is_never_stale")
+def trail_a_replica(story):
+    story.writes[5].end = 90
+    story.add(read(ALL, 60, node=2))
+    story.add(read(ALL[:4], 70, node=0))
+
+
+@breaks("a_node_never_goes_back")
+def answer_from_an_old_disk(story):
+    story.add(read([1], 70))
+
+
+@breaks("no_update_is_lost")
+def make_one_count_twice(story):
+    story.lost.lanes, story.lost.start = [4], 0
+    for final in story.history.finals:
+        final.entries.append([4, 1, story.lost.txn, 704])
+        final.entries_by_index += 1
+
+
+@breaks("repeatable_read_is_stable")
+def move_a_snapshot(story):
+    story.report.views[1] = view_of([1, 2, 3], 46.5)
+
+
+@breaks("imports_are_exact")
+def import_a_later_snapshot(story):
+    story.imported.views = [view_of(ALL[:4], 61)]
+
+
+@breaks("held_snapshots_can_be_imported")
+def refuse_a_held_snapshot(story):
+    story.add(Operation("import", "import", 1, False, 32.6, 33, sqlstate="42704", token="t"))
+
+
+@breaks("connected_readers_are_never_cancelled")
+def cancel_a_report(story):
+    story.report.sqlstate = "40001"
+    story.history.faults += [Fault("kill_primary", 0, 100), Fault("lapse_lease", 0, 40, True)]
+
+
+@breaks()
+def cancel_a_report_whose_lease_lapsed(story):
+    story.report.sqlstate = "40001"
+    story.history.faults.append(Fault("lapse_lease", 0, 46, lapses_leases=True))
+
+
+@breaks("errors_are_the_documented_ones")
+def fail_a_report_obscurely(story):
+    story.report.sqlstate = "XX000"
+
+
+@breaks("waits_never_yield_staler_data")
+def end_a_wait_early(story):
+    story.waiter.waited_for = 500
+
+
+@breaks("scans_are_right_both_ways")
+def skip_rows_going_backward(story):
+    story.report.views[1].scans["backward"] = view_of([1], 0).scans["backward"]
+
+
+@breaks("scans_are_right_both_ways", "indexes_agree_with_tables")
+def clean_up_under_an_import(story):
+    story.imported.views[1].scans = view_of([1, 2], 0).scans
+
+
+@breaks("indexes_agree_with_tables")
+def drop_an_index_entry(story):
+    story.replica.entries_by_index -= 1
+
+
+@breaks("snapshots_see_their_own_shape")
+def keep_a_stale_shape(story):
+    for view in story.waiter.views:
+        view.shape = story.report.views[0].shape
+
+
+@breaks("nodes_end_equal")
+def change_one_nodes_row(story):
+    story.replica.entries[0][3] += 1
+
+
+@breaks("the_cluster_stays_up")
+def crash_a_node(story):
+    story.history.incidents.append(Incident("node1 ended by itself"))
+
+
+@breaks("the_cluster_stays_up")
+def never_reopen(story):
+    story.history.finals.clear()
+
+
+def test_the_undoctored_history_passes():
+    assert checker.check(Story().history) == {}
+
+
+@pytest.mark.parametrize("doctor, promises", DOCTORS)
+def test_a_doctored_history_fails(doctor, promises):
+    story = Story()
+    doctor(story)
+    assert set(checker.check(story.history)) == promises
+
+
+def test_every_check_has_a_doctored_history():
+    broken = set().union(*(doctor.values[1] for doctor in DOCTORS))
+    assert broken >= {promise.__name__ for promise in checker.CHECKS}
+
+
+def test_a_history_is_read_back_as_it_was_written(tmp_path):
+    history = Story().history
+    history.faults.append(Fault("kill_sync", 1, 2))
+    history.incidents.append(Incident("stuck"))
+    journal = Journal(tmp_path, "all")
+    for record in history.operations + history.finals + history.faults + history.incidents:
+        journal.add(record)
+    journal.close()
+    assert records.load(tmp_path) == history

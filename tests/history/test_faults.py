@@ -1,0 +1,58 @@
+"""Short seeded runs of real clients through real faults. run_history.py does long ones."""
+
+import subprocess
+from pathlib import Path
+
+import pytest
+from audit import checker, clients, recorder, records, statements
+from audit.lab import ports_needed
+from audit.wire import Session
+from driver.processes import free_ports
+
+RUNNER = Path(__file__).with_name("run_history.py")
+LIGHT_LOAD = ["--processes=2", "--pgbench-scale=1", "--pgbench-rate=200"]
+NODES = 4
+
+
+def run(*arguments, **options):
+    done = subprocess.run([RUNNER, *arguments, *LIGHT_LOAD], capture_output=True, text=True,
+                          **options)
+    assert done.returncode == 0, done.stdout + done.stderr
+
+
+@pytest.mark.parametrize("seed, faults", [
+    (1, "kill_primary,pause_primary,switchover,empty_disk_sync,lose_unsaved_tail"),
+    (2, "old_disk_primary,second_failure,lose_etcd,kill_all,restart_replica"),
+])
+def test_promises_hold_through_faults(build, tmp_path, seed, faults):
+    out = tmp_path / "history"
+    run("local", f"--baton={build / 'baton'}", f"--out={out}", f"--seed={seed}", "--once",
+        f"--faults={faults}", f"--nodes={NODES}", f"--port={free_ports(ports_needed(NODES))}")
+    counts = checker.tally(records.load(out))
+    for wanted in ["read ok", "import ok", "scans", "shapes", "views on a primary",
+                   "views after a wait", *(f"fault {fault}" for fault in faults.split(","))]:
+        assert counts[wanted] > 0, wanted
+
+
+def test_a_running_cluster_can_be_recorded(cluster, tmp_path):
+    hosts = ",".join(str(cluster.address(node)) for node in range(3))
+    run("record", f"--hosts={hosts}", f"--out={tmp_path / 'history'}", "--seconds=5",
+        env=cluster.environment())
+
+
+def test_the_scans_take_the_paths_that_they_are_named_for(standalone, monkeypatch):
+    for variable, value in standalone.env().items():
+        monkeypatch.setenv(variable, value)
+    with Session(str(standalone.address()), recorder.PATIENCE_SECONDS) as session:
+        session.ask(*statements.CREATE)
+        for txn in range(1, 200):
+            session.ask(*statements.advance(1 + txn % 15, txn))
+
+        def plan(query):
+            return "\n".join(line for line, in session.ask(f"EXPLAIN {query}")[0].rows)
+        plans = {way: plan(scan) for way, scan in statements.SCANS.items()}
+        assert not any("Sort" in text for text in plans.values()), plans
+        assert [way for way in plans if "Backward" in plans[way]] == ["backward", "index"], plans
+        assert [way for way in plans if "audit_tag" in plans[way]] == ["index"], plans
+        assert "audit_entries_serial_idx" in plan(statements.ENTRIES_BY_INDEX)
+        assert len(set(clients.read_view(session, with_scans=True).scans.values())) == 1
