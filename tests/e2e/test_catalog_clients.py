@@ -97,5 +97,6 @@ def test_sqlalchemy_reflects_tables(described):
     assert inspector.get_check_constraints("parent")[0]["sqltext"] == "amount > 0"
     with pytest.warns(sqlalchemy.exc.SAWarning, match="expression-based"):
         [index] = inspector.get_indexes("child")
-    assert (index["column_names"], index["column_sorting"]) == (["note", "line"], {"note": ("desc",)})
+    assert index["column_names"] == ["note", "line"]
+    assert index["column_sorting"] == {"note": ("desc",)}
     engine.dispose()

@@ -20,9 +20,8 @@ ast::Names names_of(const Table& table, const std::vector<ColumnPosition>& colum
 ast::ColumnDefinition copy_column(const catalog::Catalog& catalog, const Column& column,
                                   const ast::Like& like) {
   const ast::ExprPtr cast = parse_expression("NULL::" + types::format_type(column.type));
-  ast::ColumnDefinition copy{.name = column.name,
-                             .type = cast->as<ast::Cast>()->type,
-                             .not_null = column.not_null};
+  ast::ColumnDefinition copy{
+      .name = column.name, .type = cast->as<ast::Cast>()->type, .not_null = column.not_null};
   if (column.type.typmod < 0) {
     copy.type.modifiers.clear();  // A bare "character" reads back as character(1).
   }
