@@ -8,6 +8,7 @@
 #include "runtime/task.h"
 #include "sql/exec/key_table.h"
 #include "sql/exec/operator.h"
+#include "sql/exec/prefetch.h"
 #include "sql/exec/spill.h"
 
 namespace baton::sql::exec {
@@ -279,7 +280,7 @@ class HashJoin final : public Operator {
       if (!step_.pairs && !condition_ && candidates_[row] != nullptr) {
         settle_without_pairs(row);
       }
-      __builtin_prefetch(candidates_[row]);
+      prefetch(candidates_[row]);
     }
     probe_row_ = 0;
     return true;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "runtime/task.h"
+#include "sql/exec/prefetch.h"
 
 namespace baton::sql::exec {
 namespace {
@@ -83,10 +84,10 @@ void KeyTable::hash(const Batch& keys) {
 }
 
 // Lets the cache misses of a batch's slots overlap.
-void KeyTable::prefetch(std::size_t rows) const {
+void KeyTable::prefetch_slots(std::size_t rows) const {
   const std::size_t mask = slots_.size() - 1;
   for (std::size_t row = 0; row < rows; ++row) {
-    __builtin_prefetch(&slots_[hashes_[row] & mask]);
+    prefetch(&slots_[hashes_[row] & mask]);
   }
 }
 
@@ -132,7 +133,7 @@ bool KeyTable::guess_groups(std::size_t rows) {
     }
     all &= slots[index].group != 0;
     found[row] = slots[index].group != 0 ? group(slots[index].group - 1) : nullptr;
-    __builtin_prefetch(found[row]);
+    prefetch(found[row]);
   }
   return all;
 }
@@ -175,7 +176,7 @@ char* const* KeyTable::look_up(const Batch& keys, bool may_add) {
   hash(keys);
   resize(slots_for(size_ + (may_add ? keys.rows : 0)));
   if (slots_.size() > kSlotsInCache) {
-    prefetch(keys.rows);
+    prefetch_slots(keys.rows);
   }
   added_.reserve(keys.rows);
   added_count_ = 0;

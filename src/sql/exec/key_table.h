@@ -55,7 +55,7 @@ class KeyTable {
   bool guess_groups(std::size_t rows);
   bool check_guesses(const Batch& keys);
   char* search(const Batch& keys, std::size_t row, bool may_add);
-  void prefetch(std::size_t rows) const;
+  void prefetch_slots(std::size_t rows) const;
   bool has_key(const char* group, const Batch& keys, std::size_t row) const;
   char* add(const Batch& keys, std::size_t row);
   std::size_t slots_for(std::size_t groups) const;

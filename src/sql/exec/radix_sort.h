@@ -8,6 +8,7 @@
 
 #include "base/arena.h"
 #include "base/bytes.h"
+#include "sql/exec/prefetch.h"
 
 namespace baton::sql::exec {
 
@@ -20,9 +21,9 @@ class SortEntry {
 
   std::string_view key() const { return {record_ + kHeaderBytes, load<std::uint32_t>(record_)}; }
   std::string_view value() const { return {key().end(), load<std::uint32_t>(record_ + 4)}; }
-  void prefetch() const {
-    __builtin_prefetch(record_);
-    __builtin_prefetch(record_ + kTypicalRecordBytes);
+  void prefetch_record() const {
+    prefetch(record_);
+    prefetch(record_ + kTypicalRecordBytes);
   }
 
   // Only for entries whose keys agree before the bytes that they carry.
@@ -54,7 +55,7 @@ class SortEntry {
 // For a walk along entries whose records lie all over the arena.
 inline void prefetch_ahead(std::span<const SortEntry> entries, std::size_t index) {
   constexpr std::size_t kLookAhead = 16;
-  entries[std::min(index + kLookAhead, entries.size() - 1)].prefetch();
+  entries[std::min(index + kLookAhead, entries.size() - 1)].prefetch_record();
 }
 
 // Includes yield points. Afterwards the entries can no longer be compared.
