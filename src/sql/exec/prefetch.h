@@ -8,4 +8,7 @@ inline void prefetch(const void* address) {
   asm volatile("");
 }
 
+// A run of these overlaps its cache misses, even where a prefetch is lost to a miss in the TLB.
+inline void touch(const void* address) { (void)*static_cast<const volatile char*>(address); }
+
 }  // namespace baton::sql::exec

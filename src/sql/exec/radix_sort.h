@@ -22,7 +22,7 @@ class SortEntry {
   std::string_view key() const { return {record_ + kHeaderBytes, load<std::uint32_t>(record_)}; }
   std::string_view value() const { return {key().end(), load<std::uint32_t>(record_ + 4)}; }
   void prefetch_record() const {
-    prefetch(record_);
+    touch(record_);
     prefetch(record_ + kTypicalRecordBytes);
   }
 
@@ -54,8 +54,13 @@ class SortEntry {
 
 // For a walk along entries whose records lie all over the arena.
 inline void prefetch_ahead(std::span<const SortEntry> entries, std::size_t index) {
-  constexpr std::size_t kLookAhead = 16;
-  entries[std::min(index + kLookAhead, entries.size() - 1)].prefetch_record();
+  constexpr std::size_t kBurst = 64;
+  if (index % kBurst == 0) {
+    for (const SortEntry& entry :
+         entries.subspan(index, std::min(kBurst, entries.size() - index))) {
+      entry.prefetch_record();
+    }
+  }
 }
 
 // Includes yield points. Afterwards the entries can no longer be compared.
