@@ -112,7 +112,7 @@ const ColumnSample* Estimator::sample_of(const Expr& expr) {
     facts->sample =
         statistics_->of(*facts->table, facts->position, table_rows(*facts->table), view_);
   }
-  return facts->sample->is_empty() ? nullptr : facts->sample.get();
+  return !facts->sample || facts->sample->is_empty() ? nullptr : facts->sample.get();
 }
 
 std::optional<double> Estimator::distinct_values(const Expr& expr) {

@@ -18,6 +18,12 @@ constexpr std::size_t kMaxSampleBytes = 32 << 10;
 constexpr std::size_t kMaxSamples = 512;
 constexpr double kStaleGrowth = 0.25;
 constexpr std::chrono::minutes kLifetime{10};
+// A probe gives up after about this many entries, since a table may be mostly deleted rows.
+constexpr double kProbeEntries = 8;
+// If whoever began a sample has not stored it by then, another may try.
+constexpr std::chrono::seconds kClaim{5};
+// A column is left alone for this many times as long as its sample took.
+constexpr int kRestFactor = 50;
 
 // Visits rows spread through the table, one from each place, since neighbours tend to be alike.
 // Stopping early still leaves them spread. A small table is visited whole.
@@ -28,7 +34,9 @@ void visit_sample(const catalog::Table& table, double table_rows, const txn::Vie
   const double golden_step = (std::sqrt(5.0) - 1) / 2;
   for (std::size_t i = 0; i < (whole ? 2 : 1) * kSampleRows; ++i) {
     if (!whole) {
-      scan.restart({view.key_near(table.tree, std::fmod(static_cast<double>(i) * golden_step, 1))});
+      const double place = std::fmod(static_cast<double>(i) * golden_step, 1);
+      scan.restart({view.key_near(table.tree, place),
+                    view.key_near(table.tree, place + kProbeEntries / table_rows)});
     }
     const std::span<const txn::Entry> found = scan.next(1);
     if (found.empty() ? whole : !visit(found.front())) {
@@ -112,22 +120,27 @@ std::shared_ptr<const ColumnSample> Statistics::of(const catalog::Table& table,
                                                    catalog::ColumnPosition column,
                                                    double table_rows, const txn::View& view) {
   const Key key{table.oid, table.tree, column, table.columns[column].type.id};
+  const Deadline began = Clock::now();
+  Samples evicted;  // These two are freed after the lock is released.
   std::shared_ptr<const ColumnSample> known;
   {
     const std::scoped_lock guard(lock_);
-    const auto found = samples_.find(key);
-    known = found != samples_.end() ? found->second : nullptr;
-  }
-  if (known && !known->is_stale(table_rows)) {
-    return known;
+    if (samples_.size() >= kMaxSamples && !samples_.contains(key)) {
+      evicted.swap(samples_);
+    }
+    Entry& entry = samples_[key];
+    known = entry.sample;
+    if (began < entry.rests_until || (known && !known->is_stale(table_rows))) {
+      return known;
+    }
+    entry.rests_until = began + kClaim;
   }
   auto fresh = std::make_shared<const ColumnSample>(table, column, table_rows, view);
-  Samples evicted;  // Freed after the lock is released.
+  const Deadline rests_until =
+      after(std::min<Duration>((Clock::now() - began) * kRestFactor, kLifetime));
   const std::scoped_lock guard(lock_);
-  if (samples_.size() >= kMaxSamples) {
-    evicted.swap(samples_);
-  }
-  return samples_[key] = std::move(fresh);
+  samples_[key] = {fresh, rests_until};
+  return fresh;
 }
 
 }  // namespace baton::sql::plan

@@ -49,13 +49,19 @@ class ColumnSample {
 // One for each node. Thread-safe.
 class Statistics {
  public:
+  // One caller at a time samples a column. The others do not wait: they get the old sample, or
+  // null.
   std::shared_ptr<const ColumnSample> of(const catalog::Table& table,
                                          catalog::ColumnPosition column, double table_rows,
                                          const txn::View& view);
 
  private:
   using Key = std::tuple<catalog::Oid, TreeId, catalog::ColumnPosition, types::TypeId>;
-  using Samples = absl::flat_hash_map<Key, std::shared_ptr<const ColumnSample>>;
+  struct Entry {
+    std::shared_ptr<const ColumnSample> sample;
+    Deadline rests_until;
+  };
+  using Samples = absl::flat_hash_map<Key, Entry>;
 
   SpinLock lock_;  // Guards the samples.
   Samples samples_;
