@@ -282,6 +282,8 @@ def tally(history: History) -> Counter[str]:
     """How much there was to check, so that an empty run cannot pass for a clean one."""
     counts = Counter(f"fault {fault.name}" for fault in history.faults)
     for op in history.operations:
+        if op.form == "scan_if_behind" and not op.views and not op.message:
+            continue  # It only asked where its node was.
         counts[f"{op.kind} {op.outcome} {op.sqlstate}".strip()] += 1
         counts["views"] += len(op.views)
         counts["views on a primary"] += len(op.views) * op.on_primary

@@ -13,6 +13,7 @@ from .wire import Failure, Reply, Session, format_lsn, parse_lsn
 
 BEGIN_READ = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
 READ_PATIENCE = 15
+BEHIND_BYTES = 1 << 20
 
 
 @dataclass
@@ -251,6 +252,28 @@ class Holder(Reader):
 
     def long_report(self, session: Session, operation: Operation) -> None:
         self.report(session, operation, seconds=8)
+
+
+class Straggler(Reader):
+    """Scans without a break while its node is behind, to meet a burst of replay or a revocation."""
+
+    def step(self) -> None:
+        self.read(self.scan_if_behind)
+
+    def scan_if_behind(self, session: Session, operation: Operation) -> None:
+        if operation.on_primary or is_abreast(session, self.shared.newest_lsn):
+            self.shared.rest(0.3)
+            return
+        session.ask(BEGIN_READ)
+        for _ in range(50):
+            operation.views.append(read_view(session, with_scans=True))
+            self.shared.rest(0.01)
+        session.ask("COMMIT")
+
+
+def is_abreast(session: Session, lsn: int) -> bool:
+    replayed, = session.row("SELECT pg_last_wal_replay_lsn()")
+    return not replayed or parse_lsn(replayed) + BEHIND_BYTES > lsn
 
 
 class Sharer(Client):

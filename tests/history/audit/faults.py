@@ -7,12 +7,13 @@ import contextlib
 import random
 import signal
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 
+from .disks import LoopDisks
 from .lab import ETCD, PATIENCE_SECONDS, Lab, Status
 from .network import Namespaces
-from .records import Fault
+from .records import Fault, Incident
 
 ROLES = ["primary", "sync", "replica"]
 SILENCE_SECONDS = 2
@@ -40,7 +41,21 @@ class Nemesis:
             self.faults |= {f"{fault.__name__}_{role}": partial(fault, role) for role in ROLES
                             for fault in (self.isolate, self.cut_one_way)}
             whole += [self.cut_one_link, self.split_at_random, self.isolate_two_primaries]
+        if isinstance(lab.disks, LoopDisks):
+            self.faults |= {f"{fault.__name__}_{role}": partial(fault, role) for role in ROLES
+                            for fault in (self.power_loss, self.hang_disk)}
+            whole += [self.power_loss_everywhere, self.power_loss_and_empty_primary]
         self.faults |= {fault.__name__: fault for fault in whole}
+
+    def survives(self, names: Iterable[str]) -> bool:
+        """Inject those faults in turn, for as long as the cluster becomes whole again."""
+        try:
+            for name in names:
+                self.inject(name)
+        except Stuck as stuck:
+            self.lab.journal.add(Incident(str(stuck)))
+            return False
+        return True
 
     def inject(self, name: str) -> None:
         self.linger(0.5, 1.5)
@@ -59,7 +74,8 @@ class Nemesis:
                 for node in status:
                     if not node["serving"]:
                         self.lab.save_stacks(node["name"], self.lab.running[node["name"]].pid)
-                raise Stuck(f"the cluster did not become whole: {status}")
+                raise Stuck("the cluster did not become whole: " + "; ".join(
+                    f"{node['name']} is {node['role']} ({node['detail']})" for node in status))
             if intact and any("disks are empty or old" in node["detail"] for node in status):
                 now = time.monotonic()
                 self.operate("recover", "--trust", ",".join(intact))
@@ -261,3 +277,27 @@ class Nemesis:
             self.is_whole(self.lab.status())
         with self.apart([name for name in self.roles["primary"] if name not in first] or first):
             self.linger(2, 5)
+
+    def loop_disks(self) -> LoopDisks:
+        assert isinstance(self.lab.disks, LoopDisks)
+        return self.lab.disks
+
+    def hang_disk(self, role: str) -> None:
+        self.lab.note(f"hang the disk of {(name := self.one(role))}")
+        with self.loop_disks().hung(name):
+            self.linger(2, 9)
+
+    def power_loss(self, role: str) -> None:
+        with self.killed(name := self.one(role)):
+            self.loop_disks().drop_unsynced(name)
+
+    def power_loss_everywhere(self) -> None:
+        with self.killed(*self.lab.nodes):
+            self.loop_disks().drop_unsynced(*self.lab.nodes)
+
+    def power_loss_and_empty_primary(self) -> None:
+        """Only what the synchronous replicas really synced is left."""
+        def spoil(primary: str) -> None:
+            self.loop_disks().drop_unsynced(*self.lab.nodes)
+            self.lab.empty_disk(primary)
+        self.kill_all_and_spoil(self.one("primary"), spoil)

@@ -11,6 +11,7 @@ import time
 from pathlib import Path
 from typing import Any
 
+from .disks import Folders
 from .network import Loopback
 from .records import Incident, Journal
 
@@ -30,10 +31,11 @@ def ports_needed(nodes: int) -> int:
 
 class Lab:
     def __init__(self, program: Path, folder: Path, nodes: int, port: int, memory: str,
-                 network: Loopback, journal: Journal):
+                 network: Loopback, disks: Folders, journal: Journal):
         self.program = program
         self.folder = folder
         self.network = network
+        self.disks = disks
         self.journal = journal
         self.nodes = node_names(nodes)
         self.ports = {name: port + 2 * place for place, name in enumerate(self.nodes + ETCD)}
@@ -50,8 +52,9 @@ class Lab:
         cluster = {"name": "audit", "secret": secrets.token_hex(32), "first_voters": self.nodes[:3],
                    "etcd": [f"http://{self.endpoint(member)}" for member in ETCD]}
         for name in self.nodes:
-            node = {"name": name, "data_dir": name, "host": self.network.address(name),
-                    "port": self.ports[name], "peer_port": self.ports[name] + 1, "workers": 3,
+            node = {"name": name, "data_dir": str(self.disks.data(name)),
+                    "host": self.network.address(name), "port": self.ports[name],
+                    "peer_port": self.ports[name] + 1, "workers": 3,
                     "memory": memory, "password_verifier": verifier}
             path = self.folder / f"{name}.toml"
             path.touch(0o600)
@@ -126,18 +129,20 @@ class Lab:
 
     def empty_disk(self, name: str) -> None:
         self.note(f"empty {name}")
-        shutil.rmtree(self.folder / name)
+        shutil.rmtree(self.disks.data(name))
 
     def copy_disk(self, name: str) -> None:
-        subprocess.run(["cp", "-a", self.folder / name, self.folder / f"{name}.old"], check=True)
+        data = self.disks.data(name)
+        subprocess.run(["cp", "-a", data, data.with_suffix(".old")], check=True)
 
     def put_back_disk(self, name: str) -> None:
         self.empty_disk(name)
         self.note(f"put back the old disk of {name}")
-        (self.folder / f"{name}.old").rename(self.folder / name)
+        self.disks.data(name).with_suffix(".old").rename(self.disks.data(name))
 
     def close(self, keep_data: bool) -> None:
         self.end(*self.running)
+        self.disks.close(keep_data)
         for data in [] if keep_data else list(self.folder.iterdir()):
             if data.is_dir():
                 shutil.rmtree(data)

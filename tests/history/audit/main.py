@@ -7,10 +7,11 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from . import checker, recorder, records
-from .faults import Nemesis, Stuck
+from .disks import Folders, LoopDisks
+from .faults import Nemesis
 from .lab import ETCD, Lab, node_names
 from .network import Loopback, Namespaces
-from .records import Fault, Incident, Journal
+from .records import Fault, Journal
 
 ROOT = Path(__file__).resolve().parents[3]
 BREACHES_SHOWN = 5
@@ -41,6 +42,8 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--once", action="store_true", help="each fault once, whatever the time")
     local.add_argument("--partitions", action="store_true",
                        help="give each process a network namespace; needs root and nftables")
+    local.add_argument("--disks", action="store_true",
+                       help="give each node a disk that can hang and lose power; needs root")
     record.add_argument("--hosts", type=lambda text: text.split(","), required=True,
                         metavar="HOST:PORT,...", help="every node")
     record.add_argument("--gone", type=int, nargs="*", default=[], metavar="N",
@@ -69,9 +72,11 @@ def schedule(options: argparse.Namespace, nemesis: Nemesis) -> Iterator[str]:
 
 
 def run_local(options: argparse.Namespace, journal: Journal) -> bool:
-    network = Namespaces(node_names(options.nodes) + ETCD) if options.partitions else Loopback()
-    lab = Lab(options.baton.absolute(), options.out.absolute(), options.nodes, options.port,
-              options.memory, network, journal)
+    nodes, folder = node_names(options.nodes), options.out.absolute()
+    network = Namespaces(nodes + ETCD) if options.partitions else Loopback()
+    disks = LoopDisks(folder, nodes) if options.disks else Folders(folder)
+    lab = Lab(options.baton.absolute(), folder, options.nodes, options.port, options.memory,
+              network, disks, journal)
     load = load_for(options, [lab.endpoint(name) for name in lab.nodes])
     nemesis = Nemesis(lab, options.seed)
     if unknown := set(options.faults or []) - set(nemesis.faults):
@@ -82,12 +87,9 @@ def run_local(options: argparse.Namespace, journal: Journal) -> bool:
         nemesis.wait_until_whole()
         recorder.prepare(load)
         with recorder.recording(load):
-            try:
-                for name in schedule(options, nemesis):
-                    nemesis.inject(name)
-            except Stuck as stuck:
-                journal.add(Incident(str(stuck)))
-        recorder.record_finals(load, journal, gone=[])
+            stuck = not nemesis.survives(schedule(options, nemesis))
+        shut = [number for number, node in enumerate(lab.status()) if not node["serving"]]
+        recorder.record_finals(load, journal, gone=shut if stuck else [])
         kept = report([options.out])
     finally:
         lab.close(keep_data=not kept)

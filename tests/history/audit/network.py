@@ -8,6 +8,11 @@ from collections.abc import Iterable
 CLONE_NEWNET = 0x40000000
 
 
+def unshare(flag: int) -> None:
+    if ctypes.CDLL(None, use_errno=True).unshare(flag) != 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), "unshare")
+
+
 class Loopback:
     def address(self, host: str) -> str:
         return "127.0.0.1"
@@ -24,8 +29,7 @@ class Namespaces(Loopback):
     """
 
     def __init__(self, hosts: list[str]):
-        if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET) != 0:
-            raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), "unshare")
+        unshare(CLONE_NEWNET)
         self.hosts = hosts
         self.holders: dict[str, subprocess.Popen[bytes]] = {}
         configure([], "link set lo up", "link add hub type bridge",

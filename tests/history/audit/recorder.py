@@ -110,7 +110,8 @@ def run_clients(load: Load, number: int, parent: Connection) -> None:
     for node in range(len(load.hosts)):
         team += [clients.Sleeper(shared, next(seeds), node) for _ in range(2)]
         if node % load.processes == number:
-            team += [role(shared, next(seeds), node) for role in (clients.Reader, clients.Holder)]
+            team += [role(shared, next(seeds), node)
+                     for role in (clients.Reader, clients.Holder, clients.Straggler)]
     if number == 0:
         team.append(clients.Reshaper(shared, next(seeds)))
     with ThreadPoolExecutor(len(team)) as pool:
