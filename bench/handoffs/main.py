@@ -7,7 +7,7 @@ import resource
 import signal
 import sys
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import psycopg
@@ -18,9 +18,14 @@ from driver.options import node, positive, split_cores
 from driver.processes import ROOT, RunError, format_cores
 from driver.summary import hardware, show
 
+from . import space_report
+from .space import Space
 from .stress import Load, show_imports, show_scans, stress
 
 MOST_PROBLEMS_SHOWN = 10
+MEASURES: dict[str, Callable[[Space, int], list[str]]] = {
+    "release": space_report.release, "level": space_report.level, "idle": space_report.idle,
+    "old-read": space_report.old_read}
 
 
 def server_options() -> argparse.ArgumentParser:
@@ -54,7 +59,7 @@ def add_stress_options(parser: argparse.ArgumentParser, writers: int, readers: i
 
 
 def parse_options() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description="Stress a handoff and check every answer.")
+    parser = argparse.ArgumentParser(description="Stress a handoff, or measure old versions.")
     parser.set_defaults(primary=None, replica=[], scan_rate=0)
     commands = parser.add_subparsers(dest="command", required=True)
 
@@ -67,6 +72,13 @@ def parse_options() -> argparse.Namespace:
     add_stress_options(scans, writers=32, readers=2000, rate=10_000)
     scans.add_argument("--scan-rate", type=positive, default=10_000,
                        help="scans to offer each second (%(default)s)")
+    space = command("space", "measure what old versions cost")
+    space.add_argument("--only", choices=list(MEASURES))
+    space.add_argument("--megabytes", type=positive, default=1000,
+                       help="of old versions to keep, and of idle rows (%(default)s)")
+    space.add_argument("--updates", type=positive, default=10_000_000,
+                       help="of the row that an old snapshot reads (%(default)s)")
+    space.set_defaults(run=run_space)
     options = parser.parse_args()
     if options.replica and not options.primary:
         parser.error("--replica needs --primary")
@@ -76,34 +88,43 @@ def parse_options() -> argparse.Namespace:
 
 
 @contextlib.contextmanager
-def servers(options: argparse.Namespace) -> Iterator[Cluster]:
-    if options.primary:
-        yield Cluster(options.primary, options.replica)
-        return
+def local_cluster(options: argparse.Namespace) -> Iterator[BatonUp]:
     cores = sorted(os.sched_getaffinity(0))
     primary, replicas, clients = (cores,) * 3 if options.share_cores else split_cores(cores)
     with tempfile.TemporaryDirectory(prefix="handoffs-") as scratch:
-        options.folder = (options.folder or Path(scratch)).absolute()
-        up = BatonUp(options.build / "baton", options.folder, options.replicas, [
+        folder = (options.folder or Path(scratch)).absolute()
+        up = BatonUp(options.build / "baton", folder, options.replicas, [
             f"--memory={options.memory}", f"--primary-cores={format_cores(primary)}",
             f"--replica-cores={format_cores(replicas)}"], options.port)
         try:
             up.start()
             os.sched_setaffinity(0, clients)  # Every client inherits it.
-            yield up.cluster()
+            yield up
         finally:
             up.stop()
 
 
-def run_stress(cluster: Cluster, options: argparse.Namespace) -> list[str]:
-    threads = options.threads or min(8, len(os.sched_getaffinity(0)))
-    load = Load(options.seconds, threads, options.writers, options.readers, options.rate,
-                options.scan_rate)
-    show("Load", f"{load.writers:,} writers and {load.readers:,} readers on {threads} threads, "
-         f"{len(cluster.replicas)} replicas, {load.rate:,}/s offered")
-    outcome = stress(options.build / f"stress_{options.command}", cluster, load)
+def run_stress(options: argparse.Namespace) -> list[str]:
+    with contextlib.ExitStack() as stack:
+        cluster = (Cluster(options.primary, options.replica) if options.primary
+                   else stack.enter_context(local_cluster(options)).cluster())
+        threads = options.threads or min(8, len(os.sched_getaffinity(0)))
+        load = Load(options.seconds, threads, options.writers, options.readers, options.rate,
+                    options.scan_rate)
+        show("Load", f"{load.writers:,} writers and {load.readers:,} readers on {threads} threads, "
+             f"{len(cluster.replicas)} replicas, {load.rate:,}/s offered")
+        outcome = stress(options.build / f"stress_{options.command}", cluster, load)
     (show_imports if options.command == "imports" else show_scans)(outcome)
     return outcome.problems
+
+
+def run_space(options: argparse.Namespace) -> list[str]:
+    problems = []
+    with local_cluster(options) as up:
+        for name in [options.only] if options.only else MEASURES:
+            size = options.updates if name == "old-read" else options.megabytes
+            problems += MEASURES[name](Space(up), size)
+    return problems
 
 
 def main() -> int:
@@ -113,8 +134,7 @@ def main() -> int:
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     show("Hardware", hardware())
     try:
-        with servers(options) as cluster:
-            problems = options.run(cluster, options)
+        problems = options.run(options)
     except (RunError, OSError, psycopg.Error, KeyboardInterrupt) as error:
         print(f"{options.command} could not run: {str(error) or 'interrupted'}", file=sys.stderr)
         return COULD_NOT_RUN

@@ -1,10 +1,198 @@
 """The handoffs as clients meet them. bench/handoffs has the same stress runs at full size."""
 
+import contextlib
+import itertools
+import os
+import re
+import signal
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from driver.cluster import value_of
+from handoffs.space import CHURNED_ROWS as ROWS
+from handoffs.space import MB, Space
 from handoffs.stress import Load, stress
+from harness import wait_until
 from psycopg import errors
+
+BEGIN = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
+
+
+def export(session):
+    session.execute(BEGIN)
+    return value_of(session, "SELECT pg_export_snapshot()")
+
+
+def import_snapshot(session, token):
+    session.execute(f"ROLLBACK; {BEGIN}; SET TRANSACTION SNAPSHOT '{token}'")
+
+
+def refusal(session, token):
+    with pytest.raises(errors.DatabaseError) as refused:
+        import_snapshot(session, token)
+    return refused.value.sqlstate, refused.value.diag.message_detail
+
+
+@contextlib.contextmanager
+def paused(node):
+    os.kill(node.pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(node.pid, signal.SIGCONT)
+
+
+def test_a_snapshot_goes_from_any_node_to_any_other_and_outlives_its_exporter(start_cluster):
+    cluster = start_cluster(replicas=3)
+    space = Space(cluster)
+    for source, target in itertools.product([0, 1, 3], repeat=2):
+        with cluster.connect(target) as importer:
+            with cluster.connect(source) as exporter:
+                token, expected = export(exporter), value_of(exporter, ROWS)
+                space.churn(1)
+                import_snapshot(importer, token)
+            space.churn(1)
+            assert value_of(importer, ROWS) == expected != cluster.rows(ROWS)[0][0]
+
+
+@pytest.mark.parametrize("node", [0, 1])
+def test_a_bad_token_is_refused_with_its_cause(start_cluster, node):
+    cluster, stranger = start_cluster(replicas=2), start_cluster(replicas=0)
+    space = Space(cluster)
+    with cluster.connect(node) as session:
+        with cluster.connect() as exporter, stranger.connect() as foreigner:
+            token = export(exporter)
+            altered = token[:20] + ("A" if token[20] != "A" else "B") + token[21:]
+            for bad, cause in [("", "not a whole value"),
+                               ("00000003-0000001B-1", "not a whole value"),
+                               (token[:20], "not a whole value"),
+                               (token[:-4], "altered or cut short"),
+                               (altered, "altered or cut short"),
+                               (export(foreigner), "another cluster")]:
+                state, detail = refusal(session, bad)
+                assert state == "22023" and cause in detail, bad
+        space.churn(4, deletes=False)
+        space.settle()
+        state, detail = refusal(session, token)
+        assert state == "42704" and "cleanup" in detail.lower()
+
+
+def test_every_way_to_learn_a_position_can_be_waited_for_with_psql(cluster):
+    cluster.psql("CREATE TABLE t (id serial PRIMARY KEY)")
+    for rows, ask in enumerate(["SHOW baton.commit_lsn", "SELECT pg_current_wal_lsn()"], start=1):
+        position = cluster.psql(f"INSERT INTO t DEFAULT VALUES; {ask};").strip()
+        assert cluster.psql(f"WAIT FOR LSN '{position}' WITH (TIMEOUT '1min');"
+                            f"SELECT count(*), pg_last_wal_replay_lsn() >= '{position}' FROM t;",
+                            node=2) == f"success\n{rows}|t\n"
+
+
+def test_all_nodes_show_independent_commits_in_one_order(cluster):
+    writers, commits = 4, 500
+    cluster.psql("CREATE TABLE t (id int PRIMARY KEY, n int);"
+                 f"INSERT INTO t SELECT generate_series(1, {writers}), 0")
+    cluster.wait_for_replicas()
+
+    def write(writer):
+        with cluster.connect() as session:
+            for _ in range(commits):
+                session.execute(f"UPDATE t SET n = n + 1 WHERE id = {writer}")
+
+    def watch(node):
+        seen = [(0,) * writers]
+        with cluster.connect(node) as session:
+            while sum(seen[-1]) < writers * commits:
+                seen.append(tuple(value_of(session, "SELECT array_agg(n ORDER BY id) FROM t")))
+        assert seen == sorted(seen)
+        return seen
+
+    with ThreadPoolExecutor(writers + 3) as pool:
+        watched = pool.map(watch, range(3))
+        list(pool.map(write, range(1, writers + 1)))
+        states = sorted(set(itertools.chain(*watched)))
+    assert len(states) > 10
+    for earlier, later in itertools.pairwise(states):
+        assert all(a <= b for a, b in zip(earlier, later)), "a long fork"
+
+
+def test_replay_neither_cancels_a_reader_nor_waits_for_it(cluster):
+    space = Space(cluster)
+    with space.snapshot_on(cluster.address(2)) as old:
+        expected = value_of(old, ROWS)
+        space.churn(10)
+        space.execute("TRUNCATE space_churn", "DROP TABLE space_churn")
+        with pytest.raises(errors.UndefinedTable):
+            cluster.rows(ROWS, node=2)
+        assert value_of(old, ROWS) == expected
+
+
+@pytest.mark.parametrize("node", [0, 2])
+def test_the_holder_of_the_horizon_is_named_with_its_age_and_bytes(cluster, baton, node):
+    space = Space(cluster)
+    oldest = "SELECT holder, xmin, age_seconds, retained_bytes FROM baton_horizon LIMIT 1"
+    with space.snapshot_on(cluster.address(node)) as old:
+        session = f"session {old.info.backend_pid}"
+        space.churn(10, deletes=False)
+        (holder, xmin, age, kept), = cluster.rows(oldest, node)
+        assert holder == session and 9 * MB < kept < 20 * MB
+        assert cluster.rows(oldest, node)[0][2] > age > 0
+        seen_by_primary = "replica node2" if node else session
+        wait_until(lambda: cluster.rows(oldest)[0][:2] == (seen_by_primary, xmin),
+                   "the primary names the holder")
+        printed = baton("status", "--dir", cluster.folder).stdout
+        for name, owner in [("node0", seen_by_primary), (f"node{node}", session)]:
+            assert re.search(rf"{name} +{owner} +{xmin} +[\d.]+ s +1\d\.\d MB", printed), printed
+
+
+@pytest.mark.parametrize("node", [0, 2])
+def test_the_retention_limit_ends_only_the_snapshot_that_reaches_it(cluster, node):
+    cluster.stop()
+    for settings in cluster.folder.glob("node*.toml"):
+        others = re.sub(r"(?m)^retention\b.*\n", "", settings.read_text())
+        settings.write_text(f'retention = "32MB"\n{others}')
+    cluster.start()
+    space = Space(cluster)
+    with cluster.connect(node) as forgotten, cluster.connect(node) as recent:
+        token, expected = export(forgotten), value_of(forgotten, ROWS)
+        space.churn(20, deletes=False)
+        assert value_of(forgotten, ROWS) == expected
+        recent.execute(BEGIN)
+        expected = value_of(recent, ROWS)
+        space.churn(20, deletes=False)
+        wait_until(lambda: all(usage.retained < 32 * MB for usage in space.usage()),
+                   "the forgotten snapshot's versions are gone")
+        with pytest.raises(errors.SerializationFailure) as ended:
+            forgotten.execute(ROWS)
+        assert "retention limit" in ended.value.diag.message_detail
+        assert value_of(recent, ROWS) == expected
+        assert refusal(forgotten, token)[0] == "42704"
+
+
+def test_a_paused_replica_keeps_its_snapshots_until_its_lease_lapses(start_cluster):
+    """Takes over a minute, which is the lease's length."""
+    cluster = start_cluster(replicas=3)
+    space = Space(cluster)
+    replica = space.cluster.replicas[-1]
+    replace_rows = "UPDATE space_churn SET noise = md5(noise)"
+    holders = "SELECT holder FROM baton_horizon"
+    with space.snapshot_on(replica) as old:
+        expected = value_of(old, ROWS)
+        with paused(replica):
+            cluster.psql(replace_rows)
+            wait_until(lambda: cluster.rows(f"{holders} WHERE age_seconds > 5"), "it is missed")
+        cluster.wait_for_replicas()
+        assert value_of(old, ROWS) == expected
+
+        with paused(replica):
+            wait_until(lambda: ("replica node3",) not in cluster.rows(holders), "its lease lapses")
+            cluster.psql(replace_rows)
+            wait_until(lambda: cluster.status()[0]["retained_bytes"] < 256 << 10, "cleanup has run")
+        cluster.wait_for_replicas()
+        with pytest.raises(errors.SerializationFailure) as ended:
+            old.execute(ROWS)
+        assert "lease lapsed" in ended.value.diag.message_detail
+        old.execute("ROLLBACK")
+        assert old.execute(ROWS).fetchall() == cluster.rows(ROWS)
 
 
 @pytest.mark.sanitize
