@@ -1,6 +1,7 @@
 """What old versions cost, on a local cluster: in space, in cleanup's work, and to an old reader."""
 
 import contextlib
+import math
 import statistics
 import time
 from collections.abc import Iterator
@@ -18,8 +19,7 @@ MB = 1 << 20
 LANES = 4
 LANE_ROWS = 256
 ROW_BYTES = 512
-UPDATES_A_PIPELINE = 25
-UPDATING_CLIENTS = 16
+UPDATING_CLIENTS = 200
 SETTLED_BYTES = MB  # The version pages that are still open for writing stay.
 PATIENCE_SECONDS = 120
 STORED_BYTES = "SELECT pg_database_size(current_database())"
@@ -142,11 +142,10 @@ class Space:
     def update_hot_row(self, times: int, wide: bool) -> None:
         """Each update is a transaction of its own, and so leaves a version."""
         noise = f", noise = {NOISE}" if wide else ""
-        update = f"BEGIN;\nUPDATE space_hot SET updates = updates + 1{noise} WHERE id = 1;\nEND;\n"
-        each = -(-times // (UPDATES_A_PIPELINE * UPDATING_CLIENTS))
+        each = math.ceil(times / UPDATING_CLIENTS)
         run(["pgbench", "--no-vacuum", "--protocol=prepared", f"--client={UPDATING_CLIENTS}",
-             "--jobs=2", f"--transactions={each}", "--file=-", self.cluster.primary.conninfo],
-            input=f"\\startpipeline\n{update * UPDATES_A_PIPELINE}\\endpipeline\n",
+             "--jobs=4", f"--transactions={each}", "--file=-", self.cluster.primary.conninfo],
+            input=f"UPDATE space_hot SET updates = updates + 1{noise} WHERE id = 1",
             env=self.cluster.environment)
 
     def read_after_updates(self, times: int, wide: bool = False) -> OldRead:

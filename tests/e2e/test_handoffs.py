@@ -144,13 +144,29 @@ def test_the_holder_of_the_horizon_is_named_with_its_age_and_bytes(cluster, bato
             assert re.search(rf"{name} +{owner} +{xmin} +[\d.]+ s +1\d\.\d MB", printed), printed
 
 
-@pytest.mark.parametrize("node", [0, 2])
-def test_the_retention_limit_ends_only_the_snapshot_that_reaches_it(cluster, node):
+def restart_with_retention(cluster, limit):
     cluster.stop()
     for settings in cluster.folder.glob("node*.toml"):
         others = re.sub(r"(?m)^retention\b.*\n", "", settings.read_text())
-        settings.write_text(f'retention = "32MB"\n{others}')
+        settings.write_text(f'retention = "{limit}"\n{others}')
     cluster.start()
+
+
+def test_the_retention_limit_ends_and_rolls_back_a_forgotten_writer(standalone):
+    restart_with_retention(standalone, "8MB")
+    space = Space(standalone)
+    with standalone.connect() as forgotten:
+        forgotten.execute("BEGIN; UPDATE space_hot SET updates = 1")
+        space.churn(12, deletes=False)
+        space.settle()
+        with pytest.raises(errors.SerializationFailure, match="transaction too old"):
+            forgotten.execute("COMMIT")
+    assert standalone.rows("SELECT updates FROM space_hot") == [(0,)]
+
+
+@pytest.mark.parametrize("node", [0, 2])
+def test_the_retention_limit_ends_only_the_snapshot_that_reaches_it(cluster, node):
+    restart_with_retention(cluster, "32MB")
     space = Space(cluster)
     with cluster.connect(node) as forgotten, cluster.connect(node) as recent:
         token, expected = export(forgotten), value_of(forgotten, ROWS)
@@ -166,6 +182,19 @@ def test_the_retention_limit_ends_only_the_snapshot_that_reaches_it(cluster, nod
         assert "retention limit" in ended.value.diag.message_detail
         assert value_of(recent, ROWS) == expected
         assert refusal(forgotten, token)[0] == "42704"
+
+
+def test_a_replica_that_is_cut_off_answers_but_refuses_an_import(start_cluster):
+    cluster = start_cluster(replicas=3)
+    voters = Space(cluster).cluster.nodes[:3]
+    with cluster.connect(3) as exporter, cluster.connect(3) as importer:
+        token, expected = export(exporter), value_of(exporter, ROWS)
+        with paused(voters[0]), paused(voters[1]), paused(voters[2]):
+            assert cluster.rows(ROWS, node=3) == [(expected,)]
+            state, detail = refusal(importer, token)
+            assert state == "40001" and "cannot reach the primary" in detail
+        cluster.wait_until_all_serve()
+        assert value_of(exporter, ROWS) == expected
 
 
 def test_a_paused_replica_keeps_its_snapshots_until_its_lease_lapses(start_cluster):
