@@ -159,7 +159,7 @@ def test_the_retention_limit_ends_and_rolls_back_a_forgotten_writer(standalone):
         forgotten.execute("BEGIN; UPDATE space_hot SET updates = 1")
         space.churn(12, deletes=False)
         space.settle()
-        with pytest.raises(errors.SerializationFailure, match="transaction too old"):
+        with pytest.raises(errors.OperationalError, match="transaction too old"):
             forgotten.execute("COMMIT")
     assert standalone.rows("SELECT updates FROM space_hot") == [(0,)]
 
