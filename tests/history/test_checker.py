@@ -200,7 +200,7 @@ def cancel_a_report(story):
 @breaks()
 def cancel_a_report_whose_lease_lapsed(story):
     story.report.sqlstate = "40001"
-    story.history.faults.append(Fault("lapse_lease", 0, 46, lapses_leases=True))
+    story.history.faults.append(Fault("lapse_lease", 0, 46, may_end_snapshots=True))
 
 
 @breaks("errors_are_the_documented_ones")

@@ -39,8 +39,8 @@ class Evidence:
                           if self.ledger.explains(view)]
         self.fresh = [(op, view) for op, view in self.sightings if op.kind != "import"]
 
-    def lease_may_have_lapsed(self, op: Operation) -> bool:
-        return any(fault.lapses_leases and fault.start <= op.end and op.start <= fault.end
+    def may_be_ended(self, op: Operation) -> bool:
+        return any(fault.may_end_snapshots and fault.start <= op.end and op.start <= fault.end
                    for fault in self.history.faults)
 
 
@@ -199,19 +199,21 @@ def held_snapshots_can_be_imported(evidence: Evidence) -> Iterator[str]:
                   if op.form == "export" and len(op.views) > 1}
     for op in evidence.operations:
         if (op.sqlstate == "42704" and op.end < held_until.get(op.token, 0)
-                and not evidence.lease_may_have_lapsed(op)):
+                and not evidence.may_be_ended(op)):
             yield f"{name(op)} was refused while its exporter was open: {op.message!r}"
 
 
 def connected_readers_are_never_cancelled(evidence: Evidence) -> Iterator[str]:
     for op in evidence.operations:
         if (op.kind in ("read", "import") and op.sqlstate == "40001"
-                and not evidence.lease_may_have_lapsed(op)):
+                and not evidence.may_be_ended(op)):
             yield f"{name(op)} failed with {op.message!r}"
 
 
 def errors_are_the_documented_ones(evidence: Evidence) -> Iterator[str]:
     for op in evidence.operations:
+        if op.sqlstate == "40001" and evidence.may_be_ended(op):
+            continue
         if op.sqlstate not in ALLOWED_ERRORS[op.kind] | ALLOWED_ERRORS_BY_FORM.get(op.form, set()):
             yield f"{name(op)} failed with {op.sqlstate} {op.message!r}"
 

@@ -22,7 +22,7 @@ class Shared:
     hosts: list[str]
     journal: Journal
     txns: Iterator[int]
-    rest: Callable[[float], object]  # Sleeps, unless the run is ending.
+    rest: Callable[[float], bool]  # Sleeps, or returns true at once if the run is ending.
     newest_lsn: int = 0
     primary: int = 0  # A guess.
     turns: Iterator[int] = field(default_factory=lambda: itertools.count(1))
@@ -255,7 +255,7 @@ class Holder(Reader):
 
 
 class Straggler(Reader):
-    """Scans without a break while its node is behind, to meet a burst of replay or a revocation."""
+    """Scans one snapshot until its node has caught up, to meet fast replay or a revocation."""
 
     def step(self) -> None:
         self.read(self.scan_if_behind)
@@ -265,9 +265,10 @@ class Straggler(Reader):
             self.shared.rest(0.3)
             return
         session.ask(BEGIN_READ)
-        for _ in range(50):
+        caught_up = False
+        while not caught_up and not self.shared.rest(0.02):
+            caught_up = is_abreast(session, self.shared.newest_lsn)
             operation.views.append(read_view(session, with_scans=True))
-            self.shared.rest(0.01)
         session.ask("COMMIT")
 
 

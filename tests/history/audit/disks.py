@@ -26,6 +26,9 @@ class Folders:
     def data(self, node: str) -> Path:
         return self.folder / node
 
+    def flush(self, node: str) -> None:
+        """Keep a later loss of power from undoing our own changes to the node's files."""
+
     def close(self, keep_data: bool) -> None:
         pass
 
@@ -57,6 +60,9 @@ class LoopDisks(Folders):
 
     def unmount(self, node: str) -> None:
         subprocess.run(["umount", self.folder / node], check=True)
+
+    def flush(self, node: str) -> None:
+        subprocess.run(["sync", "--file-system", self.folder / node], check=True)
 
     def control(self, node: str, request: int, argument: int = 0) -> None:
         descriptor = os.open(self.folder / node, os.O_RDONLY)

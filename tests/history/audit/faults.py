@@ -68,7 +68,8 @@ class Nemesis:
     def wait_until_whole(self, intact: list[str] | None = None) -> None:
         """`intact` names the voters to vouch for, should the cluster ask for an operator."""
         deadline = time.monotonic() + PATIENCE_SECONDS
-        while not self.is_whole(status := self.lab.status()):
+        saved = max(node["saved"] for node in self.lab.status())
+        while not self.is_whole(status := self.lab.status(), saved):
             self.lab.revive_crashed()
             if time.monotonic() > deadline:
                 for node in status:
@@ -82,10 +83,14 @@ class Nemesis:
                 self.lab.journal.add(Fault("recover", now, time.monotonic()))
             time.sleep(0.1)
 
-    def is_whole(self, status: list[Status]) -> bool:
+    def learn_roles(self, status: list[Status]) -> None:
         self.roles = {role: [node["name"] for node in status if node["role"] == role]
                       for role in ROLES}
+
+    def is_whole(self, status: list[Status], saved: int) -> bool:
+        self.learn_roles(status)
         return (all(node["serving"] and node["trusted"] for node in status)
+                and min(node["published"] for node in status) >= saved
                 and len({node["epoch"] for node in status}) == 1
                 and (len(self.roles["primary"]), len(self.roles["sync"])) == (1, 2))
 
@@ -230,7 +235,7 @@ class Nemesis:
     def lapse_lease(self) -> None:
         name = self.one("replica")
         with self.apart([name]) if isinstance(self.lab.network, Namespaces) else self.paused(name):
-            self.linger(LEASE_SECONDS + 5, LEASE_SECONDS + 10)
+            self.linger(LEASE_SECONDS + 1, LEASE_SECONDS + 4)
 
     @contextlib.contextmanager
     def cut(self, *links: tuple[list[str], list[str]]) -> Iterator[None]:
@@ -274,7 +279,7 @@ class Nemesis:
         """The first comes back, with its unsaved tail, just as its successor is cut off."""
         with self.apart(first := self.roles["primary"]):
             self.linger(3, 4)
-            self.is_whole(self.lab.status())
+            self.learn_roles(self.lab.status())
         with self.apart([name for name in self.roles["primary"] if name not in first] or first):
             self.linger(2, 5)
 

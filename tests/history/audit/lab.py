@@ -30,7 +30,7 @@ def ports_needed(nodes: int) -> int:
 
 
 class Lab:
-    def __init__(self, program: Path, folder: Path, nodes: int, port: int, memory: str,
+    def __init__(self, program: Path, folder: Path, nodes: int, port: int, sizes: dict[str, str],
                  network: Loopback, disks: Folders, journal: Journal):
         self.program = program
         self.folder = folder
@@ -41,12 +41,12 @@ class Lab:
         self.ports = {name: port + 2 * place for place, name in enumerate(self.nodes + ETCD)}
         self.running: dict[str, subprocess.Popen[bytes]] = {}
         os.environ.update(PGUSER="baton", PGDATABASE="baton", PGPASSWORD=secrets.token_hex(16))
-        self.write_settings(memory)
+        self.write_settings(sizes)
 
     def endpoint(self, name: str, for_peers: bool = False) -> str:
         return f"{self.network.address(name)}:{self.ports[name] + for_peers}"
 
-    def write_settings(self, memory: str) -> None:
+    def write_settings(self, sizes: dict[str, str]) -> None:
         verifier = subprocess.check_output([self.program, "verifier"], text=True,
                                            input=os.environ["PGPASSWORD"]).strip()
         cluster = {"name": "audit", "secret": secrets.token_hex(32), "first_voters": self.nodes[:3],
@@ -55,7 +55,7 @@ class Lab:
             node = {"name": name, "data_dir": str(self.disks.data(name)),
                     "host": self.network.address(name), "port": self.ports[name],
                     "peer_port": self.ports[name] + 1, "workers": 3,
-                    "memory": memory, "password_verifier": verifier}
+                    "password_verifier": verifier, **sizes}
             path = self.folder / f"{name}.toml"
             path.touch(0o600)
             path.write_text(f"{toml(node)}\n[cluster]\n{toml(cluster)}")
@@ -130,6 +130,7 @@ class Lab:
     def empty_disk(self, name: str) -> None:
         self.note(f"empty {name}")
         shutil.rmtree(self.disks.data(name))
+        self.disks.flush(name)
 
     def copy_disk(self, name: str) -> None:
         data = self.disks.data(name)
@@ -139,6 +140,7 @@ class Lab:
         self.empty_disk(name)
         self.note(f"put back the old disk of {name}")
         self.disks.data(name).with_suffix(".old").rename(self.disks.data(name))
+        self.disks.flush(name)
 
     def close(self, keep_data: bool) -> None:
         self.end(*self.running)

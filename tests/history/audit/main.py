@@ -1,6 +1,7 @@
 """Records a history and checks it. The exit status is 1 if a promise was broken."""
 
 import argparse
+import math
 import time
 from collections import Counter
 from collections.abc import Iterator
@@ -37,6 +38,7 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--nodes", type=int, default=5, help="at least 4")
     local.add_argument("--port", type=int, default=7000, help="the first of 2 a node, and 6 more")
     local.add_argument("--memory", default="64MB")
+    local.add_argument("--retention", help="such as 1MB, to end snapshots all the time")
     local.add_argument("--faults", type=lambda text: text.split(","), metavar="NAME,...",
                        help="from audit/faults.py; all of them by default")
     local.add_argument("--once", action="store_true", help="each fault once, whatever the time")
@@ -75,8 +77,12 @@ def run_local(options: argparse.Namespace, journal: Journal) -> bool:
     nodes, folder = node_names(options.nodes), options.out.absolute()
     network = Namespaces(nodes + ETCD) if options.partitions else Loopback()
     disks = LoopDisks(folder, nodes) if options.disks else Folders(folder)
-    lab = Lab(options.baton.absolute(), folder, options.nodes, options.port, options.memory,
-              network, disks, journal)
+    sizes = {"memory": options.memory}
+    if options.retention:
+        sizes["retention"] = options.retention
+        journal.add(Fault("small_retention", 0, math.inf, may_end_snapshots=True))
+    lab = Lab(options.baton.absolute(), folder, options.nodes, options.port, sizes, network, disks,
+              journal)
     load = load_for(options, [lab.endpoint(name) for name in lab.nodes])
     nemesis = Nemesis(lab, options.seed)
     if unknown := set(options.faults or []) - set(nemesis.faults):
@@ -104,7 +110,7 @@ def run_record(options: argparse.Namespace, journal: Journal) -> bool:
         print("recording", flush=True)
         time.sleep(options.seconds)
     if options.leases_may_lapse:
-        journal.add(Fault("external", start, time.monotonic(), lapses_leases=True))
+        journal.add(Fault("external", start, time.monotonic(), may_end_snapshots=True))
     recorder.record_finals(load, journal, options.gone)
     return report([options.out])
 

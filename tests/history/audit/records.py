@@ -63,7 +63,7 @@ class Fault:
     name: str
     start: float
     end: float
-    lapses_leases: bool = False  # It may keep a replica from the primary for a lease's length.
+    may_end_snapshots: bool = False  # By a lapsed lease, or the retention limit.
 
 
 @dataclass
