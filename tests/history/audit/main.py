@@ -38,7 +38,8 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--nodes", type=int, default=5, help="at least 4")
     local.add_argument("--port", type=int, default=7000, help="the first of 2 a node, and 6 more")
     local.add_argument("--memory", default="64MB")
-    local.add_argument("--retention", help="such as 1MB, to end snapshots all the time")
+    local.add_argument("--retention",
+                       help="such as 8MB, to end snapshots; use --pgbench-scale 1")
     local.add_argument("--faults", type=lambda text: text.split(","), metavar="NAME,...",
                        help="from audit/faults.py; all of them by default")
     local.add_argument("--once", action="store_true", help="each fault once, whatever the time")
