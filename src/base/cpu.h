@@ -10,6 +10,7 @@ inline constexpr std::size_t kCacheLineBytes = 64;
 inline void prefetch_bytes(const char* from, std::size_t bytes) {
   for (std::size_t at = 0; at < bytes; at += kCacheLineBytes) {
     __builtin_prefetch(from + at);
+    asm volatile("");  // Or g++ 12 may judge the caller pure, and drop the call.
   }
 }
 

@@ -68,7 +68,7 @@ void Checkpointer::run() {
 
 bool Checkpointer::checkpoint_now(Deadline deadline) {
   CHECK(capture_, "checkpoints were never started");
-  const GiveUp too_late = [deadline] { return Clock::now() >= deadline; };
+  const GiveUp too_late = [&] { return abandoned_.load() || Clock::now() >= deadline; };
   const Checkpoint checkpoint = capture_();
   if (!wait_saved(checkpoint.redo, too_late)) {
     return false;

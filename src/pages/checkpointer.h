@@ -37,6 +37,8 @@ class Checkpointer {
   // start() and stop() are for one thread at a time.
   void start(std::function<Checkpoint()> capture);
   void stop();
+  // Makes checkpoint_now() give up, now and from now on.
+  void abandon() { abandoned_.store(true); }
   // Blocks the thread. Needs an earlier start(), but works after stop().
   bool checkpoint_now(Deadline deadline);
 
@@ -66,6 +68,7 @@ class Checkpointer {
   std::function<Checkpoint()> capture_;
 
   std::mutex commit_mutex_;
+  std::atomic<bool> abandoned_ = false;
   std::atomic<bool> stopping_ = false;
   log::Doorbell doorbell_;
   std::jthread thread_;

@@ -36,6 +36,9 @@ bool Storage::checkpoint_now(Deadline deadline) {
   return done;
 }
 
-void Storage::begin_shutdown() { evictor_.allow_spilling(); }
+void Storage::begin_shutdown() {
+  evictor_.allow_spilling();
+  checkpointer_.abandon();
+}
 
 }  // namespace baton::pages

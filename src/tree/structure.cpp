@@ -206,7 +206,8 @@ Merge shrink_root(Forest& forest, const Path& path) {
   return Merge::kDone;
 }
 
-Merge merge_once(Forest& forest, TreeId tree, std::string_view key, int level) {
+// Each side has a descent of its own, because latching a page, even in vain, spoils its guards.
+Merge merge_to_side(Forest& forest, TreeId tree, std::string_view key, int level, int step) {
   const std::optional<Path> path = descend(forest, tree, {key}, level);
   if (!path || !path->parent) {
     return Merge::kNotNeeded;
@@ -216,8 +217,12 @@ Merge merge_once(Forest& forest, TreeId tree, std::string_view key, int level) {
     return size_of(path->node).entry_bytes <= kMostMergedBytes ? shrink_root(forest, *path)
                                                                : Merge::kNotNeeded;
   }
-  const Merge result = merge_with_neighbour(forest, *path, -1);
-  return result == Merge::kNotNeeded ? merge_with_neighbour(forest, *path, 1) : result;
+  return merge_with_neighbour(forest, *path, step);
+}
+
+Merge merge_once(Forest& forest, TreeId tree, std::string_view key, int level) {
+  const Merge result = merge_to_side(forest, tree, key, level, -1);
+  return result == Merge::kNotNeeded ? merge_to_side(forest, tree, key, level, 1) : result;
 }
 
 // Frees the node's children, last first. Leaves are not read.

@@ -24,19 +24,22 @@ Orphans::Orphans(Core& core, const ReplayState& state) : core_(core) {
   }
 }
 
-void Orphans::roll_back(const std::stop_token& stop) {
-  while (!orphans_.empty() && !stop.stop_requested()) {
-    Orphan& orphan = orphans_.front();
-    if (orphan.end > orphan.first) {
-      undo_page(core_.forest, orphan.participant.id, --orphan.end);
-      orphans_.splice(orphans_.end(), orphans_, orphans_.begin());
-      continue;
-    }
-    core_.order.append_abort(orphan.participant.id);
-    runtime::WakeBatch wakes;
-    core_.participants.remove_writer(orphan.participant, wakes);
-    orphans_.pop_front();
+bool Orphans::step() {
+  if (orphans_.empty()) {
+    return false;
   }
+  Orphan& orphan = orphans_.front();
+  if (orphan.end > orphan.first) {
+    undo_page(core_.forest, orphan.participant.id, orphan.end - 1);
+    --orphan.end;
+    orphans_.splice(orphans_.end(), orphans_, orphans_.begin());
+    return true;
+  }
+  core_.order.append_abort(orphan.participant.id);
+  runtime::WakeBatch wakes;
+  core_.participants.remove_writer(orphan.participant, wakes);
+  orphans_.pop_front();
+  return true;
 }
 
 }  // namespace baton::txn

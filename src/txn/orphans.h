@@ -3,7 +3,6 @@
 #pragma once
 
 #include <list>
-#include <stop_token>
 
 #include "txn/core.h"
 
@@ -14,8 +13,9 @@ class Orphans {
   // Call before any session can write.
   Orphans(Core& core, const ReplayState& state);
 
-  // Takes a page of each in turn, so that a huge one does not keep the others' rows locked.
-  void roll_back(const std::stop_token& stop);
+  // Undoes one page of one of them, each in turn, so that a huge one does not keep the others' rows
+  // locked. Returns false once all have ended.
+  bool step();
 
  private:
   struct Orphan {

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/schedule_point.h"
+#include "log/background.h"
 #include "tree/page_change.h"
 #include "tree/write_record.h"
 
@@ -29,7 +30,8 @@ Replay::Replay(Core& core, Lsn position, const ReplayState& state)
       snapshot_(state.snapshot),
       next_id_(state.next_id),
       writers_(state.writers.begin(), state.writers.end()),
-      thread_([this](const std::stop_token& stop) { run(stop); }) {
+      thread_(
+          [this](const std::stop_token& stop) { log::stop_node_on_failure([&] { run(stop); }); }) {
   pthread_setname_np(thread_.native_handle(), "replay");
 }
 

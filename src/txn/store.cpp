@@ -1,6 +1,7 @@
 #include "txn/store.h"
 
 #include <pthread.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <ranges>
@@ -23,6 +24,30 @@ using namespace std::chrono_literals;
 using runtime::Interruptible;
 
 constexpr Duration kCleanupInterval = 100ms;
+constexpr Duration kRetryInterval = 10s;
+
+// `work` returns how long to pause before it runs again, or the longest duration when it is done.
+// It may meet a damaged page, which a cluster's node mends by reopening. Until then it is retried.
+void repeat_until_stopped(const char* name, const std::stop_token& stop,
+                          const std::function<Duration()>& work) {
+  pthread_setname_np(pthread_self(), name);
+  runtime::Task& task = runtime::Task::current();
+  const std::stop_callback on_stop(stop, [&] { task.unpark(); });
+  while (!stop.stop_requested()) {
+    Duration pause = kRetryInterval;
+    try {
+      pause = work();
+    } catch (const SqlError& error) {
+      spdlog::error("{} cannot go on: {}", name, error.message);
+    }
+    if (pause == Duration::max()) {
+      return;
+    }
+    if (pause > Duration::zero() && !stop.stop_requested()) {
+      task.park_until(after(pause));
+    }
+  }
+}
 
 void plant_fixed_trees(tree::Forest& forest) {
   if (tree::descend(forest, kCatalogTree, {})) {
@@ -77,10 +102,17 @@ void Store::promote() {
     core_->order.lead(state);
   }
   replay_->position().advance(UINT64_MAX);  // Its waiters now wait for the saved position.
-  rollback_thread_ = std::jthread([this](const auto& stop) { orphans_->roll_back(stop); });
+  rollback_thread_ = std::jthread([this](const std::stop_token& stop) {
+    repeat_until_stopped("rollback", stop,
+                         [&] { return orphans_->step() ? Duration::zero() : Duration::max(); });
+  });
   if (core_->options.background_cleanup) {
-    cleanup_thread_ = std::jthread([this](const auto& stop) { clean_until_stopped(stop); });
-    pthread_setname_np(cleanup_thread_.native_handle(), "cleanup");
+    cleanup_thread_ = std::jthread([this](const std::stop_token& stop) {
+      repeat_until_stopped("cleanup", stop, [&] {
+        const std::scoped_lock lock(cleanup_mutex_);
+        return cleanup_->step() ? Duration::zero() : kCleanupInterval;
+      });
+    });
   }
 }
 
@@ -102,19 +134,6 @@ pages::Checkpoint Store::capture_checkpoint() {
     checkpoint = {position, state.encode()};
   });
   return checkpoint;
-}
-
-void Store::clean_until_stopped(const std::stop_token& stop) {
-  runtime::Task& task = runtime::Task::current();
-  const std::stop_callback on_stop(stop, [&] { task.unpark(); });
-  while (!stop.stop_requested()) {
-    std::unique_lock lock(cleanup_mutex_);
-    const bool more = cleanup_->step();
-    lock.unlock();
-    if (!more && !stop.stop_requested()) {
-      task.park_until(after(kCleanupInterval));
-    }
-  }
 }
 
 void Store::clean_up() {

@@ -94,7 +94,6 @@ class Store {
 
  private:
   pages::Checkpoint capture_checkpoint();
-  void clean_until_stopped(const std::stop_token& stop);
   std::uint64_t bytes_retained_for(TxnId xmin) const;
 
   pages::Storage storage_;

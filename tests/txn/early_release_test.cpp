@@ -135,6 +135,13 @@ TEST_F(EarlyReleaseTest, ACancelledCommitIsNeitherSuccessNorFailure) {
   EXPECT_EQ(Client(primary(), tree_).get(a_), "0");
 }
 
+TEST_F(EarlyReleaseTest, ACheckpointThatWaitsForUnsavedLogEndsAtShutdown) {
+  commit_unsaved([&](Client& client) { client.set(a_, "unsaved"); });
+  auto checkpoint = in_background([&] { return primary().storage().checkpoint_now(kNever); });
+  primary().storage().begin_shutdown();
+  EXPECT_FALSE(checkpoint.get());
+}
+
 TEST_F(EarlyReleaseTest, APrimaryWhoseLeaseHasRunOutTakesNoSnapshot) {
   primary().set_read_lease(Clock::now());
   EXPECT_TRUE(waits([&] { Client(primary(), tree_).get(a_); }));

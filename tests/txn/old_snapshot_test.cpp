@@ -90,6 +90,29 @@ TEST_F(OldSnapshotTest, ATombstoneThatARollbackRestoredIsCleanedUp) {
   EXPECT_EQ(allocated_pages(), 1U);
 }
 
+// Some leaves end up empty beside a full one that has no room for their long fence.
+TEST_F(OldSnapshotTest, CleanupPassesOverAMergeThatDoesNotFit) {
+  Client client(primary(), tree_);
+  std::vector<std::string> long_keys;
+  for (std::uint64_t group = 0; group < 120; ++group) {
+    for (std::uint64_t number = 0; number < 100 + group; ++number) {
+      client.put_new(key_of(group) + key_of(number), std::string(100, 'v'));
+    }
+    for (std::uint64_t number = 0; number < 20; ++number) {
+      client.put_new(long_keys.emplace_back(key_of(group) + key_of(number, 1900)), "");
+    }
+  }
+  for (const std::string& key : long_keys) {
+    client.remove(key);
+  }
+  client.commit();
+  const Rows rows = client.rows();
+  const std::uint64_t pages_before = allocated_pages();
+  primary().clean_up();
+  EXPECT_TRUE(client.rows() == rows);
+  EXPECT_LT(allocated_pages(), pages_before / 2);
+}
+
 TEST_F(OldSnapshotTest, ADroppedTreeLastsAsLongAsItsReaders) {
   fill(0, 400, 1500);
   Client old(primary(), tree_, Isolation::kRepeatableRead);
