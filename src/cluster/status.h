@@ -26,7 +26,7 @@ struct NodeStatus {
   std::uint16_t port = 0;  // For SQL.
   int pid = 0;
   bool trusted = false;  // It has caught up since it started, so it counts in an election.
-  bool serving = false;  // It answers SQL.
+  bool serving = false;  // It answers SQL, and as a primary takes writes.
   std::string detail;    // Why it is down or not serving.
   Epoch epoch{};
   Lsn appended{};

@@ -91,8 +91,10 @@ void Steward::describe(NodeStatus& status) {
   const std::scoped_lock keeps_store(describing_);
   std::unique_lock lock(mutex_);
   status.trusted = trusted_;
-  status.serving = !refusal_ && duty_.lead == open_;
-  status.detail = refusal_.value_or("");
+  // The protocol leads before this thread has heard of it, let alone promoted the store.
+  const bool promoting = (duty_.lead || status.role == "primary") && !open_;
+  status.serving = !refusal_ && !promoting;
+  status.detail = refusal_.value_or(promoting ? "this node is being promoted" : "");
   txn::Store* store = store_.get();
   lock.unlock();
   if (store != nullptr) {

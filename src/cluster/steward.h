@@ -41,7 +41,7 @@ class Steward {
   Facts facts();
   // `obstacle` is what clients are told if they are refused.
   void obey(const Orders& orders, const std::string& obstacle);
-  // Fills in whatever concerns the store.
+  // Fills in whatever concerns the store, given the role.
   void describe(NodeStatus& status);
 
   // Serves a follower for as long as this node leads in `epoch`, which may be not at all.
