@@ -151,18 +151,21 @@ std::string change_at(Node root, std::span<const Value> path, Change change) {
 
 std::string set_path(Row row) {
   const bool create = row.size() < 4 || row[3].as_bool();
-  return change_at(parse_container(row[0].as_bytes(), "set path in"),
-                   Array::unpack(row[1]).elements, [&](Node& parent, Text step) {
-                     Node value = json::parse(row[2].as_bytes());
-                     value.key = parent.kind == Kind::kObject ? step : "";
-                     if (Node* existing = parent.step(step)) {
-                       *existing = std::move(value);
-                     } else if (create) {
-                       parent.children.insert(
-                           step.starts_with('-') ? parent.children.begin() : parent.children.end(),
-                           std::move(value));
-                     }
-                   });
+  Node root = parse_container(row[0].as_bytes(), "set path in");
+  if (root.children.empty() && !create) {
+    return json::canonical(root);
+  }
+  return change_at(std::move(root), Array::unpack(row[1]).elements, [&](Node& parent, Text step) {
+    Node value = json::parse(row[2].as_bytes());
+    value.key = parent.kind == Kind::kObject ? step : "";
+    if (Node* existing = parent.step(step)) {
+      *existing = std::move(value);
+    } else if (create) {
+      parent.children.insert(
+          step.starts_with('-') ? parent.children.begin() : parent.children.end(),
+          std::move(value));
+    }
+  });
 }
 
 std::string insert_at_path(Row row) {
@@ -207,7 +210,11 @@ void add_changes(Registry& registry) {
     return json::canonical(root);
   });
   registry.op("#-", {kJsonb, kTextArray}, kJsonb, [](Text document, const Array& path) {
-    return change_at(parse_container(document, "delete path in"), path.elements,
+    Node root = parse_container(document, "delete path in");
+    if (root.children.empty()) {
+      return json::canonical(root);
+    }
+    return change_at(std::move(root), path.elements,
                      [](Node& parent, Text step) { erase_child(parent, parent.step(step)); });
   });
   add_with_optional(registry, "jsonb_set", {kJsonb, kTextArray, kJsonb, kBool}, 3, kJsonb,
