@@ -7,6 +7,7 @@
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/storage_options.h"
+#include "sql/ddl/views.h"
 
 namespace baton::sql::ddl {
 namespace {
@@ -43,8 +44,9 @@ class Alteration {
       edit_.skip_or_throw(action.if_not_exists, duplicate_column(table_, action.column.name));
       return;
     }
+    const CatalogPtr before = edit_.catalog();
     add_column(edit_, table_, action.column);
-    save();
+    save_new_column_names(edit_, table_, *before);
     for (const ast::Constraint& constraint : action.column.constraints) {
       add_constraint(edit_, table_, constraint);
       save();

@@ -83,8 +83,12 @@ void rename_column(Edit& edit, Table& table, const std::string& from, const std:
   if (table.find_column(to)) {
     throw duplicate_column(table, to);
   }
-  update_views(edit, views_using(*edit.catalog(), table.oid),
-               {.relation = table.oid, .column = position, .name = to});
+  const Renaming renaming{.relation = table.oid, .column = position, .name = to};
+  std::vector<Table> views = renamed_views(edit, views_using(*edit.catalog(), table.oid), renaming);
+  const CatalogPtr before = edit.catalog();
+  for (Table& view : views) {
+    edit.save(view);
+  }
   const auto update = [&](std::string& sql) {
     if (!sql.empty()) {
       sql = to_sql(*parse_expression(sql),
@@ -101,6 +105,7 @@ void rename_column(Edit& edit, Table& table, const std::string& from, const std:
     }
   }
   table.columns[*position].name = to;
+  save_new_column_names(edit, table, *before, renaming);
 }
 
 void rename_constraint(Edit& edit, Table& table, const std::string& from, const std::string& to) {

@@ -48,6 +48,18 @@ void require_no_cycle(const catalog::Catalog& catalog, const Table& view) {
   }
 }
 
+// Binding a view again gives the same text for as long as its names mean the same.
+bool binds_as(const Table& view, const catalog::Catalog& catalog, const std::string& sql) {
+  try {
+    return rename_in_view(view, {}, catalog) == sql;
+  } catch (const SqlError& error) {
+    if (error.state != sqlstate::kAmbiguousColumn) {
+      throw;
+    }
+    return false;
+  }
+}
+
 }  // namespace
 
 void create_view(Edit& edit, const ast::CreateView& statement) {
@@ -89,7 +101,23 @@ void create_view(Edit& edit, const ast::CreateView& statement) {
   } else {
     view.oid = edit.new_oid();
   }
-  edit.save(view);
+  save_new_column_names(edit, view, *newest);
+}
+
+void save_new_column_names(Edit& edit, Table& relation, const catalog::Catalog& before,
+                           const Renaming& renaming) {
+  edit.save(relation);
+  for (const Oid oid : views_using(before, relation.oid)) {
+    const CatalogPtr after = edit.catalog();
+    const Table& was = before.table(oid);
+    const Table* view = after->find_table(oid);
+    // Only a renaming locks the views. Otherwise another transaction may have replaced this one.
+    const bool same_view = view != nullptr && (renaming.column || view->revision == was.revision);
+    if (same_view && !binds_as(*view, *after, rename_in_view(was, renaming, before))) {
+      throw unsupported(fmt::format("a column name that clashes with one in view \"{}\"", was.name))
+          .with_hint("Drop the view first, and create it again afterwards.");
+    }
+  }
 }
 
 std::vector<Oid> views_using(const catalog::Catalog& catalog, Oid relation,

@@ -9,6 +9,12 @@ namespace baton::sql::ddl {
 
 void create_view(Edit& edit, const ast::CreateView& statement);
 
+// Saves a relation that has gained a column name. A view's text cannot qualify every name, so this
+// throws 0A000 if the new one would change what a view means. `before` is the catalog without the
+// name, and `renaming` says which column had another, if any.
+void save_new_column_names(Edit& edit, Table& relation, const catalog::Catalog& before,
+                           const Renaming& renaming = {});
+
 // The views whose text names the relation, or that column of it.
 std::vector<Oid> views_using(const catalog::Catalog& catalog, Oid relation,
                              std::optional<ColumnPosition> column = std::nullopt);
