@@ -1,4 +1,4 @@
-"""Where a lab's nodes keep their data: plain folders, or disks that can hang and lose power."""
+"""Where a lab's nodes keep their data: plain folders, or disks that can be made to fail."""
 
 import contextlib
 import fcntl
@@ -82,6 +82,23 @@ class LoopDisks(Folders):
             yield
         finally:
             self.control(node, FITHAW)
+
+    @contextlib.contextmanager
+    def full(self, node: str) -> Iterator[None]:
+        filler = self.folder / node / "filler"
+        with filler.open("w") as file, contextlib.suppress(OSError):
+            os.posix_fallocate(file.fileno(), 0, DISK_BYTES)  # It takes what there is, then fails.
+        yield
+        filler.unlink()
+        self.flush(node)
+
+    @contextlib.contextmanager
+    def failing(self, node: str) -> Iterator[None]:
+        """Every read, write and sync fails. The node must have ended when the block does."""
+        self.control(node, EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING)
+        yield
+        self.unmount(node)
+        self.mount(node)
 
     def drop_unsynced(self, *nodes: str) -> None:
         """The nodes must have been killed."""

@@ -43,7 +43,8 @@ class Nemesis:
             whole += [self.cut_one_link, self.split_at_random, self.isolate_two_primaries]
         if isinstance(lab.disks, LoopDisks):
             self.faults |= {f"{fault.__name__}_{role}": partial(fault, role) for role in ROLES
-                            for fault in (self.power_loss, self.hang_disk)}
+                            for fault in (self.power_loss, self.hang_disk, self.fill_disk,
+                                          self.fail_disk)}
             whole += [self.power_loss_everywhere, self.power_loss_and_empty_primary]
         self.faults |= {fault.__name__: fault for fault in whole}
 
@@ -291,6 +292,18 @@ class Nemesis:
         self.lab.note(f"hang the disk of {(name := self.one(role))}")
         with self.loop_disks().hung(name):
             self.linger(2, 9)
+
+    def fill_disk(self, role: str) -> None:
+        with self.loop_disks().full(name := self.one(role)):
+            self.linger(4, 8)
+            self.lab.end_if_running(name)
+        self.lab.start(name)
+
+    def fail_disk(self, role: str) -> None:
+        with self.loop_disks().failing(name := self.one(role)):
+            self.linger(1, 3)
+            self.lab.end_if_running(name)
+        self.lab.start(name)
 
     def power_loss(self, role: str) -> None:
         with self.killed(name := self.one(role)):

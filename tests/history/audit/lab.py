@@ -101,6 +101,12 @@ class Lab:
             if status != (0 if gently else -number):
                 self.journal.add(Incident(f"{name} ended with status {status} at {number.name}"))
 
+    def end_if_running(self, name: str) -> None:
+        """For a node that has had reason to stop by itself."""
+        process = self.running.pop(name)
+        process.kill()
+        self.note(f"{name} ended with status {process.wait()}")
+
     def save_stacks(self, name: str, pid: int) -> None:
         """To explain a hang."""
         if shutil.which("gdb"):

@@ -46,7 +46,7 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--partitions", action="store_true",
                        help="give each process a network namespace; needs root and nftables")
     local.add_argument("--disks", action="store_true",
-                       help="give each node a disk that can hang and lose power; needs root")
+                       help="give each node a disk that can be made to fail; needs root")
     record.add_argument("--hosts", type=lambda text: text.split(","), required=True,
                         metavar="HOST:PORT,...", help="every node")
     record.add_argument("--gone", type=int, nargs="*", default=[], metavar="N",
