@@ -12,6 +12,8 @@ SHELL_FILES = .ci/run $(shell find scripts models -name '*.sh')
 NIGHT ?= --size small
 # Passed to both stress runs of bench/run_handoffs.py.
 HANDOFFS ?= --seconds 600
+# The sources that `make lint` gives to clang-tidy. Empty means all.
+TIDY_FILES ?=
 
 SANITIZE_build-asan := address,undefined
 SANITIZE_build-tsan := thread
@@ -51,7 +53,8 @@ lint-shell: packages-lint
 	shellcheck $(SHELL_FILES)
 
 lint-cpp: packages-lint build/build.ninja
-	run-clang-tidy-19 -p build -j $(CORES) -quiet -extra-arg=-Wno-unknown-warning-option
+	run-clang-tidy-19 -p build -j $(CORES) -quiet -extra-arg=-Wno-unknown-warning-option \
+	  $(TIDY_FILES)
 
 format: packages-lint
 	@clang-format-19 -i $(CXX_FILES)
