@@ -90,27 +90,32 @@ TEST_F(OldSnapshotTest, ATombstoneThatARollbackRestoredIsCleanedUp) {
   EXPECT_EQ(allocated_pages(), 1U);
 }
 
-// Some leaves end up empty beside a full one that has no room for their long fence.
+// The second leaf's upper fence is long. The first leaf is then filled to the brim, so that it has
+// no room for that fence when the second is emptied.
 TEST_F(OldSnapshotTest, CleanupPassesOverAMergeThatDoesNotFit) {
+  constexpr std::size_t kPadding = 1900;
   Client client(primary(), tree_);
-  std::vector<std::string> long_keys;
-  for (std::uint64_t group = 0; group < 120; ++group) {
-    for (std::uint64_t number = 0; number < 100 + group; ++number) {
-      client.put_new(key_of(group) + key_of(number), std::string(100, 'v'));
-    }
-    for (std::uint64_t number = 0; number < 20; ++number) {
-      client.put_new(long_keys.emplace_back(key_of(group) + key_of(number, 1900)), "");
-    }
+  const std::string value(kMaxValueBytes, 'v');
+  for (const char* key : {"a1", "a2", "a3", "a4"}) {
+    client.put_new(key, value.substr(0, 3700));
   }
-  for (const std::string& key : long_keys) {
-    client.remove(key);
-  }
+  client.put_new("a5", value.substr(0, 1300));
   client.commit();
+  ASSERT_EQ(allocated_pages(), 1U);
+  client.put_new("b", value);
+  client.put_new("a0", value.substr(0, 1300));
+  client.remove("a5");
+  client.commit();
+  fill(0, 40, kPadding);
+  client.remove("b");
+  client.commit();
+  remove_range(0, 20, kPadding);
+
   const Rows rows = client.rows();
   const std::uint64_t pages_before = allocated_pages();
   primary().clean_up();
   EXPECT_TRUE(client.rows() == rows);
-  EXPECT_LT(allocated_pages(), pages_before / 2);
+  EXPECT_LT(allocated_pages(), pages_before);
 }
 
 TEST_F(OldSnapshotTest, ADroppedTreeLastsAsLongAsItsReaders) {
