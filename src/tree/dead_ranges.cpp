@@ -15,14 +15,14 @@ constexpr std::size_t kRangesPerShard = 16;
 
 // A joined range takes the later position, and so is useless to snapshots between the two. The
 // oldest neighbours are joined first, which leaves the newest leaves their own positions.
-void DeadRanges::insert(Shard& shard, Range range) {
+bool DeadRanges::insert(Shard& shard, Range range) {
   std::vector<Range>& ranges = shard.ranges;
   const auto order = [](const Range& of) { return std::tie(of.tree, of.lower); };
   const auto place = std::ranges::upper_bound(ranges, order(range), {}, order);
   ranges.insert(place, std::move(range));
   shard.in_use = true;
   if (ranges.size() <= kRangesPerShard) {
-    return;
+    return true;
   }
   const auto joined_position = [&](std::size_t i) {
     return std::max(ranges[i].position, ranges[i + 1].position);
@@ -38,7 +38,7 @@ void DeadRanges::insert(Shard& shard, Range range) {
   if (!oldest) {
     ranges.erase(std::ranges::min_element(
         ranges, {}, [](const Range& of) { return std::tie(of.leaves, of.position); }));
-    return;
+    return false;
   }
   Range& kept = ranges[*oldest];
   const Range& next = ranges[*oldest + 1];
@@ -46,12 +46,13 @@ void DeadRanges::insert(Shard& shard, Range range) {
   kept.upper = std::max(kept.upper, next.upper);
   kept.leaves += next.leaves;
   ranges.erase(ranges.begin() + *oldest + 1);
+  return true;
 }
 
-void DeadRanges::add(TreeId tree, std::string_view lower, std::string_view upper, Lsn position) {
+bool DeadRanges::add(TreeId tree, std::string_view lower, std::string_view upper, Lsn position) {
   Shard& shard = shard_of(tree);
   const std::scoped_lock lock(shard.mutex);
-  insert(shard, {tree, std::string(lower), std::string(upper), position, 1});
+  return insert(shard, {tree, std::string(lower), std::string(upper), position, 1});
 }
 
 void DeadRanges::cut(TreeId tree, std::string_view inserted_key) {
@@ -85,10 +86,13 @@ void DeadRanges::forget(TreeId tree) {
   shard.in_use = !shard.ranges.empty();
 }
 
-bool DeadRanges::covers(TreeId tree, std::string_view lower, std::string_view upper) {
+bool DeadRanges::is_worth_adding(TreeId tree, std::string_view lower, std::string_view upper) {
   Shard& shard = shard_of(tree);
-  const std::scoped_lock lock(shard.mutex);
-  return std::ranges::any_of(shard.ranges, [&](const Range& range) {
+  const std::unique_lock lock(shard.mutex, std::try_to_lock);
+  if (!lock) {
+    return false;
+  }
+  return std::ranges::none_of(shard.ranges, [&](const Range& range) {
     return range.tree == tree && range.lower <= lower && upper <= range.upper;
   });
 }
@@ -98,7 +102,10 @@ void DeadRanges::raise(TreeId tree, Lsn position, std::string& lower) {
   if (!shard.in_use) {
     return;
   }
-  const std::scoped_lock lock(shard.mutex);
+  const std::unique_lock lock(shard.mutex, std::try_to_lock);
+  if (!lock) {
+    return;
+  }
   for (const Range& range : shard.ranges) {
     if (range.tree == tree && range.position <= position && range.lower <= lower &&
         lower < range.upper) {
@@ -112,7 +119,10 @@ void DeadRanges::lower(TreeId tree, Lsn position, std::string& upper) {
   if (!shard.in_use) {
     return;
   }
-  const std::scoped_lock lock(shard.mutex);
+  const std::unique_lock lock(shard.mutex, std::try_to_lock);
+  if (!lock) {
+    return;
+  }
   for (const Range& range : shard.ranges | std::views::reverse) {
     if (range.tree == tree && range.position <= position && range.lower < upper &&
         upper <= range.upper) {

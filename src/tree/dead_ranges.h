@@ -6,6 +6,9 @@
 //
 // A range is added, and cut by an insert, only under the latch of the leaf that covers the key.
 // Otherwise an insert could fall between a scan's look at the leaf and its note here.
+//
+// Skipping only saves time, so a scan that finds the lock taken goes without. If scans queued for
+// it, they would hold up each other and replay, and their snapshots would keep more dead leaves.
 #pragma once
 
 #include <array>
@@ -21,11 +24,12 @@ namespace baton::tree {
 
 class DeadRanges {
  public:
-  void add(TreeId tree, std::string_view lower, std::string_view upper, Lsn position);
+  // Returns false if there was no room, so that this range or another was forgotten.
+  bool add(TreeId tree, std::string_view lower, std::string_view upper, Lsn position);
   void cut(TreeId tree, std::string_view inserted_key);
   void forget(TreeId tree);
 
-  bool covers(TreeId tree, std::string_view lower, std::string_view upper);
+  bool is_worth_adding(TreeId tree, std::string_view lower, std::string_view upper);
 
   // Move a scan's included lower bound, or excluded upper bound, past what is dead at `position`.
   void raise(TreeId tree, Lsn position, std::string& lower);
@@ -46,7 +50,7 @@ class DeadRanges {
   };
 
   Shard& shard_of(TreeId tree) { return shards_[raw(tree) % shards_.size()]; }
-  static void insert(Shard& shard, Range range);
+  static bool insert(Shard& shard, Range range);
 
   std::array<Shard, 251> shards_;
 };

@@ -14,7 +14,7 @@ enum class VersionAddress : std::uint64_t {};
 // What a leaf's payload begins with: who made this version, and where the one before it is.
 //
 // A version's creator is its stamp's writer, and its deleter is the writer of the stamp that points
-// to it. Deleting an entry moves it to the version store and leaves a tombstone with the deleter's
+// to it. Deleting an entry makes it a tombstone, which keeps its value and has the deleter's
 // ID. While a writer is unfinished, its stamp is also the row's lock.
 struct Stamp {
   enum Flag : std::uint8_t {

@@ -58,12 +58,34 @@ void VersionStore::extend_to(VersionPageNumber end) {
   }
 }
 
+void VersionStore::mark_opening(VersionPageNumber number) {
+  const std::scoped_lock lock(marks_lock_);
+  const Mark mark{number, deleted_};
+  if (mark.page > marks_.back().page && mark.deleted > marks_.back().deleted) {
+    marks_.push_back(mark);
+  }
+}
+
+auto VersionStore::mark_of(VersionPageNumber number) const -> std::deque<Mark>::const_iterator {
+  return std::prev(std::ranges::upper_bound(marks_, number, {}, &Mark::page));
+}
+
+std::uint64_t VersionStore::bytes_kept_from(VersionPageNumber number) const {
+  const VersionPageNumber end = end_;
+  if (number >= end) {
+    return 0;
+  }
+  const std::scoped_lock lock(marks_lock_);
+  return (end - number) * kPageBytes + deleted_ - mark_of(number)->deleted;
+}
+
 pages::WriteGuard VersionStore::latch(VersionAddress address) {
   const VersionPageNumber number = page_number_of(address);
   if (offset_of(address) != kFirstOffset) {
     return pool_.write(page_id(number));
   }
   extend_to(number + 1);
+  mark_opening(number);
   return pool_.create(page_id(number));
 }
 
@@ -140,6 +162,9 @@ void VersionStore::drop_before(VersionPageNumber number) {
     begin_ = number;
     extend_to(number);
     pool_.drop_versions_before(page_id(number));
+    const std::scoped_lock lock(marks_lock_);
+    marks_.erase(marks_.begin(), mark_of(number));
+    marks_.front().page = 0;
   }
 }
 

@@ -8,6 +8,7 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <deque>
 #include <mutex>
 #include <optional>
 #include <string>
@@ -77,6 +78,12 @@ class VersionStore {
   void prefetch(VersionPageNumber number) const;
   void prefetch(VersionAddress address) const;
 
+  // A deleted entry stays in its leaf for as long as its version stays here.
+  void count_deleted(std::size_t bytes) { deleted_.fetch_add(bytes, std::memory_order_relaxed); }
+  // What keeping this page and all later ones costs: those pages, and the entries deleted since it
+  // was opened. Entries deleted before this process started may be left out.
+  std::uint64_t bytes_kept_from(VersionPageNumber number) const;
+
   // Closes the open pages whose writers are all below `floor`. Returns a number below which no
   // page will be appended to.
   VersionPageNumber close_pages(TxnId floor);
@@ -89,12 +96,25 @@ class VersionStore {
     std::size_t used_bytes = 0;
   };
 
+  // How many bytes had been deleted when this page was opened, and each page up to the next mark.
+  struct Mark {
+    VersionPageNumber page;
+    std::uint64_t deleted;
+  };
+
   void extend_to(VersionPageNumber end);
+  void mark_opening(VersionPageNumber number);
+  // Requires marks_lock_.
+  std::deque<Mark>::const_iterator mark_of(VersionPageNumber number) const;
 
   pages::BufferPool& pool_;
   std::atomic<VersionPageNumber> begin_;
   std::atomic<VersionPageNumber> end_;
   std::array<Lane, kLanes> lanes_;
+
+  alignas(kCacheLineBytes) std::atomic<std::uint64_t> deleted_ = 0;
+  mutable SpinLock marks_lock_;
+  std::deque<Mark> marks_ = {Mark{0, 0}};  // Both fields rise, and the first page is zero.
 };
 
 }  // namespace baton::tree

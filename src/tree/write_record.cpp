@@ -67,6 +67,9 @@ void WriteRecord::apply_to_leaf(Forest& forest, pages::WriteGuard& page) const {
   CHECK(node.holds(slot, version.key), "page {} lacks the entry that a record changes", raw(leaf));
   const std::string_view delta = change.empty() ? version.delta : change;
   const std::string_view old_value = value_of(node.payload(slot));
+  if (stamp.deleted() && !version.replaced->deleted()) {
+    forest.versions.count_deleted(node.entry_bytes(slot));
+  }
   if (is_reversible(delta)) {
     stamp.write(node.payload_data(slot));
     apply_reversible_delta(delta, node.payload_data(slot) + Stamp::kBytes, old_value.size());

@@ -55,13 +55,14 @@ void Cleanup::raise_floor() {
 // Ends just the snapshots that keep the pages beyond the limit.
 void Cleanup::enforce_retention_limit() {
   tree::VersionStore& versions = core_.forest.versions;
-  const tree::VersionPageNumber allowed = core_.options.retention_bytes / pages::kPageBytes;
-  if (versions.end() - cleaned_ <= allowed) {
+  const auto is_excess = [&](tree::VersionPageNumber page) {
+    return versions.bytes_kept_from(page) > core_.options.retention_bytes;
+  };
+  if (!is_excess(cleaned_)) {
     return;
   }
   TxnId needed{};
-  const auto excess_end = std::min(versions.end() - allowed, cleaned_ + kPagesPerStep);
-  for (tree::VersionPageNumber page = cleaned_; page < excess_end; ++page) {
+  for (auto page = cleaned_; page < cleaned_ + kPagesPerStep && is_excess(page); ++page) {
     needed = std::max(needed, successor(versions.summary(page).newest_writer));
   }
   const TxnId oldest_writer = core_.order.published()->xmin();

@@ -22,6 +22,7 @@ void Scan::restart(const KeyRange& range) {
   upper_ = range.upper;
   more_leaves_ = true;
   leaves_read_ = 0;
+  notes_dead_leaves_ = true;
   slots_left_ = 0;
 }
 
@@ -35,7 +36,7 @@ std::span<const Entry> Scan::next(std::size_t limit) {
       break;
     }
     collect(limit);
-    if (whole_leaf && entries_.empty()) {
+    if (whole_leaf && entries_.empty() && notes_dead_leaves_) {
       note_if_dead();
     }
   }
@@ -152,12 +153,12 @@ void Scan::note_if_dead() {
     }
   }
   tree::DeadRanges& dead = view_->core_->forest.dead_ranges;
-  if (dead.covers(tree_, fences.lower, *fences.upper)) {
+  if (!dead.is_worth_adding(tree_, fences.lower, *fences.upper)) {
     return;
   }
   schedule_point("scan.before_noting_dead_leaf");
   if (const std::optional<pages::WriteGuard> unchanged = path_->node.try_upgrade()) {
-    dead.add(tree_, fences.lower, *fences.upper, saved.position);
+    notes_dead_leaves_ = dead.add(tree_, fences.lower, *fences.upper, saved.position);
   }
 }
 

@@ -50,6 +50,7 @@ class Scan {
   std::optional<std::string> upper_;
   bool more_leaves_ = true;
   std::size_t leaves_read_ = 0;
+  bool notes_dead_leaves_ = true;  // Until a note only pushes another out.
 
   std::unique_ptr<tree::PageBuffer> leaf_ = std::make_unique_for_overwrite<tree::PageBuffer>();
   std::optional<tree::Path> path_;

@@ -196,17 +196,19 @@ std::uint64_t Store::bytes_retained_for(TxnId xmin) const {
   const auto numbers = std::views::iota(begin, std::max(begin, versions.end()));
   const auto first_kept = std::ranges::partition_point(
       numbers, [&](auto page) { return versions.summary(page).newest_writer < xmin; });
-  return static_cast<std::uint64_t>(numbers.end() - first_kept) * pages::kPageBytes;
+  return first_kept == numbers.end() ? 0 : versions.bytes_kept_from(*first_kept);
 }
 
 std::uint64_t Store::retained_bytes() const {
   const tree::VersionStore& versions = core_->forest.versions;
-  const tree::VersionPageNumber begin = versions.begin();
-  return (std::max(begin, versions.end()) - begin) * pages::kPageBytes;
+  return versions.bytes_kept_from(versions.begin());
 }
 
 std::uint64_t Store::stored_bytes() const {
-  return tree::count_allocated_pages(core_->forest) * pages::kPageBytes + retained_bytes();
+  const tree::VersionStore& versions = core_->forest.versions;
+  const tree::VersionPageNumber begin = versions.begin();
+  const std::uint64_t version_pages = std::max(begin, versions.end()) - begin;
+  return (tree::count_allocated_pages(core_->forest) + version_pages) * pages::kPageBytes;
 }
 
 std::map<std::string_view, std::uint64_t> Store::counters() const {

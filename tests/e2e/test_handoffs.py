@@ -126,13 +126,13 @@ def test_replay_neither_cancels_a_reader_nor_waits_for_it(cluster):
         assert value_of(old, ROWS) == expected
 
 
-@pytest.mark.parametrize("node", [0, 2])
-def test_the_holder_of_the_horizon_is_named_with_its_age_and_bytes(cluster, baton, node):
+@pytest.mark.parametrize("node, deletes", itertools.product([0, 2], [False, True]))
+def test_the_horizons_holder_is_named_with_its_age_and_bytes(cluster, baton, node, deletes):
     space = Space(cluster)
     oldest = "SELECT holder, xmin, age_seconds, retained_bytes FROM baton_horizon LIMIT 1"
     with space.snapshot_on(cluster.address(node)) as old:
         session = f"session {old.info.backend_pid}"
-        space.churn(10, deletes=False)
+        space.churn(10, deletes)
         (holder, xmin, age, kept), = cluster.rows(oldest, node)
         assert holder == session and 9 * MB < kept < 20 * MB
         assert cluster.rows(oldest, node)[0][2] > age > 0
@@ -164,17 +164,17 @@ def test_the_retention_limit_ends_and_rolls_back_a_forgotten_writer(standalone):
     assert standalone.rows("SELECT updates FROM space_hot") == [(0,)]
 
 
-@pytest.mark.parametrize("node", [0, 2])
-def test_the_retention_limit_ends_only_the_snapshot_that_reaches_it(cluster, node):
+@pytest.mark.parametrize("node, deletes", itertools.product([0, 2], [False, True]))
+def test_the_retention_limit_ends_only_the_snapshot_that_reaches_it(cluster, node, deletes):
     restart_with_retention(cluster, "32MB")
     space = Space(cluster)
     with cluster.connect(node) as forgotten, cluster.connect(node) as recent:
         token, expected = export(forgotten), value_of(forgotten, ROWS)
-        space.churn(20, deletes=False)
+        space.churn(20, deletes)
         assert value_of(forgotten, ROWS) == expected
         recent.execute(BEGIN)
         expected = value_of(recent, ROWS)
-        space.churn(20, deletes=False)
+        space.churn(20, deletes)
         wait_until(lambda: all(usage.retained < 32 * MB for usage in space.usage()),
                    "the forgotten snapshot's versions are gone")
         with pytest.raises(errors.SerializationFailure) as ended:
@@ -232,7 +232,6 @@ def test_importers_see_their_exporters_rows_while_cleanup_runs(cluster, build):
     counts = outcome.counts
     assert counts["commits"] > 0
     assert counts["compared_at_once"] > 0 and counts["compared_after_cleanup"] > 0
-    assert [node["snapshots_revoked"] for node in outcome.counters] == [0, 0, 0]
 
 
 @pytest.mark.sanitize

@@ -65,6 +65,21 @@ TEST_F(OldSnapshotTest, DeadRowsAtAQueuesHeadDoNotSlowNewScans) {
   EXPECT_EQ(first_key(replica()), key_of(777, kPadding));
 }
 
+TEST_F(OldSnapshotTest, AScanStopsNotingDeadLeavesWhenThereIsNoRoomForThem) {
+  constexpr std::size_t kPadding = 1000;
+  constexpr std::uint64_t kRuns = 40;
+  constexpr std::uint64_t kRunRows = 60;
+  fill(0, kRuns * kRunRows, kPadding);
+  Client old(primary(), tree_, Isolation::kRepeatableRead);
+  old.rows();
+  for (std::uint64_t run = 0; run < kRuns; ++run) {
+    remove_range(run * kRunRows + 1, (run + 1) * kRunRows, kPadding);
+  }
+  const auto scan = [&] { EXPECT_EQ(Client(primary(), tree_).rows().size(), kRuns); };
+  EXPECT_GT(count_visits("scan.before_noting_dead_leaf", scan), 16);
+  EXPECT_LE(count_visits("scan.before_noting_dead_leaf", scan), 1);
+}
+
 TEST_F(OldSnapshotTest, AnInsertJustBeforeALeafIsNotedAsDeadIsStillFound) {
   fill(0, 3000);
   remove_range(0, 2000);
