@@ -8,6 +8,12 @@
 #include "txn/core.h"
 
 namespace baton::txn {
+namespace {
+
+// Among more dead runs than can be noted, a scan looks for one to jump over only this often.
+constexpr std::size_t kLeavesPerJump = 32;
+
+}  // namespace
 
 using tree::Stamp;
 using tree::Target;
@@ -53,9 +59,10 @@ bool Scan::load_next_leaf() {
   schedule_point("scan.before_leaf");
   tree::Forest& forest = view_->core_->forest;
   const Lsn saved_position = view_->pin().snapshot().position;
-  if (forward()) {
+  const bool may_jump = notes_dead_leaves_ || leaves_read_ % kLeavesPerJump == 0;
+  if (may_jump && forward()) {
     forest.dead_ranges.raise(tree_, saved_position, lower_);
-  } else if (upper_) {
+  } else if (may_jump && upper_) {
     forest.dead_ranges.lower(tree_, saved_position, *upper_);
   }
   if (upper_ && lower_ >= *upper_) {
