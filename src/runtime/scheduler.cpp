@@ -1,8 +1,8 @@
 #include "runtime/scheduler.h"
 
 #include <pthread.h>
-#include <spdlog/spdlog.h>
 #include <sched.h>
+#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
