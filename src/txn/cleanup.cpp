@@ -14,6 +14,10 @@ namespace {
 constexpr tree::VersionPageNumber kPagesPerStep = 1024;
 constexpr tree::VersionPageNumber kReadAheadPages = 64;
 
+// Every snapshot taken while a writer was open has that writer as its xmin, however new it is. So
+// once the writer has been ended, they get time to finish before they too count as old.
+constexpr Duration kGraceAfterEndingWriter = std::chrono::seconds(5);
+
 }  // namespace
 
 bool Cleanup::step() {
@@ -73,6 +77,9 @@ void Cleanup::enforce_retention_limit() {
             .with_detail("The old row versions that it kept reached the retention limit.")
             .with_hint("Commit sooner or in smaller parts, or raise the limit.")
             .fatal());
+    grace_ends_ = after(kGraceAfterEndingWriter);
+  } else if (Clock::now() < grace_ends_) {
+    return;
   }
   const TxnId floor = std::min(needed, oldest_writer);
   if (floor > core_.order.logged_floor()) {

@@ -33,6 +33,7 @@ class Cleanup {
   Core& core_;
   tree::VersionPageNumber cleaned_;
   std::optional<PendingDrop> pending_drop_;
+  Deadline grace_ends_;
 };
 
 }  // namespace baton::txn

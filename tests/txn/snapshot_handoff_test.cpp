@@ -236,8 +236,13 @@ TEST_F(HandoffTest, TheRetentionLimitEndsAForgottenWriter) {
   });
   written.wait();
   churn();
+  Client bystander(primary(), tree_, kRepeatable);
+  const Rows rows = bystander.rows();
   primary().clean_up();
   EXPECT_THAT(session.get(), HasSubstr("retention limit"));
+  primary().clean_up();
+  EXPECT_EQ(bystander.rows(), rows);
+  bystander.commit();
   primary().clean_up();
   EXPECT_EQ(primary().retained_bytes(), 0U);
 }
