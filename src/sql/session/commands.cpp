@@ -17,10 +17,14 @@ void start(Environment& env, Portal& portal, const ast::Transaction& statement) 
 }
 
 void start(Environment& env, Portal& portal, const ast::Checkpoint& /*checkpoint*/) {
-  bool done = false;
-  runtime::run_blocking(
-      [&] { done = env.engine.store.storage().checkpoint_now(after(kCheckpointLimit)); });
-  if (!done) {
+  const Deadline deadline = after(kCheckpointLimit);
+  if (!env.engine.store.storage().checkpoint_now(deadline)) {
+    // Only closing the store, to stop or to step down, ends a checkpoint before its deadline.
+    if (Clock::now() < deadline) {
+      throw SqlError(sqlstate::kAdminShutdown,
+                     "terminating connection because this node has stopped serving")
+          .fatal();
+    }
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "checkpoint request failed");
   }
   portal.start_command("CHECKPOINT");
