@@ -33,7 +33,7 @@ class Namespaces(Loopback):
         self.hosts = hosts
         self.holders: dict[str, subprocess.Popen[bytes]] = {}
         configure([], "link set lo up", "link add hub type bridge",
-                  "address add 10.77.0.1/24 dev hub", "link set hub up")
+                  "address add 198.18.0.1/24 dev hub", "link set hub up")
         for host in hosts:
             holder = subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; read _"],
                                       stdin=subprocess.PIPE, stdout=subprocess.PIPE)
@@ -46,7 +46,7 @@ class Namespaces(Loopback):
                       f"address add {self.address(host)}/24 dev eth0")
 
     def address(self, host: str) -> str:
-        return f"10.77.0.{10 + self.hosts.index(host)}"
+        return f"198.18.0.{10 + self.hosts.index(host)}"
 
     def launcher(self, host: str) -> list[str]:
         return ["nsenter", f"--target={self.holders[host].pid}", "--net"]
