@@ -33,6 +33,11 @@ Strict order. A waiter can be passed while it wakes. If it arrives to find the r
 the head and is then granted the lock outright, so it is passed for at most one wake-up. PostgreSQL lets
 newcomers take a just-released row too.
 
+It also cost a bug, found by rereading and not by any stress run. A writer that had stamped a row and was
+*offered* a stronger lock on it counted as a holder, so its stamp was not entered, and as an offer, so a
+newcomer could pass. The newcomer then read the uncommitted row.
+`LockTest.AnOfferOfAStrongerLockDoesNotOpenAWritersRow` fails without the fix.
+
 ## Wrong guesses
 
 - That the limit was the log's sync. `strace` showed 0.7 ms a write and none over 8 ms.

@@ -64,7 +64,7 @@ struct Lock {
   }
   bool is_held_by(const Locker& locker, LockMode at_least) const {
     return std::ranges::any_of(holders, [&](const Holder& holder) {
-      return holder.locker == &locker && holder.mode >= at_least;
+      return holder.locker == &locker && !holder.offered && holder.mode >= at_least;
     });
   }
   bool is_held_against(const Locker& locker, LockMode mode) const {

@@ -73,6 +73,38 @@ TEST_F(LockTest, WaitersAreServedInOrder) {
   EXPECT_EQ(holder.get(a_), "1234");
 }
 
+TEST_F(LockTest, ANewcomerMayUseALockThatIsOnOffer) {
+  Client holder(primary(), tree_);
+  holder.set(a_, "first");
+  Gate waking("row.before_wait");
+  auto waiter = in_background([&] {
+    Client client(primary(), tree_);
+    client.lock_row(a_, LockMode::kUpdate);
+    return client.get(a_);
+  });
+  waking.wait_until_reached();
+  holder.commit();
+  EXPECT_EQ(holder.set(a_, "newcomer"), Outcome::kDone);
+  waking.resume();
+  holder.commit();
+  EXPECT_EQ(waiter.get(), "newcomer");
+}
+
+TEST_F(LockTest, AnOfferOfAStrongerLockDoesNotOpenAWritersRow) {
+  Client checker(primary(), tree_);
+  checker.lock_row(a_, LockMode::kKeyShare);
+  Client writer(primary(), tree_);
+  writer.set(a_, "uncommitted");
+  Gate waking("row.before_wait");
+  auto deleting = in_background([&] { return writer.remove(a_); });
+  waking.wait_until_reached();
+  checker.commit();
+  EXPECT_EQ(Client(primary(), tree_).lock_row(a_, LockMode::kNoKeyUpdate, WaitPolicy::kNoWait),
+            Outcome::kBusy);
+  waking.resume();
+  EXPECT_EQ(deleting.get(), Outcome::kDone);
+}
+
 TEST_F(LockTest, RepeatableReadFailsAfterACommitAndGoesOnAfterARollback) {
   for (const bool commits : {false, true}) {
     Client holder(primary(), tree_);
