@@ -91,10 +91,10 @@ TEST_F(LockTest, ANewcomerMayUseALockThatIsOnOffer) {
 }
 
 TEST_F(LockTest, AnOfferOfAStrongerLockDoesNotOpenAWritersRow) {
+  Client writer(primary(), tree_);
+  writer.set(a_, "uncommitted");  // First, so that only its stamp locks the row.
   Client checker(primary(), tree_);
   checker.lock_row(a_, LockMode::kKeyShare);
-  Client writer(primary(), tree_);
-  writer.set(a_, "uncommitted");
   Gate waking("row.before_wait");
   auto deleting = in_background([&] { return writer.remove(a_); });
   waking.wait_until_reached();
