@@ -104,7 +104,8 @@ bool Follower::confirm_pin(TxnId xmin) {
     }
   });
   if (!answered_.wait(ticket, after(kConfirmationLimit), runtime::Interruptible::kYes)) {
-    throw SqlError(sqlstate::kSerializationFailure, "could not import the requested snapshot")
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   "could not import the requested snapshot")
         .with_detail("This replica cannot reach the primary to have the snapshot's rows kept.");
   }
   return held_.load() <= xmin;

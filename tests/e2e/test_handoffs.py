@@ -192,7 +192,7 @@ def test_a_replica_that_is_cut_off_answers_but_refuses_an_import(start_cluster):
         with paused(voters[0]), paused(voters[1]), paused(voters[2]):
             assert cluster.rows(ROWS, node=3) == [(expected,)]
             state, detail = refusal(importer, token)
-            assert state == "40001" and "cannot reach the primary" in detail
+            assert state == "55000" and "cannot reach the primary" in detail
         cluster.wait_until_all_serve()
         assert value_of(exporter, ROWS) == expected
 

@@ -62,9 +62,10 @@ PGconn* connect(const std::string& conninfo, const Settings& overrides) {
 }  // namespace
 
 bool ClientError::blames_node() const {
-  // Connection exceptions, recovery conflicts, lack of resources, and shutdowns.
+  // Connection exceptions, recovery conflicts, lack of resources, a replica that cannot import a
+  // snapshot just now, and shutdowns.
   return sqlstate.starts_with("08") || sqlstate.starts_with("40") || sqlstate.starts_with("53") ||
-         sqlstate.starts_with("57P");
+         sqlstate == "55000" || sqlstate.starts_with("57P");
 }
 
 Connection::Connection(const std::string& conninfo)
