@@ -5,26 +5,14 @@
 #include <string>
 #include <string_view>
 
+#include "catalog/verifier.h"
+
 namespace baton::pgwire {
 
-inline constexpr std::string_view kScramMechanism = "SCRAM-SHA-256";
-
-// What a server stores in place of a password, in PostgreSQL's format, with a fresh salt. The
-// password is taken as it is, so one that is not ASCII must already be in SASLprep's normal form.
-std::string make_verifier(std::string_view password);
-
-struct Verifier {
-  // Throws 22023 for anything but make_verifier()'s format.
-  static Verifier parse(std::string_view text);
-  static Verifier derive(std::string_view password, std::string salt, int iterations);
-
-  int iterations = 0;
-  std::string salt;
-  std::string stored_key;
-  std::string server_key;
-};
-
-std::string random_bytes(std::size_t count);
+using catalog::kScramMechanism;
+using catalog::make_verifier;
+using catalog::random_bytes;
+using catalog::Verifier;
 
 // One attempt to log in. A malformed message throws 08P01.
 class ScramExchange {

@@ -22,6 +22,8 @@ Engine::Engine(txn::Store& attached, EngineOptions chosen)
       catalogs(all_system_tables()),
       workspace(options.workspace) {}
 
+std::optional<std::string> Engine::find_verifier(std::string_view /*user*/) { return std::nullopt; }
+
 PlanCache& Engine::plan_cache() {
   const std::scoped_lock lock(mutex_);
   return plan_caches_[std::this_thread::get_id()];

@@ -3,11 +3,13 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <thread>
 #include <vector>
 
 #include "catalog/manager.h"
+#include "catalog/role.h"
 #include "sql/exec/workspace.h"
 #include "sql/plan/statistics.h"
 #include "sql/session/activity.h"
@@ -32,8 +34,14 @@ class Engine {
   // The calling thread's.
   PlanCache& plan_cache();
 
+  // The verifier of a role made with SQL. Nothing if there is no such role, or it has no password
+  // that is valid now. The bootstrap superuser's is in the configuration. Call it from a task.
+  std::optional<std::string> find_verifier(std::string_view user);
+
   txn::Store& store;
   const EngineOptions options;
+  const catalog::Role bootstrap_role{
+      .oid = catalog::kBootstrapRole, .name = options.user, .superuser = true, .login = true};
   const std::int64_t started;  // A timestamptz.
   catalog::Manager catalogs;
   exec::Workspace workspace;

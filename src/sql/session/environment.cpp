@@ -123,6 +123,22 @@ std::vector<catalog::SettingRow> Environment::all_settings() const {
   return rows;
 }
 
+const catalog::Role& Environment::role() { return engine.bootstrap_role; }
+
+void Environment::require_superuser(std::string_view action) {
+  if (!role().superuser) {
+    throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied to {}", action)
+        .with_detail("Only roles with the SUPERUSER attribute may do this.");
+  }
+}
+
+void Environment::require_replication(std::string_view action) {
+  if (!role().superuser && !role().replication) {
+    throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied to {}", action)
+        .with_detail("Only roles with the REPLICATION attribute may do this.");
+  }
+}
+
 void Environment::warn(const SqlError& warning) {
   if (settings.values().show_warnings) {
     client.notify(Severity::kWarning, warning);

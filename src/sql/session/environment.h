@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "catalog/role.h"
 #include "catalog/session.h"
 #include "runtime/task.h"
 #include "sql/bind/bind.h"
@@ -27,6 +28,7 @@ struct Login {
   std::int32_t pid = 0;  // Unique among the engine's sessions.
   runtime::Address client;
   std::vector<std::pair<std::string, std::string>> settings;
+  std::string user;  // Already authenticated. Empty for the bootstrap superuser.
 };
 
 class Environment final : public system::Host, public catalog::SessionFacts {
@@ -66,6 +68,11 @@ class Environment final : public system::Host, public catalog::SessionFacts {
   std::optional<std::string> show(std::string_view name) const;
   void set(std::string_view name, std::optional<std::string_view> text, bool local);
 
+  // Each throws 42501, "permission denied to <action>", unless the current role has the attribute
+  // by the newest catalog. A superuser has both. They need no open transaction.
+  void require_superuser(std::string_view action);
+  void require_replication(std::string_view action);
+
   void warn(const SqlError& warning);
   void notice(const SqlError& notice);
 
@@ -102,6 +109,7 @@ class Environment final : public system::Host, public catalog::SessionFacts {
     }
   }
   void apply_settings();
+  const catalog::Role& role();
 
   std::vector<std::string> search_path_;
   catalog::CatalogPtr catalog_;

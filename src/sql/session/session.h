@@ -54,6 +54,10 @@ class Session {
   // Rolls back, or leaves an explicit transaction failed.
   void fail();
 
+  // As in Environment.
+  void require_superuser(std::string_view action) { env_.require_superuser(action); }
+  void require_replication(std::string_view action) { env_.require_replication(action); }
+
   TransactionStatus status() const { return env_.block.status(); }
   // The text that an error's offset refers to.
   std::string_view query_text() const { return text_ ? *text_ : std::string_view(); }
