@@ -12,8 +12,8 @@ constexpr std::string_view kSystemSchemaName = "pg_catalog";
 
 }  // namespace
 
-Catalog::Catalog(std::vector<Schema> schemas, std::vector<TablePtr> tables)
-    : schemas_(std::move(schemas)), tables_(std::move(tables)) {
+Catalog::Catalog(std::vector<Schema> schemas, std::vector<TablePtr> tables, std::unique_ptr<const Rights> rights)
+    : schemas_(std::move(schemas)), tables_(std::move(tables)), rights_(std::move(rights)) {
   std::ranges::sort(schemas_, {}, &Schema::oid);
   by_oid_.reserve(2 * tables_.size());
   by_name_.reserve(2 * tables_.size());

@@ -10,6 +10,7 @@
 #include <utility>
 #include <vector>
 
+#include "catalog/rights.h"
 #include "catalog/shape.h"
 
 namespace baton::catalog {
@@ -33,7 +34,10 @@ using TablePtr = std::shared_ptr<const Table>;
 class Catalog {
  public:
   // The tables are in OID order.
-  Catalog(std::vector<Schema> schemas, std::vector<TablePtr> tables);
+  Catalog(std::vector<Schema> schemas, std::vector<TablePtr> tables,
+          std::unique_ptr<const Rights> rights);
+
+  const Rights& rights() const { return *rights_; }
 
   // In OID order, system objects included.
   std::span<const Schema> schemas() const { return schemas_; }
@@ -61,6 +65,7 @@ class Catalog {
  private:
   std::vector<Schema> schemas_;
   std::vector<TablePtr> tables_;
+  std::unique_ptr<const Rights> rights_;
   absl::flat_hash_map<Oid, Relation> by_oid_;
   absl::flat_hash_map<std::pair<Oid, std::string_view>, Relation> by_name_;
 };

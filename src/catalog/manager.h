@@ -16,8 +16,8 @@ namespace baton::catalog {
 
 class Manager {
  public:
-  // The system tables are part of every catalog.
-  explicit Manager(std::vector<Table> system_tables);
+  // The system tables are part of every catalog, and so is a superuser of this name.
+  explicit Manager(std::vector<Table> system_tables, std::string superuser = "baton");
 
   // The catalog of a view whose transaction has not written to the catalog.
   CatalogPtr committed(const txn::View& view);
@@ -33,6 +33,7 @@ class Manager {
   CatalogPtr find_cached(Lsn version);
 
   std::vector<TablePtr> system_tables_;
+  std::string superuser_;
   Counters counters_;
   runtime::Mutex loading_;  // So that a new version is read once, not by every session.
   SpinLock lock_;

@@ -7,23 +7,37 @@
 #include <string>
 #include <vector>
 
-#include "types/type.h"
+#include "catalog/grants.h"
 
 namespace baton::catalog {
 
-// The superuser that every cluster starts with. Its name and password come from the configuration.
-inline constexpr types::Oid kBootstrapRole = 10;
-// Stands for every role, as a grantee.
-inline constexpr types::Oid kPublicRole = 0;
+// The predefined roles, and the system tables that hold verifiers, under PostgreSQL's OIDs.
+inline constexpr Oid kMonitorRole = 3373;
+inline constexpr Oid kReadAllStatsRole = 3375;
+inline constexpr Oid kSignalBackendRole = 4200;
+inline constexpr Oid kCheckpointRole = 4571;
+inline constexpr Oid kDatabaseOwnerRole = 6171;
+inline constexpr Oid kReadAllDataRole = 6181;
+inline constexpr Oid kWriteAllDataRole = 6182;
+inline constexpr Oid kAuthIdTable = 1260;
+inline constexpr Oid kShadowTable = 12005;
+
+// What ALTER DEFAULT PRIVILEGES has set for the objects that a role creates.
+struct DefaultGrants {
+  Oid oid = kNoOid;
+  Oid schema = kNoOid;  // With none, the list replaces the initial one. With one, it adds to that.
+  Securable kind = Securable::kTable;
+  Acl acl;
+};
 
 struct Membership {
-  types::Oid role = 0;
-  types::Oid grantor = 0;
+  Oid role = 0;
+  Oid grantor = 0;
   bool admin = false;
 };
 
 struct Role {
-  types::Oid oid = 0;
+  Oid oid = 0;
   std::string name;
   bool superuser = false;
   bool inherit = true;
@@ -37,6 +51,7 @@ struct Role {
   std::string verifier;                     // As verifier.h makes it. Empty for no password.
   std::vector<Membership> member_of;
   std::vector<std::string> settings;  // What its sessions start with, as "name=value".
+  std::vector<DefaultGrants> default_grants;
   std::string comment;
 };
 

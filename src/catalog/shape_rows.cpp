@@ -20,7 +20,7 @@ namespace {
 constexpr std::uint64_t kFormatVersion = 1;
 constexpr std::size_t kScanBatch = 256;
 
-enum class ShapeKind : std::uint8_t { kSchema, kTable };
+enum class ShapeKind : std::uint8_t { kSchema, kTable, kRole, kAccess };
 
 // Each shape's stored fields, listed once for both writing and reading.
 auto fields(types::Type& t) { return std::tie(t.id, t.typmod); }
@@ -52,6 +52,15 @@ auto fields(Table& t) {
   return std::tie(t.oid, t.schema, t.name, t.kind, t.revision, t.columns, t.options, t.comment,
                   t.tree, t.large_value_tree, t.row_counter, t.layout_version, t.indexes, t.checks,
                   t.foreign_keys, t.referenced_by, t.view_sql, t.view_uses, t.sequence);
+}
+auto fields(Grant& g) { return std::tie(g.grantee, g.grantor, g.privileges, g.grantable); }
+auto fields(Access& a) { return std::tie(a.object, a.owner, a.acl, a.columns, a.dropped_by); }
+auto fields(Membership& m) { return std::tie(m.role, m.grantor, m.admin); }
+auto fields(DefaultGrants& d) { return std::tie(d.oid, d.schema, d.kind, d.acl); }
+auto fields(Role& r) {
+  return std::tie(r.oid, r.name, r.superuser, r.inherit, r.create_role, r.create_database, r.login,
+                  r.replication, r.bypass_row_security, r.connection_limit, r.valid_until,
+                  r.verifier, r.member_of, r.settings, r.default_grants, r.comment);
 }
 
 template <typename T>
@@ -128,8 +137,13 @@ void decode(std::string_view bytes, StoredShapes& shapes) {
                    "the catalog has format version {}, and this server reads version {}", format,
                    kFormatVersion);
   }
-  if (in.varint<ShapeKind>() == ShapeKind::kSchema) {
+  const auto kind = in.varint<ShapeKind>();
+  if (kind == ShapeKind::kSchema) {
     get(in, shapes.schemas.emplace_back());
+  } else if (kind == ShapeKind::kRole) {
+    get(in, shapes.roles.emplace_back());
+  } else if (kind == ShapeKind::kAccess) {
+    get(in, shapes.accesses.emplace_back());
   } else {
     Table table{.fingerprint = fingerprint_of(bytes)};
     get(in, table);
@@ -138,7 +152,7 @@ void decode(std::string_view bytes, StoredShapes& shapes) {
   }
 }
 
-std::string piece_key(Oid oid, std::uint64_t piece) {
+std::string piece_key(std::uint64_t oid, std::uint64_t piece) {
   std::string key;
   append_number(oid, key);
   append_number(piece, key);
@@ -146,7 +160,7 @@ std::string piece_key(Oid oid, std::uint64_t piece) {
 }
 
 // Replaces whatever is stored under the OID. No bytes leave no row.
-void replace_pieces(txn::Transaction& transaction, Oid oid, std::string_view bytes) {
+void replace_pieces(txn::Transaction& transaction, std::uint64_t oid, std::string_view bytes) {
   const txn::View view = transaction.newest_view();
   std::string stored;
   for (std::uint64_t piece = 0;; ++piece) {
@@ -175,7 +189,7 @@ void replace_pieces(txn::Transaction& transaction, Oid oid, std::string_view byt
 
 StoredShapes read_shapes(const txn::View& view, std::span<const TablePtr> known) {
   StoredShapes shapes;
-  Oid oid = kNoOid;
+  std::uint64_t oid = kNoOid;
   std::string bytes;
   const auto finish_shape = [&] {
     while (!known.empty() && known.front()->oid < oid) {
@@ -191,7 +205,7 @@ StoredShapes read_shapes(const txn::View& view, std::span<const TablePtr> known)
   txn::Scan scan(view, txn::kCatalogTree, {}, txn::Direction::kForward);
   for (auto entries = scan.next(kScanBatch); !entries.empty(); entries = scan.next(kScanBatch)) {
     for (const txn::Entry& entry : entries) {
-      if (const Oid next = __builtin_bswap64(load<std::uint64_t>(entry.key.data())); next != oid) {
+      if (const std::uint64_t next = __builtin_bswap64(load<std::uint64_t>(entry.key.data())); next != oid) {
         finish_shape();
         oid = next;
       }
@@ -213,6 +227,18 @@ void write_shape(txn::Transaction& transaction, const Schema& schema) {
 
 void write_shape(txn::Transaction& transaction, const Table& table) {
   replace_pieces(transaction, table.oid, encode(ShapeKind::kTable, table));
+}
+
+void write_shape(txn::Transaction& transaction, const Role& role) {
+  replace_pieces(transaction, role.oid, encode(ShapeKind::kRole, role));
+}
+
+void write_access(txn::Transaction& transaction, const Access& access) {
+  replace_pieces(transaction, access_key(access.object), encode(ShapeKind::kAccess, access));
+}
+
+void erase_access(txn::Transaction& transaction, Oid object) {
+  replace_pieces(transaction, access_key(object), {});
 }
 
 void erase_shape(txn::Transaction& transaction, Oid oid) {

@@ -4,7 +4,8 @@
 //   value:  a piece of: the format version, the kind of shape, and its fields
 //
 // A table's row includes its indexes and constraints. The public schema exists from the start
-// without a row, and dropping it writes a row with no name.
+// without a row, and dropping it writes a row with no name. An object's Access has a row of its own,
+// under the OID plus 2^32.
 #pragma once
 
 #include <span>
@@ -19,6 +20,8 @@ namespace baton::catalog {
 struct StoredShapes {
   std::vector<Schema> schemas;
   std::vector<TablePtr> tables;  // In OID order.
+  std::vector<Role> roles;
+  std::vector<Access> accesses;
 };
 
 // A table that is the same as one of `known`, which is in OID order, is shared and not decoded.
@@ -27,6 +30,12 @@ StoredShapes read_shapes(const txn::View& view, std::span<const TablePtr> known)
 // The caller holds the exclusive table lock on the OID, or has just made it.
 void write_shape(txn::Transaction& transaction, const Schema& schema);
 void write_shape(txn::Transaction& transaction, const Table& table);
+void write_shape(txn::Transaction& transaction, const Role& role);
 void erase_shape(txn::Transaction& transaction, Oid oid);
+
+// Names an object's Access, as a key and as a lock. The caller of the two below holds that lock.
+constexpr std::uint64_t access_key(Oid object) { return std::uint64_t{1} << 32 | object; }
+void write_access(txn::Transaction& transaction, const Access& access);
+void erase_access(txn::Transaction& transaction, Oid object);
 
 }  // namespace baton::catalog

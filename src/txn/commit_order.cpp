@@ -6,6 +6,9 @@ CommitOrder::CommitOrder(log::Log& log, const Snapshot& start) : log_(log) { pub
 
 void CommitOrder::publish(const Snapshot& replayed) {
   auto next = std::make_shared<const Snapshot>(replayed);
+  if (!leading_ && newest_schema_version_ != replayed.schema_version) {
+    newest_schema_version_ = replayed.schema_version;
+  }
   const std::scoped_lock lock(published_lock_);
   published_.swap(next);
   published_position_ = replayed.position;

@@ -102,8 +102,7 @@ View Transaction::newest_view() {
 }
 
 Lsn Transaction::newest_schema_version() const {
-  return core_.order.leading() ? core_.order.newest_schema_version()
-                               : core_.order.published()->schema_version;
+  return core_.order.newest_schema_version();
 }
 
 void Transaction::await_saved(Reveals reveals) {

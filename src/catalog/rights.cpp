@@ -1,0 +1,254 @@
+#include "catalog/rights.h"
+
+#include <algorithm>
+
+namespace baton::catalog {
+namespace {
+
+bool contains(std::span<const Oid> oids, Oid oid) {
+  return std::ranges::find(oids, oid) != oids.end();
+}
+
+Oid oid_of(const Authority& authority) { return authority.role().oid; }
+
+void add_built_in_roles(std::vector<Role>& roles, std::string_view superuser) {
+  if (std::ranges::find(roles, kBootstrapRole, &Role::oid) == roles.end()) {
+    roles.push_back({.oid = kBootstrapRole,
+                     .superuser = true,
+                     .create_role = true,
+                     .create_database = true,
+                     .login = true,
+                     .replication = true,
+                     .bypass_row_security = true});
+  }
+  std::ranges::find(roles, kBootstrapRole, &Role::oid)->name = superuser;
+  roles.push_back({kMonitorRole, "pg_monitor"});
+  roles.back().member_of = {{kReadAllStatsRole, kBootstrapRole}};
+  roles.push_back({kReadAllStatsRole, "pg_read_all_stats"});
+  roles.push_back({kSignalBackendRole, "pg_signal_backend"});
+  roles.push_back({kCheckpointRole, "pg_checkpoint"});
+  roles.push_back({kDatabaseOwnerRole, "pg_database_owner"});
+  roles.push_back({kReadAllDataRole, "pg_read_all_data"});
+  roles.push_back({kWriteAllDataRole, "pg_write_all_data"});
+}
+
+// As PostgreSQL 15 sets them up: anyone may look into these schemas, and nobody else create there.
+void add_built_in_accesses(absl::flat_hash_map<Oid, Access>& accesses) {
+  for (const Oid schema : {kSystemSchema, kInformationSchema, kPublicSchema}) {
+    const Oid owner = schema == kPublicSchema ? kDatabaseOwnerRole : kBootstrapRole;
+    Acl acl = initial_acl(Securable::kSchema, owner);
+    add_grant(acl, {kPublicRole, owner, kUsage});
+    accesses.try_emplace(schema, Access{schema, owner, std::move(acl)});
+  }
+}
+
+SqlError lacks_attribute(std::string_view attribute, std::string_view action) {
+  return SqlError(sqlstate::kInsufficientPrivilege, "permission denied to {}", action)
+      .with_detail(fmt::format("Only roles with the {} attribute may do this.", attribute));
+}
+
+}  // namespace
+
+bool Authority::has_privileges_of(Oid other) const {
+  return is_superuser() || contains(inherited_, other);
+}
+
+bool Authority::is_member_of(Oid other) const {
+  return is_superuser() || contains(memberships_, other);
+}
+
+bool Authority::is_admin_of(Oid other) const {
+  const auto administers = [&](const Membership& each) { return each.role == other && each.admin; };
+  return is_superuser() || std::ranges::any_of(memberships_, [&](Oid member) {
+           return std::ranges::any_of(rights_->find(member)->role().member_of, administers);
+         });
+}
+
+bool Authority::owns(Oid object) const { return has_privileges_of(rights_->access(object).owner); }
+
+Privileges Authority::held(const Acl& acl) const {
+  Privileges privileges = 0;
+  for (const Grant& grant : acl) {
+    if (grant.grantee == kPublicRole || contains(inherited_, grant.grantee)) {
+      privileges |= grant.privileges;
+    }
+  }
+  return privileges;
+}
+
+Privileges Authority::held(Oid object, Securable kind) const {
+  const Privileges all = all_privileges(kind);
+  if (is_superuser()) {
+    return all;
+  }
+  const Access& access = rights_->access(object);
+  Privileges privileges = on_all_data_;
+  if (kind == Securable::kSchema && on_all_data_ != 0) {
+    privileges = kUsage;
+  }
+  if (access.acl) {
+    privileges |= held(*access.acl);
+  } else if (has_privileges_of(access.owner)) {
+    return all;
+  } else if (kind == Securable::kDatabase) {
+    return held(initial_acl(kind, access.owner));
+  }
+  return privileges & all;
+}
+
+Privileges Authority::held(const Table& table) const {
+  if (table.kind == TableKind::kSystem && !is_superuser()) {
+    const bool is_secret = table.oid == kAuthIdTable || table.oid == kShadowTable;
+    return is_secret ? 0 : kSelect;
+  }
+  return held(table.oid, securable_of(table));
+}
+
+Privileges Authority::held(const Table& table, ColumnPosition column) const {
+  const std::vector<Acl>& columns = rights_->access(table.oid).columns;
+  return held(table) | (column < columns.size() ? held(columns[column]) : 0);
+}
+
+Privileges Authority::held_on_any_column(const Table& table) const {
+  Privileges privileges = held(table);
+  for (const ColumnPosition column : table.live_columns()) {
+    privileges |= held(table, column);
+  }
+  return privileges;
+}
+
+Privileges Authority::grantable(const Acl& acl) const {
+  Privileges privileges = 0;
+  for (const Oid role : inherited_) {
+    privileges |= grantable_by(acl, role);
+  }
+  return privileges;
+}
+
+bool Authority::meets(const Need& need) const {
+  if ((need.only_for_columns && need.columns.empty()) || (held(*need.table) & need.privilege)) {
+    return true;
+  }
+  if (need.columns.empty()) {
+    return (held_on_any_column(*need.table) & need.privilege) != 0;
+  }
+  return std::ranges::all_of(need.columns, [&](ColumnPosition column) {
+    return (held(*need.table, column) & need.privilege) != 0;
+  });
+}
+
+void Authority::require(const Table& table, Privileges privileges) const {
+  if ((held(table) & privileges) == 0) {
+    throw permission_denied(kind_name(table), table.name);
+  }
+}
+
+void Authority::require(const Schema& schema, Privileges privileges) const {
+  if ((held(schema.oid, Securable::kSchema) & privileges) == 0) {
+    throw permission_denied("schema", schema.name);
+  }
+}
+
+void Authority::require_superuser(std::string_view action) const {
+  if (!is_superuser()) {
+    throw lacks_attribute("SUPERUSER", action);
+  }
+}
+
+void Authority::require_replication(std::string_view action) const {
+  if (!is_superuser() && !role_.replication) {
+    throw lacks_attribute("REPLICATION", action);
+  }
+}
+
+Rights::Rights(std::vector<Role> roles, std::vector<Access> accesses, std::string_view superuser) {
+  for (Access& access : accesses) {
+    accesses_.emplace(access.object, std::move(access));
+  }
+  add_built_in_accesses(accesses_);
+  add_built_in_roles(roles, superuser);
+  std::ranges::sort(roles, {}, &Role::oid);
+  for (Role& role : roles) {
+    roles_.push_back(Authority(*this, std::move(role)));
+  }
+  for (Authority& each : roles_) {
+    each.inherited_ = reach(each.role(), true);
+    each.memberships_ = reach(each.role(), false);
+    each.on_all_data_ =
+        (contains(each.inherited_, kReadAllDataRole) ? kSelect : 0) |
+        (contains(each.inherited_, kWriteAllDataRole) ? kInsert | kUpdate | kDelete : 0);
+  }
+}
+
+std::vector<Oid> Rights::reach(const Role& from, bool inherited_only) const {
+  std::vector<Oid> reached{from.oid};
+  const auto add = [&](Oid role) {
+    if (!contains(reached, role) && find(role) != nullptr) {
+      reached.push_back(role);
+    }
+  };
+  for (std::size_t next = 0; next != reached.size();) {
+    const Role& role = find(reached[next++])->role();
+    if (inherited_only && !role.inherit) {
+      continue;
+    }
+    for (const Membership& membership : role.member_of) {
+      add(membership.role);
+    }
+    if (role.oid == access(kDatabase).owner) {
+      add(kDatabaseOwnerRole);
+    }
+  }
+  return reached;
+}
+
+const Authority* Rights::find(Oid role) const {
+  const auto found = std::ranges::lower_bound(roles_, role, {}, oid_of);
+  return found != roles_.end() && oid_of(*found) == role ? &*found : nullptr;
+}
+
+const Authority* Rights::find(std::string_view name) const {
+  const auto found =
+      std::ranges::find_if(roles_, [&](const Authority& each) { return each.role().name == name; });
+  return found != roles_.end() ? &*found : nullptr;
+}
+
+const Authority& Rights::get(std::string_view name) const {
+  const Authority* found = find(name);
+  if (found == nullptr) {
+    throw no_such_role(name);
+  }
+  return *found;
+}
+
+std::string Rights::name_of(Oid role) const {
+  const Authority* found = find(role);
+  return found != nullptr ? found->role().name : std::to_string(role);
+}
+
+const Access& Rights::access(Oid object) const {
+  static const Access untouched;
+  const auto found = accesses_.find(object);
+  return found != accesses_.end() ? found->second : untouched;
+}
+
+std::string_view kind_name(const Table& table) {
+  if (table.kind == TableKind::kSequence) {
+    return "sequence";
+  }
+  return table.kind == TableKind::kView ? "view" : "table";
+}
+
+SqlError permission_denied(std::string_view kind, std::string_view name) {
+  return {sqlstate::kInsufficientPrivilege, "permission denied for {} {}", kind, name};
+}
+
+SqlError not_the_owner(std::string_view kind, std::string_view name) {
+  return {sqlstate::kInsufficientPrivilege, "must be owner of {} {}", kind, name};
+}
+
+SqlError no_such_role(std::string_view name) {
+  return {sqlstate::kUndefinedObject, "role \"{}\" does not exist", name};
+}
+
+}  // namespace baton::catalog

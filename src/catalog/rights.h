@@ -1,0 +1,110 @@
+// The roles and grants at one schema version, and what they allow. Immutable.
+//
+// Invariant: whoever decides what a session may do asks the *newest* catalog, whichever one its
+// snapshot sees. Otherwise a transaction begun, or a snapshot exported, before a REVOKE would go on
+// reading for as long as it liked.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "catalog/grants.h"
+#include "catalog/role.h"
+
+namespace baton::catalog {
+
+// What a statement needs of one relation.
+struct Need {
+  const Table* table = nullptr;
+  Privileges privilege = 0;
+  // The privilege on each of these will do instead. If there are none, that on any column will.
+  absl::InlinedVector<ColumnPosition, 8> columns;
+  bool only_for_columns = false;  // With no columns nothing is needed, as for an UPDATE's reads.
+  Oid through_view = kNoOid;      // Then it is the view's owner who needs it.
+};
+
+class Rights;
+
+// What one role may do. It points into its Rights.
+class Authority {
+ public:
+  const Role& role() const { return role_; }
+  bool is_superuser() const { return role_.superuser; }
+
+  // Whether it is that role, or inherits from it. A superuser has every role's privileges.
+  bool has_privileges_of(Oid other) const;
+  // Whether it may SET ROLE to the other.
+  bool is_member_of(Oid other) const;
+  bool is_admin_of(Oid other) const;
+  // Itself first.
+  std::span<const Oid> inherited() const { return inherited_; }
+
+  bool owns(Oid object) const;
+  Privileges held(Oid object, Securable kind) const;
+  Privileges held(const Table& table) const;
+  // On the table or on the column.
+  Privileges held(const Table& table, ColumnPosition column) const;
+  Privileges held_on_any_column(const Table& table) const;
+  Privileges grantable(const Acl& acl) const;
+  bool meets(const Need& need) const;
+
+  // These throw 42501. Where several privileges are given, one is enough.
+  void require(const Table& table, Privileges privileges) const;
+  void require(const Schema& schema, Privileges privileges) const;
+  void require_superuser(std::string_view action) const;
+  void require_replication(std::string_view action) const;
+
+ private:
+  friend class Rights;
+  Authority(const Rights& rights, Role role) : rights_(&rights), role_(std::move(role)) {}
+
+  Privileges held(const Acl& acl) const;
+
+  const Rights* rights_;
+  Role role_;
+  std::vector<Oid> inherited_;
+  std::vector<Oid> memberships_;  // Direct or not, and itself.
+  Privileges on_all_data_ = 0;    // From pg_read_all_data and pg_write_all_data.
+};
+
+class Rights {
+ public:
+  // The predefined roles, and the bootstrap superuser under this name, are added.
+  Rights(std::vector<Role> roles, std::vector<Access> accesses, std::string_view superuser);
+  Rights(const Rights&) = delete;
+  Rights& operator=(const Rights&) = delete;
+
+  // In OID order.
+  std::span<const Authority> roles() const { return roles_; }
+  // Null if there is none.
+  const Authority* find(Oid role) const;
+  const Authority* find(std::string_view name) const;
+  // Throws 42704.
+  const Authority& get(std::string_view name) const;
+  // The OID's digits for a role that has been dropped.
+  std::string name_of(Oid role) const;
+
+  // An object with no row belongs to the bootstrap superuser, and `object` is then not set.
+  const Access& access(Oid object) const;
+  const absl::flat_hash_map<Oid, Access>& accesses() const { return accesses_; }
+
+ private:
+  std::vector<Oid> reach(const Role& from, bool inherited_only) const;
+
+  std::vector<Authority> roles_;
+  absl::flat_hash_map<Oid, Access> accesses_;
+};
+
+// "table", "view" or "sequence".
+std::string_view kind_name(const Table& table);
+SqlError permission_denied(std::string_view kind, std::string_view name);
+SqlError not_the_owner(std::string_view kind, std::string_view name);
+SqlError no_such_role(std::string_view name);
+
+}  // namespace baton::catalog
