@@ -12,7 +12,8 @@ using replication::kPatience;
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Call, purpose, generation, from, epoch, names)
 
-void place_call(Channel& channel, std::string_view secret, const Call& call, Deadline deadline) {
+void place_call(Channel& channel, const replication::Secret& secret, const Call& call,
+                Deadline deadline) {
   channel.authenticate(Channel::Side::kDialer, secret, deadline);
   channel.send(to_text(call), deadline);
 }
@@ -29,7 +30,7 @@ void answer_call(Channel& channel, const std::function<json()>& work) {
   channel.send(to_text(answer), after(kPatience));
 }
 
-json ask(const runtime::Address& node, std::string_view secret, const Call& call,
+json ask(const runtime::Address& node, const replication::Secret& secret, const Call& call,
          Deadline deadline) {
   Channel channel(runtime::Socket::connect(node, deadline));
   place_call(channel, secret, call, deadline);

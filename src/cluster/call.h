@@ -31,14 +31,14 @@ struct Call {
 };
 
 // Proves the secret on a new connection and sends the call.
-void place_call(replication::Channel& channel, std::string_view secret, const Call& call,
+void place_call(replication::Channel& channel, const replication::Secret& secret, const Call& call,
                 Deadline deadline);
 Call receive_call(replication::Channel& channel);
 
 // Answers an operator with what `work` returns, or with the SqlError that it throws.
 void answer_call(replication::Channel& channel, const std::function<nlohmann::json()>& work);
 // The operator's end of that. Throws runtime::NetworkError, or SqlError if the node refused.
-nlohmann::json ask(const runtime::Address& node, std::string_view secret, const Call& call,
-                   Deadline deadline);
+nlohmann::json ask(const runtime::Address& node, const replication::Secret& secret,
+                   const Call& call, Deadline deadline);
 
 }  // namespace baton::cluster

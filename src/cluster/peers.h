@@ -13,7 +13,8 @@ namespace baton::cluster {
 // Where the other nodes were last known to listen, and how this one calls them. Thread-safe.
 class Peers {
  public:
-  Peers(Member self, std::string secret) : self_(std::move(self)), secret_(std::move(secret)) {}
+  Peers(Member self, replication::Secret secret)
+      : self_(std::move(self)), secret_(std::move(secret)) {}
 
   const Member& self() const { return self_; }
 
@@ -29,7 +30,7 @@ class Peers {
 
  private:
   const Member self_;
-  const std::string secret_;
+  const replication::Secret secret_;
   std::mutex mutex_;
   std::string generation_;
   std::map<std::string, Member> members_;

@@ -51,6 +51,32 @@ json without_revision(const Record& record) {
   return value;
 }
 
+// Over https, each end checks the other's certificate.
+std::unique_ptr<httplib::Client> client_of(const std::string& url, const runtime::TlsFiles& tls) {
+  auto client = std::make_unique<httplib::Client>(url, tls.certificate, tls.key);
+  client->set_ca_cert_path(tls.authority);
+  client->enable_server_certificate_verification(true);
+  client->set_keep_alive(true);
+  client->set_tcp_nodelay(true);
+  client->set_connection_timeout(kConnectLimit);
+  client->set_read_timeout(kAnswerLimit);
+  client->set_write_timeout(kAnswerLimit);
+  return client;
+}
+
+std::string_view describe(httplib::Error error) {
+  switch (error) {
+    case httplib::Error::SSLServerVerification:
+      return "has a certificate that is not for that host, has expired, or is not by tls.authority";
+    case httplib::Error::SSLConnection:
+      return "does not complete a TLS handshake";
+    case httplib::Error::SSLLoadingCerts:
+      return "cannot be checked, since tls.authority holds no certificate";
+    default:
+      return "does not answer";
+  }
+}
+
 }  // namespace
 
 Registry::Registry(const Settings& settings)
@@ -132,19 +158,14 @@ json Registry::post(const json& body) {
   for (std::size_t tried = 0; tried < settings_.etcd.size(); ++tried) {
     const std::string& url = settings_.etcd[endpoint_];
     if (!client_) {
-      client_ = std::make_unique<httplib::Client>(url);
-      client_->set_keep_alive(true);
-      client_->set_tcp_nodelay(true);
-      client_->set_connection_timeout(kConnectLimit);
-      client_->set_read_timeout(kAnswerLimit);
-      client_->set_write_timeout(kAnswerLimit);
+      client_ = client_of(url, settings_.etcd_tls);
     }
     const httplib::Result result = client_->Post("/v3/kv/txn", body.dump(), "application/json");
     if (result && result->status == 200) {
       return json::parse(result->body);
     }
     problem = result ? fmt::format("etcd at {} answered {}", url, result->body)
-                     : fmt::format("etcd at {} does not answer", url);
+                     : fmt::format("etcd at {} {}", url, describe(result.error()));
     client_.reset();
     endpoint_ = (endpoint_ + 1) % settings_.etcd.size();
   }

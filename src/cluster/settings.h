@@ -3,15 +3,19 @@
 #include <string>
 #include <vector>
 
+#include "replication/secret.h"
+#include "runtime/tls.h"
+
 namespace baton::cluster {
 
 // The same on every node of one cluster.
 struct Settings {
   std::string name;
-  std::string secret;             // Peers prove to each other that they know it.
+  replication::Secret secret;
   std::vector<std::string> etcd;  // Such as "http://127.0.0.1:2379".
   // Two or three node names, the first primary first. Only read when the cluster is created.
   std::vector<std::string> first_voters;
+  runtime::TlsFiles etcd_tls;  // For https endpoints. Unlike the rest, these are each node's own.
 };
 
 }  // namespace baton::cluster

@@ -32,7 +32,24 @@ std::string take_attribute(std::string_view& message, char name) {
   return value;
 }
 
+// "y" says that the client could bind but saw no offer. If we made one, someone removed it.
+std::string_view read_header(std::string_view client_first, const ChannelBinding& binding) {
+  const bool saw_no_offer = binding.offered.empty() && client_first.starts_with('y');
+  const std::string_view unbound = saw_no_offer ? "y,," : "n,,";
+  const std::string_view header = binding.chosen ? "p=tls-server-end-point,," : unbound;
+  if (!client_first.starts_with(header)) {
+    throw malformed("The channel binding is not the one offered, or an identity is given.");
+  }
+  return header;
+}
+
 }  // namespace
+
+Verifier decoy_verifier(std::string_view user, const Verifier& configured) {
+  const std::string salt = catalog::hmac(catalog::sha256(configured.server_key), user);
+  return {configured.iterations, salt.substr(0, configured.salt.size()),
+          random_bytes(catalog::kKeyBytes), random_bytes(catalog::kKeyBytes)};
+}
 
 ScramExchange::ScramExchange(const Verifier& verifier, std::string server_nonce)
     : verifier_(verifier), nonce_(std::move(server_nonce)) {}
@@ -40,12 +57,10 @@ ScramExchange::ScramExchange(const Verifier& verifier, std::string server_nonce)
 ScramExchange::ScramExchange(const Verifier& verifier)
     : ScramExchange(verifier, absl::Base64Escape(random_bytes(kNonceBytes))) {}
 
-std::string ScramExchange::challenge(std::string_view client_first) {
-  header_ = client_first.substr(0, 3);
-  if (header_ != "n,," && header_ != "y,,") {
-    throw malformed("Channel binding and authorization identities are not supported.");
-  }
-  const std::string_view bare = client_first.substr(header_.size());
+std::string ScramExchange::challenge(std::string_view client_first, const ChannelBinding& binding) {
+  const std::string_view header = read_header(client_first, binding);
+  binding_ = std::string(header) + (binding.chosen ? binding.offered : "");
+  const std::string_view bare = client_first.substr(header.size());
   std::string_view rest = bare;
   take_attribute(rest, 'n');  // The user was named in the start-up message.
   const std::string client_nonce = take_attribute(rest, 'r');
@@ -61,7 +76,7 @@ std::string ScramExchange::challenge(std::string_view client_first) {
 
 std::optional<std::string> ScramExchange::verify(std::string_view client_final) const {
   std::string_view rest = client_final;
-  if (take_attribute(rest, 'c') != absl::Base64Escape(header_)) {
+  if (take_attribute(rest, 'c') != absl::Base64Escape(binding_)) {
     throw malformed("The channel binding does not match.");
   }
   if (take_attribute(rest, 'r') != nonce_) {

@@ -2,9 +2,11 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
 #include <limits>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <thread>
@@ -21,11 +23,14 @@ namespace {
 // How long work goes on for a client that has closed its side. It may still be reading.
 constexpr Duration kHangUpGrace = std::chrono::seconds(1);
 
-// Connections beyond the limit are let in far enough to be told so, or to cancel a statement.
-constexpr std::size_t kSpareConnections = 1000;
+constexpr std::size_t kLongestLoggedName = 63;
 
 SqlError authentication_timed_out() {
   return SqlError(sqlstate::kQueryCanceled, "canceling authentication due to timeout").fatal();
+}
+
+SqlError too_many_clients() {
+  return SqlError(sqlstate::kTooManyConnections, "sorry, too many clients already").fatal();
 }
 
 SqlError client_lost() {
@@ -102,6 +107,7 @@ class Server::Service {
   struct Connection {
     std::shared_ptr<runtime::Task> task;
     std::int32_t secret = 0;
+    std::uint64_t arrival = 0;
     bool has_session = false;
   };
 
@@ -114,13 +120,20 @@ class Server::Service {
     }
   }
 
+  // The connection that has taken longest to log in goes, so silent ones cannot keep others out.
+  void make_room() {
+    if (sessions_ + strangers_.size() >= options_.max_connections + options_.spare_connections &&
+        !strangers_.empty()) {
+      connections_.at(strangers_.begin()->second).task->interrupt(too_many_clients());
+      strangers_.erase(strangers_.begin());
+    }
+  }
+
   void accept_clients() {
     while (std::optional<runtime::Socket> socket = listener_.accept(kNever)) {
       const auto secret = load<std::int32_t>(random_bytes(sizeof(std::int32_t)).data());
       const std::scoped_lock lock(mutex_);
-      if (connections_.size() >= options_.max_connections + kSpareConnections) {
-        continue;
-      }
+      make_room();
       do {
         last_pid_ = last_pid_ % std::numeric_limits<std::int32_t>::max() + 1;
       } while (connections_.contains(last_pid_));
@@ -129,7 +142,9 @@ class Server::Service {
         auto body = [this, key, client = std::move(*socket)]() mutable {
           serve(std::move(client), key);
         };
-        connections_.emplace(key.pid, Connection{scheduler_.spawn(std::move(body)), secret});
+        connections_.emplace(key.pid,
+                             Connection{scheduler_.spawn(std::move(body)), secret, ++arrivals_});
+        strangers_.emplace(arrivals_, key.pid);
       } catch (const std::system_error& error) {
         spdlog::warn("dropped a new connection: {}", error.what());
       }
@@ -151,6 +166,7 @@ class Server::Service {
       spdlog::error("connection {} failed unexpectedly: {}", key.pid, error.what());
     }
     const std::scoped_lock lock(mutex_);
+    strangers_.erase(connections_.at(key.pid).arrival);
     connections_.erase(key.pid);
   }
 
@@ -173,17 +189,16 @@ class Server::Service {
   std::optional<StartupRequest> log_in(Channel& channel) {
     runtime::Timeout timeout(authentication_timed_out);
     timeout.start(options_.authentication_timeout);
-    auto first = read_first_request(channel);
+    auto first = read_first_request(channel, options_.tls);
     if (const auto* key = std::get_if<CancelKey>(&first)) {
       cancel(*key);
       return std::nullopt;
     }
-    {
-      const std::scoped_lock lock(mutex_);
-      check_room();
-    }
     auto& request = std::get<StartupRequest>(first);
-    if (!authenticate(channel, request.user == options_.user ? verifier_ : decoy_verifier_)) {
+    if (!authenticate(channel, verifier_of(request.user))) {
+      spdlog::warn("password authentication failed for user \"{}\" from {}",
+                   absl::Utf8SafeCEscape(request.user.substr(0, kLongestLoggedName)),
+                   channel.socket().peer().host);
       throw SqlError(sqlstate::kInvalidPassword, "password authentication failed for user \"{}\"",
                      request.user);
     }
@@ -194,32 +209,45 @@ class Server::Service {
     return std::move(request);
   }
 
-  void converse(Channel& channel, CancelKey key, const StartupRequest& request) {
-    const sql::Login login{key.pid, channel.socket().peer(), request.settings};
-    {
-      const std::scoped_lock lock(mutex_);
-      check_room();
-      connections_.at(key.pid).has_session = true;
-      ++sessions_;
-    }
-    const absl::Cleanup leave = [&] {
-      const std::scoped_lock lock(mutex_);
-      if (--sessions_ == 0) {
-        no_sessions_.notify_all();
-      }
-    };
-    Conversation conversation(channel, *engine_, login, options_.max_message_bytes);
-    channel.write('K').int32(key.pid).int32(key.secret).finish();
-    conversation.run();
-  }
-
-  void check_room() const {
+  // Keeps the store attached for as long as the result lives, or throws if there is no room.
+  [[nodiscard]] auto admit() {
+    const std::scoped_lock lock(mutex_);
     if (refusal_) {
       throw SqlError(sqlstate::kCannotConnectNow, "{}", *refusal_);
     }
     if (sessions_ >= options_.max_connections) {
-      throw SqlError(sqlstate::kTooManyConnections, "sorry, too many clients already");
+      throw too_many_clients();
     }
+    ++sessions_;
+    return absl::Cleanup([this] {
+      const std::scoped_lock leaving(mutex_);
+      if (--sessions_ == 0) {
+        no_sessions_.notify_all();
+      }
+    });
+  }
+
+  Verifier verifier_of(const std::string& user) {
+    const auto admission = admit();
+    if (user == options_.user) {
+      return verifier_;
+    }
+    const std::optional<std::string> stored = engine_->find_verifier(user);
+    return stored ? Verifier::parse(*stored) : decoy_verifier(user, verifier_);
+  }
+
+  void converse(Channel& channel, CancelKey key, const StartupRequest& request) {
+    const sql::Login login{key.pid, channel.socket().peer(), request.settings,
+                           request.user == options_.user ? "" : request.user};
+    {
+      const std::scoped_lock lock(mutex_);
+      connections_.at(key.pid).has_session = true;
+      strangers_.erase(connections_.at(key.pid).arrival);
+    }
+    const auto admission = admit();
+    Conversation conversation(channel, *engine_, login, options_.max_message_bytes);
+    channel.write('K').int32(key.pid).int32(key.secret).finish();
+    conversation.run();
   }
 
   void cancel(CancelKey key) {
@@ -233,13 +261,13 @@ class Server::Service {
 
   const ServerOptions options_;
   const Verifier verifier_;
-  // An unknown user fails in the same way as a wrong password.
-  const Verifier decoy_verifier_ = Verifier::parse(make_verifier(random_bytes(32)));
 
   runtime::Mutex mutex_;  // Guards this group. Sessions use the engine without it.
   std::optional<sql::Engine> engine_;
   std::optional<std::string> refusal_ = "the database system is starting up";
   absl::flat_hash_map<std::int32_t, Connection> connections_;
+  std::map<std::uint64_t, std::int32_t> strangers_;  // Those not logged in, by arrival.
+  std::uint64_t arrivals_ = 0;
   std::vector<sql::NodeRow> nodes_;
   std::int32_t last_pid_ = 0;
   std::size_t sessions_ = 0;

@@ -11,6 +11,7 @@
 
 #include "base/clock.h"
 #include "runtime/socket.h"
+#include "runtime/tls.h"
 #include "sql/exec/workspace.h"
 #include "sql/session/node_row.h"
 #include "txn/store.h"
@@ -24,9 +25,12 @@ struct ServerOptions {
   std::string password_verifier;  // From make_verifier() in scram.h.
   unsigned workers = runtime::allowed_cores();
   std::size_t max_connections = 10'000;
+  // Beyond those, connections are let in far enough to be told so, or to cancel a statement.
+  std::size_t spare_connections = 1000;
   std::size_t max_message_bytes = std::size_t{64} << 20;
   Duration authentication_timeout = std::chrono::seconds(60);
-  sql::exec::WorkspaceOptions workspace;  // Memory and temporary files for queries.
+  sql::exec::WorkspaceOptions workspace;      // Memory and temporary files for queries.
+  const runtime::TlsIdentity* tls = nullptr;  // With one, clients must use TLS.
 };
 
 class Server {

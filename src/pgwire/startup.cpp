@@ -108,33 +108,66 @@ MessageReader await_sasl_response(Channel& channel) {
   return body;
 }
 
+// Bytes that came behind the request would later pass for encrypted ones.
+void start_tls(Channel& channel, const runtime::TlsIdentity& tls) {
+  if (channel.has_input()) {
+    throw SqlError(sqlstate::kProtocolViolation, "received unencrypted data after SSL request");
+  }
+  channel.write_raw("S");
+  channel.flush();
+  try {
+    channel.socket().start_tls(tls.new_session(), kNever, runtime::Interruptible::kYes);
+  } catch (const SqlError& error) {
+    throw runtime::NetworkError(error.message);  // There is no way to tell the client.
+  }
+}
+
 }  // namespace
 
-std::variant<StartupRequest, CancelKey> read_first_request(Channel& channel) {
+std::variant<StartupRequest, CancelKey> read_first_request(Channel& channel,
+                                                           const runtime::TlsIdentity* tls) {
   constexpr int kKindsOfEncryption = 2;
-  for (int declined = 0;; ++declined) {
+  for (int asked = 0;; ++asked) {
     MessageReader body = channel.read_untyped(kMaxUnauthenticatedBytes);
     const std::int32_t code = body.int32();
     if (code == kCancelRequest) {
       return CancelKey{body.int32(), body.int32()};
     }
-    if ((code != kSslRequest && code != kGssRequest) || declined == kKindsOfEncryption) {
+    const bool needs_tls = tls != nullptr && channel.socket().tls() == nullptr;
+    if ((code != kSslRequest && code != kGssRequest) || asked == kKindsOfEncryption) {
+      if (needs_tls) {
+        throw SqlError(sqlstate::kInvalidAuthorizationSpecification, "this server requires TLS")
+            .with_hint("Connect with sslmode=verify-full.");
+      }
       return read_startup(channel, code, body);
     }
-    channel.write_raw("N");
-    channel.flush();
+    if (code == kSslRequest && needs_tls) {
+      start_tls(channel, *tls);
+    } else {
+      channel.write_raw("N");
+      channel.flush();
+    }
   }
 }
 
 bool authenticate(Channel& channel, const Verifier& verifier) {
-  channel.write('R').int32(kSasl).string(kScramMechanism).byte('\0').finish();
+  const runtime::TlsSession* tls = channel.socket().tls();
+  ChannelBinding binding{.offered = tls != nullptr ? tls->certificate_hash() : ""};
+  MessageWriter offer = channel.write('R');
+  offer.int32(kSasl);
+  if (!binding.offered.empty()) {
+    offer.string(kBoundScramMechanism);
+  }
+  offer.string(kScramMechanism).byte('\0').finish();
   MessageReader first = await_sasl_response(channel);
-  if (first.string() != kScramMechanism) {
+  const std::string_view mechanism = first.string();
+  binding.chosen = mechanism == kBoundScramMechanism && !binding.offered.empty();
+  if (!binding.chosen && mechanism != kScramMechanism) {
     throw SqlError(sqlstate::kProtocolViolation,
                    "client selected an invalid SASL authentication mechanism");
   }
   ScramExchange exchange(verifier);
-  const std::string challenge = exchange.challenge(first.bytes(first.int32()));
+  const std::string challenge = exchange.challenge(first.bytes(first.int32()), binding);
   channel.write('R').int32(kSaslContinue).bytes(challenge).finish();
   const std::optional<std::string> last = exchange.verify(await_sasl_response(channel).rest());
   if (last) {

@@ -9,6 +9,7 @@
 
 #include "pgwire/channel.h"
 #include "pgwire/scram.h"
+#include "runtime/tls.h"
 
 namespace baton::pgwire {
 
@@ -23,8 +24,10 @@ struct CancelKey {
   std::int32_t secret = 0;
 };
 
-// Declines encryption, and steps a client down to protocol 3.0.
-std::variant<StartupRequest, CancelKey> read_first_request(Channel& channel);
+// Steps a client down to protocol 3.0. With `tls`, it refuses one that does not ask for encryption,
+// unless that only comes to cancel a statement, which libpq does in clear.
+std::variant<StartupRequest, CancelKey> read_first_request(Channel& channel,
+                                                           const runtime::TlsIdentity* tls);
 
 // Runs the whole exchange, and returns whether the client knew the password.
 bool authenticate(Channel& channel, const Verifier& verifier);

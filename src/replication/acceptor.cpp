@@ -13,8 +13,7 @@ constexpr Duration kAuthenticationLimit = 5s;
 
 }  // namespace
 
-Acceptor::Acceptor(runtime::Listener listener, std::string secret,
-                   std::function<void(Channel&)> serve)
+Acceptor::Acceptor(runtime::Listener listener, Secret secret, std::function<void(Channel&)> serve)
     : listener_(std::move(listener)),
       secret_(std::move(secret)),
       serve_(std::move(serve)),

@@ -15,7 +15,7 @@ namespace baton::replication {
 class Acceptor {
  public:
   // Whatever `serve` throws ends that connection only.
-  Acceptor(runtime::Listener listener, std::string secret, std::function<void(Channel&)> serve);
+  Acceptor(runtime::Listener listener, Secret secret, std::function<void(Channel&)> serve);
   // Shuts every channel down and waits for `serve` to return.
   ~Acceptor();
 
@@ -32,7 +32,7 @@ class Acceptor {
   void run(Connection& connection);
 
   runtime::Listener listener_;
-  std::string secret_;
+  Secret secret_;
   std::function<void(Channel&)> serve_;
   std::list<Connection> connections_;  // Used by thread_ alone.
   std::jthread thread_;

@@ -12,6 +12,7 @@
 
 #include "base/bytes.h"
 #include "base/check.h"
+#include "runtime/tls.h"
 
 namespace baton::replication {
 namespace {
@@ -34,6 +35,10 @@ std::string sign(std::string_view secret, Channel::Side side, std::string_view g
   return {digest.begin(), digest.begin() + length};
 }
 
+runtime::NetworkError different_secret() {
+  return runtime::NetworkError("the peer has a different cluster secret");
+}
+
 }  // namespace
 
 std::string random_hex(std::size_t bytes) {
@@ -45,16 +50,48 @@ std::string random_hex(std::size_t bytes) {
 Channel::Channel(runtime::Socket socket)
     : socket_(std::move(socket)), max_message_bytes_(kMaxGreetingBytes) {}
 
-// The dialer proves itself first, so a stranger who connects gets nothing to guess the secret from.
-void Channel::authenticate(Side side, std::string_view secret, Deadline deadline) {
-  const std::string ours = std::string(kProtocol) + random_hex(kNonceBytes);
-  send(ours, deadline);
+// The ends speak strictly in turn, so nothing encrypted can arrive behind a greeting.
+void Channel::authenticate(Side side, const Secret& secret, Deadline deadline) {
+  const bool dialer = side == Side::kDialer;
+  const std::string opening = fmt::format("{}{} ", kProtocol, secret.encrypts ? "tls" : "plain");
+  const std::string ours = opening + random_hex(kNonceBytes);
+  if (dialer) {
+    send(ours, deadline);
+  }
   const std::string theirs(receive(deadline));
-  if (!theirs.starts_with(kProtocol)) {
+  if (!dialer) {
+    send(ours, deadline);
+  }
+  if (!theirs.starts_with(kProtocol) || begin_ != end_) {
     throw runtime::NetworkError("the peer is not a Baton node of this version");
   }
+  if (!theirs.starts_with(opening)) {
+    throw runtime::NetworkError(secret.encrypts ? "the peer does not use TLS, and we do"
+                                                : "the peer uses TLS, and we do not");
+  }
+  if (secret.encrypts) {
+    prove_by_tls(side, secret.text, deadline);
+  } else {
+    prove_by_signature(side, secret.text, dialer ? ours + theirs : theirs + ours, deadline);
+  }
+  max_message_bytes_ = kMaxMessageBytes;
+}
+
+// Both ways, the dialer proves itself first. So a stranger who connects gets nothing to guess the
+// secret from.
+void Channel::prove_by_tls(Side side, std::string_view secret, Deadline deadline) {
+  using runtime::TlsSession;
+  const auto role = side == Side::kDialer ? TlsSession::Role::kClient : TlsSession::Role::kServer;
+  try {
+    socket_.start_tls(TlsSession::with_shared_secret(role, secret), deadline);
+  } catch (const runtime::NetworkError& error) {
+    throw error.error_number == EPROTO ? different_secret() : error;
+  }
+}
+
+void Channel::prove_by_signature(Side side, std::string_view secret, std::string_view greetings,
+                                 Deadline deadline) {
   const bool dialer = side == Side::kDialer;
-  const std::string greetings = dialer ? ours + theirs : theirs + ours;
   if (dialer) {
     send(sign(secret, side, greetings), deadline);
   }
@@ -66,9 +103,8 @@ void Channel::authenticate(Side side, std::string_view secret, Deadline deadline
     send(proved ? sign(secret, side, greetings) : "", deadline);
   }
   if (!proved) {
-    throw runtime::NetworkError("the peer has a different cluster secret");
+    throw different_secret();
   }
-  max_message_bytes_ = kMaxMessageBytes;
 }
 
 void Channel::send(std::string_view message, Deadline deadline) {

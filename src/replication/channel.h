@@ -1,5 +1,5 @@
 // Whole messages between two nodes that have proved to each other that they know a secret. The
-// secret never travels, but the messages are not encrypted.
+// secret never travels. The messages are encrypted if the Secret says so.
 //
 // For plain threads: one may receive while another sends. Failures throw runtime::NetworkError.
 #pragma once
@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "base/clock.h"
+#include "replication/secret.h"
 #include "runtime/socket.h"
 
 namespace baton::replication {
@@ -24,7 +25,7 @@ class Channel {
 
   // Comes first, at both ends.
   enum class Side : char { kDialer = 'd', kAcceptor = 'a' };
-  void authenticate(Side side, std::string_view secret, Deadline deadline);
+  void authenticate(Side side, const Secret& secret, Deadline deadline);
 
   void send(std::string_view message, Deadline deadline);
   // The same without a copy: append the message to what draft() returns.
@@ -40,6 +41,9 @@ class Channel {
   void shutdown() { socket_.shutdown(); }
 
  private:
+  void prove_by_tls(Side side, std::string_view secret, Deadline deadline);
+  void prove_by_signature(Side side, std::string_view secret, std::string_view greetings,
+                          Deadline deadline);
   void fill(std::size_t bytes, Deadline deadline);
 
   runtime::Socket socket_;

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
+#include <arpa/inet.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -14,14 +15,28 @@
 #include <limits>
 #include <system_error>
 
+#include "runtime/tls.h"
 #include "runtime/worker.h"
 
 namespace baton::runtime {
 namespace {
 
+// The most that is encrypted ahead of the network, or read ahead of decryption.
+constexpr std::size_t kEncryptedBatchBytes = 128 << 10;
+
 NetworkError failure(std::string_view action, int code = errno) {
   return NetworkError(fmt::format("cannot {}: {}", action, std::generic_category().message(code)),
                       code);
+}
+
+std::size_t require_some(std::optional<std::size_t> received) {
+  if (!received) {
+    throw failure("receive", ETIMEDOUT);
+  }
+  if (*received == 0) {
+    throw NetworkError("the peer closed the connection");
+  }
+  return *received;
 }
 
 bool would_block() { return errno == EAGAIN || errno == EINTR; }
@@ -110,6 +125,21 @@ std::string Address::to_string() const {
                                              : fmt::format("[{}]:{}", host, port);
 }
 
+bool Address::is_loopback() const {
+  in_addr number{};
+  return host == "localhost" || host == "::1" ||
+         (inet_pton(AF_INET, host.c_str(), &number) == 1 &&
+          ntohl(number.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET);
+}
+
+struct Socket::Encryption {
+  std::unique_ptr<TlsSession> session;
+  // The writer's alone: encrypted bytes on their way, and how many plain ones they stand for.
+  std::string unsent;
+  std::size_t sent = 0;
+  std::size_t plain_bytes = 0;
+};
+
 Socket::Socket(Descriptor fd) : fd_(std::move(fd)) {
   set_option(fd_, IPPROTO_TCP, TCP_NODELAY, 1);
   // A peer that vanishes without a word is noticed within two minutes.
@@ -124,10 +154,12 @@ Socket::Socket(Socket&&) noexcept = default;
 Socket& Socket::operator=(Socket&& other) noexcept {
   std::swap(watch_, other.watch_);
   std::swap(fd_, other.fd_);
+  std::swap(encryption_, other.encryption_);
   return *this;
 }
 
 Socket::~Socket() {
+  end_tls();
   if (Worker* worker = Worker::current(); worker != nullptr && watch_) {
     worker->unwatch(fd_.get());
   }
@@ -183,8 +215,8 @@ bool Socket::wait(Direction direction, Deadline deadline, Interruptible interrup
   return true;
 }
 
-std::optional<std::size_t> Socket::read_some(std::span<char> into, Deadline deadline,
-                                             Interruptible interruptible) {
+std::optional<std::size_t> Socket::receive(std::span<char> into, Deadline deadline,
+                                           Interruptible interruptible) {
   Watch* state = watch();
   for (bool ready = state == nullptr || state->in.ready;; ready = false) {
     if (!ready && !wait(Direction::kIn, deadline, interruptible)) {
@@ -204,10 +236,9 @@ std::optional<std::size_t> Socket::read_some(std::span<char> into, Deadline dead
   }
 }
 
-std::size_t Socket::write_some(std::string_view bytes, Deadline deadline,
-                               Interruptible interruptible) {
+std::size_t Socket::send(std::string_view bytes, Deadline deadline, Interruptible interruptible) {
   do {
-    const ssize_t count = send(fd_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+    const ssize_t count = ::send(fd_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
     if (count >= 0) {
       return count;
     }
@@ -218,16 +249,100 @@ std::size_t Socket::write_some(std::string_view bytes, Deadline deadline,
   return 0;
 }
 
+// The buffer is filled only after the last wait, so a thread's fibers can share it.
+std::optional<std::size_t> Socket::receive_encrypted(Deadline deadline,
+                                                     Interruptible interruptible) {
+  thread_local const auto buffer = std::make_unique_for_overwrite<char[]>(kEncryptedBatchBytes);
+  const auto count = receive({buffer.get(), kEncryptedBatchBytes}, deadline, interruptible);
+  encryption_->session->put_input({buffer.get(), count.value_or(0)});
+  return count;
+}
+
+// Returns false at the deadline.
+bool Socket::send_encrypted(Deadline deadline, Interruptible interruptible) {
+  Encryption& state = *encryption_;
+  while (state.sent < state.unsent.size()) {
+    const std::size_t count =
+        send(std::string_view(state.unsent).substr(state.sent), deadline, interruptible);
+    if (count == 0) {
+      return false;
+    }
+    state.sent += count;
+  }
+  std::string().swap(state.unsent);
+  state.sent = 0;
+  return true;
+}
+
+// A failure leaves an alert that tells the peer why.
+bool Socket::advance_handshake() {
+  try {
+    return encryption_->session->advance_handshake();
+  } catch (const NetworkError&) {
+    end_tls();
+    throw;
+  }
+}
+
+void Socket::end_tls() {
+  if (encryption_ && encryption_->unsent.empty()) {
+    const std::string farewell = encryption_->session->close();
+    ::send(fd_.get(), farewell.data(), farewell.size(), MSG_NOSIGNAL);
+  }
+}
+
+void Socket::start_tls(std::unique_ptr<TlsSession> session, Deadline deadline,
+                       Interruptible interruptible) {
+  encryption_ = std::make_unique<Encryption>(Encryption{.session = std::move(session)});
+  while (true) {
+    const bool finished = advance_handshake();
+    encryption_->unsent = encryption_->session->take_output();
+    if (!send_encrypted(deadline, interruptible)) {
+      throw failure("send", ETIMEDOUT);
+    }
+    if (finished) {
+      return;
+    }
+    require_some(receive_encrypted(deadline, interruptible));
+  }
+}
+
+const TlsSession* Socket::tls() const { return encryption_ ? encryption_->session.get() : nullptr; }
+
+std::optional<std::size_t> Socket::read_some(std::span<char> into, Deadline deadline,
+                                             Interruptible interruptible) {
+  if (!encryption_) {
+    return receive(into, deadline, interruptible);
+  }
+  while (true) {
+    if (const std::optional<std::size_t> plain = encryption_->session->decrypt(into)) {
+      return plain;
+    }
+    if (const auto count = receive_encrypted(deadline, interruptible); count.value_or(0) == 0) {
+      return count;
+    }
+  }
+}
+
+std::size_t Socket::write_some(std::string_view bytes, Deadline deadline,
+                               Interruptible interruptible) {
+  if (!encryption_) {
+    return send(bytes, deadline, interruptible);
+  }
+  Encryption& state = *encryption_;
+  if (state.unsent.empty()) {
+    state.plain_bytes = std::min(bytes.size(), kEncryptedBatchBytes);
+    state.unsent = state.session->encrypt(bytes.substr(0, state.plain_bytes));
+  }
+  if (bytes.size() < state.plain_bytes) {
+    throw NetworkError("an earlier write was left unfinished");
+  }
+  return send_encrypted(deadline, interruptible) ? state.plain_bytes : 0;
+}
+
 void Socket::read_exact(std::span<char> into, Deadline deadline) {
   while (!into.empty()) {
-    const std::optional<std::size_t> count = read_some(into, deadline);
-    if (!count) {
-      throw failure("receive", ETIMEDOUT);
-    }
-    if (*count == 0) {
-      throw NetworkError("the peer closed the connection");
-    }
-    into = into.subspan(*count);
+    into = into.subspan(require_some(read_some(into, deadline)));
   }
 }
 

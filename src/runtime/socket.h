@@ -1,4 +1,4 @@
-// TCP connections whose waits have deadlines, for fibers and plain threads alike.
+// TCP connections, with or without TLS, whose waits have deadlines, for fibers and threads alike.
 //
 // On plain threads, one may read while another writes. A socket that a fiber has read or written
 // belongs to that fiber, which must also destroy it. shutdown() is safe from anywhere.
@@ -21,6 +21,7 @@
 namespace baton::runtime {
 
 struct Watch;
+class TlsSession;
 
 // The connection is refused, broken, closed too early or too slow.
 class NetworkError : public std::runtime_error {
@@ -38,6 +39,8 @@ struct Address {
   // Reads "host:port" or "[v6]:port".
   static std::optional<Address> parse(std::string_view text);
   std::string to_string() const;
+  // By its spelling alone: "localhost", 127.x.x.x or ::1.
+  bool is_loopback() const;
   friend bool operator==(const Address&, const Address&) = default;
 };
 
@@ -53,11 +56,18 @@ class Socket {
   Socket& operator=(Socket&&) noexcept;
   ~Socket();
 
+  // Runs the handshake, after which everything is encrypted. Nobody else may be using the socket.
+  void start_tls(std::unique_ptr<TlsSession> session, Deadline deadline,
+                 Interruptible interruptible = Interruptible::kNo);
+  // Null on a plain connection.
+  const TlsSession* tls() const;
+
   // Returns how many bytes came, zero at the end of the stream, or nothing at the deadline. Only a
   // fiber is woken by an interrupt.
   std::optional<std::size_t> read_some(std::span<char> into, Deadline deadline,
                                        Interruptible interruptible = Interruptible::kNo);
-  // Returns how many bytes went, which is zero only at the deadline.
+  // Returns how many bytes went, which is zero only at the deadline. After that or an interrupt,
+  // the next write must start with the same bytes, since TLS may have sent some of them.
   std::size_t write_some(std::string_view bytes, Deadline deadline,
                          Interruptible interruptible = Interruptible::kNo);
 
@@ -77,12 +87,22 @@ class Socket {
   friend class Listener;
   enum class Direction : bool { kIn, kOut };
 
+  struct Encryption;
+
   explicit Socket(Descriptor fd);
+  std::optional<std::size_t> receive(std::span<char> into, Deadline deadline,
+                                     Interruptible interruptible);
+  std::size_t send(std::string_view bytes, Deadline deadline, Interruptible interruptible);
+  std::optional<std::size_t> receive_encrypted(Deadline deadline, Interruptible interruptible);
+  bool send_encrypted(Deadline deadline, Interruptible interruptible);
+  bool advance_handshake();
+  void end_tls();
   Watch* watch();
   bool wait(Direction direction, Deadline deadline, Interruptible interruptible);
 
   std::unique_ptr<Watch> watch_;  // Only once a fiber has used the socket.
   Descriptor fd_;
+  std::unique_ptr<Encryption> encryption_;
 };
 
 class Listener {

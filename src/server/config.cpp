@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/strip.h>
 #include <toml++/toml.h>
 
 #include <algorithm>
@@ -13,6 +14,7 @@
 
 #include "base/error.h"
 #include "cluster/private_file.h"
+#include "runtime/socket.h"
 
 namespace baton::server {
 namespace {
@@ -49,6 +51,19 @@ class TableReader {
       out = node.value_or(std::string());
       return node.is_string();
     });
+  }
+
+  void path(std::string_view key, fs::path& out, const fs::path& folder) {
+    std::string name;
+    text(key, name);
+    if (!name.empty()) {
+      out = folder / name;
+    }
+  }
+
+  // Takes the key only if its value is `false`.
+  bool is_false(std::string_view key) {
+    return table_[key].value_exact<bool>() == false && table_.erase(key) == 1;
   }
 
   template <typename T>
@@ -117,13 +132,45 @@ void require_name(std::string_view name, std::string_view key) {
           "a name of 1 to 63 letters, digits, hyphens and underscores");
 }
 
+struct Url {
+  bool encrypted;
+  runtime::Address address;
+};
+
+std::optional<Url> parse_url(absl::string_view text) {
+  const bool encrypted = absl::ConsumePrefix(&text, "https://");
+  if (!encrypted && !absl::ConsumePrefix(&text, "http://")) {
+    return std::nullopt;
+  }
+  const auto address = runtime::Address::parse({text.data(), text.size()});
+  return address ? std::optional<Url>({encrypted, *address}) : std::nullopt;
+}
+
+// Nothing leaves the machine unencrypted, unless the file says `tls = false`.
+void validate_encryption(const Config& config) {
+  if (config.tls) {
+    require(!config.tls->certificate.empty(), "tls.certificate", "this node's certificate file");
+    require(!config.tls->key.empty(), "tls.key", "the file with the certificate's key");
+  }
+  require(config.tls || config.trusts_network || runtime::Address{config.host}.is_loopback(), "tls",
+          "given when \"host\" is beyond loopback. Add a [tls] table, as `baton init` does, or "
+          "set tls = false on a private network");
+  for (const std::string& text : config.cluster.value_or(cluster::Settings{}).etcd) {
+    const Url url = *parse_url(text);
+    require(url.encrypted || config.trusts_network || url.address.is_loopback(), "cluster.etcd",
+            "https addresses beyond loopback, unless tls = false");
+    require(!url.encrypted || (config.tls && !config.tls->authority.empty()), "tls.authority",
+            "the certificate that signed etcd's, since etcd has an https address");
+  }
+}
+
 void validate(const cluster::Settings& settings) {
   require_name(settings.name, "cluster.name");
-  require(settings.secret.size() >= kLeastSecretLength, "cluster.secret",
+  require(settings.secret.text.size() >= kLeastSecretLength, "cluster.secret",
           "at least 16 characters long");
-  const auto is_url = [](const std::string& url) { return absl::StartsWith(url, "http://"); };
+  const auto is_url = [](const std::string& url) { return parse_url(url).has_value(); };
   require(!settings.etcd.empty() && std::ranges::all_of(settings.etcd, is_url), "cluster.etcd",
-          "a list of addresses such as \"http://127.0.0.1:2379\"");
+          "a list of addresses such as \"https://10.0.0.1:2379\"");
   const std::set<std::string> voters(settings.first_voters.begin(), settings.first_voters.end());
   require(voters.size() == settings.first_voters.size() && voters.size() >= 2 && voters.size() <= 3,
           "cluster.first_voters", "two or three different node names");
@@ -138,6 +185,9 @@ void validate(const Config& config) {
   require(!config.host.empty(), "host", "an address or a host name");
   require(config.port != 0, "port", "from 1 to 65535");
   require(config.peer_port != config.port, "peer_port", "different from port");
+  require(config.http_port != config.port &&
+              (config.http_port == 0 || config.http_port != config.peer_port),
+          "http_port", "different from port and peer_port");
   require(config.memory_bytes >= kLeastMemoryBytes, "memory", "at least 32MB");
   require(config.retention_bytes >= 1 << 20, "retention", "at least 1MB");
   require(config.max_connections != 0, "max_connections", "at least 1");
@@ -150,17 +200,18 @@ void validate(const Config& config) {
             "an address that other nodes can reach");
     validate(*config.cluster);
   }
+  validate_encryption(config);
 }
 
 Config from_toml(toml::table table, const fs::path& folder) {
   Config config;
   TableReader top(std::move(table), "");
-  std::string data_dir;
   top.text("name", config.name);
-  top.text("data_dir", data_dir);
+  top.path("data_dir", config.data_dir, folder);
   top.text("host", config.host);
   top.number("port", config.port);
   top.number("peer_port", config.peer_port);
+  top.number("http_port", config.http_port);
   top.size("memory", config.memory_bytes);
   top.size("retention", config.retention_bytes);
   top.number("workers", config.workers, 256U);
@@ -168,18 +219,25 @@ Config from_toml(toml::table table, const fs::path& folder) {
   top.text("user", config.user);
   top.text("database", config.database);
   top.text("password_verifier", config.password_verifier);
+  config.trusts_network = top.is_false("tls");
+  if (auto inner = top.table("tls")) {
+    runtime::TlsFiles& files = config.tls.emplace();
+    inner->path("certificate", files.certificate, folder);
+    inner->path("key", files.key, folder);
+    inner->path("authority", files.authority, folder);
+    inner->refuse_the_rest();
+  }
   if (auto inner = top.table("cluster")) {
     cluster::Settings& settings = config.cluster.emplace();
     inner->text("name", settings.name);
-    inner->text("secret", settings.secret);
+    inner->text("secret", settings.secret.text);
+    settings.secret.encrypts = config.tls.has_value();
+    settings.etcd_tls = config.tls.value_or(runtime::TlsFiles{});
     inner->list("etcd", settings.etcd);
     inner->list("first_voters", settings.first_voters);
     inner->refuse_the_rest();
   }
   top.refuse_the_rest();
-  if (!data_dir.empty()) {
-    config.data_dir = folder / data_dir;
-  }
   validate(config);
   return config;
 }
@@ -224,6 +282,7 @@ void write_config(const Config& config, const fs::path& file) {
                     {"host", config.host},
                     {"port", config.port},
                     {"peer_port", config.peer_port},
+                    {"http_port", config.http_port},
                     {"memory", format_size(config.memory_bytes)},
                     {"retention", format_size(config.retention_bytes)},
                     {"workers", config.workers},
@@ -231,9 +290,16 @@ void write_config(const Config& config, const fs::path& file) {
                     {"user", config.user},
                     {"database", config.database},
                     {"password_verifier", config.password_verifier}};
+  if (const auto& files = config.tls) {
+    table.insert("tls", toml::table{{"certificate", files->certificate.string()},
+                                    {"key", files->key.string()},
+                                    {"authority", files->authority.string()}});
+  } else if (config.trusts_network) {
+    table.insert("tls", false);
+  }
   if (const auto& settings = config.cluster) {
     table.insert("cluster", toml::table{{"name", settings->name},
-                                        {"secret", settings->secret},
+                                        {"secret", settings->secret.text},
                                         {"etcd", to_toml(settings->etcd)},
                                         {"first_voters", to_toml(settings->first_voters)}});
   }

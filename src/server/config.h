@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "cluster/settings.h"
+#include "runtime/tls.h"
 
 namespace baton::server {
 
@@ -17,6 +18,7 @@ struct Config {
   std::string host = "127.0.0.1";  // Listened on, and given to peers.
   std::uint16_t port = 5432;
   std::uint16_t peer_port = 0;  // For peers and operators' commands. Zero picks a free one.
+  std::uint16_t http_port = 0;  // For metrics and health checks. Zero is none.
   std::uint64_t memory_bytes = 1ULL << 30;
   std::uint64_t retention_bytes = 32ULL << 30;
   unsigned workers = 0;  // Zero is one for each core that the process may run on.
@@ -24,12 +26,15 @@ struct Config {
   std::string user = "baton";
   std::string database = "baton";
   std::string password_verifier;             // "SCRAM-SHA-256$...", never the password itself.
+  std::optional<runtime::TlsFiles> tls;      // In a file, relative to that file's folder.
+  bool trusts_network = false;               // `tls = false`: go beyond loopback without it.
   std::optional<cluster::Settings> cluster;  // Without it the node is standalone.
 };
 
 // What a caller on the peer port must know. A standalone node has only the one secret.
-inline const std::string& peer_secret(const Config& config) {
-  return config.cluster ? config.cluster->secret : config.password_verifier;
+inline replication::Secret peer_secret(const Config& config) {
+  return config.cluster ? config.cluster->secret
+                        : replication::Secret{config.password_verifier, config.tls.has_value()};
 }
 
 // Throws SqlError (F0000), naming the key, for an unknown key or a bad value, and for a file that

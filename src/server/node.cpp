@@ -2,13 +2,13 @@
 
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <mutex>
 
 #include "cluster/node.h"
+#include "cluster/private_file.h"
 #include "pgwire/server.h"
 #include "server/standalone.h"
 
@@ -31,15 +31,15 @@ std::size_t query_memory(const Config& config) {
 
 class SqlDoor : public cluster::Door {
  public:
-  explicit SqlDoor(const Config& config)
-      : server_(
-            {.address = {config.host, config.port},
-             .user = config.user,
-             .database = config.database,
-             .password_verifier = config.password_verifier,
-             .workers = config.workers == 0 ? runtime::allowed_cores() : config.workers,
-             .max_connections = config.max_connections,
-             .workspace = {.memory_bytes = query_memory(config), .directory = config.data_dir}}) {}
+  SqlDoor(const Config& config, const runtime::TlsIdentity* tls)
+      : server_({.address = {config.host, config.port},
+                 .user = config.user,
+                 .database = config.database,
+                 .password_verifier = config.password_verifier,
+                 .workers = config.workers == 0 ? runtime::allowed_cores() : config.workers,
+                 .max_connections = config.max_connections,
+                 .workspace = {.memory_bytes = query_memory(config), .directory = config.data_dir},
+                 .tls = tls}) {}
 
   void list_nodes(const std::vector<cluster::NodeStatus>& nodes) override {
     std::vector<sql::NodeRow> rows;
@@ -65,6 +65,7 @@ class Ending {
     sigemptyset(&signals_);
     sigaddset(&signals_, SIGINT);
     sigaddset(&signals_, SIGTERM);
+    sigaddset(&signals_, SIGHUP);
     pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
     std::signal(SIGPIPE, SIG_IGN);
   }
@@ -75,9 +76,10 @@ class Ending {
     ::kill(::getpid(), SIGTERM);
   }
 
-  void wait() {
-    int signal = 0;
-    sigwait(&signals_, &signal);
+  void wait(const std::function<void()>& on_hang_up) {
+    for (int signal = 0; sigwait(&signals_, &signal) == 0 && signal == SIGHUP;) {
+      on_hang_up();
+    }
     const std::scoped_lock lock(mutex_);
     if (failure_) {
       throw std::runtime_error(*failure_);
@@ -91,11 +93,22 @@ class Ending {
   std::optional<std::string> failure_;
 };
 
-void allow_many_connections() {
-  rlimit files{};
-  if (::getrlimit(RLIMIT_NOFILE, &files) == 0) {
-    files.rlim_cur = files.rlim_max;
-    ::setrlimit(RLIMIT_NOFILE, &files);
+void require_private_key(const std::filesystem::path& key) {
+  try {
+    cluster::read_private_file(key);
+  } catch (const SqlError& error) {
+    throw SqlError(error.state, "setting \"tls.key\" names {}: {}", key.string(), error.message);
+  }
+}
+
+void reload_certificate(std::optional<runtime::TlsIdentity>& tls) {
+  try {
+    if (tls) {
+      tls->reload();
+      spdlog::info("new clients get the certificate that is now on disk");
+    }
+  } catch (const SqlError& error) {
+    spdlog::error("the old certificate stays in use: {}", error.message);
   }
 }
 
@@ -110,9 +123,14 @@ txn::StoreOptions store_options(const Config& config) {
 
 void run_node(const Config& config) {
   Ending ending;
-  allow_many_connections();
   spdlog::set_default_logger(spdlog::stderr_logger_mt(config.name));
-  SqlDoor door(config);
+  std::optional<runtime::TlsIdentity> tls;
+  if (config.tls) {
+    require_private_key(config.tls->key);
+    tls.emplace(*config.tls);
+  }
+  const auto reload = [&] { reload_certificate(tls); };
+  SqlDoor door(config, tls ? &*tls : nullptr);
   spdlog::info("listening on {}:{}", config.host, config.port);
   if (config.cluster) {
     const cluster::Node node({.cluster = *config.cluster,
@@ -121,10 +139,10 @@ void run_node(const Config& config) {
                               .sql_port = config.port,
                               .store = store_options(config)},
                              door, [&](const std::string& why) { ending.fail(why); });
-    ending.wait();
+    ending.wait(reload);
   } else {
     const Standalone node(config, store_options(config), door);
-    ending.wait();
+    ending.wait(reload);
   }
 }
 

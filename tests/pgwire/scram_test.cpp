@@ -40,6 +40,22 @@ TEST(Scram, RefusesAnotherPasswordAndARepeatedProof) {
   EXPECT_THROW(later.verify(kFinal), SqlError);
 }
 
+TEST(Scram, ChannelBindingCannotBeStrippedOrMovedToAnotherCertificate) {
+  const Verifier verifier = verifier_of("pencil");
+  EXPECT_NO_THROW(ScramExchange(verifier).challenge("y,,n=,r=x"));
+  EXPECT_THROW(ScramExchange(verifier).challenge("y,,n=,r=x", {.offered = "ours"}), SqlError);
+  EXPECT_THROW(ScramExchange(verifier).challenge("n,,n=,r=x", {"ours", true}), SqlError);
+
+  const std::string header = "p=tls-server-end-point,,";
+  ScramExchange exchange(verifier, "y");
+  exchange.challenge(header + "n=,r=x", {"ours", true});
+  const auto bound_to = [&](const std::string& hash) {
+    return "c=" + absl::Base64Escape(header + hash) + ",r=xy,p=" + std::string(43, 'A');
+  };
+  EXPECT_NO_THROW(exchange.verify(bound_to("ours")));
+  EXPECT_THROW(exchange.verify(bound_to("theirs")), SqlError);
+}
+
 TEST(Scram, RefusesEveryTruncatedMessage) {
   const Verifier verifier = verifier_of("pencil");
   ScramExchange exchange(verifier, kServerNonce);

@@ -83,6 +83,17 @@ TEST(Limits, ConnectionsAndMessagesAreBounded) {
   EXPECT_EQ(refusal(node.conninfo()), "");
 }
 
+TEST(Limits, SilentConnectionsCannotKeepAClientOut) {
+  pgwire::ServerOptions options = TestServer::default_options();
+  options.max_connections = 1;
+  options.spare_connections = 1;
+  const TestServer node(options);
+  RawClient oldest(node.server.port());
+  const RawClient newer(node.server.port());
+  EXPECT_EQ(refusal(node.conninfo()), "");
+  EXPECT_EQ(oldest.receive(), "E(53300) (closed)");
+}
+
 TEST(Limits, AHeldCursorSpillsAndAScrollCursorIsRefusedPastTheBudget) {
   pgwire::ServerOptions options = TestServer::default_options();
   options.workspace.memory_bytes = 1 << 20;

@@ -17,27 +17,29 @@ using testing::ThrowsMessage;
 
 Deadline soon() { return after(60s); }
 
-// A peer that returns every message.
-class EchoPeer : public testing::Test {
+// A peer that returns every message, with or without TLS.
+class EchoPeer : public testing::TestWithParam<bool> {
  protected:
   runtime::Socket connect() const { return runtime::Socket::connect({.port = port}, soon()); }
-  Channel dial(std::string_view secret) const {
+  Channel dial(const std::string& secret, bool encrypts = GetParam()) const {
     Channel channel(connect());
-    channel.authenticate(Channel::Side::kDialer, secret, soon());
+    channel.authenticate(Channel::Side::kDialer, {secret, encrypts}, soon());
     return channel;
   }
 
   std::atomic<int> served = 0;
   runtime::Listener listener{{}};
   const std::uint16_t port = listener.port();
-  Acceptor acceptor{std::move(listener), "secret", [this](Channel& channel) {
+  Acceptor acceptor{std::move(listener), {"secret", GetParam()}, [this](Channel& channel) {
                       for (++served;;) {
                         channel.send(channel.receive(kNever), soon());
                       }
                     }};
 };
 
-TEST_F(EchoPeer, MessagesOfEverySizeArriveWholeAndInOrder) {
+INSTANTIATE_TEST_SUITE_P(Tls, EchoPeer, testing::Bool());
+
+TEST_P(EchoPeer, MessagesOfEverySizeArriveWholeAndInOrder) {
   Channel channel = dial("secret");
   for (const std::size_t size : {0UL, 1UL, 4091UL, 4092UL, 4093UL, kMaxMessageBytes}) {
     const std::string message = random_hex(size / 2) + std::string(size % 2, '!');
@@ -49,7 +51,7 @@ TEST_F(EchoPeer, MessagesOfEverySizeArriveWholeAndInOrder) {
   }
 }
 
-TEST_F(EchoPeer, AnotherSecretIsRefusedAndTheNextPeerIsServed) {
+TEST_P(EchoPeer, AnotherSecretIsRefusedAndTheNextPeerIsServed) {
   EXPECT_THAT([&] { dial("other"); }, ThrowsMessage<NetworkError>(HasSubstr("different")));
   EXPECT_EQ(served, 0);
   Channel channel = dial("secret");
@@ -57,7 +59,12 @@ TEST_F(EchoPeer, AnotherSecretIsRefusedAndTheNextPeerIsServed) {
   EXPECT_EQ(channel.receive(soon()), "hello");
 }
 
-TEST_F(EchoPeer, AClientOfAnotherProtocolIsDisconnected) {
+TEST_P(EchoPeer, BothEndsMustAgreeOnEncryption) {
+  EXPECT_THAT([&] { dial("secret", !GetParam()); }, ThrowsMessage<NetworkError>(HasSubstr("TLS")));
+  EXPECT_EQ(served, 0);
+}
+
+TEST_P(EchoPeer, AClientOfAnotherProtocolIsDisconnected) {
   runtime::Socket socket = connect();
   socket.write_all("GET / HTTP/1.1\r\n\r\n", soon());
   std::string answer(1000, '\0');

@@ -48,7 +48,7 @@ class TestNode {
     feed->set_voters(voters, voters);
     runtime::Listener listener({});
     port_ = listener.port();
-    acceptor_.emplace(std::move(listener), "secret", [this](Channel& channel) {
+    acceptor_.emplace(std::move(listener), Secret{"secret"}, [this](Channel& channel) {
       feed->serve(std::string(channel.receive(soon())), channel);
     });
   }
@@ -61,7 +61,7 @@ class TestNode {
   bool follow(const TestNode& primary) {
     disconnect();
     channel_.emplace(runtime::Socket::connect({.port = primary.port_}, soon()));
-    channel_->authenticate(Channel::Side::kDialer, "secret", soon());
+    channel_->authenticate(Channel::Side::kDialer, {"secret"}, soon());
     channel_->send(name_, soon());
     Answer answer = follower_->request(*channel_);
     const bool copied = answer.copy;

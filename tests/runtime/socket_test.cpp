@@ -7,11 +7,20 @@
 #include <thread>
 
 #include "runtime/scheduler.h"
+#include "runtime/tls.h"
 
 namespace baton::runtime {
 namespace {
 
 using namespace std::chrono_literals;
+
+std::string numbers(std::size_t bytes) {
+  std::string text;
+  for (int i = 0; text.size() < bytes; ++i) {
+    text += std::to_string(i);
+  }
+  return text;
+}
 
 class SocketTest : public testing::Test {
  protected:
@@ -29,10 +38,7 @@ TEST_F(SocketTest, AFiberEchoesMoreThanTheKernelBuffers) {
       socket.write_all({buffer.data(), count}, kNever);
     }
   });
-  std::string sent;
-  for (int i = 0; sent.size() < (16 << 20); ++i) {
-    sent += std::to_string(i);
-  }
+  const std::string sent = numbers(16 << 20);
   Socket client = connect();
   const std::jthread writer([&] { client.write_all(sent, kNever); });
   std::string received(sent.size(), '\0');
@@ -77,6 +83,85 @@ TEST_F(SocketTest, ARefusedConnectionThrows) {
   const auto refused = [&] { EXPECT_THROW(Socket::connect(address, kNever), NetworkError); };
   refused();
   Scheduler(1).spawn(refused);
+}
+
+class EncryptedSocketTest : public SocketTest {
+ protected:
+  EncryptedSocketTest() {
+    const std::jthread dialer([&] { start_tls(client, TlsSession::Role::kClient); });
+    start_tls(*server, TlsSession::Role::kServer);
+  }
+  static void start_tls(Socket& socket, TlsSession::Role role) {
+    socket.start_tls(TlsSession::with_shared_secret(role, "secret"), kNever);
+  }
+
+  Socket client = connect();
+  std::optional<Socket> server = listener.accept(kNever);
+};
+
+TEST_F(EncryptedSocketTest, OneThreadReadsWhileAnotherWrites) {
+  Scheduler scheduler(1);
+  scheduler.spawn([this, socket = std::move(*server)]() mutable {
+    Socket owned = std::move(socket);
+    while (const std::size_t count = *owned.read_some(buffer, kNever)) {
+      owned.write_all({buffer.data(), count}, kNever);
+    }
+  });
+  const std::string sent = numbers(16 << 20);
+  const std::jthread writer([&] { client.write_all(sent, kNever); });
+  std::string received(sent.size(), '\0');
+  client.read_exact(received, kNever);
+  client.shutdown();
+  EXPECT_TRUE(received == sent);
+}
+
+TEST_F(EncryptedSocketTest, AWriteThatTimedOutGoesOnWhereItStopped) {
+  const std::string sent = numbers(32 << 20);
+  std::string_view rest = sent;
+  while (const std::size_t count = client.write_some(rest, after(1ms))) {
+    rest.remove_prefix(count);
+    ASSERT_FALSE(rest.empty());
+  }
+  const std::jthread writer([&] { client.write_all(rest, kNever); });
+  std::string received(sent.size(), '\0');
+  server->read_exact(received, kNever);
+  EXPECT_TRUE(received == sent);
+}
+
+TEST_F(EncryptedSocketTest, TheLastBytesComeBeforeTheEndOfTheStream) {
+  server->write_all("last", kNever);
+  server.reset();
+  EXPECT_EQ(client.read_some(buffer, kNever), 4);
+  EXPECT_EQ(client.read_some(buffer, kNever), 0);
+}
+
+TEST(TlsSession, HidesTheTextAndRefusesAChangedByte) {
+  const auto client = TlsSession::with_shared_secret(TlsSession::Role::kClient, "secret");
+  const auto server = TlsSession::with_shared_secret(TlsSession::Role::kServer, "secret");
+  for (int turn = 0; turn < 2; ++turn) {
+    client->advance_handshake();
+    server->put_input(client->take_output());
+    server->advance_handshake();
+    client->put_input(server->take_output());
+  }
+  std::string record = client->encrypt("balance");
+  EXPECT_EQ(record.find("balance"), std::string::npos);
+  std::array<char, 16> plain{};
+  server->put_input(record);
+  EXPECT_EQ(server->decrypt(plain), 7);
+  record = client->encrypt("balance");
+  record[8] ^= 1;
+  server->put_input(record);
+  EXPECT_THROW(server->decrypt(plain), NetworkError);
+}
+
+TEST(Address, KnowsLoopbackByItsSpelling) {
+  for (const char* host : {"localhost", "127.0.0.1", "127.9.9.9", "::1"}) {
+    EXPECT_TRUE(Address{host}.is_loopback()) << host;
+  }
+  for (const char* host : {"0.0.0.0", "::", "10.0.0.1", "127.example.com", ""}) {
+    EXPECT_FALSE(Address{host}.is_loopback()) << host;
+  }
 }
 
 TEST(Address, ParsesWhatItPrints) {

@@ -71,6 +71,11 @@ TEST_F(ConfigFile, AMistakeIsRefusedByName) {
            {"name = '../x'", "\"name\""},
            {"cluster = 'ledger'", "\"cluster\""},
            {"port =", "line 3"},
+           {"host = '10.0.0.1'", "\"tls\""},
+           {"host = '0.0.0.0'", "\"tls\""},
+           {"tls = true", "\"tls\""},
+           {"[tls]\ncertificate = 'c'", "\"tls.key\""},
+           {"[tls]\ncert = 'c'", "unknown setting \"tls.cert\""},
            {cluster, "\"cluster.first_voters\""},
            {cluster + "first_voters = ['a', 'a']", "\"cluster.first_voters\""},
            {cluster + "first_voters = ['a', 2]", "\"cluster.first_voters\""},
@@ -79,6 +84,23 @@ TEST_F(ConfigFile, AMistakeIsRefusedByName) {
        }) {
     EXPECT_THAT(complaint(text), HasSubstr(named)) << text;
   }
+}
+
+TEST_F(ConfigFile, NothingLeavesTheMachineInClearUnlessTheFileSaysSo) {
+  const auto with_etcd = [](const std::string& url) {
+    return "[cluster]\nname = 'ledger'\nsecret = '0123456789abcdef'\nfirst_voters = ['a', 'b']\n"
+           "etcd = ['" +
+           url + "']\n";
+  };
+  const std::string host = "host = '10.0.0.1'\n";
+  const std::string tls = "[tls]\ncertificate = 'c'\nkey = 'k'\n";
+  const std::string plain_etcd = with_etcd("http://10.0.0.2:2379");
+  const std::string secure_etcd = with_etcd("https://10.0.0.2:2379");
+  EXPECT_THAT(complaint(plain_etcd), HasSubstr("\"cluster.etcd\""));
+  EXPECT_THAT(complaint(host + tls + plain_etcd), HasSubstr("\"cluster.etcd\""));
+  EXPECT_THAT(complaint(host + tls + secure_etcd), HasSubstr("\"tls.authority\""));
+  EXPECT_TRUE(peer_secret(read(host + tls + "authority = 'a'\n" + secure_etcd)).encrypts);
+  EXPECT_FALSE(peer_secret(read(host + "tls = false\n" + plain_etcd)).encrypts);
 }
 
 TEST_F(ConfigFile, AFileThatOthersCanReadIsRefused) {

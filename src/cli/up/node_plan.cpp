@@ -52,7 +52,7 @@ server::Config first_node(const UpOptions& options, const std::string& password)
   config.password_verifier = pgwire::make_verifier(password);
   const std::size_t replicas = options.replicas.value_or(kDefaultReplicas);
   if (replicas > 0) {
-    config.cluster = {.name = "local-" + make_secret().substr(0, 8), .secret = make_secret()};
+    config.cluster = {.name = "local-" + make_secret().substr(0, 8), .secret = {make_secret()}};
     for (std::size_t node = 0; node < std::min(kVoters, replicas + 1); ++node) {
       config.cluster->first_voters.push_back(ClusterFolder::node_name(node));
     }

@@ -54,7 +54,7 @@ class Lab:
         for name in self.nodes:
             node = {"name": name, "data_dir": str(self.disks.data(name)),
                     "host": self.network.address(name), "port": self.ports[name],
-                    "peer_port": self.ports[name] + 1, "workers": 3,
+                    "peer_port": self.ports[name] + 1, "workers": 3, "tls": False,
                     "password_verifier": verifier, **sizes}
             path = self.folder / f"{name}.toml"
             path.touch(0o600)
