@@ -72,7 +72,7 @@ def stored_bytes(cluster: Cluster) -> int:
     return int(cluster.ask(cluster.primary, "SELECT pg_database_size(current_database())"))
 
 
-def wait_for_replicas(cluster: Cluster) -> None:
+def wait_for_replicas(cluster: Cluster, poll_seconds: float = 0.05) -> None:
     """Return once every replica shows everything committed so far."""
     wanted = log_position(cluster, cluster.primary)
     deadline = time.monotonic() + CATCH_UP_SECONDS
@@ -80,7 +80,7 @@ def wait_for_replicas(cluster: Cluster) -> None:
         while log_position(cluster, replica, "pg_last_wal_replay_lsn") < wanted:
             if time.monotonic() > deadline:
                 raise RunError(f"{replica} did not catch up in {CATCH_UP_SECONDS} s")
-            time.sleep(0.05)
+            time.sleep(poll_seconds)
 
 
 @dataclass(frozen=True)

@@ -121,11 +121,11 @@ def add_load_options(parser: argparse.ArgumentParser) -> None:
     add("--require-floors", action="store_true", help="exit with 3 if any floor is missed")
 
 
-def parse_options() -> Options:
+def parse_options(arguments: list[str] | None = None) -> Options:
     parser = argparse.ArgumentParser(description="Run the night, check it and print its figures.")
     add_server_options(parser)
     add_load_options(parser)
-    given = vars(parser.parse_args())
+    given = vars(parser.parse_args(arguments))
     only, size = given.pop("only"), given.pop("size")
     cores = sorted(os.sched_getaffinity(0))
     full = size == "full" or (size is None and len(cores) >= FULL_CORES)

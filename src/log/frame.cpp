@@ -1,5 +1,7 @@
 #include "log/frame.h"
 
+// Most records are short, and calling into the library would cost as much as hashing them.
+#define XXH_INLINE_ALL
 #include <xxhash.h>
 
 #include "base/bytes.h"

@@ -59,7 +59,7 @@ Lsn Log::recover(Lsn known_saved) {
       (known_saved > oldest() && !segments_.has(Lsn{raw(known_saved) - 1}))) {
     throw_missing_log(known_saved);
   }
-  const Lsn end = find_end(segments_, known_saved);
+  const Lsn end = find_end(segments_, known_saved, saved());
   if (end < saved()) {
     on_damage_();
     throw_damaged_log(end);

@@ -24,6 +24,7 @@
 #include "log/history.h"
 #include "log/holds.h"
 #include "log/housekeeper.h"
+#include "log/read_ahead.h"
 #include "log/record.h"
 #include "log/ring.h"
 #include "log/segments.h"
@@ -176,10 +177,13 @@ class Reader {
   std::span<const Record> next(Lsn limit);
 
  private:
+  std::string_view read(std::size_t bytes);
+
   Log& log_;
   Hold hold_;
   Lsn position_;
   Mapping buffer_;
+  std::optional<ReadAhead> ahead_;  // While far behind.
   std::vector<Record> records_;
 };
 

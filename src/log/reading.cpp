@@ -51,12 +51,25 @@ std::size_t Log::read_bytes(Lsn from, Lsn limit, std::size_t max_bytes, std::str
 Reader::Reader(Log& log, Lsn from)
     : log_(log), hold_(hold_or_throw(log, from)), position_(from), buffer_(kReadBytes) {}
 
-std::span<const Record> Reader::next(Lsn limit) {
-  const std::size_t bytes = std::min(kReadBytes, log_.readable_bytes(position_, limit));
+// May return fewer bytes, but never so few that the first record is cut short.
+std::string_view Reader::read(std::size_t bytes) {
+  const Lsn settled = std::min(log_.saved(), log_.durable());
+  if (!ahead_ && position_ + ReadAhead::kLeastBytes < settled && !log_.ring_.holds(position_)) {
+    ahead_.emplace(log_.segments_, position_, settled);
+  }
+  if (const std::string_view ready = ahead_ ? ahead_->at(position_) : ""; !ready.empty()) {
+    return ready.substr(0, bytes);
+  }
+  ahead_.reset();
   log_.copy(position_, buffer_.first(bytes));
-  const Parsed parsed = parse_records({buffer_.data(), bytes}, position_, records_);
+  return {buffer_.data(), bytes};
+}
+
+std::span<const Record> Reader::next(Lsn limit) {
+  const std::string_view bytes = read(std::min(kReadBytes, log_.readable_bytes(position_, limit)));
+  const Parsed parsed = parse_records(bytes, position_, records_);
   // A damaged length can also make a record seem to run past the log's end.
-  const bool stuck = bytes > 0 && position_ + bytes == log_.saved();
+  const bool stuck = !bytes.empty() && position_ + bytes.size() == log_.saved();
   if (records_.empty() && (parsed.damaged || stuck)) {
     log_.on_damage_();
     throw_damaged_log(position_);

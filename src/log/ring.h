@@ -42,6 +42,7 @@ class Ring {
 
   // Copies filled bytes. Returns false if they are no longer all here.
   bool copy(Lsn from, std::span<char> out) const;
+  bool holds(Lsn from) const;
 
  private:
   static constexpr std::uint64_t kIdle = ~std::uint64_t{0};
@@ -55,7 +56,6 @@ class Ring {
   std::optional<Lsn> reserve_and(std::size_t bytes, Fill fill);
   Slot& claim_slot(std::uint64_t start);
   void put(std::uint64_t position, std::string_view bytes);
-  bool holds(Lsn from) const;
 
   Mapping memory_;
   Lsn first_{};  // Nothing before this was ever here.

@@ -5,19 +5,24 @@
 
 #include "log/frame.h"
 #include "log/memory.h"
+#include "log/read_ahead.h"
 
 namespace baton::log {
 
 static_assert(kMaxWriteBytes >= kMaxRecordBytes + kBlockBytes);
 
-Lsn find_end(const Segments& segments, Lsn from) {
+Lsn find_end(const Segments& segments, Lsn from, Lsn likely) {
+  ReadAhead ahead(segments, from, likely);
   const Mapping buffer(kMaxWriteBytes);
   std::vector<Record> records;
   for (Parsed parsed; !parsed.damaged; from = from + parsed.bytes) {
-    const Lsn first{round_down_to_block(raw(from))};
-    segments.read(first, buffer.first(buffer.size()));
-    const std::string_view bytes(buffer.data(), buffer.size());
-    parsed = parse_records(bytes.substr(from - first), from, records);
+    std::string_view bytes = ahead.at(from);
+    if (bytes.empty()) {
+      const Lsn first{round_down_to_block(raw(from))};
+      segments.read(first, buffer.first(buffer.size()));
+      bytes = std::string_view(buffer.data(), buffer.size()).substr(from - first);
+    }
+    parsed = parse_records(bytes, from, records);
   }
   return from;
 }

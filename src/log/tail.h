@@ -16,8 +16,8 @@ namespace baton::log {
 // The most that is ever written but not yet synced.
 inline constexpr std::size_t kMaxWriteBytes = 1 << 20;
 
-// The end of the valid records that follow the boundary `from`.
-Lsn find_end(const Segments& segments, Lsn from);
+// The end of the valid records that follow the boundary `from`. It is expected after `likely`.
+Lsn find_end(const Segments& segments, Lsn from, Lsn likely);
 
 // Durably zeroes [from, to), back to front, so that the invariant holds through a crash.
 void erase(Segments& segments, Lsn from, Lsn to);

@@ -55,6 +55,20 @@ class BufferPool {
 
   // Starts loading the page in the background, if it is absent and the queue has room.
   void prefetch(PageId page);
+  // How many pages may usefully be on their way at once.
+  std::size_t prefetch_depth() const { return prefetcher_.capacity(); }
+
+  // These give addresses for prefetching into the CPU's cache, and for nothing else. The guess
+  // waits for no frame's memory, and starts fetching the latch.
+  const char* guess_address(PageId page) const {
+    const Frame* frame = frames_.guess(page);
+    __builtin_prefetch(frame);
+    return frame != nullptr ? frame->bytes.data() : nullptr;
+  }
+  const char* address_if_cached(PageId page) const {
+    const Frame* frame = frames_.find_quickly(page);
+    return frame != nullptr ? frame->bytes.data() : nullptr;
+  }
 
   // Forgets version pages before `end`, without writing them, and frees their disk space. The log
   // record that allows it must be saved.

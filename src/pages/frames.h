@@ -84,6 +84,8 @@ class Frames {
     }
     return nullptr;
   }
+  // The frame that most likely holds the page, found without reading any frame.
+  Frame* guess(PageId page) const { return bucket(page).load(std::memory_order_relaxed); }
   // Never misses.
   Frame* find(PageId page);
 

@@ -21,6 +21,7 @@ class Prefetcher {
 
   // Does nothing if the queue is full.
   void add(PageId page);
+  std::size_t capacity() const { return capacity_; }
 
  private:
   void run();

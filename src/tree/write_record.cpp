@@ -36,23 +36,6 @@ PageId WriteRecord::leaf_of(std::string_view payload) {
   return ByteReader(payload).varint<PageId>();
 }
 
-void WriteRecord::prefetch_entries(Forest& forest, std::span<const log::Record> records) {
-  absl::InlinedVector<std::pair<NodeView, int>, 64> entries;
-  for (const log::Record& record : records) {
-    if (record.type == log::RecordType::kWrite) {
-      ByteReader from(record.payload);
-      if (const char* page = approach(forest.pool, from.varint<PageId>())) {
-        const auto& [node, slot] = entries.emplace_back(NodeView(page), from.varint<int>());
-        node.prefetch_slot(slot);
-      }
-    }
-  }
-  const pages::RacyReads racy;
-  for (const auto& [node, slot] : entries) {
-    node.prefetch_entry(slot);
-  }
-}
-
 void WriteRecord::apply_to_leaf(Forest& forest, pages::WriteGuard& page) const {
   thread_local std::string payload;
   Node node(page.data());

@@ -2,7 +2,6 @@
 // Each of the two pages can be redone without the other.
 #pragma once
 
-#include <span>
 #include <string>
 #include <string_view>
 
@@ -32,9 +31,6 @@ struct WriteRecord {
   void replay(Forest& forest, Lsn position) const;
 
   static PageId leaf_of(std::string_view payload);
-  // Brings the entries that the records change towards the CPU, a step for all of them at a time.
-  // Records of other types are passed over.
-  static void prefetch_entries(Forest& forest, std::span<const log::Record> records);
 };
 
 }  // namespace baton::tree

@@ -15,21 +15,18 @@ namespace {
 
 using log::RecordType;
 
-// Records applied between publications. The next batch's pages load meanwhile.
-constexpr std::size_t kBatchRecords = 256;
-
-std::span<const log::Record> first_batch(std::span<const log::Record> records) {
-  return records.first(std::min(records.size(), kBatchRecords));
-}
+// Records applied between publications.
+constexpr std::size_t kBatchRecords = 1024;
 
 }  // namespace
 
 Replay::Replay(Core& core, Lsn position, const ReplayState& state)
     : core_(core),
       position_(raw(position)),
+      lookahead_(core.forest),
       snapshot_(state.snapshot),
       next_id_(state.next_id),
-      writers_(state.writers.begin(), state.writers.end()),
+      writers_(state.writers),
       thread_(
           [this](const std::stop_token& stop) { log::stop_node_on_failure([&] { run(stop); }); }) {
   pthread_setname_np(thread_.native_handle(), "replay");
@@ -51,50 +48,36 @@ void Replay::run(const std::stop_token& stop) {
         return;
       }
     }
-    request_pages(first_batch(records));
-    while (!records.empty()) {
-      const std::span<const log::Record> batch = first_batch(records);
-      records = records.subspan(batch.size());
-      request_pages(first_batch(records));
-      apply_all(batch);
+    lookahead_.start(records);
+    for (std::size_t first = 0; first < records.size(); first += kBatchRecords) {
+      apply_batch(records, first, std::min(first + kBatchRecords, records.size()));
     }
   }
 }
 
-void Replay::request_pages(std::span<const log::Record> records) {
-  for (const log::Record& record : records) {
-    if (record.type == RecordType::kWrite) {
-      core_.forest.pool.prefetch(tree::WriteRecord::leaf_of(record.payload));
-    } else if (record.type == RecordType::kPages) {
-      tree::PageChange::prefetch(core_.forest, record);
-    }
-  }
-}
-
-void Replay::apply_all(std::span<const log::Record> records) {
-  tree::WriteRecord::prefetch_entries(core_.forest, records);
+void Replay::apply_batch(std::span<const log::Record> records, std::size_t first, std::size_t end) {
   const std::scoped_lock lock(mutex_);
-  for (const log::Record& record : records) {
+  for (std::size_t index = first; index < end; ++index) {
     schedule_point("replay.before_record");
-    apply(record);
+    apply(records[index], lookahead_.advance_to(index));
   }
   core_.order.publish(snapshot_);
-  position_.advance(raw(records.back().end));
+  position_.advance(raw(records[end - 1].end));
 }
 
-void Replay::apply(const log::Record& record) {
+void Replay::apply(const log::Record& record, const tree::WriteRecord& write) {
   switch (record.type) {
     case RecordType::kEpoch:
       return;
     case RecordType::kWrite:
-      return apply_write(record);
+      return apply_write(write, record.end);
     case RecordType::kPages:
       return tree::PageChange::replay(core_.forest, record);
     case RecordType::kCommit:
     case RecordType::kAbort: {
       const Ending ending = decode_ending(record);
       snapshot_.advance(ending);
-      writers_.erase(ending.id);
+      writers_.remove(ending.id);
       return;
     }
     case RecordType::kFloor: {
@@ -110,15 +93,10 @@ void Replay::apply(const log::Record& record) {
   FATAL("unknown log record type {} at {}", raw(record.type), raw(record.end));
 }
 
-void Replay::apply_write(const log::Record& record) {
-  const tree::WriteRecord write = tree::WriteRecord::decode(record.payload);
-  write.replay(core_.forest, record.end);
-
-  const TxnId writer = write.version.writer;
-  const tree::VersionPageNumber page = tree::page_number_of(write.address);
-  VersionSpan& span = writers_.try_emplace(writer, VersionSpan{page, page}).first->second;
-  span = {std::min(span.first, page), std::max(span.last, page)};
-  next_id_ = std::max(next_id_, successor(writer));
+void Replay::apply_write(const tree::WriteRecord& write, Lsn position) {
+  write.replay(core_.forest, position);
+  writers_.note(write.version.writer, tree::page_number_of(write.address));
+  next_id_ = std::max(next_id_, successor(write.version.writer));
 }
 
 pages::Checkpoint Replay::checkpoint() {
@@ -128,7 +106,7 @@ pages::Checkpoint Replay::checkpoint() {
                           std::max(next_id_, snapshot_.xmax),
                           core_.forest.versions.begin(),
                           core_.forest.versions.end(),
-                          {writers_.begin(), writers_.end()}};
+                          writers_.all()};
   return {Lsn{position_.value()}, state.encode()};
 }
 

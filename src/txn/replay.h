@@ -5,8 +5,6 @@
 // the pin before any later record is applied.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <atomic>
 #include <mutex>
 #include <span>
@@ -14,6 +12,8 @@
 
 #include "pages/storage.h"
 #include "txn/core.h"
+#include "txn/lookahead.h"
+#include "txn/open_writers.h"
 #include "txn/records.h"
 
 namespace baton::txn {
@@ -31,18 +31,18 @@ class Replay {
 
  private:
   void run(const std::stop_token& stop);
-  void request_pages(std::span<const log::Record> records);
-  void apply_all(std::span<const log::Record> records);
-  void apply(const log::Record& record);
-  void apply_write(const log::Record& record);
+  void apply_batch(std::span<const log::Record> records, std::size_t first, std::size_t end);
+  void apply(const log::Record& record, const tree::WriteRecord& write);
+  void apply_write(const tree::WriteRecord& write, Lsn position);
 
   Core& core_;
   runtime::Watermark position_;
+  Lookahead lookahead_;
 
   runtime::Mutex mutex_;  // Held while records are applied, and guards the next three.
   Snapshot snapshot_;
   TxnId next_id_;
-  absl::flat_hash_map<TxnId, VersionSpan> writers_;
+  OpenWriters writers_;
 
   std::jthread thread_;
 };

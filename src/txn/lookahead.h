@@ -1,0 +1,45 @@
+// Decodes records for replay a little before their turn, and fetches what they will change.
+//
+// Replay's time goes to cache misses. A leaf's entry is three dependent loads away (the pool's
+// table, the page's slots, the cell), so each load is started several records before the next needs
+// it. When a page turns out to be on disk, pages are requested thousands of records ahead too. That
+// costs a cache miss for each record, so it stops again once pages have been found for a while.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <span>
+
+#include "log/record.h"
+#include "tree/forest.h"
+#include "tree/write_record.h"
+
+namespace baton::txn {
+
+class Lookahead {
+ public:
+  explicit Lookahead(tree::Forest& forest) : forest_(forest) {}
+
+  // The records must stay valid until the next call.
+  void start(std::span<const log::Record> records);
+  // Call for each record in order. If it is a write, returns it decoded.
+  const tree::WriteRecord& advance_to(std::size_t index);
+
+ private:
+  static constexpr std::size_t kStageRecords = 12;
+  static constexpr std::size_t kDecodedRecords = 32;
+  static_assert(kDecodedRecords > 2 * kStageRecords);
+
+  tree::WriteRecord& decoded(std::size_t index) { return decoded_[index % kDecodedRecords]; }
+  void decode(std::size_t index);
+  void fetch_entry(std::size_t index);
+  void request_pages_from(std::size_t index);
+
+  tree::Forest& forest_;
+  std::span<const log::Record> records_;
+  std::array<tree::WriteRecord, kDecodedRecords> decoded_{};
+  std::size_t requested_ = 0;  // The pages of the records before this have been asked for.
+  Lsn request_until_{};        // Records before this are likely to need the disk.
+};
+
+}  // namespace baton::txn
