@@ -1,7 +1,5 @@
 #include "log/background.h"
 
-#include <pthread.h>
-
 #include "base/check.h"
 
 namespace baton::log {
@@ -27,9 +25,10 @@ void stop_node_on_failure(const std::function<void()>& work) {
   }
 }
 
-std::jthread start_thread(const char* name, std::function<void()> work) {
-  return std::jthread([name, work = std::move(work)] {
-    pthread_setname_np(pthread_self(), name);
+std::jthread start_thread(const char* name, std::function<void()> work,
+                          runtime::Priority priority) {
+  return std::jthread([name, priority, work = std::move(work)] {
+    runtime::describe_thread(name, priority);
     stop_node_on_failure(work);
   });
 }

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "runtime/thread.h"
 
 namespace baton::log {
 
@@ -45,6 +46,7 @@ T raise(std::atomic<T>& value, T to) {
 void stop_node_on_failure(const std::function<void()>& work);
 
 // Runs `work` under stop_node_on_failure(). The name has at most 15 characters.
-std::jthread start_thread(const char* name, std::function<void()> work);
+std::jthread start_thread(const char* name, std::function<void()> work,
+                          runtime::Priority priority = runtime::Priority::kOrdinary);
 
 }  // namespace baton::log

@@ -23,7 +23,7 @@ void Writer::restart_at(Lsn end, Lsn erase_to) {
   taken_.store(end);
   durable_.store(end);
   if (!thread_.joinable()) {
-    thread_ = start_thread("log writer", [this] { run(); });
+    thread_ = start_thread("log writer", [this] { run(); }, runtime::Priority::kCommits);
   }
 }
 

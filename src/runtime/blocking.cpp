@@ -1,5 +1,4 @@
 // The threads that make blocking calls for fibers. They start on demand and end when idle.
-#include <pthread.h>
 
 #include <condition_variable>
 #include <deque>
@@ -9,6 +8,7 @@
 
 #include "runtime/fiber.h"
 #include "runtime/task.h"
+#include "runtime/thread.h"
 
 namespace baton::runtime {
 namespace {
@@ -38,7 +38,7 @@ class Pool {
 
  private:
   void serve() {
-    pthread_setname_np(pthread_self(), "blocking");
+    describe_thread("blocking");
     while (Job* job = take()) {
       try {
         job->call();

@@ -18,8 +18,11 @@ inline constexpr Duration kTimeSlice = std::chrono::microseconds(200);
 // Work is long once it has used up this many.
 inline constexpr int kShortSlices = 25;
 
+using ShortWorkHook = boost::intrusive::set_base_hook<boost::intrusive::tag<struct ShortWork>>;
+
 class Fiber final : public Task,
-                    public boost::intrusive::list_base_hook<>,  // In a run queue.
+                    public ShortWorkHook,
+                    public boost::intrusive::list_base_hook<>,  // In another run queue.
                     public boost::intrusive::set_base_hook<> {  // Among the timers.
  public:
   Fiber(std::shared_ptr<Worker> worker, absl::AnyInvocable<void()> body);
@@ -40,6 +43,7 @@ class Fiber final : public Task,
   Fiber* next_in_inbox = nullptr;
   Turn turn = Turn::kInOrder;
   int short_slices_left = kShortSlices;
+  Duration served{};
   Deadline timer = kNever;
 
  private:

@@ -1,23 +1,18 @@
 #include "runtime/scheduler.h"
 
-#include <pthread.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 
 #include "base/check.h"
+#include "runtime/thread.h"
 #include "runtime/worker.h"
 
 namespace baton::runtime {
 namespace {
 
-constexpr int kWorkerNiceness = 5;
-
 void run_worker(Worker& worker) {
-  pthread_setname_np(pthread_self(), fmt::format("worker-{}", worker.index()).c_str());
-  // On Linux, priority belongs to the thread.
-  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kWorkerNiceness);
+  describe_thread(fmt::format("worker-{}", worker.index()).c_str(), Priority::kQueries);
   worker.run();
 }
 

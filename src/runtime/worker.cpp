@@ -84,13 +84,16 @@ void Worker::run() {
 void Worker::run_one() {
   Fiber& fiber = ready_.pop();
   const bool was_long = fiber.is_long();
-  if (!fiber.resume()) {
+  const bool ended = !fiber.resume();
+  const Deadline started = std::exchange(now_, Clock::now());
+  ready_.charge(fiber, was_long, now_ - started);
+  if (ended) {
     cancel_timer(fiber);
     fiber.keep_alive.reset();
     --fiber_count_;
+  } else if (std::exchange(yielded_, false)) {
+    ready_.push(fiber);
   }
-  const Deadline started = std::exchange(now_, Clock::now());
-  ready_.charge(was_long, now_ - started);
 }
 
 void Worker::stop() {
@@ -160,7 +163,7 @@ void Worker::fire_timers() {
 }
 
 void Worker::yield(Fiber& fiber) {
-  ready_.push(fiber);
+  yielded_ = true;
   fiber.suspend();
 }
 

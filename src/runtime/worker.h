@@ -79,6 +79,7 @@ class Worker {
   boost::intrusive::multiset<Fiber, boost::intrusive::compare<EarlierTimer>> timers_;
   Deadline now_;  // When the running fiber was resumed.
   Deadline last_poll_;
+  bool yielded_ = false;  // The fiber that last ran is still ready.
   Deadline alarm_at_ = kNever;
 
   alignas(kCacheLineBytes) std::atomic<Fiber*> inbox_ = nullptr;  // Newest first.
