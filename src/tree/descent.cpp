@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <memory>
 
 #include "base/schedule_point.h"
 
@@ -60,6 +61,19 @@ Places trace(Forest& forest, TreeId tree, const ChooseSlot& choose_slot) {
     }
     id = child;
   }
+}
+
+std::optional<Path> copy_node(Forest& forest, TreeId tree, const Target& target, int level,
+                              PageBuffer& copy) {
+  while (std::optional<Path> path = descend(forest, tree, target, level)) {
+    schedule_point("descent.before_leaf_copy");
+    const pages::RacyReads racy;
+    std::copy_n(path->node.data(), pages::kPageBytes, copy.bytes);
+    if (path->node.valid()) {
+      return path;
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -163,15 +177,7 @@ bool read_entry(Forest& forest, TreeId tree, std::string_view key, Stamp& stamp,
 }
 
 std::optional<Path> copy_leaf(Forest& forest, TreeId tree, const Target& target, PageBuffer& copy) {
-  while (std::optional<Path> path = descend(forest, tree, target)) {
-    schedule_point("descent.before_leaf_copy");
-    const pages::RacyReads racy;
-    std::copy_n(path->node.data(), pages::kPageBytes, copy.bytes);
-    if (path->node.valid()) {
-      return path;
-    }
-  }
-  return std::nullopt;
+  return copy_node(forest, tree, target, 0, copy);
 }
 
 void read_ahead(Forest& forest, const Path& path, int step) {
@@ -194,6 +200,39 @@ void read_ahead(Forest& forest, const Path& path, int step) {
   for (const PageId leaf : leaves) {
     forest.pool.prefetch(leaf);
   }
+}
+
+// Goes down a level at a time, until the nodes in the range have enough keys between them.
+std::vector<std::string> cut_range(Forest& forest, TreeId tree, std::string_view lower,
+                                   std::optional<std::string_view> upper, std::size_t pieces) {
+  constexpr std::size_t kKeysForEachPiece = 4;
+  std::vector<std::string> starts{std::string(lower)};
+  const auto copy = std::make_unique_for_overwrite<PageBuffer>();
+  const NodeView node(copy->bytes);
+  for (int level = static_cast<int>(trace(forest, tree, [](const NodeView&) { return 0; }).size());
+       level-- > 0 && starts.size() < pieces;) {
+    const std::size_t nodes = starts.size();
+    const std::size_t share = 1 + kKeysForEachPiece * pieces / nodes;
+    for (std::size_t i = 0; i < nodes && copy_node(forest, tree, {starts[i]}, level, *copy); ++i) {
+      const int first = node.lower_bound(starts[i]);
+      const bool ends_here = upper && (!node.fences().upper || *upper < *node.fences().upper);
+      const int end = ends_here && *upper > starts[i] ? node.lower_bound(*upper)
+                      : ends_here                     ? first
+                                                      : node.count();
+      const int stride = std::max(1, (end - first) / static_cast<int>(share));
+      for (int slot = first; slot < end; slot += stride) {
+        starts.emplace_back(node.key(slot));
+      }
+    }
+    std::ranges::sort(starts);
+    starts.erase(std::ranges::unique(starts).begin(), starts.end());
+  }
+  std::vector<std::string> cuts;
+  pieces = std::min(pieces, starts.size());
+  for (std::size_t piece = 1; piece < pieces; ++piece) {
+    cuts.push_back(std::move(starts[piece * starts.size() / pieces]));
+  }
+  return cuts;
 }
 
 std::string key_near(Forest& forest, TreeId tree, double fraction) {

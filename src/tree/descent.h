@@ -9,6 +9,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "tree/forest.h"
 #include "tree/node.h"
@@ -60,5 +61,9 @@ double estimate_between(Forest& forest, TreeId tree, const Target& lower, const 
 
 // A key about that far through the tree, from 0 to 1. It need not be a live entry's.
 std::string key_near(Forest& forest, TreeId tree, double fraction);
+
+// Rising keys, strictly inside the range, that cut it into at most `pieces` of about equal size.
+std::vector<std::string> cut_range(Forest& forest, TreeId tree, std::string_view lower,
+                                   std::optional<std::string_view> upper, std::size_t pieces);
 
 }  // namespace baton::tree

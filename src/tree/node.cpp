@@ -13,17 +13,42 @@ std::size_t common_prefix(std::string_view a, std::string_view b) {
   return std::ranges::mismatch(a, b).in1 - a.begin();
 }
 
-// Most keys begin with a 64-bit integer, which settles the comparison without a call.
-bool is_before(std::string_view a, std::string_view b) {
-  using Word = std::uint64_t;
-  if (a.size() >= sizeof(Word) && b.size() >= sizeof(Word)) {
-    const Word first_a = __builtin_bswap64(load<Word>(a.data()));
-    const Word first_b = __builtin_bswap64(load<Word>(b.data()));
-    if (first_a != first_b) {
-      return first_a < first_b;
-    }
+using Word = std::uint64_t;
+
+// A key's first eight bytes, padded with zeros. Most keys begin with a 64-bit integer, so this
+// settles a comparison without a call.
+Word first_word(std::string_view key) {
+  if (key.size() >= sizeof(Word)) [[likely]] {
+    return __builtin_bswap64(load<Word>(key.data()));
   }
-  return a < b;
+  Word word = 0;
+  for (std::size_t i = 0; i < key.size(); ++i) {
+    word |= Word{static_cast<std::uint8_t>(key[i])} << (56 - 8 * i);
+  }
+  return word;
+}
+
+bool is_before(std::string_view a, std::string_view b, Word first_b) {
+  const Word first_a = first_word(a);
+  if (first_a != first_b) [[likely]] {
+    return first_a < first_b;
+  }
+  return a.size() <= sizeof(Word) || b.size() <= sizeof(Word) ? a.size() < b.size() : a < b;
+}
+
+// The first index from `low` up to `high` that fails the test. It has no branch on the outcome,
+// which no processor could predict.
+template <typename Test>
+int first_failing(int low, int high, const Test& test) {
+  if (low >= high) {
+    return low;
+  }
+  for (int size = high - low; size > 1;) {
+    const int half = size / 2;
+    low += half & -static_cast<int>(test(low + half - 1));
+    size -= half;
+  }
+  return low + static_cast<int>(test(low));
 }
 
 }  // namespace
@@ -52,25 +77,28 @@ std::uint32_t NodeView::head_of(std::string_view key) const {
 }
 
 int NodeView::lower_bound(std::string_view wanted) const {
+  const int end = count();
+  const auto precedes = [this, wanted, word = first_word(wanted)](int slot) {
+    return is_before(key(slot), wanted, word);
+  };
   // Rising keys all go to the end of the last node, where the fences share no prefix.
-  if (header().has_upper == 0 && count() > 0 && is_before(key(count() - 1), wanted)) {
-    return count();
+  if (header().has_upper == 0 && end > 0 && precedes(end - 1)) {
+    return end;
   }
   const std::uint32_t head = head_of(wanted);
-  int low = 0;
-  for (int high = count(); low < high;) {
-    const int middle = (low + high) / 2;
-    const std::uint32_t other = slots()[middle].head;
-    const bool before = other != head ? other < head : is_before(key(middle), wanted);
-    low = before ? middle + 1 : low;
-    high = before ? high : middle;
+  const int first = guess_slot(wanted);
+  if (first >= end || slots()[first].head != head) {
+    return first;
   }
-  return low;
+  const auto shares_head = [&](int slot) { return slots()[slot].head == head; };
+  const bool is_alone = first + 1 == end || !shares_head(first + 1);
+  return first_failing(first, is_alone ? first + 1 : first_failing(first, end, shares_head),
+                       precedes);
 }
 
 int NodeView::guess_slot(std::string_view wanted) const {
-  return std::ranges::lower_bound(slots(), slots() + count(), head_of(wanted), {}, &Slot::head) -
-         slots();
+  return first_failing(
+      0, count(), [this, head = head_of(wanted)](int slot) { return slots()[slot].head < head; });
 }
 
 std::string_view NodeView::front() const {

@@ -31,7 +31,9 @@ bool View::sees(const Stamp& stamp) const {
                        appended_->position);
     return true;
   }
-  met_newer_version_ = true;
+  if (const std::atomic_ref met(met_newer_version_); !met.load(std::memory_order_relaxed)) {
+    met.store(true, std::memory_order_relaxed);
+  }
   return false;
 }
 
@@ -103,6 +105,11 @@ void View::read_many(TreeId tree, std::span<const std::string_view> keys, Arena&
 
 std::string View::key_near(TreeId tree, double fraction) const {
   return tree::key_near(core_->forest, tree, fraction);
+}
+
+std::vector<std::string> View::cut_range(TreeId tree, const KeyRange& range,
+                                         std::size_t pieces) const {
+  return tree::cut_range(core_->forest, tree, range.lower, range.upper, pieces);
 }
 
 double View::estimate_entries(TreeId tree, const KeyRange& range) const {

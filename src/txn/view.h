@@ -1,11 +1,15 @@
 // The only way to read data. A view holds a pin, so cleanup keeps whatever it can see. If the pin
 // is revoked, reads throw 40001. A view must not outlive its transaction.
+//
+// Several tasks may read through one view at once, while its transaction does nothing else.
 #pragma once
 
+#include <atomic>
 #include <optional>
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/arena.h"
 #include "tree/stamp.h"
@@ -21,10 +25,19 @@ struct Dependencies {
   Lsn existence{};
   Lsn contents{};  // Never below `existence`.
 
+  // Calls may overlap each other.
   void add(Reveals reveals, Lsn position) {
-    contents = std::max(contents, position);
+    raise(contents, position);
     if (reveals == Reveals::kExistence) {
-      existence = std::max(existence, position);
+      raise(existence, position);
+    }
+  }
+
+ private:
+  static void raise(Lsn& mark, Lsn position) {
+    const std::atomic_ref shared(mark);
+    for (Lsn seen = shared.load(std::memory_order_relaxed);
+         seen < position && !shared.compare_exchange_weak(seen, position);) {
     }
   }
 };
@@ -49,6 +62,8 @@ class [[nodiscard]] View {
   double estimate_entries(TreeId tree, const KeyRange& range) const;
   // A key about that far through the tree, from 0 to 1, to scan from. For sampling.
   std::string key_near(TreeId tree, double fraction) const;
+  // Rising keys, strictly inside the range, that cut it into at most `pieces` of about equal size.
+  std::vector<std::string> cut_range(TreeId tree, const KeyRange& range, std::size_t pieces) const;
 
   // Whether a read has passed over a version by another transaction that this view does not see.
   bool met_newer_version() const { return met_newer_version_; }
