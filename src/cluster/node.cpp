@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "cluster/json.h"
+#include "cluster/pace.h"
 
 namespace baton::cluster {
 namespace {
@@ -30,11 +31,11 @@ const char* role_of(const std::string& name, const Record& record, bool leads) {
   return contains(record.voters, name) ? "sync" : "replica";
 }
 
-std::vector<NodeStatus> nodes_in(const RegistryContents& contents) {
-  const Record& record = contents.state.record;
+std::vector<NodeStatus> nodes_in(const std::map<std::string, Member>& members,
+                                 const Record& record) {
   std::vector<NodeStatus> nodes;
-  nodes.reserve(contents.members.size());
-  for (const auto& [name, member] : contents.members) {
+  nodes.reserve(members.size());
+  for (const auto& [name, member] : members) {
     nodes.push_back({.name = name,
                      .role = role_of(name, record, name == record.primary),
                      .host = member.host,
@@ -106,7 +107,8 @@ void Node::drive(const std::stop_token& stop) {
     step_due_ = false;
     Orders orders = protocol_.step(steward_.facts(), Clock::now());
     const bool joined = protocol_.record().revision != 0;
-    steward_.obey(orders, joined ? protocol_.obstacle() : registry_problem_);
+    steward_.obey(orders, protocol_.record().voters,
+                  joined ? protocol_.obstacle() : registry_problem_);
     if (joined) {
       log_changes(protocol_.record(), protocol_.stance(), protocol_.obstacle());
     }
@@ -119,8 +121,7 @@ void Node::drive(const std::stop_token& stop) {
       send(*orders.beacon);
       lock.lock();
     }
-    const bool voter = contains(protocol_.record().voters, peers_.self().name);
-    changed_.wait_for(lock, stop, voter ? kBeaconInterval / 2 : kIdleStep,
+    changed_.wait_for(lock, stop, is_voter() ? kBeaconInterval / 2 : kIdleStep,
                       [this] { return step_due_; });
   }
 }
@@ -151,11 +152,13 @@ void Node::serve_registry(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   while (changed_.wait(lock, stop, [this] { return request_.has_value(); })) {
     const RegistryRequest request = *std::exchange(request_, std::nullopt);
+    wait_for_turn(lock, stop);
+    const bool voter = is_voter();
     lock.unlock();
     std::optional<RegistryState> state;
     std::string problem;
     try {
-      state = consult_registry(request);
+      state = consult_registry(request, voter);
     } catch (const RegistryError& error) {
       problem = error.what();
     } catch (const SqlError& error) {
@@ -173,14 +176,38 @@ void Node::serve_registry(const std::stop_token& stop) {
   }
 }
 
-RegistryState Node::consult_registry(const RegistryRequest& request) {
+void Node::wait_for_turn(std::unique_lock<std::mutex>& lock, const std::stop_token& stop) {
+  const std::size_t members = peers_.member_count();
+  changed_.wait_until(lock, stop, last_consulted_ + pause_for_rate(members, kIdleReadsPerSecond),
+                      [this] { return is_voter() || !steward_.facts().connected; });
+  changed_.wait_until(lock, stop, last_consulted_ + pause_for_rate(members, kUrgentReadsPerSecond),
+                      [this] { return is_voter(); });
+  last_consulted_ = Clock::now();
+}
+
+void Node::enrol() {
+  registry_.narrow(peers_.self().name);
+  check_registry(folder_.cluster_id().empty() ? registry_.create() : registry_.read());
+  const std::size_t members = registry_.enrol(peers_.self()).member_count;
+  const Duration pause = pause_for_rate(members * members, kMemberRowsPerSecond);
+  members_due_ = pause < 1s ? Deadline{} : after(pause);
+  enrolled_ = true;
+}
+
+// A voter may have to keep a lease for every member at any moment. The others only show the list.
+RegistryState Node::consult_registry(const RegistryRequest& request, bool voter) {
   const Member& self = peers_.self();
   if (!enrolled_) {
-    check_registry(folder_.cluster_id().empty() ? registry_.create() : registry_.read());
-    registry_.enrol(self);
-    enrolled_ = true;
+    enrol();
   }
+  const bool all_members = voter || Clock::now() >= members_due_;
+  all_members ? registry_.widen() : registry_.narrow(self.name);
   RegistryContents contents = registry_.perform(request);
+  if (const std::size_t members = contents.member_count; all_members) {
+    members_due_ = after(pause_for_rate(members * members, kMemberRowsPerSecond));
+  } else if (contains(contents.state.record.voters, self.name)) {
+    return consult_registry({}, true);
+  }
   check_registry(contents);
   const auto entry = contents.members.find(self.name);
   if (entry == contents.members.end()) {
@@ -190,7 +217,7 @@ RegistryState Node::consult_registry(const RegistryRequest& request) {
                    entry->second.host, entry->second.port, self.name);
   }
   peers_.learn(contents);
-  door_.list_nodes(nodes_in(contents));
+  door_.list_nodes(nodes_in(peers_.members(), contents.state.record));
   return contents.state;
 }
 
@@ -211,7 +238,7 @@ void Node::answer(replication::Channel& channel) {
     case Purpose::kBeacons:
       return peers_.learn(call) ? hear_beacons(channel) : void();
     case Purpose::kFollow:
-      return peers_.learn(call) ? steward_.feed(call.from.name, call.epoch, channel) : void();
+      return peers_.learn(call) ? steward_.feed(call.from, call.epoch, channel) : void();
     case Purpose::kStatus:
       return answer_call(channel, [&] { return json(status()); });
     case Purpose::kSwitchover:

@@ -44,6 +44,7 @@ class Node {
   Node(const NodeOptions& options, Door& door, std::function<void(const std::string&)> failed,
        runtime::Listener listener);
 
+  bool is_voter() const { return contains(protocol_.record().voters, peers_.self().name); }
   // Runs `event` on the protocol, and has it take a step soon.
   void tell(const std::function<void()>& event);
   void drive(const std::stop_token& stop);
@@ -51,7 +52,9 @@ class Node {
   void log_changes(const Record& record, Stance stance, const std::string& obstacle);
 
   void serve_registry(const std::stop_token& stop);
-  RegistryState consult_registry(const RegistryRequest& request);
+  void wait_for_turn(std::unique_lock<std::mutex>& lock, const std::stop_token& stop);
+  RegistryState consult_registry(const RegistryRequest& request, bool voter);
+  void enrol();
   void check_registry(const RegistryContents& contents);
 
   void answer(replication::Channel& channel);
@@ -72,6 +75,8 @@ class Node {
   // Used by registrar_ alone.
   Registry registry_;
   bool enrolled_ = false;
+  Deadline last_consulted_{};
+  Deadline members_due_{};
 
   // Used by driver_ alone.
   std::map<std::string, Link> links_;

@@ -10,7 +10,13 @@ constexpr Duration kConnectLimit = 400ms;
 void Peers::learn(const RegistryContents& contents) {
   const std::scoped_lock lock(mutex_);
   generation_ = contents.generation;
-  members_ = contents.members;
+  member_count_ = contents.member_count;
+  if (contents.members.size() == contents.member_count) {
+    members_.clear();
+  }
+  for (const auto& [name, member] : contents.members) {
+    members_[name] = member;
+  }
 }
 
 bool Peers::learn(const Call& call) {
@@ -31,6 +37,11 @@ Names Peers::other_members() {
     }
   }
   return names;
+}
+
+std::map<std::string, Member> Peers::members() {
+  const std::scoped_lock lock(mutex_);
+  return members_;
 }
 
 Member Peers::find(const std::string& name) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <string>
@@ -22,6 +23,9 @@ class Peers {
   // Returns false if the caller is a node of another cluster, or of this one before etcd lost it.
   bool learn(const Call& call);
   Names other_members();
+  std::map<std::string, Member> members();
+  // As etcd last gave it, which may be more than are known here.
+  std::size_t member_count() const { return member_count_; }
 
   // These throw runtime::NetworkError.
   Member find(const std::string& name);
@@ -34,6 +38,7 @@ class Peers {
   std::mutex mutex_;
   std::string generation_;
   std::map<std::string, Member> members_;
+  std::atomic<std::size_t> member_count_ = 0;
 };
 
 }  // namespace baton::cluster

@@ -24,8 +24,10 @@ std::string decode(const json& base64) {
 }
 
 // etcd writes 64-bit numbers as strings, and leaves out whatever is empty.
-RegistryContents parse_range(const json& range, std::size_t prefix_length) {
-  RegistryContents contents;
+void parse_range(const json& range, std::size_t prefix_length, RegistryContents& contents) {
+  if (range.contains("count") && !range.contains("kvs")) {
+    contents.member_count = json::parse(range.at("count").get<std::string>());
+  }
   for (const json& entry : range.value("kvs", json::array())) {
     const std::string key = decode(entry.at("key")).substr(prefix_length);
     json value = json::parse(decode(entry.at("value")));
@@ -42,7 +44,29 @@ RegistryContents parse_range(const json& range, std::size_t prefix_length) {
       contents.members[key.substr(kMembers.size())] = value;
     }
   }
+}
+
+RegistryContents parse_responses(const json& responses, std::size_t prefix_length) {
+  RegistryContents contents;
+  for (const json& response : responses) {
+    if (response.contains("response_range")) {
+      parse_range(response.at("response_range"), prefix_length, contents);
+    }
+  }
   return contents;
+}
+
+// The first key that comes after all those that start with `prefix`.
+std::string past(std::string prefix) {
+  ++prefix.back();
+  return prefix;
+}
+
+json range(const std::string& from, const std::string& to, bool count_only = false) {
+  return {{"request_range",
+           {{"key", absl::Base64Escape(from)},
+            {"range_end", absl::Base64Escape(to)},
+            {"count_only", count_only}}}};
 }
 
 json without_revision(const Record& record) {
@@ -120,11 +144,7 @@ RegistryContents Registry::perform(const RegistryRequest& request) {
 
 RegistryContents Registry::transact(const Writes& writes, std::optional<std::uint64_t> revision) {
   const auto key = [&](const std::string& name) { return absl::Base64Escape(prefix_ + name); };
-  std::string past_prefix = prefix_;
-  ++past_prefix.back();
-  const json read_all = {
-      {"request_range", {{"key", key("")}, {"range_end", absl::Base64Escape(past_prefix)}}}};
-  json body = {{"failure", json::array({read_all})}};
+  json body = {{"failure", reads()}};
   if (revision) {
     body["compare"].push_back({{"key", key("record")},
                                {"target", "MOD"},
@@ -141,15 +161,35 @@ RegistryContents Registry::transact(const Writes& writes, std::optional<std::uin
     body["success"].push_back(
         {{"request_put", {{"key", key(name)}, {"value", absl::Base64Escape(value.dump())}}}});
   }
-  body["success"].push_back(read_all);
+  for (json& read : reads()) {
+    body["success"].push_back(std::move(read));
+  }
   try {
-    RegistryContents contents =
-        parse_range(post(body).at("responses").back().at("response_range"), prefix_.size());
+    RegistryContents contents = parse_responses(post(body).at("responses"), prefix_.size());
     generation_ = generation_.empty() ? contents.generation : generation_;
-    return contents;
+    const Names& voters = contents.state.record.voters;
+    const bool other_voters = std::exchange(voters_, voters) != voters;
+    return other_voters && !narrowed_to_.empty() ? read() : contents;
   } catch (const json::exception& error) {
     throw RegistryError(fmt::format("etcd's answer makes no sense: {}", error.what()));
   }
+}
+
+json Registry::reads() const {
+  const std::string members = prefix_ + std::string(kMembers);
+  json reads = json::array({range(members, past(members), true)});
+  if (narrowed_to_.empty()) {
+    reads.push_back(range(prefix_, past(prefix_)));
+    return reads;
+  }
+  reads.push_back(range(prefix_, members));
+  reads.push_back(range(past(members), past(prefix_)));
+  Names names = voters_;
+  names.push_back(narrowed_to_);
+  for (const std::string& name : names) {
+    reads.push_back(range(members + name, members + name + '\0'));
+  }
+  return reads;
 }
 
 // Stays with an endpoint for as long as it answers. Every transaction here is safe to repeat.

@@ -36,7 +36,8 @@ struct RegistryContents {
   std::string cluster_id;  // Empty if the cluster has not been created.
   std::string generation;
   RegistryState state;
-  std::map<std::string, Member> members;
+  std::map<std::string, Member> members;  // Only some, after Registry::narrow().
+  std::size_t member_count = 0;
 };
 
 // A change that was being made may still take effect.
@@ -54,6 +55,10 @@ class Registry {
   // The first that this object saw.
   const std::string& generation() const { return generation_; }
 
+  // From now on, of the members only `name` and the voters are read.
+  void narrow(std::string name) { narrowed_to_ = std::move(name); }
+  void widen() { narrowed_to_.clear(); }
+
   RegistryContents read();
   // These two do nothing if the cluster exists. The second is for one that has disks already.
   RegistryContents create();
@@ -68,11 +73,14 @@ class Registry {
   RegistryContents found(const std::string& cluster_id, const Names& voters, Tip note);
   // With a `revision`, writes only if the record has it.
   RegistryContents transact(const Writes& writes, std::optional<std::uint64_t> revision);
+  nlohmann::json reads() const;
   nlohmann::json post(const nlohmann::json& body);
 
   Settings settings_;
   std::string prefix_;
   std::string generation_;
+  std::string narrowed_to_;
+  Names voters_;  // As last read.
   std::size_t endpoint_ = 0;
   std::unique_ptr<httplib::Client> client_;
 };

@@ -1,20 +1,13 @@
 #include "cluster/steward.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
 
 namespace baton::cluster {
-namespace {
 
 using namespace std::chrono_literals;
-
-constexpr Duration kFirstRetry = 5ms;
-constexpr Duration kLongestRetry = 200ms;
-
-}  // namespace
 
 Steward::Steward(txn::StoreOptions options, Folder& folder, Door& door, Peers& peers,
                  Callbacks callbacks)
@@ -60,7 +53,7 @@ Facts Steward::facts() {
   return facts;
 }
 
-void Steward::obey(const Orders& orders, const std::string& obstacle) {
+void Steward::obey(const Orders& orders, const Names& voters, const std::string& obstacle) {
   const std::scoped_lock lock(mutex_);
   if (orders.serve && readable_) {
     if (std::exchange(refusal_, std::nullopt)) {
@@ -73,8 +66,15 @@ void Steward::obey(const Orders& orders, const std::string& obstacle) {
     refusal_ = reason;
   }
   if (feed_) {
-    feed_->set_voters(orders.counted, orders.fed);
+    feed_->set_voters(orders.counted, orders.fed, voters);
   }
+  // A voter takes its log from the primary itself.
+  const std::string& self = peers_.self().name;
+  const bool relayed = !upstream_name_.empty() && upstream_name_ != duty_.follow;
+  if (relayed && contains(voters, self) && !contains(voters_, self)) {
+    upstream_->shutdown();
+  }
+  voters_ = voters;
   if (store_ && orders.duty.lead) {
     store_->set_read_lease(orders.lease);
   }
@@ -102,12 +102,15 @@ void Steward::describe(NodeStatus& status) {
   }
 }
 
-void Steward::feed(const std::string& follower, Epoch epoch, replication::Channel& channel) {
+void Steward::feed(const Member& follower, Epoch epoch, replication::Channel& channel) {
   std::unique_lock lock(mutex_);
   const auto feed = duty_.epoch == epoch ? feed_ : nullptr;
+  const auto relay = duty_.epoch == epoch ? relay_ : nullptr;
   lock.unlock();
   if (feed) {
-    feed->serve(follower, channel);
+    feed->serve({follower.name, {follower.host, follower.peer_port}}, channel);
+  } else if (relay) {
+    relay->serve(follower.name, channel);
   }
 }
 
@@ -119,8 +122,7 @@ bool Steward::wait_for_change(const Duty& duty, Duration longest) {
   return changed_.wait_for(lock, longest, [&] { return superseded(duty); });
 }
 
-template <typename Change>
-void Steward::update(Change change) {
+void Steward::update(const std::function<void()>& change) {
   {
     const std::scoped_lock lock(mutex_);
     change();
@@ -174,7 +176,7 @@ void Steward::open_store() {
     if (!folder_.damaged() &&
         pages::inspect_folder(options_.storage) != pages::FolderState::kPartialCopy) {
       store = std::make_unique<txn::Store>(options_);
-      follower_ = std::make_unique<replication::Follower>(*store);
+      follower_ = std::make_unique<replication::Follower>(*store, peers_.self().name);
     }
   } catch (const SqlError& error) {
     if (error.state != sqlstate::kDataCorrupted && error.state != sqlstate::kUndefinedFile) {
@@ -190,6 +192,7 @@ void Steward::open_store() {
 }
 
 void Steward::close_store() {
+  stop_relaying();
   std::unique_ptr<txn::Store> store;
   std::shared_ptr<replication::Feed> feed;
   update([&] {
@@ -222,7 +225,7 @@ void Steward::lead(const Duty& duty) {
   const Lsn first = log.lead(duty.epoch, log::Log::Replicas::kSynchronous);
   auto feed = std::make_shared<replication::Feed>(*store_, peers_.other_members());
   update([&] {
-    feed->set_voters(orders_->counted, orders_->fed);
+    feed->set_voters(orders_->counted, orders_->fed, voters_);
     feed_ = feed;
     duty_ = duty;
     trusted_ = true;
@@ -240,66 +243,6 @@ void Steward::lead(const Duty& duty) {
   while (!wait_for_change(duty, 1s)) {
     feed->expire_leases(Clock::now());
   }
-}
-
-void Steward::follow(const Duty& duty) {
-  update([&] { duty_ = duty; });
-  Duration retry = kFirstRetry;
-  std::string last_problem;
-  do {
-    try {
-      if (!duty.follow.empty()) {
-        follow_once(duty);
-      }
-    } catch (const runtime::NetworkError& error) {
-      // A candidate refuses followers until it has won, which is not worth a line.
-      if ((connected_ || retry == kLongestRetry) && last_problem != error.what()) {
-        last_problem = error.what();
-        spdlog::info("cannot follow {}: {}", duty.follow, last_problem);
-      }
-    } catch (const SqlError& error) {
-      if (error.state != sqlstate::kDataCorrupted) {
-        throw;
-      }
-      spdlog::error("{} sent damaged data: {}", duty.follow, error.message);
-      wait_for_change(duty, 1s);
-    }
-    retry = std::min(connected_ ? kFirstRetry : retry * 3 / 2, kLongestRetry);
-    update([&] { connected_ = false; });
-  } while (!wait_for_change(duty, retry));
-}
-
-void Steward::follow_once(const Duty& duty) {
-  replication::Channel channel = Peers::connect(peers_.find(duty.follow));
-  const absl::Cleanup forgets_channel = [this] { update([&] { upstream_ = nullptr; }); };
-  update([&] {
-    upstream_ = &channel;
-    if (superseded(duty)) {
-      channel.shutdown();
-    }
-  });
-  peers_.introduce(channel, Purpose::kFollow, duty.epoch);
-  const auto request = [&] {
-    return store_ && !folder_.damaged() ? follower_->request(channel)
-                                        : replication::request_copy(channel);
-  };
-  replication::Answer answer = request();
-  update([&] { connected_ = true; });
-  for (; answer.copy; answer = request()) {
-    spdlog::info("replacing this node's data with a copy from {}", duty.follow);
-    update([&] { trusted_ = false; });
-    close_store();
-    replication::receive_copy(channel, options_.storage);
-    folder_.set_damaged(false);
-    open_store();
-  }
-  spdlog::info("following {} in epoch {}", duty.follow, raw(duty.epoch));
-  follower_->follow(channel, answer, kSilenceLimit, [&] {
-    update([&] {
-      trusted_ = true;
-      readable_at_ = answer.appended;
-    });
-  });
 }
 
 }  // namespace baton::cluster

@@ -40,26 +40,31 @@ class Steward {
 
   Facts facts();
   // `obstacle` is what clients are told if they are refused.
-  void obey(const Orders& orders, const std::string& obstacle);
+  void obey(const Orders& orders, const Names& voters, const std::string& obstacle);
   // Fills in whatever concerns the store, given the role.
   void describe(NodeStatus& status);
 
-  // Serves a follower for as long as this node leads in `epoch`, which may be not at all.
-  void feed(const std::string& follower, Epoch epoch, replication::Channel& channel);
+  // Serves a follower for as long as this node leads or relays in `epoch`, which may be not at all.
+  void feed(const Member& follower, Epoch epoch, replication::Channel& channel);
 
  private:
   void run();
   bool superseded(const Duty& duty) const;
   bool wait_for_change(const Duty& duty, Duration longest);
-  template <typename Change>
-  void update(Change change);
+  void update(const std::function<void()>& change);
 
   void note_damage();
   void open_store();
   void close_store();
   void lead(const Duty& duty);
   void follow(const Duty& duty);
-  void follow_once(const Duty& duty);
+  // Returns how long to wait before asking the primary again.
+  Duration follow_once(const Duty& duty);
+  void call(const Duty& duty, const Member& peer,
+            const std::function<void(replication::Channel&)>& converse);
+  void take_log(replication::Channel& channel, const std::string& from, replication::Answer answer,
+                replication::Answer place);
+  void stop_relaying();
 
   txn::StoreOptions options_;
   Folder& folder_;
@@ -79,7 +84,10 @@ class Steward {
   std::unique_ptr<txn::Store> store_;
   std::unique_ptr<replication::Follower> follower_;
   std::shared_ptr<replication::Feed> feed_;
+  std::shared_ptr<replication::Relay> relay_;  // Once duty_'s primary has accepted the log.
   replication::Channel* upstream_ = nullptr;
+  std::string upstream_name_;  // While it takes log.
+  Names voters_;
   std::optional<Lsn> readable_at_;
   bool readable_ = false;
   bool trusted_ = false;

@@ -1,209 +1,134 @@
 #include "replication/feed.h"
 
-#include <absl/cleanup/cleanup.h>
-#include <pthread.h>
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
-#include <thread>
-
-#include "pages/folder_copy.h"
+#include <limits>
 
 namespace baton::replication {
 namespace {
 
-using namespace std::chrono_literals;
-
-constexpr std::size_t kMaxBatchBytes = 512 << 10;
-// Followers that no commit waits for get their log this often, in fewer and larger writes.
-constexpr Duration kLazyInterval = 5ms;
+constexpr std::uint64_t kAnyBytes = std::numeric_limits<std::uint64_t>::max();
 
 }  // namespace
 
 Feed::Feed(txn::Store& store, const std::vector<std::string>& replicas)
-    : store_(store), log_(store.log()), leases_(std::in_place, store) {
+    : store_(store),
+      log_(store.log()),
+      leases_(std::in_place, store),
+      tree_(Clock::now()),
+      streams_(log_, *this) {
   for (const std::string& replica : replicas) {
     leases_->reserve(replica, Clock::now());
   }
-  log_.set_listener([this] { wake_senders(); });
+  log_.set_listener([this] { streams_.wake(); });
 }
 
 Feed::~Feed() { close(); }
 
 void Feed::close() {
-  std::unique_lock lock(mutex_);
-  if (std::exchange(closed_, true)) {
-    return;
+  streams_.close();
+  if (leases_) {
+    log_.set_listener(nullptr);
+    leases_.reset();
   }
-  for (const auto& [name, stream] : streams_) {
-    end(*stream);
-  }
-  stream_left_.wait(lock, [this] { return streams_.empty(); });
-  log_.set_listener(nullptr);
-  leases_.reset();
 }
 
-void Feed::set_voters(const std::vector<std::string>& counted,
-                      const std::vector<std::string>& fed) {
+void Feed::set_voters(const std::vector<std::string>& counted, const std::vector<std::string>& fed,
+                      std::vector<std::string> voters) {
+  voters.insert(voters.end(), fed.begin(), fed.end());
   const std::scoped_lock lock(mutex_);
-  if (counted == counted_ && fed == fed_) {
-    return;
+  if (streams_.set_voters(counted, fed, voters)) {
+    tree_.set_voters(std::move(voters));
   }
-  counted_ = counted;
-  fed_ = fed;
-  for (const auto& [name, stream] : streams_) {
-    assign(*stream);
-  }
-  wake_senders();
 }
 
-std::map<std::string, Lsn> Feed::followers() {
+std::vector<RelayTree::Entry> Feed::replicas() {
   const std::scoped_lock lock(mutex_);
-  std::map<std::string, Lsn> positions;
-  for (const auto& [name, stream] : streams_) {
-    if (stream->durable != Lsn{}) {
-      positions.emplace(name, stream->durable);
-    }
-  }
-  return positions;
+  return tree_.entries(Clock::now());
 }
 
-void Feed::expire_leases(Deadline now) { leases_->expire(now); }
-
-void Feed::serve(const std::string& follower, Channel& channel) {
-  Stream stream{.name = follower, .channel = channel};
-  if (!enter(stream)) {
-    return;
-  }
-  const absl::Cleanup leaves = [&] { leave(stream); };
-  try {
-    auto [from, hold] = agree_on_start(stream);
-    spdlog::info("{} follows from position {}", follower, raw(from));
-    const std::jthread sender(&Feed::send_log, this, std::ref(stream), from, std::move(hold));
-    const absl::Cleanup ends = [&] { end(stream); };
-    read_reports(stream);
-  } catch (const std::exception& error) {
-    spdlog::info("{} stopped following: {}", follower, error.what());
+void Feed::serve(const Peer& follower, Channel& channel) {
+  std::uint64_t placement = 0;
+  streams_.serve(follower.name, channel, [&] { return agree(follower, channel, placement); });
+  if (placement != 0) {
+    const std::scoped_lock lock(mutex_);
+    tree_.lose(follower.name, placement);
   }
 }
 
-// Waiting for the earlier connection keeps its last report from overtaking this one's first.
-bool Feed::enter(Stream& stream) {
-  std::unique_lock lock(mutex_);
-  while (!closed_ && !streams_.try_emplace(stream.name, &stream).second) {
-    end(*streams_.at(stream.name));
-    stream_left_.wait(lock);
+// Sets `placement` if the follower's place is here.
+std::optional<Streams::Start> Feed::agree(const Peer& follower, Channel& channel,
+                                          std::uint64_t& placement) {
+  // Only log can bring a node up to date that stores some of the pages.
+  std::optional<Lsn> from = start_for(Request::read(channel.receive(after(kPatience))),
+                                      follower.whole ? kLongestCatchUpBytes : kAnyBytes);
+  std::optional<log::Hold> hold = from ? log_.hold(*from) : std::nullopt;
+  Answer answer = place(follower, from);
+  if (answer.wait != Duration::zero() || !answer.relay.name.empty()) {
+    send(channel, answer);
+    return std::nullopt;
   }
-  if (!closed_) {
-    assign(stream);
+  placement = answer.placement;
+  while (!hold) {
+    spdlog::info("{} cannot catch up from the log, and copies pages", follower.name);
+    answer.copy = true;
+    send(channel, answer);
+    const auto copied = send_copy(store_.storage(), channel);
+    from = start_for(Request::read(channel.receive(after(kPatience))), kAnyBytes);
+    hold = from ? log_.hold(*from) : std::nullopt;
   }
-  return !closed_;
+  answer.copy = false;
+  answer.from = *from;
+  answer.appended = log_.appended();
+  send(channel, answer);
+  return Streams::Start{*from, std::move(*hold)};
 }
 
-void Feed::leave(Stream& stream) {
+std::optional<Lsn> Feed::start_for(const Request& request, std::uint64_t most_bytes) const {
+  const log::History ours = log_.history();
+  const Lsn shared = log::shared_prefix(ours, request.history);
+  if (request.has_folder && shared >= request.saved && ours.end - shared < most_bytes) {
+    return shared;
+  }
+  return std::nullopt;
+}
+
+Answer Feed::place(const Peer& follower, std::optional<Lsn> from) {
   const std::scoped_lock lock(mutex_);
-  streams_.erase(stream.name);
-  stream_left_.notify_all();
+  const std::optional<RelayTree::Place> place =
+      tree_.place(follower, from, {.oldest = log_.oldest(), .guests = streams_.count(Seat::kGuest)},
+                  Clock::now());
+  if (!place) {
+    return {.wait = tree_.pause()};
+  }
+  if (place->relay.name.empty()) {  // The tree has counted the seats.
+    streams_.seat(follower.name, place->guest ? Seat::kGuest : Seat::kChild,
+                  std::numeric_limits<std::size_t>::max());
+  }
+  return {.copy = place->copy,
+          .from = from.value_or(Lsn{}),
+          .appended = log_.appended(),
+          .placement = place->placement,
+          .guest = place->guest,
+          .relay = place->relay};
 }
 
-void Feed::assign(Stream& stream) {
-  stream.fed = std::ranges::count(fed_, stream.name) != 0;
-  stream.counted = std::ranges::count(counted_, stream.name) != 0;
-  if (stream.counted) {
-    log_.acknowledge(stream.durable);
+// The lock is taken for one at a time, since a voter's next acknowledgement may be waiting.
+void Feed::hear(std::vector<Standing> standings) {
+  const Deadline now = Clock::now();
+  for (const Standing& standing : standings) {
+    const std::optional<TxnId> held = leases_->renew(standing, now);
+    if (!held) {
+      continue;
+    }
+    if (standing.ticket != 0) {
+      streams_.confirm({standing.name, standing.stamp.placement, standing.ticket, *held});
+    }
+    const std::scoped_lock lock(mutex_);
+    tree_.hear(standing, now);
   }
 }
 
-void Feed::end(Stream& stream) {
-  stream.ended = true;
-  stream.channel.shutdown();
-  wake_senders();
-}
-
-void Feed::wake_senders() { changes_.advance(++change_count_); }
-
-std::pair<Lsn, log::Hold> Feed::agree_on_start(Stream& stream) {
-  std::optional<pages::FolderSource> copied;  // Keeps the log that comes after the copy.
-  while (true) {
-    const Request request = Request::read(stream.channel.receive(after(kPatience)));
-    const log::History ours = log_.history();
-    const Lsn shared = log::shared_prefix(ours, request.history);
-    const bool can_stream = request.has_folder && shared >= request.saved &&
-                            (copied || ours.end - shared < kLongestCatchUpBytes);
-    if (auto hold = can_stream ? log_.hold(shared) : std::nullopt) {
-      send(stream.channel, Answer{.from = shared, .appended = ours.end});
-      return {shared, std::move(*hold)};
-    }
-    spdlog::info("{} cannot catch up from the log, and copies pages", stream.name);
-    send(stream.channel, Answer{.copy = true});
-    copied.emplace(store_.storage());
-    for (std::string chunk; copied->next(chunk);) {
-      stream.channel.send(chunk, after(kPatience));
-    }
-  }
-}
-
-void Feed::read_reports(Stream& stream) {
-  while (true) {
-    const Report report = Report::read(stream.channel.receive(after(kPatience)));
-    {
-      const std::scoped_lock lock(mutex_);
-      stream.durable = report.durable;
-      if (stream.counted) {
-        log_.acknowledge(report.durable);
-      }
-    }
-    if (report.xmin != TxnId{}) {
-      stream.held = leases_->renew(stream.name, report.xmin, report.durable, Clock::now());
-      if (stream.ticket.exchange(report.ticket) != report.ticket) {
-        wake_senders();
-      }
-    }
-  }
-}
-
-void Feed::send_log(Stream& stream, Lsn from, log::Hold hold) {
-  pthread_setname_np(pthread_self(), "log sender");
-  Batch last;
-  Deadline heartbeat{};
-  const Lsn give_up_at = std::max(log_.appended(), from + kLongestCatchUpBytes);
-  try {
-    for (std::uint64_t seen = changes_.value(); !stream.ended; seen = changes_.value()) {
-      const Batch batch{.synchronous = stream.fed,
-                        .saved = log_.saved(),
-                        .ticket = stream.ticket,
-                        .held = stream.held,
-                        .from = from};
-      const Lsn limit = batch.synchronous ? log_.appended() : batch.saved;
-      if (limit > std::max(give_up_at, from) + kLongestCatchUpBytes) {
-        throw runtime::NetworkError("it has fallen too far behind");
-      }
-      std::string& out = stream.channel.draft();
-      batch.write(out);
-      const std::size_t bytes =
-          from < limit ? log_.read_bytes(from, limit, kMaxBatchBytes, out) : 0;
-      const bool news = bytes != 0 || batch.saved != last.saved || batch.ticket != last.ticket ||
-                        batch.synchronous != last.synchronous;
-      const Deadline now = Clock::now();
-      if (news || now >= heartbeat) {
-        stream.channel.send_draft(now + kPatience);
-        from = from + bytes;
-        hold.advance(from);
-        last = batch;
-        heartbeat = now + kHeartbeat;
-      }
-      if (bytes != 0 && from < limit) {
-        continue;
-      }
-      if (!batch.synchronous) {
-        std::this_thread::sleep_until(now + kLazyInterval);
-      }
-      changes_.wait(seen + 1, heartbeat, runtime::Interruptible::kNo);
-    }
-  } catch (const std::exception& error) {
-    spdlog::info("cannot send log to {}: {}", stream.name, error.what());
-    stream.channel.shutdown();
-  }
-}
+std::uint64_t Feed::pulse() { return 1 + Clock::now().time_since_epoch() / kHeartbeat; }
 
 }  // namespace baton::replication

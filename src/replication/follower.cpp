@@ -7,13 +7,16 @@
 
 #include "base/error.h"
 #include "pages/folder_copy.h"
+#include "runtime/thread.h"
 
 namespace baton::replication {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kXminInterval = 100ms;
+constexpr Duration kReportInterval = 100ms;
+// There may be a thousand replicas below the roots, and the primary hears from every one.
+constexpr Duration kRelayedStandingInterval = 350ms;
 constexpr Duration kConfirmationLimit = 10s;  // Long enough for a failover.
 
 Answer ask(Channel& channel, const Request& request) {
@@ -23,13 +26,14 @@ Answer ask(Channel& channel, const Request& request) {
 
 }  // namespace
 
-Follower::Follower(txn::Store& store) : store_(store), log_(store.log()) {
+Follower::Follower(txn::Store& store, std::string name)
+    : store_(store), log_(store.log()), name_(std::move(name)) {
   store.set_pin_confirmer([this](TxnId xmin) { return confirm_pin(xmin); });
 }
 
-Answer Follower::request(Channel& channel) {
-  const Answer answer = ask(channel, {.saved = log_.saved(), .history = log_.history()});
-  if (answer.copy) {
+Answer Follower::request(Channel& channel, bool guest) {
+  Answer answer = ask(channel, {.guest = guest, .saved = log_.saved(), .history = log_.history()});
+  if (answer.copy || answer.wait != Duration::zero()) {
     return answer;
   }
   if (answer.from < log_.appended()) {
@@ -39,70 +43,122 @@ Answer Follower::request(Channel& channel) {
   return answer;
 }
 
-void Follower::follow(Channel& channel, const Answer& answer, Duration silence,
+void Follower::follow(Channel& channel, const Answer& place, Relay& relay, Duration silence,
                       const std::function<void()>& caught_up) {
-  const auto report_through = [this](Channel* through) {
+  Uplink uplink{channel, relay, place.placement,
+                place.relay.name.empty() ? Duration::zero() : kRelayedStandingInterval};
+  const auto report_through = [this](Uplink* through) {
     const std::scoped_lock lock(mutex_);
-    channel_ = through;
+    uplink_ = through;
   };
-  report_through(&channel);
+  report_through(&uplink);
   const absl::Cleanup disconnects = [&] {
     channel.shutdown();
     report_through(nullptr);
+    set_synchronous(false);
   };
   bool behind = true;
-  Lsn reported{};
-  Deadline xmin_due{};
+  bool was_level = false;
+  Lsn acknowledged{};
+  Deadline report_due{};
   while (true) {
     const Batch batch = Batch::read(channel.receive(after(silence)));
-    if (!batch.bytes.empty()) {
-      log_.append_bytes(batch.from, batch.bytes);
+    set_synchronous(batch.synchronous);
+    take(batch, place.placement);
+    relay.pass_on(batch);
+    // One sync serves everything that has arrived.
+    if (batch.synchronous && !channel.has_message() && log_.flush() != acknowledged) {
+      acknowledged = log_.durable();
+      acknowledge();
     }
-    log_.follow_saved(batch.saved);
-    if (batch.ticket != 0) {
-      held_ = batch.held;
-      answered_.advance(batch.ticket);
+    const bool first_level = batch.pulse != 0 && !std::exchange(was_level, true);
+    if (const Deadline now = Clock::now(); now >= report_due || first_level) {
+      report();
+      report_due = now + kReportInterval;
     }
-    if (channel.has_message()) {
-      continue;  // One sync serves everything that has arrived.
-    }
-    const Lsn durable = batch.synchronous || behind ? log_.flush() : log_.durable();
-    if (behind && durable >= answer.appended) {
+    if (behind && log_.appended() >= place.appended) {
+      log_.wait_durable(place.appended, kNever);
       behind = false;
       caught_up();
     }
-    if (const Deadline now = Clock::now(); now >= xmin_due) {
-      report(true);
-      xmin_due = now + kXminInterval;
-    } else if (batch.synchronous && durable != reported) {
-      report(false);
+    if (place.guest && !behind && batch.pulse != 0 && !batch.synchronous &&
+        !awaits_confirmation()) {
+      return;
     }
-    reported = durable;
   }
 }
 
-void Follower::report(bool with_xmin) {
+void Follower::set_synchronous(bool synchronous) {
+  if (std::exchange(synchronous_, synchronous) != synchronous) {
+    runtime::describe_thread(
+        "follower", synchronous ? runtime::Priority::kCommits : runtime::Priority::kOrdinary);
+  }
+}
+
+void Follower::take(const Batch& batch, std::uint64_t placement) {
+  if (batch.unpacked_bytes != 0) {
+    unpack(batch.bytes, batch.unpacked_bytes, unpacked_);
+    log_.append_bytes(batch.from, unpacked_);
+  } else if (!batch.bytes.empty()) {
+    log_.append_bytes(batch.from, batch.bytes);
+  }
+  log_.follow_saved(batch.saved);
+  for (const Confirmation& confirmation : batch.confirmations) {
+    // One for another placement may be meant for an earlier process, whose tickets were its own.
+    if (confirmation.name == name_ && confirmation.placement == placement &&
+        confirmation.ticket > answered_.value()) {
+      held_ = confirmation.held;
+      answered_.advance(confirmation.ticket);
+    }
+  }
+}
+
+void Follower::acknowledge() {
   const std::scoped_lock lock(mutex_);
-  if (channel_ == nullptr) {
+  send(uplink_->channel, Report{.durable = log_.durable()});
+}
+
+void Follower::report() {
+  const std::scoped_lock lock(mutex_);
+  if (uplink_ == nullptr) {
     return;
   }
-  Report report{.durable = log_.durable()};
-  if (with_xmin) {
-    report.ticket = tickets_;  // First, so that the xmin covers the pin of every ticket up to it.
-    report.xmin = store_.oldest_xmin();
+  Uplink& uplink = *uplink_;
+  Report report{.durable = log_.durable(), .standings = uplink.relay.take_standings()};
+  // First, so that the xmin covers the pin of every ticket up to it.
+  const std::uint64_t ticket = awaits_confirmation() ? tickets_.load() : 0;
+  const bool ready = uplink.relay.ready();
+  const bool urgent = ticket > ticket_sent_ || ready != uplink.said_ready;
+  if (const Deadline now = Clock::now(); urgent || now >= uplink.standing_due) {
+    report.standings.push_back({.name = name_,
+                                .stamp = {uplink.placement, ++sequence_},
+                                .xmin = store_.oldest_xmin(),
+                                .ticket = ticket,
+                                .oldest = log_.oldest(),
+                                .durable = report.durable,
+                                .appended = log_.appended(),
+                                .replayed = store_.published(),
+                                .ready = ready,
+                                .guests = uplink.relay.guests(),
+                                .urgent = urgent});
+    ticket_sent_ = std::max(ticket_sent_, ticket);
+    uplink.said_ready = ready;
+    uplink.standing_due = now + uplink.standing_interval;
   }
-  send(*channel_, report);
+  send(uplink.channel, report);
+}
+
+void Follower::hurry() {
+  try {
+    report();
+  } catch (const runtime::NetworkError& error) {
+    spdlog::debug("the next connection will carry an urgent report: {}", error.what());
+  }
 }
 
 bool Follower::confirm_pin(TxnId xmin) {
   const std::uint64_t ticket = ++tickets_;
-  runtime::run_blocking([this] {
-    try {
-      report(true);
-    } catch (const runtime::NetworkError& error) {
-      spdlog::debug("the next connection will ask for a pin's confirmation: {}", error.what());
-    }
-  });
+  runtime::run_blocking([this] { hurry(); });
   if (!answered_.wait(ticket, after(kConfirmationLimit), runtime::Interruptible::kYes)) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
                    "could not import the requested snapshot")
@@ -116,7 +172,9 @@ void Follower::stop_confirming() {
   answered_.advance(std::numeric_limits<std::uint64_t>::max());
 }
 
-Answer request_copy(Channel& channel) { return ask(channel, {.has_folder = false}); }
+Answer request_copy(Channel& channel, bool guest) {
+  return ask(channel, {.has_folder = false, .guest = guest});
+}
 
 void receive_copy(Channel& channel, const pages::StorageOptions& folder) {
   pages::FolderSink sink(folder);

@@ -1,4 +1,5 @@
-// A replica's end of replication, for the life of one Store and through any number of primaries.
+// A replica's end of replication, for the life of one Store and through any number of primaries
+// and relays.
 //
 // The thread that receives log also syncs and acknowledges it, and waits for neither replay nor
 // queries.
@@ -8,9 +9,11 @@
 #include <cstdint>
 #include <functional>
 #include <mutex>
+#include <string>
 
 #include "replication/channel.h"
 #include "replication/messages.h"
+#include "replication/relay.h"
 #include "runtime/sync.h"
 #include "txn/store.h"
 
@@ -19,39 +22,63 @@ namespace baton::replication {
 class Follower {
  public:
   // Becomes the store's pin confirmer. Must outlive the store's sessions.
-  explicit Follower(txn::Store& store);
+  Follower(txn::Store& store, std::string name);
 
-  // Cuts whatever the primary does not share. Unless the answer is to copy, follow() comes next.
-  Answer request(Channel& channel);
+  // If the answer is to take log, cuts whatever the primary does not share.
+  Answer request(Channel& channel, bool guest = false);
 
-  // Takes log until the connection fails or is silent for `silence`, which it throws. Calls
-  // `caught_up` once the log is durable as far as `answer.appended`.
-  void follow(Channel& channel, const Answer& answer, Duration silence,
+  // Takes log, and passes it on to `relay`. `place` is the primary's answer. Calls `caught_up` once
+  // the log is durable as far as `place.appended`. Returns when a guest has no more to gain, and
+  // throws when the connection fails or is silent for `silence`.
+  void follow(Channel& channel, const Answer& place, Relay& relay, Duration silence,
               const std::function<void()>& caught_up);
 
+  // Reports at once, if connected. From any thread.
+  void hurry();
   // This node is the primary now, and its own pins hold the floor.
   void stop_confirming();
 
  private:
-  void report(bool with_xmin);
+  // A stream that is being followed.
+  struct Uplink {
+    Channel& channel;
+    Relay& relay;
+    std::uint64_t placement = 0;
+    Duration standing_interval;
+    Deadline standing_due{};
+    bool said_ready = false;
+  };
+
+  void set_synchronous(bool synchronous);
+  void take(const Batch& batch, std::uint64_t placement);
+  void acknowledge();
+  void report();
+  bool awaits_confirmation() const { return tickets_ > answered_.value(); }
   bool confirm_pin(TxnId xmin);
 
   txn::Store& store_;
   log::Log& log_;
+  const std::string name_;
 
-  // Held while a report is made and sent, or an old xmin could overtake a newer, lower one.
+  // Used by follow() alone.
+  std::string unpacked_;
+  bool synchronous_ = false;
+
+  // Held while a standing is made and stamped, or an old xmin could get the newer stamp.
   std::mutex mutex_;
-  Channel* channel_ = nullptr;
+  Uplink* uplink_ = nullptr;
+  std::uint64_t sequence_ = 0;
+  std::uint64_t ticket_sent_ = 0;
 
   std::atomic<std::uint64_t> tickets_ = 0;
   runtime::Watermark answered_;
   std::atomic<TxnId> held_{};  // Stored before answered_ rises.
 };
 
-// Asks for a copy, for a node whose folder cannot be opened.
-Answer request_copy(Channel& channel);
+// Asks for a copy, for a node whose folder cannot be opened or that the primary has told to copy.
+Answer request_copy(Channel& channel, bool guest = false);
 
-// After an answer to copy: replaces the folder, which must be closed, with the primary's.
+// After an answer to copy: replaces the folder, which must be closed, with the peer's.
 void receive_copy(Channel& channel, const pages::StorageOptions& folder);
 
 }  // namespace baton::replication

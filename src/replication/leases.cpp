@@ -11,10 +11,21 @@ void Leases::reserve(const std::string& replica, Deadline now) {
   leases_[replica] = {now + kLeaseLength, oldest, store_.log().hold(oldest)};
 }
 
-TxnId Leases::renew(const std::string& replica, TxnId xmin, Lsn durable, Deadline now) {
+std::optional<TxnId> Leases::renew(const Standing& standing, Deadline now) {
   const std::scoped_lock lock(mutex_);
-  leases_[replica] = {now + kLeaseLength, durable, store_.log().hold(durable)};
-  return store_.hold_floor(replica, xmin) ? xmin : store_.floor();
+  Lease& lease = leases_[standing.name];
+  if (standing.stamp <= lease.stamp) {
+    return std::nullopt;
+  }
+  if (lease.log && standing.durable >= lease.durable) {
+    lease.log->advance(standing.durable);
+  } else {
+    lease.log = store_.log().hold(standing.durable);
+  }
+  lease.until = now + kLeaseLength;
+  lease.durable = standing.durable;
+  lease.stamp = standing.stamp;
+  return store_.hold_floor(standing.name, standing.xmin) ? standing.xmin : store_.floor();
 }
 
 void Leases::expire(Deadline now) {

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "log/log.h"
+#include "replication/messages.h"
 #include "txn/store.h"
 
 namespace baton::replication {
@@ -16,16 +17,18 @@ inline constexpr Duration kLeaseLength = std::chrono::seconds(60);
 // A follower that is further behind than this gets no log kept for it, and copies pages instead.
 inline constexpr std::uint64_t kLongestCatchUpBytes = 4ULL << 30;
 
-// What a primary keeps for each replica through a disconnection: the old versions that its queries
-// need, and the log that it lacks. Safety depends on neither. Thread-safe.
+// What a primary keeps for each replica through a disconnection or a change of parent: the old
+// versions that its queries need, and the log that it lacks. Safety depends on neither.
+// Thread-safe.
 class Leases {
  public:
   explicit Leases(txn::Store& store) : store_(store) {}
 
   // Keeps everything that is still here, for a replica that has yet to report.
   void reserve(const std::string& replica, Deadline now);
-  // Returns where the floor is now held for it: at `xmin`, unless it had already passed that.
-  TxnId renew(const std::string& replica, TxnId xmin, Lsn durable, Deadline now);
+  // Returns where the floor is now held for it: at its xmin, unless it had already passed that.
+  // Ignores a standing that a newer one has overtaken, whose xmin may leave out an imported pin.
+  std::optional<TxnId> renew(const Standing& standing, Deadline now);
   void expire(Deadline now);
 
  private:
@@ -33,6 +36,7 @@ class Leases {
     Deadline until;
     Lsn durable{};
     std::optional<log::Hold> log;
+    Stamp stamp;
   };
 
   txn::Store& store_;

@@ -6,54 +6,91 @@ namespace baton::replication {
 
 void Request::write(std::string& out) const {
   ByteWriter writer(out);
-  writer.varint(has_folder).varint(saved).varint(history.end);
-  for (const log::EpochStart& start : history.epochs) {
-    writer.varint(start.epoch).varint(start.start);
-  }
+  writer.varint(has_folder).varint(guest).varint(saved).varint(history.end);
+  log::write_epochs(writer, history.epochs);
 }
 
 Request Request::read(std::string_view message) {
   ByteReader in(message);
   Request request{.has_folder = in.varint<bool>(),
+                  .guest = in.varint<bool>(),
                   .saved = in.varint<Lsn>(),
                   .history = {.end = in.varint<Lsn>()}};
-  while (!in.done()) {
-    request.history.epochs.push_back({.epoch = in.varint<Epoch>(), .start = in.varint<Lsn>()});
-  }
+  request.history.epochs = log::read_epochs(in);
   return request;
 }
 
 void Answer::write(std::string& out) const {
-  ByteWriter(out).varint(copy).varint(from).varint(appended);
+  ByteWriter writer(out);
+  writer.varint(wait.count()).varint(copy).varint(from).varint(appended).varint(placement);
+  writer.varint(guest).sized(relay.name).sized(relay.address.host).varint(relay.address.port);
 }
 
 Answer Answer::read(std::string_view message) {
   ByteReader in(message);
-  return {.copy = in.varint<bool>(), .from = in.varint<Lsn>(), .appended = in.varint<Lsn>()};
+  return {
+      .wait = Duration(in.varint<Duration::rep>()),
+      .copy = in.varint<bool>(),
+      .from = in.varint<Lsn>(),
+      .appended = in.varint<Lsn>(),
+      .placement = in.varint(),
+      .guest = in.varint<bool>(),
+      .relay = {.name = std::string(in.sized()),
+                .address = {.host = std::string(in.sized()), .port = in.varint<std::uint16_t>()}}};
 }
 
 void Batch::write(std::string& out) const {
   ByteWriter writer(out);
-  writer.varint(synchronous).varint(saved).varint(ticket).varint(held).varint(from).bytes(bytes);
+  writer.varint(synchronous).varint(saved).varint(pulse).varint(confirmations.size());
+  for (const Confirmation& each : confirmations) {
+    writer.sized(each.name).varint(each.placement).varint(each.ticket).varint(each.held);
+  }
+  writer.varint(from).varint(unpacked_bytes).bytes(bytes);
 }
 
 Batch Batch::read(std::string_view message) {
   ByteReader in(message);
-  return {.synchronous = in.varint<bool>(),
-          .saved = in.varint<Lsn>(),
-          .ticket = in.varint(),
-          .held = in.varint<TxnId>(),
-          .from = in.varint<Lsn>(),
-          .bytes = in.rest()};
+  Batch batch{.synchronous = in.varint<bool>(), .saved = in.varint<Lsn>(), .pulse = in.varint()};
+  for (auto count = in.varint(); count > 0; --count) {
+    batch.confirmations.push_back({.name = std::string(in.sized()),
+                                   .placement = in.varint(),
+                                   .ticket = in.varint(),
+                                   .held = in.varint<TxnId>()});
+  }
+  batch.from = in.varint<Lsn>();
+  batch.unpacked_bytes = in.varint();
+  batch.bytes = in.rest();
+  return batch;
 }
 
 void Report::write(std::string& out) const {
-  ByteWriter(out).varint(durable).varint(xmin).varint(ticket);
+  ByteWriter writer(out);
+  writer.varint(durable);
+  for (const Standing& each : standings) {
+    writer.sized(each.name).varint(each.stamp.placement).varint(each.stamp.sequence);
+    writer.varint(each.xmin).varint(each.ticket);
+    writer.varint(each.oldest).varint(each.durable).varint(each.appended).varint(each.replayed);
+    writer.varint(each.ready).varint(each.guests).varint(each.urgent);
+  }
 }
 
 Report Report::read(std::string_view message) {
   ByteReader in(message);
-  return {.durable = in.varint<Lsn>(), .xmin = in.varint<TxnId>(), .ticket = in.varint()};
+  Report report{.durable = in.varint<Lsn>()};
+  while (!in.done()) {
+    report.standings.push_back({.name = std::string(in.sized()),
+                                .stamp = {.placement = in.varint(), .sequence = in.varint()},
+                                .xmin = in.varint<TxnId>(),
+                                .ticket = in.varint(),
+                                .oldest = in.varint<Lsn>(),
+                                .durable = in.varint<Lsn>(),
+                                .appended = in.varint<Lsn>(),
+                                .replayed = in.varint<Lsn>(),
+                                .ready = in.varint<bool>(),
+                                .guests = in.varint(),
+                                .urgent = in.varint<bool>()});
+  }
+  return report;
 }
 
 }  // namespace baton::replication

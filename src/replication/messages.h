@@ -1,21 +1,25 @@
-// The conversation between a follower and its primary:
+// The conversation between a follower and the node that it takes log from:
 //
 //   follower: Request    primary: Answer
-//   if the answer is to copy, the primary sends a folder's chunks, and they start again
-//   then, each at its own pace:   primary: Batch...    follower: Report...
+//   if the answer names a relay, the follower hangs up and makes its Request there
+//   if the answer is to copy, a folder's chunks follow, and then another Request and Answer
+//   then, each at its own pace:   sender: Batch...    follower: Report...
 //
 // Reading a malformed message throws SqlError (XX001).
 #pragma once
 
 #include <chrono>
+#include <compare>
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/clock.h"
 #include "base/ids.h"
 #include "log/history.h"
 #include "replication/channel.h"
+#include "runtime/socket.h"
 
 namespace baton::replication {
 
@@ -23,9 +27,18 @@ namespace baton::replication {
 inline constexpr Duration kHeartbeat = std::chrono::milliseconds(200);
 // Either end hangs up on a peer that does nothing for this long in the middle of some work.
 inline constexpr Duration kPatience = std::chrono::seconds(30);
+inline constexpr std::size_t kMaxBatchBytes = 512 << 10;
+
+// A node, as others know it.
+struct Peer {
+  std::string name;
+  runtime::Address address;
+  bool whole = true;  // It stores every page, so it can be copied and can become a voter.
+};
 
 struct Request {
-  bool has_folder = true;  // Otherwise it holds an unfinished copy.
+  bool has_folder = true;  // Otherwise it holds an unfinished copy, or has been told to copy.
+  bool guest = false;      // To a relay: what the primary's Answer said.
   Lsn saved{};             // Its pages may reflect the log this far, so it cannot cut earlier.
   log::History history;
 
@@ -34,21 +47,58 @@ struct Request {
 };
 
 struct Answer {
+  Duration wait{};  // If not zero, there is no place yet. Ask again after about this long.
   bool copy = false;
-  Lsn from{};      // The follower cuts its log here, and the batches start here.
-  Lsn appended{};  // The follower has caught up when it holds this much.
+  Lsn from{};                   // The follower cuts its log here, and the batches start here.
+  Lsn appended{};               // The follower has caught up when it holds this much.
+  std::uint64_t placement = 0;  // Rises with each answer of one primary.
+  bool guest = false;           // The place is lent for catching up. Then ask again.
+  Peer relay;                   // It has no name if the sender of this answer sends the log too.
 
   void write(std::string& out) const;
   static Answer read(std::string_view message);
 };
 
+// Orders one replica's standings, which overtake each other when their path changes.
+struct Stamp {
+  std::uint64_t placement = 0;
+  std::uint64_t sequence = 0;
+
+  auto operator<=>(const Stamp&) const = default;
+};
+
+// What one replica tells the primary. Relays pass it on unchanged, or drop it for a newer one.
+struct Standing {
+  std::string name;
+  Stamp stamp;
+  TxnId xmin{};
+  std::uint64_t ticket = 0;  // If not zero, it waits for a Confirmation of `xmin`.
+  Lsn oldest{};              // Of the log that it keeps.
+  Lsn durable{};
+  Lsn appended{};
+  Lsn replayed{};
+  bool ready = false;      // It is level with the primary, and can feed others.
+  std::size_t guests = 0;  // That it is feeding.
+  bool urgent = false;     // Relays pass it on at once.
+};
+
+// Since that replica's Standing with this ticket, the primary holds the floor at or below `held`.
+struct Confirmation {
+  std::string name;
+  std::uint64_t placement = 0;
+  std::uint64_t ticket = 0;
+  TxnId held{};
+};
+
 struct Batch {
   bool synchronous = false;  // Sync and report at once.
   Lsn saved{};
-  // Since the Report with this ticket, the primary holds the floor at or below `held`.
-  std::uint64_t ticket = 0;
-  TxnId held{};
+  // Only a primary makes a higher one, and it is sent only with the last log that the sender has.
+  // So a follower that hears it rise is connected to the primary, and level with it.
+  std::uint64_t pulse = 0;
+  std::vector<Confirmation> confirmations;
   Lsn from{};
+  std::size_t unpacked_bytes = 0;  // Zero if `bytes` are not compressed.
   std::string_view bytes;  // Last, so the sender may leave it empty and append the log itself.
 
   void write(std::string& out) const;
@@ -57,8 +107,7 @@ struct Batch {
 
 struct Report {
   Lsn durable{};
-  TxnId xmin{};              // Zero if it is not being reported this time.
-  std::uint64_t ticket = 0;  // Rises when the follower wants a prompt answer about `xmin`.
+  std::vector<Standing> standings;  // The follower's own, and those of the replicas below it.
 
   void write(std::string& out) const;
   static Report read(std::string_view message);

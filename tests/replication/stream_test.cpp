@@ -1,152 +1,12 @@
 // Real stores, joined by Feed and Follower over loopback.
-#include <fmt/core.h>
 #include <gtest/gtest.h>
 
 #include <thread>
 
-#include "replication/acceptor.h"
-#include "replication/feed.h"
-#include "replication/follower.h"
-#include "support/temp_dir.h"
-#include "txn/transaction.h"
+#include "replication/test_node.h"
 
 namespace baton::replication {
 namespace {
-
-using namespace std::chrono_literals;
-using runtime::Interruptible;
-using txn::Isolation;
-using txn::Transaction;
-
-constexpr TreeId kTree = txn::kCatalogTree;
-
-Deadline soon() { return after(120s); }
-
-bool eventually(const std::function<bool()>& holds) {
-  const Deadline deadline = soon();
-  while (!holds() && Clock::now() < deadline) {
-    std::this_thread::sleep_for(1ms);
-  }
-  return holds();
-}
-
-class TestNode {
- public:
-  explicit TestNode(std::string name) : name_(std::move(name)) { open(); }
-  ~TestNode() { close(); }
-
-  void reopen() {
-    close();
-    open();
-  }
-
-  void lead(Epoch epoch, const std::vector<std::string>& voters,
-            const std::vector<std::string>& known = {}) {
-    disconnect();
-    first_ = log().lead(epoch, log::Log::Replicas::kSynchronous);
-    feed.emplace(*store, known);
-    feed->set_voters(voters, voters);
-    runtime::Listener listener({});
-    port_ = listener.port();
-    acceptor_.emplace(std::move(listener), Secret{"secret"}, [this](Channel& channel) {
-      feed->serve(std::string(channel.receive(soon())), channel);
-    });
-  }
-  void promote() {
-    ASSERT_TRUE(log().wait_saved(first_, soon(), Interruptible::kNo));
-    store->promote();
-  }
-
-  // Returns once it has caught up, and whether it had to copy pages.
-  bool follow(const TestNode& primary) {
-    disconnect();
-    channel_.emplace(runtime::Socket::connect({.port = primary.port_}, soon()));
-    channel_->authenticate(Channel::Side::kDialer, {"secret"}, soon());
-    channel_->send(name_, soon());
-    Answer answer = follower_->request(*channel_);
-    const bool copied = answer.copy;
-    if (copied) {
-      store.reset();
-      receive_copy(*channel_, options_.storage);
-      open();
-      answer = follower_->request(*channel_);
-    }
-    caught_up_ = false;
-    following_ = std::jthread([this, answer] {
-      EXPECT_THROW(follower_->follow(*channel_, answer, 1h, [this] { caught_up_ = true; }),
-                   runtime::NetworkError);
-    });
-    EXPECT_TRUE(eventually([this] { return caught_up_.load(); }));
-    return copied;
-  }
-  void disconnect() {
-    if (channel_) {
-      channel_->shutdown();
-    }
-    following_ = {};
-  }
-
-  Lsn put(std::string_view key, std::string_view value) const {
-    Transaction transaction(*store);
-    transaction.begin(Isolation::kReadCommitted);
-    write(transaction, key, value);
-    return transaction.commit();
-  }
-  // About 400 kB, in keys that start with the batch's number.
-  Lsn put_batch(int batch) const {
-    Transaction transaction(*store);
-    transaction.begin(Isolation::kReadCommitted);
-    for (int row = 0; row < 100; ++row) {
-      write(transaction, fmt::format("{}.{}", batch, row), fmt::format("{:4000}", batch));
-    }
-    return transaction.commit();
-  }
-  static void write(Transaction& transaction, std::string_view key, std::string_view value) {
-    const txn::View view = transaction.begin_statement(Transaction::Intent::kWrite);
-    if (std::string newest; !transaction.insert(view, kTree, key, value)) {
-      transaction.update(view, kTree, key, value, txn::Basis::kView, newest);
-    }
-  }
-  static std::string read(Transaction& transaction, std::string_view key) {
-    std::string value;
-    const txn::View view = transaction.begin_statement(Transaction::Intent::kRead);
-    return view.read(kTree, key, value) ? value : "absent";
-  }
-  std::string get_at(Lsn position, std::string_view key) const {
-    EXPECT_TRUE(store->wait_published(position, soon()));
-    Transaction transaction(*store);
-    transaction.begin(Isolation::kReadCommitted);
-    return read(transaction, key);
-  }
-  log::Log& log() const { return store->log(); }
-
-  std::unique_ptr<txn::Store> store;
-  std::optional<Feed> feed;
-
- private:
-  void open() {
-    store = std::make_unique<txn::Store>(options_);
-    follower_.emplace(*store);
-  }
-  void close() {
-    disconnect();
-    acceptor_.reset();
-    feed.reset();
-    store.reset();
-  }
-
-  std::string name_;
-  test::TempDir dir_;
-  txn::StoreOptions options_{.storage = {.dir = dir_.path(), .memory_bytes = 32 << 20},
-                             .background_cleanup = false};
-  Lsn first_{};
-  std::uint16_t port_ = 0;
-  std::optional<Acceptor> acceptor_;
-  std::optional<Follower> follower_;
-  std::optional<Channel> channel_;
-  std::atomic<bool> caught_up_ = false;
-  std::jthread following_;
-};
 
 class Replication : public testing::Test {
  protected:
@@ -209,7 +69,7 @@ TEST_F(Replication, AFollowerThatStopsReadingHoldsUpNoCommit) {
   runtime::Listener listener({});
   Channel ours(runtime::Socket::connect({.port = listener.port()}, soon()));
   Channel theirs(*listener.accept(soon()));
-  const std::jthread serving([&] { primary.feed->serve("stalled", theirs); });
+  const std::jthread serving([&] { primary.feed->serve({.name = "stalled"}, theirs); });
   primary.feed->set_voters({"voter", "stalled"}, {"voter", "stalled"});
   send(ours, Request{.saved = log::kLogStart});
   Lsn end{};

@@ -1,0 +1,132 @@
+// The steward's work as a replica: asking the primary for a place, and taking log there.
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include "base/error.h"
+#include "cluster/pace.h"
+#include "cluster/steward.h"
+
+namespace baton::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+using replication::Answer;
+using replication::Channel;
+
+constexpr Duration kFirstRetry = 5ms;
+constexpr Duration kLongestRetry = 200ms;
+
+}  // namespace
+
+void Steward::follow(const Duty& duty) {
+  update([&] { duty_ = duty; });
+  const absl::Cleanup stops_relaying = [this] { stop_relaying(); };
+  const auto turn = [this] {
+    const std::scoped_lock lock(mutex_);
+    return contains(voters_, peers_.self().name)
+               ? Duration::zero()
+               : pause_for_rate(peers_.member_count(), kCallsPerSecond);
+  };
+  Duration retry = kFirstRetry;
+  std::string last_problem;
+  for (Duration pause = turn(); !wait_for_change(duty, pause);) {
+    pause = {};
+    try {
+      pause = duty.follow.empty() ? kLongestRetry : follow_once(duty);
+    } catch (const runtime::NetworkError& error) {
+      // A candidate refuses followers until it has won, which is not worth a line.
+      if ((connected_ || retry == kLongestRetry) && last_problem != error.what()) {
+        last_problem = error.what();
+        spdlog::info("cannot follow {}: {}", duty.follow, last_problem);
+      }
+    } catch (const SqlError& error) {
+      if (error.state != sqlstate::kDataCorrupted) {
+        throw;
+      }
+      spdlog::error("a peer sent damaged data: {}", error.message);
+      pause = 1s;
+    }
+    retry = std::min(connected_ ? kFirstRetry : retry * 3 / 2, kLongestRetry);
+    pause = std::max({pause, retry, connected_ ? Duration::zero() : turn()});
+    update([&] { connected_ = false; });
+  }
+}
+
+Duration Steward::follow_once(const Duty& duty) {
+  const auto request = [this](Channel& channel, const Answer& place) {
+    return store_ && !folder_.damaged() && !place.copy
+               ? follower_->request(channel, place.guest)
+               : replication::request_copy(channel, place.guest);
+  };
+  Answer place;
+  call(duty, peers_.find(duty.follow), [&](Channel& channel) {
+    place = request(channel, {});
+    update([&] { connected_ = true; });
+    if (place.wait == Duration::zero() && place.relay.name.empty()) {
+      take_log(channel, duty.follow, place, place);
+    }
+  });
+  if (const replication::Peer& relay = place.relay; !relay.name.empty()) {
+    call(duty, {.host = relay.address.host, .peer_port = relay.address.port},
+         [&](Channel& channel) { take_log(channel, relay.name, request(channel, place), place); });
+  }
+  return roughly(place.wait);
+}
+
+void Steward::call(const Duty& duty, const Member& peer,
+                   const std::function<void(Channel&)>& converse) {
+  Channel channel = Peers::connect(peer);
+  const absl::Cleanup forgets_channel = [this] {
+    update([&] {
+      upstream_ = nullptr;
+      upstream_name_.clear();
+    });
+  };
+  update([&] {
+    upstream_ = &channel;
+    if (superseded(duty)) {
+      channel.shutdown();
+    }
+  });
+  peers_.introduce(channel, Purpose::kFollow, duty.epoch);
+  converse(channel);
+}
+
+// `answer` is from the node at the other end of `channel`, and `place` from the primary. So what it
+// takes to catch up is the primary's word, however stale a relay may be.
+void Steward::take_log(Channel& channel, const std::string& from, Answer answer, Answer place) {
+  update([&] { upstream_name_ = from; });
+  while (answer.copy) {
+    spdlog::info("replacing this node's data with a copy from {}", from);
+    update([&] { trusted_ = false; });
+    close_store();
+    replication::receive_copy(channel, options_.storage);
+    folder_.set_damaged(false);
+    open_store();
+    answer = store_ && !folder_.damaged() ? follower_->request(channel, place.guest)
+                                          : replication::request_copy(channel, place.guest);
+    place.appended = std::max(place.appended, answer.appended);
+  }
+  if (!relay_) {
+    auto relay = std::make_shared<replication::Relay>(*store_, [this] { follower_->hurry(); });
+    update([&] { relay_ = std::move(relay); });
+  }
+  spdlog::info("following {} in epoch {}", from, raw(duty_.epoch));
+  follower_->follow(channel, place, *relay_, kSilenceLimit, [&] {
+    update([&] {
+      trusted_ = true;
+      readable_at_ = place.appended;
+    });
+  });
+}
+
+void Steward::stop_relaying() {
+  std::shared_ptr<replication::Relay> relay;
+  update([&] { relay = std::move(relay_); });
+  if (relay) {
+    relay->close();
+  }
+}
+
+}  // namespace baton::cluster

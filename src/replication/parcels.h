@@ -1,0 +1,54 @@
+// The newest saved log, in compressed pieces that all of a node's senders share. Thread-safe.
+//
+// The primary packs each piece once, and relays keep it as it came. A sender that is further behind
+// than what is kept here packs its own, until it meets a piece's start.
+#pragma once
+
+#include <cstddef>
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "log/log.h"
+
+namespace baton::replication {
+
+struct Parcel {
+  Lsn from{};
+  Lsn end{};
+  std::string packed;
+};
+
+// Replaces `log` with the `bytes` bytes that were packed. Throws SqlError (XX001) if they are not.
+void unpack(std::string_view packed, std::size_t bytes, std::string& log);
+
+class Parcels {
+ public:
+  struct Next {
+    std::shared_ptr<const Parcel> parcel;  // Null if nothing after that position is saved.
+    bool more = false;                     // Another is worth asking for at once.
+    bool relayed = false;
+  };
+
+  explicit Parcels(log::Log& log) : log_(log) {}
+
+  // Keeps one that came from upstream.
+  void add(Parcel parcel);
+  // The caller must hold the log at `from`.
+  Next starting_at(Lsn from);
+
+ private:
+  Next pack(Lsn from, Lsn limit);
+  void keep(std::shared_ptr<const Parcel> parcel);
+
+  log::Log& log_;
+  std::mutex mutex_;
+  std::deque<std::shared_ptr<const Parcel>> kept_;  // Each starts where the last one ends.
+  std::size_t kept_bytes_ = 0;
+  Lsn relayed_end_{};
+};
+
+}  // namespace baton::replication

@@ -1,0 +1,102 @@
+#include "replication/relay.h"
+
+#include <spdlog/spdlog.h>
+
+#include "replication/relay_tree.h"
+
+namespace baton::replication {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Longer than it takes to notice a silent parent and find another, so that a subtree moves whole.
+constexpr Duration kStaleLimit = 3500ms;
+constexpr Duration kReadyLimit = 1s;
+
+}  // namespace
+
+Relay::Relay(txn::Store& store, std::function<void()> hurry)
+    : store_(store), hurry_(std::move(hurry)), streams_(store.log(), *this) {}
+
+void Relay::serve(const std::string& follower, Channel& channel) {
+  streams_.serve(follower, channel, [&] { return agree(follower, channel); });
+}
+
+// The follower has cut its log as the primary told it, so it may be ahead of ours but cannot
+// differ.
+std::optional<Streams::Start> Relay::agree(const std::string& follower, Channel& channel) {
+  Request request = Request::read(channel.receive(after(kPatience)));
+  if (!(request.guest ? streams_.seat(follower, Seat::kGuest, kGuests)
+                      : streams_.seat(follower, Seat::kChild, kFanOut))) {
+    return std::nullopt;
+  }
+  std::unique_ptr<pages::FolderSource> copied;
+  if (!request.has_folder) {
+    spdlog::info("{} copies this node's pages", follower);
+    send(channel, Answer{.copy = true});
+    copied = send_copy(store_.storage(), channel);
+    request = Request::read(channel.receive(after(kPatience)));
+  }
+  const Lsn from = request.history.end;
+  std::optional<log::Hold> hold = store_.log().hold(from);
+  if (!request.has_folder || !hold) {
+    return std::nullopt;
+  }
+  send(channel, Answer{.from = from});
+  return Streams::Start{from, std::move(*hold)};
+}
+
+void Relay::pass_on(const Batch& batch) {
+  if (batch.synchronous && !voting_) {
+    streams_.dismiss(Seat::kChild);  // Commits wait for this node now.
+  }
+  voting_ = batch.synchronous;
+  if (batch.unpacked_bytes != 0) {
+    streams_.parcels().add(
+        {batch.from, batch.from + batch.unpacked_bytes, std::string(batch.bytes)});
+  }
+  for (const Confirmation& confirmation : batch.confirmations) {
+    streams_.confirm(confirmation);
+  }
+  if (batch.pulse > pulse_) {
+    pulse_ = batch.pulse;
+    pulse_rose_ = Clock::now();
+  }
+  streams_.wake();
+}
+
+std::vector<Standing> Relay::take_standings() {
+  const std::scoped_lock lock(mutex_);
+  std::vector<Standing> taken;
+  taken.reserve(standings_.size() + 1);
+  for (auto& [name, standing] : std::exchange(standings_, {})) {
+    taken.push_back(std::move(standing));
+  }
+  return taken;
+}
+
+bool Relay::ready() const { return Clock::now() < pulse_rose_.load() + kReadyLimit; }
+
+void Relay::hear(std::vector<Standing> standings) {
+  bool urgent = false;
+  std::unique_lock lock(mutex_);
+  for (Standing& standing : standings) {
+    if (Standing& kept = standings_[standing.name]; kept.stamp < standing.stamp) {
+      urgent |= standing.urgent;
+      kept = std::move(standing);
+    }
+  }
+  lock.unlock();
+  if (urgent) {
+    hurry_();
+  }
+}
+
+std::uint64_t Relay::pulse() {
+  if (Clock::now() > pulse_rose_.load() + kStaleLimit) {
+    throw runtime::NetworkError("this relay is cut off from the primary, or cannot keep up");
+  }
+  return pulse_;
+}
+
+}  // namespace baton::replication

@@ -1,0 +1,221 @@
+#include "replication/relay_tree.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace baton::replication {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A replica that could use none of this many parents in a row may be able to reach only the
+// primary.
+constexpr std::size_t kMostFailures = 3;
+constexpr std::size_t kMostDepth = 16;
+constexpr Duration kShortestPause = 20ms;
+constexpr Duration kPauseForEachReplica = 3ms;
+
+}  // namespace
+
+std::optional<RelayTree::Place> RelayTree::place(const Peer& replica, std::optional<Lsn> from,
+                                                 const Primary& primary, Deadline now) {
+  Node& node = nodes_[replica.name];
+  take_out(node);
+  node.peer = replica;
+  node.host = hosts_.try_emplace(replica.address.host, hosts_.size()).first->second;
+  if (from && *from < primary.oldest && (is_voter(node) || !anyone_keeps(*from, now))) {
+    from.reset();
+  }
+  const std::optional<Choice> choice =
+      is_voter(node) ? Choice{.copy = !from} : choose(node, from, primary, now);
+  if (!choice) {
+    return std::nullopt;
+  }
+  node.parent = choice->parent;
+  node.guest = choice->guest;
+  node.placement = ++placements_;
+  node.present_until = now + kQuietLimit;
+  if (node.parent != nullptr && node.guest) {
+    ++node.parent->guests_sent;
+  }
+  return Place{.placement = node.placement,
+               .relay = node.parent != nullptr ? node.parent->peer : Peer{},
+               .copy = choice->copy,
+               .guest = choice->guest};
+}
+
+void RelayTree::hear(const Standing& standing, Deadline now) {
+  const auto found = nodes_.find(standing.name);
+  if (found == nodes_.end() || found->second.placement != standing.stamp.placement) {
+    return;
+  }
+  Node& node = found->second;
+  node.standing = standing;
+  node.present_until = now + kQuietLimit;
+  node.doubted = false;
+  node.guests_sent = 0;
+  node.failed_parents.clear();
+}
+
+void RelayTree::lose(const std::string& name, std::uint64_t placement) {
+  if (Node& node = nodes_.at(name); node.placement == placement) {
+    node.present_until = {};
+  }
+}
+
+Duration RelayTree::pause() const {
+  return kShortestPause + kPauseForEachReplica * static_cast<Duration::rep>(nodes_.size());
+}
+
+std::vector<RelayTree::Entry> RelayTree::entries(Deadline now) const {
+  std::vector<Entry> entries;
+  for (const auto& [name, node] : nodes_) {
+    if (node.standing && now < node.present_until) {
+      entries.push_back(
+          {node.peer, node.parent != nullptr ? node.parent->peer.name : "", *node.standing});
+    }
+  }
+  return entries;
+}
+
+bool RelayTree::is_voter(const Node& node) const {
+  return std::ranges::count(voters_, node.peer.name) != 0;
+}
+
+// Its children stay, and move with it.
+void RelayTree::take_out(Node& node) {
+  if (node.parent != nullptr) {
+    const bool visit_is_over = node.guest && node.standing;
+    node.parent->doubted |= !visit_is_over;
+    if (!node.standing) {
+      node.failed_parents.push_back(node.parent);
+    }
+  } else if (node.failed_parents.size() >= kMostFailures) {
+    node.failed_parents.pop_front();
+  }
+  if (node.failed_parents.size() > kMostFailures) {
+    node.failed_parents.pop_front();
+  }
+  node.parent = nullptr;
+  node.placement = 0;
+  node.present_until = {};
+  node.standing.reset();
+}
+
+std::optional<RelayTree::Choice> RelayTree::choose(const Node& node, std::optional<Lsn> from,
+                                                   const Primary& primary, Deadline now) {
+  const bool primary_has_room = primary.guests < kGuests;
+  if (!from && !node.peer.whole) {
+    return Choice{.copy = true, .guest = true};
+  }
+  if (!from) {
+    return choose_source(node, primary_has_room, now);
+  }
+  const bool primary_keeps_it = *from >= primary.oldest;
+  if (primary_keeps_it && count_roots(node.peer.whole, now) < kRoots) {
+    return Choice{};
+  }
+  const bool stranded = node.failed_parents.size() >= kMostFailures;
+  if (primary_keeps_it && primary_has_room && stranded) {
+    return Choice{.guest = true};
+  }
+  if (Node* parent = best_parent(node, *from, now)) {
+    return Choice{.parent = parent};
+  }
+  // Either no relay has its log, or none is ready yet. It need not wait if the primary has room.
+  if (primary_keeps_it && primary_has_room) {
+    return Choice{.guest = true};
+  }
+  return std::nullopt;
+}
+
+// Copying loads a node's disk and network, so a voter is used only if no other replica could be,
+// and the primary only if no voter could.
+std::optional<RelayTree::Choice> RelayTree::choose_source(const Node& node, bool primary_has_room,
+                                                          Deadline now) {
+  const auto guests = [](const Node& each) { return each.standing->guests + each.guests_sent; };
+  const auto cost = [&](const Node& each) {
+    return std::tuple(std::ranges::count(node.failed_parents, &each), is_voter(each),
+                      guests(each) >= kGuests, each.host != node.host, guests(each));
+  };
+  Node* best = nullptr;
+  bool any_present = false;
+  for (auto& [name, each] : nodes_) {
+    if (!each.peer.whole || !each.standing || now >= each.present_until) {
+      continue;
+    }
+    any_present = true;
+    if (depth_if_sound(each, now) && (best == nullptr || cost(each) < cost(*best))) {
+      best = &each;
+    }
+  }
+  const bool stranded = node.failed_parents.size() >= kMostFailures;
+  const bool alone = !any_present && now > born_ + kQuietLimit;
+  if (primary_has_room && (alone || (stranded && (best == nullptr || std::get<0>(cost(*best)))))) {
+    return Choice{.copy = true, .guest = true};
+  }
+  if (best == nullptr || guests(*best) >= kGuests) {
+    return std::nullopt;
+  }
+  return Choice{.parent = best, .copy = true, .guest = true};
+}
+
+std::size_t RelayTree::count_roots(bool whole, Deadline now) const {
+  return std::ranges::count_if(nodes_, [&](const auto& entry) {
+    const Node& each = entry.second;
+    return each.parent == nullptr && now < each.present_until && !each.guest &&
+           each.peer.whole == whole && !is_voter(each);
+  });
+}
+
+// A replica that is being placed is not present, so nothing below it is sound.
+std::optional<std::size_t> RelayTree::depth_if_sound(const Node& node, Deadline now) {
+  std::size_t depth = 0;
+  for (const Node* each = &node; each != nullptr; each = each->parent) {
+    if (now >= each->present_until || each->doubted || each->guest || !each->standing ||
+        !each->standing->ready || ++depth > kMostDepth) {
+      return std::nullopt;
+    }
+  }
+  return depth;
+}
+
+// A parent on the same machine costs no network, and losing that machine then orphans few others.
+// Failing that, the shallowest on a machine that does not yet feed many others.
+RelayTree::Node* RelayTree::best_parent(const Node& node, Lsn from, Deadline now) {
+  std::vector<std::size_t> streams_out(hosts_.size());
+  for (auto& [name, each] : nodes_) {
+    each.children = 0;
+  }
+  for (const auto& [name, each] : nodes_) {
+    if (each.parent != nullptr && !each.guest && now < each.present_until) {
+      ++each.parent->children;
+      streams_out[each.parent->host] += each.host != each.parent->host ? 1 : 0;
+    }
+  }
+  Node* best = nullptr;
+  std::tuple<std::ptrdiff_t, bool, bool, std::size_t, std::size_t> least;
+  for (auto& [name, each] : nodes_) {
+    const std::optional<std::size_t> depth = depth_if_sound(each, now);
+    if (!depth || each.children >= kFanOut || each.standing->oldest > from || is_voter(each)) {
+      continue;
+    }
+    const bool remote = each.host != node.host;
+    const std::tuple cost(std::ranges::count(node.failed_parents, &each), remote,
+                          remote && streams_out[each.host] >= kFanOut, *depth, each.children);
+    if (best == nullptr || cost < least) {
+      best = &each;
+      least = cost;
+    }
+  }
+  return best;
+}
+
+bool RelayTree::anyone_keeps(Lsn from, Deadline now) const {
+  return std::ranges::any_of(nodes_, [&](const auto& entry) {
+    const Node& each = entry.second;
+    return depth_if_sound(each, now) && each.standing->oldest <= from && !is_voter(each);
+  });
+}
+
+}  // namespace baton::replication

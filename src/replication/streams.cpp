@@ -1,0 +1,300 @@
+#include "replication/streams.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "replication/leases.h"
+#include "replication/relay_tree.h"
+#include "runtime/thread.h"
+
+namespace baton::replication {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Followers that no commit waits for get their log this often, in fewer and larger writes.
+constexpr Duration kLazyInterval = 5ms;
+
+// The same moment for every sender, so that they share a parcel.
+Deadline next_tick(Deadline now) {
+  return now + kLazyInterval - now.time_since_epoch() % kLazyInterval;
+}
+
+runtime::Priority priority(bool fed) {
+  return fed ? runtime::Priority::kCommits : runtime::Priority::kOrdinary;
+}
+
+bool contains(const std::vector<std::string>& names, const std::string& name) {
+  return std::ranges::find(names, name) != names.end();
+}
+
+}  // namespace
+
+std::unique_ptr<pages::FolderSource> send_copy(pages::Storage& storage, Channel& channel) {
+  auto source = std::make_unique<pages::FolderSource>(storage);
+  for (std::string chunk; source->next(chunk);) {
+    channel.send(chunk, after(kPatience));
+  }
+  return source;
+}
+
+void Streams::serve(const std::string& follower, Channel& channel,
+                    const std::function<std::optional<Start>()>& agree) {
+  Stream stream{.name = follower, .channel = channel};
+  if (!enter(stream)) {
+    return;
+  }
+  const absl::Cleanup leaves = [&] { leave(stream); };
+  try {
+    std::optional<Start> start = agree();
+    if (!start) {
+      return;
+    }
+    spdlog::info("{} follows from position {}", follower, raw(start->from));
+    const std::jthread sender(&Streams::send_log, this, std::ref(stream), std::move(*start));
+    const absl::Cleanup ends = [&] { end(stream); };
+    read_reports(stream);
+  } catch (const std::exception& error) {
+    spdlog::info("{} stopped following: {}", follower, error.what());
+  }
+}
+
+bool Streams::seat(const std::string& follower, Seat seat, std::size_t most) {
+  const std::scoped_lock lock(mutex_);
+  if (contains(voters_, follower)) {
+    seat = Seat::kVoter;
+  } else if (count_locked(seat) >= most) {
+    return false;
+  }
+  streams_.at(follower)->seat = seat;
+  return true;
+}
+
+std::size_t Streams::count(Seat seat) {
+  const std::scoped_lock lock(mutex_);
+  return count_locked(seat);
+}
+
+std::size_t Streams::count_locked(Seat seat) const {
+  return std::ranges::count_if(streams_,
+                               [seat](const auto& entry) { return entry.second->seat == seat; });
+}
+
+void Streams::dismiss(Seat seat) {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [name, stream] : streams_) {
+    if (stream->seat == seat) {
+      end(*stream);
+    }
+  }
+}
+
+void Streams::close() {
+  std::unique_lock lock(mutex_);
+  closed_ = true;
+  for (const auto& [name, stream] : streams_) {
+    end(*stream);
+  }
+  stream_left_.wait(lock, [this] { return streams_.empty(); });
+}
+
+bool Streams::set_voters(const std::vector<std::string>& counted,
+                         const std::vector<std::string>& fed,
+                         const std::vector<std::string>& voters) {
+  const std::scoped_lock lock(mutex_);
+  if (counted == counted_ && fed == fed_ && voters == voters_) {
+    return false;
+  }
+  counted_ = counted;
+  fed_ = fed;
+  voters_ = voters;
+  for (const auto& [name, stream] : streams_) {
+    assign(*stream);
+    if (stream->seat == Seat::kVoter && !contains(voters, name)) {
+      end(*stream);
+    } else if (stream->seat != Seat::kNone && contains(voters, name)) {
+      stream->seat = Seat::kVoter;
+    }
+  }
+  wake();
+  return true;
+}
+
+std::map<std::string, Lsn> Streams::followers() {
+  const std::scoped_lock lock(mutex_);
+  std::map<std::string, Lsn> positions;
+  for (const auto& [name, stream] : streams_) {
+    if (stream->durable != Lsn{}) {
+      positions.emplace(name, stream->durable);
+    }
+  }
+  return positions;
+}
+
+void Streams::confirm(const Confirmation& confirmation) {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [name, stream] : streams_) {
+    const auto awaited = stream->awaited.find(confirmation.name);
+    if (awaited == stream->awaited.end()) {
+      continue;
+    }
+    if (awaited->second <= confirmation.ticket) {
+      stream->awaited.erase(awaited);
+    }
+    stream->confirmations[confirmation.name] = confirmation;
+    stream->has_confirmations = true;
+    wake();
+  }
+}
+
+// Waiting for the earlier connection keeps its last acknowledgement from arriving after this
+// one's first.
+bool Streams::enter(Stream& stream) {
+  std::unique_lock lock(mutex_);
+  while (!closed_ && !streams_.try_emplace(stream.name, &stream).second) {
+    end(*streams_.at(stream.name));
+    stream_left_.wait(lock);
+  }
+  if (!closed_) {
+    assign(stream);
+  }
+  return !closed_;
+}
+
+void Streams::leave(Stream& stream) {
+  const std::scoped_lock lock(mutex_);
+  streams_.erase(stream.name);
+  stream_left_.notify_all();
+}
+
+void Streams::assign(Stream& stream) {
+  stream.fed = contains(fed_, stream.name);
+  stream.counted = contains(counted_, stream.name);
+  if (stream.counted) {
+    log_.acknowledge(stream.durable);
+  }
+}
+
+void Streams::end(Stream& stream) {
+  stream.ended = true;
+  stream.channel.shutdown();
+  wake();
+}
+
+void Streams::read_reports(Stream& stream) {
+  for (bool fed = false;;) {
+    if (stream.fed != fed) {
+      fed = !fed;
+      runtime::describe_thread("peer", priority(fed));
+    }
+    const Duration patience = stream.seat == Seat::kChild ? kQuietLimit : kPatience;
+    Report report = Report::read(stream.channel.receive(after(patience)));
+    {
+      const std::scoped_lock lock(mutex_);
+      stream.durable = report.durable;
+      if (stream.counted) {
+        log_.acknowledge(report.durable);
+      }
+      for (const Standing& standing : report.standings) {
+        if (standing.ticket != 0) {
+          stream.awaited[standing.name] = standing.ticket;
+        }
+      }
+    }
+    if (!report.standings.empty()) {
+      source_.hear(std::move(report.standings));
+    }
+  }
+}
+
+void Streams::send_log(Stream& stream, Start start) {
+  runtime::describe_thread("log sender");
+  auto& [from, hold] = start;
+  Batch last;
+  Deadline heartbeat{};
+  const Lsn give_up_at = std::max(log_.appended(), from + kLongestCatchUpBytes);
+  try {
+    for (std::uint64_t seen = changes_.value(); !stream.ended; seen = changes_.value()) {
+      Batch batch{.synchronous = stream.fed,
+                  .saved = log_.saved(),
+                  .pulse = source_.pulse(),
+                  .confirmations = take_confirmations(stream),
+                  .from = from};
+      if (batch.saved > std::max(give_up_at, from) + kLongestCatchUpBytes) {
+        throw runtime::NetworkError("it has fallen too far behind");
+      }
+      if (batch.synchronous != last.synchronous) {
+        runtime::describe_thread("log sender", priority(batch.synchronous));
+      }
+      std::string& out = stream.channel.draft();
+      const Draft draft = batch.synchronous ? draft_unsaved(batch, out) : draft_saved(batch, out);
+      const bool news = draft.log_bytes != 0 || batch.saved != last.saved ||
+                        batch.pulse != last.pulse || !batch.confirmations.empty() ||
+                        batch.synchronous != last.synchronous;
+      const Deadline now = Clock::now();
+      if (news || now >= heartbeat) {
+        stream.channel.send_draft(now + kPatience);
+        from = from + draft.log_bytes;
+        hold.advance(from);
+        last = std::move(batch);
+        heartbeat = now + kHeartbeat + (draft.paced || last.synchronous ? 0ms : kHeartbeat);
+      }
+      if (draft.more) {
+        continue;
+      }
+      if (draft.paced) {
+        std::this_thread::sleep_until(next_tick(now));
+      }
+      changes_.wait(seen + 1, heartbeat, runtime::Interruptible::kNo);
+    }
+  } catch (const std::exception& error) {
+    spdlog::info("cannot send log to {}: {}", stream.name, error.what());
+    stream.channel.shutdown();
+  }
+}
+
+std::vector<Confirmation> Streams::take_confirmations(Stream& stream) {
+  std::vector<Confirmation> taken;
+  if (stream.has_confirmations) {
+    const std::scoped_lock lock(mutex_);
+    for (auto& [name, confirmation] : std::exchange(stream.confirmations, {})) {
+      taken.push_back(std::move(confirmation));
+    }
+    stream.has_confirmations = false;
+  }
+  return taken;
+}
+
+// A commit waits for these bytes, so they are not compressed.
+Streams::Draft Streams::draft_unsaved(Batch& batch, std::string& out) {
+  const Lsn limit = log_.appended();
+  if (batch.from + kMaxBatchBytes < limit) {
+    batch.pulse = 0;
+  }
+  batch.write(out);
+  const std::size_t bytes =
+      batch.from < limit ? log_.read_bytes(batch.from, limit, kMaxBatchBytes, out) : 0;
+  return {.log_bytes = bytes, .more = bytes != 0 && batch.from + bytes < limit};
+}
+
+// Only the node that packs parcels paces them. A relay passes each on as it comes.
+Streams::Draft Streams::draft_saved(Batch& batch, std::string& out) {
+  const Parcels::Next next = parcels_.starting_at(batch.from);
+  if (next.parcel) {
+    batch.saved = log_.saved();
+    batch.unpacked_bytes = next.parcel->end - next.parcel->from;
+  }
+  if (next.more) {
+    batch.pulse = 0;
+  }
+  batch.write(out);
+  if (next.parcel) {
+    out += next.parcel->packed;
+  }
+  return {.log_bytes = batch.unpacked_bytes, .more = next.more, .paced = !next.relayed};
+}
+
+}  // namespace baton::replication

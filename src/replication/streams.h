@@ -1,0 +1,121 @@
+// The followers that one node feeds itself, as the primary or as a relay. Thread-safe.
+//
+// Each has a thread that sends and a thread that reads its reports, so a slow one holds up nobody
+// else. Commits reach a sender only through wake(), which never waits for it.
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "log/log.h"
+#include "pages/folder_copy.h"
+#include "replication/channel.h"
+#include "replication/messages.h"
+#include "replication/parcels.h"
+#include "runtime/sync.h"
+
+namespace baton::replication {
+
+enum class Seat : std::uint8_t { kNone, kVoter, kChild, kGuest };
+
+// Sends the whole folder. What it returns keeps the log that comes after the copy.
+std::unique_ptr<pages::FolderSource> send_copy(pages::Storage& storage, Channel& channel);
+
+class Streams {
+ public:
+  // What differs between a primary and a relay.
+  class Source {
+   public:
+    virtual ~Source() = default;
+
+    virtual void hear(std::vector<Standing> standings) = 0;
+    // Throws runtime::NetworkError if followers would do better elsewhere.
+    virtual std::uint64_t pulse() = 0;
+  };
+  struct Start {
+    Lsn from;
+    log::Hold hold;
+  };
+
+  Streams(log::Log& log, Source& source) : log_(log), source_(source), parcels_(log) {}
+
+  // Serves one follower until its connection ends, replacing any earlier connection of that name.
+  // `agree` answers its requests, and returns nothing if it is to get no log here.
+  void serve(const std::string& follower, Channel& channel,
+             const std::function<std::optional<Start>()>& agree);
+  // From `agree`. Returns false if `most` others already have such a seat.
+  bool seat(const std::string& follower, Seat seat, std::size_t most);
+  std::size_t count(Seat seat);
+  void dismiss(Seat seat);
+  // Ends every serve(), now and later, and waits for them.
+  void close();
+
+  // `fed` get log before it is saved. From the moment this returns, only `counted` can save log.
+  // A follower that is no longer among `voters` loses its seat. Returns whether anything changed.
+  bool set_voters(const std::vector<std::string>& counted, const std::vector<std::string>& fed,
+                  const std::vector<std::string>& voters);
+  // How far each follower that takes log holds it durably.
+  std::map<std::string, Lsn> followers();
+
+  // Sends it down the streams that asked for it.
+  void confirm(const Confirmation& confirmation);
+  Parcels& parcels() { return parcels_; }
+  // There may be something new to send.
+  void wake() { changes_.advance(++change_count_); }
+
+ private:
+  struct Stream {
+    std::string name;
+    Channel& channel;
+    std::atomic<Seat> seat = Seat::kNone;
+    std::atomic<bool> fed = false;
+    std::atomic<bool> ended = false;
+    std::atomic<bool> has_confirmations = false;
+    // The rest is guarded by mutex_.
+    bool counted = false;
+    Lsn durable{};                                      // Zero until it reports.
+    std::map<std::string, std::uint64_t> awaited;       // Tickets, by replica.
+    std::map<std::string, Confirmation> confirmations;  // Yet to be sent.
+  };
+  // What a sender has put in its channel's draft.
+  struct Draft {
+    std::size_t log_bytes = 0;
+    bool more = false;
+    bool paced = false;
+  };
+
+  bool enter(Stream& stream);
+  void leave(Stream& stream);
+  void assign(Stream& stream);
+  void end(Stream& stream);
+  std::size_t count_locked(Seat seat) const;
+
+  void read_reports(Stream& stream);
+  void send_log(Stream& stream, Start start);
+  std::vector<Confirmation> take_confirmations(Stream& stream);
+  Draft draft_unsaved(Batch& batch, std::string& out);
+  Draft draft_saved(Batch& batch, std::string& out);
+
+  log::Log& log_;
+  Source& source_;
+  Parcels parcels_;
+  runtime::Watermark changes_;
+  std::atomic<std::uint64_t> change_count_ = 0;
+
+  std::mutex mutex_;
+  std::condition_variable stream_left_;
+  std::map<std::string, Stream*> streams_;
+  std::vector<std::string> counted_;
+  std::vector<std::string> fed_;
+  std::vector<std::string> voters_;
+  bool closed_ = false;
+};
+
+}  // namespace baton::replication
