@@ -1,12 +1,10 @@
 #include "replication/parcels.h"
 
 #include <lz4.h>
-#include <zstd.h>
 
 #include <algorithm>
-#include <cstdlib>
+#include <utility>
 
-#include "base/check.h"
 #include "base/error.h"
 #include "replication/messages.h"
 
@@ -17,47 +15,20 @@ namespace {
 constexpr std::size_t kMostKeptBytes = 2 << 20;
 constexpr std::size_t kMostKeptParcels = 256;
 
-// For comparing codecs: "none", "lz4" or "zstd", the same on every node.
-const std::string_view kCodec =
-    std::getenv("BATON_LOG_CODEC") != nullptr ? std::getenv("BATON_LOG_CODEC") : "lz4";
-
 std::string compress(const std::string& log) {
-  if (kCodec == "none") {
-    return log;
-  }
-  std::string packed(std::max<std::size_t>(ZSTD_compressBound(log.size()),
-                                           LZ4_compressBound(static_cast<int>(log.size()))),
-                     '\0');
-  if (kCodec == "zstd") {
-    thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(
-        ZSTD_createCCtx(), ZSTD_freeCCtx);
-    packed.resize(
-        ZSTD_compressCCtx(context.get(), packed.data(), packed.size(), log.data(), log.size(), 1));
-  } else {
-    packed.resize(LZ4_compress_default(log.data(), packed.data(), static_cast<int>(log.size()),
-                                       static_cast<int>(packed.size())));
-  }
+  const int bytes = static_cast<int>(log.size());
+  std::string packed(LZ4_compressBound(bytes), '\0');
+  packed.resize(LZ4_compress_default(log.data(), packed.data(), bytes, LZ4_compressBound(bytes)));
   return packed;
-}
-
-std::size_t decompress(std::string_view packed, std::string& log) {
-  if (kCodec == "none") {
-    return log.assign(packed).size();
-  }
-  if (kCodec == "zstd") {
-    thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(
-        ZSTD_createDCtx(), ZSTD_freeDCtx);
-    return ZSTD_decompressDCtx(context.get(), log.data(), log.size(), packed.data(), packed.size());
-  }
-  return LZ4_decompress_safe(packed.data(), log.data(), static_cast<int>(packed.size()),
-                             static_cast<int>(log.size()));
 }
 
 }  // namespace
 
 void unpack(std::string_view packed, std::size_t bytes, std::string& log) {
   log.resize(std::min(bytes, kMaxBatchBytes));
-  if (decompress(packed, log) != bytes) {
+  const int made = LZ4_decompress_safe(packed.data(), log.data(), static_cast<int>(packed.size()),
+                                       static_cast<int>(log.size()));
+  if (std::cmp_not_equal(made, bytes)) {
     throw SqlError(sqlstate::kDataCorrupted, "a batch of log cannot be decompressed");
   }
 }
