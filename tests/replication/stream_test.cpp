@@ -120,10 +120,13 @@ TEST_F(Replication, AnEmptyReplicaCopiesPagesUnderLoadOnceTheFirstLogIsGone) {
   ASSERT_TRUE(eventually([&] {
     std::this_thread::sleep_for(100ms);
     return primary.store->storage().checkpoint_now(soon()) &&
-           primary.log().oldest() > log::kLogStart;
+           primary.log().oldest() > log::kLogStart &&
+           replica.store->storage().checkpoint_now(soon()) &&
+           primary.feed->replicas().front().standing.oldest > log::kLogStart;
   }));
   TestNode joiner("joiner");
   EXPECT_TRUE(joiner.follow(primary));
+  EXPECT_EQ(joiner.parent, "replica");
   writer = {};
   const Lsn end = primary.log().saved();
   for (int i = 0; i < written; ++i) {
