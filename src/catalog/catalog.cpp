@@ -12,8 +12,12 @@ constexpr std::string_view kSystemSchemaName = "pg_catalog";
 
 }  // namespace
 
-Catalog::Catalog(std::vector<Schema> schemas, std::vector<TablePtr> tables, std::unique_ptr<const Rights> rights)
-    : schemas_(std::move(schemas)), tables_(std::move(tables)), rights_(std::move(rights)) {
+Catalog::Catalog(std::vector<Schema> schemas, std::vector<TablePtr> tables,
+                 std::vector<Publication> publications, std::unique_ptr<const Rights> rights)
+    : schemas_(std::move(schemas)),
+      tables_(std::move(tables)),
+      publications_(std::move(publications)),
+      rights_(std::move(rights)) {
   std::ranges::sort(schemas_, {}, &Schema::oid);
   by_oid_.reserve(2 * tables_.size());
   by_name_.reserve(2 * tables_.size());
@@ -37,6 +41,19 @@ const Schema* Catalog::find_schema(Oid oid) const {
 const Schema* Catalog::find_schema(std::string_view name) const {
   const auto found = std::ranges::find(schemas_, name, &Schema::name);
   return found != schemas_.end() ? &*found : nullptr;
+}
+
+const Publication* Catalog::find_publication(std::string_view name) const {
+  const auto found = std::ranges::find(publications_, name, &Publication::name);
+  return found != publications_.end() ? &*found : nullptr;
+}
+
+const Publication& Catalog::resolve_publication(std::string_view name) const {
+  const Publication* publication = find_publication(name);
+  if (publication == nullptr) {
+    throw SqlError(sqlstate::kUndefinedObject, "publication \"{}\" does not exist", name);
+  }
+  return *publication;
 }
 
 const Table* Catalog::find_table(Oid oid) const {

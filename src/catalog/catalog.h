@@ -35,17 +35,19 @@ class Catalog {
  public:
   // The tables are in OID order.
   Catalog(std::vector<Schema> schemas, std::vector<TablePtr> tables,
-          std::unique_ptr<const Rights> rights);
+          std::vector<Publication> publications, std::unique_ptr<const Rights> rights);
 
   const Rights& rights() const { return *rights_; }
 
   // In OID order, system objects included.
   std::span<const Schema> schemas() const { return schemas_; }
   std::span<const TablePtr> tables() const { return tables_; }
+  std::span<const Publication> publications() const { return publications_; }
 
   // These give null, or an empty Relation, if there is none.
   const Schema* find_schema(Oid oid) const;
   const Schema* find_schema(std::string_view name) const;
+  const Publication* find_publication(std::string_view name) const;
   const Table* find_table(Oid oid) const;
   Relation find_relation(Oid oid) const;
   Relation find_relation(Oid schema, std::string_view name) const;
@@ -54,6 +56,9 @@ class Catalog {
 
   // Throws 42P01 if there is none, and 42809 for an index.
   const Table& resolve_table(std::string_view schema, std::string_view name, SearchPath path) const;
+
+  // Throws 42704 if there is none.
+  const Publication& resolve_publication(std::string_view name) const;
 
   // For OIDs that another shape in this catalog gave.
   const Table& table(Oid oid) const;
@@ -65,6 +70,7 @@ class Catalog {
  private:
   std::vector<Schema> schemas_;
   std::vector<TablePtr> tables_;
+  std::vector<Publication> publications_;
   std::unique_ptr<const Rights> rights_;
   absl::flat_hash_map<Oid, Relation> by_oid_;
   absl::flat_hash_map<std::pair<Oid, std::string_view>, Relation> by_name_;

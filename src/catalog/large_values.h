@@ -27,6 +27,11 @@ struct LargePointer {
   std::uint32_t length;
 };
 
+struct LargeValue {
+  LargePointer pointer;
+  std::string_view bytes;
+};
+
 void write_large_value(txn::Transaction& transaction, const txn::View& view, TreeId tree,
                        LargePointer pointer, std::string_view bytes);
 

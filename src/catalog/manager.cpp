@@ -7,7 +7,8 @@
 
 namespace baton::catalog {
 
-Manager::Manager(std::vector<Table> system_tables, std::string superuser) : superuser_(std::move(superuser)) {
+Manager::Manager(std::vector<Table> system_tables, std::string superuser)
+    : superuser_(std::move(superuser)) {
   for (Table& table : system_tables) {
     system_tables_.push_back(std::make_shared<const Table>(std::move(table)));
   }
@@ -44,8 +45,11 @@ CatalogPtr Manager::load(const txn::View& view) {
   shapes.schemas.push_back({kSystemSchema, "pg_catalog"});
   shapes.schemas.push_back({kInformationSchema, "information_schema"});
   shapes.tables.insert(shapes.tables.begin(), system_tables_.begin(), system_tables_.end());
-  auto rights = std::make_unique<const Rights>(std::move(shapes.roles), std::move(shapes.accesses), superuser_);
-  CatalogPtr loaded = std::make_shared<const Catalog>(std::move(shapes.schemas), std::move(shapes.tables), std::move(rights));
+  auto rights = std::make_unique<const Rights>(std::move(shapes.roles), std::move(shapes.accesses),
+                                               superuser_);
+  CatalogPtr loaded =
+      std::make_shared<const Catalog>(std::move(shapes.schemas), std::move(shapes.tables),
+                                      std::move(shapes.publications), std::move(rights));
   CatalogPtr replaced;  // Freed after the spin lock is released.
   const std::scoped_lock lock(lock_);
   replaced = std::exchange(last_loaded_, loaded);

@@ -180,7 +180,7 @@ void RowEncoder::change_side_tree(const WriteContext& context) {
   for (const LargePointer& pointer : removed_) {
     erase_large_value(context.transaction(), context.view, tree, pointer);
   }
-  for (const AddedValue& value : added_) {
+  for (const LargeValue& value : added_) {
     write_large_value(context.transaction(), context.view, tree, value.pointer, value.bytes);
   }
 }

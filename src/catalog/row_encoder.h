@@ -30,6 +30,9 @@ class RowEncoder {
                                   std::span<const ColumnPosition> columns,
                                   std::span<const types::Value> values);
 
+  // The values that the last of those moved out of the row.
+  std::span<const LargeValue> added() const { return added_; }
+
   // Notes that the stored row is being deleted.
   void discard(std::string_view stored);
 
@@ -41,11 +44,6 @@ class RowEncoder {
   }
 
  private:
-  struct AddedValue {
-    LargePointer pointer;
-    std::string_view bytes;
-  };
-
   void start();
   Cell cell_of(ColumnPosition position, types::Value value, Arena& arena) const;
   void load_cells(const txn::Entry& old, Arena& arena);
@@ -61,7 +59,7 @@ class RowEncoder {
   RowLayouts layouts_;
   Counter* row_counter_ = nullptr;
   std::vector<Cell> cells_;
-  std::vector<AddedValue> added_;
+  std::vector<LargeValue> added_;
   std::vector<LargePointer> removed_;
   std::string key_;
   std::string row_;

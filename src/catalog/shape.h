@@ -141,6 +141,34 @@ struct Dependency {
   std::vector<ColumnPosition> columns;
 };
 
+enum ChangeKind : std::uint8_t {
+  kInsertChange = 1,
+  kUpdateChange = 2,
+  kDeleteChange = 4,
+  kTruncateChange = 8,
+};
+using ChangeKinds = std::uint8_t;
+
+struct Publication {
+  Oid oid = kNoOid;
+  std::string name;
+  bool all_tables = false;
+  ChangeKinds kinds = kInsertChange | kUpdateChange | kDeleteChange | kTruncateChange;
+};
+
+// A table's place in a publication. It repeats the publication, so that a writer needs nothing but
+// the shape that it has locked.
+struct Listing {
+  Oid oid = kNoOid;
+  Publication publication;
+};
+
+// How a change names the row that it replaces. The values are pg_class.relreplident.
+enum class ReplicaIdentity : char { kDefault = 'd', kNothing = 'n', kFull = 'f', kIndex = 'i' };
+
+// Before a table's name, it keeps queries from finding the table.
+inline constexpr char kHiddenNamePrefix = '\0';
+
 enum class TableKind : std::uint8_t { kTable, kView, kSequence, kSystem };
 
 struct VirtualContext;
@@ -167,6 +195,9 @@ struct Table {
   std::vector<Check> checks;
   std::vector<ForeignKey> foreign_keys;
   std::vector<Oid> referenced_by;  // The tables with a foreign key to this one.
+  std::vector<Listing> listings;
+  ReplicaIdentity replica_identity = ReplicaIdentity::kDefault;
+  Oid identity_index = kNoOid;  // For kIndex. It may have been dropped since.
 
   // kView. A query with a column for each of `columns`, which needs no search path.
   std::string view_sql;

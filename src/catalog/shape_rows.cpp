@@ -20,7 +20,7 @@ namespace {
 constexpr std::uint64_t kFormatVersion = 1;
 constexpr std::size_t kScanBatch = 256;
 
-enum class ShapeKind : std::uint8_t { kSchema, kTable, kRole, kAccess };
+enum class ShapeKind : std::uint8_t { kSchema, kTable, kRole, kAccess, kPublication };
 
 // Each shape's stored fields, listed once for both writing and reading.
 auto fields(types::Type& t) { return std::tie(t.id, t.typmod); }
@@ -48,10 +48,13 @@ auto fields(Sequence& s) {
                   s.first_value, s.owner_table, s.owner_column);
 }
 auto fields(Dependency& d) { return std::tie(d.relation, d.columns); }
+auto fields(Publication& p) { return std::tie(p.oid, p.name, p.all_tables, p.kinds); }
+auto fields(Listing& l) { return std::tie(l.oid, l.publication); }
 auto fields(Table& t) {
   return std::tie(t.oid, t.schema, t.name, t.kind, t.revision, t.columns, t.options, t.comment,
                   t.tree, t.large_value_tree, t.row_counter, t.layout_version, t.indexes, t.checks,
-                  t.foreign_keys, t.referenced_by, t.view_sql, t.view_uses, t.sequence);
+                  t.foreign_keys, t.referenced_by, t.listings, t.replica_identity, t.identity_index,
+                  t.view_sql, t.view_uses, t.sequence);
 }
 auto fields(Grant& g) { return std::tie(g.grantee, g.grantor, g.privileges, g.grantable); }
 auto fields(Access& a) { return std::tie(a.object, a.owner, a.acl, a.columns, a.dropped_by); }
@@ -140,6 +143,8 @@ void decode(std::string_view bytes, StoredShapes& shapes) {
   const auto kind = in.varint<ShapeKind>();
   if (kind == ShapeKind::kSchema) {
     get(in, shapes.schemas.emplace_back());
+  } else if (kind == ShapeKind::kPublication) {
+    get(in, shapes.publications.emplace_back());
   } else if (kind == ShapeKind::kRole) {
     get(in, shapes.roles.emplace_back());
   } else if (kind == ShapeKind::kAccess) {
@@ -205,7 +210,8 @@ StoredShapes read_shapes(const txn::View& view, std::span<const TablePtr> known)
   txn::Scan scan(view, txn::kCatalogTree, {}, txn::Direction::kForward);
   for (auto entries = scan.next(kScanBatch); !entries.empty(); entries = scan.next(kScanBatch)) {
     for (const txn::Entry& entry : entries) {
-      if (const std::uint64_t next = __builtin_bswap64(load<std::uint64_t>(entry.key.data())); next != oid) {
+      if (const std::uint64_t next = __builtin_bswap64(load<std::uint64_t>(entry.key.data()));
+          next != oid) {
         finish_shape();
         oid = next;
       }
@@ -231,6 +237,10 @@ void write_shape(txn::Transaction& transaction, const Table& table) {
 
 void write_shape(txn::Transaction& transaction, const Role& role) {
   replace_pieces(transaction, role.oid, encode(ShapeKind::kRole, role));
+}
+
+void write_shape(txn::Transaction& transaction, const Publication& publication) {
+  replace_pieces(transaction, publication.oid, encode(ShapeKind::kPublication, publication));
 }
 
 void write_access(txn::Transaction& transaction, const Access& access) {

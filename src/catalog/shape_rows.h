@@ -4,8 +4,8 @@
 //   value:  a piece of: the format version, the kind of shape, and its fields
 //
 // A table's row includes its indexes and constraints. The public schema exists from the start
-// without a row, and dropping it writes a row with no name. An object's Access has a row of its own,
-// under the OID plus 2^32.
+// without a row, and dropping it writes a row with no name. An object's Access has a row of its
+// own, under the OID plus 2^32.
 #pragma once
 
 #include <span>
@@ -20,6 +20,7 @@ namespace baton::catalog {
 struct StoredShapes {
   std::vector<Schema> schemas;
   std::vector<TablePtr> tables;  // In OID order.
+  std::vector<Publication> publications;
   std::vector<Role> roles;
   std::vector<Access> accesses;
 };
@@ -30,6 +31,7 @@ StoredShapes read_shapes(const txn::View& view, std::span<const TablePtr> known)
 // The caller holds the exclusive table lock on the OID, or has just made it.
 void write_shape(txn::Transaction& transaction, const Schema& schema);
 void write_shape(txn::Transaction& transaction, const Table& table);
+void write_shape(txn::Transaction& transaction, const Publication& publication);
 void write_shape(txn::Transaction& transaction, const Role& role);
 void erase_shape(txn::Transaction& transaction, Oid oid);
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "catalog/change_recorder.h"
 #include "catalog/child_action.h"
 #include "catalog/column_set.h"
 #include "catalog/index_entries.h"
@@ -81,7 +82,7 @@ class TableWriter::Impl {
   void insert_entry(const WriteContext& context, IndexEntries& index, Row row,
                     const txn::Entry& entry);
   void erase_entry(const WriteContext& context, IndexEntries& index, const txn::Entry& entry);
-  void finish_insert(const WriteContext& context, Row row);
+  void finish_insert(const WriteContext& context, Row row, const txn::Entry& stored);
   std::optional<std::string_view> claim(const WriteContext& context, const Index& arbiter, Row row,
                                         const txn::Entry& stored);
   Outcome write_update(const WriteContext& context, const txn::Entry& old,
@@ -95,6 +96,7 @@ class TableWriter::Impl {
   const std::vector<ColumnPosition> assigned_;
   const Index* primary_key_;
   RowEncoder encoder_;
+  std::unique_ptr<ChangeRecorder> recorder_;  // Null unless the table is published.
   std::vector<ColumnPosition> required_;
   std::vector<IndexEntries> indexes_;  // The secondary ones.
   std::vector<CompiledCheck> checks_;
@@ -118,6 +120,8 @@ TableWriter::Impl::Impl(const Catalog& catalog, const Table& table, ExpressionCo
       assigned_(assigned.begin(), assigned.end()),
       primary_key_(table.primary_key()),
       encoder_(table),
+      recorder_(table.listings.empty() ? nullptr
+                                       : std::make_unique<ChangeRecorder>(catalog, table)),
       before_(table.columns.size()),
       after_(table.columns.size()) {
   for (std::size_t position = 0; position < table.columns.size(); ++position) {
@@ -293,7 +297,11 @@ void TableWriter::Impl::erase_entry(const WriteContext& context, IndexEntries& i
   }
 }
 
-void TableWriter::Impl::finish_insert(const WriteContext& context, Row row) {
+void TableWriter::Impl::finish_insert(const WriteContext& context, Row row,
+                                      const txn::Entry& stored) {
+  if (recorder_) {
+    recorder_->insert(context, stored, encoder_.added());
+  }
   encoder_.write_large_values(context);
   for (ParentCheck& parent : parents_) {
     parent.check(context, row);
@@ -307,7 +315,7 @@ void TableWriter::Impl::insert(const WriteContext& context, Row row) {
   for (IndexEntries& index : indexes_) {
     insert_entry(context, index, row, stored.key);
   }
-  finish_insert(context, row);
+  finish_insert(context, row, stored);
 }
 
 // Inserts the row's entry in a unique index, or gives the key of the row that has it already.
@@ -359,7 +367,7 @@ bool TableWriter::Impl::try_insert(const WriteContext& context, Row row,
       insert_entry(context, index, row, stored.key);
     }
   }
-  finish_insert(context, row);
+  finish_insert(context, row, stored);
   return true;
 }
 
@@ -377,6 +385,9 @@ Outcome TableWriter::Impl::update(const WriteContext& context, const txn::Entry&
                            encoder_.encode_changed(context, old, assigned_, values)};
   const Outcome outcome = write_update(context, old, changed, basis, newest);
   if (outcome == Outcome::kDone) {
+    if (recorder_) {
+      recorder_->update(context, old, source_for(context, basis), changed, encoder_.added());
+    }
     encoder_.write_large_values(context);
     follow_update(context, old.key, changed.key);
   }
@@ -448,6 +459,9 @@ Outcome TableWriter::Impl::erase(const WriteContext& context, const txn::Entry& 
       context.transaction().erase(context.view, table_.tree, old.key, basis, newest);
   if (outcome != Outcome::kDone) {
     return outcome;
+  }
+  if (recorder_) {
+    recorder_->erase(context, old, source_for(context, basis));
   }
   encoder_.discard(old.value);
   encoder_.write_large_values(context);

@@ -1,5 +1,5 @@
 // Inserts, updates and deletes one table's rows, and keeps its indexes, large values, NOT NULL,
-// CHECK, unique and foreign-key constraints. Not thread-safe.
+// CHECK, unique and foreign-key constraints, and tells change streams. Not thread-safe.
 //
 // Make one for a plan and reuse it across statements: it keeps its buffers, so a row allocates
 // nothing. The caller holds Session::lock_for_write on the table. After an error, the transaction

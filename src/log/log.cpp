@@ -44,7 +44,7 @@ Log::Log(const LogOptions& options, Lsn known_saved)
   writer_.set_delay(kFollowerDelay);
   writer_.restart_at(end, end + kMaxWriteBytes);
   forget_epochs_from(end);
-  housekeeper_.start(known_saved, [this] { return Housekeeper::Positions{durable(), saved()}; });
+  housekeeper_.start(oldest() + 1, [this] { return Housekeeper::Positions{durable(), saved()}; });
 }
 
 Log::~Log() { housekeeper_.stop(); }
@@ -66,6 +66,21 @@ Lsn Log::recover(Lsn known_saved) {
   }
   segments_.sync(Lsn{raw(end) - std::min(raw(end), kMaxWriteBytes)}, end + kMaxWriteBytes);
   return end;
+}
+
+void Log::keep_for_consumers(std::optional<Lsn> from) {
+  const std::scoped_lock lock(consumers_mutex_);
+  std::optional<Hold> kept;
+  while (from && !kept) {
+    kept = hold(std::max(*from, oldest()));
+  }
+  consumers_hold_ = std::move(kept);
+  consumers_from_ = from;
+}
+
+std::optional<Lsn> Log::kept_for_consumers() {
+  const std::scoped_lock lock(consumers_mutex_);
+  return consumers_from_;
 }
 
 // ---- Epochs ----

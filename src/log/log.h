@@ -119,10 +119,16 @@ class Log {
   // The first position that is still kept.
   Lsn oldest() const { return holds_.oldest(); }
 
+  // Keeps the log from a record boundary on for change streams, in place of the last such call, or
+  // as much of that as is still here. A copy of this log must start no later.
+  void keep_for_consumers(std::optional<Lsn> from);
+  std::optional<Lsn> kept_for_consumers();
+
   // Syncs the log up to saved(), and records that it can never again end before there. This also
   // happens by itself, about once a second.
   void remember_saved();
-  // The log will never again be opened with a `known_saved` below `position`.
+  // The log will never again be opened with a `known_saved` below `position`. Nothing is recycled
+  // before the first call, which leaves time to add holds.
   void release_before(Lsn position) { housekeeper_.release_before(position); }
 
  private:
@@ -147,6 +153,10 @@ class Log {
   Segments segments_;
   Holds holds_;
   Housekeeper housekeeper_;
+
+  std::mutex consumers_mutex_;  // Guards the next two.
+  std::optional<Lsn> consumers_from_;
+  std::optional<Hold> consumers_hold_;
 
   Ring ring_;
   std::shared_mutex cut_mutex_;  // Shared by those who copy out of the ring.

@@ -17,6 +17,10 @@ enum class RecordType : std::uint8_t {
   kAbort = 5,            // txn: a rollback has finished.
   kFloor = 6,            // txn
   kVersionsDropped = 7,  // txn
+  // txn, for change streams. They change no page.
+  kChanges = 32,
+  kChangeShape = 33,
+  kSlot = 34,
 };
 
 inline constexpr std::size_t kMaxPayloadBytes = 256 << 10;

@@ -14,7 +14,7 @@ namespace {
 constexpr std::uint8_t kCopyVersion = 1;
 enum class Kind : std::uint8_t {
   kState = 1,  // The next part of the checkpoint's state.
-  kStart = 2,  // The redo position, and the epochs before it.
+  kStart = 2,  // The redo position, where the log starts, and the epochs before that.
   kPages = 3,  // Page numbers, each with its page.
   kLog = 4,    // A position, and the log from there.
   kEnd = 5,    // Where the log ends.
@@ -32,9 +32,12 @@ FolderSource::FolderSource(Storage& storage) : storage_(storage) {
   // A newer checkpoint may release the log between these two steps.
   while (!hold_) {
     checkpoint_ = storage_.last_checkpoint();
-    hold_ = storage_.log().hold(checkpoint_.redo);
+    log::Log& log = storage_.log();
+    const Lsn for_consumers = log.kept_for_consumers().value_or(checkpoint_.redo);
+    next_position_ =
+        for_consumers < log.oldest() ? checkpoint_.redo : std::min(checkpoint_.redo, for_consumers);
+    hold_ = log.hold(next_position_);
   }
-  next_position_ = checkpoint_.redo;
 }
 
 bool FolderSource::next(std::string& chunk) {
@@ -70,8 +73,8 @@ void FolderSource::write_state(ByteWriter& out) {
 
 void FolderSource::write_start(ByteWriter& out) {
   auto epochs = storage_.log().history().epochs;
-  std::erase_if(epochs, [&](const auto& epoch) { return epoch.start >= checkpoint_.redo; });
-  out.fixed(Kind::kStart).varint(checkpoint_.redo);
+  std::erase_if(epochs, [&](const auto& epoch) { return epoch.start >= next_position_; });
+  out.fixed(Kind::kStart).varint(checkpoint_.redo).varint(next_position_);
   log::write_epochs(out, epochs);
   stage_ = Stage::kPages;
 }
@@ -159,8 +162,9 @@ void FolderSink::start(ByteReader& in) {
     throw_bad_chunk();
   }
   checkpoint_.redo = in.varint<Lsn>();
-  log::Log::create_after(folder_.log_options(), {log::read_epochs(in), checkpoint_.redo});
-  log_.emplace(folder_.log_options(), checkpoint_.redo);
+  const auto first = in.varint<Lsn>();
+  log::Log::create_after(folder_.log_options(), {log::read_epochs(in), first});
+  log_.emplace(folder_.log_options(), first);
 }
 
 void FolderSink::add_pages(ByteReader& in) {

@@ -1,6 +1,6 @@
 // Copies a live node's data folder to another node, as a sequence of opaque, checksummed chunks:
-// a checkpoint, the stored pages, then the saved log from the checkpoint's redo position with its
-// epoch history. Both ends block on the disk, so use them from plain threads.
+// a checkpoint, the stored pages, then the saved log that recovery and change streams need, with
+// its epoch history. Both ends block on the disk, so use them from plain threads.
 #pragma once
 
 #include <cstddef>

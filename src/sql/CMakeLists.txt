@@ -3,7 +3,7 @@ find_library(PG_QUERY_LIBRARY libpg_query.a REQUIRED)
 find_path(POSTGRES_SERVER_INCLUDE_DIR nodes/parsenodes.h
           PATHS /usr/include/postgresql/15/server NO_DEFAULT_PATH REQUIRED)
 
-baton_layer(sql baton_catalog absl::cleanup absl::strings absl::flat_hash_map absl::flat_hash_set
+baton_layer(sql baton_stream absl::cleanup absl::strings absl::flat_hash_map absl::flat_hash_set
             absl::inlined_vector ${PG_QUERY_LIBRARY})
 
 file(GLOB parser_sources CONFIGURE_DEPENDS parse/*.cpp)

@@ -6,10 +6,12 @@
 #include "pages/storage.h"
 #include "runtime/sync.h"
 #include "tree/forest.h"
+#include "txn/change_log.h"
 #include "txn/commit_order.h"
 #include "txn/participants.h"
 #include "txn/pins.h"
 #include "txn/read_lease.h"
+#include "txn/slots.h"
 #include "txn/store.h"
 
 namespace baton::txn {
@@ -21,7 +23,8 @@ struct Core {
         log(storage.log()),
         forest{storage.pool(), log, {storage.pool(), start.versions_begin, start.versions_end}},
         order(log, start.snapshot),
-        pins(order, start.floor) {}
+        pins(order, start.floor),
+        slots(*this, start.slots) {}
 
   const StoreOptions options;
   log::Log& log;
@@ -31,6 +34,8 @@ struct Core {
   LockTable locks;
   Participants participants{locks};
   ReadLease read_lease;
+  LoggedShapes logged_shapes{log};
+  Slots slots;
   std::atomic<std::size_t> explicit_row_locks = 0;
 
   runtime::Mutex confirmer_mutex;

@@ -47,7 +47,7 @@ std::string ReplayState::encode() const {
   std::string bytes;
   ByteWriter to(bytes);
   snapshot.encode(to);
-  to.varint(floor).varint(next_id).varint(versions_begin).varint(versions_end);
+  to.varint(floor).varint(next_id).varint(versions_begin).varint(versions_end).sized(slots);
   for (const auto& [id, span] : writers) {
     to.varint(id).varint(span.first).varint(span.last);
   }
@@ -61,6 +61,7 @@ ReplayState ReplayState::decode(std::string_view bytes) {
   ByteReader from(bytes);
   ReplayState state{Snapshot::decode(from), from.varint<TxnId>(), from.varint<TxnId>(),
                     from.varint(), from.varint()};
+  state.slots = from.sized();
   while (!from.done()) {
     const auto id = from.varint<TxnId>();
     state.writers[id] = {from.varint(), from.varint()};

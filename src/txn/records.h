@@ -40,6 +40,7 @@ struct ReplayState {
   tree::VersionPageNumber versions_begin = 0;
   tree::VersionPageNumber versions_end = 0;
   std::map<TxnId, VersionSpan> writers;  // Unfinished transactions that have changed something.
+  std::string slots;                     // As SlotTable encodes them. Exact too.
 
   std::string encode() const;
   // Empty bytes are the state of an empty log.

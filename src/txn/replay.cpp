@@ -68,7 +68,11 @@ void Replay::apply_batch(std::span<const log::Record> records, std::size_t first
 void Replay::apply(const log::Record& record, const tree::WriteRecord& write) {
   switch (record.type) {
     case RecordType::kEpoch:
+    case RecordType::kChanges:
+    case RecordType::kChangeShape:
       return;
+    case RecordType::kSlot:
+      return core_.slots.table().replay(record);
     case RecordType::kWrite:
       return apply_write(write, record.end);
     case RecordType::kPages:
@@ -106,7 +110,8 @@ pages::Checkpoint Replay::checkpoint() {
                           std::max(next_id_, snapshot_.xmax),
                           core_.forest.versions.begin(),
                           core_.forest.versions.end(),
-                          writers_.all()};
+                          writers_.all(),
+                          core_.slots.table().freeze().encoded};
   return {Lsn{position_.value()}, state.encode()};
 }
 

@@ -68,6 +68,7 @@ Store::Store(const StoreOptions& options) : storage_(options.storage) {
   const ReplayState state = ReplayState::decode(checkpoint.state);
   core_ = std::make_unique<Core>(options, storage_, state);
   replay_ = std::make_unique<Replay>(*core_, checkpoint.redo, state);
+  log().release_before(checkpoint.redo);  // Now that the slots hold theirs.
   storage_.start_checkpoints([this] { return capture_checkpoint(); });
 }
 
@@ -88,6 +89,8 @@ std::unique_ptr<Store> Store::open_standalone(const StoreOptions& options) {
 pages::Storage& Store::storage() { return storage_; }
 
 log::Log& Store::log() { return core_->log; }
+
+Slots& Store::slots() { return core_->slots; }
 
 void Store::promote() {
   CHECK(!is_primary(), "a primary is promoted");
@@ -119,13 +122,16 @@ void Store::promote() {
 bool Store::is_primary() const { return core_->order.leading(); }
 
 pages::Checkpoint Store::capture_checkpoint() {
+  core_->slots.enforce_limit();
   const std::scoped_lock lock(role_mutex_);
   if (!is_primary()) {
     return replay_->checkpoint();
   }
   const tree::VersionStore& versions = core_->forest.versions;
   pages::Checkpoint checkpoint;
+  const SlotTable::Frozen slots = core_->slots.table().freeze();
   core_->order.at_appended_end([&](Lsn position, ReplayState state) {
+    state.slots = slots.encoded;
     state.versions_begin = versions.begin();
     state.versions_end = versions.end();
     core_->participants.list_writers(state.versions_end, state.writers);

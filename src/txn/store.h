@@ -23,6 +23,8 @@ struct StoreOptions {
   pages::StorageOptions storage;
   // Old versions kept for snapshots. Past this, the oldest snapshot is ended with an error.
   std::uint64_t retention_bytes = 32ULL << 30;
+  // Log kept for a consumer of changes. Past this, its slot is invalidated.
+  std::uint64_t slot_log_bytes = 16ULL << 30;
   // Off only in tests that call Store::clean_up() themselves.
   bool background_cleanup = true;
 };
@@ -39,6 +41,7 @@ struct Core;
 class Cleanup;
 class Orphans;
 class Replay;
+class Slots;
 
 class Store {
  public:
@@ -51,6 +54,7 @@ class Store {
 
   pages::Storage& storage();
   log::Log& log();
+  Slots& slots();
 
   // Call once Log::lead()'s record is saved. Finishes replay, opens for writes, and rolls back
   // unfinished transactions in the background.

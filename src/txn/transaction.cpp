@@ -31,7 +31,8 @@ SqlError expired_snapshot() {
 
 }  // namespace
 
-Transaction::Transaction(Store& store, std::string owner) : store_(store), core_(store.core()) {
+Transaction::Transaction(Store& store, std::string owner)
+    : store_(store), core_(store.core()), changes_(core_.log) {
   self_.owner = std::move(owner);
   core_.participants.add(self_);
 }
@@ -101,9 +102,7 @@ View Transaction::newest_view() {
   return view;
 }
 
-Lsn Transaction::newest_schema_version() const {
-  return core_.order.newest_schema_version();
-}
+Lsn Transaction::newest_schema_version() const { return core_.order.newest_schema_version(); }
 
 void Transaction::await_saved(Reveals reveals) {
   const Lsn position =
@@ -210,7 +209,7 @@ bool Transaction::lock_table(std::uint64_t table, TableLock mode, WaitPolicy pol
 
 Savepoint Transaction::savepoint() {
   const std::scoped_lock guard(self_.tables_lock);
-  return {last_version_, row_locks_.size(), self_.tables.size()};
+  return {last_version_, row_locks_.size(), self_.tables.size(), changes_.size()};
 }
 
 void Transaction::undo_after(tree::VersionAddress kept) {
@@ -230,6 +229,7 @@ void Transaction::undo_after(tree::VersionAddress kept) {
 
 void Transaction::rollback_to(const Savepoint& savepoint) {
   undo_after(savepoint.last_version);
+  changes_.cut_to(savepoint.change_bytes);
   runtime::WakeBatch wakes;
   // Those who wait for a row that is still ours enter its lock again.
   core_.participants.release_entered_rows(self_, wakes);
@@ -254,6 +254,9 @@ void Transaction::finish() {
   exported_pins_.clear();
   version_pages_.clear();
   last_version_ = {};
+  if (changes_.is_used()) {
+    changes_.clear();
+  }
   dependencies_.existence = dependencies_.contents;
 }
 
@@ -270,6 +273,9 @@ Lsn Transaction::commit() {
     finish();
     await_saved(Reveals::kContents);
     return {};
+  }
+  if (changes_.is_used()) {
+    changes_.log_rest(id(), core_.logged_shapes);
   }
   const Lsn position = core_.order.append_commit(id(), changed_schema_);
   finish();

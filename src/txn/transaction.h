@@ -14,6 +14,7 @@
 
 #include "base/clock.h"
 #include "tree/latched_entry.h"
+#include "txn/change_log.h"
 #include "txn/participants.h"
 #include "txn/types.h"
 #include "txn/view.h"
@@ -26,6 +27,7 @@ struct Savepoint {
   tree::VersionAddress last_version{};
   std::size_t locks = 0;
   std::size_t table_locks = 0;
+  std::uint64_t change_bytes = 0;
 };
 
 class Transaction {
@@ -101,6 +103,10 @@ class Transaction {
   // The tree is freed once this commits and no snapshot can reach it.
   void drop_tree(TreeId tree);
 
+  // Tells change streams of a change that this transaction has made, and of each shape it names.
+  void log_change(std::string_view change) { changes_.add(id(), change); }
+  void name_shape(const ChangeShapePtr& shape) { changes_.name_shape(shape); }
+
   // Counters lie outside transactions: a write takes effect at once and is never undone. The
   // caller orders writes to one key. Returns the position to depend on.
   Lsn write_counter(std::string_view key, std::string_view value);
@@ -141,6 +147,7 @@ class Transaction {
   tree::WriteContext writes_;
   std::vector<tree::VersionPageNumber> version_pages_;  // Those with versions to undo, in order.
   tree::VersionAddress last_version_{};
+  ChangeBuffer changes_;
 };
 
 }  // namespace baton::txn

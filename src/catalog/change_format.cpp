@@ -1,0 +1,79 @@
+#include "catalog/change_format.h"
+
+#include <algorithm>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "catalog/column_set.h"
+
+namespace baton::catalog {
+namespace {
+
+constexpr std::uint64_t kFormatVersion = 1;
+
+}  // namespace
+
+txn::ChangeShapePtr StreamShape::describe(const Catalog& catalog, const Table& table) {
+  std::string_view name = table.name;
+  name.remove_prefix(name.starts_with(kHiddenNamePrefix) ? 1 : 0);
+  std::string bytes;
+  ByteWriter out(bytes);
+  out.varint(kFormatVersion).varint(table.oid).sized(catalog.schema_name(table.schema)).sized(name);
+  const std::vector<ColumnPosition> live = table.live_columns();
+  const std::vector<ColumnPosition> identity = identity_columns(table);
+  out.varint(table.replica_identity).varint(live.size());
+  for (const ColumnPosition position : live) {
+    const catalog::Column& column = table.columns[position];
+    out.sized(column.name).varint(column.type.id).fixed(column.type.typmod);
+    out.varint(contains(identity, position));
+  }
+  for (const Listing& listing : table.listings) {
+    out.sized(listing.publication.name).varint(listing.publication.kinds);
+  }
+  return std::make_shared<const txn::ChangeShape>(std::move(bytes));
+}
+
+StreamShape StreamShape::decode(std::string_view bytes) {
+  ByteReader in(bytes);
+  if (const std::uint64_t format = in.varint(); format != kFormatVersion) {
+    throw unsupported(fmt::format("version {} of the change format", format));
+  }
+  StreamShape shape{in.varint<Oid>(), std::string(in.sized()), std::string(in.sized()),
+                    in.varint<ReplicaIdentity>()};
+  for (std::uint64_t left = in.varint(); left > 0; --left) {
+    shape.columns.push_back({std::string(in.sized()),
+                             {in.varint<types::TypeId>(), in.fixed<std::int32_t>()},
+                             in.varint<bool>()});
+  }
+  while (!in.done()) {
+    shape.publications.push_back({std::string(in.sized()), in.varint<ChangeKinds>()});
+  }
+  return shape;
+}
+
+const Index* identity_index(const Table& table) {
+  if (table.replica_identity == ReplicaIdentity::kIndex) {
+    return table.find_index(table.identity_index);
+  }
+  return table.replica_identity == ReplicaIdentity::kDefault ? table.primary_key() : nullptr;
+}
+
+std::vector<ColumnPosition> identity_columns(const Table& table) {
+  if (table.replica_identity == ReplicaIdentity::kFull) {
+    return table.live_columns();
+  }
+  const Index* index = identity_index(table);
+  std::vector<ColumnPosition> columns = index ? index->uses : std::vector<ColumnPosition>();
+  std::ranges::sort(columns);
+  return columns;
+}
+
+ChangeKinds published_kinds(const Table& table) {
+  ChangeKinds kinds = 0;
+  for (const Listing& listing : table.listings) {
+    kinds |= listing.publication.kinds;
+  }
+  return kinds;
+}
+
+}  // namespace baton::catalog

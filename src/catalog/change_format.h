@@ -1,0 +1,62 @@
+// Changes to published tables, as the log carries them (txn/change_log.h). They are decoded with
+// nothing but a StreamShape, whatever has happened to the table since.
+//
+//   insert     kind, shape ID, new row
+//   update     kind, shape ID, whether an old row follows, [old row,] new row
+//   delete     kind, shape ID, old row
+//   truncate   kind, options, shape IDs
+//
+// A new row has a cell for each column, and an old one for each column of the replica identity. A
+// cell is a varint tag, then the value as a row stores it, less the trailing zeros of a fixed
+// width.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "txn/change_log.h"
+
+namespace baton::catalog {
+
+enum CellTag : std::uint8_t {
+  kNullCell,
+  kUnchangedCell,  // A large value that the update left alone.
+  kBytesCell,      // Plus the number of bytes.
+};
+
+enum TruncateOption : std::uint8_t { kTruncateCascade = 1, kTruncateRestartIdentity = 2 };
+
+// What a consumer needs to know of a table at one moment.
+struct StreamShape {
+  struct Column {
+    std::string name;
+    types::Type type;
+    bool identifies = false;
+  };
+  struct Publication {
+    std::string name;
+    ChangeKinds kinds = 0;
+  };
+
+  static txn::ChangeShapePtr describe(const Catalog& catalog, const Table& table);
+  static StreamShape decode(std::string_view bytes);
+
+  Oid oid = kNoOid;
+  std::string schema;
+  std::string name;
+  ReplicaIdentity identity = ReplicaIdentity::kDefault;
+  std::vector<Column> columns;  // Those that are not dropped.
+  std::vector<Publication> publications;
+};
+
+// The index whose columns tell a consumer which row is meant. Null if there is none.
+const Index* identity_index(const Table& table);
+// Those columns, or all of them under REPLICA IDENTITY FULL, in order of position.
+std::vector<ColumnPosition> identity_columns(const Table& table);
+
+ChangeKinds published_kinds(const Table& table);
+
+}  // namespace baton::catalog

@@ -1,0 +1,175 @@
+#include "catalog/change_recorder.h"
+
+#include <algorithm>
+#include <array>
+
+namespace baton::catalog {
+namespace {
+
+using types::Value;
+
+constexpr std::size_t kKeptBufferBytes = 16 << 10;
+
+SqlError lacks_identity(const Table& table, ChangeKind kind) {
+  const bool updates = kind == kUpdateChange;
+  return SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                  "cannot {} table \"{}\" because it does not have a replica identity and "
+                  "publishes {}",
+                  updates ? "update" : "delete from", table.name, updates ? "updates" : "deletes")
+      .with_hint("Give the table a primary key, or set REPLICA IDENTITY with ALTER TABLE.");
+}
+
+}  // namespace
+
+ChangeRecorder::ChangeRecorder(const Catalog& catalog, const Table& table)
+    : table_(table),
+      shape_(StreamShape::describe(catalog, table)),
+      kinds_(published_kinds(table)),
+      columns_(table.live_columns()),
+      identity_(identity_columns(table)),
+      layouts_(table) {}
+
+void ChangeRecorder::insert(const WriteContext& context, const txn::Entry& row,
+                            std::span<const LargeValue> added) {
+  if (start(context, kInsertChange)) {
+    add_new_row(context, row, added);
+    finish(context);
+  }
+}
+
+void ChangeRecorder::update(const WriteContext& context, const txn::Entry& old,
+                            LargeValueSource source, const txn::Entry& row,
+                            std::span<const LargeValue> added) {
+  if (!start(context, kUpdateChange)) {
+    return;
+  }
+  const bool with_old_row = needs_old_row(old, row);
+  ByteWriter(change_).varint(with_old_row);
+  if (with_old_row) {
+    add_old_row(context, old, source);
+  }
+  add_new_row(context, row, added);
+  finish(context);
+}
+
+void ChangeRecorder::erase(const WriteContext& context, const txn::Entry& old,
+                           LargeValueSource source) {
+  if (start(context, kDeleteChange)) {
+    add_old_row(context, old, source);
+    finish(context);
+  }
+}
+
+bool ChangeRecorder::start(const WriteContext& context, ChangeKind kind) {
+  if ((kinds_ & kind) == 0) {
+    return false;
+  }
+  if (kind != kInsertChange && identity_.empty() &&
+      table_.replica_identity != ReplicaIdentity::kFull) {
+    throw lacks_identity(table_, kind);
+  }
+  context.transaction().name_shape(shape_);
+  change_.clear();
+  ByteWriter(change_).fixed(kind).fixed(shape_->id);
+  return true;
+}
+
+void ChangeRecorder::finish(const WriteContext& context) {
+  context.transaction().log_change(change_);
+  if (change_.capacity() > kKeptBufferBytes) [[unlikely]] {
+    std::string().swap(change_);
+  }
+}
+
+// The new row names itself, unless its key has changed or is one of the values that it leaves out.
+bool ChangeRecorder::needs_old_row(const txn::Entry& old, const txn::Entry& row) {
+  if (table_.replica_identity != ReplicaIdentity::kDefault || old.key != row.key) {
+    return true;
+  }
+  return std::ranges::any_of(identity_, [&](ColumnPosition position) {
+    const Slot& slot = layouts_.newest().slots[position];
+    return slot.place == Slot::Place::kVariable && slot.load_variable(row.value.data()).large;
+  });
+}
+
+void ChangeRecorder::add_old_row(const WriteContext& context, const txn::Entry& old,
+                                 LargeValueSource source) {
+  const RowLayout& layout = layouts_.of(old.value);
+  for (const ColumnPosition position : identity_) {
+    if (const auto pointer = add_unless_large(layout.slots[position], old, context.arena)) {
+      add_bytes(source.read(table_.large_value_tree, *pointer, context.arena));
+    }
+  }
+}
+
+void ChangeRecorder::add_new_row(const WriteContext& context, const txn::Entry& row,
+                                 std::span<const LargeValue> added) {
+  const RowLayout& layout = layouts_.newest();
+  for (const ColumnPosition position : columns_) {
+    if (const auto pointer = add_unless_large(layout.slots[position], row, context.arena)) {
+      const auto value = std::ranges::find(
+          added, pointer->number, [](const LargeValue& each) { return each.pointer.number; });
+      value != added.end() ? add_bytes(value->bytes) : change_.push_back(kUnchangedCell);
+    }
+  }
+}
+
+std::optional<LargePointer> ChangeRecorder::add_unless_large(const Slot& slot,
+                                                             const txn::Entry& entry,
+                                                             Arena& arena) {
+  const char* row = entry.value.data();
+  if (slot.place == Slot::Place::kKey) {
+    add_value(slot.load_key(entry.key.data()), slot.storage, arena);
+  } else if (slot.place == Slot::Place::kAbsent) {
+    add_value(slot.missing, slot.storage, arena);
+  } else if (slot.is_null(row)) {
+    change_.push_back(kNullCell);
+  } else if (slot.place == Slot::Place::kFixed) {
+    add_fixed({row + slot.offset, slot.storage.width()});
+  } else if (const Cell cell = slot.load_variable(row); cell.large) {
+    return LargePointer::decode(cell.value.as_bytes());
+  } else {
+    add_bytes(cell.value.as_bytes());
+  }
+  return std::nullopt;
+}
+
+void ChangeRecorder::add_value(Value value, const types::Storage& storage, Arena& arena) {
+  if (value.is_null()) {
+    change_.push_back(kNullCell);
+  } else if (storage.width() == 0) {
+    add_bytes(storage.encode(value, arena));
+  } else {
+    std::array<char, sizeof(std::uint64_t)> stored{};
+    storage.store_fixed(value, stored.data());
+    add_fixed({stored.data(), stored.size()});
+  }
+}
+
+void ChangeRecorder::add_fixed(std::string_view bytes) {
+  add_bytes(bytes.substr(0, bytes.find_last_not_of('\0') + 1));
+}
+
+void ChangeRecorder::add_bytes(std::string_view bytes) {
+  ByteWriter(change_).varint(kBytesCell + bytes.size()).bytes(bytes);
+}
+
+void record_truncation(txn::Transaction& transaction, const Catalog& catalog,
+                       std::span<const Table> tables, std::uint8_t options) {
+  std::string change;
+  ByteWriter out(change);
+  out.fixed(kTruncateChange).fixed(options);
+  const std::size_t head_bytes = change.size();
+  for (const Table& table : tables) {
+    if ((published_kinds(table) & kTruncateChange) != 0) {
+      const txn::ChangeShapePtr shape = StreamShape::describe(catalog, table);
+      transaction.name_shape(shape);
+      out.fixed(shape->id);
+    }
+  }
+  if (change.size() > head_bytes) {
+    transaction.log_change(change);
+  }
+}
+
+}  // namespace baton::catalog

@@ -1,0 +1,254 @@
+#include "stream/pgoutput.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/error.h"
+
+namespace baton::stream {
+namespace {
+
+using catalog::ChangeKind;
+using catalog::StreamShape;
+
+constexpr int kNewestProtocol = 4;
+constexpr std::int64_t kMicrosecondsFrom1970To2000 = 946'684'800'000'000;
+
+// Names are separated by commas, and are folded to lower case unless they are quoted.
+std::vector<std::string> split_names(std::string_view list) {
+  std::vector<std::string> names(1);
+  bool quoted = false;
+  for (std::size_t at = 0; at < list.size(); ++at) {
+    const char c = list[at];
+    if (quoted && list.substr(at).starts_with("\"\"")) {
+      names.back() += list[++at];
+    } else if (c == '"') {
+      quoted = !quoted;
+    } else if (quoted) {
+      names.back() += c;
+    } else if (c == ',') {
+      names.emplace_back();
+    } else if (!absl::ascii_isspace(c)) {
+      names.back() += absl::ascii_tolower(c);
+    }
+  }
+  if (quoted || std::ranges::count(names, "") != 0) {
+    throw SqlError(sqlstate::kInvalidName, "invalid publication_names syntax");
+  }
+  return names;
+}
+
+void check_protocol(const std::string& text) {
+  int version = 0;
+  if (!absl::SimpleAtoi(text, &version)) {
+    throw SqlError(sqlstate::kInvalidParameterValue, "invalid proto_version");
+  }
+  if (version < 1 || version > kNewestProtocol) {
+    throw unsupported(fmt::format("proto_version {}", version));
+  }
+}
+
+void put_string(std::string_view text, std::string& out) { out.append(text).push_back('\0'); }
+
+// PostgreSQL names a commit by its record's start, and skips it for a consumer that starts later.
+Lsn before_end(const Commit& commit) { return Lsn{raw(commit.position) - 1}; }
+
+types::Value read_value(const types::Storage& storage, std::string_view bytes) {
+  if (storage.width() == 0) {
+    return storage.decode(bytes);
+  }
+  std::array<char, sizeof(std::uint64_t)> stored{};
+  bytes.copy(stored.data(), stored.size());
+  return storage.load_fixed(stored.data());
+}
+
+}  // namespace
+
+bool is_on(const NamedOptions::value_type& option) {
+  const std::string text = absl::AsciiStrToLower(option.second.value_or("on"));
+  bool on = text == "on";
+  if (!on && text != "off" && !absl::SimpleAtob(text, &on)) {
+    throw SqlError(sqlstate::kSyntaxError, "{} requires a Boolean value", option.first);
+  }
+  return on;
+}
+
+OutputOptions OutputOptions::parse(const NamedOptions& given) {
+  OutputOptions options;
+  for (const auto& option : given) {
+    const auto& [name, value] = option;
+    if (std::ranges::count(given, name, &NamedOptions::value_type::first) > 1) {
+      throw SqlError(sqlstate::kSyntaxError, "conflicting or redundant options");
+    }
+    if (name == "proto_version") {
+      check_protocol(value.value_or(""));
+    } else if (name == "publication_names") {
+      options.publications = split_names(value.value_or(""));
+    } else if (name == "binary") {
+      options.binary = is_on(option);
+    } else if (name != "streaming" && name != "messages" && name != "origin" &&
+               name != "two_phase") {
+      // Those four only permit kinds of message that never arise here.
+      throw SqlError(sqlstate::kInvalidParameterValue, "unrecognized pgoutput option: {}", name);
+    }
+  }
+  for (const std::string_view name : {"proto_version", "publication_names"}) {
+    if (std::ranges::count(given, name, &NamedOptions::value_type::first) == 0) {
+      throw SqlError(sqlstate::kInvalidParameterValue, "option \"{}\" missing", name);
+    }
+  }
+  return options;
+}
+
+Pgoutput::Pgoutput(const CommitReader& reader, OutputOptions options,
+                   const types::Context& printing, MessageSink& sink)
+    : reader_(reader), options_(std::move(options)), printing_(printing), sink_(sink) {
+  printing_.arena = &arena_;
+}
+
+void Pgoutput::change(const Commit& commit, std::string_view change) {
+  ByteReader in(change);
+  const auto kind = in.fixed<ChangeKind>();
+  if (kind == catalog::kTruncateChange) [[unlikely]] {
+    return send_truncate(commit, in);
+  }
+  const Relation* relation = announce(commit, in.fixed<std::uint64_t>(), kind);
+  if (relation == nullptr) {
+    return;
+  }
+  const bool deletes = kind == catalog::kDeleteChange;
+  const bool updates = kind == catalog::kUpdateChange;
+  std::string& out = start(commit, deletes ? 'D' : updates ? 'U' : 'I');
+  put_integer(relation->oid, out);
+  if (deletes || (updates && in.varint<bool>())) {
+    write_row(*relation, Row::kOld, in, out);
+  }
+  if (!deletes) {
+    write_row(*relation, Row::kNew, in, out);
+  }
+  sink_.end_message();
+  arena_.reset();
+}
+
+bool Pgoutput::end(const Commit& commit) {
+  if (!std::exchange(begun_, false)) {
+    return true;
+  }
+  std::string& out = sink_.begin_message(commit.position, commit.id);
+  put_string("C", out);  // The zero is the flags.
+  put_integer(raw(before_end(commit)), out);
+  put_integer(raw(commit.position), out);
+  put_integer(commit.time - kMicrosecondsFrom1970To2000, out);
+  sink_.end_message();
+  last_sent_ = commit.position;
+  return sink_.wants_more();
+}
+
+// Null if the consumer does not want the change. Otherwise it is now ready for it.
+const Pgoutput::Relation* Pgoutput::announce(const Commit& commit, std::uint64_t shape_id,
+                                             ChangeKind kind) {
+  const StreamShape& shape = reader_.shape(shape_id);
+  Relation& relation = relations_[shape.oid];
+  if (relation.shape_id != shape_id) [[unlikely]] {
+    relation = plan(shape_id, shape);
+  }
+  if ((relation.kinds & kind) == 0) {
+    return nullptr;
+  }
+  if (!std::exchange(begun_, true)) {
+    send_begin(commit);
+  }
+  if (!std::exchange(relation.described, true)) [[unlikely]] {
+    send_relation(commit, shape);
+  }
+  return &relation;
+}
+
+Pgoutput::Relation Pgoutput::plan(std::uint64_t shape_id, const StreamShape& shape) const {
+  Relation relation{
+      .shape_id = shape_id,
+      .oid = shape.oid,
+      .old_row_marker = shape.identity == catalog::ReplicaIdentity::kFull ? 'O' : 'K'};
+  for (const auto& [name, kinds] : shape.publications) {
+    relation.kinds |= std::ranges::count(options_.publications, name) != 0 ? kinds : 0;
+  }
+  for (const StreamShape::Column& column : shape.columns) {
+    const types::Codec& codec = types::codec_of(column.type.id);
+    relation.columns.push_back({types::Storage(column.type),
+                                options_.binary ? codec.write_binary : codec.write_text,
+                                column.identifies});
+  }
+  return relation;
+}
+
+std::string& Pgoutput::start(const Commit& commit, char type) {
+  std::string& out = sink_.begin_message(before_end(commit), commit.id);
+  out.push_back(type);
+  return out;
+}
+
+void Pgoutput::send_begin(const Commit& commit) {
+  std::string& out = start(commit, 'B');
+  put_integer(raw(before_end(commit)), out);
+  put_integer(commit.time - kMicrosecondsFrom1970To2000, out);
+  put_integer(static_cast<std::uint32_t>(raw(commit.id)), out);
+  sink_.end_message();
+}
+
+void Pgoutput::send_relation(const Commit& commit, const StreamShape& shape) {
+  std::string& out = start(commit, 'R');
+  put_integer(shape.oid, out);
+  put_string(shape.schema, out);
+  put_string(shape.name, out);
+  out.push_back(raw(shape.identity));
+  put_integer<std::uint16_t>(shape.columns.size(), out);
+  for (const StreamShape::Column& column : shape.columns) {
+    out.push_back(column.identifies ? 1 : 0);
+    put_string(column.name, out);
+    put_integer(raw(column.type.id), out);
+    put_integer(column.type.typmod, out);
+  }
+  sink_.end_message();
+}
+
+void Pgoutput::send_truncate(const Commit& commit, ByteReader& in) {
+  const auto options = in.fixed<std::uint8_t>();
+  std::vector<catalog::Oid> tables;
+  while (!in.done()) {
+    if (const Relation* relation =
+            announce(commit, in.fixed<std::uint64_t>(), catalog::kTruncateChange)) {
+      tables.push_back(relation->oid);
+    }
+  }
+  if (tables.empty()) {
+    return;
+  }
+  std::string& out = start(commit, 'T');
+  put_integer<std::uint32_t>(tables.size(), out);
+  put_integer(options, out);
+  for (const catalog::Oid table : tables) {
+    put_integer(table, out);
+  }
+  sink_.end_message();
+}
+
+void Pgoutput::write_row(const Relation& relation, Row row, ByteReader& in, std::string& out) {
+  out.push_back(row == Row::kOld ? relation.old_row_marker : 'N');
+  put_integer<std::uint16_t>(relation.columns.size(), out);
+  for (const Column& column : relation.columns) {
+    const bool logged = row == Row::kNew || column.identifies;
+    const std::uint64_t tag = logged ? in.varint() : std::uint64_t{catalog::kNullCell};
+    if (tag < catalog::kBytesCell) {
+      out.push_back(tag == catalog::kNullCell ? 'n' : 'u');
+      continue;
+    }
+    out.push_back(options_.binary ? 'b' : 't');
+    const types::Value value = read_value(column.storage, in.bytes(tag - catalog::kBytesCell));
+    types::append_sized(value, column.write, printing_, out);
+  }
+}
+
+}  // namespace baton::stream

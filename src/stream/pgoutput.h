@@ -1,0 +1,97 @@
+// Turns changes into the messages of PostgreSQL's pgoutput plugin. Only those of its first protocol
+// version are needed, since a transaction is sent whole, after its commit. Not thread-safe.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/arena.h"
+#include "stream/commit_reader.h"
+#include "types/io.h"
+#include "types/storage.h"
+
+namespace baton::stream {
+
+using NamedOptions = std::vector<std::pair<std::string, std::optional<std::string>>>;
+
+struct OutputOptions {
+  // From what a consumer gives START_REPLICATION. Throws SqlError for what it does not know.
+  static OutputOptions parse(const NamedOptions& given);
+
+  std::vector<std::string> publications;
+  bool binary = false;
+};
+
+// Throws 42601 unless the value is a boolean. An option without a value is true.
+bool is_on(const NamedOptions::value_type& option);
+
+class MessageSink {
+ public:
+  virtual ~MessageSink() = default;
+  // The message is then appended to the result. A consumer that has it may confirm `position`.
+  virtual std::string& begin_message(Lsn position, TxnId transaction) = 0;
+  virtual void end_message() = 0;
+  // Asked after each commit.
+  virtual bool wants_more() const { return true; }
+};
+
+class Pgoutput final : public ChangeSink {
+ public:
+  Pgoutput(const CommitReader& reader, OutputOptions options, const types::Context& printing,
+           MessageSink& sink);
+
+  void change(const Commit& commit, std::string_view change) override;
+  bool end(const Commit& commit) override;
+
+  // Of the last commit that had anything to send.
+  Lsn last_sent() const { return last_sent_; }
+
+ private:
+  struct Column {
+    types::Storage storage;
+    types::Writer write;
+    bool identifies;
+  };
+  // A table as the consumer was last told of it.
+  struct Relation {
+    std::uint64_t shape_id = 0;
+    catalog::Oid oid = catalog::kNoOid;
+    catalog::ChangeKinds kinds = 0;
+    bool described = false;
+    char old_row_marker = 'K';
+    std::vector<Column> columns;
+  };
+  enum class Row : bool { kNew, kOld };
+
+  const Relation* announce(const Commit& commit, std::uint64_t shape_id, catalog::ChangeKind kind);
+  Relation plan(std::uint64_t shape_id, const catalog::StreamShape& shape) const;
+  void send_begin(const Commit& commit);
+  void send_relation(const Commit& commit, const catalog::StreamShape& shape);
+  void send_truncate(const Commit& commit, ByteReader& in);
+  void write_row(const Relation& relation, Row row, ByteReader& in, std::string& out);
+  std::string& start(const Commit& commit, char type);
+
+  const CommitReader& reader_;
+  const OutputOptions options_;
+  Arena arena_;
+  types::Context printing_;
+  MessageSink& sink_;
+  absl::flat_hash_map<catalog::Oid, Relation> relations_;
+  bool begun_ = false;
+  Lsn last_sent_{};
+};
+
+// The protocol's integers are big-endian.
+template <std::integral T>
+void put_integer(T value, std::string& out) {
+  const std::uint64_t swapped = __builtin_bswap64(static_cast<std::uint64_t>(value));
+  out.append(reinterpret_cast<const char*>(&swapped) + sizeof swapped - sizeof(T), sizeof(T));
+}
+
+}  // namespace baton::stream

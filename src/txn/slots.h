@@ -1,0 +1,112 @@
+// Makes, lends and drops the slots of change streams, from any node. Thread-safe.
+//
+// The primary decides everything about a lasting slot, and a replica passes requests on to it. A
+// slot has one user in the whole cluster, since a second would confirm changes that the first has
+// not had. A user on another node keeps its claim by renewing it.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "txn/slot_table.h"
+
+namespace baton::txn {
+
+struct Core;
+
+inline constexpr std::size_t kMaxSlots = 100;
+inline constexpr Duration kSlotClaimLength = std::chrono::seconds(5);
+
+struct SlotRequest {
+  enum class Kind : std::uint8_t {
+    kCreate,   // Claims it too. It is ready once a position has been confirmed.
+    kClaim,    // This and the next two also take the consumer's progress.
+    kRenew,    // Does not wait for anything to be saved.
+    kRelease,  // A slot that is not ready is dropped.
+    kDrop,
+    kMark,  // Inside: the primary's part in making a temporary slot.
+  };
+
+  Kind kind;
+  Slot slot;  // Its name, its ID if that is known, and the consumer's progress.
+  std::int32_t pid = 0;
+  // For kRenew: whether to log the progress. Doing so every time would keep an idle log moving.
+  bool worth_logging = false;
+};
+
+struct SlotReply {
+  Slot slot;
+  // For kCreate. Any snapshot in which this ID and all below it have finished can start the slot.
+  TxnId mark{};
+};
+
+struct SlotStatus {
+  Slot slot;
+  std::optional<std::int32_t> user;  // A replica knows only of its own sessions.
+  std::int64_t bytes_to_limit = 0;
+};
+
+class Slots {
+ public:
+  // Carries a request to answer() on the primary, and returns the reply. Throws SqlError (08006) if
+  // it cannot.
+  using Forwarder = std::function<std::string(const std::string&)>;
+
+  Slots(Core& core, std::string_view encoded);
+
+  SlotTable& table() { return table_; }
+
+  // Throws 42704 if there is no such slot, 55006 if another session has it, and 55000 if it is
+  // lost. Waits until the outcome is saved.
+  SlotReply perform(const SlotRequest& request);
+  std::vector<SlotStatus> list();
+  void drop_temporary(std::int32_t pid);
+  // Whether new snapshots on this node can start the slot.
+  bool has_passed(TxnId mark);
+
+  void set_forwarder(Forwarder forwarder);
+  std::string answer(std::string_view request);
+
+  // Gives up the slots that keep too much log, and those whose maker has gone. Call before each
+  // checkpoint, since nothing else releases log.
+  void enforce_limit();
+
+ private:
+  struct User {
+    std::uint64_t node;
+    std::int32_t pid;
+    bool operator==(const User&) const = default;
+  };
+  struct Claim {
+    User user;
+    Deadline until;
+    Lsn confirmed{};  // Ahead of the slot's, if that was not worth logging.
+  };
+
+  SlotReply ask_primary(const SlotRequest& request);
+  SlotReply forward(const SlotRequest& request);
+  SlotReply create_temporary(const SlotRequest& request);
+  SlotReply serve(const SlotRequest& request, User user, Deadline deadline);
+  SlotReply decide(const SlotRequest& request, User user);
+  void check_can_add(const std::string& name);
+  TxnId make_mark();
+  Slot claim(const SlotRequest& request, User user);
+  const Claim* find_claim(const std::string& name) const;
+  void drop_abandoned();
+
+  Core& core_;
+  SlotTable table_;
+  const std::uint64_t node_;  // Random.
+
+  runtime::Mutex mutex_;  // Guards the rest, and is held to change table_.
+  std::map<std::string, Claim> claims_;
+  Forwarder forwarder_;
+};
+
+}  // namespace baton::txn
