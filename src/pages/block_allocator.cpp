@@ -25,15 +25,30 @@ void BlockAllocator::assign(Bits& bits, Extent extent, bool value) {
   }
 }
 
-void BlockAllocator::grow_to(std::uint32_t blocks) {
-  const std::size_t words = (std::max(blocks, size()) + kWordBits - 1) / kWordBits;
+std::uint32_t BlockAllocator::size() const {
+  std::size_t words = live_.size();
+  while (words * kWordBits > limit_ && taken(words - 1) == 0) {
+    --words;
+  }
+  return words * kWordBits;
+}
+
+void BlockAllocator::raise_limit(std::uint32_t blocks) {
+  const std::size_t words = (std::max(blocks, limit_) + kWordBits - 1) / kWordBits;
+  limit_ = words * kWordBits;
   for (Bits* bits : {&live_, &pinned_, &newest_checkpoint_}) {
-    bits->resize(words);
+    bits->resize(std::max(bits->size(), words));
   }
 }
 
+void BlockAllocator::lower_limit() {
+  const std::uint32_t wanted = live_count_ + 2 * live_count_ / kSlackDivisor;
+  limit_ = std::min(limit_, (wanted / kWordBits + 1) * kWordBits);
+  cursor_ = 0;
+}
+
 bool BlockAllocator::seek_free_run(std::uint32_t blocks) {
-  for (std::uint32_t block = cursor_; block < size();) {
+  for (std::uint32_t block = cursor_; block < limit_;) {
     const std::uint64_t ahead = taken(block / kWordBits) >> block % kWordBits;
     if ((ahead & 1) != 0) {
       block += std::countr_one(ahead);
@@ -47,7 +62,7 @@ bool BlockAllocator::seek_free_run(std::uint32_t blocks) {
 
 std::uint32_t BlockAllocator::count_free() const {
   std::uint32_t count = 0;
-  for (std::size_t word = 0; word < live_.size(); ++word) {
+  for (std::size_t word = 0; word < limit_ / kWordBits; ++word) {
     count += std::popcount(~taken(word));
   }
   return count;
@@ -55,25 +70,29 @@ std::uint32_t BlockAllocator::count_free() const {
 
 std::uint32_t BlockAllocator::allocate(std::uint32_t blocks) {
   bool found = seek_free_run(blocks);
-  if (!found && count_free() > size() / kSlackDivisor) {
+  if (!found && count_free() > limit_ / kSlackDivisor) {
     cursor_ = 0;
     found = seek_free_run(blocks);
   }
-  if (!found) {
-    grow_to(size() + std::clamp(size() / kSlackDivisor, kWordBits, kMostGrowthBlocks));
+  for (; !found; found = seek_free_run(blocks)) {
+    raise_limit(limit_ + std::clamp(limit_ / kSlackDivisor, kWordBits, kMostGrowthBlocks));
   }
   const Extent extent{.first_block = cursor_, .blocks = blocks};
-  assign(live_, extent, true);
+  mark_live(extent);
   cursor_ += blocks;
   return extent.first_block;
 }
 
 void BlockAllocator::mark_live(Extent extent) {
-  grow_to(extent.first_block + extent.blocks);
+  raise_limit(extent.end_block());
   assign(live_, extent, true);
+  live_count_ += extent.blocks;
 }
 
-void BlockAllocator::free(Extent extent) { assign(live_, extent, false); }
+void BlockAllocator::free(Extent extent) {
+  assign(live_, extent, false);
+  live_count_ -= extent.blocks;
+}
 
 void BlockAllocator::begin_checkpoint() {
   newest_checkpoint_ = live_;
@@ -81,7 +100,9 @@ void BlockAllocator::begin_checkpoint() {
 }
 
 void BlockAllocator::pin(Extent extent) {
-  grow_to(extent.first_block + extent.blocks);
+  if (extent.end_block() > live_.size() * kWordBits) {
+    raise_limit(extent.end_block());
+  }
   assign(pinned_, extent, true);
   assign(newest_checkpoint_, extent, true);
 }

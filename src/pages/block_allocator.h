@@ -16,7 +16,13 @@ class BlockAllocator {
   BlockAllocator();
 
   // The file must have this many blocks before anything is written to what allocate() returned.
-  std::uint32_t size() const { return live_.size() * kWordBits; }
+  std::uint32_t size() const;
+  std::uint32_t count_live() const { return live_count_; }
+
+  // New blocks come from below the limit, which rises when there are too few. Lowering it to fit
+  // the live blocks lets size() fall, once those above it have been freed and no longer are pinned.
+  std::uint32_t limit() const { return limit_; }
+  void lower_limit();
 
   // Goes on from the last allocation where it can, so that a batch becomes one write.
   std::uint32_t allocate(std::uint32_t blocks);
@@ -37,12 +43,14 @@ class BlockAllocator {
   std::uint64_t taken(std::size_t word) const { return live_[word] | pinned_[word]; }
   bool seek_free_run(std::uint32_t blocks);
   std::uint32_t count_free() const;
-  void grow_to(std::uint32_t blocks);
+  void raise_limit(std::uint32_t blocks);
 
   Bits live_;
   Bits pinned_;
   Bits newest_checkpoint_;
   std::uint32_t cursor_ = 0;
+  std::uint32_t limit_ = 0;  // Whole words.
+  std::uint32_t live_count_ = 0;
 };
 
 }  // namespace baton::pages

@@ -1,10 +1,12 @@
 #include "pages/buffer_pool.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <cstring>
 
+#include "runtime/fiber.h"
 #include "runtime/task.h"
 
 namespace baton::pages {
@@ -20,7 +22,13 @@ BufferPool::BufferPool(Frames& frames, Evictor& evictor, PageStore& store)
       store_(store),
       // Pages that were fetched further ahead than this would be evicted before they were used.
       prefetcher_(std::min(frames.capacity() / 4, kMostPrefetches),
-                  [this](PageId page) { load_in_background(page); }) {}
+                  [this](PageId page) { load_in_background(page); }),
+      query_prefetcher_(prefetcher_.capacity(), [this](PageId page) {
+        if (frames_.find(page) == nullptr) {
+          const ReadGate::Pass pass = gate_.enter();
+          load_in_background(page);
+        }
+      }) {}
 
 // Puts the page in a free frame, which stays latched. If another task got there first, or the read
 // fails, the frame is free again.
@@ -29,7 +37,8 @@ bool BufferPool::admit(Frame& frame, PageId page, Contents contents) {
     frames_.give_back(frame);
     return false;
   }
-  frame.touch();
+  Evictor::welcome(
+      frame, contents == Contents::kAny ? Evictor::Origin::kCreated : Evictor::Origin::kStored);
   if (contents == Contents::kAny) {
     return true;
   }
@@ -38,7 +47,7 @@ bool BufferPool::admit(Frame& frame, PageId page, Contents contents) {
     return true;
   }
   try {
-    runtime::run_blocking([&] { store_.read(page, frame.bytes.data()); });
+    load(frame, page);
   } catch (...) {
     frames_.remove(frame);
     frames_.give_back(frame);
@@ -47,29 +56,73 @@ bool BufferPool::admit(Frame& frame, PageId page, Contents contents) {
   return true;
 }
 
+void BufferPool::load(Frame& frame, PageId page) {
+  frame.loading.store(true);
+  const absl::Cleanup wake_waiters = [&] {
+    LoadSignal& signal = load_signals_[raw(page) % load_signals_.size()];
+    const std::scoped_lock lock(signal.mutex);
+    frame.loading.store(false);
+    signal.loaded.notify_all();
+  };
+  runtime::run_blocking([&] {
+    const Deadline start = Clock::now();
+    store_.read(page, frame.bytes.data());
+    gate_.observe(Clock::now() - start);
+  });
+}
+
+// For a latched frame. A change is over in a moment, but a read is worth sleeping through.
+void BufferPool::wait_for(const Frame& frame, PageId page, runtime::Backoff& backoff) {
+  if (!frame.loading.load()) {
+    backoff.pause();
+    return;
+  }
+  LoadSignal& signal = load_signals_[raw(page) % load_signals_.size()];
+  std::unique_lock lock(signal.mutex);
+  while (frame.loading.load() && frame.page.load() == page) {
+    signal.loaded.wait_until(lock, kNever);
+  }
+}
+
+// Returns the page's frame, latched, or null if another task has brought the page in.
+//
+// The gate comes before the frame. Replay would otherwise wait for a page that is only in the
+// queue.
+Frame* BufferPool::bring_in(PageId page, Contents contents) {
+  const bool is_query = contents == Contents::kStored && runtime::Fiber::running() != nullptr;
+  const ReadGate::Pass pass = is_query ? gate_.enter() : nullptr;
+  if (frames_.find_quickly(page) != nullptr) {
+    return nullptr;
+  }
+  Frame& frame = evictor_.take_frame();
+  return admit(frame, page, contents) ? &frame : nullptr;
+}
+
 ReadGuard BufferPool::read_slowly(PageId page) {
-  for (runtime::Backoff backoff;; backoff.pause()) {
+  for (runtime::Backoff backoff;;) {
     if (Frame* cached = frames_.find(page)) {
       if (const auto guard = ReadGuard::try_begin(cached, page)) {
         return *guard;
       }
-    } else if (Frame& frame = evictor_.take_frame(); admit(frame, page, Contents::kStored)) {
-      const std::uint64_t version = frame.version.load() + 1;
-      frame.unlatch();
-      return {frame, page, version};
+      wait_for(*cached, page, backoff);
+    } else if (Frame* frame = bring_in(page, Contents::kStored)) {
+      const std::uint64_t version = frame->version.load() + 1;
+      frame->unlatch();
+      return {*frame, page, version};
     }
   }
 }
 
 WriteGuard BufferPool::write_slowly(PageId page, Contents contents) {
-  for (runtime::Backoff backoff;; backoff.pause()) {
+  for (runtime::Backoff backoff;;) {
     if (Frame* cached = frames_.find(page)) {
       const auto guard = ReadGuard::try_begin(cached, page);
       if (guard && cached->try_latch(guard->version_)) {
         return WriteGuard(*cached);
       }
-    } else if (Frame& frame = evictor_.take_frame(); admit(frame, page, contents)) {
-      return WriteGuard(frame);
+      wait_for(*cached, page, backoff);
+    } else if (Frame* frame = bring_in(page, contents)) {
+      return WriteGuard(*frame);
     }
   }
 }
@@ -78,6 +131,17 @@ WriteGuard BufferPool::create(PageId page) {
   WriteGuard guard = write_slowly(page, Contents::kAny);
   std::memset(guard.data(), 0, kPageBytes);
   return guard;
+}
+
+void BufferPool::clear(WriteGuard& page) {
+  std::memset(page.data() + kPageHeaderBytes, 0, kPageBytes - kPageHeaderBytes);
+  frames_.note_cleared(*page.frame_);
+}
+
+void BufferPool::expect(PageId page) {
+  if (frames_.find_quickly(page) == nullptr && store_.has(page)) {
+    query_prefetcher_.add(page);
+  }
 }
 
 void BufferPool::prefetch(PageId page) {

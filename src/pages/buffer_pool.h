@@ -4,6 +4,7 @@
 // Invariant: a page reaches the page store only when its log position is saved.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstddef>
 #include <optional>
@@ -16,6 +17,8 @@
 #include "pages/page.h"
 #include "pages/page_store.h"
 #include "pages/prefetcher.h"
+#include "pages/read_gate.h"
+#include "runtime/sync.h"
 
 namespace baton::pages {
 
@@ -41,6 +44,9 @@ class BufferPool {
   // For a page whose old contents do not matter: zero-filled, and never read from disk.
   WriteGuard create(PageId page);
 
+  // Zeroes a page that is no longer used, so that its disk space is soon given back.
+  void clear(WriteGuard& page);
+
   // Never waits for the disk. Empty too if the page stays latched for more than a moment.
   std::optional<ReadGuard> read_if_cached(PageId page) {
     constexpr int kTries = 64;
@@ -53,8 +59,10 @@ class BufferPool {
     return std::nullopt;
   }
 
-  // Starts loading the page in the background, if it is absent and the queue has room.
+  // These start loading the page in the background, if it is absent and their queue has room. The
+  // first is for replay. The second, like a fiber's own read, takes its turn at the ReadGate.
   void prefetch(PageId page);
+  void expect(PageId page);
   // How many pages may usefully be on their way at once.
   std::size_t prefetch_depth() const { return prefetcher_.capacity(); }
 
@@ -76,10 +84,17 @@ class BufferPool {
 
  private:
   enum class Contents : bool { kStored, kAny };
+  struct LoadSignal {
+    runtime::Mutex mutex;
+    runtime::ConditionVariable loaded;
+  };
 
   ReadGuard read_slowly(PageId page);
   WriteGuard write_slowly(PageId page, Contents contents);
+  Frame* bring_in(PageId page, Contents contents);
   bool admit(Frame& frame, PageId page, Contents contents);
+  void load(Frame& frame, PageId page);
+  void wait_for(const Frame& frame, PageId page, runtime::Backoff& backoff);
   void load_in_background(PageId page);
   void forget(PageId page);
 
@@ -87,7 +102,10 @@ class BufferPool {
   Evictor& evictor_;
   PageStore& store_;
   std::atomic<PageId> versions_start_ = kFirstVersionPage;
+  std::array<LoadSignal, 64> load_signals_;
+  ReadGate gate_;
   Prefetcher prefetcher_;
+  Prefetcher query_prefetcher_;
 };
 
 }  // namespace baton::pages

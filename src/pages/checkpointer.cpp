@@ -20,9 +20,20 @@ constexpr std::size_t kStepsInTurn = 8;
 // After this many tries at copying a busy page, its writers are held off for one copy.
 constexpr int kPoliteTries = 64;
 
+// Recovery reads about this many pages in four seconds. They are counted in a sample of the frames.
+constexpr double kMostDirtyPages = 250'000;
+constexpr std::size_t kSampleStride = 61;
+constexpr double kHurriedSpeed = 8;
+
 // How often the pace is checked, while the log grows and at the slowest.
 constexpr Duration kBusyPoll = 5ms;
 constexpr Duration kIdlePoll = 500ms;
+
+// Freeing blocks holds up syncs on the same disk, so it is done in steps with pauses.
+constexpr Duration kSpaceCheckInterval = 1s;
+constexpr Duration kShrinkPause = 15ms;
+// Fewer are not worth a search of the pool, and wait for the hand.
+constexpr std::size_t kFewestClearedPages = 128;
 
 }  // namespace
 
@@ -53,7 +64,7 @@ void Checkpointer::run() {
   std::deque<Checkpoint> noted;
   for (std::size_t step = 0; !stopped(); ++step) {
     noted.push_back(capture_());
-    if (!write_stripe(step % kStepsInTurn, batch, stopped)) {
+    if (!write_stripe(step % kStepsInTurn, choose_speed(step), batch, stopped)) {
       return;
     }
     if (noted.size() == kStepsInTurn) {
@@ -64,6 +75,21 @@ void Checkpointer::run() {
       noted.pop_front();
     }
   }
+}
+
+// The first turn makes up for the log that was already behind the checkpoint when the node opened.
+double Checkpointer::choose_speed(std::size_t step) const {
+  std::size_t dirty_pages = 0;
+  for (std::size_t index = step % kStepsInTurn; index < frames_.used(); index += kSampleStride) {
+    const Frame& frame = frames_[index];
+    dirty_pages += frame.dirty.load() && !is_version_page(frame.page.load()) ? kSampleStride : 0;
+  }
+  const double backlog =
+      static_cast<double>(raw(log_.appended()) - raw(store_.last_checkpoint().redo)) /
+      static_cast<double>(pace_.log_bytes);
+  const bool is_behind = step < kStepsInTurn && backlog > 1;
+  return is_behind ? kHurriedSpeed
+                   : std::max(1.0, static_cast<double>(dirty_pages) / kMostDirtyPages);
 }
 
 bool Checkpointer::checkpoint_now(Deadline deadline) {
@@ -96,33 +122,71 @@ bool Checkpointer::has_dirty_page(std::size_t group) const {
   return false;
 }
 
-bool Checkpointer::write_stripe(std::size_t stripe, WriteBatch& batch, const GiveUp& give_up) {
-  const StepStart start{log_.appended(), Clock::now()};
+bool Checkpointer::write_stripe(std::size_t stripe, double speed, WriteBatch& batch,
+                                const GiveUp& give_up) {
+  const StepStart start{log_.appended(), Clock::now(), speed};
   for (std::size_t group = stripe, groups = count_groups(); group < groups; group += kStepsInTurn) {
     if (has_dirty_page(group)) {
-      wait_for_progress(start, static_cast<double>(group) / static_cast<double>(groups));
+      wait_for_progress(start, static_cast<double>(group) / static_cast<double>(groups), batch);
     }
     if (give_up() || !write_group(group, batch, give_up)) {
       return false;
     }
   }
-  wait_for_progress(start, 1);
+  wait_for_progress(start, 1, batch);
   return true;
 }
 
-void Checkpointer::wait_for_progress(const StepStart& start, double fraction) {
-  const double share = fraction / kStepsInTurn;
+void Checkpointer::wait_for_progress(const StepStart& start, double fraction, WriteBatch& batch) {
+  const double share = fraction / kStepsInTurn / start.speed;
   const Lsn position = start.position + static_cast<std::uint64_t>(share * pace_.log_bytes);
   const Deadline time = start.time + std::chrono::duration_cast<Duration>(share * pace_.time);
   for (Duration poll = kBusyPoll;
        !stopping_.load() && log_.appended() < position && Clock::now() < time;) {
-    if (store_.has_dropped_files()) {
-      commit(store_.last_checkpoint());
+    if (give_back_space(batch)) {
+      poll = kShrinkPause;
     }
     const Lsn before = log_.appended();
     doorbell_.wait_until(std::min(time, after(poll)));
     poll = log_.appended() == before ? std::min(2 * poll, kIdlePoll) : kBusyPoll;
   }
+}
+
+// Returns whether there is more to do after a pause.
+bool Checkpointer::give_back_space(WriteBatch& batch) {
+  if (Clock::now() >= next_space_check_) {
+    write_cleared_pages(batch);
+    if (store_.has_dropped_files()) {
+      commit(store_.last_checkpoint());
+    }
+    next_space_check_ = after(kSpaceCheckInterval);
+    is_shrinking_ = true;
+  }
+  if (is_shrinking_) {
+    const std::scoped_lock lock(commit_mutex_);
+    is_shrinking_ = store_.give_back_space();
+  }
+  return is_shrinking_;
+}
+
+// They take no blocks, so this costs no I/O unless a page has been used again.
+void Checkpointer::write_cleared_pages(WriteBatch& batch) {
+  if (!frames_.take_cleared_notes(kFewestClearedPages)) {
+    return;
+  }
+  for (std::size_t index = 0; index < frames_.used(); ++index) {
+    Frame& frame = frames_[index];
+    if (frame.cleared.load(std::memory_order_relaxed) && frame.cleared.exchange(false)) {
+      const WriteBatch::Outcome outcome = batch.add(frame, log_.saved());
+      if (outcome == WriteBatch::Outcome::kBusy || outcome == WriteBatch::Outcome::kTooNew) {
+        frames_.note_cleared(frame);
+      }
+      if (batch.is_full()) {
+        batch.write();
+      }
+    }
+  }
+  batch.write();
 }
 
 bool Checkpointer::write_group(std::size_t group, WriteBatch& batch, const GiveUp& give_up) {

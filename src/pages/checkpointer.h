@@ -4,6 +4,8 @@
 //
 // So a page is written at most once a turn, and recovery replays little more than one turn of log.
 // Writing all the pages and then starting again would replay up to two.
+//
+// While it is ahead of its pace, it gives disk space back.
 #pragma once
 
 #include <atomic>
@@ -25,7 +27,8 @@ namespace baton::pages {
 
 class Checkpointer {
  public:
-  // A turn ends after this much log or this much time, whichever comes first.
+  // A turn ends after this much log or this much time, whichever comes first. It ends sooner if
+  // it meets so many dirty pages that recovery, which reads them all, would be slow.
   struct Pace {
     std::uint64_t log_bytes;
     Duration time;
@@ -47,11 +50,15 @@ class Checkpointer {
   struct StepStart {
     Lsn position;
     Deadline time;
+    double speed;  // As a multiple of the pace.
   };
 
   void run();
-  bool write_stripe(std::size_t stripe, WriteBatch& batch, const GiveUp& give_up);
-  void wait_for_progress(const StepStart& start, double fraction);
+  bool write_stripe(std::size_t stripe, double speed, WriteBatch& batch, const GiveUp& give_up);
+  void wait_for_progress(const StepStart& start, double fraction, WriteBatch& batch);
+  double choose_speed(std::size_t step) const;
+  bool give_back_space(WriteBatch& batch);
+  void write_cleared_pages(WriteBatch& batch);
   bool write_group(std::size_t group, WriteBatch& batch, const GiveUp& give_up);
   bool add_when_possible(Frame& frame, WriteBatch& batch, const GiveUp& give_up);
   bool write_when_saved(WriteBatch& batch, const GiveUp& give_up);
@@ -66,6 +73,9 @@ class Checkpointer {
   log::Log& log_;
   const Pace pace_;
   std::function<Checkpoint()> capture_;
+
+  Deadline next_space_check_;  // These two are the thread's own.
+  bool is_shrinking_ = false;
 
   std::mutex commit_mutex_;
   std::atomic<bool> abandoned_ = false;

@@ -15,6 +15,29 @@ constexpr std::size_t kForegroundBatchPages = 2;
 constexpr std::size_t kFramesPerSweeper = 8192;
 constexpr std::size_t kMostSweepers = 4;
 
+constexpr int kCreditForChange = 8;
+constexpr int kMostCreditForChanges = 16;
+constexpr int kMostCreditForReads = 3;
+
+// The clock's visit. Returns whether the page has earned another turn.
+bool stays(Frame& frame, bool spends_all) {
+  constexpr auto kRelaxed = std::memory_order_relaxed;
+  const int credit = frame.credit.load(kRelaxed);
+  int next = spends_all ? 0 : credit - 1;
+  const bool changed = frame.changed.load(kRelaxed);
+  const bool used = changed || frame.referenced.load(kRelaxed);
+  if (used) {
+    next = changed ? std::min(credit + kCreditForChange, kMostCreditForChanges)
+                   : std::max(credit, std::min(credit + 1, kMostCreditForReads));
+    frame.changed.store(false, kRelaxed);
+    frame.referenced.store(false, kRelaxed);
+  }
+  if (next = std::max(next, 0); next != credit) {
+    frame.credit.store(static_cast<std::int16_t>(next), kRelaxed);
+  }
+  return used || (credit > 0 && !spends_all);
+}
+
 }  // namespace
 
 Evictor::Evictor(Frames& frames, PageStore& store, log::Log& log)
@@ -98,6 +121,14 @@ void Evictor::evict_or_wait() {
   }
 }
 
+// The use that brought the page in earns nothing, and nor does the filling of a new page.
+void Evictor::welcome(Frame& frame, Origin origin) {
+  frame.touch();
+  frame.changed.store(false, std::memory_order_relaxed);
+  frame.credit.store(origin == Origin::kCreated ? -kCreditForChange : -1,
+                     std::memory_order_relaxed);
+}
+
 bool Evictor::try_free(Frame& frame) {
   if (!frame.try_claim()) {
     return false;
@@ -116,16 +147,18 @@ bool Evictor::try_free(Frame& frame) {
   return freed;
 }
 
-// Returns how many frames it freed. Two turns of the clock reach every page that is not in use.
+// Returns how many frames it freed. After one whole turn without enough, credit no longer counts,
+// so two turns reach every page that is not in use.
 std::size_t Evictor::evict(WriteBatch& batch, std::size_t wanted, Lsn limit) {
   const std::size_t count = frames_.used();
   std::size_t freed = 0;
   for (std::size_t steps = 0; steps < 2 * count && freed + batch.frames().size() < wanted;
        ++steps) {
     Frame& frame = frames_[hand_.fetch_add(1, std::memory_order_relaxed) % count];
-    if (frame.referenced.load(std::memory_order_relaxed)) {
-      frame.referenced.store(false, std::memory_order_relaxed);
-    } else if (try_free(frame)) {
+    if (stays(frame, steps >= count) && frame.page.load() != kNoPage) {
+      continue;
+    }
+    if (try_free(frame)) {
       ++freed;
     } else {
       batch.add(frame, limit);

@@ -1,5 +1,9 @@
 // Keeps some frames free, by the clock algorithm, so that a miss seldom waits for a write.
 // Thread-safe. It passes over pages with unsaved changes.
+//
+// A page earns credit by being used again in a later turn, and far more by being changed again:
+// losing such a page costs a write, and then a read that replay or a writer has to wait for. So a
+// scan's pages, and those that are filled once and left, go first.
 #pragma once
 
 #include <atomic>
@@ -24,6 +28,10 @@ class Evictor {
   Frame& take_frame();
   // The same for a background thread, but it gives up where that would wait for the log.
   Frame* try_take_frame();
+
+  // Sets the credit of a frame that has just been given a page.
+  enum class Origin : bool { kStored, kCreated };
+  static void welcome(Frame& frame, Origin origin);
 
   // Frees the frame unless it is dirty or in use.
   bool try_free(Frame& frame);

@@ -3,6 +3,7 @@
 #include <lz4.h>
 #include <xxhash.h>
 
+#include <array>
 #include <cstring>
 
 namespace baton::pages {
@@ -15,9 +16,20 @@ std::uint32_t checksum(PageId id, const char* packed, std::size_t bytes) {
   return static_cast<std::uint32_t>(XXH3_64bits_withSeed(packed, bytes, raw(id)));
 }
 
+bool is_blank(PageId id, const char* page) {
+  static constexpr std::array<char, kPageBytes - kPageHeaderBytes> kZeros{};
+  return load<PageId>(page + sizeof(Lsn)) == id &&
+         std::memcmp(page + kPageHeaderBytes, kZeros.data(), kZeros.size()) == 0;
+}
+
 }  // namespace
 
 Extent pack_page(PageId id, const char* page, char* out) {
+  if (is_blank(id, page)) {
+    const std::uint64_t position = raw(page_lsn(page));
+    return {.first_block = static_cast<std::uint32_t>(position >> 32),
+            .checksum = static_cast<std::uint32_t>(position)};
+  }
   Extent extent{.blocks = kBlocksPerPage};
   const int length =
       LZ4_compress_default(page, out + sizeof(CompressedLength), kPageBytes, kMostCompressedBytes);
@@ -34,6 +46,14 @@ Extent pack_page(PageId id, const char* page, char* out) {
 }
 
 bool unpack_page(PageId id, Extent extent, const char* packed, char* out) {
+  if (extent.blocks == 0) {
+    std::memset(out, 0, kPageBytes);
+    if (!extent.is_absent()) {
+      store(out, std::uint64_t{extent.first_block} << 32 | extent.checksum);
+      store(out + sizeof(Lsn), id);
+    }
+    return true;
+  }
   if (checksum(id, packed, extent.bytes()) != extent.checksum) {
     return false;
   }

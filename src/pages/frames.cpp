@@ -67,6 +67,11 @@ void Frames::remove(Frame& frame) {
 }
 
 Frame* Frames::try_take_free() {
+  // A first touch under the lock would keep every other taker spinning for as long.
+  if (const std::size_t next = used() * sizeof(Frame);
+      used() < capacity_ && next >= warm_.load(std::memory_order_relaxed)) {
+    frame_memory_.populate(next / log::kBlockBytes * log::kBlockBytes, log::kBlockBytes);
+  }
   const std::scoped_lock lock(free_lock_);
   if (free_count() == 0) {
     return nullptr;

@@ -53,6 +53,10 @@ struct alignas(kCacheLineBytes) Frame {
   std::atomic<PageId> page = kNoPage;
   std::atomic<Frame*> next = nullptr;    // In its bucket.
   std::atomic<bool> referenced = false;  // Since the clock last passed.
+  std::atomic<bool> changed = false;     // The same.
+  std::atomic<std::int16_t> credit = 0;  // Turns of the clock that it may yet go unused.
+  std::atomic<bool> loading = false;     // Latched for a read from the store.
+  std::atomic<bool> cleared = false;     // Emptied since the checkpointer last looked.
   std::atomic<bool> dirty = false;       // Changed since the last copy for the store was begun.
   std::atomic<bool> claimed = false;
   std::atomic<bool> held_still = false;  // No new latches, so that a checkpoint gets its copy.
@@ -98,6 +102,15 @@ class Frames {
   void give_back(Frame& frame);
   std::size_t free_count() const { return free_count_.load(std::memory_order_relaxed); }
 
+  void note_cleared(Frame& frame) {
+    frame.cleared.store(true);
+    ++cleared_;
+  }
+  // Whether at least so many frames have been cleared since it last said so.
+  bool take_cleared_notes(std::size_t least) {
+    return cleared_.load() >= least && cleared_.exchange(0) > 0;
+  }
+
   // The first touch of memory can take milliseconds, so one background thread does it ahead of use.
   bool needs_warming() const { return warm_.load(std::memory_order_relaxed) < warm_target(); }
   void warm();
@@ -122,6 +135,7 @@ class Frames {
   alignas(kCacheLineBytes) std::array<SpinLock, 1024> bucket_locks_;
 
   std::atomic<std::size_t> warm_ = 0;  // Bytes.
+  std::atomic<std::size_t> cleared_ = 0;
 
   SpinLock free_lock_;
   std::vector<Frame*> free_;             // Guarded by free_lock_.

@@ -23,6 +23,7 @@ class [[nodiscard]] WriteGuard {
   void mark_changed(Lsn position) {
     store(data(), position);
     frame_->dirty.store(true, std::memory_order_relaxed);
+    frame_->changed.store(true, std::memory_order_relaxed);
   }
 
  private:

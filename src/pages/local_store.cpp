@@ -107,7 +107,22 @@ void LocalStore::drop_versions_before(PageId end) {
   versions_start_ = std::max(versions_start_, end);
 }
 
+std::vector<std::shared_ptr<Slice>> LocalStore::tree_slices() const {
+  std::vector<std::shared_ptr<Slice>> found;
+  const std::scoped_lock lock(mutex_);
+  std::transform(slices_.begin(), slices_.lower_bound(kFirstVersionPage), std::back_inserter(found),
+                 [](const auto& each) { return each.second; });
+  return found;
+}
+
+bool LocalStore::give_back_space() {
+  return std::ranges::any_of(tree_slices(), &Slice::shrink_a_little);
+}
+
 bool LocalStore::has_dropped_files() const {
+  if (std::ranges::any_of(tree_slices(), &Slice::awaits_checkpoint)) {
+    return true;
+  }
   const std::scoped_lock lock(mutex_);
   const auto oldest = slices_.lower_bound(kFirstVersionPage);
   return oldest != slices_.end() && is_slice_dropped(oldest->first);

@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <vector>
 
 #include "log/disk.h"
 #include "log/remover.h"
@@ -27,6 +28,7 @@ class LocalStore final : public PageStore {
   Checkpoint last_checkpoint() const override;
   void drop_versions_before(PageId end) override;
   bool has_dropped_files() const override;
+  bool give_back_space() override;
   void read(PageId page, char* out) override;
   void write(std::span<const PageImage> pages) override;
   bool commit(const Checkpoint& checkpoint, const std::function<bool()>& approve) override;
@@ -37,6 +39,7 @@ class LocalStore final : public PageStore {
   std::filesystem::path path_of(PageId first) const;
   std::shared_ptr<Slice> find(PageId page) const;
   std::shared_ptr<Slice> find_or_add(PageId page);
+  std::vector<std::shared_ptr<Slice>> tree_slices() const;
   // These two need mutex_.
   bool is_dropped(PageId page) const { return is_version_page(page) && page < versions_start_; }
   bool is_slice_dropped(PageId first) const;

@@ -38,6 +38,10 @@ class PageStore {
   // Whether a commit, even of the last checkpoint again, would give disk space back.
   virtual bool has_dropped_files() const = 0;
 
+  // Does a few milliseconds' work towards giving disk space back, and returns whether there was
+  // any. For the thread that commits, or under the same lock.
+  virtual bool give_back_space() = 0;
+
   // An absent page reads as zeros. Throws SqlError (XX001) if the page is damaged.
   virtual void read(PageId page, char* out) = 0;
   virtual void write(std::span<const PageImage> pages) = 0;

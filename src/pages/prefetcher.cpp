@@ -5,7 +5,7 @@
 namespace baton::pages {
 namespace {
 
-constexpr std::size_t kMostThreads = 16;
+constexpr std::size_t kMostThreads = 32;
 
 }  // namespace
 
@@ -20,7 +20,7 @@ Prefetcher::~Prefetcher() {
 
 void Prefetcher::add(PageId page) {
   std::unique_lock lock(mutex_);
-  if (queue_.size() == capacity_ || (!queue_.empty() && queue_.back() == page)) {
+  if (queue_.size() == capacity_ || !queued_.insert(page).second) {
     return;
   }
   queue_.push_back(page);
@@ -42,6 +42,7 @@ void Prefetcher::run() {
     }
     const PageId page = queue_.front();
     queue_.pop_front();
+    queued_.erase(page);
     lock.unlock();
     load_(page);
     lock.lock();

@@ -2,6 +2,8 @@
 // started only when the others are all busy, so a node whose data fits in memory has none.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <condition_variable>
 #include <cstddef>
 #include <deque>
@@ -19,7 +21,7 @@ class Prefetcher {
   Prefetcher(std::size_t capacity, std::function<void(PageId)> load);
   ~Prefetcher();
 
-  // Does nothing if the queue is full.
+  // Does nothing if the queue is full, or has the page already.
   void add(PageId page);
   std::size_t capacity() const { return capacity_; }
 
@@ -31,10 +33,11 @@ class Prefetcher {
 
   std::mutex mutex_;
   std::condition_variable changed_;
-  std::deque<PageId> queue_;           // Guarded by mutex_.
-  std::size_t idle_threads_ = 0;       // Guarded by mutex_.
-  bool stopping_ = false;              // Guarded by mutex_.
-  std::vector<std::jthread> threads_;  // Guarded by mutex_.
+  std::deque<PageId> queue_;            // Guarded by mutex_.
+  absl::flat_hash_set<PageId> queued_;  // Guarded by mutex_.
+  std::size_t idle_threads_ = 0;        // Guarded by mutex_.
+  bool stopping_ = false;               // Guarded by mutex_.
+  std::vector<std::jthread> threads_;   // Guarded by mutex_.
 };
 
 }  // namespace baton::pages

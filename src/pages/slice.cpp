@@ -16,6 +16,12 @@ using log::kBlockBytes;
 constexpr log::FileFormat kSliceFormat{"BATONPGS", 1};
 constexpr std::size_t kMostPagesInOneWrite = 32;
 
+// A file shrinks once it has lost this share of its pages, and at least so many blocks.
+constexpr std::uint32_t kLostShareDivisor = 8;
+constexpr std::uint32_t kLeastLostBlocks = 256;
+constexpr std::size_t kPagesMovedInOneStep = 128;
+constexpr std::uint64_t kBytesCutInOneStep = 8 << 20;
+
 // Map pages are checksummed under numbers that no real page has.
 constexpr std::uint64_t kMapPageBit = std::uint64_t{1} << 63;
 
@@ -28,7 +34,9 @@ void write_runs(log::File& file, std::span<const Extent> extents, const char* pa
          extents = extents.subspan(1)) {
       bytes += extents.front().bytes();
     }
-    file.write(offset, {packed, bytes});
+    if (bytes > 0) {
+      file.write(offset, {packed, bytes});
+    }
     packed += bytes;
   }
 }
@@ -58,6 +66,8 @@ void Slice::load_map() {
   std::ranges::for_each(map_, [this](Extent extent) { blocks_.mark_live(extent); });
   blocks_.begin_checkpoint();
   std::ranges::for_each(root_, [this](Extent extent) { blocks_.pin(extent); });
+  // Rewriting every page between two checkpoints doubles a file. Any more is from pages lost.
+  most_live_blocks_ = file_bytes_ / kBlockBytes / 2;
 }
 
 PageId Slice::map_page_id(std::size_t index) const {
@@ -74,7 +84,7 @@ std::optional<PageId> Slice::first_stored_from(PageId page) const {
   const std::scoped_lock lock(mutex_);
   for (std::size_t index = raw(std::max(page, first_)) - raw(first_); index < map_.size();
        ++index) {
-    if (map_[index].blocks != 0) {
+    if (!map_[index].is_absent()) {
       return PageId{raw(first_) + index};
     }
   }
@@ -82,12 +92,10 @@ std::optional<PageId> Slice::first_stored_from(PageId page) const {
 }
 
 bool Slice::read_extent(PageId page, Extent extent, char* out) {
-  if (extent.blocks == 0) {
-    std::fill_n(out, kPageBytes, 0);
-    return true;
-  }
   alignas(kBlockBytes) std::array<char, kPageBytes> packed;
-  file_->read(extent.offset(), std::span(packed).first(extent.bytes()));
+  if (extent.blocks > 0) {
+    file_->read(extent.offset(), std::span(packed).first(extent.bytes()));
+  }
   return unpack_page(page, extent, packed.data(), out);
 }
 
@@ -98,7 +106,7 @@ bool Slice::read(PageId page, char* out) {
     if (read_extent(page, extent, out)) {
       return true;
     }
-    // A folder copy reads beside write-back, so the page may have moved and its blocks been reused.
+    // The page may have been moved, or written beside a folder copy, and its blocks reused.
     if (find(page) == extent) {
       return false;
     }
@@ -127,34 +135,43 @@ std::vector<Extent> Slice::write_to_free_blocks(std::span<const PageImage> pages
          pages.subspan(done, std::min(pages.size() - done, kMostPagesInOneWrite))) {
       end += extents.emplace_back(pack_page(page.id, page.data, end)).bytes();
     }
-    const std::span batch = std::span(extents).subspan(done);
-
-    std::unique_lock lock(mutex_);
-    for (Extent& extent : batch) {
-      extent.first_block = blocks_.allocate(extent.blocks);
-    }
-    const std::uint32_t file_blocks = blocks_.size();
-    lock.unlock();
-
-    ensure_file_has(file_blocks);
-    write_runs(*file_, batch, packed.data());
+    write_packed(std::span(extents).subspan(done), packed.data());
   }
   return extents;
+}
+
+// Chooses each extent's first block.
+void Slice::write_packed(std::span<Extent> extents, const char* packed) {
+  std::unique_lock lock(mutex_);
+  for (Extent& extent : extents) {
+    if (extent.blocks > 0) {
+      extent.first_block = blocks_.allocate(extent.blocks);
+    }
+  }
+  const std::uint32_t file_blocks = blocks_.limit();
+  lock.unlock();
+
+  ensure_file_has(file_blocks);
+  write_runs(*file_, extents, packed);
+}
+
+void Slice::remap(std::size_t index, Extent extent) {
+  const std::size_t map_page = index / kEntriesPerMapPage;
+  if (index >= map_.size()) {
+    map_.resize((map_page + 1) * kEntriesPerMapPage);
+    map_page_changed_.resize(map_page + 1);
+  }
+  blocks_.free(std::exchange(map_[index], extent));
+  map_page_changed_[map_page] = true;
 }
 
 void Slice::write(std::span<const PageImage> pages) {
   const std::vector<Extent> extents = write_to_free_blocks(pages);
   const std::scoped_lock lock(mutex_);
   for (std::size_t each = 0; each < pages.size(); ++each) {
-    const std::size_t index = raw(pages[each].id) - raw(first_);
-    const std::size_t map_page = index / kEntriesPerMapPage;
-    if (index >= map_.size()) {
-      map_.resize((map_page + 1) * kEntriesPerMapPage);
-      map_page_changed_.resize(map_page + 1);
-    }
-    blocks_.free(std::exchange(map_[index], extents[each]));
-    map_page_changed_[map_page] = true;
+    remap(raw(pages[each].id) - raw(first_), extents[each]);
   }
+  most_live_blocks_ = std::max(most_live_blocks_, blocks_.count_live());
 }
 
 Slice::Root Slice::begin_checkpoint() {
@@ -195,6 +212,78 @@ Slice::Root Slice::begin_checkpoint() {
 void Slice::end_checkpoint() {
   const std::scoped_lock lock(mutex_);
   blocks_.end_checkpoint();
+  if (shrinking_ == Shrinking::kMoved) {
+    shrinking_ = Shrinking::kNo;
+  }
+  if (has_lost_many_pages()) {
+    blocks_.lower_limit();
+    most_live_blocks_ = blocks_.count_live();
+    shrinking_ = Shrinking::kMoving;
+  }
+}
+
+bool Slice::has_lost_many_pages() const {
+  return most_live_blocks_ >=
+         blocks_.count_live() + std::max(kLeastLostBlocks, most_live_blocks_ / kLostShareDivisor);
+}
+
+bool Slice::awaits_checkpoint() const {
+  const std::scoped_lock lock(mutex_);
+  return shrinking_ == Shrinking::kMoved || has_lost_many_pages();
+}
+
+bool Slice::shrink_a_little() { return cut_file() || move_pages_down(); }
+
+bool Slice::move_pages_down() {
+  std::unique_lock lock(mutex_);
+  if (shrinking_ != Shrinking::kMoving) {
+    return false;
+  }
+  std::vector<std::pair<std::size_t, Extent>> movers;
+  for (std::size_t index = 0; index < map_.size() && movers.size() < kPagesMovedInOneStep;
+       ++index) {
+    if (const Extent extent = map_[index]; extent.end_block() > blocks_.limit()) {
+      movers.emplace_back(index, extent);
+    }
+  }
+  if (movers.empty()) {
+    map_page_changed_.assign(map_page_changed_.size(), true);  // The map moves too.
+    shrinking_ = Shrinking::kMoved;
+    return true;
+  }
+  lock.unlock();
+
+  const log::Mapping packed(movers.size() * kPageBytes);
+  std::vector<Extent> moved;
+  char* end = packed.data();
+  for (const auto& [index, extent] : movers) {
+    file_->read(extent.offset(), {end, extent.bytes()});
+    end += moved.emplace_back(extent).bytes();
+  }
+  schedule_point("pages.move.copied");
+  write_packed(moved, packed.data());
+
+  lock.lock();
+  for (std::size_t each = 0; each < movers.size(); ++each) {
+    const auto& [index, extent] = movers[each];
+    // A page that was written meanwhile has no use for the copy.
+    map_[index] == extent ? remap(index, moved[each]) : blocks_.free(moved[each]);
+  }
+  return true;
+}
+
+bool Slice::cut_file() {
+  const std::scoped_lock growth_lock(growth_mutex_);
+  std::unique_lock lock(mutex_);
+  const std::uint64_t needed = std::uint64_t{blocks_.size()} * kBlockBytes;
+  lock.unlock();
+  if (file_bytes_ <= needed) {
+    return false;
+  }
+  file_bytes_ -= std::min(file_bytes_ - needed, kBytesCutInOneStep);
+  file_->resize(file_bytes_);
+  file_->sync();  // As in log::Remover.
+  return true;
 }
 
 }  // namespace baton::pages

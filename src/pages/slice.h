@@ -2,6 +2,9 @@
 //
 // A page is never overwritten: each write takes free blocks and changes the map in memory. A
 // checkpoint stores the map's changed pages in the same way, and its file names them all.
+//
+// A file that has lost many pages shrinks: a checkpoint frees their blocks, the pages at the file's
+// end move into those, another checkpoint frees the end, and that is cut off.
 #pragma once
 
 #include <cstdint>
@@ -35,7 +38,7 @@ class Slice {
   // With an empty root, the slice is new and has no file until it is written to.
   Slice(log::Disk& disk, std::filesystem::path path, PageId first, Root root);
 
-  bool has(PageId page) const { return find(page).blocks != 0; }
+  bool has(PageId page) const { return !find(page).is_absent(); }
   std::optional<PageId> first_stored_from(PageId page) const;
   // Returns false if the page is damaged.
   bool read(PageId page, char* out);
@@ -46,6 +49,12 @@ class Slice {
   Root begin_checkpoint();
   void end_checkpoint();
 
+  // Whether shrinking is waiting for a checkpoint.
+  bool awaits_checkpoint() const;
+  // Moves or cuts off a few megabytes. Returns false if there was nothing to do. One thread at a
+  // time, and never between the two calls above.
+  bool shrink_a_little();
+
  private:
   static constexpr std::size_t kEntriesPerMapPage = kPageBytes / sizeof(Extent);
 
@@ -54,7 +63,13 @@ class Slice {
   bool read_extent(PageId page, Extent extent, char* out);
   void load_map();
   std::vector<Extent> write_to_free_blocks(std::span<const PageImage> pages);
+  void write_packed(std::span<Extent> extents, const char* packed);
   void ensure_file_has(std::uint32_t blocks);
+  bool move_pages_down();
+  bool cut_file();
+  // These two need mutex_.
+  void remap(std::size_t index, Extent extent);
+  bool has_lost_many_pages() const;
 
   log::Disk& disk_;
   const std::filesystem::path path_;
@@ -66,6 +81,8 @@ class Slice {
   std::vector<Extent> map_;             // Guarded by mutex_. Whole map pages.
   std::vector<bool> map_page_changed_;  // Guarded by mutex_.
   BlockAllocator blocks_;               // Guarded by mutex_.
+  std::uint32_t most_live_blocks_ = 0;  // Guarded by mutex_. Since it last began to shrink.
+  enum class Shrinking { kNo, kMoving, kMoved } shrinking_ = Shrinking::kNo;  // Guarded by mutex_.
 
   std::mutex growth_mutex_;
   std::unique_ptr<log::File> file_;  // Set before any extent is in the map.

@@ -35,7 +35,7 @@ inline const char* approach(pages::BufferPool& pool, PageId page) {
   if (const std::optional<pages::ReadGuard> cached = pool.read_if_cached(page)) [[likely]] {
     return cached->data();
   }
-  pool.prefetch(page);
+  pool.expect(page);
   return nullptr;
 }
 

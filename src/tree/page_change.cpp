@@ -104,6 +104,10 @@ void PageChange::set_bytes(Page page, std::size_t offset, std::string_view bytes
   edit(page, Edit::kSetBytes, [&](ByteWriter to) { to.varint(offset).bytes(bytes); });
 }
 
+void PageChange::clear(Page page) {
+  edit(page, Edit::kClear, [](ByteWriter) {});
+}
+
 void PageChange::apply(Forest& forest, pages::WriteGuard& page, Edit kind,
                        std::string_view arguments) {
   ByteReader from(arguments);
@@ -140,6 +144,8 @@ void PageChange::apply(Forest& forest, pages::WriteGuard& page, Edit kind,
       std::ranges::copy(from.rest(), to);
       return;
     }
+    case Edit::kClear:
+      return forest.pool.clear(page);
   }
   FATAL("unknown page edit {}", raw(kind));
 }

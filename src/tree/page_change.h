@@ -43,6 +43,8 @@ class PageChange {
   void replace(Page page, int slot, std::string_view payload);
   void remove(Page page, int first, int count);
   void set_bytes(Page page, std::size_t offset, std::string_view bytes);
+  // Leaves a page of no tree, which takes no disk space.
+  void clear(Page page);
 
   // Logs the edits and releases the pages.
   Lsn commit();
@@ -51,7 +53,15 @@ class PageChange {
   static void prefetch(Forest& forest, const log::Record& record);
 
  private:
-  enum class Edit : std::uint8_t { kSetNode, kRefence, kInsert, kReplace, kRemove, kSetBytes };
+  enum class Edit : std::uint8_t {
+    kSetNode,
+    kRefence,
+    kInsert,
+    kReplace,
+    kRemove,
+    kSetBytes,
+    kClear
+  };
   struct Latched {
     pages::WriteGuard guard;
     bool fresh;

@@ -17,6 +17,8 @@ using Page = PageChange::Page;
 constexpr std::size_t kThinBytes = kPageBytes / 4;
 // Leaves room, so that a merge is not undone by the next few inserts.
 constexpr std::size_t kMostMergedBytes = kPageBytes * 3 / 4;
+// Each takes a frame until its record is written, and the smallest pool has 64.
+constexpr int kMostFreedAtOnce = 16;
 
 std::string_view as_payload(const PageId& child) {
   return {reinterpret_cast<const char*>(&child), sizeof child};
@@ -27,12 +29,8 @@ std::optional<Page> upgrade(PageChange& change, const pages::ReadGuard& page) {
   return latched ? std::optional(change.add(std::move(*latched))) : std::nullopt;
 }
 
-void disown(PageChange& change, Page page) {
-  change.set_bytes(page, NodeView::kTreeOffset, std::string(sizeof(TreeId), '\0'));
-}
-
 void free_node(Forest& forest, PageChange& change, Page page) {
-  disown(change, page);
+  change.clear(page);
   free_page(forest, change, change.id(page));
 }
 
@@ -244,12 +242,13 @@ void free_children(Forest& forest, PageId id) {
     const Page page = change.latch(id);
     const NodeView node = change.node(page);
     int first = node.count() - 1;
-    while (node.level() == 1 && first > 0 &&
+    while (node.level() == 1 && first > 0 && node.count() - first < kMostFreedAtOnce &&
            in_same_group(node.child(first - 1), node.child(first))) {
       --first;
     }
     for (int slot = first; slot < node.count(); ++slot) {
       free_page(forest, change, node.child(slot));
+      change.clear(change.add_fresh(node.child(slot)));
     }
     change.remove(page, first, node.count() - first);
     change.commit();
@@ -304,7 +303,8 @@ TreeId plant(PageChange& change, Page root) {
 
 void free_below_root(Forest& forest, TreeId tree) {
   PageChange change(forest);
-  disown(change, change.latch(root_of(tree)));
+  change.set_bytes(change.latch(root_of(tree)), NodeView::kTreeOffset,
+                   std::string(sizeof(TreeId), '\0'));
   change.commit();
   free_children(forest, root_of(tree));
 }

@@ -137,7 +137,7 @@ VersionPage VersionStore::read_page(VersionPageNumber number) const {
   return copy;
 }
 
-void VersionStore::prefetch(VersionPageNumber number) const { pool_.prefetch(page_id(number)); }
+void VersionStore::prefetch(VersionPageNumber number) const { pool_.expect(page_id(number)); }
 
 void VersionStore::prefetch(VersionAddress address) const {
   if (const char* page = approach(pool_, page_id(page_number_of(address)))) {

@@ -37,6 +37,16 @@ def test_deleted_rows_free_their_pages_on_every_node_when_a_snapshot_ends(cluste
     wait_until(lambda: all(node.stored < 4 * MB for node in space.usage()), "the pages are free")
 
 
+@pytest.mark.parametrize("removal", ["DELETE FROM space_idle", "DROP TABLE space_idle"])
+def test_every_node_shrinks_its_files_when_rows_are_gone(start_cluster, removal):
+    space = Space(start_cluster(replicas=2, memory="32MB"))
+    space.add_idle_rows(40)
+    with space.snapshot_on(space.cluster.replicas[0]):
+        space.execute(removal)
+        wait_until(lambda: min(node.pages for node in space.usage()) > 24 * MB, "rows are on disk")
+    wait_until(lambda: max(node.pages for node in space.usage()) < 8 * MB, "the files have shrunk")
+
+
 def test_steady_churn_does_not_grow_the_database(small_node):
     for _ in range(12):
         small_node.churn_both_ways(20)

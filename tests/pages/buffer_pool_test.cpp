@@ -94,6 +94,50 @@ TEST_F(Pool, DroppedVersionPagesReadAsZerosAndGiveBackTheirFiles) {
   EXPECT_EQ(reopened.count(PageId{0}), 3U);
 }
 
+TEST_F(Pool, PagesThatKeepChangingOutlastAScan) {
+  constexpr std::uint64_t kHotPages = 16;
+  counters.lead();
+  add_to_pages(kHotPages, kMoreThanThePool);
+  ASSERT_TRUE(counters.storage.checkpoint_now(kNever));
+  for (int round = 0; round < 3; ++round) {
+    add_to_pages(0, kHotPages);
+    counters.storage.log().wait_saved(counters.storage.log().appended(), kNever, kUninterrupted);
+    for (std::uint64_t page = kHotPages; page < kHotPages + kMoreThanThePool / 2; ++page) {
+      counters.count(PageId{page});
+    }
+  }
+  for (std::uint64_t page = 0; page < kHotPages; ++page) {
+    EXPECT_TRUE(pool.read_if_cached(PageId{page})) << page;
+  }
+}
+
+TEST(ReadGate, OpensWhileReadsAreQuickAndNarrowsWhenTheyQueue) {
+  using namespace std::chrono_literals;
+  ReadGate gate;
+  for (int read = 0; read < 5000; ++read) {
+    gate.observe(2ms);
+  }
+  EXPECT_EQ(gate.limit(), ReadGate::kMostReads);
+  for (int read = 0; read < 500; ++read) {
+    gate.observe(20ms);
+  }
+  EXPECT_EQ(gate.limit(), ReadGate::kLeastReads);
+
+  std::atomic<unsigned> inside = 0;
+  std::vector<std::jthread> readers;
+  readers.reserve(16);
+  for (int reader = 0; reader < 16; ++reader) {
+    readers.emplace_back([&] {
+      for (int read = 0; read < 100; ++read) {
+        const ReadGate::Pass pass = gate.enter();
+        EXPECT_LE(++inside, ReadGate::kLeastReads);
+        std::this_thread::yield();
+        --inside;
+      }
+    });
+  }
+}
+
 TEST_F(Pool, UnsavedPagesStayOffTheDiskUntilTheyAreSaved) {
   counters.lead(log::Log::Replicas::kSynchronous);
   log::Log& log = counters.storage.log();

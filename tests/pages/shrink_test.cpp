@@ -1,0 +1,85 @@
+// Giving a slice's disk space back, step by step.
+#include "pages/counters.h"
+
+namespace baton::pages {
+namespace {
+
+using namespace test;
+
+class Shrink : public testing::Test {
+ protected:
+  static constexpr std::uint64_t kPages = 600;
+
+  void SetUp() override {
+    store_.prepare();
+    for (std::uint64_t page = 0; page < kPages; ++page) {
+      write(page, 1);
+    }
+    commit();
+    full_bytes_ = disk_.bytes_in("/node/pages");
+    for (std::uint64_t page = 0; page < kPages; ++page) {
+      if (page % 10 != 9) {
+        write(page, 0);
+      }
+    }
+    commit();
+  }
+
+  // A count of zero makes a blank page.
+  void write(std::uint64_t page, std::uint64_t count) {
+    std::string& image = expected_[page];
+    image.clear();
+    ByteWriter(image).fixed(++position_).fixed(page).bytes(page_body(PageId{page}, count));
+    store_.write({{PageImage{PageId{page}, image.data()}}});
+  }
+
+  void commit() {
+    ASSERT_TRUE(store_.commit({}, [] { return true; }));
+  }
+
+  void shrink(const std::function<void()>& after_each_step) {
+    for (bool busy = true; busy; after_each_step()) {
+      busy = store_.give_back_space();
+      if (!busy && store_.has_dropped_files()) {
+        commit();
+        busy = true;
+      }
+    }
+  }
+
+  void expect_pages(PageStore& store) const {
+    std::string found(kPageBytes, 'x');
+    for (const auto& [page, image] : expected_) {
+      store.read(PageId{page}, found.data());
+      ASSERT_TRUE(store.has(PageId{page}) && found == image) << "page " << page;
+    }
+  }
+
+  SimDisk disk_;
+  Folder folder_{tiny_storage(disk_), Folder::Purpose::kOpen};
+  log::Log log_{folder_.log_options(), log::kLogStart};
+  LocalStore store_{folder_};
+  std::map<std::uint64_t, std::string> expected_;
+  std::uint64_t position_ = std::uint64_t{5} << 32;
+  std::uint64_t full_bytes_ = 0;
+};
+
+TEST_F(Shrink, TheFileFallsToItsLivePagesAndSurvivesAPowerCutAtEveryStep) {
+  std::uint64_t seed = 0;
+  shrink([&] {
+    const auto after_cut = disk_.after_power_cut(++seed);
+    LocalStore reopened(Folder(tiny_storage(*after_cut), Folder::Purpose::kOpen));
+    expect_pages(reopened);
+  });
+  expect_pages(store_);
+  EXPECT_LT(disk_.bytes_in("/node/pages"), full_bytes_ / 5);
+}
+
+TEST_F(Shrink, APageThatIsWrittenWhileItMovesKeepsTheWrite) {
+  const ScheduleHook hook("pages.move.copied", [&] { write(kPages - 1, position_); });
+  shrink([] {});
+  expect_pages(store_);
+}
+
+}  // namespace
+}  // namespace baton::pages
