@@ -9,7 +9,7 @@ build=(
   libabsl-dev libboost-context-dev libcli11-dev libcpp-httplib-dev libfmt-dev libgmock-dev
   libgmp-dev libgtest-dev liblz4-dev libmimalloc-dev libmpfr-dev libpg-query-dev libpq-dev
   libre2-dev libspdlog-dev libssl-dev libtomlplusplus-dev
-  libxxhash-dev nlohmann-json3-dev postgresql-server-dev-15 rapidjson-dev
+  libxxhash-dev nlohmann-json3-dev postgresql-server-dev-15 prometheus-cpp-dev rapidjson-dev
 )
 # Debian ships pgbench with the server.
 night=("${build[@]}" postgresql-15 postgresql-client-15 python3-numpy python3-psutil python3-psycopg)

@@ -33,6 +33,7 @@ def local_baton(options: Options, folder: Path) -> Iterator[Cluster]:
         f"--primary-cores={format_cores(options.primary_cores)}",
         f"--replica-cores={format_cores(options.replica_cores)}",
         *([f"--replica-workers={options.replica_workers}"] if options.replica_workers else []),
+        *(["--tls"] if options.tls else []),
     ], options.port)
     try:
         up.start()

@@ -30,6 +30,7 @@ class Options:
     memory: str
     replica_memory: str
     replica_workers: int | None
+    tls: bool
     primary_cores: list[int]
     replica_cores: list[int]
     client_cores: list[int]
@@ -91,6 +92,7 @@ def add_server_options(parser: argparse.ArgumentParser) -> None:
     add("--memory", help="the primary's memory budget, or shared_buffers")
     add("--replica-memory", help="the same for each replica")
     add("--replica-workers", type=positive, help="session threads of each Baton replica")
+    add("--tls", action="store_true", help="encrypt every connection of a Baton cluster")
     for group in ("primary", "replica", "client"):
         add(f"--{group}-cores", type=parse_cores, metavar="LIST", help="such as 0-7")
 
@@ -137,6 +139,8 @@ def parse_options(arguments: list[str] | None = None) -> Options:
         defaults["client_cores"] = cores
     elif given["replica"]:
         parser.error("--replica needs --primary")
+    if given["tls"] and (given["primary"] or given["engine"] != "baton"):
+        parser.error("--tls is for a Baton cluster that the driver starts; otherwise set PGSSLMODE")
     for part, key in (("writes", "clients"), ("reports", "sessions"), ("dump", "dump_workers")):
         if only not in (None, part):
             given[key] = 0

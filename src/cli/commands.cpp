@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "cli/dump/dump.h"
 #include "cli/dump/restore.h"
+#include "cli/init/init.h"
 #include "cli/status.h"
 #include "cli/up/cluster_folder.h"
 #include "cli/up/up.h"
@@ -81,6 +82,9 @@ void add_up(CLI::App& app) {
       ->check(CLI::Range(0, kMostReplicas));
   up_command.add_option("--port", options->port, "Node i takes SQL on this port plus i (5500)")
       ->check(CLI::Range(1, 65535));
+  up_command.add_option("--http-port", options->http_port,
+                        "The same for metrics and health (none)");
+  up_command.add_flag("--tls", options->tls, "Make certificates, and encrypt every connection");
   up_command.add_option("--memory", options->memory_bytes, "Each node's memory budget (1GB)")
       ->transform(size_in_bytes());
   up_command.add_option("--replica-memory", options->replica_memory_bytes, "Another for replicas")
@@ -90,6 +94,26 @@ void add_up(CLI::App& app) {
   up_command.add_option("--replica-workers", options->replica_workers,
                         "Session threads of each replica (its share of the cores)");
   up_command.callback([options] { up(*options); });
+}
+
+void add_init(CLI::App& app) {
+  auto options = std::make_shared<InitOptions>();
+  CLI::App& command =
+      *app.add_subcommand("init", "Make a deployment's secrets, certificates and settings");
+  command.option_defaults()->always_capture_default();
+  command.add_option("--dir", options->folder, "Where to write them")->required();
+  command.add_option("nodes", options->nodes, "NAME=HOST for each; the first three vote")
+      ->required();
+  command.add_option("--name", options->name, "The cluster's name");
+  command.add_option("--port", options->port, "For SQL; peers and HTTP take the next two")
+      ->check(CLI::Range(1, 65533));
+  command.add_option("--etcd-port", options->etcd_port, "etcd takes this and the next")
+      ->check(CLI::Range(1, 65534));
+  command.add_option("--memory", options->memory_bytes, "Each node's memory budget")
+      ->transform(size_in_bytes())
+      ->default_str("1GB");
+  command.add_option("--data-dir", options->data_dir, "Each node's data folder");
+  command.callback([options] { init(*options); });
 }
 
 void add_serve(CLI::App& app) {
@@ -103,12 +127,10 @@ void add_status(CLI::App& app) {
   auto choice = std::make_shared<ClusterChoice>();
   CLI::App& command = *app.add_subcommand("status", "Show each node's role and positions");
   choice->add_to(command);
-  auto json = std::make_shared<bool>(false);
-  command.add_flag("--json", *json, "Print JSON");
-  command.callback([choice, json] {
-    const std::vector<cluster::NodeStatus> nodes = choice->query();
-    fmt::print("{}", *json ? status_as_json(nodes) : status_as_text(nodes));
-  });
+  auto options = std::make_shared<StatusOptions>();
+  command.add_flag("--json", options->json, "Print JSON");
+  command.add_flag("--watch", options->watch, "Show lag and rates every second, until interrupted");
+  command.callback([choice, options] { show_status(*options, [&] { return choice->query(); }); });
 }
 
 void add_dump(CLI::App& app) {
@@ -174,8 +196,8 @@ int run_command_line(int argc, char** argv) {
   CLI::App app("A multi-version transactional store that speaks the PostgreSQL protocol", "baton");
   app.set_version_flag("--version", "baton " BATON_VERSION);
   app.require_subcommand(1);
-  for (const auto add : {add_up, add_serve, add_status, add_dump, add_restore, add_switchover,
-                         add_recover, add_verifier}) {
+  for (const auto add : {add_up, add_init, add_serve, add_status, add_dump, add_restore,
+                         add_switchover, add_recover, add_verifier}) {
     add(app);
   }
   try {

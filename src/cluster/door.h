@@ -16,6 +16,9 @@ class Door {
   // Every known node's name, role and SQL address, for clients to look up.
   virtual void list_nodes(const std::vector<NodeStatus>& nodes) = 0;
 
+  // Fills in what its clients are doing.
+  virtual void describe(NodeStatus& status) = 0;
+
   virtual void attach(txn::Store& store) = 0;
   // Turns new clients away and ends every session, without waiting.
   virtual void refuse(const std::string& reason) = 0;

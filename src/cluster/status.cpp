@@ -1,5 +1,7 @@
 #include "cluster/status.h"
 
+#include "txn/core.h"
+
 namespace baton::cluster {
 
 void describe_store(txn::Store& store, NodeStatus& status) {
@@ -8,6 +10,10 @@ void describe_store(txn::Store& store, NodeStatus& status) {
   status.durable = store.log().durable();
   status.appended = store.log().appended();
   status.retained_bytes = store.retained_bytes();
+  status.transactions = raw(store.core().order.published()->xmax) - 1;
+  for (const auto& [name, count] : store.counters()) {
+    status.counters.emplace(name, count);
+  }
   for (txn::HorizonHolder& holder : store.horizon_holders()) {
     status.holders.push_back(
         {.owner = std::move(holder.owner),

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <string>
 #include <vector>
@@ -35,6 +36,10 @@ struct NodeStatus {
   Lsn published{};
   std::vector<HolderStatus> holders;  // Oldest first.
   std::uint64_t retained_bytes = 0;
+  std::uint64_t transactions = 0;  // The cluster's writers so far, as this node's snapshots see.
+  std::uint64_t connections = 0;
+  std::uint64_t requests = 0;  // Answered since the node started.
+  std::map<std::string, std::uint64_t> counters;
 };
 
 // Fills in the positions and the horizon.
@@ -44,6 +49,6 @@ void describe_store(txn::Store& store, NodeStatus& status);
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HolderStatus, owner, xmin, age_ms, retained_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, name, role, host, port, pid, trusted, serving,
                                    detail, epoch, appended, durable, saved, published, holders,
-                                   retained_bytes)
+                                   retained_bytes, transactions, connections, requests, counters)
 
 }  // namespace baton::cluster

@@ -51,9 +51,10 @@ Target read_target(MessageReader body, std::string_view message_name) {
 }  // namespace
 
 Conversation::Conversation(Channel& channel, sql::Engine& engine, const sql::Login& login,
-                           std::size_t max_message_bytes)
+                           std::size_t max_message_bytes, Traffic& traffic)
     : channel_(channel),
       max_message_bytes_(max_message_bytes),
+      traffic_(traffic),
       client_(channel, max_message_bytes),
       session_(engine, client_, login) {
   channel_.set_gate([this] { session_.await_saved(); });
@@ -152,6 +153,11 @@ void Conversation::dispatch(char type, MessageReader body) {
 // The error goes out at once, since a Flush after it would be skipped.
 void Conversation::report(const SqlError& error) {
   write_error(channel_, sql::Severity::kError, error, session_.query_text());
+  traffic_.count(Traffic::kError);
+  if (error.state == sqlstate::kSerializationFailure ||
+      error.state == sqlstate::kDeadlockDetected) {
+    traffic_.count(Traffic::kConflict);
+  }
   session_.fail();
   if (skipping_to_sync_) {
     ignoring_cancel([&] { channel_.flush(); });
@@ -164,10 +170,12 @@ void Conversation::become_ready() {
   });
   channel_.write('Z').byte(raw(session_.status())).finish();
   session_.begin_idle();
-  ignoring_cancel([&] {
-    channel_.flush();
-    channel_.await_input();
-  });
+  ignoring_cancel([&] { channel_.flush(); });
+  if (request_began_ != Deadline{}) {
+    traffic_.count_request(Clock::now() - request_began_);
+  }
+  ignoring_cancel([&] { channel_.await_input(); });
+  request_began_ = Clock::now();
   session_.end_idle();
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "pgwire/channel.h"
+#include "pgwire/traffic.h"
 #include "pgwire/wire_client.h"
 #include "sql/session/session.h"
 
@@ -13,7 +14,7 @@ namespace baton::pgwire {
 class Conversation {
  public:
   Conversation(Channel& channel, sql::Engine& engine, const sql::Login& login,
-               std::size_t max_message_bytes);
+               std::size_t max_message_bytes, Traffic& traffic);
   // Rolls back, and leaves in the channel only what may be shown.
   ~Conversation();
 
@@ -36,6 +37,8 @@ class Conversation {
 
   Channel& channel_;
   std::size_t max_message_bytes_;
+  Traffic& traffic_;
+  Deadline request_began_;
   WireClient client_;
   sql::Session session_;
   bool skipping_to_sync_ = false;

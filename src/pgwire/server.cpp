@@ -64,6 +64,8 @@ class Server::Service {
 
   std::uint16_t port() const { return listener_.port(); }
 
+  Traffic::Totals traffic() const { return traffic_.totals(); }
+
   std::size_t connection_count() {
     const std::scoped_lock lock(mutex_);
     return sessions_;
@@ -196,6 +198,7 @@ class Server::Service {
     }
     auto& request = std::get<StartupRequest>(first);
     if (!authenticate(channel, verifier_of(request.user))) {
+      traffic_.count(Traffic::kFailedLogin);
       spdlog::warn("password authentication failed for user \"{}\" from {}",
                    absl::Utf8SafeCEscape(request.user.substr(0, kLongestLoggedName)),
                    channel.socket().peer().host);
@@ -216,6 +219,7 @@ class Server::Service {
       throw SqlError(sqlstate::kCannotConnectNow, "{}", *refusal_);
     }
     if (sessions_ >= options_.max_connections) {
+      traffic_.count(Traffic::kTurnedAway);
       throw too_many_clients();
     }
     ++sessions_;
@@ -245,7 +249,7 @@ class Server::Service {
       strangers_.erase(connections_.at(key.pid).arrival);
     }
     const auto admission = admit();
-    Conversation conversation(channel, *engine_, login, options_.max_message_bytes);
+    Conversation conversation(channel, *engine_, login, options_.max_message_bytes, traffic_);
     channel.write('K').int32(key.pid).int32(key.secret).finish();
     conversation.run();
   }
@@ -261,6 +265,7 @@ class Server::Service {
 
   const ServerOptions options_;
   const Verifier verifier_;
+  Traffic traffic_;
 
   runtime::Mutex mutex_;  // Guards this group. Sessions use the engine without it.
   std::optional<sql::Engine> engine_;
@@ -283,6 +288,7 @@ Server::~Server() = default;
 
 std::uint16_t Server::port() const { return service_->port(); }
 std::size_t Server::connection_count() const { return service_->connection_count(); }
+Traffic::Totals Server::traffic() const { return service_->traffic(); }
 void Server::set_nodes(std::vector<sql::NodeRow> nodes) { service_->set_nodes(std::move(nodes)); }
 void Server::attach(txn::Store& store) { service_->attach(store); }
 void Server::refuse(const std::string& reason) { service_->refuse(reason); }

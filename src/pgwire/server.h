@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "pgwire/traffic.h"
 #include "runtime/socket.h"
 #include "runtime/tls.h"
 #include "sql/exec/workspace.h"
@@ -42,6 +43,7 @@ class Server {
 
   std::uint16_t port() const;
   std::size_t connection_count() const;
+  Traffic::Totals traffic() const;
 
   // What baton_nodes shows from now on, whichever store is attached.
   void set_nodes(std::vector<sql::NodeRow> nodes);

@@ -250,11 +250,19 @@ void TlsIdentity::reload() {
   context_.swap(fresh);
 }
 
+Context TlsIdentity::context() const {
+  const std::scoped_lock lock(mutex_);
+  return context_;
+}
+
 std::unique_ptr<TlsSession> TlsIdentity::new_session() const {
-  std::unique_lock lock(mutex_);
-  const Context context = context_;
-  lock.unlock();
-  return std::make_unique<TlsSession>(*context, TlsSession::Role::kServer);
+  return std::make_unique<TlsSession>(*context(), TlsSession::Role::kServer);
+}
+
+std::time_t TlsIdentity::expiry() const {
+  std::tm end{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(SSL_CTX_get0_certificate(context().get())), &end);
+  return timegm(&end);
 }
 
 }  // namespace baton::runtime

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstddef>
+#include <ctime>
 #include <filesystem>
 #include <memory>
 #include <mutex>
@@ -72,8 +73,11 @@ class TlsIdentity {
   void reload();
 
   std::unique_ptr<TlsSession> new_session() const;
+  std::time_t expiry() const;
 
  private:
+  std::shared_ptr<ssl_ctx_st> context() const;
+
   const TlsFiles files_;
   mutable std::mutex mutex_;
   std::shared_ptr<ssl_ctx_st> context_;

@@ -1,3 +1,4 @@
 pkg_check_modules(toml REQUIRED IMPORTED_TARGET GLOBAL tomlplusplus)
+pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET GLOBAL prometheus-cpp-core)
 
-baton_layer(server baton_pgwire baton_cluster PkgConfig::toml)
+baton_layer(server baton_pgwire baton_cluster PkgConfig::toml PkgConfig::prometheus)

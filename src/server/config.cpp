@@ -164,7 +164,7 @@ void validate_encryption(const Config& config) {
   }
 }
 
-void validate(const cluster::Settings& settings) {
+void validate_cluster(const cluster::Settings& settings) {
   require_name(settings.name, "cluster.name");
   require(settings.secret.text.size() >= kLeastSecretLength, "cluster.secret",
           "at least 16 characters long");
@@ -177,30 +177,6 @@ void validate(const cluster::Settings& settings) {
   for (const std::string& voter : voters) {
     require_name(voter, "cluster.first_voters");
   }
-}
-
-void validate(const Config& config) {
-  require_name(config.name, "name");
-  require(!config.data_dir.empty(), "data_dir", "the folder to keep data in");
-  require(!config.host.empty(), "host", "an address or a host name");
-  require(config.port != 0, "port", "from 1 to 65535");
-  require(config.peer_port != config.port, "peer_port", "different from port");
-  require(config.http_port != config.port &&
-              (config.http_port == 0 || config.http_port != config.peer_port),
-          "http_port", "different from port and peer_port");
-  require(config.memory_bytes >= kLeastMemoryBytes, "memory", "at least 32MB");
-  require(config.retention_bytes >= 1 << 20, "retention", "at least 1MB");
-  require(config.max_connections != 0, "max_connections", "at least 1");
-  require(!config.user.empty(), "user", "a user name");
-  require(!config.database.empty(), "database", "a database name");
-  require(absl::StartsWith(config.password_verifier, "SCRAM-SHA-256$"), "password_verifier",
-          "a SCRAM-SHA-256 verifier");
-  if (config.cluster) {
-    require(config.host != "0.0.0.0" && config.host != "::", "host",
-            "an address that other nodes can reach");
-    validate(*config.cluster);
-  }
-  validate_encryption(config);
 }
 
 Config from_toml(toml::table table, const fs::path& folder) {
@@ -216,6 +192,7 @@ Config from_toml(toml::table table, const fs::path& folder) {
   top.size("retention", config.retention_bytes);
   top.number("workers", config.workers, 256U);
   top.number("max_connections", config.max_connections, 1'000'000U);
+  top.text("metrics_token", config.metrics_token);
   top.text("user", config.user);
   top.text("database", config.database);
   top.text("password_verifier", config.password_verifier);
@@ -250,6 +227,35 @@ toml::array to_toml(const std::vector<std::string>& items) {
 
 }  // namespace
 
+void validate(const Config& config) {
+  require_name(config.name, "name");
+  require(!config.data_dir.empty(), "data_dir", "the folder to keep data in");
+  require(!config.host.empty(), "host", "an address or a host name");
+  require(config.port != 0, "port", "from 1 to 65535");
+  require(config.peer_port != config.port, "peer_port", "different from port");
+  require(config.http_port != config.port &&
+              (config.http_port == 0 || config.http_port != config.peer_port),
+          "http_port", "different from port and peer_port");
+  require(config.metrics_token.size() >= kLeastSecretLength ||
+              (config.metrics_token.empty() &&
+               (config.http_port == 0 || runtime::Address{config.host}.is_loopback())),
+          "metrics_token",
+          "at least 16 characters long, and given if http_port is beyond loopback");
+  require(config.memory_bytes >= kLeastMemoryBytes, "memory", "at least 32MB");
+  require(config.retention_bytes >= 1 << 20, "retention", "at least 1MB");
+  require(config.max_connections != 0, "max_connections", "at least 1");
+  require(!config.user.empty(), "user", "a user name");
+  require(!config.database.empty(), "database", "a database name");
+  require(absl::StartsWith(config.password_verifier, "SCRAM-SHA-256$"), "password_verifier",
+          "a SCRAM-SHA-256 verifier");
+  if (config.cluster) {
+    require(config.host != "0.0.0.0" && config.host != "::", "host",
+            "an address that other nodes can reach");
+    validate_cluster(*config.cluster);
+  }
+  validate_encryption(config);
+}
+
 std::optional<std::uint64_t> parse_size(std::string_view text) {
   std::uint64_t count = 0;
   const auto [rest, error] = std::from_chars(text.data(), text.data() + text.size(), count);
@@ -261,6 +267,11 @@ std::optional<std::uint64_t> parse_size(std::string_view text) {
     }
   }
   return std::nullopt;
+}
+
+std::string seen_from(const fs::path& file, const fs::path& path) {
+  const fs::path inside = path.lexically_relative(fs::absolute(file).parent_path());
+  return inside.empty() || *inside.begin() == ".." ? path : inside;
 }
 
 Config read_config(const fs::path& file) {
@@ -287,13 +298,14 @@ void write_config(const Config& config, const fs::path& file) {
                     {"retention", format_size(config.retention_bytes)},
                     {"workers", config.workers},
                     {"max_connections", config.max_connections},
+                    {"metrics_token", config.metrics_token},
                     {"user", config.user},
                     {"database", config.database},
                     {"password_verifier", config.password_verifier}};
   if (const auto& files = config.tls) {
-    table.insert("tls", toml::table{{"certificate", files->certificate.string()},
-                                    {"key", files->key.string()},
-                                    {"authority", files->authority.string()}});
+    table.insert("tls", toml::table{{"certificate", seen_from(file, files->certificate)},
+                                    {"key", seen_from(file, files->key)},
+                                    {"authority", seen_from(file, files->authority)}});
   } else if (config.trusts_network) {
     table.insert("tls", false);
   }

@@ -25,7 +25,8 @@ struct Config {
   unsigned max_connections = 10'000;
   std::string user = "baton";
   std::string database = "baton";
-  std::string password_verifier;             // "SCRAM-SHA-256$...", never the password itself.
+  std::string password_verifier;  // "SCRAM-SHA-256$...", never the password itself.
+  std::string metrics_token;
   std::optional<runtime::TlsFiles> tls;      // In a file, relative to that file's folder.
   bool trusts_network = false;               // `tls = false`: go beyond loopback without it.
   std::optional<cluster::Settings> cluster;  // Without it the node is standalone.
@@ -41,8 +42,14 @@ inline replication::Secret peer_secret(const Config& config) {
 // other users can read.
 Config read_config(const std::filesystem::path& file);
 
-// Checks the values in the same way, and writes a file that only its owner can read.
+// Checks the values in the same way.
+void validate(const Config& config);
+
+// Validates, and writes a file that only its owner can read.
 void write_config(const Config& config, const std::filesystem::path& file);
+
+// How `file` would name `path`: relative if it is in that file's folder, which can then be moved.
+std::string seen_from(const std::filesystem::path& file, const std::filesystem::path& path);
 
 // Reads a size such as "512MB", in B, kB, MB, GB or TB, which are powers of 1024.
 std::optional<std::uint64_t> parse_size(std::string_view text);

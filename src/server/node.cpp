@@ -6,10 +6,12 @@
 
 #include <csignal>
 #include <mutex>
+#include <numeric>
 
 #include "cluster/node.h"
 #include "cluster/private_file.h"
 #include "pgwire/server.h"
+#include "server/monitor.h"
 #include "server/standalone.h"
 
 namespace baton::server {
@@ -49,6 +51,12 @@ class SqlDoor : public cluster::Door {
     }
     server_.set_nodes(std::move(rows));
   }
+  void describe(cluster::NodeStatus& status) override {
+    const auto requests = traffic().requests;
+    status.requests = std::reduce(requests.begin(), requests.end());
+    status.connections = server_.connection_count();
+  }
+  pgwire::Traffic::Totals traffic() const { return server_.traffic(); }
   void attach(txn::Store& store) override { server_.attach(store); }
   void refuse(const std::string& reason) override { server_.refuse(reason); }
   void detach() override { server_.detach(); }
@@ -124,25 +132,41 @@ txn::StoreOptions store_options(const Config& config) {
 void run_node(const Config& config) {
   Ending ending;
   spdlog::set_default_logger(spdlog::stderr_logger_mt(config.name));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %n %l: %v", spdlog::pattern_time_type::utc);
   std::optional<runtime::TlsIdentity> tls;
   if (config.tls) {
     require_private_key(config.tls->key);
     tls.emplace(*config.tls);
   }
-  const auto reload = [&] { reload_certificate(tls); };
-  SqlDoor door(config, tls ? &*tls : nullptr);
-  spdlog::info("listening on {}:{}", config.host, config.port);
+  const runtime::TlsIdentity* identity = tls ? &*tls : nullptr;
+  SqlDoor door(config, identity);
+  const auto watch_until_the_end = [&](const std::function<cluster::NodeStatus()>& status) {
+    const auto read = [&] {
+      return Readings{status(), door.traffic(), config.data_dir,
+                      tls ? std::optional(tls->expiry()) : std::nullopt};
+    };
+    std::optional<HttpServer> http;
+    if (config.http_port != 0) {
+      http.emplace(runtime::Address{config.host, config.http_port}, identity,
+                   [&](const HttpRequest& request) {
+                     return answer_monitor(request, config.metrics_token, read);
+                   });
+    }
+    ending.wait([&] { reload_certificate(tls); });
+  };
+  spdlog::info("listening on {}:{} {} TLS, with data in {}", config.host, config.port,
+               tls ? "with" : "without", config.data_dir.string());
   if (config.cluster) {
-    const cluster::Node node({.cluster = *config.cluster,
-                              .name = config.name,
-                              .peer_address = {config.host, config.peer_port},
-                              .sql_port = config.port,
-                              .store = store_options(config)},
-                             door, [&](const std::string& why) { ending.fail(why); });
-    ending.wait(reload);
+    cluster::Node node({.cluster = *config.cluster,
+                        .name = config.name,
+                        .peer_address = {config.host, config.peer_port},
+                        .sql_port = config.port,
+                        .store = store_options(config)},
+                       door, [&](const std::string& why) { ending.fail(why); });
+    watch_until_the_end([&] { return node.status(); });
   } else {
-    const Standalone node(config, store_options(config), door);
-    ending.wait(reload);
+    Standalone node(config, store_options(config), door);
+    watch_until_the_end([&] { return node.status(); });
   }
 }
 

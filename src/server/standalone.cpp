@@ -36,14 +36,17 @@ Standalone::~Standalone() {
   door_.detach();
 }
 
+cluster::NodeStatus Standalone::status() {
+  cluster::NodeStatus status = identity_;
+  status.epoch = store_->log().last_epoch();
+  cluster::describe_store(*store_, status);
+  door_.describe(status);
+  return status;
+}
+
 void Standalone::answer(replication::Channel& channel) {
   if (cluster::receive_call(channel).purpose == cluster::Purpose::kStatus) {
-    cluster::answer_call(channel, [this] {
-      cluster::NodeStatus status = identity_;
-      status.epoch = store_->log().last_epoch();
-      cluster::describe_store(*store_, status);
-      return nlohmann::json(status);
-    });
+    cluster::answer_call(channel, [this] { return nlohmann::json(status()); });
   }
 }
 

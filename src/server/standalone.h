@@ -19,6 +19,8 @@ class Standalone {
   Standalone(const Config& config, const txn::StoreOptions& options, cluster::Door& door);
   ~Standalone();
 
+  cluster::NodeStatus status();
+
  private:
   void answer(replication::Channel& channel);
 

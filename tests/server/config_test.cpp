@@ -73,6 +73,8 @@ TEST_F(ConfigFile, AMistakeIsRefusedByName) {
            {"port =", "line 3"},
            {"host = '10.0.0.1'", "\"tls\""},
            {"host = '0.0.0.0'", "\"tls\""},
+           {"host = '10.0.0.1'\ntls = false\nhttp_port = 80", "\"metrics_token\""},
+           {"http_port = 5432", "\"http_port\""},
            {"tls = true", "\"tls\""},
            {"[tls]\ncertificate = 'c'", "\"tls.key\""},
            {"[tls]\ncert = 'c'", "unknown setting \"tls.cert\""},

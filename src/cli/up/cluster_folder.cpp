@@ -1,27 +1,14 @@
 #include "cli/up/cluster_folder.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 
-#include <algorithm>
 #include <fstream>
 #include <stdexcept>
 
+#include "cli/client_env.h"
 #include "cluster/private_file.h"
 
 namespace baton::cli {
-namespace {
-
-constexpr std::string_view kPasswordLine = "export PGPASSWORD=";
-
-std::string shell_word(const std::string& text) {
-  const auto plain = [](char c) { return absl::ascii_isalnum(c) || c == '.' || c == '_'; };
-  return std::ranges::all_of(text, plain) ? text
-                                          : "'" + absl::StrReplaceAll(text, {{"'", "'\\''"}}) + "'";
-}
-
-}  // namespace
 
 std::filesystem::path ClusterFolder::config_file(std::size_t node) const {
   return path_ / (node_name(node) + ".toml");
@@ -40,12 +27,11 @@ std::vector<server::Config> ClusterFolder::read_configs() const {
 }
 
 void ClusterFolder::write_env(const server::Config& node, const std::string& password) const {
-  cluster::write_private_file(
-      path_ / "env",
-      fmt::format(
-          "export PGHOST={}\nexport PGPORT={}\nexport PGUSER={}\nexport PGDATABASE={}\n{}{}\n",
-          shell_word(node.host), node.port, shell_word(node.user), shell_word(node.database),
-          kPasswordLine, password));
+  server::Config located = node;
+  if (located.tls) {
+    located.tls->authority = path_ / located.tls->authority;
+  }
+  cluster::write_private_file(path_ / "env", client_env(located, password));
 }
 
 std::string ClusterFolder::read_password() const {

@@ -3,6 +3,7 @@
 //   env            what a client needs, as shell exports
 //   node<i>.toml   node i's settings, beside node<i>/ with its data and node<i>.log
 //   etcd/          etcd's data, beside etcd.log
+//   ca.*, node.*   with --tls, an authority and the certificate that all of them use
 #pragma once
 
 #include <cstdint>

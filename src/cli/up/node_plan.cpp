@@ -7,6 +7,7 @@
 #include <limits>
 #include <stdexcept>
 
+#include "cli/init/authority.h"
 #include "cli/up/cluster_folder.h"
 #include "cli/up/cores.h"
 #include "pgwire/scram.h"
@@ -65,9 +66,10 @@ std::vector<server::Config> plan_nodes(std::vector<server::Config> nodes,
   const std::size_t replicas = count_replicas(nodes, options);
   const std::size_t existing = nodes.size();
   const std::size_t port = options.port.value_or(nodes.front().port);
-  if (port + replicas > std::numeric_limits<std::uint16_t>::max()) {
-    throw std::runtime_error(
-        fmt::format("{} nodes do not fit from port {} on", replicas + 1, port));
+  const std::size_t http_port = options.http_port.value_or(nodes.front().http_port);
+  if (std::max(port, http_port) + replicas > std::numeric_limits<std::uint16_t>::max()) {
+    throw std::runtime_error(fmt::format("{} nodes do not fit from port {} on", replicas + 1,
+                                         std::max(port, http_port)));
   }
   nodes.resize(replicas + 1, server::Config(nodes.back()));
   for (std::size_t i = 0; i < nodes.size(); ++i) {
@@ -75,6 +77,10 @@ std::vector<server::Config> plan_nodes(std::vector<server::Config> nodes,
     node.name = ClusterFolder::node_name(i);
     node.data_dir = node.name;
     node.port = port + i;
+    node.http_port = http_port == 0 ? 0 : http_port + i;
+    if (options.tls) {
+      node.tls = kIssuedFiles;
+    }
     node.memory_bytes = options.memory_bytes.value_or(node.memory_bytes);
     if (i == 0) {
       continue;

@@ -14,6 +14,7 @@
 #include <system_error>
 
 #include "base/clock.h"
+#include "cli/init/authority.h"
 #include "cli/private_folder.h"
 #include "cli/status.h"
 #include "cli/up/child.h"
@@ -58,7 +59,9 @@ class ReservedPort {
   ReservedPort& operator=(const ReservedPort&) = delete;
   ~ReservedPort() { close(socket_); }
 
-  std::string url() const { return fmt::format("http://127.0.0.1:{}", port_); }
+  std::string url(bool tls) const {
+    return fmt::format("{}://127.0.0.1:{}", tls ? "https" : "http", port_);
+  }
 
  private:
   int socket_;
@@ -85,14 +88,14 @@ class LocalCluster {
   void start(const cpu_set_t& primary_cores, const cpu_set_t& replica_cores) {
     for (std::size_t i = 0; i < configs_.size(); ++i) {
       if (configs_[i].cluster) {
-        configs_[i].cluster->etcd = {etcd_clients_.url()};
+        configs_[i].cluster->etcd = {etcd_clients_.url(configs_[i].tls.has_value())};
       }
       server::write_config(configs_[i], folder_.config_file(i));
     }
-    if (configs_.front().cluster) {
-      start_etcd();
-    }
     configs_ = folder_.read_configs();  // Makes their paths absolute.
+    if (configs_.front().cluster) {
+      start_etcd(configs_.front().tls);
+    }
     const std::string program = std::filesystem::read_symlink("/proc/self/exe");
     for (std::size_t i = 0; i < configs_.size(); ++i) {
       const std::string& name = configs_[i].name;
@@ -139,15 +142,24 @@ class LocalCluster {
  private:
   static bool asks_to_stop(int signal) { return signal > 0 && signal != SIGCHLD; }
 
-  void start_etcd() {
-    const std::vector<std::string> command = {
+  void start_etcd(const std::optional<runtime::TlsFiles>& tls) {
+    const std::string clients = etcd_clients_.url(tls.has_value());
+    const std::string peers = etcd_peers_.url(tls.has_value());
+    std::vector<std::string> command = {
         "etcd", "--name=baton", "--data-dir=" + (folder_.path() / "etcd").string(),
-        "--listen-client-urls=" + etcd_clients_.url(),
-        "--advertise-client-urls=" + etcd_clients_.url(), "--listen-peer-urls=" + etcd_peers_.url(),
-        "--initial-advertise-peer-urls=" + etcd_peers_.url(),
-        "--initial-cluster=baton=" + etcd_peers_.url(), "--auto-compaction-retention=10m",
+        "--listen-client-urls=" + clients, "--advertise-client-urls=" + clients,
+        "--listen-peer-urls=" + peers, "--initial-advertise-peer-urls=" + peers,
+        "--initial-cluster=baton=" + peers, "--auto-compaction-retention=10m",
         // A lone member has nobody to wait for.
         "--heartbeat-interval=20", "--election-timeout=200"};
+    if (tls) {
+      for (const std::string side : {"--", "--peer-"}) {
+        command.insert(command.end(), {side + "cert-file=" + tls->certificate.string(),
+                                       side + "key-file=" + tls->key.string(),
+                                       side + "trusted-ca-file=" + tls->authority.string(),
+                                       side + "client-cert-auth"});
+      }
+    }
     children_.emplace_back("etcd", command, folder_.path() / "etcd.log", parse_cores(""));
   }
 
@@ -172,6 +184,10 @@ void up(const UpOptions& options) {
   const std::string password = reused ? folder.read_password() : make_secret();
   const std::vector<server::Config> configs = plan_nodes(
       reused ? folder.read_configs() : std::vector{first_node(options, password)}, options);
+  if (const auto& tls = configs.front().tls;
+      tls && folder.path() / tls->key == folder.path() / kIssuedFiles.key) {
+    issue_certificate(folder.path(), configs.front().host, folder.path());
+  }
   folder.write_env(configs.front(), password);
 
   LocalCluster cluster(folder, configs);

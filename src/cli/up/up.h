@@ -13,6 +13,8 @@ struct UpOptions {
   std::filesystem::path folder;
   std::optional<std::size_t> replicas;
   std::optional<std::uint16_t> port;
+  std::optional<std::uint16_t> http_port;
+  bool tls = false;
   std::optional<std::uint64_t> memory_bytes;
   std::optional<std::uint64_t> replica_memory_bytes;  // Falls back on memory_bytes.
   std::optional<unsigned> replica_workers;

@@ -1,0 +1,120 @@
+#include "server/metrics.h"
+
+#include <prometheus/text_serializer.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <limits>
+#include <vector>
+
+namespace baton::server {
+namespace {
+
+using pgwire::Traffic;
+using prometheus::ClientMetric;
+using prometheus::MetricType;
+
+class Families {
+ public:
+  ClientMetric& gauge(const std::string& name, std::string help, double value) {
+    ClientMetric& metric = add(name, std::move(help), MetricType::Gauge);
+    metric.gauge.value = value;
+    return metric;
+  }
+  void counter(const std::string& name, std::string help, double value) {
+    add(name + "_total", std::move(help), MetricType::Counter).counter.value = value;
+  }
+  ClientMetric::Histogram& histogram(const std::string& name, std::string help) {
+    return add(name, std::move(help), MetricType::Histogram).histogram;
+  }
+
+  std::string text() const { return prometheus::TextSerializer().Serialize(families_); }
+
+ private:
+  ClientMetric& add(const std::string& name, std::string help, MetricType type) {
+    families_.push_back({"baton_" + name, std::move(help), type});
+    return families_.back().metric.emplace_back();
+  }
+
+  std::vector<prometheus::MetricFamily> families_;
+};
+
+void add_role(Families& to, const cluster::NodeStatus& node) {
+  to.gauge("node_info", "The node's name and role.", 1).label = {{"name", node.name},
+                                                                 {"role", node.role}};
+  to.gauge("serving", "1 if it answers SQL, and as a primary takes writes.", node.serving);
+  to.gauge("trusted", "1 if it has caught up since it started.", node.trusted);
+  to.gauge("epoch", "Rises with every start of a primary.", raw(node.epoch));
+}
+
+void add_store(Families& to, const cluster::NodeStatus& node) {
+  to.gauge("log_appended_bytes", "The end of the log in memory.", raw(node.appended));
+  to.gauge("log_durable_bytes", "The end of the log on this disk.", raw(node.durable));
+  to.gauge("log_saved_bytes", "The end of the saved log, as far as it knows.", raw(node.saved));
+  to.gauge("log_published_bytes", "Where a new snapshot reads.", raw(node.published));
+  to.counter("write_transactions", "The cluster's, as far as a new snapshot here sees.",
+             node.transactions);
+  to.gauge("retained_bytes", "Old versions that are kept.", node.retained_bytes);
+  to.gauge("horizon_holders", "Snapshots and leases that hold cleanup back.", node.holders.size());
+  to.gauge("horizon_age_seconds", "The age of the oldest of them.",
+           node.holders.empty() ? 0 : static_cast<double>(node.holders.front().age_ms) / 1e3);
+  for (const auto& [name, count] : node.counters) {
+    to.counter(name, "As in the baton_counters view.", count);
+  }
+}
+
+void add_clients(Families& to, const cluster::NodeStatus& node, const Traffic::Totals& traffic) {
+  to.gauge("connections", "Sessions that are open.", node.connections);
+  to.counter("errors", "Errors sent to sessions.", traffic.events[Traffic::kError]);
+  to.counter("conflicts", "Those with SQLSTATE 40001 or 40P01.",
+             traffic.events[Traffic::kConflict]);
+  to.counter("failed_logins", "Wrong users or passwords.", traffic.events[Traffic::kFailedLogin]);
+  to.counter("turned_away", "Clients refused for lack of room.",
+             traffic.events[Traffic::kTurnedAway]);
+  ClientMetric::Histogram& times =
+      to.histogram("request_duration_seconds", "From a request's first byte to its last reply.");
+  times.sample_sum = static_cast<double>(traffic.request_microseconds) / 1e6;
+  for (std::size_t i = 0; i < traffic.requests.size(); ++i) {
+    times.sample_count += traffic.requests[i];
+    times.bucket.push_back(
+        {times.sample_count, i < Traffic::kBoundsMicroseconds.size()
+                                 ? static_cast<double>(Traffic::kBoundsMicroseconds[i]) / 1e6
+                                 : std::numeric_limits<double>::infinity()});
+  }
+}
+
+void add_machine(Families& to, const Readings& readings) {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  const auto seconds = [](timeval time) {
+    return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_usec) / 1e6;
+  };
+  to.counter("cpu_seconds", "User and system time.",
+             seconds(usage.ru_utime) + seconds(usage.ru_stime));
+  std::uint64_t mapped_pages = 0;
+  std::uint64_t resident_pages = 0;
+  std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
+  to.gauge("resident_memory_bytes", "The process's memory.", resident_pages * getpagesize());
+  std::error_code error;
+  if (const auto disk = std::filesystem::space(readings.data_dir, error); !error) {
+    to.gauge("disk_free_bytes", "Room on the data folder's file system.", disk.available);
+  }
+  if (readings.certificate_expiry) {
+    to.gauge("certificate_expiry_timestamp_seconds", "When the certificate in use ends.",
+             *readings.certificate_expiry);
+  }
+}
+
+}  // namespace
+
+std::string format_metrics(const Readings& readings) {
+  Families families;
+  add_role(families, readings.status);
+  add_store(families, readings.status);
+  add_clients(families, readings.status, readings.traffic);
+  add_machine(families, readings);
+  return families.text();
+}
+
+}  // namespace baton::server

@@ -1,0 +1,23 @@
+// A node's state in Prometheus's text format. It is gathered when it is asked for.
+#pragma once
+
+#include <ctime>
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "cluster/status.h"
+#include "pgwire/traffic.h"
+
+namespace baton::server {
+
+struct Readings {
+  cluster::NodeStatus status;
+  pgwire::Traffic::Totals traffic;
+  std::filesystem::path data_dir;
+  std::optional<std::time_t> certificate_expiry;
+};
+
+std::string format_metrics(const Readings& readings);
+
+}  // namespace baton::server

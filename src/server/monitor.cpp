@@ -1,0 +1,49 @@
+#include "server/monitor.h"
+
+#include <absl/strings/match.h>
+
+#include "catalog/verifier.h"
+
+namespace baton::server {
+namespace {
+
+HttpResponse health(bool good) {
+  return good ? HttpResponse{200, "yes\n"} : HttpResponse{503, "no\n"};
+}
+
+// Comparing hashes takes the same time however much of the token is right.
+bool shows_token(const std::string& authorization, std::string_view token) {
+  constexpr absl::string_view kScheme = "Bearer ";
+  return absl::StartsWithIgnoreCase(authorization, kScheme) &&
+         catalog::sha256(authorization.substr(kScheme.size())) == catalog::sha256(token);
+}
+
+}  // namespace
+
+HttpResponse answer_monitor(const HttpRequest& request, std::string_view token,
+                            const std::function<Readings()>& read) {
+  const std::string path = request.target.substr(0, request.target.find('?'));
+  if (path == "/metrics") {
+    if (!token.empty() && !shows_token(request.authorization, token)) {
+      return {401, "send this node's metrics_token as a bearer token\n"};
+    }
+    return {200, format_metrics(read())};
+  }
+  if (path == "/health/live") {
+    return health(true);
+  }
+  if (path == "/health") {
+    return health(read().status.serving);
+  }
+  if (path == "/health/primary") {
+    const cluster::NodeStatus status = read().status;
+    return health(status.serving && status.role == "primary");
+  }
+  if (path == "/health/replica") {
+    const cluster::NodeStatus status = read().status;
+    return health(status.serving && (status.role == "sync" || status.role == "replica"));
+  }
+  return {404, "try /metrics, /health, /health/primary, /health/replica or /health/live\n"};
+}
+
+}  // namespace baton::server

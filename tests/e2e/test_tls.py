@@ -1,0 +1,181 @@
+"""Encrypted clusters as stock clients see them, and a deployment made by `baton init`."""
+
+import contextlib
+import json
+import os
+import signal
+import socket
+import ssl
+import struct
+import subprocess
+from pathlib import Path
+
+import psutil
+import psycopg
+import pytest
+from driver.processes import free_ports, run
+from harness import wait_until
+
+SSL_REQUEST = struct.pack("!ii", 8, 80877103)
+
+
+def login(env, **changes):
+    names = {"host": "PGHOST", "port": "PGPORT", "user": "PGUSER", "password": "PGPASSWORD",
+             "sslmode": "PGSSLMODE", "sslrootcert": "PGSSLROOTCERT"}
+    return psycopg.connect(**{**{key: env[name] for key, name in names.items()}, **changes},
+                           autocommit=True)
+
+
+@pytest.mark.sanitize
+def test_stock_clients_verify_the_server_and_bind_their_login_to_it(start_cluster, build, tmp_path):
+    cluster = start_cluster(options=["--tls"])
+    env = cluster.environment()
+    assert env["PGSSLMODE"] == "verify-full"
+    assert "TLSv1.3" in cluster.run("psql", "-Xc", r"\conninfo", "channel_binding=require")
+    hosts = ",".join(str(cluster.address(node)) for node in (1, 2, 0))
+    cluster.run("java", "-ea", "-cp", "/usr/share/java/postgresql.jar",
+                Path(__file__).parent / "drivers/Ledger.java",
+                f"jdbc:postgresql://{hosts}/baton?targetServerType=primary&sslmode=verify-full"
+                f"&sslrootcert={env['PGSSLROOTCERT']}")
+    with login(env, channel_binding="require", ssl_max_protocol_version="TLSv1.2") as session:
+        large = os.urandom(3 << 20)
+        session.execute("CREATE TABLE blobs (bytes bytea)")
+        session.execute("INSERT INTO blobs VALUES (%s)", [large])
+        cluster.wait_for_replicas()
+        assert cluster.rows("TABLE blobs", node=2) == [(large,)]
+    cluster.run(build / "baton", "dump", "-f", tmp_path / "dump")
+    cluster.kill(0)
+    assert cluster.rows("SELECT count(*) FROM blobs") == [(1,)]
+
+
+def test_nothing_but_a_cancel_request_is_taken_in_clear(start_cluster):
+    node = start_cluster(replicas=0, options=["--tls"])
+    env = node.environment()
+    with pytest.raises(psycopg.OperationalError, match="requires TLS"):
+        login(env, sslmode="disable")
+    with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+        login(env, password="wrong", channel_binding="require")
+    with pytest.raises(psycopg.OperationalError, match="does not match host name"):
+        login(env, host="other.example", hostaddr="127.0.0.1")
+    with socket.create_connection(("127.0.0.1", node.port)) as client:
+        client.sendall(SSL_REQUEST + b"smuggled")
+        assert b"unencrypted data after SSL request" in client.recv(1000)
+    with contextlib.closing(login(env)) as sleeper:
+        sleeper.pgconn.send_query(b"SELECT pg_sleep(1000)")
+        wait_until(lambda: node.rows("SELECT FROM pg_stat_activity WHERE state = 'active' AND "
+                                     f"pid = {sleeper.info.backend_pid}"), "it sleeps")
+        sleeper.cancel()
+        assert b"canceling statement" in sleeper.pgconn.get_result().error_message
+
+
+class Deployment:
+    """Follows docs/deployment.md, with a loopback address standing in for each machine."""
+
+    def __init__(self, program, folder, stack):
+        self.program, self.folder, self.stack = program, folder, stack
+        self.port = free_ports(5)
+        self.hosts = {}
+        self.nodes = {}
+
+    def init(self, *numbers):
+        hosts = {f"db{number}": f"127.0.0.{number}" for number in numbers}
+        self.hosts.update(hosts)
+        run([self.program, "init", "--dir", self.folder, f"--port={self.port}", "--memory=64MB",
+             f"--etcd-port={self.port + 3}", "--data-dir=data", *map("=".join, hosts.items())])
+
+    def spawn(self, name, command, env=None):
+        with open(self.folder.parent / f"{name}.log", "a") as log:
+            process = subprocess.Popen(command, env=env, stdout=log, stderr=log)
+        self.stack.callback(process.wait)
+        self.stack.callback(process.kill)
+        return process
+
+    def config(self, name):
+        return self.folder / name / "baton/baton.toml"
+
+    def start(self, name):
+        etcd = self.folder / name / "etcd"
+        if etcd.exists():
+            text = (etcd / "etcd.env").read_text().replace("/etc/etcd", str(etcd))
+            lines = text.replace("/var/lib/etcd", str(etcd)).splitlines()
+            self.spawn(f"etcd-{name}", ["etcd"],
+                       {**os.environ, **dict(line.split("=", 1) for line in lines)})
+        self.nodes[name] = self.spawn(name, [self.program, "serve", "--config", self.config(name)])
+
+    def serving(self):
+        status = subprocess.run([self.program, "status", "--json", "--config", self.config("db1")],
+                                capture_output=True)
+        nodes = json.loads(status.stdout)["nodes"] if status.returncode == 0 else []
+        return [node["name"] for node in nodes if node["serving"]]
+
+    def psql(self, sql, *arguments):
+        return run(["bash", "-c", '. "$0" && psql -XAtq "$@"', self.folder / "env", "-c", sql,
+                    *arguments])
+
+    def certificate(self, name):
+        context = ssl.create_default_context(cafile=self.folder / "ca.crt")
+        with socket.create_connection((self.hosts[name], self.port)) as plain:
+            plain.sendall(SSL_REQUEST)
+            assert plain.recv(1) == b"S"
+            with context.wrap_socket(plain, server_hostname=self.hosts[name]) as encrypted:
+                return encrypted.getpeercert()["serialNumber"]
+
+
+@pytest.fixture
+def deployment(build, tmp_path):
+    with contextlib.ExitStack() as stack:
+        yield Deployment(build / "baton", tmp_path / "deployment", stack)
+
+
+def test_a_deployment_starts_grows_renews_and_keeps_its_secrets(deployment, tmp_path):
+    deployment.init(1, 2, 3)
+    for name in deployment.hosts:
+        deployment.start(name)
+    wait_until(lambda: len(deployment.serving()) == 3, "the voters serve")
+    deployment.psql("CREATE TABLE t AS SELECT 7 AS n")
+
+    before = deployment.certificate("db1")
+    deployment.init(1, 4)
+    deployment.start("db4")
+    deployment.nodes["db1"].send_signal(signal.SIGHUP)
+    wait_until(lambda: deployment.certificate("db1") != before, "db1 shows its new certificate")
+    wait_until(lambda: "db4" in deployment.serving(), "the new node serves")
+    assert deployment.psql("TABLE t", "host=127.0.0.4 target_session_attrs=any") == "7\n"
+
+    context = ssl.create_default_context(cafile=deployment.folder / "ca.crt")
+    with (pytest.raises(ssl.SSLError, match="CERTIFICATE"),
+          context.wrap_socket(socket.create_connection(("127.0.0.1", deployment.port + 3)),
+                              server_hostname="127.0.0.1") as etcd):
+        etcd.recv(1)
+
+    lines = (deployment.config("db1").read_text() + (deployment.folder / "env").read_text())
+    secrets = [line.partition("=")[2].strip(" '\"") for line in lines.splitlines()
+               if any(word in line.lower() for word in ("secret", "password", "token"))]
+    assert len(secrets) == 4
+    seen = "".join(log.read_text() for log in tmp_path.glob("*.log"))
+    seen += str([process.cmdline() for process in psutil.Process().children()])
+    assert not [secret for secret in secrets if secret in seen]
+    assert not [path for path in [deployment.folder, *deployment.folder.glob("*/*/*")]
+                if path.stat().st_mode & 0o077]
+
+
+def test_a_node_refuses_an_etcd_or_a_key_that_it_cannot_trust(deployment, baton, tmp_path):
+    deployment.init(1, 2)
+    deployment.start("db1")
+    baton("init", "--dir", tmp_path / "other", "db2=127.0.0.2")
+    files = deployment.config("db2").parent
+    (tmp_path / "other/ca.crt").replace(files / "ca.crt")
+    wait_until(lambda: "is not by tls.authority" in baton(
+        "status", "--config", deployment.config("db2")).stderr, "etcd is distrusted")
+    (tmp_path / "other/db2/baton/node.key").replace(files / "node.key")
+    assert "node.key for TLS" in baton("serve", "--config", deployment.config("db2")).stderr
+    (files / "node.key").chmod(0o640)
+    assert "chmod 600" in baton("serve", "--config", deployment.config("db2")).stderr
+
+
+@pytest.mark.parametrize("nodes, complaint", [
+    (["db1"], "NAME=HOST"), (["db1=10.0.0.1:5432"], "NAME=HOST"), (["a=h", "a=i"], "repeats"),
+    (["../a=h"], '"name"'), (["a=0.0.0.0", "b=h"], '"host"')])
+def test_init_refuses_a_mistake_and_writes_nothing(baton, tmp_path, nodes, complaint):
+    assert complaint in baton("init", "--dir", tmp_path / "new", *nodes).stderr
+    assert not (tmp_path / "new").exists()
