@@ -44,6 +44,7 @@ class Fiber final : public Task,
   Turn turn = Turn::kInOrder;
   int short_slices_left = kShortSlices;
   Duration served{};
+  Duration run_time{};
   Deadline timer = kNever;
 
  private:

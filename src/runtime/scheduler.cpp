@@ -26,6 +26,7 @@ Scheduler::Scheduler(unsigned workers) {
     workers_.push_back(std::make_shared<Worker>(index));
   }
   for (const auto& worker : workers_) {
+    worker->siblings = workers_;
     threads_.emplace_back(run_worker, std::ref(*worker));
   }
 }

@@ -87,6 +87,8 @@ void Worker::run_one() {
   const bool ended = !fiber.resume();
   const Deadline started = std::exchange(now_, Clock::now());
   ready_.charge(fiber, was_long, now_ - started);
+  busy_time_ += now_ - started;
+  fiber.run_time += now_ - started;
   if (ended) {
     cancel_timer(fiber);
     fiber.keep_alive.reset();

@@ -9,6 +9,8 @@
 #include <boost/intrusive/set.hpp>
 #include <cstddef>
 #include <functional>
+#include <memory>
+#include <span>
 
 #include "base/clock.h"
 #include "base/spin_lock.h"
@@ -38,6 +40,9 @@ class Worker {
   static Worker* current() { return current_; }
   unsigned index() const { return index_; }
 
+  // Every worker of the scheduler, by index. Set before the thread starts.
+  std::span<const std::shared_ptr<Worker>> siblings;
+
   // The thread's body. Returns after stop(), once no fiber is left.
   void run();
 
@@ -45,12 +50,14 @@ class Worker {
   void stop();
   void adopt(std::shared_ptr<Fiber> fiber);
   std::size_t fiber_count() const { return fiber_count_.load(std::memory_order_relaxed); }
+  bool is_asleep() const { return asleep_.load(std::memory_order_relaxed); }
   // Returns whether the caller must signal().
   bool submit(Fiber& fiber);
   void signal();
 
   // From one of this worker's fibers.
   void wake_by(Fiber& fiber, Deadline deadline);
+  Duration busy_time() const { return busy_time_; }
   void yield(Fiber& fiber);
   void yield_if_due(Fiber& fiber);
   // Returns success.
@@ -79,6 +86,7 @@ class Worker {
   boost::intrusive::multiset<Fiber, boost::intrusive::compare<EarlierTimer>> timers_;
   Deadline now_;  // When the running fiber was resumed.
   Deadline last_poll_;
+  Duration busy_time_{};
   bool yielded_ = false;  // The fiber that last ran is still ready.
   Deadline alarm_at_ = kNever;
 

@@ -63,6 +63,15 @@ struct Aggregate {
   void (*update)(const Call& call, const States& states) = nullptr;
   // Reads only the types of `call`. Updates may follow, as in a window, and leave the result valid.
   Value (*finish)(const Call& call, const char* state) = nullptr;
+
+  // Both or neither, and neither if the state grows with its input. Merging a saved state is like
+  // adding its rows. Of `call`, they read the types and the number of rows.
+  Value (*save)(const Call& call, const char* state) = nullptr;
+  void (*merge)(const Call& call, const Value* saved, const States& states) = nullptr;
+  bool merging_rounds = false;  // Floating-point: the last digits depend on how rows were split.
+
+  // For an ordered-set aggregate. If it is set, it sees every row once before any update().
+  void (*preview)(const Call& call, const States& states) = nullptr;
 };
 
 // The rows of one call of a set-returning function. It keeps its own copy of the arguments.
@@ -105,6 +114,7 @@ struct Function {
   bool strict = true;     // Any NULL argument makes the result NULL.
   Volatility volatility = Volatility::kImmutable;
   Comparison comparison = Comparison::kNone;
+  bool needs_session = false;  // A layer above added it, so it may use Context::host_as().
 
   Kernel kernel = nullptr;  // Of a scalar function, operator or cast.
   Aggregate aggregate;

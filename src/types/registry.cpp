@@ -27,6 +27,7 @@ Registry::Registry() {
   add_json_building(*this);
   add_statistics(*this);
   add_collecting_aggregates(*this);
+  has_own_functions_ = true;
 }
 
 Function& Registry::add(FunctionKind kind, std::string_view name, std::span<const TypeId> params,
@@ -37,6 +38,7 @@ Function& Registry::add(FunctionKind kind, std::string_view name, std::span<cons
   function.params.assign(params.begin(), params.end());
   function.result = result;
   function.kernel = kernel;
+  function.needs_session = has_own_functions_;
   by_name_[function.name].push_back(&function);
   return function;
 }

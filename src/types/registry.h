@@ -72,6 +72,7 @@ class Registry {
     }
   }
 
+  bool has_own_functions_ = false;
   std::deque<Function> functions_;
   absl::flat_hash_map<std::string, std::vector<const Function*>> by_name_;
 };

@@ -18,6 +18,7 @@
 #include "catalog/virtual_table.h"
 #include "sql/exec/batch.h"
 #include "sql/exec/workspace.h"
+#include "sql/plan/parallelism.h"
 #include "sql/plan/plan.h"
 #include "txn/view.h"
 #include "types/context.h"
@@ -32,6 +33,7 @@ struct Context {
   const types::Context& functions;  // Its arena is not used.
   Workspace& workspace;
   std::span<const types::Value> parameters;  // Of the statement's parameter types.
+  plan::Parallelism parallelism;
   // Feeds bound::ExternalRows. An insert writes each batch in order before it asks for the next,
   // so after an error, rows_changed() is the number of the failed row, from zero.
   RowSource* external_rows = nullptr;

@@ -66,7 +66,13 @@ BindContext Environment::bind_context(const catalog::CatalogPtr& catalog) {
 
 exec::Context Environment::execution_context(const txn::View& view,
                                              std::span<const types::Value> parameters) {
-  return {catalogs, view, *this, functions, engine.workspace, parameters};
+  return {catalogs,
+          view,
+          *this,
+          functions,
+          engine.workspace,
+          parameters,
+          settings.values().parallelism};
 }
 
 const catalog::Catalog& Environment::statement_catalog() {

@@ -56,7 +56,7 @@ std::string any_boolean(Name name, Text text, SettingValues& /*values*/) {
   return parse_boolean_setting(name, text) ? "on" : "off";
 }
 
-template <bool SettingValues::* kField>
+template <bool SettingValues::*kField>
 std::string boolean(Name name, Text text, SettingValues& values) {
   values.*kField = parse_boolean_setting(name, text);
   return values.*kField ? "on" : "off";
@@ -78,7 +78,7 @@ struct TimeUnit {
 constexpr std::array<TimeUnit, 6> kTimeUnits{
     {{"d", 86'400'000}, {"h", 3'600'000}, {"min", 60'000}, {"s", 1000}, {"ms", 1}, {"us", 0.001}}};
 
-template <std::optional<Duration> SettingValues::* kField>
+template <std::optional<Duration> SettingValues::*kField>
 std::string timeout(Name name, Text text, SettingValues& values) {
   const std::optional<milliseconds> time = parse_milliseconds(text);
   if (!time || time->count() < 0) {
@@ -95,9 +95,25 @@ std::string timeout(Name name, Text text, SettingValues& values) {
   return fmt::format("{:.0f}{}", count / unit.milliseconds, unit.name);
 }
 
+std::string parallel_helpers(Name name, Text text, SettingValues& values) {
+  unsigned helpers = 0;
+  if (!absl::SimpleAtoi({text.data(), text.size()}, &helpers) ||
+      helpers > plan::Parallelism::kMostHelpers) {
+    throw invalid(name, text);
+  }
+  values.parallelism.helpers = helpers;
+  return std::to_string(helpers);
+}
+
+std::string forced_parallelism(Name name, Text text, SettingValues& values) {
+  values.parallelism.forced = parse_boolean_setting(name, text);
+  return any_boolean(name, text, values);
+}
+
 std::string application_name(Name /*name*/, Text text, SettingValues& /*values*/) {
   std::string cleaned(text.substr(0, 63));
-  std::ranges::replace_if(cleaned, [](char c) { return c < ' ' || c > '~'; }, '?');
+  std::ranges::replace_if(
+      cleaned, [](char c) { return c < ' ' || c > '~'; }, '?');
   return cleaned;
 }
 
@@ -197,6 +213,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"baton.report_commit_lsn", "off", boolean<&SettingValues::report_commit_position>},
     {"client_encoding", "UTF8", client_encoding, kReported},
     {"client_min_messages", "notice", client_min_messages},
+    {"debug_parallel_query", "off", forced_parallelism},
     {"default_transaction_deferrable", "off", boolean<&SettingValues::deferrable>},
     {"default_transaction_isolation", "read committed", isolation},
     {"default_transaction_read_only", "off", boolean<&SettingValues::read_only>, kReported},
@@ -205,6 +222,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
      timeout<&SettingValues::idle_in_transaction_timeout>},
     {"idle_session_timeout", "0", timeout<&SettingValues::idle_session_timeout>},
     {"lock_timeout", "0", timeout<&SettingValues::lock_timeout>},
+    {"max_parallel_workers_per_gather", "1024", parallel_helpers},
     {"search_path", "\"$user\", public", search_path},
     {"statement_timeout", "0", timeout<&SettingValues::statement_timeout>},
     {"TimeZone", "UTC", time_zone, kReported},
@@ -240,7 +258,6 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"jit", "off", any_boolean},
     {"maintenance_work_mem", "64MB", any_text},
     {"max_parallel_maintenance_workers", "0", any_text},
-    {"max_parallel_workers_per_gather", "0", any_text},
     {"plan_cache_mode", "force_generic_plan", any_text},
     {"random_page_cost", "4", any_text},
     {"row_security", "on", any_boolean},

@@ -15,6 +15,7 @@
 #include "base/clock.h"
 #include "base/error.h"
 #include "sql/ast/statement.h"
+#include "sql/plan/parallelism.h"
 
 namespace baton::sql {
 
@@ -39,6 +40,7 @@ struct SettingValues {
   bool show_notices = true;
   bool show_warnings = true;
   bool report_commit_position = false;
+  plan::Parallelism parallelism;
 };
 
 struct SettingDefinition {

@@ -2,6 +2,8 @@
 //
 // The struct starts as zeroed bytes. It has finish(const Call&) const, and either add(Value,
 // const Step&), which is not called for NULL, or add_row(Row, const Step&), which sees every row.
+// It may have save(std::string&, const Call&) const with merge(ByteReader&, const Step&), a
+// constant kRounds, and preview(Row, const Step&).
 #pragma once
 
 #include <algorithm>
@@ -15,6 +17,23 @@ struct Step {
   const Call& call;
   Arena& lasting;  // For what the state keeps. The call's own arena ends with the batch.
 };
+
+template <typename State>
+constexpr void add_merging(Aggregate& aggregate) {
+  aggregate.save = [](const Call& call, const char* state) {
+    thread_local std::string saved;
+    saved.clear();
+    reinterpret_cast<const State*>(state)->save(saved, call);
+    return Value::of_bytes(call.arena().copy(saved));
+  };
+  aggregate.merge = [](const Call& call, const Value* saved, const States& states) {
+    for (std::size_t row = 0; row < call.rows; ++row) {
+      ByteReader in(saved[row].as_bytes());
+      reinterpret_cast<State*>(states[row])->merge(in, {call, states.arena});
+    }
+  };
+  aggregate.merging_rounds = requires { requires State::kRounds; };
+}
 
 template <typename State>
 constexpr Aggregate accumulate() {
@@ -32,10 +51,21 @@ constexpr Aggregate accumulate() {
       }
     }
   };
-  return {sizeof(State), update, [](const Call& call, const char* state) {
-            return to_value(reinterpret_cast<const State*>(state)->finish(call),
-                            call.context.arena);
-          }};
+  Aggregate aggregate{sizeof(State), update, [](const Call& call, const char* state) {
+                        return to_value(reinterpret_cast<const State*>(state)->finish(call),
+                                        call.context.arena);
+                      }};
+  if constexpr (requires { &State::merge; }) {
+    add_merging<State>(aggregate);
+  }
+  if constexpr (requires { &State::preview; }) {
+    aggregate.preview = [](const Call& call, const States& states) {
+      for (std::size_t row = 0; row < call.rows; ++row) {
+        reinterpret_cast<State*>(states[row])->preview(Row{call, row}, {call, states.arena});
+      }
+    };
+  }
+  return aggregate;
 }
 
 // Bytes in an arena. They double as they grow, so at most half of the memory is wasted.
@@ -85,13 +115,17 @@ class KeptValue {
 class NumericSum {
  public:
   void add(Value value, const Step& step) {
-    const Value sum = numeric::add(recent(), value, step.call.arena());
-    if (sum.has_bytes()) [[unlikely]] {
-      carry(sum, step);
+    std::int64_t sum = 0;
+    if (!value.has_bytes() && value.scale() == recent_.scale() &&
+        !__builtin_add_overflow(recent_.as_int(), value.as_int(), &sum) && sum != INT64_MIN)
+        [[likely]] {
+      recent_ = Value::of_decimal(sum, value.scale());
     } else {
-      recent_ = sum;
+      add_slowly(value, step);
     }
   }
+  void save(std::string& out, const Call& call) const { pack_value(total(call.arena()), out); }
+  void merge(ByteReader& in, const Step& step) { add(unpack_value(in), step); }
 
   Value total(Arena& arena) const {
     return earlier_ == nullptr ? recent()
@@ -102,7 +136,12 @@ class NumericSum {
   // The NULL that a state starts with reads as zero.
   Value recent() const { return Value::of_decimal(recent_.as_int(), recent_.scale()); }
 
-  void carry(Value sum, const Step& step) {
+  [[gnu::noinline]] void add_slowly(Value value, const Step& step) {
+    Value sum = numeric::add(recent(), value, step.call.arena());
+    if (!sum.has_bytes()) {
+      recent_ = sum;
+      return;
+    }
     if (earlier_ == nullptr) {
       earlier_ = new (step.lasting.allocate(sizeof(KeptValue))) KeptValue{};
     } else {

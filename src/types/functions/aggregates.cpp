@@ -10,22 +10,29 @@ namespace {
 
 using enum TypeId;
 
-struct CountRows {
+struct Count {
+  void save(std::string& out, const Call& /*call*/) const { ByteWriter(out).varint(count); }
+  void merge(ByteReader& in, const Step& /*step*/) { count += in.varint<Int>(); }
+  Int finish(const Call& /*call*/) const { return count; }
+  Int count;
+};
+
+struct CountRows : Count {
   void add_row(Row /*row*/, const Step& /*step*/) { ++count; }
-  Int finish(const Call& /*call*/) const { return count; }
-  Int count;
 };
 
-struct CountValues {
+struct CountValues : Count {
   void add(Value /*value*/, const Step& /*step*/) { ++count; }
-  Int finish(const Call& /*call*/) const { return count; }
-  Int count;
 };
 
-// Each total has add(), sum() and mean().
+// Each total has add(), save(), merge(), sum() and mean().
 struct IntegerTotal {
   void add(Value value, const Step& /*step*/) {
     store(bytes.data(), load<__int128_t>(bytes.data()) + value.as_int());
+  }
+  void save(std::string& out, const Call& /*call*/) const { ByteWriter(out).fixed(bytes); }
+  void merge(ByteReader& in, const Step& /*step*/) {
+    store(bytes.data(), load<__int128_t>(bytes.data()) + in.fixed<__int128_t>());
   }
   Value sum(const Call& call) const {
     const auto total = load<__int128_t>(bytes.data());
@@ -47,10 +54,14 @@ struct NumericTotal : NumericSum {
 
 template <TypeId kType>
 struct FloatTotal {
+  static constexpr bool kRounds = true;
+
   void add(Value value, const Step& /*step*/) {
     const double term = value.as_double();
     total = checked_float<kType>(total + term, std::isinf(total) || std::isinf(term));
   }
+  void save(std::string& out, const Call& /*call*/) const { ByteWriter(out).fixed(total); }
+  void merge(ByteReader& in, const Step& step) { add(Value::of_double(in.fixed<double>()), step); }
   Value sum(const Call& /*call*/) const { return Value::of_double(total); }
   Value mean(Int count, const Call& /*call*/) const {
     return Value::of_double(total / static_cast<double>(count));
@@ -60,6 +71,8 @@ struct FloatTotal {
 
 struct IntervalTotal {
   void add(Value value, const Step& /*step*/) { total = total + Repr<Interval>::from(value); }
+  void save(std::string& out, const Call& /*call*/) const { ByteWriter(out).fixed(total); }
+  void merge(ByteReader& in, const Step& /*step*/) { total = total + in.fixed<Interval>(); }
   Value sum(const Call& call) const { return to_value(total, &call.arena()); }
   Value mean(Int count, const Call& call) const {
     return to_value(total / static_cast<double>(count), &call.arena());
@@ -69,9 +82,19 @@ struct IntervalTotal {
 
 template <typename Total, bool kMean>
 struct Summary {
+  static constexpr bool kRounds = requires { Total::kRounds; };
+
   void add(Value value, const Step& step) {
     total.add(value, step);
     ++count;
+  }
+  void save(std::string& out, const Call& call) const {
+    ByteWriter(out).varint(count);
+    total.save(out, call);
+  }
+  void merge(ByteReader& in, const Step& step) {
+    count += in.varint<Int>();
+    total.merge(in, step);
   }
   Value finish(const Call& call) const {
     if (count == 0) {
@@ -81,6 +104,17 @@ struct Summary {
   }
   Total total;
   Int count;
+};
+
+// For a state whose result can stand for all its rows.
+template <typename State>
+struct MergedByResult : State {
+  void save(std::string& out, const Call& call) const { pack_value(State::finish(call), out); }
+  void merge(ByteReader& in, const Step& step) {
+    if (const Value value = unpack_value(in); !value.is_null()) {
+      State::add(value, step);
+    }
+  }
 };
 
 // Folds values that are held as integers.
@@ -97,15 +131,18 @@ using Least = decltype([](Int a, Int b) { return std::min(a, b); });
 using Greatest = decltype([](Int a, Int b) { return std::max(a, b); });
 
 // Of equal values, such as 1.0 and 1.00, the last one wins.
-template <int kSign>
+template <int kSign, bool kIsNumeric = false>
 struct Extreme {
   void add(Value value, const Step& step) {
     if (ordering == nullptr) {
       ordering = &ordering_of(step.call.args[0].type.id);
     }
-    if (best.get().is_null() || ordering->compare(value, best.get()) * Int{kSign} >= 0) {
+    if (best.get().is_null() || compare(value, best.get()) * Int{kSign} >= 0) {
       best.set(value, step.lasting);
     }
+  }
+  int compare(Value left, Value right) const {
+    return kIsNumeric ? numeric::compare(left, right) : ordering->compare(left, right);
   }
   Value finish(const Call& call) const { return best.get().copy_to(call.arena()); }
   const Ordering* ordering;
@@ -132,21 +169,23 @@ void add_aggregates(Registry& registry) {
   add_sum_and_avg<IntervalTotal>(registry, kInterval, kInterval, kInterval);
   for (const TypeId type :
        {kInt2, kInt4, kInt8, kOid, kLsn, kDate, kTime, kTimestamp, kTimestampTz}) {
-    registry.aggregate("min", {type}, type, accumulate<Fold<Least>>());
-    registry.aggregate("max", {type}, type, accumulate<Fold<Greatest>>());
+    registry.aggregate("min", {type}, type, accumulate<MergedByResult<Fold<Least>>>());
+    registry.aggregate("max", {type}, type, accumulate<MergedByResult<Fold<Greatest>>>());
   }
-  for (const TypeId type : {kFloat4, kFloat8, kNumeric, kText, kBpchar, kInterval, kAnyArray}) {
-    registry.aggregate("min", {type}, type, accumulate<Extreme<-1>>());
-    registry.aggregate("max", {type}, type, accumulate<Extreme<1>>());
+  registry.aggregate("min", {kNumeric}, kNumeric, accumulate<MergedByResult<Extreme<-1, true>>>());
+  registry.aggregate("max", {kNumeric}, kNumeric, accumulate<MergedByResult<Extreme<1, true>>>());
+  for (const TypeId type : {kFloat4, kFloat8, kText, kBpchar, kInterval, kAnyArray}) {
+    registry.aggregate("min", {type}, type, accumulate<MergedByResult<Extreme<-1>>>());
+    registry.aggregate("max", {type}, type, accumulate<MergedByResult<Extreme<1>>>());
   }
   for (const TypeId type : {kInt2, kInt4, kInt8}) {
-    registry.aggregate("bit_and", {type}, type, accumulate<Fold<std::bit_and<>>>());
-    registry.aggregate("bit_or", {type}, type, accumulate<Fold<std::bit_or<>>>());
-    registry.aggregate("bit_xor", {type}, type, accumulate<Fold<std::bit_xor<>>>());
+    registry.aggregate("bit_and", {type}, type, accumulate<MergedByResult<Fold<std::bit_and<>>>>());
+    registry.aggregate("bit_or", {type}, type, accumulate<MergedByResult<Fold<std::bit_or<>>>>());
+    registry.aggregate("bit_xor", {type}, type, accumulate<MergedByResult<Fold<std::bit_xor<>>>>());
   }
-  registry.aggregate("bool_and", {kBool}, kBool, accumulate<Fold<Least>>());
-  registry.aggregate("every", {kBool}, kBool, accumulate<Fold<Least>>());
-  registry.aggregate("bool_or", {kBool}, kBool, accumulate<Fold<Greatest>>());
+  registry.aggregate("bool_and", {kBool}, kBool, accumulate<MergedByResult<Fold<Least>>>());
+  registry.aggregate("every", {kBool}, kBool, accumulate<MergedByResult<Fold<Least>>>());
+  registry.aggregate("bool_or", {kBool}, kBool, accumulate<MergedByResult<Fold<Greatest>>>());
 }
 
 }  // namespace baton::types

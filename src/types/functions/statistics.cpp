@@ -20,6 +20,16 @@ struct ExactSpread {
     squares.add(numeric::multiply(number, number, arena), step);
     ++count;
   }
+  void save(std::string& out, const Call& call) const {
+    sum.save(out, call);
+    squares.save(out, call);
+    ByteWriter(out).varint(count);
+  }
+  void merge(ByteReader& in, const Step& step) {
+    sum.merge(in, step);
+    squares.merge(in, step);
+    count += in.varint<Int>();
+  }
 
   Value finish(const Call& call) const {
     using namespace numeric;
@@ -60,6 +70,22 @@ struct Moments {
     xy += dx * dy * weight;
   }
 
+  void add(const Moments& other) {
+    if (count == 0 || other.count == 0) {
+      *this = count == 0 ? other : *this;
+      return;
+    }
+    const double dx = sum_x / count - other.sum_x / other.count;
+    const double dy = sum_y / count - other.sum_y / other.count;
+    const double weight = count * other.count / (count + other.count);
+    xx += other.xx + dx * dx * weight;
+    yy += other.yy + dy * dy * weight;
+    xy += other.xy + dx * dy * weight;
+    count += other.count;
+    sum_x += other.sum_x;
+    sum_y += other.sum_y;
+  }
+
   Estimate unless_empty(double value) const { return count == 0 ? Estimate() : value; }
 
   double count;
@@ -73,11 +99,15 @@ struct Moments {
 // Over one argument, or over (y, x).
 template <typename Formula>
 struct FloatStatistic {
+  static constexpr bool kRounds = true;
+
   void add_row(Row row, const Step& /*step*/) {
     if (!row.has_null()) {
       moments.add(row[0].as_double(), row[row.size() - 1].as_double());
     }
   }
+  void save(std::string& out, const Call& /*call*/) const { ByteWriter(out).fixed(moments); }
+  void merge(ByteReader& in, const Step& /*step*/) { moments.add(in.fixed<Moments>()); }
   auto finish(const Call& /*call*/) const { return Formula{}(moments); }
   Moments moments;
 };
