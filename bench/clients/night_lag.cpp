@@ -28,7 +28,7 @@ namespace {
 using namespace std::chrono_literals;
 using cli::Connection;
 
-constexpr Duration kBeatInterval = 47ms;  // Out of step with any timer of the engine's.
+constexpr int kDefaultBeatMs = 47;  // Out of step with any timer of the engine's.
 constexpr Duration kRetryInterval = 1ms;
 constexpr Duration kTimeToCatchUp = 120s;
 
@@ -95,11 +95,11 @@ std::vector<double> watch(Connection& replica, const std::string& probe, Acknowl
   return lags_ms;
 }
 
-void beat(Connection& primary, const std::string& probe, Acknowledgements& beats,
+void beat(Connection& primary, const std::string& probe, Duration interval, Acknowledgements& beats,
           const std::atomic<bool>& stopping) {
   const absl::Cleanup finish = [&] { beats.finish(); };
   for (std::size_t number = 1; !stopping; ++number) {
-    const Deadline next = after(kBeatInterval);
+    const Deadline next = after(interval);
     primary.query(fmt::format("UPDATE night_probe SET beat = {} WHERE id = {}", number, probe));
     beats.add();
     std::this_thread::sleep_until(next);
@@ -118,13 +118,14 @@ void measure_lag(const nlohmann::json& settings) {
   tell_driver({{"connected", true}});
   wait_for_driver();
 
+  const std::chrono::milliseconds interval(settings.value("beat_ms", kDefaultBeatMs));
   Acknowledgements beats;
   std::atomic<bool> stopping = false;
   std::vector<std::vector<double>> lags_ms(replicas.size());
   auto measuring = std::async(std::launch::async, [&] {
     cli::run_workers(replicas.size() + 1, [&](std::size_t i, const std::stop_token&) {
       if (i == replicas.size()) {
-        beat(primary, probe, beats, stopping);
+        beat(primary, probe, interval, beats, stopping);
       } else {
         lags_ms[i] = watch(replicas[i], probe, beats);
       }

@@ -91,6 +91,7 @@ NodeStatus Node::status() {
                           stance == Stance::kLeading || stance == Stance::kAiling);
   }
   steward_.describe(status);
+  door_.describe(status);
   return status;
 }
 
