@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/check.h"
@@ -48,23 +49,51 @@ void append_xor_runs(std::string_view from, std::string_view to, std::string& ou
   }
 }
 
-void append_splice(std::string_view from, std::string_view to, std::string& out) {
-  const std::size_t front = std::ranges::mismatch(from, to).in1 - from.begin();
-  from.remove_prefix(front);
-  to.remove_prefix(front);
-  const std::size_t back =
-      std::mismatch(from.rbegin(), from.rend(), to.rbegin(), to.rend()).first - from.rbegin();
-  to.remove_suffix(back);
-  ByteWriter(out).fixed(Form::kSplice).varint(front).varint(back).bytes(to);
+// The lengths of the common prefix, and of the common suffix of what follows it.
+std::pair<std::size_t, std::size_t> common_ends(std::string_view a, std::string_view b) {
+  const std::size_t front = std::ranges::mismatch(a, b).in1 - a.begin();
+  a.remove_prefix(front);
+  b.remove_prefix(front);
+  return {front, std::mismatch(a.rbegin(), a.rend(), b.rbegin(), b.rend()).first - a.rbegin()};
+}
+
+void append_splice(std::string_view to, std::size_t front, std::size_t back, std::string& out) {
+  const std::string_view middle = to.substr(front, to.size() - front - back);
+  ByteWriter(out).fixed(Form::kSplice).varint(front).varint(back).bytes(middle);
+}
+
+std::uint8_t margin_within(std::size_t common_bytes) {
+  constexpr std::size_t kSlackBytes = Margins::kUnitBytes - 1;
+  const std::size_t units = (common_bytes - std::min(common_bytes, kSlackBytes)) / Margins::kUnitBytes;
+  return std::min<std::size_t>(units, (1 << Margins::kBits) - 1);
 }
 
 }  // namespace
 
 void append_delta(std::string_view from, std::string_view to, std::string& out) {
-  from.size() == to.size() ? append_xor_runs(from, to, out) : append_splice(from, to, out);
+  if (from.size() == to.size()) {
+    append_xor_runs(from, to, out);
+    return;
+  }
+  const auto [front, back] = common_ends(from, to);
+  append_splice(to, front, back, out);
 }
 
-void append_whole_value(std::string_view value, std::string& out) { append_splice({}, value, out); }
+Margins Margins::between(std::string_view a, std::string_view b) {
+  const auto [front, back] = common_ends(a, b);
+  return {margin_within(front), margin_within(back)};
+}
+
+bool Margins::hold_between(std::string_view a, std::string_view b) const {
+  const std::size_t front_bytes = front * kUnitBytes;
+  const std::size_t back_bytes = back * kUnitBytes;
+  return front_bytes + back_bytes <= std::min(a.size(), b.size()) &&
+         a.starts_with(b.substr(0, front_bytes)) && a.ends_with(b.substr(b.size() - back_bytes));
+}
+
+void append_middle(std::string_view value, Margins margins, std::string& out) {
+  append_splice(value, margins.front * Margins::kUnitBytes, margins.back * Margins::kUnitBytes, out);
+}
 
 bool is_reversible(std::string_view delta) { return static_cast<Form>(delta[0]) == Form::kXorRuns; }
 

@@ -4,6 +4,8 @@
 // update is logged once for redo and undo alike. Otherwise it replaces the middle of the value.
 #pragma once
 
+#include <algorithm>
+#include <cstdint>
 #include <string>
 #include <string_view>
 
@@ -11,8 +13,32 @@ namespace baton::tree {
 
 void append_delta(std::string_view from, std::string_view to, std::string& out);
 
-// A delta that gives `value` whatever it is applied to.
-void append_whole_value(std::string_view value, std::string& out);
+// How much of their two ends some values have in common.
+struct Margins {
+  static constexpr std::size_t kUnitBytes = 8;
+  static constexpr int kBits = 6;
+
+  std::uint8_t front = 0;
+  std::uint8_t back = 0;
+
+  // A little less than the two values share, since the next change to a number may carry further.
+  static Margins between(std::string_view a, std::string_view b);
+  bool hold_between(std::string_view a, std::string_view b) const;
+  Margins narrowed_to(Margins other) const {
+    return {std::min(front, other.front), std::min(back, other.back)};
+  }
+
+  std::uint16_t packed() const { return front << kBits | back; }
+  static Margins unpack(std::uint16_t packed) {
+    constexpr unsigned kMask = (1 << kBits) - 1;
+    return {static_cast<std::uint8_t>(packed >> kBits & kMask),
+            static_cast<std::uint8_t>(packed & kMask)};
+  }
+  bool operator==(const Margins&) const = default;
+};
+
+// A delta that gives `value` when applied to any value that shares those margins with it.
+void append_middle(std::string_view value, Margins margins, std::string& out);
 
 bool is_reversible(std::string_view delta);
 

@@ -156,8 +156,8 @@ Lookup copy_entry(const pages::ReadGuard& leaf, std::string_view key, Stamp& sta
   const bool found = node.holds(slot, key);
   if (found) {
     const std::string_view payload = node.payload(slot);
-    stamp = Stamp::read(payload.data());
-    value.assign(payload.substr(std::min(payload.size(), Stamp::kBytes)));
+    stamp = Stamp::of(payload);
+    value.assign(value_of(payload));
   }
   if (!leaf.valid()) {
     return Lookup::kLeafChanged;
@@ -198,7 +198,7 @@ void read_ahead(Forest& forest, const Path& path, int step) {
     return;
   }
   for (const PageId leaf : leaves) {
-    forest.pool.prefetch(leaf);
+    forest.pool.expect(leaf);
   }
 }
 

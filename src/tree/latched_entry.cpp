@@ -1,34 +1,12 @@
 #include "tree/latched_entry.h"
 
+#include "tree/chain.h"
 #include "tree/delta.h"
 #include "tree/descent.h"
 #include "tree/structure.h"
 #include "tree/write_record.h"
 
 namespace baton::tree {
-namespace {
-
-// Links the new anchor to the chain's last one, if that can be reached without the disk.
-Anchor make_anchor(const VersionStore& versions, Stamp stamp, TxnId floor) {
-  std::string buffer;
-  for (int hop = 0; hop < Anchor::kSpacing; ++hop) {
-    if (stamp.previous == VersionAddress{} || stamp.writer < floor) {
-      break;
-    }
-    const std::optional<Version> version =
-        versions.read(stamp.previous, buffer, VersionStore::Source::kMemory);
-    if (!version) {
-      break;
-    }
-    if (version->anchor) {
-      return version->anchor->next({stamp.previous, version->replaced->writer});
-    }
-    stamp = *version->replaced;
-  }
-  return {};
-}
-
-}  // namespace
 
 LatchedEntry::LatchedEntry(Forest& forest, pages::WriteGuard leaf, std::string_view key)
     : forest_(&forest),
@@ -57,13 +35,13 @@ std::optional<LatchedEntry> LatchedEntry::find(Forest& forest, TreeId tree, std:
 
 std::size_t LatchedEntry::bytes_needed(std::size_t value_bytes) const {
   if (exists_) {
-    return value_bytes - std::min(value_bytes, value().size());
+    return payload_bytes(value_bytes) - payload_bytes(std::min(value_bytes, value().size()));
   }
-  return NodeView::entry_bytes(key_.size(), Stamp::kBytes + value_bytes);
+  return NodeView::entry_bytes(key_.size(), payload_bytes(value_bytes));
 }
 
 void LatchedEntry::write(Stamp stamp, std::string_view new_value, WriteContext& context,
-                         absl::FunctionRef<void(VersionAddress)> on_address) && {
+                         absl::FunctionRef<void(VersionStore::Shelf, VersionAddress)> on_address) && {
   pages::WriteGuard leaf = std::move(leaf_);
   const NodeView node(leaf.data());
   WriteRecord record{.leaf = leaf.id(), .slot = slot_, .change = new_value};
@@ -74,21 +52,8 @@ void LatchedEntry::write(Stamp stamp, std::string_view new_value, WriteContext& 
 
   if (exists_) {
     const std::string_view old_value = value_of(node.payload(slot_));
-    Stamp replaced = Stamp::read(node.payload(slot_).data());
-    if (replaced.writer < context.floor) {
-      replaced = {.flags = replaced.flags};
-    }
-    stamp.depth = (replaced.depth + 1) % Anchor::kSpacing;
-    version.replaced = replaced;
-    version.may_leave_tombstone = stamp.deleted() || replaced.deleted();
-    context.delta.clear();
-    if (stamp.depth == 0) {
-      version.anchor = make_anchor(forest_->versions, replaced, context.floor);
-      append_whole_value(old_value, context.delta);
-    } else {
-      append_delta(new_value, old_value, context.delta);
-    }
-    version.delta = context.delta;
+    extend_chain(forest_->versions, {Stamp::of(node.payload(slot_)), old_value, new_value}, context,
+                 stamp, version);
     context.change.clear();
     if (!is_reversible(version.delta)) {
       append_delta(old_value, new_value, context.change);
@@ -99,8 +64,11 @@ void LatchedEntry::write(Stamp stamp, std::string_view new_value, WriteContext& 
   version.encode(context.version);
   record.encoded_version = context.version;
 
-  VersionStore::Reservation room = forest_->versions.reserve(context.lane, context.version.size());
-  on_address(room.address);
+  const VersionStore::Shelf shelf = shelf_for(version, context);
+  VersionStore::Reservation room =
+      forest_->versions.reserve(shelf, context.lane, context.version.size());
+  on_address(shelf, room.address);
+  stamp.base.address = version.is_base ? room.address : VersionAddress{};
   stamp.previous = exists_ ? room.address : VersionAddress{};
   record.address = room.address;
   record.stamp = stamp;
@@ -130,7 +98,7 @@ void LatchedEntry::purge_leaf(TxnId floor) && {
   const PageChange::Page page = change.add(std::move(leaf_));
   const NodeView leaf = change.node(page);
   const auto is_dead = [&](int slot) {
-    const Stamp stamp = Stamp::read(leaf.payload(slot).data());
+    const Stamp stamp = Stamp::of(leaf.payload(slot));
     return stamp.deleted() && stamp.writer < floor;
   };
   const int count_before = leaf.count();

@@ -8,20 +8,13 @@
 #include <string>
 #include <string_view>
 
+#include "tree/chain.h"
 #include "tree/forest.h"
 #include "tree/node.h"
 #include "tree/page_change.h"
 #include "tree/stamp.h"
 
 namespace baton::tree {
-
-// A transaction's place in the version store, and buffers that it reuses.
-struct WriteContext {
-  unsigned lane = 0;
-  // Versions by writers below it are visible to all, so their chains are cut.
-  TxnId floor{};
-  std::string delta, version, change, record;
-};
 
 class [[nodiscard]] LatchedEntry {
  public:
@@ -31,13 +24,13 @@ class [[nodiscard]] LatchedEntry {
                                           std::optional<std::size_t> value_bytes = std::nullopt);
 
   bool exists() const { return exists_; }
-  Stamp stamp() const { return Stamp::read(node().payload(slot_).data()); }
+  Stamp stamp() const { return Stamp::of(node().payload(slot_)); }
   std::string_view value() const { return value_of(node().payload(slot_)); }
 
   // Makes a new version and keeps the old one. The stamp's chain fields are filled in here.
   // `on_address` learns where the old one goes before the record is appended.
   void write(Stamp stamp, std::string_view value, WriteContext& context,
-             absl::FunctionRef<void(VersionAddress)> on_address) &&;
+             absl::FunctionRef<void(VersionStore::Shelf, VersionAddress)> on_address) &&;
 
   // These keep no version. The caller may add to the change, and commits it.
   void put(PageChange& change, const Stamp& stamp, std::string_view value) &&;

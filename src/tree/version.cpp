@@ -5,7 +5,7 @@
 namespace baton::tree {
 namespace {
 
-enum Part : std::uint8_t { kTombstone = 1, kReplaced = 2, kAnchor = 4 };
+enum Part : std::uint8_t { kTombstone = 1, kReplaced = 2, kAnchor = 4, kBase = 8 };
 
 }  // namespace
 
@@ -22,11 +22,14 @@ Anchor Anchor::next(const Link& self) const {
 void Version::encode(std::string& out) const {
   ByteWriter to(out);
   to.fixed<std::uint8_t>((may_leave_tombstone ? kTombstone : 0) | (replaced ? kReplaced : 0) |
-                         (anchor ? kAnchor : 0));
+                         (anchor ? kAnchor : 0) | (is_base ? kBase : 0));
   to.varint(writer).varint(tree).sized(key);
   if (replaced) {
     to.varint(replaced->writer).varint(replaced->statement);
     to.fixed(replaced->packed_flags()).varint(replaced->previous);
+    if (is_base) {
+      to.varint(replaced->base.address).varint(replaced->base.margins.packed());
+    }
   }
   if (anchor) {
     to.varint(anchor->ordinal).varint(anchor->links.size());
@@ -45,12 +48,16 @@ Version Version::decode(std::string_view bytes) {
   version.tree = from.varint<TreeId>();
   version.key = from.sized();
   version.may_leave_tombstone = (parts & kTombstone) != 0;
+  version.is_base = (parts & kBase) != 0;
   if ((parts & kReplaced) != 0) {
     Stamp& stamp = version.replaced.emplace();
     stamp.writer = from.varint<TxnId>();
     stamp.statement = from.varint<std::uint32_t>();
     stamp.unpack_flags(from.fixed<std::uint8_t>());
     stamp.previous = from.varint<VersionAddress>();
+    if (version.is_base) {
+      stamp.base = {from.varint<VersionAddress>(), Margins::unpack(from.varint<std::uint16_t>())};
+    }
   }
   if ((parts & kAnchor) != 0) {
     Anchor& anchor = version.anchor.emplace();

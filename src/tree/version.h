@@ -14,8 +14,9 @@
 
 namespace baton::tree {
 
-// Every sixteenth version of a chain is an anchor: it holds the whole value, so a reader can jump
-// straight to it. Link n leads to the nearest earlier anchor whose ordinal divides by 8^n.
+// Every sixteenth version of a chain is an anchor, and so is each base. It holds all of its value
+// between the chain's margins, so a reader can jump straight to it.
+// Link n leads to the nearest earlier anchor whose ordinal divides by 8^n.
 struct Anchor {
   struct Link {
     VersionAddress address;
@@ -36,7 +37,9 @@ struct Version {
   TreeId tree;
   std::string_view key;
   bool may_leave_tombstone = false;  // The change made one, or undoing it would.
-  std::optional<Stamp> replaced;     // None if the key was new.
+  bool is_base = false;
+  // None if the key was new. Only a base keeps the base before it: any other change left that alone.
+  std::optional<Stamp> replaced;
   std::optional<Anchor> anchor;
   std::string_view delta;  // From the newer value to the replaced one.
 

@@ -38,8 +38,8 @@ void read_consistently(pages::BufferPool& pool, VersionPageNumber number, const 
 
 }  // namespace
 
-VersionStore::Reservation VersionStore::reserve(unsigned lane_number, std::size_t version_bytes) {
-  Lane& lane = lanes_[lane_number % kLanes];
+VersionStore::Reservation VersionStore::reserve(Shelf shelf, unsigned lane_number, std::size_t version_bytes) {
+  Lane& lane = lanes_[raw(shelf) * kLanes + lane_number % kLanes];
   std::unique_lock lock(lane.mutex);
   const std::size_t bytes = sizeof(Length) + version_bytes;
   if (!lane.page || lane.used_bytes + bytes > kPageBytes) {

@@ -46,7 +46,10 @@ struct VersionPage {
 
 class VersionStore {
  public:
-  static constexpr unsigned kLanes = 32;
+  // What only an old snapshot will read is kept apart, so that it takes few pages of the cache.
+  enum class Shelf : std::uint8_t { kRecent, kBases };
+  static constexpr unsigned kShelves = 2;
+  static constexpr unsigned kLanes = 32;  // On each shelf.
 
   // Room for one version. The lane stays locked and its page latched until this is destroyed.
   struct Reservation {
@@ -62,7 +65,7 @@ class VersionStore {
   VersionPageNumber end() const { return end_; }
 
   // A lane's addresses only rise.
-  Reservation reserve(unsigned lane, std::size_t version_bytes);
+  Reservation reserve(Shelf shelf, unsigned lane, std::size_t version_bytes);
   // For replay, where the primary has chosen the address.
   pages::WriteGuard latch(VersionAddress address);
   static void put(pages::WriteGuard& page, VersionAddress address, const Version& version,
@@ -110,7 +113,7 @@ class VersionStore {
   pages::BufferPool& pool_;
   std::atomic<VersionPageNumber> begin_;
   std::atomic<VersionPageNumber> end_;
-  std::array<Lane, kLanes> lanes_;
+  std::array<Lane, std::size_t{kShelves} * kLanes> lanes_;
 
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> deleted_ = 0;
   mutable SpinLock marks_lock_;

@@ -14,8 +14,11 @@ void WriteRecord::encode(std::string& out) const {
       .varint(address)
       .varint(stamp.statement)
       .fixed(stamp.packed_flags())
-      .sized(encoded_version)
-      .bytes(change);
+      .sized(encoded_version);
+  if (version.is_base) {
+    ByteWriter(out).fixed(stamp.base.margins.packed());
+  }
+  out += change;
 }
 
 WriteRecord WriteRecord::decode(std::string_view payload) {
@@ -26,7 +29,11 @@ WriteRecord WriteRecord::decode(std::string_view payload) {
   Stamp stamp{.statement = from.varint<std::uint32_t>()};
   stamp.unpack_flags(from.fixed<std::uint8_t>());
   const std::string_view encoded = from.sized();
-  WriteRecord record{leaf, slot, address, stamp, Version::decode(encoded), encoded, from.rest()};
+  WriteRecord record{leaf, slot, address, stamp, Version::decode(encoded), encoded};
+  if (record.version.is_base) {
+    record.stamp.base = {address, Margins::unpack(from.fixed<std::uint16_t>())};
+  }
+  record.change = from.rest();
   record.stamp.writer = record.version.writer;
   record.stamp.previous = record.version.replaced ? address : VersionAddress{};
   return record;
@@ -53,14 +60,18 @@ void WriteRecord::apply_to_leaf(Forest& forest, pages::WriteGuard& page) const {
   if (stamp.deleted() && !version.replaced->deleted()) {
     forest.versions.count_deleted(node.entry_bytes(slot));
   }
+  Stamp newest = stamp;
+  if (!version.is_base && version.replaced->previous != VersionAddress{}) {
+    newest.base = Stamp::of(node.payload(slot)).base;
+  }
   if (is_reversible(delta)) {
-    stamp.write(node.payload_data(slot));
-    apply_reversible_delta(delta, node.payload_data(slot) + Stamp::kBytes, old_value.size());
+    newest.write(node.payload_data(slot), old_value.size());
+    apply_reversible_delta(delta, node.payload_data(slot) + Stamp::kLongBytes, old_value.size());
     return;
   }
   std::string value(old_value);
   apply_delta(delta, value);
-  make_payload(stamp, value, payload);
+  make_payload(newest, value, payload);
   node.replace(slot, payload);
 }
 

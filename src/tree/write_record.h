@@ -15,6 +15,7 @@ struct WriteRecord {
   PageId leaf;
   int slot = 0;
   VersionAddress address;
+  // Its base is set only if this version is that base. The log does not repeat an earlier one.
   Stamp stamp;
   Version version;
   std::string_view encoded_version;

@@ -26,7 +26,7 @@ std::vector<Grave> graves_below(tree::Forest& forest, TxnId floor) {
        from = leaf.fences().upper.value_or(end)) {
     for (int slot = leaf.lower_bound(from); slot < leaf.count() && leaf.key(slot) < end; ++slot) {
       const std::string_view payload = leaf.payload(slot);
-      if (!tree::Stamp::read(payload.data()).deleted()) {
+      if (!tree::Stamp::of(payload).deleted()) {
         graves.push_back(
             {std::string(leaf.key(slot)), load<TreeId>(tree::value_of(payload).data())});
       }

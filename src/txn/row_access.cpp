@@ -183,9 +183,12 @@ std::uint8_t RowAccess::inherited_flags() const {
 
 void RowAccess::write(std::uint8_t flags, std::string_view value) {
   const Stamp stamp{transaction_.writer_id(), view_.statement_, flags};
-  transaction_.writes_.floor = core_.order.logged_floor();
-  std::move(*entry_).write(stamp, value, transaction_.writes_, [&](tree::VersionAddress address) {
-    transaction_.note_version(row_.tree, address);
+  tree::WriteContext& context = transaction_.writes_;
+  context.floor = core_.order.logged_floor();
+  context.floor_is_old =
+      raw(stamp.writer) >= raw(context.floor) + core_.options.old_snapshot_transactions;
+  std::move(*entry_).write(stamp, value, context, [&](auto shelf, tree::VersionAddress address) {
+    transaction_.note_version(row_.tree, shelf, address);
   });
 }
 

@@ -106,7 +106,7 @@ void Scan::collect(std::size_t limit) {
   int slot = slot_;
   for (const int stop = slot + step * slots_left_; slot != stop && out != full; slot += step) {
     const std::string_view payload = leaf.payload(slot);
-    const Stamp stamp = Stamp::read(payload.data());
+    const Stamp stamp = Stamp::of(payload);
     *out = {leaf.key(slot), tree::value_of(payload)};
     if (stamp.writer < xmin || view_->sees(stamp)) [[likely]] {
       out += stamp.deleted() ? 0 : 1;
@@ -127,7 +127,7 @@ void Scan::find_old_versions() {
   const tree::VersionStore& versions = view_->core_->forest.versions;
   while (!walks_.empty()) {
     for (const Walk& walk : walks_) {
-      versions.prefetch(walk.stamp.previous);
+      versions.prefetch(view_->first_read(walk.stamp));
     }
     auto kept = walks_.begin();
     for (Walk& walk : walks_) {
@@ -154,7 +154,7 @@ void Scan::note_if_dead() {
     return;
   }
   for (int slot = leaf.count() - 1; slot >= 0; --slot) {
-    const Stamp stamp = Stamp::read(leaf.payload(slot).data());
+    const Stamp stamp = Stamp::of(leaf.payload(slot));
     if (!stamp.deleted() || !saved.finished(stamp.writer)) {
       return;
     }

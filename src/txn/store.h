@@ -25,6 +25,8 @@ struct StoreOptions {
   std::uint64_t retention_bytes = 32ULL << 30;
   // Log kept for a consumer of changes. Past this, its slot is invalidated.
   std::uint64_t slot_log_bytes = 16ULL << 30;
+  // A snapshot this many transactions old gets a shortcut to its version of each changed row.
+  std::uint64_t old_snapshot_transactions = 1 << 17;
   // Off only in tests that call Store::clean_up() themselves.
   bool background_cleanup = true;
 };

@@ -7,7 +7,6 @@
 #include "base/schedule_point.h"
 #include "txn/core.h"
 #include "txn/token.h"
-#include "txn/undo.h"
 
 namespace baton::txn {
 namespace {
@@ -169,15 +168,11 @@ TxnId Transaction::writer_id() {
   return self_.id;
 }
 
-void Transaction::note_version(TreeId tree, tree::VersionAddress address) {
-  const tree::VersionPageNumber page = tree::page_number_of(address);
-  if (version_pages_.empty() || version_pages_.back() != page) {
-    version_pages_.push_back(page);
-    if (page < self_.first_version_page) {
-      self_.first_version_page = page;
-    }
+void Transaction::note_version(TreeId tree, UndoList::Shelf shelf, tree::VersionAddress address) {
+  if (const auto page = tree::page_number_of(address); page < self_.first_version_page) {
+    self_.first_version_page = page;
   }
-  last_version_ = address;
+  undo_.add(shelf, address);
   changed_schema_ = changed_schema_ || tree == kCatalogTree;
 }
 
@@ -209,26 +204,11 @@ bool Transaction::lock_table(std::uint64_t table, TableLock mode, WaitPolicy pol
 
 Savepoint Transaction::savepoint() {
   const std::scoped_lock guard(self_.tables_lock);
-  return {last_version_, row_locks_.size(), self_.tables.size(), changes_.size()};
-}
-
-void Transaction::undo_after(tree::VersionAddress kept) {
-  while (last_version_ > kept) {
-    const tree::VersionPageNumber page = version_pages_.back();
-    undo_page(core_.forest, id(), page, kept);
-    if (kept != tree::VersionAddress{} && page == tree::page_number_of(kept)) {
-      break;
-    }
-    version_pages_.pop_back();
-    if (version_pages_.empty()) {
-      break;
-    }
-  }
-  last_version_ = kept;
+  return {undo_.mark(), row_locks_.size(), self_.tables.size(), changes_.size()};
 }
 
 void Transaction::rollback_to(const Savepoint& savepoint) {
-  undo_after(savepoint.last_version);
+  undo_.undo_after(core_.forest, id(), savepoint.last_versions);
   changes_.cut_to(savepoint.change_bytes);
   runtime::WakeBatch wakes;
   // Those who wait for a row that is still ours enter its lock again.
@@ -252,8 +232,7 @@ void Transaction::finish() {
   statements_ = 0;
   snapshot_pin_.reset();
   exported_pins_.clear();
-  version_pages_.clear();
-  last_version_ = {};
+  undo_.clear();
   if (changes_.is_used()) {
     changes_.clear();
   }
@@ -262,7 +241,7 @@ void Transaction::finish() {
 
 void Transaction::rollback() {
   if (id() != TxnId{}) {
-    undo_after({});
+    undo_.undo_after(core_.forest, id(), {});
     core_.order.append_abort(id());
   }
   finish();

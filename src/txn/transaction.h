@@ -17,6 +17,7 @@
 #include "txn/change_log.h"
 #include "txn/participants.h"
 #include "txn/types.h"
+#include "txn/undo.h"
 #include "txn/view.h"
 
 namespace baton::txn {
@@ -24,7 +25,7 @@ namespace baton::txn {
 class Store;
 
 struct Savepoint {
-  tree::VersionAddress last_version{};
+  UndoList::Mark last_versions{};
   std::size_t locks = 0;
   std::size_t table_locks = 0;
   std::uint64_t change_bytes = 0;
@@ -122,10 +123,9 @@ class Transaction {
   TxnId writer_id();
   std::string next_grave_key();
   Deadline lock_deadline() const { return lock_timeout_ ? after(*lock_timeout_) : kNever; }
-  void note_version(TreeId tree, tree::VersionAddress address);
+  void note_version(TreeId tree, UndoList::Shelf shelf, tree::VersionAddress address);
   void hold_row_lock(const Grant& grant);
   void release_row_locks(std::size_t kept, runtime::WakeBatch& wakes);
-  void undo_after(tree::VersionAddress kept);
   void finish();
   void await_commit(Lsn position);
 
@@ -145,8 +145,7 @@ class Transaction {
   std::vector<Grant> row_locks_;
 
   tree::WriteContext writes_;
-  std::vector<tree::VersionPageNumber> version_pages_;  // Those with versions to undo, in order.
-  tree::VersionAddress last_version_{};
+  UndoList undo_;
   ChangeBuffer changes_;
 };
 

@@ -5,6 +5,7 @@
 #include "base/schedule_point.h"
 #include "runtime/task.h"
 #include "tree/delta.h"
+#include "tree/descent.h"
 #include "tree/latched_entry.h"
 #include "tree/structure.h"
 
@@ -32,7 +33,9 @@ void undo_change(tree::Forest& forest, const tree::Version& version, tree::Versi
     std::string value(entry->value());
     tree::apply_delta(version.delta, value);
     if (room || value.size() <= entry->value().size()) {
-      std::move(*entry).put(change, *version.replaced, value);
+      tree::Stamp restored = *version.replaced;
+      restored.base = version.is_base ? restored.base : entry->stamp().base;
+      std::move(*entry).put(change, restored, value);
       change.commit();
       return;
     }
@@ -40,10 +43,20 @@ void undo_change(tree::Forest& forest, const tree::Version& version, tree::Versi
   }
 }
 
-}  // namespace
+// Undoes every change that the version's writer made to its entry, back to any insert.
+void undo_entry(tree::Forest& forest, const tree::Version& version) {
+  tree::Stamp stamp;
+  std::string buffer;
+  while (tree::read_entry(forest, version.tree, version.key, stamp, buffer) &&
+         stamp.writer == version.writer && stamp.previous != tree::VersionAddress{}) {
+    undo_change(forest, forest.versions.read(stamp.previous, buffer).value(), stamp.previous);
+  }
+}
 
-void undo_page(tree::Forest& forest, TxnId writer, tree::VersionPageNumber page,
-               tree::VersionAddress kept) {
+// Visits, newest first, the writer's versions that lie in the page after `kept`.
+template <typename Undo>
+void undo_each(tree::Forest& forest, TxnId writer, tree::VersionPageNumber page,
+               tree::VersionAddress kept, const Undo& undo) {
   const tree::VersionPage versions = forest.versions.read_page(page);
   for (const tree::VersionPage::Item& item : versions.items | std::views::reverse) {
     if (item.address <= kept) {
@@ -51,11 +64,51 @@ void undo_page(tree::Forest& forest, TxnId writer, tree::VersionPageNumber page,
     }
     const tree::Version version = tree::Version::decode(item.bytes);
     if (version.writer == writer) {
-      undo_change(forest, version, item.address);
+      undo(forest, version, item.address);
       schedule_point("undo.after_change");
       runtime::yield_if_due();
     }
   }
+}
+
+}  // namespace
+
+void UndoList::add(Shelf shelf, tree::VersionAddress address) {
+  std::vector<tree::VersionPageNumber>& pages = pages_[raw(shelf)];
+  if (const tree::VersionPageNumber page = tree::page_number_of(address);
+      pages.empty() || pages.back() != page) {
+    pages.push_back(page);
+  }
+  last_[raw(shelf)] = address;
+}
+
+void UndoList::undo_after(tree::Forest& forest, TxnId writer, const Mark& kept) {
+  for (const Shelf shelf : {Shelf::kRecent, Shelf::kBases}) {
+    std::vector<tree::VersionPageNumber>& pages = pages_[raw(shelf)];
+    const tree::VersionAddress last_kept = kept[raw(shelf)];
+    for (; last_[raw(shelf)] > last_kept && !pages.empty(); pages.pop_back()) {
+      undo_each(forest, writer, pages.back(), last_kept, undo_change);
+      if (last_kept != tree::VersionAddress{} && pages.back() == tree::page_number_of(last_kept)) {
+        break;
+      }
+    }
+  }
+  last_ = kept;
+}
+
+void UndoList::clear() {
+  for (std::vector<tree::VersionPageNumber>& pages : pages_) {
+    pages.clear();
+  }
+  last_ = {};
+}
+
+// Page order does not say whether a base came before or after a version on the other shelf.
+void undo_page(tree::Forest& forest, TxnId writer, tree::VersionPageNumber page) {
+  undo_each(forest, writer, page, {},
+            [](tree::Forest& trees, const tree::Version& version, tree::VersionAddress address) {
+              version.is_base ? undo_entry(trees, version) : undo_change(trees, version, address);
+            });
 }
 
 }  // namespace baton::txn

@@ -37,33 +37,47 @@ bool View::sees(const Stamp& stamp) const {
   return false;
 }
 
+// A young snapshot needs only the newest versions, and the base may be long gone from memory.
+bool View::may_use_base(const Stamp& stamp) const {
+  return stamp.base.address != tree::VersionAddress{} && !is_own(stamp) &&
+         raw(stamp.writer) >= raw(snapshot().xmin()) + core_->options.old_snapshot_transactions;
+}
+
 void View::step_back(Stamp& stamp, std::string& value, bool may_skip) const {
   // A row's versions are in commit order, so everything newer than an unseen one is unseen too.
-  const auto is_unseen = [&](const tree::Anchor::Link& link) {
-    return link.creator != *own_id_ && !snapshot().finished(link.creator);
+  const auto is_unseen = [&](TxnId writer) {
+    return writer != *own_id_ && !snapshot().finished(writer);
   };
   // A walk can wait for the disk, so the buffer is borrowed rather than shared between fibers.
   thread_local std::string spare;
   std::string buffer = std::move(spare);
-  for (tree::VersionAddress address = stamp.previous;;) {
+  const auto read = [&](tree::VersionAddress address, bool is_needed) {
     schedule_point("view.before_version");
-    const std::optional<tree::Version> version = core_->forest.versions.read(address, buffer);
+    std::optional<tree::Version> version = core_->forest.versions.read(address, buffer);
     pin().check();
-    CHECK(version && version->replaced, "version {} is gone while a snapshot needs it",
-          raw(address));
-    if (may_skip && version->anchor) {
-      const auto farthest_first = version->anchor->links | std::views::reverse;
-      const auto link = std::ranges::find_if(farthest_first, is_unseen);
-      if (link != farthest_first.end()) {
-        address = link->address;
-        continue;
-      }
-    }
-    tree::apply_delta(version->delta, value);
-    stamp = *version->replaced;
-    spare = std::move(buffer);
-    return;
+    CHECK(!is_needed || (version && version->replaced),
+          "version {} is gone while a snapshot needs it", raw(address));
+    return version;
+  };
+
+  std::optional<tree::Version> version;
+  if (may_skip && may_use_base(stamp)) {
+    version = read(stamp.base.address, false);
   }
+  if (!version || !is_unseen(version->writer)) {
+    version = read(stamp.previous, true);
+  }
+  while (may_skip && version->anchor) {
+    const auto farthest_first = version->anchor->links | std::views::reverse;
+    const auto link = std::ranges::find_if(farthest_first, is_unseen, &tree::Anchor::Link::creator);
+    if (link == farthest_first.end()) {
+      break;
+    }
+    version = read(link->address, true);
+  }
+  tree::apply_delta(version->delta, value);
+  stamp = *version->replaced;
+  spare = std::move(buffer);
 }
 
 bool View::resolve(Stamp stamp, std::string& value) const {

@@ -87,6 +87,11 @@ class [[nodiscard]] View {
 
   // Walks back from a leaf's entry to the version that this view sees. Returns false if none.
   bool resolve(tree::Stamp stamp, std::string& value) const;
+  // Whether the stamp's base is worth a look, and where a step that may skip reads first.
+  bool may_use_base(const tree::Stamp& stamp) const;
+  tree::VersionAddress first_read(const tree::Stamp& stamp) const {
+    return may_use_base(stamp) ? stamp.base.address : stamp.previous;
+  }
   // One step of such a walk. The stamp must have a previous version.
   void step_back(tree::Stamp& stamp, std::string& value, bool may_skip) const;
 

@@ -15,6 +15,8 @@ struct Shape {
   std::size_t key_padding;
   std::size_t most_value_bytes;
   std::uint64_t keys;
+  std::uint64_t old_snapshot_transactions = 1 << 17;
+  bool keeps_edits_local = false;  // So that chains keep wide margins for long.
 };
 
 class ModelTest : public StoreTest, public testing::WithParamInterface<Shape> {
@@ -31,6 +33,7 @@ class ModelTest : public StoreTest, public testing::WithParamInterface<Shape> {
 
   void SetUp() override {
     options_.storage.memory_bytes = 6 << 20;
+    options_.old_snapshot_transactions = GetParam().old_snapshot_transactions;
     start();
   }
 
@@ -76,6 +79,9 @@ class ModelTest : public StoreTest, public testing::WithParamInterface<Shape> {
     if (prefer_deleting || below(8) == 0) {
       ASSERT_EQ(writer.client->remove(key), Outcome::kDone);
       value.reset();
+    } else if (GetParam().keeps_edits_local && value->size() > 4 && below(30) > 0) {
+      value->replace(value->size() / 2, below(3), below(3), static_cast<char>(below(256)));
+      ASSERT_EQ(writer.client->set(key, *value), Outcome::kDone);
     } else {
       value->empty() || below(2) == 0 ? void(value = fresh)
                                       : void(++(*value)[below(value->size())]);
@@ -211,7 +217,7 @@ TEST_P(ModelTest, EverySnapshotMatchesTheModel) {
 INSTANTIATE_TEST_SUITE_P(Shapes, ModelTest,
                          testing::Values(Shape{1, 0, 40, 6000}, Shape{2, 0, 400, 3000},
                                          Shape{3, 600, 200, 1500}, Shape{4, 1992, 4000, 400},
-                                         Shape{5, 1200, 10, 1200}, Shape{6, 0, 4000, 1500}),
+                                         Shape{5, 1200, 10, 1200}, Shape{6, 0, 4000, 1500}, Shape{7, 0, 400, 600, 0, true}, Shape{8, 900, 1500, 150, 3, true}, Shape{9, 900, 2, 300, 2}),
                          [](const auto& shape) { return fmt::format("seed{}", shape.param.seed); });
 
 }  // namespace

@@ -1,4 +1,7 @@
 // What an old snapshot costs, counted in versions and leaves read, and what cleanup gives back.
+#include <set>
+
+#include "txn/core.h"
 #include "txn/harness.h"
 
 namespace baton::txn {
@@ -41,6 +44,48 @@ TEST_F(OldSnapshotTest, AHotRowIsFoundInLogarithmicSteps) {
             [&] { EXPECT_EQ(readers[round]->get(key_of(0)), fmt::format("{} 20010", round)); }),
         100);
   }
+}
+
+TEST_F(OldSnapshotTest, TheOldestSnapshotReadsOneVersionOfEachRowFromFewPages) {
+  constexpr std::uint64_t kRows = 300;
+  constexpr int kRounds = 40;
+  options_.old_snapshot_transactions = 0;
+  restart_primary();
+  const auto row = [](int balance) {
+    return fmt::format("{}{:6}{}", std::string(40, 'a'), balance, std::string(300, 'z'));
+  };
+  Client writer(primary(), tree_);
+  for (std::uint64_t number = 0; number < kRows; ++number) {
+    writer.put_new(key_of(number), row(0));
+  }
+  writer.commit();
+  primary().clean_up();
+  catch_up();
+  Client on_primary(primary(), tree_, Isolation::kRepeatableRead);
+  Client on_replica(replica(), tree_, Isolation::kRepeatableRead);
+  const Rows before = on_primary.rows();
+  on_replica.rows();
+  // Rows are first changed at different times, among later changes to others.
+  for (int round = 1; round <= kRounds; ++round) {
+    for (std::uint64_t number = 0; number < kRows * round / kRounds; ++number) {
+      writer.set(key_of(number), row(round * 997));
+    }
+    round % 7 == 0 ? writer.rollback() : void(writer.commit());
+  }
+  catch_up();
+
+  for (Client* old : {&on_primary, &on_replica}) {
+    EXPECT_EQ(count_visits("view.before_version", [&] { EXPECT_TRUE(old->rows() == before); }),
+              kRows);
+  }
+  std::set<tree::VersionPageNumber> pages;
+  for (const auto& [key, old_value] : before) {
+    tree::Stamp stamp;
+    std::string value;
+    tree::read_entry(primary().core().forest, tree_, key, stamp, value);
+    pages.insert(tree::page_number_of(stamp.base.address));
+  }
+  EXPECT_LE(pages.size(), 2U);
 }
 
 TEST_F(OldSnapshotTest, DeadRowsAtAQueuesHeadDoNotSlowNewScans) {

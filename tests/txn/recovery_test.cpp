@@ -67,6 +67,22 @@ TEST_F(RecoveryTest, ChangesFromBeforeTheCheckpointAndAHalfDoneRollbackAreUndone
   EXPECT_TRUE(client.rows() == before);
 }
 
+// The first change is a base, on a page that is newer than the second change's.
+TEST_F(RecoveryTest, ChangesToOneRowOnBothShelvesAreUndone) {
+  options_.old_snapshot_transactions = 0;
+  restart_primary();
+  fill(0, 1);
+  Client unfinished(primary(), tree_);
+  unfinished.set(key_of(0), "1");
+  unfinished.set(key_of(0), "2");
+  save();
+  catch_up();
+  promote_replica();
+  Client client(replica(), tree_);
+  EXPECT_EQ(client.lock_row(key_of(0), LockMode::kUpdate), Outcome::kDone);
+  EXPECT_EQ(client.get(key_of(0)), "0");
+}
+
 TEST_F(RecoveryTest, ReadersCarryOnThroughPromotionAndCountersSurvive) {
   fill(0, 10);
   Client(primary(), tree_).write_counter("sequence", "1024");

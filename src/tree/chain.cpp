@@ -1,0 +1,86 @@
+#include "tree/chain.h"
+
+#include "tree/delta.h"
+
+namespace baton::tree {
+namespace {
+
+// Half of what a stamp can span, which leaves room for the pages that open meanwhile.
+constexpr VersionPageNumber kFarthestBasePages = Stamp::kFarthestBase / pages::kPageBytes / 2;
+
+// Links the new anchor to the chain's last one, if that can be reached without the disk.
+Anchor make_anchor(const VersionStore& versions, Stamp stamp, TxnId floor) {
+  std::string buffer;
+  for (int hop = 0; hop < Anchor::kSpacing; ++hop) {
+    if (stamp.previous == VersionAddress{} || stamp.writer < floor) {
+      break;
+    }
+    const std::optional<Version> version =
+        versions.read(stamp.previous, buffer, VersionStore::Source::kMemory);
+    if (!version) {
+      break;
+    }
+    if (version->anchor) {
+      return version->anchor->next({stamp.previous, version->replaced->writer});
+    }
+    stamp = *version->replaced;
+  }
+  return {};
+}
+
+// The margins of the base that this change should be, or none if it should not be one.
+std::optional<Margins> choose_base(const VersionStore& versions, const Base& base,
+                                   const Replacement& change, bool wanted) {
+  const auto measure = [&] { return Margins::between(change.old_value, change.new_value); };
+  const bool has_base = base.address != VersionAddress{};
+  const VersionPageNumber page = page_number_of(base.address);
+  if (has_base && !base.margins.hold_between(change.old_value, change.new_value)) {
+    return measure().narrowed_to(base.margins);
+  }
+  if (has_base && versions.end() > page + kFarthestBasePages) {
+    return base.margins;
+  }
+  if (wanted && (!has_base || page < versions.begin()) && change.old_value != change.new_value) {
+    return measure();
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void extend_chain(const VersionStore& versions, const Replacement& change, WriteContext& context,
+                  Stamp& stamp, Version& version) {
+  const Stamp& old = change.old_stamp;
+  const Stamp& replaced =
+      version.replaced.emplace(old.writer < context.floor ? Stamp{.flags = old.flags} : old);
+  version.may_leave_tombstone = stamp.deleted() || replaced.deleted();
+  stamp.depth = (replaced.depth + 1) % Anchor::kSpacing;
+
+  const Margins before = replaced.base.margins;
+  const std::optional<Margins> new_base =
+      choose_base(versions, replaced.base, change, context.floor_is_old || stamp.depth == 0);
+  if (new_base) {
+    version.is_base = true;
+    stamp.depth = 0;
+    stamp.base.margins = *new_base;
+  }
+  context.delta.clear();
+  if (stamp.depth == 0) {
+    const Margins margins = new_base.value_or(before);
+    const bool may_link = before.narrowed_to(margins) == before &&
+                          before.hold_between(change.old_value, change.new_value);
+    version.anchor = may_link ? make_anchor(versions, replaced, context.floor) : Anchor{};
+    append_middle(change.old_value, margins, context.delta);
+  } else {
+    append_delta(change.new_value, change.old_value, context.delta);
+  }
+  version.delta = context.delta;
+}
+
+VersionStore::Shelf shelf_for(const Version& version, const WriteContext& context) {
+  return version.is_base && context.floor_is_old && version.replaced->writer != version.writer
+             ? VersionStore::Shelf::kBases
+             : VersionStore::Shelf::kRecent;
+}
+
+}  // namespace baton::tree
