@@ -64,7 +64,8 @@ void append_splice(std::string_view to, std::size_t front, std::size_t back, std
 
 std::uint8_t margin_within(std::size_t common_bytes) {
   constexpr std::size_t kSlackBytes = Margins::kUnitBytes - 1;
-  const std::size_t units = (common_bytes - std::min(common_bytes, kSlackBytes)) / Margins::kUnitBytes;
+  const std::size_t units =
+      (common_bytes - std::min(common_bytes, kSlackBytes)) / Margins::kUnitBytes;
   return std::min<std::size_t>(units, (1 << Margins::kBits) - 1);
 }
 
@@ -92,7 +93,8 @@ bool Margins::hold_between(std::string_view a, std::string_view b) const {
 }
 
 void append_middle(std::string_view value, Margins margins, std::string& out) {
-  append_splice(value, margins.front * Margins::kUnitBytes, margins.back * Margins::kUnitBytes, out);
+  append_splice(value, margins.front * Margins::kUnitBytes, margins.back * Margins::kUnitBytes,
+                out);
 }
 
 bool is_reversible(std::string_view delta) { return static_cast<Form>(delta[0]) == Form::kXorRuns; }

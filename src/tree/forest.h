@@ -6,6 +6,7 @@
 #include "log/log.h"
 #include "pages/buffer_pool.h"
 #include "tree/dead_ranges.h"
+#include "tree/unseen_ranges.h"
 #include "tree/version_store.h"
 
 namespace baton::tree {
@@ -19,6 +20,7 @@ struct Forest {
   log::Log& log;
   VersionStore versions;
   DeadRanges dead_ranges;
+  UnseenRanges unseen_ranges;
   // Where the search for a free page starts. Only a hint.
   std::atomic<std::uint64_t> lowest_free_page = 0;
   // Splits, merges and root changes made or replayed since the node started.

@@ -40,8 +40,9 @@ std::size_t LatchedEntry::bytes_needed(std::size_t value_bytes) const {
   return NodeView::entry_bytes(key_.size(), payload_bytes(value_bytes));
 }
 
-void LatchedEntry::write(Stamp stamp, std::string_view new_value, WriteContext& context,
-                         absl::FunctionRef<void(VersionStore::Shelf, VersionAddress)> on_address) && {
+void LatchedEntry::write(
+    Stamp stamp, std::string_view new_value, WriteContext& context,
+    absl::FunctionRef<void(VersionStore::Shelf, VersionAddress)> on_address) && {
   pages::WriteGuard leaf = std::move(leaf_);
   const NodeView node(leaf.data());
   WriteRecord record{.leaf = leaf.id(), .slot = slot_, .change = new_value};

@@ -62,7 +62,8 @@ struct Stamp {
                 .statement = load<std::uint32_t>(from + 8),
                 .previous = VersionAddress{link >> 8}};
     stamp.unpack_flags(static_cast<std::uint8_t>(link));
-    const std::uint64_t base = payload.size() > kShortBytes ? load<std::uint64_t>(from + 18) >> 16 : 0;
+    const std::uint64_t base =
+        payload.size() > kShortBytes ? load<std::uint64_t>(from + 18) >> 16 : 0;
     if (base != 0) {
       stamp.base = {VersionAddress{raw(stamp.previous) + (base >> kMarginBits) - kFarthestBase},
                     Margins::unpack(base)};

@@ -38,7 +38,8 @@ struct Version {
   std::string_view key;
   bool may_leave_tombstone = false;  // The change made one, or undoing it would.
   bool is_base = false;
-  // None if the key was new. Only a base keeps the base before it: any other change left that alone.
+  // None if the key was new. Only a base keeps the base before it: any other change left that
+  // alone.
   std::optional<Stamp> replaced;
   std::optional<Anchor> anchor;
   std::string_view delta;  // From the newer value to the replaced one.

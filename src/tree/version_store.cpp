@@ -38,7 +38,8 @@ void read_consistently(pages::BufferPool& pool, VersionPageNumber number, const 
 
 }  // namespace
 
-VersionStore::Reservation VersionStore::reserve(Shelf shelf, unsigned lane_number, std::size_t version_bytes) {
+VersionStore::Reservation VersionStore::reserve(Shelf shelf, unsigned lane_number,
+                                                std::size_t version_bytes) {
   Lane& lane = lanes_[raw(shelf) * kLanes + lane_number % kLanes];
   std::unique_lock lock(lane.mutex);
   const std::size_t bytes = sizeof(Length) + version_bytes;

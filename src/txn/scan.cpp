@@ -12,6 +12,8 @@ namespace {
 
 // Among more dead runs than can be noted, a scan looks for one to jump over only this often.
 constexpr std::size_t kLeavesPerJump = 32;
+// A shorter run of leaves that show nothing is not worth remembering.
+constexpr std::size_t kLeavesInGap = 16;
 
 }  // namespace
 
@@ -30,6 +32,7 @@ void Scan::restart(const KeyRange& range) {
   leaves_read_ = 0;
   notes_dead_leaves_ = true;
   slots_left_ = 0;
+  empty_leaves_ = 0;
 }
 
 std::span<const Entry> Scan::next(std::size_t limit) {
@@ -41,9 +44,15 @@ std::span<const Entry> Scan::next(std::size_t limit) {
     if (whole_leaf && !load_next_leaf()) {
       break;
     }
+    empty_leaves_ += whole_leaf ? 1 : 0;
     collect(limit);
     if (whole_leaf && entries_.empty() && notes_dead_leaves_) {
       note_if_dead();
+    }
+    if (!entries_.empty()) {
+      empty_leaves_ = 0;
+    } else if (slots_left_ == 0 && empty_leaves_ > 0 && more_leaves_) {
+      pass_empty_leaf();
     }
   }
   return entries_;
@@ -144,6 +153,23 @@ void Scan::find_old_versions() {
     walks_.erase(kept, walks_.end());
   }
   std::erase_if(entries_, [](const Entry& entry) { return entry.key.data() == nullptr; });
+}
+
+void Scan::pass_empty_leaf() {
+  if (!view_->is_lasting_snapshot()) {
+    empty_leaves_ = 0;
+    return;
+  }
+  std::string& reached = forward() ? lower_ : upper_.value();
+  if (empty_leaves_ == 1) {
+    gap_start_ = reached;
+  } else if (empty_leaves_ % kLeavesInGap == 0) {
+    const auto& [lower, upper] = std::minmax(gap_start_, reached);
+    const tree::UnseenRanges::Range gap =
+        view_->core_->forest.unseen_ranges.add({tree_, view_->position(), lower, upper});
+    reached = forward() ? gap.upper : gap.lower;
+    std::atomic_ref(view_->met_newer_version_).store(true, std::memory_order_relaxed);
+  }
 }
 
 void Scan::note_if_dead() {

@@ -40,6 +40,7 @@ class Scan {
   void collect(std::size_t limit);
   void find_old_versions();
   void note_if_dead();
+  void pass_empty_leaf();
 
   const View* view_;
   TreeId tree_;
@@ -51,6 +52,9 @@ class Scan {
   bool more_leaves_ = true;
   std::size_t leaves_read_ = 0;
   bool notes_dead_leaves_ = true;  // Until a note only pushes another out.
+  // Leaves in a row that have given nothing, with the current one, and where the first ended.
+  std::size_t empty_leaves_ = 0;
+  std::string gap_start_;
 
   std::unique_ptr<tree::PageBuffer> leaf_ = std::make_unique_for_overwrite<tree::PageBuffer>();
   std::optional<tree::Path> path_;

@@ -217,7 +217,10 @@ TEST_P(ModelTest, EverySnapshotMatchesTheModel) {
 INSTANTIATE_TEST_SUITE_P(Shapes, ModelTest,
                          testing::Values(Shape{1, 0, 40, 6000}, Shape{2, 0, 400, 3000},
                                          Shape{3, 600, 200, 1500}, Shape{4, 1992, 4000, 400},
-                                         Shape{5, 1200, 10, 1200}, Shape{6, 0, 4000, 1500}, Shape{7, 0, 400, 600, 0, true}, Shape{8, 900, 1500, 150, 3, true}, Shape{9, 900, 2, 300, 2}),
+                                         Shape{5, 1200, 10, 1200}, Shape{6, 0, 4000, 1500},
+                                         Shape{7, 0, 400, 600, 0, true},
+                                         Shape{8, 900, 1500, 150, 3, true},
+                                         Shape{9, 900, 2, 300, 2}),
                          [](const auto& shape) { return fmt::format("seed{}", shape.param.seed); });
 
 }  // namespace

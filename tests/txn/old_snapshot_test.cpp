@@ -88,6 +88,30 @@ TEST_F(OldSnapshotTest, TheOldestSnapshotReadsOneVersionOfEachRowFromFewPages) {
   EXPECT_LE(pages.size(), 2U);
 }
 
+TEST_F(OldSnapshotTest, RowsAddedSinceAreReadOnceAndNeverHideOthersRows) {
+  constexpr std::size_t kPadding = 1000;
+  fill(0, 10, kPadding);
+  fill(3000, 3010, kPadding);
+  Client old(primary(), tree_, Isolation::kRepeatableRead);
+  Client old_writer(primary(), tree_, Isolation::kRepeatableRead);
+  const Rows before = old.rows();
+  old_writer.rows();
+  fill(10, 1500, kPadding);
+  Client newer(primary(), tree_, Isolation::kRepeatableRead);
+  newer.rows();
+  fill(1501, 3000, kPadding);
+
+  const auto leaves_read = [&](Direction direction) {
+    return count_visits("scan.before_leaf", [&] { EXPECT_TRUE(old.rows(direction) == before); });
+  };
+  EXPECT_GT(leaves_read(Direction::kForward), 200);
+  EXPECT_LT(leaves_read(Direction::kForward), 40);
+  EXPECT_LT(leaves_read(Direction::kBackward), 40);
+  EXPECT_EQ(newer.rows().size(), 1510U);
+  old_writer.put_new(key_of(1500, kPadding), "own");
+  EXPECT_EQ(old_writer.rows().size(), before.size() + 1);
+}
+
 TEST_F(OldSnapshotTest, DeadRowsAtAQueuesHeadDoNotSlowNewScans) {
   constexpr std::size_t kPadding = 200;
   fill(0, 5000, kPadding);
