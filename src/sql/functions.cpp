@@ -1,5 +1,6 @@
 #include "sql/functions.h"
 
+#include "sql/check/functions.h"
 #include "sql/session/functions.h"
 #include "sql/system/host.h"
 
@@ -9,6 +10,7 @@ namespace {
 struct AllFunctions {
   AllFunctions() {
     add_session_functions(registry);
+    check::add_functions(registry);
     system::add_functions(registry);
   }
 

@@ -1,0 +1,67 @@
+#include "sql/check/functions.h"
+
+#include "sql/check/table_check.h"
+#include "sql/exec/row_expression.h"
+#include "sql/session/environment.h"
+#include "txn/graveyard.h"
+#include "txn/token.h"
+#include "types/array.h"
+
+namespace baton::sql::check {
+namespace {
+
+using types::Call;
+using types::Value;
+using enum types::TypeId;
+
+template <typename Check>
+Value run_check(const Call& call, Check check) {
+  auto& env = call.context.host_as<Environment>();
+  env.require_superuser("check data");
+  if (env.running_view() == nullptr) {
+    throw unsupported("checking data outside a query");
+  }
+  runtime::begin_long_work();
+  Findings findings;
+  check(env, Subject{env.engine.store, *env.running_view(), findings});
+  const std::vector<std::string> texts = std::move(findings).list();
+  std::vector<Value> values(texts.size());
+  std::ranges::transform(texts, values.begin(),
+                         [](const std::string& text) { return Value::of_bytes(text); });
+  return types::make_array(kText, values, call.arena());
+}
+
+Value check_relation(const Call& call, types::Oid oid) {
+  return run_check(call, [&](Environment& env, const Subject& subject) {
+    const catalog::Catalog& catalog = env.statement_catalog();
+    const catalog::Table* table = catalog.find_table(oid);
+    if (table == nullptr || table->kind != catalog::TableKind::kTable) {
+      throw SqlError(sqlstate::kWrongObjectType, "the relation with OID {} is not a table", oid);
+    }
+    exec::ShapeCompiler compiler(catalog, env.functions);
+    check_table(subject, *table, compiler);
+  });
+}
+
+Value check_catalog(const Call& call) {
+  return run_check(call, [](Environment& /*env*/, const Subject& subject) {
+    check_structure(subject, txn::kCatalogTree, "definitions");
+    check_structure(subject, txn::kCounterTree, "sequences");
+    check_structure(subject, txn::kGraveyardTree, "the list of dropped trees");
+    check_structure(subject, txn::kTokenKeyTree, "the key for snapshot tokens");
+  });
+}
+
+}  // namespace
+
+void add_functions(types::Registry& registry) {
+  registry
+      .function("baton_check", {}, kTextArray, [](const Call& call) { return check_catalog(call); })
+      .varying();
+  registry
+      .function("baton_check", {kRegClass}, kTextArray,
+                [](const Call& call, types::Oid table) { return check_relation(call, table); })
+      .varying();
+}
+
+}  // namespace baton::sql::check

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string_view>
+
+#include "catalog/row_expression.h"
+#include "catalog/shape.h"
+#include "sql/check/findings.h"
+#include "txn/store.h"
+#include "txn/view.h"
+
+namespace baton::sql::check {
+
+struct Subject {
+  txn::Store& store;
+  const txn::View& view;  // Its pin keeps the trees from being freed.
+  Findings& findings;
+};
+
+// Returns whether the tree's structure is sound. `name` begins each finding.
+bool check_structure(const Subject& subject, TreeId tree, std::string_view name);
+
+// `table` is the shape that the view sees.
+void check_table(const Subject& subject, const catalog::Table& table,
+                 catalog::ExpressionCompiler& compiler);
+
+}  // namespace baton::sql::check

@@ -1,0 +1,183 @@
+#include "tree/check.h"
+
+#include <algorithm>
+#include <deque>
+#include <optional>
+
+#include "base/error.h"
+#include "base/schedule_point.h"
+#include "runtime/task.h"
+#include "tree/descent.h"
+
+namespace baton::tree {
+namespace {
+
+using pages::kPageBytes;
+using Flaw = std::optional<std::string>;
+
+constexpr std::size_t kShortestStampBytes = Stamp::kBytes;
+
+// What a parent says that its child is.
+struct Expected {
+  PageId page;
+  std::optional<int> level;  // Any, for the root.
+  Fences fences;
+};
+
+// Trusts no offset until it has checked it.
+class SuspectNode : public NodeView {
+ public:
+  using NodeView::NodeView;
+
+  Flaw find_flaw(TreeId expected_tree, const Expected& expected) const {
+    if (tree() != expected_tree) {
+      return tree() == TreeId{} ? "is blank" : fmt::format("belongs to tree {}", raw(tree()));
+    }
+    if (level() != expected.level.value_or(level())) {
+      return fmt::format("is at level {} instead of {}", level(), *expected.level);
+    }
+    if (!has_sound_layout()) {
+      return "has a malformed layout";
+    }
+    if (fences().lower != expected.fences.lower || fences().upper != expected.fences.upper) {
+      return "covers other keys than its parent says";
+    }
+    if (!is_leaf() && (count() == 0 || key(0) != fences().lower)) {
+      return "has no child for its first keys";
+    }
+    for (int slot = 0; slot < count(); ++slot) {
+      if (const char* flaw = find_flaw(slot)) {
+        return fmt::format("has an entry, in slot {}, that {}", slot, flaw);
+      }
+    }
+    return std::nullopt;
+  }
+
+ private:
+  bool has_sound_layout() const {
+    const Header& head = header();
+    std::size_t live = head.lower_bytes + head.upper_bytes;
+    if (kSlotsOffset + head.count * sizeof(Slot) > head.heap || head.heap + live > kPageBytes) {
+      return false;
+    }
+    const std::size_t cells_end = kPageBytes - live;
+    for (int slot = 0; slot < count(); ++slot) {
+      const Slot& at = slots()[slot];
+      const std::size_t payload_offset = at.offset + kLengthBytes + at.key_bytes;
+      if (at.offset < head.heap || payload_offset > cells_end ||
+          payload_offset + load<std::uint16_t>(page_ + at.offset) > cells_end) {
+        return false;
+      }
+      live += entry_bytes(slot) - sizeof(Slot);
+    }
+    return live == head.live;
+  }
+
+  const char* find_flaw(int slot) const {
+    if (key(slot) < fences().lower || (fences().upper && key(slot) >= *fences().upper)) {
+      return "lies outside the page's keys";
+    }
+    if (slot > 0 && key(slot) <= key(slot - 1)) {
+      return "is out of order";
+    }
+    if (slots()[slot].head != head_of(key(slot))) {
+      return "a search would miss";
+    }
+    const std::size_t bytes = payload(slot).size();
+    return (is_leaf() ? bytes < kShortestStampBytes : bytes != sizeof(PageId))
+               ? "has a wrong length"
+               : nullptr;
+  }
+};
+
+class Walk {
+ public:
+  Walk(Forest& forest, TreeId tree, ReportDamage report)
+      : forest_(forest), tree_(tree), report_(report) {}
+
+  void run() {
+    while (next_key_) {
+      runtime::yield_point();
+      while (!path_.empty() && !leads_on(path_.back())) {
+        path_.pop_back();
+      }
+      go_down();
+    }
+  }
+
+ private:
+  struct Copy {
+    std::optional<pages::ReadGuard> source;
+    PageBuffer page;
+  };
+
+  bool leads_on(const Copy& copy) const {
+    const auto upper = NodeView(copy.page.bytes).fences().upper;
+    return copy.source->valid() && (!upper || *next_key_ < *upper);
+  }
+
+  Expected child_of(const Copy& parent) const {
+    const NodeView node(parent.page.bytes);
+    const int slot = Target{*next_key_}.slot_in(node);
+    if (node.level() == 1) {
+      read_ahead(forest_, {*parent.source, parent.source, slot}, 1);
+    }
+    return {node.child(slot),
+            node.level() - 1,
+            {node.key(slot), slot + 1 < node.count() ? node.key(slot + 1) : node.fences().upper}};
+  }
+
+  Flaw examine(const Expected& expected, Copy& copy) const {
+    try {
+      copy.source = forest_.pool.read(expected.page);
+      {
+        const pages::RacyReads racy;
+        std::copy_n(copy.source->data(), kPageBytes, copy.page.bytes);
+      }
+      return SuspectNode(copy.page.bytes).find_flaw(tree_, expected);
+    } catch (const SqlError& error) {
+      if (error.state != sqlstate::kDataCorrupted) {
+        throw;
+      }
+      return "cannot be read: " + error.message;
+    }
+  }
+
+  // Returns once it has finished with a leaf or a damaged node, or has met a change.
+  void go_down() {
+    while (true) {
+      const Copy* parent = path_.empty() ? nullptr : &path_.back();
+      const Expected expected = parent != nullptr ? child_of(*parent) : Expected{root_of(tree_)};
+      schedule_point("check.before_child");
+      Copy& copy = path_.emplace_back();
+      const Flaw flaw = examine(expected, copy);
+      const bool steady =
+          (!copy.source || copy.source->valid()) && (parent == nullptr || parent->source->valid());
+      if (steady && !flaw && !NodeView(copy.page.bytes).is_leaf()) {
+        continue;
+      }
+      path_.pop_back();
+      if (steady) {
+        if (flaw) {
+          report_(fmt::format("page {} {}", raw(expected.page), *flaw));
+        }
+        next_key_ = expected.fences.upper;
+      }
+      return;
+    }
+  }
+
+  Forest& forest_;
+  const TreeId tree_;
+  const ReportDamage report_;
+  std::optional<std::string> next_key_ = "";  // Every node before it has been checked.
+  std::deque<Copy> path_;                     // Sound inner nodes, from the root down.
+};
+
+}  // namespace
+
+void check_tree(Forest& forest, TreeId tree, ReportDamage report) {
+  Walk(forest, tree, report).run();
+}
+
+}  // namespace baton::tree
