@@ -25,6 +25,8 @@ class Window:
     start_second: int
     per_second: float
     p99_ms: float
+    p999_ms: float
+    longest_stall_ms: float
 
 
 @dataclass
@@ -44,6 +46,10 @@ class Writes:
     windows: list[Window]
 
 
+def longest_stall_ms(log: Log, start: int) -> float:
+    return int(np.diff(np.sort(log.end), prepend=start).max(initial=0)) / 1000
+
+
 def windows(log: Log, start: int, seconds: int, step: int) -> list[Window]:
     """By the time of completion. The last window takes what ends after the run should have."""
     count = -(-seconds // step)
@@ -53,21 +59,22 @@ def windows(log: Log, start: int, seconds: int, step: int) -> list[Window]:
         part = log.where(numbers == number)
         last = number == count - 1 and len(part)
         length = (int(part.end.max()) - start) / MICRO - number * step if last else step
-        result.append(Window(number * step, len(part) / max(length, 1e-3), milliseconds(part, 99)))
+        result.append(Window(number * step, len(part) / max(length, 1e-3), milliseconds(part, 99),
+                             milliseconds(part, 99.9),
+                             longest_stall_ms(part, start + number * step * MICRO)))
     return result
 
 
 def write_figures(log: Log, offered: int, seconds: int, step: int) -> Writes:
     done = log.succeeded()
     start = int((done.end - done.latency).min())
-    ends = np.sort(done.end)
-    span = int(ends[-1] - start) / MICRO
+    span = int(done.end.max() - start) / MICRO
     return Writes(
         offered=offered, committed=len(done), payments=done.count(PAY), failed=len(log) - len(done),
         seconds=span, per_second=len(done) / span, p50_ms=milliseconds(done, 50),
         p99_ms=milliseconds(done, 99), p999_ms=milliseconds(done, 99.9),
         max_ms=milliseconds(done, 100),
-        longest_stall_ms=int(np.diff(ends, prepend=start).max()) / 1000,
+        longest_stall_ms=longest_stall_ms(done, start),
         minutes=windows(done, start, seconds, 60), windows=windows(done, start, seconds, step))
 
 

@@ -95,9 +95,20 @@ class Night:
             self.lag = enter(connected_client(options.build / "night_lag", cluster, {
                 "primary": cluster.primary.conninfo,
                 "replicas": [node.conninfo for node in cluster.replicas]}))
-        if options.hold_snapshot:
-            node = cluster.primary if options.hold_snapshot == "primary" else cluster.replicas[-1]
-            self.held = HeldSnapshot(enter(cluster.connect(node)))
+        if options.hold_snapshot and not options.hold_margin:
+            self.held = self.hold_snapshot()
+
+    def hold_snapshot(self) -> HeldSnapshot:
+        on_primary = self.options.hold_snapshot == "primary"
+        node = self.cluster.primary if on_primary else self.cluster.replicas[-1]
+        return HeldSnapshot(self.stack.enter_context(self.cluster.connect(node)))
+
+    def hold_snapshot_between(self, start: float, end: float) -> None:
+        self.sleep_while_writing(start)
+        held = self.hold_snapshot()
+        self.sleep_while_writing(end)
+        self.outcome.answers.append(held.check())
+        held.session.execute("COMMIT")
 
     def start_reports(self) -> None:
         options, readers = self.options, self.cluster.readers
@@ -131,6 +142,8 @@ class Night:
         if self.dump:
             self.snapshot = self.dump.answer()["snapshot"]
         meter = CpuMeter(self.process_groups())
+        if self.options.hold_snapshot and (margin := self.options.hold_margin):
+            self.hold_snapshot_between(start + margin, end - margin)
         self.sleep_while_writing(end - SETTLING_SECONDS)
         self.outcome.cores_used = meter.cores_used()
         self.sleep_while_writing(end)

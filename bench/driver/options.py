@@ -46,6 +46,7 @@ class Options:
     dump_mb_s: float
     dump_on: str
     hold_snapshot: str | None
+    hold_margin: int
     window: int
     json: Path | None
     require_floors: bool
@@ -116,6 +117,8 @@ def add_load_options(parser: argparse.ArgumentParser) -> None:
         help="all replicas (Baton), the last one (PostgreSQL), or the primary")
     add("--only", choices=["writes", "reports", "dump"], help="leave the other two out")
     add("--hold-snapshot", choices=["primary", "replica"], help="keep one open there throughout")
+    add("--hold-margin", type=positive, default=0, metavar="SECONDS",
+        help="take that snapshot so long after the start, and release it so long before the end")
     add = parser.add_argument_group("output").add_argument
     add("--window", type=positive, default=60, help="also show the writes in steps of this many "
         "seconds")

@@ -77,7 +77,8 @@ def show_setup(options: Options, version: str) -> None:
 def show_windows(windows: list[Window]) -> None:
     for window in windows:
         show("", f"from {window.start_second:>4} s: {window.per_second:>9,.0f}/s, "
-             f"p99 {window.p99_ms:.2f} ms")
+             f"p99 {window.p99_ms:.2f} ms, p99.9 {window.p999_ms:.2f}, "
+             f"longest stall {window.longest_stall_ms:.1f}")
 
 
 def show_figures(outcome: Outcome) -> None:
