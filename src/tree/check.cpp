@@ -15,8 +15,6 @@ namespace {
 using pages::kPageBytes;
 using Flaw = std::optional<std::string>;
 
-constexpr std::size_t kShortestStampBytes = Stamp::kBytes;
-
 // What a parent says that its child is.
 struct Expected {
   PageId page;
@@ -84,9 +82,8 @@ class SuspectNode : public NodeView {
       return "a search would miss";
     }
     const std::size_t bytes = payload(slot).size();
-    return (is_leaf() ? bytes < kShortestStampBytes : bytes != sizeof(PageId))
-               ? "has a wrong length"
-               : nullptr;
+    return (is_leaf() ? bytes < Stamp::kShortBytes : bytes != sizeof(PageId)) ? "has a wrong length"
+                                                                              : nullptr;
   }
 };
 
