@@ -15,14 +15,14 @@ namespace baton::runtime {
 class Worker;
 
 inline constexpr Duration kTimeSlice = std::chrono::microseconds(200);
-// Work is long once it has used up this many.
-inline constexpr int kShortSlices = 25;
 
-using ShortWorkHook = boost::intrusive::set_base_hook<boost::intrusive::tag<struct ShortWork>>;
+// A request passes through these as it works.
+enum class Work { kFresh, kMiddle, kLong };
+inline constexpr Duration kMiddleWork = std::chrono::microseconds(300);
+inline constexpr Duration kLongWork = std::chrono::milliseconds(5);
 
 class Fiber final : public Task,
-                    public ShortWorkHook,
-                    public boost::intrusive::list_base_hook<>,  // In another run queue.
+                    public boost::intrusive::list_base_hook<>,  // In a run queue.
                     public boost::intrusive::set_base_hook<> {  // Among the timers.
  public:
   Fiber(std::shared_ptr<Worker> worker, absl::AnyInvocable<void()> body);
@@ -36,15 +36,17 @@ class Fiber final : public Task,
   bool resume();
   void suspend() { context_.suspend(); }
 
-  bool is_long() const { return short_slices_left == 0; }
+  Work kind() const {
+    return worked < kMiddleWork ? Work::kFresh : worked < kLongWork ? Work::kMiddle : Work::kLong;
+  }
 
   // These belong to the worker.
   std::shared_ptr<Fiber> keep_alive;
   Fiber* next_in_inbox = nullptr;
   Turn turn = Turn::kInOrder;
-  int short_slices_left = kShortSlices;
-  Duration served{};
   Duration run_time{};
+  Duration worked{};             // On its present request.
+  Duration keeps_place_until{};  // A value of `worked`.
   Deadline timer = kNever;
 
  private:

@@ -17,7 +17,7 @@ bool is_idle(unsigned worker) { return Worker::current()->siblings[worker]->is_a
 std::shared_ptr<Task> spawn_on(unsigned worker, absl::AnyInvocable<void()> body) {
   const std::shared_ptr<Worker>& chosen = Worker::current()->siblings[worker];
   auto fiber = std::make_shared<Fiber>(chosen, std::move(body));
-  fiber->short_slices_left = 0;
+  fiber->worked = kLongWork;
   chosen->adopt(fiber);
   return fiber;
 }

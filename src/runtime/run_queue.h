@@ -1,16 +1,12 @@
 // Decides which of a worker's ready fibers runs next. Not thread-safe.
 //
-// Fibers that others wait for go first. After them, short and long work share the worker's time
-// in a fixed ratio while both have some ready, so neither can starve the other.
-//
-// Long work takes turns. Short work is ordered by the time that each fiber has been served, so a
-// request waits in proportion to its own cost, and one from a quiet session runs next. A fiber
-// saves nothing up while it is away: it comes back level with the one that ran last.
+// Fibers that others wait for go first. The rest are sorted by the work that their request has
+// done so far, so a cheap request waits only for other cheap ones. Each kind has a fixed share of
+// the worker's time while it has any ready, so none can starve another.
 #pragma once
 
 #include <algorithm>
 #include <boost/intrusive/list.hpp>
-#include <boost/intrusive/set.hpp>
 
 #include "base/clock.h"
 #include "runtime/fiber.h"
@@ -19,59 +15,69 @@ namespace baton::runtime {
 
 class RunQueue {
  public:
-  bool empty() const { return next_.empty() && short_.empty() && long_.empty(); }
+  bool empty() const { return next_.empty() && fresh_.empty() && middle_.empty() && long_.empty(); }
   bool has_urgent() const { return !next_.empty(); }
 
   void push(Fiber& fiber) {
-    fiber.served = std::max(fiber.served, level_);
     if (fiber.turn == Turn::kNext) {
       next_.push_back(fiber);
-    } else if (fiber.is_long()) {
-      long_.push_back(fiber);
+    } else if (fiber.kind() != Work::kMiddle) {
+      (fiber.kind() == Work::kFresh ? fresh_ : long_).push_back(fiber);
+    } else if (fiber.worked < fiber.keeps_place_until) {
+      middle_.push_front(fiber);
     } else {
-      short_.insert(fiber);
+      fiber.keeps_place_until = fiber.worked + kMiddleTurn;
+      middle_.push_back(fiber);
     }
   }
 
   Fiber& pop() {
-    const bool long_is_due = !long_.empty() && (short_.empty() || long_credit_ >= Duration::zero());
-    if (has_urgent() || long_is_due) {
-      auto& queue = has_urgent() ? next_ : long_;
-      Fiber& fiber = queue.front();
-      queue.pop_front();
-      fiber.turn = Turn::kInOrder;
-      return fiber;
-    }
-    Fiber& fiber = *short_.begin();
-    short_.erase(short_.begin());
-    level_ = fiber.served;
+    Queue& queue = has_urgent() ? next_ : due_queue();
+    Fiber& fiber = queue.front();
+    queue.pop_front();
+    fiber.turn = Turn::kInOrder;
     return fiber;
   }
 
-  // Counts the time that a fiber, which is in no queue, has just run for.
-  void charge(Fiber& fiber, bool was_long, Duration used) {
-    fiber.served = std::min(fiber.served + used, level_ + kMostDebt);
-    long_credit_ += was_long ? -used * kShortPerLong : used;
-    // Neither kind saves up while the other has the worker to itself.
-    long_credit_ = std::clamp(long_credit_, -kShortPerLong * kMostDebt, kTimeSlice);
+  // Counts the time that a fiber of this kind has just run for.
+  void charge(Work kind, Duration used) {
+    long_share_.charge(kind == Work::kLong, used);
+    if (kind != Work::kLong) {
+      middle_share_.charge(kind == Work::kMiddle, used);
+    }
   }
 
  private:
-  static constexpr int kShortPerLong = 3;
-  // A longer run mostly means that the system gave the core to another thread meanwhile.
-  static constexpr Duration kMostDebt = 2 * kTimeSlice;
+  using Queue = boost::intrusive::list<Fiber>;
 
-  struct LessServed {
-    bool operator()(const Fiber& a, const Fiber& b) const { return a.served < b.served; }
+  // On a saturated worker most sessions wait here, so few requests should have to queue twice.
+  static constexpr Duration kMiddleTurn = std::chrono::milliseconds(2);
+
+  // A quarter of some time. Neither side saves up while the other has it all.
+  class Quarter {
+   public:
+    bool is_due() const { return credit_ >= Duration::zero(); }
+    void charge(bool own, Duration used) {
+      credit_ = std::clamp(credit_ + (own ? -3 * used : used), -6 * kTimeSlice, kTimeSlice);
+    }
+
+   private:
+    Duration credit_{};
   };
 
-  boost::intrusive::list<Fiber> next_;
-  boost::intrusive::multiset<Fiber, boost::intrusive::base_hook<ShortWorkHook>,
-                             boost::intrusive::compare<LessServed>>
-      short_;
-  boost::intrusive::list<Fiber> long_;
-  Duration level_{};
-  Duration long_credit_{};
+  Queue& due_queue() {
+    if (!long_.empty() && (long_share_.is_due() || (fresh_.empty() && middle_.empty()))) {
+      return long_;
+    }
+    return !middle_.empty() && (middle_share_.is_due() || fresh_.empty()) ? middle_ : fresh_;
+  }
+
+  Queue next_;
+  Queue fresh_;
+  Queue middle_;
+  Queue long_;
+  Quarter long_share_;
+  Quarter middle_share_;  // Of what long work leaves.
 };
 
 }  // namespace baton::runtime

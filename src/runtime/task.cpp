@@ -126,13 +126,13 @@ void yield_if_due() {
 
 void begin_short_work() {
   if (Fiber* fiber = Fiber::running()) {
-    fiber->short_slices_left = kShortSlices;
+    fiber->worked = fiber->keeps_place_until = {};
   }
 }
 
 void begin_long_work() {
   if (Fiber* fiber = Fiber::running()) {
-    fiber->short_slices_left = 0;
+    fiber->worked = kLongWork;
   }
 }
 

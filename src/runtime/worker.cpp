@@ -18,6 +18,9 @@ namespace {
 
 // How long a busy worker goes without looking at its sockets.
 constexpr Duration kPollInterval = std::chrono::microseconds(150);
+// More time than this between yield points mostly means that the system gave the core to another
+// thread, which must not make a request look costly.
+constexpr Duration kLongestStep = std::chrono::microseconds(100);
 
 Descriptor opened(int fd) {
   if (fd < 0) {
@@ -83,12 +86,13 @@ void Worker::run() {
 
 void Worker::run_one() {
   Fiber& fiber = ready_.pop();
-  const bool was_long = fiber.is_long();
+  const Work kind = fiber.kind();
+  counted_until_ = now_;
   const bool ended = !fiber.resume();
   const Deadline started = std::exchange(now_, Clock::now());
-  ready_.charge(fiber, was_long, now_ - started);
   busy_time_ += now_ - started;
   fiber.run_time += now_ - started;
+  ready_.charge(kind, now_ - started);
   if (ended) {
     cancel_timer(fiber);
     fiber.keep_alive.reset();
@@ -170,10 +174,11 @@ void Worker::yield(Fiber& fiber) {
 }
 
 void Worker::yield_if_due(Fiber& fiber) {
-  if (Clock::now() - now_ >= kTimeSlice) {
-    fiber.short_slices_left = std::max(fiber.short_slices_left - 1, 0);
+  const Deadline now = Clock::now();
+  fiber.worked += std::min(now - std::exchange(counted_until_, now), kLongestStep);
+  if (now - now_ >= kTimeSlice) {
     yield(fiber);
-  } else if (fiber.short_slices_left < kShortSlices) {
+  } else if (fiber.kind() != Work::kFresh) {
     take_inbox();
     if (ready_.has_urgent()) {
       yield(fiber);

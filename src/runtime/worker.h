@@ -85,6 +85,7 @@ class Worker {
   RunQueue ready_;
   boost::intrusive::multiset<Fiber, boost::intrusive::compare<EarlierTimer>> timers_;
   Deadline now_;  // When the running fiber was resumed.
+  Deadline counted_until_;  // Its last yield point.
   Deadline last_poll_;
   Duration busy_time_{};
   bool yielded_ = false;  // The fiber that last ran is still ready.

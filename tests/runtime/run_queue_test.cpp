@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <map>
 
 namespace baton::runtime {
 namespace {
@@ -12,55 +13,57 @@ using namespace std::chrono_literals;
 // Its fibers are queued and charged, but never run.
 class RunQueueTest : public testing::Test {
  protected:
-  Fiber& add(Duration served = {}) {
+  Fiber& add(Duration worked) {
     Fiber& fiber = fibers_.emplace_back(nullptr, [] {});
-    fiber.served = served;
+    fiber.worked = worked;
     queue_.push(fiber);
     return fiber;
   }
 
-  // Gives one turn, which costs the `cheap` fiber a tenth of what it costs the others.
-  Fiber& take_turn(const Fiber* cheap = nullptr) {
+  // The fiber's request advances by `progress`.
+  Fiber& run_slice(Duration progress) {
     Fiber& fiber = queue_.pop();
-    queue_.charge(fiber, false, &fiber == cheap ? 10us : 100us);
+    queue_.charge(fiber.kind(), kTimeSlice);
+    fiber.worked += progress;
     queue_.push(fiber);
     return fiber;
-  }
-
-  int turns_of(const Fiber& fiber, int turns, const Fiber* cheap = nullptr) {
-    int own = 0;
-    for (int turn = 0; turn < turns; ++turn) {
-      own += &take_turn(cheap) == &fiber ? 1 : 0;
-    }
-    return own;
   }
 
   std::deque<Fiber> fibers_;
   RunQueue queue_;
 };
 
-TEST_F(RunQueueTest, AQuietSessionDoesNotWaitARoundOfBusyOnes) {
+TEST_F(RunQueueTest, ANewRequestDoesNotWaitARoundOfCostlyOnes) {
   for (int count = 0; count < 100; ++count) {
-    add(1us * count);
+    add(kMiddleWork);
   }
-  for (int turn = 0; turn < 1050; ++turn) {
-    take_turn();
-  }
-  const Fiber& quiet = add();
-  EXPECT_EQ(&take_turn(), &quiet);
+  run_slice(kTimeSlice);
+  const Fiber& fresh = add(0us);
+  EXPECT_EQ(&run_slice(kTimeSlice), &fresh);
 }
 
-TEST_F(RunQueueTest, FibersShareTimeAndNotTurns) {
-  const Fiber& cheap = add();
-  add();
-  EXPECT_NEAR(turns_of(cheap, 1100, &cheap), 1000, 10);
+TEST_F(RunQueueTest, EachKindKeepsItsShareHoweverManyOthersThereAre) {
+  for (int count = 0; count < 100; ++count) {
+    add(0us);
+  }
+  add(kMiddleWork);
+  add(kLongWork);
+  std::map<Work, int> slices;
+  for (int count = 0; count < 1600; ++count) {
+    ++slices[run_slice(0us).kind()];
+  }
+  EXPECT_NEAR(slices[Work::kFresh], 900, 5);
+  EXPECT_NEAR(slices[Work::kMiddle], 300, 5);
+  EXPECT_NEAR(slices[Work::kLong], 400, 5);
 }
 
-TEST_F(RunQueueTest, ANewcomerHasSavedNothingUp) {
-  const Fiber& early = add();
-  EXPECT_EQ(turns_of(early, 1000), 1000);
-  add();
-  EXPECT_NEAR(turns_of(early, 100), 50, 1);
+TEST_F(RunQueueTest, AMiddleRequestKeepsItsPlaceForOneTurn) {
+  const Fiber& first = add(kMiddleWork);
+  const Fiber& second = add(kMiddleWork);
+  for (int count = 0; count < 10; ++count) {
+    EXPECT_EQ(&run_slice(kTimeSlice), &first);
+  }
+  EXPECT_EQ(&run_slice(kTimeSlice), &second);
 }
 
 }  // namespace

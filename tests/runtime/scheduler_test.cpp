@@ -147,7 +147,7 @@ TEST(Scheduler, ALockGrantRunsBeforeEarlierWakeUps) {
       tasks[2]->unpark(Turn::kNext);
     });
   }
-  EXPECT_THAT(order, testing::AnyOf("cab", "cba"));
+  EXPECT_EQ(order, "cab");
 }
 
 // Either kind would spin for ever if it could starve the other.
