@@ -143,6 +143,12 @@ void Authority::require(const Table& table, Privileges privileges) const {
   }
 }
 
+void Authority::require(const Need& need) const {
+  if (!meets(need)) {
+    throw permission_denied(kind_name(*need.table), need.table->name);
+  }
+}
+
 void Authority::require(const Schema& schema, Privileges privileges) const {
   if ((held(schema.oid, Securable::kSchema) & privileges) == 0) {
     throw permission_denied("schema", schema.name);
@@ -217,6 +223,14 @@ const Authority& Rights::get(std::string_view name) const {
   const Authority* found = find(name);
   if (found == nullptr) {
     throw no_such_role(name);
+  }
+  return *found;
+}
+
+const Authority& Rights::acting(Oid role) const {
+  const Authority* found = find(role);
+  if (found == nullptr) {
+    throw SqlError(sqlstate::kInsufficientPrivilege, "role {} has been dropped", role);
   }
   return *found;
 }

@@ -35,6 +35,7 @@ class Rights;
 class Authority {
  public:
   const Role& role() const { return role_; }
+  const Rights& rights() const { return *rights_; }
   bool is_superuser() const { return role_.superuser; }
 
   // Whether it is that role, or inherits from it. A superuser has every role's privileges.
@@ -42,7 +43,8 @@ class Authority {
   // Whether it may SET ROLE to the other.
   bool is_member_of(Oid other) const;
   bool is_admin_of(Oid other) const;
-  // Itself first.
+  // Both are direct or not, and have itself first.
+  std::span<const Oid> memberships() const { return memberships_; }
   std::span<const Oid> inherited() const { return inherited_; }
 
   bool owns(Oid object) const;
@@ -56,6 +58,7 @@ class Authority {
 
   // These throw 42501. Where several privileges are given, one is enough.
   void require(const Table& table, Privileges privileges) const;
+  void require(const Need& need) const;
   void require(const Schema& schema, Privileges privileges) const;
   void require_superuser(std::string_view action) const;
   void require_replication(std::string_view action) const;
@@ -69,8 +72,8 @@ class Authority {
   const Rights* rights_;
   Role role_;
   std::vector<Oid> inherited_;
-  std::vector<Oid> memberships_;  // Direct or not, and itself.
-  Privileges on_all_data_ = 0;    // From pg_read_all_data and pg_write_all_data.
+  std::vector<Oid> memberships_;
+  Privileges on_all_data_ = 0;  // From pg_read_all_data and pg_write_all_data.
 };
 
 class Rights {
@@ -87,6 +90,10 @@ class Rights {
   const Authority* find(std::string_view name) const;
   // Throws 42704.
   const Authority& get(std::string_view name) const;
+  // Throws 42501 if the role has been dropped.
+  const Authority& acting(Oid role) const;
+  // Has only what was granted to PUBLIC.
+  const Authority& everyone() const { return everyone_; }
   // The OID's digits for a role that has been dropped.
   std::string name_of(Oid role) const;
 
@@ -97,6 +104,7 @@ class Rights {
  private:
   std::vector<Oid> reach(const Role& from, bool inherited_only) const;
 
+  Authority everyone_{*this, {}};
   std::vector<Authority> roles_;
   absl::flat_hash_map<Oid, Access> accesses_;
 };

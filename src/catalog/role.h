@@ -52,7 +52,6 @@ struct Role {
   std::vector<Membership> member_of;
   std::vector<std::string> settings;  // What its sessions start with, as "name=value".
   std::vector<DefaultGrants> default_grants;
-  std::string comment;
 };
 
 }  // namespace baton::catalog

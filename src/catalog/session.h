@@ -60,6 +60,7 @@ class Session {
   std::int64_t next_value(const Table& sequence);
   std::int64_t current_value(const Table& sequence) const;
   std::int64_t last_value() const;
+  Oid last_sequence() const { return last_sequence_; }
   void set_value(const Table& sequence, std::int64_t value, bool called);
   CounterState read_sequence(const Table& sequence);
   void discard_sequences();

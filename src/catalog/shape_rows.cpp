@@ -63,7 +63,7 @@ auto fields(DefaultGrants& d) { return std::tie(d.oid, d.schema, d.kind, d.acl);
 auto fields(Role& r) {
   return std::tie(r.oid, r.name, r.superuser, r.inherit, r.create_role, r.create_database, r.login,
                   r.replication, r.bypass_row_security, r.connection_limit, r.valid_until,
-                  r.verifier, r.member_of, r.settings, r.default_grants, r.comment);
+                  r.verifier, r.member_of, r.settings, r.default_grants);
 }
 
 template <typename T>

@@ -25,7 +25,10 @@ struct SettingRow {
 class SessionFacts {
  public:
   virtual ~SessionFacts() = default;
-  virtual std::string_view user_name() const = 0;
+  virtual Oid current_role() const = 0;
+  virtual Oid session_role() const = 0;
+  // The current role's, by the catalog that was the newest when the statement began.
+  virtual const Authority& authority() const = 0;
   virtual std::string_view database_name() const = 0;
   virtual SearchPath search_path() const = 0;
   virtual std::vector<SettingRow> all_settings() const = 0;

@@ -3,6 +3,7 @@
 
 #include "sql/ast/option.h"
 #include "sql/ast/query.h"
+#include "sql/ast/roles.h"
 
 namespace baton::sql::ast {
 
@@ -115,8 +116,9 @@ struct AlterSequence {
 };
 
 struct CreateSchema {
-  std::string name;
+  std::string name;  // Empty to take the owner's.
   bool if_not_exists = false;
+  RoleSpec owner{RoleSpec::Kind::kCurrent};
 };
 
 struct CreateView {
@@ -179,7 +181,7 @@ struct SetStorage {
   bool reset = false;
 };
 struct SetOwner {
-  std::string role;  // Empty for CURRENT_USER and its kin.
+  RoleSpec role;
 };
 
 using Action = std::variant<AddColumn, DropColumn, SetType, SetDefault, SetNotNull, AddIdentity,

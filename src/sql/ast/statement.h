@@ -143,9 +143,9 @@ struct Copy {
 };
 
 struct Statement {
-  std::variant<QueryPtr, Ddl, Copy, Transaction, SetTransaction, SetSnapshot, Set, Reset, Show,
-               Prepare, Execute, Deallocate, DeclareCursor, Fetch, CloseCursor, Discard, Lock,
-               Vacuum, Checkpoint, Explain, Unlisten, WaitForLsn>
+  std::variant<QueryPtr, Ddl, AccessControl, Copy, Transaction, SetTransaction, SetSnapshot, Set,
+               Reset, Show, Prepare, Execute, Deallocate, DeclareCursor, Fetch, CloseCursor,
+               Discard, Lock, Vacuum, Checkpoint, Explain, Unlisten, WaitForLsn>
       node;
   // Where it lies in the parsed text, without its semicolon.
   std::size_t offset = 0;

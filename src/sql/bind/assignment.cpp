@@ -52,7 +52,7 @@ catalog::ColumnPosition find_assigned_column(const catalog::Table& table,
 ExprPtr default_value(Binder& binder, const catalog::Column& column) {
   if (column.identity != catalog::Identity::kNone) {
     const ExprPtr sequence = int_constant(column.identity_sequence, TypeId::kRegClass);
-    return coerce_to_column(binder, call_scalar(binder, "nextval", {sequence}), column);
+    return coerce_to_column(binder, call_operator(binder, "next value for", {sequence}), column);
   }
   if (column.default_sql.empty()) {
     return null_constant(column.type);
@@ -78,6 +78,7 @@ std::vector<bound::Assignment> bind_set_list(Scope& scope, const catalog::Table&
   const Override in_update(scope.clause, Clause{.name = "UPDATE"});
   std::vector<bound::Assignment> result;
   result.reserve(list.size());
+  const std::size_t need = scope.binder.need(table, catalog::kUpdate);
   for (const ast::Assignment& assignment : list) {
     const ExprList row =
         assignment.columns.size() > 1 ? bind_row_source(scope, assignment, input) : ExprList{};
@@ -88,6 +89,7 @@ std::vector<bound::Assignment> bind_set_list(Scope& scope, const catalog::Table&
         throw SqlError(sqlstate::kSyntaxError, "multiple assignments to same column \"{}\"",
                        column.name);
       }
+      scope.binder.need_column(need, position);
       check_updatable(column, *assignment.value);
       result.push_back({position, row.empty() ? bind_column_value(scope, *assignment.value, column)
                                               : coerce_to_column(scope.binder, row[i], column)});

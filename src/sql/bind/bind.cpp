@@ -56,7 +56,9 @@ bound::Statement bind_copy_from(const catalog::Table& table,
   Binder binder(context);
   bound::ExternalRows rows;
   std::vector<bound::Assignment> given;
+  const std::size_t need = binder.need(table, catalog::kInsert);
   for (const catalog::ColumnPosition position : columns) {
+    binder.need_column(need, position);
     const catalog::Column& column = table.columns[position];
     rows.columns.push_back(binder.new_column(column.type, column.name));
     given.push_back({position, binder.reference(rows.columns.back())});

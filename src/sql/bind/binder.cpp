@@ -1,5 +1,7 @@
 #include "sql/bind/binder.h"
 
+#include <algorithm>
+
 #include "runtime/task.h"
 #include "sql/parse/parse.h"
 
@@ -72,6 +74,20 @@ ColumnId Binder::new_column(Type type, std::string_view name) {
 
 ExprPtr Binder::text_constant(std::string_view text, TypeId type) {
   return make_expr(bound::Constant{Value::of_bytes(statement.arena.copy(text))}, type);
+}
+
+std::size_t Binder::need(const catalog::Table& table, catalog::Privileges privilege) {
+  constexpr std::size_t kTypicalNeeds = 2;
+  statement.needs.reserve(kTypicalNeeds);
+  statement.needs.push_back({.table = &table, .privilege = privilege, .through_view = inside_view});
+  return statement.needs.size() - 1;
+}
+
+void Binder::need_column(std::size_t need, catalog::ColumnPosition column) {
+  auto& columns = statement.needs[need].columns;
+  if (std::ranges::find(columns, column) == columns.end()) {
+    columns.push_back(column);
+  }
 }
 
 Type Binder::record_type(std::vector<RecordField> fields) {

@@ -59,6 +59,10 @@ class Binder {
   ExprPtr text_constant(std::string_view text, TypeId type = TypeId::kText);
   bound::CteId new_cte() { return bound::CteId{cte_count_++}; }
 
+  // Lists a privilege that the statement takes, and returns its place in the list.
+  std::size_t need(const catalog::Table& table, catalog::Privileges privilege);
+  void need_column(std::size_t need, catalog::ColumnPosition column);
+
   // A record's fields are known by its type modifier, which means nothing outside this binder.
   Type record_type(std::vector<RecordField> fields);
   const std::vector<RecordField>* fields_of(Type type) const;
@@ -99,7 +103,8 @@ class Binder {
   bound::Statement statement;
   types::Context session;  // Allocates in the statement's arena.
   Recording* recording = nullptr;
-  std::vector<ast::QueryPtr> view_queries;  // Kept for the names in them.
+  catalog::Oid inside_view = catalog::kNoOid;  // The innermost one.
+  std::vector<ast::QueryPtr> view_queries;     // Kept for the names in them.
 
  private:
   bool has_parameters_ = false;

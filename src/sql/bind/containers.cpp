@@ -157,6 +157,9 @@ ExprPtr bind_node(Scope& scope, const ast::FieldSelection& selection) {
   if (selection.name.empty()) {
     throw SqlError(sqlstate::kFeatureNotSupported, "row expansion via \"*\" is not supported here");
   }
+  if (ExprPtr column = bind_column_of_row(scope, selection)) {
+    return column;
+  }
   const ExprPtr record = bind_expr(scope, *selection.argument);
   if (record->type.id != TypeId::kRecord) {
     throw SqlError(sqlstate::kWrongObjectType,

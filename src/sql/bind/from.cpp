@@ -147,6 +147,9 @@ class FromBinder {
                                                          : read_table(table, alias.name, lock);
     RangeEntry& entry = scope_.entries.back();
     entry.locked = lock.has_value();
+    if (lock) {
+      binder_.need(table, catalog::kUpdate);
+    }
     rename_columns(entry.columns, alias.columns, "table", entry.name);
     if (binder_.recording != nullptr) {
       record_table(scope_, item, entry);
@@ -158,6 +161,7 @@ class FromBinder {
                     std::optional<RowLock> lock) {
     bound::Scan scan = make_scan(binder_, table, alias);
     scope_.add_table(table, alias, scan.columns);
+    binder_.statement.needs.back().only_for_columns = false;
     if (lock) {
       if (table.kind != catalog::TableKind::kTable) {
         throw SqlError(sqlstate::kWrongObjectType, "cannot lock rows in relation \"{}\"",
@@ -170,7 +174,9 @@ class FromBinder {
 
   RelPtr read_view(const catalog::Table& view, std::string_view alias,
                    std::optional<RowLock> lock) {
+    binder_.need(view, catalog::kSelect);
     const BoundQuery query = binder_.in_stored_text([&] {
+      const Override inside(binder_.inside_view, view.oid);
       const ast::Query& syntax = *binder_.view_queries.emplace_back(parse_query(view.view_sql));
       return separate_columns(binder_, bind_query(binder_, nullptr, syntax, {.lock = lock}));
     });

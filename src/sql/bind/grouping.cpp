@@ -209,11 +209,39 @@ BoundAggregate bind_over_rows_of(Scope& owner, Scope& scope, const ast::Function
 
 // What binding an aggregate's arguments may change in an enclosing query.
 struct OuterState {
+  bool was_read() const { return scope->column_uses > column_uses; }
+
   Scope* scope;
   std::uint64_t column_uses;
   bool had_ungrouped_use;
   std::uint64_t common_table_uses;
 };
+
+// From the innermost query outwards.
+std::vector<OuterState> states_of(Scope& scope) {
+  std::vector<OuterState> states;
+  for (Scope* level = &scope; level != nullptr; level = level->parent) {
+    states.push_back(
+        {level, level->column_uses, level->ungrouped_use != nullptr, level->common_table_uses});
+  }
+  return states;
+}
+
+// Like an aggregate, GROUPING belongs to the innermost query whose columns it reads.
+Scope& owner_of_grouping(Scope& scope, const ast::ExprList& arguments) {
+  const std::vector<OuterState> before = states_of(scope);
+  for (const ast::ExprPtr& argument : arguments) {
+    bind_expr(scope, *argument);
+  }
+  const auto innermost = std::ranges::find_if(before, &OuterState::was_read);
+  if (innermost == before.end()) {
+    return scope;
+  }
+  if (!innermost->had_ungrouped_use) {
+    innermost->scope->ungrouped_use.reset();
+  }
+  return *innermost->scope;
+}
 
 }  // namespace
 
@@ -227,14 +255,9 @@ void bind_group_by(Scope& scope, const ast::ExprList& items,
 }
 
 ExprPtr bind_group_aggregate(Scope& scope, const ast::FunctionCall& call) {
-  std::vector<OuterState> before;
-  for (Scope* level = &scope; level != nullptr; level = level->parent) {
-    before.push_back(
-        {level, level->column_uses, level->ungrouped_use != nullptr, level->common_table_uses});
-  }
+  const std::vector<OuterState> before = states_of(scope);
   BoundAggregate aggregate = bind_over_rows_of(scope, scope, call);
-  const auto innermost = std::ranges::find_if(
-      before, [](const OuterState& state) { return state.scope->column_uses > state.column_uses; });
+  const auto innermost = std::ranges::find_if(before, &OuterState::was_read);
   Scope& owner = innermost == before.end() ? scope : *innermost->scope;
   if (owner.in_aggregate && owner.clause.aggregates) {
     throw SqlError(sqlstate::kGroupingError, "aggregate function calls cannot be nested");
@@ -264,17 +287,19 @@ ExprPtr bind_group_aggregate(Scope& scope, const ast::FunctionCall& call) {
 }
 
 ExprPtr bind_grouping_call(Scope& scope, const ast::ExprList& arguments) {
-  if (!scope.above_grouping()) {
+  Scope& owner = scope.parent != nullptr ? owner_of_grouping(scope, arguments) : scope;
+  if (!owner.above_grouping()) {
     throw SqlError(sqlstate::kGroupingError, "grouping operations are not allowed in {}",
-                   scope.in_aggregate ? "aggregate function calls" : scope.clause.name);
+                   owner.in_aggregate ? "aggregate function calls" : owner.clause.name);
   }
   if (arguments.size() > kMaxGroupingArguments) {
     throw SqlError(sqlstate::kTooManyArguments, "GROUPING must have fewer than {} arguments",
                    kMaxGroupingArguments + 1);
   }
   KeySet keys;
+  const Override reads_rows(owner.in_aggregate, true);
   for (const ast::ExprPtr& argument : arguments) {
-    const auto index = key_index(scope, bind_expr(scope, *argument));
+    const auto index = key_index(owner, bind_expr(scope, *argument));
     if (!index) {
       throw SqlError(sqlstate::kGroupingError,
                      "arguments to GROUPING must be grouping expressions of the associated query "
@@ -283,15 +308,19 @@ ExprPtr bind_grouping_call(Scope& scope, const ast::ExprList& arguments) {
     }
     keys.push_back(*index);
   }
-  if (scope.aggregate.grouping_sets.empty()) {
+  if (owner.aggregate.grouping_sets.empty()) {
     return int_constant(0);
   }
-  auto& calls = scope.aggregate.groupings;
+  auto& calls = owner.aggregate.groupings;
   auto found = std::ranges::find(calls, keys, &bound::GroupingCall::keys);
   if (found == calls.end()) {
     found = calls.insert(found, {scope.binder.new_column(TypeId::kInt4, "grouping"), keys});
   }
-  return scope.binder.reference(found->id);
+  ExprPtr result = scope.binder.reference(found->id);
+  if (&owner != &scope) {
+    scope.note_outer_value(*result);
+  }
+  return result;
 }
 
 ExprPtr find_key(const Scope& scope, const ExprPtr& expr) {

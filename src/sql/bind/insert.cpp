@@ -62,6 +62,9 @@ class RowBinder {
       throw SqlError(sqlstate::kSyntaxError, "INSERT has more expressions than target columns");
     }
     positions.resize(width);
+    for (const catalog::ColumnPosition position : positions) {
+      binder_.need_column(need_, position);
+    }
     return positions;
   }
 
@@ -130,6 +133,7 @@ class RowBinder {
   Binder& binder_;
   const ast::Insert& insert_;
   const catalog::Table& table_;
+  std::size_t need_ = binder_.need(table_, catalog::kInsert);
   std::vector<bound::Assignment> given_;
 };
 
@@ -177,6 +181,8 @@ class ArbiterFinder {
 
  private:
   ExprPtr bind_stored(std::string_view sql) const {
+    std::vector<catalog::Need>& needs = scope_.binder.statement.needs;
+    const Override not_read(needs, needs);  // The statement itself does not read these columns.
     return scope_.binder.in_stored_text([&] { return bind_expr(scope_, *parse_expression(sql)); });
   }
 
@@ -197,6 +203,10 @@ std::vector<const catalog::Index*> find_arbiters(Scope& scope, const ast::OnConf
     if (index.unique && index.readable &&
         (!clause.constraint.empty() ? named : clause.keys.empty() || finder.matches(index))) {
       arbiters.push_back(&index);
+    }
+    if (named) {
+      const std::size_t need = scope.binder.need(table, catalog::kSelect);
+      scope.binder.statement.needs[need].columns.assign(index.uses.begin(), index.uses.end());
     }
   }
   if (arbiters.empty() && !clause.constraint.empty()) {

@@ -43,6 +43,7 @@ ScopeColumn take_column(Scope& scope, Columns& columns, std::string_view name,
   const auto found = std::ranges::find(columns, name, &ScopeColumn::name);
   ScopeColumn column = std::move(*found);
   columns.erase(found);
+  scope.need_to_read(column);
   record_use(scope, column);
   refuse_renaming(scope, column);
   return column;

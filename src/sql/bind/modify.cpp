@@ -22,6 +22,9 @@ template <typename Change>
 bound::Modify bind_affected_rows(Scope& scope, const Change& change, bound::ModifyKind kind,
                                  std::string_view verb) {
   const catalog::Table& table = resolve_target(scope.binder, change.table, verb);
+  if (kind == bound::ModifyKind::kDelete) {
+    scope.binder.need(table, catalog::kDelete);
+  }
   bound::Scan scan = make_scan(scope.binder, table, change.alias);
   bound::Modify modify{.kind = kind, .table = &table, .row = scan.row};
   scope.add_table(table, change.alias, scan.columns).lateral_forbidden = true;

@@ -113,6 +113,7 @@ ScopeColumn* find_in_level(Scope& level, std::string_view name) {
 NamedValue use_column(Scope& user, Scope& owner, ScopeColumn& column, int offset) {
   ++owner.column_uses;
   record_use(owner, column);
+  owner.need_to_read(column);
   ExprPtr value = owner.value_of(column);
   if (owner.above_grouping()) {
     if (column.used_at < 0) {
@@ -271,6 +272,28 @@ NamedValue bind_column(Scope& scope, const ast::Expr& reference) {
   }
   throw SqlError(sqlstate::kUndefinedColumn, "column {}.{} does not exist", found.entry->name,
                  path.back());
+}
+
+ExprPtr bind_column_of_row(Scope& scope, const ast::FieldSelection& selection) {
+  const auto* row = selection.argument->as<ast::ColumnRef>();
+  if (row == nullptr || row->path.size() != 1) {
+    return nullptr;
+  }
+  for (Scope* level = &scope; level != nullptr && !row->star; level = level->parent) {
+    if (has_column(*level, row->path.front())) {
+      return nullptr;
+    }
+  }
+  const FoundEntry found = find_entry(scope, {}, row->path.front());
+  ScopeColumn* column = found.entry != nullptr && !found.entry->scalar
+                            ? find_in_entry(*found.entry, selection.name, nullptr)
+                            : nullptr;
+  if (column == nullptr) {
+    return nullptr;
+  }
+  refuse_row_in_stored_expression(scope);
+  refuse_renaming(*found.owner, *column);
+  return use_column(scope, *found.owner, *column, selection.argument->offset).expr;
 }
 
 std::optional<std::vector<NamedValue>> expand_star(Scope& scope, const ast::Expr& expr) {

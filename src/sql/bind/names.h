@@ -7,6 +7,8 @@ namespace baton::sql::binding {
 
 // A column, or the whole row of a table.
 NamedValue bind_column(Scope& scope, const ast::Expr& reference);
+// For (t).a, which reads only that column of t. Null if it is a field of something else.
+ExprPtr bind_column_of_row(Scope& scope, const ast::FieldSelection& selection);
 
 // The columns that `*`, `t.*` or `(record).*` stands for, or nothing for another expression.
 std::optional<std::vector<NamedValue>> expand_star(Scope& scope, const ast::Expr& expr);

@@ -40,12 +40,15 @@ RangeEntry& Scope::add_table(const catalog::Table& table, std::string_view alias
                              std::span<const ColumnId> ids) {
   RangeEntry entry{
       .name = alias.empty() ? table.name : alias, .table = &table, .aliased = !alias.empty()};
+  const std::size_t need = binder.need(table, catalog::kSelect);
+  binder.statement.needs[need].only_for_columns = true;
   entry.columns.reserve(table.columns.size());
   for (std::size_t i = 0; i < table.columns.size(); ++i) {
     if (!table.columns[i].dropped) {
       entry.columns.push_back({.name = table.columns[i].name,
                                .id = ids[i],
-                               .origin = {table.oid, static_cast<std::int16_t>(i + 1)}});
+                               .origin = {table.oid, static_cast<std::int16_t>(i + 1)},
+                               .need = need});
     }
   }
   return add_entry(std::move(entry));
@@ -53,6 +56,12 @@ RangeEntry& Scope::add_table(const catalog::Table& table, std::string_view alias
 
 ExprPtr Scope::value_of(const ScopeColumn& column) const {
   return column.merged ? column.merged : binder.reference(column.id);
+}
+
+void Scope::need_to_read(const ScopeColumn& column) const {
+  if (column.need) {
+    binder.need_column(*column.need, column.origin.number - 1);
+  }
 }
 
 void Scope::note_outer_value(const bound::Expr& value) {

@@ -26,7 +26,8 @@ struct ScopeColumn {
   ExprPtr merged;  // In place of `id`, for a column of USING or NATURAL.
   Origin origin;
   std::uint32_t source = 0;  // The entry that first had it. A join repeats its inputs' columns.
-  int used_at = -1;          // The offset of its first use outside an aggregate.
+  std::optional<std::uint32_t> need;  // For a relation's column: the SELECT that reading it takes.
+  int used_at = -1;                   // The offset of its first use outside an aggregate.
 };
 
 // One table, view, subquery, function or join of a FROM clause.
@@ -92,11 +93,13 @@ struct Scope {
   Scope& operator=(const Scope&) = delete;
 
   RangeEntry& add_entry(RangeEntry entry);
-  // Lists the live columns. `ids` has one for each position.
+  // Lists the live columns. `ids` has one for each position. The statement's last need is then
+  // SELECT on whichever of them come to be read.
   RangeEntry& add_table(const catalog::Table& table, std::string_view alias,
                         std::span<const ColumnId> ids);
   std::span<RangeEntry> visible_entries() { return std::span(entries).subspan(first_visible); }
   ExprPtr value_of(const ScopeColumn& column) const;
+  void need_to_read(const ScopeColumn& column) const;
   void note_outer_value(const bound::Expr& value);
 
   // Whether an expression here reads groups, if the query turns out to have them.

@@ -155,10 +155,15 @@ bound::FrameBound range_edge(Binder& binder, bound::FrameEdge edge, ExprPtr dist
                    "offset type {}",
                    type_name(key.expr->type), type_name(distance->type));
   }
+  const bool may_leave_bigint = distance_type == TypeId::kInt8 &&
+                                (key_type == TypeId::kInt8 || distance->type.id != TypeId::kInt4);
   distance =
       make_expr(bound::Call{&syntax_functions().frame_distance}, distance_type,
                 {coerce(binder, distance, distance_type),
                  coerce(binder, binder.text_constant("0", TypeId::kUnknown), distance_type)});
+  if (may_leave_bigint) {
+    distance = coerce(binder, distance, TypeId::kNumeric);
+  }
   const bool subtract = (edge == bound::FrameEdge::kPreceding) != key.descending;
   const ExprPtr at_edge = call_operator(binder, subtract ? "-" : "+", {key.expr, distance});
   return {edge, at_edge, coerce(binder, key.expr, at_edge->type)};

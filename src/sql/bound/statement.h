@@ -8,6 +8,7 @@
 
 #include "base/arena.h"
 #include "base/ids.h"
+#include "catalog/rights.h"
 #include "sql/bound/rel.h"
 
 namespace baton::sql::bound {
@@ -34,7 +35,8 @@ struct Statement {
   std::vector<OutputColumn> output;
   bool returns_rows = true;  // False for a change with no RETURNING.
   std::vector<types::Type> parameters;
-  std::vector<ColumnInfo> columns;  // By ColumnId.
+  std::vector<ColumnInfo> columns;   // By ColumnId.
+  std::vector<catalog::Need> needs;  // The privileges that running it takes.
   Arena arena;
 
   ColumnId add_column(types::Type type, std::string name = {}) {

@@ -4,6 +4,7 @@
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/dropper.h"
+#include "sql/ddl/ownership.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/storage_options.h"
@@ -13,13 +14,6 @@ namespace baton::sql::ddl {
 namespace {
 
 namespace alter = ast::alter;
-
-// There is one role, and it owns everything.
-void require_own_role(Edit& edit, const alter::SetOwner& action) {
-  if (!action.role.empty() && action.role != edit.context().facts.user_name()) {
-    throw SqlError(sqlstate::kUndefinedObject, "role \"{}\" does not exist", action.role);
-  }
-}
 
 // Runs one action on the table's newest shape, and saves the result.
 class Alteration {
@@ -143,7 +137,16 @@ class Alteration {
     save();
   }
 
-  void apply(const alter::SetOwner& action) { require_own_role(edit_, action); }
+  void apply(const alter::SetOwner& action) {
+    const Oid owner = find_role(edit_, action.role);
+    if (target_.index == catalog::kNoOid) {
+      change_owner(edit_, table_, owner);
+    } else if (owner != edit_.catalog()->rights().access(table_.oid).owner) {
+      edit_.context().warning(SqlError(sqlstate::kWrongObjectType,
+                                       "cannot change owner of index \"{}\"",
+                                       index_of(table_, target_.index).name));
+    }
+  }
 
   Edit& edit_;
   Locked target_;
@@ -171,10 +174,12 @@ int pass_of(const alter::Action& action) {
 
 void alter_table(Edit& edit, const ast::AlterTable& statement) {
   if (statement.kind == ast::ObjectKind::kSchema) {
-    if (edit.catalog()->find_schema(statement.name.name) == nullptr) {
+    const std::optional<catalog::Schema> schema = edit.lock_schema(statement.name.name);
+    if (!schema) {
       throw no_such_schema(statement.name.name);
     }
-    require_own_role(edit, std::get<alter::SetOwner>(statement.actions.front()));
+    const auto& action = std::get<alter::SetOwner>(statement.actions.front());
+    change_owner(edit, *schema, find_role(edit, action.role));
     return;
   }
   const std::optional<Locked> target = edit.lock(statement.name, statement.if_exists);

@@ -211,6 +211,8 @@ void create_index_concurrently(Edit& edit, const ast::CreateIndex& statement) {
   if (table.kind != TableKind::kTable) {
     throw SqlError(sqlstate::kWrongObjectType, "\"{}\" is not a table", table.name);
   }
+  edit.require(Demand::kOwnership, {&table}, *first.catalog);
+  edit.require_create_in(table.schema);
   std::optional<Index> index = plan_index(edit, table, statement);
   if (!index) {
     return;

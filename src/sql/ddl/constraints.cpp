@@ -242,7 +242,7 @@ KeyAction action_of(ast::Constraint::Action action) {
 }
 
 void add_foreign_key(Edit& edit, Table& table, const ast::Constraint& constraint) {
-  Table other = edit.lock_table(constraint.referenced_table);
+  Table other = edit.lock_table(constraint.referenced_table, Demand::kReferences);
   Table& parent = other.oid == table.oid ? table : other;
   ForeignKey key{.oid = edit.new_oid(),
                  .name = constraint_name(
@@ -253,6 +253,9 @@ void add_foreign_key(Edit& edit, Table& table, const ast::Constraint& constraint
                  .match_full = constraint.match_full,
                  .validated = !constraint.not_valid};
   resolve_parent(key, parent, constraint.referenced_columns);
+  edit.authority(*edit.catalog())
+      .require(
+          {&parent, catalog::kReferences, {key.parent_columns.begin(), key.parent_columns.end()}});
   require_matching_types(table, parent, key);
   if (key.validated) {
     validate_foreign_key(edit, table, key);

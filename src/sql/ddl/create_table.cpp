@@ -55,6 +55,7 @@ std::uint64_t run_insert(Edit& edit, const ast::Query& insert) {
     const CatalogPtr catalog = context.session.catalog(view);
     const plan::PlanPtr plan =
         plan::make_plan(bind_query(insert, edit.binding(*catalog)), catalog, view);
+    context.authorize(*plan);
     if (!context.session.lock_for_write(*catalog, plan->written_tables)) {
       continue;
     }

@@ -8,6 +8,7 @@
 #include "sql/ddl/concurrent_index.h"
 #include "sql/ddl/create_table.h"
 #include "sql/ddl/indexes.h"
+#include "sql/ddl/ownership.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/views.h"
@@ -18,10 +19,17 @@ namespace {
 using bound::Overloaded;
 
 void create_schema(Edit& edit, const ast::CreateSchema& statement) {
-  if (edit.try_claim_schema_name(statement.name)) {
-    edit.save(catalog::Schema{edit.new_oid(), statement.name});
+  const Oid owner = find_role(edit, statement.owner);
+  require_create_on_database(edit);
+  require_membership(edit, owner);
+  const std::string name =
+      statement.name.empty() ? edit.catalog()->rights().name_of(owner) : statement.name;
+  if (edit.try_claim_schema_name(name)) {
+    const catalog::Schema schema{edit.new_oid(), name};
+    edit.save(schema);
+    create_access(edit, schema, owner);
   } else {
-    edit.skip_or_throw(statement.if_not_exists, duplicate_schema(statement.name));
+    edit.skip_or_throw(statement.if_not_exists, duplicate_schema(name));
   }
 }
 

@@ -9,6 +9,7 @@
 #include "catalog/virtual_table.h"
 #include "sql/ast/ddl.h"
 #include "sql/exec/workspace.h"
+#include "sql/plan/plan.h"
 #include "types/context.h"
 
 namespace baton::sql::ddl {
@@ -20,6 +21,9 @@ struct Context {
   const types::Context& functions;
   exec::Workspace& workspace;
   std::function<void(const SqlError&)> notice;
+  std::function<void(const SqlError&)> warning;
+  // Throws 42501 unless the session may run the plan.
+  std::function<void(const plan::Plan&)> authorize;
 };
 
 // Returns the command tag. The session's transaction must have begun, and have no view open for

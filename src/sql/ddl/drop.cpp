@@ -60,7 +60,7 @@ void drop(Edit& edit, const ast::Drop& statement) {
   Dropper dropper(edit, statement.cascade);
   std::vector<Locked> targets;
   for (const ast::QualifiedName& name : statement.names) {
-    std::optional<Locked> target = edit.try_lock(name);
+    std::optional<Locked> target = edit.try_lock(name, Demand::kOwnershipOfItOrSchema);
     if (!target) {
       report_missing(edit, statement, name);
       continue;

@@ -6,6 +6,7 @@
 
 #include "base/schedule_point.h"
 #include "catalog/shape_rows.h"
+#include "sql/ddl/ownership.h"
 
 namespace baton::sql::ddl {
 namespace {
@@ -53,7 +54,42 @@ BindContext Edit::binding(const catalog::Catalog& catalog) const {
   return {catalog, context_.facts.search_path(), context_.functions};
 }
 
-std::optional<Locked> Edit::try_lock(const ast::QualifiedName& name) {
+const Table& Edit::resolve_table(const catalog::Catalog& catalog,
+                                 const ast::QualifiedName& name) const {
+  const Table& table = catalog.resolve_table(name.schema, name.name, context_.facts.search_path());
+  authority(catalog).require(*catalog.find_schema(table.schema), catalog::kUsage);
+  return table;
+}
+
+void Edit::require(Demand demand, catalog::Relation relation,
+                   const catalog::Catalog& catalog) const {
+  const catalog::Authority& actor = authority(catalog);
+  const Table& table = *relation.table;
+  actor.require(*catalog.find_schema(table.schema), catalog::kUsage);
+  const bool is_table = relation.index == nullptr && table.kind == TableKind::kTable;
+  if ((demand == Demand::kTruncate || demand == Demand::kReferences) && !is_table) {
+    require_kind({table, relation.index != nullptr ? relation.oid() : catalog::kNoOid},
+                 ast::ObjectKind::kTable);
+  }
+  if (demand == Demand::kTruncate) {
+    actor.require(table, catalog::kTruncate);
+  } else if (demand == Demand::kReferences) {
+    actor.require({&table, catalog::kReferences});
+  } else if (!actor.owns(table.oid) &&
+             (demand == Demand::kOwnership || !actor.owns(table.schema))) {
+    throw catalog::not_the_owner(relation.index != nullptr ? "index" : catalog::kind_name(table),
+                                 relation.name());
+  }
+}
+
+void Edit::require_create_in(Oid schema) const {
+  const CatalogPtr newest = catalog();
+  if (const catalog::Schema* found = newest->find_schema(schema)) {
+    authority(*newest).require(*found, catalog::kCreate);
+  }
+}
+
+std::optional<Locked> Edit::try_lock(const ast::QualifiedName& name, Demand demand) {
   for (Oid locked = catalog::kNoOid;;) {
     const CatalogPtr newest = catalog();
     const catalog::Relation relation =
@@ -65,6 +101,7 @@ std::optional<Locked> Edit::try_lock(const ast::QualifiedName& name) {
       throw SqlError(sqlstate::kInsufficientPrivilege,
                      "permission denied: \"{}\" is a system catalog", name.name);
     }
+    require(demand, relation, *newest);
     if (relation.table->oid == locked) {
       require_same_in_snapshot(*relation.table);
       return Locked{*relation.table, relation.index != nullptr ? relation.oid() : catalog::kNoOid};
@@ -75,8 +112,8 @@ std::optional<Locked> Edit::try_lock(const ast::QualifiedName& name) {
   }
 }
 
-std::optional<Locked> Edit::lock(const ast::QualifiedName& name, bool if_exists) {
-  std::optional<Locked> locked = try_lock(name);
+std::optional<Locked> Edit::lock(const ast::QualifiedName& name, bool if_exists, Demand demand) {
+  std::optional<Locked> locked = try_lock(name, demand);
   if (!locked) {
     skip_or_throw(if_exists, {sqlstate::kUndefinedTable, "relation \"{}\" does not exist",
                               display_name(name)});
@@ -84,8 +121,8 @@ std::optional<Locked> Edit::lock(const ast::QualifiedName& name, bool if_exists)
   return locked;
 }
 
-Table Edit::lock_table(const ast::QualifiedName& name) {
-  Locked locked = *lock(name, false);
+Table Edit::lock_table(const ast::QualifiedName& name, Demand demand) {
+  Locked locked = *lock(name, false, demand);
   require_kind(locked, ast::ObjectKind::kTable);
   return std::move(locked.table);
 }
@@ -106,6 +143,7 @@ void Edit::rely_on(Oid relation, const catalog::Catalog& seen) {
   if (table == nullptr || table->kind == TableKind::kSystem) {
     return;
   }
+  authority(*catalog()).require(*seen.find_schema(table->schema), catalog::kUsage);
   transaction().lock_table(table->oid, TableLock::kWrite);
   const CatalogPtr newest = catalog();
   const Table* now = newest->find_table(table->oid);
@@ -133,6 +171,7 @@ Oid Edit::schema_for(const ast::QualifiedName& name) {
       throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied to create \"{}.{}\"",
                      schema->name, name.name);
     }
+    require_create_in(schema->oid);
     if (schema->oid == locked) {
       if (has_fixed_snapshot() && snapshot_catalog()->find_schema(locked) == nullptr) {
         throw catalog::outdated_shape(schema->name);
@@ -154,6 +193,9 @@ std::optional<catalog::Schema> Edit::lock_schema(std::string_view name) {
     if (schema->oid < catalog::kFirstUserOid && schema->oid != catalog::kPublicSchema) {
       throw SqlError(sqlstate::kInsufficientPrivilege,
                      "permission denied: \"{}\" is a system schema", name);
+    }
+    if (!authority(*newest).owns(schema->oid)) {
+      throw catalog::not_the_owner("schema", name);
     }
     if (schema->oid == locked) {
       // The snapshot could hold relations of this schema that the statement knows nothing of.
@@ -224,6 +266,9 @@ catalog::CounterId Edit::new_counter() {
 }
 
 void Edit::save(Table& table) {
+  if (table.revision == 0) {
+    create_access(*this, table);
+  }
   ++table.revision;
   context_.session.catalog_written();
   catalog::write_shape(transaction(), table);
@@ -242,6 +287,7 @@ void Edit::save(const catalog::Schema& schema) {
 void Edit::erase(Oid oid) {
   context_.session.catalog_written();
   catalog::erase_shape(transaction(), oid);
+  retire_access(*this, oid);
 }
 
 ExpressionDefinition Edit::define(const ast::Expr& expr, ExpressionUse use, const Table& table,

@@ -36,6 +36,9 @@ struct Locked {
   Oid index = catalog::kNoOid;
 };
 
+// What the current role must have on a relation that a statement names.
+enum class Demand { kOwnership, kOwnershipOfItOrSchema, kTruncate, kReferences };
+
 class Edit {
  public:
   explicit Edit(const Context& context) : context_(context) {}
@@ -47,12 +50,24 @@ class Edit {
   // The newest catalog, with everything saved so far.
   CatalogPtr catalog() const { return context_.session.newest_catalog(); }
 
+  // The current role's.
+  const catalog::Authority& authority(const catalog::Catalog& catalog) const {
+    return catalog.rights().acting(context_.facts.current_role());
+  }
+  // As Catalog::resolve_table, if the current role may look into the schema. Takes no lock.
+  const Table& resolve_table(const catalog::Catalog& catalog, const ast::QualifiedName& name) const;
+  // Throws 42501.
+  void require(Demand demand, catalog::Relation relation, const catalog::Catalog& catalog) const;
+  void require_create_in(Oid schema) const;
+
   // Locks what the name means once the lock is granted. Throws 42501 for a system table.
-  std::optional<Locked> try_lock(const ast::QualifiedName& name);
+  std::optional<Locked> try_lock(const ast::QualifiedName& name,
+                                 Demand demand = Demand::kOwnership);
   // The same, but throws 42P01 if there is none, or gives a notice if `if_exists`.
-  std::optional<Locked> lock(const ast::QualifiedName& name, bool if_exists);
+  std::optional<Locked> lock(const ast::QualifiedName& name, bool if_exists,
+                             Demand demand = Demand::kOwnership);
   // Throws 42809 unless it is an ordinary table.
-  Table lock_table(const ast::QualifiedName& name);
+  Table lock_table(const ast::QualifiedName& name, Demand demand = Demand::kOwnership);
   // Nothing if it has been dropped.
   std::optional<Table> lock(Oid table);
 
@@ -61,8 +76,10 @@ class Edit {
 
   // Locks the schema that a new relation goes in against being dropped.
   Oid schema_for(const ast::QualifiedName& name);
+  // Throws 42501 unless the current role owns it.
   std::optional<catalog::Schema> lock_schema(std::string_view name);
 
+  void lock_name(Oid schema, std::string_view name);
   // False if the name is in use.
   bool try_claim(Oid schema, const std::string& name);
   // Throws 42P07 if so, or gives a notice and false if `if_not_exists`.
@@ -97,7 +114,6 @@ class Edit {
  private:
   CatalogPtr snapshot_catalog();
   void require_same_in_snapshot(const Table& table);
-  void lock_name(Oid schema, std::string_view name);
 
   const Context& context_;
   absl::flat_hash_set<std::pair<Oid, std::string>> claimed_;

@@ -100,8 +100,8 @@ ExpandedTable expand_likes(Edit& edit, const ast::CreateTable& statement) {
   // From the last, so that the positions of the others still hold.
   for (auto like = statement.likes.rbegin(); like != statement.likes.rend(); ++like) {
     const CatalogPtr newest = edit.catalog();
-    const Table& source = newest->resolve_table(like->table.schema, like->table.name,
-                                                edit.context().facts.search_path());
+    const Table& source = edit.resolve_table(*newest, like->table);
+    edit.authority(*newest).require(source, catalog::kSelect);
     expand(*newest, source, *like, expanded);
   }
   return expanded;

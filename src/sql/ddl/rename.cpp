@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/ddl/constraints.h"
+#include "sql/ddl/ownership.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/views.h"
@@ -35,6 +36,7 @@ void rename_schema(Edit& edit, const ast::Rename& statement) {
   if (!schema) {
     throw no_such_schema(statement.name.name);
   }
+  require_create_on_database(edit);
   if (!edit.try_claim_schema_name(statement.new_name)) {
     throw duplicate_schema(statement.new_name);
   }
@@ -61,6 +63,7 @@ void rename_schema(Edit& edit, const ast::Rename& statement) {
 
 void rename_relation(Edit& edit, Locked& target, const std::string& name) {
   Table& table = target.table;
+  edit.require_create_in(table.schema);
   edit.claim(table.schema, name);
   if (target.index == catalog::kNoOid) {
     update_views(edit, views_using(*edit.catalog(), table.oid),

@@ -112,6 +112,12 @@ void set_owner(Edit& edit, Table& shape, const ast::Names& owner) {
   }
   const Table table =
       edit.lock_table({owner.size() == 3 ? owner.front() : "", owner[owner.size() - 2]});
+  const Oid role = shape.revision == 0 ? edit.context().facts.current_role()
+                                       : newest->rights().access(shape.oid).owner;
+  if (role != edit.catalog()->rights().access(table.oid).owner) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   "sequence must have same owner as table it is linked to");
+  }
   if (table.schema != shape.schema) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
                    "sequence must be in same schema as table it is linked to");

@@ -11,7 +11,7 @@ void truncate(Edit& edit, const ast::Truncate& statement) {
   std::vector<Table> tables;
   const auto listed = [&](Oid oid) { return std::ranges::count(tables, oid, &Table::oid) != 0; };
   for (const ast::QualifiedName& name : statement.tables) {
-    Table table = edit.lock_table(name);
+    Table table = edit.lock_table(name, Demand::kTruncate);
     if (!listed(table.oid)) {
       tables.push_back(std::move(table));
     }
@@ -30,6 +30,7 @@ void truncate(Edit& edit, const ast::Truncate& statement) {
                 fmt::format("Truncate table \"{}\" at the same time, or use TRUNCATE ... CASCADE.",
                             child.name));
       }
+      edit.authority(*edit.catalog()).require(child, catalog::kTruncate);
       edit.notice("truncate cascades to table \"{}\"", child.name);
       tables.push_back(std::move(child));
     }
@@ -39,6 +40,8 @@ void truncate(Edit& edit, const ast::Truncate& statement) {
     edit.save(table);
     if (statement.restart_identity) {
       for (const Oid sequence : owned_sequences(*edit.catalog(), table.oid)) {
+        const CatalogPtr newest = edit.catalog();
+        edit.require(Demand::kOwnership, newest->find_relation(sequence), *newest);
         change_sequence(edit, sequence, {.restart = std::optional<std::int64_t>()});
       }
     }

@@ -57,8 +57,13 @@ ast::SequenceOptions convert_sequence_options(const List* list);
 ast::QualifiedName convert_new_relation(const RangeVar& relation);
 void check_placement(const char* access_method, const char* tablespace);
 
+// convert_roles.cpp. Empty for a statement that is not one of ast::AccessControl's.
+std::optional<ast::AccessControl> convert_access_control(const Node& node);
+ast::RoleSpec convert_role(const RoleSpec& role);
+
 // convert_statement.cpp. Empty for a kind of statement that is not supported.
 std::optional<ast::Statement> convert_statement(const Node& node);
 ast::Options convert_options(const List* list);
+std::string value_text(const Node& value);
 
 }  // namespace baton::sql::raw_tree

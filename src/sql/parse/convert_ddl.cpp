@@ -77,9 +77,12 @@ ast::CreateIndex convert_index(const IndexStmt& index) {
 }
 
 ast::CreateSchema convert_schema(const CreateSchemaStmt& schema) {
-  refuse_if(schema.authrole, "CREATE SCHEMA ... AUTHORIZATION");
   refuse_if(schema.schemaElts, "CREATE SCHEMA with statements inside it");
-  return {schema.schemaname, schema.if_not_exists};
+  ast::CreateSchema result{text(schema.schemaname), schema.if_not_exists};
+  if (schema.authrole != nullptr) {
+    result.owner = convert_role(*schema.authrole);
+  }
+  return result;
 }
 
 ast::CreateView convert_view(const ViewStmt& view) {
@@ -161,7 +164,7 @@ std::optional<ast::Ddl> convert_owner(const AlterOwnerStmt& statement) {
   }
   return ast::AlterTable{.kind = ast::ObjectKind::kSchema,
                          .name = {.name = as<String>(statement.object).sval},
-                         .actions = {ast::alter::SetOwner{text(statement.newowner->rolename)}}};
+                         .actions = {ast::alter::SetOwner{convert_role(*statement.newowner)}}};
 }
 
 ast::Truncate convert_truncate(const TruncateStmt& truncate) {

@@ -6,27 +6,6 @@ namespace {
 
 using ast::Statement;
 
-std::string value_text(const Node& value) {
-  switch (value.type) {
-    case T_A_Const:
-      return value_text(as<A_Const>(&value).val.node);
-    case T_Integer:
-      return std::to_string(as<Integer>(&value).ival);
-    case T_Float:
-      return as<Float>(&value).fval;
-    case T_Boolean:
-      return as<Boolean>(&value).boolval ? "true" : "false";
-    case T_String:
-      return as<String>(&value).sval;
-    case T_A_Star:
-      return "*";
-    case T_TypeName:  // A bare word in WITH (name = word).
-      return convert_type(as<TypeName>(&value)).name.name;
-    default:
-      throw unsupported("this kind of value in a setting or option");
-  }
-}
-
 ast::TransactionModes convert_modes(const List* list) {
   using Isolation = ast::TransactionModes::Isolation;
   ast::TransactionModes modes;
@@ -181,6 +160,27 @@ bool is_query(const Node& node) {
 
 }  // namespace
 
+std::string value_text(const Node& value) {
+  switch (value.type) {
+    case T_A_Const:
+      return value_text(as<A_Const>(&value).val.node);
+    case T_Integer:
+      return std::to_string(as<Integer>(&value).ival);
+    case T_Float:
+      return as<Float>(&value).fval;
+    case T_Boolean:
+      return as<Boolean>(&value).boolval ? "true" : "false";
+    case T_String:
+      return as<String>(&value).sval;
+    case T_A_Star:
+      return "*";
+    case T_TypeName:  // A bare word in WITH (name = word).
+      return convert_type(as<TypeName>(&value)).name.name;
+    default:
+      throw unsupported("this kind of value in a setting or option");
+  }
+}
+
 ast::Options convert_options(const List* list) {
   return map<DefElem>(list, [](const DefElem& element) {
     ast::Option option{.name = element.defname, .offset = element.location};
@@ -234,6 +234,9 @@ std::optional<Statement> convert_statement(const Node& node) {
     case T_CopyStmt:
       return convert_copy(as<CopyStmt>(&node));
     default:
+      if (std::optional<ast::AccessControl> control = convert_access_control(node)) {
+        return Statement{std::move(*control)};
+      }
       if (std::optional<ast::Ddl> ddl = convert_ddl(node)) {
         return Statement{std::move(*ddl)};
       }

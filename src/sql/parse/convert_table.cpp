@@ -218,7 +218,7 @@ ast::alter::Action convert_command(const AlterTableCmd& command, std::string_vie
       return alter::SetStorage{convert_options(&as<List>(command.def)),
                                command.subtype == AT_ResetRelOptions};
     case AT_ChangeOwner:
-      return alter::SetOwner{text(command.newowner->rolename)};
+      return alter::SetOwner{convert_role(*command.newowner)};
     default:
       throw unsupported(fmt::format("ALTER TABLE ... {}", action_name(command.subtype)));
   }

@@ -1,5 +1,7 @@
 #include "sql/session/activity.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 
 namespace baton::sql {
@@ -13,6 +15,18 @@ std::vector<ActivityReport> Activities::list() {
     reports.emplace_back(activity->report_).waits_for_lock = activity->transaction_.is_waiting();
   }
   return reports;
+}
+
+std::optional<types::Oid> Activities::role_of(std::int32_t pid) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = by_pid_.find(pid);
+  return found != by_pid_.end() ? std::optional(found->second->report_.role) : std::nullopt;
+}
+
+std::size_t Activities::count_sessions_of(types::Oid role) {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::count(by_pid_, role,
+                            [](const auto& each) { return each.second->report_.role; });
 }
 
 bool Activities::interrupt(std::int32_t pid, SqlError error) {

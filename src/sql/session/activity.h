@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,7 @@ struct ActivityReport {
   bool is_active() const { return state == "active"; }
 
   std::int32_t pid = 0;
+  types::Oid role = 0;  // The one that logged in.
   runtime::Address client;
   std::int64_t session_start = 0;
   std::int64_t transaction_start = 0;
@@ -41,6 +43,8 @@ class Activity;
 class Activities {
  public:
   std::vector<ActivityReport> list();
+  std::optional<types::Oid> role_of(std::int32_t pid);
+  std::size_t count_sessions_of(types::Oid role);
   // Returns whether there is such a session.
   bool interrupt(std::int32_t pid, SqlError error);
 

@@ -17,6 +17,10 @@ void start(Environment& env, Portal& portal, const ast::Transaction& statement) 
 }
 
 void start(Environment& env, Portal& portal, const ast::Checkpoint& /*checkpoint*/) {
+  if (!env.authority().has_privileges_of(catalog::kCheckpointRole)) {
+    throw SqlError(sqlstate::kInsufficientPrivilege,
+                   "must be superuser or have privileges of pg_checkpoint to do CHECKPOINT");
+  }
   const Deadline deadline = after(kCheckpointLimit);
   if (!env.engine.store.storage().checkpoint_now(deadline)) {
     // Only closing the store, to stop or to step down, ends a checkpoint before its deadline.

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "sql/ast/statement.h"
+#include "sql/ddl/ddl.h"
 #include "sql/session/environment.h"
 #include "sql/session/portal.h"
 
@@ -19,6 +20,7 @@ void start_statement(Environment& env, Portal& portal);
 ColumnsPtr text_columns(std::initializer_list<std::string_view> names);
 
 // setting_commands.cpp
+std::optional<std::string> joined_values(const ast::Set& set);
 ColumnsPtr columns_of(const ast::Show& show);
 void start(Environment& env, Portal& portal, const ast::Show& show);
 void start(Environment& env, Portal& portal, const ast::Set& set);
@@ -37,7 +39,11 @@ void start(Environment& env, Portal& portal, const ast::DeclareCursor& declare);
 void start(Environment& env, Portal& portal, const ast::Fetch& fetch);
 void start(Environment& env, Portal& portal, const ast::CloseCursor& close);
 
+// role_commands.cpp
+void start(Environment& env, Portal& portal, const ast::AccessControl& statement);
+
 // table_commands.cpp
+ddl::Context ddl_context(Environment& env);
 void start(Environment& env, Portal& portal, const ast::Ddl& ddl);
 void start(Environment& env, Portal& portal, const ast::Lock& lock);
 void start(Environment& env, Portal& portal, const ast::Vacuum& vacuum);

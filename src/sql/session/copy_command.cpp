@@ -51,6 +51,7 @@ std::uint64_t copy_from(Environment& env, const ast::Copy& statement,
     while (execution.next()) {
     }
   } catch (SqlError& error) {
+    env.hide_unreadable(error, *plan);
     loader.locate(error, execution.rows_changed());
     throw;
   }

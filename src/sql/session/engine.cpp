@@ -1,5 +1,6 @@
 #include "sql/session/engine.h"
 
+#include "sql/session/activity_tables.h"
 #include "sql/session/status_tables.h"
 #include "sql/system/system_tables.h"
 #include "types/context.h"
@@ -10,6 +11,7 @@ namespace {
 std::vector<catalog::Table> all_system_tables() {
   std::vector<catalog::Table> tables = system::system_tables();
   add_status_tables(tables);
+  add_activity_tables(tables);
   return tables;
 }
 
@@ -19,10 +21,20 @@ Engine::Engine(txn::Store& attached, EngineOptions chosen)
     : store(attached),
       options(std::move(chosen)),
       started(types::current_timestamp()),
-      catalogs(all_system_tables()),
+      catalogs(all_system_tables(), options.user),
       workspace(options.workspace) {}
 
-std::optional<std::string> Engine::find_verifier(std::string_view /*user*/) { return std::nullopt; }
+std::optional<std::string> Engine::find_verifier(std::string_view user) {
+  txn::Transaction transaction(store);
+  const catalog::CatalogPtr newest = catalogs.committed(transaction.newest_view());
+  const catalog::Authority* found = newest->rights().find(user);
+  if (found == nullptr || found->role().verifier.empty()) {
+    return std::nullopt;
+  }
+  const std::optional<std::int64_t> expiry = found->role().valid_until;
+  const bool has_expired = expiry && *expiry < types::current_timestamp();
+  return has_expired ? std::nullopt : std::optional(found->role().verifier);
+}
 
 PlanCache& Engine::plan_cache() {
   const std::scoped_lock lock(mutex_);

@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "catalog/manager.h"
-#include "catalog/role.h"
 #include "sql/exec/workspace.h"
 #include "sql/plan/statistics.h"
 #include "sql/session/activity.h"
@@ -25,6 +24,8 @@ struct EngineOptions {
   exec::WorkspaceOptions workspace;
   // Called from any session.
   std::function<std::vector<NodeRow>()> list_nodes = [] { return std::vector<NodeRow>(); };
+  // What sessions start with, unless their role or client says otherwise.
+  SettingsPtr settings = Settings::defaults();
 };
 
 class Engine {
@@ -40,8 +41,6 @@ class Engine {
 
   txn::Store& store;
   const EngineOptions options;
-  const catalog::Role bootstrap_role{
-      .oid = catalog::kBootstrapRole, .name = options.user, .superuser = true, .login = true};
   const std::int64_t started;  // A timestamptz.
   catalog::Manager catalogs;
   exec::Workspace workspace;

@@ -9,17 +9,45 @@ SqlError statement_timed_out() {
   return {sqlstate::kQueryCanceled, "canceling statement due to statement timeout"};
 }
 
-SettingsPtr login_settings(const Login& login) {
-  SettingsPtr settings = Settings::defaults();
-  for (const auto& [name, text] : login.settings) {
-    settings = settings->with(name, text);
-  }
-  return settings;
+bool is_for_superusers(std::string_view name) {
+  const SettingDefinition* definition = find_setting(name);
+  return definition != nullptr && definition->for_superusers;
 }
 
-std::string_view canonical_name(std::string_view name) {
-  const SettingDefinition* definition = find_setting(name);
-  return definition != nullptr ? definition->name : name;
+SqlError may_not_set(std::string_view name) {
+  return {sqlstate::kInsufficientPrivilege, "permission denied to set parameter \"{}\"", name};
+}
+
+// The client's overrule the role's, and those the node's.
+SettingsPtr login_settings(const Engine& engine, const Identity& identity, const Login& login) {
+  SettingsPtr settings = engine.options.settings;
+  std::string role = "none";
+  const auto add = [&](std::string_view name, std::string_view text) {
+    if (canonical_setting_name(name) == "role") {
+      role = text;
+    } else {
+      settings = settings->with(name, text);
+    }
+  };
+  for (const std::string_view setting : identity.login().role().settings) {
+    const std::size_t equals = setting.find('=');
+    add(setting.substr(0, equals), setting.substr(equals + 1));
+  }
+  for (const auto& [name, text] : login.settings) {
+    if (is_for_superusers(name) && !identity.is_superuser()) {
+      throw may_not_set(name);
+    }
+    add(name, text);
+  }
+  return role == "none" ? settings : settings->with({.role = identity.role_to_set(role)});
+}
+
+void require_room(Activities& activities, const catalog::Role& role) {
+  if (role.connection_limit >= 0 && !role.superuser &&
+      std::cmp_greater(activities.count_sessions_of(role.oid), role.connection_limit)) {
+    throw SqlError(sqlstate::kTooManyConnections, "too many connections for role \"{}\"",
+                   role.name);
+  }
 }
 
 std::string on_or_off(bool value) { return value ? "on" : "off"; }
@@ -34,15 +62,19 @@ Environment::Environment(Engine& shared, Client& own_client, const Login& login)
     : engine(shared),
       client(own_client),
       transaction(engine.store, fmt::format("session {}", login.pid)),
-      activity(
-          engine.activities, transaction,
-          {.pid = login.pid, .client = login.client, .session_start = types::current_timestamp()}),
       catalogs(engine.catalogs, transaction),
+      identity(catalogs, login.user, engine.options.database),
+      activity(engine.activities, transaction,
+               {.pid = login.pid,
+                .role = identity.session_role(),
+                .client = login.client,
+                .session_start = types::current_timestamp()}),
       functions{.host = this},
-      settings(login_settings(login), [this] { apply_settings(); }),
+      settings(login_settings(engine, identity, login), [this] { apply_settings(); }),
       portals(*this),
       block(*this),
       statement_timeout(statement_timed_out) {
+  require_room(engine.activities, identity.login().role());
   apply_settings();
 }
 
@@ -51,12 +83,42 @@ void Environment::apply_settings() {
   functions.zone = values.zone;
   functions.extra_float_digits = values.extra_float_digits;
   transaction.set_lock_timeout(values.lock_timeout);
-  std::vector<std::string> path = values.search_path;
-  std::ranges::replace(path, std::string("$user"), engine.options.user);
+  identity.assume(values.assumed);
+  follow_identity();
+  activity.update([&](ActivityReport& report) { report.settings = settings.current(); });
+}
+
+void Environment::follow_identity() {
+  std::vector<std::string> path = identity.usable_path(settings.values().search_path);
   if (path != search_path_) {
     search_path_ = std::move(path);
+    ++path_version_;
   }
-  activity.update([&](ActivityReport& report) { report.settings = settings.current(); });
+}
+
+// The error names only the table that has the constraint, but a foreign key's may show a parent's
+// values.
+void Environment::hide_unreadable(SqlError& error, const plan::Plan& plan) const {
+  if (error.table.empty() || identity.is_superuser()) {
+    return;
+  }
+  const auto is_readable = [&](const catalog::Table* table) {
+    const catalog::Authority* actor = identity.rights().find(current_role());
+    return table != nullptr && actor != nullptr && (actor->held(*table) & catalog::kSelect) != 0;
+  };
+  const catalog::Catalog& catalog = *plan.catalog;
+  const auto is_hidden = [&](catalog::Oid table) {
+    return !is_readable(catalog.find_table(table));
+  };
+  const catalog::Table* named = catalog.find_relation(error.schema, error.table, {}).table;
+  const auto hides_parent = [&](const catalog::ForeignKey& key) {
+    return key.name == error.constraint &&
+           std::ranges::count(plan.written_tables, named->oid) == 0 && is_hidden(key.parent);
+  };
+  if (!is_readable(named) || std::ranges::any_of(plan.written_tables, is_hidden) ||
+      std::ranges::any_of(named->foreign_keys, hides_parent)) {
+    error.detail.clear();
+  }
 }
 
 BindContext Environment::bind_context(const catalog::CatalogPtr& catalog) {
@@ -83,7 +145,7 @@ const catalog::Catalog& Environment::statement_catalog() {
 }
 
 std::optional<std::string> Environment::show(std::string_view name) const {
-  name = canonical_name(name);
+  name = canonical_setting_name(name);
   if (name == "transaction_isolation") {
     return std::string(isolation_name(block.isolation()));
   }
@@ -97,7 +159,13 @@ std::optional<std::string> Environment::show(std::string_view name) const {
     return on_or_off(!engine.store.is_primary());
   }
   if (name == "session_authorization") {
-    return engine.options.user;
+    return identity.rights().name_of(session_role());
+  }
+  if (name == "role") {
+    return identity.assumed().role != 0 ? identity.rights().name_of(current_role()) : "none";
+  }
+  if (name == "is_superuser") {
+    return on_or_off(identity.is_superuser());
   }
   if (name == "baton.commit_lsn") {
     return to_text(block.last_commit());
@@ -106,17 +174,49 @@ std::optional<std::string> Environment::show(std::string_view name) const {
 }
 
 void Environment::set(std::string_view name, std::optional<std::string_view> text, bool local) {
-  name = canonical_name(name);
+  name = canonical_setting_name(name);
   if (name == "transaction_isolation" && text) {
     block.set_modes({.isolation = parse_isolation(name, *text)});
   } else if (name == "transaction_read_only" && text) {
     block.set_modes({.read_only = parse_boolean_setting(name, *text)});
   } else if (name == "transaction_deferrable" && text) {
     block.set_modes({.deferrable = parse_boolean_setting(name, *text)});
-  } else if (name != "session_authorization") {
+  } else if (name == "role" || name == "session_authorization") {
+    assume(name, text, local);
+  } else {
+    require_may_set(name);
     settings.set(name, text, local);
-  } else if (text && *text != user_name()) {
-    throw SqlError(sqlstate::kInvalidParameterValue, "role \"{}\" does not exist", *text);
+  }
+}
+
+void Environment::assume(std::string_view name, std::optional<std::string_view> text, bool local) {
+  AssumedRoles chosen = settings.at_login().values().assumed;
+  const bool keeps_session = name == "role";
+  if (text) {
+    chosen = keeps_session ? AssumedRoles{.role = identity.role_to_set(*text)}
+                           : AssumedRoles{.session = identity.session_role_to_set(*text)};
+  }
+  settings.change(
+      [&](const Settings& before) {
+        return before.with(AssumedRoles{
+            keeps_session ? before.values().assumed.session : chosen.session, chosen.role});
+      },
+      local);
+}
+
+void Environment::reset_settings() {
+  settings.change(
+      [&](const Settings& before) { return settings.at_login().with(before.values().assumed); },
+      false);
+}
+
+bool Environment::may_set(std::string_view name) const {
+  return !is_for_superusers(name) || authority().is_superuser();
+}
+
+void Environment::require_may_set(std::string_view name) const {
+  if (!may_set(name)) {
+    throw may_not_set(name);
   }
 }
 
@@ -129,20 +229,14 @@ std::vector<catalog::SettingRow> Environment::all_settings() const {
   return rows;
 }
 
-const catalog::Role& Environment::role() { return engine.bootstrap_role; }
-
 void Environment::require_superuser(std::string_view action) {
-  if (!role().superuser) {
-    throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied to {}", action)
-        .with_detail("Only roles with the SUPERUSER attribute may do this.");
-  }
+  refresh_identity();
+  authority().require_superuser(action);
 }
 
 void Environment::require_replication(std::string_view action) {
-  if (!role().superuser && !role().replication) {
-    throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied to {}", action)
-        .with_detail("Only roles with the REPLICATION attribute may do this.");
-  }
+  refresh_identity();
+  authority().require_replication(action);
 }
 
 void Environment::warn(const SqlError& warning) {

@@ -8,13 +8,13 @@
 #include <utility>
 #include <vector>
 
-#include "catalog/role.h"
 #include "catalog/session.h"
 #include "runtime/task.h"
 #include "sql/bind/bind.h"
 #include "sql/exec/execution.h"
 #include "sql/session/client.h"
 #include "sql/session/engine.h"
+#include "sql/session/identity.h"
 #include "sql/session/portal.h"
 #include "sql/session/prepared.h"
 #include "sql/session/setting_scopes.h"
@@ -60,6 +60,20 @@ class Environment final : public system::Host, public catalog::SessionFacts {
   const txn::View* running_view() const { return running_view_; }
   // Until a query says otherwise, functions see the newest catalog.
   void use_newest_catalog() { follows_newest_ = true; }
+  // Catches up with changes to roles and grants.
+  void refresh_identity() {
+    if (identity.refresh()) [[unlikely]] {
+      follow_identity();
+    }
+  }
+  // Throws 42501 unless the plan may run now.
+  void authorize(const plan::Plan& plan, AssumedRoles roles) {
+    refresh_identity();
+    identity.require(plan.statement.needs, *plan.catalog, roles);
+  }
+  void authorize(const plan::Plan& plan) { authorize(plan, identity.assumed()); }
+  // Takes the detail from a constraint's error if it could show values that the role cannot read.
+  void hide_unreadable(SqlError& error, const plan::Plan& plan) const;
 
   BindContext bind_context(const catalog::CatalogPtr& catalog);
   exec::Context execution_context(const txn::View& view, std::span<const types::Value> parameters);
@@ -67,6 +81,9 @@ class Environment final : public system::Host, public catalog::SessionFacts {
   // These include the settings that follow the transaction and the node.
   std::optional<std::string> show(std::string_view name) const;
   void set(std::string_view name, std::optional<std::string_view> text, bool local);
+  void reset_settings();  // Keeps the assumed roles.
+  bool may_set(std::string_view name) const;
+  void require_may_set(std::string_view name) const;
 
   // Each throws 42501, "permission denied to <action>", unless the current role has the attribute
   // by the newest catalog. A superuser has both. They need no open transaction.
@@ -81,17 +98,21 @@ class Environment final : public system::Host, public catalog::SessionFacts {
   const catalog::SessionFacts& facts() override { return *this; }
   void require_writable(std::string_view command) override { block.require_writable(command); }
 
-  std::string_view user_name() const override { return engine.options.user; }
+  catalog::Oid current_role() const override { return identity.current_role(); }
+  catalog::Oid session_role() const override { return identity.session_role(); }
+  const catalog::Authority& authority() const override { return identity.authority(); }
   std::string_view database_name() const override { return engine.options.database; }
   catalog::SearchPath search_path() const override { return search_path_; }
+  std::uint64_t path_version() const { return path_version_; }  // Rises when the path changes.
   std::vector<catalog::SettingRow> all_settings() const override;
 
   Engine& engine;
   PlanCache& plans = engine.plan_cache();
   Client& client;
   txn::Transaction transaction;
-  Activity activity;
   catalog::Session catalogs;
+  Identity identity;
+  Activity activity;
   types::Context functions;
   SettingScopes settings;
   PreparedStatements statements;
@@ -109,9 +130,11 @@ class Environment final : public system::Host, public catalog::SessionFacts {
     }
   }
   void apply_settings();
-  const catalog::Role& role();
+  void follow_identity();
+  void assume(std::string_view name, std::optional<std::string_view> text, bool local);
 
   std::vector<std::string> search_path_;
+  std::uint64_t path_version_ = 0;
   catalog::CatalogPtr catalog_;
   bool follows_newest_ = true;
   const txn::View* running_view_ = nullptr;

@@ -22,7 +22,12 @@ std::string version(const Call& /*call*/) {
   return fmt::format("PostgreSQL {}, 64-bit", find_setting("server_version")->initial);
 }
 
-std::string_view user(const Call& call) { return env_of(call).user_name(); }
+template <catalog::Oid (Identity::*kRole)() const>
+std::string user(const Call& call) {
+  const Identity& identity = env_of(call).identity;
+  return identity.rights().name_of((identity.*kRole)());
+}
+
 std::string_view database(const Call& call) { return env_of(call).database_name(); }
 std::int32_t pid(const Call& call) { return env_of(call).activity.report().pid; }
 std::int64_t start_time(const Call& call) { return env_of(call).engine.started; }
@@ -86,10 +91,25 @@ Value sleep_seconds(const Call& /*call*/, double seconds) {
   return void_value();
 }
 
+void require_may_signal(const catalog::Authority& actor, catalog::Oid role) {
+  const catalog::Authority* target = actor.rights().find(role);
+  if (target != nullptr && target->is_superuser()) {
+    actor.require_superuser("signal a superuser's session");
+  }
+  if (!actor.has_privileges_of(role) && !actor.has_privileges_of(catalog::kSignalBackendRole)) {
+    throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied to signal the session")
+        .with_detail("That takes the privileges of its role, or of pg_signal_backend.");
+  }
+}
+
 template <SqlError (*kMakeError)()>
 bool interrupt_session(const Call& call, std::int32_t target) {
   Environment& env = env_of(call);
-  if (!env.engine.activities.interrupt(target, kMakeError())) {
+  const std::optional<catalog::Oid> role = env.engine.activities.role_of(target);
+  if (role) {
+    require_may_signal(env.authority(), *role);
+  }
+  if (!role || !env.engine.activities.interrupt(target, kMakeError())) {
     env.warn(SqlError(sqlstate::kWarning, "PID {} is not a PostgreSQL backend process", target));
     return false;
   }
@@ -145,8 +165,8 @@ types::Function& add(types::Registry& registry, std::string_view name,
 
 void add_session_functions(types::Registry& registry) {
   add<version>(registry, "version", {}, kText).stable();
-  add<user>(registry, "current_user", {}, kName).stable();
-  add<user>(registry, "session_user", {}, kName).stable();
+  add<user<&Identity::current_role>>(registry, "current_user", {}, kName).stable();
+  add<user<&Identity::session_role>>(registry, "session_user", {}, kName).stable();
   add<database>(registry, "current_database", {}, kName).stable();
   add<first_schema>(registry, "current_schema", {}, kName).stable();
   add<all_schemas>(registry, "current_schemas", {kBool}, kNameArray).stable();

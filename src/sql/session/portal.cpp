@@ -14,6 +14,8 @@ constexpr std::size_t kMaxNamedPortals = 10'000;
 
 void Portal::start_query(Environment& env, const PreparedPtr& query) {
   query_.emplace(env, *query, parameters);
+  planned_ = query->planned();
+  started_as_ = env.identity.assumed();
   const bound::Command command = query_->plan().statement.command;
   // An insert's tag has an OID in it, which has been zero since PostgreSQL 12.
   tag_ = command == bound::Command::kInsert ? "INSERT 0" : command_name(command);
@@ -33,6 +35,17 @@ void Portal::start_command(std::string_view tag, std::unique_ptr<exec::RowSource
 void Portal::start_counted(std::string_view tag, std::unique_ptr<exec::RowSource> rows) {
   start_command(tag, std::move(rows));
   count_ = Count::kRowsSent;
+}
+
+void Portal::reauthorize(Environment& env) const {
+  if (planned_) {
+    env.authorize(*planned_->plan, started_as_);
+  }
+}
+
+void Portal::reads_from(const Portal& cursor) {
+  planned_ = cursor.planned_;
+  started_as_ = cursor.started_as_;
 }
 
 exec::Batch Portal::next(std::size_t limit) {
@@ -82,6 +95,7 @@ void Portal::end_rows() {
 
 void Portal::close() {
   end_rows();
+  planned_.reset();
   stored_ = false;
   scrollable_rows.reset();
   state_ = State::kClosed;

@@ -34,6 +34,11 @@ class Portal final : public exec::RowSource {
   // The same, for a tag that ends with the number of rows.
   void start_counted(std::string_view tag, std::unique_ptr<exec::RowSource> rows);
 
+  // Throws 42501 if the role that started its query could not start it now.
+  void reauthorize(Environment& env) const;
+  // For a FETCH, whose rows are then subject to the cursor's privileges.
+  void reads_from(const Portal& cursor);
+
   // Any error closes the portal.
   exec::Batch next(std::size_t limit) override;
   // Runs it to its end, and keeps the rows that are left.
@@ -62,6 +67,8 @@ class Portal final : public exec::RowSource {
   std::uint64_t number_ = 0;  // In order of opening.
   PreparedPtr statement_;
   std::optional<QueryRun> query_;
+  PlannedQueryPtr planned_;  // Outlasts `query_`, as its stored rows do.
+  AssumedRoles started_as_;
   std::unique_ptr<exec::RowSource> rows_;
   bool stored_ = false;
   std::uint64_t position_ = 0;

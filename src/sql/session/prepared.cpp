@@ -75,10 +75,10 @@ std::span<const types::Type> Prepared::parameter_types() const {
 
 const plan::Plan& Prepared::plan_for(Environment& env, const txn::View& view) {
   if (!planned_ || !suits(*planned_, env, view) ||
-      (planned_under_ != env.settings.current() && !has_path(*planned_, env))) {
+      (path_version_ != env.path_version() && !has_path(*planned_, env))) {
     replan(env, view);
   }
-  planned_under_ = env.settings.current();
+  path_version_ = env.path_version();
   return *planned_->plan;
 }
 

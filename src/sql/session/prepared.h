@@ -54,7 +54,7 @@ class Prepared {
                                std::vector<types::TypeId> types) const;
 
   PlannedQueryPtr planned_;
-  SettingsPtr planned_under_;
+  std::uint64_t path_version_ = 0;
   SqlText text_;
   PreparedPtr inner_;
   bool shares_plans_ = false;

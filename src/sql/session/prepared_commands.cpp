@@ -64,7 +64,7 @@ txn::View open_for_explain(Environment& env, Prepared& query, bool runs) {
     return open_statement(env, query);
   }
   txn::View view = env.open_view(txn::Transaction::Intent::kRead);
-  query.plan_for(env, view);
+  env.authorize(query.plan_for(env, view));
   return view;
 }
 

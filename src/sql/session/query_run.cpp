@@ -38,6 +38,7 @@ txn::View open_statement(Environment& env, const plan::Plan* last_plan,
     }
     txn::View view = env.open_view(writes ? Intent::kWrite : Intent::kRead);
     plan = &plan_for(view);
+    env.authorize(*plan);
     if (plan->written_tables.empty() ||
         (writes && env.catalogs.lock_for_write(*plan->catalog, plan->written_tables))) {
       return view;
@@ -72,7 +73,12 @@ exec::Batch QueryRun::next(std::size_t limit) {
     env_.reveals = txn::Reveals::kContents;
   }
   const Environment::Running running(env_, plan().catalog, view_);
-  return execution_->next(limit);
+  try {
+    return execution_->next(limit);
+  } catch (SqlError& error) {
+    env_.hide_unreadable(error, plan());
+    throw;
+  }
 }
 
 }  // namespace baton::sql

@@ -73,6 +73,7 @@ void Session::begin_step(const SqlText& text, Step step) {
   }
   env_.use_newest_catalog();
   env_.block.ensure_started();
+  env_.refresh_identity();
   env_.statement_timeout.start(env_.settings.values().statement_timeout);
   if (is_new) {
     env_.activity.update([&](ActivityReport& report) {
@@ -214,6 +215,8 @@ bool Session::execute(std::string_view portal_name, std::uint64_t max_rows) {
   } else if (!portal->columns) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "portal \"{}\" cannot be run",
                    portal_name);
+  } else {
+    portal->reauthorize(env_);
   }
   const std::optional<std::string> tag = send_result(*portal, max_rows);
   if (tag) {
@@ -286,8 +289,11 @@ void Session::report_settings(absl::FunctionRef<void(std::string_view, std::stri
   const bool standby = !env_.engine.store.is_primary();
   if (current != reported_settings_ || standby != reported_standby_) [[unlikely]] {
     for (const SettingDefinition& setting : setting_definitions()) {
+      const bool follows_role =
+          setting.name == "is_superuser" || setting.name == "session_authorization";
       if (setting.reported &&
           (is_first || current->find(setting.name) != reported_settings_->find(setting.name) ||
+           (follows_role && current->values().assumed != reported_settings_->values().assumed) ||
            (setting.name == "in_hot_standby" && standby != reported_standby_))) {
         report(setting.name, *env_.show(setting.name));
       }

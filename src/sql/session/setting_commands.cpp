@@ -10,20 +10,6 @@
 namespace baton::sql {
 namespace {
 
-std::optional<std::string> joined_values(const ast::Set& set) {
-  if (set.values.empty()) {
-    return std::nullopt;
-  }
-  const std::string name = absl::AsciiStrToLower(set.name);
-  std::vector<std::string> values = set.values;
-  if (name == "search_path") {
-    std::ranges::transform(values, values.begin(), types::quote_identifier);
-  } else if (name != "datestyle" && values.size() > 1) {
-    throw SqlError(sqlstate::kInvalidParameterValue, "SET {} takes only one argument", set.name);
-  }
-  return fmt::to_string(fmt::join(values, ", "));
-}
-
 void set_session_modes(Environment& env, const ast::TransactionModes& modes) {
   if (modes.isolation) {
     env.set("default_transaction_isolation", isolation_name(*modes.isolation), false);
@@ -37,6 +23,20 @@ void set_session_modes(Environment& env, const ast::TransactionModes& modes) {
 }
 
 }  // namespace
+
+std::optional<std::string> joined_values(const ast::Set& set) {
+  if (set.values.empty()) {
+    return std::nullopt;
+  }
+  const std::string name = absl::AsciiStrToLower(set.name);
+  std::vector<std::string> values = set.values;
+  if (name == "search_path") {
+    std::ranges::transform(values, values.begin(), types::quote_identifier);
+  } else if (name != "datestyle" && values.size() > 1) {
+    throw SqlError(sqlstate::kInvalidParameterValue, "SET {} takes only one argument", set.name);
+  }
+  return fmt::to_string(fmt::join(values, ", "));
+}
 
 ColumnsPtr columns_of(const ast::Show& show) {
   if (show.name == "all") {
@@ -70,7 +70,7 @@ void start(Environment& env, Portal& portal, const ast::Set& set) {
 
 void start(Environment& env, Portal& portal, const ast::Reset& reset) {
   if (reset.name.empty()) {
-    env.settings.reset_all();
+    env.reset_settings();
   } else {
     env.set(reset.name, std::nullopt, false);
   }

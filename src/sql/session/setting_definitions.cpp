@@ -56,7 +56,7 @@ std::string any_boolean(Name name, Text text, SettingValues& /*values*/) {
   return parse_boolean_setting(name, text) ? "on" : "off";
 }
 
-template <bool SettingValues::*kField>
+template <bool SettingValues::* kField>
 std::string boolean(Name name, Text text, SettingValues& values) {
   values.*kField = parse_boolean_setting(name, text);
   return values.*kField ? "on" : "off";
@@ -78,7 +78,7 @@ struct TimeUnit {
 constexpr std::array<TimeUnit, 6> kTimeUnits{
     {{"d", 86'400'000}, {"h", 3'600'000}, {"min", 60'000}, {"s", 1000}, {"ms", 1}, {"us", 0.001}}};
 
-template <std::optional<Duration> SettingValues::*kField>
+template <std::optional<Duration> SettingValues::* kField>
 std::string timeout(Name name, Text text, SettingValues& values) {
   const std::optional<milliseconds> time = parse_milliseconds(text);
   if (!time || time->count() < 0) {
@@ -110,10 +110,20 @@ std::string forced_parallelism(Name name, Text text, SettingValues& values) {
   return any_boolean(name, text, values);
 }
 
+// Unlike a timeout, it is off at -1, and zero is a time.
+std::string slow_statement(Name name, Text text, SettingValues& values) {
+  if (parse_milliseconds(text) == milliseconds(-1)) {
+    values.slow_statement = std::nullopt;
+    return "-1";
+  }
+  std::string shown = timeout<&SettingValues::slow_statement>(name, text, values);
+  values.slow_statement = values.slow_statement.value_or(Duration::zero());
+  return shown;
+}
+
 std::string application_name(Name /*name*/, Text text, SettingValues& /*values*/) {
   std::string cleaned(text.substr(0, 63));
-  std::ranges::replace_if(
-      cleaned, [](char c) { return c < ' ' || c > '~'; }, '?');
+  std::ranges::replace_if(cleaned, [](char c) { return c < ' ' || c > '~'; }, '?');
   return cleaned;
 }
 
@@ -206,6 +216,7 @@ std::string time_zone(Name name, Text text, SettingValues& values) {
 }
 
 constexpr bool kReported = true;
+constexpr bool kForSuperusers = true;
 
 constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     // Honoured.
@@ -223,6 +234,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"idle_session_timeout", "0", timeout<&SettingValues::idle_session_timeout>},
     {"lock_timeout", "0", timeout<&SettingValues::lock_timeout>},
     {"max_parallel_workers_per_gather", "1024", parallel_helpers},
+    {"log_min_duration_statement", "-1", slow_statement, !kReported, kForSuperusers},
     {"search_path", "\"$user\", public", search_path},
     {"statement_timeout", "0", timeout<&SettingValues::statement_timeout>},
     {"TimeZone", "UTC", time_zone, kReported},
@@ -237,7 +249,6 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"default_with_oids", "off", only_initial},
     {"IntervalStyle", "postgres", only_initial, kReported},
     {"quote_all_identifiers", "off", only_initial},
-    {"role", "none", only_initial},
     {"session_replication_role", "origin", only_initial},
     {"standard_conforming_strings", "on", only_initial, kReported},
     {"transform_null_equals", "off", only_initial},
@@ -268,7 +279,6 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
 
     // Fixed.
     {"integer_datetimes", "on", nullptr, kReported},
-    {"is_superuser", "on", nullptr, kReported},
     {"lc_collate", "C", nullptr},
     {"lc_ctype", "C.UTF-8", nullptr},
     {"max_identifier_length", "63", nullptr},
@@ -282,6 +292,8 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     // These follow the transaction, the node or the login: Environment supplies their values.
     {"baton.commit_lsn", "", nullptr},
     {"in_hot_standby", "", nullptr, kReported},
+    {"is_superuser", "", nullptr, kReported},
+    {"role", "", nullptr},
     {"session_authorization", "", nullptr, kReported},
     {"transaction_deferrable", "", nullptr},
     {"transaction_isolation", "", nullptr},

@@ -29,14 +29,18 @@ class SettingScopes {
   // No text means the value at login.
   void set(std::string_view name, std::optional<std::string_view> text, bool local) {
     const std::string_view value = text.value_or(at_login_->find(name).value_or(""));
-    State next{state_.current->with(name, value), state_.after_commit};
+    change([&](const Settings& settings) { return settings.with(name, value); }, local);
+  }
+  template <typename Change>
+  void change(const Change& changed, bool local) {
+    State next{changed(*state_.current), state_.after_commit};
     if (!local) {
-      next.after_commit = state_.after_commit == state_.current
-                              ? next.current
-                              : state_.after_commit->with(name, value);
+      next.after_commit =
+          state_.after_commit == state_.current ? next.current : changed(*state_.after_commit);
     }
     restore(std::move(next));
   }
+  const Settings& at_login() const { return *at_login_; }
   void reset_all() { restore({at_login_, at_login_}); }
 
   // For savepoints.

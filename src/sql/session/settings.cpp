@@ -46,6 +46,17 @@ SettingsPtr Settings::with(std::string_view name, std::string_view text) const {
   return next;
 }
 
+SettingsPtr Settings::with(AssumedRoles roles) const {
+  auto next = std::make_shared<Settings>(*this);
+  next->values_.assumed = roles;
+  return next;
+}
+
+std::string_view canonical_setting_name(std::string_view name) {
+  const SettingDefinition* definition = find_setting(name);
+  return definition != nullptr ? definition->name : name;
+}
+
 std::optional<std::string_view> Settings::find(std::string_view name) const {
   if (const auto changed = changed_.find(lower(name)); changed != changed_.end()) {
     return changed->second;

@@ -16,6 +16,7 @@
 #include "base/error.h"
 #include "sql/ast/statement.h"
 #include "sql/plan/parallelism.h"
+#include "types/type.h"
 
 namespace baton::sql {
 
@@ -24,9 +25,18 @@ using Isolation = ast::TransactionModes::Isolation;
 class Settings;
 using SettingsPtr = std::shared_ptr<const Settings>;
 
+// What SET SESSION AUTHORIZATION and SET ROLE have chosen. Zero for nothing.
+struct AssumedRoles {
+  friend bool operator==(const AssumedRoles&, const AssumedRoles&) = default;
+
+  types::Oid session = 0;
+  types::Oid role = 0;
+};
+
 // The settings that Baton acts on, ready for use.
 struct SettingValues {
   std::vector<std::string> search_path = {"$user", "public"};
+  AssumedRoles assumed;
   absl::TimeZone zone;
   int extra_float_digits = 1;
   std::optional<Duration> statement_timeout;
@@ -34,6 +44,7 @@ struct SettingValues {
   std::optional<Duration> transaction_timeout;
   std::optional<Duration> idle_in_transaction_timeout;
   std::optional<Duration> idle_session_timeout;
+  std::optional<Duration> slow_statement;  // One that takes this long is logged.
   Isolation isolation = Isolation::kReadCommitted;
   bool read_only = false;
   bool deferrable = false;
@@ -50,11 +61,14 @@ struct SettingDefinition {
   // Null for a setting that cannot be changed.
   std::string (*apply)(std::string_view name, std::string_view text, SettingValues& values);
   bool reported = false;  // Sent to the client whenever it changes.
+  bool for_superusers = false;
 };
 
 std::span<const SettingDefinition> setting_definitions();
 // Names are matched in any case.
 const SettingDefinition* find_setting(std::string_view name);
+
+std::string_view canonical_setting_name(std::string_view name);
 
 // Reads a time such as "250ms" or "2min". A bare number is milliseconds.
 std::optional<std::chrono::milliseconds> parse_milliseconds(std::string_view text);
@@ -69,6 +83,7 @@ class Settings {
 
   // A name with a dot in it is the application's own, and takes any text.
   SettingsPtr with(std::string_view name, std::string_view text) const;
+  SettingsPtr with(AssumedRoles roles) const;
   // Nothing if there is no such setting.
   std::optional<std::string_view> find(std::string_view name) const;
 

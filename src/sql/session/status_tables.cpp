@@ -14,7 +14,6 @@ using types::Value;
 using enum types::TypeId;
 
 constexpr catalog::Oid kFirstStatusOid = 12900;
-constexpr std::size_t kShownQueryBytes = 1024;
 
 const Environment& env_of(const VirtualContext& context) {
   return dynamic_cast<const Environment&>(context.facts);
@@ -22,38 +21,6 @@ const Environment& env_of(const VirtualContext& context) {
 
 Value text(const VirtualContext& context, std::string_view value) {
   return Value::of_bytes(context.arena.copy(value));
-}
-
-Value time_or_null(std::int64_t time) { return time == 0 ? Value::null() : Value::of_int(time); }
-
-std::string_view shortened(std::string_view query) {
-  std::size_t end = std::min(query.size(), kShownQueryBytes);
-  while (end < query.size() && (query[end] & 0xC0) == 0x80) {
-    --end;  // Back to the start of a character.
-  }
-  return query.substr(0, end);
-}
-
-void activity_rows(const VirtualContext& context, RowSink& sink) {
-  for (const ActivityReport& session : env_of(context).engine.activities.list()) {
-    const Settings& settings = session.settings ? *session.settings : *Settings::defaults();
-    sink.add(std::array{
-        text(context, context.facts.database_name()),
-        Value::of_int(session.pid),
-        text(context, context.facts.user_name()),
-        text(context, *settings.find("application_name")),
-        text(context, session.client.host),
-        Value::of_int(session.client.port),
-        time_or_null(session.session_start),
-        time_or_null(session.transaction_start),
-        time_or_null(session.query_start),
-        time_or_null(session.state_change),
-        session.waits_for_lock ? text(context, "Lock") : Value::null(),
-        text(context, session.state),
-        text(context, session.query ? shortened(*session.query) : ""),
-        text(context, "client backend"),
-    });
-  }
 }
 
 void horizon_rows(const VirtualContext& context, RowSink& sink) {
@@ -113,21 +80,6 @@ void add_status_tables(std::vector<catalog::Table>& tables) {
                       .columns = std::move(columns),
                       .virtual_rows = rows});
   };
-  add("pg_stat_activity", activity_rows,
-      {{"datname", kName},
-       {"pid", kInt4},
-       {"usename", kName},
-       {"application_name", kText},
-       {"client_addr", kText},
-       {"client_port", kInt4},
-       {"backend_start", kTimestampTz},
-       {"xact_start", kTimestampTz},
-       {"query_start", kTimestampTz},
-       {"state_change", kTimestampTz},
-       {"wait_event_type", kText},
-       {"state", kText},
-       {"query", kText},
-       {"backend_type", kText}});
   add("baton_horizon", horizon_rows,
       {{"holder", kText}, {"xmin", kInt8}, {"age_seconds", kFloat8}, {"retained_bytes", kInt8}});
   add("baton_nodes", node_rows,

@@ -16,17 +16,26 @@ catalog::CatalogPtr catalog_without_snapshot(Environment& env) {
   return env.catalogs.newest_catalog();
 }
 
-catalog::Oid find_table(Environment& env, const ast::QualifiedName& name) {
-  return catalog_without_snapshot(env)
-      ->resolve_table(name.schema, name.name, env.search_path())
-      .oid;
+catalog::Oid find_table(Environment& env, const ast::QualifiedName& name, ast::Lock::Mode mode) {
+  using Mode = ast::Lock::Mode;
+  const catalog::CatalogPtr catalog = catalog_without_snapshot(env);
+  const catalog::Table& table = catalog->resolve_table(name.schema, name.name, env.search_path());
+  env.refresh_identity();
+  env.authority().require(*catalog->find_schema(table.schema), catalog::kUsage);
+  env.authority().require(table, mode == Mode::kAccessShare
+                                     ? catalog::kSelect
+                                     : catalog::kUpdate | catalog::kDelete | catalog::kTruncate |
+                                           (mode == Mode::kRowExclusive ? catalog::kInsert : 0));
+  return table.oid;
 }
 
 // The name may have passed to another table during the wait.
-void lock_table(Environment& env, const ast::QualifiedName& name, txn::TableLock mode,
-                txn::WaitPolicy policy) {
-  for (catalog::Oid locked = catalog::kNoOid, table = find_table(env, name); table != locked;
-       locked = std::exchange(table, find_table(env, name))) {
+void lock_table(Environment& env, const ast::QualifiedName& name, const ast::Lock& lock) {
+  const auto mode = lock.mode <= ast::Lock::Mode::kRowExclusive ? txn::TableLock::kWrite
+                                                                : txn::TableLock::kExclusive;
+  const auto policy = lock.nowait ? txn::WaitPolicy::kNoWait : txn::WaitPolicy::kWait;
+  for (catalog::Oid locked = catalog::kNoOid, table = find_table(env, name, lock.mode);
+       table != locked; locked = std::exchange(table, find_table(env, name, lock.mode))) {
     if (!env.transaction.lock_table(table, mode, policy)) {
       throw SqlError(sqlstate::kLockNotAvailable, "could not obtain lock on relation \"{}\"",
                      name.name);
@@ -46,6 +55,17 @@ void check_vacuum_option(const ast::Option& option, std::string_view command) {
 
 }  // namespace
 
+ddl::Context ddl_context(Environment& env) {
+  env.authority();  // The session must still be entitled to its role.
+  return {env.catalogs,
+          env,
+          env.functions,
+          env.engine.workspace,
+          [&env](const SqlError& message) { env.notice(message); },
+          [&env](const SqlError& message) { env.warn(message); },
+          [&env](const plan::Plan& plan) { env.authorize(plan); }};
+}
+
 void start(Environment& env, Portal& portal, const ast::Ddl& ddl) {
   env.block.require_writable(ddl::command_name(ddl));
   const bool stands_alone = ddl::runs_own_transactions(ddl);
@@ -55,9 +75,7 @@ void start(Environment& env, Portal& portal, const ast::Ddl& ddl) {
   }
   env.block.mark_as_queried();
   env.use_newest_catalog();
-  const auto notice = [&](const SqlError& message) { env.notice(message); };
-  portal.start_command(
-      ddl::execute(ddl, {env.catalogs, env, env.functions, env.engine.workspace, notice}));
+  portal.start_command(ddl::execute(ddl, ddl_context(env)));
   if (stands_alone) {
     env.block.commit_if_implicit();
   }
@@ -74,12 +92,9 @@ void start(Environment& env, Portal& portal, const ast::Lock& lock) {
   }
   for (const ast::QualifiedName& name : lock.tables) {
     if (lock.mode == Mode::kAccessShare || !is_primary) {
-      find_table(env, name);
+      find_table(env, name, lock.mode);
     } else {
-      lock_table(
-          env, name,
-          lock.mode <= Mode::kRowExclusive ? txn::TableLock::kWrite : txn::TableLock::kExclusive,
-          lock.nowait ? txn::WaitPolicy::kNoWait : txn::WaitPolicy::kWait);
+      lock_table(env, name, lock);
     }
   }
   portal.start_command("LOCK TABLE");

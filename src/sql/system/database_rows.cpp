@@ -1,6 +1,5 @@
-// The system tables that describe the database as a whole: schemas, types, roles and settings.
-#include <array>
-
+// The system tables that describe the database as a whole: schemas, types and settings.
+#include "sql/system/acl_text.h"
 #include "sql/system/comments.h"
 #include "sql/system/row_builder.h"
 #include "sql/system/table_rows.h"
@@ -15,15 +14,11 @@ using catalog::VirtualContext;
 void pg_namespace_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
   for (const catalog::Schema& schema : context.catalog.schemas()) {
-    rows.start({{"oid", schema.oid}, {"nspname", schema.name}, {"nspowner", kOwnerRole}});
-    // As PostgreSQL sets it up, or pg_dump would write statements to make up the difference.
-    if (schema.name == "public") {
-      const std::array grants{types::Value::of_bytes("pg_database_owner=UC/pg_database_owner"),
-                              types::Value::of_bytes("=U/pg_database_owner")};
-      rows.set({{"nspowner", kDatabaseOwnerRole},
-                {"nspacl", types::make_array(types::TypeId::kAclItem, grants, context.arena)}});
-    }
-    rows.finish();
+    const catalog::Access& access = context.catalog.rights().access(schema.oid);
+    rows.add({{"oid", schema.oid},
+              {"nspname", schema.name},
+              {"nspowner", access.owner},
+              {"nspacl", acl_value(access.acl, context.catalog.rights(), context.arena)}});
   }
 }
 
@@ -46,7 +41,7 @@ void pg_type_rows(const VirtualContext& context, RowSink& sink) {
     rows.add({{"oid", type.id},
               {"typname", type.name},
               {"typnamespace", kSystemSchema},
-              {"typowner", kOwnerRole},
+              {"typowner", catalog::kBootstrapRole},
               {"typlen", type.length},
               {"typbyval", is_passed_by_value(type)},
               {"typtype", pseudo ? 'p' : 'b'},
@@ -76,7 +71,7 @@ void pg_collation_rows(const VirtualContext& context, RowSink& sink) {
     rows.add({{"oid", oid},
               {"collname", name},
               {"collnamespace", kSystemSchema},
-              {"collowner", kOwnerRole},
+              {"collowner", catalog::kBootstrapRole},
               {"collprovider", oid == kDefaultCollation ? 'd' : 'c'},
               {"collisdeterministic", true},
               {"collencoding", -1},
@@ -86,10 +81,12 @@ void pg_collation_rows(const VirtualContext& context, RowSink& sink) {
 }
 
 void pg_database_rows(const VirtualContext& context, RowSink& sink) {
+  const catalog::Rights& rights = context.catalog.rights();
   RowBuilder(context, sink)
-      .add({{"oid", kDatabase},
+      .add({{"oid", catalog::kDatabase},
+            {"datacl", acl_value(rights.access(catalog::kDatabase).acl, rights, context.arena)},
             {"datname", context.facts.database_name()},
-            {"datdba", kOwnerRole},
+            {"datdba", catalog::kBootstrapRole},
             {"encoding", kUtf8Encoding},
             {"datlocprovider", 'c'},
             {"datallowconn", true},
@@ -101,28 +98,9 @@ void pg_database_rows(const VirtualContext& context, RowSink& sink) {
 
 void pg_tablespace_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder(context, sink)
-      .add({{"oid", kDefaultTablespace}, {"spcname", "pg_default"}, {"spcowner", kOwnerRole}});
-}
-
-void pg_roles_rows(const VirtualContext& context, RowSink& sink) {
-  RowBuilder rows(context, sink);
-  for (const bool owner : {true, false}) {
-    rows.add({{"oid", owner ? kOwnerRole : kDatabaseOwnerRole},
-              {"rolname", owner ? context.facts.user_name() : kDatabaseOwnerName},
-              {"rolsuper", owner},
-              {"rolinherit", true},
-              {"rolcanlogin", owner},
-              {"rolconnlimit", -1},
-              {"rolpassword", "********"}});
-  }
-}
-
-void pg_user_rows(const VirtualContext& context, RowSink& sink) {
-  RowBuilder(context, sink)
-      .add({{"usename", context.facts.user_name()},
-            {"usesysid", kOwnerRole},
-            {"usesuper", true},
-            {"passwd", "********"}});
+      .add({{"oid", kDefaultTablespace},
+            {"spcname", "pg_default"},
+            {"spcowner", catalog::kBootstrapRole}});
 }
 
 void pg_settings_rows(const VirtualContext& context, RowSink& sink) {

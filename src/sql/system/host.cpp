@@ -35,8 +35,8 @@ std::optional<std::string> Host::object_name(TypeId kind, types::Oid oid) {
       return types::quote_identifier(schema->name);
     }
   } else if (kind == TypeId::kRegRole) {
-    if (const std::optional<std::string_view> role = role_name(facts(), oid)) {
-      return types::quote_identifier(*role);
+    if (const catalog::Authority* found = catalog.rights().find(oid)) {
+      return types::quote_identifier(found->role().name);
     }
   } else if (kind == TypeId::kRegProc && oid == kArrayInFunction) {
     return "array_in";
@@ -57,12 +57,7 @@ types::Oid Host::object_oid(TypeId kind, std::string_view name) {
     return schema->oid;
   }
   if (kind == TypeId::kRegRole) {
-    for (const types::Oid role : {kOwnerRole, kDatabaseOwnerRole}) {
-      if (role_name(facts(), role) == identifier(name)) {
-        return role;
-      }
-    }
-    throw SqlError(sqlstate::kUndefinedObject, "role \"{}\" does not exist", identifier(name));
+    return statement_catalog().rights().get(identifier(name)).role().oid;
   }
   // Drivers tell array types by this function. No other has an OID.
   if (kind == TypeId::kRegProc && (name == "array_in" || name == "pg_catalog.array_in")) {
@@ -71,17 +66,11 @@ types::Oid Host::object_oid(TypeId kind, std::string_view name) {
   throw unsupported(fmt::format("naming a {}", types::format_type(kind)));
 }
 
-std::optional<std::string_view> role_name(const catalog::SessionFacts& facts, types::Oid role) {
-  if (role != kOwnerRole && role != kDatabaseOwnerRole) {
-    return std::nullopt;
-  }
-  return role == kOwnerRole ? facts.user_name() : kDatabaseOwnerName;
-}
-
 void add_functions(types::Registry& registry) {
   add_sequence_functions(registry);
   add_definition_functions(registry);
   add_object_functions(registry);
+  add_privilege_functions(registry);
 }
 
 }  // namespace baton::sql::system

@@ -1,4 +1,4 @@
-// The functions that look objects up, and tell their visibility, privileges and size.
+// The functions that look objects up, and tell their visibility and size.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -45,7 +45,8 @@ std::optional<Oid> find_object(const Call& call, TypeId kind, std::string_view n
   try {
     return host_of(call).object_oid(kind, name);
   } catch (const SqlError& error) {
-    if (error.state != sqlstate::kUndefinedTable && error.state != sqlstate::kInvalidSchemaName) {
+    if (error.state != sqlstate::kUndefinedTable && error.state != sqlstate::kInvalidSchemaName &&
+        error.state != sqlstate::kUndefinedObject) {
       throw;
     }
     return std::nullopt;
@@ -68,6 +69,7 @@ void add_lookups(Registry& registry) {
   };
   registry.function("to_regclass", {kText}, kRegClass, by_name).stable();
   registry.function("to_regnamespace", {kText}, kRegNamespace, by_name).stable();
+  registry.function("to_regrole", {kText}, kRegRole, by_name).stable();
   registry.function("to_regtype", {kText}, kRegType, [](std::string_view name) {
     const std::optional<types::Type> type = types::parse_type_name(name);
     return type ? std::optional(raw(type->id)) : std::nullopt;
@@ -75,8 +77,8 @@ void add_lookups(Registry& registry) {
   registry
       .function("pg_get_userbyid", {kOid}, kName,
                 [](const Call& call, Oid oid) {
-                  const auto name = role_name(host_of(call).facts(), oid);
-                  return name ? std::string(*name) : fmt::format("unknown (OID={})", oid);
+                  const auto* found = host_of(call).statement_catalog().rights().find(oid);
+                  return found ? found->role().name : fmt::format("unknown (OID={})", oid);
                 })
       .stable();
   registry.function("pg_encoding_to_char", {kInt4}, kName, [](std::int64_t encoding) {
@@ -107,75 +109,6 @@ void list_options(Row row, RowList& list) {
     list.add(equals != std::string_view::npos ? Value::of_bytes(option.substr(equals + 1))
                                               : Value::null());
   }
-}
-
-// What the owner, and everyone, may do with a new object of the kind that this letter names.
-Value default_privileges(const Call& call, char kind, Oid owner) {
-  struct Defaults {
-    char kind;
-    std::string_view owner;
-    std::string_view everyone;
-  };
-  constexpr std::array<Defaults, 12> kDefaults{{{'r', "arwdDxt", ""},
-                                                {'s', "rwU", ""},
-                                                {'n', "UC", ""},
-                                                {'d', "CTc", "Tc"},
-                                                {'f', "X", "X"},
-                                                {'l', "U", "U"},
-                                                {'T', "U", "U"},
-                                                {'L', "rw", ""},
-                                                {'t', "C", ""},
-                                                {'F', "U", ""},
-                                                {'S', "U", ""},
-                                                {'c', "", ""}}};
-  const auto* const found = std::ranges::find(kDefaults, kind, &Defaults::kind);
-  if (found == kDefaults.end()) {
-    throw SqlError(sqlstate::kInvalidParameterValue, "unrecognized object type abbreviation");
-  }
-  const std::string role =
-      host_of(call).object_name(kRegRole, owner).value_or(fmt::to_string(owner));
-  std::vector<Value> items;
-  const auto grant = [&](std::string_view to, std::string_view privileges) {
-    if (!privileges.empty()) {
-      const std::string item = fmt::format("{}={}/{}", to, privileges, role);
-      items.push_back(Value::of_bytes(call.arena().copy(item)));
-    }
-  };
-  grant("", found->everyone);
-  grant(role, found->owner);
-  return types::make_array(kAclItem, items, call.arena());
-}
-
-// The one role is a superuser, so it has every privilege on whatever exists.
-void add_privileges(Registry& registry) {
-  registry
-      .function("acldefault", {kChar, kOid}, kAclItemArray,
-                [](const Call& call, char kind, Oid owner) {
-                  return default_privileges(call, kind, owner);
-                })
-      .stable();
-  for (const char* name :
-       {"has_table_privilege", "has_sequence_privilege", "has_any_column_privilege"}) {
-    registry
-        .function(name, {kText, kText}, kBool,
-                  [](const Call& call, std::string_view relation, std::string_view /*privilege*/) {
-                    return host_of(call).object_oid(kRegClass, relation) != 0;
-                  })
-        .stable();
-    registry
-        .function(name, {kOid, kText}, kBool,
-                  [](const Call& call, Oid oid, std::string_view /*privilege*/) {
-                    return relation_of(call, oid) ? Value::of_bool(true) : Value::null();
-                  })
-        .stable();
-  }
-  registry
-      .function("has_schema_privilege", {kText, kText}, kBool,
-                [](const Call& call, std::string_view schema, std::string_view /*privilege*/) {
-                  return host_of(call).object_oid(kRegNamespace, types::quote_identifier(schema)) !=
-                         0;
-                })
-      .stable();
 }
 
 enum SizeParts : unsigned { kOwnTree = 1, kLargeValues = 2, kIndexes = 4 };
@@ -224,7 +157,6 @@ std::string pretty_size(std::int64_t bytes) {
 
 void add_object_functions(Registry& registry) {
   add_lookups(registry);
-  add_privileges(registry);
   registry
       .set_function("pg_options_to_table", {kTextArray}, kRecord,
                     types::list_opener([](Row row, RowList& list) { list_options(row, list); }))

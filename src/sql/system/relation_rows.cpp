@@ -3,6 +3,7 @@
 
 #include <cmath>
 
+#include "sql/system/acl_text.h"
 #include "sql/system/constraint_list.h"
 #include "sql/system/definitions.h"
 #include "sql/system/row_builder.h"
@@ -40,16 +41,19 @@ char action_letter(catalog::KeyAction action) { return "arcnd"[raw(action)]; }
 RowBuilder& start_class(RowBuilder& rows, const VirtualContext& context, catalog::Relation relation,
                         TreeId tree) {
   const TreeSize size = estimate_size(context.view, tree);
-  return rows.start({{"oid", relation.oid()},
-                     {"relname", relation.name()},
-                     {"relnamespace", relation.table->schema},
-                     {"relowner", kOwnerRole},
-                     {"relfilenode", static_cast<Oid>(tree)},
-                     {"relpages", static_cast<std::int32_t>(std::ceil(size.bytes / kBlockBytes))},
-                     {"reltuples", Value::of_double(static_cast<float>(std::round(size.entries)))},
-                     {"relpersistence", 'p'},
-                     {"relispopulated", true},
-                     {"relreplident", 'n'}});
+  const catalog::Rights& rights = context.catalog.rights();
+  return rows.start(
+      {{"oid", relation.oid()},
+       {"relname", relation.name()},
+       {"relnamespace", relation.table->schema},
+       {"relowner", rights.access(relation.table->oid).owner},
+       {"relacl", acl_value(rights.access(relation.oid()).acl, rights, context.arena)},
+       {"relfilenode", static_cast<Oid>(tree)},
+       {"relpages", static_cast<std::int32_t>(std::ceil(size.bytes / kBlockBytes))},
+       {"reltuples", Value::of_double(static_cast<float>(std::round(size.entries)))},
+       {"relpersistence", 'p'},
+       {"relispopulated", true},
+       {"relreplident", 'n'}});
 }
 
 RowBuilder& start_attribute(RowBuilder& rows, Oid relation, std::string_view name, int number,
@@ -69,6 +73,14 @@ RowBuilder& start_attribute(RowBuilder& rows, Oid relation, std::string_view nam
                      {"attstorage", storage_letter(info)},
                      {"attislocal", true},
                      {"attcollation", collation_of(type.id)}});
+}
+
+Value column_acl(const VirtualContext& context, const Table& table, ColumnPosition column) {
+  const catalog::Rights& rights = context.catalog.rights();
+  const std::vector<catalog::Acl>& lists = rights.access(table.oid).columns;
+  const bool has_any =
+      column < lists.size() && !lists[column].empty() && !table.columns[column].dropped;
+  return has_any ? acl_value(lists[column], rights, context.arena) : Value::null();
 }
 
 // Several are shown as a row, so that the text is still one expression.
@@ -174,13 +186,15 @@ void pg_attribute_rows(const VirtualContext& context, RowSink& sink) {
   for (const TablePtr& table : context.catalog.tables()) {
     int number = 0;
     for (const Column& column : table->columns) {
-      start_attribute(rows, table->oid, column.name, ++number, column.type)
+      start_attribute(rows, table->oid, column.name, number + 1, column.type)
           .set({{"atttypid", column.dropped ? TypeId::kInvalid : column.type.id},
                 {"attnotnull", column.not_null},
                 {"atthasdef", !column.default_sql.empty()},
                 {"attidentity", "\0da"[raw(column.identity)]},
-                {"attisdropped", column.dropped}})
+                {"attisdropped", column.dropped},
+                {"attacl", column_acl(context, *table, number)}})
           .finish();
+      ++number;
     }
     for (const Index& index : table->indexes) {
       number = 0;

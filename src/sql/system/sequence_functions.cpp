@@ -22,7 +22,23 @@ const Table& sequence_of(Host& host, Oid oid) {
   return *relation.table;
 }
 
+// One of the privileges is enough.
+const Table& permitted_sequence(Host& host, Oid oid, catalog::Privileges privileges) {
+  const Table& sequence = sequence_of(host, oid);
+  host.facts().authority().require(sequence, privileges);
+  return sequence;
+}
+
+const Table& sequence_to_advance(Host& host, Oid oid) {
+  return permitted_sequence(host, oid, catalog::kUsage | catalog::kUpdate);
+}
+
+const Table& sequence_to_read(Host& host, Oid oid) {
+  return permitted_sequence(host, oid, catalog::kUsage | catalog::kSelect);
+}
+
 // A kernel of its own, so that a load finds the session once for each batch.
+template <const Table& (*kFind)(Host&, Oid)>
 void next_values(const Call& call, Value* out) {
   Host& host = host_of(call);
   host.require_writable("nextval()");
@@ -30,14 +46,14 @@ void next_values(const Call& call, Value* out) {
   for (std::size_t row = 0; row < call.rows; ++row) {
     const Value oid = call.args[0][row];
     out[row] = oid.is_null() ? Value::null()
-                             : Value::of_int(session.next_value(sequence_of(host, oid.as_int())));
+                             : Value::of_int(session.next_value(kFind(host, oid.as_int())));
   }
 }
 
 std::int64_t set_value(const Call& call, Oid oid, std::int64_t value, bool called) {
   Host& host = host_of(call);
   host.require_writable("setval()");
-  host.catalog_session().set_value(sequence_of(host, oid), value, called);
+  host.catalog_session().set_value(permitted_sequence(host, oid, catalog::kUpdate), value, called);
   return value;
 }
 
@@ -62,18 +78,30 @@ std::optional<std::string> serial_sequence(Host& host, std::string_view table_na
 }  // namespace
 
 void add_sequence_functions(types::Registry& registry) {
-  registry.add(types::FunctionKind::kScalar, "nextval", std::array{kRegClass}, kInt8, next_values)
+  registry
+      .add(types::FunctionKind::kScalar, "nextval", std::array{kRegClass}, kInt8,
+           next_values<sequence_to_advance>)
+      .varying();
+  // An identity column takes no privilege on its sequence. No query can spell this operator.
+  registry
+      .add(types::FunctionKind::kOperator, "next value for", std::array{kRegClass}, kInt8,
+           next_values<sequence_of>)
       .varying();
   registry
       .function("currval", {kRegClass}, kInt8,
                 [](const Call& call, Oid oid) {
                   Host& host = host_of(call);
-                  return host.catalog_session().current_value(sequence_of(host, oid));
+                  return host.catalog_session().current_value(sequence_to_read(host, oid));
                 })
       .varying();
   registry
       .function("lastval", {}, kInt8,
-                [](const Call& call) { return host_of(call).catalog_session().last_value(); })
+                [](const Call& call) {
+                  Host& host = host_of(call);
+                  const std::int64_t value = host.catalog_session().last_value();
+                  sequence_to_read(host, host.catalog_session().last_sequence());
+                  return value;
+                })
       .varying();
   registry
       .function("setval", {kRegClass, kInt8}, kInt8,

@@ -27,6 +27,17 @@ std::vector<const Table*> tables_of(const VirtualContext& context,
   return tables;
 }
 
+std::string owner_of(const VirtualContext& context, catalog::Oid object) {
+  const catalog::Rights& rights = context.catalog.rights();
+  return rights.name_of(rights.access(object).owner);
+}
+
+// information_schema lists only what the role has something to do with.
+bool is_listed(const VirtualContext& context, const Table& table, catalog::Privileges by = ~0) {
+  const catalog::Authority& viewer = context.facts.authority();
+  return viewer.owns(table.oid) || (viewer.held_on_any_column(table) & by) != 0;
+}
+
 Definitions definitions(const VirtualContext& context) {
   return {context.catalog, context.facts.search_path()};
 }
@@ -73,7 +84,7 @@ void pg_tables_rows(const VirtualContext& context, RowSink& sink) {
   for (const Table* table : tables_of(context, {TableKind::kTable})) {
     rows.add({{"schemaname", context.catalog.schema_name(table->schema)},
               {"tablename", table->name},
-              {"tableowner", context.facts.user_name()},
+              {"tableowner", owner_of(context, table->oid)},
               {"hasindexes", !table->indexes.empty()}});
   }
 }
@@ -95,7 +106,7 @@ void pg_views_rows(const VirtualContext& context, RowSink& sink) {
   for (const Table* view : tables_of(context, {TableKind::kView})) {
     rows.add({{"schemaname", context.catalog.schema_name(view->schema)},
               {"viewname", view->name},
-              {"viewowner", context.facts.user_name()},
+              {"viewowner", owner_of(context, view->oid)},
               {"definition", definitions(context).view(*view)}});
   }
 }
@@ -105,9 +116,11 @@ void pg_sequences_rows(const VirtualContext& context, RowSink& sink) {
   for (const Table* table : tables_of(context, {TableKind::kSequence})) {
     const catalog::Sequence& sequence = table->sequence;
     const catalog::CounterState state = context.session.read_sequence(*table);
+    const bool shown = state.called && (context.facts.authority().held(*table) &
+                                        (catalog::kSelect | catalog::kUsage)) != 0;
     rows.add({{"schemaname", context.catalog.schema_name(table->schema)},
               {"sequencename", table->name},
-              {"sequenceowner", context.facts.user_name()},
+              {"sequenceowner", owner_of(context, table->oid)},
               {"data_type", sequence.type.id},
               {"start_value", sequence.start},
               {"min_value", sequence.min},
@@ -115,22 +128,28 @@ void pg_sequences_rows(const VirtualContext& context, RowSink& sink) {
               {"increment_by", sequence.increment},
               {"cycle", sequence.cycle},
               {"cache_size", sequence.cache},
-              {"last_value", state.called ? Value::of_int(state.last) : Value::null()}});
+              {"last_value", shown ? Value::of_int(state.last) : Value::null()}});
   }
 }
 
 void schemata_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
   for (const catalog::Schema& schema : context.catalog.schemas()) {
+    if (context.facts.authority().held(schema.oid, catalog::Securable::kSchema) == 0) {
+      continue;
+    }
     rows.add({{"catalog_name", context.facts.database_name()},
               {"schema_name", schema.name},
-              {"schema_owner", context.facts.user_name()}});
+              {"schema_owner", owner_of(context, schema.oid)}});
   }
 }
 
 void tables_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
   for (const Table* table : tables_of(context, {TableKind::kTable, TableKind::kView})) {
+    if (!is_listed(context, *table)) {
+      continue;
+    }
     start_with_table(rows, context, *table)
         .set({{"table_type", table->kind == TableKind::kView ? "VIEW" : "BASE TABLE"}})
         .finish();
@@ -141,6 +160,11 @@ void columns_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
   for (const Table* table : tables_of(context, {TableKind::kTable, TableKind::kView})) {
     for (const catalog::ColumnPosition position : table->live_columns()) {
+      const catalog::Authority& viewer = context.facts.authority();
+      if (!viewer.owns(table->oid) &&
+          (viewer.held(*table, position) & catalog::kColumnPrivileges) == 0) {
+        continue;
+      }
       const catalog::Column& column = table->columns[position];
       const TypeId type = column.type.id;
       const bool identity = column.identity != catalog::Identity::kNone;
@@ -167,6 +191,9 @@ void columns_rows(const VirtualContext& context, RowSink& sink) {
 void table_constraints_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
   for (const Constraint& constraint : all_constraints(context.catalog)) {
+    if (!is_listed(context, *constraint.table, ~catalog::kSelect)) {
+      continue;
+    }
     start_with_constraint(rows, context, constraint)
         .set({{"constraint_type", constraint_keyword(constraint)}})
         .finish();
@@ -176,7 +203,10 @@ void table_constraints_rows(const VirtualContext& context, RowSink& sink) {
 void key_column_usage_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
   for (const Constraint& constraint : all_constraints(context.catalog)) {
-    for (std::size_t i = 0; constraint.check == nullptr && i < constraint.columns.size(); ++i) {
+    if (constraint.check != nullptr || !is_listed(context, *constraint.table)) {
+      continue;
+    }
+    for (std::size_t i = 0; i < constraint.columns.size(); ++i) {
       start_with_constraint(rows, context, constraint)
           .set({{"column_name", constraint.table->columns[constraint.columns[i]].name},
                 {"ordinal_position", i + 1}})

@@ -10,15 +10,15 @@
 namespace baton::sql::system {
 namespace {
 
-struct Definition {
-  catalog::Oid oid;
-  std::string_view name;
-  catalog::VirtualRows rows;
-  std::string_view columns;  // Each is name:type.
-};
-
 // For the kinds of object that Baton does not have. Tools still join these tables.
 void no_rows(const catalog::VirtualContext& /*context*/, catalog::RowSink& /*sink*/) {}
+
+constexpr std::string_view kUserColumns =
+    "usename:name usesysid:oid usecreatedb:bool usesuper:bool userepl:bool usebypassrls:bool "
+    "passwd:text valuntil:timestamptz useconfig:_text";
+constexpr std::string_view kGrantColumns =
+    "grantor:name grantee:name table_catalog:name table_schema:name table_name:name "
+    "privilege_type:varchar is_grantable:varchar with_hierarchy:varchar";
 
 // The OIDs, names and types are PostgreSQL 15's, which is what clients are told to expect.
 constexpr auto kSystemTables = std::to_array<Definition>({
@@ -36,7 +36,12 @@ constexpr auto kSystemTables = std::to_array<Definition>({
      "attcompression:char attnotnull:bool atthasdef:bool atthasmissing:bool attidentity:char "
      "attgenerated:char attisdropped:bool attislocal:bool attinhcount:int4 attcollation:oid "
      "attacl:_aclitem attoptions:_text attfdwoptions:_text attmissingval:_text"},
-    {1261, "pg_auth_members", no_rows, "roleid:oid member:oid grantor:oid admin_option:bool"},
+    {1261, "pg_auth_members", pg_auth_members_rows,
+     "roleid:oid member:oid grantor:oid admin_option:bool"},
+    {catalog::kAuthIdTable, "pg_authid", pg_authid_rows,
+     "oid:oid rolname:name rolsuper:bool rolinherit:bool rolcreaterole:bool rolcreatedb:bool "
+     "rolcanlogin:bool rolreplication:bool rolbypassrls:bool rolconnlimit:int4 rolpassword:text "
+     "rolvaliduntil:timestamptz"},
     {2605, "pg_cast", no_rows,
      "oid:oid castsource:oid casttarget:oid castfunc:oid castcontext:char castmethod:char"},
     {1259, "pg_class", pg_class_rows,
@@ -64,8 +69,9 @@ constexpr auto kSystemTables = std::to_array<Definition>({
      "oid:oid datname:name datdba:oid encoding:int4 datlocprovider:char datistemplate:bool "
      "datallowconn:bool datconnlimit:int4 datfrozenxid:xid datminmxid:xid dattablespace:oid "
      "datcollate:text datctype:text daticulocale:text datcollversion:text datacl:_aclitem"},
-    {2964, "pg_db_role_setting", no_rows, "setdatabase:oid setrole:oid setconfig:_text"},
-    {826, "pg_default_acl", no_rows,
+    {2964, "pg_db_role_setting", pg_db_role_setting_rows,
+     "setdatabase:oid setrole:oid setconfig:_text"},
+    {826, "pg_default_acl", pg_default_acl_rows,
      "oid:oid defaclrole:oid defaclnamespace:oid defaclobjtype:char defaclacl:_aclitem"},
     {2608, "pg_depend", pg_depend_rows,
      "classid:oid objid:oid objsubid:int4 refclassid:oid refobjid:oid refobjsubid:int4 "
@@ -95,7 +101,7 @@ constexpr auto kSystemTables = std::to_array<Definition>({
      "schemaname:name tablename:name indexname:name tablespace:name indexdef:text"},
     {2611, "pg_inherits", no_rows,
      "inhrelid:oid inhparent:oid inhseqno:int4 inhdetachpending:bool"},
-    {3394, "pg_init_privs", no_rows,
+    {3394, "pg_init_privs", pg_init_privs_rows,
      "objoid:oid classoid:oid objsubid:int4 privtype:char initprivs:_aclitem"},
     {2612, "pg_language", no_rows,
      "oid:oid lanname:name lanowner:oid lanispl:bool lanpltrusted:bool lanplcallfoid:oid "
@@ -159,6 +165,7 @@ constexpr auto kSystemTables = std::to_array<Definition>({
      "name:text setting:text unit:text category:text short_desc:text extra_desc:text "
      "context:text vartype:text source:text min_val:text max_val:text enumvals:_text "
      "boot_val:text reset_val:text sourcefile:text sourceline:int4 pending_restart:bool"},
+    {catalog::kShadowTable, "pg_shadow", pg_shadow_rows, kUserColumns},
     {2396, "pg_shdescription", no_rows, "objoid:oid classoid:oid description:text"},
     {3592, "pg_shseclabel", no_rows, "objoid:oid classoid:oid provider:text label:text"},
     {3381, "pg_statistic_ext", no_rows,
@@ -199,9 +206,7 @@ constexpr auto kSystemTables = std::to_array<Definition>({
      "typreceive:regproc typsend:regproc typmodin:regproc typmodout:regproc typanalyze:regproc "
      "typalign:char typstorage:char typnotnull:bool typbasetype:oid typtypmod:int4 typndims:int4 "
      "typcollation:oid typdefaultbin:pg_node_tree typdefault:text typacl:_aclitem"},
-    {12014, "pg_user", pg_user_rows,
-     "usename:name usesysid:oid usecreatedb:bool usesuper:bool userepl:bool usebypassrls:bool "
-     "passwd:text valuntil:timestamptz useconfig:_text"},
+    {12014, "pg_user", pg_user_rows, kUserColumns},
     {1418, "pg_user_mapping", no_rows, "oid:oid umuser:oid umserver:oid umoptions:_text"},
     {12028, "pg_views", pg_views_rows,
      "schemaname:name viewname:name viewowner:name definition:text"},
@@ -222,7 +227,11 @@ constexpr auto kInformationTables = std::to_array<Definition>({
     {13005, "key_column_usage", key_column_usage_rows,
      "constraint_catalog:name constraint_schema:name constraint_name:name table_catalog:name "
      "table_schema:name table_name:name column_name:name ordinal_position:int4"},
+    {13006, "table_privileges", table_privileges_rows, kGrantColumns},
+    {13007, "role_table_grants", role_table_grants_rows, kGrantColumns},
 });
+
+}  // namespace
 
 catalog::Table make_table(const Definition& definition, catalog::Oid schema) {
   catalog::Table table{.oid = definition.oid,
@@ -239,8 +248,6 @@ catalog::Table make_table(const Definition& definition, catalog::Oid schema) {
   }
   return table;
 }
-
-}  // namespace
 
 std::vector<catalog::Table> system_tables() {
   std::vector<catalog::Table> tables;

@@ -22,11 +22,21 @@ RowsOf pg_collation_rows;
 RowsOf pg_database_rows;
 RowsOf pg_description_rows;
 RowsOf pg_namespace_rows;
-RowsOf pg_roles_rows;
 RowsOf pg_settings_rows;
 RowsOf pg_tablespace_rows;
 RowsOf pg_type_rows;
+
+// role_rows.cpp
+RowsOf pg_auth_members_rows;
+RowsOf pg_authid_rows;
+RowsOf pg_db_role_setting_rows;
+RowsOf pg_default_acl_rows;
+RowsOf pg_init_privs_rows;
+RowsOf pg_roles_rows;
+RowsOf pg_shadow_rows;
 RowsOf pg_user_rows;
+RowsOf role_table_grants_rows;
+RowsOf table_privileges_rows;
 
 // summary_rows.cpp
 RowsOf pg_indexes_rows;

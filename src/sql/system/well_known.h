@@ -5,13 +5,6 @@
 
 namespace baton::sql::system {
 
-// The one role, which has the session's user name and owns everything.
-inline constexpr types::Oid kOwnerRole = 10;
-// Stands for the database's owner, and owns the public schema.
-inline constexpr types::Oid kDatabaseOwnerRole = 6171;
-inline constexpr std::string_view kDatabaseOwnerName = "pg_database_owner";
-
-inline constexpr types::Oid kDatabase = 5;
 inline constexpr types::Oid kDefaultTablespace = 1663;
 inline constexpr types::Oid kHeapMethod = 2;
 inline constexpr types::Oid kBtreeMethod = 403;

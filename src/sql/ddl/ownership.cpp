@@ -1,0 +1,176 @@
+#include "sql/ddl/ownership.h"
+
+#include <algorithm>
+
+#include "catalog/shape_rows.h"
+#include "sql/ddl/sequences.h"
+#include "txn/store.h"
+
+namespace baton::sql::ddl {
+namespace {
+
+using catalog::Access;
+using catalog::Acl;
+using catalog::Securable;
+
+// Nothing if that is the initial list.
+std::optional<Acl> default_acl(const catalog::Role& creator, Securable kind, Oid schema) {
+  const Acl initial = catalog::initial_acl(kind, creator.oid);
+  Acl acl = initial;
+  Acl added;
+  for (const catalog::DefaultGrants& defaults : creator.default_grants) {
+    if (defaults.kind == kind && defaults.schema == catalog::kNoOid) {
+      acl = defaults.acl;
+    } else if (defaults.kind == kind && defaults.schema == schema) {
+      added = defaults.acl;
+    }
+  }
+  for (const catalog::Grant& grant : added) {
+    add_grant(acl, grant);
+  }
+  std::ranges::sort(acl, {}, &catalog::Grant::grantee);
+  return acl == initial ? std::nullopt : std::optional(acl);
+}
+
+void create_access(Edit& edit, Oid object, Securable kind, Oid schema, Oid owner) {
+  rely_on_role(edit, owner);
+  const Access access{object, owner,
+                      default_acl(edit.catalog()->rights().acting(owner).role(), kind, schema)};
+  for (const catalog::Grant& grant : access.acl.value_or(Acl())) {
+    rely_on_role(edit, grant.grantee);
+  }
+  if (owner != catalog::kBootstrapRole || access.acl) {
+    save_access(edit, access);
+  }
+}
+
+// No snapshot on any node sees an object that was dropped below the floor.
+void erase_unreachable_accesses(Edit& edit) {
+  const CatalogPtr newest = edit.catalog();
+  const TxnId floor = edit.transaction().store().floor();
+  for (const auto& [object, access] : newest->rights().accesses()) {
+    if (access.dropped_by != TxnId{} && access.dropped_by < floor &&
+        edit.transaction().lock_table(catalog::access_key(object), txn::TableLock::kExclusive,
+                                      txn::WaitPolicy::kNoWait)) {
+      edit.context().session.catalog_written();
+      catalog::erase_access(edit.transaction(), object);
+    }
+  }
+}
+
+void hand_over(Edit& edit, Oid object, Oid owner) {
+  Access access = lock_access(edit, object);
+  if (access.acl) {
+    catalog::replace_role(*access.acl, access.owner, owner);
+  }
+  for (Acl& column : access.columns) {
+    catalog::replace_role(column, access.owner, owner);
+  }
+  access.owner = rely_on_role(edit, owner);
+  save_access(edit, access);
+}
+
+}  // namespace
+
+Oid find_role(const Edit& edit, const ast::RoleSpec& role) {
+  switch (role.kind) {
+    case ast::RoleSpec::Kind::kCurrent:
+      return edit.context().facts.current_role();
+    case ast::RoleSpec::Kind::kSession:
+      return edit.context().facts.session_role();
+    default:
+      return edit.catalog()->rights().get(role.name).role().oid;
+  }
+}
+
+Oid rely_on_role(Edit& edit, Oid role) {
+  if (role >= catalog::kFirstUserOid) {
+    edit.transaction().lock_table(role, txn::TableLock::kWrite);
+    if (edit.catalog()->rights().find(role) == nullptr) {
+      throw SqlError(sqlstate::kUndefinedObject, "role {} was concurrently dropped", role);
+    }
+  }
+  return role;
+}
+
+void require_membership(const Edit& edit, Oid role) {
+  const CatalogPtr newest = edit.catalog();
+  if (!edit.authority(*newest).is_member_of(role)) {
+    throw SqlError(sqlstate::kInsufficientPrivilege, "must be member of role \"{}\"",
+                   newest->rights().name_of(role));
+  }
+}
+
+void require_create_on_database(const Edit& edit) {
+  const CatalogPtr newest = edit.catalog();
+  if (!(edit.authority(*newest).held(catalog::kDatabase, Securable::kDatabase) &
+        catalog::kCreate)) {
+    throw catalog::permission_denied("database", edit.context().facts.database_name());
+  }
+}
+
+Access lock_access(Edit& edit, Oid object) {
+  edit.transaction().lock_table(catalog::access_key(object), txn::TableLock::kExclusive);
+  Access access = edit.catalog()->rights().access(object);
+  access.object = object;
+  return access;
+}
+
+void save_access(Edit& edit, const Access& access) {
+  edit.context().session.catalog_written();
+  catalog::write_access(edit.transaction(), access);
+}
+
+void create_access(Edit& edit, const Table& table) {
+  const CatalogPtr newest = edit.catalog();
+  const Oid parent = table.sequence.owner_table;
+  create_access(edit, table.oid, catalog::securable_of(table), table.schema,
+                newest->find_table(parent) != nullptr ? newest->rights().access(parent).owner
+                                                      : edit.context().facts.current_role());
+}
+
+void create_access(Edit& edit, const catalog::Schema& schema, Oid owner) {
+  create_access(edit, schema.oid, Securable::kSchema, catalog::kNoOid, owner);
+}
+
+void retire_access(Edit& edit, Oid object) {
+  Access access = lock_access(edit, object);
+  if (access.owner != catalog::kBootstrapRole || access.acl || !access.columns.empty()) {
+    access.dropped_by = edit.transaction().id();
+    save_access(edit, access);
+  } else {
+    catalog::erase_access(edit.transaction(), object);
+  }
+  erase_unreachable_accesses(edit);
+}
+
+void change_owner(Edit& edit, const Table& table, Oid owner) {
+  const CatalogPtr newest = edit.catalog();
+  if (newest->rights().access(table.oid).owner == owner) {
+    return;
+  }
+  if (const Table* parent = newest->find_table(table.sequence.owner_table)) {
+    throw SqlError(sqlstate::kFeatureNotSupported, "cannot change owner of sequence \"{}\"",
+                   table.name)
+        .with_detail(
+            fmt::format(R"(Sequence "{}" is linked to table "{}".)", table.name, parent->name));
+  }
+  if (!edit.authority(*newest).is_superuser()) {
+    require_membership(edit, owner);
+    newest->rights().acting(owner).require(*newest->find_schema(table.schema), catalog::kCreate);
+  }
+  hand_over(edit, table.oid, owner);
+  for (const Oid sequence : owned_sequences(*newest, table.oid)) {
+    hand_over(edit, sequence, owner);
+  }
+}
+
+void change_owner(Edit& edit, const catalog::Schema& schema, Oid owner) {
+  if (edit.catalog()->rights().access(schema.oid).owner != owner) {
+    require_membership(edit, owner);
+    require_create_on_database(edit);
+    hand_over(edit, schema.oid, owner);
+  }
+}
+
+}  // namespace baton::sql::ddl

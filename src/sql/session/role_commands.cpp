@@ -1,0 +1,60 @@
+// Statements about roles and privileges.
+#include <algorithm>
+
+#include "sql/bound/walk.h"
+#include "sql/roles/statements.h"
+#include "sql/session/commands.h"
+
+namespace baton::sql {
+namespace {
+
+constexpr std::size_t kMaxRoleSettings = 100;
+
+std::string_view name_of(std::string_view setting) { return setting.substr(0, setting.find('=')); }
+
+void change_settings(Environment& env, const ast::AlterRoleSetting& statement,
+                     std::vector<std::string>& settings) {
+  if (statement.name.empty()) {
+    std::erase_if(settings, [&](const std::string& each) { return env.may_set(name_of(each)); });
+    return;
+  }
+  const std::string name(canonical_setting_name(statement.name));
+  env.require_may_set(name);
+  std::erase_if(settings, [&](const std::string& each) { return name_of(each) == name; });
+  const std::optional<std::string> value = joined_values({statement.name, statement.values});
+  if (!value) {
+    return;
+  }
+  if (name == "role") {
+    env.identity.role_to_set(*value);
+  } else {
+    Settings::defaults()->with(name, *value);
+  }
+  if (settings.size() == kMaxRoleSettings) {
+    throw SqlError(sqlstate::kProgramLimitExceeded, "a role can have at most {} settings",
+                   kMaxRoleSettings);
+  }
+  settings.push_back(name + "=" + *value);
+}
+
+}  // namespace
+
+void start(Environment& env, Portal& portal, const ast::AccessControl& statement) {
+  const std::string_view tag = roles::command_name(statement);
+  env.block.require_writable(tag);
+  env.block.mark_as_queried();
+  const ddl::Context context = ddl_context(env);
+  ddl::Edit edit(context);
+  std::visit(bound::Overloaded{
+                 [&](const ast::AlterRoleSetting& each) {
+                   roles::change_settings(edit, each, [&](std::vector<std::string>& settings) {
+                     change_settings(env, each, settings);
+                   });
+                 },
+                 [&](const auto& each) { roles::run(edit, each); },
+             },
+             statement);
+  portal.start_command(tag);
+}
+
+}  // namespace baton::sql

@@ -1,0 +1,171 @@
+// The system tables about roles and their privileges.
+#include "sql/system/acl_text.h"
+#include "sql/system/row_builder.h"
+#include "sql/system/table_rows.h"
+#include "sql/system/well_known.h"
+
+namespace baton::sql::system {
+namespace {
+
+using catalog::Authority;
+using catalog::Role;
+using catalog::RowSink;
+using catalog::VirtualContext;
+using types::Value;
+
+constexpr std::string_view kHiddenPassword = "********";
+
+Value expiry_of(const Role& role) {
+  return role.valid_until ? Value::of_int(*role.valid_until) : Value::null();
+}
+
+RowBuilder& start_role(RowBuilder& rows, const Role& role) {
+  return rows.start({{"oid", role.oid},
+                     {"rolname", role.name},
+                     {"rolsuper", role.superuser},
+                     {"rolinherit", role.inherit},
+                     {"rolcreaterole", role.create_role},
+                     {"rolcreatedb", role.create_database},
+                     {"rolcanlogin", role.login},
+                     {"rolreplication", role.replication},
+                     {"rolbypassrls", role.bypass_row_security},
+                     {"rolconnlimit", role.connection_limit},
+                     {"rolvaliduntil", expiry_of(role)}});
+}
+
+void user_rows(const VirtualContext& context, RowSink& sink, bool shows_verifiers) {
+  RowBuilder rows(context, sink);
+  for (const Authority& each : context.catalog.rights().roles()) {
+    if (const Role& role = each.role(); role.login) {
+      rows.add(
+          {{"usename", role.name},
+           {"usesysid", role.oid},
+           {"usecreatedb", role.create_database},
+           {"usesuper", role.superuser},
+           {"userepl", role.replication},
+           {"usebypassrls", role.bypass_row_security},
+           {"passwd", RowBuilder::text_or_null(shows_verifiers ? role.verifier : kHiddenPassword)},
+           {"valuntil", expiry_of(role)},
+           {"useconfig", rows.texts(role.settings)}});
+    }
+  }
+}
+
+void add_table_grant(RowBuilder& rows, const VirtualContext& context, const catalog::Table& table,
+                     const catalog::Grant& grant) {
+  const catalog::Rights& rights = context.catalog.rights();
+  const Authority* grantee = rights.find(grant.grantee);
+  const bool is_owner = grantee != nullptr && grantee->owns(table.oid);
+  for (unsigned left = grant.privileges; left != 0; left &= left - 1) {
+    const catalog::Privileges privilege = left & -left;
+    rows.add({{"grantor", rights.name_of(grant.grantor)},
+              {"grantee", grantee != nullptr ? grantee->role().name : "PUBLIC"},
+              {"table_catalog", context.facts.database_name()},
+              {"table_schema", context.catalog.schema_name(table.schema)},
+              {"table_name", table.name},
+              {"privilege_type", catalog::privilege_name(privilege)},
+              {"is_grantable", is_owner || (grant.grantable & privilege) != 0 ? "YES" : "NO"},
+              {"with_hierarchy", privilege == catalog::kSelect ? "YES" : "NO"}});
+  }
+}
+
+void table_grant_rows(const VirtualContext& context, RowSink& sink, bool with_public) {
+  RowBuilder rows(context, sink);
+  const Authority& viewer = context.facts.authority();
+  for (const catalog::TablePtr& table : context.catalog.tables()) {
+    if (table->kind != catalog::TableKind::kTable && table->kind != catalog::TableKind::kView) {
+      continue;
+    }
+    const catalog::Access& access = context.catalog.rights().access(table->oid);
+    for (const catalog::Grant& grant : access.acl_or_initial(catalog::Securable::kTable)) {
+      if (viewer.has_privileges_of(grant.grantor) || viewer.has_privileges_of(grant.grantee) ||
+          (with_public && grant.grantee == catalog::kPublicRole)) {
+        add_table_grant(rows, context, *table, grant);
+      }
+    }
+  }
+}
+
+}  // namespace
+
+void pg_authid_rows(const VirtualContext& context, RowSink& sink) {
+  RowBuilder rows(context, sink);
+  for (const Authority& each : context.catalog.rights().roles()) {
+    start_role(rows, each.role())
+        .set({{"rolpassword", RowBuilder::text_or_null(each.role().verifier)}})
+        .finish();
+  }
+}
+
+void pg_roles_rows(const VirtualContext& context, RowSink& sink) {
+  RowBuilder rows(context, sink);
+  for (const Authority& each : context.catalog.rights().roles()) {
+    start_role(rows, each.role())
+        .set({{"rolpassword", kHiddenPassword}, {"rolconfig", rows.texts(each.role().settings)}})
+        .finish();
+  }
+}
+
+void pg_user_rows(const VirtualContext& context, RowSink& sink) { user_rows(context, sink, false); }
+
+void pg_shadow_rows(const VirtualContext& context, RowSink& sink) {
+  user_rows(context, sink, true);
+}
+
+void pg_auth_members_rows(const VirtualContext& context, RowSink& sink) {
+  RowBuilder rows(context, sink);
+  for (const Authority& member : context.catalog.rights().roles()) {
+    for (const catalog::Membership& membership : member.role().member_of) {
+      rows.add({{"roleid", membership.role},
+                {"member", member.role().oid},
+                {"grantor", membership.grantor},
+                {"admin_option", membership.admin}});
+    }
+  }
+}
+
+void pg_db_role_setting_rows(const VirtualContext& context, RowSink& sink) {
+  RowBuilder rows(context, sink);
+  for (const Authority& each : context.catalog.rights().roles()) {
+    if (!each.role().settings.empty()) {
+      rows.add({{"setrole", each.role().oid}, {"setconfig", rows.texts(each.role().settings)}});
+    }
+  }
+}
+
+void pg_default_acl_rows(const VirtualContext& context, RowSink& sink) {
+  RowBuilder rows(context, sink);
+  const catalog::Rights& rights = context.catalog.rights();
+  for (const Authority& creator : rights.roles()) {
+    for (const catalog::DefaultGrants& each : creator.role().default_grants) {
+      if (each.schema == catalog::kNoOid || context.catalog.find_schema(each.schema) != nullptr) {
+        rows.add({{"oid", each.oid},
+                  {"defaclrole", creator.role().oid},
+                  {"defaclnamespace", each.schema},
+                  {"defaclobjtype", "rSn"[raw(each.kind)]},
+                  {"defaclacl", acl_value(each.acl, rights, context.arena)}});
+      }
+    }
+  }
+}
+
+// Without this row pg_dump would write statements to set up pg_catalog's privileges.
+void pg_init_privs_rows(const VirtualContext& context, RowSink& sink) {
+  const catalog::Rights& rights = context.catalog.rights();
+  RowBuilder(context, sink)
+      .add({{"objoid", catalog::kSystemSchema},
+            {"classoid", kNamespaceTable},
+            {"privtype", 'i'},
+            {"initprivs",
+             acl_value(rights.access(catalog::kSystemSchema).acl, rights, context.arena)}});
+}
+
+void table_privileges_rows(const VirtualContext& context, RowSink& sink) {
+  table_grant_rows(context, sink, true);
+}
+
+void role_table_grants_rows(const VirtualContext& context, RowSink& sink) {
+  table_grant_rows(context, sink, false);
+}
+
+}  // namespace baton::sql::system
