@@ -86,7 +86,8 @@ bool RelayTree::is_voter(const Node& node) const {
 void RelayTree::take_out(Node& node) {
   if (node.parent != nullptr) {
     const bool visit_is_over = node.guest && node.standing;
-    node.parent->doubted |= !visit_is_over;
+    const bool parent_has_asked_since = node.parent->placement > node.placement;
+    node.parent->doubted |= !visit_is_over && !parent_has_asked_since;
     if (!node.standing) {
       node.failed_parents.push_back(node.parent);
     }

@@ -74,12 +74,15 @@ class TestNode {
   }
   // Takes log from `relay`, whatever place the primary has in mind.
   void follow_through(const TestNode& primary, const TestNode& relay) {
-    EXPECT_TRUE(eventually([&] { return relay.relay_->ready(); }));
-    Answer place = ask(primary);
+    EXPECT_TRUE(eventually([&] { return relay.ready(); }));
+    Answer place;
+    EXPECT_TRUE(eventually([&] { return (place = ask(primary)).wait == Duration::zero(); }));
     place.guest = false;
     place.relay = {.name = relay.name_, .address = {.port = relay.port_}};
     take_log(place);
   }
+  bool ready() const { return relay_->ready(); }
+  bool following() const { return following_now_; }
   void disconnect() {
     if (channel_) {
       channel_->shutdown();
@@ -92,6 +95,15 @@ class TestNode {
     transaction.begin(Isolation::kReadCommitted);
     write(transaction, key, value);
     return transaction.commit();
+  }
+  // Commits something, and returns its ID.
+  TxnId tick() const {
+    Transaction transaction(*store);
+    transaction.begin(Isolation::kReadCommitted);
+    write(transaction, "clock", "tick");
+    const TxnId id = transaction.id();
+    transaction.commit();
+    return id;
   }
   // About 400 kB, in keys that start with the batch's number.
   Lsn put_batch(int batch) const {
@@ -183,9 +195,11 @@ class TestNode {
     }
     place.guest = false;  // It stays until the test moves it.
     caught_up_ = false;
+    following_now_ = true;
     following_ = std::jthread([this, place] {
       EXPECT_THROW(follower_->follow(*channel_, place, *relay_, 1h, [this] { caught_up_ = true; }),
                    runtime::NetworkError);
+      following_now_ = false;
     });
     EXPECT_TRUE(eventually([this] { return caught_up_.load(); }));
   }
@@ -201,6 +215,7 @@ class TestNode {
   std::optional<Follower> follower_;
   std::optional<Channel> channel_;
   std::atomic<bool> caught_up_ = false;
+  std::atomic<bool> following_now_ = false;
   std::jthread following_;
   std::optional<Acceptor> acceptor_;
 };

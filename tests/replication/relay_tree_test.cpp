@@ -1,0 +1,221 @@
+// The primary's choice of parents, with replicas that do as they are told and a clock of our own.
+#include "replication/relay_tree.h"
+
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include <random>
+#include <set>
+
+namespace baton::replication {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Lsn kOld{100};
+constexpr Lsn kRecent{200};
+
+class Placing : public testing::Test {
+ protected:
+  struct Replica {
+    Peer peer;
+    std::optional<RelayTree::Place> place;
+    Lsn oldest = kOld;
+    bool alive = true;
+  };
+
+  Replica& add(const std::string& name, const std::string& host = "here") {
+    return replicas[name] = {.peer = {.name = name, .address = {.host = host}}};
+  }
+  bool ask(Replica& replica, std::optional<Lsn> from = kRecent) {
+    replica.place = tree.place(replica.peer, from, primary, now);
+    return replica.place.has_value();
+  }
+  void report(const Replica& replica) {
+    tree.hear({.name = replica.peer.name,
+               .stamp = {.placement = replica.place->placement},
+               .oldest = replica.oldest,
+               .ready = true},
+              now);
+  }
+  Replica& join(const std::string& name, const std::string& host = "here") {
+    Replica& replica = add(name, host);
+    EXPECT_TRUE(ask(replica));
+    report(replica);
+    return replica;
+  }
+  void join_many(int hosts, int on_each) {
+    for (int i = 0; i < hosts * on_each; ++i) {
+      join(fmt::format("r{}", i), fmt::format("host{}", i % hosts));
+    }
+  }
+  // Zero if no log reaches it.
+  std::size_t depth(const Replica& replica) const {
+    std::size_t depth = 0;
+    for (const Replica* each = &replica; each->alive && each->place;) {
+      if (++depth > replicas.size()) {
+        ADD_FAILURE() << replica.peer.name << " is in a loop";
+        break;
+      }
+      if (each->place->relay.name.empty()) {
+        return depth;
+      }
+      each = &replicas.at(each->place->relay.name);
+    }
+    return 0;
+  }
+  // Orphans ask again, and whoever has a path reports.
+  void pass(Duration time) {
+    now += time;
+    for (auto& [name, replica] : replicas) {
+      const bool orphan =
+          !replica.place || replica.place->guest ||
+          (!replica.place->relay.name.empty() && !replicas.at(replica.place->relay.name).alive);
+      if (replica.alive && orphan) {
+        ask(replica);
+      }
+      if (depth(replica) != 0) {
+        report(replica);
+      }
+    }
+  }
+  void expect_sound_tree(std::size_t most_depth) const {
+    std::map<std::string, std::size_t> children;
+    for (const auto& [name, replica] : replicas) {
+      if (replica.alive) {
+        ASSERT_NE(depth(replica), 0) << name;
+        ASSERT_LE(depth(replica), most_depth) << name;
+        const std::string& parent = replica.place->relay.name;
+        ASSERT_LE(++children[parent], parent.empty() ? kRoots : kFanOut) << parent;
+      }
+    }
+  }
+
+  Deadline now = Deadline{} + 1h;
+  RelayTree tree{now};
+  RelayTree::Primary primary{.oldest = kOld};
+  std::map<std::string, Replica> replicas;
+};
+
+TEST_F(Placing, AThousandReplicasGetABoundedTreeThatEntersEachMachineOnce) {
+  join_many(50, 20);
+  expect_sound_tree(6);
+  const auto crosses = [](const auto& entry) {
+    return entry.second.place->relay.address.host != entry.second.peer.address.host;
+  };
+  // Here the roots are full before their own machines' other replicas ask.
+  EXPECT_EQ(std::ranges::count_if(replicas, crosses), 50 + kRoots);
+  EXPECT_EQ(tree.entries(now).size(), 1000);
+}
+
+TEST_F(Placing, TheTreeMendsWhicheverMachinesAreLost) {
+  join_many(20, 10);
+  std::mt19937 random(1);
+  for (int round = 0; round < 30; ++round) {
+    const std::set<std::string> lost = {fmt::format("host{}", random() % 20),
+                                        fmt::format("host{}", random() % 20)};
+    for (auto& [name, replica] : replicas) {
+      replica.alive = !lost.contains(replica.peer.address.host);
+    }
+    for (int step = 0; step < 12; ++step) {
+      pass(400ms);
+    }
+    ASSERT_NO_FATAL_FAILURE(expect_sound_tree(16)) << "round " << round;
+    for (auto& [name, replica] : replicas) {
+      if (!std::exchange(replica.alive, true)) {
+        replica.place.reset();
+      }
+    }
+    for (int step = 0; step < 5; ++step) {
+      pass(400ms);
+    }
+  }
+}
+
+TEST_F(Placing, ARelayIsNeverPlacedBelowItself) {
+  join_many(1, 100);
+  for (auto& [name, replica] : replicas) {
+    ASSERT_TRUE(ask(replica));
+    ASSERT_NE(depth(replica), 0);
+    pass(1ms);
+  }
+}
+
+TEST_F(Placing, VotersFollowThePrimaryAndHaveNoChildren) {
+  tree.set_voters({"voter1", "voter2"});
+  join("voter1");
+  join_many(1, 30);
+  EXPECT_EQ(join("voter2").place->relay.name, "");
+  for (const auto& [name, replica] : replicas) {
+    EXPECT_FALSE(replica.place->relay.name.starts_with("voter"));
+  }
+}
+
+TEST_F(Placing, NodesThatCannotVoteLeaveRootPlacesForThoseThatCan) {
+  for (const char* name : {"pages1", "pages2", "pages3"}) {
+    Replica& server = add(name);
+    server.peer.whole = false;
+    ASSERT_TRUE(ask(server));
+    report(server);
+  }
+  EXPECT_EQ(join("spare").place->relay.name, "");
+}
+
+TEST_F(Placing, NewReplicasCopyFromOtherReplicasAFewAtATime) {
+  tree.set_voters({"voter"});
+  join("voter");
+  join("source");
+  for (std::size_t i = 0; i < kGuests; ++i) {
+    Replica& empty = add(fmt::format("empty{}", i));
+    ASSERT_TRUE(ask(empty, std::nullopt));
+    EXPECT_EQ(empty.place->relay.name, "source");
+    EXPECT_TRUE(empty.place->copy && empty.place->guest);
+  }
+  EXPECT_FALSE(ask(add("one too many"), std::nullopt));
+}
+
+TEST_F(Placing, AVoterIsCopiedOnlyWithoutOtherReplicasAndThePrimaryOnlyWithoutVoters) {
+  tree.set_voters({"voter"});
+  Replica& empty = add("empty");
+  EXPECT_FALSE(ask(empty, std::nullopt));  // A new primary has yet to hear from anyone.
+  join("voter");
+  ASSERT_TRUE(ask(empty, std::nullopt));
+  EXPECT_EQ(empty.place->relay.name, "voter");
+  now += 2 * kQuietLimit;
+  ASSERT_TRUE(ask(empty, std::nullopt));
+  EXPECT_EQ(empty.place->relay.name, "");
+}
+
+TEST_F(Placing, OldLogComesFromWhoeverKeepsItRatherThanACopy) {
+  for (const char* name : {"root1", "root2"}) {
+    join(name).oldest = kRecent;
+  }
+  pass(1ms);
+  Replica& late = add("late");
+  ASSERT_TRUE(ask(late, kOld));
+  EXPECT_EQ(late.place->relay.name, "");
+  EXPECT_TRUE(late.place->guest && !late.place->copy);
+  primary.guests = kGuests;
+  EXPECT_FALSE(ask(late, kOld));
+  primary.oldest = kRecent;
+  ASSERT_TRUE(ask(late, kOld));
+  EXPECT_TRUE(late.place->copy);
+}
+
+TEST_F(Placing, AReplicaThatCanReachOnlyThePrimaryGetsLogThere) {
+  join_many(1, 10);
+  Replica& stranded = add("stranded");
+  std::set<std::string> tried;
+  for (int attempt = 0; attempt < 4; ++attempt) {
+    ASSERT_TRUE(ask(stranded));
+    tried.insert(stranded.place->relay.name);
+    for (int i = 0; i < 10; ++i) {
+      report(replicas.at(fmt::format("r{}", i)));
+    }
+  }
+  EXPECT_EQ(tried.size(), 4);
+  EXPECT_EQ(stranded.place->relay.name, "");
+}
+
+}  // namespace
+}  // namespace baton::replication
