@@ -16,10 +16,11 @@ constexpr std::size_t kMostPrefetches = 4096;
 
 }  // namespace
 
-BufferPool::BufferPool(Frames& frames, Evictor& evictor, PageStore& store)
+BufferPool::BufferPool(Frames& frames, Evictor& evictor, PageStore& store, Borrower& borrower)
     : frames_(frames),
       evictor_(evictor),
       store_(store),
+      borrower_(borrower),
       // Pages that were fetched further ahead than this would be evicted before they were used.
       prefetcher_(std::min(frames.capacity() / 4, kMostPrefetches),
                   [this](PageId page) { load_in_background(page); }),
@@ -30,8 +31,8 @@ BufferPool::BufferPool(Frames& frames, Evictor& evictor, PageStore& store)
         }
       }) {}
 
-// Puts the page in a free frame, which stays latched. If another task got there first, or the read
-// fails, the frame is free again.
+// Puts the page in a free frame, which stays latched. If another task got there first, or the page
+// is not on this disk, the frame is free again.
 bool BufferPool::admit(Frame& frame, PageId page, Contents contents) {
   if (!frames_.insert(frame, page)) {
     frames_.give_back(frame);
@@ -39,21 +40,36 @@ bool BufferPool::admit(Frame& frame, PageId page, Contents contents) {
   }
   Evictor::welcome(
       frame, contents == Contents::kAny ? Evictor::Origin::kCreated : Evictor::Origin::kStored);
-  if (contents == Contents::kAny) {
-    return true;
-  }
-  if (!store_.has(page)) {
-    std::memset(frame.bytes.data(), 0, kPageBytes);
-    return true;
-  }
-  try {
-    load(frame, page);
-  } catch (...) {
+  absl::Cleanup gives_back = [&] {
     frames_.remove(frame);
     frames_.give_back(frame);
-    throw;
+  };
+  if (contents != Contents::kAny && !fill(frame, page)) {
+    return false;
   }
+  std::move(gives_back).Cancel();
+  borrower_.note_admitted(page);
   return true;
+}
+
+// Returns false if this node lacks the page. It can come to at any moment, even during the read.
+bool BufferPool::fill(Frame& frame, PageId page) {
+  try {
+    if (lacks(page)) {
+      return false;
+    }
+    if (store_.has(page)) {
+      load(frame, page);
+    } else {
+      std::memset(frame.bytes.data(), 0, kPageBytes);
+    }
+  } catch (const SqlError& error) {
+    if (!borrower_.take_over(page, error)) {
+      throw;
+    }
+    return false;
+  }
+  return !lacks(page);
 }
 
 void BufferPool::load(Frame& frame, PageId page) {
@@ -89,6 +105,9 @@ void BufferPool::wait_for(const Frame& frame, PageId page, runtime::Backoff& bac
 // The gate comes before the frame. Replay would otherwise wait for a page that is only in the
 // queue.
 Frame* BufferPool::bring_in(PageId page, Contents contents) {
+  if (contents == Contents::kStored && lacks(page)) {
+    return borrower_.borrow(page);
+  }
   const bool is_query = contents == Contents::kStored && runtime::Fiber::running() != nullptr;
   const ReadGate::Pass pass = is_query ? gate_.enter() : nullptr;
   if (frames_.find_quickly(page) != nullptr) {
@@ -98,22 +117,24 @@ Frame* BufferPool::bring_in(PageId page, Contents contents) {
   return admit(frame, page, contents) ? &frame : nullptr;
 }
 
-ReadGuard BufferPool::read_slowly(PageId page) {
+std::optional<ReadGuard> BufferPool::read_slowly(PageId page, Contents contents) {
   for (runtime::Backoff backoff;;) {
     if (Frame* cached = frames_.find(page)) {
       if (const auto guard = ReadGuard::try_begin(cached, page)) {
         return *guard;
       }
       wait_for(*cached, page, backoff);
-    } else if (Frame* frame = bring_in(page, Contents::kStored)) {
+    } else if (contents == Contents::kKept && lacks(page)) {
+      return std::nullopt;
+    } else if (Frame* frame = bring_in(page, contents)) {
       const std::uint64_t version = frame->version.load() + 1;
       frame->unlatch();
-      return {*frame, page, version};
+      return ReadGuard(*frame, page, version);
     }
   }
 }
 
-WriteGuard BufferPool::write_slowly(PageId page, Contents contents) {
+std::optional<WriteGuard> BufferPool::write_slowly(PageId page, Contents contents) {
   for (runtime::Backoff backoff;;) {
     if (Frame* cached = frames_.find(page)) {
       const auto guard = ReadGuard::try_begin(cached, page);
@@ -121,6 +142,8 @@ WriteGuard BufferPool::write_slowly(PageId page, Contents contents) {
         return WriteGuard(*cached);
       }
       wait_for(*cached, page, backoff);
+    } else if (contents == Contents::kKept && lacks(page)) {
+      return std::nullopt;
     } else if (Frame* frame = bring_in(page, contents)) {
       return WriteGuard(*frame);
     }
@@ -128,7 +151,8 @@ WriteGuard BufferPool::write_slowly(PageId page, Contents contents) {
 }
 
 WriteGuard BufferPool::create(PageId page) {
-  WriteGuard guard = write_slowly(page, Contents::kAny);
+  borrower_.pace();
+  WriteGuard guard = *write_slowly(page, Contents::kAny);
   std::memset(guard.data(), 0, kPageBytes);
   return guard;
 }
@@ -139,13 +163,18 @@ void BufferPool::clear(WriteGuard& page) {
 }
 
 void BufferPool::expect(PageId page) {
-  if (frames_.find_quickly(page) == nullptr && store_.has(page)) {
+  if (frames_.find_quickly(page) != nullptr) {
+    return;
+  }
+  if (lacks(page)) {
+    borrower_.expect(page);
+  } else if (store_.has(page)) {
     query_prefetcher_.add(page);
   }
 }
 
 void BufferPool::prefetch(PageId page) {
-  if (frames_.find_quickly(page) == nullptr && store_.has(page)) {
+  if (frames_.find_quickly(page) == nullptr && !lacks(page) && store_.has(page)) {
     prefetcher_.add(page);
   }
 }

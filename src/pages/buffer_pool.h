@@ -11,6 +11,7 @@
 
 #include "base/ids.h"
 #include "log/log.h"
+#include "pages/borrower.h"
 #include "pages/evictor.h"
 #include "pages/frames.h"
 #include "pages/guards.h"
@@ -24,23 +25,22 @@ namespace baton::pages {
 
 class BufferPool {
  public:
-  BufferPool(Frames& frames, Evictor& evictor, PageStore& store);
+  BufferPool(Frames& frames, Evictor& evictor, PageStore& store, Borrower& borrower);
 
-  // These wait, uninterruptibly, for the disk and for another holder of the latch. They throw
-  // SqlError if the page is damaged or cannot be read.
+  Borrower& borrower() const { return borrower_; }
+
+  // These wait, uninterruptibly, for the disk, for a peer if this node lacks the page, and for
+  // another holder of the latch. They throw SqlError if the page is not to be had.
   ReadGuard read(PageId page) {
     if (const auto guard = ReadGuard::try_begin(frames_.find_quickly(page), page)) [[likely]] {
       return *guard;
     }
-    return read_slowly(page);
+    return *read_slowly(page, Contents::kStored);
   }
-  WriteGuard write(PageId page) {
-    const auto guard = ReadGuard::try_begin(frames_.find_quickly(page), page);
-    if (guard && guard->frame_->try_latch(guard->version_)) [[likely]] {
-      return WriteGuard(*guard->frame_);
-    }
-    return write_slowly(page, Contents::kStored);
-  }
+  WriteGuard write(PageId page) { return *latch(page, Contents::kStored); }
+  // The same, but they give nothing where those would ask a peer.
+  std::optional<ReadGuard> read_if_kept(PageId page) { return read_slowly(page, Contents::kKept); }
+  std::optional<WriteGuard> write_if_kept(PageId page) { return latch(page, Contents::kKept); }
   // For a page whose old contents do not matter: zero-filled, and never read from disk.
   WriteGuard create(PageId page);
 
@@ -60,7 +60,8 @@ class BufferPool {
   }
 
   // These start loading the page in the background, if it is absent and their queue has room. The
-  // first is for replay. The second, like a fiber's own read, takes its turn at the ReadGate.
+  // first is for replay. The second, like a fiber's own read, takes its turn at the ReadGate, and
+  // asks a peer for a page that this node lacks.
   void prefetch(PageId page);
   void expect(PageId page);
   // How many pages may usefully be on their way at once.
@@ -83,14 +84,23 @@ class BufferPool {
   void drop_versions_before(PageId end);
 
  private:
-  enum class Contents : bool { kStored, kAny };
+  enum class Contents { kKept, kStored, kAny };
   struct LoadSignal {
     runtime::Mutex mutex;
     runtime::ConditionVariable loaded;
   };
 
-  ReadGuard read_slowly(PageId page);
-  WriteGuard write_slowly(PageId page, Contents contents);
+  std::optional<WriteGuard> latch(PageId page, Contents contents) {
+    const auto guard = ReadGuard::try_begin(frames_.find_quickly(page), page);
+    if (guard && guard->frame_->try_latch(guard->version_)) [[likely]] {
+      return WriteGuard(*guard->frame_);
+    }
+    return write_slowly(page, contents);
+  }
+  std::optional<ReadGuard> read_slowly(PageId page, Contents contents);
+  std::optional<WriteGuard> write_slowly(PageId page, Contents contents);
+  bool lacks(PageId page) const { return borrower_.holdings().lacks(page); }
+  bool fill(Frame& frame, PageId page);
   Frame* bring_in(PageId page, Contents contents);
   bool admit(Frame& frame, PageId page, Contents contents);
   void load(Frame& frame, PageId page);
@@ -101,6 +111,7 @@ class BufferPool {
   Frames& frames_;
   Evictor& evictor_;
   PageStore& store_;
+  Borrower& borrower_;
   std::atomic<PageId> versions_start_ = kFirstVersionPage;
   std::array<LoadSignal, 64> load_signals_;
   ReadGate gate_;

@@ -109,7 +109,7 @@ bool Checkpointer::checkpoint_now(Deadline deadline) {
 }
 
 std::size_t Checkpointer::count_groups() const {
-  return (frames_.used() + kGroupFrames - 1) / kGroupFrames;
+  return pace_.writes_pages ? (frames_.used() + kGroupFrames - 1) / kGroupFrames : 0;
 }
 
 bool Checkpointer::has_dirty_page(std::size_t group) const {
@@ -247,7 +247,7 @@ bool Checkpointer::commit(const Checkpoint& checkpoint) {
     return !evictor_.has_spilled();
   });
   if (committed) {
-    log_.release_before(checkpoint.redo);
+    log_.release_before(store_.last_checkpoint().redo);
   }
   return committed;
 }

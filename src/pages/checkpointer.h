@@ -32,6 +32,7 @@ class Checkpointer {
   struct Pace {
     std::uint64_t log_bytes;
     Duration time;
+    bool writes_pages = true;  // Not on a node that keeps none.
   };
 
   Checkpointer(Frames& frames, const Evictor& evictor, PageStore& store, log::Log& log, Pace pace);

@@ -11,6 +11,8 @@
 #include "base/clock.h"
 #include "log/disk.h"
 #include "log/log.h"
+#include "pages/page_source.h"
+#include "pages/shards.h"
 
 namespace baton::pages {
 
@@ -22,8 +24,10 @@ struct StorageOptions {
   std::uint64_t keep_log_bytes = 0;                    // Newest log kept for absent replicas.
   std::size_t log_segment_bytes = 16 << 20;
   log::Disk* disk = &log::system_disk();
-  // If set, runs on any thread just before a damaged page or log record is reported by a throw.
+  // If set, runs on any thread just before a damaged log record is reported by a throw.
   std::function<void()> on_damage;
+  Keeping keeping = Keeping::kEverything;
+  PageSource* peers = nullptr;  // Needed unless it keeps everything. Damaged pages come from here.
 };
 
 enum class FolderState { kEmpty, kPartialCopy, kWhole };
@@ -41,6 +45,8 @@ class Folder {
 
   log::Disk& disk() const { return *options_.disk; }
   std::function<void()> on_damage() const;
+  Keeping keeping() const { return options_.keeping; }
+  PageSource* peers() const { return options_.peers; }
   log::LogOptions log_options() const;
   std::size_t pool_bytes() const;
   std::filesystem::path checkpoint_file() const;

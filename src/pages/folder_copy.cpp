@@ -14,13 +14,15 @@ namespace {
 constexpr std::uint8_t kCopyVersion = 1;
 enum class Kind : std::uint8_t {
   kState = 1,  // The next part of the checkpoint's state.
-  kStart = 2,  // The redo position, where the log starts, and the epochs before that.
+  kStart = 2,  // Whether all pages follow, the redo position, where the log starts, and the epochs
+               // before that.
   kPages = 3,  // Page numbers, each with its page.
   kLog = 4,    // A position, and the log from there.
   kEnd = 5,    // Where the log ends.
 };
 
 constexpr std::size_t kBodyBytes = kMaxCopyChunkBytes / 2;
+constexpr Duration kRepairLimit = std::chrono::seconds(10);
 
 [[noreturn]] void throw_bad_chunk() {
   throw SqlError(sqlstate::kDataCorrupted, "a part of the copied folder is damaged or missing");
@@ -74,7 +76,10 @@ void FolderSource::write_state(ByteWriter& out) {
 void FolderSource::write_start(ByteWriter& out) {
   auto epochs = storage_.log().history().epochs;
   std::erase_if(epochs, [&](const auto& epoch) { return epoch.start >= next_position_; });
-  out.fixed(Kind::kStart).varint(checkpoint_.redo).varint(next_position_);
+  out.fixed(Kind::kStart)
+      .fixed(storage_.store_.keeping() == Keeping::kEverything)
+      .varint(checkpoint_.redo)
+      .varint(next_position_);
   log::write_epochs(out, epochs);
   stage_ = Stage::kPages;
 }
@@ -91,12 +96,26 @@ void FolderSource::write_pages(ByteWriter& out) {
       end_ = storage_.log().saved();
       break;
     }
-    storage_.store_.read(*page, data.data());
+    read_page(*page, data.data());
     out.varint(*page).bytes({data.data(), data.size()});
     next_page_ = successor(*page);
   }
   if (storage_.evictor_.has_spilled()) {
     throw SqlError(sqlstate::kAdminShutdown, "the node that is being copied is shutting down");
+  }
+}
+
+// The pool repairs a damaged page, and a checkpoint then stores it.
+void FolderSource::read_page(PageId page, char* out) {
+  try {
+    storage_.store_.read(page, out);
+  } catch (const SqlError&) {
+    {
+      WriteGuard good = storage_.pool().write(page);
+      good.mark_changed(good.lsn());
+    }
+    storage_.checkpoint_now(after(kRepairLimit));
+    storage_.store_.read(page, out);
   }
 }
 
@@ -113,6 +132,7 @@ void FolderSource::write_log(std::string& chunk) {
 
 FolderSink::FolderSink(const StorageOptions& options)
     : folder_(options, Folder::Purpose::kReplace), store_(folder_) {
+  write_shard_list(folder_, ShardSet::kNone);
   store_.prepare();
 }
 
@@ -160,6 +180,10 @@ log::Log& FolderSink::log() {
 void FolderSink::start(ByteReader& in) {
   if (log_) {
     throw_bad_chunk();
+  }
+  if (in.fixed<bool>() != (folder_.keeping() == Keeping::kEverything)) {
+    throw SqlError(sqlstate::kConfigFileError,
+                   "setting \"cluster.page_copies\" must be the same on every node");
   }
   checkpoint_.redo = in.varint<Lsn>();
   const auto first = in.varint<Lsn>();

@@ -1,6 +1,7 @@
 // Copies a live node's data folder to another node, as a sequence of opaque, checksummed chunks:
 // a checkpoint, the stored pages, then the saved log that recovery and change streams need, with
-// its epoch history. Both ends block on the disk, so use them from plain threads.
+// its epoch history. In a cluster with page servers it has no pages.
+// Both ends block on the disk, so use them from plain threads.
 #pragma once
 
 #include <cstddef>
@@ -30,6 +31,7 @@ class FolderSource {
   void write_state(ByteWriter& out);
   void write_start(ByteWriter& out);
   void write_pages(ByteWriter& out);
+  void read_page(PageId page, char* out);
   void write_log(std::string& chunk);
 
   Storage& storage_;

@@ -27,6 +27,7 @@ class [[nodiscard]] WriteGuard {
   }
 
  private:
+  friend class Borrower;
   friend class BufferPool;
   friend class ReadGuard;
   struct Unlatch {

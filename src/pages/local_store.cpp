@@ -81,6 +81,18 @@ std::shared_ptr<Slice> LocalStore::find_or_add(PageId page) {
   return slice;
 }
 
+void LocalStore::erase(PageId page) {
+  if (const auto slice = find(page)) {
+    slice->erase(page);
+  }
+}
+
+void LocalStore::spoil(PageId page) {
+  if (const auto slice = find(page)) {
+    slice->spoil(page);
+  }
+}
+
 bool LocalStore::has(PageId page) const {
   const auto slice = find(page);
   return slice && slice->has(page);

@@ -23,6 +23,10 @@ class LocalStore final : public PageStore {
   // Call before writing. Creates a new store, or removes files that the checkpoint does not name.
   void prepare();
 
+  // As in Slice.
+  void erase(PageId page);
+  void spoil(PageId page);
+
   bool has(PageId page) const override;
   std::optional<PageId> first_stored_from(PageId page) const override;
   Checkpoint last_checkpoint() const override;

@@ -174,6 +174,18 @@ void Slice::write(std::span<const PageImage> pages) {
   most_live_blocks_ = std::max(most_live_blocks_, blocks_.count_live());
 }
 
+void Slice::erase(PageId page) {
+  const std::scoped_lock lock(mutex_);
+  remap(raw(page) - raw(first_), {});
+}
+
+void Slice::spoil(PageId page) {
+  const std::size_t index = raw(page) - raw(first_);
+  const std::scoped_lock lock(mutex_);
+  ++map_[index].checksum;
+  map_page_changed_[index / kEntriesPerMapPage] = true;
+}
+
 Slice::Root Slice::begin_checkpoint() {
   std::unique_lock lock(mutex_);
   std::vector<std::size_t> changed;

@@ -43,6 +43,9 @@ class Slice {
   // Returns false if the page is damaged.
   bool read(PageId page, char* out);
   void write(std::span<const PageImage> pages);
+  // These are for a stored page. It becomes absent, or fails every read, until it is written again.
+  void erase(PageId page);
+  void spoil(PageId page);
 
   // One thread at a time. Makes the pages written so far durable, and keeps both them and those of
   // the checkpoint before until end_checkpoint().

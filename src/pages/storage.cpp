@@ -9,18 +9,28 @@ namespace {
 
 constexpr std::size_t kFewestFrames = 64;
 
+// Checkpoints without pages cost next to nothing, and frequent ones let a new replica start soon.
+Checkpointer::Pace pace_of(const StorageOptions& options) {
+  if (options.keeping == Keeping::kNothing) {
+    return {.log_bytes = 128 << 20, .time = std::chrono::seconds(4), .writes_pages = false};
+  }
+  return {.log_bytes = options.checkpoint_log_bytes, .time = options.checkpoint_time};
+}
+
 }  // namespace
 
 Storage::Storage(const StorageOptions& options)
     : folder_(options, Folder::Purpose::kOpen),
-      store_(folder_),
+      local_(folder_),
+      store_(folder_, local_),
       log_(folder_.log_options(), store_.last_checkpoint().redo),
       frames_(std::max(folder_.pool_bytes() / Frames::kBytesEach, kFewestFrames)),
       evictor_(frames_, store_, log_),
-      pool_(frames_, evictor_, store_),
-      checkpointer_(frames_, evictor_, store_, log_,
-                    {.log_bytes = options.checkpoint_log_bytes, .time = options.checkpoint_time}) {
+      borrower_(frames_, evictor_, store_, log_, options.peers),
+      pool_(frames_, evictor_, store_, borrower_),
+      checkpointer_(frames_, evictor_, store_, log_, pace_of(options)) {
   store_.prepare();
+  local_.prepare();
 }
 
 void Storage::start_checkpoints(std::function<Checkpoint()> capture) {
@@ -37,6 +47,7 @@ bool Storage::checkpoint_now(Deadline deadline) {
 }
 
 void Storage::begin_shutdown() {
+  borrower_.stop();
   evictor_.allow_spilling();
   checkpointer_.abandon();
 }

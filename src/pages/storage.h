@@ -3,9 +3,11 @@
 #include <functional>
 
 #include "log/log.h"
+#include "pages/borrower.h"
 #include "pages/buffer_pool.h"
 #include "pages/checkpointer.h"
 #include "pages/folder.h"
+#include "pages/holdings.h"
 #include "pages/local_store.h"
 
 namespace baton::pages {
@@ -20,6 +22,8 @@ class Storage {
 
   log::Log& log() { return log_; }
   BufferPool& pool() { return pool_; }
+  Holdings& holdings() { return store_; }
+  Borrower& borrower() { return borrower_; }
   Checkpoint last_checkpoint() const { return store_.last_checkpoint(); }
 
   // Starts continuous checkpoints. `capture` names a position whose records have all been applied
@@ -32,16 +36,19 @@ class Storage {
 
   // Call before waiting for sessions to end, if saved() may be stuck. It frees whoever waits for
   // room in a pool that is full of unsaved pages. If anyone did, no checkpoint succeeds again.
+  // Whoever waits for a page from a peer gets an error.
   void begin_shutdown();
 
  private:
   friend class FolderSource;
 
   Folder folder_;
-  LocalStore store_;
+  LocalStore local_;
+  Holdings store_;
   log::Log log_;
   Frames frames_;
   Evictor evictor_;
+  Borrower borrower_;
   BufferPool pool_;
   Checkpointer checkpointer_;
 };

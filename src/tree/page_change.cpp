@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/check.h"
 #include "base/schedule_point.h"
+#include "pages/redo.h"
 
 // A record is the number of pages, each page's ID and whether it is fresh, then the edits. An edit
 // is the index of its page, its kind and its sized arguments.
@@ -168,27 +169,47 @@ Lsn PageChange::commit() {
   return position;
 }
 
-void PageChange::replay(Forest& forest, const log::Record& record) {
-  ByteReader from(record.payload);
-  absl::InlinedVector<pages::WriteGuard, 4> pages;
-  read_page_list(from, [&](PageId id, bool fresh) {
-    pages.push_back(fresh ? forest.pool.create(id) : forest.pool.write(id));
-  });
-  while (!from.done()) {
-    pages::WriteGuard& page = pages.at(from.fixed<std::uint8_t>());
-    const auto kind = from.fixed<Edit>();
-    const std::string_view arguments = from.sized();
-    if (page.lsn() < record.end) {
-      apply(forest, page, kind, arguments);
+void PageChange::redo_edits(Forest& forest, ByteReader& edits, Lsn position,
+                            std::span<pages::WriteGuard* const> pages) {
+  while (!edits.done()) {
+    const auto index = edits.fixed<std::uint8_t>();
+    CHECK(index < pages.size(), "an edit names a page that its record does not");
+    const auto kind = edits.fixed<Edit>();
+    const std::string_view arguments = edits.sized();
+    if (pages::WriteGuard* page = pages[index]; page != nullptr && page->lsn() < position) {
+      apply(forest, *page, kind, arguments);
     }
     schedule_point("replay.after_page_edit");
   }
-  for (pages::WriteGuard& page : pages) {
-    if (page.lsn() < record.end) {
-      page.mark_changed(record.end);
+  for (pages::WriteGuard* page : pages) {
+    if (page != nullptr && page->lsn() < position) {
+      page->mark_changed(position);
     }
   }
+}
+
+void PageChange::replay(Forest& forest, const log::Record& record) {
+  ByteReader from(record.payload);
+  pages::Redo redo(forest.pool, record);
+  absl::InlinedVector<std::optional<pages::WriteGuard>, 4> latched;
+  read_page_list(from, [&](PageId id, bool fresh) {
+    latched.push_back(fresh ? redo.create(id) : redo.latch(id));
+    schedule_point("replay.after_page_latch");
+  });
+  absl::InlinedVector<pages::WriteGuard*, 4> pages;
+  for (std::optional<pages::WriteGuard>& page : latched) {
+    pages.push_back(page ? &*page : nullptr);
+  }
+  redo_edits(forest, from, record.end, pages);
   forest.structure_changes += pages.size() >= kPagesInStructureChange ? 1 : 0;
+}
+
+void PageChange::replay_on(Forest& forest, const log::Record& record, pages::WriteGuard& page) {
+  ByteReader from(record.payload);
+  absl::InlinedVector<pages::WriteGuard*, 4> pages;
+  read_page_list(from,
+                 [&](PageId id, bool) { pages.push_back(id == page.id() ? &page : nullptr); });
+  redo_edits(forest, from, record.end, pages);
 }
 
 void PageChange::prefetch(Forest& forest, const log::Record& record) {

@@ -7,9 +7,11 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <span>
 #include <string>
 #include <string_view>
 
+#include "base/bytes.h"
 #include "log/record.h"
 #include "tree/forest.h"
 #include "tree/node.h"
@@ -50,6 +52,8 @@ class PageChange {
   Lsn commit();
 
   static void replay(Forest& forest, const log::Record& record);
+  // The part for one page, which is not fresh in this record.
+  static void replay_on(Forest& forest, const log::Record& record, pages::WriteGuard& page);
   static void prefetch(Forest& forest, const log::Record& record);
 
  private:
@@ -69,6 +73,9 @@ class PageChange {
 
   template <typename WriteArguments>
   void edit(Page page, Edit kind, const WriteArguments& write_arguments);
+  // `pages` has the record's pages in its order, with null for those to pass over.
+  static void redo_edits(Forest& forest, ByteReader& edits, Lsn position,
+                         std::span<pages::WriteGuard* const> pages);
   static void apply(Forest& forest, pages::WriteGuard& page, Edit kind, std::string_view arguments);
 
   Forest& forest_;

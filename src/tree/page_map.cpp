@@ -20,6 +20,10 @@ PageId map_of(std::uint64_t page) { return PageId{page - page % kGroupPages}; }
 
 std::size_t byte_of(std::uint64_t page) { return kBitsOffset + page % kGroupPages / 8; }
 
+bool has_bit(const char* map, std::uint64_t page) {
+  return page % kGroupPages < kReservedPages || (map[byte_of(page)] >> page % 8 & 1) != 0;
+}
+
 void set_bit(PageChange& change, PageChange::Page map, std::uint64_t page, bool in_use) {
   const char before = change.data(map)[byte_of(page)];
   const auto after = static_cast<char>(before ^ 1 << page % 8);
@@ -52,6 +56,8 @@ PageChange::Page allocate_page(Forest& forest, PageChange& change) {
   }
 }
 
+void prepare_to_free(PageChange& change, PageId page) { change.latch(map_of(raw(page))); }
+
 void free_page(Forest& forest, PageChange& change, PageId page) {
   set_bit(change, change.latch(map_of(raw(page))), raw(page), false);
   std::uint64_t hint = forest.lowest_free_page;
@@ -60,6 +66,29 @@ void free_page(Forest& forest, PageChange& change, PageId page) {
 }
 
 bool in_same_group(PageId a, PageId b) { return map_of(raw(a)) == map_of(raw(b)); }
+
+bool is_allocated(Forest& forest, PageId page) {
+  while (true) {
+    const pages::ReadGuard map = forest.pool.read(map_of(raw(page)));
+    const pages::RacyReads racy;
+    const bool in_use = has_bit(map.data(), raw(page));
+    if (map.valid()) {
+      return in_use;
+    }
+  }
+}
+
+PageId next_map(PageId map) { return PageId{raw(map) + kGroupPages}; }
+
+std::vector<PageId> pages_in_use(const pages::WriteGuard& map) {
+  std::vector<PageId> in_use;
+  for (std::uint64_t index = 0; index < kGroupPages; ++index) {
+    if (has_bit(map.data(), index)) {
+      in_use.push_back(PageId{raw(map.id()) + index});
+    }
+  }
+  return in_use;
+}
 
 std::uint64_t count_allocated_pages(Forest& forest) {
   std::uint64_t allocated = 0;

@@ -3,6 +3,8 @@
 // A map page is latched after the pages of the tree.
 #pragma once
 
+#include <vector>
+
 #include "tree/page_change.h"
 
 namespace baton::tree {
@@ -10,9 +12,18 @@ namespace baton::tree {
 // Adds the lowest free page to the change, fresh.
 PageChange::Page allocate_page(Forest& forest, PageChange& change);
 
-// One change may free pages of one group only.
+// Reading the map can fail, so latch it before the change's first edit. One change may free pages
+// of one group only.
+void prepare_to_free(PageChange& change, PageId page);
 void free_page(Forest& forest, PageChange& change, PageId page);
 bool in_same_group(PageId a, PageId b);
+
+bool is_allocated(Forest& forest, PageId page);
+
+// The first map is page zero. One that has never been changed ends the maps that are in use.
+PageId next_map(PageId map);
+// Those of the map's group, with the map itself and the fixed roots.
+std::vector<PageId> pages_in_use(const pages::WriteGuard& map);
 
 // Reads every map page that is in use.
 std::uint64_t count_allocated_pages(Forest& forest);

@@ -150,6 +150,7 @@ bool merge_pair(Forest& forest, PageChange& change, Page parent, int left_slot, 
   const Page emptied = keep_left ? right : left;
   const NodeView source = change.node(emptied);
   const int first = keep_left ? change.node(left).count() : 0;
+  prepare_to_free(change, change.id(emptied));
   change.refence(kept, fences);
   for (int slot = 0; slot < source.count(); ++slot) {
     change.insert(kept, first + slot, source.key(slot), source.payload(slot));
@@ -198,6 +199,7 @@ Merge shrink_root(Forest& forest, const Path& path) {
   if (!root || !child) {
     return Merge::kRetry;
   }
+  prepare_to_free(change, change.id(*child));
   change.set_node(*root, change.node(*child));
   free_node(forest, change, *child);
   change.commit();

@@ -15,8 +15,6 @@ using Length = std::uint16_t;
 constexpr std::size_t kSummaryOffset = pages::kPageHeaderBytes;
 constexpr std::size_t kFirstOffset = kSummaryOffset + sizeof(VersionPageSummary);
 
-PageId page_id(VersionPageNumber number) { return PageId{raw(pages::kFirstVersionPage) + number}; }
-
 std::size_t offset_of(VersionAddress address) { return raw(address) % kPageBytes; }
 
 VersionPageSummary summary_of(const char* page) {
@@ -27,7 +25,7 @@ VersionPageSummary summary_of(const char* page) {
 template <typename Copy>
 void read_consistently(pages::BufferPool& pool, VersionPageNumber number, const Copy& copy) {
   while (true) {
-    const pages::ReadGuard page = pool.read(page_id(number));
+    const pages::ReadGuard page = pool.read(version_page_id(number));
     const pages::RacyReads racy;
     copy(page.data());
     if (page.valid()) {
@@ -43,13 +41,18 @@ VersionStore::Reservation VersionStore::reserve(Shelf shelf, unsigned lane_numbe
   Lane& lane = lanes_[raw(shelf) * kLanes + lane_number % kLanes];
   std::unique_lock lock(lane.mutex);
   const std::size_t bytes = sizeof(Length) + version_bytes;
-  if (!lane.page || lane.used_bytes + bytes > kPageBytes) {
+  const bool opens = !lane.page || lane.used_bytes + bytes > kPageBytes;
+  if (opens) {
     lane.page = end_++;
     lane.used_bytes = kFirstOffset;
+    mark_opening(*lane.page);
   }
+  // This can fail, so it comes first: a gap in a page would hide the versions after it.
+  const PageId id = version_page_id(*lane.page);
+  pages::WriteGuard page = opens ? pool_.create(id) : pool_.write(id);
   const VersionAddress address{*lane.page * kPageBytes + lane.used_bytes};
   lane.used_bytes += bytes;
-  return {std::move(lock), latch(address), address};
+  return {std::move(lock), std::move(page), address};
 }
 
 // Has an effect only in replay, which has one thread: a primary's end is past all of its pages.
@@ -80,14 +83,18 @@ std::uint64_t VersionStore::bytes_kept_from(VersionPageNumber number) const {
   return (end - number) * kPageBytes + deleted_ - mark_of(number)->deleted;
 }
 
-pages::WriteGuard VersionStore::latch(VersionAddress address) {
+std::optional<pages::WriteGuard> VersionStore::latch_to_redo(pages::Redo& redo,
+                                                             VersionAddress address) {
   const VersionPageNumber number = page_number_of(address);
+  if (number < begin_) {
+    return std::nullopt;
+  }
   if (offset_of(address) != kFirstOffset) {
-    return pool_.write(page_id(number));
+    return redo.latch(version_page_id(number));
   }
   extend_to(number + 1);
   mark_opening(number);
-  return pool_.create(page_id(number));
+  return redo.create(version_page_id(number));
 }
 
 void VersionStore::put(pages::WriteGuard& page, VersionAddress address, const Version& version,
@@ -106,7 +113,8 @@ void VersionStore::put(pages::WriteGuard& page, VersionAddress address, const Ve
 std::optional<Version> VersionStore::read(VersionAddress address, std::string& buffer,
                                           Source source) const {
   const VersionPageNumber number = page_number_of(address);
-  if (number < begin_ || (source == Source::kMemory && !pool_.read_if_cached(page_id(number)))) {
+  if (number < begin_ ||
+      (source == Source::kMemory && !pool_.read_if_cached(version_page_id(number)))) {
     return std::nullopt;
   }
   read_consistently(pool_, number, [&](const char* page) {
@@ -138,10 +146,12 @@ VersionPage VersionStore::read_page(VersionPageNumber number) const {
   return copy;
 }
 
-void VersionStore::prefetch(VersionPageNumber number) const { pool_.expect(page_id(number)); }
+void VersionStore::prefetch(VersionPageNumber number) const {
+  pool_.expect(version_page_id(number));
+}
 
 void VersionStore::prefetch(VersionAddress address) const {
-  if (const char* page = approach(pool_, page_id(page_number_of(address)))) {
+  if (const char* page = approach(pool_, version_page_id(page_number_of(address)))) {
     prefetch_bytes(page + offset_of(address), 2 * kCacheLineBytes);
   }
 }
@@ -162,7 +172,7 @@ void VersionStore::drop_before(VersionPageNumber number) {
   if (number > begin_) {
     begin_ = number;
     extend_to(number);
-    pool_.drop_versions_before(page_id(number));
+    pool_.drop_versions_before(version_page_id(number));
     const std::scoped_lock lock(marks_lock_);
     marks_.erase(marks_.begin(), mark_of(number));
     marks_.front().page = 0;

@@ -16,6 +16,7 @@
 
 #include "base/spin_lock.h"
 #include "pages/buffer_pool.h"
+#include "pages/redo.h"
 #include "runtime/sync.h"
 #include "tree/version.h"
 
@@ -26,6 +27,10 @@ using VersionPageNumber = std::uint64_t;
 
 constexpr VersionPageNumber page_number_of(VersionAddress address) {
   return raw(address) / pages::kPageBytes;
+}
+
+constexpr PageId version_page_id(VersionPageNumber number) {
+  return PageId{raw(pages::kFirstVersionPage) + number};
 }
 
 struct VersionPageSummary {
@@ -63,11 +68,14 @@ class VersionStore {
 
   VersionPageNumber begin() const { return begin_; }
   VersionPageNumber end() const { return end_; }
+  bool is_dropped(PageId page) const {
+    return pages::is_version_page(page) && page < version_page_id(begin_);
+  }
 
   // A lane's addresses only rise.
   Reservation reserve(Shelf shelf, unsigned lane, std::size_t version_bytes);
-  // For replay, where the primary has chosen the address.
-  pages::WriteGuard latch(VersionAddress address);
+  // For replay, where the primary has chosen the address. None if the page is dropped or lacking.
+  std::optional<pages::WriteGuard> latch_to_redo(pages::Redo& redo, VersionAddress address);
   static void put(pages::WriteGuard& page, VersionAddress address, const Version& version,
                   std::string_view encoded);
 

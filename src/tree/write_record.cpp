@@ -2,6 +2,7 @@
 
 #include "base/bytes.h"
 #include "base/check.h"
+#include "pages/redo.h"
 #include "tree/delta.h"
 #include "tree/node.h"
 
@@ -43,12 +44,16 @@ PageId WriteRecord::leaf_of(std::string_view payload) {
   return ByteReader(payload).varint<PageId>();
 }
 
-void WriteRecord::apply_to_leaf(Forest& forest, pages::WriteGuard& page) const {
-  thread_local std::string payload;
-  Node node(page.data());
+void WriteRecord::cut_dead_range(Forest& forest) const {
   if (!version.replaced || version.replaced->deleted()) {
     forest.dead_ranges.cut(version.tree, version.key);
   }
+}
+
+void WriteRecord::apply_to_leaf(Forest& forest, pages::WriteGuard& page) const {
+  thread_local std::string payload;
+  Node node(page.data());
+  cut_dead_range(forest);
   if (!version.replaced) {
     make_payload(stamp, change, payload);
     node.insert(slot, version.key, payload);
@@ -75,18 +80,27 @@ void WriteRecord::apply_to_leaf(Forest& forest, pages::WriteGuard& page) const {
   node.replace(slot, payload);
 }
 
-void WriteRecord::replay(Forest& forest, Lsn position) const {
-  if (page_number_of(address) >= forest.versions.begin()) {
-    pages::WriteGuard page = forest.versions.latch(address);
-    if (page.lsn() < position) {
-      VersionStore::put(page, address, version, encoded_version);
-      page.mark_changed(position);
-    }
+void WriteRecord::replay_on(Forest& forest, Lsn position, pages::WriteGuard& page) const {
+  if (page.lsn() >= position) {
+    return;
   }
-  pages::WriteGuard page = forest.pool.write(leaf);
-  if (page.lsn() < position) {
+  if (page.id() == leaf) {
     apply_to_leaf(forest, page);
-    page.mark_changed(position);
+  } else {
+    VersionStore::put(page, address, version, encoded_version);
+  }
+  page.mark_changed(position);
+}
+
+void WriteRecord::replay(Forest& forest, const log::Record& record) const {
+  pages::Redo redo(forest.pool, record);
+  if (auto page = forest.versions.latch_to_redo(redo, address)) {
+    replay_on(forest, record.end, *page);
+  }
+  if (auto page = redo.latch(leaf)) {
+    replay_on(forest, record.end, *page);
+  } else {
+    cut_dead_range(forest);  // A range outlives its leaves' stay in the pool.
   }
 }
 

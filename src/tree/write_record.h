@@ -29,9 +29,14 @@ struct WriteRecord {
   void apply_to_leaf(Forest& forest, pages::WriteGuard& page) const;
 
   // The version is in place before the leaf that points to it.
-  void replay(Forest& forest, Lsn position) const;
+  void replay(Forest& forest, const log::Record& record) const;
+  // The part for one of its two pages.
+  void replay_on(Forest& forest, Lsn position, pages::WriteGuard& page) const;
 
   static PageId leaf_of(std::string_view payload);
+
+ private:
+  void cut_dead_range(Forest& forest) const;
 };
 
 }  // namespace baton::tree

@@ -16,6 +16,8 @@
 
 namespace baton::txn {
 
+class Orphans;
+
 // The parts of a Store that its transactions, replay and cleanup share.
 struct Core {
   Core(StoreOptions store_options, pages::Storage& storage, const ReplayState& start)
@@ -34,6 +36,7 @@ struct Core {
   LockTable locks;
   Participants participants{locks};
   ReadLease read_lease;
+  Orphans* orphans = nullptr;  // Set before the first write.
   LoggedShapes logged_shapes{log};
   Slots slots;
   std::atomic<std::size_t> explicit_row_locks = 0;

@@ -62,7 +62,9 @@ void free_dead_trees(tree::Forest& forest, TxnId floor) {
   for (const Grave& grave : graves_below(forest, floor)) {
     tree::free_below_root(forest, grave.tree);
     tree::PageChange change(forest);
-    LatchedEntry::find(forest, kGraveyardTree, grave.key).value().remove(change);
+    LatchedEntry entry = LatchedEntry::find(forest, kGraveyardTree, grave.key).value();
+    tree::prepare_to_free(change, tree::root_of(grave.tree));
+    std::move(entry).remove(change);
     tree::free_page(forest, change, tree::root_of(grave.tree));
     change.commit();
     tree::merge_if_thin(forest, kGraveyardTree, grave.key);

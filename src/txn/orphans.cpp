@@ -5,7 +5,7 @@
 namespace baton::txn {
 
 Orphans::Orphans(Core& core, const ReplayState& state) : core_(core) {
-  const auto adopt = [&](TxnId id) {
+  const auto add = [&](TxnId id) {
     Orphan& orphan = orphans_.emplace_back();
     orphan.participant.owner = "rollback after a restart";
     orphan.participant.id = id;
@@ -17,22 +17,37 @@ Orphans::Orphans(Core& core, const ReplayState& state) : core_(core) {
     core_.participants.add_writer(orphan.participant);
   };
   for (const TxnId id : state.snapshot.unfinished) {
-    adopt(id);
+    add(id);
   }
   for (TxnId id = state.snapshot.xmax; id < state.next_id; id = successor(id)) {
-    adopt(id);
+    add(id);
   }
 }
 
+void Orphans::adopt(Participant& writer, VersionSpan span) {
+  runtime::WakeBatch wakes;
+  const std::scoped_lock lock(mutex_);
+  Orphan& orphan = adopted_.emplace_back();
+  orphan.participant.owner = "rollback that waits for a page";
+  orphan.participant.id = writer.id;
+  orphan.participant.first_version_page = orphan.first = span.first;
+  orphan.end = span.last + 1;
+  core_.participants.hand_over(writer, orphan.participant, wakes);
+}
+
 bool Orphans::step() {
+  {
+    const std::scoped_lock lock(mutex_);
+    orphans_.splice(orphans_.end(), adopted_);
+  }
   if (orphans_.empty()) {
     return false;
   }
   Orphan& orphan = orphans_.front();
   if (orphan.end > orphan.first) {
+    orphans_.splice(orphans_.end(), orphans_, orphans_.begin());  // Even if its page is away.
     undo_page(core_.forest, orphan.participant.id, orphan.end - 1);
     --orphan.end;
-    orphans_.splice(orphans_.end(), orphans_, orphans_.begin());
     return true;
   }
   core_.order.append_abort(orphan.participant.id);

@@ -1,5 +1,6 @@
 // The transactions that a new primary finds unfinished in the log. Their stamps go on locking their
-// rows, so the node opens at once and rolls them back in the background.
+// rows, so the node opens at once and rolls them back in the background. A session's rollback that
+// cannot get at a page ends up here too.
 #pragma once
 
 #include <list>
@@ -13,8 +14,11 @@ class Orphans {
   // Call before any session can write.
   Orphans(Core& core, const ReplayState& state);
 
+  // From any task. Takes over a writer whose versions are in `span`.
+  void adopt(Participant& writer, VersionSpan span);
+
   // Undoes one page of one of them, each in turn, so that a huge one does not keep the others' rows
-  // locked. Returns false once all have ended.
+  // locked. Returns false if there are none. Throws SqlError if a page is not to be had.
   bool step();
 
  private:
@@ -25,7 +29,9 @@ class Orphans {
   };
 
   Core& core_;
-  std::list<Orphan> orphans_;
+  std::list<Orphan> orphans_;  // Used by step() alone.
+  runtime::Mutex mutex_;
+  std::list<Orphan> adopted_;  // Guarded by mutex_.
 };
 
 }  // namespace baton::txn

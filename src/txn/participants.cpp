@@ -55,6 +55,13 @@ void Participants::release_entered_rows(Participant& writer, runtime::WakeBatch&
   release_rows(writer, wakes);
 }
 
+void Participants::hand_over(Participant& writer, Participant& heir, runtime::WakeBatch& wakes) {
+  Shard& shard = shard_of(writer.id);
+  const std::scoped_lock lock(shard.lock);
+  shard.writers[writer.id] = &heir;
+  release_rows(writer, wakes);
+}
+
 bool Participants::is_writing(TxnId id) {
   Shard& shard = shard_of(id);
   const std::scoped_lock lock(shard.lock);

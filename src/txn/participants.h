@@ -57,6 +57,9 @@ class Participants {
   void remove_writer(Participant& writer, runtime::WakeBatch& wakes);
   void release_entered_rows(Participant& writer, runtime::WakeBatch& wakes);
 
+  // Lists `heir` in the place of the writer with its ID, whose waiters then wait for the heir.
+  void hand_over(Participant& writer, Participant& heir, runtime::WakeBatch& wakes);
+
   bool is_writing(TxnId id);
   // Enters the row lock of the writer `id`, unless that has finished. The row's leaf is latched.
   bool enter_row_lock(TxnId id, const LockName& row, LockMode mode);

@@ -74,7 +74,7 @@ void Replay::apply(const log::Record& record, const tree::WriteRecord& write) {
     case RecordType::kSlot:
       return core_.slots.table().replay(record);
     case RecordType::kWrite:
-      return apply_write(write, record.end);
+      return apply_write(write, record);
     case RecordType::kPages:
       return tree::PageChange::replay(core_.forest, record);
     case RecordType::kCommit:
@@ -97,8 +97,8 @@ void Replay::apply(const log::Record& record, const tree::WriteRecord& write) {
   FATAL("unknown log record type {} at {}", raw(record.type), raw(record.end));
 }
 
-void Replay::apply_write(const tree::WriteRecord& write, Lsn position) {
-  write.replay(core_.forest, position);
+void Replay::apply_write(const tree::WriteRecord& write, const log::Record& record) {
+  write.replay(core_.forest, record);
   writers_.note(write.version.writer, tree::page_number_of(write.address));
   next_id_ = std::max(next_id_, successor(write.version.writer));
 }

@@ -10,6 +10,7 @@
 #include "tree/descent.h"
 #include "tree/page_map.h"
 #include "tree/structure.h"
+#include "tree/write_record.h"
 #include "txn/cleanup.h"
 #include "txn/core.h"
 #include "txn/graveyard.h"
@@ -24,24 +25,23 @@ using namespace std::chrono_literals;
 using runtime::Interruptible;
 
 constexpr Duration kCleanupInterval = 100ms;
-constexpr Duration kRetryInterval = 10s;
+constexpr Duration kRetryInterval = 1s;
 
-// `work` returns how long to pause before it runs again, or the longest duration when it is done.
-// It may meet a damaged page, which a cluster's node mends by reopening. Until then it is retried.
+// `work` returns how long to pause before it runs again. It is retried if a page is not to be had.
 void repeat_until_stopped(const char* name, const std::stop_token& stop,
                           const std::function<Duration()>& work) {
   pthread_setname_np(pthread_self(), name);
   runtime::Task& task = runtime::Task::current();
   const std::stop_callback on_stop(stop, [&] { task.unpark(); });
-  while (!stop.stop_requested()) {
+  for (std::string problem; !stop.stop_requested();) {
     Duration pause = kRetryInterval;
     try {
       pause = work();
+      problem.clear();
     } catch (const SqlError& error) {
-      spdlog::error("{} cannot go on: {}", name, error.message);
-    }
-    if (pause == Duration::max()) {
-      return;
+      if (std::exchange(problem, error.message) != error.message) {
+        spdlog::error("{} cannot go on for now: {}", name, error.message);
+      }
     }
     if (pause > Duration::zero() && !stop.stop_requested()) {
       task.park_until(after(pause));
@@ -61,6 +61,14 @@ void plant_fixed_trees(tree::Forest& forest) {
   change.commit();
 }
 
+void replay_on(tree::Forest& forest, const log::Record& record, pages::WriteGuard& page) {
+  if (record.type == log::RecordType::kPages) {
+    tree::PageChange::replay_on(forest, record, page);
+  } else {
+    tree::WriteRecord::decode(record.payload).replay_on(forest, record.end, page);
+  }
+}
+
 }  // namespace
 
 Store::Store(const StoreOptions& options) : storage_(options.storage) {
@@ -69,6 +77,12 @@ Store::Store(const StoreOptions& options) : storage_(options.storage) {
   core_ = std::make_unique<Core>(options, storage_, state);
   replay_ = std::make_unique<Replay>(*core_, checkpoint.redo, state);
   log().release_before(checkpoint.redo);  // Now that the slots hold theirs.
+  storage_.borrower().set_replayer(
+      {.redo = std::bind_front(replay_on, std::ref(core_->forest)),
+       .wait = [this](Lsn position, Deadline deadline) {
+         return replay_->position().wait(raw(position), deadline, Interruptible::kNo) &&
+                log().wait_saved(position, deadline, Interruptible::kNo);
+       }});
   storage_.start_checkpoints([this] { return capture_checkpoint(); });
 }
 
@@ -99,15 +113,18 @@ void Store::promote() {
   {
     const std::scoped_lock lock(role_mutex_, cleanup_mutex_);
     const ReplayState state = ReplayState::decode(replay_->checkpoint().state);
-    plant_fixed_trees(core_->forest);
+    if (state.next_id == ReplayState{}.next_id) {  // A promotion must not need page servers.
+      plant_fixed_trees(core_->forest);
+    }
     orphans_ = std::make_unique<Orphans>(*core_, state);
+    core_->orphans = orphans_.get();
     cleanup_ = std::make_unique<Cleanup>(*core_);
     core_->order.lead(state);
   }
   replay_->position().advance(UINT64_MAX);  // Its waiters now wait for the saved position.
   rollback_thread_ = std::jthread([this](const std::stop_token& stop) {
     repeat_until_stopped("rollback", stop,
-                         [&] { return orphans_->step() ? Duration::zero() : Duration::max(); });
+                         [&] { return orphans_->step() ? Duration::zero() : kRetryInterval; });
   });
   if (core_->options.background_cleanup) {
     cleanup_thread_ = std::jthread([this](const std::stop_token& stop) {

@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "base/schedule_point.h"
 #include "txn/core.h"
+#include "txn/orphans.h"
 #include "txn/token.h"
 
 namespace baton::txn {
@@ -58,6 +59,9 @@ Pin Transaction::pin_published() {
 }
 
 View Transaction::make_view() {
+  if (failed_undo_) {
+    throw SqlError(*failed_undo_);
+  }
   if (statements_ == std::numeric_limits<std::uint32_t>::max()) {
     throw SqlError(sqlstate::kProgramLimitExceeded,
                    "cannot have more than 2^32-1 commands in a transaction");
@@ -207,8 +211,23 @@ Savepoint Transaction::savepoint() {
   return {undo_.mark(), row_locks_.size(), self_.tables.size(), changes_.size()};
 }
 
+// Returns false if a page is not to be had, now or in an earlier call.
+bool Transaction::undo_after(const UndoList::Mark& kept) {
+  try {
+    if (!failed_undo_) {
+      undo_.undo_after(core_.forest, id(), kept);
+    }
+  } catch (const SqlError& error) {
+    failed_undo_ = std::make_unique<SqlError>(
+        SqlError(error).with_hint("Changes could not be undone. Roll the transaction back."));
+  }
+  return !failed_undo_;
+}
+
 void Transaction::rollback_to(const Savepoint& savepoint) {
-  undo_.undo_after(core_.forest, id(), savepoint.last_versions);
+  if (!undo_after(savepoint.last_versions)) {
+    return;
+  }
   changes_.cut_to(savepoint.change_bytes);
   runtime::WakeBatch wakes;
   // Those who wait for a row that is still ours enter its lock again.
@@ -240,14 +259,23 @@ void Transaction::finish() {
 }
 
 void Transaction::rollback() {
-  if (id() != TxnId{}) {
-    undo_.undo_after(core_.forest, id(), {});
+  if (id() != TxnId{} && undo_after({})) {
     core_.order.append_abort(id());
+  } else if (id() != TxnId{}) {
+    core_.orphans->adopt(
+        self_, {self_.first_version_page, tree::page_number_of(std::ranges::max(undo_.mark()))});
+    self_.id = TxnId{};
+    failed_undo_.reset();
   }
   finish();
 }
 
 Lsn Transaction::commit() {
+  if (failed_undo_) {
+    const SqlError cause = *failed_undo_;
+    rollback();
+    throw SqlError(cause).with_hint("The transaction has been rolled back.");
+  }
   if (id() == TxnId{}) {
     finish();
     await_saved(Reveals::kContents);

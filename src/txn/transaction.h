@@ -126,6 +126,7 @@ class Transaction {
   void note_version(TreeId tree, UndoList::Shelf shelf, tree::VersionAddress address);
   void hold_row_lock(const Grant& grant);
   void release_row_locks(std::size_t kept, runtime::WakeBatch& wakes);
+  bool undo_after(const UndoList::Mark& kept);
   void finish();
   void await_commit(Lsn position);
 
@@ -146,6 +147,7 @@ class Transaction {
 
   tree::WriteContext writes_;
   UndoList undo_;
+  std::unique_ptr<SqlError> failed_undo_;  // Then the transaction can only be rolled back.
   ChangeBuffer changes_;
 };
 

@@ -1,0 +1,228 @@
+#include "pages/borrower.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/schedule_point.h"
+#include "runtime/task.h"
+
+namespace baton::pages {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kStopCheck = 50ms;
+constexpr Duration kLongestReplayWait = 30s;
+constexpr Duration kLongestPause = 1s;
+constexpr std::size_t kMostExpected = 4096;
+// An arrival whose queue grows past its limit is given up, and the page is asked for again.
+constexpr std::size_t kMostQueuedBytes = 4 << 20;
+constexpr std::size_t kMostQueuedBytesUnawaited = kPageBytes;
+
+struct QueuedRecord {
+  log::RecordType type;
+  Lsn end;
+  std::string payload;
+};
+
+SqlError unusable(PageId page, std::string_view why) {
+  return {sqlstate::kIoError, "could not read page {} from another node: {}", raw(page), why};
+}
+
+}  // namespace
+
+// All but the loan and `skips` is guarded by the borrower's mutex.
+struct Borrower::Arrival {
+  std::shared_ptr<Loan> loan = std::make_shared<Loan>();
+  std::vector<QueuedRecord> queue;
+  std::size_t queued_bytes = 0;
+  std::atomic<int> skips = 0;  // Queued records that replay has not finished.
+  bool awaited = false;
+  bool over = false;  // It has been installed or given up.
+};
+
+Borrower::Borrower(Frames& frames, Evictor& evictor, Holdings& holdings, log::Log& log,
+                   PageSource* peers)
+    : frames_(frames), evictor_(evictor), holdings_(holdings), log_(log), peers_(peers) {}
+
+std::shared_ptr<Borrower::Arrival> Borrower::request(PageId page, Need need) {
+  std::unique_lock lock(mutex_);
+  ever_asked_ = true;
+  if (frames_.find(page) != nullptr) {
+    return nullptr;
+  }
+  std::shared_ptr<Arrival>& entry = arrivals_[page];
+  // A page that was only expected may have failed long ago, which says nothing about now.
+  if (entry && !entry->awaited && entry->loan->answered.value() != 0 && entry->loan->error) {
+    std::exchange(entry, nullptr)->over = true;
+  }
+  const bool is_new = entry == nullptr;
+  const std::shared_ptr<Arrival> arrival = is_new ? entry = std::make_shared<Arrival>() : entry;
+  arrival->awaited = arrival->awaited || need == Need::kNow;
+  if (!is_new) {
+    return arrival;
+  }
+  Loan& loan = *arrival->loan;
+  loan.page = page;
+  const Lsn needed = holdings_.needed_for(page);
+  if (need == Need::kSoon) {
+    expected_.push_back(arrival);
+  }
+  if (expected_.size() > std::min(kMostExpected, frames_.capacity() / 4)) {
+    if (const auto oldest = expected_.front().lock(); oldest && !oldest->awaited) {
+      cancel(*oldest);
+    }
+    expected_.pop_front();
+  }
+  lock.unlock();
+  loan.needed = point_at(log_, needed);
+  peers_->ask(arrival->loan);
+  return arrival;
+}
+
+void Borrower::cancel(Arrival& arrival) {
+  if (!std::exchange(arrival.over, true)) {
+    arrivals_.erase(arrival.loan->page);
+  }
+}
+
+void Borrower::expect(PageId page) { request(page, Need::kSoon); }
+
+Frame* Borrower::borrow(PageId page) {
+  const std::shared_ptr<Arrival> arrival = request(page, Need::kNow);
+  if (!arrival) {
+    return nullptr;
+  }
+  Loan& loan = *arrival->loan;
+  try {
+    await(loan);
+    return install(*arrival);
+  } catch (const SqlError&) {
+    const std::scoped_lock lock(mutex_);
+    cancel(*arrival);
+    throw;
+  }
+}
+
+void Borrower::await(Loan& loan) {
+  const auto check_running = [&] {
+    if (stopped_) {
+      throw SqlError(sqlstate::kAdminShutdown, "this node is closing its data");
+    }
+  };
+  while (!loan.answered.wait(1, after(kStopCheck), runtime::Interruptible::kNo)) {
+    check_running();
+  }
+  if (loan.error) {
+    throw SqlError(*loan.error);
+  }
+  schedule_point("borrow.answered");
+  const Deadline give_up = after(kLongestReplayWait);
+  while (!replayer_.wait(loan.reflects.position, after(kStopCheck))) {
+    check_running();
+    if (Clock::now() > give_up) {
+      throw unusable(loan.page, "this node's log is too far behind it");
+    }
+  }
+  if (point_at(log_, loan.reflects.position) != loan.reflects) {
+    throw unusable(loan.page, "that node has another log");
+  }
+}
+
+Frame* Borrower::install(Arrival& arrival) {
+  const PageId page = arrival.loan->page;
+  Frame& frame = evictor_.take_frame();
+  if (!unpack_from_peer(page, arrival.loan->packed, frame.bytes.data())) {
+    frames_.give_back(frame);
+    throw unusable(page, "it was damaged on the way");
+  }
+  if (!enter_pool(arrival, frame)) {
+    frames_.give_back(frame);
+    return nullptr;
+  }
+  Evictor::welcome(frame, Evictor::Origin::kStored);
+  WriteGuard guard(frame);
+  for (const QueuedRecord& record : arrival.queue) {
+    replayer_.redo({record.type, record.end, record.payload}, guard);
+  }
+  ++borrowed_;
+  if (holdings_.regain(page)) {
+    guard.mark_changed(guard.lsn());
+    ++repaired_;
+    spdlog::info("page {} is repaired from another node", raw(page));
+  }
+  return guard.frame_.release();
+}
+
+bool Borrower::enter_pool(Arrival& arrival, Frame& frame) {
+  for (runtime::Backoff backoff;; backoff.pause()) {
+    const std::scoped_lock lock(mutex_);
+    if (arrival.over) {
+      return false;
+    }
+    if (arrival.skips == 0) {
+      cancel(arrival);
+      return frames_.insert(frame, arrival.loan->page);
+    }
+  }
+}
+
+bool Borrower::take_over(PageId page, const SqlError& failed_read) {
+  if (peers_ == nullptr) {
+    return false;
+  }
+  if (!holdings_.lacks(page)) {  // Otherwise its shard was erased under the read.
+    spdlog::error("{}; it will be repaired from another node", failed_read.message);
+    holdings_.lose(page, log_.saved());
+  }
+  return true;
+}
+
+void Borrower::note_admitted(PageId page) {
+  holdings_.regain(page);
+  if (ever_asked_) {
+    const std::scoped_lock lock(mutex_);
+    if (const auto found = arrivals_.find(page); found != arrivals_.end()) {
+      cancel(*std::shared_ptr(found->second));
+    }
+  }
+}
+
+bool Borrower::skip(PageId page, const log::Record& record, Part part,
+                    std::shared_ptr<Arrival>& held) {
+  const std::scoped_lock lock(mutex_);
+  if (frames_.find(page) != nullptr ||
+      (part == Part::kFresh ? holdings_.wants_fresh(page) : !holdings_.lacks(page))) {
+    return false;
+  }
+  holdings_.note_change(page, record.end);
+  const auto found = arrivals_.find(page);
+  if (found == arrivals_.end()) {
+    return true;
+  }
+  held = found->second;
+  ++held->skips;
+  held->queued_bytes += sizeof(QueuedRecord) + record.payload.size();
+  if (part == Part::kFresh ||
+      held->queued_bytes > (held->awaited ? kMostQueuedBytes : kMostQueuedBytesUnawaited)) {
+    cancel(*held);
+  } else {
+    held->queue.push_back({record.type, record.end, std::string(record.payload)});
+  }
+  return true;
+}
+
+void Borrower::end_skip(Arrival& held) { --held.skips; }
+
+void Borrower::pace() const {
+  if (holdings_.keeping() != Keeping::kNothing) {
+    return;
+  }
+  const Deadline give_up = after(kLongestPause);
+  while (log_.appended() > peers_->pace_limit() && !stopped_ && Clock::now() < give_up) {
+    runtime::sleep_for(1ms);
+  }
+}
+
+}  // namespace baton::pages

@@ -1,0 +1,103 @@
+// Brings pages that this node lacks into the pool from its peers. Thread-safe.
+//
+// Invariant: a borrowed page enters the pool exactly as it would be had it been there all along.
+//
+// - A page's arrival is registered before it is asked for, and replay queues its records there.
+//   Otherwise those between the peer's copy and its entry into the pool would be lost.
+// - A copy that is ahead of this node waits outside the pool until replay has caught up with it.
+//   Otherwise a scan could follow an old parent to a child that has already split, or miss a
+//   version whose removal has not yet revoked its snapshot.
+// - No page enters while replay is in the middle of a record that it queued for that page, or the
+//   page would show a split that the record's other pages do not.
+// - An arrival is void if its page enters the pool in any other way, since it may then change and
+//   be evicted again unseen.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "log/record.h"
+#include "pages/evictor.h"
+#include "pages/guards.h"
+#include "pages/holdings.h"
+
+namespace baton::pages {
+
+class Borrower {
+ public:
+  // What the layers above know of replay.
+  struct Replayer {
+    // Applies the record's part for this one page, unless the page has it.
+    std::function<void(const log::Record&, WriteGuard&)> redo;
+    // Whether every record up to a position has been applied by the deadline. Not interruptible.
+    std::function<bool(Lsn, Deadline)> wait;
+  };
+  struct Arrival;
+
+  // Without `peers`, nothing is ever lacking.
+  Borrower(Frames& frames, Evictor& evictor, Holdings& holdings, log::Log& log, PageSource* peers);
+
+  // Call before any page is borrowed.
+  void set_replayer(Replayer replayer) { replayer_ = std::move(replayer); }
+  // Makes borrow() fail, now and from now on.
+  void stop() { stopped_ = true; }
+
+  Holdings& holdings() const { return holdings_; }
+
+  // Returns the page's frame, latched, or null if the caller should look in the pool again. Throws
+  // SqlError if no peer can give it.
+  Frame* borrow(PageId page);
+  // Asks for the page without waiting. It enters the pool only if borrow() follows soon.
+  void expect(PageId page);
+
+  // The pool calls these with the page's frame latched. The first returns whether the page now
+  // counts as lacking. The second is for a page that enters the pool without being borrowed.
+  bool take_over(PageId page, const SqlError& failed_read);
+  void note_admitted(PageId page);
+
+  // Replay passes over the record's part for a page that is lacking, or for a fresh one that is not
+  // wanted. Returns false if that is not so, or if the page is in the pool. If `held` is set, the
+  // page stays out of the pool until end_skip().
+  enum class Part : bool { kChange, kFresh };
+  bool skip(PageId page, const log::Record& record, Part part, std::shared_ptr<Arrival>& held);
+  static void end_skip(Arrival& held);
+
+  // Holds up a primary's writer for a moment if the page servers are far behind.
+  void pace() const;
+
+  std::uint64_t pages_borrowed() const { return borrowed_; }
+  std::uint64_t pages_repaired() const { return repaired_; }
+
+ private:
+  enum class Need : bool { kSoon, kNow };
+
+  std::shared_ptr<Arrival> request(PageId page, Need need);
+  void await(Loan& loan);
+  Frame* install(Arrival& arrival);
+  bool enter_pool(Arrival& arrival, Frame& frame);
+  void cancel(Arrival& arrival);  // Needs mutex_.
+
+  Frames& frames_;
+  Evictor& evictor_;
+  Holdings& holdings_;
+  log::Log& log_;
+  PageSource* const peers_;
+  Replayer replayer_;
+  std::atomic<bool> stopped_ = false;
+  std::atomic<std::uint64_t> borrowed_ = 0;
+  std::atomic<std::uint64_t> repaired_ = 0;
+
+  std::mutex mutex_;  // Never held across a wait.
+  absl::flat_hash_map<PageId, std::shared_ptr<Arrival>> arrivals_;
+  std::deque<std::weak_ptr<Arrival>> expected_;  // Oldest first.
+  std::atomic<bool> ever_asked_ = false;
+};
+
+}  // namespace baton::pages

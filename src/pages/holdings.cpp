@@ -1,0 +1,217 @@
+#include "pages/holdings.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "log/background.h"
+#include "log/file_format.h"
+#include "pages/page.h"
+
+namespace baton::pages {
+namespace {
+
+// The body: the node's Keeping, then the shards that it holds.
+constexpr log::FileFormat kShardListFormat{"BATONSHD", 1};
+constexpr std::size_t kMostWaitingCheckpoints = 64;
+
+std::filesystem::path shard_list(const Folder& folder) { return folder.pages_dir() / "shards"; }
+
+const char* describe(Keeping keeping) {
+  constexpr std::array kKinds = {"a node that stores every page",
+                                 "a node that reads from page servers", "a page server"};
+  return kKinds.at(raw(keeping));
+}
+
+ShardSet read_held(const Folder& folder) {
+  if (!folder.disk().exists(folder.checkpoint_file())) {
+    return folder.keeping() == Keeping::kNothing ? ShardSet::kNone : ShardSet::kAll;
+  }
+  Keeping made_for = Keeping::kEverything;
+  ShardSet held = ShardSet::kAll;
+  if (folder.disk().exists(shard_list(folder))) {
+    const std::string body = kShardListFormat.read(folder.disk(), shard_list(folder));
+    ByteReader in(body);
+    made_for = in.fixed<Keeping>();
+    held = in.fixed<ShardSet>();
+  }
+  if (made_for != folder.keeping()) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   "this data folder was made for {}, but the settings are those of {}",
+                   describe(made_for), describe(folder.keeping()));
+  }
+  return held;
+}
+
+// Sixteen entries for each page of the pool take less than a hundredth as much memory as it does.
+std::size_t count_change_entries(const Folder& folder) {
+  return std::bit_ceil(
+      std::clamp<std::size_t>(folder.pool_bytes() / kPageBytes * 16, 1 << 12, 1 << 22));
+}
+
+}  // namespace
+
+void write_shard_list(const Folder& folder, ShardSet held) {
+  if (folder.keeping() != Keeping::kEverything) {
+    std::string body;
+    ByteWriter(body).fixed(folder.keeping()).fixed(held);
+    folder.disk().create_folder(folder.pages_dir());
+    kShardListFormat.replace(folder.disk(), shard_list(folder), body);
+  }
+}
+
+Holdings::Holdings(const Folder& folder, LocalStore& local)
+    : folder_(folder),
+      local_(local),
+      kept_(read_held(folder)),
+      filled_(kept_.load()),
+      held_(kept_.load()),
+      change_mask_(count_change_entries(folder) - 1),
+      changes_((change_mask_ + 1) * sizeof(std::atomic<Lsn>)),
+      any_change_(local.last_checkpoint().redo) {}
+
+void Holdings::prepare() {
+  if (!folder_.disk().exists(folder_.checkpoint_file())) {
+    write_shard_list(folder_, held_);
+  }
+}
+
+bool Holdings::lacks(PageId page) const {
+  const bool filled = covers(filled_.load(), page);
+  if (filled && !any_lost_.load()) [[likely]] {
+    return false;
+  }
+  if (keeping() == Keeping::kNothing) {
+    return needed_for(page) > log::kLogStart;  // A new cluster opens before its page servers do.
+  }
+  if (!covers(kept_.load(), page)) {
+    return true;
+  }
+  const std::scoped_lock lock(mutex_);
+  return lost_.contains(page) || !(covers(filled_.load(), page) || arrived_.contains(page));
+}
+
+// The newest version pages change all the time, so they are kept apart from the lowest tree pages.
+std::atomic<Lsn>& Holdings::last_change(PageId page) const {
+  const std::uint64_t number = is_version_page(page) ? ~raw(page) : raw(page);
+  return reinterpret_cast<std::atomic<Lsn>*>(changes_.data())[number & change_mask_];
+}
+
+Lsn Holdings::needed_for(PageId page) const {
+  return std::max(any_change_.load(), last_change(page).load());
+}
+
+void Holdings::note_change(PageId page, Lsn position) { log::raise(last_change(page), position); }
+
+void Holdings::lose(PageId page, Lsn saved) {
+  local_.spoil(page);
+  note_change(page, saved);
+  const std::scoped_lock lock(mutex_);
+  lost_.insert(page);
+  any_lost_ = true;
+}
+
+bool Holdings::regain(PageId page) {
+  if (!any_lost_.load()) {
+    return false;
+  }
+  const std::scoped_lock lock(mutex_);
+  const bool was_lost = lost_.erase(page) != 0;
+  any_lost_ = !lost_.empty();
+  return was_lost;
+}
+
+std::vector<PageId> Holdings::lost_pages() const {
+  const std::scoped_lock lock(mutex_);
+  return {lost_.begin(), lost_.end()};
+}
+
+void Holdings::begin_keeping(ShardSet shards) {
+  erase(shards);
+  const std::scoped_lock no_writes(writing_);
+  kept_ = kept_ | shards;
+}
+
+void Holdings::mark_filled(ShardSet shards) {
+  const std::scoped_lock lock(mutex_);
+  filled_ = filled_ | shards;
+  arrived_ = {};
+}
+
+void Holdings::mark_held(ShardSet shards) {
+  write_shard_list(folder_, held_ | shards);
+  held_ = held_ | shards;
+}
+
+// The list goes first: once replay skips a record, no checkpoint may count as having the shard.
+void Holdings::release(ShardSet shards, const log::Log& log) {
+  held_ = held_ - shards;
+  write_shard_list(folder_, held_);
+  {
+    const std::scoped_lock lock(writing_, mutex_);
+    log::raise(any_change_, log.saved());
+    filled_ = filled_ - shards;
+    kept_ = kept_ - shards;
+    for (auto* set : {&arrived_, &lost_}) {
+      absl::erase_if(*set, [&](PageId page) { return covers(shards, page); });
+    }
+  }
+  erase(shards);
+}
+
+void Holdings::erase(ShardSet shards) {
+  for (auto page = local_.first_stored_from({}); page;
+       page = local_.first_stored_from(successor(*page))) {
+    if (covers(shards, *page)) {
+      local_.erase(*page);
+    }
+  }
+}
+
+std::optional<PageId> Holdings::first_stored_from(PageId page) const {
+  return keeping() == Keeping::kEverything ? local_.first_stored_from(page) : std::nullopt;
+}
+
+void Holdings::write(std::span<const PageImage> pages) {
+  if (keeping() == Keeping::kEverything) {
+    return local_.write(pages);
+  }
+  const std::shared_lock writing(writing_);
+  std::vector<PageImage> kept;
+  for (const PageImage& page : pages) {
+    if (covers(kept_.load(), page.id)) {
+      kept.push_back(page);
+    } else {
+      note_change(page.id, page_lsn(page.data));
+    }
+  }
+  local_.write(kept);
+  const std::scoped_lock lock(mutex_);
+  for (const PageImage& page : kept) {
+    if (!covers(filled_.load(), page.id)) {
+      arrived_.insert(page.id);
+    }
+  }
+}
+
+bool Holdings::commit(const Checkpoint& checkpoint, const std::function<bool()>& approve) {
+  if (keeping() != Keeping::kNothing) {
+    return local_.commit(checkpoint, approve);
+  }
+  if (waiting_.size() == kMostWaitingCheckpoints) {
+    waiting_.pop_back();
+  }
+  waiting_.insert(std::ranges::upper_bound(waiting_, checkpoint.redo, {}, &Checkpoint::redo),
+                  checkpoint);
+  const auto too_new = std::ranges::upper_bound(waiting_, folder_.peers()->oldest_needed_log(), {},
+                                                &Checkpoint::redo);
+  if (too_new == waiting_.begin()) {
+    return true;
+  }
+  const Checkpoint newest = std::move(*std::prev(too_new));
+  waiting_.erase(waiting_.begin(), too_new);
+  return local_.commit(newest, approve);
+}
+
+}  // namespace baton::pages

@@ -1,0 +1,102 @@
+// The page store of a node that may lack pages: the local store, and an account of what is not in
+// it. A node lacks the shards that it does not keep, and any page that it found damaged.
+// Thread-safe.
+//
+// Invariant: if a page is lacking and not in the pool, needed_for() is at or after the last record
+// that this node has written or replayed for it. Eviction notes a page's position here before it
+// frees the frame, and replay notes each record that it skips.
+//
+// A page server takes a shard on in three steps. It is *kept* once its pages are stored when they
+// leave the pool, *filled* once none is lacking, and *held* once a checkpoint has them all and the
+// folder's list names it. Only held shards are lent, or outlive a restart.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <atomic>
+#include <deque>
+#include <mutex>
+#include <shared_mutex>
+#include <vector>
+
+#include "pages/folder.h"
+#include "pages/local_store.h"
+#include "pages/page_source.h"
+#include "pages/shards.h"
+
+namespace baton::pages {
+
+// Gives a folder that has no checkpoint yet its list of shards, unless it keeps everything.
+void write_shard_list(const Folder& folder, ShardSet held);
+
+class Holdings final : public PageStore {
+ public:
+  // Throws SqlError if the folder was made for another kind of node. A new page server holds every
+  // shard, since all are empty where the log starts.
+  Holdings(const Folder& folder, LocalStore& local);
+  // Call before LocalStore::prepare().
+  void prepare();
+
+  Keeping keeping() const { return folder_.keeping(); }
+  bool lacks(PageId page) const;
+  // Whether replay should make this page when the log gives it new contents.
+  bool wants_fresh(PageId page) const {
+    return keeping() != Keeping::kShards || covers(kept_.load(), page);
+  }
+
+  Lsn needed_for(PageId page) const;
+  void note_change(PageId page, Lsn position);
+
+  // The stored page is damaged, and reflects nothing after `saved`. It never reads well again, so
+  // that a fault which passes cannot bring it back without the records skipped meanwhile.
+  void lose(PageId page, Lsn saved);
+  // Call with the page latched in the pool. Returns whether it was lost, and so must be written.
+  bool regain(PageId page);
+  std::vector<PageId> lost_pages() const;
+
+  // The rest of this class's own calls are for one thread, and block on the disk.
+  ShardSet held() const { return held_.load(); }
+  void begin_keeping(ShardSet shards);
+  void mark_filled(ShardSet shards);
+  void mark_held(ShardSet shards);
+  // Erases their pages. Those that stay in the pool reflect nothing after what `log` has saved.
+  void release(ShardSet shards, const log::Log& log);
+
+  bool has(PageId page) const override { return local_.has(page); }
+  std::optional<PageId> first_stored_from(PageId page) const override;
+  Checkpoint last_checkpoint() const override { return local_.last_checkpoint(); }
+  void drop_versions_before(PageId end) override { local_.drop_versions_before(end); }
+  bool has_dropped_files() const override { return local_.has_dropped_files(); }
+  bool give_back_space() override { return local_.give_back_space(); }
+  void read(PageId page, char* out) override { local_.read(page, out); }
+  void write(std::span<const PageImage> pages) override;
+  // A node that keeps nothing commits a checkpoint only once every page server has the log up to
+  // it, which is what keeps their log. Until then it commits an earlier one, or none.
+  bool commit(const Checkpoint& checkpoint, const std::function<bool()>& approve) override;
+
+ private:
+  std::atomic<Lsn>& last_change(PageId page) const;
+  void erase(ShardSet shards);
+
+  const Folder& folder_;
+  LocalStore& local_;
+
+  std::shared_mutex writing_;  // Shared while pages are written, and held to change kept_.
+  std::atomic<ShardSet> kept_;
+  std::atomic<ShardSet> filled_;
+  std::atomic<ShardSet> held_;
+
+  // Pages share entries, so a position here may be later than a page needs, but never earlier.
+  const std::size_t change_mask_;
+  log::Mapping changes_;
+  std::atomic<Lsn> any_change_;  // Stands for every change before it, to any page.
+
+  mutable std::mutex mutex_;
+  absl::flat_hash_set<PageId> lost_;     // Guarded by mutex_.
+  absl::flat_hash_set<PageId> arrived_;  // Guarded by mutex_. Stored, of shards not yet filled.
+  std::atomic<bool> any_lost_ = false;
+
+  std::deque<Checkpoint> waiting_;  // Used by commit() alone. Oldest first.
+};
+
+}  // namespace baton::pages

@@ -1,0 +1,55 @@
+// The other nodes, as a node that lacks a page sees them.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/error.h"
+#include "base/ids.h"
+#include "log/log.h"
+#include "runtime/sync.h"
+
+namespace baton::pages {
+
+// A log position with the epoch that wrote the byte before it. Two logs that agree on one hold the
+// same bytes up to there.
+struct LogPoint {
+  Epoch epoch{};
+  Lsn position{};
+
+  bool operator==(const LogPoint&) const = default;
+};
+
+LogPoint point_at(const log::Log& log, Lsn position);
+
+// A page for the network, compressed and with a checksum. unpack() is false if that fails.
+std::string pack_for_peer(PageId page, const char* bytes);
+bool unpack_from_peer(PageId page, std::string_view packed, char* out);
+
+// One request for a page, and its answer.
+struct Loan {
+  PageId page{};
+  LogPoint needed;  // The page must reflect every record up to here.
+
+  // The source sets either the next two or the error, and then advances `answered` to one.
+  std::string packed;
+  LogPoint reflects;  // The page reflects nothing after this, which is saved.
+  std::optional<SqlError> error;
+  runtime::Watermark answered;
+};
+
+// Thread-safe.
+class PageSource {
+ public:
+  virtual ~PageSource() = default;
+
+  // Never waits. Every loan is answered within a bounded time.
+  virtual void ask(std::shared_ptr<Loan> loan) = 0;
+  // A page server may yet need the log from here on.
+  virtual Lsn oldest_needed_log() const = 0;
+  // A primary that has appended past this is outrunning its page servers.
+  virtual Lsn pace_limit() const = 0;
+};
+
+}  // namespace baton::pages
