@@ -6,6 +6,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 #include <libpq-fe.h>
+#include <poll.h>
 
 #include <utility>
 
@@ -63,23 +64,64 @@ PGconn* connect(const std::string& conninfo, const Settings& overrides) {
 
 bool ClientError::blames_node() const {
   // Connection exceptions, recovery conflicts, lack of resources, a replica that cannot import a
-  // snapshot just now, and shutdowns.
+  // snapshot just now, shutdowns, and pages that it cannot get.
   return sqlstate.starts_with("08") || sqlstate.starts_with("40") || sqlstate.starts_with("53") ||
-         sqlstate == "55000" || sqlstate.starts_with("57P");
+         sqlstate == "55000" || sqlstate.starts_with("57P") || sqlstate == "58030";
 }
 
 Connection::Connection(const std::string& conninfo)
     : connection_(connect(conninfo, {}), PQfinish) {}
 
-Connection::Connection(const std::string& conninfo, const Address& address)
-    : connection_(connect(conninfo, {{"host", address.host.c_str()},
-                                     {"port", address.port.c_str()},
-                                     {"target_session_attrs", "any"}}),
-                  PQfinish) {}
+Connection::Connection(const std::string& conninfo, const Address& address,
+                       std::chrono::seconds patience)
+    : connection_(
+          connect(conninfo, {{"host", address.host.c_str()},
+                             {"port", address.port.c_str()},
+                             {"target_session_attrs", "any"},
+                             {"connect_timeout", std::to_string(patience.count()).c_str()}}),
+          PQfinish),
+      patience_(patience) {}
+
+// The kernel of a node that hangs goes on answering keepalives, so only silence gives it away.
+void Connection::await_input() {
+  pollfd socket{.fd = PQsocket(connection_.get()), .events = POLLIN};
+  const auto limit = patience_ ? std::chrono::milliseconds(*patience_).count() : -1;
+  if (socket.fd >= 0 && ::poll(&socket, 1, static_cast<int>(limit)) == 0) {
+    throw ClientError(kConnectionFailure,
+                      fmt::format("the server has sent nothing for {} s", limit / 1000));
+  }
+  if (PQconsumeInput(connection_.get()) != 1) {
+    fail(connection_.get());
+  }
+}
+
+PGresult* Connection::next_result() {
+  while (PQisBusy(connection_.get()) == 1) {
+    await_input();
+  }
+  return PQgetResult(connection_.get());
+}
+
+// As PQexec(): returns the last result, or the one that starts a COPY or ends the session.
+PGresult* Connection::execute(const std::string& sql) {
+  if (PQsendQuery(connection_.get(), sql.c_str()) != 1) {
+    fail(connection_.get());
+  }
+  Result last(nullptr, PQclear);
+  while (PGresult* next = next_result()) {
+    last.reset(next);
+    const char* severity = PQresultErrorField(next, PG_DIAG_SEVERITY_NONLOCALIZED);
+    if (PQresultStatus(next) == PGRES_COPY_OUT || PQresultStatus(next) == PGRES_COPY_IN ||
+        (severity != nullptr && severity == std::string_view("FATAL"))) {
+      break;
+    }
+  }
+  return last.release();
+}
 
 std::vector<Row> Connection::query(const std::string& sql) {
   PGconn* connection = connection_.get();
-  const Result result = expect(connection, PQexec(connection, sql.c_str()), PGRES_TUPLES_OK);
+  const Result result = expect(connection, execute(sql), PGRES_TUPLES_OK);
   std::vector<Row> rows(PQntuples(result.get()));
   for (int row = 0; row < std::ssize(rows); ++row) {
     for (int column = 0; column < PQnfields(result.get()); ++column) {
@@ -100,10 +142,14 @@ Row Connection::query_row(const std::string& sql) {
 std::uint64_t Connection::copy_out(const std::string& sql,
                                    absl::FunctionRef<void(std::string_view)> consume) {
   PGconn* connection = connection_.get();
-  expect(connection, PQexec(connection, sql.c_str()), PGRES_COPY_OUT);
+  expect(connection, execute(sql), PGRES_COPY_OUT);
   char* row = nullptr;
   int size = 0;
-  while ((size = PQgetCopyData(connection, &row, /*async=*/0)) >= 0) {
+  while ((size = PQgetCopyData(connection, &row, /*async=*/1)) >= 0) {
+    if (size == 0) {
+      await_input();
+      continue;
+    }
     const absl::Cleanup release = [row] { PQfreemem(row); };
     consume({row, static_cast<std::size_t>(size)});
   }
@@ -116,7 +162,7 @@ std::uint64_t Connection::copy_out(const std::string& sql,
 std::uint64_t Connection::copy_in(const std::string& sql,
                                   absl::FunctionRef<std::string_view()> produce) {
   PGconn* connection = connection_.get();
-  expect(connection, PQexec(connection, sql.c_str()), PGRES_COPY_IN);
+  expect(connection, execute(sql), PGRES_COPY_IN);
   for (std::string_view chunk = produce(); !chunk.empty(); chunk = produce()) {
     if (PQputCopyData(connection, chunk.data(), static_cast<int>(chunk.size())) != 1) {
       fail(connection);
@@ -130,9 +176,9 @@ std::uint64_t Connection::copy_in(const std::string& sql,
 
 std::uint64_t Connection::finish_copy() {
   PGconn* connection = connection_.get();
-  const Result result = expect(connection, PQgetResult(connection), PGRES_COMMAND_OK);
+  const Result result = expect(connection, next_result(), PGRES_COMMAND_OK);
   // The command's tag can arrive before its commit, whose failure would follow as another result.
-  while (PGresult* next = PQgetResult(connection)) {
+  while (PGresult* next = next_result()) {
     expect(connection, next, PGRES_COMMAND_OK);
   }
   return std::stoull(PQcmdTuples(result.get()));

@@ -3,14 +3,17 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <chrono>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <stdexcept>
 #include <string>
 #include <string_view>
 #include <vector>
 
 struct pg_conn;
+struct pg_result;
 
 namespace baton::cli {
 
@@ -41,8 +44,11 @@ class Connection {
   // `conninfo` is a libpq connection string, a URI or a database name. The PG* environment
   // variables fill in what it leaves out.
   explicit Connection(const std::string& conninfo);
-  // The same, but to this address whatever hosts `conninfo` names.
-  Connection(const std::string& conninfo, const Address& address);
+  // The same, but to this address whatever hosts `conninfo` names, and with set_patience().
+  Connection(const std::string& conninfo, const Address& address, std::chrono::seconds patience);
+
+  // From now on, a wait for a query's or a COPY's output fails after this long without a byte.
+  void set_patience(std::chrono::seconds patience) { patience_ = patience; }
 
   // Runs one or more statements, and returns the rows of the last.
   std::vector<Row> query(const std::string& sql);
@@ -65,9 +71,13 @@ class Connection {
   std::vector<Address> listed_addresses() const;
 
  private:
+  void await_input();
+  pg_result* next_result();
+  pg_result* execute(const std::string& sql);
   std::uint64_t finish_copy();
 
   std::unique_ptr<pg_conn, void (*)(pg_conn*)> connection_;
+  std::optional<std::chrono::seconds> patience_;
 };
 
 std::string quote_identifier(std::string_view name);

@@ -13,6 +13,11 @@ struct DumpOptions {
   std::size_t jobs = 4;
   std::uint64_t part_rows = 100'000;
   bool discover = true;  // Ask the cluster for its replicas, if `conninfo` names only one host.
+  unsigned patience_seconds = 60;  // A node or machine that is silent for this long is given up.
+  // For a dump on several machines (crew.h). Both are addresses.
+  std::string listen;
+  std::size_t machines = 1;  // With `listen`: how many to wait for, counting this one.
+  std::string join;
 };
 
 // Throws unless the dump is whole and durable.

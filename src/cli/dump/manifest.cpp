@@ -4,21 +4,16 @@
 #include <xxhash.h>
 
 #include <fstream>
-#include <nlohmann/json.hpp>
 #include <stdexcept>
 
+#include "cli/dump/json.h"
 #include "cluster/private_file.h"
 
 namespace baton::cli {
-
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Definitions, before_rows, indexes, after_indexes, views)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Digest, rows, bytes, xxh3)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Part, file, table, columns, range, digest)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Manifest, definitions, parts)
-
 namespace {
 
 constexpr const char* kFileName = "manifest.json";
+constexpr const char* kPlaceFileName = "place.json";
 constexpr const char* kFormatName = "baton dump";
 constexpr int kFormatVersion = 1;
 
@@ -39,9 +34,7 @@ Manifest decode(const nlohmann::json& file, const std::string& name) {
   }
   auto manifest = file.at("contents").get<Manifest>();
   for (const Part& part : manifest.parts) {
-    if (part.file.find('/') != std::string::npos) {
-      throw std::runtime_error(fmt::format("{} names a part outside its folder", name));
-    }
+    require_plain_name(part, name);
   }
   return manifest;
 }
@@ -62,6 +55,33 @@ std::uint64_t Manifest::bytes() const {
     total += part.digest.bytes;
   }
   return total;
+}
+
+Manifest Manifest::share_of(const std::string& place) const {
+  Manifest share = *this;
+  std::erase_if(share.parts, [&](const Part& part) { return part.place != place; });
+  return share;
+}
+
+void require_plain_name(const Part& part, const std::string& source) {
+  if (part.file.find('/') != std::string::npos) {
+    throw std::runtime_error(fmt::format("{} names a part outside its folder", source));
+  }
+}
+
+void write_place(const std::filesystem::path& folder, const std::string& place) {
+  const nlohmann::json file = {{"version", kFormatVersion}, {"place", place}};
+  cluster::write_private_file(folder / kPlaceFileName, file.dump() + "\n");
+}
+
+std::string read_place(const std::filesystem::path& folder) {
+  const std::filesystem::path path = folder / kPlaceFileName;
+  try {
+    return nlohmann::json::parse(std::ifstream(path)).at("place");
+  } catch (const nlohmann::json::exception&) {
+    throw std::runtime_error(fmt::format(
+        "{} is missing or damaged; only a dump on several machines has it", path.string()));
+  }
 }
 
 void write_manifest(const std::filesystem::path& folder, const Manifest& manifest) {

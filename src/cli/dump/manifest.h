@@ -34,6 +34,7 @@ struct Part {
   std::string columns;  // Quoted, with commas between.
   std::string range;    // A condition on the key, or empty for the whole table.
   Digest digest;
+  std::string place;  // The machine and folder that it was written to.
 
   // The table with its column list, as COPY takes it.
   std::string copy_target() const { return columns.empty() ? table : table + " (" + columns + ")"; }
@@ -45,7 +46,16 @@ struct Manifest {
 
   std::uint64_t rows() const;
   std::uint64_t bytes() const;
+  // Only the parts that were written there.
+  Manifest share_of(const std::string& place) const;
 };
+
+// Throws if the part's file is not directly in a folder. `source` is who named it.
+void require_plain_name(const Part& part, const std::string& source);
+
+// Each folder of a dump says which place it is, since it may be moved. Comes before the manifest.
+void write_place(const std::filesystem::path& folder, const std::string& place);
+std::string read_place(const std::filesystem::path& folder);
 
 void write_manifest(const std::filesystem::path& folder, const Manifest& manifest);
 

@@ -1,60 +1,45 @@
-// Hands out the numbers of a dump's parts. Thread-safe.
+// Hands out a dump's parts to the machines that write them, and records where each one is.
+// Thread-safe.
 //
-// A worker with nothing to do waits until every part is finished, rather than leave: it may hold
-// the last usable import of the snapshot when another worker's node dies.
+// Invariant: a part counts as finished only while the machine that wrote it is still in the dump.
+// One that drops out may be gone with its disk, so all its parts are handed out again.
 #pragma once
 
 #include <condition_variable>
-#include <cstddef>
 #include <deque>
 #include <mutex>
-#include <numeric>
 #include <optional>
 #include <stop_token>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "cli/dump/part_copier.h"
 
 namespace baton::cli {
 
 class PartQueue {
  public:
-  explicit PartQueue(std::size_t parts) : waiting_(parts), unfinished_(parts) {
-    std::iota(waiting_.begin(), waiting_.end(), 0);
-  }
+  PartQueue(std::vector<Part> parts, Progress& progress);
 
-  // Empty once every part is finished, or `stop` is requested.
-  std::optional<std::size_t> take(const std::stop_token& stop) {
-    std::unique_lock lock(mutex_);
-    changed_.wait(lock, stop, [&] { return !waiting_.empty() || unfinished_ == 0; });
-    if (waiting_.empty() || stop.stop_requested()) {
-      return std::nullopt;
-    }
-    const std::size_t part = waiting_.front();
-    waiting_.pop_front();
-    return part;
-  }
+  // A machine is named by its place, as in Part. Empty at the deadline, and as in PartSupply.
+  std::optional<Assignment> take(const std::string& place, const std::stop_token& stop,
+                                 Deadline deadline);
+  void finish(std::size_t number, const Digest& digest);
+  void give_back(std::size_t number);
+  // Does nothing once every part is finished.
+  void drop(const std::string& place);
 
-  void finish() {
-    const std::scoped_lock lock(mutex_);
-    if (--unfinished_ == 0) {
-      changed_.notify_all();
-    }
-  }
-
-  void give_back(std::size_t part) {
-    const std::scoped_lock lock(mutex_);
-    waiting_.push_front(part);
-    changed_.notify_one();
-  }
-
-  std::size_t unfinished() const {
-    const std::scoped_lock lock(mutex_);
-    return unfinished_;
-  }
+  std::size_t unfinished() const;
+  std::vector<Part> parts() const;
 
  private:
+  Progress& progress_;
   mutable std::mutex mutex_;
   std::condition_variable_any changed_;
-  std::deque<std::size_t> waiting_;  // Guarded by mutex_.
-  std::size_t unfinished_;           // Guarded by mutex_.
+  std::vector<Part> parts_;
+  std::deque<std::size_t> waiting_;
+  std::size_t unfinished_;
 };
 
 }  // namespace baton::cli

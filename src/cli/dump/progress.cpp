@@ -35,9 +35,9 @@ void Progress::show(bool last) const {
   const double megabytes = static_cast<double>(bytes_.load()) / 1e6;
   const double seconds = std::chrono::duration<double>(Clock::now() - started_).count();
   const std::string line =
-      fmt::format("{}{}: {}/{} parts, {:.1f} MB, {:.0f} MB/s{}", terminal_ ? kEraseLine : "",
-                  activity_, finished_parts_.load(), parts_, megabytes, megabytes / seconds,
-                  terminal_ && !last ? "" : "\n");
+      fmt::format("{}{}: {}{} parts, {:.1f} MB, {:.0f} MB/s{}", terminal_ ? kEraseLine : "",
+                  activity_, finished_parts_.load(), parts_ == 0 ? "" : fmt::format("/{}", parts_),
+                  megabytes, megabytes / seconds, terminal_ && !last ? "" : "\n");
   std::fputs(line.c_str(), stderr);
 }
 

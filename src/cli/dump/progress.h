@@ -13,11 +13,13 @@ namespace baton::cli {
 // A terminal gets one line that is redrawn; anything else gets a new line every few seconds.
 class Progress {
  public:
+  // `parts` is zero if their number is not known.
   Progress(std::string activity, std::size_t parts);
   ~Progress();
 
   void add_bytes(std::uint64_t bytes) { bytes_.fetch_add(bytes, std::memory_order_relaxed); }
   void finish_part() { finished_parts_.fetch_add(1, std::memory_order_relaxed); }
+  void redo_part() { finished_parts_.fetch_sub(1, std::memory_order_relaxed); }
   // Prints a line of its own.
   void note(const std::string& text) const;
 

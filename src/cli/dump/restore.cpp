@@ -16,6 +16,12 @@ namespace baton::cli {
 namespace {
 
 void check_parts(const RestoreOptions& options, const std::vector<Part>& parts) {
+  for (const Part& part : parts) {
+    if (!std::filesystem::exists(options.folder / part.file)) {
+      throw std::runtime_error(fmt::format("cannot open {}: No such file; it was written to {}",
+                                           (options.folder / part.file).string(), part.place));
+    }
+  }
   Progress progress("checking", parts.size());
   run_tasks(options.jobs, parts.size(), [&](std::size_t /*worker*/, std::size_t number) {
     PartReader reader(options.folder, parts[number], progress);
@@ -115,7 +121,10 @@ class Loader {
 }  // namespace
 
 void restore(const RestoreOptions& options) {
-  const Manifest manifest = read_manifest(options.folder);
+  Manifest manifest = read_manifest(options.folder);
+  if (options.share_only) {
+    manifest = manifest.share_of(read_place(options.folder));
+  }
   check_parts(options, manifest.parts);
   if (!options.check_only) {
     Loader loader(options, manifest);

@@ -12,6 +12,7 @@ struct RestoreOptions {
   std::filesystem::path folder;
   std::size_t jobs = 4;
   bool check_only = false;
+  bool share_only = false;  // Checks only the parts that were written to this folder.
 };
 
 // Throws unless everything was restored. A bad dump, or a name that is already taken, leaves the

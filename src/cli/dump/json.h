@@ -1,0 +1,15 @@
+// The JSON form of a manifest, which machines that share a dump also send each other.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "cli/dump/manifest.h"
+
+namespace baton::cli {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Definitions, before_rows, indexes, after_indexes, views)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Digest, rows, bytes, xxh3)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Part, file, table, columns, range, digest, place)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Manifest, definitions, parts)
+
+}  // namespace baton::cli

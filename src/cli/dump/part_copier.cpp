@@ -1,0 +1,86 @@
+#include "cli/dump/part_copier.h"
+
+#include <fmt/core.h>
+
+#include <stdexcept>
+
+#include "cli/client/parallel.h"
+#include "cli/dump/part_file.h"
+#include "cli/dump/session.h"
+
+namespace baton::cli {
+namespace {
+
+std::string copy_statement(const Part& part) {
+  if (part.range.empty()) {
+    return fmt::format("COPY {} TO STDOUT", part.copy_target());
+  }
+  return fmt::format("COPY (SELECT {} FROM {} WHERE {}) TO STDOUT", part.columns, part.table,
+                     part.range);
+}
+
+struct Worker {
+  // Returns false if the node failed, and true when there is nothing more to do.
+  bool work_on(const Address& node, const std::stop_token& stop) const {
+    std::optional<Connection> connection;
+    try {
+      connection.emplace(options.conninfo, node, std::chrono::seconds(options.patience_seconds));
+      use_dump_settings(*connection);
+      connection->begin_in_snapshot(snapshot);
+    } catch (const ClientError& error) {
+      progress.note(fmt::format("cannot use {}: {}", node.text(), error.what()));
+      return false;
+    }
+    while (const std::optional<Assignment> assignment = supply.take(stop)) {
+      const Part& part = assignment->part;
+      try {
+        supply.finish(assignment->number, copy_part(*connection, part));
+      } catch (const ClientError& error) {
+        if (!error.blames_node()) {
+          throw std::runtime_error(fmt::format("reading {}: {}", part.table, error.what()));
+        }
+        progress.note(fmt::format("{} failed, so {} starts again elsewhere: {}", node.text(),
+                                  part.file, error.what()));
+        std::filesystem::remove(options.folder / part.file);
+        supply.give_back(assignment->number);
+        return false;
+      }
+    }
+    return true;
+  }
+
+  Digest copy_part(Connection& connection, const Part& part) const {
+    PartWriter writer(options.folder / part.file, progress);
+    const std::uint64_t sent = connection.copy_out(
+        copy_statement(part), [&](std::string_view row) { writer.append(row); });
+    Digest digest = writer.finish();
+    if (digest.rows != sent) {
+      throw std::runtime_error(fmt::format("the server counted {} rows of {}, but {} arrived", sent,
+                                           part.table, digest.rows));
+    }
+    return digest;
+  }
+
+  const DumpOptions& options;
+  const std::string& snapshot;
+  PartSupply& supply;
+  Progress& progress;
+};
+
+}  // namespace
+
+void copy_parts(const DumpOptions& options, const Reading& reading, PartSupply& supply,
+                Progress& progress) {
+  const Worker worker{options, reading.snapshot, supply, progress};
+  const std::vector<Address>& sources = reading.sources;
+  run_workers(options.jobs, [&](std::size_t number, const std::stop_token& stop) {
+    for (std::size_t turn = 0; turn < sources.size(); ++turn) {
+      if (worker.work_on(sources[(number + turn) % sources.size()], stop)) {
+        return;
+      }
+    }
+    worker.work_on(reading.exporter, stop);
+  });
+}
+
+}  // namespace baton::cli

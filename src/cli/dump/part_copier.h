@@ -1,0 +1,47 @@
+// One machine's dump workers: they read parts from whichever nodes will import the snapshot, and
+// write them into a folder on that machine.
+#pragma once
+
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "cli/client/connection.h"
+#include "cli/dump/dump.h"
+#include "cli/dump/manifest.h"
+#include "cli/dump/progress.h"
+
+namespace baton::cli {
+
+// Where a dump's snapshot can be read.
+struct Reading {
+  std::string snapshot;
+  std::vector<Address> sources;
+  Address exporter;  // The last resort.
+};
+
+struct Assignment {
+  std::size_t number = 0;
+  Part part;
+};
+
+// Where one machine's workers get their parts. Thread-safe.
+class PartSupply {
+ public:
+  virtual ~PartSupply() = default;
+
+  // Empty once every part of the dump is finished, or `stop` is requested. A worker with nothing to
+  // do waits until then, rather than leave: it may hold the last usable import of the snapshot when
+  // another worker's node dies.
+  virtual std::optional<Assignment> take(const std::stop_token& stop) = 0;
+  virtual void finish(std::size_t number, const Digest& digest) = 0;
+  virtual void give_back(std::size_t number) = 0;
+};
+
+// Returns once the supply ends, or no worker can reach the snapshot any more. Each worker starts on
+// its own source, and moves to the next when that fails or hangs.
+void copy_parts(const DumpOptions& options, const Reading& reading, PartSupply& supply,
+                Progress& progress);
+
+}  // namespace baton::cli

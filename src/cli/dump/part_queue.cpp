@@ -1,0 +1,71 @@
+#include "cli/dump/part_queue.h"
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+namespace baton::cli {
+
+PartQueue::PartQueue(std::vector<Part> parts, Progress& progress)
+    : progress_(progress),
+      parts_(std::move(parts)),
+      waiting_(parts_.size()),
+      unfinished_(parts_.size()) {
+  std::iota(waiting_.begin(), waiting_.end(), 0);
+}
+
+std::optional<Assignment> PartQueue::take(const std::string& place, const std::stop_token& stop,
+                                          Deadline deadline) {
+  std::unique_lock lock(mutex_);
+  changed_.wait_until(lock, stop, deadline, [&] { return !waiting_.empty() || unfinished_ == 0; });
+  if (waiting_.empty() || stop.stop_requested()) {
+    return std::nullopt;
+  }
+  const std::size_t number = waiting_.front();
+  waiting_.pop_front();
+  parts_[number].place = place;
+  return Assignment{number, parts_[number]};
+}
+
+void PartQueue::finish(std::size_t number, const Digest& digest) {
+  const std::scoped_lock lock(mutex_);
+  parts_.at(number).digest = digest;
+  progress_.finish_part();
+  if (--unfinished_ == 0) {
+    changed_.notify_all();
+  }
+}
+
+void PartQueue::give_back(std::size_t number) {
+  const std::scoped_lock lock(mutex_);
+  parts_.at(number).place.clear();
+  waiting_.push_front(number);
+  changed_.notify_one();
+}
+
+void PartQueue::drop(const std::string& place) {
+  const std::scoped_lock lock(mutex_);
+  for (std::size_t number = 0; number < parts_.size() && unfinished_ > 0; ++number) {
+    if (Part& part = parts_[number]; part.place == place) {
+      if (std::exchange(part.digest, {}) != Digest{}) {
+        ++unfinished_;
+        progress_.redo_part();
+      }
+      part.place.clear();
+      waiting_.push_back(number);
+    }
+  }
+  changed_.notify_all();
+}
+
+std::size_t PartQueue::unfinished() const {
+  const std::scoped_lock lock(mutex_);
+  return unfinished_;
+}
+
+std::vector<Part> PartQueue::parts() const {
+  const std::scoped_lock lock(mutex_);
+  return parts_;
+}
+
+}  // namespace baton::cli
