@@ -179,6 +179,15 @@ void add_recover(CLI::App& app) {
   });
 }
 
+void add_forget(CLI::App& app) {
+  auto choice = std::make_shared<ClusterChoice>();
+  auto name = std::make_shared<std::string>();
+  CLI::App& command = *app.add_subcommand("forget", "Remove a node that is gone for good");
+  choice->add_to(command);
+  command.add_option("--node", *name, "Its name")->required();
+  command.callback([choice, name] { server::forget(choice->any_node(), *name); });
+}
+
 void add_verifier(CLI::App& app) {
   app.add_subcommand("verifier", "Turn the password on standard input into a password_verifier")
       ->callback([] {
@@ -197,7 +206,7 @@ int run_command_line(int argc, char** argv) {
   app.set_version_flag("--version", "baton " BATON_VERSION);
   app.require_subcommand(1);
   for (const auto add : {add_up, add_init, add_serve, add_status, add_dump, add_restore,
-                         add_switchover, add_recover, add_verifier}) {
+                         add_switchover, add_recover, add_forget, add_verifier}) {
     add(app);
   }
   try {

@@ -12,8 +12,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tip, epoch, end)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Record, revision, epoch, primary, incarnation, voters, vouched)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, name, incarnation, host, port, peer_port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Beacon, from, incarnation, sequence, record, note, stance,
-                                   fenced, trusted, promised, tip, replayed, lease_asked,
-                                   lease_granted)
+                                   fenced, trusted, promised, tip, replayed, full, lapsed,
+                                   lease_asked, lease_granted)
 
 // Users' text, such as a session's name in a status, need not be UTF-8.
 inline std::string to_text(const nlohmann::json& value) {

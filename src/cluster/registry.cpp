@@ -131,6 +131,10 @@ RegistryContents Registry::enrol(const Member& member) {
   return transact({{std::string(kMembers) + member.name, member}}, std::nullopt);
 }
 
+RegistryContents Registry::strike_off(const std::string& name) {
+  return transact({{std::string(kMembers) + name, nullptr}}, std::nullopt);
+}
+
 RegistryContents Registry::perform(const RegistryRequest& request) {
   Writes writes;
   if (request.record) {
@@ -158,8 +162,9 @@ RegistryContents Registry::transact(const Writes& writes, std::optional<std::uin
                                {"value", absl::Base64Escape(json(generation_).dump())}});
   }
   for (const auto& [name, value] : writes) {
-    body["success"].push_back(
-        {{"request_put", {{"key", key(name)}, {"value", absl::Base64Escape(value.dump())}}}});
+    const json put = {{"key", key(name)}, {"value", absl::Base64Escape(value.dump())}};
+    body["success"].push_back(value.is_null() ? json{{"request_delete_range", {{"key", key(name)}}}}
+                                              : json{{"request_put", put}});
   }
   for (json& read : reads()) {
     body["success"].push_back(std::move(read));

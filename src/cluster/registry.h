@@ -64,11 +64,12 @@ class Registry {
   RegistryContents create();
   RegistryContents recreate(const std::string& cluster_id, const Names& voters);
   RegistryContents enrol(const Member& member);
+  RegistryContents strike_off(const std::string& name);
   // Changes nothing in a generation other than the first that this object saw.
   RegistryContents perform(const RegistryRequest& request);
 
  private:
-  using Writes = std::map<std::string, nlohmann::json>;
+  using Writes = std::map<std::string, nlohmann::json>;  // A null deletes its key.
 
   RegistryContents found(const std::string& cluster_id, const Names& voters, Tip note);
   // With a `revision`, writes only if the record has it.

@@ -36,9 +36,11 @@ Facts Steward::facts() {
   Facts facts{.duty = duty_,
               .tip = {.end = log::kLogStart},
               .damaged = folder_.damaged(),
+              .full = options_.storage.disk->is_full(),
               .trusted = trusted_,
               .connected = connected_,
-              .open = open_};
+              .open = open_,
+              .lapsed = lapsed_};
   if (store_) {
     const log::Log& log = store_->log();
     facts.saved = log.saved();
@@ -77,6 +79,7 @@ void Steward::obey(const Orders& orders, const Names& voters, const std::string&
   voters_ = voters;
   if (store_ && orders.duty.lead) {
     store_->set_read_lease(orders.lease);
+    store_->log().set_replicas_full(orders.voters_full);
   }
   if (!orders_ || orders_->duty != orders.duty) {
     if (upstream_ != nullptr) {
@@ -95,6 +98,10 @@ void Steward::describe(NodeStatus& status) {
   const bool promoting = (duty_.lead || status.role == "primary") && !open_;
   status.serving = !refusal_ && !promoting;
   status.detail = refusal_.value_or(promoting ? "this node is being promoted" : "");
+  if (options_.storage.disk->is_full()) {
+    status.detail =
+        status.detail.empty() ? "its disk is full" : status.detail + "; its disk is full";
+  }
   txn::Store* store = store_.get();
   lock.unlock();
   if (store != nullptr) {
@@ -210,7 +217,8 @@ void Steward::close_store() {
     feed->close();
   }
   door_.detach();
-  const std::scoped_lock lock(describing_);
+  describing_.lock();  // Not held any longer, since closing can wait for the disk.
+  describing_.unlock();
   store.reset();
   follower_.reset();
 }
@@ -223,7 +231,12 @@ void Steward::lead(const Duty& duty) {
   log::Log& log = store_->log();
   log.flush();
   const Lsn first = log.lead(duty.epoch, log::Log::Replicas::kSynchronous);
-  auto feed = std::make_shared<replication::Feed>(*store_, peers_.other_members());
+  Names expected = peers_.other_members();
+  update([&] {
+    lapsed_ = orders_->lapsed;
+    std::erase_if(expected, [this](const std::string& name) { return contains(lapsed_, name); });
+  });
+  auto feed = std::make_shared<replication::Feed>(*store_, expected);
   update([&] {
     feed->set_voters(orders_->counted, orders_->fed, voters_);
     feed_ = feed;
@@ -242,6 +255,9 @@ void Steward::lead(const Duty& duty) {
   spdlog::info("open for writes in epoch {}", raw(duty.epoch));
   while (!wait_for_change(duty, 1s)) {
     feed->expire_leases(Clock::now());
+    Names lapsed = peers_.other_members();
+    std::erase_if(lapsed, [&](const std::string& name) { return feed->has_lease(name); });
+    update([&] { lapsed_ = std::move(lapsed); });
   }
 }
 

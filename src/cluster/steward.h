@@ -72,7 +72,7 @@ class Steward {
   Peers& peers_;
   const Callbacks callbacks_;
 
-  // Held by describe(), which may read pages and so must not hold mutex_, and to destroy the store.
+  // Held by describe(), which may read pages and so must not hold mutex_. The store outlives that.
   std::mutex describing_;
 
   // Guards what follows. The steward's thread may read without it whatever it alone writes.
@@ -93,6 +93,7 @@ class Steward {
   bool trusted_ = false;
   bool connected_ = false;
   bool open_ = false;
+  Names lapsed_;
   std::optional<std::string> refusal_ = "";  // Nothing while the door is open.
 
   std::jthread thread_;

@@ -50,6 +50,9 @@ class Disk {
   // Durably, with any missing parents.
   virtual void create_folder(const Path& folder) = 0;
   virtual void sync_folder(const Path& folder) = 0;
+
+  // Whether new data should be refused for lack of room. Cheap, and never waits for the disk.
+  virtual bool is_full() { return false; }
 };
 
 Disk& system_disk();

@@ -83,6 +83,9 @@ class Log {
   // A synchronous replica holds the log durably up to `position`. saved() is the lesser of
   // durable() and the best such report, once that has reached lead()'s record.
   void acknowledge(Lsn position);
+  // Whether no synchronous replica has room for more log. Writers look before they add data.
+  void set_replicas_full(bool full) { replicas_full_ = full; }
+  bool replicas_full() const { return replicas_full_.load(std::memory_order_relaxed); }
 
   // ---- On a follower, from one thread at a time ----
 
@@ -149,6 +152,7 @@ class Log {
   void copy(Lsn from, std::span<char> out);
 
   const std::function<void()> on_damage_;
+  std::atomic<bool> replicas_full_ = false;
   ControlFile control_;
   Segments segments_;
   Holds holds_;

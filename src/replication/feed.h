@@ -38,6 +38,7 @@ class Feed : private Streams::Source {
   // Every replica that is reporting, through whichever relays.
   std::vector<RelayTree::Entry> replicas();
   void expire_leases(Deadline now) { leases_->expire(now); }
+  bool has_lease(const std::string& replica) { return leases_->has(replica); }
 
  private:
   void hear(std::vector<Standing> standings) override;

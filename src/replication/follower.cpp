@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "base/error.h"
+#include "base/schedule_point.h"
 #include "pages/folder_copy.h"
 #include "runtime/thread.h"
 
@@ -61,6 +62,7 @@ void Follower::follow(Channel& channel, const Answer& place, Relay& relay, Durat
   bool was_level = false;
   Lsn acknowledged{};
   Deadline report_due{};
+  ReplayBrake brake;
   while (true) {
     const Batch batch = Batch::read(channel.receive(after(silence)));
     set_synchronous(batch.synchronous);
@@ -85,6 +87,20 @@ void Follower::follow(Channel& channel, const Answer& place, Relay& relay, Durat
         !awaits_confirmation()) {
       return;
     }
+    if (!behind) {
+      let_replay_catch_up(brake);
+    }
+  }
+}
+
+// Each wait is short, so that reports go on and a closed channel is noticed.
+void Follower::let_replay_catch_up(ReplayBrake& brake) {
+  const Lsn replayed = store_.published();
+  const Deadline now = Clock::now();
+  const std::uint64_t limit = synchronous_ ? kVoterBacklogBytes : kReplicaBacklogBytes;
+  if (const Lsn wanted = brake.wanted(log_.saved(), replayed, limit, now); wanted > replayed) {
+    schedule_point("follower.braking");
+    store_.wait_published(wanted, now + kHeartbeat);
   }
 }
 

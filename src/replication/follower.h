@@ -1,8 +1,8 @@
 // A replica's end of replication, for the life of one Store and through any number of primaries
 // and relays.
 //
-// The thread that receives log also syncs and acknowledges it, and waits for neither replay nor
-// queries.
+// The thread that receives log also syncs and acknowledges it, and never waits for queries. It
+// waits for replay only when that stays far behind: see replay_brake.h.
 #pragma once
 
 #include <atomic>
@@ -14,6 +14,7 @@
 #include "replication/channel.h"
 #include "replication/messages.h"
 #include "replication/relay.h"
+#include "replication/replay_brake.h"
 #include "runtime/sync.h"
 #include "txn/store.h"
 
@@ -49,6 +50,7 @@ class Follower {
     bool said_ready = false;
   };
 
+  void let_replay_catch_up(ReplayBrake& brake);
   void set_synchronous(bool synchronous);
   void take(const Batch& batch, std::uint64_t placement);
   void acknowledge();

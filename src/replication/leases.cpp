@@ -28,6 +28,11 @@ std::optional<TxnId> Leases::renew(const Standing& standing, Deadline now) {
   return store_.hold_floor(standing.name, standing.xmin) ? standing.xmin : store_.floor();
 }
 
+bool Leases::has(const std::string& replica) {
+  const std::scoped_lock lock(mutex_);
+  return leases_.contains(replica);
+}
+
 void Leases::expire(Deadline now) {
   const std::scoped_lock lock(mutex_);
   for (auto next = leases_.begin(); next != leases_.end();) {

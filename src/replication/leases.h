@@ -30,6 +30,7 @@ class Leases {
   // Ignores a standing that a newer one has overtaken, whose xmin may leave out an imported pin.
   std::optional<TxnId> renew(const Standing& standing, Deadline now);
   void expire(Deadline now);
+  bool has(const std::string& replica);
 
  private:
   struct Lease {

@@ -175,4 +175,19 @@ std::string recover(const Config& config, const std::vector<std::string>& vouche
   return await_primary_after(config, record.epoch, 10s);
 }
 
+void forget(const Config& config, const std::string& name) {
+  const cluster::RegistryContents contents = read_registry(config);
+  const auto member = contents.members.find(name);
+  if (member == contents.members.end()) {
+    throw refusal("cluster \"{}\" has no node called {}", config.cluster->name, name);
+  }
+  if (cluster::contains(contents.state.record.voters, name)) {
+    throw refusal("{} is a voter; stop it, and wait until a replica has taken its place", name);
+  }
+  if (status_of(config, member->second).role != "down") {
+    throw refusal("{} is running; stop it first", name);
+  }
+  registry_of(config).strike_off(name);
+}
+
 }  // namespace baton::server

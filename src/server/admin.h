@@ -27,4 +27,8 @@ std::string switchover(const Config& config, const std::string& target);
 // its last voters. Returns the new primary's name.
 std::string recover(const Config& config, const std::vector<std::string>& vouched);
 
+// Takes a node that is gone for good off the list of members. It must be down and not a voter. If
+// it ever starts again, it joins as a new one.
+void forget(const Config& config, const std::string& name);
+
 }  // namespace baton::server

@@ -1,5 +1,6 @@
 #include "server/node.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
@@ -10,6 +11,7 @@
 
 #include "cluster/node.h"
 #include "cluster/private_file.h"
+#include "log/waiting_disk.h"
 #include "pgwire/server.h"
 #include "server/monitor.h"
 #include "server/standalone.h"
@@ -120,10 +122,11 @@ void reload_certificate(std::optional<runtime::TlsIdentity>& tls) {
   }
 }
 
-txn::StoreOptions store_options(const Config& config) {
+txn::StoreOptions store_options(const Config& config, log::Disk& disk) {
   return {.storage = {.dir = config.data_dir,
                       .memory_bytes = storage_memory(config),
-                      .keep_log_bytes = config.cluster ? kKeptLogBytes : 0},
+                      .keep_log_bytes = config.cluster ? kKeptLogBytes : 0,
+                      .disk = &disk},
           .retention_bytes = config.retention_bytes};
 }
 
@@ -140,7 +143,9 @@ void run_node(const Config& config) {
   }
   const runtime::TlsIdentity* identity = tls ? &*tls : nullptr;
   SqlDoor door(config, identity);
+  log::WaitingDisk disk(log::system_disk(), [&] { return log::free_bytes_at(config.data_dir); });
   const auto watch_until_the_end = [&](const std::function<cluster::NodeStatus()>& status) {
+    const absl::Cleanup lets_the_node_end = [&] { disk.stop_waiting(); };
     const auto read = [&] {
       return Readings{status(), door.traffic(), config.data_dir,
                       tls ? std::optional(tls->expiry()) : std::nullopt};
@@ -161,11 +166,11 @@ void run_node(const Config& config) {
                         .name = config.name,
                         .peer_address = {config.host, config.peer_port},
                         .sql_port = config.port,
-                        .store = store_options(config)},
+                        .store = store_options(config, disk)},
                        door, [&](const std::string& why) { ending.fail(why); });
     watch_until_the_end([&] { return node.status(); });
   } else {
-    Standalone node(config, store_options(config), door);
+    Standalone node(config, store_options(config, disk), door);
     watch_until_the_end([&] { return node.status(); });
   }
 }

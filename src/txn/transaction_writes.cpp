@@ -1,4 +1,5 @@
 // The members of Transaction that change data.
+#include "base/error.h"
 #include "tree/builder.h"
 #include "tree/descent.h"
 #include "tree/structure.h"
@@ -9,20 +10,38 @@
 
 namespace baton::txn {
 
+namespace {
+
 using tree::LatchedEntry;
+
+// The catalog stays open, so that tables and replication slots can be dropped.
+void require_room(const Core& core, TreeId tree) {
+  const bool here = core.options.storage.disk->is_full();
+  if ((here || core.log.replicas_full()) && raw(tree) > tree::kFixedTrees && core.order.leading())
+      [[unlikely]] {
+    throw SqlError(sqlstate::kDiskFull, "could not write: {}",
+                   here ? "the disk is full" : "the synchronous replicas' disks are full")
+        .with_hint("Writes are taken again as soon as there is room.");
+  }
+}
+
+}  // namespace
 
 bool Transaction::insert(const View& view, TreeId tree, std::string_view key,
                          std::string_view value) {
+  require_room(core_, tree);
   return RowAccess(*this, view, tree, key).insert(value);
 }
 
 Outcome Transaction::update(const View& view, TreeId tree, std::string_view key,
                             std::string_view value, Basis basis, std::string& newest) {
+  require_room(core_, tree);
   return RowAccess(*this, view, tree, key).update(value, basis, newest);
 }
 
 Outcome Transaction::erase(const View& view, TreeId tree, std::string_view key, Basis basis,
                            std::string& newest, std::optional<std::string_view> moved_to) {
+  require_room(core_, tree);
   return RowAccess(*this, view, tree, key).erase(moved_to, basis, newest);
 }
 
@@ -52,6 +71,7 @@ TreeId Transaction::build_tree(absl::FunctionRef<std::optional<Entry>()> next) {
   tree::Builder builder(core_.forest, tree);
   while (const std::optional<Entry> entry = next()) {
     RowAccess::check_sizes(entry->key, entry->value.size());
+    require_room(core_, tree);
     builder.add(entry->key, entry->value);
   }
   builder.finish();

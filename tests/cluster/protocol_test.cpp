@@ -86,6 +86,51 @@ TEST_P(Failover, APrimaryWithAHungDiskIsReplaced) {
   EXPECT_TRUE(resumes_within(kStallLimit + 1s));
 }
 
+TEST_P(Failover, AStallOfEveryDiskEndsNoSession) {
+  for (Machine& machine : world.machines) {
+    machine.disk_hung_until = world.now + 3 * kStallLimit;
+  }
+  EXPECT_TRUE(keeps_saving_for(4 * kStallLimit));
+}
+
+TEST_P(Failover, APrimaryWithAFullDiskHandsOverOnlyToVotersWithRoom) {
+  n1.disk_full_until = world.now + 10s;
+  n2.disk_full_until = world.now + 5s;
+  world.run_for(1s);
+  EXPECT_TRUE(n0.process->orders.voters_full);
+  n0.disk_full_until = world.now + 1h;
+  EXPECT_TRUE(keeps_saving_for(8s));
+  EXPECT_FALSE(n0.process->orders.voters_full);
+  EXPECT_TRUE(resumes_within(2s));
+  EXPECT_NE(world.primary(), &n0);
+}
+
+TEST_P(Failover, EachPrimaryTellsTheNextWhichReplicasHaveLapsed) {
+  n0.process->lapsed = {"gone"};
+  for (int failovers = 0; failovers < 2; ++failovers) {
+    world.run_for(2s);
+    restart(*world.primary());
+    ASSERT_TRUE(resumes_within(2s));
+    EXPECT_THAT(world.primary()->process->lapsed, ElementsAre("gone"));
+  }
+}
+
+TEST_P(Failover, AJumpOfAnyClockDeposesNobody) {
+  for (Machine* machine : {&n1, &n2, &n0}) {
+    machine->clock_jumps += 1h;
+  }
+  EXPECT_FALSE(resumes_within(10s));
+  EXPECT_EQ(world.primary(), &n0);
+}
+
+TEST_P(Failover, AJumpOfTheVotersClocksDoesNotEndTheirPromises) {
+  world.cuts = {{"n1", "n0"}, {"n2", "n0"}, {"etcd", "n0"}, {"n0", "n2"}};
+  n1.clock_jumps = n2.clock_jumps = 1h;
+  Record& record = world.etcd.record;
+  record = {record.revision + 1, successor(record.epoch), "n1", n1.last_incarnation, record.voters};
+  EXPECT_TRUE(world.run_until([&] { return world.primary(); }, 5s));
+}
+
 TEST_P(Failover, ANewPrimaryMayTakeLongToReplayItsLog) {
   world.run_for(30s);
   for (Machine* machine : {&n0, &n1, &n2}) {

@@ -74,7 +74,7 @@ class Storm {
     if (!machine.process) {
       return restart(machine);
     }
-    switch (world_.random() % 17) {
+    switch (world_.random() % 19) {
       case 0:
       case 1:
         return crash(machine);
@@ -105,6 +105,12 @@ class Storm {
       case 13:
       case 14:
         return call_election(machine);
+      case 15:
+        return jump_clock(machine);
+      case 16:
+        ++counts_["full disks"];
+        machine.disk_full_until = world_.now + world_.up_to(12s);
+        return;
       default:
         return world_.cuts.clear();
     }
@@ -138,6 +144,15 @@ class Storm {
   void pause(Machine& machine) {
     ++counts_["pauses"];
     machine.paused_until = world_.now + world_.up_to(world_.chance(0.8) ? 4s : 14s);
+  }
+
+  // As when a virtual machine is moved. Jumps in close succession are a clock that runs too fast.
+  void jump_clock(Machine& machine) {
+    if (world_.now > machine.last_jump + kSilenceLimit) {
+      ++counts_["clock jumps"];
+      machine.clock_jumps += world_.up_to(world_.chance(0.5) ? Duration(3s) : Duration(24h));
+      machine.last_jump = world_.now;
+    }
   }
 
   void cut(const Machine& machine) {

@@ -120,6 +120,26 @@ def test_a_dead_voter_is_replaced_and_the_cluster_then_survives_its_primary(four
     assert cluster.rows("SELECT n FROM marks", 1) == [(1,)]
 
 
+def test_only_a_replica_that_is_down_can_be_forgotten(start_cluster, baton):
+    cluster = start_cluster(replicas=3)
+
+    def forget(name):
+        return baton("forget", "--dir", cluster.folder, "--node", name)
+
+    def members():
+        return baton("status", "--config", cluster.folder / "node0.toml").stdout
+
+    for name, why in [("node1", "is a voter"), ("node3", "is running"), ("node9", "no node")]:
+        assert why in forget(name).stderr
+    cluster.kill(3)
+    assert "node3" in members()
+    assert forget("node3").returncode == 0
+    assert "node3" not in members()
+    start(cluster, 3)
+    cluster.wait_until_all_serve()
+    assert "node3" in members()
+
+
 def test_commits_do_not_need_etcd_but_a_failover_waits_for_it(four_nodes):
     cluster = four_nodes
     up = psutil.Process(cluster.status()[0]["pid"]).parent()

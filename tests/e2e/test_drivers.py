@@ -14,7 +14,7 @@ from pathlib import Path
 import asyncpg
 import psycopg
 import pytest
-from driver.processes import free_ports
+from driver.processes import free_ports, started
 from harness import wait_until
 
 VALUES = {
@@ -82,6 +82,24 @@ def test_jdbc_finds_the_primary_and_reads_data_and_metadata(cluster):
     cluster.run("java", "-ea", "-cp", "/usr/share/java/postgresql.jar",
                 Path(__file__).parent / "drivers/Ledger.java", url)
     assert cluster.rows("SELECT sum(amount) FROM payments") == [(Decimal("50.50"),)]
+
+
+def test_jdbc_follows_the_primary_through_a_switchover_and_a_failover(cluster, baton):
+    cluster.psql("CREATE TABLE marks (n int PRIMARY KEY)")
+    hosts = ",".join(str(cluster.address(node)) for node in range(3))
+    command = ["java", "-ea", "-cp", "/usr/share/java/postgresql.jar",
+               Path(__file__).parent / "drivers/Failover.java",
+               f"jdbc:postgresql://{hosts}/{cluster.env()['PGDATABASE']}"]
+    faults = [lambda: None, lambda: baton("switchover", "--dir", cluster.folder, "--to", "node2"),
+              lambda: cluster.kill(2)]
+    with started(command, env=cluster.environment(), stdin=subprocess.PIPE,
+                 stdout=subprocess.PIPE) as java:
+        for number, fault in enumerate(faults):
+            cluster.wait_until_all_serve()
+            fault()
+            print(number, file=java.stdin, flush=True)
+            assert java.stdout.readline() == "written\n"
+    assert cluster.rows("SELECT n FROM marks ORDER BY n") == [(0,), (1,), (2,)]
 
 
 @pytest.fixture

@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "base/schedule_point.h"
 #include "replication/test_node.h"
 
 namespace baton::replication {
@@ -51,6 +52,22 @@ TEST_F(Replication, ACommitIsOnTheVotersDiskWhenItReturnsAndReachesEveryReplica)
     EXPECT_EQ(voter.get_at(commit, "key"), std::to_string(i));
     EXPECT_EQ(replica.get_at(commit, "key"), std::to_string(i));
   }
+}
+
+TEST_F(Replication, AVoterWhoseReplayStaysBehindHoldsBackTheLogButStillSavesIt) {
+  std::atomic<bool> stuck = true;
+  std::atomic<bool> braked = false;
+  const ScheduleHook replaying("replay.before_record", [&] { stuck.wait(true); });
+  const ScheduleHook braking("follower.braking", [&] { braked = true; });
+  for (int batch = 0; voter.log().saved() < voter.store->published() + kVoterBacklogBytes;) {
+    primary.put_batch(batch++);
+  }
+  EXPECT_TRUE(eventually([&] { return primary.put("key", "more") != Lsn{} && braked; }));
+  const Lsn commit = primary.put("key", "last");
+  stuck = false;
+  stuck.notify_all();
+  EXPECT_EQ(voter.get_at(commit, "key"), "last");
+  EXPECT_EQ(replica.get_at(commit, "key"), "last");
 }
 
 TEST_F(Replication, AFollowerThatIsNotCountedSavesNothingUntilItIs) {

@@ -44,6 +44,7 @@ class SimDisk final : public log::Disk {
   }
 
   void fail_writes() { failing_.store(true); }
+  void set_full(bool full) { full_.store(full); }
 
   // Changes a file behind its users' backs.
   void tamper(const Path& path, const std::function<void(std::string&)>& change) {
@@ -168,6 +169,9 @@ class SimDisk final : public log::Disk {
       if (disk_.failing_.load()) {
         throw SqlError(sqlstate::kIoError, "simulated write failure");
       }
+      if (disk_.full_.load()) {
+        throw SqlError(sqlstate::kDiskFull, "simulated lack of room");
+      }
       const std::scoped_lock lock(disk_.mutex_);
       inode_->bytes.resize(std::max(inode_->bytes.size(), offset + blocks.size()));
       std::ranges::copy(blocks, inode_->bytes.data() + offset);
@@ -269,6 +273,7 @@ class SimDisk final : public log::Disk {
   std::unique_ptr<SimDisk> cut_;
   std::atomic<bool> power_was_cut_ = false;
   std::atomic<bool> failing_ = false;
+  std::atomic<bool> full_ = false;
 };
 
 }  // namespace baton::test

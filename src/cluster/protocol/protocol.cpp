@@ -18,6 +18,7 @@ constexpr Duration kVouchLifetime = 30s;
 constexpr Duration kAbstention = 1s;
 constexpr Duration kRegistryInterval = 1s;
 constexpr Duration kRegistryRetry = 100ms;
+constexpr std::uint64_t kMostHeirBacklogBytes = 64 << 20;
 
 Vote vote_of(const Beacon& beacon, bool trusted) {
   return {.name = beacon.from,
@@ -41,7 +42,7 @@ Protocol::Protocol(std::string name, Incarnation incarnation, Deadline now)
     : name_(std::move(name)),
       incarnation_(incarnation),
       last_step_(now),
-      promise_{.until = now + kPromise} {}
+      promise_{.until = now + kPromise, .until_awake = kPromise + kLongestStep} {}
 
 void Protocol::on_beacon(const Beacon& beacon, Deadline now) {
   if (record_.revision == 0) {
@@ -70,8 +71,14 @@ void Protocol::on_beacon(const Beacon& beacon, Deadline now) {
 void Protocol::hear_primary(const Beacon& beacon, Deadline now) {
   primary_lost_ = beacon.stance != Stance::kCandidate && beacon.stance != Stance::kLeading;
   primary_heard_ = awake_;
+  if (beacon.stance == Stance::kLeading) {
+    lapsed_ = beacon.lapsed;
+  }
   if (beacon.lease_asked != 0) {
-    promise_ = {.holder = record_, .until = now + kPromise, .asked = beacon.lease_asked};
+    promise_ = {.holder = record_,
+                .until = now + kPromise,
+                .until_awake = awake_ + kPromise + kLongestStep,
+                .asked = beacon.lease_asked};
     vouched_.clear();
   }
 }
@@ -128,7 +135,7 @@ std::string Protocol::begin_switchover(const std::string& target) {
   }
   const Beacon* heir = find_heir(target);
   if (heir == nullptr) {
-    throw refusal("the synchronous replica is down or has not caught up");
+    throw refusal("the synchronous replica is down, has not caught up or has a full disk");
   }
   if (!tenure_->begin_switchover(heir->from, heir->incarnation, awake_)) {
     throw refusal("another change of voters is under way");
@@ -136,24 +143,48 @@ std::string Protocol::begin_switchover(const std::string& target) {
   return heir->from;
 }
 
-const Beacon* Protocol::find_heir(const std::string& target) const {
-  for (const auto& [voter, heard] : voters_) {
-    const bool ready = heard.beacon.trusted && awake_ - heard.awake < kBeaconLifetime;
-    if (ready && (target.empty() || voter == target)) {
-      return &heard.beacon;
-    }
-  }
-  return nullptr;
+bool Protocol::can_vote(const Heard& voter) const {
+  return voter.beacon.trusted && awake_ - voter.awake < kBeaconLifetime;
 }
 
-// A damaged node drops its data, and so its vote. The others must be able to elect without it.
-void Protocol::hand_over_if_others_can_elect() {
-  const Names others = tenure_->counted();
-  const auto ready = [this](const std::string& voter) { return find_heir(voter) != nullptr; };
-  if (std::ranges::count_if(others, ready) == 2) {
-    const Beacon& heir = *find_heir({});
-    tenure_->begin_switchover(heir.from, heir.incarnation, awake_);
+// Of those that could open at once, the one with the least to replay.
+const Beacon* Protocol::find_heir(const std::string& target) const {
+  const Beacon* heir = nullptr;
+  for (const auto& [voter, heard] : voters_) {
+    const Beacon& beacon = heard.beacon;
+    const bool ready = can_vote(heard) && !beacon.full &&
+                       beacon.replayed + kMostHeirBacklogBytes >= tenure_->saved();
+    if (ready && (target.empty() || voter == target) &&
+        (heir == nullptr || beacon.replayed > heir->replayed)) {
+      heir = &beacon;
+    }
   }
+  return heir;
+}
+
+// A damaged node drops its data, and so its vote, and a full one may be unable to write. Either way
+// the others must be able to go on without it.
+void Protocol::hand_over_if_others_can_elect() {
+  const auto votes = [this](const std::string& voter) {
+    return voters_.contains(voter) && can_vote(voters_.at(voter)) && !voters_.at(voter).beacon.full;
+  };
+  const Beacon* heir = find_heir({});
+  if (heir != nullptr && std::ranges::count_if(tenure_->counted(), votes) == 2) {
+    tenure_->begin_switchover(heir->from, heir->incarnation, awake_);
+  }
+}
+
+bool Protocol::are_all_full(const Names& voters) const {
+  bool any = false;
+  for (const auto& [voter, heard] : voters_) {
+    if (contains(voters, voter) && awake_ - heard.awake < kSilenceLimit) {
+      if (!heard.beacon.full) {
+        return false;
+      }
+      any = true;
+    }
+  }
+  return any;
 }
 
 void Protocol::vouch(Names disks) {
@@ -177,6 +208,8 @@ Orders Protocol::step(const Facts& facts, Deadline now) {
       orders.counted = tenure_->counted();
       orders.fed = tenure_->fed();
       orders.lease = tenure_->lease(awake_);
+      orders.voters_full = are_all_full(orders.counted);
+      orders.lapsed = lapsed_;
     } else if (stance_ == Stance::kLeaderless) {
       proposal = nominate(own);
     }
@@ -193,7 +226,10 @@ void Protocol::decide_stance(const Facts& facts, Deadline now) {
     count_votes(describe(facts, now));
   }
   if (tenure_) {
-    if (facts.damaged) {
+    if (facts.open) {
+      lapsed_ = facts.lapsed;
+    }
+    if (facts.damaged || (facts.full && !last_request_failed_)) {
       hand_over_if_others_can_elect();
     }
     tenure_->step(facts, !last_request_failed_, awake_);
@@ -270,9 +306,11 @@ Beacon Protocol::describe(const Facts& facts, Deadline now) const {
           .stance = stance_,
           .fenced = facts.duty == duty() && awake_ >= abstain_until_,
           .trusted = facts.trusted,
-          .promised = now < promise_.until,
+          .promised = now < promise_.until || awake_ < promise_.until_awake,
           .tip = facts.tip,
           .replayed = facts.replayed,
+          .full = facts.full,
+          .lapsed = tenure_ ? lapsed_ : Names{},
           .lease_asked = asks ? now.time_since_epoch().count() : 0,
           .lease_granted = promise_.holder.epoch == record_.epoch ? promise_.asked : 0};
 }

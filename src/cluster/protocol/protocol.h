@@ -51,12 +51,15 @@ class Protocol {
   struct Promise {
     Record holder;
     Deadline until;
+    Duration until_awake{};  // So that a jump of the clock does not cut it short.
     Duration::rep asked = 0;
   };
 
   bool is_voter() const { return contains(record_.voters, name_); }
   void adopt(const Record& record);
   void hear_primary(const Beacon& beacon, Deadline now);
+  bool can_vote(const Heard& voter) const;
+  bool are_all_full(const Names& voters) const;
   const Beacon* find_heir(const std::string& target) const;
   void hand_over_if_others_can_elect();
   void decide_stance(const Facts& facts, Deadline now);
@@ -84,6 +87,7 @@ class Protocol {
 
   Duration primary_heard_{};
   bool primary_lost_ = false;
+  Names lapsed_;  // As the last primary said.
   Promise promise_;
   Duration abstain_until_{};
   Names vouched_;

@@ -70,6 +70,12 @@ void Tenure::step(const Facts& facts, bool etcd_answers, Duration awake) {
     replayed_ = facts.replayed;
     last_progress_ = awake;
   }
+  // Log is sent before it is synced, so a voter with a working disk gets past a hung primary.
+  if (awake - last_progress_ < kStallLimit / 2) {
+    stalled_at_ = facts.tip.end;
+  }
+  const auto is_past = [&](const std::string& voter) { return holds(facts, voter, stalled_at_); };
+  at_fault_ = !facts.open || std::ranges::any_of(counted(), is_past);
   if (facts.duty.lead && etcd_answers && !change_) {
     watch_voters(facts, awake);
   }
@@ -156,7 +162,8 @@ Deadline Tenure::lease(Duration awake) const {
 }
 
 bool Tenure::ailing(Duration awake) const {
-  return awake - last_granted_ > kSilenceLimit || awake - last_progress_ > kStallLimit;
+  return awake - last_granted_ > kSilenceLimit ||
+         awake - last_progress_ > (at_fault_ ? kStallLimit : kSharedStallLimit);
 }
 
 bool Tenure::hears_voters(Duration awake) const {

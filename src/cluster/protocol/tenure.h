@@ -16,6 +16,9 @@ namespace baton::cluster {
 
 // A primary is ailing when it has had log to save, or to replay, and got nowhere for this long.
 inline constexpr Duration kStallLimit = std::chrono::seconds(5);
+// The same if its voters' disks have got no further than its own, when no successor would do
+// better.
+inline constexpr Duration kSharedStallLimit = std::chrono::seconds(20);
 // A voter is replaced when it has been away, or behind, for this long.
 inline constexpr Duration kReplaceAfter = std::chrono::seconds(10);
 inline constexpr Duration kSwitchoverLimit = std::chrono::seconds(3);
@@ -36,6 +39,7 @@ class Tenure {
   // No replacement begins while etcd is away: it would leave a voter uncounted until etcd is back.
   void step(const Facts& facts, bool etcd_answers, Duration awake);
 
+  Lsn saved() const { return saved_; }
   Names counted() const;
   Names fed() const;
   // A leaving voter's grant is worth nothing, since the next election may not include it.
@@ -71,6 +75,8 @@ class Tenure {
   Lsn saved_{};
   Lsn replayed_{};
   Duration last_progress_;
+  Lsn stalled_at_{};
+  bool at_fault_ = true;  // For the stall, if there is one.
   std::map<std::string, Progress> progress_;
   std::optional<Change> change_;
   std::optional<Record> proposal_;

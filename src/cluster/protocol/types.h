@@ -88,6 +88,8 @@ struct Beacon {
   bool promised = false;  // A primary may still hold a read lease from it.
   Tip tip;
   Lsn replayed{};
+  bool full = false;
+  Names lapsed;
   // Times on the primary's clock, or zero. A primary sends the first, and a voter returns it.
   Duration::rep lease_asked = 0;
   Duration::rep lease_granted = 0;
@@ -109,6 +111,7 @@ struct Facts {
   Lsn saved{};
   Lsn replayed{};
   bool damaged = false;  // It has met a page or a log record that fails its checksum.
+  bool full = false;     // Its disk has too little room for more writes.
   // Since it started or last dropped its log, it has led, or has durably held a primary's log up
   // to where that primary had appended when they connected.
   bool trusted = false;
@@ -116,6 +119,7 @@ struct Facts {
   bool connected = false;  // It follows, and hears from the primary.
   bool open = false;       // It leads, its epoch's first record is saved, and it takes writes.
   std::map<std::string, Lsn> followers;  // On a primary: who is connected, and how far durable.
+  Names lapsed;                          // On a primary: replicas whose leases have run out.
 };
 
 // What the node must do. All but `duty` takes effect before the beacon is sent, and before the
@@ -124,7 +128,9 @@ struct Orders {
   Duty duty;
   Names counted;  // Followers whose acknowledgements save log.
   Names fed;      // Followers that get log before it is saved.
+  Names lapsed;   // Replicas that the last primary had given up, so a new one keeps nothing for.
   bool serve = false;
+  bool voters_full = false;      // No voter that could save a commit has room for it.
   Deadline lease{};              // A primary answers no read after this.
   std::optional<Beacon> beacon;  // For the other voters in its record.
   std::optional<RegistryRequest> request;

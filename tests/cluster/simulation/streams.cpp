@@ -27,17 +27,19 @@ bool agree_through(const Records& one, const Records& other, std::size_t count) 
 
 }  // namespace
 
-Facts World::facts(const Machine& machine) {
+Facts World::facts(const Machine& machine) const {
   const Process& process = *machine.process;
   Facts facts{
       .duty = process.duty,
       .tip = {machine.log.empty() ? Epoch{} : machine.log.back(), position(machine.log.size())},
       .saved = position(process.saved),
       .replayed = position(process.replayed),
+      .full = now < machine.disk_full_until,
       .trusted = process.trusted,
       .readable = process.readable || process.open(),
       .connected = process.catch_up_to.has_value(),
-      .open = process.open()};
+      .open = process.open(),
+      .lapsed = process.lapsed};
   for (const auto& [name, stream] : process.streams) {
     if (stream.durable) {
       facts.followers[name] = position(*stream.durable);
@@ -96,6 +98,7 @@ void World::take_up_duty(Machine& machine) {
     machine.log.push_back(process.duty.epoch);
     process.first_record = machine.log.size();
     process.acknowledged = 0;
+    process.lapsed = process.orders.lapsed;
     process.trusted = true;
     machine.damaged = false;
   }

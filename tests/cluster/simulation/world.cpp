@@ -98,7 +98,8 @@ Machine& World::find(const std::string& name) {
 }
 
 Deadline World::clock(const Machine& machine) const {
-  return Deadline(std::chrono::duration_cast<Duration>((1h + now) * machine.clock_rate));
+  return Deadline(std::chrono::duration_cast<Duration>((1h + now) * machine.clock_rate)) +
+         machine.clock_jumps;
 }
 
 void World::require(bool holds, const Machine& machine, std::string_view promise) {

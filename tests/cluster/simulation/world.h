@@ -56,6 +56,7 @@ struct Process {
   std::size_t first_record = 0;
   std::size_t acknowledged = 0;
   std::map<std::string, Stream> streams;
+  Names lapsed;
 
   bool open() const { return duty.lead && replayed >= first_record; }
 };
@@ -63,6 +64,8 @@ struct Process {
 struct Machine {
   std::string name;
   double clock_rate = 1;
+  Duration clock_jumps{};
+  Duration last_jump{};
   std::size_t replayed_per_tick = 1000;
   Records log;
   std::size_t durable = 0;
@@ -71,6 +74,7 @@ struct Machine {
   bool powered = true;   // If so, its port refuses connections while there is no process.
   Duration paused_until{};
   Duration disk_hung_until{};
+  Duration disk_full_until{};
   Duration slow_until{};  // It takes log more slowly than the primary writes it.
   Incarnation last_incarnation{};
   std::unique_ptr<Process> process;
@@ -125,7 +129,7 @@ class World {
   void call_etcd(Machine& machine, const RegistryRequest& request);
 
   // The model of the steward and of replication, in streams.cpp.
-  static Facts facts(const Machine& machine);
+  Facts facts(const Machine& machine) const;
   void check_voters();
   void do_duty(Machine& machine);
   void take_up_duty(Machine& machine);

@@ -1,0 +1,66 @@
+#include "log/waiting_disk.h"
+
+#include <future>
+
+#include "log/log_helpers.h"
+
+namespace baton::log {
+namespace {
+
+using namespace test;
+
+constexpr std::uint64_t kMargin = WaitingDisk::kMarginBytes;
+
+class WaitingDiskTest : public testing::Test {
+ protected:
+  LogOptions options() {
+    LogOptions options = small_log(simulated);
+    options.disk = &disk;
+    return options;
+  }
+
+  SimDisk simulated;
+  std::atomic<std::uint64_t> room = 100 * kMargin;
+  WaitingDisk disk{simulated, [this] { return room.load(); }};
+};
+
+TEST_F(WaitingDiskTest, IsFullWithinTheMarginAndUntilThereIsTwiceThat) {
+  disk.create_folder("/folder");
+  const auto file = disk.open("/folder/file", Disk::Create::kIfMissing);
+  EXPECT_FALSE(disk.is_full());
+  room = kMargin - 1;
+  file->resize(kBlockBytes);
+  EXPECT_TRUE(disk.is_full());
+  room = kMargin + 1;
+  EXPECT_TRUE(disk.is_full());
+  room = 2 * kMargin;
+  EXPECT_FALSE(disk.is_full());
+}
+
+TEST_F(WaitingDiskTest, ALogSavesNothingWithoutRoomAndEverythingAfterwards) {
+  Log log(options(), kLogStart);
+  log.lead(Epoch{1}, Log::Replicas::kNone);
+  append_saved(log, "before");
+  simulated.set_full(true);
+  const Lsn position = log.append(RecordType::kWrite, "meanwhile");
+  ASSERT_TRUE(eventually([&] { return disk.is_full(); }));
+  EXPECT_LT(log.saved(), position);
+  simulated.set_full(false);
+  EXPECT_TRUE(log.wait_saved(position, kNever, kUninterrupted));
+  EXPECT_THAT(read_payloads(log), testing::ElementsAre("before", "meanwhile"));
+  EXPECT_TRUE(eventually([&] { return !disk.is_full(); }));
+}
+
+TEST_F(WaitingDiskTest, AWaitEndsWithTheErrorWhenTheNodeStops) {
+  disk.create_folder("/folder");
+  const auto file = disk.open("/folder/file", Disk::Create::kIfMissing);
+  simulated.set_full(true);
+  const Mapping block(kBlockBytes);
+  auto writing = std::async(std::launch::async, [&] { file->write(0, block.first(kBlockBytes)); });
+  ASSERT_TRUE(eventually([&] { return disk.is_full(); }));
+  disk.stop_waiting();
+  EXPECT_THAT([&] { std::move(writing).share().get(); }, throws_state(sqlstate::kDiskFull));
+}
+
+}  // namespace
+}  // namespace baton::log
