@@ -24,23 +24,26 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("baton", help="its connection string")
     parser.add_argument("postgres", help="its connection string")
+    parser.add_argument("--skewed", action="store_true",
+                        help="the second set of tables and queries")
     parser.add_argument("--load", type=int, metavar="SCALE",
-                        help="first replace the four tables on both: 1 is about 0.5 GB")
+                        help="first replace the tables on both: 1 is about 0.5 GB")
     parser.add_argument("--only", default="", help="a pattern for the queries' names")
     parser.add_argument("--repeats", type=int, default=3, help="the fastest run counts")
     options = parser.parse_args()
 
+    folder = HERE / "skewed" if options.skewed else HERE
     sessions = []
     for conninfo in (options.baton, options.postgres):
         if options.load:
             subprocess.run(["psql", "-Xq", "-v", "ON_ERROR_STOP=1", "-v", f"scale={options.load}",
-                            "-d", conninfo, "-f", HERE / "data.sql"], check=True)
+                            "-d", conninfo, "-f", folder / "data.sql"], check=True)
         sessions.append(psycopg.connect(conninfo, autocommit=True, prepare_threshold=None))
         sessions[-1].execute("SET TimeZone = 'UTC'")
 
     ratios, all_agree = [], True
     print(f"{'query':24}{'Baton ms':>10}{'PostgreSQL ms':>15}{'ratio':>7}")
-    for name, sql in re.findall(r"-- (\w+)\n(.*?);", (HERE / "queries.sql").read_text(), re.S):
+    for name, sql in re.findall(r"-- (\w+)\n(.*?);", (folder / "queries.sql").read_text(), re.S):
         if not re.search(options.only, name):
             continue
         rounds = [[timed(session, sql) for session in sessions] for _ in range(options.repeats)]
