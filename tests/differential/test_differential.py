@@ -29,6 +29,8 @@ def test_agrees_with_postgresql(workload: str, postgres: Session, standalone: An
     queries = answered = 0
     with standalone.connect() as baton:
         for seed in range(FIRST_SEED, LAST_SEED + 1):
+            # Even seeds split every query that can be split, however small its tables.
+            baton.execute(f"SET debug_parallel_query = {seed % 2 == 0}")
             report = compare(WORKLOADS[workload], seed, postgres, baton)
             if report.differences:
                 shortest = min(report.differences, key=lambda found: len(found.statement.sql))

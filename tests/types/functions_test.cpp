@@ -48,6 +48,9 @@ std::vector<Value> run(const Function& function, const Call& call) {
   } else if (function.open == nullptr) {
     char* const state = call.arena().allocate(function.aggregate.state_size);
     std::memset(state, 0, function.aggregate.state_size);
+    if (function.aggregate.preview != nullptr) {
+      function.aggregate.preview(call, States::single(&state, 0, call.arena()));
+    }
     function.aggregate.update(call, States::single(&state, 0, call.arena()));
     results[0] = function.aggregate.finish(call, state);
   } else if (const auto source = function.open(call); source && function.columns.size() <= 1) {

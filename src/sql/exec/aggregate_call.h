@@ -22,12 +22,26 @@ class AggregateFunction {
   // A multiple of eight.
   std::size_t state_bytes() const { return (aggregate_.state_size + 7) / 8 * 8; }
 
-  // `args` has one column for each argument.
+  // A state that cannot merge grows with its input.
+  bool merges() const { return aggregate_.merge != nullptr; }
+  bool merges_exactly() const { return merges() && !aggregate_.merging_rounds; }
+
+  // `args` starts with one column for each argument.
   void update(const Batch& args, const types::States& states, Arena& scratch) {
-    for (std::size_t i = 0; i < args_.size(); ++i) {
-      args_[i].values = args.columns[i];
+    aggregate_.update(call_with(args, scratch), states);
+  }
+  void preview(const Batch& args, const types::States& states, Arena& scratch) {
+    if (aggregate_.preview != nullptr) {
+      aggregate_.preview(call_with(args, scratch), states);
     }
-    aggregate_.update({state_.functions_in(scratch), args_, result_type_, args.rows}, states);
+  }
+
+  Value save(const char* state, Arena& arena) const {
+    return aggregate_.save({state_.functions_in(arena), args_, result_type_}, state);
+  }
+  void merge(std::span<const Value> saved, const types::States& states, Arena& scratch) const {
+    aggregate_.merge({state_.functions_in(scratch), args_, result_type_, saved.size()},
+                     saved.data(), states);
   }
 
   // The result may point into the state's arena.
@@ -36,6 +50,13 @@ class AggregateFunction {
   }
 
  private:
+  types::Call call_with(const Batch& args, Arena& scratch) {
+    for (std::size_t i = 0; i < args_.size(); ++i) {
+      args_[i].values = args.columns[i];
+    }
+    return {state_.functions_in(scratch), args_, result_type_, args.rows};
+  }
+
   State& state_;
   const types::Aggregate& aggregate_;
   types::Type result_type_;

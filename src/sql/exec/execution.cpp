@@ -12,7 +12,7 @@ Execution::~Execution() = default;
 void Execution::start(const Context& context) {
   finish();
   rows_changed_ = 0;
-  if (run_) {
+  if (run_ && !Run::may_split(*plan_, context)) {
     run_->restart(context);
   } else {
     run_ = std::make_unique<Run>(*plan_, context);

@@ -17,12 +17,17 @@ double milliseconds(Duration duration) {
 
 class PlanPrinter {
  public:
-  PlanPrinter(const plan::Plan& plan, const types::Context& context, const ExplainOptions& options,
+  PlanPrinter(const plan::Plan& plan, const plan::ParallelPlan& parallel,
+              const types::Context& context, const ExplainOptions& options,
               const Activity& activity)
-      : plan_(plan), describer_(plan, context), options_(options), activity_(activity) {}
+      : plan_(plan),
+        parallel_(parallel),
+        describer_(plan, context),
+        options_(options),
+        activity_(activity) {}
 
   std::vector<std::string> lines() && {
-    print(*plan_.root, 0);
+    print(parallel_.root ? *parallel_.root : *plan_.root, 0);
     return std::move(lines_);
   }
 
@@ -63,7 +68,7 @@ class PlanPrinter {
     const bound::Rel* query = subquery.as<bound::Subquery>()->query.get();
     if (printed_.insert(query).second) {
       add(indent, describer_.subquery_name(subquery));
-      print(*plan_.subqueries.at(query).root, indent + 2);
+      print(parallel_.root_of(plan_.subqueries.at(query)), indent + 2);
     }
   }
 
@@ -96,6 +101,7 @@ class PlanPrinter {
   }
 
   const plan::Plan& plan_;
+  const plan::ParallelPlan& parallel_;
   const plan::Describer describer_;
   const ExplainOptions& options_;
   const Activity& activity_;
@@ -109,13 +115,16 @@ std::vector<std::string> explain(const plan::PlanPtr& plan, const Context& conte
                                  const ExplainOptions& options) {
   Activity activity;
   const Deadline began = Clock::now();
-  if (options.analyze) {
+  plan::ParallelPlan parallel;
+  if (options.analyze || Run::may_split(*plan, context)) {
     Run run(*plan, context, &activity);
-    while (run.next(kBatchRows)) {
+    parallel = run.parallel();
+    while (options.analyze && run.next(kBatchRows)) {
     }
   }
   const Duration spent = Clock::now() - began;
-  std::vector<std::string> lines = PlanPrinter(*plan, context.functions, options, activity).lines();
+  std::vector<std::string> lines =
+      PlanPrinter(*plan, parallel, context.functions, options, activity).lines();
   if (options.analyze && options.timing) {
     lines.push_back(fmt::format("Execution Time: {:.3f} ms", milliseconds(spent)));
   }

@@ -28,6 +28,9 @@ class Grouper {
   char* const* groups() const { return groups_; }
   std::span<const RowIndex> firsts() const { return table_.added(); }
 
+  // Whether memory has run short in this pass.
+  bool is_full() const { return overflow_.has_value(); }
+
   KeyTable& table() { return table_; }
 
   // Empties the table. Returns false if no rows are left.

@@ -54,15 +54,13 @@ void mix_column(const Value* values, std::size_t rows, std::uint64_t* hashes, co
 
 }  // namespace
 
-KeyTable::KeyTable(std::span<const types::Type> key_types, std::size_t payload_bytes)
-    : payload_bytes_((payload_bytes + 7) / 8 * 8),
-      group_bytes_(payload_bytes_ + key_types.size() * sizeof(Value)) {
+KeyHasher::KeyHasher(std::span<const types::Type> key_types) {
   for (const types::Type type : key_types) {
     orderings_.push_back(&types::ordering_of(type.id));
   }
 }
 
-void KeyTable::hash(const Batch& keys) {
+const std::uint64_t* KeyHasher::hash(const Batch& keys) {
   static const types::Ordering& padded = types::ordering_of(types::TypeId::kBpchar);
   std::uint64_t* hashes = hashes_.reserve(keys.rows);
   std::fill_n(hashes, keys.rows, 0);
@@ -81,22 +79,29 @@ void KeyTable::hash(const Batch& keys) {
       mix(ordering.hash);
     }
   }
+  return hashes;
 }
+
+KeyTable::KeyTable(std::span<const types::Type> key_types, std::size_t payload_bytes)
+    : hasher_(key_types),
+      payload_bytes_((payload_bytes + 7) / 8 * 8),
+      group_bytes_(payload_bytes_ + key_types.size() * sizeof(Value)) {}
 
 // Lets the cache misses of a batch's slots overlap.
 void KeyTable::prefetch_slots(std::size_t rows) const {
   const std::size_t mask = slots_.size() - 1;
   for (std::size_t row = 0; row < rows; ++row) {
-    prefetch(&slots_[hashes_[row] & mask]);
+    prefetch(&slots_[hashes()[row] & mask]);
   }
 }
 
 inline bool KeyTable::has_key(const char* group, const Batch& keys, std::size_t row) const {
   const Value* key = key_of(group);
-  for (std::size_t column = 0; column < orderings_.size(); ++column) {
+  for (std::size_t column = 0; column < hasher_.orderings().size(); ++column) {
     const Value wanted = keys.columns[column][row];
-    if (!is_same(wanted, key[column]) && (wanted.is_null() || key[column].is_null() ||
-                                          orderings_[column]->compare(wanted, key[column]) != 0)) {
+    if (!is_same(wanted, key[column]) &&
+        (wanted.is_null() || key[column].is_null() ||
+         hasher_.orderings()[column]->compare(wanted, key[column]) != 0)) {
       return false;
     }
   }
@@ -110,7 +115,7 @@ inline char* KeyTable::add(const Batch& keys, std::size_t row) {
   }
   char* added = group(size_++);
   auto* key = reinterpret_cast<Value*>(added + payload_bytes_);
-  for (std::size_t column = 0; column < orderings_.size(); ++column) {
+  for (std::size_t column = 0; column < hasher_.orderings().size(); ++column) {
     key[column] = keys.columns[column][row].copy_to(arena_);
   }
   added_[added_count_++] = row;
@@ -122,7 +127,7 @@ inline char* KeyTable::add(const Batch& keys, std::size_t row) {
 bool KeyTable::guess_groups(std::size_t rows) {
   const Slot* slots = slots_.data();
   const std::size_t mask = slots_.size() - 1;
-  const std::uint64_t* hashes = hashes_.data();
+  const std::uint64_t* hashes = hasher_.hashes();
   char** found = found_.reserve(rows);
   bool all = true;
   for (std::size_t row = 0; row < rows; ++row) {
@@ -142,7 +147,7 @@ bool KeyTable::guess_groups(std::size_t rows) {
 bool KeyTable::check_guesses(const Batch& keys) {
   char** found = found_.data();
   bool all = true;
-  for (std::size_t column = 0; column < orderings_.size(); ++column) {
+  for (std::size_t column = 0; column < hasher_.orderings().size(); ++column) {
     const Value* wanted = keys.columns[column];
     const std::size_t offset = payload_bytes_ + column * sizeof(Value);
     for (std::size_t row = 0, rows = keys.rows; row < rows; ++row) {
@@ -156,7 +161,7 @@ bool KeyTable::check_guesses(const Batch& keys) {
 }
 
 inline char* KeyTable::search(const Batch& keys, std::size_t row, bool may_add) {
-  const auto hash = static_cast<std::uint32_t>(hashes_[row]);
+  const auto hash = static_cast<std::uint32_t>(hashes()[row]);
   const std::size_t mask = slots_.size() - 1;
   std::size_t index = hash & mask;
   for (; slots_[index].group != 0; index = (index + 1) & mask) {

@@ -10,6 +10,22 @@
 
 namespace baton::sql::exec {
 
+// Equal keys get equal hashes, and so do keys of types that share an Ordering.
+class KeyHasher {
+ public:
+  explicit KeyHasher(std::span<const types::Type> key_types);
+
+  // One for each row. They last until the next call.
+  const std::uint64_t* hash(const Batch& keys);
+  const std::uint64_t* hashes() const { return hashes_.data(); }
+
+  const std::vector<const types::Ordering*>& orderings() const { return orderings_; }
+
+ private:
+  std::vector<const types::Ordering*> orderings_;
+  Buffer<std::uint64_t> hashes_;
+};
+
 // One group for each distinct key, where NULL equals NULL. A group is its payload, which starts
 // zeroed, followed by a copy of its key. Groups never move.
 //
@@ -23,10 +39,10 @@ class KeyTable {
   char* const* find_or_add(const Batch& keys) { return look_up(keys, true); }
 
   // Of the last lookup's rows: their hashes, and those that made a new group.
-  const std::uint64_t* hashes() const { return hashes_.data(); }
+  const std::uint64_t* hashes() const { return hasher_.hashes(); }
   std::span<const RowIndex> added() const { return {added_.data(), added_count_}; }
   // Only sets hashes().
-  void hash(const Batch& keys);
+  void hash(const Batch& keys) { hasher_.hash(keys); }
 
   // Groups are numbered in the order that they were added.
   std::size_t size() const { return size_; }
@@ -61,14 +77,13 @@ class KeyTable {
   std::size_t slots_for(std::size_t groups) const;
   void resize(std::size_t slots);
 
-  std::vector<const types::Ordering*> orderings_;
+  KeyHasher hasher_;
   std::size_t payload_bytes_;
   std::size_t group_bytes_;
   std::vector<Slot> slots_;
   std::vector<char*> chunks_;
   std::size_t size_ = 0;
   Arena arena_;
-  Buffer<std::uint64_t> hashes_;
   Buffer<char*> found_;
   Buffer<RowIndex> added_;
   std::size_t added_count_ = 0;

@@ -12,12 +12,16 @@ constexpr std::size_t kWorkBetweenYields = 512;
 
 }  // namespace
 
-Operator::Operator(const plan::Node& node, State& state) : node_(node), state_(state) {
-  state.stack.check();
+Operator::Operator(const plan::Node& node, State& state) : Operator(node, state, Leaf()) {
   inputs_.reserve(node.inputs.size());
   for (const plan::NodePtr& input : node.inputs) {
     inputs_.push_back(make_operator(*input, state));
   }
+}
+
+Operator::Operator(const plan::Node& node, State& state, Leaf /*leaf*/)
+    : node_(node), state_(state) {
+  state.stack.check();
   if (state.activity != nullptr) {
     activity_ = &(*state.activity)[&node];
   }
@@ -98,15 +102,6 @@ bool Operator::rest() {
   arena_.reset();
   work_since_yield_ = 0;
   return largest_batch_ <= kKeptRows && release() && std::ranges::all_of(inputs_, &Operator::rest);
-}
-
-std::vector<types::Type> Operator::types_of(std::span<const ColumnId> columns) const {
-  std::vector<types::Type> types;
-  types.reserve(columns.size());
-  for (const ColumnId id : columns) {
-    types.push_back(state_.type_of(id));
-  }
-  return types;
 }
 
 OperatorPtr make_operator(const plan::Node& node, State& state) {

@@ -31,6 +31,9 @@ class Operator : public RowSource {
  protected:
   // Builds the operators of the node's inputs.
   Operator(const plan::Node& node, State& state);
+  // Builds none.
+  struct Leaf {};
+  Operator(const plan::Node& node, State& state, Leaf leaf);
 
   // By default, opens the first input.
   virtual void start();
@@ -47,7 +50,7 @@ class Operator : public RowSource {
 
   Operator& input(std::size_t index = 0) const { return *inputs_[index]; }
   Scope input_scope() const { return {state_, input().layout()}; }
-  std::vector<types::Type> types_of(std::span<const ColumnId> columns) const;
+  std::vector<types::Type> types_of(Layout columns) const { return state_.types_of(columns); }
 
   // The most rows that an operator may have handled at once, and still be kept.
   static constexpr std::size_t kKeptRows = 8;
@@ -99,6 +102,7 @@ OperatorPtr make_step(const plan::CteScan& step, const plan::Node& node, State& 
 OperatorPtr make_step(const plan::Recursive& step, const plan::Node& node, State& state);
 OperatorPtr make_step(const plan::Lock& step, const plan::Node& node, State& state);
 OperatorPtr make_step(const plan::Modify& step, const plan::Node& node, State& state);
+OperatorPtr make_step(const plan::Exchange& step, const plan::Node& node, State& state);
 
 // Ends the run of every subquery. Returns whether they are all small enough to keep.
 bool rest_subqueries(State& state);

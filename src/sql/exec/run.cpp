@@ -2,16 +2,46 @@
 
 #include <utility>
 
+#include "runtime/idle_workers.h"
+#include "sql/exec/key_ranges.h"
+
 namespace baton::sql::exec {
 
 Run::Run(const plan::Plan& plan, const Context& context, Activity* activity) {
   state_.plan = &plan;
   state_.activity = activity;
   set_context(context);
-  root_ = make_operator(*plan.root, state_);
+  if (may_split(plan, context)) {
+    split();
+  }
+  root_ = make_operator(state_.parallel.root ? *state_.parallel.root : *plan.root, state_);
   std::vector<ColumnId> columns(plan.statement.output.size());
   std::ranges::transform(plan.statement.output, columns.begin(), &bound::OutputColumn::id);
   output_.emplace(root_->layout(), columns);
+}
+
+bool Run::may_split(const plan::Plan& plan, const Context& context) {
+  const plan::Parallelism& settings = context.parallelism;
+  return settings.forced || (plan.is_large && settings.helpers != 0 && runtime::worker_count() > 1);
+}
+
+void Run::split() {
+  constexpr std::string_view kDataExceptions = "22";
+  const auto count_entries = [&](const plan::TableScan& scan) {
+    try {
+      KeyRanges ranges(scan, state_);
+      ranges.start();
+      return ranges.advance() ? state_.view().estimate_entries(scan.tree(), ranges.range()) : 0;
+    } catch (const SqlError& error) {
+      if (!error.state.code.starts_with(kDataExceptions)) {
+        throw;
+      }
+      return 0.0;  // The scan will meet the error itself, if it runs.
+    }
+  };
+  state_.parallel =
+      split_plan(*state_.plan, {std::min(runtime::worker_count(), 1 + state_.most_helpers()),
+                                state_.context->parallelism.forced, count_entries});
 }
 
 void Run::set_context(const Context& context) {
@@ -49,6 +79,8 @@ void Run::finish_writes() {
   }
 }
 
-bool Run::rest() { return !failed_ && root_->rest() && rest_subqueries(state_); }
+bool Run::rest() {
+  return !failed_ && !state_.parallel.root && root_->rest() && rest_subqueries(state_);
+}
 
 }  // namespace baton::sql::exec

@@ -13,6 +13,10 @@ class Run {
   // With `activity`, the operators record there what they do.
   Run(const plan::Plan& plan, const Context& context, Activity* activity = nullptr);
 
+  // Whether a run would look for work to split among cores. Such a one is never restarted.
+  static bool may_split(const plan::Plan& plan, const Context& context);
+  const plan::ParallelPlan& parallel() const { return state_.parallel; }
+
   void restart(const Context& context);
   Batch next(std::size_t limit);
   std::uint64_t rows_changed() const { return state_.rows_changed; }
@@ -22,6 +26,7 @@ class Run {
 
  private:
   void set_context(const Context& context);
+  void split();
   void finish_writes();
 
   State state_;

@@ -59,7 +59,7 @@ SpillFile::~SpillFile() {
 }
 
 Extent SpillFile::append(std::string_view block) {
-  const Extent extent{std::exchange(size_, size_ + block.size()), block.size()};
+  const Extent extent{size_.fetch_add(block.size()), block.size()};
   const std::uint64_t limit = workspace_.options_.file_bytes;
   if (workspace_.files_used_.fetch_add(block.size(), std::memory_order_relaxed) + block.size() >
       limit) {

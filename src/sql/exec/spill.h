@@ -1,6 +1,7 @@
 // Temporary storage for what does not fit in memory.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -19,7 +20,7 @@ struct Extent {
   std::size_t bytes = 0;
 };
 
-// An append-only file with no name, which only this object ever reads.
+// An append-only file with no name, which only this object ever reads. Thread-safe.
 class SpillFile {
  public:
   explicit SpillFile(Workspace& workspace);
@@ -34,7 +35,7 @@ class SpillFile {
  private:
   Workspace& workspace_;
   runtime::Descriptor file_;
-  std::uint64_t size_ = 0;
+  std::atomic<std::uint64_t> size_ = 0;
 };
 
 // Records that are written once and then read in order. Many streams can share a file.

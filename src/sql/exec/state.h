@@ -5,13 +5,17 @@
 #include <absl/container/node_hash_map.h>
 
 #include <memory>
+#include <mutex>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "base/clock.h"
 #include "catalog/table_writer.h"
 #include "sql/exec/columns.h"
 #include "sql/exec/execution.h"
+#include "sql/exec/lane.h"
+#include "sql/plan/parallel.h"
 #include "sql/plan/stack_limit.h"
 
 namespace baton::sql::exec {
@@ -21,6 +25,13 @@ class SubqueryRun;
 
 // For EXPLAIN ANALYZE.
 struct NodeActivity {
+  void add(const NodeActivity& other) {
+    starts += other.starts;
+    rows += other.rows;
+    to_first_row += other.to_first_row;
+    in_all += other.in_all;
+  }
+
   std::uint64_t starts = 0;
   std::uint64_t rows = 0;
   Duration to_first_row{};
@@ -33,6 +44,18 @@ struct State {
   txn::Transaction& transaction() const { return context->session.transaction(); }
   Workspace& workspace() const { return context->workspace; }
   types::Type type_of(ColumnId id) const { return plan->statement.type_of(id); }
+  std::vector<types::Type> types_of(std::span<const ColumnId> columns) const {
+    std::vector<types::Type> types(columns.size());
+    std::ranges::transform(columns, types.begin(), [&](ColumnId id) { return type_of(id); });
+    return types;
+  }
+
+  // Each core at work holds some buffers that no Reservation counts.
+  unsigned most_helpers() const {
+    constexpr std::size_t kWorkspaceForEach = 8 << 20;
+    return std::min<std::size_t>(context->parallelism.helpers,
+                                 1 + workspace().memory_bytes() / kWorkspaceForEach);
+  }
 
   // The context for functions, with their results going to `arena`.
   types::Context& functions_in(Arena& arena) {
@@ -55,6 +78,26 @@ struct State {
   absl::flat_hash_map<bound::CteId, StoredRows*> ctes;
   absl::flat_hash_map<const bound::Rel*, std::shared_ptr<SubqueryRun>> subqueries;
   std::vector<catalog::TableWriter*> writers;
+
+  plan::ParallelPlan parallel;  // Empty in a lane, and for a run on one core.
+  // Set only in a lane.
+  Team* team = nullptr;
+  const Piece* piece = nullptr;
+};
+
+// Lets a lane use the State of its team's owner, from whichever fiber it is on.
+class [[nodiscard]] OwnerAccess {
+ public:
+  OwnerAccess(Team& team, plan::StackLimit stack)
+      : lock_(team.mutex), owner_(team.owner), owners_stack_(std::exchange(owner_.stack, stack)) {}
+  OwnerAccess(const OwnerAccess&) = delete;
+  OwnerAccess& operator=(const OwnerAccess&) = delete;
+  ~OwnerAccess() { owner_.stack = owners_stack_; }
+
+ private:
+  std::scoped_lock<runtime::Mutex> lock_;
+  State& owner_;
+  plan::StackLimit owners_stack_;
 };
 
 // Passes one row's columns down as outer references.

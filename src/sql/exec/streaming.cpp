@@ -125,6 +125,7 @@ class Limit final : public Operator {
       : Operator(node, state),
         count_(make_evaluator(step.count, {state})),
         offset_(make_evaluator(step.offset, {state})),
+        gives_skipped_(step.gives_skipped),
         with_ties_(!step.ties.empty()),
         last_(state, input().layout(), step.ties) {}
 
@@ -143,6 +144,7 @@ class Limit final : public Operator {
   void start() override {
     to_skip_ = evaluate(offset_, 0, sqlstate::kInvalidRowCountInResultOffsetClause, "OFFSET");
     to_give_ = evaluate(count_, kUnlimited, sqlstate::kInvalidRowCountInLimitClause, "LIMIT");
+    to_give_ += gives_skipped_ ? std::exchange(to_skip_, 0) : 0;
     may_tie_ = false;
     if (to_give_ != 0) {
       input().open();
@@ -181,6 +183,7 @@ class Limit final : public Operator {
 
   EvaluatorPtr count_;
   EvaluatorPtr offset_;
+  const bool gives_skipped_;
   const bool with_ties_;
   LastKey last_;
   std::size_t to_skip_ = 0;

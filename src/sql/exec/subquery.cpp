@@ -20,7 +20,7 @@ class SubqueryRun {
         type_(expr.type),
         plan_(plan),
         state_(state),
-        root_(make_operator(*plan.root, state)),
+        root_(make_operator(state.parallel.root_of(plan), state)),
         memory_(state.workspace()),
         hashed_(make_evaluator(plan.hashed, {state, root_->layout()})) {
     for (const ColumnId id : plan.outer_references) {
@@ -218,21 +218,42 @@ class AnyRow final : public Evaluator {
   Arena scratch_;
 };
 
+// In a lane, for a subquery that runs once and so belongs to the team's owner.
+class Shared final : public Evaluator {
+ public:
+  Shared(types::Type type, State& lane, EvaluatorPtr subquery)
+      : Evaluator(type), lane_(lane), subquery_(std::move(subquery)) {}
+
+  Argument evaluate(const Rows& rows, Arena& arena) override {
+    const OwnerAccess access(*lane_.team, lane_.stack);
+    return subquery_->evaluate(rows, arena);
+  }
+
+ private:
+  State& lane_;
+  EvaluatorPtr subquery_;
+};
+
 }  // namespace
 
 EvaluatorPtr make_subquery(const Expr& expr, const Scope& scope) {
-  State& state = scope.state;
   const auto& subquery = *expr.as<bound::Subquery>();
-  const plan::SubqueryPlan& plan = state.plan->subqueries.at(subquery.query.get());
+  const plan::SubqueryPlan& plan = scope.state.plan->subqueries.at(subquery.query.get());
+  const bool is_shared = scope.state.team != nullptr && plan.outer_references.empty();
+  State& state = is_shared ? scope.state.team->owner : scope.state;
   if (!state.subqueries.contains(subquery.query.get())) {
     auto run = std::make_shared<SubqueryRun>(expr, plan, state);  // This may add nested ones.
     state.subqueries.emplace(subquery.query.get(), std::move(run));
   }
   SubqueryRun& run = *state.subqueries.at(subquery.query.get());
+  EvaluatorPtr evaluator;
   if (subquery.kind == SubqueryKind::kAny) {
-    return std::make_unique<AnyRow>(expr, plan, run, scope);
+    evaluator = std::make_unique<AnyRow>(expr, plan, run, scope);
+  } else {
+    evaluator = std::make_unique<SubqueryValue>(expr, plan, run, scope);
   }
-  return std::make_unique<SubqueryValue>(expr, plan, run, scope);
+  return is_shared ? std::make_unique<Shared>(expr.type, scope.state, std::move(evaluator))
+                   : std::move(evaluator);
 }
 
 bool rest_subqueries(State& state) {

@@ -65,6 +65,12 @@ class TableScan final : public Operator {
 
  private:
   void start() override {
+    if (step_.source != plan::PieceSource::kNone) {
+      const Piece& piece = *state_.piece;
+      in_range_ = piece.source == step_.source;
+      scan_range({piece.lower, piece.upper});
+      return;
+    }
     ranges_.start();
     in_range_ = false;
     more_keys_ = is_lookup_ && ranges_.advance();
@@ -106,16 +112,19 @@ class TableScan final : public Operator {
       if (const Entries entries = in_range_ ? scan_->next(wanted) : Entries(); !entries.empty()) {
         return fetcher_ ? fetcher_->rows_of(entries, state_.view(), arena_) : entries;
       }
-      in_range_ = ranges_.advance();
+      in_range_ = step_.source == plan::PieceSource::kNone && ranges_.advance();
       if (!in_range_) {
         return {};
       }
-      if (scan_) {
-        scan_->restart(ranges_.range());
-      } else {
-        const TreeId tree = step_.index != nullptr ? step_.index->tree : step_.table->table->tree;
-        scan_.emplace(state_.view(), tree, ranges_.range(), step_.direction);
-      }
+      scan_range(ranges_.range());
+    }
+  }
+
+  void scan_range(const txn::KeyRange& range) {
+    if (scan_) {
+      scan_->restart(range);
+    } else {
+      scan_.emplace(state_.view(), step_.tree(), range, step_.direction);
     }
   }
 

@@ -20,6 +20,7 @@ class Workspace {
  public:
   explicit Workspace(WorkspaceOptions options = {}) : options_(std::move(options)) {}
 
+  std::size_t memory_bytes() const { return options_.memory_bytes; }
   std::size_t memory_in_use() const { return memory_used_.load(std::memory_order_relaxed); }
   std::uint64_t file_bytes_in_use() const { return files_used_.load(std::memory_order_relaxed); }
 

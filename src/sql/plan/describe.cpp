@@ -51,6 +51,7 @@ class StepDescriber {
       out_.title = fmt::format("Index {}Scan{} {}", scan.index_only ? "Only " : "",
                                backward ? " Backward" : "", access(scan));
     }
+    out_.title.insert(0, scan.source != PieceSource::kNone ? "Parallel " : "");
     conditions(scan);
   }
   void operator()(const VirtualScan& scan) {
@@ -100,7 +101,9 @@ class StepDescriber {
     detail("Join Filter", join.condition);
   }
   void operator()(const Aggregate& aggregate) {
-    out_.title = aggregate.keys.empty() ? "Aggregate" : "HashAggregate";
+    constexpr std::string_view kStages[] = {"", "Partial ", "Finalize "};
+    out_.title = fmt::format("{}{}Aggregate", kStages[raw(aggregate.stage)],
+                             aggregate.keys.empty() ? "" : "Hash");
     detail("Group Key", aggregate.keys);
   }
   void operator()(const Distinct& distinct) {
@@ -132,6 +135,11 @@ class StepDescriber {
         scan.name.empty() ? "WorkTable Scan" : "CTE Scan on " + types::quote_identifier(scan.name);
   }
   void operator()(const Recursive& /*recursive*/) { out_.title = "Recursive Union"; }
+  void operator()(const Exchange& exchange) {
+    constexpr std::string_view kKinds[] = {"Gather", "Partition", "Broadcast"};
+    out_.title = kKinds[raw(exchange.kind)];
+    detail("Partition Key", exchange.keys);
+  }
   void operator()(const Lock& /*lock*/) { out_.title = "LockRows"; }
   void operator()(const Modify& modify) {
     constexpr std::string_view kVerbs[] = {"Insert", "Update", "Delete"};

@@ -29,10 +29,15 @@ struct KeyBound {
   bool inclusive = true;
 };
 
+// Names what the pieces of a parallel fragment are cut from: one scan's key range, or the parts of
+// one or two Exchanges. The other leaves of the fragment give no rows in such a piece.
+enum class PieceSource : std::uint32_t { kNone };
+
 // Reads the entries whose first parts match `prefix` and whose next part lies within the bounds.
 struct TableScan {
   // Whether the prefix names whole keys, each of which has one row at most.
   bool is_lookup() const;
+  TreeId tree() const { return index != nullptr ? index->tree : table->table->tree; }
   bool has_key_range() const { return !prefix.empty() || low.value || high.value; }
 
   const bound::Scan* table;
@@ -44,6 +49,7 @@ struct TableScan {
   bool index_only = false;    // A secondary index's key holds every column that is read.
   Conditions key_conditions;  // What the prefix and bounds stand for.
   ExprPtr filter;
+  PieceSource source = PieceSource::kNone;  // If it has one, it reads only the current piece.
 };
 
 struct VirtualScan {
@@ -116,9 +122,14 @@ struct AggregateCall {
 
 // Its columns are the keys, then the calls. With no keys there is always one group.
 struct Aggregate {
+  // A partial step gives saved states in place of results. A final one merges its input's columns
+  // of that kind, and reads no arguments.
+  enum class Stage : std::uint8_t { kWhole, kPartial, kFinal };
+
   std::vector<ColumnId> keys;
   std::vector<AggregateCall> calls;
   std::vector<std::vector<types::Value>> certain_groups;  // Those of the empty grouping sets.
+  Stage stage = Stage::kWhole;
 };
 
 // Keeps the first row for each key.
@@ -149,6 +160,7 @@ struct Limit {
   ExprPtr count;
   ExprPtr offset;
   std::vector<ColumnId> ties;
+  bool gives_skipped = false;  // The offset only adds to the count.
 };
 
 // Runs its input to the end, once, before it gives any row.
@@ -206,10 +218,25 @@ struct Modify {
   bool counts_rows;  // False inside a CTE.
 };
 
+// Runs its input, a fragment, once for each piece and on several cores, and stores the rows in the
+// order of the pieces. An input with no PieceSource is one piece. Only parallel.h makes these.
+struct Exchange {
+  enum class Kind : std::uint8_t {
+    kGather,     // Gives all the rows to a step that is in no fragment.
+    kPartition,  // Splits them by the keys' hash, and gives a fragment the current piece's parts.
+    kBroadcast,  // Gives a fragment all of them, in every piece.
+  };
+
+  Kind kind;
+  std::vector<ColumnId> keys;
+  PieceSource source = PieceSource::kNone;
+  std::size_t pieces = 1;  // How many its input is worth cutting into.
+};
+
 using Step =
     std::variant<TableScan, VirtualScan, Values, ExternalRows, ExpandSets, Filter, Gate, Project,
                  Append, NestedLoop, LookupJoin, HashJoin, Aggregate, Distinct, SetCompare, Window,
-                 Sort, Limit, Materialize, With, CteScan, Recursive, Lock, Modify>;
+                 Sort, Limit, Materialize, With, CteScan, Recursive, Lock, Modify, Exchange>;
 
 // Costs are in rough nanoseconds, inputs included.
 struct Estimate {

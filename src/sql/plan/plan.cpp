@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "sql/plan/parallel.h"
 #include "sql/plan/planner.h"
 
 namespace baton::sql::plan {
@@ -14,6 +15,7 @@ PlanPtr make_plan(bound::Statement statement, catalog::CatalogPtr catalog, const
   plan->statement = std::move(statement);
   Planner(*plan, view, statistics).plan_statement();
   plan->reveals = what_count_reveals(*plan);
+  plan->is_large = is_worth_splitting(*plan);
   return plan;
 }
 

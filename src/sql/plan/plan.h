@@ -46,6 +46,7 @@ struct Plan {
   absl::flat_hash_map<const bound::Rel*, SubqueryPlan> subqueries;  // By Subquery::query.
   std::vector<bound::RelPtr> rewritten;  // Operators that nodes point into, like the statement's.
   std::vector<TableSize> assumed_sizes;
+  bool is_large = false;  // It may be worth running in parallel.
 };
 
 using PlanPtr = std::shared_ptr<const Plan>;

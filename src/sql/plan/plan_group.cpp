@@ -154,6 +154,26 @@ NodePtr expand_grouping_sets(const Planner& planner, NodePtr input, const bound:
   return make_node(std::move(node));
 }
 
+// Groups by all the keys first, so that the grouping sets repeat groups instead of rows.
+NodePtr group_finely(NodePtr input, Aggregate& aggregate, double groups) {
+  const bool merges_exactly = std::ranges::all_of(aggregate.calls, [](const AggregateCall& call) {
+    const types::Aggregate& function = call.function->aggregate;
+    return function.merge != nullptr && !function.merging_rounds && call.order.empty();
+  });
+  if (!merges_exactly || 2 * groups > input->estimate.rows) {
+    return input;
+  }
+  Node node{Aggregate{aggregate.keys, aggregate.calls, {}, Aggregate::Stage::kPartial},
+            {input},
+            aggregate.keys,
+            blocking(input->estimate, cost::kHashProbe, groups)};
+  for (const AggregateCall& call : aggregate.calls) {
+    node.columns.push_back(call.id);
+  }
+  aggregate.stage = Aggregate::Stage::kFinal;
+  return make_node(std::move(node));
+}
+
 // Filters on the keys alone select whole groups, so they can run first.
 Conditions take_key_filters(Conditions& filters, const bound::Aggregate& aggregate) {
   if (aggregate.keys.empty() || !aggregate.grouping_sets.empty()) {
@@ -202,6 +222,7 @@ NodePtr Planner::plan_op(const bound::Aggregate& aggregate, Request request) {
   double groups = estimator_.group_count(step.keys, input->estimate.rows);
   std::vector<NamedExpr> groupings;
   if (!aggregate.grouping_sets.empty()) {
+    input = group_finely(std::move(input), step, groups);
     input = expand_grouping_sets(*this, std::move(input), aggregate, step);
     columns = step.keys;
     groups += aggregate.grouping_sets.size();

@@ -1,4 +1,4 @@
-// The aggregates that keep all their input: string_agg, array_agg, percentiles and mode.
+// The aggregates that collect their input, and those that take it sorted: percentiles and mode.
 #include <cmath>
 
 #include "types/array.h"
@@ -62,22 +62,23 @@ struct CollectedArray {
   ValueList list;
 };
 
-using Sorted = std::span<const Value>;
+// A percentile lies `share` of the way from the row at `rank`, counted from zero, to the next.
+struct Position {
+  Int rank;
+  double share;
+};
 
-Value discrete(Sorted values, double fraction, TypeId /*type*/, Arena& arena) {
-  const auto rank =
-      static_cast<std::size_t>(std::ceil(fraction * static_cast<double>(values.size())));
-  return values[std::max<std::size_t>(rank, 1) - 1].copy_to(arena);
+Position discrete(double fraction, Int rows) {
+  return {std::max<Int>(static_cast<Int>(std::ceil(fraction * static_cast<double>(rows))), 1) - 1,
+          0};
 }
 
-Value continuous(Sorted values, double fraction, TypeId type, Arena& arena) {
-  const double position = fraction * static_cast<double>(values.size() - 1);
-  const double share = position - std::floor(position);
-  const Value low = values[static_cast<std::size_t>(position)];
-  if (share == 0) {
-    return low.copy_to(arena);
-  }
-  const Value high = values[static_cast<std::size_t>(position) + 1];
+Position continuous(double fraction, Int rows) {
+  const double position = fraction * static_cast<double>(rows - 1);
+  return {static_cast<Int>(position), position - std::floor(position)};
+}
+
+Value between(Value low, Value high, double share, TypeId type, Arena& arena) {
   if (type == kFloat8) {
     return Value::of_double(low.as_double() + share * (high.as_double() - low.as_double()));
   }
@@ -85,32 +86,68 @@ Value continuous(Sorted values, double fraction, TypeId type, Arena& arena) {
   return to_value(start + (Repr<Interval>::from(high) + -start) * share, &arena);
 }
 
-// The rows arrive sorted. The first argument is one fraction, or an array of them.
-template <Value (*kPick)(Sorted, double, TypeId, Arena&)>
+// Counts the rows first, and then keeps only the few that it needs as they arrive in order. The
+// first argument is one fraction, or an array of them.
+template <Position (*kLocate)(double, Int)>
 struct Percentile {
-  void add_row(Row row, const Step& step) {
+  struct Pick {
+    Int rank;
+    Value value;
+  };
+
+  void preview(Row row, const Step& step) {
     if (fractions.is_null()) {
       fractions = row[0].copy_to(step.lasting);
     }
-    if (!row[1].is_null()) {
-      list.push(row[1], step.lasting);
+    rows += row[1].is_null() ? 0 : 1;
+  }
+
+  void add_row(Row row, const Step& step) {
+    if (row[1].is_null()) {
+      return;
     }
+    if (seen == 0) {
+      choose_ranks(step.lasting);
+    }
+    for (; picked < picks.size() && picks[picked].rank == seen; ++picked) {
+      picks[picked].value = row[1].copy_to(step.lasting);
+    }
+    ++seen;
+  }
+
+  Position locate(Value fraction) const {
+    if (std::isnan(fraction.as_double()) || fraction.as_double() < 0 || fraction.as_double() > 1) {
+      throw SqlError(sqlstate::kNumericValueOutOfRange,
+                     "percentile value {} is not between 0 and 1", fraction.as_double());
+    }
+    return kLocate(fraction.as_double(), rows);
+  }
+
+  void choose_ranks(Arena& arena) {
+    const std::vector<Value> list =
+        fractions.has_bytes() ? Array::unpack(fractions).elements : std::vector{fractions};
+    picks = arena.allocate_array<Pick>(2 * list.size());
+    for (std::size_t i = 0; i < list.size(); ++i) {
+      const Position position = locate(list[i]);
+      picks[2 * i] = {position.rank, {}};
+      picks[2 * i + 1] = {position.rank + (position.share != 0 ? 1 : 0), {}};
+    }
+    std::ranges::sort(picks, {}, &Pick::rank);
   }
 
   Value finish(const Call& call) const {
-    const std::vector<Value> values = list.values();
     const TypeId type = call.args[1].type.id;
-    const auto pick = [&](Value fraction) {
-      if (std::isnan(fraction.as_double()) || fraction.as_double() < 0 ||
-          fraction.as_double() > 1) {
-        throw SqlError(sqlstate::kNumericValueOutOfRange,
-                       "percentile value {} is not between 0 and 1", fraction.as_double());
-      }
-      return fraction.is_null() ? fraction
-                                : kPick(values, fraction.as_double(), type, call.arena());
+    const auto at = [&](Int rank) {
+      return std::ranges::lower_bound(picks, rank, {}, &Pick::rank)->value;
     };
-    if (values.empty() || !fractions.has_bytes()) {
-      return values.empty() ? Value::null() : pick(fractions);
+    const auto pick = [&](Value fraction) {
+      const auto [rank, share] = locate(fraction);
+      return fraction.is_null() ? fraction
+             : share == 0       ? at(rank).copy_to(call.arena())
+                                : between(at(rank), at(rank + 1), share, type, call.arena());
+    };
+    if (rows == 0 || !fractions.has_bytes()) {
+      return rows == 0 ? Value::null() : pick(fractions);
     }
     Array result = Array::unpack(fractions);
     result.element_type = type;
@@ -119,7 +156,10 @@ struct Percentile {
   }
 
   Value fractions;
-  ValueList list;
+  Int rows;
+  Int seen;
+  std::span<Pick> picks;
+  std::size_t picked;
 };
 
 // The rows arrive sorted, and the first of the longest runs wins.

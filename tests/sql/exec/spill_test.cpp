@@ -1,4 +1,5 @@
-// Memory never changes an answer: each query runs with plenty, and again with almost none.
+// Memory never changes an answer: each query runs with plenty, and again with almost none,
+// both on one core and in pieces.
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 #include <gtest/gtest.h>
@@ -51,6 +52,11 @@ constexpr const char* kQueries = R"(
   SELECT id FROM a ORDER BY k NULLS FIRST, id LIMIT 3000 OFFSET 2000;
   SELECT k, count(*), sum(amount), max(note) FROM a GROUP BY k;
   SELECT k, count(DISTINCT note), string_agg(note, ',' ORDER BY id) FROM a GROUP BY k;
+  SELECT id % 200, md5(string_agg(repeat(note, 9), ',')), md5(array_agg(note)::text) FROM a GROUP BY 1;
+  SELECT k % 200, md5(string_agg(repeat(note, 9), ',' ORDER BY amount DESC)) FROM a GROUP BY 1;
+  SELECT percentile_disc(ARRAY[0.9, 0, NULL, 1]) WITHIN GROUP (ORDER BY repeat(note, 9)),
+    percentile_cont(0.37) WITHIN GROUP (ORDER BY k) FROM a;
+  SELECT id % 2, percentile_disc(0.5) WITHIN GROUP (ORDER BY repeat(note, 9)) FROM a GROUP BY 1;
   SELECT count(DISTINCT note), sum(DISTINCT k) FROM a;
   SELECT k, note, count(*) FROM a GROUP BY CUBE (k, note);
   SELECT DISTINCT k, note FROM a;
@@ -78,19 +84,22 @@ TEST(Spill, GivesTheSameAnswers) {
   Database roomy(256 << 20, 0);
   Database cramped(kLittleMemory);
   Database diskless(kLittleMemory, 0);
+  Database split(kLittleMemory);
+  split.run("SET debug_parallel_query = on");
   for (const absl::string_view piece : absl::StrSplit(kQueries, ';')) {
     const std::string query(absl::StripAsciiWhitespace(piece));
     SCOPED_TRACE(query);
-    Outcome expected = roomy.run(query);
-    Outcome actual = cramped.run(query);
-    ASSERT_EQ(expected.error, "");
-    ASSERT_EQ(actual.error, "");
-    if (query.starts_with("SELECT * FROM a ORDER BY")) {
-      EXPECT_TRUE(actual.rows == expected.rows);
-    }
-    std::ranges::sort(*expected.rows);
-    std::ranges::sort(*actual.rows);
-    EXPECT_TRUE(actual.rows == expected.rows);
+    const auto answer = [&](Database& database) {
+      Outcome outcome = database.run(query);
+      EXPECT_EQ(outcome.error, "");
+      if (outcome.rows && !query.starts_with("SELECT * FROM a ORDER BY")) {
+        std::ranges::sort(*outcome.rows);
+      }
+      return outcome.rows;
+    };
+    const auto expected = answer(roomy);
+    EXPECT_TRUE(answer(cramped) == expected);
+    EXPECT_TRUE(answer(split) == expected);
     EXPECT_TRUE(diskless.run(query).error.starts_with("ERROR 53400")) << "it did not spill";
   }
 }

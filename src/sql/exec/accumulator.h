@@ -1,0 +1,87 @@
+// One call of an Aggregate step.
+//
+// Most rows go straight into their group's state. They are put off, in a sort by group that can
+// spill, if the call has DISTINCT or ORDER BY, or if its states grow and memory has run short.
+// Each group's are then added just before its result is taken, so only one large state is in
+// memory.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "sql/exec/aggregate_call.h"
+#include "sql/exec/row_sorter.h"
+
+namespace baton::sql::exec {
+
+// If any call may put rows off, a group starts with this. Results are taken in its order.
+using GroupNumber = std::uint32_t;
+
+// Where rows are accumulated: in one group for each row, or all in the first.
+struct Targets {
+  types::States states(std::size_t offset) const {
+    return one_for_all ? types::States::single(groups, offset, arena)
+                       : types::States::grouped(groups, offset, arena);
+  }
+
+  char* const* groups;
+  bool one_for_all;
+  Arena& arena;
+};
+
+class Accumulator {
+ public:
+  // Its state lies at `offset` in each group.
+  Accumulator(const plan::AggregateCall& call, plan::Aggregate::Stage stage, State& state,
+              Layout input, std::size_t offset);
+  ~Accumulator();
+
+  static bool may_put_off(const plan::AggregateCall& call) {
+    return !call.order.empty() || call.function->aggregate.merge == nullptr;
+  }
+
+  std::size_t end_offset() const { return offset_ + function_.state_bytes(); }
+
+  void start_pass();
+  void add(const Batch& batch, Targets targets, bool memory_is_short, Arena& scratch);
+  void end_pass();
+
+  // Once for each group. The result lasts as long as the group and the arena.
+  Value result(char* group, Arena& arena) {
+    return is_putting_off_ ? result_with_rest(group, arena) : plain_result(group, arena);
+  }
+
+ private:
+  class RecentValues;
+
+  Batch apply_filter(const Batch& batch, Targets& targets);
+  void put_off(const Batch& operands, const Targets& targets);
+  Value result_with_rest(char* group, Arena& arena);
+  Value plain_result(const char* group, Arena& arena) const {
+    return stage_ == plan::Aggregate::Stage::kPartial ? function_.save(group + offset_, arena)
+                                                      : function_.finish(group + offset_, arena);
+  }
+
+  const plan::Aggregate::Stage stage_;
+  const plan::AggregateCall call_;
+  AggregateFunction function_;
+  const std::size_t offset_;
+  std::optional<std::size_t> filter_;
+  Picker operands_;  // The arguments, then the sort keys.
+  Buffer<RowIndex> passed_rows_;
+  Buffer<char*> passed_groups_;
+  std::unique_ptr<RecentValues> recent_;
+
+  std::optional<RowSorter> sorter_;
+  bool is_putting_off_ = false;
+  bool has_numbers_ = false;
+  Buffer<GroupNumber> numbers_;
+  Batch sorted_;
+  std::size_t sorted_row_ = 0;
+  std::optional<Picker> sorted_slice_;
+  Arena sorted_bytes_;
+  Arena group_bytes_;
+  Reservation memory_;
+};
+
+}  // namespace baton::sql::exec
