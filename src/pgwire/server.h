@@ -5,6 +5,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -32,6 +33,10 @@ struct ServerOptions {
   Duration authentication_timeout = std::chrono::seconds(60);
   sql::exec::WorkspaceOptions workspace;      // Memory and temporary files for queries.
   const runtime::TlsIdentity* tls = nullptr;  // With one, clients must use TLS.
+  // For pg_stat_replication. Called from any session.
+  std::function<std::vector<sql::ReplicaRow>()> list_replicas = [] {
+    return std::vector<sql::ReplicaRow>();
+  };
 };
 
 class Server {

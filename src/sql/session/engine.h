@@ -24,6 +24,7 @@ struct EngineOptions {
   exec::WorkspaceOptions workspace;
   // Called from any session.
   std::function<std::vector<NodeRow>()> list_nodes = [] { return std::vector<NodeRow>(); };
+  std::function<std::vector<ReplicaRow>()> list_replicas = [] { return std::vector<ReplicaRow>(); };
   // What sessions start with, unless their role or client says otherwise.
   SettingsPtr settings = Settings::defaults();
 };

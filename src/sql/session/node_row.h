@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <string>
 
+#include "base/ids.h"
+
 namespace baton::sql {
 
 // A row of baton_nodes: a member of the cluster, and where it takes SQL.
@@ -11,6 +13,19 @@ struct NodeRow {
   std::string role;
   std::string host;
   std::uint16_t port = 0;
+};
+
+// A row of pg_stat_replication: a replica that is reporting to this primary, through any relays.
+struct ReplicaRow {
+  std::string name;
+  std::string host;
+  std::string upstream;
+  bool level = false;
+  bool synchronous = false;
+  TxnId xmin{};
+  Lsn appended{};
+  Lsn durable{};
+  Lsn replayed{};
 };
 
 }  // namespace baton::sql

@@ -47,6 +47,22 @@ void node_rows(const VirtualContext& context, RowSink& sink) {
   }
 }
 
+void replica_rows(const VirtualContext& context, RowSink& sink) {
+  for (const ReplicaRow& replica : env_of(context).engine.options.list_replicas()) {
+    sink.add(std::array{
+        text(context, replica.name),
+        text(context, replica.host),
+        Value::of_int(raw(replica.xmin)),
+        text(context, replica.level ? "streaming" : "catchup"),
+        Value::of_int(raw(replica.appended)),
+        Value::of_int(raw(replica.durable)),
+        Value::of_int(raw(replica.replayed)),
+        text(context, replica.synchronous ? "quorum" : "async"),
+        text(context, replica.upstream),
+    });
+  }
+}
+
 void prepared_rows(const VirtualContext& context, RowSink& sink) {
   for (const auto& [name, statement] : env_of(context).statements.named()) {
     std::vector<Value> parameters;
@@ -84,6 +100,16 @@ void add_status_tables(std::vector<catalog::Table>& tables) {
       {{"holder", kText}, {"xmin", kInt8}, {"age_seconds", kFloat8}, {"retained_bytes", kInt8}});
   add("baton_nodes", node_rows,
       {{"name", kText}, {"role", kText}, {"host", kText}, {"port", kInt4}});
+  add("pg_stat_replication", replica_rows,
+      {{"application_name", kText},
+       {"client_addr", kText},
+       {"backend_xmin", kInt8},
+       {"state", kText},
+       {"write_lsn", kLsn},
+       {"flush_lsn", kLsn},
+       {"replay_lsn", kLsn},
+       {"sync_state", kText},
+       {"upstream", kText}});
   add("baton_counters", counter_rows, {{"name", kText}, {"value", kInt8}});
   add("pg_prepared_statements", prepared_rows,
       {{"name", kText}, {"statement", kText}, {"parameter_types", types::array_of(kRegType)}});
