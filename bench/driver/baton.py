@@ -21,7 +21,7 @@ class BatonUp:
         self.folder = folder
         self.replicas = replicas
         self.options = list(options)
-        self.port = port or free_ports(replicas + 4)  # With room for some to join.
+        self.port = port or free_ports(replicas + 8)  # With room for some to join.
         self.process: subprocess.Popen[str] | None = None
 
     def start(self) -> None:
@@ -52,8 +52,8 @@ class BatonUp:
         return list(json.loads(printed)["nodes"])
 
     def cluster(self, client_bin: Path | None = None) -> Cluster:
-        """The nodes that are up, in their present roles."""
-        status = [node for node in self.status() if node["role"] != "down"]
+        """The nodes that are up and take SQL, in their present roles."""
+        status = [node for node in self.status() if node["role"] not in ("down", "pages")]
         status.sort(key=lambda node: bool(node["role"] != "primary"))
         if not status or status[0]["role"] != "primary":
             raise RunError(f"the cluster in {self.folder} has no primary")

@@ -80,6 +80,10 @@ void add_up(CLI::App& app) {
   up_command.add_option("--dir", options->folder, "Where the cluster is kept")->required();
   up_command.add_option("--replicas", options->replicas, "How many (2); 0 is a standalone node")
       ->check(CLI::Range(0, kMostReplicas));
+  up_command.add_option("--page-servers", options->page_servers, "Nodes that store the pages (0)")
+      ->check(CLI::Range(0, 64));
+  up_command.add_option("--page-copies", options->page_copies, "How many store each page (2)")
+      ->check(CLI::Range(1, 8));
   up_command.add_option("--port", options->port, "Node i takes SQL on this port plus i (5500)")
       ->check(CLI::Range(1, 65535));
   up_command.add_option("--http-port", options->http_port,
@@ -141,6 +145,17 @@ void add_dump(CLI::App& app) {
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
   command.add_flag("!--no-discover", options->discover, "Do not look for replicas to read from");
+  command
+      .add_option("--patience", options->patience_seconds, "Seconds before a silent node is left")
+      ->check(CLI::Range(2, 86'400))
+      ->capture_default_str();
+  CLI::Option* listen =
+      command.add_option("--listen", options->listen, "Lets other machines join, at HOST:PORT");
+  command.add_option("--machines", options->machines, "How many to wait for, with this one")
+      ->check(CLI::Range(1, 1024))
+      ->needs(listen);
+  command.add_option("--join", options->join, "Writes some parts of the dump at HOST:PORT")
+      ->excludes(listen);
   command.callback([options] { dump(*options); });
 }
 
@@ -148,7 +163,11 @@ void add_restore(CLI::App& app) {
   auto options = std::make_shared<RestoreOptions>();
   CLI::App& command = *app.add_subcommand("restore", "Check a dump, then load it");
   add_dump_options(command, *options);
-  command.add_flag("--check", options->check_only, "Only check it, with no database");
+  CLI::Option* check =
+      command.add_flag("--check", options->check_only, "Only check it, with no database");
+  command
+      .add_flag("--share", options->share_only, "Only the parts that were written to this folder")
+      ->needs(check);
   command.callback([options] { restore(*options); });
 }
 

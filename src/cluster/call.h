@@ -14,6 +14,7 @@ namespace baton::cluster {
 enum class Purpose : std::uint8_t {
   kBeacons,  // The caller's beacons follow.
   kFollow,   // The conversation of replication/messages.h follows.
+  kPages,    // That of paging/messages.h.
   // An operator's requests, which get one answer.
   kStatus,
   kSwitchover,

@@ -10,7 +10,7 @@ namespace baton::cluster {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tip, epoch, end)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Record, revision, epoch, primary, incarnation, voters, vouched)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, name, incarnation, host, port, peer_port)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, name, incarnation, host, port, peer_port, page_server)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Beacon, from, incarnation, sequence, record, note, stance,
                                    fenced, trusted, promised, tip, replayed, full, lapsed,
                                    lease_asked, lease_granted)

@@ -24,11 +24,14 @@ Incarnation new_incarnation() {
   return Incarnation{std::uniform_int_distribution<std::uint64_t>(1)(random)};
 }
 
-const char* role_of(const std::string& name, const Record& record, bool leads) {
+const char* role_of(const Member& node, const Record& record, bool leads) {
+  if (node.page_server) {
+    return "pages";
+  }
   if (leads) {
     return "primary";
   }
-  return contains(record.voters, name) ? "sync" : "replica";
+  return contains(record.voters, node.name) ? "sync" : "replica";
 }
 
 std::vector<NodeStatus> nodes_in(const std::map<std::string, Member>& members,
@@ -37,7 +40,7 @@ std::vector<NodeStatus> nodes_in(const std::map<std::string, Member>& members,
   nodes.reserve(members.size());
   for (const auto& [name, member] : members) {
     nodes.push_back({.name = name,
-                     .role = role_of(name, record, name == record.primary),
+                     .role = role_of(member, record, name == record.primary),
                      .host = member.host,
                      .port = member.port});
   }
@@ -59,11 +62,13 @@ Node::Node(const NodeOptions& options, Door& door, std::function<void(const std:
               .incarnation = new_incarnation(),
               .host = options.peer_address.host,
               .port = options.sql_port,
-              .peer_port = listener.port()},
+              .peer_port = listener.port(),
+              .page_server = options.page_server},
              options.cluster.secret),
       protocol_(options.name, peers_.self().incarnation, Clock::now()),
       registry_(options.cluster),
-      steward_(options.store, folder_, door, peers_,
+      pages_(options.cluster, peers_),
+      steward_(options.store, folder_, door, peers_, pages_,
                {.facts_changed = [this] { tell([] {}); }, .failed = failed_}) {
   folder_.publish_peer_port(listener.port());
   acceptor_.emplace(std::move(listener), options.cluster.secret,
@@ -87,8 +92,8 @@ NodeStatus Node::status() {
     const std::scoped_lock lock(mutex_);
     const Stance stance = protocol_.stance();
     status.epoch = protocol_.record().epoch;
-    status.role = role_of(self.name, protocol_.record(),
-                          stance == Stance::kLeading || stance == Stance::kAiling);
+    status.role =
+        role_of(self, protocol_.record(), stance == Stance::kLeading || stance == Stance::kAiling);
   }
   steward_.describe(status);
   door_.describe(status);
@@ -218,6 +223,7 @@ RegistryState Node::consult_registry(const RegistryRequest& request, bool voter)
                    entry->second.host, entry->second.port, self.name);
   }
   peers_.learn(contents);
+  pages_.set_voters(contents.state.record.voters);
   door_.list_nodes(nodes_in(peers_.members(), contents.state.record));
   return contents.state;
 }
@@ -240,6 +246,8 @@ void Node::answer(replication::Channel& channel) {
       return peers_.learn(call) ? hear_beacons(channel) : void();
     case Purpose::kFollow:
       return peers_.learn(call) ? steward_.feed(call.from, call.epoch, channel) : void();
+    case Purpose::kPages:
+      return peers_.learn(call) ? pages_.serve(channel) : void();
     case Purpose::kStatus:
       return answer_call(channel, [&] { return json(status()); });
     case Purpose::kSwitchover:

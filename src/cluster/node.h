@@ -13,6 +13,7 @@
 #include "cluster/door.h"
 #include "cluster/folder.h"
 #include "cluster/link.h"
+#include "cluster/page_service.h"
 #include "cluster/peers.h"
 #include "cluster/protocol/protocol.h"
 #include "cluster/registry.h"
@@ -29,6 +30,7 @@ struct NodeOptions {
   runtime::Address peer_address;  // Port zero picks a free one.
   std::uint16_t sql_port = 0;
   txn::StoreOptions store;
+  bool page_server = false;
 };
 
 class Node {
@@ -82,6 +84,7 @@ class Node {
   std::map<std::string, Link> links_;
   std::string last_logged_;
 
+  PageService pages_;
   Steward steward_;
   std::optional<replication::Acceptor> acceptor_;
   std::jthread registrar_;

@@ -44,6 +44,23 @@ std::map<std::string, Member> Peers::members() {
   return members_;
 }
 
+std::vector<Member> Peers::find_others(const Names& names) {
+  const std::scoped_lock lock(mutex_);
+  std::vector<Member> found;
+  for (const std::string& name : names) {
+    if (name != self_.name && members_.contains(name)) {
+      found.push_back(members_.at(name));
+    }
+  }
+  return found;
+}
+
+bool Peers::is_page_server(const std::string& name) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = members_.find(name);
+  return found != members_.end() && found->second.page_server;
+}
+
 Member Peers::find(const std::string& name) {
   const std::scoped_lock lock(mutex_);
   const auto found = members_.find(name);

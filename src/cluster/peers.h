@@ -23,6 +23,9 @@ class Peers {
   // Returns false if the caller is a node of another cluster, or of this one before etcd lost it.
   bool learn(const Call& call);
   Names other_members();
+  bool is_page_server(const std::string& name);
+  // Leaves out this node, and those that have never started.
+  std::vector<Member> find_others(const Names& names);
   std::map<std::string, Member> members();
   // As etcd last gave it, which may be more than are known here.
   std::size_t member_count() const { return member_count_; }

@@ -69,6 +69,13 @@ json range(const std::string& from, const std::string& to, bool count_only = fal
             {"count_only", count_only}}}};
 }
 
+json has_revision(const std::string& key, std::uint64_t revision) {
+  return {{"key", key},
+          {"target", "MOD"},
+          {"result", "EQUAL"},
+          {"mod_revision", std::to_string(revision)}};
+}
+
 json without_revision(const Record& record) {
   json value = record;
   value.erase("revision");
@@ -150,10 +157,7 @@ RegistryContents Registry::transact(const Writes& writes, std::optional<std::uin
   const auto key = [&](const std::string& name) { return absl::Base64Escape(prefix_ + name); };
   json body = {{"failure", reads()}};
   if (revision) {
-    body["compare"].push_back({{"key", key("record")},
-                               {"target", "MOD"},
-                               {"result", "EQUAL"},
-                               {"mod_revision", std::to_string(*revision)}});
+    body["compare"].push_back(has_revision(key("record"), *revision));
   }
   if (revision.value_or(0) != 0) {
     body["compare"].push_back({{"key", key("generation")},
@@ -195,6 +199,24 @@ json Registry::reads() const {
     reads.push_back(range(members + name, members + name + '\0'));
   }
   return reads;
+}
+
+Registry::Entry Registry::swap_key(const std::string& name, const std::optional<Entry>& change) {
+  const std::string key = absl::Base64Escape(prefix_ + name);
+  const json read = {{"request_range", {{"key", key}}}};
+  json body = {{"failure", json::array({read})}};
+  if (change) {
+    body["compare"].push_back(has_revision(key, change->revision));
+    body["success"].push_back(
+        {{"request_put", {{"key", key}, {"value", absl::Base64Escape(change->value)}}}});
+  }
+  body["success"].push_back(read);
+  const json range = post(body).at("responses").back().at("response_range");
+  if (!range.contains("kvs")) {
+    return {};
+  }
+  const json& found = range["kvs"].at(0);
+  return {decode(found.at("value")), std::stoull(found.at("mod_revision").get<std::string>())};
 }
 
 // Stays with an endpoint for as long as it answers. Every transaction here is safe to repeat.

@@ -4,6 +4,7 @@
 //   generation       random, and new whenever these keys are made again after etcd lost them
 //   record           the epoch, the primary and the voters
 //   note             a position that was saved
+//   placement        which page server keeps which shards, if there are any
 //   members/<name>   where a node's newest process listens
 #pragma once
 
@@ -30,6 +31,7 @@ struct Member {
   std::string host;
   std::uint16_t port = 0;
   std::uint16_t peer_port = 0;
+  bool page_server = false;
 };
 
 struct RegistryContents {
@@ -67,6 +69,15 @@ class Registry {
   RegistryContents strike_off(const std::string& name);
   // Changes nothing in a generation other than the first that this object saw.
   RegistryContents perform(const RegistryRequest& request);
+
+  // One key on its own. A missing one has revision zero. The swap writes only if the key still has
+  // that revision.
+  struct Entry {
+    std::string value;
+    std::uint64_t revision = 0;
+  };
+  Entry read_key(const std::string& name) { return swap_key(name, std::nullopt); }
+  Entry swap_key(const std::string& name, const std::optional<Entry>& change);
 
  private:
   using Writes = std::map<std::string, nlohmann::json>;  // A null deletes its key.

@@ -15,6 +15,8 @@ struct Settings {
   std::vector<std::string> etcd;  // Such as "http://127.0.0.1:2379".
   // Two or three node names, the first primary first. Only read when the cluster is created.
   std::vector<std::string> first_voters;
+  unsigned page_copies =
+      0;  // Of each shard, on page servers. Zero if every node stores every page.
   runtime::TlsFiles etcd_tls;  // For https endpoints. Unlike the rest, these are each node's own.
 };
 

@@ -22,12 +22,12 @@ struct HolderStatus {
 
 struct NodeStatus {
   std::string name;
-  std::string role = "down";  // Or "primary", "sync" or "replica".
+  std::string role = "down";  // Or "primary", "sync", "replica" or "pages".
   std::string host;
   std::uint16_t port = 0;  // For SQL.
   int pid = 0;
   bool trusted = false;  // It has caught up since it started, so it counts in an election.
-  bool serving = false;  // It answers SQL, and as a primary takes writes.
+  bool serving = false;  // It answers SQL, and as a primary takes writes; or it lends pages.
   std::string detail;    // Why it is down or not serving.
   Epoch epoch{};
   Lsn appended{};
@@ -40,6 +40,9 @@ struct NodeStatus {
   std::uint64_t connections = 0;
   std::uint64_t requests = 0;  // Answered since the node started.
   std::map<std::string, std::uint64_t> counters;
+  std::uint64_t damaged_pages = 0;  // That are yet to be repaired.
+  std::vector<unsigned> shards;     // That a page server holds.
+  unsigned shards_to_copy = 0;
 };
 
 // Fills in the positions and the horizon.
@@ -49,6 +52,7 @@ void describe_store(txn::Store& store, NodeStatus& status);
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HolderStatus, owner, xmin, age_ms, retained_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, name, role, host, port, pid, trusted, serving,
                                    detail, epoch, appended, durable, saved, published, holders,
-                                   retained_bytes, transactions, connections, requests, counters)
+                                   retained_bytes, transactions, connections, requests, counters,
+                                   damaged_pages, shards, shards_to_copy)
 
 }  // namespace baton::cluster

@@ -10,11 +10,12 @@ namespace baton::cluster {
 using namespace std::chrono_literals;
 
 Steward::Steward(txn::StoreOptions options, Folder& folder, Door& door, Peers& peers,
-                 Callbacks callbacks)
+                 PageService& pages, Callbacks callbacks)
     : options_(std::move(options)),
       folder_(folder),
       door_(door),
       peers_(peers),
+      pages_(pages),
       callbacks_(std::move(callbacks)),
       thread_([this] { run(); }) {}
 
@@ -51,13 +52,19 @@ Facts Steward::facts() {
   }
   if (feed_) {
     facts.followers = feed_->followers();
+    std::erase_if(facts.followers,  // They can never be voters.
+                  [this](const auto& follower) { return peers_.is_page_server(follower.first); });
   }
   return facts;
 }
 
 void Steward::obey(const Orders& orders, const Names& voters, const std::string& obstacle) {
   const std::scoped_lock lock(mutex_);
-  if (orders.serve && readable_) {
+  if (orders.serve && readable_ && peers_.self().page_server) {
+    if (std::exchange(refusal_, std::nullopt)) {
+      door_.refuse("this node is a page server, and takes no SQL");
+    }
+  } else if (orders.serve && readable_) {
     if (std::exchange(refusal_, std::nullopt)) {
       door_.attach(*store_);
       spdlog::info("accepting clients");
@@ -106,6 +113,7 @@ void Steward::describe(NodeStatus& status) {
   lock.unlock();
   if (store != nullptr) {
     describe_store(*store, status);
+    pages_.describe(*store, status);
   }
 }
 
@@ -115,7 +123,8 @@ void Steward::feed(const Member& follower, Epoch epoch, replication::Channel& ch
   const auto relay = duty_.epoch == epoch ? relay_ : nullptr;
   lock.unlock();
   if (feed) {
-    feed->serve({follower.name, {follower.host, follower.peer_port}}, channel);
+    feed->serve({follower.name, {follower.host, follower.peer_port}, !follower.page_server},
+                channel);
   } else if (relay) {
     relay->serve(follower.name, channel);
   }
@@ -133,12 +142,14 @@ void Steward::update(const std::function<void()>& change) {
   {
     const std::scoped_lock lock(mutex_);
     change();
+    pages_.set_caught_up(trusted_);
   }
   callbacks_.facts_changed();
 }
 
 void Steward::run() {
   pthread_setname_np(pthread_self(), "steward");
+  pages_.configure(options_.storage);
   options_.storage.on_damage = [this] { note_damage(); };
   try {
     while (true) {
@@ -183,6 +194,7 @@ void Steward::open_store() {
     if (!folder_.damaged() &&
         pages::inspect_folder(options_.storage) != pages::FolderState::kPartialCopy) {
       store = std::make_unique<txn::Store>(options_);
+      pages_.attach(*store);
       follower_ = std::make_unique<replication::Follower>(*store, peers_.self().name);
     }
   } catch (const SqlError& error) {
@@ -216,6 +228,7 @@ void Steward::close_store() {
   if (feed) {
     feed->close();
   }
+  pages_.detach();
   door_.detach();
   describing_.lock();  // Not held any longer, since closing can wait for the disk.
   describing_.unlock();

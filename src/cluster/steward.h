@@ -15,6 +15,7 @@
 
 #include "cluster/door.h"
 #include "cluster/folder.h"
+#include "cluster/page_service.h"
 #include "cluster/peers.h"
 #include "cluster/protocol/types.h"
 #include "cluster/status.h"
@@ -32,7 +33,8 @@ class Steward {
   };
 
   // Touches the data folder only once it has orders.
-  Steward(txn::StoreOptions options, Folder& folder, Door& door, Peers& peers, Callbacks callbacks);
+  Steward(txn::StoreOptions options, Folder& folder, Door& door, Peers& peers, PageService& pages,
+          Callbacks callbacks);
   ~Steward();
 
   // Ends every session and stream, and closes the store.
@@ -70,6 +72,7 @@ class Steward {
   Folder& folder_;
   Door& door_;
   Peers& peers_;
+  PageService& pages_;
   const Callbacks callbacks_;
 
   // Held by describe(), which may read pages and so must not hold mutex_. The store outlives that.

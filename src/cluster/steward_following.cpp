@@ -98,8 +98,15 @@ void Steward::call(const Duty& duty, const Member& peer,
 void Steward::take_log(Channel& channel, const std::string& from, Answer answer, Answer place) {
   update([&] { upstream_name_ = from; });
   while (answer.copy) {
-    spdlog::info("replacing this node's data with a copy from {}", from);
     update([&] { trusted_ = false; });
+    if (store_ && !pages_.may_discard(*store_)) {
+      wait_for_change(duty_, 1s);
+      update([&] { connected_ = false; });
+      throw runtime::NetworkError(
+          "the log that this node needs is gone, and it keeps its pages until other page servers "
+          "that have them are up");
+    }
+    spdlog::info("replacing this node's data with a copy from {}", from);
     close_store();
     replication::receive_copy(channel, options_.storage);
     folder_.set_damaged(false);

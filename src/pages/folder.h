@@ -44,7 +44,6 @@ class Folder {
   Folder(const StorageOptions& options, Purpose purpose);
 
   log::Disk& disk() const { return *options_.disk; }
-  std::function<void()> on_damage() const;
   Keeping keeping() const { return options_.keeping; }
   PageSource* peers() const { return options_.peers; }
   log::LogOptions log_options() const;
@@ -56,6 +55,7 @@ class Folder {
   void mark_whole() const;
 
  private:
+  std::function<void()> on_damage() const;
   void check_can_open() const;
   void empty() const;
 

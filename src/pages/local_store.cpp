@@ -21,7 +21,6 @@ LocalStore::LocalStore(const Folder& folder)
     : disk_(folder.disk()),
       checkpoint_file_(folder.checkpoint_file()),
       dir_(folder.pages_dir()),
-      on_damage_(folder.on_damage()),
       remover_(disk_) {
   if (!disk_.exists(checkpoint_file_)) {
     return;
@@ -147,7 +146,6 @@ void LocalStore::read(PageId page, char* out) {
   }
   // The page may have been dropped, and its file cut short, during the read.
   if (slice && find(page)) {
-    on_damage_();
     throw SqlError(sqlstate::kDataCorrupted, "page {} in file \"{}\" is damaged", raw(page),
                    path_of(slice_start(page)).string());
   }

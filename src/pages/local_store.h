@@ -51,7 +51,6 @@ class LocalStore final : public PageStore {
   log::Disk& disk_;
   const std::filesystem::path checkpoint_file_;
   const std::filesystem::path dir_;
-  const std::function<void()> on_damage_;
   log::Remover remover_;
 
   // Never held across I/O, so a fiber may take it.

@@ -61,6 +61,13 @@ class TableReader {
     }
   }
 
+  void flag(std::string_view key, bool& out) {
+    take(key, "true or false", [&](const toml::node& node) {
+      out = node.value_or(false);
+      return node.is_boolean();
+    });
+  }
+
   // Takes the key only if its value is `false`.
   bool is_false(std::string_view key) {
     return table_[key].value_exact<bool>() == false && table_.erase(key) == 1;
@@ -196,6 +203,7 @@ Config from_toml(toml::table table, const fs::path& folder) {
   top.text("user", config.user);
   top.text("database", config.database);
   top.text("password_verifier", config.password_verifier);
+  top.flag("page_server", config.page_server);
   config.trusts_network = top.is_false("tls");
   if (auto inner = top.table("tls")) {
     runtime::TlsFiles& files = config.tls.emplace();
@@ -212,6 +220,7 @@ Config from_toml(toml::table table, const fs::path& folder) {
     settings.etcd_tls = config.tls.value_or(runtime::TlsFiles{});
     inner->list("etcd", settings.etcd);
     inner->list("first_voters", settings.first_voters);
+    inner->number("page_copies", settings.page_copies, 8U);
     inner->refuse_the_rest();
   }
   top.refuse_the_rest();
@@ -253,6 +262,10 @@ void validate(const Config& config) {
             "an address that other nodes can reach");
     validate_cluster(*config.cluster);
   }
+  require(!config.page_server || (config.cluster && config.cluster->page_copies > 0), "page_server",
+          "false unless cluster.page_copies is set");
+  require(!config.page_server || std::ranges::count(config.cluster->first_voters, config.name) == 0,
+          "page_server", "false on a node in cluster.first_voters");
   validate_encryption(config);
 }
 
@@ -313,7 +326,11 @@ void write_config(const Config& config, const fs::path& file) {
     table.insert("cluster", toml::table{{"name", settings->name},
                                         {"secret", settings->secret.text},
                                         {"etcd", to_toml(settings->etcd)},
-                                        {"first_voters", to_toml(settings->first_voters)}});
+                                        {"first_voters", to_toml(settings->first_voters)},
+                                        {"page_copies", settings->page_copies}});
+  }
+  if (config.page_server) {
+    table.insert("page_server", true);
   }
   std::ostringstream text;
   text << table << '\n';

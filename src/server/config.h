@@ -27,8 +27,9 @@ struct Config {
   std::string database = "baton";
   std::string password_verifier;  // "SCRAM-SHA-256$...", never the password itself.
   std::string metrics_token;
-  std::optional<runtime::TlsFiles> tls;      // In a file, relative to that file's folder.
-  bool trusts_network = false;               // `tls = false`: go beyond loopback without it.
+  std::optional<runtime::TlsFiles> tls;  // In a file, relative to that file's folder.
+  bool trusts_network = false;           // `tls = false`: go beyond loopback without it.
+  bool page_server = false;
   std::optional<cluster::Settings> cluster;  // Without it the node is standalone.
 };
 

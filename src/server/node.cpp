@@ -166,7 +166,8 @@ void run_node(const Config& config) {
                         .name = config.name,
                         .peer_address = {config.host, config.peer_port},
                         .sql_port = config.port,
-                        .store = store_options(config, disk)},
+                        .store = store_options(config, disk),
+                        .page_server = config.page_server},
                        door, [&](const std::string& why) { ending.fail(why); });
     watch_until_the_end([&] { return node.status(); });
   } else {

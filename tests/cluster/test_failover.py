@@ -206,30 +206,6 @@ def test_recover_makes_the_record_again_when_etcd_has_lost_it(cluster, baton):
     assert cluster.status()[0]["epoch"] > epoch
 
 
-def spoil_pages(folder):
-    for file in (path for path in (folder / "pages").rglob("*") if path.is_file()):
-        with file.open("r+b") as pages:
-            for offset in range(1 << 20, file.stat().st_size, 4096):
-                os.pwrite(pages.fileno(), b"spoilt", offset)
-
-
-@pytest.mark.parametrize("node", [0, 1], ids=["primary", "sync"])
-def test_a_node_with_damaged_pages_answers_nothing_wrong_and_is_mended(start_cluster, node):
-    cluster = start_cluster(memory="32MB")
-    cluster.psql("CREATE TABLE big AS SELECT n, repeat(md5(n::text), 10) AS filler "
-                 "FROM generate_series(1, 200000) n")
-    cluster.wait_for_replicas()
-    digest = "SELECT sum(n), sum(length(filler)), max(filler) FROM big"
-    right = cluster.rows(digest, 2)
-    spoil_pages(cluster.folder / f"node{node}")
-    with pytest.raises((psycopg.errors.DataCorrupted, psycopg.OperationalError)):
-        cluster.rows(digest, node)
-    wait_until(lambda: not (cluster.folder / f"node{node}" / "damaged").exists(), "it is copied")
-    cluster.wait_until_all_serve()
-    assert cluster.primary() != node
-    assert cluster.rows(digest, node) == right
-
-
 def test_a_folder_that_cannot_be_opened_is_replaced(cluster):
     cluster.psql("CREATE TABLE marks (n int); INSERT INTO marks VALUES (1)")
     cluster.kill(1)

@@ -84,6 +84,9 @@ class Payers:
     def check(self):
         """Every node has each acknowledged payment once, no refused one, and balanced books."""
         self.cluster.wait_until_all_serve()
+        self.check_answers()
+
+    def check_answers(self):
         self.cluster.check_night()
         for node in range(self.cluster.replicas + 1):
             new_memos = f"SELECT memo FROM transfers WHERE id > {self.accounts}"

@@ -65,15 +65,11 @@ class StoredPages : public testing::Test {
 
 TEST_F(StoredPages, ADamagedPageIsAnErrorEachTimeAndHarmsNoOther) {
   disk.tamper(slice, [](std::string& bytes) { bytes[log::kBlockBytes + 100] ^= 1; });
-  std::atomic<int> reports = 0;
-  StorageOptions options = tiny_storage(disk);
-  options.on_damage = [&] { ++reports; };
-  Counters counters(options);
+  Counters counters(tiny_storage(disk));
   counters.storage.pool().prefetch(PageId{1});
   for (int tries = 0; tries < 100; ++tries) {
     ASSERT_THAT([&] { counters.count(PageId{1}); }, throws_state(sqlstate::kDataCorrupted));
   }
-  EXPECT_GE(reports, 100);
   EXPECT_EQ(counters.count(PageId{2}), 1U);
 }
 

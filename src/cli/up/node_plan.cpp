@@ -18,12 +18,36 @@ namespace {
 constexpr std::size_t kDefaultReplicas = 2;
 constexpr std::uint16_t kDefaultPort = 5500;  // Installing pgbench puts a PostgreSQL on 5432.
 constexpr std::size_t kVoters = 3;
+constexpr unsigned kDefaultPageCopies = 2;
 constexpr std::size_t kSecretBytes = 16;
+
+std::size_t count_page_servers(const std::vector<server::Config>& nodes) {
+  return std::ranges::count(nodes, true, &server::Config::page_server);
+}
+
+// How many to add, after all the nodes that there are.
+std::size_t count_new_page_servers(const std::vector<server::Config>& nodes,
+                                   const UpOptions& options) {
+  const std::size_t known = count_page_servers(nodes);
+  const std::size_t wanted = options.page_servers.value_or(known);
+  const unsigned copies = nodes.front().cluster ? nodes.front().cluster->page_copies : 0;
+  if (copies == 0 && (wanted > 0 || options.page_copies)) {
+    throw std::runtime_error(
+        "page servers need a new cluster with at least one replica; dump this one and restore it");
+  }
+  if (wanted < std::max<std::size_t>(known, options.page_copies.value_or(copies))) {
+    throw std::runtime_error(
+        fmt::format("this cluster needs at least {} page servers",
+                    std::max<std::size_t>(known, options.page_copies.value_or(copies))));
+  }
+  return wanted - known;
+}
 
 std::size_t count_replicas(const std::vector<server::Config>& nodes, const UpOptions& options) {
   const server::Config& first = nodes.front();
-  const std::size_t known =
-      std::max(nodes.size(), first.cluster ? first.cluster->first_voters.size() : 1) - 1;
+  const std::size_t known = std::max(nodes.size() - count_page_servers(nodes),
+                                     first.cluster ? first.cluster->first_voters.size() : 1) -
+                            1;
   const std::size_t replicas = options.replicas.value_or(known);
   if (replicas < known) {
     throw std::runtime_error(fmt::format(
@@ -41,7 +65,7 @@ std::size_t count_replicas(const std::vector<server::Config>& nodes, const UpOpt
 // The replicas share their cores, so each runs only enough threads for its share.
 unsigned share_of_cores(const std::string& list, std::size_t replicas) {
   const cpu_set_t cores = parse_cores(list);
-  return (CPU_COUNT(&cores) + replicas - 1) / replicas;
+  return std::max<unsigned>(CPU_COUNT(&cores) / replicas, 1);
 }
 
 }  // namespace
@@ -57,6 +81,8 @@ server::Config first_node(const UpOptions& options, const std::string& password)
     for (std::size_t node = 0; node < std::min(kVoters, replicas + 1); ++node) {
       config.cluster->first_voters.push_back(ClusterFolder::node_name(node));
     }
+    config.cluster->page_copies = std::min<std::size_t>(
+        options.page_copies.value_or(kDefaultPageCopies), options.page_servers.value_or(0));
   }
   return config;
 }
@@ -65,13 +91,15 @@ std::vector<server::Config> plan_nodes(std::vector<server::Config> nodes,
                                        const UpOptions& options) {
   const std::size_t replicas = count_replicas(nodes, options);
   const std::size_t existing = nodes.size();
+  const std::size_t first_new_page_server = replicas + 1 + count_page_servers(nodes);
+  const std::size_t count = first_new_page_server + count_new_page_servers(nodes, options);
   const std::size_t port = options.port.value_or(nodes.front().port);
   const std::size_t http_port = options.http_port.value_or(nodes.front().http_port);
-  if (std::max(port, http_port) + replicas > std::numeric_limits<std::uint16_t>::max()) {
-    throw std::runtime_error(fmt::format("{} nodes do not fit from port {} on", replicas + 1,
-                                         std::max(port, http_port)));
+  if (std::max(port, http_port) + count - 1 > std::numeric_limits<std::uint16_t>::max()) {
+    throw std::runtime_error(
+        fmt::format("{} nodes do not fit from port {} on", count, std::max(port, http_port)));
   }
-  nodes.resize(replicas + 1, server::Config(nodes.back()));
+  nodes.resize(count, server::Config(nodes.back()));
   for (std::size_t i = 0; i < nodes.size(); ++i) {
     server::Config& node = nodes[i];
     node.name = ClusterFolder::node_name(i);
@@ -82,12 +110,16 @@ std::vector<server::Config> plan_nodes(std::vector<server::Config> nodes,
       node.tls = kIssuedFiles;
     }
     node.memory_bytes = options.memory_bytes.value_or(node.memory_bytes);
+    if (node.cluster) {
+      node.cluster->page_copies = options.page_copies.value_or(node.cluster->page_copies);
+    }
     if (i == 0) {
       continue;
     }
     node.memory_bytes = options.replica_memory_bytes.value_or(node.memory_bytes);
     if (i >= existing) {
       node.peer_port = 0;
+      node.page_server = i >= first_new_page_server;
     }
     if (i >= existing || !options.replica_cores.empty()) {
       node.workers = share_of_cores(options.replica_cores, replicas);

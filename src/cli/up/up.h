@@ -12,6 +12,8 @@ namespace baton::cli {
 struct UpOptions {
   std::filesystem::path folder;
   std::optional<std::size_t> replicas;
+  std::optional<std::size_t> page_servers;
+  std::optional<unsigned> page_copies;
   std::optional<std::uint16_t> port;
   std::optional<std::uint16_t> http_port;
   bool tls = false;

@@ -1,0 +1,314 @@
+#include "cluster/page_service.h"
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+#include "cluster/json.h"
+#include "paging/shard_copy.h"
+
+namespace baton::paging {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Server, name, process, host, peer_port, wanted, held, spare,
+                                   durable)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Placement, version, servers)
+
+}  // namespace baton::paging
+
+namespace baton::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+using pages::Keeping;
+using pages::ShardSet;
+
+constexpr const char* kPlacementKey = "placement";
+constexpr Duration kBusyStep = 100ms;
+constexpr Duration kSteadyStep = 300ms;
+constexpr Duration kIdleStep = 1s;
+constexpr Duration kLinesLinger = 10s;
+// Each group of shards costs a checkpoint, and is lost if a copy is cut short.
+constexpr unsigned kShardsAtOnce = 8;
+
+Keeping keeping_of(const Settings& settings, const Member& self) {
+  if (settings.page_copies == 0) {
+    return Keeping::kEverything;
+  }
+  return self.page_server ? Keeping::kShards : Keeping::kNothing;
+}
+
+ShardSet first_few(ShardSet shards) {
+  ShardSet few{};
+  while (few != shards && count(few) < kShardsAtOnce) {
+    few = few | pages::only(first_shard(shards - few));
+  }
+  return few;
+}
+
+// Latching a lost page borrows it, and it is then written like any changed page.
+void repair_lost_pages(pages::Storage& storage, const std::stop_token& stop) {
+  for (const PageId page : storage.holdings().lost_pages()) {
+    if (!stop.stop_requested()) {
+      const pages::WriteGuard repaired = storage.pool().write(page);
+    }
+  }
+}
+
+}  // namespace
+
+PageService::PageService(const Settings& settings, Peers& peers)
+    : settings_(settings),
+      peers_(peers),
+      keeping_(keeping_of(settings, peers.self())),
+      fetcher_([this] {
+        const std::scoped_lock lock(mutex_);
+        lines_wanted_ = true;
+        changed_.notify_all();
+      }),
+      watcher_([this](const std::stop_token& stop) { watch(stop); }) {}
+
+PageService::~PageService() { detach(); }
+
+void PageService::configure(pages::StorageOptions& options) {
+  options.keeping = keeping_;
+  options.peers = &fetcher_;
+}
+
+void PageService::attach(txn::Store& store) {
+  const std::scoped_lock lock(mutex_);
+  store_ = &store;
+  lender_ = std::make_shared<paging::Lender>(store, [this](paging::Report& report) {
+    report.caught_up = caught_up_;
+    report.obeyed = obeyed_;
+  });
+  tender_ = std::jthread([this, &store](const std::stop_token& stop) { tend(store, stop); });
+  changed_.notify_all();
+}
+
+void PageService::detach() {
+  std::unique_lock lock(mutex_);
+  store_ = nullptr;
+  const std::shared_ptr<paging::Lender> lender = std::move(lender_);
+  lock.unlock();
+  tender_ = {};
+  if (lender) {
+    lender->close();
+  }
+  fetcher_.set_pace_limit(Lsn{UINT64_MAX});
+}
+
+void PageService::set_voters(const Names& voters) {
+  const std::scoped_lock lock(mutex_);
+  voters_ = voters;
+}
+
+bool PageService::may_discard(txn::Store& store) const {
+  const Lsn durable = store.log().durable();
+  return keeping_ != Keeping::kShards || durable == log::kLogStart ||
+         store.storage().holdings().held() - held_beyond(fetcher_.sightings(), durable) ==
+             ShardSet::kNone;
+}
+
+void PageService::serve(replication::Channel& channel) {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<paging::Lender> lender = lender_;
+  lock.unlock();
+  if (lender) {
+    lender->serve(channel);
+  }
+}
+
+void PageService::describe(txn::Store& store, NodeStatus& status) const {
+  pages::Storage& storage = store.storage();
+  status.counters["pages_borrowed"] = storage.borrower().pages_borrowed();
+  status.counters["pages_repaired"] = storage.borrower().pages_repaired();
+  status.counters["hedged_page_reads"] = fetcher_.hedges();
+  status.damaged_pages = storage.holdings().lost_pages().size();
+  if (keeping_ != Keeping::kShards) {
+    return;
+  }
+  const paging::Placement now = placement();
+  const paging::Server* self = now.find(peers_.self().name);
+  const ShardSet held = storage.holdings().held();
+  const ShardSet wanted = self != nullptr ? self->wanted : ShardSet::kNone;
+  for (unsigned shard = 0; shard < pages::kShards; ++shard) {
+    if (has_shard(held, shard)) {
+      status.shards.push_back(shard);
+    }
+  }
+  status.shards_to_copy = count(wanted - held);
+  if (status.detail.empty()) {
+    status.detail =
+        wanted - held == ShardSet::kNone
+            ? fmt::format("{} shards", count(held))
+            : fmt::format("{} shards, copying {} more", count(held), count(wanted - held));
+  }
+}
+
+// Returns false when it is time to stop.
+bool PageService::pause(const std::stop_token& stop, Duration longest) {
+  std::unique_lock lock(mutex_);
+  changed_.wait_for(lock, stop, longest, [] { return false; });
+  return !stop.stop_requested();
+}
+
+paging::Dial PageService::dial(const Member& peer) {
+  return [this, peer] {
+    std::unique_ptr<replication::Channel> channel(new auto(Peers::connect(peer)));
+    peers_.introduce(*channel, Purpose::kPages);
+    return channel;
+  };
+}
+
+paging::Placement PageService::placement() const {
+  const std::scoped_lock lock(mutex_);
+  return placement_;
+}
+
+void PageService::watch(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "page watcher");
+  if (keeping_ == Keeping::kEverything) {
+    return call_voters(stop);
+  }
+  {
+    std::unique_lock lock(mutex_);  // Until then, the folder may prove to be another cluster's.
+    changed_.wait(lock, stop, [this] { return store_ != nullptr; });
+  }
+  Registry registry(settings_);
+  for (Duration step{}; pause(stop, step);) {
+    try {
+      step = follow_placement(registry);
+    } catch (const std::exception& error) {
+      spdlog::debug("the placement of pages stays as it was: {}", error.what());
+      step = kIdleStep;
+    }
+  }
+}
+
+void PageService::call_voters(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  for (Deadline until{}; changed_.wait(lock, stop, [this] { return lines_wanted_; });) {
+    const Names voters = voters_;
+    lock.unlock();
+    until = fetcher_.is_idle() ? until : after(kLinesLinger);
+    std::vector<paging::Contact> contacts;
+    for (const Member& voter : peers_.find_others(Clock::now() < until ? voters : Names{})) {
+      contacts.push_back({voter.name, raw(voter.incarnation), dial(voter)});
+    }
+    fetcher_.set_lenders(contacts);
+    if (!pause(stop, kBusyStep)) {
+      return;
+    }
+    lock.lock();
+    lines_wanted_ = !contacts.empty() || !fetcher_.is_idle();
+  }
+}
+
+// Returns how long to wait before the next look.
+Duration PageService::follow_placement(Registry& registry) {
+  const auto parse = [](const Registry::Entry& entry) {
+    return entry.revision == 0 ? paging::Placement{}
+                               : nlohmann::json::parse(entry.value).get<paging::Placement>();
+  };
+  const Registry::Entry entry = registry.read_key(kPlacementKey);
+  paging::Placement next = parse(entry);
+  if (const paging::Placement revised = revise(next); revised != next) {
+    next =
+        parse(registry.swap_key(kPlacementKey, Registry::Entry{to_text(revised), entry.revision}));
+  }
+  std::vector<paging::Contact> contacts;
+  for (const paging::Server& server : next.servers) {
+    if (server.name != peers_.self().name) {
+      contacts.push_back({server.name, server.process,
+                          dial({.host = server.host, .peer_port = server.peer_port})});
+    }
+  }
+  fetcher_.set_lenders(contacts);
+  const std::scoped_lock lock(mutex_);
+  const bool changed = std::exchange(placement_, next) != next;
+  if (changed || next.servers.empty()) {
+    return kBusyStep;
+  }
+  const bool leads = store_ != nullptr && store_->is_primary();
+  return leads || keeping_ == Keeping::kShards ? kSteadyStep : kIdleStep;
+}
+
+paging::Placement PageService::revise(const paging::Placement& placement) {
+  const Member& self = peers_.self();
+  if (keeping_ == Keeping::kShards) {
+    const paging::Server* listed = placement.find(self.name);
+    return listed != nullptr && listed->process == raw(self.incarnation)
+               ? placement
+               : enrol(placement, {self.name, raw(self.incarnation), self.host, self.peer_port});
+  }
+  std::unique_lock lock(mutex_);
+  // The lines must be to this placement's processes, or what they say is about others.
+  if (store_ == nullptr || !store_->is_primary() || placement != placement_) {
+    return placement;
+  }
+  const paging::LogSpan log{store_->log().oldest(), store_->log().saved()};
+  lock.unlock();
+  return plan(placement, fetcher_.sightings(), settings_.page_copies, log);
+}
+
+void PageService::tend(txn::Store& store, const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "page tender");
+  std::string last_problem;
+  for (Duration step{}; pause(stop, step);) {
+    step = keeping_ == Keeping::kShards || (keeping_ == Keeping::kNothing && store.is_primary())
+               ? kBusyStep
+               : kIdleStep;
+    try {
+      if (keeping_ == Keeping::kNothing) {
+        set_limits(store);
+      } else if (keeping_ == Keeping::kShards && obey_placement(store, stop)) {
+        step = {};
+      }
+      repair_lost_pages(store.storage(), stop);
+    } catch (const SqlError& error) {
+      if (std::exchange(last_problem, error.message) != error.message && !stop.stop_requested()) {
+        spdlog::warn("cannot copy pages from other nodes yet: {}", error.message);
+      }
+      step = kIdleStep;
+    }
+  }
+}
+
+void PageService::set_limits(txn::Store& store) {
+  const paging::Sightings seen = fetcher_.sightings();
+  fetcher_.set_oldest_needed_log(oldest_needed_log(placement(), seen));
+  if (store.is_primary()) {
+    fetcher_.set_pace_limit(pace_limit(seen, store.log().saved()));
+  }
+}
+
+// Returns whether it has copied some shards, so that there may be more.
+bool PageService::obey_placement(txn::Store& store, const std::stop_token& stop) {
+  const auto directions = [this] {
+    const paging::Placement now = placement();
+    const paging::Server* self = now.find(peers_.self().name);
+    const bool ours = self != nullptr && self->process == raw(peers_.self().incarnation);
+    return std::pair(now.version, ours ? *self : paging::Server{});
+  };
+  pages::Holdings& holdings = store.storage().holdings();
+  const auto let_go = [&] {
+    const auto [version, self] = directions();
+    if (const ShardSet spare = self.spare & holdings.held(); spare != ShardSet::kNone) {
+      holdings.release(spare, store.log());
+      spdlog::info("let {} shards go, and holds {}", count(spare), count(holdings.held()));
+    }
+    obeyed_ = version;
+    return self.wanted;
+  };
+  const ShardSet sources = held_beyond(fetcher_.sightings(), Lsn{});
+  const ShardSet shards = first_few((let_go() - holdings.held()) & sources);
+  if (shards == ShardSet::kNone || !caught_up_) {
+    return false;
+  }
+  paging::copy_shards(store, shards, [&] {
+    return stop.stop_requested() || (shards & let_go()) == ShardSet::kNone;
+  });
+  spdlog::info("holds {} shards", count(holdings.held()));
+  return true;
+}
+
+}  // namespace baton::cluster

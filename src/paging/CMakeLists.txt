@@ -1,0 +1,1 @@
+baton_layer(paging baton_replication)

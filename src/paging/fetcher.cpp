@@ -1,0 +1,254 @@
+#include "paging/fetcher.h"
+
+#include <pthread.h>
+
+#include <algorithm>
+
+namespace baton::paging {
+namespace {
+
+using namespace std::chrono_literals;
+using pages::Loan;
+
+constexpr int kHedgeFactor = 4;
+constexpr Duration kSoonestHedge = 3ms;
+constexpr Duration kLatestHedge = 100ms;
+constexpr Duration kRetryInterval = 20ms;
+constexpr Duration kLongestAbsence = 5s;
+constexpr Duration kLongestLoan = 60s;  // While a copy is there, but behind.
+// A copy whose last report is further behind a question than this is asked last.
+constexpr std::uint64_t kFarBehindBytes = 16 << 20;
+
+SqlError unavailable(PageId page, bool behind) {
+  const unsigned shard = pages::shard_of(page);
+  return SqlError(sqlstate::kIoError, "page {} is not available", raw(page))
+      .with_detail(behind ? fmt::format("Every copy of shard {} is too far behind the log.", shard)
+                          : fmt::format("No node that has a good copy of it, in shard {}, can be "
+                                        "reached.",
+                                        shard))
+      .with_hint("Start the nodes that \"baton status\" shows as down, and try again.");
+}
+
+}  // namespace
+
+// A loan that has no answer yet. Guarded by the fetcher's mutex.
+struct Fetcher::Job {
+  std::shared_ptr<Loan> loan;  // Null once it is answered.
+  Deadline began;
+  Deadline last_hope;
+  absl::InlinedVector<const Peer*, 4> asked;    // And still to answer.
+  absl::InlinedVector<const Peer*, 2> refused;  // Since the last look.
+  std::optional<decltype(timers_)::iterator> timer;
+};
+
+// Guarded by the fetcher's mutex.
+struct Fetcher::Peer {
+  struct Asked {
+    std::shared_ptr<Job> job;
+    Deadline at;
+  };
+
+  std::string name;
+  std::uint64_t process = 0;
+  std::optional<Report> report;
+  bool connected = false;
+  Deadline heard = Clock::now();
+  Deadline moved = Clock::now();
+  Deadline owed_since;     // Of answers: when it last gave one, or had none to give.
+  Duration latency = 1ms;  // A moving average.
+  absl::flat_hash_map<std::uint64_t, Asked> unanswered;
+  std::optional<Line> line;  // Last, because its thread uses the rest.
+};
+
+Fetcher::Fetcher(std::function<void()> needs_lenders)
+    : needs_lenders_(std::move(needs_lenders)),
+      timer_thread_([this](const std::stop_token& stop) { run_timers(stop); }) {}
+
+Fetcher::~Fetcher() { set_lenders({}); }
+
+void Fetcher::set_lenders(const std::vector<Contact>& contacts) {
+  std::vector<std::unique_ptr<Peer>> old;  // Destroyed unlocked, since their lines call back.
+  const std::scoped_lock lock(mutex_);
+  old.swap(peers_);
+  for (const Contact& contact : contacts) {
+    const auto known = std::ranges::find_if(old, [&](const auto& peer) {
+      return peer && peer->name == contact.name && peer->process == contact.process;
+    });
+    if (known != old.end()) {
+      peers_.push_back(std::move(*known));
+      continue;
+    }
+    Peer& peer = *peers_.emplace_back(std::make_unique<Peer>());
+    peer.name = contact.name;
+    peer.process = contact.process;
+    const auto heard = [this, &peer](const Report& report, std::span<const Answer> answers) {
+      hear(peer, report, answers);
+    };
+    peer.line.emplace(contact.dial, Line::Callbacks{heard, [this, &peer] { lose_line(peer); }});
+  }
+}
+
+Sightings Fetcher::sightings() const {
+  const std::scoped_lock lock(mutex_);
+  const Deadline now = Clock::now();
+  Sightings all;
+  for (const auto& peer : peers_) {
+    all[peer->name] = {peer->report, peer->connected, now - peer->heard, now - peer->moved};
+  }
+  return all;
+}
+
+bool Fetcher::is_idle() const {
+  const std::scoped_lock lock(mutex_);
+  return timers_.empty();
+}
+
+void Fetcher::ask(std::shared_ptr<Loan> loan) {
+  const Deadline now = Clock::now();
+  const auto job = std::make_shared<Job>(Job{std::move(loan), now, now});
+  std::unique_lock lock(mutex_);
+  dispatch(job, now);
+  const bool alone = peers_.empty();
+  lock.unlock();
+  if (alone) {
+    needs_lenders_();
+  }
+}
+
+Fetcher::Peer* Fetcher::choose(const Job& job, Deadline now) const {
+  Peer* best = nullptr;
+  std::pair<bool, Duration> best_cost;
+  for (const auto& peer : peers_) {
+    if (!peer->connected || !covers(peer->report->held, job.loan->page) ||
+        std::ranges::count(job.asked, peer.get()) + std::ranges::count(job.refused, peer.get()) >
+            0) {
+      continue;
+    }
+    const auto queued = static_cast<int>(peer->unanswered.size());
+    const Duration stuck = queued == 0 ? Duration::zero() : now - peer->owed_since;
+    const std::pair cost(peer->report->replayed + kFarBehindBytes < job.loan->needed.position,
+                         std::max(peer->latency, stuck) * (queued + 1));
+    if (best == nullptr || cost < best_cost) {
+      best = peer.get();
+      best_cost = cost;
+    }
+  }
+  return best;
+}
+
+void Fetcher::dispatch(const std::shared_ptr<Job>& job, Deadline now) {
+  Peer* peer = choose(*job, now);
+  if (peer == nullptr) {
+    return look_again_at(job, now + kRetryInterval);
+  }
+  hedges_ += job->asked.empty() ? 0 : 1;
+  job->asked.push_back(peer);
+  if (peer->unanswered.empty()) {
+    peer->owed_since = now;
+  }
+  peer->unanswered[++tickets_] = {job, now};
+  peer->line->ask({tickets_, job->loan->page, job->loan->needed});
+  look_again_at(job, now + std::clamp(kHedgeFactor * peer->latency, kSoonestHedge, kLatestHedge));
+}
+
+void Fetcher::look_again_at(const std::shared_ptr<Job>& job, Deadline time) {
+  if (job->timer) {
+    timers_.erase(*job->timer);
+  }
+  job->timer = timers_.emplace(time, job);
+  if (time < next_timer_) {
+    next_timer_ = time;
+    timers_changed_.notify_one();
+  }
+}
+
+void Fetcher::look_again(const std::shared_ptr<Job>& job, Deadline now) {
+  const bool behind = now - job->began > kLongestLoan;
+  if (behind || (job->asked.empty() && now - job->last_hope > kLongestAbsence)) {
+    job->loan->error = unavailable(job->loan->page, behind);
+    std::exchange(job->loan, nullptr)->answered.advance(1);
+    return;
+  }
+  job->refused.clear();
+  dispatch(job, now);
+}
+
+void Fetcher::run_timers(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "page timers");
+  std::unique_lock lock(mutex_);
+  while (!stop.stop_requested()) {
+    const Deadline now = Clock::now();
+    while (!timers_.empty() && timers_.begin()->first <= now) {
+      const std::shared_ptr<Job> job = std::move(timers_.extract(timers_.begin()).mapped());
+      job->timer.reset();
+      look_again(job, now);
+    }
+    const Deadline wake = timers_.empty() ? now + 1h : timers_.begin()->first;
+    next_timer_ = wake;
+    timers_changed_.wait_until(lock, stop, wake, [&] { return next_timer_ < wake; });
+  }
+}
+
+// Returns the loan if this answer is the one that settles it.
+std::shared_ptr<Loan> Fetcher::take_answer(Peer& peer, const Answer& answer, Deadline now) {
+  const auto asked = peer.unanswered.extract(answer.ticket);
+  if (!asked) {
+    return nullptr;
+  }
+  const std::shared_ptr<Job>& job = asked.mapped().job;
+  peer.owed_since = now;
+  peer.latency += (now - asked.mapped().at - peer.latency) / 16;
+  job->asked.erase(std::ranges::find(job->asked, &peer));
+  if (!job->loan) {
+    return nullptr;
+  }
+  if (answer.kind == Answer::Kind::kPage) {
+    timers_.erase(*job->timer);
+    return std::exchange(job->loan, nullptr);
+  }
+  if (answer.kind == Answer::Kind::kBehind) {
+    job->last_hope = now;
+  }
+  job->refused.push_back(&peer);
+  dispatch(job, now);
+  return nullptr;
+}
+
+void Fetcher::hear(Peer& peer, const Report& report, std::span<const Answer> answers) {
+  std::vector<std::shared_ptr<Loan>> loans;
+  loans.reserve(answers.size());
+  {
+    const std::scoped_lock lock(mutex_);
+    const Deadline now = Clock::now();
+    peer.moved = !peer.report || peer.report->replayed != report.replayed ? now : peer.moved;
+    peer.report = report;
+    peer.connected = true;
+    peer.heard = now;
+    if (answers.empty() && peer.unanswered.empty()) {
+      peer.latency -= peer.latency / 8;  // A copy that was slow gets another chance in time.
+    }
+    for (const Answer& answer : answers) {
+      loans.push_back(take_answer(peer, answer, now));
+    }
+  }
+  for (std::size_t each = 0; each < loans.size(); ++each) {
+    if (Loan* loan = loans[each].get()) {
+      loan->packed = answers[each].packed;
+      loan->reflects = answers[each].reflects;
+      loan->answered.advance(1);
+    }
+  }
+}
+
+void Fetcher::lose_line(Peer& peer) {
+  const std::scoped_lock lock(mutex_);
+  peer.connected = false;
+  for (const auto& [ticket, asked] : std::exchange(peer.unanswered, {})) {
+    asked.job->asked.erase(std::ranges::find(asked.job->asked, &peer));
+    if (asked.job->loan) {
+      dispatch(asked.job, Clock::now());
+    }
+  }
+}
+
+}  // namespace baton::paging

@@ -1,0 +1,80 @@
+// Gets pages from whichever nodes hold them. Thread-safe.
+//
+// A question goes to the copy that should answer soonest. If it takes a few times longer than that
+// copy usually does, it goes to the next copy as well, and the first answer counts. A loan fails
+// once no copy has been within reach for a few seconds.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <condition_variable>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "pages/page_source.h"
+#include "paging/line.h"
+#include "paging/sighting.h"
+
+namespace baton::paging {
+
+struct Contact {
+  std::string name;
+  std::uint64_t process = 0;  // Changes when the node restarts.
+  Dial dial;
+};
+
+class Fetcher final : public pages::PageSource {
+ public:
+  // `needs_lenders` runs, on any thread, when a page is asked for and there is nobody to ask.
+  explicit Fetcher(std::function<void()> needs_lenders);
+  ~Fetcher() override;
+
+  // For one thread at a time.
+  void set_lenders(const std::vector<Contact>& contacts);
+  Sightings sightings() const;
+  bool is_idle() const;
+  std::uint64_t hedges() const { return hedges_; }
+
+  void set_oldest_needed_log(Lsn position) { oldest_needed_log_ = position; }
+  void set_pace_limit(Lsn position) { pace_limit_ = position; }
+
+  void ask(std::shared_ptr<pages::Loan> loan) override;
+  Lsn oldest_needed_log() const override { return oldest_needed_log_; }
+  Lsn pace_limit() const override { return pace_limit_; }
+
+ private:
+  struct Job;
+  struct Peer;
+
+  // These need mutex_.
+  void dispatch(const std::shared_ptr<Job>& job, Deadline now);
+  Peer* choose(const Job& job, Deadline now) const;
+  void look_again_at(const std::shared_ptr<Job>& job, Deadline time);
+  void look_again(const std::shared_ptr<Job>& job, Deadline now);
+  std::shared_ptr<pages::Loan> take_answer(Peer& peer, const Answer& answer, Deadline now);
+
+  void hear(Peer& peer, const Report& report, std::span<const Answer> answers);
+  void lose_line(Peer& peer);
+  void run_timers(const std::stop_token& stop);
+
+  const std::function<void()> needs_lenders_;
+  std::atomic<Lsn> oldest_needed_log_{};
+  std::atomic<Lsn> pace_limit_{Lsn{UINT64_MAX}};
+  std::atomic<std::uint64_t> hedges_ = 0;
+
+  mutable std::mutex mutex_;
+  std::vector<std::unique_ptr<Peer>> peers_;
+  std::uint64_t tickets_ = 0;
+  std::multimap<Deadline, std::shared_ptr<Job>> timers_;  // Each unanswered job, once.
+  Deadline next_timer_ = kNever;                          // When the timers' thread will wake.
+  std::condition_variable_any timers_changed_;
+  std::jthread timer_thread_;
+};
+
+}  // namespace baton::paging

@@ -1,0 +1,282 @@
+#include "paging/lender.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+
+#include "log/background.h"
+#include "txn/core.h"
+
+namespace baton::paging {
+namespace {
+
+using namespace std::chrono_literals;
+using replication::Channel;
+
+constexpr std::size_t kMostReaders = 32;
+constexpr std::size_t kMostUnanswered = 512;  // On one connection.
+constexpr std::size_t kMessageBytes = 256 << 10;
+constexpr Duration kPatience = 30s;
+constexpr Duration kLongestWait = 1s;
+constexpr Duration kWaitStep = 2ms;
+
+}  // namespace
+
+// One connection's answers on their way out. A borrower that stops reading fills it, and then its
+// questions are not read either.
+class Lender::Outbox {
+ public:
+  // Returns false once closed.
+  bool make_room() {
+    std::unique_lock lock(mutex_);
+    drained_.wait(lock, [this] { return closed_ || unanswered_ < kMostUnanswered; });
+    ++unanswered_;
+    return !closed_;
+  }
+
+  void put(const Answer& answer) {
+    std::string bytes;
+    ByteWriter out(bytes);
+    answer.write(out);
+    const std::scoped_lock lock(mutex_);
+    answers_.push_back(std::move(bytes));
+    filled_.notify_one();
+  }
+
+  void ask_for_report() {
+    const std::scoped_lock lock(mutex_);
+    report_due_ = true;
+    filled_.notify_one();
+  }
+
+  // Waits for something to send. Nothing means closed.
+  std::optional<std::vector<std::string>> take() {
+    std::unique_lock lock(mutex_);
+    filled_.wait(lock, [this] { return closed_ || report_due_ || !answers_.empty(); });
+    std::vector<std::string> taken;
+    for (std::size_t bytes = 0; !answers_.empty() && bytes < kMessageBytes; answers_.pop_front()) {
+      bytes += taken.emplace_back(std::move(answers_.front())).size();
+    }
+    report_due_ = false;
+    unanswered_ -= taken.size();
+    drained_.notify_one();
+    return closed_ ? std::nullopt : std::optional(std::move(taken));
+  }
+
+  void close() {
+    const std::scoped_lock lock(mutex_);
+    closed_ = true;
+    filled_.notify_one();
+    drained_.notify_one();
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable filled_;
+  std::condition_variable drained_;
+  std::deque<std::string> answers_;
+  std::size_t unanswered_ = 0;
+  bool report_due_ = false;
+  bool closed_ = false;
+};
+
+Lender::Lender(txn::Store& store, std::function<void(Report&)> complete)
+    : store_(store), complete_(std::move(complete)), recovered_at_(store.log().saved()) {}
+
+Lender::~Lender() { close(); }
+
+void Lender::close() {
+  std::unique_lock lock(mutex_);
+  closed_ = true;
+  waiting_changed_.notify_all();
+  to_read_changed_.notify_all();
+  for (const auto& [channel, outbox] : connections_) {
+    channel->shutdown();
+    outbox->close();
+  }
+  channel_left_.wait(lock, [this] { return connections_.empty(); });
+  lock.unlock();
+  waiter_ = {};
+  readers_.clear();
+}
+
+void Lender::serve(Channel& channel) {
+  const auto outbox = std::make_shared<Outbox>();
+  {
+    const std::scoped_lock lock(mutex_);
+    if (closed_) {
+      return;
+    }
+    connections_.emplace(&channel, outbox.get());
+  }
+  const absl::Cleanup leaves = [&] {
+    const std::scoped_lock lock(mutex_);
+    connections_.erase(&channel);
+    channel_left_.notify_all();
+  };
+  const std::jthread sender([&] { send_answers(channel, *outbox); });
+  const absl::Cleanup ends = [&] {
+    outbox->close();
+    channel.shutdown();
+  };
+  read_questions(channel, outbox);
+}
+
+void Lender::read_questions(Channel& channel, const std::shared_ptr<Outbox>& outbox) {
+  while (true) {
+    ByteReader in(channel.receive(after(kPatience)));
+    if (in.done()) {
+      outbox->ask_for_report();
+    }
+    while (!in.done()) {
+      if (!outbox->make_room()) {
+        return;
+      }
+      Job job{outbox, Question::read(in), after(kLongestWait)};
+      if (store_.published() < position_for(job.question) || !try_answer(job, Source::kMemory)) {
+        defer(std::move(job));
+      }
+    }
+  }
+}
+
+void Lender::send_answers(Channel& channel, Outbox& outbox) {
+  try {
+    while (const auto answers = outbox.take()) {
+      Report report{.held = store_.storage().holdings().held(),
+                    .replayed = store_.published(),
+                    .durable = store_.log().durable()};
+      complete_(report);
+      ByteWriter out(channel.draft());
+      report.write(out);
+      std::ranges::for_each(*answers, [&](const std::string& answer) { out.bytes(answer); });
+      channel.send_draft(after(kPatience));
+    }
+  } catch (const runtime::NetworkError&) {
+    outbox.close();
+    channel.shutdown();
+  }
+}
+
+Lsn Lender::position_for(const Question& question) const {
+  return std::max(question.needed.position, recovered_at_);
+}
+
+// Replay must have reached the question's position.
+bool Lender::try_answer(const Job& job, Source source) {
+  const auto& [ticket, page, needed] = job.question;
+  pages::Storage& storage = store_.storage();
+  const auto refuse = [&] {
+    job.outbox->put({.ticket = job.question.ticket});
+    return true;
+  };
+  if (!covers(storage.holdings().held(), page) ||
+      pages::point_at(store_.log(), needed.position) != needed) {
+    return refuse();
+  }
+  std::array<char, pages::kPageBytes> copy;
+  for (bool copied = false; !copied;) {
+    const std::optional<pages::ReadGuard> guard = source == Source::kMemory
+                                                      ? storage.pool().read_if_cached(page)
+                                                      : storage.pool().read_if_kept(page);
+    if (!guard) {
+      return source == Source::kAnywhere && refuse();
+    }
+    const pages::RacyReads racy;
+    std::memcpy(copy.data(), guard->data(), copy.size());
+    copied = guard->valid();
+  }
+  // A blank page may have been dropped or freed by any record so far.
+  Lsn reflects = pages::page_lsn(copy.data());
+  if (reflects == Lsn{} || store_.core().forest.versions.is_dropped(page)) {
+    reflects = store_.log().saved();
+  }
+  if (reflects > store_.log().saved()) {  // Only on a primary.
+    if (source == Source::kMemory) {
+      return false;
+    }
+    if (!store_.log().wait_saved(reflects, after(kLongestWait), runtime::Interruptible::kNo)) {
+      return refuse();
+    }
+  }
+  if (!covers(storage.holdings().held(), page)) {
+    return refuse();
+  }
+  job.outbox->put({ticket, Answer::Kind::kPage, pages::point_at(store_.log(), reflects),
+                   pages::pack_for_peer(page, copy.data())});
+  return true;
+}
+
+void Lender::defer(Job job) {
+  const Lsn position = position_for(job.question);
+  const bool ahead = store_.published() < position;
+  const std::scoped_lock lock(mutex_);
+  if (closed_) {
+    return;
+  }
+  if (!ahead) {
+    return queue_for_reader(std::move(job));
+  }
+  waiting_.emplace(position, std::move(job));
+  waiting_changed_.notify_one();
+  if (!waiter_.joinable()) {
+    waiter_ = log::start_thread("page waiter", [this] { run_waiter(); });
+  }
+}
+
+void Lender::queue_for_reader(Job job) {
+  to_read_.push_back(std::move(job));
+  if (to_read_.size() > idle_readers_ && readers_.size() < kMostReaders && !closed_) {
+    readers_.push_back(log::start_thread("page reader", [this] { run_reader(); }));
+  }
+  to_read_changed_.notify_one();
+}
+
+void Lender::run_reader() {
+  std::unique_lock lock(mutex_);
+  while (true) {
+    ++idle_readers_;
+    to_read_changed_.wait(lock, [this] { return closed_ || !to_read_.empty(); });
+    --idle_readers_;
+    if (closed_) {
+      return;
+    }
+    const Job job = std::move(to_read_.front());
+    to_read_.pop_front();
+    lock.unlock();
+    try_answer(job, Source::kAnywhere);
+    lock.lock();
+  }
+}
+
+void Lender::run_waiter() {
+  std::unique_lock lock(mutex_);
+  for (Deadline next_expiry{};;) {
+    waiting_changed_.wait(lock, [this] { return closed_ || !waiting_.empty(); });
+    if (closed_) {
+      return;
+    }
+    const Lsn first = waiting_.begin()->first;
+    lock.unlock();
+    store_.wait_published(first, after(kWaitStep));
+    const Lsn reached = store_.published();
+    lock.lock();
+    while (!waiting_.empty() && waiting_.begin()->first <= reached) {
+      queue_for_reader(std::move(waiting_.extract(waiting_.begin()).mapped()));
+    }
+    if (const Deadline now = Clock::now(); now >= next_expiry) {
+      std::erase_if(waiting_, [&](const auto& entry) {
+        const Job& job = entry.second;
+        if (job.expires < now) {
+          job.outbox->put({job.question.ticket, Answer::Kind::kBehind});
+        }
+        return job.expires < now;
+      });
+      next_expiry = now + kLongestWait / 4;
+    }
+  }
+}
+
+}  // namespace baton::paging

@@ -1,0 +1,48 @@
+// A borrower's connection to one lender, dialled again whenever it fails. Thread-safe.
+//
+// One thread sends whatever questions have gathered, in one message, and another takes the answers.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <string>
+#include <thread>
+
+#include "paging/messages.h"
+#include "replication/channel.h"
+
+namespace baton::paging {
+
+// Returns a connection that a Lender serves, or throws runtime::NetworkError. Takes a bounded time.
+using Dial = std::function<std::unique_ptr<replication::Channel>()>;
+
+class Line {
+ public:
+  // Both run on the line's own thread.
+  struct Callbacks {
+    std::function<void(const Report&, std::span<const Answer>)> heard;
+    std::function<void()> broke;  // No question that was asked before will be answered.
+  };
+
+  Line(Dial dial, Callbacks callbacks);
+
+  // Call only between `heard` and `broke`.
+  void ask(const Question& question);
+
+ private:
+  void run(const std::stop_token& stop);
+  void converse(replication::Channel& channel);
+  void send_questions(replication::Channel& channel, const std::stop_token& stop);
+
+  const Dial dial_;
+  const Callbacks callbacks_;
+  std::mutex mutex_;
+  std::condition_variable_any asked_;
+  std::string questions_;
+  std::jthread thread_;
+};
+
+}  // namespace baton::paging

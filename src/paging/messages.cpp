@@ -1,0 +1,40 @@
+#include "paging/messages.h"
+
+namespace baton::paging {
+namespace {
+
+void write_point(ByteWriter& out, pages::LogPoint point) {
+  out.varint(point.epoch).varint(point.position);
+}
+
+pages::LogPoint read_point(ByteReader& in) { return {in.varint<Epoch>(), in.varint<Lsn>()}; }
+
+}  // namespace
+
+void Question::write(ByteWriter& out) const {
+  write_point(out.varint(ticket).varint(page), needed);
+}
+
+Question Question::read(ByteReader& in) {
+  return {in.varint(), in.varint<PageId>(), read_point(in)};
+}
+
+void Report::write(ByteWriter& out) const {
+  out.fixed(held).varint(caught_up).varint(replayed).varint(durable).varint(obeyed);
+}
+
+Report Report::read(ByteReader& in) {
+  return {in.fixed<pages::ShardSet>(), in.varint<bool>(), in.varint<Lsn>(), in.varint<Lsn>(),
+          in.varint()};
+}
+
+void Answer::write(ByteWriter& out) const {
+  write_point(out.varint(ticket).fixed(kind), reflects);
+  out.sized(packed);
+}
+
+Answer Answer::read(ByteReader& in) {
+  return {in.varint(), in.fixed<Kind>(), read_point(in), in.sized()};
+}
+
+}  // namespace baton::paging

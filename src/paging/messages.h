@@ -1,0 +1,61 @@
+// The conversation between a node that wants pages and one that lends them. Each side sends at its
+// own pace, and answers come in any order:
+//
+//   borrower: Question...        any number in a message; none asks only for a report
+//   lender:   Report Answer...
+//
+// Reading a malformed message throws SqlError (XX001).
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "base/clock.h"
+#include "pages/page_source.h"
+#include "pages/shards.h"
+
+namespace baton::paging {
+
+// A borrower asks for a report this often, and hangs up on a lender that is silent for much longer.
+inline constexpr Duration kReportInterval = std::chrono::milliseconds(200);
+inline constexpr Duration kSilenceLimit = std::chrono::seconds(2);
+
+struct Question {
+  std::uint64_t ticket = 0;
+  PageId page{};
+  pages::LogPoint needed;
+
+  void write(ByteWriter& out) const;
+  static Question read(ByteReader& in);
+};
+
+struct Report {
+  pages::ShardSet held{};
+  bool caught_up = false;  // With a primary, since it started or last dropped its log.
+  Lsn replayed{};
+  Lsn durable{};             // It needs no log before this from anyone.
+  std::uint64_t obeyed = 0;  // The last placement whose spare shards it has let go.
+
+  void write(ByteWriter& out) const;
+  static Report read(ByteReader& in);
+};
+
+struct Answer {
+  enum class Kind : std::uint8_t {
+    kPage,
+    kBehind,   // It has not replayed that far. Ask again.
+    kRefused,  // It lacks the page, or has another log.
+  };
+
+  std::uint64_t ticket = 0;
+  Kind kind = Kind::kRefused;
+  pages::LogPoint reflects;
+  std::string_view packed;
+
+  void write(ByteWriter& out) const;
+  static Answer read(ByteReader& in);
+};
+
+}  // namespace baton::paging

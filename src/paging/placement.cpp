@@ -1,0 +1,279 @@
+#include "paging/placement.h"
+
+#include <algorithm>
+#include <array>
+#include <tuple>
+
+namespace baton::paging {
+namespace {
+
+using namespace std::chrono_literals;
+using pages::kShards;
+using pages::only;
+using pages::ShardSet;
+
+// A server that is silent for this long has its shards rebuilt elsewhere.
+constexpr Duration kAbsenceLimit = 10s;
+constexpr Duration kFreshness = 1s;
+constexpr Duration kStallLimit = 5s;
+// The primary may be this far ahead of each shard's best copy, and of any copy that is working.
+constexpr std::uint64_t kMostLeadOverBest = 256 << 20;
+constexpr std::uint64_t kMostLeadOverAny = 2ULL << 30;
+// When there is nowhere to rebuild an absent server's shards, this much log is kept for it.
+constexpr std::uint64_t kLongestAbsenceBytes = 4ULL << 30;
+
+// Its report, if that is recent and it follows the log.
+const Report* current_report(const Sighting& sighting) {
+  const bool current = sighting.connected && sighting.silent < kFreshness;
+  return current && sighting.report->caught_up ? &*sighting.report : nullptr;
+}
+
+class Planner {
+ public:
+  Planner(Placement& placement, const Sightings& seen, unsigned copies, LogSpan log)
+      : version_(placement.version), copies_(copies), log_(log) {
+    for (Server& server : placement.servers) {
+      const auto found = seen.find(server.name);
+      take_in(server, found == seen.end() ? Sighting{} : found->second);
+    }
+  }
+
+  void run() {
+    for (unsigned shard = 0; shard < kShards; ++shard) {
+      spread_over_hosts(shard);
+      fill(shard);
+    }
+    while (move_one()) {
+    }
+    for (unsigned shard = 0; shard < kShards; ++shard) {
+      trim(shard);
+    }
+  }
+
+ private:
+  struct Member {
+    Server& server;
+    bool present;                  // Fit to be given shards, or away too briefly to lose them.
+    std::optional<Report> report;  // Only if it is current.
+  };
+
+  void take_in(Server& server, const Sighting& sighting) {
+    const Report* report = current_report(sighting);
+    const bool stranded = sighting.report && sighting.report->durable < log_.oldest;
+    if (sighting.report) {
+      server.durable = sighting.report->durable;
+      server.held = server.held & sighting.report->held;
+    }
+    const bool current = report != nullptr && !stranded;
+    if (current) {
+      server.held = report->held;
+    }
+    const bool present = current || (server.wanted != ShardSet::kNone && !stranded &&
+                                     sighting.silent < kAbsenceLimit);
+    server.wanted = present ? server.wanted : ShardSet::kNone;
+    members_.push_back({server, present, current ? std::optional(*report) : std::nullopt});
+  }
+
+  unsigned count_wanted(unsigned shard) const {
+    return std::ranges::count_if(
+        members_, [&](const Member& each) { return has_shard(each.server.wanted, shard); });
+  }
+
+  // Whether a server other than these two is meant to have the shard on `server`'s host.
+  bool shares_host(unsigned shard, const Server& server, const Server* leaving = nullptr) const {
+    return std::ranges::any_of(members_, [&](const Member& other) {
+      return &other.server != &server && &other.server != leaving &&
+             other.server.host == server.host && has_shard(other.server.wanted, shard);
+    });
+  }
+
+  Member* best_to_add(unsigned shard) {
+    const auto cost = [&](const Server& server) {
+      return std::tuple(shares_host(shard, server), !has_shard(server.held, shard),
+                        count(server.wanted));
+    };
+    Member* best = nullptr;
+    for (Member& each : members_) {
+      if (each.report && !has_shard(each.server.wanted, shard) &&
+          (best == nullptr || cost(each.server) < cost(best->server))) {
+        best = &each;
+      }
+    }
+    return best;
+  }
+
+  void spread_over_hosts(unsigned shard) {
+    for (const Member& each : members_) {
+      if (has_shard(each.server.wanted, shard) && shares_host(shard, each.server)) {
+        if (Member* other = best_to_add(shard); other && !shares_host(shard, other->server)) {
+          move(shard, each.server, other->server);
+        }
+      }
+    }
+  }
+
+  void fill(unsigned shard) {
+    for (const Member& each : members_) {
+      if (count_wanted(shard) > copies_) {
+        each.server.wanted = each.server.wanted - only(shard);
+      }
+    }
+    for (Member* next = nullptr; count_wanted(shard) < copies_ && (next = best_to_add(shard));) {
+      next->server.wanted = next->server.wanted | only(shard);
+    }
+  }
+
+  static void move(unsigned shard, Server& from, Server& to) {
+    from.wanted = from.wanted - only(shard);
+    to.wanted = to.wanted | only(shard);
+  }
+
+  // A shard that `to` can take from `from` without sharing a host more: one that it has, if any.
+  std::optional<unsigned> movable(const Server& from, const Server& to) const {
+    const ShardSet offered = from.wanted - to.wanted;
+    for (const ShardSet choice : {offered & to.held, offered - from.held, offered}) {
+      for (unsigned shard = 0; shard < kShards; ++shard) {
+        if (has_shard(choice, shard) &&
+            (!shares_host(shard, to, &from) || shares_host(shard, from))) {
+          return shard;
+        }
+      }
+    }
+    return std::nullopt;
+  }
+
+  // From the fullest server that can give, to the emptiest that can take.
+  bool move_one() {
+    std::vector<Server*> by_load;
+    for (const Member& each : members_) {
+      if (each.report) {
+        by_load.push_back(&each.server);
+      }
+    }
+    std::ranges::stable_sort(by_load, {}, [](const Server* of) { return count(of->wanted); });
+    for (Server* to : by_load) {
+      for (auto from = by_load.rbegin(); count((*from)->wanted) > count(to->wanted) + 1; ++from) {
+        if (const auto shard = movable(**from, *to)) {
+          move(*shard, **from, *to);
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  void trim(unsigned shard) {
+    const unsigned wanted = count_wanted(shard);
+    bool in_place = wanted > 0;
+    bool obeyed = true;
+    for (const Member& each : members_) {
+      if (has_shard(each.server.wanted, shard)) {
+        in_place = in_place && each.report && has_shard(each.report->held, shard);
+        obeyed = obeyed && each.report && each.report->obeyed == version_;
+      }
+    }
+    for (const Member& each : members_) {
+      Server& server = each.server;
+      const bool extra = in_place && has_shard(server.held - server.wanted, shard);
+      if (!extra || wanted < copies_ || !each.report) {
+        server.spare = server.spare - only(shard);
+      } else if (obeyed) {
+        server.spare = server.spare | only(shard);
+      }
+      const bool hopeless = server.durable + kLongestAbsenceBytes < log_.saved;
+      if (extra && obeyed && !each.present && (wanted == copies_ || hopeless)) {
+        server.held = server.held - only(shard);
+      }
+    }
+  }
+
+  const std::uint64_t version_;
+  const unsigned copies_;
+  const LogSpan log_;
+  std::vector<Member> members_;
+};
+
+}  // namespace
+
+const Server* Placement::find(const std::string& name) const {
+  const auto found = std::ranges::find(servers, name, &Server::name);
+  return found == servers.end() ? nullptr : &*found;
+}
+
+Placement enrol(Placement placement, const Server& self) {
+  const auto known = std::ranges::find(placement.servers, self.name, &Server::name);
+  if (known == placement.servers.end()) {
+    placement.servers.push_back(self);
+    return placement;
+  }
+  known->process = self.process;
+  known->host = self.host;
+  known->peer_port = self.peer_port;
+  known->spare = ShardSet::kNone;
+  return placement;
+}
+
+Placement plan(const Placement& placement, const Sightings& seen, unsigned copies, LogSpan log) {
+  Placement next = placement;
+  Planner(next, seen, copies, log).run();
+  const auto directions = [](const Server& of) { return std::pair(of.wanted, of.spare); };
+  if (!std::ranges::equal(next.servers, placement.servers, {}, directions, directions)) {
+    ++next.version;
+  }
+  std::erase_if(next.servers, [&](const Server& server) {
+    return (server.held | server.wanted) == ShardSet::kNone && seen.contains(server.name) &&
+           seen.at(server.name).silent >= kAbsenceLimit;
+  });
+  const bool same =
+      next.version == placement.version &&
+      std::ranges::equal(next.servers, placement.servers, {}, &Server::held, &Server::held);
+  return same ? placement : next;
+}
+
+Lsn oldest_needed_log(const Placement& placement, const Sightings& seen) {
+  ShardSet held{};
+  Lsn oldest{UINT64_MAX};
+  for (const Server& server : placement.servers) {
+    if ((server.held | server.wanted) != ShardSet::kNone) {
+      const auto found = seen.find(server.name);
+      const bool heard = found != seen.end() && found->second.report;
+      oldest = std::min(oldest, heard ? found->second.report->durable : server.durable);
+      held = held | server.held;
+    }
+  }
+  return held == ShardSet::kAll ? oldest : Lsn{};
+}
+
+Lsn pace_limit(const Sightings& seen, Lsn saved) {
+  Lsn limit{UINT64_MAX};
+  std::array<Lsn, kShards> best{};
+  for (const auto& [name, sighting] : seen) {
+    const Report* report = current_report(sighting);
+    if (report == nullptr || report->held == ShardSet::kNone ||
+        (sighting.stalled > kStallLimit && report->replayed < saved)) {
+      continue;
+    }
+    limit = std::min(limit, report->replayed + kMostLeadOverAny);
+    for (unsigned shard = 0; shard < kShards; ++shard) {
+      if (has_shard(report->held, shard)) {
+        best[shard] = std::max(best[shard], report->replayed);
+      }
+    }
+  }
+  for (const Lsn replayed : best) {
+    limit = replayed == Lsn{} ? limit : std::min(limit, replayed + kMostLeadOverBest);
+  }
+  return limit;
+}
+
+ShardSet held_beyond(const Sightings& seen, Lsn position) {
+  ShardSet held{};
+  for (const auto& [name, sighting] : seen) {
+    if (const Report* report = current_report(sighting); report && report->durable > position) {
+      held = held | report->held;
+    }
+  }
+  return held;
+}
+
+}  // namespace baton::paging

@@ -1,0 +1,62 @@
+// Which page server keeps which shards, and how the primary changes that. No I/O.
+//
+// A placement only gives directions. What a server lends depends on its own disk alone, so a stale
+// or lost placement cannot cause a wrong answer. What it must never do is lose the last copy:
+//
+// Invariant: a copy of a shard becomes spare, or stops having log kept for it, only while every
+// server that is meant to have the shard reports holding it, and has obeyed the present version.
+// Without the last condition, a server could be counted just before it acts on an older direction.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "paging/sighting.h"
+
+namespace baton::paging {
+
+struct Server {
+  std::string name;
+  std::uint64_t process = 0;
+  std::string host;
+  std::uint16_t peer_port = 0;
+  pages::ShardSet wanted{};  // It should have these.
+  pages::ShardSet held{};    // It had these when it was last seen. Log is kept for it.
+  pages::ShardSet spare{};   // It should let these go.
+  Lsn durable{};             // When the placement last changed.
+
+  bool operator==(const Server&) const = default;
+};
+
+struct Placement {
+  std::uint64_t version = 0;  // Rises when any server's wanted or spare shards change.
+  std::vector<Server> servers;
+
+  bool operator==(const Placement&) const = default;
+  const Server* find(const std::string& name) const;
+};
+
+// The primary's own log.
+struct LogSpan {
+  Lsn oldest{};
+  Lsn saved{};
+};
+
+// Adds the server, or notes its new process and address.
+Placement enrol(Placement placement, const Server& self);
+
+// The next placement, which is `placement` itself if nothing need change. It gives each shard
+// `copies` servers, on different hosts if there are enough, in even shares, and moves few.
+Placement plan(const Placement& placement, const Sightings& seen, unsigned copies, LogSpan log);
+
+// Where the log must be kept from. All of it is needed until every shard has a holder.
+Lsn oldest_needed_log(const Placement& placement, const Sightings& seen);
+
+// How far the primary may append before it should wait for the page servers.
+Lsn pace_limit(const Sightings& seen, Lsn saved);
+
+// The shards that servers hold which are caught up, within reach, and further on than `position`.
+pages::ShardSet held_beyond(const Sightings& seen, Lsn position);
+
+}  // namespace baton::paging

@@ -1,0 +1,67 @@
+"""A damaged page is replaced from a peer, alone, while its node keeps running."""
+
+import os
+
+import psycopg
+import pytest
+from harness import wait_until
+
+DIGEST = "SELECT sum(n), sum(m), sum(length(filler)), max(filler) FROM big"
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """Its table is several times larger than a node's memory."""
+    cluster = start_cluster(memory="32MB")
+    cluster.psql("CREATE TABLE big (n int PRIMARY KEY, m int, filler text);"
+                 "INSERT INTO big SELECT n, 0, repeat(md5(n::text), 10) "
+                 "FROM generate_series(1, 100000) n")
+    cluster.wait_for_replicas()
+    for node in range(3):
+        cluster.psql("CHECKPOINT", node)
+    return cluster
+
+
+def spoil_pages(cluster, node, every=1):
+    for file in (cluster.folder / f"node{node}" / "pages").iterdir():
+        with file.open("r+b") as pages:
+            for offset in range(1 << 20, file.stat().st_size, every * 4096):
+                os.pwrite(pages.fileno(), b"spoilt", offset)
+
+
+def repaired(cluster, node):
+    return cluster.status()[node]["counters"]["pages_repaired"]
+
+
+@pytest.mark.sanitize
+def test_the_primary_and_a_replica_repair_pages_under_readers_writers_and_replay(cluster):
+    sessions = [cluster.connect(node) for node in range(3)]
+    right = cluster.rows(DIGEST, 2)
+    spoil_pages(cluster, 0, every=50)
+    spoil_pages(cluster, 1)
+    assert sessions[0].execute(DIGEST).fetchall() == right
+    assert 0 < repaired(cluster, 0) < 200, "only the damaged pages are fetched"
+
+    sessions[0].execute("UPDATE big SET m = n WHERE n % 100 = 0")
+    cluster.wait_for_replicas()
+    wait_until(lambda: repaired(cluster, 1) > 100, "pages that only replay has met are repaired")
+    right = cluster.rows(DIGEST, 2)
+    assert [session.execute(DIGEST).fetchall() for session in sessions] == [right] * 3
+    assert cluster.primary() == 0
+
+    cluster.psql("CHECKPOINT", 1)
+    cluster.kill(0, 2)
+    assert sessions[1].execute(DIGEST).fetchall() == right, "the repairs are on its own disk"
+
+
+def test_a_page_that_no_peer_can_give_is_an_error_until_one_can(cluster):
+    right = cluster.rows(DIGEST, 1)
+    spoil_pages(cluster, 1)
+    with cluster.connect(1) as session:
+        cluster.kill(0, 2)
+        with pytest.raises(psycopg.errors.IoError, match="is not available"):
+            session.execute(DIGEST)
+        cluster.start_node(0)
+        cluster.start_node(2)
+        cluster.wait_until_all_serve()
+        assert session.execute(DIGEST).fetchall() == right

@@ -1,0 +1,172 @@
+"""Clusters whose pages are on page servers, with caches far smaller than the data."""
+
+import collections
+import os
+import random
+import shutil
+import signal
+
+import psycopg
+import pytest
+from harness import wait_until
+from payers import Payers
+
+ACCOUNTS = 60_000  # About 30 MB of pages, where a node caches 10.
+SERVERS = [3, 4, 5]
+DIGEST = "SELECT count(*), sum(balance * id) FROM accounts"
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    cluster = start_cluster(memory="32MB", options=[f"--page-servers={len(SERVERS)}"])
+    cluster.load_night(ACCOUNTS)
+    wait_until_placed(cluster, SERVERS)
+    return cluster
+
+
+def wait_until_placed(cluster, servers):
+    """Those servers hold two copies of each shard between them, in even shares."""
+    def placed():
+        assert not cluster.bug_reports()
+        status = cluster.status()
+        shares = [status[server]["shards"] for server in servers]
+        copies = collections.Counter(shard for share in shares for shard in share)
+        return (list(copies.values()) == [2] * 64 and all(status[s]["serving"] for s in servers)
+                and max(map(len, shares)) - min(map(len, shares)) <= 1)
+    wait_until(placed, f"the shards are spread over {servers}")
+
+
+def pass_first_log(cluster):
+    """Write until no node could start from the log's beginning."""
+    def passed():
+        cluster.psql("CREATE TABLE filler AS SELECT repeat(md5(n::text), 30) "
+                     "FROM generate_series(1, 50000) n; DROP TABLE filler")
+        return not any((cluster.folder / f"node{node}/log/{0:016x}").exists() for node in range(3))
+    wait_until(passed, "the first log is gone")
+
+
+def add_node(cluster, like):
+    node = len(cluster.status())
+    settings = (cluster.folder / f"node{like}.toml").read_text()
+    settings = settings.replace(f"name = 'node{like}'", f"name = 'node{node}'")
+    settings = settings.replace(f"data_dir = 'node{like}'", f"data_dir = 'node{node}'")
+    settings = settings.replace(f"\nport = {cluster.port + like}", f"\nport = {cluster.port + node}")
+    file = cluster.folder / f"node{node}.toml"
+    file.touch(0o600)
+    file.write_text(settings)
+    cluster.start_node(node)
+    return node
+
+
+def restart(cluster, node, disk=None):
+    """`disk` is a copy of its folder to go back to. A missing one stands for an empty disk."""
+    cluster.kill(node)
+    if disk is not None:
+        shutil.rmtree(cluster.folder / f"node{node}")
+        if disk.exists():
+            shutil.copytree(disk, cluster.folder / f"node{node}")
+    cluster.start_node(node)
+
+
+def save_disk(cluster, node):
+    cluster.kill(node)
+    copy = cluster.folder / f"old{node}"
+    shutil.rmtree(copy, ignore_errors=True)
+    shutil.copytree(cluster.folder / f"node{node}", copy)
+    cluster.start_node(node)
+    return copy
+
+
+@pytest.mark.sanitize
+def test_shards_move_under_load_as_servers_are_wiped_rolled_back_added_and_lost(cluster):
+    old_disk = save_disk(cluster, 4)
+    pass_first_log(cluster)
+    with Payers(cluster, ACCOUNTS) as payers:
+        for server, disk in ((3, cluster.folder / "nothing"), (4, old_disk)):
+            payers.wait_for(100)
+            restart(cluster, server, disk)
+            wait_until_placed(cluster, SERVERS)
+        added = add_node(cluster, like=5)
+        wait_until_placed(cluster, [*SERVERS, added])
+        cluster.kill(0, 5)
+        payers.wait_for(100)
+        cluster.start_node(0)
+        wait_until_placed(cluster, [3, 4, added])
+        cluster.kill(3)  # So that what follows is read from rebuilt copies alone.
+        payers.wait_for(100)
+    wait_until(lambda: len(cluster.with_role("sync")) == 2, "node 0 is back")
+    payers.check_answers()
+    assert not any((cluster.folder / "node1" / "pages").glob("0*")), "a replica stores no pages"
+
+
+def test_a_paused_server_is_read_around_and_a_new_replica_copies_no_pages(cluster):
+    right = cluster.rows(DIGEST)
+    pass_first_log(cluster)
+    pid = cluster.status()[3]["pid"]
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        assert cluster.rows(DIGEST, 1) == right
+    finally:
+        os.kill(pid, signal.SIGCONT)
+    assert cluster.status()[1]["counters"]["hedged_page_reads"] > 0
+
+    added = add_node(cluster, like=2)
+    cluster.wait_until_all_serve()
+    assert cluster.status()[added]["counters"]["pages_borrowed"] < 50
+    assert cluster.rows(DIGEST, added) == right
+    with pytest.raises(psycopg.OperationalError, match="page server"):
+        cluster.connect(3)
+
+
+def test_with_every_copy_away_statements_fail_and_nothing_is_lost(cluster):
+    unindexed = "SELECT count(*) FROM accounts WHERE balance + 0 = 123456789"
+    with cluster.connect() as writer, cluster.connect(1) as reader:
+        writer.execute("BEGIN; UPDATE accounts SET balance = 123456789 WHERE id % 10 = 0")
+        cluster.kill(*SERVERS)
+        with pytest.raises(psycopg.errors.IoError, match="is not available"):
+            reader.execute(unindexed)
+        writer.execute("ROLLBACK")  # It cannot reach its rows, and leaves them to the background.
+        for server in SERVERS:
+            cluster.start_node(server)
+        cluster.wait_until_all_serve()
+        assert reader.execute(unindexed).fetchall() == [(0,)]
+        writer.execute("UPDATE accounts SET balance = balance + 0 WHERE id % 10 = 0")
+    cluster.check_night()
+
+
+def test_the_whole_cluster_is_killed_and_comes_back(cluster):
+    with Payers(cluster, ACCOUNTS) as payers:
+        payers.wait_for(200)
+        cluster.kill(*range(6))
+        for node in range(6):
+            cluster.start_node(node)
+        payers.wait_for(200)
+    payers.check()
+
+
+@pytest.mark.skipif("BATON_ROUNDS" not in os.environ, reason="a soak test")
+def test_random_faults(cluster):
+    """BATON_SEED picks the faults. Timing still differs from run to run."""
+    chance = random.Random(int(os.environ.get("BATON_SEED", 0)))
+    old_disks = {server: save_disk(cluster, server) for server in SERVERS}
+    pass_first_log(cluster)
+    with Payers(cluster, ACCOUNTS) as payers:
+        for _ in range(int(os.environ["BATON_ROUNDS"])):
+            server = chance.choice(SERVERS)
+            fault = chance.choice(["kill", "pause", "wipe", "old", "save", "voter"])
+            if fault == "pause":
+                pid = cluster.status()[server]["pid"]
+                os.kill(pid, signal.SIGSTOP)
+                payers.wait_for(chance.choice([100, 3000]))
+                os.kill(pid, signal.SIGCONT)
+            elif fault == "save":
+                old_disks[server] = save_disk(cluster, server)
+            else:
+                disks = {"wipe": cluster.folder / "nothing", "old": old_disks[server]}
+                restart(cluster, chance.randrange(3) if fault == "voter" else server,
+                        disks.get(fault))
+            payers.wait_for(200)
+            cluster.wait_until_all_serve()
+            wait_until_placed(cluster, SERVERS)
+            cluster.check_night()
+    payers.check()

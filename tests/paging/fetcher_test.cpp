@@ -1,0 +1,120 @@
+// A real fetcher against lenders that answer as the test says.
+#include "paging/fetcher.h"
+
+#include <gtest/gtest.h>
+
+#include "replication/acceptor.h"
+
+namespace baton::paging {
+namespace {
+
+using namespace std::chrono_literals;
+using replication::Channel;
+
+const replication::Secret kSecret{"secret"};
+
+// It always gives reports, so that its line stays up.
+class FakeLender {
+ public:
+  // It answers with its name as the page, or never if there is no `kind`.
+  FakeLender(std::string name, std::optional<Answer::Kind> kind,
+             pages::ShardSet held = pages::ShardSet::kAll)
+      : FakeLender(std::move(name), kind, held, runtime::Listener({})) {}
+
+  Contact contact() const {
+    return {name_, 1, [port = port_] {
+              auto channel =
+                  std::make_unique<Channel>(runtime::Socket::connect({.port = port}, after(10s)));
+              channel->authenticate(Channel::Side::kDialer, kSecret, after(10s));
+              return channel;
+            }};
+  }
+  int questions() const { return questions_; }
+
+ private:
+  FakeLender(std::string name, std::optional<Answer::Kind> kind, pages::ShardSet held,
+             runtime::Listener listener)
+      : name_(std::move(name)),
+        kind_(kind),
+        held_(held),
+        port_(listener.port()),
+        acceptor_(std::move(listener), kSecret, [this](Channel& channel) { serve(channel); }) {}
+
+  void serve(Channel& channel) {
+    while (true) {
+      ByteReader in(channel.receive(kNever));
+      ByteWriter out(channel.draft());
+      Report{.held = held_}.write(out);
+      for (; !in.done(); ++questions_) {
+        if (const Question question = Question::read(in); kind_) {
+          Answer{.ticket = question.ticket, .kind = *kind_, .packed = name_}.write(out);
+        }
+      }
+      channel.send_draft(kNever);
+    }
+  }
+
+  const std::string name_;
+  const std::optional<Answer::Kind> kind_;
+  const pages::ShardSet held_;
+  const std::uint16_t port_;
+  std::atomic<int> questions_ = 0;
+  replication::Acceptor acceptor_;
+};
+
+class Fetching : public testing::Test {
+ protected:
+  void connect(const std::vector<Contact>& contacts) {
+    fetcher_.set_lenders(contacts);
+    while (!std::ranges::all_of(fetcher_.sightings(),
+                                [](const auto& each) { return each.second.connected; })) {
+      std::this_thread::sleep_for(1ms);
+    }
+  }
+  // The answer, or the error's SQLSTATE.
+  std::string fetch(PageId page) {
+    const auto loan = std::make_shared<pages::Loan>();
+    loan->page = page;
+    fetcher_.ask(loan);
+    loan->answered.wait(1, kNever, runtime::Interruptible::kNo);
+    return loan->error ? std::string(loan->error->state.code) : loan->packed;
+  }
+
+  Fetcher fetcher_{[] {}};
+};
+
+TEST_F(Fetching, ACopyThatDoesNotAnswerIsHedgedAndThenAvoided) {
+  const FakeLender slow("slow", std::nullopt);
+  const FakeLender quick("quick", Answer::Kind::kPage);
+  connect({slow.contact()});
+  std::jthread first([&] { EXPECT_EQ(fetch(PageId{0}), "quick"); });
+  while (slow.questions() == 0) {
+    std::this_thread::sleep_for(1ms);
+  }
+  connect({slow.contact(), quick.contact()});
+  first.join();
+  EXPECT_GE(fetcher_.hedges(), 1);
+  for (int page = 0; page < 200; ++page) {
+    ASSERT_EQ(fetch(PageId(page)), "quick");
+  }
+  EXPECT_LT(slow.questions(), 100);
+}
+
+TEST_F(Fetching, OnlyHoldersAreAskedAndARefusalGoesOnToTheNext) {
+  const FakeLender other("other", Answer::Kind::kPage, pages::only(1));
+  const FakeLender damaged("damaged", Answer::Kind::kRefused);
+  const FakeLender behind("behind", Answer::Kind::kBehind);
+  const FakeLender good("good", Answer::Kind::kPage, pages::only(0));
+  connect({other.contact(), damaged.contact(), behind.contact(), good.contact()});
+  EXPECT_EQ(fetch(PageId{0}), "good");
+  EXPECT_EQ(other.questions(), 0);
+}
+
+TEST_F(Fetching, APageThatNobodyCanGiveIsAnError) {
+  const FakeLender damaged("damaged", Answer::Kind::kRefused);
+  connect({damaged.contact()});
+  EXPECT_EQ(fetch(PageId{0}), "58030");
+}
+
+}  // namespace
+}  // namespace baton::paging

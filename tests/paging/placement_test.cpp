@@ -1,0 +1,196 @@
+#include "paging/placement.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+#include <set>
+
+namespace baton::paging {
+namespace {
+
+using namespace std::chrono_literals;
+using pages::kShards;
+using pages::ShardSet;
+
+constexpr Lsn kNow{1 << 30};
+constexpr LogSpan kLog{.oldest = Lsn{1 << 20}, .saved = kNow};
+
+// Servers that do as the placement says, when told to take a step.
+class Placing : public testing::Test {
+ protected:
+  void add(const std::string& name, const std::string& host, ShardSet held = ShardSet::kNone) {
+    placement_ = enrol(placement_, {.name = name, .host = host});
+    seen_[name] = {Report{.held = held, .caught_up = true, .replayed = kNow, .durable = kNow},
+                   true};
+  }
+  void silence(const std::string& name, Duration time) {
+    seen_.at(name).connected = false;
+    seen_.at(name).silent = time;
+  }
+  Report& report(const std::string& name) { return *seen_.at(name).report; }
+
+  void replan() { placement_ = plan(placement_, seen_, copies_, kLog); }
+  // Returns how many shards it copied.
+  unsigned obey(const Placement& placement, const std::string& name) {
+    const Server* server = placement.find(name);
+    if (server == nullptr || !seen_.at(name).connected) {
+      return 0;
+    }
+    const ShardSet copied = (server->wanted - report(name).held) & held_beyond(seen_, Lsn{});
+    report(name).held = (report(name).held - server->spare) | copied;
+    report(name).obeyed = placement.version;
+    return count(copied);
+  }
+  unsigned settle() {
+    unsigned copied = 0;
+    for (int round = 0; round < 10; ++round) {
+      replan();
+      for (const auto& [name, sighting] : seen_) {
+        copied += obey(placement_, name);
+      }
+    }
+    EXPECT_EQ(plan(placement_, seen_, copies_, kLog), placement_);
+    return copied;
+  }
+
+  std::multiset<std::string> hosts_of(unsigned shard) {
+    std::multiset<std::string> hosts;
+    for (const auto& [name, sighting] : seen_) {
+      if (sighting.connected && has_shard(sighting.report->held, shard)) {
+        hosts.insert(placement_.find(name)->host);
+      }
+    }
+    return hosts;
+  }
+
+  unsigned copies_ = 2;
+  Placement placement_;
+  Sightings seen_;
+};
+
+TEST_F(Placing, CopiesAreOnDifferentHostsInEvenShares) {
+  for (const char* name : {"a1", "a2", "b1", "b2", "c1", "c2"}) {
+    add(name, std::string(name, 1), ShardSet::kAll);
+  }
+  EXPECT_EQ(settle(), 0);
+  for (unsigned shard = 0; shard < kShards; ++shard) {
+    const auto hosts = hosts_of(shard);
+    ASSERT_EQ(hosts.size(), 2);
+    EXPECT_NE(*hosts.begin(), *hosts.rbegin());
+  }
+  for (const auto& [name, sighting] : seen_) {
+    EXPECT_NEAR(count(sighting.report->held), 2.0 * kShards / 6, 1);
+  }
+}
+
+TEST_F(Placing, ASecondHostTakesOneCopyOfEverything) {
+  add("a1", "a", ShardSet::kAll);
+  add("a2", "a", ShardSet::kAll);
+  settle();
+  add("b1", "b");
+  settle();
+  EXPECT_EQ(report("b1").held, ShardSet::kAll);
+  EXPECT_EQ(count(report("a1").held) + count(report("a2").held), kShards);
+}
+
+TEST_F(Placing, AnAddedServerCopiesItsShareAndNothingElseMoves) {
+  for (const char* name : {"a", "b", "c"}) {
+    add(name, name, ShardSet::kAll);
+  }
+  settle();
+  add("d", "d");
+  EXPECT_EQ(settle(), 32);
+  EXPECT_EQ(count(report("d").held), 32);
+}
+
+TEST_F(Placing, LogIsKeptForAnAbsentServerUntilItsShardsAreRebuilt) {
+  EXPECT_EQ(oldest_needed_log(placement_, seen_), Lsn{});
+  for (const char* name : {"a", "b", "c"}) {
+    add(name, name, ShardSet::kAll);
+  }
+  settle();
+  const Lsn left_at = report("c").durable = Lsn{5 << 20};
+  silence("c", 3s);
+  EXPECT_EQ(settle(), 0);
+  silence("c", 11s);
+  replan();
+  replan();
+  EXPECT_EQ(oldest_needed_log(placement_, seen_), left_at);
+  EXPECT_EQ(oldest_needed_log(placement_, {}), left_at);
+  settle();
+  EXPECT_EQ(report("a").held & report("b").held, ShardSet::kAll);
+  EXPECT_EQ(placement_.find("c"), nullptr);
+  EXPECT_EQ(oldest_needed_log(placement_, seen_), kNow);
+}
+
+TEST_F(Placing, LogIsKeptForEverForTheLastCopiesOfAShard) {
+  for (const char* name : {"a", "b", "c"}) {
+    add(name, name, ShardSet::kAll);
+  }
+  settle();
+  report("b").durable = report("c").durable = Lsn{5 << 20};
+  silence("b", 1h);
+  silence("c", 1h);
+  settle();
+  placement_ = plan(placement_, seen_, copies_, {kLog.oldest, Lsn{1ULL << 40}});
+  EXPECT_EQ(oldest_needed_log(placement_, seen_), Lsn{5 << 20});
+}
+
+TEST_F(Placing, AnEmptyOrOldDiskWhoseLogIsGoneIsNotACopy) {
+  copies_ = 1;
+  add("a", "a", ShardSet::kAll);
+  settle();
+  add("empty", "b", ShardSet::kAll);
+  report("empty").durable = log::kLogStart;
+  settle();
+  EXPECT_EQ(report("a").held, ShardSet::kAll);
+}
+
+// Servers come and go, and act on placements late.
+TEST_F(Placing, NoShardEverHasFewerCopiesOnDiskThanAskedFor) {
+  for (unsigned seed = 0; seed < 50; ++seed) {
+    std::mt19937 random(seed);
+    placement_ = {};
+    seen_.clear();
+    std::map<std::string, Placement> last_read;
+    const std::vector<std::string> names = {"a", "b", "c", "d"};
+    std::ranges::for_each(names, [&](const auto& name) { add(name, name, ShardSet::kAll); });
+    for (int step = 0; step < 300; ++step) {
+      const std::string& name = names[random() % names.size()];
+      if (const unsigned roll = random() % 10; roll < 3) {
+        replan();
+      } else if (roll < 6) {
+        if (placement_.find(name) == nullptr) {
+          placement_ = enrol(placement_, {.name = name, .host = name});
+        }
+        last_read[name] = placement_;
+      } else if (roll < 9) {
+        obey(last_read[name], name);
+      } else {
+        seen_[name].connected = !seen_[name].connected;
+        seen_[name].silent = seen_[name].connected ? 0s : 11s;
+      }
+      for (unsigned shard = 0; shard < kShards; ++shard) {
+        const auto has = [&](const auto& each) { return has_shard(report(each).held, shard); };
+        ASSERT_GE(std::ranges::count_if(names, has), copies_) << "seed " << seed;
+      }
+    }
+  }
+}
+
+TEST_F(Placing, ThePrimaryKeepsPaceWithEachShardsBestCopy) {
+  add("a", "a", ShardSet::kAll);
+  add("b", "b", ShardSet::kAll);
+  const Lsn with_both = pace_limit(seen_, kNow);
+  EXPECT_GT(with_both, kNow);
+  report("b").replayed = Lsn{1 << 20};
+  EXPECT_EQ(pace_limit(seen_, kNow), with_both);
+  report("a").replayed = Lsn{1 << 20};
+  EXPECT_LT(pace_limit(seen_, kNow), kNow);
+  silence("a", 2s);
+  seen_["b"].stalled = 6s;
+  EXPECT_GT(pace_limit(seen_, kNow), with_both);
+}
+
+}  // namespace
+}  // namespace baton::paging
