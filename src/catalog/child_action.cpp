@@ -56,11 +56,20 @@ bool ChildAction::takes_key(std::span<const Value> before, std::span<const Value
   });
 }
 
-void ChildAction::note(std::span<const Value> before, std::span<const Value> after) {
+bool ChildAction::interferes_with(const ChildAction& other) const {
+  const auto only_refuses = [](const ForeignKey& key) {
+    return refuses(key.on_delete) && refuses(key.on_update);
+  };
+  return this != &other && &child_ == &other.child_ &&
+         !(only_refuses(key_) && only_refuses(other.key_));
+}
+
+void ChildAction::note(std::uint64_t row_number, std::span<const Value> before,
+                       std::span<const Value> after) {
   if (gather_key(key_.parent_columns, before, values_) != 0) {
     return;
   }
-  noted_.push_back(after.empty() ? 1 : 0);
+  ByteWriter(noted_).varint(row_number).fixed<char>(after.empty() ? 1 : 0);
   for (const std::span<const Value> row : {before, after}) {
     for (const ColumnPosition column : row.empty() ? Columns() : Columns(key_.parent_columns)) {
       types::pack_value(row[column], noted_);
@@ -77,9 +86,19 @@ void ChildAction::finish(const WriteContext& context, int depth) {
     throw SqlError(sqlstate::kStatementTooComplex,
                    "foreign key actions are nested more than {} levels deep", kMaxActionDepth);
   }
-  const std::string noted = std::exchange(noted_, {});
+  act_through(context, UINT64_MAX);
+  noted_ = std::string();
+  done_bytes_ = 0;
+  if (writer_) {
+    Arena scratch;
+    const txn::View view = context.transaction().newest_view();
+    writer_->finish({context.session, view, scratch, context.printing}, depth + 1);
+  }
+}
+
+void ChildAction::act_through(const WriteContext& context, std::uint64_t last_row) {
   Arena keys;
-  const Changes changes = unpack(noted, context, keys);
+  const Changes changes = unpack(last_row, context, keys);
   if (changes.empty()) {
     return;
   }
@@ -92,13 +111,11 @@ void ChildAction::finish(const WriteContext& context, int depth) {
     const Pass pass{newest, searched, changes};
     complete = index != nullptr ? search_index(pass, *index) : search_table(pass);
   }
-  if (writer_) {
-    writer_->finish(newest, depth + 1);
-  }
 }
 
 void ChildAction::abandon() {
   noted_.clear();
+  done_bytes_ = 0;
   writer_ = nullptr;
 }
 
@@ -110,17 +127,17 @@ std::string ChildAction::identity(std::span<const Value> values) const {
   return bytes;
 }
 
-ChildAction::Changes ChildAction::unpack(std::string_view noted, const WriteContext& context,
+ChildAction::Changes ChildAction::unpack(std::uint64_t last_row, const WriteContext& context,
                                          Arena& arena) {
   const txn::View view = context.transaction().newest_view();
   Changes changes;
-  ByteReader in(noted);
+  ByteReader in(std::string_view(noted_).substr(done_bytes_));
   const auto take_values = [&] {
     const std::span<Value> values = arena.allocate_array<Value>(key_.columns.size());
     std::ranges::generate(values, [&] { return types::unpack_value(in); });
     return values;
   };
-  while (!in.done()) {
+  for (; !in.done() && in.varint() <= last_row; done_bytes_ = noted_.size() - in.remaining()) {
     Change change{.deleted = in.fixed<char>() != 0};
     change.action = change.deleted ? key_.on_delete : key_.on_update;
     change.before = take_values();

@@ -31,8 +31,15 @@ class ChildAction {
   // Whether an update of a parent row changes the key that children refer to.
   bool takes_key(std::span<const types::Value> before, std::span<const types::Value> after) const;
 
-  // `after` is empty if the parent row was deleted.
-  void note(std::span<const types::Value> before, std::span<const types::Value> after);
+  // Whether one of the two could change a child before the other looks at it.
+  bool interferes_with(const ChildAction& other) const;
+
+  // `row_number` counts the statement's parent rows. `after` is empty if the row was deleted.
+  void note(std::uint64_t row_number, std::span<const types::Value> before,
+            std::span<const types::Value> after);
+  // Deals with the keys of the rows up to this one. finish() deals with the rest, and with whatever
+  // the changes to the children call for in turn.
+  void act_through(const WriteContext& context, std::uint64_t last_row);
   void finish(const WriteContext& context, int depth);
   void abandon();
 
@@ -54,7 +61,7 @@ class ChildAction {
   };
 
   std::string identity(std::span<const types::Value> values) const;
-  Changes unpack(std::string_view noted, const WriteContext& context, Arena& arena);
+  Changes unpack(std::uint64_t last_row, const WriteContext& context, Arena& arena);
   // These three return false if a child was deleted or moved before it could be locked.
   bool search_index(const Pass& pass, const Index& index);
   bool search_table(const Pass& pass);
@@ -72,7 +79,8 @@ class ChildAction {
   std::unique_ptr<TableWriter> writer_;  // Made when first needed, as keys may form a cycle.
   std::vector<std::unique_ptr<RowExpression>> defaults_;
   std::vector<types::Value> values_;
-  std::string noted_;  // For each change: whether it is a deletion, then packed values.
+  std::string noted_;  // For each change: its row, whether it is a deletion, then packed values.
+  std::size_t done_bytes_ = 0;
 };
 
 }  // namespace baton::catalog

@@ -102,6 +102,8 @@ class TableWriter::Impl {
   std::vector<CompiledCheck> checks_;
   std::vector<ParentCheck> parents_;
   std::vector<ChildAction> children_;
+  bool children_interfere_ = false;
+  std::uint64_t changed_rows_ = 0;  // By this statement.
   std::optional<Duties> update_;
   std::optional<Duties> erase_;
 
@@ -145,7 +147,9 @@ TableWriter::Impl::Impl(const Catalog& catalog, const Table& table, ExpressionCo
     const Table& child = catalog.table(oid);
     for (const ForeignKey& key : child.foreign_keys) {
       if (key.parent == table.oid) {
-        children_.emplace_back(catalog, child, key, compiler);
+        const ChildAction& added = children_.emplace_back(catalog, child, key, compiler);
+        children_interfere_ |= std::ranges::any_of(
+            children_, [&](const ChildAction& other) { return added.interferes_with(other); });
       }
     }
   }
@@ -440,9 +444,10 @@ void TableWriter::Impl::follow_update(const WriteContext& context, std::string_v
       parent->check(context, after_);
     }
   }
+  ++changed_rows_;
   for (ChildAction* child : update_->children) {
     if (child->takes_key(before_, after_)) {
-      child->note(before_, after_);
+      child->note(changed_rows_, before_, after_);
     }
   }
 }
@@ -470,13 +475,22 @@ Outcome TableWriter::Impl::erase(const WriteContext& context, const txn::Entry& 
       erase_entry(context, index, *entry);
     }
   }
+  ++changed_rows_;
   for (ChildAction& child : children_) {
-    child.note(before_, {});
+    child.note(changed_rows_, before_, {});
   }
   return outcome;
 }
 
 void TableWriter::Impl::finish(const WriteContext& context, int depth) {
+  // Each key takes all the rows at once, unless the outcome could tell that from PostgreSQL's
+  // order.
+  const std::uint64_t rows = std::exchange(changed_rows_, 0);
+  for (std::uint64_t row = 1; children_interfere_ && row <= rows; ++row) {
+    for (ChildAction& child : children_) {
+      child.act_through(context, row);
+    }
+  }
   for (ChildAction& child : children_) {
     child.finish(context, depth);
   }
@@ -486,6 +500,7 @@ void TableWriter::Impl::finish(const WriteContext& context, int depth) {
 }
 
 void TableWriter::Impl::abandon() {
+  changed_rows_ = 0;
   std::ranges::for_each(children_, &ChildAction::abandon);
   std::ranges::for_each(parents_, &ParentCheck::abandon);
 }
