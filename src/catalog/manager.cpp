@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <mutex>
 
+#include "base/schedule_point.h"
 #include "catalog/shape_rows.h"
 
 namespace baton::catalog {
@@ -25,6 +26,7 @@ CatalogPtr Manager::committed(const txn::View& view) {
     return cached;
   }
   CatalogPtr loaded = load(view);
+  schedule_point("catalog.loaded");
   CatalogPtr evicted;  // Freed after the spin lock is released.
   const std::scoped_lock lock(lock_);
   cache_.emplace_front(version, loaded);

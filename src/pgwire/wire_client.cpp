@@ -139,4 +139,9 @@ void WireClient::write_copy_data(std::string_view messages) {
 
 void WireClient::end_copy_out() { channel_.write('c').finish(); }
 
+void WireClient::send_changes(stream::SlotUser&, const stream::StreamRequest&,
+                              const types::Context&, absl::FunctionRef<void()>) {
+  throw unsupported("a replication connection");
+}
+
 }  // namespace baton::pgwire

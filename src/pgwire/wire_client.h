@@ -28,6 +28,9 @@ class WireClient final : public sql::Client {
   void write_copy_data(std::string_view messages) override;
   void end_copy_out() override;
 
+  void send_changes(stream::SlotUser& user, const stream::StreamRequest& request,
+                    const types::Context& printing, absl::FunctionRef<void()> check_role) override;
+
  private:
   void begin_copy(char type, sql::Format format, std::size_t columns);
 

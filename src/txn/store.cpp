@@ -106,6 +106,8 @@ log::Log& Store::log() { return core_->log; }
 
 Slots& Store::slots() { return core_->slots; }
 
+std::uint64_t Store::identifier() const { return cluster_number(core_->forest); }
+
 void Store::promote() {
   CHECK(!is_primary(), "a primary is promoted");
   replay_->position().wait(raw(log().appended()), kNever, Interruptible::kNo);

@@ -57,6 +57,7 @@ class Store {
   pages::Storage& storage();
   log::Log& log();
   Slots& slots();
+  std::uint64_t identifier() const;  // Of the cluster.
 
   // Call once Log::lead()'s record is saved. Finishes replay, opens for writes, and rolls back
   // unfinished transactions in the background.

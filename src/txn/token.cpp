@@ -54,6 +54,10 @@ void make_token_key(tree::PageChange& change, tree::PageChange::Page root) {
   change.insert(root, 0, {}, payload);
 }
 
+std::uint64_t cluster_number(tree::Forest& forest) {
+  return load<std::uint64_t>(authenticate({}, read_key(forest), sizeof(std::uint64_t)).data()) >> 1;
+}
+
 std::string make_token(tree::Forest& forest, const Snapshot& snapshot) {
   const std::string key = read_key(forest);
   std::string bytes = tag_of(key);

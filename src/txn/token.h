@@ -16,6 +16,9 @@ inline constexpr TreeId kTokenKeyTree{4};
 // Puts a random key in the root of kTokenKeyTree, which is empty.
 void make_token_key(tree::PageChange& change, tree::PageChange::Page root);
 
+// The same on every node of one cluster, and on no other. It gives nothing of the key away.
+std::uint64_t cluster_number(tree::Forest& forest);
+
 std::string make_token(tree::Forest& forest, const Snapshot& snapshot);
 
 // Throws 22023 for a token that is mangled or from another cluster.

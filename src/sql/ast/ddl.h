@@ -2,6 +2,7 @@
 #pragma once
 
 #include "sql/ast/option.h"
+#include "sql/ast/publication.h"
 #include "sql/ast/query.h"
 #include "sql/ast/roles.h"
 
@@ -180,13 +181,17 @@ struct SetStorage {
   Options options;
   bool reset = false;
 };
+struct SetReplicaIdentity {
+  char kind = 'd';  // As pg_class.relreplident.
+  std::string index;
+};
 struct SetOwner {
   RoleSpec role;
 };
 
 using Action = std::variant<AddColumn, DropColumn, SetType, SetDefault, SetNotNull, AddIdentity,
                             SetIdentity, DropIdentity, AddConstraint, DropConstraint,
-                            ValidateConstraint, SetStorage, SetOwner>;
+                            ValidateConstraint, SetStorage, SetReplicaIdentity, SetOwner>;
 
 }  // namespace alter
 
@@ -236,8 +241,8 @@ struct Truncate {
   bool cascade = false;
 };
 
-using Ddl =
-    std::variant<CreateTable, CreateTableAs, CreateIndex, CreateSequence, AlterSequence,
-                 CreateSchema, CreateView, AlterTable, Rename, SetSchema, Comment, Drop, Truncate>;
+using Ddl = std::variant<CreateTable, CreateTableAs, CreateIndex, CreateSequence, AlterSequence,
+                         CreateSchema, CreateView, AlterTable, Rename, SetSchema, Comment, Drop,
+                         Truncate, CreatePublication, AlterPublication, DropPublication>;
 
 }  // namespace baton::sql::ast

@@ -5,6 +5,7 @@
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/dropper.h"
 #include "sql/ddl/ownership.h"
+#include "sql/ddl/publications.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/storage_options.h"
@@ -134,6 +135,11 @@ class Alteration {
     std::vector<std::string>& options =
         target_.index != catalog::kNoOid ? index_of(table_, target_.index).options : table_.options;
     (action.reset ? reset_options : set_options)(options, action.options);
+    save();
+  }
+
+  void apply(const alter::SetReplicaIdentity& action) {
+    set_replica_identity(table_, action);
     save();
   }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "catalog/change_format.h"
 #include "catalog/column_set.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/indexes.h"
@@ -215,6 +216,11 @@ void set_not_null(Edit& edit, Table& table, ColumnPosition position, bool not_nu
   if (!not_null && primary != nullptr && catalog::contains(primary->uses, position)) {
     throw SqlError(sqlstate::kInvalidTableDefinition, "column \"{}\" is in a primary key",
                    column.name);
+  }
+  const Index* identity = catalog::identity_index(table);
+  if (!not_null && identity != nullptr && catalog::contains(identity->uses, position)) {
+    throw SqlError(sqlstate::kInvalidTableDefinition,
+                   "column \"{}\" is in index used as replica identity", column.name);
   }
   if (not_null && !column.not_null) {
     validate_not_null(edit, table, position);

@@ -8,6 +8,7 @@
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/like.h"
+#include "sql/ddl/publications.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/storage_options.h"
 #include "sql/ddl/table_data.h"
@@ -30,6 +31,7 @@ std::optional<Table> start_table(Edit& edit, const ast::QualifiedName& name, boo
   set_options(table.options, options);
   table.oid = edit.new_oid();
   table.row_counter = edit.new_counter();
+  publish_new_table(edit, table);
   return table;
 }
 
@@ -133,7 +135,7 @@ std::optional<std::uint64_t> create_table_as(Edit& edit, const ast::CreateTableA
   }
   // Until it is filled the table has a name that no query can spell, so that it cannot hide one
   // of its own sources that lies later in the search path.
-  const std::string name = std::exchange(table->name, std::string(1, '\0'));
+  const std::string name = std::exchange(table->name, catalog::kHiddenNamePrefix + table->name);
   edit.save(*table);
   const ast::QualifiedName target{edit.catalog()->schema_name(table->schema), table->name};
   const std::uint64_t rows =

@@ -9,6 +9,7 @@
 #include "sql/ddl/create_table.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/ownership.h"
+#include "sql/ddl/publications.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/views.h"
@@ -58,6 +59,9 @@ std::string execute(const ast::Ddl& statement, const Context& context) {
                  [&](const ast::Comment& each) { comment(edit, each); },
                  [&](const ast::Drop& each) { drop(edit, each); },
                  [&](const ast::Truncate& each) { truncate(edit, each); },
+                 [&](const ast::CreatePublication& each) { create_publication(edit, each); },
+                 [&](const ast::AlterPublication& each) { alter_publication(edit, each); },
+                 [&](const ast::DropPublication& each) { drop_publications(edit, each); },
              },
              statement);
   if (rows) {
@@ -68,22 +72,26 @@ std::string execute(const ast::Ddl& statement, const Context& context) {
 
 std::string command_name(const ast::Ddl& statement) {
   using Kind = ast::ObjectKind;
-  return std::visit(Overloaded{
-                        [](const ast::CreateTable&) { return tag("CREATE", Kind::kTable); },
-                        [](const ast::CreateTableAs&) { return std::string("CREATE TABLE AS"); },
-                        [](const ast::CreateIndex&) { return tag("CREATE", Kind::kIndex); },
-                        [](const ast::CreateSequence&) { return tag("CREATE", Kind::kSequence); },
-                        [](const ast::AlterSequence&) { return tag("ALTER", Kind::kSequence); },
-                        [](const ast::CreateSchema&) { return tag("CREATE", Kind::kSchema); },
-                        [](const ast::CreateView&) { return tag("CREATE", Kind::kView); },
-                        [](const ast::AlterTable& each) { return tag("ALTER", each.kind); },
-                        [](const ast::Rename& each) { return tag("ALTER", each.kind); },
-                        [](const ast::SetSchema& each) { return tag("ALTER", each.kind); },
-                        [](const ast::Comment&) { return std::string("COMMENT"); },
-                        [](const ast::Drop& each) { return tag("DROP", each.kind); },
-                        [](const ast::Truncate&) { return tag("TRUNCATE", Kind::kTable); },
-                    },
-                    statement);
+  return std::visit(
+      Overloaded{
+          [](const ast::CreateTable&) { return tag("CREATE", Kind::kTable); },
+          [](const ast::CreateTableAs&) { return std::string("CREATE TABLE AS"); },
+          [](const ast::CreateIndex&) { return tag("CREATE", Kind::kIndex); },
+          [](const ast::CreateSequence&) { return tag("CREATE", Kind::kSequence); },
+          [](const ast::AlterSequence&) { return tag("ALTER", Kind::kSequence); },
+          [](const ast::CreateSchema&) { return tag("CREATE", Kind::kSchema); },
+          [](const ast::CreateView&) { return tag("CREATE", Kind::kView); },
+          [](const ast::AlterTable& each) { return tag("ALTER", each.kind); },
+          [](const ast::Rename& each) { return tag("ALTER", each.kind); },
+          [](const ast::SetSchema& each) { return tag("ALTER", each.kind); },
+          [](const ast::Comment&) { return std::string("COMMENT"); },
+          [](const ast::Drop& each) { return tag("DROP", each.kind); },
+          [](const ast::Truncate&) { return tag("TRUNCATE", Kind::kTable); },
+          [](const ast::CreatePublication&) { return std::string("CREATE PUBLICATION"); },
+          [](const ast::AlterPublication&) { return std::string("ALTER PUBLICATION"); },
+          [](const ast::DropPublication&) { return std::string("DROP PUBLICATION"); },
+      },
+      statement);
 }
 
 bool runs_own_transactions(const ast::Ddl& statement) {

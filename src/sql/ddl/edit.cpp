@@ -6,6 +6,7 @@
 
 #include "base/schedule_point.h"
 #include "catalog/shape_rows.h"
+#include "runtime/task.h"
 #include "sql/ddl/ownership.h"
 
 namespace baton::sql::ddl {
@@ -15,6 +16,10 @@ using txn::TableLock;
 
 // Locks on names lie above every OID.
 constexpr std::uint64_t kNameLockBit = std::uint64_t{1} << 63;
+
+constexpr Duration kWaitWhileHolding = std::chrono::milliseconds(20);
+
+SqlError gave_way() { return {sqlstate::kLockNotAvailable, "gave way to a writer"}; }
 
 std::string_view clip(std::string_view name, std::size_t bytes) {
   while (bytes < name.size() && (name[bytes] & 0xC0) == 0x80) {
@@ -136,6 +141,27 @@ std::optional<Table> Edit::lock(Oid table) {
   }
   require_same_in_snapshot(*found);
   return *found;
+}
+
+void Edit::lock_together(std::vector<Oid>& tables) {
+  std::ranges::sort(tables);
+  tables.erase(std::unique(tables.begin(), tables.end()), tables.end());
+  const txn::Savepoint start = transaction().savepoint();
+  for (auto next = tables.begin(); next != tables.end();) {
+    runtime::Timeout patience(gave_way);
+    patience.start(next == tables.begin() ? std::nullopt : std::optional(kWaitWhileHolding));
+    try {
+      transaction().lock_table(*next, TableLock::kExclusive);
+      ++next;
+    } catch (const SqlError& error) {
+      if (error.message != gave_way().message) {
+        throw;
+      }
+      transaction().rollback_to(start);
+      std::rotate(tables.begin(), next, next + 1);
+      next = tables.begin();
+    }
+  }
 }
 
 void Edit::rely_on(Oid relation, const catalog::Catalog& seen) {

@@ -71,6 +71,10 @@ class Edit {
   // Nothing if it has been dropped.
   std::optional<Table> lock(Oid table);
 
+  // Sorts and locks the tables. It never waits long for one while it holds another, so a writer
+  // that takes them in a different order is neither held up nor deadlocked.
+  void lock_together(std::vector<Oid>& tables);
+
   // Keeps a relation from changing or being dropped, as it was in `seen`, or throws 40001.
   void rely_on(Oid relation, const catalog::Catalog& seen);
 

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "catalog/change_recorder.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_data.h"
@@ -46,6 +47,10 @@ void truncate(Edit& edit, const ast::Truncate& statement) {
       }
     }
   }
+  catalog::record_truncation(
+      edit.transaction(), *edit.catalog(), tables,
+      (statement.cascade ? catalog::kTruncateCascade : 0) |
+          (statement.restart_identity ? catalog::kTruncateRestartIdentity : 0));
 }
 
 }  // namespace baton::sql::ddl

@@ -61,6 +61,9 @@ void check_placement(const char* access_method, const char* tablespace);
 std::optional<ast::AccessControl> convert_access_control(const Node& node);
 ast::RoleSpec convert_role(const RoleSpec& role);
 
+// convert_publications.cpp. Empty for a statement that is not about publications.
+std::optional<ast::Ddl> convert_publication(const Node& node);
+
 // convert_statement.cpp. Empty for a kind of statement that is not supported.
 std::optional<ast::Statement> convert_statement(const Node& node);
 ast::Options convert_options(const List* list);

@@ -242,6 +242,9 @@ void check_placement(const char* access_method, const char* tablespace) {
 }
 
 std::optional<ast::Ddl> convert_ddl(const Node& node) {
+  if (std::optional<ast::Ddl> publication = convert_publication(node)) {
+    return publication;
+  }
   switch (node.type) {
     case T_CreateStmt:
       return convert_create_table(as<CreateStmt>(&node));

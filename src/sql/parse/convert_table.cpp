@@ -161,8 +161,6 @@ std::string_view action_name(AlterTableType type) {
       return "SET ACCESS METHOD";
     case AT_SetTableSpace:
       return "SET TABLESPACE";
-    case AT_ReplicaIdentity:
-      return "REPLICA IDENTITY";
     case AT_AddInherit:
     case AT_DropInherit:
       return "INHERIT";
@@ -217,6 +215,10 @@ ast::alter::Action convert_command(const AlterTableCmd& command, std::string_vie
     case AT_ResetRelOptions:
       return alter::SetStorage{convert_options(&as<List>(command.def)),
                                command.subtype == AT_ResetRelOptions};
+    case AT_ReplicaIdentity: {
+      const auto& identity = as<ReplicaIdentityStmt>(command.def);
+      return alter::SetReplicaIdentity{identity.identity_type, text(identity.name)};
+    }
     case AT_ChangeOwner:
       return alter::SetOwner{convert_role(*command.newowner)};
     default:

@@ -2,6 +2,7 @@
 
 #include "sql/parse/redact.h"
 #include "sql/session/environment.h"
+#include "sql/session/replication.h"
 #include "sql/system/row_builder.h"
 #include "sql/system/system_tables.h"
 
@@ -72,6 +73,11 @@ void add_activity_tables(std::vector<catalog::Table>& tables) {
        "backend_start:timestamptz xact_start:timestamptz query_start:timestamptz "
        "state_change:timestamptz wait_event_type:text wait_event:text state:text backend_xid:xid "
        "backend_xmin:xid query_id:int8 query:text backend_type:text"}));
+  tables.push_back(system::make_table(
+      {12261, "pg_replication_slots", slot_rows,
+       "slot_name:name plugin:name slot_type:text datoid:oid database:name temporary:bool "
+       "active:bool active_pid:int4 xmin:xid catalog_xmin:xid restart_lsn:pg_lsn "
+       "confirmed_flush_lsn:pg_lsn wal_status:text safe_wal_size:int8 two_phase:bool"}));
 }
 
 }  // namespace baton::sql

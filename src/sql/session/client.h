@@ -1,6 +1,8 @@
 // What a session needs from whatever carries its results.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -13,6 +15,11 @@
 #include "sql/bound/statement.h"
 #include "sql/exec/batch.h"
 #include "types/io.h"
+
+namespace baton::stream {
+class SlotUser;
+struct StreamRequest;
+}  // namespace baton::stream
 
 namespace baton::sql {
 
@@ -50,6 +57,11 @@ class Client {
   // Takes whole CopyData messages.
   virtual void write_copy_data(std::string_view messages) = 0;
   virtual void end_copy_out() = 0;
+
+  // Returns when the client asks to stop. `check_role` is called before each batch.
+  virtual void send_changes(stream::SlotUser& user, const stream::StreamRequest& request,
+                            const types::Context& printing,
+                            absl::FunctionRef<void()> check_role) = 0;
 };
 
 }  // namespace baton::sql

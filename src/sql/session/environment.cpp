@@ -73,7 +73,12 @@ Environment::Environment(Engine& shared, Client& own_client, const Login& login)
       settings(login_settings(engine, identity, login), [this] { apply_settings(); }),
       portals(*this),
       block(*this),
-      statement_timeout(statement_timed_out) {
+      statement_timeout(statement_timed_out),
+      takes_replication_commands(login.replication),
+      slots(engine.store, login.pid) {
+  if (login.replication) {
+    require_replication("start WAL sender");
+  }
   require_room(engine.activities, identity.login().role());
   apply_settings();
 }

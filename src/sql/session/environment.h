@@ -20,6 +20,7 @@
 #include "sql/session/setting_scopes.h"
 #include "sql/session/transaction_block.h"
 #include "sql/system/host.h"
+#include "stream/slot_user.h"
 #include "txn/transaction.h"
 
 namespace baton::sql {
@@ -28,7 +29,8 @@ struct Login {
   std::int32_t pid = 0;  // Unique among the engine's sessions.
   runtime::Address client;
   std::vector<std::pair<std::string, std::string>> settings;
-  std::string user;  // Already authenticated. Empty for the bootstrap superuser.
+  std::string user;          // Already authenticated. Empty for the bootstrap superuser.
+  bool replication = false;  // Whether it takes replication commands too.
 };
 
 class Environment final : public system::Host, public catalog::SessionFacts {
@@ -119,6 +121,9 @@ class Environment final : public system::Host, public catalog::SessionFacts {
   Portals portals;  // After the transaction, so that their views end first.
   TransactionBlock block;
   runtime::Timeout statement_timeout;
+  const bool takes_replication_commands;
+  stream::SlotUser slots;
+  std::unique_ptr<txn::Transaction> slot_snapshot;  // Pins a new slot's, until the next command.
   // The most that any reply since the last ReadyForQuery tells the client.
   txn::Reveals reveals = txn::Reveals::kExistence;
 

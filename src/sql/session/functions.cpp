@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/session/environment.h"
+#include "sql/session/replication.h"
 #include "types/array.h"
 
 namespace baton::sql {
@@ -191,6 +192,7 @@ void add_session_functions(types::Registry& registry) {
   add<replayed_position>(registry, "pg_last_wal_replay_lsn", {}, kLsn);
   add<received_position>(registry, "pg_last_wal_receive_lsn", {}, kLsn);
   add<export_snapshot>(registry, "pg_export_snapshot", {}, kText);
+  add_slot_functions(registry);
 }
 
 }  // namespace baton::sql

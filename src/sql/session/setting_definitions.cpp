@@ -278,6 +278,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"xmloption", "content", any_text},
 
     // Fixed.
+    {"data_directory_mode", "0700", nullptr},
     {"integer_datetimes", "on", nullptr, kReported},
     {"lc_collate", "C", nullptr},
     {"lc_ctype", "C.UTF-8", nullptr},
@@ -288,6 +289,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"server_encoding", "UTF8", nullptr, kReported},
     {"server_version", "15.0 (Baton 0.1)", nullptr, kReported},
     {"server_version_num", "150000", nullptr},
+    {"wal_level", "logical", nullptr},
 
     // These follow the transaction, the node or the login: Environment supplies their values.
     {"baton.commit_lsn", "", nullptr},

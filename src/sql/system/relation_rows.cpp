@@ -167,7 +167,7 @@ void pg_class_rows(const VirtualContext& context, RowSink& sink) {
               {"relnatts", table->columns.size()},
               {"relchecks", table->checks.size()},
               {"relhastriggers", !table->foreign_keys.empty() || !table->referenced_by.empty()},
-              {"relreplident", stored ? 'd' : 'n'},
+              {"relreplident", stored ? raw(table->replica_identity) : 'n'},
               {"reloptions", rows.texts(table->options)}})
         .finish();
     for (const Index& index : table->indexes) {
@@ -240,6 +240,7 @@ void pg_index_rows(const VirtualContext& context, RowSink& sink) {
            {"indisprimary", index.is_primary()},
            {"indimmediate", true},
            {"indisvalid", index.readable},
+           {"indisreplident", index.oid == table->identity_index},
            {"indisready", true},
            {"indislive", true},
            {"indkey", rows.numbers(TypeId::kInt2, 0, listed_parts({table.get(), &index}),

@@ -132,13 +132,13 @@ constexpr auto kSystemTables = std::to_array<Definition>({
      "proallargtypes:_oid proargmodes:_char proargnames:_text proargdefaults:pg_node_tree "
      "protrftypes:_oid prosrc:text probin:text prosqlbody:pg_node_tree proconfig:_text "
      "proacl:_aclitem"},
-    {6104, "pg_publication", no_rows,
+    {6104, "pg_publication", pg_publication_rows,
      "oid:oid pubname:name pubowner:oid puballtables:bool pubinsert:bool pubupdate:bool "
      "pubdelete:bool pubtruncate:bool pubviaroot:bool"},
     {6237, "pg_publication_namespace", no_rows, "oid:oid pnpubid:oid pnnspid:oid"},
-    {6106, "pg_publication_rel", no_rows,
+    {6106, "pg_publication_rel", pg_publication_rel_rows,
      "oid:oid prpubid:oid prrelid:oid prqual:pg_node_tree prattrs:int2vector"},
-    {12068, "pg_publication_tables", no_rows,
+    {12068, "pg_publication_tables", pg_publication_tables_rows,
      "pubname:name schemaname:name tablename:name attnames:_name rowfilter:text"},
     {3541, "pg_range", no_rows,
      "rngtypid:oid rngsubtype:oid rngmultitypid:oid rngcollation:oid rngsubopc:oid "

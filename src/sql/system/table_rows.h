@@ -38,6 +38,11 @@ RowsOf pg_user_rows;
 RowsOf role_table_grants_rows;
 RowsOf table_privileges_rows;
 
+// publication_rows.cpp
+RowsOf pg_publication_rows;
+RowsOf pg_publication_rel_rows;
+RowsOf pg_publication_tables_rows;
+
 // summary_rows.cpp
 RowsOf pg_indexes_rows;
 RowsOf pg_sequences_rows;

@@ -1,53 +1,11 @@
 // Schema changes parked at named points while other sessions write.
 #include <gtest/gtest.h>
 
-#include <atomic>
-
-#include "base/schedule_point.h"
-#include "runtime/task.h"
-#include "sql/runner/case_session.h"
+#include "sql/runner/stop.h"
 #include "support/test_server.h"
 
 namespace baton::test {
 namespace {
-
-Outcome await(CaseSession& session) {
-  return *session.receive([] { return false; });
-}
-
-// The SQLSTATE, or nothing for success.
-std::string state_in(const Outcome& outcome) {
-  return outcome.error.empty() ? "" : outcome.error.substr(6, 5);
-}
-
-// Parks the first statement that reaches a point.
-class Stop {
- public:
-  explicit Stop(std::string point) : hook_(std::move(point), [state = state_] { state->park(); }) {}
-  ~Stop() { resume(); }
-
-  void await(CaseSession& session) {
-    ASSERT_FALSE(session.receive([&] { return state_->reached.load(); }))
-        << "the point was never reached";
-  }
-  void resume() { state_->resumed = true; }
-
- private:
-  struct State {
-    // The fiber sleeps, so that other sessions on its worker go on.
-    void park() {
-      for (const bool first = !reached.exchange(true); first && !resumed;) {
-        runtime::sleep_for(std::chrono::milliseconds(1));
-      }
-    }
-
-    std::atomic<bool> reached = false;
-    std::atomic<bool> resumed = false;
-  };
-
-  std::shared_ptr<State> state_ = std::make_shared<State>();
-  ScheduleHook hook_;
-};
 
 constexpr const char* kScanned = "ddl.index.scanned";
 constexpr const char* kBeforeRepairs = "ddl.concurrent_index.before_repairs";
@@ -183,6 +141,36 @@ TEST_F(Interleavings, AnAlterThatResolvedItsNameEarlyChangesTheTableThatHasItNow
   EXPECT_EQ(state_in(await(ddl_)), "");
   EXPECT_EQ(run("SELECT * FROM t"), Lines{"1|5"});
   EXPECT_EQ(run("SELECT * FROM old WHERE id = 1"), Lines{"1|1"});
+}
+
+// PostgreSQL once lost an invalidation that came while the entry was being built.
+TEST_F(Interleavings, ACatalogThatWasBeingLoadedDuringAChangeDoesNotHideIt) {
+  CaseSession reader(server_.conninfo());
+  reader.run("PREPARE lookup AS SELECT n FROM t WHERE id = 1");
+  ddl_.run("BEGIN; ALTER TABLE t DROP COLUMN n; ALTER TABLE t ADD COLUMN n int DEFAULT 5");
+  run("BEGIN; CREATE TABLE unrelated ()");
+  Stop loaded("catalog.loaded");
+  run("COMMIT");
+  reader.send("EXECUTE lookup");
+  loaded.await(reader);
+  ddl_.run("COMMIT");
+  loaded.resume();
+  EXPECT_EQ(await(reader).error, "");
+  EXPECT_EQ(reader.run("EXECUTE lookup").rows, Lines{"5"});
+  EXPECT_EQ(run("SELECT n FROM t WHERE id = 1"), Lines{"5"});
+}
+
+// PostgreSQL once let a session write back a stale "has no index" after another had rolled back.
+TEST_F(Interleavings, AShapeCachedAcrossARolledBackIndexDoesNotHideTheNextOne) {
+  CaseSession stale(server_.conninfo());
+  stale.run("PREPARE add AS INSERT INTO t VALUES ($1, $1); EXECUTE add(3000)");
+  ddl_.run("BEGIN; CREATE INDEX by_id ON t (id DESC)");
+  EXPECT_EQ(stale.run("SELECT count(*) FROM t").rows, Lines{"2001"});
+  ddl_.run("ROLLBACK");
+  stale.run("BEGIN; SELECT 1 FROM t LIMIT 1");
+  ddl_.run("CREATE INDEX by_n ON t (n)");
+  stale.run("EXECUTE add(3001); ALTER TABLE t SET (fillfactor = 90); EXECUTE add(3002); COMMIT");
+  expect_index_matches_table();
 }
 
 TEST_F(Interleavings, ReadersGoOnWhileAnIndexIsBuilt) {

@@ -1,0 +1,257 @@
+#include "sql/ddl/publications.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+
+#include "catalog/shape_rows.h"
+#include "sql/ddl/ownership.h"
+
+namespace baton::sql::ddl {
+namespace {
+
+using catalog::Listing;
+using catalog::Publication;
+using Kind = ast::AlterPublication::Kind;
+using Oids = std::vector<Oid>;
+
+// Held alone to change any publication, and shared to create a table.
+constexpr Oid kPublicationsLock = 6104;
+// A table's shape must fit in one log record, with the names of all its publications.
+constexpr std::size_t kMaxPublications = 1000;
+
+void lock_publications(Edit& edit) {
+  edit.authority(*edit.catalog()).require_superuser("manage publications");
+  edit.transaction().lock_table(kPublicationsLock, txn::TableLock::kExclusive);
+}
+
+catalog::ChangeKinds parse_kinds(const std::string& list) {
+  catalog::ChangeKinds kinds = 0;
+  for (const auto part : absl::StrSplit(list, ',', absl::SkipWhitespace())) {
+    const std::string name = absl::AsciiStrToLower(absl::StripAsciiWhitespace(part));
+    const catalog::ChangeKinds kind = name == "insert"     ? catalog::kInsertChange
+                                      : name == "update"   ? catalog::kUpdateChange
+                                      : name == "delete"   ? catalog::kDeleteChange
+                                      : name == "truncate" ? catalog::kTruncateChange
+                                                           : 0;
+    if (kind == 0) {
+      throw SqlError(sqlstate::kSyntaxError,
+                     R"(unrecognized value for publication option "publish": "{}")", name);
+    }
+    kinds |= kind;
+  }
+  return kinds;
+}
+
+void set_options(Publication& publication, const ast::Options& options) {
+  for (const ast::Option& option : options) {
+    if (option.name == "publish" && option.value) {
+      publication.kinds = parse_kinds(*option.value);
+    } else if (option.name == "publish_via_partition_root") {
+      option.as_boolean();  // There are no partitions.
+    } else {
+      throw SqlError(sqlstate::kSyntaxError, "unrecognized publication parameter: \"{}\"",
+                     option.name);
+    }
+  }
+}
+
+void require_new_name(Edit& edit, const std::string& name) {
+  if (edit.catalog()->find_publication(name) != nullptr) {
+    throw SqlError(sqlstate::kDuplicateObject, "publication \"{}\" already exists", name);
+  }
+}
+
+void save(Edit& edit, const Publication& publication) {
+  edit.context().session.catalog_written();
+  catalog::write_shape(edit.transaction(), publication);
+}
+
+bool is_listed(const Table& table, const Publication& publication) {
+  return std::ranges::any_of(table.listings, [&](const Listing& listing) {
+    return listing.publication.oid == publication.oid;
+  });
+}
+
+Oids members_of(Edit& edit, const Publication& publication) {
+  const CatalogPtr newest = edit.catalog();
+  Oids members;
+  for (const catalog::TablePtr& table : newest->tables()) {
+    if (table->kind == TableKind::kTable &&
+        (publication.all_tables || is_listed(*table, publication))) {
+      members.push_back(table->oid);
+    }
+  }
+  return members;
+}
+
+// Each must be in the publication already, or else not yet, if `listed` is given.
+Oids resolve_tables(Edit& edit, std::span<const ast::QualifiedName> names,
+                    const Publication& publication, std::optional<bool> listed = std::nullopt) {
+  const CatalogPtr newest = edit.catalog();
+  Oids tables;
+  for (const ast::QualifiedName& name : names) {
+    const Table& table =
+        newest->resolve_table(name.schema, name.name, edit.context().facts.search_path());
+    if (table.kind != TableKind::kTable) {
+      throw SqlError(sqlstate::kInvalidParameterValue, "cannot add relation \"{}\" to publication",
+                     table.name)
+          .with_detail("Only tables can be published.");
+    }
+    if (listed == true && !is_listed(table, publication)) {
+      throw SqlError(sqlstate::kUndefinedObject, "relation \"{}\" is not part of the publication",
+                     table.name);
+    }
+    if (listed == false && is_listed(table, publication)) {
+      throw SqlError(sqlstate::kDuplicateObject,
+                     R"(relation "{}" is already member of publication "{}")", table.name,
+                     publication.name);
+    }
+    tables.push_back(table.oid);
+  }
+  return tables;
+}
+
+// Brings the tables' listings in line with the publication, or with its not having them.
+void relist(Edit& edit, const Publication& publication, const Oids& listed, const Oids& unlisted) {
+  Oids all = listed;
+  all.insert(all.end(), unlisted.begin(), unlisted.end());
+  edit.lock_together(all);
+  std::vector<Table> tables;
+  for (const Oid oid : all) {
+    if (std::optional<Table> table = edit.lock(oid)) {
+      tables.push_back(*std::move(table));
+    }
+  }
+  for (Table& table : tables) {
+    const auto found = std::ranges::find(table.listings, publication.oid,
+                                         [](const Listing& each) { return each.publication.oid; });
+    const bool wanted = std::ranges::find(listed, table.oid) != listed.end();
+    if (found == table.listings.end()) {
+      table.listings.push_back({edit.new_oid(), publication});
+    } else if (wanted) {
+      found->publication = publication;
+    } else {
+      table.listings.erase(found);
+    }
+    edit.save(table);
+  }
+}
+
+void change_tables(Edit& edit, const Publication& publication,
+                   const ast::AlterPublication& statement) {
+  if (publication.all_tables) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   "publication \"{}\" is defined as FOR ALL TABLES", publication.name)
+        .with_detail("Tables cannot be added to or dropped from FOR ALL TABLES publications.");
+  }
+  if (statement.kind == Kind::kAddTables) {
+    relist(edit, publication, resolve_tables(edit, statement.tables, publication, false), {});
+  } else if (statement.kind == Kind::kDropTables) {
+    relist(edit, publication, {}, resolve_tables(edit, statement.tables, publication, true));
+  } else {
+    relist(edit, publication, resolve_tables(edit, statement.tables, publication),
+           members_of(edit, publication));
+  }
+}
+
+void require_identifying(const Table& table, const Index& index) {
+  if (!index.unique || !index.readable) {
+    throw SqlError(sqlstate::kWrongObjectType,
+                   "cannot use non-unique index \"{}\" as replica identity", index.name);
+  }
+  for (const catalog::IndexPart& part : index.parts) {
+    if (!part.column || index.is_partial()) {
+      throw SqlError(sqlstate::kFeatureNotSupported,
+                     "cannot use {} index \"{}\" as replica identity",
+                     part.column ? "partial" : "expression", index.name);
+    }
+    if (!table.columns[*part.column].not_null) {
+      throw SqlError(
+          sqlstate::kWrongObjectType,
+          R"(index "{}" cannot be used as replica identity because column "{}" is nullable)",
+          index.name, table.columns[*part.column].name);
+    }
+  }
+}
+
+}  // namespace
+
+void create_publication(Edit& edit, const ast::CreatePublication& statement) {
+  lock_publications(edit);
+  require_new_name(edit, statement.name);
+  if (edit.catalog()->publications().size() >= kMaxPublications) {
+    throw SqlError(sqlstate::kProgramLimitExceeded, "cannot have more than {} publications",
+                   kMaxPublications);
+  }
+  Publication publication{edit.new_oid(), statement.name, statement.all_tables};
+  set_options(publication, statement.options);
+  relist(edit, publication,
+         statement.all_tables ? members_of(edit, publication)
+                              : resolve_tables(edit, statement.tables, publication),
+         {});
+  save(edit, publication);
+}
+
+void alter_publication(Edit& edit, const ast::AlterPublication& statement) {
+  lock_publications(edit);
+  Publication publication = edit.catalog()->resolve_publication(statement.name);
+  if (statement.kind == Kind::kSetOwner) {
+    if (find_role(edit, statement.owner) != catalog::kBootstrapRole) {
+      throw unsupported("giving a publication to a role other than the first superuser");
+    }
+    return;
+  }
+  if (statement.kind == Kind::kRename) {
+    require_new_name(edit, statement.new_name);
+    publication.name = statement.new_name;
+  } else if (statement.kind == Kind::kSetOptions) {
+    set_options(publication, statement.options);
+  } else {
+    return change_tables(edit, publication, statement);
+  }
+  relist(edit, publication, members_of(edit, publication), {});
+  save(edit, publication);
+}
+
+void drop_publications(Edit& edit, const ast::DropPublication& statement) {
+  lock_publications(edit);
+  for (const std::string& name : statement.names) {
+    const CatalogPtr newest = edit.catalog();
+    if (statement.if_exists && newest->find_publication(name) == nullptr) {
+      edit.notice("publication \"{}\" does not exist, skipping", name);
+      continue;
+    }
+    const Publication& publication = newest->resolve_publication(name);
+    relist(edit, publication, {}, members_of(edit, publication));
+    edit.erase(publication.oid);
+  }
+}
+
+void publish_new_table(Edit& edit, Table& table) {
+  edit.transaction().lock_table(kPublicationsLock, txn::TableLock::kWrite);
+  const CatalogPtr newest = edit.catalog();
+  for (const Publication& publication : newest->publications()) {
+    if (publication.all_tables) {
+      table.listings.push_back({edit.new_oid(), publication});
+    }
+  }
+}
+
+void set_replica_identity(Table& table, const ast::alter::SetReplicaIdentity& action) {
+  table.replica_identity = static_cast<catalog::ReplicaIdentity>(action.kind);
+  table.identity_index = catalog::kNoOid;
+  if (table.replica_identity != catalog::ReplicaIdentity::kIndex) {
+    return;
+  }
+  const auto index = std::ranges::find(table.indexes, action.index, &Index::name);
+  if (index == table.indexes.end()) {
+    throw SqlError(sqlstate::kUndefinedObject, R"(index "{}" for table "{}" does not exist)",
+                   action.index, table.name);
+  }
+  require_identifying(table, *index);
+  table.identity_index = index->oid;
+}
+
+}  // namespace baton::sql::ddl

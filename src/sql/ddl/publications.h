@@ -1,0 +1,21 @@
+// Publications, and how a table's changes name their rows.
+//
+// Every table repeats the publications that it is in, and a change to either saves the table's
+// shape under its exclusive lock. So a writer that was open ends first, and every later one logs
+// its rows.
+#pragma once
+
+#include "sql/ddl/edit.h"
+
+namespace baton::sql::ddl {
+
+void create_publication(Edit& edit, const ast::CreatePublication& statement);
+void alter_publication(Edit& edit, const ast::AlterPublication& statement);
+void drop_publications(Edit& edit, const ast::DropPublication& statement);
+
+// Lists a new table in each publication FOR ALL TABLES.
+void publish_new_table(Edit& edit, Table& table);
+
+void set_replica_identity(Table& table, const ast::alter::SetReplicaIdentity& action);
+
+}  // namespace baton::sql::ddl

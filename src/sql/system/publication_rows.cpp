@@ -1,0 +1,97 @@
+// What the catalog shows of publications, which is how a subscriber learns what to copy.
+#include "catalog/change_format.h"
+#include "sql/system/functions.h"
+#include "sql/system/row_builder.h"
+#include "sql/system/table_rows.h"
+#include "types/row_list.h"
+
+namespace baton::sql::system {
+namespace {
+
+using catalog::Listing;
+using catalog::RowSink;
+using catalog::Table;
+using catalog::VirtualContext;
+using types::Value;
+using enum types::TypeId;
+
+template <typename Visit>
+void for_each_listing(const catalog::Catalog& catalog, Visit visit) {
+  for (const catalog::TablePtr& table : catalog.tables()) {
+    for (const Listing& listing : table->listings) {
+      visit(*table, listing);
+    }
+  }
+}
+
+void list_tables(types::Row row, types::RowList& rows) {
+  const catalog::Catalog& catalog = host_of(row.call).statement_catalog();
+  const types::Oid publication = catalog.resolve_publication(row[0].as_bytes()).oid;
+  for_each_listing(catalog, [&](const Table& table, const Listing& listing) {
+    if (listing.publication.oid == publication) {
+      rows.add(Value::of_int(table.oid));
+      rows.add(Value::null());  // Every column,
+      rows.add(Value::null());  // and every row.
+    }
+  });
+}
+
+}  // namespace
+
+void pg_publication_rows(const VirtualContext& context, RowSink& sink) {
+  RowBuilder rows(context, sink);
+  for (const catalog::Publication& publication : context.catalog.publications()) {
+    const auto has = [&](catalog::ChangeKind kind) { return (publication.kinds & kind) != 0; };
+    rows.add({{"oid", publication.oid},
+              {"pubname", publication.name},
+              {"pubowner", catalog::kBootstrapRole},
+              {"puballtables", publication.all_tables},
+              {"pubinsert", has(catalog::kInsertChange)},
+              {"pubupdate", has(catalog::kUpdateChange)},
+              {"pubdelete", has(catalog::kDeleteChange)},
+              {"pubtruncate", has(catalog::kTruncateChange)}});
+  }
+}
+
+void pg_publication_rel_rows(const VirtualContext& context, RowSink& sink) {
+  RowBuilder rows(context, sink);
+  for_each_listing(context.catalog, [&](const Table& table, const Listing& listing) {
+    if (!listing.publication.all_tables) {
+      rows.add(
+          {{"oid", listing.oid}, {"prpubid", listing.publication.oid}, {"prrelid", table.oid}});
+    }
+  });
+}
+
+void pg_publication_tables_rows(const VirtualContext& context, RowSink& sink) {
+  RowBuilder rows(context, sink);
+  for_each_listing(context.catalog, [&](const Table& table, const Listing& listing) {
+    std::vector<Value> names;
+    for (const catalog::ColumnPosition column : table.live_columns()) {
+      names.push_back(Value::of_bytes(table.columns[column].name));
+    }
+    rows.add({{"pubname", listing.publication.name},
+              {"schemaname", context.catalog.schema_name(table.schema)},
+              {"tablename", table.name},
+              {"attnames", types::make_array(kName, names, context.arena)}});
+  });
+}
+
+void add_publication_functions(types::Registry& registry) {
+  registry
+      .set_function(
+          "pg_get_publication_tables", {kText}, kRecord,
+          types::list_opener([](types::Row row, types::RowList& rows) { list_tables(row, rows); }))
+      .with_columns({{"relid", kOid}, {"attrs", kInt2Vector}, {"qual", kNodeTree}})
+      .stable();
+  registry
+      .function("pg_get_replica_identity_index", {kRegClass}, kRegClass,
+                [](const types::Call& call, types::Oid oid) -> std::optional<types::Oid> {
+                  const Table* table = host_of(call).statement_catalog().find_table(oid);
+                  const catalog::Index* index = table ? catalog::identity_index(*table) : nullptr;
+                  return index ? std::optional(index->oid) : std::nullopt;
+                })
+      .stable();
+}
+
+}  // namespace baton::sql::system
