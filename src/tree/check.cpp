@@ -8,6 +8,7 @@
 #include "base/schedule_point.h"
 #include "runtime/task.h"
 #include "tree/descent.h"
+#include "tree/page_map.h"
 
 namespace baton::tree {
 namespace {
@@ -131,7 +132,11 @@ class Walk {
         const pages::RacyReads racy;
         std::copy_n(copy.source->data(), kPageBytes, copy.page.bytes);
       }
-      return SuspectNode(copy.page.bytes).find_flaw(tree_, expected);
+      const Flaw flaw = SuspectNode(copy.page.bytes).find_flaw(tree_, expected);
+      const bool is_fixed_root = raw(expected.page) <= kFixedTrees;
+      return flaw || is_fixed_root || is_allocated(forest_, expected.page)
+                 ? flaw
+                 : "is in use but marked as free";
     } catch (const SqlError& error) {
       if (error.state != sqlstate::kDataCorrupted) {
         throw;

@@ -14,7 +14,7 @@ namespace baton::tree {
 
 using ReportDamage = absl::FunctionRef<void(std::string)>;
 
-// Reports each node that cannot be read, is malformed, or is not the one that its parent means, and
+// Reports each node that is unreadable, malformed, marked free or not what its parent means, and
 // skips what lies under it. The caller keeps the tree from being freed. Includes yield points.
 void check_tree(Forest& forest, TreeId tree, ReportDamage report);
 

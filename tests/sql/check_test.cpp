@@ -191,6 +191,13 @@ TEST_F(Check, FindsEachKindOfBrokenNode) {
   EXPECT_EQ(findings(), "");
 }
 
+TEST_F(Check, FindsAPageThatIsInUseButMarkedFree) {
+  tree::Forest& forest = node.store->core().forest;
+  const std::uint64_t leaf = raw(tree::descend(forest, tree_of("t"), {})->node.id());
+  forest.pool.write(PageId{0}).data()[pages::kPageHeaderBytes + leaf / 8] ^= 1 << leaf % 8;
+  EXPECT_EQ(findings(), fmt::format("rows: page {} is in use but marked as free", leaf));
+}
+
 TEST_F(Check, IsNotMisledByASplitOrMergeBetweenAParentAndItsChild) {
   const TreeId tree = tree_of("t");
   tree::Forest& forest = node.store->core().forest;

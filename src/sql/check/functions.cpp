@@ -1,5 +1,6 @@
 #include "sql/check/functions.h"
 
+#include "sql/check/page_check.h"
 #include "sql/check/table_check.h"
 #include "sql/exec/row_expression.h"
 #include "sql/session/environment.h"
@@ -52,6 +53,16 @@ Value check_catalog(const Call& call) {
   });
 }
 
+Value check_pages(const Call& call, std::int32_t part, std::int32_t parts) {
+  if (part < 0 || part >= parts) {
+    throw SqlError(sqlstate::kInvalidParameterValue, "the part must be from 0 to one below {}",
+                   parts);
+  }
+  return run_check(call, [&](Environment& /*env*/, const Subject& subject) {
+    check_stored_pages(subject.store.storage(), part, parts, subject.findings);
+  });
+}
+
 }  // namespace
 
 void add_functions(types::Registry& registry) {
@@ -61,6 +72,12 @@ void add_functions(types::Registry& registry) {
   registry
       .function("baton_check", {kRegClass}, kTextArray,
                 [](const Call& call, types::Oid table) { return check_relation(call, table); })
+      .varying();
+  registry
+      .function("baton_check_pages", {kInt4, kInt4}, kTextArray,
+                [](const Call& call, std::int32_t part, std::int32_t parts) {
+                  return check_pages(call, part, parts);
+                })
       .varying();
 }
 

@@ -58,6 +58,9 @@ class Session {
   void require_superuser(std::string_view action) { env_.require_superuser(action); }
   void require_replication(std::string_view action) { env_.require_replication(action); }
 
+  // Whether another session waits for this one's locks.
+  bool is_in_the_way() const { return env_.transaction.is_in_the_way(); }
+
   TransactionStatus status() const { return env_.block.status(); }
   // The text that an error's offset refers to.
   std::string_view query_text() const { return text_ ? *text_ : std::string_view(); }
