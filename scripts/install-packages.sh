@@ -4,7 +4,7 @@
 set -euo pipefail
 
 build=(
-  cmake g++ make mold ninja-build pkg-config
+  cmake dpkg-dev file g++ make mold ninja-build pkg-config
   etcd-server tzdata
   libabsl-dev libboost-context-dev libcli11-dev libcpp-httplib-dev libfmt-dev libgmock-dev
   libgmp-dev libgtest-dev liblz4-dev libmimalloc-dev libmpfr-dev libpg-query-dev libpq-dev
@@ -14,7 +14,7 @@ build=(
 # Debian ships pgbench with the server.
 night=("${build[@]}" postgresql-15 postgresql-client-15 python3-numpy python3-psutil python3-psycopg)
 test=(
-  "${night[@]}" python3-pytest python3-pytest-xdist spin
+  "${night[@]}" python3-pytest python3-pytest-xdist spin systemd
   default-jdk-headless libpostgresql-jdbc-java pgbouncer python3-asyncpg sysbench
   python3-psycopg2 python3-sqlalchemy
   e2fsprogs iproute2 nftables # For the partitions and disk faults of tests/history/run_history.py.

@@ -85,8 +85,15 @@ void Channel::pass_gate() {
 
 void Channel::flush() {
   pass_gate();
-  while (sent_ < out_.size()) {
-    sent_ += socket_.write_some(std::string_view(out_).substr(sent_), kNever, Interruptible::kYes);
+  constexpr Duration kStallStep = std::chrono::seconds(1);
+  for (Duration stalled{}; sent_ < out_.size();) {
+    const std::size_t count = socket_.write_some(std::string_view(out_).substr(sent_),
+                                                 after(kStallStep), Interruptible::kYes);
+    sent_ += count;
+    stalled = count == 0 ? stalled + kStallStep : Duration{};
+    if (count == 0 && on_stall_) {
+      on_stall_(stalled);
+    }
   }
   out_.clear();
   sent_ = released_ = 0;
@@ -99,6 +106,7 @@ void Channel::settle_output() {
     out_.resize(released_);
   }
   gate_ = nullptr;
+  on_stall_ = nullptr;
 }
 
 void Channel::flush_last() {

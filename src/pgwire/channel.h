@@ -37,6 +37,11 @@ class Channel {
 
   // `gate` runs before any bytes leave, and holds them back by waiting or throwing.
   void set_gate(std::function<void()> gate) { gate_ = std::move(gate); }
+  // `on_stall` runs every second while the client takes nothing, with the time so far. It may
+  // throw.
+  void set_stall_handler(std::function<void(Duration)> on_stall) {
+    on_stall_ = std::move(on_stall);
+  }
   void flush();
   void flush_if_full() {
     if (out_.size() >= kFullBytes) [[unlikely]] {
@@ -44,7 +49,7 @@ class Channel {
     }
   }
 
-  // For a connection's end: drops whatever the gate will not let out, and removes the gate.
+  // For a connection's end: drops whatever the gate will not let out, and removes both hooks.
   void settle_output();
   // Sends the rest, if the client takes it soon.
   void flush_last();
@@ -61,6 +66,7 @@ class Channel {
 
   runtime::Socket socket_;
   std::function<void()> gate_;
+  std::function<void(Duration)> on_stall_;
 
   std::unique_ptr<char[]> in_;
   std::size_t capacity_ = 0;

@@ -58,6 +58,7 @@ Conversation::Conversation(Channel& channel, sql::Engine& engine, const sql::Log
       client_(channel, max_message_bytes),
       session_(engine, client_, login) {
   channel_.set_gate([this] { session_.await_saved(); });
+  channel_.set_stall_handler([this](Duration stalled) { judge_stall(stalled); });
 }
 
 Conversation::~Conversation() { channel_.settle_output(); }
@@ -161,6 +162,16 @@ void Conversation::report(const SqlError& error) {
   session_.fail();
   if (skipping_to_sync_) {
     ignoring_cancel([&] { channel_.flush(); });
+  }
+}
+
+void Conversation::judge_stall(Duration stalled) const {
+  constexpr Duration kWhileOthersWait = std::chrono::seconds(2);
+  if (stalled >= kWhileOthersWait && session_.is_in_the_way()) {
+    spdlog::warn("ending a session that others wait for, since its client stopped reading");
+    throw SqlError(sqlstate::kConnectionFailure,
+                   "terminating connection because the client stopped reading")
+        .fatal();
   }
 }
 

@@ -25,6 +25,7 @@ class Conversation {
   void handle(Message message);
   void dispatch(char type, MessageReader body);
   void report(const SqlError& error);
+  void judge_stall(Duration stalled) const;
   void become_ready();
   template <typename Wait>
   void ignoring_cancel(Wait wait);

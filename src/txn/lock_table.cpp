@@ -320,6 +320,21 @@ void LockTable::wait(Locker& locker, const Grant& grant, const Limits& limits) {
 }
 
 // Withdraws the request if it returns true, before anyone else in the cycle can check.
+bool LockTable::is_in_the_way(const Locker& holder) {
+  const auto waits_for_it = [&](const auto& entry) {
+    const Lock& lock = *entry.second;
+    return std::ranges::any_of(lock.waiters, [&](const Locker& waiter) {
+      return std::ranges::any_of(lock.holders, [&](const Lock::Holder& held) {
+        return held.locker == &holder && conflict(held.mode, waiter.awaited_mode);
+      });
+    });
+  };
+  return std::ranges::any_of(shards_, [&](Shard& shard) {
+    const std::scoped_lock guard(shard.lock);
+    return std::ranges::any_of(shard.locks, waits_for_it);
+  });
+}
+
 bool LockTable::is_deadlocked(Locker& locker) {
   runtime::WakeBatch wakes;
   for (Shard& shard : shards_) {

@@ -42,6 +42,8 @@ Transaction::~Transaction() {
   core_.participants.remove(self_);
 }
 
+bool Transaction::is_in_the_way() const { return core_.locks.is_in_the_way(self_.locker); }
+
 void Transaction::begin(Isolation isolation) {
   CHECK(id() == TxnId{}, "a transaction begins inside another");
   set_isolation(isolation);

@@ -51,6 +51,8 @@ class Transaction {
 
   // Whether it is queued for a lock. Any thread may ask.
   bool is_waiting() const { return self_.locker.awaited != nullptr; }
+  // Whether another transaction is queued for one of its locks. Slow.
+  bool is_in_the_way() const;
 
   // Destroy every view first. Returns once the commit is saved, with its position, or zero if
   // nothing was written. If the wait is interrupted it throws an error that ends the session,

@@ -18,6 +18,8 @@ using testing::HasSubstr;
 using testing::MatchesRegex;
 
 constexpr std::int32_t kVersion3 = 3 << 16;
+constexpr const char* kEndlessRows =
+    "SELECT repeat('x', 10000) FROM generate_series(1, 1000000000)";
 
 std::string refusal(const std::string& conninfo) {
   return PQerrorMessage(connect_libpq(conninfo).get());
@@ -179,10 +181,26 @@ TEST(BadClients, OneThatStopsReadingHoldsUpNobodyAndCanBeCancelled) {
   const TestServer node(options);
   RawClient stalled(node.conninfo());
   RawClient other(node.conninfo());
-  stalled.send(query("SELECT repeat('x', 10000) FROM generate_series(1, 1000000000)"));
+  stalled.send(query(kEndlessRows));
   await_activity(other, stalled, "state = 'active'");
   cancel(stalled);
   EXPECT_TRUE(stalled.receive().ends_with("E(57014) Z(I)"));
+}
+
+TEST(BadClients, OneThatStopsReadingLosesItsSessionIfOthersWaitForItsLocks) {
+  const TestServer node;
+  RawClient other(node.conninfo());
+  other.exchange(query("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)"));
+  RawClient harmless(node.conninfo());
+  RawClient blocking(node.conninfo());
+  harmless.exchange(query("BEGIN; DELETE FROM t WHERE id = 1"));
+  blocking.exchange(query("BEGIN; DELETE FROM t WHERE id = 2"));
+  harmless.send(query(kEndlessRows));
+  await_activity(other, harmless, "state = 'active'");
+  blocking.send(query(kEndlessRows));
+  EXPECT_EQ(other.exchange(query("DELETE FROM t WHERE id = 2")), "C(DELETE 1) Z(I)");
+  cancel(harmless);
+  EXPECT_TRUE(harmless.receive().ends_with("E(57014) Z(E)"));
 }
 
 TEST(BadClients, OneThatVanishesMidStatementLosesItsLocks) {
