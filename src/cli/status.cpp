@@ -46,13 +46,15 @@ std::string position(Lsn lsn) {
 std::vector<std::string> node_row(const cluster::NodeStatus& node) {
   const std::string port = std::to_string(node.port);
   if (node.role == "down") {
-    return {node.name, node.role, node.host, port, "-", "-", "-", "-", "-", "-", "-", node.detail};
+    return {node.name, node.role, node.host, port, "-", "-",        "-",
+            "-",       "-",       "-",       "-",  "-", node.detail};
   }
   return {node.name,
           node.role,
           node.host,
           port,
           std::to_string(node.pid),
+          node.upstream.empty() ? "-" : node.upstream,
           node.trusted ? "yes" : "no",
           std::to_string(static_cast<std::uint64_t>(node.epoch)),
           position(node.appended),
@@ -78,8 +80,8 @@ std::string holders_as_text(const Nodes& nodes) {
 }
 
 std::string positions_as_text(const Nodes& nodes) {
-  Table members = {{"NAME", "ROLE", "HOST", "PORT", "PID", "TRUSTED", "EPOCH", "APPENDED",
-                    "DURABLE", "SAVED", "PUBLISHED", ""}};
+  Table members = {{"NAME", "ROLE", "HOST", "PORT", "PID", "UPSTREAM", "TRUSTED", "EPOCH",
+                    "APPENDED", "DURABLE", "SAVED", "PUBLISHED", ""}};
   std::ranges::transform(nodes, std::back_inserter(members), node_row);
   return align(members) + holders_as_text(nodes);
 }

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
 #include "cluster/status.h"
+#include "replication/relay_tree.h"
 #include "txn/store.h"
 
 namespace baton::cluster {
@@ -15,6 +17,10 @@ class Door {
 
   // Every known node's name, role and SQL address, for clients to look up.
   virtual void list_nodes(const std::vector<NodeStatus>& nodes) = 0;
+
+  // Comes before attach(). Sessions call `list` to see who takes log from whom.
+  using Replicas = std::vector<replication::RelayTree::Entry>;
+  virtual void show_replicas(std::function<Replicas()> list) = 0;
 
   // Fills in what its clients are doing.
   virtual void describe(NodeStatus& status) = 0;

@@ -70,6 +70,7 @@ Node::Node(const NodeOptions& options, Door& door, std::function<void(const std:
       pages_(options.cluster, peers_),
       steward_(options.store, folder_, door, peers_, pages_,
                {.facts_changed = [this] { tell([] {}); }, .failed = failed_}) {
+  door.show_replicas([this] { return steward_.replicas(); });
   folder_.publish_peer_port(listener.port());
   acceptor_.emplace(std::move(listener), options.cluster.secret,
                     [this](replication::Channel& channel) { answer(channel); });

@@ -29,6 +29,7 @@ struct NodeStatus {
   bool trusted = false;  // It has caught up since it started, so it counts in an election.
   bool serving = false;  // It answers SQL, and as a primary takes writes; or it lends pages.
   std::string detail;    // Why it is down or not serving.
+  std::string upstream;  // The node that it is taking log from, if any.
   Epoch epoch{};
   Lsn appended{};
   Lsn durable{};
@@ -51,8 +52,8 @@ void describe_store(txn::Store& store, NodeStatus& status);
 // One key for each field, under the field's name. Positions are numbers.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HolderStatus, owner, xmin, age_ms, retained_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, name, role, host, port, pid, trusted, serving,
-                                   detail, epoch, appended, durable, saved, published, holders,
-                                   retained_bytes, transactions, connections, requests, counters,
-                                   damaged_pages, shards, shards_to_copy)
+                                   detail, upstream, epoch, appended, durable, saved, published,
+                                   holders, retained_bytes, transactions, connections, requests,
+                                   counters, damaged_pages, shards, shards_to_copy)
 
 }  // namespace baton::cluster

@@ -101,6 +101,7 @@ void Steward::describe(NodeStatus& status) {
   const std::scoped_lock keeps_store(describing_);
   std::unique_lock lock(mutex_);
   status.trusted = trusted_;
+  status.upstream = upstream_name_;
   // The protocol leads before this thread has heard of it, let alone promoted the store.
   const bool promoting = (duty_.lead || status.role == "primary") && !open_;
   status.serving = !refusal_ && !promoting;
@@ -115,6 +116,17 @@ void Steward::describe(NodeStatus& status) {
     describe_store(*store, status);
     pages_.describe(*store, status);
   }
+}
+
+Door::Replicas Steward::replicas() {
+  std::unique_lock lock(mutex_);
+  const auto feed = feed_;
+  lock.unlock();
+  Door::Replicas replicas = feed ? feed->replicas() : Door::Replicas();
+  for (auto& replica : replicas) {
+    replica.relay = replica.relay.empty() ? peers_.self().name : replica.relay;
+  }
+  return replicas;
 }
 
 void Steward::feed(const Member& follower, Epoch epoch, replication::Channel& channel) {

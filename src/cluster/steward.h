@@ -46,6 +46,9 @@ class Steward {
   // Fills in whatever concerns the store, given the role.
   void describe(NodeStatus& status);
 
+  // Empty unless this node leads.
+  Door::Replicas replicas();
+
   // Serves a follower for as long as this node leads or relays in `epoch`, which may be not at all.
   void feed(const Member& follower, Epoch epoch, replication::Channel& channel);
 

@@ -71,8 +71,8 @@ std::vector<RelayTree::Entry> RelayTree::entries(Deadline now) const {
   std::vector<Entry> entries;
   for (const auto& [name, node] : nodes_) {
     if (node.standing && now < node.present_until) {
-      entries.push_back(
-          {node.peer, node.parent != nullptr ? node.parent->peer.name : "", *node.standing});
+      entries.push_back({node.peer, node.parent != nullptr ? node.parent->peer.name : "",
+                         is_voter(node), *node.standing});
     }
   }
   return entries;

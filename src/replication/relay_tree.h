@@ -43,6 +43,7 @@ class RelayTree {
   struct Entry {
     Peer peer;
     std::string relay;  // Empty for the primary.
+    bool voter = false;
     Standing standing;
   };
 

@@ -33,6 +33,23 @@ std::size_t query_memory(const Config& config) {
   return (config.memory_bytes - kFixedMemoryBytes) / 100 * 15;
 }
 
+std::vector<sql::ReplicaRow> replica_rows(const cluster::Door::Replicas& replicas) {
+  std::vector<sql::ReplicaRow> rows;
+  rows.reserve(replicas.size());
+  for (const auto& [peer, relay, voter, standing] : replicas) {
+    rows.push_back({.name = peer.name,
+                    .host = peer.address.host,
+                    .upstream = relay,
+                    .level = standing.ready,
+                    .synchronous = voter,
+                    .xmin = standing.xmin,
+                    .appended = standing.appended,
+                    .durable = standing.durable,
+                    .replayed = standing.replayed});
+  }
+  return rows;
+}
+
 class SqlDoor : public cluster::Door {
  public:
   SqlDoor(const Config& config, const runtime::TlsIdentity* tls)
@@ -43,7 +60,8 @@ class SqlDoor : public cluster::Door {
                  .workers = config.workers == 0 ? runtime::allowed_cores() : config.workers,
                  .max_connections = config.max_connections,
                  .workspace = {.memory_bytes = query_memory(config), .directory = config.data_dir},
-                 .tls = tls}) {}
+                 .tls = tls,
+                 .list_replicas = [this] { return replica_rows(list_replicas_()); }}) {}
 
   void list_nodes(const std::vector<cluster::NodeStatus>& nodes) override {
     std::vector<sql::NodeRow> rows;
@@ -53,6 +71,7 @@ class SqlDoor : public cluster::Door {
     }
     server_.set_nodes(std::move(rows));
   }
+  void show_replicas(std::function<Replicas()> list) override { list_replicas_ = std::move(list); }
   void describe(cluster::NodeStatus& status) override {
     const auto requests = traffic().requests;
     status.requests = std::reduce(requests.begin(), requests.end());
@@ -64,6 +83,7 @@ class SqlDoor : public cluster::Door {
   void detach() override { server_.detach(); }
 
  private:
+  std::function<Replicas()> list_replicas_ = [] { return Replicas(); };
   pgwire::Server server_;
 };
 
