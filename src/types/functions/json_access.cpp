@@ -2,7 +2,7 @@
 #include "runtime/task.h"
 #include "types/array.h"
 #include "types/functions/builtins.h"
-#include "types/json/json.h"
+#include "types/json/stored.h"
 #include "types/numeric.h"
 #include "types/row_list.h"
 
@@ -12,6 +12,9 @@ namespace {
 using enum TypeId;
 using json::Kind;
 using json::Node;
+using json::Stored;
+
+constexpr std::size_t kLongDocumentBytes = 1024;
 
 // The node as JSON, or as text, in which a string loses its quotes and a null is NULL.
 template <bool kAsText>
@@ -24,13 +27,32 @@ Value result_of(const Node* node, Arena& arena) {
 }
 
 template <bool kAsText>
-Value follow(Text document, std::span<const Value> path, Arena& arena) {
-  Node root = json::parse(document);
-  Node* node = &root;
-  for (const Value step : path) {
-    node = node == nullptr || step.is_null() ? nullptr : node->step(step.as_bytes());
+Value result_of(const std::optional<Stored>& part, Arena& arena) {
+  if (!part || (kAsText && part->kind() == Kind::kNull)) {
+    return Value::null();
   }
-  return result_of<kAsText>(node, arena);
+  return Value::of_bytes(kAsText && part->kind() == Kind::kString ? part->text(arena)
+                                                                  : part->source());
+}
+
+// Gives what `pick` finds, from the root, in the call's first argument.
+template <bool kAsText, typename Pick>
+Value extract(const Call& call, Text document, const Pick& pick) {
+  if (call.args[0].type.id == kJsonb) {
+    return result_of<kAsText>(pick(std::optional(Stored(document))), call.arena());
+  }
+  Node root = json::parse(document);
+  return result_of<kAsText>(pick(&root), call.arena());
+}
+
+template <bool kAsText>
+Value follow(const Call& call, Text document, std::span<const Value> path) {
+  return extract<kAsText>(call, document, [&](auto node) {
+    for (const Value step : path) {
+      node = !node || step.is_null() ? decltype(node)() : node->step(step.as_bytes());
+    }
+    return node;
+  });
 }
 
 Node parse_as(Kind kind, Text document) {
@@ -48,21 +70,22 @@ void add_extractors(Registry& registry, TypeId type) {
   const auto named = [&](Text name) {
     return fmt::format("{}_{}{}", type_info(type).name, name, kAsText ? "_text" : "");
   };
-  registry.op(kAsText ? "->>" : "->", {type, kText}, result,
-              [](const Call& call, Text document, Text key) {
-                return result_of<kAsText>(json::parse(document).member(key), call.arena());
-              });
+  registry.op(
+      kAsText ? "->>" : "->", {type, kText}, result, [](const Call& call, Text document, Text key) {
+        return extract<kAsText>(call, document, [&](auto root) { return root->member(key); });
+      });
   registry.op(kAsText ? "->>" : "->", {type, kInt4}, result,
               [](const Call& call, Text document, Int index) {
-                Node root = json::parse(document);
-                // To jsonb, a lone scalar is an array of one.
-                const bool itself = call.args[0].type.id == kJsonb && root.is_scalar() &&
-                                    (index == 0 || index == -1);
-                return result_of<kAsText>(itself ? &root : root.element(index), call.arena());
+                return extract<kAsText>(call, document, [&](auto root) {
+                  // To jsonb, a lone scalar is an array of one.
+                  const bool itself = call.args[0].type.id == kJsonb && root->is_scalar() &&
+                                      (index == 0 || index == -1);
+                  return itself ? root : root->element(index);
+                });
               });
   registry.op(kAsText ? "#>>" : "#>", {type, kTextArray}, result,
               [](const Call& call, Text document, const Array& path) {
-                return follow<kAsText>(document, path.elements, call.arena());
+                return follow<kAsText>(call, document, path.elements);
               });
   registry
       .function(named("extract_path"), {type, kText}, result,
@@ -71,9 +94,8 @@ void add_extractors(Registry& registry, TypeId type) {
                   for (std::size_t i = 1; i < row.size(); ++i) {
                     path.push_back(row[i]);
                   }
-                  return row[0].is_null()
-                             ? row[0]
-                             : follow<kAsText>(row[0].as_bytes(), path, row.call.arena());
+                  return row[0].is_null() ? row[0]
+                                          : follow<kAsText>(row.call, row[0].as_bytes(), path);
                 })
       .repeat_last();
   registry
@@ -109,42 +131,54 @@ void add_descriptions(Registry& registry, TypeId type) {
       }));
 }
 
-bool contains(const Node& whole, const Node& part, Arena& arena) {
-  if (whole.kind != part.kind) {
+bool contains(Stored whole, Stored part, Arena& arena);
+
+bool has_child(Stored whole, Text key, Stored wanted, Arena& arena) {
+  if (whole.source().size() >= kLongDocumentBytes) {
+    runtime::yield_point();
+  }
+  for (Stored::Children children(whole); children.advance();) {
+    if (children.key() == key && contains(children.value(), wanted, arena)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool contains(Stored whole, Stored part, Arena& arena) {
+  if (whole.kind() != part.kind()) {
     return false;
   }
-  if (whole.kind == Kind::kNumber) {
-    return numeric::compare(numeric::parse(whole.source, arena),
-                            numeric::parse(part.source, arena)) == 0;
+  if (whole.kind() == Kind::kNumber) {
+    return numeric::compare(numeric::parse(whole.source(), arena),
+                            numeric::parse(part.source(), arena)) == 0;
   }
-  if (whole.is_scalar()) {
-    return whole.source == part.source;
+  for (Stored::Children wanted(part); wanted.advance();) {
+    if (!has_child(whole, wanted.key(), wanted.value(), arena)) {
+      return false;
+    }
   }
-  return std::ranges::all_of(part.children, [&](const Node& wanted) {
-    runtime::yield_point();
-    return std::ranges::any_of(whole.children, [&](const Node& child) {
-      return child.key == wanted.key && contains(child, wanted, arena);
-    });
-  });
+  return !whole.is_scalar() || whole.source() == part.source();
 }
 
 // At the top only, an array also contains a lone scalar.
 bool document_contains(Text whole_text, Text part_text, Arena& arena) {
-  const Node whole = json::parse(whole_text);
-  Node part = json::parse(part_text);
-  if (whole.kind == Kind::kArray && part.is_scalar()) {
-    part = Node{.kind = Kind::kArray, .children = {part}};
-  }
-  return contains(whole, part, arena);
+  const Stored whole(whole_text);
+  const Stored part(part_text);
+  return whole.kind() == Kind::kArray && part.is_scalar() ? has_child(whole, {}, part, arena)
+                                                          : contains(whole, part, arena);
 }
 
-bool has_name(const Node& node, Value name) {
-  const auto is_name = [&](const Node& item) {
-    return item.kind == Kind::kString && item.text == name.as_bytes();
-  };
-  return is_name(node) || std::ranges::any_of(node.children, [&](const Node& child) {
-           return node.kind == Kind::kObject ? child.key == name.as_bytes() : is_name(child);
-         });
+bool has_name(Text document, Value name, Arena& arena) {
+  if (Stored(document).kind() == Kind::kObject) {
+    if (document.size() >= kLongDocumentBytes) {
+      runtime::yield_point();
+    }
+    return Stored(document).member(name.as_bytes()).has_value();
+  }
+  std::string quoted;
+  json::append_string(name.as_bytes(), quoted);
+  return document_contains(document, quoted, arena);
 }
 
 void add_tests(Registry& registry) {
@@ -154,18 +188,21 @@ void add_tests(Registry& registry) {
   registry.op("<@", {kJsonb, kJsonb}, kBool, [](const Call& call, Text a, Text b) {
     return document_contains(b, a, call.arena());
   });
-  registry.op("?", {kJsonb, kText}, kBool,
-              [](Text document, Value name) { return has_name(json::parse(document), name); });
-  registry.op("?|", {kJsonb, kTextArray}, kBool, [](Text document, const Array& names) {
-    const Node root = json::parse(document);
-    return std::ranges::any_of(names.elements,
-                               [&](Value name) { return !name.is_null() && has_name(root, name); });
+  registry.op("?", {kJsonb, kText}, kBool, [](const Call& call, Text document, Value name) {
+    return has_name(document, name, call.arena());
   });
-  registry.op("?&", {kJsonb, kTextArray}, kBool, [](Text document, const Array& names) {
-    const Node root = json::parse(document);
-    return std::ranges::all_of(names.elements,
-                               [&](Value name) { return name.is_null() || has_name(root, name); });
-  });
+  registry.op("?|", {kJsonb, kTextArray}, kBool,
+              [](const Call& call, Text document, const Array& names) {
+                return std::ranges::any_of(names.elements, [&](Value name) {
+                  return !name.is_null() && has_name(document, name, call.arena());
+                });
+              });
+  registry.op("?&", {kJsonb, kTextArray}, kBool,
+              [](const Call& call, Text document, const Array& names) {
+                return std::ranges::all_of(names.elements, [&](Value name) {
+                  return name.is_null() || has_name(document, name, call.arena());
+                });
+              });
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 // Both JSON types are held as text: json as it was given, and jsonb in its canonical form, with
-// sorted, distinct keys and numbers as numeric prints them. Operators parse that into a tree.
+// sorted, distinct keys and numbers as numeric prints them. Operators that only read jsonb
+// work on that text (stored.h). The others parse it into a tree.
 #pragma once
 
 #include <cstdint>
@@ -44,6 +45,9 @@ std::string pretty(const Node& node);
 // Bytes that sort as jsonb values do.
 std::string sort_key(std::string_view canonical_text);
 
+inline bool needs_escape(char c) {
+  return static_cast<std::uint8_t>(c) < ' ' || c == '"' || c == '\\';
+}
 void append_string(std::string_view text, std::string& out);
 // What to_json() makes of a value.
 void append_value(Value value, TypeId type, const Context& context, std::string& out);

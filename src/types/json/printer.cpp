@@ -144,7 +144,7 @@ void append_string(std::string_view text, std::string& out) {
   constexpr std::string_view kLetters = "\"\\bfnrt";
   out += '"';
   for (const char c : text) {
-    if (static_cast<std::uint8_t>(c) >= ' ' && c != '"' && c != '\\') {
+    if (!needs_escape(c)) {
       out += c;
     } else if (const std::size_t at = kEscaped.find(c); at != std::string_view::npos) {
       out.append({'\\', kLetters[at]});

@@ -1,0 +1,122 @@
+#include "types/json/stored.h"
+
+#include <algorithm>
+#include <string>
+
+#include "types/scan.h"
+
+namespace baton::types::json {
+namespace {
+
+constexpr std::size_t kSeparatorBytes = 2;  // ", " and ": ".
+
+std::size_t string_end(std::string_view text, std::size_t quote) {
+  std::size_t at = quote + 1;
+  while (at < text.size() && text[at] != '"') {
+    at += text[at] == '\\' ? 2 : 1;
+  }
+  return at + 1;
+}
+
+std::size_t value_bytes(std::string_view text) {
+  if (text.starts_with('"')) {
+    return string_end(text, 0);
+  }
+  std::size_t at = 0;
+  for (int depth = 0; at < text.size() && (depth != 0 || text[at] != ',');) {
+    const char c = text[at];
+    depth += static_cast<int>(c == '[' || c == '{') - static_cast<int>(c == ']' || c == '}');
+    at = c == '"' ? string_end(text, at) : at + 1;
+  }
+  return at;
+}
+
+std::string_view take_value(std::string_view& text) {
+  const std::string_view value = text.substr(0, value_bytes(text));
+  text.remove_prefix(std::min(text.size(), value.size() + kSeparatorBytes));
+  return value;
+}
+
+std::string_view inside(std::string_view enclosed) {
+  return enclosed.substr(1, enclosed.size() - 2);
+}
+
+}  // namespace
+
+Kind Stored::kind() const {
+  switch (source_.front()) {
+    case '{':
+      return Kind::kObject;
+    case '[':
+      return Kind::kArray;
+    case '"':
+      return Kind::kString;
+    case 'n':
+      return Kind::kNull;
+    case 't':
+    case 'f':
+      return Kind::kBoolean;
+    default:
+      return Kind::kNumber;
+  }
+}
+
+std::string_view Stored::text(Arena& arena) const {
+  return std::ranges::count(source_, '\\') == 0 ? inside(source_) : arena.copy(parse(source_).text);
+}
+
+std::optional<Stored> Stored::member(std::string_view name) const {
+  if (kind() != Kind::kObject) {
+    return std::nullopt;
+  }
+  std::string quoted;
+  if (std::ranges::any_of(name, needs_escape)) {
+    append_string(name, quoted);
+    name = inside(quoted);
+  }
+  for (Children children(*this); children.advance();) {
+    if (inside(children.key()) == name) {
+      return children.value();
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Stored> Stored::element(std::int64_t index) const {
+  if (kind() != Kind::kArray) {
+    return std::nullopt;
+  }
+  const bool counts_from_end = index < 0;
+  for (Children children(*this); counts_from_end && children.advance();) {
+    ++index;
+  }
+  for (Children children(*this); index >= 0 && children.advance(); --index) {
+    if (index == 0) {
+      return children.value();
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Stored> Stored::step(std::string_view name_or_index) const {
+  std::int64_t index = 0;
+  return kind() == Kind::kArray && parse_whole(name_or_index, &index) ? element(index)
+                                                                      : member(name_or_index);
+}
+
+Stored::Children::Children(Stored parent)
+    : has_keys_(parent.kind() == Kind::kObject),
+      rest_(parent.is_scalar() ? "" : inside(parent.source())) {}
+
+bool Stored::Children::advance() {
+  if (rest_.empty()) {
+    return false;
+  }
+  if (has_keys_) {
+    key_ = take_value(rest_);
+  }
+  value_ = take_value(rest_);
+  return true;
+}
+
+}  // namespace baton::types::json

@@ -1,0 +1,48 @@
+// Reads a jsonb value where it lies. Its text is canonical, so there is nothing to check, and equal
+// strings are spelled alike.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "types/json/json.h"
+
+namespace baton::types::json {
+
+class Stored {
+ public:
+  explicit Stored(std::string_view canonical_text) : source_(canonical_text) {}
+
+  std::string_view source() const { return source_; }
+  Kind kind() const;
+  bool is_scalar() const { return kind() < Kind::kArray; }
+  // Of a string. The result may point into the source.
+  std::string_view text(Arena& arena) const;
+
+  // As Node's.
+  std::optional<Stored> member(std::string_view name) const;
+  std::optional<Stored> element(std::int64_t index) const;
+  std::optional<Stored> step(std::string_view name_or_index) const;
+
+  // Steps through an array's elements or an object's members. A scalar has none.
+  class Children {
+   public:
+    explicit Children(Stored parent);
+
+    bool advance();
+    std::string_view key() const { return key_; }  // With its quotes and escapes.
+    Stored value() const { return Stored(value_); }
+
+   private:
+    bool has_keys_;
+    std::string_view rest_;
+    std::string_view key_;
+    std::string_view value_;
+  };
+
+ private:
+  std::string_view source_;
+};
+
+}  // namespace baton::types::json
