@@ -9,6 +9,13 @@ namespace baton::sql::plan {
 namespace {
 
 constexpr double kVirtualTableRows = 100;
+constexpr std::size_t kMostAlternatives = 16;
+
+ExprPtr is_not_true(const ExprPtr& test) {
+  constexpr types::TypeId kBool = types::TypeId::kBool;
+  const ExprPtr no = constant(types::Value::of_bool(false), kBool);
+  return make_expr(bound::Not{}, kBool, {make_expr(bound::Coalesce{}, kBool, {test, no})});
+}
 
 class ScanPlanner {
  public:
@@ -20,7 +27,7 @@ class ScanPlanner {
     }
   }
 
-  NodePtr choose() {
+  NodePtr choose(bool may_split_or) {
     const catalog::Index* primary = table_.primary_key();
     if (primary == nullptr) {
       add_path({.table = &scan_}, request_.filters, {});
@@ -31,6 +38,9 @@ class ScanPlanner {
       if (index.readable && &index != primary) {
         consider(index);
       }
+    }
+    for (std::size_t i = 0; may_split_or && i < request_.filters.size(); ++i) {
+      consider_alternatives(i);
     }
     // Every path gives the same rows, and the one whose key covers most has the best estimate.
     double rows = kAllRows;
@@ -66,6 +76,32 @@ class ScanPlanner {
     return single_row;
   }
 
+  // For an OR, one scan for each branch. Each leaves out the rows of the branches before it.
+  void consider_alternatives(std::size_t filter) {
+    const Expr& either = *request_.filters[filter];
+    if (either.as<bound::Or>() == nullptr || either.args.size() > kMostAlternatives) {
+      return;
+    }
+    Request others{.needed = request_.needed, .filters = request_.filters};
+    others.filters.erase(others.filters.begin() + filter);
+    Node all{Append{}, {}, columns_, {0, cost::kSeek, 0}};
+    for (const ExprPtr& branch : either.args) {
+      Request one = others;
+      add_conditions(branch, one.filters);
+      NodePtr rows = ScanPlanner(planner_, scan_, one).choose(false);
+      if (!rows->as<TableScan>()->has_key_range()) {
+        return;
+      }
+      all.estimate.rows += rows->estimate.rows;
+      all.estimate.total += rows->estimate.total;
+      all.inputs.push_back(std::move(rows));
+      others.filters.push_back(is_not_true(branch));
+    }
+    // Those filters leave out few rows, whatever the estimator makes of them.
+    all.estimate.rows = std::max(all.estimate.rows, paths_.front().estimate.rows);
+    paths_.push_back(std::move(all));
+  }
+
   void add_path(TableScan scan, Conditions rest, bool gives_order) {
     const double entries = std::max(1.0, planner_.estimator().scanned_entries(scan));
     const bool visits_table =
@@ -97,7 +133,7 @@ class ScanPlanner {
 NodePtr Planner::plan_op(const bound::Scan& scan, Request request) {
   if (scan.table->virtual_rows == nullptr) {
     estimator_.note_table(scan);
-    return ScanPlanner(*this, scan, request).choose();
+    return ScanPlanner(*this, scan, request).choose(request.filters.size() <= kMostAlternatives);
   }
   const double build = kVirtualTableRows * cost::kBatchedLookup;
   NodePtr node = make_node({VirtualScan{&scan},
