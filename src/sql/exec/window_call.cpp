@@ -1,16 +1,11 @@
 #include "sql/exec/window_call.h"
 
-#include <cstring>
-
 #include "base/error.h"
-#include "runtime/task.h"
 
 namespace baton::sql::exec {
 namespace {
 
 using bound::WindowFunction;
-
-constexpr std::size_t kQuickFrameRows = 32;
 
 ColumnId column_of(const ExprPtr& expr) { return expr->as<bound::ColumnRef>()->id; }
 
@@ -26,20 +21,17 @@ WindowCall::WindowCall(const bound::WindowCall& call, const plan::Window& window
                        const Scope& scope)
     : function_(call.function),
       args_(positions_of(scope.layout, argument_columns(call))),
-      frame_(call.frame, window, scope),
-      operands_(scope.layout, argument_columns(call)),
-      memory_(scope.state.workspace()) {
+      frame_(call.frame, window, scope) {
   if (function_ == WindowFunction::kAggregate) {
-    aggregate_.emplace(scope.state, *call.aggregate, argument_columns(call), call.id);
-  }
-  if (call.filter) {
-    filter_ = position_of(scope.layout, column_of(call.filter));
+    aggregate_.emplace(call, argument_columns(call), scope);
   }
 }
 
 void WindowCall::start_partition() {
   frame_.start_partition();
-  accumulated_.reset();
+  if (aggregate_) {
+    aggregate_->start_partition();
+  }
   buckets_ = Value();
 }
 
@@ -72,7 +64,7 @@ Value WindowCall::evaluate(const WindowPosition& position, Arena& arena) {
     case WindowFunction::kLead:
       return neighbour(position, 1).copy_to(arena);
     case WindowFunction::kAggregate:
-      return aggregate(position, arena);
+      return aggregate_->evaluate(position.partition, frame_.ranges(position), arena);
     default:
       return nth_in_frame(position).copy_to(arena);
   }
@@ -127,49 +119,6 @@ Value WindowCall::nth_in_frame(const WindowPosition& position) {
     to_skip -= range.end - range.begin;
   }
   return {};
-}
-
-// A frame that only grows adds its new rows to the state. Any other is accumulated afresh.
-Value WindowCall::aggregate(const WindowPosition& position, Arena& arena) {
-  auto ranges = frame_.ranges(position);
-  const std::optional<RowRange> whole =
-      ranges.size() == 1 ? std::optional(ranges.front()) : std::nullopt;
-  if (whole && accumulated_ && whole->begin == accumulated_->begin &&
-      whole->end >= accumulated_->end) {
-    if (whole->end == accumulated_->end) {
-      return result_.copy_to(arena);
-    }
-    ranges.front().begin = accumulated_->end;
-  } else {
-    states_.reset();
-    state_ = states_.allocate(aggregate_->state_bytes());
-    std::memset(state_, 0, aggregate_->state_bytes());
-  }
-  accumulated_ = whole;
-  for (const RowRange& range : ranges) {
-    accumulate(position.partition, range);
-  }
-  scratch_.reset();
-  result_ = aggregate_->finish(state_, scratch_);
-  return result_.copy_to(arena);
-}
-
-void WindowCall::accumulate(RowStore& partition, RowRange rows) {
-  while (rows.begin < rows.end) {
-    const Batch batch = reader_.read(partition, rows.begin, rows.end - rows.begin);
-    const Batch args =
-        filter_ ? operands_.some(batch, true_rows(batch.columns[*filter_], batch.rows, passed_))
-                : operands_.all(batch);
-    if (args) {
-      scratch_.reset();
-      aggregate_->update(args, types::States::single(&state_, 0, states_), scratch_);
-      memory_.require(states_.reserved_bytes());
-    }
-    rows.begin += batch.rows;
-    if (batch.rows > kQuickFrameRows) {
-      runtime::yield_point();
-    }
-  }
 }
 
 }  // namespace baton::sql::exec

@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "sql/exec/aggregate_call.h"
+#include "sql/exec/window_aggregate.h"
 #include "sql/exec/window_frame.h"
 
 namespace baton::sql::exec {
@@ -25,8 +25,6 @@ class WindowCall {
   Value bucket(const WindowPosition& position);
   Value neighbour(const WindowPosition& position, int direction);
   Value nth_in_frame(const WindowPosition& position);
-  Value aggregate(const WindowPosition& position, Arena& arena);
-  void accumulate(RowStore& partition, RowRange rows);
 
   const bound::WindowFunction function_;
   std::vector<std::size_t> args_;
@@ -34,17 +32,7 @@ class WindowCall {
   RowStore::Reader current_;
   RowStore::Reader reader_;
   Value buckets_;
-
-  std::optional<AggregateFunction> aggregate_;
-  std::optional<std::size_t> filter_;
-  Picker operands_;
-  Buffer<RowIndex> passed_;
-  Arena states_;
-  Arena scratch_;
-  Reservation memory_;
-  char* state_ = nullptr;
-  std::optional<RowRange> accumulated_;  // What the state holds, if that is one range.
-  Value result_;                         // Of that range.
+  std::optional<WindowAggregate> aggregate_;
 };
 
 }  // namespace baton::sql::exec
