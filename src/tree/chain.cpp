@@ -1,6 +1,7 @@
 #include "tree/chain.h"
 
 #include "tree/delta.h"
+#include "tree/node.h"
 
 namespace baton::tree {
 namespace {
@@ -54,6 +55,10 @@ void extend_chain(const VersionStore& versions, const Replacement& change, Write
   const Stamp& replaced =
       version.replaced.emplace(old.writer < context.floor ? Stamp{.flags = old.flags} : old);
   version.may_leave_tombstone = stamp.deleted() || replaced.deleted();
+  if (stamp.deleted()) {
+    version.deleted_bytes =
+        NodeView::entry_bytes(version.key.size(), payload_bytes(change.new_value.size()));
+  }
   stamp.depth = (replaced.depth + 1) % Anchor::kSpacing;
 
   const Margins before = replaced.base.margins;
@@ -78,8 +83,9 @@ void extend_chain(const VersionStore& versions, const Replacement& change, Write
 }
 
 VersionStore::Shelf shelf_for(const Version& version, const WriteContext& context) {
-  return version.is_base && context.floor_is_old && version.replaced->writer != version.writer
-             ? VersionStore::Shelf::kBases
+  return (version.is_base || version.may_leave_tombstone) && context.floor_is_old &&
+                 version.replaced->writer != version.writer
+             ? VersionStore::Shelf::kLasting
              : VersionStore::Shelf::kRecent;
 }
 

@@ -33,8 +33,8 @@ struct Replacement {
 void extend_chain(const VersionStore& versions, const Replacement& change, WriteContext& context,
                   Stamp& stamp, Version& version);
 
-// Only a transaction's first change to an entry can go among the bases, so that undoing one shelf
-// and then the other undoes each entry's changes in order.
+// Only a transaction's first change to an entry can go on the lasting shelf, so that undoing one
+// shelf and then the other undoes each entry's changes in order.
 VersionStore::Shelf shelf_for(const Version& version, const WriteContext& context);
 
 }  // namespace baton::tree

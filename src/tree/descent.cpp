@@ -76,6 +76,28 @@ std::optional<Path> copy_node(Forest& forest, TreeId tree, const Target& target,
   return std::nullopt;
 }
 
+// Reads about `budget` nodes on each level, evenly spread, and no leaf but a root.
+double estimate_subtree(Forest& forest, PageId id, int budget) {
+  const auto copy = std::make_unique_for_overwrite<PageBuffer>();
+  for (bool whole = false; !whole;) {
+    const pages::ReadGuard page = forest.pool.read(id);
+    const pages::RacyReads racy;
+    std::copy_n(page.data(), pages::kPageBytes, copy->bytes);
+    whole = page.valid();
+  }
+  const NodeView node(copy->bytes);
+  if (node.level() <= 1) {
+    return 1 + (node.is_leaf() ? 0 : node.count());
+  }
+  const int samples = std::min(node.count(), budget);
+  double pages = 0;
+  for (int sample = 0; sample < samples; ++sample) {
+    const PageId child = node.child(sample * node.count() / samples);
+    pages += estimate_subtree(forest, child, budget / samples) * node.count() / samples;
+  }
+  return 1 + pages;
+}
+
 }  // namespace
 
 int Target::slot_in(const NodeView& node) const {
@@ -233,6 +255,11 @@ std::vector<std::string> cut_range(Forest& forest, TreeId tree, std::string_view
     cuts.push_back(std::move(starts[piece * starts.size() / pieces]));
   }
   return cuts;
+}
+
+std::uint64_t estimate_pages(Forest& forest, TreeId tree) {
+  constexpr int kSampledNodes = 64;
+  return static_cast<std::uint64_t>(estimate_subtree(forest, root_of(tree), kSampledNodes));
 }
 
 std::string key_near(Forest& forest, TreeId tree, double fraction) {

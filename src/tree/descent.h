@@ -59,6 +59,9 @@ void read_ahead(Forest& forest, const Path& path, int step);
 // About how many entries lie between two targets, tombstones included.
 double estimate_between(Forest& forest, TreeId tree, const Target& lower, const Target& upper);
 
+// About how many pages the tree has, from a bounded number of its inner nodes.
+std::uint64_t estimate_pages(Forest& forest, TreeId tree);
+
 // A key about that far through the tree, from 0 to 1. It need not be a live entry's.
 std::string key_near(Forest& forest, TreeId tree, double fraction);
 

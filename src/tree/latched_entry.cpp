@@ -67,7 +67,7 @@ void LatchedEntry::write(
 
   const VersionStore::Shelf shelf = shelf_for(version, context);
   VersionStore::Reservation room =
-      forest_->versions.reserve(shelf, context.lane, context.version.size());
+      forest_->versions.reserve(shelf, context.lane, version, context.version.size());
   on_address(shelf, room.address);
   stamp.base.address = version.is_base ? room.address : VersionAddress{};
   stamp.previous = exists_ ? room.address : VersionAddress{};

@@ -24,6 +24,9 @@ void Version::encode(std::string& out) const {
   to.fixed<std::uint8_t>((may_leave_tombstone ? kTombstone : 0) | (replaced ? kReplaced : 0) |
                          (anchor ? kAnchor : 0) | (is_base ? kBase : 0));
   to.varint(writer).varint(tree).sized(key);
+  if (may_leave_tombstone) {
+    to.varint(deleted_bytes);
+  }
   if (replaced) {
     to.varint(replaced->writer).varint(replaced->statement);
     to.fixed(replaced->packed_flags()).varint(replaced->previous);
@@ -48,6 +51,7 @@ Version Version::decode(std::string_view bytes) {
   version.tree = from.varint<TreeId>();
   version.key = from.sized();
   version.may_leave_tombstone = (parts & kTombstone) != 0;
+  version.deleted_bytes = version.may_leave_tombstone ? from.varint() : 0;
   version.is_base = (parts & kBase) != 0;
   if ((parts & kReplaced) != 0) {
     Stamp& stamp = version.replaced.emplace();

@@ -38,6 +38,7 @@ struct Version {
   std::string_view key;
   bool may_leave_tombstone = false;  // The change made one, or undoing it would.
   bool is_base = false;
+  std::size_t deleted_bytes = 0;  // The size of the tombstone, if the change made one.
   // None if the key was new. Only a base keeps the base before it: any other change left that
   // alone.
   std::optional<Stamp> replaced;

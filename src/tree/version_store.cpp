@@ -36,23 +36,48 @@ void read_consistently(pages::BufferPool& pool, VersionPageNumber number, const 
 
 }  // namespace
 
+void VersionPageSummary::add(const Version& version, std::size_t end_offset) {
+  newest_writer = std::max(newest_writer, version.writer);
+  used_bytes = end_offset;
+  tombstones += version.may_leave_tombstone ? 1 : 0;
+}
+
 VersionStore::Reservation VersionStore::reserve(Shelf shelf, unsigned lane_number,
-                                                std::size_t version_bytes) {
+                                                const Version& version, std::size_t version_bytes) {
   Lane& lane = lanes_[raw(shelf) * kLanes + lane_number % kLanes];
   std::unique_lock lock(lane.mutex);
   const std::size_t bytes = sizeof(Length) + version_bytes;
-  const bool opens = !lane.page || lane.used_bytes + bytes > kPageBytes;
+  const bool opens = !lane.page || lane.summary.used_bytes + bytes > kPageBytes;
   if (opens) {
+    close_page(lane);
     lane.page = end_++;
-    lane.used_bytes = kFirstOffset;
-    mark_opening(*lane.page);
+    lane.summary = {.used_bytes = kFirstOffset};
+    deletions_.note_opening(*lane.page);
   }
   // This can fail, so it comes first: a gap in a page would hide the versions after it.
   const PageId id = version_page_id(*lane.page);
   pages::WriteGuard page = opens ? pool_.create(id) : pool_.write(id);
-  const VersionAddress address{*lane.page * kPageBytes + lane.used_bytes};
-  lane.used_bytes += bytes;
+  const VersionAddress address{*lane.page * kPageBytes + lane.summary.used_bytes};
+  lane.summary.add(version, lane.summary.used_bytes + bytes);
+  deletions_.add(version.deleted_bytes);
   return {std::move(lock), std::move(page), address};
+}
+
+void VersionStore::close_page(Lane& lane) {
+  if (!lane.page) {
+    return;
+  }
+  const std::scoped_lock lock(summaries_lock_);
+  const std::size_t index = *lane.page - first_summary_;
+  summaries_.resize(std::max(summaries_.size(), index + 1));
+  summaries_[index] = lane.summary;
+  lane.page.reset();
+}
+
+std::optional<VersionPageSummary> VersionStore::remembered_summary(VersionPageNumber number) const {
+  const std::scoped_lock lock(summaries_lock_);
+  const bool in_range = number >= first_summary_ && number - first_summary_ < summaries_.size();
+  return in_range ? summaries_[number - first_summary_] : std::nullopt;
 }
 
 // Has an effect only in replay, which has one thread: a primary's end is past all of its pages.
@@ -62,25 +87,12 @@ void VersionStore::extend_to(VersionPageNumber end) {
   }
 }
 
-void VersionStore::mark_opening(VersionPageNumber number) {
-  const std::scoped_lock lock(marks_lock_);
-  const Mark mark{number, deleted_};
-  if (mark.page > marks_.back().page && mark.deleted > marks_.back().deleted) {
-    marks_.push_back(mark);
-  }
-}
-
-auto VersionStore::mark_of(VersionPageNumber number) const -> std::deque<Mark>::const_iterator {
-  return std::prev(std::ranges::upper_bound(marks_, number, {}, &Mark::page));
-}
-
 std::uint64_t VersionStore::bytes_kept_from(VersionPageNumber number) const {
   const VersionPageNumber end = end_;
   if (number >= end) {
     return 0;
   }
-  const std::scoped_lock lock(marks_lock_);
-  return (end - number) * kPageBytes + deleted_ - mark_of(number)->deleted;
+  return (end - number) * kPageBytes + deletions_.bytes_since(number);
 }
 
 std::optional<pages::WriteGuard> VersionStore::latch_to_redo(pages::Redo& redo,
@@ -93,7 +105,7 @@ std::optional<pages::WriteGuard> VersionStore::latch_to_redo(pages::Redo& redo,
     return redo.latch(version_page_id(number));
   }
   extend_to(number + 1);
-  mark_opening(number);
+  deletions_.note_opening(number);
   return redo.create(version_page_id(number));
 }
 
@@ -104,9 +116,7 @@ void VersionStore::put(pages::WriteGuard& page, VersionAddress address, const Ve
   const char* end = std::ranges::copy(encoded, at + sizeof(Length)).out;
 
   VersionPageSummary summary = summary_of(page.data());
-  summary.newest_writer = std::max(summary.newest_writer, version.writer);
-  summary.used_bytes = end - page.data();
-  summary.tombstones += version.may_leave_tombstone ? 1 : 0;
+  summary.add(version, end - page.data());
   store(page.data() + kSummaryOffset, summary);
 }
 
@@ -125,6 +135,9 @@ std::optional<Version> VersionStore::read(VersionAddress address, std::string& b
 }
 
 VersionPageSummary VersionStore::summary(VersionPageNumber number) const {
+  if (const std::optional<VersionPageSummary> remembered = remembered_summary(number)) {
+    return *remembered;
+  }
   VersionPageSummary summary;
   read_consistently(pool_, number, [&](const char* page) { summary = summary_of(page); });
   return summary;
@@ -146,8 +159,11 @@ VersionPage VersionStore::read_page(VersionPageNumber number) const {
   return copy;
 }
 
-void VersionStore::prefetch(VersionPageNumber number) const {
-  pool_.expect(version_page_id(number));
+void VersionStore::prefetch_for_cleanup(VersionPageNumber number) const {
+  if (const auto remembered = remembered_summary(number);
+      !remembered || remembered->tombstones > 0) {
+    pool_.expect(version_page_id(number));
+  }
 }
 
 void VersionStore::prefetch(VersionAddress address) const {
@@ -160,8 +176,8 @@ VersionPageNumber VersionStore::close_pages(TxnId floor) {
   VersionPageNumber first_open = end_;
   for (Lane& lane : lanes_) {
     const std::scoped_lock lock(lane.mutex);
-    if (lane.page && summary(*lane.page).newest_writer < floor) {
-      lane.page.reset();
+    if (lane.summary.newest_writer < floor) {
+      close_page(lane);
     }
     first_open = std::min(first_open, lane.page.value_or(first_open));
   }
@@ -173,9 +189,11 @@ void VersionStore::drop_before(VersionPageNumber number) {
     begin_ = number;
     extend_to(number);
     pool_.drop_versions_before(version_page_id(number));
-    const std::scoped_lock lock(marks_lock_);
-    marks_.erase(marks_.begin(), mark_of(number));
-    marks_.front().page = 0;
+    deletions_.forget_before(number);
+    const std::scoped_lock lock(summaries_lock_);
+    const std::size_t passed = number - std::min(number, first_summary_);
+    summaries_.erase(summaries_.begin(), summaries_.begin() + std::min(passed, summaries_.size()));
+    first_summary_ += passed;
   }
 }
 

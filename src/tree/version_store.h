@@ -18,6 +18,7 @@
 #include "pages/buffer_pool.h"
 #include "pages/redo.h"
 #include "runtime/sync.h"
+#include "tree/deletion_tally.h"
 #include "tree/version.h"
 
 namespace baton::tree {
@@ -37,6 +38,8 @@ struct VersionPageSummary {
   TxnId newest_writer{};
   std::uint16_t used_bytes = 0;
   std::uint16_t tombstones = 0;  // Versions with may_leave_tombstone.
+
+  void add(const Version& version, std::size_t end_offset);
 };
 
 // A private copy of a page's versions, oldest first.
@@ -51,8 +54,9 @@ struct VersionPage {
 
 class VersionStore {
  public:
-  // What only an old snapshot will read is kept apart, so that it takes few pages of the cache.
-  enum class Shelf : std::uint8_t { kRecent, kBases };
+  // What will be read long after it is written is kept apart, so that it takes few pages: the bases
+  // of an old snapshot, and the deletes that cleanup must find after it.
+  enum class Shelf : std::uint8_t { kRecent, kLasting };
   static constexpr unsigned kShelves = 2;
   static constexpr unsigned kLanes = 32;  // On each shelf.
 
@@ -63,8 +67,9 @@ class VersionStore {
     VersionAddress address;
   };
 
-  VersionStore(pages::BufferPool& pool, VersionPageNumber begin, VersionPageNumber end)
-      : pool_(pool), begin_(begin), end_(end) {}
+  VersionStore(pages::BufferPool& pool, VersionPageNumber begin, VersionPageNumber end,
+               std::string_view deletions)
+      : pool_(pool), begin_(begin), end_(end), deletions_(deletions), first_summary_(end) {}
 
   VersionPageNumber begin() const { return begin_; }
   VersionPageNumber end() const { return end_; }
@@ -73,7 +78,8 @@ class VersionStore {
   }
 
   // A lane's addresses only rise.
-  Reservation reserve(Shelf shelf, unsigned lane, std::size_t version_bytes);
+  Reservation reserve(Shelf shelf, unsigned lane, const Version& version,
+                      std::size_t version_bytes);
   // For replay, where the primary has chosen the address. None if the page is dropped or lacking.
   std::optional<pages::WriteGuard> latch_to_redo(pages::Redo& redo, VersionAddress address);
   static void put(pages::WriteGuard& page, VersionAddress address, const Version& version,
@@ -85,14 +91,14 @@ class VersionStore {
                               Source source = Source::kAnywhere) const;
   VersionPageSummary summary(VersionPageNumber number) const;
   VersionPage read_page(VersionPageNumber number) const;
-  // Start bringing a page into memory, or a version into the CPU's cache.
-  void prefetch(VersionPageNumber number) const;
+  // Starts bringing a page into memory, unless it is known to name no tombstone.
+  void prefetch_for_cleanup(VersionPageNumber number) const;
+  // Starts bringing a version into the CPU's cache.
   void prefetch(VersionAddress address) const;
 
-  // A deleted entry stays in its leaf for as long as its version stays here.
-  void count_deleted(std::size_t bytes) { deleted_.fetch_add(bytes, std::memory_order_relaxed); }
+  DeletionTally& deletions() { return deletions_; }
   // What keeping this page and all later ones costs: those pages, and the entries deleted since it
-  // was opened. Entries deleted before this process started may be left out.
+  // was opened.
   std::uint64_t bytes_kept_from(VersionPageNumber number) const;
 
   // Closes the open pages whose writers are all below `floor`. Returns a number below which no
@@ -104,28 +110,24 @@ class VersionStore {
   struct alignas(kCacheLineBytes) Lane {
     runtime::Mutex mutex;
     std::optional<VersionPageNumber> page;
-    std::size_t used_bytes = 0;
-  };
-
-  // How many bytes had been deleted when this page was opened, and each page up to the next mark.
-  struct Mark {
-    VersionPageNumber page;
-    std::uint64_t deleted;
+    VersionPageSummary summary;
   };
 
   void extend_to(VersionPageNumber end);
-  void mark_opening(VersionPageNumber number);
-  // Requires marks_lock_.
-  std::deque<Mark>::const_iterator mark_of(VersionPageNumber number) const;
+  void close_page(Lane& lane);
+  std::optional<VersionPageSummary> remembered_summary(VersionPageNumber number) const;
 
   pages::BufferPool& pool_;
   std::atomic<VersionPageNumber> begin_;
   std::atomic<VersionPageNumber> end_;
   std::array<Lane, std::size_t{kShelves} * kLanes> lanes_;
 
-  alignas(kCacheLineBytes) std::atomic<std::uint64_t> deleted_ = 0;
-  mutable SpinLock marks_lock_;
-  std::deque<Mark> marks_ = {Mark{0, 0}};  // Both fields rise, and the first page is zero.
+  DeletionTally deletions_;
+
+  // Of the pages that this process filled, so that cleanup reads only those with tombstones.
+  mutable SpinLock summaries_lock_;
+  std::deque<std::optional<VersionPageSummary>> summaries_;  // Guarded by summaries_lock_.
+  VersionPageNumber first_summary_ = 0;                      // Guarded by summaries_lock_.
 };
 
 }  // namespace baton::tree

@@ -62,9 +62,6 @@ void WriteRecord::apply_to_leaf(Forest& forest, pages::WriteGuard& page) const {
   CHECK(node.holds(slot, version.key), "page {} lacks the entry that a record changes", raw(leaf));
   const std::string_view delta = change.empty() ? version.delta : change;
   const std::string_view old_value = value_of(node.payload(slot));
-  if (stamp.deleted() && !version.replaced->deleted()) {
-    forest.versions.count_deleted(node.entry_bytes(slot));
-  }
   Stamp newest = stamp;
   if (!version.is_base && version.replaced->previous != VersionAddress{}) {
     newest.base = Stamp::of(node.payload(slot)).base;
@@ -97,6 +94,7 @@ void WriteRecord::replay(Forest& forest, const log::Record& record) const {
   if (auto page = forest.versions.latch_to_redo(redo, address)) {
     replay_on(forest, record.end, *page);
   }
+  forest.versions.deletions().add(version.deleted_bytes);
   if (auto page = redo.latch(leaf)) {
     replay_on(forest, record.end, *page);
   } else {

@@ -1,6 +1,7 @@
 #include "txn/cleanup.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/schedule_point.h"
 #include "tree/descent.h"
@@ -12,7 +13,7 @@ namespace baton::txn {
 namespace {
 
 constexpr tree::VersionPageNumber kPagesPerStep = 1024;
-constexpr tree::VersionPageNumber kReadAheadPages = 64;
+constexpr tree::VersionPageNumber kReadAheadPages = 256;
 
 // Every snapshot taken while a writer was open has that writer as its xmin, however new it is. So
 // once the writer has been ended, they get time to finish before they too count as old.
@@ -34,7 +35,7 @@ bool Cleanup::step() {
       break;
     }
     for (; asked < std::min(cleaned_ + kReadAheadPages, end); ++asked) {
-      versions.prefetch(asked);
+      versions.prefetch_for_cleanup(asked);
     }
     if (summary.tombstones > 0) {
       remove_tombstones(cleaned_, floor);
@@ -56,18 +57,37 @@ void Cleanup::raise_floor() {
   }
 }
 
-// Ends just the snapshots that keep the pages beyond the limit.
-void Cleanup::enforce_retention_limit() {
-  tree::VersionStore& versions = core_.forest.versions;
-  const auto is_excess = [&](tree::VersionPageNumber page) {
-    return versions.bytes_kept_from(page) > core_.options.retention_bytes;
-  };
-  if (!is_excess(cleaned_)) {
-    return;
-  }
+// The least floor under which what is kept fits the limit, or zero if it fits already.
+TxnId Cleanup::floor_for_limit() const {
+  const tree::VersionStore& versions = core_.forest.versions;
+  const std::uint64_t limit = core_.options.retention_bytes;
   TxnId needed{};
-  for (auto page = cleaned_; page < cleaned_ + kPagesPerStep && is_excess(page); ++page) {
+  tree::VersionPageNumber page = cleaned_;
+  for (; page < cleaned_ + kPagesPerStep && versions.bytes_kept_from(page) > limit; ++page) {
     needed = std::max(needed, successor(versions.summary(page).newest_writer));
+  }
+  if (needed != TxnId{}) {
+    return needed;
+  }
+  // A drop takes no new space, so the largest is not counted: no one drop ends a snapshot.
+  const std::map<TxnId, std::uint64_t> dropped = list_dropped_bytes(core_.forest);
+  std::uint64_t kept = versions.bytes_kept_from(page);
+  std::uint64_t largest = 0;
+  for (const auto& [writer, bytes] : dropped | std::views::reverse) {
+    kept += std::min(bytes, largest);
+    largest = std::max(bytes, largest);
+    if (kept > limit) {
+      return successor(writer);
+    }
+  }
+  return {};
+}
+
+// Ends just the snapshots that keep what is beyond the limit.
+void Cleanup::enforce_retention_limit() {
+  const TxnId needed = floor_for_limit();
+  if (needed == TxnId{}) {
+    return;
   }
   const TxnId oldest_writer = core_.order.published()->xmin();
   if (oldest_writer < needed) {
@@ -90,6 +110,7 @@ void Cleanup::enforce_retention_limit() {
 
 void Cleanup::remove_tombstones(tree::VersionPageNumber page, TxnId floor) {
   tree::Forest& forest = core_.forest;
+  schedule_point("cleanup.before_page");
   const tree::VersionPage versions = forest.versions.read_page(page);
   std::string value;
   for (const tree::VersionPage::Item& item : versions.items) {

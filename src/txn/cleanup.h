@@ -26,6 +26,7 @@ class Cleanup {
   };
 
   void raise_floor();
+  TxnId floor_for_limit() const;
   void enforce_retention_limit();
   void remove_tombstones(tree::VersionPageNumber page, TxnId floor);
   void drop_cleaned_pages();

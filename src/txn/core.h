@@ -23,7 +23,9 @@ struct Core {
   Core(StoreOptions store_options, pages::Storage& storage, const ReplayState& start)
       : options(std::move(store_options)),
         log(storage.log()),
-        forest{storage.pool(), log, {storage.pool(), start.versions_begin, start.versions_end}},
+        forest{storage.pool(),
+               log,
+               {storage.pool(), start.versions_begin, start.versions_end, start.deletions}},
         order(log, start.snapshot),
         pins(order, start.floor),
         slots(*this, start.slots) {}

@@ -15,6 +15,7 @@ using tree::LatchedEntry;
 struct Grave {
   std::string key;
   TreeId tree;
+  std::uint64_t bytes;
 };
 
 std::vector<Grave> graves_below(tree::Forest& forest, TxnId floor) {
@@ -27,8 +28,9 @@ std::vector<Grave> graves_below(tree::Forest& forest, TxnId floor) {
     for (int slot = leaf.lower_bound(from); slot < leaf.count() && leaf.key(slot) < end; ++slot) {
       const std::string_view payload = leaf.payload(slot);
       if (!tree::Stamp::of(payload).deleted()) {
+        ByteReader value(tree::value_of(payload));
         graves.push_back(
-            {std::string(leaf.key(slot)), load<TreeId>(tree::value_of(payload).data())});
+            {std::string(leaf.key(slot)), value.fixed<TreeId>(), value.fixed<std::uint64_t>()});
       }
     }
   }
@@ -43,19 +45,35 @@ std::string grave_key(TxnId writer, std::uint64_t serial) {
   return key;
 }
 
-std::string grave_value(TreeId tree) {
+std::string grave_value(TreeId tree, std::uint64_t bytes) {
   std::string value;
-  ByteWriter(value).fixed(tree);
+  ByteWriter(value).fixed(tree).fixed(bytes);
   return value;
 }
 
 TreeId plant_with_grave(tree::Forest& forest, TxnId writer, std::string_view key) {
-  LatchedEntry grave = *LatchedEntry::find(forest, kGraveyardTree, key, sizeof(TreeId));
+  LatchedEntry grave = *LatchedEntry::find(forest, kGraveyardTree, key, grave_value({}, 0).size());
   tree::PageChange change(forest);
   const TreeId planted = tree::plant(change, tree::allocate_page(forest, change));
-  std::move(grave).put(change, {.writer = writer}, grave_value(planted));
+  std::move(grave).put(change, {.writer = writer}, grave_value(planted, 0));
   change.commit();
   return planted;
+}
+
+std::map<TxnId, std::uint64_t> list_dropped_bytes(tree::Forest& forest) {
+  std::map<TxnId, std::uint64_t> dropped;
+  for (const Grave& grave : graves_below(forest, TxnId{UINT64_MAX})) {
+    dropped[TxnId{__builtin_bswap64(load<std::uint64_t>(grave.key.data()))}] += grave.bytes;
+  }
+  return dropped;
+}
+
+std::uint64_t dropped_bytes_kept(tree::Forest& forest, TxnId xmin) {
+  std::uint64_t kept = 0;
+  for (const auto& [writer, bytes] : list_dropped_bytes(forest)) {
+    kept += writer >= xmin ? bytes : 0;
+  }
+  return kept;
 }
 
 void free_dead_trees(tree::Forest& forest, TxnId floor) {

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 
 #include "tree/forest.h"
@@ -16,11 +17,16 @@ inline constexpr TreeId kGraveyardTree{3};
 
 // Keys sort by transaction. `serial` tells one transaction's entries apart.
 std::string grave_key(TxnId writer, std::uint64_t serial);
-std::string grave_value(TreeId tree);
+std::string grave_value(TreeId tree, std::uint64_t bytes);
 
 // Allocates a root together with its entry.
 TreeId plant_with_grave(tree::Forest& forest, TxnId writer, std::string_view key);
 
 void free_dead_trees(tree::Forest& forest, TxnId floor);
+
+// The trees that wait to be freed, as the bytes that each transaction dropped.
+std::map<TxnId, std::uint64_t> list_dropped_bytes(tree::Forest& forest);
+// Of those, what a snapshot with this xmin keeps.
+std::uint64_t dropped_bytes_kept(tree::Forest& forest, TxnId xmin);
 
 }  // namespace baton::txn

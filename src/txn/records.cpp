@@ -48,6 +48,7 @@ std::string ReplayState::encode() const {
   ByteWriter to(bytes);
   snapshot.encode(to);
   to.varint(floor).varint(next_id).varint(versions_begin).varint(versions_end).sized(slots);
+  to.sized(deletions);
   for (const auto& [id, span] : writers) {
     to.varint(id).varint(span.first).varint(span.last);
   }
@@ -62,6 +63,7 @@ ReplayState ReplayState::decode(std::string_view bytes) {
   ReplayState state{Snapshot::decode(from), from.varint<TxnId>(), from.varint<TxnId>(),
                     from.varint(), from.varint()};
   state.slots = from.sized();
+  state.deletions = from.sized();
   while (!from.done()) {
     const auto id = from.varint<TxnId>();
     state.writers[id] = {from.varint(), from.varint()};

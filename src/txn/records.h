@@ -41,6 +41,7 @@ struct ReplayState {
   tree::VersionPageNumber versions_end = 0;
   std::map<TxnId, VersionSpan> writers;  // Unfinished transactions that have changed something.
   std::string slots;                     // As SlotTable encodes them. Exact too.
+  std::string deletions;                 // As tree::DeletionTally encodes them.
 
   std::string encode() const;
   // Empty bytes are the state of an empty log.

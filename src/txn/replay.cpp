@@ -111,7 +111,8 @@ pages::Checkpoint Replay::checkpoint() {
                           core_.forest.versions.begin(),
                           core_.forest.versions.end(),
                           writers_.all(),
-                          core_.slots.table().freeze().encoded};
+                          core_.slots.table().freeze().encoded,
+                          core_.forest.versions.deletions().encode()};
   return {Lsn{position_.value()}, state.encode()};
 }
 

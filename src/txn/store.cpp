@@ -153,6 +153,7 @@ pages::Checkpoint Store::capture_checkpoint() {
     state.slots = slots.encoded;
     state.versions_begin = versions.begin();
     state.versions_end = versions.end();
+    state.deletions = core_->forest.versions.deletions().encode();
     core_->participants.list_writers(state.versions_end, state.writers);
     std::erase_if(state.writers,
                   [&](const auto& writer) { return state.snapshot.finished(writer.first); });
@@ -221,12 +222,13 @@ std::uint64_t Store::bytes_retained_for(TxnId xmin) const {
   const auto numbers = std::views::iota(begin, std::max(begin, versions.end()));
   const auto first_kept = std::ranges::partition_point(
       numbers, [&](auto page) { return versions.summary(page).newest_writer < xmin; });
-  return first_kept == numbers.end() ? 0 : versions.bytes_kept_from(*first_kept);
+  return dropped_bytes_kept(core_->forest, xmin) +
+         (first_kept == numbers.end() ? 0 : versions.bytes_kept_from(*first_kept));
 }
 
 std::uint64_t Store::retained_bytes() const {
   const tree::VersionStore& versions = core_->forest.versions;
-  return versions.bytes_kept_from(versions.begin());
+  return dropped_bytes_kept(core_->forest, {}) + versions.bytes_kept_from(versions.begin());
 }
 
 std::uint64_t Store::stored_bytes() const {

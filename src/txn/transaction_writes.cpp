@@ -80,7 +80,8 @@ TreeId Transaction::build_tree(absl::FunctionRef<std::optional<Entry>()> next) {
 
 void Transaction::drop_tree(TreeId tree) {
   require_primary();
-  insert(newest_view(), kGraveyardTree, next_grave_key(), grave_value(tree));
+  const std::uint64_t bytes = tree::estimate_pages(core_.forest, tree) * pages::kPageBytes;
+  insert(newest_view(), kGraveyardTree, next_grave_key(), grave_value(tree, bytes));
 }
 
 Lsn Transaction::write_counter(std::string_view key, std::string_view value) {

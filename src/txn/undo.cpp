@@ -83,7 +83,7 @@ void UndoList::add(Shelf shelf, tree::VersionAddress address) {
 }
 
 void UndoList::undo_after(tree::Forest& forest, TxnId writer, const Mark& kept) {
-  for (const Shelf shelf : {Shelf::kRecent, Shelf::kBases}) {
+  for (const Shelf shelf : {Shelf::kRecent, Shelf::kLasting}) {
     std::vector<tree::VersionPageNumber>& pages = pages_[raw(shelf)];
     const tree::VersionAddress last_kept = kept[raw(shelf)];
     for (; last_[raw(shelf)] > last_kept && !pages.empty(); pages.pop_back()) {
@@ -103,11 +103,11 @@ void UndoList::clear() {
   last_ = {};
 }
 
-// Page order does not say whether a base came before or after a version on the other shelf.
+// Page order does not say which of two versions on different shelves came first.
 void undo_page(tree::Forest& forest, TxnId writer, tree::VersionPageNumber page) {
   undo_each(forest, writer, page, {},
             [](tree::Forest& trees, const tree::Version& version, tree::VersionAddress address) {
-              version.is_base ? undo_entry(trees, version) : undo_change(trees, version, address);
+              version.replaced ? undo_entry(trees, version) : undo_change(trees, version, address);
             });
 }
 

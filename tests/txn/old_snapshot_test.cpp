@@ -218,6 +218,67 @@ TEST_F(OldSnapshotTest, ADroppedTreeLastsAsLongAsItsReaders) {
   EXPECT_EQ(allocated_pages(), 0U);
 }
 
+TEST_F(OldSnapshotTest, DroppedTreesCountAsRetainedButNoOneDropEndsASnapshot) {
+  options_.retention_bytes = 1 << 20;
+  restart_primary();
+  const TreeId first = tree_;
+  fill(0, 1000, 1500);
+  Client ddl(primary(), tree_);
+  tree_ = ddl.create_tree();
+  ddl.commit();
+  fill(0, 1000, 1500);
+  primary().clean_up();
+  const auto tree_bytes = static_cast<double>(allocated_pages() * pages::kPageBytes / 2);
+  Client old(primary(), first, Isolation::kRepeatableRead);
+  const Rows all = old.rows();
+
+  ddl.drop_tree(first);
+  ddl.commit();
+  primary().clean_up();
+  catch_up();
+  EXPECT_NEAR(primary().horizon_holders().front().retained_bytes, tree_bytes, tree_bytes / 10);
+  EXPECT_NEAR(replica().retained_bytes(), tree_bytes, tree_bytes / 10);
+  EXPECT_TRUE(old.rows() == all);
+
+  ddl.drop_tree(tree_);
+  ddl.commit();
+  primary().clean_up();
+  EXPECT_EQ(state_of([&] { old.rows(); }), "40001");
+}
+
+TEST_F(OldSnapshotTest, DeletedRowsStillCountAsRetainedAfterARestart) {
+  Client client(primary(), tree_);
+  for (std::uint64_t number = 0; number < 600; ++number) {
+    client.put_new(key_of(number), std::string(3000, 'v'));
+  }
+  client.commit();
+  remove_range(0, 300);
+  catch_up();
+  ASSERT_TRUE(replica().storage().checkpoint_now(kNever));
+  remove_range(300, 600);
+  catch_up();
+  const std::uint64_t retained = replica().retained_bytes();
+  EXPECT_GT(retained, 600U * 3000);
+  restart_replica();
+  catch_up();
+  EXPECT_EQ(replica().retained_bytes(), retained);
+}
+
+TEST_F(OldSnapshotTest, CleanupAfterAnOldSnapshotReadsOnlyThePagesOfDeletes) {
+  options_.old_snapshot_transactions = 0;
+  restart_primary();
+  fill(0, 101);
+  primary().clean_up();
+  Client writer(primary(), tree_);
+  for (std::uint64_t number = 1; number <= 100; ++number) {
+    writer.set(key_of(0), std::string(kMaxValueBytes, static_cast<char>(number)));
+    writer.remove(key_of(number));
+    writer.commit();
+  }
+  EXPECT_EQ(count_visits("cleanup.before_page", [&] { primary().clean_up(); }), 1);
+  EXPECT_EQ(primary().retained_bytes(), 0U);
+}
+
 TEST_F(OldSnapshotTest, ABuiltTreeIsReadableAndARollbackFreesIt) {
   Rows rows;
   for (std::uint64_t number = 0; number < 3000; ++number) {
