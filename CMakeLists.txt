@@ -39,6 +39,7 @@ foreach(layer IN LISTS BATON_LAYERS)
   add_subdirectory(src/${layer})
 endforeach()
 
+add_subdirectory(packaging)
 add_subdirectory(bench)
 add_subdirectory(bench/engine)
 add_subdirectory(bench/handoffs)

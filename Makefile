@@ -6,7 +6,7 @@ CORES := $(shell nproc)
 PYTEST := $(PYTHON) -m pytest -q --numprocesses=$(shell expr \( $(CORES) + 3 \) / 4)
 CTEST := ctest --parallel $(CORES) --output-on-failure --no-tests=error --progress --test-dir
 CXX_FILES = $(shell find src tests bench -name '*.cpp' -o -name '*.h')
-SHELL_FILES = .ci/run $(shell find scripts models -name '*.sh')
+SHELL_FILES = .ci/run $(shell find scripts models -name '*.sh') $(wildcard packaging/debian/*)
 
 # Passed to bench/run_night.py, as in `make night NIGHT="--size full"`.
 NIGHT ?= --size small
@@ -18,12 +18,15 @@ TIDY_FILES ?=
 SANITIZE_build-asan := address,undefined
 SANITIZE_build-tsan := thread
 
-.PHONY: all night handoffs test format clean
+.PHONY: all deb night handoffs test format clean
 .PHONY: lint lint-format lint-python lint-shell lint-cpp sanitize sanitize-asan sanitize-tsan
 .NOTPARALLEL:  # Ninja and the test runners use every core already.
 
 all: packages-build build/build.ninja
 	cmake --build build --target baton
+
+deb: all
+	cd build && cpack
 
 night: packages-night build/build.ninja
 	cmake --build build --target baton night_dump night_lag

@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "base/error.h"
+#include "cli/check.h"
 #include "cli/dump/dump.h"
 #include "cli/dump/restore.h"
 #include "cli/init/init.h"
@@ -64,13 +65,18 @@ CLI::Validator size_in_bytes() {
 }
 
 template <typename Options>
-void add_dump_options(CLI::App& command, Options& options) {
+void add_client_options(CLI::App& command, Options& options) {
   command.add_option("-d,--dbname", options.conninfo,
                      "A libpq connection string; the PG* environment variables fill in the rest");
-  command.add_option("-f,--folder", options.folder, "The dump's folder")->required();
   command.add_option("-j,--jobs", options.jobs, "How many sessions work at once")
       ->check(CLI::Range(1, kMostJobs))
       ->capture_default_str();
+}
+
+template <typename Options>
+void add_dump_options(CLI::App& command, Options& options) {
+  add_client_options(command, options);
+  command.add_option("-f,--folder", options.folder, "The dump's folder")->required();
 }
 
 void add_up(CLI::App& app) {
@@ -163,12 +169,20 @@ void add_restore(CLI::App& app) {
   auto options = std::make_shared<RestoreOptions>();
   CLI::App& command = *app.add_subcommand("restore", "Check a dump, then load it");
   add_dump_options(command, *options);
-  CLI::Option* check =
+  CLI::Option* check_only =
       command.add_flag("--check", options->check_only, "Only check it, with no database");
   command
       .add_flag("--share", options->share_only, "Only the parts that were written to this folder")
-      ->needs(check);
+      ->needs(check_only);
   command.callback([options] { restore(*options); });
+}
+
+void add_check(CLI::App& app) {
+  auto options = std::make_shared<CheckOptions>();
+  CLI::App& command = *app.add_subcommand("check", "Verify each node's pages, trees and indexes");
+  add_client_options(command, *options);
+  command.add_flag("!--no-discover", options->discover, "Check only the node that is named");
+  command.callback([options] { check(*options); });
 }
 
 void add_switchover(CLI::App& app) {
@@ -224,7 +238,7 @@ int run_command_line(int argc, char** argv) {
   CLI::App app("A multi-version transactional store that speaks the PostgreSQL protocol", "baton");
   app.set_version_flag("--version", "baton " BATON_VERSION);
   app.require_subcommand(1);
-  for (const auto add : {add_up, add_init, add_serve, add_status, add_dump, add_restore,
+  for (const auto add : {add_up, add_init, add_serve, add_status, add_dump, add_restore, add_check,
                          add_switchover, add_recover, add_forget, add_verifier}) {
     add(app);
   }

@@ -47,6 +47,7 @@ Folder::Folder(fs::path dir, std::string cluster_name)
   if (cluster_id_.empty() && pages::inspect_folder({.dir = dir_}) != pages::FolderState::kEmpty) {
     throw refusal(dir_, "holds data, but has lost the file that says whose it is");
   }
+  pages::require_known_format(dir_);
 }
 
 std::string Folder::read_cluster_id(const fs::path& dir, const std::string& cluster_name) {

@@ -11,7 +11,6 @@ namespace {
 
 constexpr const char* kLockFile = "lock";
 constexpr const char* kCopyingFile = "copying";
-constexpr const char* kCheckpointFile = "checkpoint";
 constexpr const char* kLogDir = "log";
 constexpr const char* kPagesDir = "pages";
 

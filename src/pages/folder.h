@@ -16,6 +16,8 @@
 
 namespace baton::pages {
 
+inline constexpr const char* kCheckpointFile = "checkpoint";
+
 struct StorageOptions {
   std::filesystem::path dir;
   std::size_t memory_bytes = 256 << 20;                // The buffer pool and the log's buffer.

@@ -17,6 +17,16 @@ constexpr log::FileFormat kCheckpointFormat{"BATONCKP", 1};
 
 }  // namespace
 
+void require_known_format(const std::filesystem::path& dir) {
+  try {
+    kCheckpointFormat.read(log::system_disk(), dir / kCheckpointFile);
+  } catch (const SqlError& error) {
+    if (error.state == sqlstate::kFeatureNotSupported) {
+      throw;
+    }
+  }
+}
+
 LocalStore::LocalStore(const Folder& folder)
     : disk_(folder.disk()),
       checkpoint_file_(folder.checkpoint_file()),

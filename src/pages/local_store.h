@@ -16,6 +16,10 @@
 
 namespace baton::pages {
 
+// Throws SqlError (0A000) if the folder's checkpoint has a format that this build does not read.
+// Changes nothing, and leaves damage for whoever opens the folder to find.
+void require_known_format(const std::filesystem::path& dir);
+
 class LocalStore final : public PageStore {
  public:
   // Changes nothing on disk, so that a folder that is refused stays untouched.

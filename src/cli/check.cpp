@@ -1,0 +1,97 @@
+#include "cli/check.h"
+
+#include <fmt/core.h>
+
+#include <atomic>
+#include <optional>
+#include <vector>
+
+#include "cli/client/connection.h"
+#include "cli/client/parallel.h"
+
+namespace baton::cli {
+namespace {
+
+constexpr std::size_t kNodesAtOnce = 16;
+constexpr std::chrono::seconds kConnectLimit{10};
+constexpr std::chrono::hours kStepLimit{24 * 7};  // A step says nothing until it has finished.
+
+struct Step {
+  std::string subject;
+  std::string sql;  // Gives a row for each finding.
+};
+
+// A step looks its table up again, so one that has been dropped meanwhile is skipped.
+std::vector<Step> plan_steps(Connection& node, std::size_t jobs) {
+  std::vector<Step> steps = {{"catalog", "SELECT unnest(baton_check())"}};
+  for (std::size_t part = 0; part < jobs; ++part) {
+    steps.push_back({"disk", fmt::format("SELECT unnest(baton_check_pages({}, {}))", part, jobs)});
+  }
+  for (const Row& table :
+       node.query("SELECT oid, oid::regclass FROM pg_class WHERE relkind = 'r' AND oid >= 16384")) {
+    steps.push_back({"table " + table[1],
+                     "SELECT unnest(baton_check(oid)) FROM pg_class WHERE oid = " + table[0]});
+  }
+  return steps;
+}
+
+// Returns whether the node is sound.
+bool check_node(const CheckOptions& options, const Address& address) {
+  std::vector<std::optional<Connection>> sessions(options.jobs);
+  const auto session = [&](std::size_t worker) -> Connection& {
+    if (!sessions[worker]) {
+      sessions[worker].emplace(options.conninfo, address, kConnectLimit).set_patience(kStepLimit);
+    }
+    return *sessions[worker];
+  };
+  std::atomic<std::size_t> findings = 0;
+  const auto report = [&](const std::string& subject, const std::string& finding) {
+    fmt::print("{}: {}: {}\n", address.text(), subject, finding);
+    ++findings;
+  };
+  try {
+    const std::vector<Step> steps = plan_steps(session(0), options.jobs);
+    run_tasks(options.jobs, steps.size(), [&](std::size_t worker, std::size_t index) {
+      try {
+        for (const Row& finding : session(worker).query(steps[index].sql)) {
+          report(steps[index].subject, finding[0]);
+        }
+      } catch (const ClientError& error) {
+        if (!error.sqlstate.starts_with("XX")) {  // Anything but damage ends this node's check.
+          throw;
+        }
+        report(steps[index].subject, error.what());
+      }
+    });
+    if (findings == 0) {
+      fmt::print("{}: no damage in its pages, its catalog or its {} tables\n", address.text(),
+                 steps.size() - options.jobs - 1);
+    }
+  } catch (const ClientError& error) {
+    report("could not be checked", error.what());
+  }
+  return findings == 0;
+}
+
+}  // namespace
+
+void check(const CheckOptions& options) {
+  Connection first(options.conninfo);
+  std::vector<Address> nodes;
+  for (const Row& node : first.query("SELECT host, port FROM baton_nodes WHERE role <> 'pages'")) {
+    nodes.push_back({node[0], node[1]});
+  }
+  if (!options.discover || nodes.size() < 2) {
+    nodes = {first.address()};
+  }
+  std::atomic<std::size_t> failed = 0;
+  run_tasks(kNodesAtOnce, nodes.size(), [&](std::size_t /*worker*/, std::size_t node) {
+    failed += check_node(options, nodes[node]) ? 0 : 1;
+  });
+  if (failed != 0) {
+    throw std::runtime_error(
+        fmt::format("{} of {} nodes did not pass the check", failed.load(), nodes.size()));
+  }
+}
+
+}  // namespace baton::cli
