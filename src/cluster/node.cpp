@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "cluster/json.h"
 #include "cluster/pace.h"
+#include "runtime/thread.h"
 
 namespace baton::cluster {
 namespace {
@@ -109,10 +110,12 @@ void Node::tell(const std::function<void()>& event) {
 }
 
 void Node::drive(const std::stop_token& stop) {
+  runtime::describe_thread("protocol");
   std::unique_lock lock(mutex_);
   while (!stop.stop_requested()) {
     step_due_ = false;
-    Orders orders = protocol_.step(steward_.facts(), Clock::now());
+    const Facts facts = steward_.facts();
+    Orders orders = protocol_.step(facts, Clock::now());
     const bool joined = protocol_.record().revision != 0;
     steward_.obey(orders, protocol_.record().voters,
                   joined ? protocol_.obstacle() : registry_problem_);
@@ -121,7 +124,12 @@ void Node::drive(const std::stop_token& stop) {
     }
     if (orders.request) {
       request_ = std::move(orders.request);
-      changed_.notify_all();
+      requested_.notify_all();
+    }
+    const Haste as_replica = facts.connected ? Haste::kFollowing : Haste::kCutOff;
+    if (const Haste haste = is_voter() ? Haste::kVoter : as_replica; haste != haste_) {
+      haste_ = haste;
+      requested_.notify_all();
     }
     if (orders.beacon) {
       lock.unlock();
@@ -156,16 +164,16 @@ void Node::log_changes(const Record& record, Stance stance, const std::string& o
 }
 
 void Node::serve_registry(const std::stop_token& stop) {
+  runtime::describe_thread("etcd client");
   std::unique_lock lock(mutex_);
-  while (changed_.wait(lock, stop, [this] { return request_.has_value(); })) {
+  while (requested_.wait(lock, stop, [this] { return request_.has_value(); })) {
     const RegistryRequest request = *std::exchange(request_, std::nullopt);
     wait_for_turn(lock, stop);
-    const bool voter = is_voter();
     lock.unlock();
     std::optional<RegistryState> state;
     std::string problem;
     try {
-      state = consult_registry(request, voter);
+      state = consult_registry(request);
     } catch (const RegistryError& error) {
       problem = error.what();
     } catch (const SqlError& error) {
@@ -184,36 +192,29 @@ void Node::serve_registry(const std::stop_token& stop) {
 }
 
 void Node::wait_for_turn(std::unique_lock<std::mutex>& lock, const std::stop_token& stop) {
-  const std::size_t members = peers_.member_count();
-  changed_.wait_until(lock, stop, last_consulted_ + pause_for_rate(members, kIdleReadsPerSecond),
-                      [this] { return is_voter() || !steward_.facts().connected; });
-  changed_.wait_until(lock, stop, last_consulted_ + pause_for_rate(members, kUrgentReadsPerSecond),
-                      [this] { return is_voter(); });
+  const auto turn = [this](std::size_t reads_per_second) {
+    return last_consulted_ + pause_for_rate(peers_.member_count(), reads_per_second);
+  };
+  requested_.wait_until(lock, stop, turn(kIdleReadsPerSecond),
+                        [this] { return haste_ != Haste::kFollowing; });
+  requested_.wait_until(lock, stop, turn(kUrgentReadsPerSecond),
+                        [this] { return haste_ == Haste::kVoter; });
   last_consulted_ = Clock::now();
 }
 
-void Node::enrol() {
-  registry_.narrow(peers_.self().name);
-  check_registry(folder_.cluster_id().empty() ? registry_.create() : registry_.read());
-  const std::size_t members = registry_.enrol(peers_.self()).member_count;
-  const Duration pause = pause_for_rate(members * members, kMemberRowsPerSecond);
-  members_due_ = pause < 1s ? Deadline{} : after(pause);
-  enrolled_ = true;
-}
-
-// A voter may have to keep a lease for every member at any moment. The others only show the list.
-RegistryState Node::consult_registry(const RegistryRequest& request, bool voter) {
+RegistryState Node::consult_registry(const RegistryRequest& request) {
   const Member& self = peers_.self();
   if (!enrolled_) {
-    enrol();
+    registry_.narrow(self.name);
+    check_registry(folder_.cluster_id().empty() ? registry_.create() : registry_.read());
+    registry_.enrol(self);
+    enrolled_ = true;
   }
-  const bool all_members = voter || Clock::now() >= members_due_;
-  all_members ? registry_.widen() : registry_.narrow(self.name);
   RegistryContents contents = registry_.perform(request);
-  if (const std::size_t members = contents.member_count; all_members) {
-    members_due_ = after(pause_for_rate(members * members, kMemberRowsPerSecond));
-  } else if (contains(contents.state.record.voters, self.name)) {
-    return consult_registry({}, true);
+  const bool voter = contains(contents.state.record.voters, self.name);
+  if (roster_.should_read(contents, voter, Clock::now())) {
+    contents = registry_.read_all_members();
+    roster_.note_read(contents);
   }
   check_registry(contents);
   const auto entry = contents.members.find(self.name);

@@ -17,6 +17,7 @@
 #include "cluster/peers.h"
 #include "cluster/protocol/protocol.h"
 #include "cluster/registry.h"
+#include "cluster/roster.h"
 #include "cluster/settings.h"
 #include "cluster/status.h"
 #include "cluster/steward.h"
@@ -55,8 +56,7 @@ class Node {
 
   void serve_registry(const std::stop_token& stop);
   void wait_for_turn(std::unique_lock<std::mutex>& lock, const std::stop_token& stop);
-  RegistryState consult_registry(const RegistryRequest& request, bool voter);
-  void enrol();
+  RegistryState consult_registry(const RegistryRequest& request);
   void check_registry(const RegistryContents& contents);
 
   void answer(replication::Channel& channel);
@@ -67,18 +67,20 @@ class Node {
   Folder folder_;
   Peers peers_;
 
-  std::mutex mutex_;  // Guards the next five, and is taken before the steward's.
+  std::mutex mutex_;  // Guards the next seven, and is taken before the steward's.
   Protocol protocol_;
   std::string registry_problem_;
   bool step_due_ = false;
   std::optional<RegistryRequest> request_;
+  enum class Haste : std::uint8_t { kFollowing, kCutOff, kVoter } haste_ = Haste::kCutOff;
   std::condition_variable_any changed_;
+  std::condition_variable_any requested_;  // Or haste_ has changed.
 
   // Used by registrar_ alone.
   Registry registry_;
   bool enrolled_ = false;
   Deadline last_consulted_{};
-  Deadline members_due_{};
+  Roster roster_;
 
   // Used by driver_ alone.
   std::map<std::string, Link> links_;

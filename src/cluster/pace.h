@@ -22,7 +22,7 @@ inline Duration pause_for_rate(std::size_t members, std::size_t total) {
   return roughly(Duration(std::chrono::seconds(members)) / total);
 }
 
-inline constexpr std::size_t kIdleReadsPerSecond = 100;     // Of etcd, while they follow.
+inline constexpr std::size_t kIdleReadsPerSecond = 50;      // Of etcd, while they follow.
 inline constexpr std::size_t kUrgentReadsPerSecond = 500;   // Of etcd, while they cannot.
 inline constexpr std::size_t kMemberRowsPerSecond = 5'000;  // In whole lists of members.
 inline constexpr std::size_t kCallsPerSecond = 1'000;       // To a primary that is new or away.

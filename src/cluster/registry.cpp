@@ -1,5 +1,6 @@
 #include "cluster/registry.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 #include <httplib.h>
@@ -38,6 +39,8 @@ void parse_range(const json& range, std::size_t prefix_length, RegistryContents&
     } else if (key == "record") {
       value["revision"] = json::parse(entry.at("mod_revision").get<std::string>());
       contents.state.record = value;
+    } else if (key == "enrolment") {
+      contents.last_enrolment = value;
     } else if (key == "note") {
       contents.state.note = value;
     } else if (key.starts_with(kMembers)) {
@@ -117,6 +120,11 @@ Registry::~Registry() = default;
 
 RegistryContents Registry::read() { return transact({}, std::nullopt); }
 
+RegistryContents Registry::read_all_members() {
+  const absl::Cleanup narrows = [this, name = std::exchange(narrowed_to_, {})] { narrow(name); };
+  return read();
+}
+
 RegistryContents Registry::create() {
   return found(replication::random_hex(16), settings_.first_voters, {});
 }
@@ -135,7 +143,9 @@ RegistryContents Registry::found(const std::string& cluster_id, const Names& vot
 }
 
 RegistryContents Registry::enrol(const Member& member) {
-  return transact({{std::string(kMembers) + member.name, member}}, std::nullopt);
+  return transact(
+      {{std::string(kMembers) + member.name, member}, {"enrolment", replication::random_hex(8)}},
+      std::nullopt);
 }
 
 RegistryContents Registry::strike_off(const std::string& name) {

@@ -5,6 +5,7 @@
 //   record           the epoch, the primary and the voters
 //   note             a position that was saved
 //   placement        which page server keeps which shards, if there are any
+//   enrolment        random, and new whenever a node enrols
 //   members/<name>   where a node's newest process listens
 #pragma once
 
@@ -40,6 +41,7 @@ struct RegistryContents {
   RegistryState state;
   std::map<std::string, Member> members;  // Only some, after Registry::narrow().
   std::size_t member_count = 0;
+  std::string last_enrolment;
 };
 
 // A change that was being made may still take effect.
@@ -59,9 +61,9 @@ class Registry {
 
   // From now on, of the members only `name` and the voters are read.
   void narrow(std::string name) { narrowed_to_ = std::move(name); }
-  void widen() { narrowed_to_.clear(); }
 
   RegistryContents read();
+  RegistryContents read_all_members();
   // These two do nothing if the cluster exists. The second is for one that has disks already.
   RegistryContents create();
   RegistryContents recreate(const std::string& cluster_id, const Names& voters);
