@@ -6,10 +6,21 @@ namespace baton::pgwire {
 
 using runtime::Interruptible;
 
+constexpr std::size_t kTypedHeaderBytes = 5;
+
 Message Channel::read(std::size_t max_bytes) {
-  constexpr std::size_t kHeaderBytes = 5;
-  const std::string_view message = take(kHeaderBytes, max_bytes);
-  return {message.front(), MessageReader(message.substr(kHeaderBytes))};
+  const std::string_view message = take(kTypedHeaderBytes, max_bytes);
+  return {message.front(), MessageReader(message.substr(kTypedHeaderBytes))};
+}
+
+std::optional<Message> Channel::poll(std::size_t max_bytes) {
+  while (end_ - begin_ < kTypedHeaderBytes ||
+         end_ - begin_ <= std::min<std::size_t>(next_length(kTypedHeaderBytes), max_bytes)) {
+    if (!receive(max_bytes + 1, Clock::now())) {
+      return std::nullopt;
+    }
+  }
+  return read(max_bytes);
 }
 
 MessageReader Channel::read_untyped(std::size_t max_bytes) {
@@ -18,11 +29,15 @@ MessageReader Channel::read_untyped(std::size_t max_bytes) {
 }
 
 // A header ends with a length that counts its own four bytes.
+std::int32_t Channel::next_length(std::size_t header_bytes) const {
+  return swap_bytes(load<std::int32_t>(&in_[begin_ + header_bytes - 4]));
+}
+
 std::string_view Channel::take(std::size_t header_bytes, std::size_t max_bytes) {
   while (end_ - begin_ < header_bytes) {
     receive(header_bytes);
   }
-  const auto length = swap_bytes(load<std::int32_t>(&in_[begin_ + header_bytes - 4]));
+  const std::int32_t length = next_length(header_bytes);
   if (length < 4) {
     throw SqlError(sqlstate::kProtocolViolation, "invalid message length").fatal();
   }
@@ -40,19 +55,20 @@ std::string_view Channel::take(std::size_t header_bytes, std::size_t max_bytes) 
 }
 
 // The buffer grows only when the client has filled it, never on the word of a header.
-void Channel::receive(std::size_t wanted) {
+bool Channel::receive(std::size_t wanted, Deadline deadline) {
   if (end_ == capacity_ && capacity_ < std::max(wanted, kFullBytes)) {
     resize_input(std::max(2 * capacity_, kSmallBytes));
   } else if (begin_ != 0) {
     std::memmove(in_.get(), in_.get() + begin_, end_ - begin_);
     end_ -= std::exchange(begin_, 0);
   }
-  const std::size_t count =
-      *socket_.read_some({&in_[end_], capacity_ - end_}, kNever, Interruptible::kYes);
+  const std::optional<std::size_t> count =
+      socket_.read_some({&in_[end_], capacity_ - end_}, deadline, Interruptible::kYes);
   if (count == 0) {
     throw runtime::NetworkError("the client closed the connection");
   }
-  end_ += count;
+  end_ += count.value_or(0);
+  return count.has_value();
 }
 
 void Channel::resize_input(std::size_t capacity) {
@@ -97,6 +113,19 @@ void Channel::flush() {
   }
   out_.clear();
   sent_ = released_ = 0;
+}
+
+bool Channel::flush_until(Deadline deadline) {
+  pass_gate();
+  if (sent_ < out_.size()) {
+    sent_ +=
+        socket_.write_some(std::string_view(out_).substr(sent_), deadline, Interruptible::kYes);
+  }
+  if (sent_ < out_.size()) {
+    return false;
+  }
+  flush();
+  return true;
 }
 
 void Channel::settle_output() {

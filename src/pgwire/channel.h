@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -26,6 +27,8 @@ class Channel {
 
   // A length beyond `max_bytes` throws an error that ends the session.
   Message read(std::size_t max_bytes);
+  // Nothing, at once, unless a whole message has come.
+  std::optional<Message> poll(std::size_t max_bytes);
   // The first messages on a connection have no type.
   MessageReader read_untyped(std::size_t max_bytes);
   bool has_input() const { return begin_ != end_; }
@@ -43,6 +46,9 @@ class Channel {
     on_stall_ = std::move(on_stall);
   }
   void flush();
+  // Returns whether everything has gone.
+  bool flush_until(Deadline deadline);
+  bool is_flushed() const { return out_.empty(); }
   void flush_if_full() {
     if (out_.size() >= kFullBytes) [[unlikely]] {
       flush();
@@ -60,7 +66,8 @@ class Channel {
   static constexpr std::size_t kFullBytes = 64 << 10;
 
   std::string_view take(std::size_t header_bytes, std::size_t max_bytes);
-  void receive(std::size_t wanted);
+  std::int32_t next_length(std::size_t header_bytes) const;
+  bool receive(std::size_t wanted, Deadline deadline = kNever);
   void resize_input(std::size_t capacity);
   void pass_gate();
 

@@ -75,8 +75,10 @@ StartupRequest read_startup(Channel& channel, std::int32_t version, MessageReade
       extensions.push_back(name);
     } else if (name != "replication") {
       request.settings.emplace_back(name, value);
+    } else if (value == "database") {
+      request.replication = true;
     } else if (value != "false" && value != "off" && value != "no" && value != "0") {
-      throw unsupported("a replication connection");
+      throw unsupported("physical replication").with_hint("Connect with replication=database.");
     }
   }
   body.expect_end();

@@ -17,6 +17,7 @@ struct StartupRequest {
   std::string user;
   std::string database;
   std::vector<std::pair<std::string, std::string>> settings;
+  bool replication = false;
 };
 
 struct CancelKey {

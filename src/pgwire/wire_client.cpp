@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/ids.h"
+#include "pgwire/change_sender.h"
 
 namespace baton::pgwire {
 namespace {
@@ -139,9 +140,10 @@ void WireClient::write_copy_data(std::string_view messages) {
 
 void WireClient::end_copy_out() { channel_.write('c').finish(); }
 
-void WireClient::send_changes(stream::SlotUser&, const stream::StreamRequest&,
-                              const types::Context&, absl::FunctionRef<void()>) {
-  throw unsupported("a replication connection");
+void WireClient::send_changes(stream::SlotUser& user, const stream::StreamRequest& request,
+                              const types::Context& printing,
+                              absl::FunctionRef<void()> check_role) {
+  ChangeSender(channel_, user, request, printing, check_role).run();
 }
 
 }  // namespace baton::pgwire
