@@ -19,7 +19,7 @@ namespace {
 // How long a busy worker goes without looking at its sockets.
 constexpr Duration kPollInterval = std::chrono::microseconds(150);
 // More time than this between yield points mostly means that the system gave the core to another
-// thread, which must not make a request look costly.
+// thread, which must not make a request look costly, or yield while it holds a hot lock.
 constexpr Duration kLongestStep = std::chrono::microseconds(100);
 
 Descriptor opened(int fd) {
@@ -88,6 +88,7 @@ void Worker::run_one() {
   Fiber& fiber = ready_.pop();
   const Work kind = fiber.kind();
   counted_until_ = now_;
+  slice_ends_at_ = fiber.worked + kTimeSlice;
   const bool ended = !fiber.resume();
   const Deadline started = std::exchange(now_, Clock::now());
   busy_time_ += now_ - started;
@@ -176,7 +177,7 @@ void Worker::yield(Fiber& fiber) {
 void Worker::yield_if_due(Fiber& fiber) {
   const Deadline now = Clock::now();
   fiber.worked += std::min(now - std::exchange(counted_until_, now), kLongestStep);
-  if (now - now_ >= kTimeSlice) {
+  if (fiber.worked >= slice_ends_at_) {
     yield(fiber);
   } else if (fiber.kind() != Work::kFresh) {
     take_inbox();

@@ -86,6 +86,7 @@ class Worker {
   boost::intrusive::multiset<Fiber, boost::intrusive::compare<EarlierTimer>> timers_;
   Deadline now_;  // When the running fiber was resumed.
   Deadline counted_until_;  // Its last yield point.
+  Duration slice_ends_at_{};  // A value of its `worked`.
   Deadline last_poll_;
   Duration busy_time_{};
   bool yielded_ = false;  // The fiber that last ran is still ready.

@@ -18,8 +18,12 @@ using namespace std::chrono_literals;
 constexpr Duration kFirstDeadlockCheck = 200ms;
 constexpr Duration kLaterDeadlockChecks = 1s;
 
-constexpr std::size_t kLongQueue = 5;
-constexpr std::size_t kMostOffers = 8;
+// A row is hot if it has this many waiters, and was last released this recently.
+constexpr std::size_t kHotQueue = 3;
+constexpr Duration kHotInterval = 5ms;
+// For how long one thread's waiters may pass the others, and how far back they are looked for.
+constexpr Duration kLongestLocalRun = 500us;
+constexpr int kMostSearched = 128;
 
 }  // namespace
 
@@ -49,7 +53,8 @@ struct Lock {
   absl::InlinedVector<Holder, 2> holders;
   boost::intrusive::list<Locker> waiters;
   std::uint64_t next_serial = 0;
-  std::size_t offers_allowed = 1;
+  Deadline last_release{};
+  Deadline local_run_ends = kNever;  // Never, between runs.
   bool key_share_awaited = false;  // At any time in this lock's life.
 
   void add_holder(Locker& locker, LockMode mode, bool offered = false) {
@@ -78,13 +83,6 @@ struct Lock {
     });
   }
   bool is_on_offer() const { return std::ranges::any_of(holders, &Holder::offered); }
-  bool can_go_to(const Locker& waiter) const {
-    const auto offers =
-        static_cast<std::size_t>(std::ranges::count(holders, true, &Holder::offered));
-    return !is_held_against(waiter, waiter.awaited_mode) ||
-           (!waiter.insists && waiters.size() >= kLongQueue && offers < offers_allowed &&
-            !is_used_against(waiter, waiter.awaited_mode));
-  }
   bool is_awaited_against(LockMode mode) const {
     return std::ranges::any_of(waiters, [&](const Locker& waiter) {
       return !waiter.standing_aside && conflict(waiter.awaited_mode, mode);
@@ -96,6 +94,29 @@ struct Lock {
     add_holder(waiter, waiter.awaited_mode, !waiter.insists);
     wakes.unpark(*waiter.task, runtime::Turn::kNext);
     waiter.awaited = nullptr;
+  }
+
+  void offer_to_local_waiter(runtime::WakeBatch& wakes) {
+    if (waiters.size() < kHotQueue || tree == TreeId{}) {
+      return;
+    }
+    const Deadline now = Clock::now();
+    const bool hot = now - std::exchange(last_release, now) < kHotInterval;
+    const Deadline run_ends = std::exchange(local_run_ends, kNever);
+    if (!hot || now >= run_ends) {
+      return;
+    }
+    int searched = 0;
+    for (Locker& waiter : waiters) {
+      if (waiter.thread == runtime::thread_index() &&
+          !is_used_against(waiter, waiter.awaited_mode)) {
+        local_run_ends = std::min(run_ends, now + kLongestLocalRun);
+        return grant(waiter, wakes);
+      }
+      if (++searched == kMostSearched) {
+        return;
+      }
+    }
   }
 
   // Calls `visit` with those that `waiter` waits for. Nearer waiters stand for farther ones.
@@ -200,6 +221,7 @@ LockTable::Result LockTable::request(Locker& locker, const Request& request, Gra
   locker.standing_aside = false;
   locker.insists = request.name.tree == TreeId{};  // Tables are not held briefly.
   locker.task = &runtime::Task::current();
+  locker.thread = runtime::thread_index();
   lock.waiters.insert(upgrading ? lock.waiters.begin() : lock.waiters.end(), locker);
   return Result::kQueued;
 }
@@ -221,7 +243,7 @@ void LockTable::settle(Lock& lock, runtime::WakeBatch& wakes) {
   for (auto next = lock.waiters.begin(); next != lock.waiters.end();) {
     Locker& waiter = *next++;
     const LockMode mode = waiter.awaited_mode;
-    if (!(strongest_ahead && conflict(*strongest_ahead, mode)) && lock.can_go_to(waiter)) {
+    if (!(strongest_ahead && conflict(*strongest_ahead, mode)) && !lock.is_held_against(waiter, mode)) {
       lock.grant(waiter, wakes);
     } else if (!waiter.standing_aside) {
       strongest_ahead = std::max(mode, strongest_ahead.value_or(mode));
@@ -241,6 +263,7 @@ void LockTable::release(Locker& locker, const Grant& grant, runtime::WakeBatch& 
   Lock& lock = *grant.lock;
   const std::scoped_lock guard(lock.shard.lock);
   lock.holders.erase(lock.find_holder(locker, grant.mode));
+  lock.offer_to_local_waiter(wakes);
   settle(lock, wakes);
 }
 
@@ -254,7 +277,6 @@ bool LockTable::claim(Locker& locker, const Grant& grant) {
     }
     if (!lock.is_used_against(locker, grant.mode)) {
       lock.find_holder(locker, grant.mode)->offered = false;
-      lock.offers_allowed = std::min(lock.offers_allowed + 1, kMostOffers);
       return true;
     }
     guard.unlock();
@@ -267,7 +289,6 @@ bool LockTable::claim(Locker& locker, const Grant& grant) {
   lock.holders.erase(lock.find_holder(locker, grant.mode));
   locker.awaited = &lock;
   locker.insists = true;
-  lock.offers_allowed = 1;
   lock.waiters.push_front(locker);
   settle(lock, wakes);
   return false;

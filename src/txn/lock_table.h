@@ -8,7 +8,9 @@
 // it meanwhile, every newcomer would queue too, and a hot row would run at the pace of wake-ups. So
 // a waiter is first *offered* the lock, and newcomers may use it until the waiter arrives. One that
 // arrives to find it taken goes back to the head of the queue, and next time nobody may pass.
-// While offers are being taken up, a long queue gets several at once, so that its wake-ups overlap.
+//
+// A waiter on the releasing thread needs no wake-up. So when a row changes hands quickly, such
+// waiters go first for a moment, and the longer its queue grows the faster it drains.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -64,6 +66,7 @@ struct Locker : boost::intrusive::list_base_hook<> {
   bool standing_aside = false;  // Later requests may pass this one.
   bool insists = false;         // It gets the lock itself, not an offer.
   runtime::Task* task = nullptr;
+  unsigned thread = 0;
 };
 
 // A lock that has been granted, or queued for. It keeps the Lock alive.
