@@ -170,9 +170,7 @@ void Log::append_held_back() {
   }
   append_when_room([&] { return ring_.try_append_framed({held_back_.data(), parsed.bytes}); });
   held_back_.erase(0, parsed.bytes);
-  if (update_saved()) {
-    notify_listener();
-  }
+  update_saved();
 }
 
 void Log::cut(Lsn end) {
@@ -229,29 +227,31 @@ void Log::follow_saved(Lsn position) {
 
 void Log::learn_from_peer(Lsn position) {
   raise(elsewhere_, position);
-  if (update_saved()) {
-    notify_listener();
-  }
+  update_saved();
 }
 
 // Each caller has just stored one of the two positions, so of two that race, one sees both.
-bool Log::update_saved() {
+void Log::update_saved() {
   const Role role = role_.load();
   const Lsn here = role == Role::kFollower ? appended() : durable();
   const Lsn position = role == Role::kAlone ? here : std::min(here, elsewhere_.load());
   // An earlier epoch's tail on two disks could still lose an election to a later epoch's log.
   if (position < epoch_record_.load() || position <= saved()) {
-    return false;
+    return;
   }
   saved_.advance(raw(position));
-  return true;
+  if (role == Role::kPrimary) {
+    writer_.note_saved(position);
+  }
+  if (role == Role::kFollower || position >= batched()) {
+    notify_listener();
+  }
 }
 
 void Log::on_durable() {
   if (role_.load() != Role::kFollower) {
     update_saved();
   }
-  notify_listener();
   housekeeper_.on_durable(durable());
 }
 

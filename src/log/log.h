@@ -55,6 +55,8 @@ class Log {
   static void create_after(const LogOptions& options, const History& history);
 
   Lsn appended() const { return ring_.reserved(); }
+  // The end of the newest batch, which may not be durable yet.
+  Lsn batched() const { return writer_.batched(); }
   Lsn durable() const { return writer_.durable(); }
   Lsn saved() const { return Lsn{saved_.value()}; }
   Epoch last_epoch() const;
@@ -110,9 +112,9 @@ class Log {
   // the calling thread, where it needs a Hold.
   std::size_t read_bytes(Lsn from, Lsn limit, std::size_t max_bytes, std::string& out);
 
-  // `listener` runs when a flush starts, and when durable() or saved() moves. It runs on any
-  // thread, and must only wake something. Setting another, or nullptr, waits until it is not
-  // running.
+  // `listener` runs when a batch starts, and when saved() moves, though on a primary only once it
+  // has reached batched(): until then the next batch brings the news. It runs on any thread, and
+  // must only wake something. Setting another, or nullptr, waits until it is not running.
   void set_listener(std::function<void()> listener);
 
   // ---- Keeping ----
@@ -146,7 +148,7 @@ class Log {
   void append_held_back();
   void learn_from_peer(Lsn position);
   void on_durable();
-  bool update_saved();
+  void update_saved();
   void notify_listener();
   std::size_t readable_bytes(Lsn from, Lsn limit) const;
   void copy(Lsn from, std::span<char> out);

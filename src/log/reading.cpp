@@ -22,7 +22,7 @@ Hold hold_or_throw(Log& log, Lsn from) {
 }  // namespace
 
 std::size_t Log::readable_bytes(Lsn from, Lsn limit) const {
-  const Lsn end = limit <= durable() ? limit : std::min(limit, std::max(durable(), ring_.filled()));
+  const Lsn end = limit <= batched() ? limit : std::min(limit, std::max(batched(), ring_.filled()));
   return end > from ? end - from : 0;
 }
 

@@ -21,6 +21,7 @@ void Writer::restart_at(Lsn end, Lsn erase_to) {
   erase(segments_, end, erase_to);
   ring_.reset(end, read_last_block(segments_, end));
   taken_.store(end);
+  batched_.store(end);
   durable_.store(end);
   if (!thread_.joinable()) {
     thread_ = start_thread("log writer", [this] { run(); }, runtime::Priority::kCommits);
@@ -40,6 +41,7 @@ void Writer::run() {
     while (!urgent_.load() && !stopping_.load() && Clock::now() < due) {
       doorbell_.wait_until(due);
     }
+    std::this_thread::sleep_until(pace_.next_start());
     if (!stopping_.load()) {
       urgent_.store(false);
       flush();
@@ -58,6 +60,8 @@ void Writer::flush() {
       continue;
     }
     taken_.store(std::max(target, end));
+    batched_.store(end);
+    pace_.note_started(end, Clock::now());
     events_.batch_started();
     stop_node_on_failure([this, end] { write_batch(end); });
     {

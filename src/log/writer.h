@@ -13,6 +13,7 @@
 #include "base/ids.h"
 #include "log/background.h"
 #include "log/memory.h"
+#include "log/pace.h"
 #include "log/ring.h"
 #include "log/segments.h"
 #include "runtime/sync.h"
@@ -36,7 +37,11 @@ class Writer {
   void restart_at(Lsn end, Lsn erase_to);
 
   Lsn durable() const { return durable_.load(); }
+  // Every byte before this is in the ring, and is durable or being written.
+  Lsn batched() const { return batched_.load(); }
   void set_delay(Duration delay) { delay_.store(delay); }
+  // Only a primary with replicas calls this, and no other node's batches are spaced.
+  void note_saved(Lsn saved) { pace_.note_saved(saved, Clock::now()); }
 
   // Call after each append.
   void note_appended(Lsn end) {
@@ -70,6 +75,7 @@ class Writer {
   Segments& segments_;
   const Events events_;
 
+  Pace pace_;
   std::mutex write_mutex_;
   Mapping staging_;  // Guarded by write_mutex_.
 
@@ -79,6 +85,7 @@ class Writer {
   runtime::ConditionVariable durable_moved_;
 
   std::atomic<Lsn> taken_{};  // A flush that will reach this position has begun.
+  std::atomic<Lsn> batched_{};
   std::atomic<bool> asleep_ = false;
   std::atomic<bool> stopping_ = false;
   std::atomic<Duration> delay_{};

@@ -270,7 +270,7 @@ std::vector<Confirmation> Streams::take_confirmations(Stream& stream) {
 
 // A commit waits for these bytes, so they are not compressed.
 Streams::Draft Streams::draft_unsaved(Batch& batch, std::string& out) {
-  const Lsn limit = log_.appended();
+  const Lsn limit = log_.batched();
   if (batch.from + kMaxBatchBytes < limit) {
     batch.pulse = 0;
   }

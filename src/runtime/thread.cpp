@@ -2,6 +2,7 @@
 
 #include <linux/sched.h>
 #include <pthread.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -14,6 +15,8 @@ namespace {
 constexpr int kQueryNiceness = 5;
 // From Linux 6.12 a waking thread preempts one with a longer slice. This is the least allowed.
 constexpr std::uint64_t kCommitSliceNanoseconds = 100'000;
+// How late its timers may fire. The default is 50 microseconds.
+constexpr std::uint64_t kCommitSlackNanoseconds = 1000;
 
 // The argument of sched_setattr(2), which glibc 2.36 does not declare.
 struct Scheduling {
@@ -29,7 +32,7 @@ struct Scheduling {
 
 }  // namespace
 
-// Neither setting needs a privilege, and a refusal costs only speed.
+// No setting needs a privilege, and a refusal costs only speed.
 void describe_thread(const char* name, Priority priority) {
   pthread_setname_np(pthread_self(), name);
   const Scheduling scheduling{
@@ -37,6 +40,7 @@ void describe_thread(const char* name, Priority priority) {
           getpriority(PRIO_PROCESS, 0) + (priority == Priority::kQueries ? kQueryNiceness : 0),
       .slice_nanoseconds = priority == Priority::kCommits ? kCommitSliceNanoseconds : 0};
   syscall(SYS_sched_setattr, 0, &scheduling, 0);
+  prctl(PR_SET_TIMERSLACK, priority == Priority::kCommits ? kCommitSlackNanoseconds : 0);
 }
 
 }  // namespace baton::runtime
