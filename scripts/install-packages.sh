@@ -32,6 +32,11 @@ case ${1:-} in
     ;;
 esac
 
+# Debian's Node.js conflicts with one that came from elsewhere.
+if [[ $1 == test || $1 == lint ]] && ! command -v npm >/dev/null; then
+  wanted+=(nodejs npm)
+fi
+
 if ! command -v apt-get >/dev/null; then
   echo "This is not Debian. Install the equivalents of: ${wanted[*]}" >&2
   exit 0

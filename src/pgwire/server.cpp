@@ -84,9 +84,9 @@ class Server::Service {
   void attach(txn::Store& store) {
     const std::scoped_lock lock(mutex_);
     if (!engine_) {
-      engine_.emplace(store,
-                      sql::EngineOptions{options_.user, options_.database, options_.workspace,
-                                         [this] { return nodes(); }, options_.list_replicas});
+      engine_.emplace(store, sql::EngineOptions{options_.user, options_.database,
+                                                options_.workspace, [this] { return nodes(); },
+                                                options_.list_replicas, options_.settings});
     }
     CHECK(&engine_->store == &store, "another store is still attached");
     refusal_.reset();

@@ -16,6 +16,7 @@
 #include "runtime/tls.h"
 #include "sql/exec/workspace.h"
 #include "sql/session/node_row.h"
+#include "sql/session/settings.h"
 #include "txn/store.h"
 
 namespace baton::pgwire {
@@ -31,8 +32,9 @@ struct ServerOptions {
   std::size_t spare_connections = 1000;
   std::size_t max_message_bytes = std::size_t{64} << 20;
   Duration authentication_timeout = std::chrono::seconds(60);
-  sql::exec::WorkspaceOptions workspace;      // Memory and temporary files for queries.
-  const runtime::TlsIdentity* tls = nullptr;  // With one, clients must use TLS.
+  sql::exec::WorkspaceOptions workspace;                  // Memory and temporary files for queries.
+  sql::SettingsPtr settings = sql::Settings::defaults();  // What sessions start with.
+  const runtime::TlsIdentity* tls = nullptr;              // With one, clients must use TLS.
   // For pg_stat_replication. Called from any session.
   std::function<std::vector<sql::ReplicaRow>()> list_replicas = [] {
     return std::vector<sql::ReplicaRow>();

@@ -15,6 +15,7 @@
 #include "base/error.h"
 #include "cluster/private_file.h"
 #include "runtime/socket.h"
+#include "sql/session/settings.h"
 
 namespace baton::server {
 namespace {
@@ -199,6 +200,8 @@ Config from_toml(toml::table table, const fs::path& folder) {
   top.size("retention", config.retention_bytes);
   top.number("workers", config.workers, 256U);
   top.number("max_connections", config.max_connections, 1'000'000U);
+  top.size("temp_file_limit", config.temp_file_bytes);
+  top.text("log_min_duration_statement", config.log_min_duration_statement);
   top.text("metrics_token", config.metrics_token);
   top.text("user", config.user);
   top.text("database", config.database);
@@ -253,6 +256,9 @@ void validate(const Config& config) {
   require(config.memory_bytes >= kLeastMemoryBytes, "memory", "at least 32MB");
   require(config.retention_bytes >= 1 << 20, "retention", "at least 1MB");
   require(config.max_connections != 0, "max_connections", "at least 1");
+  const auto slow = sql::parse_milliseconds(config.log_min_duration_statement);
+  require(slow && slow->count() >= -1, "log_min_duration_statement",
+          R"(a time such as "250ms", or "-1")");
   require(!config.user.empty(), "user", "a user name");
   require(!config.database.empty(), "database", "a database name");
   require(absl::StartsWith(config.password_verifier, "SCRAM-SHA-256$"), "password_verifier",
@@ -311,6 +317,8 @@ void write_config(const Config& config, const fs::path& file) {
                     {"retention", format_size(config.retention_bytes)},
                     {"workers", config.workers},
                     {"max_connections", config.max_connections},
+                    {"temp_file_limit", format_size(config.temp_file_bytes)},
+                    {"log_min_duration_statement", config.log_min_duration_statement},
                     {"metrics_token", config.metrics_token},
                     {"user", config.user},
                     {"database", config.database},

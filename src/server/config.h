@@ -23,6 +23,8 @@ struct Config {
   std::uint64_t retention_bytes = 32ULL << 30;
   unsigned workers = 0;  // Zero is one for each core that the process may run on.
   unsigned max_connections = 10'000;
+  std::uint64_t temp_file_bytes = std::uint64_t{64} << 30;
+  std::string log_min_duration_statement = "-1";
   std::string user = "baton";
   std::string database = "baton";
   std::string password_verifier;  // "SCRAM-SHA-256$...", never the password itself.

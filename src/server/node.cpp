@@ -59,7 +59,11 @@ class SqlDoor : public cluster::Door {
                  .password_verifier = config.password_verifier,
                  .workers = config.workers == 0 ? runtime::allowed_cores() : config.workers,
                  .max_connections = config.max_connections,
-                 .workspace = {.memory_bytes = query_memory(config), .directory = config.data_dir},
+                 .workspace = {.memory_bytes = query_memory(config),
+                               .file_bytes = config.temp_file_bytes,
+                               .directory = config.data_dir},
+                 .settings = sql::Settings::defaults()->with("log_min_duration_statement",
+                                                             config.log_min_duration_statement),
                  .tls = tls,
                  .list_replicas = [this] { return replica_rows(list_replicas_()); }}) {}
 

@@ -27,7 +27,11 @@ struct Argument {
 };
 
 struct Call {
-  Arena& arena() const { return *context.arena; }
+  // For the results.
+  Arena& arena() const {
+    context.arena->charge_to(context.budget);
+    return *context.arena;
+  }
 
   Context& context;
   std::span<const Argument> args;  // With their resolved types, never polymorphic ones.

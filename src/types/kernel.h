@@ -83,6 +83,11 @@ struct Row {
 
 namespace detail {
 
+// A caller need not give one to a function whose results have no bytes.
+inline Arena* result_arena(const Call& call) {
+  return call.context.arena != nullptr ? &call.arena() : nullptr;
+}
+
 template <typename Lambda, bool kWantsCall, typename... Params>
 struct StrictLoop {
   static void run(const Call& call, Value* out) {
@@ -92,7 +97,7 @@ struct StrictLoop {
   template <std::size_t... kIndex>
   static void loop(const Call& call, Value* out, std::index_sequence<kIndex...> /*indexes*/) {
     [[maybe_unused]] const auto args = std::make_tuple(call.args[kIndex]...);
-    Arena* const arena = call.context.arena;
+    Arena* const arena = result_arena(call);
     for (std::size_t row = 0, rows = call.rows; row < rows; ++row) {
       if ((std::get<kIndex>(args)[row].is_null() || ...)) {
         out[row] = Value::null();
@@ -127,7 +132,7 @@ template <typename Lambda>
 constexpr Kernel row_kernel(Lambda /*lambda*/) {
   return [](const Call& call, Value* out) {
     for (std::size_t row = 0; row < call.rows; ++row) {
-      out[row] = to_value(Lambda{}(Row{call, row}), call.context.arena);
+      out[row] = to_value(Lambda{}(Row{call, row}), detail::result_arena(call));
     }
   };
 }

@@ -5,9 +5,9 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "types/absent.h"
 #include "types/cast.h"
 #include "types/registry.h"
-#include "types/scan.h"
 
 namespace baton::types {
 namespace {
@@ -187,19 +187,14 @@ std::string describe_call(std::string_view name, Args args, bool is_operator) {
   return fmt::format("{}", fmt::join(names, " "));
 }
 
-// Whether PostgreSQL documents a function of this name that is not here. A * ends a prefix.
-bool is_missing_feature(std::string_view name) {
-  constexpr std::string_view kMissing =
-      "acosd asind atan2d atand cosd cot cotd sind tand factorial setseed bit_count get_bit "
-      "set_bit "
-      "set_byte convert normalize is_normalized to_ascii unistr parse_ident timeofday json_object "
-      "jsonb_object json_strip_nulls jsonb_set_lax jsonb_path_* json_populate_* jsonb_populate_* "
-      "json_to_* jsonb_to_* enum_* range_* int4range int8range numrange daterange tsrange "
-      "tstzrange "
-      "to_tsvector to_tsquery plainto_tsquery websearch_to_tsquery ts_* xml* xpath* lo_*";
-  return std::ranges::any_of(split(kMissing, ' '), [&](std::string_view entry) {
-    return entry.ends_with('*') ? name.starts_with(entry.substr(0, entry.size() - 1))
-                                : name == entry;
+bool is_candidate(const Function& function, Args args, bool is_operator) {
+  return (function.kind == FunctionKind::kOperator) == is_operator && takes(function, args.size());
+}
+
+bool has_absent_overload(std::string_view name, Args args, bool is_operator) {
+  return std::ranges::any_of(absent_overloads(), [&](const Function& function) {
+    return function.name == name && is_candidate(function, args, is_operator) &&
+           bind_types(function, args);
   });
 }
 
@@ -219,17 +214,21 @@ bool is_missing_feature(std::string_view name) {
 
 Resolution resolve(std::span<const Function* const> overloads, std::string_view name, Args args,
                    bool is_operator) {
-  if (overloads.empty() && is_missing_feature(name)) {
-    throw unsupported(fmt::format("function {}", name));
+  const std::string_view kind = is_operator ? "operator" : "function";
+  if (overloads.empty() && is_absent_name(name)) {
+    throw unsupported(fmt::format("{} {}", kind, name));
+  }
+  if (is_operator && std::ranges::count(args, kUnknown) == 2 && is_ambiguous_without_types(name)) {
+    throw_unresolved(name, args, is_operator, true);
   }
   Candidates candidates;
-  for (const Function* function : overloads) {
-    if ((function->kind == FunctionKind::kOperator) == is_operator &&
-        takes(*function, args.size())) {
-      candidates.push_back(function);
-    }
-  }
+  std::ranges::copy_if(overloads, std::back_inserter(candidates), [&](const Function* function) {
+    return is_candidate(*function, args, is_operator);
+  });
   candidates = choose(std::move(candidates), args, is_operator);
+  if (candidates.empty() && has_absent_overload(name, args, is_operator)) {
+    throw unsupported(fmt::format("{} {}", kind, describe_call(name, args, is_operator)));
+  }
   if (candidates.size() != 1) {
     throw_unresolved(name, args, is_operator, !candidates.empty());
   }

@@ -102,6 +102,13 @@ def test_jdbc_follows_the_primary_through_a_switchover_and_a_failover(cluster, b
     assert cluster.rows("SELECT n FROM marks ORDER BY n") == [(0,), (1,), (2,)]
 
 
+def test_node_postgres_round_trips_values_through_a_pool(standalone, tmp_path):
+    project = shutil.copytree(Path(__file__).parent / "drivers/node", tmp_path / "node")
+    standalone.run("npm", "ci", "--prefer-offline", "--ignore-scripts", "--no-audit", cwd=project)
+    standalone.run("node", project / "ledger.js")
+    assert standalone.rows("SELECT count(*), sum(amount) FROM kept") == [(2, Decimal("21.00"))]
+
+
 @pytest.fixture
 def pooled(standalone):
     """Connects through pgbouncer, which shares one server connection between transactions."""

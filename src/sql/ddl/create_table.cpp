@@ -50,21 +50,29 @@ std::vector<const ast::Constraint*> constraints_as_written(const ast::CreateTabl
   return all;
 }
 
+bound::Statement bind_with_parameters(const Edit& edit, const ast::Query& query,
+                                      const catalog::Catalog& catalog) {
+  const std::vector<types::TypeId>& types = edit.context().parameter_types;
+  return types.empty() ? bind_query(query, edit.binding(catalog))
+                       : bind_query(query, edit.binding(catalog), types);
+}
+
 std::uint64_t run_insert(Edit& edit, const ast::Query& insert) {
   const Context& context = edit.context();
   for (;;) {
     const txn::View view = edit.transaction().begin_statement(Intent::kWrite);
     const CatalogPtr catalog = context.session.catalog(view);
     const plan::PlanPtr plan =
-        plan::make_plan(bind_query(insert, edit.binding(*catalog)), catalog, view);
+        plan::make_plan(bind_with_parameters(edit, insert, *catalog), catalog, view);
     context.authorize(*plan);
     if (!context.session.lock_for_write(*catalog, plan->written_tables)) {
       continue;
     }
     exec::Execution execution(plan);
     const absl::Cleanup finish = [&] { execution.finish(); };
-    const exec::Context running{context.session, view, context.facts, context.functions,
-                                context.workspace};
+    const exec::Context running{context.session,   view,
+                                context.facts,     context.functions,
+                                context.workspace, context.parameters};
     execution.start(running);
     while (execution.next()) {
     }
@@ -119,7 +127,7 @@ std::optional<std::uint64_t> create_table_as(Edit& edit, const ast::CreateTableA
   }
   const CatalogPtr catalog =
       edit.context().session.catalog(edit.transaction().begin_statement(Intent::kWrite));
-  const bound::Statement query = bind_query(*statement.query, edit.binding(*catalog));
+  const bound::Statement query = bind_with_parameters(edit, *statement.query, *catalog);
   if (statement.columns.size() > query.output.size()) {
     throw SqlError(sqlstate::kSyntaxError, "too many column names were specified");
   }

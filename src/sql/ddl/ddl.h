@@ -24,6 +24,9 @@ struct Context {
   std::function<void(const SqlError&)> warning;
   // Throws 42501 unless the session may run the plan.
   std::function<void(const plan::Plan&)> authorize;
+  // Only the query of CREATE TABLE AS can use these.
+  std::span<const types::Value> parameters;
+  std::vector<types::TypeId> parameter_types;
 };
 
 // Returns the command tag. The session's transaction must have begun, and have no view open for

@@ -108,8 +108,13 @@ SqlError nested_too_deeply() {
 }
 
 std::vector<ast::Statement> parse(std::string_view text) {
+  return parse(text, [](std::size_t /*tokens*/) {});
+}
+
+std::vector<ast::Statement> parse(std::string_view text,
+                                  absl::FunctionRef<void(std::size_t)> admit) {
   std::string terminated(text);
-  check_size(terminated);
+  admit(check_size(terminated));
   std::vector<ast::Statement> waits;
   try {
     return parse_with_grammar(terminated);

@@ -5,6 +5,8 @@
 // carry.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <string_view>
 #include <vector>
 
@@ -23,6 +25,9 @@ inline constexpr std::size_t kMaxTokens = 2'000'000;
 
 // The text is valid UTF-8. Empty statements are left out.
 std::vector<ast::Statement> parse(std::string_view text);
+// Tells `admit`, which may throw, how many tokens there are before it builds anything.
+std::vector<ast::Statement> parse(std::string_view text,
+                                  absl::FunctionRef<void(std::size_t)> admit);
 
 // These read back what to_sql (print.h) printed.
 ast::ExprPtr parse_expression(std::string_view text);

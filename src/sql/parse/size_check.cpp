@@ -63,9 +63,9 @@ class ChainMeter {
 
 }  // namespace
 
-void check_size(const std::string& text) {
+std::size_t check_size(const std::string& text) {
   if (text.size() <= kMaxChainTokens) {
-    return;
+    return text.size();
   }
   ChainMeter chains;
   std::size_t count = 0;
@@ -78,6 +78,7 @@ void check_size(const std::string& text) {
       throw nested_too_deeply().at(token.offset);
     }
   });
+  return count;
 }
 
 }  // namespace baton::sql

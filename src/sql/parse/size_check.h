@@ -8,6 +8,7 @@
 namespace baton::sql {
 
 // Throws 54000 for too many tokens and 54001 for too long a chain. Free for a short text.
-void check_size(const std::string& text);
+// Returns how many tokens there are at most.
+std::size_t check_size(const std::string& text);
 
 }  // namespace baton::sql

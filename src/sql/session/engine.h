@@ -14,6 +14,7 @@
 #include "sql/session/activity.h"
 #include "sql/session/node_row.h"
 #include "sql/session/plan_cache.h"
+#include "sql/session/query_memory.h"
 #include "txn/store.h"
 
 namespace baton::sql {
@@ -45,6 +46,7 @@ class Engine {
   const std::int64_t started;  // A timestamptz.
   catalog::Manager catalogs;
   exec::Workspace workspace;
+  QueryMemory query_memory{workspace};
   plan::Statistics statistics;
   Activities activities;
 

@@ -5,6 +5,7 @@ namespace {
 
 constexpr std::size_t kMaxEntries = 128;
 constexpr std::size_t kMaxTextBytes = 4000;
+constexpr std::size_t kMaxConstantBytes = 256 << 10;
 // A run keeps its execution while it waits for a lock, so many can be out at once.
 constexpr std::size_t kMaxSpareExecutions = 16;
 
@@ -39,7 +40,8 @@ PlannedQueryPtr PlanCache::find(std::string_view text,
 
 // A prepared statement holds on to its own plan, so dropping any entry is cheap.
 void PlanCache::add(const PlannedQueryPtr& planned) {
-  if (planned->text->size() > kMaxTextBytes) {
+  if (planned->text->size() > kMaxTextBytes ||
+      planned->plan->statement.arena.reserved_bytes() > kMaxConstantBytes) {
     return;
   }
   const Key key = key_of(*planned->text, planned->declared_types);

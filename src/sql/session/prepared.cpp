@@ -15,6 +15,9 @@ ast::QueryPtr inner_query(const ast::Statement& statement) {
   if (const auto* cursor = statement.as<ast::DeclareCursor>()) {
     return cursor->query;
   }
+  if (const auto* create = std::get_if<ast::CreateTableAs>(statement.as<ast::Ddl>())) {
+    return create->query;
+  }
   const auto* explain = statement.as<ast::Explain>();
   const auto* query = explain != nullptr ? std::get_if<ast::QueryPtr>(&explain->subject) : nullptr;
   return query != nullptr ? *query : nullptr;
@@ -41,10 +44,15 @@ absl::string_view key_of(std::string_view name) { return {name.data(), name.size
 
 }  // namespace
 
-Prepared::Prepared(SqlText text, std::optional<ast::Statement> statement, DeclaredTypes declared)
-    : text_(std::move(text)), statement_(std::move(statement)), declared_(std::move(declared)) {
+Prepared::Prepared(SqlText text, std::optional<ast::Statement> statement, DeclaredTypes declared,
+                   std::shared_ptr<MemoryBudget::Share> memory)
+    : memory_(std::move(memory)),
+      text_(std::move(text)),
+      statement_(std::move(statement)),
+      declared_(std::move(declared)) {
   if (ast::QueryPtr query = statement_ ? inner_query(*statement_) : nullptr) {
     inner_ = of_query(text_, std::move(query), declared_);
+    inner_->share_memory_of(*this);
   }
 }
 

@@ -25,15 +25,18 @@ using DeclaredTypes = std::optional<std::vector<types::TypeId>>;
 
 class Prepared {
  public:
-  // With no statement it stands for an empty query.
-  Prepared(SqlText text, std::optional<ast::Statement> statement, DeclaredTypes declared);
+  // With no statement it stands for an empty query. `memory` pays for a long one.
+  Prepared(SqlText text, std::optional<ast::Statement> statement, DeclaredTypes declared,
+           std::shared_ptr<MemoryBudget::Share> memory = nullptr);
   static PreparedPtr of_query(SqlText text, ast::QueryPtr query, DeclaredTypes declared = {});
 
   const SqlText& text() const { return text_; }
   const ast::Statement* statement() const { return statement_ ? &*statement_ : nullptr; }
   bool is_query() const { return statement_ && statement_->as<ast::QueryPtr>() != nullptr; }
   const DeclaredTypes& declared_types() const { return declared_; }
-  // The query inside EXPLAIN or DECLARE, which takes this statement's parameters.
+  // Keeps a query that was part of another statement paid for.
+  void share_memory_of(const Prepared& outer) { memory_ = outer.memory_; }
+  // The query inside EXPLAIN, DECLARE or CREATE TABLE AS, which takes this statement's parameters.
   const PreparedPtr& inner() const { return inner_; }
 
   // Plans any query in it. That fixes its parameter types and columns for good.
@@ -55,6 +58,7 @@ class Prepared {
 
   PlannedQueryPtr planned_;
   std::uint64_t path_version_ = 0;
+  std::shared_ptr<MemoryBudget::Share> memory_;
   SqlText text_;
   PreparedPtr inner_;
   bool shares_plans_ = false;

@@ -77,6 +77,7 @@ void start(Environment& env, Portal& portal, const ast::Prepare& prepare) {
     types.push_back(resolve_type(type).id);
   }
   PreparedPtr query = Prepared::of_query(portal.statement()->text(), prepare.query, types);
+  query->share_memory_of(*portal.statement());
   query->analyze(env);
   env.statements.add(prepare.name, std::move(query));
   portal.start_command("PREPARE");

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "sql/parse/parse.h"
+#include "sql/session/slow_log.h"
 
 namespace baton::sql {
 namespace {
@@ -99,7 +99,7 @@ void Session::run(std::string_view text) {
   const auto shared_text = std::make_shared<const std::string>(text);
   begin_step(shared_text);
   env_.statements.remove("");
-  std::vector<ast::Statement> statements = parse(*shared_text);
+  auto [statements, memory] = parse_within(env_.engine.query_memory, *shared_text);
   if (statements.empty()) {
     sync();
     env_.client.complete_empty();
@@ -110,9 +110,11 @@ void Session::run(std::string_view text) {
       env_.block.mark_as_script();
     }
     const bool is_last = &statement == &statements.back();
-    run_statement(std::make_shared<Prepared>(shared_text, std::move(statement), std::nullopt),
-                  is_last);
+    run_statement(
+        std::make_shared<Prepared>(shared_text, std::move(statement), std::nullopt, memory),
+        is_last);
   }
+  log_if_slow(env_);
 }
 
 // The last statement's tag waits for the commit, so that it never reports work that is then lost.
@@ -143,14 +145,14 @@ PreparedPtr Session::read_statement(std::string_view text, std::span<const types
   }
   types::check_utf8(text);
   begin_step(std::make_shared<const std::string>(text));
-  std::vector<ast::Statement> statements = parse(*text_);
+  auto [statements, memory] = parse_within(env_.engine.query_memory, *text_);
   if (statements.size() > 1) {
     throw SqlError(sqlstate::kSyntaxError,
                    "cannot insert multiple commands into a prepared statement");
   }
   return std::make_shared<Prepared>(
       text_, statements.empty() ? std::nullopt : std::optional(std::move(statements.front())),
-      std::move(declared));
+      std::move(declared), std::move(memory));
 }
 
 void Session::prepare(std::string_view name, std::string_view text,
@@ -221,6 +223,7 @@ bool Session::execute(std::string_view portal_name, std::uint64_t max_rows) {
   const std::optional<std::string> tag = send_result(*portal, max_rows);
   if (tag) {
     env_.client.complete(*tag);
+    log_if_slow(env_);
   }
   runtime::yield_if_due();
   return tag.has_value();
@@ -276,6 +279,7 @@ void Session::sync() {
 }
 
 void Session::fail() {
+  log_if_slow(env_);
   env_.reveals = txn::Reveals::kContents;
   env_.statement_timeout.stop();
   env_.block.fail();

@@ -75,7 +75,12 @@ void start(Environment& env, Portal& portal, const ast::Ddl& ddl) {
   }
   env.block.mark_as_queried();
   env.use_newest_catalog();
-  portal.start_command(ddl::execute(ddl, ddl_context(env)));
+  ddl::Context context = ddl_context(env);
+  context.parameters = portal.parameters;
+  for (const types::Type type : portal.statement()->parameter_types()) {
+    context.parameter_types.push_back(type.id);
+  }
+  portal.start_command(ddl::execute(ddl, context));
   if (stands_alone) {
     env.block.commit_if_implicit();
   }

@@ -10,6 +10,7 @@
 #include "sql/system/tree_size.h"
 #include "sql/system/well_known.h"
 #include "types/array.h"
+#include "types/cast.h"
 #include "types/io.h"
 #include "types/row_list.h"
 
@@ -167,6 +168,12 @@ void add_object_functions(Registry& registry) {
   add_size<kOwnTree | kLargeValues | kIndexes>(registry, "pg_total_relation_size");
   registry.function("pg_size_pretty", {kInt8}, kText,
                     [](std::int64_t bytes) { return pretty_size(bytes); });
+  // What sum() makes of sizes.
+  registry.function("pg_size_pretty", {kNumeric}, kText, [](const Call& call, Value bytes) {
+    return pretty_size(
+        types::cast_value(bytes, kNumeric, kInt8, types::CastContext::kExplicit, call.context)
+            .as_int());
+  });
 }
 
 }  // namespace baton::sql::system

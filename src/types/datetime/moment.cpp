@@ -197,11 +197,8 @@ class MomentReader {
                ((seen_ & kDate) == 0 || !has(kTime))) {
       read_packed_date(text);
     } else {
-      require(point != 0 && !(has_point && has(kDate)));
-      if (has_point) {
-        read_micros(text.substr(point));
-      }
-      read_date_part(text.substr(0, point), names_month_);
+      require(!has_point);
+      read_date_part(text, names_month_);
     }
   }
 

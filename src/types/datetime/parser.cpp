@@ -56,8 +56,10 @@ std::optional<Moment> parse_iso_date(std::string_view text) {
 }
 
 Moment parse_moment(std::string_view text, TypeId type, const Context& context) {
-  const auto iso =
-      text.size() == 10 && type != TypeId::kTime ? parse_iso_date(text) : parse_iso(text);
+  std::optional<Moment> iso;
+  if (type != TypeId::kTime) {
+    iso = text.size() == 10 ? parse_iso_date(text) : parse_iso(text);
+  }
   return iso ? *iso : read_moment(text, type, context);
 }
 

@@ -71,7 +71,7 @@ std::optional<absl::TimeZone> parse_posix(std::string_view text) {
   int unit = 3600;
   for (const std::string_view part : split(text, ':')) {
     int count = 0;
-    if (unit == 0 || part.size() > 2 || !parse_whole(part, &count) || count < 0) {
+    if (unit == 0 || part.size() > 2 || !parse_whole(part, &count) || !is_digit(part[0])) {
       return std::nullopt;
     }
     seconds += count * unit;

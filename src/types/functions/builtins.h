@@ -40,10 +40,11 @@ template <typename Lambda>
 void add_with_optional(Registry& registry, std::string_view name, Registry::Params params,
                        std::size_t required, TypeId result, Lambda /*body*/) {
   for (std::size_t count = required; count <= params.size(); ++count) {
-    registry.add(
-        FunctionKind::kScalar, name, {params.begin(), count}, result, row_kernel([](Row row) {
-          return row.has_null() ? Value::null() : to_value(Lambda{}(row), row.call.context.arena);
-        }));
+    registry.add(FunctionKind::kScalar, name, {params.begin(), count}, result,
+                 row_kernel([](Row row) {
+                   return row.has_null() ? Value::null()
+                                         : to_value(Lambda{}(row), detail::result_arena(row.call));
+                 }));
   }
 }
 

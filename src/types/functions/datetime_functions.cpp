@@ -139,6 +139,7 @@ void add_ages(Registry& registry) {
     registry.function("isfinite", {type}, kBool,
                       [](Int time) { return is_finite_timestamp(time); });
   }
+  registry.function("isfinite", {kInterval}, kBool, [](Value /*always_is*/) { return true; });
   registry.function("isfinite", {kDate}, kBool, [](Int date) { return is_finite_date(date); });
 }
 

@@ -94,12 +94,12 @@ RegexPtr compile(Text pattern, Text flags = "") {
 
 Text text_of(re2::StringPiece piece) { return {piece.data(), piece.size()}; }
 
-// Calls `visit` with the first match, or with each one.
+// Calls `visit` with the first match from byte `from` on, or with each one.
 template <typename Visit>
-void for_matches(Text text, const RE2& regex, bool all, Visit visit) {
+void for_matches(Text text, const RE2& regex, bool all, Visit visit, std::size_t from = 0) {
   const re2::StringPiece whole(text.empty() ? "" : text.data(), text.size());
   Groups groups(regex.NumberOfCapturingGroups() + 1);
-  for (std::size_t at = 0;
+  for (std::size_t at = from;
        at <= text.size() && regex.Match(whole, at, text.size(), RE2::UNANCHORED, groups.data(),
                                         static_cast<int>(groups.size()));) {
     const std::size_t start = groups[0].data() - whole.data();
@@ -148,18 +148,80 @@ void append_replacement(Text replacement, const Groups& groups, std::string& out
   check_value_size(out.size());
 }
 
-std::string replace(Row row) {
+// An optional whole-number argument, which must be at least `least`.
+Int number_argument(Row row, std::size_t index, Text name, Int least) {
+  const Int value = row.size() > index ? row[index].as_int() : least;
+  if (value < least || (name == "endoption" && value > 1)) {
+    throw SqlError(sqlstate::kInvalidParameterValue, "invalid value for parameter \"{}\": {}", name,
+                   value);
+  }
+  return value;
+}
+
+// The byte that a search starts at, which is past the end if the character is.
+std::size_t start_argument(Row row, std::size_t index) {
   const Text text = row[0].as_bytes();
-  const Text flags = flags_argument(row, 3, true);
+  Text rest = text;
+  for (Int left = number_argument(row, index, "start", 1) - 1; left > 0; --left) {
+    if (utf8::take_character(rest).empty()) {
+      return text.size() + 1;
+    }
+  }
+  return text.size() - rest.size();
+}
+
+// Replaces the match of this number, or every one for zero.
+std::string replace(Row row, Text flags, std::size_t from, Int wanted) {
+  const Text text = row[0].as_bytes();
   std::string result;
   std::size_t copied = 0;
-  for_matches(text, *compile(row[1].as_bytes(), flags), flags.find('g') != Text::npos,
-              [&](const Groups& groups, std::size_t start) {
-                append_replacement(row[2].as_bytes(), groups,
-                                   result += text.substr(copied, start - copied));
-                copied = start + groups[0].size();
-              });
+  Int number = 0;
+  const auto visit = [&](const Groups& groups, std::size_t start) {
+    if (++number == wanted || wanted == 0) {
+      append_replacement(row[2].as_bytes(), groups, result += text.substr(copied, start - copied));
+      copied = start + groups[0].size();
+    }
+  };
+  for_matches(text, *compile(row[1].as_bytes(), flags), wanted != 1, visit, from);
   return result += text.substr(copied);
+}
+
+// For arguments of the form (text, pattern, start, N, ..., flags, part): that part of that match.
+std::optional<Text> find_part(Row row, std::size_t flags_index) {
+  const std::size_t from = start_argument(row, 2);
+  Int left = number_argument(row, 3, "n", 1);
+  const auto part = static_cast<std::size_t>(number_argument(row, flags_index + 1, "subexpr", 0));
+  std::optional<Text> found;
+  const auto visit = [&](const Groups& groups, std::size_t /*start*/) {
+    const std::size_t group = groups.size() == 1 && part == 1 ? 0 : part;
+    if (--left == 0 && group < groups.size() && groups[group].data() != nullptr) {
+      found = text_of(groups[group]);
+    }
+  };
+  for_matches(row[0].as_bytes(),
+              *compile(row[1].as_bytes(), flags_argument(row, flags_index, false)), left > 1, visit,
+              from);
+  return found;
+}
+
+Int find_position(Row row) {
+  const bool after = number_argument(row, 4, "endoption", 0) == 1;
+  const std::optional<Text> found = find_part(row, 5);
+  const Text text = row[0].as_bytes();
+  if (!found || text.empty()) {
+    return found ? 1 : 0;
+  }
+  return 1 +
+         utf8::length(text.substr(0, found->data() - text.data() + (after ? found->size() : 0)));
+}
+
+Int count_matches(Row row) {
+  Int count = 0;
+  const std::size_t from = start_argument(row, 2);
+  for_matches(
+      row[0].as_bytes(), *compile(row[1].as_bytes(), flags_argument(row, 3, false)), true,
+      [&](const Groups&, std::size_t) { ++count; }, from);
+  return count;
 }
 
 // An empty match does not split at either end, or right after another match.
@@ -247,26 +309,22 @@ void add_extractors(Registry& registry) {
                 });
     return result;
   });
-  registry.function("regexp_substr", {kText, kText}, kText, [](Text text, Text pattern) {
-    std::optional<Text> found;
-    for_matches(text, *compile(pattern), false,
-                [&](const Groups& groups, std::size_t) { found = text_of(groups[0]); });
-    return found;
-  });
-  registry.function("regexp_instr", {kText, kText}, kInt4, [](Text text, Text pattern) {
-    Int position = 0;
-    for_matches(text, *compile(pattern), false, [&](const Groups&, std::size_t start) {
-      position = 1 + utf8::length(text.substr(0, start));
-    });
-    return position;
-  });
-  registry.function("regexp_count", {kText, kText}, kInt4, [](Text text, Text pattern) {
-    Int count = 0;
-    for_matches(text, *compile(pattern), true, [&](const Groups&, std::size_t) { ++count; });
-    return count;
-  });
+  add_with_optional(registry, "regexp_substr", {kText, kText, kInt4, kInt4, kText, kInt4}, 2, kText,
+                    [](Row row) { return find_part(row, 4); });
+  add_with_optional(registry, "regexp_instr", {kText, kText, kInt4, kInt4, kInt4, kText, kInt4}, 2,
+                    kInt4, [](Row row) { return find_position(row); });
+  add_with_optional(registry, "regexp_count", {kText, kText, kInt4, kText}, 2, kInt4,
+                    [](Row row) { return count_matches(row); });
   add_with_optional(registry, "regexp_replace", {kText, kText, kText, kText}, 3, kText,
-                    [](Row row) { return replace(row); });
+                    [](Row row) {
+                      const Text flags = flags_argument(row, 3, true);
+                      return replace(row, flags, 0, flags.find('g') != Text::npos ? 0 : 1);
+                    });
+  add_with_optional(registry, "regexp_replace", {kText, kText, kText, kInt4, kInt4, kText}, 4,
+                    kText, [](Row row) {
+                      return replace(row, flags_argument(row, 5, true), start_argument(row, 3),
+                                     row.size() > 4 ? number_argument(row, 4, "n", 0) : 1);
+                    });
   add_with_optional(
       registry, "regexp_split_to_array", {kText, kText, kText}, 2, kTextArray,
       [](Row row) { return make_array(kText, split_by_matches(row), row.call.arena()); });

@@ -1,0 +1,122 @@
+#include "types/absent.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "base/check.h"
+#include "types/scan.h"
+
+namespace baton::types {
+namespace {
+
+// A star ends a prefix.
+constexpr std::string_view kFunctions =
+    "abbrev aclcontains aclinsert aclremove acosd amvalidate area array_to_tsvector asind atan2d "
+    "atand bit_count bound_box brin_* broadcast btequalimage btvarstrequalimage cash_words center "
+    "convert cosd cot cotd current_query currtid2 cursor_to_xml cursor_to_xmlschema "
+    "database_to_xml database_to_xml_and_xmlschema database_to_xmlschema datemultirange daterange "
+    "daterange_subdiff dexp diagonal diameter dlog1 dlog10 dround dtrunc enum_first enum_last "
+    "enum_range factorial family get_bit get_current_ts_config getdatabaseencoding getpgusername "
+    "gin_* has_foreign_data_wrapper_privilege has_function_privilege has_language_privilege "
+    "has_parameter_privilege has_server_privilege has_tablespace_privilege has_type_privilege "
+    "height host hostmask inet_client_addr inet_client_port inet_merge inet_same_family "
+    "inet_server_addr inet_server_port int4inc int4multirange int4range int4range_subdiff int8dec "
+    "int8dec_any int8inc int8inc_any int8multirange int8range int8range_subdiff is_normalized "
+    "isclosed isempty ishorizontal isopen isparallel isperp isvertical json_object "
+    "json_populate_record json_populate_recordset json_strip_nulls json_to_record "
+    "json_to_recordset json_to_tsvector jsonb_object jsonb_path_* jsonb_populate_record "
+    "jsonb_populate_recordset jsonb_set_lax jsonb_to_record jsonb_to_recordset jsonb_to_tsvector "
+    "like line lo_* loread lower_inc lower_inf lowrite lseg macaddr8_set7bit makeaclitem masklen "
+    "mode multirange multirange_intersect_agg_transfn mxid_age nameconcatoid netmask network "
+    "normalize notlike npoints numeric_div_trunc numeric_exp numeric_inc numeric_ln numeric_log "
+    "numeric_sqrt nummultirange numnode numrange numrange_subdiff oidvectortypes parse_ident "
+    "pclose percentile_cont percentile_disc pg_advisory_* pg_available_extension_versions "
+    "pg_available_extensions pg_backup_start pg_backup_stop pg_blocking_pids pg_client_encoding "
+    "pg_collation_actual_version pg_collation_for pg_column_compression pg_column_is_updatable "
+    "pg_column_size pg_conf_load_time pg_config pg_control_* pg_conversion_is_visible pg_copy_* "
+    "pg_create_physical_replication_slot pg_create_restore_point pg_current_logfile "
+    "pg_current_snapshot pg_current_xact_id pg_current_xact_id_if_assigned pg_cursor "
+    "pg_database_collation_actual_version pg_describe_object pg_encoding_max_length "
+    "pg_event_trigger_* pg_extension_config_dump pg_extension_update_paths pg_filenode_relation "
+    "pg_get_backend_memory_contexts pg_get_catalog_foreign_keys pg_get_function_arg_default "
+    "pg_get_function_sqlbody pg_get_keywords pg_get_multixact_members pg_get_object_address "
+    "pg_get_replication_slots pg_get_shmem_allocations pg_get_statisticsobjdef_expressions "
+    "pg_get_wal_replay_pause_state pg_get_wal_resource_managers pg_hba_file_rules "
+    "pg_ident_file_mappings pg_identify_object pg_identify_object_as_address "
+    "pg_import_system_collations pg_index_column_has_property pg_index_has_property "
+    "pg_indexam_has_property pg_indexam_progress_phasename pg_is_other_temp_schema "
+    "pg_is_wal_replay_paused pg_isolation_test_session_is_blocked pg_jit_available "
+    "pg_last_committed_xact pg_last_xact_replay_timestamp pg_listening_channels pg_lock_status "
+    "pg_log_backend_memory_contexts pg_logical_* pg_ls_* pg_mcv_list_items pg_my_temp_schema "
+    "pg_nextoid pg_notification_queue_usage pg_notify pg_partition_root pg_partition_tree "
+    "pg_prepared_statement pg_prepared_xact pg_promote pg_read_binary_file pg_read_file "
+    "pg_read_file_old pg_relation_filenode pg_relation_filepath pg_relation_is_updatable "
+    "pg_reload_conf pg_replication_origin_* pg_rotate_logfile pg_rotate_logfile_old "
+    "pg_safe_snapshot_blocking_pids pg_sequence_last_value pg_sequence_parameters "
+    "pg_settings_get_flags pg_show_all_file_settings pg_show_all_settings "
+    "pg_show_replication_origin_status pg_size_bytes pg_sleep_for pg_sleep_until pg_snapshot_* "
+    "pg_stat_* pg_statistics_obj_is_visible pg_stop_making_pinned_objects pg_switch_wal "
+    "pg_tablespace_databases pg_tablespace_size pg_terminate_backend pg_timezone_abbrevs "
+    "pg_timezone_names pg_trigger_depth pg_try_advisory_* pg_ts_* pg_visible_in_snapshot "
+    "pg_wal_replay_* pg_walfile_name pg_walfile_name_offset pg_xact_commit_timestamp "
+    "pg_xact_commit_timestamp_origin pg_xact_status phraseto_tsquery plainto_tsquery point popen "
+    "query_to_xml query_to_xml_and_xmlschema query_to_xmlschema querytree radius range_agg "
+    "range_intersect_agg range_intersect_agg_transfn range_merge row_security_active "
+    "schema_to_xml schema_to_xml_and_xmlschema schema_to_xmlschema set_bit set_byte set_masklen "
+    "setseed setweight sind slope spg_poly_quad_compress strip table_to_xml "
+    "table_to_xml_and_xmlschema table_to_xmlschema tand text textlen timeofday to_ascii "
+    "to_tsquery to_tsvector ts_debug ts_delete ts_filter ts_headline ts_lexize ts_parse ts_rank "
+    "ts_rank_cd ts_rewrite ts_stat ts_token_type tsmultirange tsquery_phrase tsrange "
+    "tsrange_subdiff tstzmultirange tstzrange tstzrange_subdiff txid_* unistr upper_inc upper_inf "
+    "websearch_to_tsquery width xml xml_is_well_formed xml_is_well_formed_content "
+    "xml_is_well_formed_document xmlagg xmlcomment xmlexists xmlvalidate xpath xpath_exists";
+
+constexpr std::string_view kOperators = R"(!! ## &< &<| &> *< *<= *<> *= *> *>= -|- <-> <<= <<| <^ >>= >^ ?# ?- ?-| ?|| @-@ @? @@ @@@ |&> |>> ~<=~ ~<~ ~= ~>=~ ~>~)";
+
+// Each is a name and its parameters' types.
+constexpr std::string_view kOverloads =
+    "!~~,bytea,bytea +,_aclitem,aclitem +,numeric,pg_lsn -,_aclitem,aclitem <>,xid,int4 "
+    "=,xid,int4 @>,_aclitem,aclitem age,xid array_to_json,anyarray,bool btrim,bytea,bytea "
+    "gcd,numeric,numeric lcm,numeric,numeric length,bytea,name ltrim,bytea,bytea "
+    "overlaps,time,interval,time,interval overlaps,time,interval,time,time "
+    "overlaps,time,time,time,interval overlay,bytea,bytea,int4 overlay,bytea,bytea,int4,int4 "
+    "pg_database_size,oid pg_get_viewdef,oid,int4 pg_relation_size,regclass,text "
+    "row_to_json,record,bool rtrim,bytea,bytea width_bucket,anycompatible,anycompatiblearray "
+    "~~,bytea,bytea";
+
+Function read_overload(std::string_view text) {
+  const std::vector<std::string_view> parts = split(text, ',');
+  Function function{.name = std::string(parts.front())};
+  function.kind = absl::ascii_isalpha(text.front()) ? FunctionKind::kScalar : FunctionKind::kOperator;
+  for (const std::string_view name : std::span(parts).subspan(1)) {
+    const TypeInfo* type = find_type(name);
+    CHECK(type != nullptr, "{} has a parameter of unknown type", text);
+    function.params.push_back(type->id);
+  }
+  return function;
+}
+
+}  // namespace
+
+bool is_absent_name(std::string_view name) {
+  const auto matches = [&](std::string_view entry) {
+    return entry.ends_with('*') ? name.starts_with(entry.substr(0, entry.size() - 1)) : name == entry;
+  };
+  return std::ranges::any_of(split(kFunctions, ' '), matches) ||
+         std::ranges::count(split(kOperators, ' '), name) != 0;
+}
+
+std::span<const Function> absent_overloads() {
+  static const std::vector<Function> all = [] {
+    std::vector<Function> functions;
+    std::ranges::transform(split(kOverloads, ' '), std::back_inserter(functions), read_overload);
+    return functions;
+  }();
+  return all;
+}
+
+bool is_ambiguous_without_types(std::string_view binary_operator) {
+  return binary_operator == "&&" || binary_operator == "?|" || binary_operator == "#";
+}
+
+}  // namespace baton::types

@@ -1,0 +1,21 @@
+// What PostgreSQL 15 has and Baton lacks, so that a call gets 0A000 and not "does not exist".
+// tests/differential/test_builtins.py checks the lists against PostgreSQL's catalog.
+#pragma once
+
+#include <span>
+#include <string_view>
+
+#include "types/function.h"
+
+namespace baton::types {
+
+// For a function or operator that Baton has in no form.
+bool is_absent_name(std::string_view name);
+
+// The forms that are missing of those that it has. They have no kernels.
+std::span<const Function> absent_overloads();
+
+// Whether PostgreSQL could not choose for two untyped operands, among types that Baton lacks.
+bool is_ambiguous_without_types(std::string_view binary_operator);
+
+}  // namespace baton::types
