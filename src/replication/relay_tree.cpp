@@ -202,8 +202,10 @@ RelayTree::Node* RelayTree::best_parent(const Node& node, Lsn from, Deadline now
       continue;
     }
     const bool remote = each.host != node.host;
+    const std::size_t most_streams =
+        node.peer.whole && each.peer.whole ? kFanOut : kPageServerFanOut;
     const std::tuple cost(std::ranges::count(node.failed_parents, &each), remote,
-                          remote && streams_out[each.host] >= kFanOut, *depth, each.children);
+                          remote && streams_out[each.host] >= most_streams, *depth, each.children);
     if (best == nullptr || cost < least) {
       best = &each;
       least = cost;
