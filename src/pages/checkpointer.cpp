@@ -124,7 +124,7 @@ bool Checkpointer::has_dirty_page(std::size_t group) const {
 
 bool Checkpointer::write_stripe(std::size_t stripe, double speed, WriteBatch& batch,
                                 const GiveUp& give_up) {
-  const StepStart start{log_.appended(), Clock::now(), speed};
+  const StepStart start{log_.appended(), Clock::now(), evictor_.tree_pages_written(), speed};
   for (std::size_t group = stripe, groups = count_groups(); group < groups; group += kStepsInTurn) {
     if (has_dirty_page(group)) {
       wait_for_progress(start, static_cast<double>(group) / static_cast<double>(groups), batch);
@@ -141,8 +141,12 @@ void Checkpointer::wait_for_progress(const StepStart& start, double fraction, Wr
   const double share = fraction / kStepsInTurn / start.speed;
   const Lsn position = start.position + static_cast<std::uint64_t>(share * pace_.log_bytes);
   const Deadline time = start.time + std::chrono::duration_cast<Duration>(share * pace_.time);
-  for (Duration poll = kBusyPoll;
-       !stopping_.load() && log_.appended() < position && Clock::now() < time;) {
+  const auto evictions = start.evictions + static_cast<std::uint64_t>(share * pace_.evictions);
+  const auto is_ahead = [&] {
+    return log_.appended() < position && Clock::now() < time &&
+           evictor_.tree_pages_written() <= evictions;
+  };
+  for (Duration poll = kBusyPoll; !stopping_.load() && is_ahead();) {
     if (give_back_space(batch)) {
       poll = kShrinkPause;
     }

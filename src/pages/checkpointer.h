@@ -27,11 +27,12 @@ namespace baton::pages {
 
 class Checkpointer {
  public:
-  // A turn ends after this much log or this much time, whichever comes first. It ends sooner if
-  // it meets so many dirty pages that recovery, which reads them all, would be slow.
+  // A turn ends after this much log, time or eviction, whichever comes first. It ends sooner if it
+  // meets very many dirty pages. Recovery reads all of those, and all that were evicted changed.
   struct Pace {
     std::uint64_t log_bytes;
     Duration time;
+    std::uint64_t evictions;
     bool writes_pages = true;  // Not on a node that keeps none.
   };
 
@@ -51,6 +52,7 @@ class Checkpointer {
   struct StepStart {
     Lsn position;
     Deadline time;
+    std::uint64_t evictions;
     double speed;  // As a multiple of the pace.
   };
 

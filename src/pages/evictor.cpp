@@ -165,6 +165,8 @@ std::size_t Evictor::evict(WriteBatch& batch, std::size_t wanted, Lsn limit) {
     }
   }
   const std::vector<Frame*> written(batch.frames().begin(), batch.frames().end());
+  tree_pages_written_ += std::ranges::count_if(
+      written, [](const Frame* frame) { return !is_version_page(frame->page.load()); });
   batch.write();
   return freed + std::ranges::count_if(written, [this](Frame* frame) { return try_free(*frame); });
 }

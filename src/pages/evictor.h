@@ -36,6 +36,9 @@ class Evictor {
   // Frees the frame unless it is dirty or in use.
   bool try_free(Frame& frame);
 
+  // How many tree pages it has had to write.
+  std::uint64_t tree_pages_written() const { return tree_pages_written_.load(); }
+
   // At shutdown the log may never be saved. From now on, a pool with nothing else to evict writes
   // unsaved pages. The store must not commit after that, so they are gone at the next start.
   void allow_spilling() { may_spill_.store(true); }
@@ -57,6 +60,7 @@ class Evictor {
   log::Log& log_;
   const std::size_t reserve_;  // Free frames to keep.
   std::atomic<std::size_t> hand_ = 0;
+  std::atomic<std::uint64_t> tree_pages_written_ = 0;
   std::atomic<bool> may_spill_ = false;
   std::atomic<bool> spilled_ = false;
   std::atomic<bool> stopping_ = false;

@@ -23,7 +23,8 @@ struct StorageOptions {
   std::size_t memory_bytes = 256 << 20;                // The buffer pool and the log's buffer.
   std::uint64_t checkpoint_log_bytes = 1ULL << 30;     // About the most log that recovery replays.
   Duration checkpoint_time = std::chrono::minutes(2);  // The same, in time, for a quiet log.
-  std::uint64_t keep_log_bytes = 0;                    // Newest log kept for absent replicas.
+  std::uint64_t checkpoint_evictions = 250'000;  // The same, in changed pages that were evicted.
+  std::uint64_t keep_log_bytes = 0;              // Newest log kept for absent replicas.
   std::size_t log_segment_bytes = 16 << 20;
   log::Disk* disk = &log::system_disk();
   // If set, runs on any thread just before a damaged log record is reported by a throw.

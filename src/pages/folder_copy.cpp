@@ -1,11 +1,14 @@
 #include "pages/folder_copy.h"
 
+#include <lz4.h>
 #include <xxhash.h>
 
 #include <array>
 #include <vector>
 
 #include "base/error.h"
+#include "base/schedule_point.h"
+#include "runtime/thread.h"
 
 namespace baton::pages {
 namespace {
@@ -16,16 +19,36 @@ enum class Kind : std::uint8_t {
   kState = 1,  // The next part of the checkpoint's state.
   kStart = 2,  // Whether all pages follow, the redo position, where the log starts, and the epochs
                // before that.
-  kPages = 3,  // Page numbers, each with its page.
-  kLog = 4,    // A position, and the log from there.
+  kPages = 3,  // Page numbers, each with its page, compressed.
+  kLog = 4,    // A position, and the log from there, compressed.
   kEnd = 5,    // Where the log ends.
 };
 
 constexpr std::size_t kBodyBytes = kMaxCopyChunkBytes / 2;
+
+// Each of these chunks has a thread, which waits for one page at a time.
+constexpr std::size_t kChunksReadAtOnce = 8;
+constexpr std::size_t kChunksWrittenAtOnce = 3;
 constexpr Duration kRepairLimit = std::chrono::seconds(10);
 
 [[noreturn]] void throw_bad_chunk() {
   throw SqlError(sqlstate::kDataCorrupted, "a part of the copied folder is damaged or missing");
+}
+
+std::string compress(std::string_view bytes) {
+  std::string packed(LZ4_compressBound(bytes.size()), '\0');
+  packed.resize(LZ4_compress_default(bytes.data(), packed.data(), bytes.size(), packed.size()));
+  return packed;
+}
+
+std::string decompress(std::string_view packed) {
+  std::string bytes(kBodyBytes + kPageBytes, '\0');
+  const int length = LZ4_decompress_safe(packed.data(), bytes.data(), packed.size(), bytes.size());
+  if (length < 0) {
+    throw_bad_chunk();
+  }
+  bytes.resize(length);
+  return bytes;
 }
 
 }  // namespace
@@ -87,22 +110,42 @@ void FolderSource::write_start(ByteWriter& out) {
 // Pages go on changing meanwhile. Each is at least as new as the checkpoint and no newer than the
 // log that follows, which is all that recovery asks.
 void FolderSource::write_pages(ByteWriter& out) {
-  out.fixed(Kind::kPages);
-  std::array<char, kPageBytes> data;
-  for (std::size_t count = 0; count < kBodyBytes / kPageBytes; ++count) {
-    const std::optional<PageId> page = storage_.store_.first_stored_from(next_page_);
-    if (!page) {
-      stage_ = Stage::kLog;
-      end_ = storage_.log().saved();
-      break;
-    }
-    read_page(*page, data.data());
-    out.varint(*page).bytes({data.data(), data.size()});
-    next_page_ = successor(*page);
+  while (reading_.size() < kChunksReadAtOnce && start_reading()) {
+  }
+  const bool done = reading_.empty();
+  out.fixed(Kind::kPages).bytes(done ? compress({}) : reading_.front().get());
+  if (done) {
+    stage_ = Stage::kLog;
+    end_ = storage_.log().saved();
+  } else {
+    reading_.pop_front();
   }
   if (storage_.evictor_.has_spilled()) {
     throw SqlError(sqlstate::kAdminShutdown, "the node that is being copied is shutting down");
   }
+}
+
+bool FolderSource::start_reading() {
+  std::vector<PageId> pages;
+  for (std::optional<PageId> page; pages.size() < kBodyBytes / kPageBytes &&
+                                   (page = storage_.store_.first_stored_from(next_page_));) {
+    pages.push_back(*page);
+    next_page_ = successor(*page);
+  }
+  if (pages.empty()) {
+    return false;
+  }
+  reading_.push_back(std::async(std::launch::async, [this, pages] {
+    runtime::describe_thread("folder copy");
+    std::string body;
+    std::array<char, kPageBytes> data;
+    for (const PageId page : pages) {
+      read_page(page, data.data());
+      ByteWriter(body).varint(page).bytes({data.data(), data.size()});
+    }
+    return compress(body);
+  }));
+  return true;
 }
 
 // The pool repairs a damaged page, and a checkpoint then stores it.
@@ -110,6 +153,7 @@ void FolderSource::read_page(PageId page, char* out) {
   try {
     storage_.store_.read(page, out);
   } catch (const SqlError&) {
+    schedule_point("copy.repairing");
     {
       WriteGuard good = storage_.pool().write(page);
       good.mark_changed(good.lsn());
@@ -125,8 +169,10 @@ void FolderSource::write_log(std::string& chunk) {
     stage_ = Stage::kDone;
     return;
   }
+  std::string bytes;
   next_position_ =
-      next_position_ + storage_.log().read_bytes(next_position_, end_, kBodyBytes, chunk);
+      next_position_ + storage_.log().read_bytes(next_position_, end_, kBodyBytes, bytes);
+  chunk += compress(bytes);
   hold_->advance(next_position_);
 }
 
@@ -160,7 +206,7 @@ bool FolderSink::accept(std::string_view chunk) {
       return false;
     case Kind::kLog: {
       const auto from = in.varint<Lsn>();
-      log().append_bytes(from, in.rest());
+      log().append_bytes(from, decompress(in.rest()));
       return false;
     }
     case Kind::kEnd:
@@ -192,17 +238,28 @@ void FolderSink::start(ByteReader& in) {
 }
 
 void FolderSink::add_pages(ByteReader& in) {
-  std::vector<PageImage> pages;
-  while (!in.done()) {
-    pages.push_back({in.varint<PageId>(), in.bytes(kPageBytes).data()});
+  await_writes(kChunksWrittenAtOnce - 1);
+  writing_.push_back(std::async(std::launch::async, [this, packed = std::string(in.rest())] {
+    const std::string body = decompress(packed);
+    std::vector<PageImage> pages;
+    for (ByteReader from(body); !from.done();) {
+      pages.push_back({from.varint<PageId>(), from.bytes(kPageBytes).data()});
+    }
+    store_.write(pages);
+  }));
+}
+
+void FolderSink::await_writes(std::size_t most_left) {
+  for (; writing_.size() > most_left; writing_.pop_front()) {
+    writing_.front().get();
   }
-  store_.write(pages);
 }
 
 void FolderSink::finish(Lsn end) {
   if (log().appended() != end) {
     throw_bad_chunk();
   }
+  await_writes(0);
   log().follow_saved(end);
   log().remember_saved();
   store_.commit(checkpoint_, [] { return true; });

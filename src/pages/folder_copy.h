@@ -6,6 +6,8 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <deque>
+#include <future>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -32,6 +34,7 @@ class FolderSource {
   void write_start(ByteWriter& out);
   void write_pages(ByteWriter& out);
   void read_page(PageId page, char* out);
+  bool start_reading();
   void write_log(std::string& chunk);
 
   Storage& storage_;
@@ -42,6 +45,7 @@ class FolderSource {
   PageId next_page_{};
   Lsn next_position_{};
   Lsn end_{};
+  std::deque<std::future<std::string>> reading_;
 };
 
 // Replaces whatever log and pages the folder had; other files stay. No Storage may be open on it.
@@ -57,6 +61,7 @@ class FolderSink {
  private:
   void start(ByteReader& in);
   void add_pages(ByteReader& in);
+  void await_writes(std::size_t most_left);
   void finish(Lsn end);
   log::Log& log();
 
@@ -65,6 +70,7 @@ class FolderSink {
   std::optional<log::Log> log_;
   Checkpoint checkpoint_;
   std::uint64_t chunks_ = 0;
+  std::deque<std::future<void>> writing_;  // Last, so that they end first.
 };
 
 }  // namespace baton::pages

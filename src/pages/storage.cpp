@@ -12,9 +12,14 @@ constexpr std::size_t kFewestFrames = 64;
 // Checkpoints without pages cost next to nothing, and frequent ones let a new replica start soon.
 Checkpointer::Pace pace_of(const StorageOptions& options) {
   if (options.keeping == Keeping::kNothing) {
-    return {.log_bytes = 128 << 20, .time = std::chrono::seconds(4), .writes_pages = false};
+    return {.log_bytes = 128 << 20,
+            .time = std::chrono::seconds(4),
+            .evictions = UINT32_MAX,
+            .writes_pages = false};
   }
-  return {.log_bytes = options.checkpoint_log_bytes, .time = options.checkpoint_time};
+  return {.log_bytes = options.checkpoint_log_bytes,
+          .time = options.checkpoint_time,
+          .evictions = options.checkpoint_evictions};
 }
 
 }  // namespace

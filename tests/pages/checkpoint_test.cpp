@@ -87,6 +87,22 @@ TEST(Checkpoint, KeepsUpWithPagesThatNeverStopChangingAndReusesTheirSpace) {
   EXPECT_LE(disk.bytes_in("/node/pages"), 32 * kPageBytes);
 }
 
+TEST(Checkpoint, ComesSoonerWhenChangedPagesAreEvicted) {
+  SimDisk disk;
+  StorageOptions options = tiny_storage(disk);
+  options.checkpoint_time = std::chrono::hours(1);
+  options.checkpoint_evictions = 64;
+  Counters counters(options);
+  const Lsn start = counters.storage.last_checkpoint().redo;
+  counters.lead();
+  std::uint64_t page = 0;
+  EXPECT_TRUE(eventually([&] {
+    counters.add(PageId{1 + page % 500}, PageId{501 + page % 500});
+    ++page;
+    return counters.storage.last_checkpoint().redo > start;
+  }));
+}
+
 TEST(Checkpoint, ComesToAnIdleNodeToo) {
   SimDisk disk;
   StorageOptions options = tiny_storage(disk);

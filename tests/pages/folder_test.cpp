@@ -1,6 +1,7 @@
 #include "log/file_format.h"
 #include "pages/counters.h"
 #include "pages/folder_copy.h"
+#include "runtime/thread.h"
 #include "support/temp_dir.h"
 
 namespace baton::pages {
@@ -157,12 +158,19 @@ class Copy : public testing::Test {
 TEST_F(Copy, OfANodeUnderLoadRecoversAndFollows) {
   // Between finding a page and reading it, the page moves and its blocks are used again.
   std::atomic<int> reads = 0;
-  const auto copier = std::this_thread::get_id();
+  std::mutex working;
+  const auto is_copier = [] {
+    std::array<char, 16> name{};
+    pthread_getname_np(pthread_self(), name.data(), name.size());
+    return std::string_view(name.data()) == "folder copy";
+  };
   SimDisk target;
   {
     const ScheduleHook hook("pages.read.located", [&] {
-      if (std::this_thread::get_id() == copier && ++reads % 25 == 0) {
+      if (is_copier() && ++reads % 25 == 0) {
         std::jthread([&] {
+          runtime::describe_thread("workload");
+          const std::scoped_lock lock(working);
           for (int count = 0; count < 400; ++count) {
             workloads[0].add(*source);
             EXPECT_TRUE(count % 100 != 0 || source->storage.checkpoint_now(kNever));
@@ -170,6 +178,7 @@ TEST_F(Copy, OfANodeUnderLoadRecoversAndFollows) {
         }).join();
       }
     });
+    const ScheduleHook repairs("copy.repairing", [] { ADD_FAILURE() << "taken for damaged"; });
     copy_to(target);
   }
   EXPECT_GE(reads, 100);
