@@ -19,6 +19,9 @@ using Context = std::shared_ptr<SSL_CTX>;
 
 constexpr std::string_view kSharedKeyName = "baton peer key";
 constexpr std::size_t kRecordOverheadBytes = 32;
+// libpq may have room for no more. The rest of a longer record would stay in its TLS library, while
+// a program that polls the socket waited for it.
+constexpr std::size_t kClientRecordBytes = 8 << 10;
 
 const unsigned char* as_bytes(std::string_view text) {
   return reinterpret_cast<const unsigned char*>(text.data());
@@ -58,6 +61,7 @@ Context load_identity(const TlsFiles& files) {
                      take_error());
     }
   };
+  SSL_CTX_set_max_send_fragment(context.get(), kClientRecordBytes);
   // Without this, a key with a passphrase would make the node ask at the terminal.
   SSL_CTX_set_default_passwd_cb(context.get(), [](char*, int, int, void*) { return 0; });
   require(SSL_CTX_use_certificate_chain_file(context.get(), files.certificate.c_str()) == 1,
@@ -206,8 +210,7 @@ std::optional<std::size_t> TlsSession::decrypt(std::span<char> into) {
 
 std::string TlsSession::encrypt(std::string_view plain) {
   const std::scoped_lock lock(mutex_);
-  output_.reserve(plain.size() +
-                  kRecordOverheadBytes * (plain.size() / SSL3_RT_MAX_PLAIN_LENGTH + 1));
+  output_.reserve(plain.size() + kRecordOverheadBytes * (plain.size() / kClientRecordBytes + 1));
   std::size_t count = 0;
   if (SSL_write_ex(ssl_.get(), plain.data(), plain.size(), &count) != 1) {
     throw tls_failure();

@@ -26,6 +26,13 @@ def login(env, **changes):
                            autocommit=True)
 
 
+def start_tls(host, port, authority):
+    plain = socket.create_connection((host, port))
+    plain.sendall(SSL_REQUEST)
+    assert plain.recv(1) == b"S"
+    return ssl.create_default_context(cafile=authority).wrap_socket(plain, server_hostname=host)
+
+
 @pytest.mark.sanitize
 def test_stock_clients_verify_the_server_and_bind_their_login_to_it(start_cluster, build, tmp_path):
     cluster = start_cluster(options=["--tls"])
@@ -66,6 +73,15 @@ def test_nothing_but_a_cancel_request_is_taken_in_clear(start_cluster):
                                      f"pid = {sleeper.info.backend_pid}"), "it sleeps")
         sleeper.cancel()
         assert b"canceling statement" in sleeper.pgconn.get_result().error_message
+
+
+def test_no_record_is_larger_than_libpq_has_room_for(start_cluster):
+    """The node repeats the name of an extension that it lacks, and recv() gives one record."""
+    node = start_cluster(replicas=0, options=["--tls"])
+    body = struct.pack("!i", 3 << 16) + b"user\0baton\0_pq_." + b"x" * 9000 + b"\0on\0\0"
+    with start_tls("127.0.0.1", node.port, node.folder / "ca.crt") as client:
+        client.sendall(struct.pack("!i", len(body) + 4) + body)
+        assert len(client.recv(20_000)) == 8192
 
 
 class Deployment:
@@ -113,12 +129,8 @@ class Deployment:
                     *arguments])
 
     def certificate(self, name):
-        context = ssl.create_default_context(cafile=self.folder / "ca.crt")
-        with socket.create_connection((self.hosts[name], self.port)) as plain:
-            plain.sendall(SSL_REQUEST)
-            assert plain.recv(1) == b"S"
-            with context.wrap_socket(plain, server_hostname=self.hosts[name]) as encrypted:
-                return encrypted.getpeercert()["serialNumber"]
+        with start_tls(self.hosts[name], self.port, self.folder / "ca.crt") as client:
+            return client.getpeercert()["serialNumber"]
 
 
 @pytest.fixture
