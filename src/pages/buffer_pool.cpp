@@ -121,7 +121,7 @@ std::optional<ReadGuard> BufferPool::read_slowly(PageId page, Contents contents)
   for (runtime::Backoff backoff;;) {
     if (Frame* cached = frames_.find(page)) {
       if (const auto guard = ReadGuard::try_begin(cached, page)) {
-        return *guard;
+        return guard;
       }
       wait_for(*cached, page, backoff);
     } else if (contents == Contents::kKept && lacks(page)) {

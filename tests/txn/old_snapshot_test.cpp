@@ -228,7 +228,7 @@ TEST_F(OldSnapshotTest, DroppedTreesCountAsRetainedButNoOneDropEndsASnapshot) {
   ddl.commit();
   fill(0, 1000, 1500);
   primary().clean_up();
-  const auto tree_bytes = static_cast<double>(allocated_pages() * pages::kPageBytes / 2);
+  const auto tree_bytes = static_cast<double>(allocated_pages() * pages::kPageBytes) / 2;
   Client old(primary(), first, Isolation::kRepeatableRead);
   const Rows all = old.rows();
 
