@@ -56,8 +56,10 @@ void Follower::follow(Channel& channel, const Answer& place, Relay& relay, Durat
   const absl::Cleanup disconnects = [&] {
     channel.shutdown();
     report_through(nullptr);
-    set_synchronous(false);
+    synchronous_ = false;
+    runtime::describe_thread("follower");
   };
+  runtime::describe_thread("follower", runtime::Priority::kReplay);
   bool behind = true;
   bool was_level = false;
   Lsn acknowledged{};
@@ -107,7 +109,7 @@ void Follower::let_replay_catch_up(ReplayBrake& brake) {
 void Follower::set_synchronous(bool synchronous) {
   if (std::exchange(synchronous_, synchronous) != synchronous) {
     runtime::describe_thread(
-        "follower", synchronous ? runtime::Priority::kCommits : runtime::Priority::kOrdinary);
+        "follower", synchronous ? runtime::Priority::kCommits : runtime::Priority::kReplay);
   }
 }
 

@@ -24,7 +24,7 @@ Deadline next_tick(Deadline now) {
 }
 
 runtime::Priority priority(bool fed) {
-  return fed ? runtime::Priority::kCommits : runtime::Priority::kOrdinary;
+  return fed ? runtime::Priority::kCommits : runtime::Priority::kReplay;
 }
 
 bool contains(const std::vector<std::string>& names, const std::string& name) {
@@ -211,7 +211,7 @@ void Streams::read_reports(Stream& stream) {
 }
 
 void Streams::send_log(Stream& stream, Start start) {
-  runtime::describe_thread("log sender");
+  runtime::describe_thread("log sender", priority(false));
   auto& [from, hold] = start;
   Batch last;
   Deadline heartbeat{};

@@ -7,12 +7,17 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <array>
 #include <cstdint>
+
+#include "base/ids.h"
 
 namespace baton::runtime {
 namespace {
 
-constexpr int kQueryNiceness = 5;
+// Added to the process's niceness, by priority. A waking thread preempts another only if it has
+// not had more than its share, so small differences do little.
+constexpr std::array kNiceness{5, 0, -12, -17};
 // From Linux 6.12 a waking thread preempts one with a longer slice. This is the least allowed.
 constexpr std::uint64_t kCommitSliceNanoseconds = 100'000;
 // How late its timers may fire. The default is 50 microseconds.
@@ -32,12 +37,12 @@ struct Scheduling {
 
 }  // namespace
 
-// No setting needs a privilege, and a refusal costs only speed.
+// A niceness below zero needs a privilege or RLIMIT_NICE. A refusal costs only speed.
 void describe_thread(const char* name, Priority priority) {
   pthread_setname_np(pthread_self(), name);
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, getpid()) + kNiceness.at(raw(priority)));
   const Scheduling scheduling{
-      .niceness =
-          getpriority(PRIO_PROCESS, 0) + (priority == Priority::kQueries ? kQueryNiceness : 0),
+      .niceness = getpriority(PRIO_PROCESS, 0),
       .slice_nanoseconds = priority == Priority::kCommits ? kCommitSliceNanoseconds : 0};
   syscall(SYS_sched_setattr, 0, &scheduling, 0);
   prctl(PR_SET_TIMERSLACK, priority == Priority::kCommits ? kCommitSlackNanoseconds : 0);

@@ -3,12 +3,12 @@
 
 namespace baton::runtime {
 
+// In rising order, also among the nodes on one machine.
 enum class Priority {
-  kOrdinary,
-  // Runs for moments while commits wait for it, so it takes a busy core as soon as it wakes.
-  kCommits,
-  // Goes after the other two, those of other nodes on the machine included.
   kQueries,
+  kOrdinary,
+  kReplay,   // Brings saved log to a replica's readers.
+  kCommits,  // Runs for moments while commits wait, so it takes a busy core as soon as it wakes.
 };
 
 // The name has at most 15 characters.

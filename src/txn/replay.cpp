@@ -1,12 +1,11 @@
 #include "txn/replay.h"
 
-#include <pthread.h>
-
 #include <algorithm>
 
 #include "base/check.h"
 #include "base/schedule_point.h"
 #include "log/background.h"
+#include "runtime/thread.h"
 #include "tree/page_change.h"
 #include "tree/write_record.h"
 
@@ -29,12 +28,12 @@ Replay::Replay(Core& core, Lsn position, const ReplayState& state)
       writers_(state.writers),
       thread_(
           [this](const std::stop_token& stop) { log::stop_node_on_failure([&] { run(stop); }); }) {
-  pthread_setname_np(thread_.native_handle(), "replay");
 }
 
 void Replay::stop() { thread_ = {}; }
 
 void Replay::run(const std::stop_token& stop) {
+  runtime::describe_thread("replay", runtime::Priority::kReplay);
   const std::shared_ptr<runtime::Task> task = runtime::Task::current().shared_from_this();
   const std::stop_callback on_stop(
       stop, [&] { task->interrupt(SqlError(sqlstate::kAdminShutdown, "replay is stopping")); });

@@ -1,6 +1,5 @@
 #include "txn/store.h"
 
-#include <pthread.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -12,6 +11,7 @@
 #include "tree/structure.h"
 #include "tree/write_record.h"
 #include "txn/cleanup.h"
+#include "runtime/thread.h"
 #include "txn/core.h"
 #include "txn/graveyard.h"
 #include "txn/orphans.h"
@@ -30,7 +30,7 @@ constexpr Duration kRetryInterval = 1s;
 // `work` returns how long to pause before it runs again. It is retried if a page is not to be had.
 void repeat_until_stopped(const char* name, const std::stop_token& stop,
                           const std::function<Duration()>& work) {
-  pthread_setname_np(pthread_self(), name);
+  runtime::describe_thread(name);
   runtime::Task& task = runtime::Task::current();
   const std::stop_callback on_stop(stop, [&] { task.unpark(); });
   for (std::string problem; !stop.stop_requested();) {
