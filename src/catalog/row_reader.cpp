@@ -27,16 +27,31 @@ RowReader::RowReader(const Table& table, std::span<const ColumnPosition> columns
 }
 
 // The slot is a copy so that it stays in registers across the stores to `out`.
-void RowReader::read_column(const Slot slot, std::span<const txn::Entry> entries,
-                            LargeValueSource source, Arena& arena, Value* out) const {
-  if (slot.place == Slot::Place::kFixed) {
+[[gnu::flatten]] void RowReader::read_column(const Slot slot, std::span<const txn::Entry> entries,
+                                             LargeValueSource source, Arena& arena,
+                                             Value* out) const {
+  const auto read_each = [&](const auto& read) {
     for (const txn::Entry& entry : entries) {
-      *out++ = slot.load_fixed(entry.value.data());
+      *out++ = read(entry);
     }
-    return;
-  }
-  for (const txn::Entry& entry : entries) {
-    *out++ = read_value(slot, entry, source, arena);
+  };
+  if (slot.place == Slot::Place::kFixed) {
+    slot.storage.with_loader([&](const auto& load_fixed) {
+      read_each([&](const txn::Entry& entry) {
+        const char* row = entry.value.data();
+        return slot.is_null(row) ? Value::null() : load_fixed(row + slot.offset);
+      });
+    });
+  } else if (slot.place == Slot::Place::kKey) {
+    read_each([&](const txn::Entry& entry) { return slot.load_key(entry.key.data()); });
+  } else if (slot.place == Slot::Place::kVariable &&
+             slot.storage.kind() == types::StorageKind::kBytes) {
+    read_each([&](const txn::Entry& entry) {
+      const Cell cell = slot.load_variable(entry.value.data());
+      return cell.large ? read_value(slot, entry, source, arena) : cell.value;
+    });
+  } else {
+    read_each([&](const txn::Entry& entry) { return read_value(slot, entry, source, arena); });
   }
 }
 

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <limits>
 #include <string_view>
+#include <type_traits>
 
 #include "base/bytes.h"
 #include "types/type.h"
@@ -34,22 +35,28 @@ class Storage {
 
   // Fixed width only. The value has been cast to the column's type, typmod included.
   void store_fixed(Value value, char* to) const;
-  Value load_fixed(const char* from) const {
+  [[gnu::flatten]] Value load_fixed(const char* from) const {
+    return with_loader([from](const auto& load_value) { return load_value(from); });
+  }
+  // Passes `use` a function that does load_fixed(), so that a loop need not test the kind each
+  // time.
+  template <typename Use>
+  std::invoke_result_t<Use, Value (*)(const char*)> with_loader(const Use& use) const {
     switch (kind_) {
       case StorageKind::kInt8Bit:
-        return Value::of_int(load<std::uint8_t>(from));
+        return use([](const char* from) { return Value::of_int(load<std::uint8_t>(from)); });
       case StorageKind::kInt16Bit:
-        return Value::of_int(load<std::int16_t>(from));
+        return use([](const char* from) { return Value::of_int(load<std::int16_t>(from)); });
       case StorageKind::kInt32Bit:
-        return Value::of_int(load<std::int32_t>(from));
+        return use([](const char* from) { return Value::of_int(load<std::int32_t>(from)); });
       case StorageKind::kUnsigned32Bit:
-        return Value::of_int(load<std::uint32_t>(from));
+        return use([](const char* from) { return Value::of_int(load<std::uint32_t>(from)); });
       case StorageKind::kFloat:
-        return Value::of_double(load<float>(from));
+        return use([](const char* from) { return Value::of_double(load<float>(from)); });
       case StorageKind::kScaled:
-        return scaled(load<std::int64_t>(from));
+        return use([this](const char* from) { return scaled(load<std::int64_t>(from)); });
       default:
-        return Value::of_int(load<std::int64_t>(from));
+        return use([](const char* from) { return Value::of_int(load<std::int64_t>(from)); });
     }
   }
 

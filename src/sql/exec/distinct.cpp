@@ -23,8 +23,9 @@ class SortedDistinct final : public Operator {
   Batch produce(std::size_t wanted) override {
     while (const Batch batch = input().next(wanted)) {
       firsts_.clear();
+      const bool* begins = last_.advance(batch);
       for (std::size_t row = 0; row < batch.rows; ++row) {
-        if (last_.advance(batch, row)) {
+        if (begins[row]) {
           firsts_.push_back(row);
         }
       }

@@ -33,11 +33,10 @@ void ExchangedRows::keep(std::size_t piece, Segment segment) {
   pieces_[piece].push_back(std::move(segment));
 }
 
-void ExchangedRows::Writer::add(std::size_t piece, const Batch& batch,
-                                const std::uint64_t* hashes) {
+void ExchangedRows::Writer::add(std::size_t piece, const Batch& batch, const Part* parts) {
   const std::span columns(batch.columns, rows_.width_);
   for (std::size_t row = 0; row < batch.rows; ++row) {
-    PackBuffer& part = parts_[hashes != nullptr ? hashes[row] >> (64 - kPartBits) : 0];
+    PackBuffer& part = parts_[parts[row]];
     const std::size_t before = part.bytes().size();
     for (const Value* column : columns) {
       part.pack(column[row]);

@@ -19,6 +19,7 @@ namespace baton::sql::exec {
 
 class ExchangedRows {
  public:
+  using Part = std::uint8_t;
   static constexpr int kPartBits = 6;
   static constexpr std::size_t kParts = 1 << kPartBits;
 
@@ -35,8 +36,7 @@ class ExchangedRows {
    public:
     explicit Writer(ExchangedRows& rows) : rows_(rows) {}
 
-    // With no hashes, every row goes to the first part.
-    void add(std::size_t piece, const Batch& batch, const std::uint64_t* hashes);
+    void add(std::size_t piece, const Batch& batch, const Part* parts);
     // Call at the end of each piece.
     void flush(std::size_t piece);
 

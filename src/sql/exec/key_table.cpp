@@ -4,36 +4,30 @@
 #include <utility>
 
 #include "runtime/task.h"
+#include "sql/exec/packing.h"
 #include "sql/exec/prefetch.h"
 
 namespace baton::sql::exec {
 namespace {
 
-constexpr std::uint64_t kNullHash = 0x5851F42D4C957F2DU;
 constexpr std::size_t kSlotsInCache = 1 << 15;
 constexpr std::size_t kSlotsBetweenYields = 1 << 14;
 
 constexpr std::size_t kShortBytes = 8;
 
-// With its length, this identifies a short string. Library calls cost several times as much.
-inline std::uint64_t short_word(std::string_view bytes) {
-  const char* data = bytes.data();
-  const std::size_t size = bytes.size();
-  if (size >= 4) {
-    return std::uint64_t{load<std::uint32_t>(data)} << 32 | load<std::uint32_t>(data + size - 4);
-  }
-  return size == 0 ? 0
-                   : load<std::uint8_t>(data) << 16 | load<std::uint8_t>(data + size / 2) << 8 |
-                         load<std::uint8_t>(data + size - 1);
-}
+constexpr std::uint64_t kInexact = std::uint64_t{1} << 63;
 
+// Each `code` function gives a number that identifies a value, or else a hash with kInexact set.
 template <bool kIgnorePadding>
-std::uint64_t hash_string(Value value, const types::Ordering& ordering) {
+std::uint64_t string_code(Value value, const types::Ordering& ordering) {
   std::string_view bytes = value.as_bytes();
   while (kIgnorePadding && bytes.ends_with(' ')) {
     bytes.remove_suffix(1);
   }
-  return bytes.size() <= kShortBytes ? short_word(bytes) + bytes.size() : ordering.hash(value);
+  return bytes.size() < kShortBytes ? short_word(bytes) << 3 | bytes.size()
+         : bytes.size() == kShortBytes
+             ? types::hash_int(load<std::int64_t>(bytes.data())) | kInexact
+             : ordering.hash(value) | kInexact;
 }
 
 inline bool is_same(Value left, Value right) {
@@ -44,12 +38,26 @@ inline bool is_same(Value left, Value right) {
   return left.identical(right);
 }
 
-template <typename Hash>
-void mix_column(const Value* values, std::size_t rows, std::uint64_t* hashes, const Hash& hash) {
-  for (std::size_t row = 0; row < rows; ++row) {
-    hashes[row] =
-        types::combine_hashes(hashes[row], values[row].is_null() ? kNullHash : hash(values[row]));
+// Gives the column its own bits in each row's code, for as long as every column fits in its share.
+template <typename Code>
+void add_column(const Value* values, std::span<std::uint64_t> codes, int bits,
+                const Code& code_of) {
+  const std::uint64_t null = (std::uint64_t{1} << bits) - 1;
+  for (std::uint64_t& code : codes) {
+    const Value value = *values++;
+    const std::uint64_t own = value.is_null() ? null : code_of(value);
+    if (code < kInexact && (own < null || value.is_null())) [[likely]] {
+      code = code << bits | own;
+    } else {
+      code = types::combine_hashes(code, own) | kInexact;
+    }
   }
+}
+
+// Every step can be undone, and kInexact ends up as the lowest bit.
+std::uint64_t scramble(std::uint64_t code) {
+  const auto fold = [](std::uint64_t word) { return word ^ (word >> 33 << 1); };
+  return fold(fold(std::rotl(code, 1)) * 0x9E3779B97F4A7C15U);
 }
 
 }  // namespace
@@ -62,24 +70,25 @@ KeyHasher::KeyHasher(std::span<const types::Type> key_types) {
 
 const std::uint64_t* KeyHasher::hash(const Batch& keys) {
   static const types::Ordering& padded = types::ordering_of(types::TypeId::kBpchar);
-  std::uint64_t* hashes = hashes_.reserve(keys.rows);
-  std::fill_n(hashes, keys.rows, 0);
+  const std::span hashes(hashes_.reserve(keys.rows), keys.rows);
+  std::ranges::fill(hashes, 0);
   for (std::size_t column = 0; column < orderings_.size(); ++column) {
     const types::Ordering& ordering = *orderings_[column];
-    const auto mix = [&](const auto& hash) {
-      mix_column(keys.columns[column], keys.rows, hashes, hash);
+    const auto add = [&](const auto& code_of) {
+      add_column(keys.columns[column], hashes, static_cast<int>(63 / orderings_.size()), code_of);
     };
     if (ordering.kind == types::OrderKind::kInteger) {
-      mix([](Value key) { return key.as_int(); });
+      add([](Value key) { return key.as_int(); });
     } else if (ordering.kind == types::OrderKind::kBytes) {
-      mix([&](Value key) { return hash_string<false>(key, ordering); });
+      add([&](Value key) { return string_code<false>(key, ordering); });
     } else if (&ordering == &padded) {
-      mix([&](Value key) { return hash_string<true>(key, ordering); });
+      add([&](Value key) { return string_code<true>(key, ordering); });
     } else {
-      mix(ordering.hash);
+      add([&](Value key) { return ordering.hash(key) | kInexact; });
     }
   }
-  return hashes;
+  std::ranges::transform(hashes, hashes.begin(), scramble);
+  return hashes.data();
 }
 
 KeyTable::KeyTable(std::span<const types::Type> key_types, std::size_t payload_bytes)
@@ -91,7 +100,7 @@ KeyTable::KeyTable(std::span<const types::Type> key_types, std::size_t payload_b
 void KeyTable::prefetch_slots(std::size_t rows) const {
   const std::size_t mask = slots_.size() - 1;
   for (std::size_t row = 0; row < rows; ++row) {
-    prefetch(&slots_[hashes()[row] & mask]);
+    prefetch(&slots_[home(hashes()[row], mask)]);
   }
 }
 
@@ -122,25 +131,31 @@ inline char* KeyTable::add(const Batch& keys, std::size_t row) {
   return added;
 }
 
-// The first group whose hash is the row's is nearly always the right one. Returns whether every row
-// has one.
-bool KeyTable::guess_groups(std::size_t rows) {
+// The first group whose hash is the row's is nearly always the right one.
+KeyTable::Guesses KeyTable::guess_groups(std::size_t rows) {
   const Slot* slots = slots_.data();
   const std::size_t mask = slots_.size() - 1;
   const std::uint64_t* hashes = hasher_.hashes();
+  char* const* chunks = chunks_.data();
+  const std::size_t group_bytes = group_bytes_;
   char** found = found_.reserve(rows);
   bool all = true;
+  std::uint64_t any_hash = 0;
   for (std::size_t row = 0; row < rows; ++row) {
-    const auto hash = static_cast<std::uint32_t>(hashes[row]);
-    std::size_t index = hash & mask;
+    const std::uint64_t hash = hashes[row];
+    any_hash |= hash;
+    std::size_t index = home(hash, mask);
     while (slots[index].hash != hash && slots[index].group != 0) {
       index = (index + 1) & mask;
     }
-    all &= slots[index].group != 0;
-    found[row] = slots[index].group != 0 ? group(slots[index].group - 1) : nullptr;
+    const std::size_t number = slots[index].group;
+    all &= number != 0;
+    found[row] = number != 0 ? chunks[(number - 1) / kChunkGroups] +
+                                   (number - 1) % kChunkGroups * group_bytes
+                             : nullptr;
     prefetch(found[row]);
   }
-  return all;
+  return {all, KeyHasher::is_exact(any_hash)};
 }
 
 // Forgets the guesses whose keys are not plainly the rows'. Returns whether there were none.
@@ -161,11 +176,12 @@ bool KeyTable::check_guesses(const Batch& keys) {
 }
 
 inline char* KeyTable::search(const Batch& keys, std::size_t row, bool may_add) {
-  const auto hash = static_cast<std::uint32_t>(hashes()[row]);
+  const std::uint64_t hash = hashes()[row];
   const std::size_t mask = slots_.size() - 1;
-  std::size_t index = hash & mask;
+  std::size_t index = home(hash, mask);
   for (; slots_[index].group != 0; index = (index + 1) & mask) {
-    if (slots_[index].hash == hash && has_key(group(slots_[index].group - 1), keys, row)) {
+    if (slots_[index].hash == hash &&
+        (KeyHasher::is_exact(hash) || has_key(group(slots_[index].group - 1), keys, row))) {
       return group(slots_[index].group - 1);
     }
   }
@@ -185,8 +201,8 @@ char* const* KeyTable::look_up(const Batch& keys, bool may_add) {
   }
   added_.reserve(keys.rows);
   added_count_ = 0;
-  const bool all_guessed = guess_groups(keys.rows);
-  if (!check_guesses(keys) || (may_add && !all_guessed)) {
+  const Guesses guesses = guess_groups(keys.rows);
+  if ((!guesses.all_exact && !check_guesses(keys)) || (may_add && !guesses.all_found)) {
     for (std::size_t row = 0; row < keys.rows; ++row) {
       found_[row] = found_[row] != nullptr ? found_[row] : search(keys, row, may_add);
     }
@@ -210,7 +226,7 @@ void KeyTable::resize(std::size_t slots) {
   std::vector<Slot> larger(slots);
   for (std::size_t from = 0; from < slots_.size(); ++from) {
     if (slots_[from].group != 0) {
-      std::size_t index = slots_[from].hash & (slots - 1);
+      std::size_t index = home(slots_[from].hash, slots - 1);
       while (larger[index].group != 0) {
         index = (index + 1) & (slots - 1);
       }

@@ -10,10 +10,13 @@
 
 namespace baton::sql::exec {
 
-// Equal keys get equal hashes, and so do keys of types that share an Ordering.
+// Equal keys get equal hashes, and so do keys of types that share an Ordering. A key of small
+// integers and short strings gets an exact hash, which no other key has.
 class KeyHasher {
  public:
   explicit KeyHasher(std::span<const types::Type> key_types);
+
+  static bool is_exact(std::uint64_t hash) { return hash % 2 == 0; }
 
   // One for each row. They last until the next call.
   const std::uint64_t* hash(const Batch& keys);
@@ -62,13 +65,19 @@ class KeyTable {
  private:
   static constexpr std::size_t kChunkGroups = 32;
 
-  struct Slot {
-    std::uint32_t hash = 0;
+  struct [[gnu::packed]] Slot {
+    std::uint64_t hash = 0;
     std::uint32_t group = 0;  // Its number plus one, or zero if the slot is free.
   };
+  struct Guesses {
+    bool all_found;
+    bool all_exact;
+  };
+
+  static std::size_t home(std::uint64_t hash, std::size_t mask) { return hash / 2 & mask; }
 
   char* const* look_up(const Batch& keys, bool may_add);
-  bool guess_groups(std::size_t rows);
+  Guesses guess_groups(std::size_t rows);
   bool check_guesses(const Batch& keys);
   char* search(const Batch& keys, std::size_t row, bool may_add);
   void prefetch_slots(std::size_t rows) const;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "sql/exec/state.h"
@@ -16,13 +17,20 @@ class LastKey {
     }
   }
 
-  // False if there is no key yet.
-  bool matches(const Batch& batch, std::size_t row) const {
-    return is_set_ && std::ranges::all_of(parts_, [&](const Part& part) {
-             const Value value = batch.columns[part.position][row];
-             return value.identical(part.value) || (!value.is_null() && !part.value.is_null() &&
-                                                    part.ordering->compare(value, part.value) == 0);
-           });
+  // For each row, whether its key differs from the one before. They last until the next call.
+  const bool* advance(const Batch& batch) {
+    bool* begins = begins_.reserve(batch.rows);
+    std::fill_n(begins, batch.rows, false);
+    begins[0] = !is_set_;
+    for (const Part& part : parts_) {
+      const Value* column = batch.columns[part.position];
+      for (std::size_t row = 0; row < batch.rows; ++row) {
+        begins[row] =
+            begins[row] || part.differ(column[row], row == 0 ? part.value : column[row - 1]);
+      }
+    }
+    set(batch, batch.rows - 1);
+    return begins;
   }
 
   void set(const Batch& batch, std::size_t row) {
@@ -33,19 +41,19 @@ class LastKey {
     is_set_ = true;
   }
 
-  // Returns whether the row begins a new run.
-  bool advance(const Batch& batch, std::size_t row) {
-    const bool differs = !matches(batch, row);
-    if (differs) {
-      set(batch, row);
-    }
-    return differs;
-  }
-
   void clear() { is_set_ = false; }
 
  private:
   struct Part {
+    bool differ(Value one, Value other) const {
+      if (one.is_null() || other.is_null()) {
+        return one.is_null() != other.is_null();
+      }
+      return ordering->kind == types::OrderKind::kInteger
+                 ? one.as_int() != other.as_int()
+                 : !one.identical(other) && ordering->compare(one, other) != 0;
+    }
+
     std::size_t position;
     const types::Ordering* ordering;
     Value value;
@@ -53,6 +61,7 @@ class LastKey {
 
   std::vector<Part> parts_;
   Arena arena_;
+  Buffer<bool> begins_;
   bool is_set_ = false;
 };
 

@@ -34,6 +34,21 @@ T take(const char*& from) {
 
 }  // namespace packing
 
+// Up to eight bytes, little-endian and padded with zeros. A library call costs several times as
+// much.
+inline std::uint64_t short_word(std::string_view bytes) {
+  const char* data = bytes.data();
+  const std::size_t size = bytes.size();
+  if (size >= 4) {
+    return load<std::uint32_t>(data) | std::uint64_t{load<std::uint32_t>(data + size - 4)}
+                                           << 8 * (size - 4);
+  }
+  const auto byte = [data](std::size_t at) {
+    return std::uint64_t{load<std::uint8_t>(data + at)} << 8 * at;
+  };
+  return size == 0 ? 0 : byte(0) | byte(size / 2) | byte(size - 1);
+}
+
 // Bytes that grow without being cleared.
 class PackBuffer {
  public:

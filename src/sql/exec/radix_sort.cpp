@@ -6,12 +6,19 @@
 #include <vector>
 
 #include "runtime/task.h"
+#include "sql/exec/packing.h"
 
 namespace baton::sql::exec {
 namespace {
 
 constexpr std::size_t kComparisonSortEntries = 48;
 constexpr std::size_t kEntriesBetweenYields = 8192;
+
+// The first eight bytes, big-endian and padded with zeros.
+std::uint64_t leading_word(std::string_view bytes) {
+  return __builtin_bswap64(bytes.size() >= 8 ? load<std::uint64_t>(bytes.data())
+                                             : short_word(bytes));
+}
 
 }  // namespace
 
@@ -21,15 +28,13 @@ SortEntry::SortEntry(std::string_view key, std::string_view value, Arena& arena)
   store<std::uint32_t>(record + 4, value.size());
   std::ranges::copy(value, std::ranges::copy(key, record + kHeaderBytes).out);
   record_ = record;
-  carry_from(0);
+  carry(key);
 }
 
-void SortEntry::carry_from(std::size_t offset) {
-  char bytes[kCarriedBytes + 1] = {};
-  key().copy(bytes, kCarriedBytes, offset);
-  bytes[kCarriedBytes] = std::min(key().size() - offset, kCarriedBytes + 1);
-  words_[0] = __builtin_bswap64(load<std::uint64_t>(bytes));
-  words_[1] = __builtin_bswap64(load<std::uint64_t>(bytes + 8));
+void SortEntry::carry(std::string_view rest) {
+  words_[0] = leading_word(rest);
+  words_[1] = (leading_word(rest.substr(std::min(rest.size(), sizeof words_[0]))) & ~0xFFUL) |
+              std::min(rest.size(), kCarriedBytes + 1);
 }
 
 // Most significant digit first, in place. A digit is the eight bits that start at the first one in
@@ -102,7 +107,7 @@ class RadixSort {
     const std::size_t offset = range.offset + SortEntry::kCarriedBytes;
     for (std::size_t i = 0; i < range.entries.size(); ++i) {
       prefetch_ahead(range.entries, i);
-      range.entries[i].carry_from(offset);
+      range.entries[i].carry(range.entries[i].key().substr(offset));
       pace();
     }
     pending_.push_back({range.entries, offset});

@@ -44,7 +44,7 @@ class SortEntry {
 
   static constexpr std::size_t kCarriedBytes = 15;
 
-  void carry_from(std::size_t offset);
+  void carry(std::string_view rest);
   bool key_goes_on() const { return (words_[1] & 0xFF) > kCarriedBytes; }
 
   // Big-endian and padded with zeros. The last byte counts the key's bytes from here, up to 16.

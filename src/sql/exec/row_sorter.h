@@ -5,11 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "sql/bound/rel.h"
-#include "sql/exec/packing.h"
+#include "sql/exec/sort_keys.h"
 #include "sql/exec/sorter.h"
-#include "sql/exec/state.h"
-#include "types/ordering.h"
 
 namespace baton::sql::exec {
 
@@ -33,21 +30,12 @@ class RowSorter {
   const std::uint32_t* groups() const { return groups_.data(); }
 
  private:
-  struct Key {
-    std::size_t position;
-    bound::SortKey order;
-    const types::Ordering* ordering;
-    types::KeyColumn codec;
-  };
-
   void add_row(const Batch& batch, std::size_t row, const std::uint32_t* groups);
-  void append_key(const Key& key, Value value);
   std::optional<Value> cutoff() const;
   bool comes_after(Value first_key, Value other) const;
 
   Workspace& workspace_;
-  std::vector<Key> keys_;
-  bool first_key_is_numeric_ = false;
+  SortKeys keys_;
   std::vector<std::size_t> kept_;
   std::optional<Sorter> sorter_;
   bool is_bounded_ = false;  // Then a record's value starts with its first key.
@@ -55,7 +43,7 @@ class RowSorter {
   std::int64_t rows_added_ = 0;
   PackBuffer key_;
   PackBuffer value_;
-  std::string scratch_;
+  std::string last_key_;
   bool has_given_row_ = false;
   Columns output_;
   Buffer<std::uint32_t> groups_;

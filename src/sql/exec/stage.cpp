@@ -7,7 +7,7 @@
 
 #include "runtime/idle_workers.h"
 #include "sql/exec/key_ranges.h"
-#include "sql/exec/key_table.h"
+#include "sql/exec/router.h"
 
 namespace baton::sql::exec {
 namespace {
@@ -47,12 +47,8 @@ class Stage::Lane {
       : owner_(stage.team_.owner),
         own_state_(stage.sources_.empty() ? nullptr : make_lane_state(stage.team_, activity_)),
         root_(make_operator(stage.node_.input(), own_state_ ? *own_state_ : owner_)),
-        keys_(root_->layout(), stage.step_.keys),
-        writer_(stage.rows_) {
-    if (!stage.step_.keys.empty()) {
-      hasher_.emplace(owner_.types_of(stage.step_.keys));
-    }
-  }
+        router_(stage.node_, owner_, stage.boundaries_),
+        writer_(stage.rows_) {}
   Lane(const Lane&) = delete;
   Lane& operator=(const Lane&) = delete;
 
@@ -69,7 +65,7 @@ class Stage::Lane {
     }
     root_->open();
     while (const Batch batch = root_->next(kBatchRows)) {
-      writer_.add(number, batch, hasher_ ? hasher_->hash(keys_.all(batch)) : nullptr);
+      writer_.add(number, batch, router_.route(number, batch));
     }
     writer_.flush(number);
   }
@@ -79,8 +75,7 @@ class Stage::Lane {
   Activity activity_;
   std::unique_ptr<State> own_state_;
   OperatorPtr root_;
-  Picker keys_;
-  std::optional<KeyHasher> hasher_;
+  Router router_;
   ExchangedRows::Writer writer_;
 };
 
@@ -119,6 +114,9 @@ void Stage::start(Crew& crew) {
   for (const auto& input : inputs_) {
     input->start(crew);
     input->advance(crew, std::numeric_limits<std::size_t>::max());
+  }
+  if (step_.kind == Exchange::Kind::kRange) {
+    boundaries_ = sample_boundaries(node_, team_.owner, inputs_.front()->rows_);
   }
   pieces_.clear();
   next_piece_ = 0;

@@ -44,6 +44,7 @@ class Stage {
   std::vector<const plan::Node*> sources_;  // A leaf for each PieceSource, in the order of output.
   std::vector<std::unique_ptr<Stage>> inputs_;
   ExchangedRows rows_;
+  std::vector<std::string> boundaries_;  // For kRange.
   std::vector<Piece> pieces_;
   std::size_t next_piece_ = 0;
   std::unique_ptr<Lane> only_lane_;           // If there is no source. It uses the owner's State.

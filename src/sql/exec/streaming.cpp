@@ -173,10 +173,8 @@ class Limit final : public Operator {
 
   Batch next_ties(std::size_t wanted) {
     const Batch batch = input().next(wanted);
-    std::size_t rows = 0;
-    while (rows < batch.rows && last_.matches(batch, rows)) {
-      ++rows;
-    }
+    const bool* begins = batch ? last_.advance(batch) : nullptr;
+    const std::size_t rows = std::find(begins, begins + batch.rows, true) - begins;
     may_tie_ = rows == batch.rows;
     return {rows, batch.columns};
   }

@@ -75,18 +75,14 @@ class Window final : public Operator {
 
   bool load_partition() {
     partition_.clear();
-    order_key_.clear();
     position_.row = 0;
     position_.peers = {};
     for (std::int64_t group = -1; has_unread();) {
-      if (partition_.size() == 0) {
-        partition_key_.set(unread_, unread_row_);
-      }
       Value* groups = groups_.reserve(unread_.rows);
       const std::size_t first = unread_row_;
-      for (; unread_row_ < unread_.rows && partition_key_.matches(unread_, unread_row_);
+      for (; unread_row_ < unread_.rows && (group < 0 || !begins_partition_[unread_row_]);
            ++unread_row_) {
-        group += order_key_.advance(unread_, unread_row_) ? 1 : 0;
+        group += group < 0 || begins_peers_[unread_row_] ? 1 : 0;
         groups[unread_row_] = Value::of_int(group);
       }
       for (std::size_t column = 0; column <= width_; ++column) {
@@ -107,6 +103,10 @@ class Window final : public Operator {
     if (unread_row_ == unread_.rows) {
       unread_ = input().next(kBatchRows);
       unread_row_ = 0;
+      if (unread_) {
+        begins_partition_ = partition_key_.advance(unread_);
+        begins_peers_ = order_key_.advance(unread_);
+      }
     }
     return unread_.rows != 0;
   }
@@ -121,6 +121,8 @@ class Window final : public Operator {
   std::deque<WindowCall> calls_;
   Batch unread_;
   std::size_t unread_row_ = 0;
+  const bool* begins_partition_ = nullptr;  // These two are for each row of that batch.
+  const bool* begins_peers_ = nullptr;
   Buffer<Value> groups_;
   std::vector<const Value*> stored_columns_;
   RowStore::Reader reader_;

@@ -117,19 +117,19 @@ void WindowFrame::start_partition() {
   end_.rewind();
 }
 
-absl::InlinedVector<RowRange, 3> WindowFrame::ranges(const WindowPosition& position) {
+std::span<const RowRange> WindowFrame::ranges(const WindowPosition& position) {
   using enum bound::FrameExclusion;
   const RowRange whole{start_.find(position), end_.find(position)};
-  absl::InlinedVector<RowRange, 3> ranges;
+  std::size_t count = 0;
   const auto add = [&](std::size_t begin, std::size_t end) {
     const RowRange part{std::max(begin, whole.begin), std::min(end, whole.end)};
     if (part.begin < part.end) {
-      ranges.push_back(part);
+      ranges_[count++] = part;
     }
   };
   if (exclusion_ == kNone) {
     add(whole.begin, whole.end);
-    return ranges;
+    return {ranges_.data(), count};
   }
   const RowRange current{position.row, position.row + 1};
   const RowRange hole = exclusion_ == kCurrentRow ? current : position.peers;
@@ -138,7 +138,7 @@ absl::InlinedVector<RowRange, 3> WindowFrame::ranges(const WindowPosition& posit
     add(current.begin, current.end);
   }
   add(hole.end, whole.end);
-  return ranges;
+  return {ranges_.data(), count};
 }
 
 }  // namespace baton::sql::exec

@@ -1,9 +1,9 @@
 // Finds the rows that a window function sees from each row of a partition.
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
+#include <array>
 #include <optional>
+#include <span>
 
 #include "sql/exec/evaluator.h"
 #include "sql/exec/row_store.h"
@@ -36,8 +36,8 @@ class WindowFrame {
   void start(Arena& arena);
   void start_partition();
 
-  // In order, and none of them empty.
-  absl::InlinedVector<RowRange, 3> ranges(const WindowPosition& position);
+  // In order, and none of them empty. They last until the next call.
+  std::span<const RowRange> ranges(const WindowPosition& position);
 
  private:
   class Edge {
@@ -74,6 +74,7 @@ class WindowFrame {
   const bound::FrameExclusion exclusion_;
   Edge start_;
   Edge end_;
+  std::array<RowRange, 3> ranges_;
 };
 
 }  // namespace baton::sql::exec

@@ -136,7 +136,8 @@ class StepDescriber {
   }
   void operator()(const Recursive& /*recursive*/) { out_.title = "Recursive Union"; }
   void operator()(const Exchange& exchange) {
-    constexpr std::string_view kKinds[] = {"Gather", "Partition", "Broadcast"};
+    constexpr std::string_view kKinds[] = {"Gather", "Partition", "Broadcast", "Store",
+                                           "Range Partition"};
     out_.title = kKinds[raw(exchange.kind)];
     detail("Partition Key", exchange.keys);
   }

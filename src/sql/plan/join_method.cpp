@@ -131,7 +131,8 @@ class MethodFinder {
       std::swap(join.probe_rows, join.build_rows);
     }
     const double pairs = has_keys ? rows_ : probe->estimate.rows * build->estimate.rows;
-    const double built = build->estimate.total + build->estimate.rows * cost::kHashInsert;
+    const double built = (build->estimate.total + build->estimate.rows * cost::kHashInsert) /
+                         (join.keeps_table ? planner_.expected_runs() : 1);
     const double total = built + probe->estimate.total + probe->estimate.rows * cost::kHashProbe +
                          pairs * cost::kJoinedRow;
     const bool streams = join.pairs || !build_left;

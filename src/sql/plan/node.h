@@ -4,6 +4,7 @@
 // an enclosing NestedLoop or subquery sets before it starts this part of the plan.
 #pragma once
 
+#include <limits>
 #include <memory>
 #include <optional>
 #include <variant>
@@ -154,6 +155,7 @@ struct Window {
 
 struct Sort {
   std::vector<SortKey> keys;
+  double goal = std::numeric_limits<double>::infinity();  // How many rows are likely to be read.
 };
 
 struct Limit {
@@ -225,11 +227,14 @@ struct Exchange {
     kGather,     // Gives all the rows to a step that is in no fragment.
     kPartition,  // Splits them by the keys' hash, and gives a fragment the current piece's parts.
     kBroadcast,  // Gives a fragment all of them, in every piece.
+    kStore,      // Like kPartition, with each piece's rows in one part.
+    kRange,      // Like kPartition, with parts that follow each other in order. It reads a kStore.
   };
 
   Kind kind;
   std::vector<ColumnId> keys;
   PieceSource source = PieceSource::kNone;
+  std::vector<SortKey> order;
   std::size_t pieces = 1;  // How many its input is worth cutting into.
 };
 

@@ -91,6 +91,21 @@ std::optional<Keys> merge_condition(const Aggregate& aggregate) {
   return distinct;
 }
 
+// The ORDER BY of the first call that cannot merge, if there are no keys and every such call has
+// one.
+std::optional<std::vector<SortKey>> shared_order(const Aggregate& aggregate) {
+  std::optional<std::vector<SortKey>> order;
+  for (const AggregateCall& call : aggregate.calls) {
+    if (!merges(call) && (call.order.empty() || !aggregate.keys.empty())) {
+      return std::nullopt;
+    }
+    if (!merges(call) && !order) {
+      order = call.order;
+    }
+  }
+  return order;
+}
+
 class Splitter {
  public:
   Splitter(const Plan& plan, const SplitOptions& options) : plan_(plan), options_(options) {}
@@ -260,13 +275,26 @@ class Splitter {
     if (!keys.empty() && is_large(*node)) {
       const Fragment parts = together(input, keys);
       forms.fragment = {over(*node, {parts.node}), parts.split_by};
-    } else if (need.limit != nullptr && input.fragment && is_large(*node)) {
+    } else if (!input.fragment || !is_large(*node)) {
+      return forms;
+    } else if (need.limit != nullptr && shrinks_each_piece(sort.goal, node->input())) {
       Limit first = *need.limit;
       first.gives_skipped = true;
       const NodePtr sorted = make_node(passing(sort, input.fragment.node));
       forms.whole = over(*node, {gather(make_node(passing(std::move(first), sorted)))});
+    } else if (is_worth_sorting_apart(*node)) {
+      forms.fragment = {over(*node, {in_ranges(input.fragment.node, sort.keys)})};
     }
     return forms;
+  }
+
+  bool is_worth_sorting_apart(const Node& rows) const {
+    return options_.forced || rows.estimate.rows * cost::kSortRow >= kLeastWork;
+  }
+
+  NodePtr in_ranges(const NodePtr& input, const std::vector<SortKey>& order) {
+    const NodePtr stored = exchange({Exchange::Kind::kStore, {}, new_source()}, input);
+    return exchange({Exchange::Kind::kRange, {}, new_source(), order}, stored);
   }
 
   Forms split(const Window& window, const NodePtr& node, const Need& need) {
@@ -281,8 +309,9 @@ class Splitter {
     if (input.fragment && !forms.fragment && !distinct.sorted && !distinct.keys.empty() &&
         need.reads_all) {
       const NodePtr& rows = input.fragment.node;
-      const Fragment parts =
-          partition(shrinks_each_piece(*node) ? over(*node, {rows}) : rows, distinct.keys);
+      const Fragment parts = partition(
+          shrinks_each_piece(node->estimate.rows, node->input()) ? over(*node, {rows}) : rows,
+          distinct.keys);
       forms.fragment = {over(*node, {parts.node}), parts.split_by};
     }
     return forms;
@@ -297,10 +326,10 @@ class Splitter {
     return forms;
   }
 
-  bool shrinks_each_piece(const Node& grouping) const {
-    const Node& input = grouping.input();
-    return options_.forced || 2 * grouping.estimate.rows * static_cast<double>(pieces_for(input)) <
-                                  input.estimate.rows;
+  // Whether a step that gives up to that many rows for each piece leaves far fewer than it reads.
+  bool shrinks_each_piece(double rows, const Node& input) const {
+    return options_.forced ||
+           2 * rows * static_cast<double>(pieces_for(input)) < input.estimate.rows;
   }
 
   Forms split(const Aggregate& aggregate, const NodePtr& node, const Need& /*need*/) {
@@ -318,7 +347,7 @@ class Splitter {
       return finalize(aggregate, *node, input.fragment.node);
     }
     if (can_partition && (!distinct || input.fragment.keeps_together(aggregate.keys) ||
-                          !shrinks_each_piece(*node))) {
+                          !shrinks_each_piece(node->estimate.rows, node->input()))) {
       forms.fragment = {over(*node, {together(input, aggregate.keys).node})};
     } else if (distinct) {
       Keys keys = aggregate.keys;
@@ -329,6 +358,12 @@ class Splitter {
       last.stage = Stage::kFinal;
       last.keys.assign(node->columns.begin(), node->columns.begin() + aggregate.keys.size());
       return finalize(last, *node, over(*node, partial, {rows.node}));
+    } else if (const auto order = shared_order(aggregate);
+               order && is_worth_sorting_apart(node->input())) {
+      // The call still sorts, but finds nothing to do.
+      const NodePtr sorted =
+          make_node(passing(Sort{*order}, in_ranges(input.fragment.node, *order)));
+      forms.whole = over(*node, {gather(sorted)});
     }
     return forms;
   }

@@ -133,7 +133,9 @@ NodePtr Planner::plan_op(const bound::CteScan& scan, Request request) {
 NodePtr Planner::plan_op(const bound::Recursive& recursive, Request request) {
   const NodePtr start = plan(recursive.start.rel, Request::of(ColumnSet(recursive.start.columns)));
   ctes_[recursive.id] = {.varies = true, .rows = start->estimate.rows * kAssumedRecursionRounds};
+  const double outer_runs = std::exchange(expected_runs_, kAssumedRecursionRounds);
   const NodePtr step = plan(recursive.step.rel, Request::of(ColumnSet(recursive.step.columns)));
+  expected_runs_ = outer_runs;
   const Estimate estimate{start->estimate.rows + step->estimate.rows * kAssumedRecursionRounds,
                           start->estimate.startup,
                           start->estimate.total + step->estimate.total * kAssumedRecursionRounds};

@@ -62,7 +62,7 @@ NodePtr sort(NodePtr input, std::vector<SortKey> keys, const ColumnSet& needed, 
     return input;
   }
   const double startup = cost_of(*input, Request{.order = keys, .goal = goal});
-  Node node = passing(Sort{keys}, std::move(input));
+  Node node = passing(Sort{keys, goal}, std::move(input));
   node.columns = keep_needed(node.columns, needed);
   node.estimate.startup = startup;
   node.estimate.total = startup + node.estimate.rows * cost::kExpression;

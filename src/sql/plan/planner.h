@@ -42,6 +42,8 @@ class Planner {
   bound::Statement& statement() const { return plan_.statement; }
   const catalog::Catalog& catalog() const { return *plan_.catalog; }
   Estimator& estimator() { return estimator_; }
+  // How often the part that is being planned will run: more than once in a recursive step.
+  double expected_runs() const { return expected_runs_; }
 
   // The column that holds `expr`: its own if it is one, or else a new one, added to `computed`.
   ColumnId column_for(const ExprPtr& expr, std::vector<NamedExpr>& computed) const;
@@ -98,6 +100,7 @@ class Planner {
   Plan& plan_;
   Estimator estimator_;
   StackLimit stack_;
+  double expected_runs_ = 1;
   bool in_cte_ = false;
   bool modifies_ = false;
   absl::flat_hash_map<bound::CteId, CteUse> ctes_;

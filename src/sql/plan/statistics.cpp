@@ -5,6 +5,7 @@
 #include <mutex>
 #include <utility>
 
+#include "catalog/keys.h"
 #include "catalog/row_reader.h"
 #include "txn/scan.h"
 
@@ -14,6 +15,7 @@ namespace {
 using types::Value;
 
 constexpr std::size_t kSampleRows = 500;
+constexpr std::size_t kRowsForEachIndexProbe = 4;
 constexpr std::size_t kMaxSampleBytes = 32 << 10;
 constexpr std::size_t kMaxSamples = 512;
 constexpr double kStaleGrowth = 0.25;
@@ -69,6 +71,13 @@ ColumnSample::ColumnSample(const catalog::Table& table, catalog::ColumnPosition 
   std::ranges::sort(values_,
                     [&](Value one, Value other) { return ordering_.compare(one, other) < 0; });
   estimate_distinct();
+  const auto index = std::ranges::find_if(table.indexes, [&](const catalog::Index& candidate) {
+    return candidate.readable && !candidate.is_partial() &&
+           candidate.parts.front().column == column;
+  });
+  if (index != table.indexes.end() && table_rows > 2 * kSampleRows && !values_.empty()) {
+    measure_distinct(*index, view);
+  }
 }
 
 // Haas and Stokes's estimator: the more values appear only once, the more were missed.
@@ -86,6 +95,19 @@ void ColumnSample::estimate_distinct() {
   const double all = std::max(sampled, table_rows_ * (1 - null_fraction()));
   distinct_values_ =
       seen == 0 ? 1 : sampled * seen / (sampled - seen_once + seen_once * sampled / all);
+}
+
+// A sample cannot tell three rows a value from one, but an index can. Each row stands for its share
+// of a value.
+void ColumnSample::measure_distinct(const catalog::Index& index, const txn::View& view) {
+  catalog::RangeBuilder builder;
+  double shares = 0;
+  double probes = 0;
+  for (std::size_t i = 0; i < values_.size(); i += kRowsForEachIndexProbe, ++probes) {
+    const txn::KeyRange range = builder.build(index, {&values_[i], 1}, {}, {});
+    shares += 1 / std::max(1.0, view.estimate_entries(index.tree, range));
+  }
+  distinct_values_ = std::max(1.0, table_rows_ * (1 - null_fraction()) * shares / probes);
 }
 
 double ColumnSample::fraction(types::Comparison op, Value value) const {

@@ -36,6 +36,7 @@ class ColumnSample {
 
  private:
   void estimate_distinct();
+  void measure_distinct(const catalog::Index& index, const txn::View& view);
 
   const types::Ordering& ordering_;
   const double table_rows_;

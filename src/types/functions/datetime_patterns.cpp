@@ -39,8 +39,9 @@ bool take_word(Text& pattern, Text keyword) {
   return found;
 }
 
+constexpr std::size_t kMaxPatternBytes = 1 << 16;
+
 std::vector<Token> tokenize(Text pattern) {
-  constexpr std::size_t kMaxPatternBytes = 1 << 16;
   if (pattern.size() > kMaxPatternBytes) {
     throw SqlError(sqlstate::kProgramLimitExceeded, "pattern is longer than {} bytes",
                    kMaxPatternBytes);
@@ -185,9 +186,20 @@ std::string print_word(const Token& token, const Subject& subject) {
                  token.written);
 }
 
+// A column is nearly always printed with one pattern. The result lasts until the next call.
+const std::vector<Token>& tokens_of(Text pattern) {
+  thread_local std::string last_pattern;
+  thread_local std::vector<Token> last_tokens;
+  if (pattern != last_pattern || last_tokens.empty()) {
+    last_tokens.clear();
+    last_tokens = tokenize(last_pattern = pattern.substr(0, kMaxPatternBytes + 1));
+  }
+  return last_tokens;
+}
+
 std::optional<std::string> print(Text pattern, const Subject& subject) {
   std::string out;
-  for (const Token& token : tokenize(pattern)) {
+  for (const Token& token : tokens_of(pattern)) {
     if (token.keyword.empty()) {
       out += token.written;
     } else if (const NumberField* field = find_number_field(token.keyword)) {
@@ -206,9 +218,10 @@ std::optional<std::string> print_timestamp(const Call& call, Int timestamp, Text
   const bool zoned = call.args[0].type.id == kTimestampTz;
   const int offset = zoned ? utc_offset(timestamp, call.context.zone) : 0;
   const Int local = timestamp + offset * kMicrosPerSecond;
+  const bool may_name_zone = zoned && pattern.find_first_of("Zz") != Text::npos;
   return print(pattern,
                {civil_from_days(day_of(local)), split_clock(time_of_day(local)), day_of(local),
-                offset, zoned ? zone_abbreviation(timestamp, call.context.zone) : ""});
+                offset, may_name_zone ? zone_abbreviation(timestamp, call.context.zone) : ""});
 }
 
 class PatternReader {
