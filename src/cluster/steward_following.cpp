@@ -32,6 +32,7 @@ void Steward::follow(const Duty& duty) {
   std::string last_problem;
   for (Duration pause = turn(); !wait_for_change(duty, pause);) {
     pause = {};
+    const Deadline began = Clock::now();
     try {
       pause = duty.follow.empty() ? kLongestRetry : follow_once(duty);
     } catch (const runtime::NetworkError& error) {
@@ -47,8 +48,10 @@ void Steward::follow(const Duty& duty) {
       spdlog::error("a peer sent damaged data: {}", error.message);
       pause = 1s;
     }
-    retry = std::min(connected_ ? kFirstRetry : retry * 3 / 2, kLongestRetry);
-    pause = std::max({pause, retry, connected_ ? Duration::zero() : turn()});
+    const bool lasted = connected_ && Clock::now() - began > kLongestRetry * 5;
+    retry = std::min(lasted ? kFirstRetry : retry * 3 / 2, kLongestRetry);
+    const bool in_turn = !connected_ || retry == kLongestRetry;
+    pause = std::max({pause, retry, in_turn ? turn() : Duration::zero()});
     update([&] { connected_ = false; });
   }
 }

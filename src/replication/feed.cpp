@@ -64,6 +64,9 @@ std::optional<Streams::Start> Feed::agree(const Peer& follower, Channel& channel
                                       follower.whole ? kLongestCatchUpBytes : kAnyBytes);
   std::optional<log::Hold> hold = from ? log_.hold(*from) : std::nullopt;
   Answer answer = place(follower, from);
+  if (from && answer.wait != Duration::zero()) {
+    leases_->extend(follower.name, Clock::now());
+  }
   if (answer.wait != Duration::zero() || !answer.relay.name.empty()) {
     send(channel, answer);
     return std::nullopt;
@@ -125,10 +128,14 @@ void Feed::hear(std::vector<Standing> standings) {
       streams_.confirm({standing.name, standing.stamp.placement, standing.ticket, *held});
     }
     const std::scoped_lock lock(mutex_);
-    tree_.hear(standing, now);
+    if (!tree_.hear(standing, now)) {
+      streams_.dismiss(standing.name);
+    }
   }
 }
 
-std::uint64_t Feed::pulse() { return 1 + Clock::now().time_since_epoch() / kHeartbeat; }
+Feed::Health Feed::health(Deadline now) {
+  return {static_cast<std::uint64_t>(now.time_since_epoch() / kHeartbeat), now, now};
+}
 
 }  // namespace baton::replication

@@ -42,7 +42,7 @@ class Feed : private Streams::Source {
 
  private:
   void hear(std::vector<Standing> standings) override;
-  std::uint64_t pulse() override;
+  Health health(Deadline now) override;
 
   std::optional<Streams::Start> agree(const Peer& follower, Channel& channel,
                                       std::uint64_t& placement);

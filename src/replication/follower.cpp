@@ -75,7 +75,7 @@ void Follower::follow(Channel& channel, const Answer& place, Relay& relay, Durat
       acknowledged = log_.durable();
       acknowledge();
     }
-    const bool first_level = batch.pulse != 0 && !std::exchange(was_level, true);
+    const bool first_level = batch.level && !std::exchange(was_level, true);
     if (const Deadline now = Clock::now(); now >= report_due || first_level) {
       report();
       report_due = now + kReportInterval;
@@ -85,8 +85,7 @@ void Follower::follow(Channel& channel, const Answer& place, Relay& relay, Durat
       behind = false;
       caught_up();
     }
-    if (place.guest && !behind && batch.pulse != 0 && !batch.synchronous &&
-        !awaits_confirmation()) {
+    if (place.guest && !behind && batch.level && !batch.synchronous && !awaits_confirmation()) {
       return;
     }
     if (!behind) {

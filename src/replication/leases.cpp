@@ -28,6 +28,13 @@ std::optional<TxnId> Leases::renew(const Standing& standing, Deadline now) {
   return store_.hold_floor(standing.name, standing.xmin) ? standing.xmin : store_.floor();
 }
 
+void Leases::extend(const std::string& replica, Deadline now) {
+  const std::scoped_lock lock(mutex_);
+  if (const auto found = leases_.find(replica); found != leases_.end()) {
+    found->second.until = now + kLeaseLength;
+  }
+}
+
 bool Leases::has(const std::string& replica) {
   const std::scoped_lock lock(mutex_);
   return leases_.contains(replica);

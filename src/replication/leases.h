@@ -29,6 +29,8 @@ class Leases {
   // Returns where the floor is now held for it: at its xmin, unless it had already passed that.
   // Ignores a standing that a newer one has overtaken, whose xmin may leave out an imported pin.
   std::optional<TxnId> renew(const Standing& standing, Deadline now);
+  // For a replica that is waiting for a place, and so cannot report.
+  void extend(const std::string& replica, Deadline now);
   void expire(Deadline now);
   bool has(const std::string& replica);
 

@@ -93,9 +93,8 @@ struct Confirmation {
 struct Batch {
   bool synchronous = false;  // Sync and report at once.
   Lsn saved{};
-  // Only a primary makes a higher one, and it is sent only with the last log that the sender has.
-  // So a follower that hears it rise is connected to the primary, and level with it.
-  std::uint64_t pulse = 0;
+  std::uint64_t pulse = 0;  // Only the primary makes a higher one, so a rise shows a path to it.
+  bool level = false;       // The sender keeps up with the primary, and has no more to send.
   std::vector<Confirmation> confirmations;
   Lsn from{};
   std::size_t unpacked_bytes = 0;  // Zero if `bytes` are not compressed.

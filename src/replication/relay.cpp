@@ -5,15 +5,6 @@
 #include "replication/relay_tree.h"
 
 namespace baton::replication {
-namespace {
-
-using namespace std::chrono_literals;
-
-// Longer than it takes to notice a silent parent and find another, so that a subtree moves whole.
-constexpr Duration kStaleLimit = 3500ms;
-constexpr Duration kReadyLimit = 1s;
-
-}  // namespace
 
 Relay::Relay(txn::Store& store, std::function<void()> hurry)
     : store_(store), hurry_(std::move(hurry)), streams_(store.log(), *this) {}
@@ -62,6 +53,9 @@ void Relay::pass_on(const Batch& batch) {
     pulse_ = batch.pulse;
     pulse_rose_ = Clock::now();
   }
+  if (batch.level) {
+    was_level_ = pulse_rose_.load();  // Not now, or a loop would keep itself level.
+  }
   streams_.wake();
 }
 
@@ -75,7 +69,7 @@ std::vector<Standing> Relay::take_standings() {
   return taken;
 }
 
-bool Relay::ready() const { return Clock::now() < pulse_rose_.load() + kReadyLimit; }
+bool Relay::ready() const { return Clock::now() < was_level_.load() + kLevelLifetime; }
 
 void Relay::hear(std::vector<Standing> standings) {
   bool urgent = false;
@@ -92,11 +86,6 @@ void Relay::hear(std::vector<Standing> standings) {
   }
 }
 
-std::uint64_t Relay::pulse() {
-  if (Clock::now() > pulse_rose_.load() + kStaleLimit) {
-    throw runtime::NetworkError("this relay is cut off from the primary, or cannot keep up");
-  }
-  return pulse_;
-}
+Relay::Health Relay::health(Deadline /*now*/) { return {pulse_, pulse_rose_, was_level_}; }
 
 }  // namespace baton::replication

@@ -42,13 +42,14 @@ class Relay : private Streams::Source {
 
  private:
   void hear(std::vector<Standing> standings) override;
-  std::uint64_t pulse() override;
+  Health health(Deadline now) override;
   std::optional<Streams::Start> agree(const std::string& follower, Channel& channel);
 
   txn::Store& store_;
   const std::function<void()> hurry_;
   std::atomic<std::uint64_t> pulse_ = 0;
   std::atomic<Deadline> pulse_rose_{};
+  std::atomic<Deadline> was_level_{};
   bool voting_ = false;  // Used by pass_on() alone.
   std::mutex mutex_;
   std::map<std::string, Standing> standings_;  // Guarded by mutex_.

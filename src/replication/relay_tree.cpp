@@ -35,6 +35,7 @@ std::optional<RelayTree::Place> RelayTree::place(const Peer& replica, std::optio
   node.guest = choice->guest;
   node.placement = ++placements_;
   node.present_until = now + kQuietLimit;
+  node.healthy_until = now + kStaleLimit;
   if (node.parent != nullptr && node.guest) {
     ++node.parent->guests_sent;
   }
@@ -44,10 +45,10 @@ std::optional<RelayTree::Place> RelayTree::place(const Peer& replica, std::optio
                .guest = choice->guest};
 }
 
-void RelayTree::hear(const Standing& standing, Deadline now) {
+bool RelayTree::hear(const Standing& standing, Deadline now) {
   const auto found = nodes_.find(standing.name);
   if (found == nodes_.end() || found->second.placement != standing.stamp.placement) {
-    return;
+    return true;
   }
   Node& node = found->second;
   node.standing = standing;
@@ -55,6 +56,15 @@ void RelayTree::hear(const Standing& standing, Deadline now) {
   node.doubted = false;
   node.guests_sent = 0;
   node.failed_parents.clear();
+  if (!standing.ready) {
+    return true;
+  }
+  node.healthy_until = now + kStaleLimit;
+  if (is_root(node, now) && count_roots(node.peer.whole, now).healthy > kRoots) {
+    node.present_until = {};
+    return false;
+  }
+  return true;
 }
 
 void RelayTree::lose(const std::string& name, std::uint64_t placement) {
@@ -113,7 +123,8 @@ std::optional<RelayTree::Choice> RelayTree::choose(const Node& node, std::option
     return choose_source(node, primary_has_room, now);
   }
   const bool primary_keeps_it = *from >= primary.oldest;
-  if (primary_keeps_it && count_roots(node.peer.whole, now) < kRoots) {
+  const Roots roots = count_roots(node.peer.whole, now);
+  if (primary_keeps_it && roots.healthy < kRoots && roots.all < 2 * kRoots) {
     return Choice{};
   }
   const bool stranded = node.failed_parents.size() >= kMostFailures;
@@ -123,7 +134,7 @@ std::optional<RelayTree::Choice> RelayTree::choose(const Node& node, std::option
   if (Node* parent = best_parent(node, *from, now)) {
     return Choice{.parent = parent};
   }
-  // Either no relay has its log, or none is ready yet. It need not wait if the primary has room.
+  // Either no relay has its log, or none has room yet. It need not wait if the primary has room.
   if (primary_keeps_it && primary_has_room) {
     return Choice{.guest = true};
   }
@@ -137,7 +148,8 @@ std::optional<RelayTree::Choice> RelayTree::choose_source(const Node& node, bool
   const auto guests = [](const Node& each) { return each.standing->guests + each.guests_sent; };
   const auto cost = [&](const Node& each) {
     return std::tuple(std::ranges::count(node.failed_parents, &each), is_voter(each),
-                      guests(each) >= kGuests, each.host != node.host, guests(each));
+                      path_to(each, now)->lags, guests(each) >= kGuests, each.host != node.host,
+                      guests(each));
   };
   Node* best = nullptr;
   bool any_present = false;
@@ -146,7 +158,7 @@ std::optional<RelayTree::Choice> RelayTree::choose_source(const Node& node, bool
       continue;
     }
     any_present = true;
-    if (depth_if_sound(each, now) && (best == nullptr || cost(each) < cost(*best))) {
+    if (path_to(each, now) && (best == nullptr || cost(each) < cost(*best))) {
       best = &each;
     }
   }
@@ -161,28 +173,37 @@ std::optional<RelayTree::Choice> RelayTree::choose_source(const Node& node, bool
   return Choice{.parent = best, .copy = true, .guest = true};
 }
 
-std::size_t RelayTree::count_roots(bool whole, Deadline now) const {
-  return std::ranges::count_if(nodes_, [&](const auto& entry) {
-    const Node& each = entry.second;
-    return each.parent == nullptr && now < each.present_until && !each.guest &&
-           each.peer.whole == whole && !is_voter(each);
-  });
+bool RelayTree::is_root(const Node& node, Deadline now) const {
+  return node.parent == nullptr && now < node.present_until && !node.guest && !is_voter(node);
 }
 
-// A replica that is being placed is not present, so nothing below it is sound.
-std::optional<std::size_t> RelayTree::depth_if_sound(const Node& node, Deadline now) {
-  std::size_t depth = 0;
-  for (const Node* each = &node; each != nullptr; each = each->parent) {
-    if (now >= each->present_until || each->doubted || each->guest || !each->standing ||
-        !each->standing->ready || ++depth > kMostDepth) {
-      return std::nullopt;
+RelayTree::Roots RelayTree::count_roots(bool whole, Deadline now) const {
+  Roots roots;
+  for (const auto& [name, each] : nodes_) {
+    if (each.peer.whole == whole && is_root(each, now)) {
+      ++roots.all;
+      roots.healthy += now < each.healthy_until ? 1 : 0;
     }
   }
-  return depth;
+  return roots;
 }
 
-// A parent on the same machine costs no network, and losing that machine then orphans few others.
-// Failing that, the shallowest on a machine that does not yet feed many others.
+// A replica that is being placed is not present, so there is no path to anything below it.
+std::optional<RelayTree::Path> RelayTree::path_to(const Node& node, Deadline now) {
+  Path path;
+  for (const Node* each = &node; each != nullptr; each = each->parent) {
+    if (now >= each->present_until || each->doubted || each->guest || !each->standing ||
+        ++path.depth > kMostDepth) {
+      return std::nullopt;
+    }
+    path.lags |= !each->standing->ready;
+  }
+  return path;
+}
+
+// One that keeps up, if any does. Then one on the same machine, which costs no network, and losing
+// that machine orphans few others. Failing that, the shallowest on a machine that does not yet feed
+// many others.
 RelayTree::Node* RelayTree::best_parent(const Node& node, Lsn from, Deadline now) {
   std::vector<std::size_t> streams_out(hosts_.size());
   for (auto& [name, each] : nodes_) {
@@ -195,17 +216,18 @@ RelayTree::Node* RelayTree::best_parent(const Node& node, Lsn from, Deadline now
     }
   }
   Node* best = nullptr;
-  std::tuple<std::ptrdiff_t, bool, bool, std::size_t, std::size_t> least;
+  std::tuple<std::ptrdiff_t, bool, bool, bool, std::size_t, std::size_t> least;
   for (auto& [name, each] : nodes_) {
-    const std::optional<std::size_t> depth = depth_if_sound(each, now);
-    if (!depth || each.children >= kFanOut || each.standing->oldest > from || is_voter(each)) {
+    const std::optional<Path> path = path_to(each, now);
+    if (!path || each.children >= kFanOut || each.standing->oldest > from || is_voter(each)) {
       continue;
     }
     const bool remote = each.host != node.host;
     const std::size_t most_streams =
         node.peer.whole && each.peer.whole ? kFanOut : kPageServerFanOut;
-    const std::tuple cost(std::ranges::count(node.failed_parents, &each), remote,
-                          remote && streams_out[each.host] >= most_streams, *depth, each.children);
+    const std::tuple cost(std::ranges::count(node.failed_parents, &each), path->lags, remote,
+                          remote && streams_out[each.host] >= most_streams, path->depth,
+                          each.children);
     if (best == nullptr || cost < least) {
       best = &each;
       least = cost;
@@ -217,7 +239,7 @@ RelayTree::Node* RelayTree::best_parent(const Node& node, Lsn from, Deadline now
 bool RelayTree::anyone_keeps(Lsn from, Deadline now) const {
   return std::ranges::any_of(nodes_, [&](const auto& entry) {
     const Node& each = entry.second;
-    return depth_if_sound(each, now) && each.standing->oldest <= from && !is_voter(each);
+    return path_to(each, now) && each.standing->oldest <= from && !is_voter(each);
   });
 }
 

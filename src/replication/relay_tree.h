@@ -20,7 +20,8 @@
 namespace baton::replication {
 
 // The primary feeds its voters and this many roots, which are also the candidates for a dead
-// voter's place. So replicas that cannot vote get root places of their own.
+// voter's place. So replicas that cannot vote get root places of their own. While roots lag, there
+// may be up to twice as many.
 inline constexpr std::size_t kRoots = 2;
 inline constexpr std::size_t kFanOut = 8;
 // The primary keeps pace with its page servers, so the busiest machine on the way to one sets the
@@ -30,6 +31,11 @@ inline constexpr std::size_t kPageServerFanOut = 2;
 inline constexpr std::size_t kGuests = 2;
 // A replica that says nothing for this long has lost its place.
 inline constexpr Duration kQuietLimit = std::chrono::milliseconds(1500);
+// A relay that is cut off or behind for this long sends its children away. That is longer than it
+// takes to notice a silent parent and find another, so that a subtree can move whole.
+inline constexpr Duration kStaleLimit = std::chrono::milliseconds(3500);
+// A replica is ready for this long after a batch that made it level.
+inline constexpr Duration kLevelLifetime = std::chrono::seconds(1);
 
 class RelayTree {
  public:
@@ -59,7 +65,8 @@ class RelayTree {
   // if it must wait.
   std::optional<Place> place(const Peer& replica, std::optional<Lsn> from, const Primary& primary,
                              Deadline now);
-  void hear(const Standing& standing, Deadline now);
+  // Returns false if it is a root too many, and should be sent to ask again.
+  bool hear(const Standing& standing, Deadline now);
   // The primary's own stream to that replica has ended.
   void lose(const std::string& name, std::uint64_t placement);
 
@@ -76,6 +83,7 @@ class RelayTree {
     std::uint64_t placement = 0;
     bool guest = false;
     Deadline present_until{};
+    Deadline healthy_until{};
     std::optional<Standing> standing;  // Since it was placed.
     // A child has left it since it last reported, so it may be dead.
     bool doubted = false;
@@ -83,6 +91,14 @@ class RelayTree {
     std::deque<const Node*> failed_parents;
     // Worked out afresh for each choice.
     std::size_t children = 0;
+  };
+  struct Path {
+    std::size_t depth = 0;
+    bool lags = false;
+  };
+  struct Roots {
+    std::size_t all = 0;
+    std::size_t healthy = 0;
   };
   struct Choice {
     Node* parent = nullptr;
@@ -95,8 +111,9 @@ class RelayTree {
   std::optional<Choice> choose(const Node& node, std::optional<Lsn> from, const Primary& primary,
                                Deadline now);
   std::optional<Choice> choose_source(const Node& node, bool primary_has_room, Deadline now);
-  std::size_t count_roots(bool whole, Deadline now) const;
-  static std::optional<std::size_t> depth_if_sound(const Node& node, Deadline now);
+  bool is_root(const Node& node, Deadline now) const;
+  Roots count_roots(bool whole, Deadline now) const;
+  static std::optional<Path> path_to(const Node& node, Deadline now);
   Node* best_parent(const Node& node, Lsn from, Deadline now);
   bool anyone_keeps(Lsn from, Deadline now) const;
 

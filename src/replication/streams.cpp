@@ -92,6 +92,13 @@ void Streams::dismiss(Seat seat) {
   }
 }
 
+void Streams::dismiss(const std::string& follower) {
+  const std::scoped_lock lock(mutex_);
+  if (const auto found = streams_.find(follower); found != streams_.end()) {
+    end(*found->second);
+  }
+}
+
 void Streams::close() {
   std::unique_lock lock(mutex_);
   closed_ = true;
@@ -214,15 +221,13 @@ void Streams::send_log(Stream& stream, Start start) {
   runtime::describe_thread("log sender", priority(false));
   auto& [from, hold] = start;
   Batch last;
+  const Deadline started = Clock::now();
   Deadline heartbeat{};
   const Lsn give_up_at = std::max(log_.appended(), from + kLongestCatchUpBytes);
   try {
     for (std::uint64_t seen = changes_.value(); !stream.ended; seen = changes_.value()) {
-      Batch batch{.synchronous = stream.fed,
-                  .saved = log_.saved(),
-                  .pulse = source_.pulse(),
-                  .confirmations = take_confirmations(stream),
-                  .from = from};
+      const Deadline now = Clock::now();
+      Batch batch = next_batch(stream, from, started, now);
       if (batch.saved > std::max(give_up_at, from) + kLongestCatchUpBytes) {
         throw runtime::NetworkError("it has fallen too far behind");
       }
@@ -232,9 +237,8 @@ void Streams::send_log(Stream& stream, Start start) {
       std::string& out = stream.channel.draft();
       const Draft draft = batch.synchronous ? draft_unsaved(batch, out) : draft_saved(batch, out);
       const bool news = draft.log_bytes != 0 || batch.saved != last.saved ||
-                        batch.pulse != last.pulse || !batch.confirmations.empty() ||
-                        batch.synchronous != last.synchronous;
-      const Deadline now = Clock::now();
+                        batch.pulse != last.pulse || batch.level != last.level ||
+                        !batch.confirmations.empty() || batch.synchronous != last.synchronous;
       if (news || now >= heartbeat) {
         stream.channel.send_draft(now + kPatience);
         from = from + draft.log_bytes;
@@ -256,6 +260,24 @@ void Streams::send_log(Stream& stream, Start start) {
   }
 }
 
+// Throws if the follower might do better elsewhere. If every relay is behind it is sent back to
+// one.
+Batch Streams::next_batch(Stream& stream, Lsn from, Deadline started, Deadline now) {
+  const Source::Health health = source_.health(now);
+  if (now > health.pulse_rose + kStaleLimit) {
+    throw runtime::NetworkError("this relay is cut off from the primary");
+  }
+  if (stream.seat == Seat::kChild && now > std::max(health.was_level, started) + kStaleLimit) {
+    throw runtime::NetworkError("this relay is not keeping up with the primary");
+  }
+  return {.synchronous = stream.fed,
+          .saved = log_.saved(),
+          .pulse = health.pulse,
+          .level = now < health.was_level + kLevelLifetime,
+          .confirmations = take_confirmations(stream),
+          .from = from};
+}
+
 std::vector<Confirmation> Streams::take_confirmations(Stream& stream) {
   std::vector<Confirmation> taken;
   if (stream.has_confirmations) {
@@ -271,9 +293,7 @@ std::vector<Confirmation> Streams::take_confirmations(Stream& stream) {
 // A commit waits for these bytes, so they are not compressed.
 Streams::Draft Streams::draft_unsaved(Batch& batch, std::string& out) {
   const Lsn limit = log_.batched();
-  if (batch.from + kMaxBatchBytes < limit) {
-    batch.pulse = 0;
-  }
+  batch.level &= batch.from + kMaxBatchBytes >= limit;
   batch.write(out);
   const std::size_t bytes =
       batch.from < limit ? log_.read_bytes(batch.from, limit, kMaxBatchBytes, out) : 0;
@@ -287,9 +307,7 @@ Streams::Draft Streams::draft_saved(Batch& batch, std::string& out) {
     batch.saved = log_.saved();
     batch.unpacked_bytes = next.parcel->end - next.parcel->from;
   }
-  if (next.more) {
-    batch.pulse = 0;
-  }
+  batch.level &= !next.more;
   batch.write(out);
   if (next.parcel) {
     out += next.parcel->packed;

@@ -33,11 +33,16 @@ class Streams {
   // What differs between a primary and a relay.
   class Source {
    public:
+    struct Health {
+      std::uint64_t pulse = 0;
+      Deadline pulse_rose;
+      Deadline was_level;
+    };
+
     virtual ~Source() = default;
 
     virtual void hear(std::vector<Standing> standings) = 0;
-    // Throws runtime::NetworkError if followers would do better elsewhere.
-    virtual std::uint64_t pulse() = 0;
+    virtual Health health(Deadline now) = 0;
   };
   struct Start {
     Lsn from;
@@ -54,6 +59,7 @@ class Streams {
   bool seat(const std::string& follower, Seat seat, std::size_t most);
   std::size_t count(Seat seat);
   void dismiss(Seat seat);
+  void dismiss(const std::string& follower);
   // Ends every serve(), now and later, and waits for them.
   void close();
 
@@ -99,6 +105,7 @@ class Streams {
 
   void read_reports(Stream& stream);
   void send_log(Stream& stream, Start start);
+  Batch next_batch(Stream& stream, Lsn from, Deadline started, Deadline now);
   std::vector<Confirmation> take_confirmations(Stream& stream);
   Draft draft_unsaved(Batch& batch, std::string& out);
   Draft draft_saved(Batch& batch, std::string& out);

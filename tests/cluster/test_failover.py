@@ -12,7 +12,7 @@ import urllib.request
 import psutil
 import psycopg
 import pytest
-from harness import is_running, wait_until
+from harness import is_running, paused, wait_until
 from payers import Payers
 
 ACCOUNTS = 5_000
@@ -23,15 +23,6 @@ def four_nodes(start_cluster):
     cluster = start_cluster(replicas=3)
     cluster.load_night(ACCOUNTS)
     return cluster
-
-
-@contextlib.contextmanager
-def paused(pid):
-    os.kill(pid, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        os.kill(pid, signal.SIGCONT)
 
 
 def start(cluster, *nodes):

@@ -2,13 +2,11 @@
 
 import collections
 import contextlib
-import os
 import shutil
-import signal
 
 import pytest
 from driver.answers import HeldSnapshot
-from harness import wait_until
+from harness import paused, wait_until
 from payers import Payers
 
 ACCOUNTS = 2_000
@@ -35,15 +33,6 @@ def busiest_relay(cluster, parents):
     assert children.pop(cluster.primary()) <= 2 + ROOTS + 2  # Voters, roots and guests.
     assert max(children.values()) <= FAN_OUT + 2
     return children.most_common(1)[0][0]
-
-
-@contextlib.contextmanager
-def paused(pid):
-    os.kill(pid, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        os.kill(pid, signal.SIGCONT)
 
 
 def test_snapshots_outlive_dead_and_stalled_relays_and_a_failover(start_cluster):

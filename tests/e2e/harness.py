@@ -3,6 +3,7 @@
 Nodes are named by number. Where a node is optional, it defaults to the present primary.
 """
 
+import contextlib
 import os
 import re
 import signal
@@ -36,6 +37,15 @@ def is_running(pid):
         return process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1
     except psutil.NoSuchProcess:
         return False
+
+
+@contextlib.contextmanager
+def paused(pid):
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
 
 
 class LocalCluster(BatonUp):

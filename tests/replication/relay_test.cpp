@@ -136,6 +136,11 @@ TEST_F(Relaying, AStandingThatComesLateThroughTheOldParentReleasesNothing) {
   EXPECT_EQ(held(), later);
 }
 
+TEST_F(Relaying, ARelayThatIsCutOffSendsItsChildrenAway) {
+  left.disconnect();
+  EXPECT_TRUE(eventually([&] { return !middle.following() && !leaf.following(); }));
+}
+
 TEST_F(Relaying, ARelayThatBecomesAVoterSendsItsChildrenAway) {
   primary.feed->set_voters({"voter"}, {"voter", "left"});
   EXPECT_TRUE(eventually([&] { return !middle.following(); }));

@@ -22,6 +22,7 @@ class Placing : public testing::Test {
     std::optional<RelayTree::Place> place;
     Lsn oldest = kOld;
     bool alive = true;
+    bool ready = true;
   };
 
   Replica& add(const std::string& name, const std::string& host = "here") {
@@ -31,12 +32,12 @@ class Placing : public testing::Test {
     replica.place = tree.place(replica.peer, from, primary, now);
     return replica.place.has_value();
   }
-  void report(const Replica& replica) {
-    tree.hear({.name = replica.peer.name,
-               .stamp = {.placement = replica.place->placement},
-               .oldest = replica.oldest,
-               .ready = true},
-              now);
+  bool report(const Replica& replica) {
+    return tree.hear({.name = replica.peer.name,
+                      .stamp = {.placement = replica.place->placement},
+                      .oldest = replica.oldest,
+                      .ready = replica.ready},
+                     now);
   }
   Replica& join(const std::string& name, const std::string& host = "here") {
     Replica& replica = add(name, host);
@@ -139,6 +140,34 @@ TEST_F(Placing, ARelayIsNeverPlacedBelowItself) {
     ASSERT_NE(depth(replica), 0);
     pass(1ms);
   }
+}
+
+TEST_F(Placing, WhenEveryRelayLagsEveryReplicaStillGetsAParent) {
+  primary.guests = kGuests;
+  for (int i = 0; i < 30; ++i) {
+    Replica& replica = add(fmt::format("r{}", i));
+    replica.ready = false;
+    ASSERT_TRUE(ask(replica));
+    report(replica);
+  }
+  expect_sound_tree(3);
+}
+
+TEST_F(Placing, RootsThatLagAreGoneAroundUntilTheyRecover) {
+  Replica& slow = join("slow1");
+  slow.ready = join("slow2").ready = false;
+  Replica& child = join("child");
+  for (int second = 0; second < 4; ++second) {
+    pass(1s);
+  }
+  ASSERT_TRUE(ask(child));
+  EXPECT_EQ(child.place->relay.name, "");
+  report(child);
+  EXPECT_EQ(join("second").place->relay.name, "");
+  EXPECT_FALSE(join("third").place->relay.name.starts_with("slow"));
+  slow.ready = true;
+  EXPECT_FALSE(report(slow));
+  EXPECT_TRUE(report(child));
 }
 
 TEST_F(Placing, VotersFollowThePrimaryAndHaveNoChildren) {
