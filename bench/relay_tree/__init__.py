@@ -1,0 +1,1 @@
+"""The steps of run_relay_tree.py."""
