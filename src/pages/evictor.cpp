@@ -19,23 +19,28 @@ constexpr int kCreditForChange = 8;
 constexpr int kMostCreditForChanges = 16;
 constexpr int kMostCreditForReads = 3;
 
-// The clock's visit. Returns whether the page has earned another turn.
-bool stays(Frame& frame, bool spends_all) {
+enum class Visit { kUsed, kSpentCredit, kUnwanted };
+
+Visit visit(Frame& frame) {
   constexpr auto kRelaxed = std::memory_order_relaxed;
   const int credit = frame.credit.load(kRelaxed);
-  int next = spends_all ? 0 : credit - 1;
-  const bool changed = frame.changed.load(kRelaxed);
-  const bool used = changed || frame.referenced.load(kRelaxed);
-  if (used) {
-    next = changed ? std::min(credit + kCreditForChange, kMostCreditForChanges)
-                   : std::max(credit, std::min(credit + 1, kMostCreditForReads));
-    frame.changed.store(false, kRelaxed);
-    frame.referenced.store(false, kRelaxed);
+  const auto set_credit = [&](int to) { frame.credit.store(std::max(to, 0), kRelaxed); };
+  if (frame.page.load() == kNoPage) {
+    return Visit::kUnwanted;
   }
-  if (next = std::max(next, 0); next != credit) {
-    frame.credit.store(static_cast<std::int16_t>(next), kRelaxed);
+  if (frame.changed.load(kRelaxed)) {
+    set_credit(std::min(credit + kCreditForChange, kMostCreditForChanges));
+  } else if (frame.referenced.load(kRelaxed)) {
+    set_credit(credit < kMostCreditForReads ? credit + 1 : credit);
+  } else if (credit > 0) {
+    set_credit(credit - 1);
+    return Visit::kSpentCredit;
+  } else {
+    return Visit::kUnwanted;
   }
-  return used || (credit > 0 && !spends_all);
+  frame.changed.store(false, kRelaxed);
+  frame.referenced.store(false, kRelaxed);
+  return Visit::kUsed;
 }
 
 }  // namespace
@@ -147,15 +152,17 @@ bool Evictor::try_free(Frame& frame) {
   return freed;
 }
 
-// Returns how many frames it freed. After one whole turn without enough, credit no longer counts,
-// so two turns reach every page that is not in use.
+// Returns how many frames it freed. It gives up two turns after the last credit was spent, since
+// those reach every page that is not in use.
 std::size_t Evictor::evict(WriteBatch& batch, std::size_t wanted, Lsn limit) {
   const std::size_t count = frames_.used();
   std::size_t freed = 0;
-  for (std::size_t steps = 0; steps < 2 * count && freed + batch.frames().size() < wanted;
-       ++steps) {
+  const std::size_t most_steps = (kMostCreditForChanges + 2) * count;
+  for (std::size_t steps = 0, end = 2 * count;
+       steps < end && freed + batch.frames().size() < wanted; ++steps) {
     Frame& frame = frames_[hand_.fetch_add(1, std::memory_order_relaxed) % count];
-    if (stays(frame, steps >= count) && frame.page.load() != kNoPage) {
+    if (const Visit outcome = visit(frame); outcome != Visit::kUnwanted) {
+      end = outcome == Visit::kSpentCredit ? std::min(steps + 2 * count, most_steps) : end;
       continue;
     }
     if (try_free(frame)) {
