@@ -219,15 +219,13 @@ RelayTree::Node* RelayTree::best_parent(const Node& node, Lsn from, Deadline now
   std::tuple<std::ptrdiff_t, bool, bool, bool, std::size_t, std::size_t> least;
   for (auto& [name, each] : nodes_) {
     const std::optional<Path> path = path_to(each, now);
-    if (!path || each.children >= kFanOut || each.standing->oldest > from || is_voter(each)) {
+    const std::size_t most = node.peer.whole && each.peer.whole ? kFanOut : kPageServerFanOut;
+    if (!path || each.children >= most || each.standing->oldest > from || is_voter(each)) {
       continue;
     }
     const bool remote = each.host != node.host;
-    const std::size_t most_streams =
-        node.peer.whole && each.peer.whole ? kFanOut : kPageServerFanOut;
     const std::tuple cost(std::ranges::count(node.failed_parents, &each), path->lags, remote,
-                          remote && streams_out[each.host] >= most_streams, path->depth,
-                          each.children);
+                          remote && streams_out[each.host] >= most, path->depth, each.children);
     if (best == nullptr || cost < least) {
       best = &each;
       least = cost;

@@ -25,7 +25,7 @@ namespace baton::replication {
 inline constexpr std::size_t kRoots = 2;
 inline constexpr std::size_t kFanOut = 8;
 // The primary keeps pace with its page servers, so the busiest machine on the way to one sets the
-// speed of a load. Those links are spread this thinly if they can be.
+// speed of a load. Those links are spread this thinly.
 inline constexpr std::size_t kPageServerFanOut = 2;
 // Beyond its children, a node feeds this many that copy its pages or catch up on old log.
 inline constexpr std::size_t kGuests = 2;
