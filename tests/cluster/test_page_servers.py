@@ -3,6 +3,7 @@
 import collections
 import os
 import random
+import re
 import shutil
 import signal
 
@@ -50,7 +51,7 @@ def add_node(cluster, like):
     settings = (cluster.folder / f"node{like}.toml").read_text()
     settings = settings.replace(f"name = 'node{like}'", f"name = 'node{node}'")
     settings = settings.replace(f"data_dir = 'node{like}'", f"data_dir = 'node{node}'")
-    settings = settings.replace(f"\nport = {cluster.port + like}", f"\nport = {cluster.port + node}")
+    settings = re.sub(r"(?m)^port = .*", f"port = {cluster.port + node}", settings)
     file = cluster.folder / f"node{node}.toml"
     file.touch(0o600)
     file.write_text(settings)

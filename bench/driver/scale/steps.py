@@ -38,7 +38,7 @@ def serve(deployment: Deployment, options: Namespace) -> Figures:
         with (deployment.folder / "etcd.log").open("a") as log:
             subprocess.Popen(deployment.etcd_command(), stdout=log, stderr=log)
     command = deployment.node_command(options.memory)
-    os.execv(command[0], list(command))
+    os.execv(command[0], [str(word) for word in command])
 
 
 def join(deployment: Deployment, options: Namespace) -> Figures:
