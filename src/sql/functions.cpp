@@ -1,6 +1,7 @@
 #include "sql/functions.h"
 
 #include "sql/check/functions.h"
+#include "sql/session/activity_tables.h"
 #include "sql/session/functions.h"
 #include "sql/system/host.h"
 
@@ -10,6 +11,7 @@ namespace {
 struct AllFunctions {
   AllFunctions() {
     add_session_functions(registry);
+    add_activity_functions(registry);
     check::add_functions(registry);
     system::add_functions(registry);
   }

@@ -55,7 +55,7 @@ struct Lock {
   std::uint64_t next_serial = 0;
   Deadline last_release{};
   Deadline local_run_ends = kNever;  // Never, between runs.
-  bool key_share_awaited = false;  // At any time in this lock's life.
+  bool key_share_awaited = false;    // At any time in this lock's life.
 
   void add_holder(Locker& locker, LockMode mode, bool offered = false) {
     holders.push_back({&locker, mode, next_serial++, offered});
@@ -243,7 +243,8 @@ void LockTable::settle(Lock& lock, runtime::WakeBatch& wakes) {
   for (auto next = lock.waiters.begin(); next != lock.waiters.end();) {
     Locker& waiter = *next++;
     const LockMode mode = waiter.awaited_mode;
-    if (!(strongest_ahead && conflict(*strongest_ahead, mode)) && !lock.is_held_against(waiter, mode)) {
+    if (!(strongest_ahead && conflict(*strongest_ahead, mode)) &&
+        !lock.is_held_against(waiter, mode)) {
       lock.grant(waiter, wakes);
     } else if (!waiter.standing_aside) {
       strongest_ahead = std::max(mode, strongest_ahead.value_or(mode));
@@ -391,6 +392,27 @@ bool LockTable::is_deadlocked(Locker& locker) {
   locker.awaited = nullptr;
   settle(lock, wakes);
   return true;
+}
+
+std::vector<LockWait> LockTable::list_waits() {
+  std::vector<LockWait> waits;
+  for (Shard& shard : shards_) {
+    const std::scoped_lock guard(shard.lock);
+    for (const auto& [name, lock] : shard.locks) {
+      for (const Locker& waiter : lock->waiters) {
+        LockWait wait{&waiter, lock->tree, lock->key, waiter.awaited_mode};
+        for (const Lock::Holder& holder : lock->holders) {
+          if (holder.locker != &waiter && conflict(holder.mode, wait.mode)) {
+            wait.holders.emplace_back(holder.locker, holder.mode);
+          }
+        }
+        lock->for_each_blocker(waiter,
+                               [&](const Locker& other) { wait.blockers.push_back(&other); });
+        waits.push_back(std::move(wait));
+      }
+    }
+  }
+  return waits;
 }
 
 }  // namespace baton::txn

@@ -22,6 +22,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/clock.h"
 #include "base/spin_lock.h"
@@ -75,6 +76,16 @@ struct Grant {
   LockMode mode{};
 };
 
+// A request that is queued. The pointers only tell lockers apart, and may dangle.
+struct LockWait {
+  const Locker* waiter;
+  TreeId tree;
+  std::string key;
+  LockMode mode;
+  std::vector<std::pair<const Locker*, LockMode>> holders;  // Those that conflict with it.
+  std::vector<const Locker*> blockers;                      // Those, and any ahead in the queue.
+};
+
 class LockTable {
  public:
   enum class Result { kNotNeeded, kGranted, kQueued, kBusy };
@@ -106,6 +117,9 @@ class LockTable {
   bool is_in_the_way(const Locker& holder);
 
   void release(Locker& locker, const Grant& grant, runtime::WakeBatch& wakes);
+
+  // For people to look at: it is not of one instant.
+  std::vector<LockWait> list_waits();
 
  private:
   struct alignas(kCacheLineBytes) Shard {

@@ -54,6 +54,13 @@ void Transaction::set_isolation(Isolation isolation) {
   isolation_ = isolation;
 }
 
+std::vector<Participant::Table> Transaction::table_locks() {
+  const std::scoped_lock guard(self_.tables_lock);
+  return self_.tables;
+}
+
+std::vector<LockWait> Transaction::all_lock_waits() const { return core_.locks.list_waits(); }
+
 Pin Transaction::pin_published() {
   Pin pin = core_.pins.pin_published(self_.owner);
   core_.read_lease.await();

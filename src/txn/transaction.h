@@ -54,6 +54,11 @@ class Transaction {
   // Whether another transaction is queued for one of its locks. Slow.
   bool is_in_the_way() const;
 
+  // For showing locks. Any thread may ask. The last lists every transaction's waits.
+  const Locker* locker() const { return &self_.locker; }
+  std::vector<Participant::Table> table_locks();
+  std::vector<LockWait> all_lock_waits() const;
+
   // Destroy every view first. Returns once the commit is saved, with its position, or zero if
   // nothing was written. If the wait is interrupted it throws an error that ends the session,
   // because the outcome is unknown.

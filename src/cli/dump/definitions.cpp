@@ -7,6 +7,8 @@
 #include <set>
 #include <stdexcept>
 
+#include "cli/dump/privileges.h"
+
 namespace baton::cli {
 namespace {
 
@@ -92,6 +94,7 @@ class SchemaReader {
     }
     definitions().before_rows.insert(definitions().before_rows.end(), ownerships_.begin(),
                                      ownerships_.end());
+    read_privileges(connection_, definitions());
     return std::move(schema_);
   }
 

@@ -11,12 +11,20 @@
 
 namespace baton::cli {
 
+struct RoleDefinition {
+  std::string name;
+  std::string creation;
+  std::vector<std::string> once_all_exist;  // Its memberships and settings.
+};
+
 // The SQL that rebuilds everything but the rows, in the order that restore runs it.
 struct Definitions {
+  std::vector<RoleDefinition> roles;     // One that the target has already is left as it is.
   std::vector<std::string> before_rows;  // Schemas, sequences, and tables with their primary keys.
   std::vector<std::vector<std::string>> indexes;  // One list a table, unique constraints included.
   std::vector<std::string> after_indexes;         // Foreign keys and sequence values.
   std::vector<std::string> views;                 // In no particular order.
+  std::vector<std::string> privileges;            // Owners and grants.
 };
 
 struct Digest {

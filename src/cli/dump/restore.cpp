@@ -47,6 +47,7 @@ class Loader {
   // All or nothing, so that a clash of names changes nothing.
   void create_tables() {
     connection(0).query("BEGIN");
+    create_roles();
     execute_all(0, manifest_.definitions.before_rows);
     connection(0).query("COMMIT");
   }
@@ -61,6 +62,7 @@ class Loader {
               [&](std::size_t worker, std::size_t table) { execute_all(worker, indexes[table]); });
     execute_all(0, manifest_.definitions.after_indexes);
     create_views();
+    execute_all(0, manifest_.definitions.privileges);
   }
 
  private:
@@ -92,6 +94,21 @@ class Loader {
       }
       progress.finish_part();
     });
+  }
+
+  // Not through execute(), whose errors would print a password's verifier.
+  void create_roles() {
+    std::vector<std::string> afterwards;
+    for (const RoleDefinition& role : manifest_.definitions.roles) {
+      if (connection(0)
+              .query("SELECT 1 FROM pg_catalog.pg_roles WHERE rolname = " +
+                     quote_literal(role.name))
+              .empty()) {
+        connection(0).query(role.creation);
+        afterwards.insert(afterwards.end(), role.once_all_exist.begin(), role.once_all_exist.end());
+      }
+    }
+    execute_all(0, afterwards);
   }
 
   // A view that reads one not yet created waits for the next round.

@@ -1,7 +1,11 @@
 #include "sql/session/activity.h"
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
+#include "base/bytes.h"
 #include "base/check.h"
 
 namespace baton::sql {
@@ -15,6 +19,41 @@ std::vector<ActivityReport> Activities::list() {
     reports.emplace_back(activity->report_).waits_for_lock = activity->transaction_.is_waiting();
   }
   return reports;
+}
+
+std::vector<LockRow> Activities::list_locks(const txn::Transaction& asker) {
+  std::vector<LockRow> rows;
+  absl::flat_hash_map<const txn::Locker*, std::int32_t> pids;
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [pid, activity] : by_pid_) {
+    pids[activity->transaction_.locker()] = pid;
+    for (const txn::Participant::Table& held : activity->transaction_.table_locks()) {
+      const bool is_shared = held.mode == txn::TableLock::kWrite;
+      rows.push_back(
+          {pid, {}, held.table, is_shared ? txn::LockMode::kKeyShare : txn::LockMode::kUpdate});
+    }
+  }
+  absl::flat_hash_set<std::pair<const txn::Locker*, std::uint64_t>> listed;
+  // Not a hash of the key, against which anyone could test guesses.
+  absl::flat_hash_map<std::pair<TreeId, std::string>, std::uint64_t> row_numbers;
+  for (const txn::LockWait& wait : asker.all_lock_waits()) {
+    const bool on_row = wait.tree != TreeId{};
+    LockRow row{
+        pids[wait.waiter], wait.tree,
+        on_row ? row_numbers.try_emplace({wait.tree, wait.key}, row_numbers.size()).first->second
+               : load<std::uint64_t>(wait.key.data()),
+        wait.mode, false};
+    for (const auto& [holder, mode] : wait.holders) {
+      if (on_row && listed.emplace(holder, row.object).second) {
+        rows.push_back({pids[holder], wait.tree, row.object, mode});
+      }
+    }
+    for (const txn::Locker* blocker : wait.blockers) {
+      row.blockers.push_back(pids[blocker]);
+    }
+    rows.push_back(std::move(row));
+  }
+  return rows;
 }
 
 std::optional<types::Oid> Activities::role_of(std::int32_t pid) {
@@ -39,7 +78,7 @@ bool Activities::interrupt(std::int32_t pid, SqlError error) {
   return true;
 }
 
-Activity::Activity(Activities& all, const txn::Transaction& transaction, ActivityReport first)
+Activity::Activity(Activities& all, txn::Transaction& transaction, ActivityReport first)
     : all_(all), transaction_(transaction), report_(std::move(first)) {
   const std::scoped_lock lock(all_.mutex_);
   CHECK(all_.by_pid_.emplace(report_.pid, this).second, "two sessions have one pid");

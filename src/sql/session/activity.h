@@ -37,12 +37,24 @@ struct ActivityReport {
   SettingsPtr settings;
 };
 
+// A lock on a table or a name, or one on a row that somebody waits for.
+struct LockRow {
+  std::int32_t pid = 0;
+  TreeId tree{};  // Zero unless it is on a row.
+  std::uint64_t object =
+      0;  // What Transaction::lock_table was given, or the row's number in the list.
+  txn::LockMode mode{};
+  bool granted = true;
+  std::vector<std::int32_t> blockers;  // Zero stands for work of the node's own.
+};
+
 class Activity;
 
 // Thread-safe.
 class Activities {
  public:
   std::vector<ActivityReport> list();
+  std::vector<LockRow> list_locks(const txn::Transaction& asker);
   std::optional<types::Oid> role_of(std::int32_t pid);
   std::size_t count_sessions_of(types::Oid role);
   // Returns whether there is such a session.
@@ -58,7 +70,7 @@ class Activities {
 // Lists the calling task's session for as long as it lives.
 class Activity {
  public:
-  Activity(Activities& all, const txn::Transaction& transaction, ActivityReport first);
+  Activity(Activities& all, txn::Transaction& transaction, ActivityReport first);
   Activity(const Activity&) = delete;
   Activity& operator=(const Activity&) = delete;
   ~Activity();
@@ -76,7 +88,7 @@ class Activity {
   friend class Activities;
 
   Activities& all_;
-  const txn::Transaction& transaction_;
+  txn::Transaction& transaction_;
   runtime::Task& task_ = runtime::Task::current();
   SpinLock lock_;
   ActivityReport report_;

@@ -1,5 +1,8 @@
 #include "sql/session/activity_tables.h"
 
+#include <algorithm>
+#include <array>
+
 #include "sql/parse/redact.h"
 #include "sql/session/environment.h"
 #include "sql/session/replication.h"
@@ -16,14 +19,74 @@ using types::Value;
 
 constexpr std::size_t kShownQueryBytes = 1024;
 
-std::vector<ActivityReport> sessions_of(const VirtualContext& context) {
-  return dynamic_cast<const Environment&>(context.facts).engine.activities.list();
+Activities& activities_of(const VirtualContext& context) {
+  return dynamic_cast<const Environment&>(context.facts).engine.activities;
+}
+
+std::vector<LockRow> locks_of(const VirtualContext& context) {
+  return activities_of(context).list_locks(context.session.transaction());
+}
+
+catalog::Oid relation_with(const catalog::Catalog& catalog, TreeId tree) {
+  for (const catalog::TablePtr& table : catalog.tables()) {
+    if (table->tree == tree) {
+      return table->oid;
+    }
+    const auto index = std::ranges::find(table->indexes, tree, &catalog::Index::tree);
+    if (index != table->indexes.end()) {
+      return index->oid;
+    }
+  }
+  return catalog::kNoOid;
+}
+
+// PostgreSQL's name for the kind of thing that is locked. An "object" is a schema, a role, a name,
+// a list of grants, or a table that the catalog does not show yet.
+std::string_view lock_type(const catalog::Catalog& catalog, const LockRow& lock) {
+  if (lock.tree != TreeId{}) {
+    return "tuple";
+  }
+  const bool is_oid = lock.object == static_cast<catalog::Oid>(lock.object);
+  return is_oid && catalog.find_table(lock.object) != nullptr ? "relation" : "object";
+}
+
+std::string_view mode_name(const LockRow& lock) {
+  constexpr std::array kRowModes{"AccessShareLock", "RowShareLock", "ExclusiveLock",
+                                 "AccessExclusiveLock"};
+  if (lock.tree != TreeId{}) {
+    return kRowModes.at(raw(lock.mode));
+  }
+  return lock.mode == txn::LockMode::kKeyShare ? "RowExclusiveLock" : "ExclusiveLock";
+}
+
+// A row has no address, so `page` only tells the listed rows apart.
+void lock_rows(const VirtualContext& context, RowSink& sink) {
+  RowBuilder rows(context, sink);
+  for (const LockRow& lock : locks_of(context)) {
+    const std::string_view type = lock_type(context.catalog, lock);
+    const auto only = [&](std::string_view wanted, std::int64_t value) {
+      return type == wanted ? Value::of_int(value) : Value::null();
+    };
+    rows.add(
+        {{"locktype", type},
+         {"database", catalog::kDatabase},
+         {"relation", type == "tuple" ? Value::of_int(relation_with(context.catalog, lock.tree))
+                                      : only("relation", lock.object)},
+         {"page", only("tuple", lock.object)},
+         {"tuple", only("tuple", 0)},
+         {"transactionid", Value::null()},
+         {"classid", only("object", lock.object >> 32)},
+         {"objid", only("object", lock.object & UINT32_MAX)},
+         {"objsubid", only("object", 0)},
+         {"pid", lock.pid},
+         {"mode", mode_name(lock)},
+         {"granted", lock.granted}});
+  }
 }
 
 Value time_or_null(std::int64_t time) { return time == 0 ? Value::null() : Value::of_int(time); }
 
 void set_progress(RowBuilder& rows, const ActivityReport& session) {
-  const bool is_idle = !session.is_active();
   rows.set({{"client_addr", session.client.host},
             {"client_port", session.client.port},
             {"backend_start", time_or_null(session.session_start)},
@@ -33,15 +96,21 @@ void set_progress(RowBuilder& rows, const ActivityReport& session) {
             {"state", session.state},
             {"query", session.query ? shown_text(*session.query, kShownQueryBytes) : ""},
             {"backend_type", "client backend"}});
-  if (session.waits_for_lock || is_idle) {
-    rows.set({{"wait_event_type", is_idle ? "Client" : "Lock"}});
+  if (!session.is_active()) {
+    rows.set({{"wait_event_type", "Client"}, {"wait_event", "ClientRead"}});
   }
 }
 
 void activity_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
   const catalog::Authority& viewer = context.facts.authority();
-  for (const ActivityReport& session : sessions_of(context)) {
+  absl::flat_hash_map<std::int32_t, std::string_view> awaited;
+  for (const LockRow& lock : locks_of(context)) {
+    if (!lock.granted) {
+      awaited[lock.pid] = lock_type(context.catalog, lock);
+    }
+  }
+  for (const ActivityReport& session : activities_of(context).list()) {
     const Settings& settings = session.settings ? *session.settings : *Settings::defaults();
     rows.start({{"datid", catalog::kDatabase},
                 {"datname", context.facts.database_name()},
@@ -58,6 +127,9 @@ void activity_rows(const VirtualContext& context, RowSink& sink) {
     if (viewer.has_privileges_of(session.role) ||
         viewer.has_privileges_of(catalog::kReadAllStatsRole)) {
       set_progress(rows, session);
+      if (session.waits_for_lock && awaited.contains(session.pid)) {
+        rows.set({{"wait_event_type", "Lock"}, {"wait_event", awaited[session.pid]}});
+      }
     }
     rows.finish();
   }
@@ -73,6 +145,11 @@ void add_activity_tables(std::vector<catalog::Table>& tables) {
        "backend_start:timestamptz xact_start:timestamptz query_start:timestamptz "
        "state_change:timestamptz wait_event_type:text wait_event:text state:text backend_xid:xid "
        "backend_xmin:xid query_id:int8 query:text backend_type:text"}));
+  tables.push_back(system::make_table(
+      {12073, "pg_locks", lock_rows,
+       "locktype:text database:oid relation:oid page:int4 tuple:int2 virtualxid:text "
+       "transactionid:xid classid:oid objid:oid objsubid:int2 virtualtransaction:text pid:int4 "
+       "mode:text granted:bool fastpath:bool waitstart:timestamptz"}));
   tables.push_back(system::make_table(
       {12261, "pg_replication_slots", slot_rows,
        "slot_name:name plugin:name slot_type:text datoid:oid database:name temporary:bool "

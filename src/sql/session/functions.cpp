@@ -92,32 +92,6 @@ Value sleep_seconds(const Call& /*call*/, double seconds) {
   return void_value();
 }
 
-void require_may_signal(const catalog::Authority& actor, catalog::Oid role) {
-  const catalog::Authority* target = actor.rights().find(role);
-  if (target != nullptr && target->is_superuser()) {
-    actor.require_superuser("signal a superuser's session");
-  }
-  if (!actor.has_privileges_of(role) && !actor.has_privileges_of(catalog::kSignalBackendRole)) {
-    throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied to signal the session")
-        .with_detail("That takes the privileges of its role, or of pg_signal_backend.");
-  }
-}
-
-template <SqlError (*kMakeError)()>
-bool interrupt_session(const Call& call, std::int32_t target) {
-  Environment& env = env_of(call);
-  const std::optional<catalog::Oid> role = env.engine.activities.role_of(target);
-  if (role) {
-    require_may_signal(env.authority(), *role);
-  }
-  if (!role || !env.engine.activities.interrupt(target, kMakeError())) {
-    env.warn(SqlError(sqlstate::kWarning, "PID {} is not a PostgreSQL backend process", target));
-    return false;
-  }
-  runtime::Task::current().check_interrupt();
-  return true;
-}
-
 // No advisory lock can be taken, so none is ever held. Connection pools call this anyway.
 Value unlock_all(const Call& /*call*/) { return void_value(); }
 
@@ -180,9 +154,6 @@ void add_session_functions(types::Registry& registry) {
   add<set_config>(registry, "set_config", {kText, kText, kBool}, kText);
 
   add<sleep_seconds>(registry, "pg_sleep", {kFloat8}, kVoid);
-  add<interrupt_session<cancelled_by_user>>(registry, "pg_cancel_backend", {kInt4}, kBool);
-  add<interrupt_session<terminated_by_administrator>>(registry, "pg_terminate_backend", {kInt4},
-                                                      kBool);
   add<unlock_all>(registry, "pg_advisory_unlock_all", {}, kVoid);
 
   add<is_replica>(registry, "pg_is_in_recovery", {}, kBool);

@@ -1,0 +1,222 @@
+#include "cli/dump/privileges.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+namespace baton::cli {
+namespace {
+
+using Statements = std::vector<std::string>;
+
+constexpr std::string_view kBootstrapRole = "10";
+constexpr std::string_view kUserSchema =
+    "n.nspname NOT LIKE 'pg\\_%' AND n.nspname <> 'information_schema'";
+
+std::string flag(const std::string& value, std::string_view attribute) {
+  return fmt::format(" {}{}", value == "t" ? "" : "NO", attribute);
+}
+
+// One row of aclexplode(), with the roles as SQL names them.
+struct Grant {
+  std::string grantor;
+  std::string grantee;
+  std::string privilege;
+  bool grantable = false;
+
+  std::string sql(std::string_view columns, std::string_view object) const {
+    return fmt::format("GRANT {}{} ON {} TO {}{}", privilege, columns, object, grantee,
+                       grantable ? " WITH GRANT OPTION" : "");
+  }
+};
+
+// A grant that was passed on must follow the one that allowed it.
+void sort_by_origin(std::vector<Grant>& grants, const std::string& owner) {
+  for (auto next = grants.begin(); next != grants.end(); ++next) {
+    const auto ready = std::find_if(next, grants.end(), [&](const Grant& grant) {
+      return grant.grantor == owner || std::any_of(grants.begin(), next, [&](const Grant& given) {
+               return given.grantable && given.grantee == grant.grantor &&
+                      given.privilege == grant.privilege;
+             });
+    });
+    if (ready != grants.end()) {
+      std::rotate(next, ready, ready + 1);
+    }
+  }
+}
+
+class PrivilegeReader {
+ public:
+  PrivilegeReader(Connection& connection, Definitions& definitions)
+      : connection_(connection), roles_(definitions.roles), out_(definitions.privileges) {}
+
+  void read() {
+    read_roles();
+    read_memberships();
+    read_role_settings();
+    read_schemas();
+    read_relations();
+    read_columns();
+    read_defaults();
+  }
+
+ private:
+  void read_roles() {
+    const bool is_superuser = connection_.query_row("SHOW is_superuser")[0] == "on";
+    for (const Row& row : connection_.query(fmt::format(
+             "SELECT oid, rolname, rolsuper, rolinherit, rolcreaterole, rolcreatedb, rolcanlogin, "
+             "rolreplication, rolbypassrls, rolconnlimit, rolvaliduntil, rolpassword "
+             "FROM pg_catalog.{} ORDER BY oid",
+             is_superuser ? "pg_authid" : "pg_roles"))) {
+      const std::string name = row[0] == kBootstrapRole ? "SESSION_USER" : quote_identifier(row[1]);
+      names_[row[0]] = name;
+      if (row[0] == kBootstrapRole || row[1].starts_with("pg_")) {
+        continue;
+      }
+      std::string sql =
+          "CREATE ROLE " + name + flag(row[2], "SUPERUSER") + flag(row[3], "INHERIT") +
+          flag(row[4], "CREATEROLE") + flag(row[5], "CREATEDB") + flag(row[6], "LOGIN") +
+          flag(row[7], "REPLICATION") + flag(row[8], "BYPASSRLS") + " CONNECTION LIMIT " + row[9];
+      sql += row[10].empty() ? "" : " VALID UNTIL " + quote_literal(row[10]);
+      sql += is_superuser && !row[11].empty() ? " PASSWORD " + quote_literal(row[11]) : "";
+      places_[row[0]] = roles_.size();
+      roles_.push_back({row[1], sql});
+    }
+  }
+
+  void add_to_role(const std::string& oid, std::string sql) {
+    if (const auto place = places_.find(oid); place != places_.end()) {
+      roles_[place->second].once_all_exist.push_back(std::move(sql));
+    }
+  }
+
+  void read_memberships() {
+    for (const Row& row : connection_.query(
+             "SELECT member, roleid, admin_option, pg_catalog.pg_get_userbyid(roleid) "
+             "FROM pg_catalog.pg_auth_members")) {
+      add_to_role(row[0],
+                  fmt::format("GRANT {} TO {}{}", quote_identifier(row[3]), names_.at(row[0]),
+                              row[2] == "t" ? " WITH ADMIN OPTION" : ""));
+    }
+  }
+
+  // A search path is stored as a list of quoted names already.
+  void read_role_settings() {
+    for (const Row& row :
+         connection_.query("SELECT oid, pg_catalog.unnest(rolconfig) FROM pg_catalog.pg_roles")) {
+      const std::string name = row[1].substr(0, row[1].find('='));
+      const std::string value = row[1].substr(name.size() + 1);
+      const bool is_path = name == "search_path";
+      add_to_role(row[0], fmt::format("ALTER ROLE {} SET {} = {}", names_.at(row[0]),
+                                      quote_identifier(name),
+                                      !is_path          ? quote_literal(value)
+                                      : value == "\"\"" ? "''"
+                                                        : value));
+    }
+  }
+
+  std::vector<Grant> grants_in(const std::string& acl) {
+    std::vector<Grant> grants;
+    for (const Row& row : connection_.query(
+             fmt::format("SELECT * FROM pg_catalog.aclexplode(NULLIF({}, '{{}}')::aclitem[])",
+                         quote_literal(acl)))) {
+      if (row[2] != "MAINTAIN") {  // PostgreSQL 17's. Anyone may VACUUM here.
+        grants.push_back({names_.at(row[0]), names_.at(row[1]), row[2], row[3] == "t"});
+      }
+    }
+    return grants;
+  }
+
+  void add_grants(const std::string& object, const std::string& owner, const std::string& acl,
+                  std::string_view columns = "") {
+    std::vector<Grant> grants = grants_in(acl);
+    sort_by_origin(grants, owner);
+    for (const Grant& grant : grants) {
+      const std::string sql = grant.sql(columns, object);
+      out_.push_back(grant.grantor == owner
+                         ? sql
+                         : fmt::format("SET ROLE {}; {}; RESET ROLE", grant.grantor, sql));
+    }
+  }
+
+  // An empty `acl` is NULL, for the privileges that an object starts with.
+  void replace_grants(const std::string& object, const std::string& owner, const std::string& acl) {
+    if (!acl.empty()) {
+      out_.push_back(fmt::format("REVOKE ALL ON {} FROM PUBLIC, {}", object, owner));
+      add_grants(object, owner, acl);
+    }
+  }
+
+  void read_schemas() {
+    for (const Row& row : connection_.query(fmt::format(
+             "SELECT nspname, nspowner, nspacl FROM pg_catalog.pg_namespace n WHERE {} "
+             "AND (nspname <> 'public' OR nspacl::text IS DISTINCT FROM "
+             "'{{pg_database_owner=UC/pg_database_owner,=U/pg_database_owner}}') ORDER BY oid",
+             kUserSchema))) {
+      const std::string schema = "SCHEMA " + quote_identifier(row[0]);
+      if (row[1] != kBootstrapRole || row[0] == "public") {
+        out_.push_back(fmt::format("ALTER {} OWNER TO {}", schema, names_.at(row[1])));
+      }
+      replace_grants(schema, names_.at(row[1]), row[2]);
+    }
+  }
+
+  // Tables come first, since they hand over the sequences that belong to them.
+  void read_relations() {
+    for (const Row& row : connection_.query(
+             fmt::format("SELECT nspname, relname, relowner, relacl FROM pg_catalog.pg_class c "
+                         "JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace "
+                         "WHERE {} AND relkind IN ('r', 'v', 'S') ORDER BY relkind = 'S', c.oid",
+                         kUserSchema))) {
+      const std::string name = quote_identifier(row[0]) + "." + quote_identifier(row[1]);
+      if (row[2] != kBootstrapRole) {
+        out_.push_back(fmt::format("ALTER TABLE {} OWNER TO {}", name, names_.at(row[2])));
+      }
+      replace_grants(name, names_.at(row[2]), row[3]);
+    }
+  }
+
+  void read_columns() {
+    for (const Row& row : connection_.query(fmt::format(
+             "SELECT nspname, relname, relowner, attacl, attname FROM pg_catalog.pg_attribute "
+             "JOIN pg_catalog.pg_class c ON c.oid = attrelid "
+             "JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace "
+             "WHERE {} AND attacl IS NOT NULL AND NOT attisdropped ORDER BY c.oid, attnum",
+             kUserSchema))) {
+      add_grants(quote_identifier(row[0]) + "." + quote_identifier(row[1]), names_.at(row[2]),
+                 row[3], " (" + quote_identifier(row[4]) + ")");
+    }
+  }
+
+  void read_defaults() {
+    for (const Row& row : connection_.query(
+             "SELECT defaclrole, nspname, defaclacl, CASE defaclobjtype WHEN 'r' THEN 'TABLES' "
+             "WHEN 'S' THEN 'SEQUENCES' ELSE 'SCHEMAS' END FROM pg_catalog.pg_default_acl d "
+             "LEFT JOIN pg_catalog.pg_namespace n ON n.oid = defaclnamespace "
+             "WHERE defaclobjtype IN ('r', 'S', 'n') ORDER BY d.oid")) {
+      const std::string& role = names_.at(row[0]);
+      const std::string alter =
+          fmt::format("ALTER DEFAULT PRIVILEGES FOR ROLE {}{} ", role,
+                      row[1].empty() ? "" : " IN SCHEMA " + quote_identifier(row[1]));
+      out_.push_back(fmt::format("{}REVOKE ALL ON {} FROM {}", alter, row[3], role));
+      for (const Grant& grant : grants_in(row[2])) {
+        out_.push_back(alter + grant.sql("", row[3]));
+      }
+    }
+  }
+
+  Connection& connection_;
+  std::vector<RoleDefinition>& roles_;
+  Statements& out_;
+  std::map<std::string, std::string> names_{{"0", "PUBLIC"}};  // By OID.
+  std::map<std::string, std::size_t> places_;                  // In roles_, by OID.
+};
+
+}  // namespace
+
+void read_privileges(Connection& connection, Definitions& definitions) {
+  PrivilegeReader(connection, definitions).read();
+}
+
+}  // namespace baton::cli

@@ -1,0 +1,31 @@
+"""What a statement holds outside the executor's operators still comes out of the node's memory."""
+
+import pytest
+from psycopg import errors
+
+
+def long_list(tokens):
+    return f"SELECT 1 IN ({','.join(['1'] * (tokens // 2))})"
+
+
+def test_long_statements_are_paid_for_while_they_are_kept(standalone):
+    with standalone.connect() as session:
+        with pytest.raises(errors.OutOfMemory):
+            session.execute(long_list(200_000))
+        session.execute(f"PREPARE kept AS {long_list(25_000)}")
+        with pytest.raises(errors.OutOfMemory):
+            session.execute(long_list(25_000))
+        session.execute("DEALLOCATE kept")
+        assert session.execute(long_list(25_000)).fetchall() == [(True,)]
+
+
+@pytest.mark.parametrize("prepare", [False, True])
+def test_computed_values_are_paid_for_and_given_back(standalone, prepare):
+    with standalone.connect() as session:
+        for refused in ("SELECT length(repeat('x', 100000000))",
+                        "SELECT lpad('a', 15000000) = rpad('b', 15000000)"):
+            with pytest.raises(errors.OutOfMemory):
+                session.execute(refused, prepare=prepare)
+        for size in range(20_000_000, 20_000_004):
+            query = f"SELECT length(repeat('x', {size}))"
+            assert session.execute(query, prepare=prepare).fetchall() == [(size,)]
