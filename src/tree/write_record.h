@@ -34,6 +34,8 @@ struct WriteRecord {
   void replay_on(Forest& forest, Lsn position, pages::WriteGuard& page) const;
 
   static PageId leaf_of(std::string_view payload);
+
+ private:
   void cut_dead_range(Forest& forest) const;
 };
 

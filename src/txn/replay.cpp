@@ -6,7 +6,6 @@
 #include "base/schedule_point.h"
 #include "log/background.h"
 #include "runtime/thread.h"
-#include "pages/redo.h"
 #include "tree/page_change.h"
 #include "tree/write_record.h"
 
@@ -15,16 +14,15 @@ namespace {
 
 using log::RecordType;
 
-bool joins_all(const log::Record& record) {
-  return record.type == RecordType::kFloor || record.type == RecordType::kVersionsDropped;
-}
+// Records applied between publications.
+constexpr std::size_t kBatchRecords = 1024;
 
 }  // namespace
 
 Replay::Replay(Core& core, Lsn position, const ReplayState& state)
     : core_(core),
       position_(raw(position)),
-      crew_(core.forest),
+      lookahead_(core.forest),
       snapshot_(state.snapshot),
       next_id_(state.next_id),
       writers_(state.writers),
@@ -49,31 +47,24 @@ void Replay::run(const std::stop_token& stop) {
         return;
       }
     }
-    while (!records.empty()) {
-      const std::size_t run = std::ranges::find_if(records, joins_all) - records.begin();
-      const auto batch = records.first(std::max<std::size_t>(run, 1));
-      records = records.subspan(batch.size());
-      apply_batch(batch);
+    lookahead_.start(records);
+    for (std::size_t first = 0; first < records.size(); first += kBatchRecords) {
+      apply_batch(records, first, std::min(first + kBatchRecords, records.size()));
     }
   }
 }
 
-void Replay::apply_batch(std::span<const log::Record> records) {
-  constexpr std::size_t kRecordsInStep = 64;
+void Replay::apply_batch(std::span<const log::Record> records, std::size_t first, std::size_t end) {
   const std::scoped_lock lock(mutex_);
-  crew_.start(records);
-  for (std::size_t index = 0; index < records.size(); ++index) {
-    apply(records[index]);
-    if (index % kRecordsInStep == 0 || index + 1 == records.size()) {
-      crew_.versions_reach(records[index].end);
-    }
+  for (std::size_t index = first; index < end; ++index) {
+    schedule_point("replay.before_record");
+    apply(records[index], lookahead_.advance_to(index));
   }
-  crew_.finish();
   core_.order.publish(snapshot_);
-  position_.advance(raw(records.back().end));
+  position_.advance(raw(records[end - 1].end));
 }
 
-void Replay::apply(const log::Record& record) {
+void Replay::apply(const log::Record& record, const tree::WriteRecord& write) {
   switch (record.type) {
     case RecordType::kEpoch:
     case RecordType::kChanges:
@@ -82,9 +73,9 @@ void Replay::apply(const log::Record& record) {
     case RecordType::kSlot:
       return core_.slots.table().replay(record);
     case RecordType::kWrite:
-      return apply_write(tree::WriteRecord::decode(record.payload), record);
+      return apply_write(write, record);
     case RecordType::kPages:
-      return schedule_point("replay.before_record");
+      return tree::PageChange::replay(core_.forest, record);
     case RecordType::kCommit:
     case RecordType::kAbort: {
       const Ending ending = decode_ending(record);
@@ -106,11 +97,7 @@ void Replay::apply(const log::Record& record) {
 }
 
 void Replay::apply_write(const tree::WriteRecord& write, const log::Record& record) {
-  pages::Redo redo(core_.forest.pool, record);
-  if (auto page = core_.forest.versions.latch_to_redo(redo, write.address)) {
-    write.replay_on(core_.forest, record.end, *page);
-  }
-  core_.forest.versions.deletions().add(write.version.deleted_bytes);
+  write.replay(core_.forest, record);
   writers_.note(write.version.writer, tree::page_number_of(write.address));
   next_id_ = std::max(next_id_, successor(write.version.writer));
 }

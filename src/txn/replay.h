@@ -12,7 +12,7 @@
 
 #include "pages/storage.h"
 #include "txn/core.h"
-#include "txn/crew.h"
+#include "txn/lookahead.h"
 #include "txn/open_writers.h"
 #include "txn/records.h"
 
@@ -31,13 +31,13 @@ class Replay {
 
  private:
   void run(const std::stop_token& stop);
-  void apply_batch(std::span<const log::Record> records);
-  void apply(const log::Record& record);
+  void apply_batch(std::span<const log::Record> records, std::size_t first, std::size_t end);
+  void apply(const log::Record& record, const tree::WriteRecord& write);
   void apply_write(const tree::WriteRecord& write, const log::Record& record);
 
   Core& core_;
   runtime::Watermark position_;
-  Crew crew_;
+  Lookahead lookahead_;
 
   runtime::Mutex mutex_;  // Held while records are applied, and guards the next three.
   Snapshot snapshot_;
