@@ -79,7 +79,8 @@ def time_replay(options: Options, transactions: int, trials: int) -> None:
         data.load(cluster, options.accounts, 4, postgres=options.engine == "postgres")
         for _ in range(trials):
             time_catching_up(cluster, options, transactions)
-        check(cluster)
+        if options.engine == "baton":  # A standby of PostgreSQL may cancel the check.
+            check(cluster)
 
 
 def time_recovery(options: Options, transactions: int, trials: int) -> None:

@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kLongestStep = 250ms;
 constexpr Duration kBeaconLifetime = 500ms;
+constexpr Duration kHurriedBeaconInterval = 3ms;
 constexpr Duration kCandidacyLimit = 3s;
 constexpr Duration kVouchLifetime = 30s;
 constexpr Duration kAbstention = 1s;
@@ -197,6 +198,9 @@ Orders Protocol::step(const Facts& facts, Deadline now) {
   if (tenure_ || awake_ - vouched_at_ > kVouchLifetime) {
     vouched_.clear();
   }
+  if (std::exchange(was_connected_, facts.connected) && !facts.connected) {
+    hurry_until_ = now + kBeaconInterval;
+  }
   Orders orders;
   std::optional<Record> proposal;
   if (record_.revision != 0) {
@@ -319,12 +323,14 @@ std::optional<Beacon> Protocol::beacon_if_due(Beacon beacon, Deadline now) {
   const auto news = [](const Beacon& b) {
     return std::tuple(b.record.revision, b.stance, b.fenced, b.trusted, b.promised);
   };
-  if (!is_voter() || (now < next_beacon_ && news(beacon) == news(last_beacon_))) {
+  // A beacon is also how a voter finds that the primary's port is closed.
+  const Duration interval = now < hurry_until_ ? kHurriedBeaconInterval : kBeaconInterval;
+  if (!is_voter() || (now < last_beacon_at_ + interval && news(beacon) == news(last_beacon_))) {
     return std::nullopt;
   }
   beacon.sequence = last_beacon_.sequence + 1;
   last_beacon_ = beacon;
-  next_beacon_ = now + kBeaconInterval;
+  last_beacon_at_ = now;
   return beacon;
 }
 

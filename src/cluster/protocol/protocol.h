@@ -97,7 +97,9 @@ class Protocol {
   Epoch led_{};  // The last epoch that this process won.
 
   Beacon last_beacon_;
-  Deadline next_beacon_{};
+  Deadline last_beacon_at_{};
+  bool was_connected_ = false;
+  Deadline hurry_until_{};
   bool request_in_flight_ = false;
   Deadline last_answer_{};
   bool last_request_failed_ = false;
