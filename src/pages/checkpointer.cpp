@@ -23,7 +23,7 @@ constexpr int kPoliteTries = 64;
 // Recovery reads about this many pages in four seconds. They are counted in a sample of the frames.
 constexpr double kMostDirtyPages = 250'000;
 constexpr std::size_t kSampleStride = 61;
-constexpr double kHurriedSpeed = 8;
+constexpr double kMostFirstTurnSpeed = 4;
 
 // How often the pace is checked, while the log grows and at the slowest.
 constexpr Duration kBusyPoll = 5ms;
@@ -46,6 +46,11 @@ Checkpointer::~Checkpointer() { stop(); }
 void Checkpointer::start(std::function<Checkpoint()> capture) {
   CHECK(!thread_.joinable(), "checkpoints are already running");
   capture_ = std::move(capture);
+  // The first turn makes up for the log that is behind the checkpoint already.
+  const auto backlog =
+      static_cast<double>(raw(log_.appended()) - raw(store_.last_checkpoint().redo));
+  const double room = 1 - backlog / static_cast<double>(pace_.log_bytes);
+  first_turn_speed_ = 1 / std::max(room, 1 / kMostFirstTurnSpeed);
   stopping_.store(false);
   thread_ = log::start_thread("checkpointer", [this] { run(); });
 }
@@ -77,19 +82,14 @@ void Checkpointer::run() {
   }
 }
 
-// The first turn makes up for the log that was already behind the checkpoint when the node opened.
 double Checkpointer::choose_speed(std::size_t step) const {
   std::size_t dirty_pages = 0;
   for (std::size_t index = step % kStepsInTurn; index < frames_.used(); index += kSampleStride) {
     const Frame& frame = frames_[index];
     dirty_pages += frame.dirty.load() && !is_version_page(frame.page.load()) ? kSampleStride : 0;
   }
-  const double backlog =
-      static_cast<double>(raw(log_.appended()) - raw(store_.last_checkpoint().redo)) /
-      static_cast<double>(pace_.log_bytes);
-  const bool is_behind = step < kStepsInTurn && backlog > 1;
-  return is_behind ? kHurriedSpeed
-                   : std::max(1.0, static_cast<double>(dirty_pages) / kMostDirtyPages);
+  const double for_pages = std::max(1.0, static_cast<double>(dirty_pages) / kMostDirtyPages);
+  return step < kStepsInTurn ? std::max(for_pages, first_turn_speed_) : for_pages;
 }
 
 bool Checkpointer::checkpoint_now(Deadline deadline) {

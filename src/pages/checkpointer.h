@@ -76,6 +76,7 @@ class Checkpointer {
   log::Log& log_;
   const Pace pace_;
   std::function<Checkpoint()> capture_;
+  double first_turn_speed_ = 1;
 
   Deadline next_space_check_;  // These two are the thread's own.
   bool is_shrinking_ = false;
