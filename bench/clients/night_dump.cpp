@@ -3,7 +3,10 @@
 //
 // The exporter then reads every range itself. It goes last, so that it takes no CPU from the run.
 //
-// Steps: connect and answer; wait; answer {snapshot} and copy; wait; answer the figures; wait.
+// With `only_node`, it runs just that node's workers, and other processes run the rest.
+//
+// Steps: connect and answer; wait, for a snapshot to use or an empty line; answer {snapshot} and
+// copy; wait; answer the figures; wait.
 
 #include <fmt/core.h>
 #include <xxhash.h>
@@ -62,14 +65,20 @@ class NightDump {
         worker_bytes_per_second_(settings.at("bytes_per_second").get<double>() /
                                  static_cast<double>(workers_.size())) {
     const auto nodes = settings.at("nodes").get<std::vector<std::string>>();
+    const nlohmann::json& only_node = settings.at("only_node");
     cli::run_workers(workers_.size(), [&](std::size_t i, const std::stop_token&) {
-      workers_[i].node = nodes[i % nodes.size()];
-      workers_[i].connection.emplace(workers_[i].node);
+      if (only_node.is_null() || only_node == i % nodes.size()) {
+        workers_[i].node = nodes[i % nodes.size()];
+        workers_[i].connection.emplace(workers_[i].node);
+      }
     });
   }
 
-  std::string export_snapshot() {
-    snapshot_ = exporter_.begin_and_export_snapshot();
+  std::string take_snapshot(const std::string& given) {
+    if (!given.empty()) {
+      exporter_.begin_in_snapshot(given);
+    }
+    snapshot_ = given.empty() ? exporter_.begin_and_export_snapshot() : given;
     for (const char* table : {"accounts", "transfers", "holds"}) {
       const std::vector<std::string> ranges =
           cli::split_table(exporter_, {.name = table, .key = "id", .key_is_one_integer = true},
@@ -108,6 +117,9 @@ class NightDump {
         problems.push_back(worker.failure);
       }
       for (const Range& range : worker.ranges) {
+        if (range.passes.empty()) {
+          continue;
+        }
         Checksum expected;
         exporter_.copy_out(range.copy, [&](std::string_view row) { expected.add(row); });
         for (const auto& [found, count] : range.passes) {
@@ -133,7 +145,7 @@ class NightDump {
   // Finishes at least one pass, so that even a short run compares every range.
   void keep_copying(Worker& worker) {
     bool imported = false;
-    while (!worker.ranges.empty()) {
+    while (worker.connection && !worker.ranges.empty()) {
       try {
         if (!std::exchange(imported, true)) {
           worker.connection->begin_in_snapshot(snapshot_);
@@ -200,8 +212,7 @@ class NightDump {
 void run_dump(const nlohmann::json& settings) {
   NightDump dump(settings);
   tell_driver({{"connected", true}});
-  wait_for_driver();
-  tell_driver({{"snapshot", dump.export_snapshot()}});
+  tell_driver({{"snapshot", dump.take_snapshot(wait_for_driver())}});
   dump.copy_until_told();
   tell_driver(dump.compare_with_exporter());
   wait_for_driver();

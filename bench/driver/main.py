@@ -18,10 +18,10 @@ import psycopg
 from . import data, summary
 from .baton import BatonUp
 from .cluster import Cluster
-from .night import Night
 from .options import Options, parse_options
 from .postgres import local_postgres
 from .processes import RunError, format_cores
+from .spread import night_for
 
 WRONG_ANSWER, COULD_NOT_RUN, MISSED_FLOOR = 1, 2, 3
 
@@ -54,7 +54,7 @@ def servers(options: Options) -> Iterator[Cluster]:
 
 
 def load_if_needed(cluster: Cluster, options: Options) -> dict[str, Any] | None:
-    if data.is_loaded(cluster, options.accounts):
+    if options.part is not None or data.is_loaded(cluster, options.accounts):
         return None
     times = data.load(cluster, options.accounts, min(8, len(options.client_cores)),
                       postgres=options.engine == "postgres")
@@ -72,7 +72,9 @@ def run_nights(cluster: Cluster, options: Options) -> int:
     missed = False
     for rate in options.rates:
         with tempfile.TemporaryDirectory(prefix="night-logs-") as logs:
-            outcome = Night(cluster, options, rate, Path(logs)).run()
+            outcome = night_for(cluster, options, rate, Path(logs)).run()
+        if options.part is not None:
+            continue  # The writers' driver has its figures.
         floors, departures = summary.floors(outcome), summary.departures(options, rate)
         print()
         summary.show_figures(outcome)

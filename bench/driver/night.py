@@ -7,7 +7,7 @@ dump's snapshot is exported once payments are flowing.
 import contextlib
 import math
 import time
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from . import answers, data, figures
@@ -44,6 +44,10 @@ def dump_nodes(cluster: Cluster, options: Options) -> tuple[Node, list[Node]]:
         return cluster.primary, cluster.readers
     node = cluster.primary if options.dump_on == "primary" else cluster.readers[-1]
     return node, [node]
+
+
+def warm_up_seconds(sessions: int) -> int:
+    return math.ceil(sessions / SESSIONS_OPENED_PER_SECOND)
 
 
 class Night:
@@ -90,7 +94,8 @@ class Night:
             exporter, importers = dump_nodes(cluster, options)
             self.dump = enter(connected_client(options.build / "night_dump", cluster, {
                 "exporter": exporter.conninfo, "nodes": [node.conninfo for node in importers],
-                "workers": options.dump_workers, "bytes_per_second": options.dump_mb_s * 1e6}))
+                "only_node": options.part, "workers": options.dump_workers,
+                "bytes_per_second": options.dump_mb_s * 1e6}))
         if options.clients and cluster.replicas:
             self.lag = enter(connected_client(options.build / "night_lag", cluster, {
                 "primary": cluster.primary.conninfo,
@@ -114,16 +119,19 @@ class Night:
         options, readers = self.options, self.cluster.readers
         if not options.sessions:
             return
-        warm_up = math.ceil(options.sessions / SESSIONS_OPENED_PER_SECOND)
+        warm_up = warm_up_seconds(options.sessions)
         seconds = warm_up + options.seconds + 1
-        threads = max(1, len(options.client_cores) // 2 // len(readers))
-        for index, node in enumerate(readers[:options.sessions]):
+        own = [(index, node) for index, node in enumerate(readers[:options.sessions])
+               if options.part in (None, index)]
+        threads = max(1, len(options.client_cores) // 2 // len(own))
+        for index, node in own:
             sessions = len(range(index, options.sessions, len(readers)))
             self.reporters.append(self.stack.enter_context(pgbench(
                 self.cluster, node, self.logs / f"reports{index}",
                 report_arguments(options.accounts, sessions, threads, seconds))))
         time.sleep(warm_up)
-        self.sampler = ReportSampler(self.cluster, options.accounts)
+        self.sampler = ReportSampler(
+            replace(self.cluster, replicas=[node for _, node in own]), options.accounts)
         self.sampler.start()
         self.stack.callback(self.sampler.stopping.set)
 
@@ -136,22 +144,26 @@ class Night:
                 self.cluster, self.cluster.primary, self.logs / "writes",
                 writer_arguments(self.options, self.rate)))
         time.sleep(SETTLING_SECONDS)
-        probes = [client for client in (self.lag, self.dump) if client]
-        for client in probes:
-            client.tell()
+        if self.lag:
+            self.lag.tell()
         if self.dump:
-            self.snapshot = self.dump.answer()["snapshot"]
+            self.start_dump()
         meter = CpuMeter(self.process_groups())
         if self.options.hold_snapshot and (margin := self.options.hold_margin):
             self.hold_snapshot_between(start + margin, end - margin)
         self.sleep_while_writing(end - SETTLING_SECONDS)
         self.outcome.cores_used = meter.cores_used()
         self.sleep_while_writing(end)
-        for client in probes:
+        for client in filter(None, (self.lag, self.dump)):
             client.tell()
         if self.writers and (complaint := self.writers.finish()):
             raise RunError(f"the writers failed:\n{complaint}")
         return start, end
+
+    def start_dump(self, snapshot: str = "") -> None:
+        assert self.dump
+        self.dump.tell(snapshot)
+        self.snapshot = self.dump.answer()["snapshot"]
 
     def sleep_while_writing(self, until: float) -> None:
         while time.time() < until and not (self.writers and self.writers.process.poll()):
@@ -191,11 +203,13 @@ class Night:
         self.outcome.dump = figures.Dump(result["bytes"] / result["seconds"] / 1e6,
                                          result["passes"], result["cancelled"])
         exporter, _ = dump_nodes(self.cluster, self.options)
-        self.outcome.answers += [
-            Answer(f"{result['ranges_compared']:,} dumped ranges match the exporter's counts and "
-                   "checksums", result["problems"]),
-            Answer("check.sql gives zeros on the exported snapshot",
-                   answers.broken_invariants(self.cluster, exporter, self.snapshot))]
+        self.outcome.answers.append(Answer(
+            f"{result['ranges_compared']:,} dumped ranges match the exporter's counts and "
+            "checksums", result["problems"]))
+        if self.options.part in (None, 0):
+            self.outcome.answers.append(Answer(
+                "check.sql gives zeros on the exported snapshot",
+                answers.broken_invariants(self.cluster, exporter, self.snapshot)))
 
     def finish_writes(self, rows_before: data.RowCounts, logged: int, stored: int) -> None:
         if not self.writers:

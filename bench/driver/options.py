@@ -47,6 +47,8 @@ class Options:
     dump_on: str
     hold_snapshot: str | None
     hold_margin: int
+    spread: str | None
+    part: int | None
     window: int
     json: Path | None
     require_floors: bool
@@ -116,6 +118,9 @@ def add_load_options(parser: argparse.ArgumentParser) -> None:
     add("--dump-on", choices=["replicas", "replica", "primary"],
         help="all replicas (Baton), the last one (PostgreSQL), or the primary")
     add("--only", choices=["writes", "reports", "dump"], help="leave the other two out")
+    add("--spread", metavar="NAME", help="leave the readers to one driver for each --replica, "
+        "which is given the same options and a --part; each run needs a new name")
+    add("--part", type=int, help="run the readers of this --replica, counting from 0")
     add("--hold-snapshot", choices=["primary", "replica"], help="keep one open there throughout")
     add("--hold-margin", type=positive, default=0, metavar="SECONDS",
         help="take that snapshot so long after the start, and release it so long before the end")
@@ -142,6 +147,11 @@ def parse_options(arguments: list[str] | None = None) -> Options:
         defaults["client_cores"] = cores
     elif given["replica"]:
         parser.error("--replica needs --primary")
+    if given["spread"] and (not given["replica"] or given["engine"] != "baton"):
+        parser.error("--spread needs Baton's --primary and --replica")
+    if given["part"] is not None and not (given["spread"]
+                                          and 0 <= given["part"] < len(given["replica"])):
+        parser.error("--part needs --spread, and must number a --replica")
     if given["tls"] and (given["primary"] or given["engine"] != "baton"):
         parser.error("--tls is for a Baton cluster that the driver starts; otherwise set PGSSLMODE")
     for part, key in (("writes", "clients"), ("reports", "sessions"), ("dump", "dump_workers")):

@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from driver import recompute
@@ -20,6 +21,8 @@ def night(build, tmp_path):
             [ROOT / "bench" / "run_night.py", f"--build={build}", "--size=small", "--seconds=3",
              f"--accounts={ACCOUNTS}", f"--json={figures}", f"--primary={cluster.address()}",
              *replicas, *options], env=cluster.environment(), timeout=900).returncode
+        if any(option.startswith("--part") for option in options):
+            return status, None
         assert figures.exists(), "the night could not run"
         return status, json.loads(figures.read_text())["runs"][-1]
     return run
@@ -41,6 +44,15 @@ def test_the_other_forms_and_skews_keep_the_books(cluster, night, form, skew):
     status, figures = night(cluster, "--rate=max", "--only=writes", f"--form={form}",
                             f"--skew={skew}", "--hold-snapshot=primary")
     assert status == 0 and figures["writes"]["failed"] == 0
+
+
+def test_readers_can_be_run_by_drivers_of_their_own(cluster, night):
+    with ThreadPoolExecutor() as pool:
+        parts = [pool.submit(night, cluster, "--spread=first", f"--part={part}") for part in (0, 1)]
+        status, figures = night(cluster, "--spread=first")
+    assert [status] + [part.result()[0] for part in parts] == [0, 0, 0]
+    assert len(figures["answers"]) == 9
+    assert figures["reports"]["per_second"] > 0 and figures["dump"]["passes"] >= 1
 
 
 def test_the_driver_fails_when_a_cent_is_missing(standalone, night):
