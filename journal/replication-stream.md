@@ -17,7 +17,8 @@ simplest and never holds a byte back. The other two were edits of a few lines an
 The choice is worth measuring again on a quiet machine.
 
 With 2 replicas instead of 12, the second variant used 0.27 cores. Ten replicas that get a batch every
-5 ms therefore cost the primary under a tenth of a core at 11 MB/s, and we built no relay for them.
+5 ms therefore cost the primary under a tenth of a core at 11 MB/s, so the
+[relay tree](relay-tree.md) matters only for larger clusters.
 
 ## Congestion control
 

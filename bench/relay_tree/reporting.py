@@ -77,6 +77,9 @@ def wait_until_level(options: argparse.Namespace) -> Cluster:
 
 
 def report(options: argparse.Namespace) -> int:
+    cluster = cluster_of(options.primary, [])
+    loaded = "SELECT count(*) FROM pg_class WHERE relname = 'machines'"
+    wait_for(lambda: cluster.ask(cluster.primary, loaded), "the data is loaded")
     cluster = wait_until_level(options)
     with cluster.connect(cluster.primary) as primary:
         def of_run(column: str) -> Any:
