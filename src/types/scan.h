@@ -131,24 +131,48 @@ inline char* write_two_digits(char* to, std::uint64_t value) {
 // Room enough for any integer, date or time, and for most numerics.
 inline constexpr std::size_t kShortTextBytes = 64;
 
-// Each write function returns the end of what it wrote.
-inline char* write_digits(char* to, std::uint64_t value, int count) {
-  int left = count;
-  for (; left >= 2; left -= 2, value /= 100) {
-    write_two_digits(to + left - 2, value % 100);
-  }
-  if (left == 1) {
-    *to = static_cast<char>('0' + value);
-  }
+inline constexpr std::uint64_t kEightDigitsEnd = 100'000'000;
+
+// One digit in each byte, from 0 to 9, with the first in the lowest. Each step splits every part
+// of the word in two at once.
+inline std::uint64_t eight_digits(std::uint64_t value) {
+  const std::uint64_t fours = value / 10'000 | value % 10'000 << 32;
+  const std::uint64_t hundreds = (fours * 10'486 >> 20) & 0x0000'007F'0000'007F;
+  const std::uint64_t twos = hundreds | (fours - hundreds * 100) << 16;
+  const std::uint64_t tens = (twos * 103 >> 10) & 0x000F'000F'000F'000F;
+  return tens | (twos - tens * 10) << 8;
+}
+
+// Each write function returns the end of what it wrote, and may change seven bytes past that.
+inline char* write_last_digits(char* to, std::uint64_t digits, int count) {
+  store(to, (digits | 0x3030'3030'3030'3030) >> (64 - 8 * count));
   return to + count;
+}
+
+// With leading zeros. The count is from 1 to 19.
+inline char* write_digits(char* to, std::uint64_t value, int count) {
+  if (count > 16) [[unlikely]] {
+    to = write_last_digits(to, eight_digits(value / kEightDigitsEnd / kEightDigitsEnd), count - 16);
+    count = 16;
+  }
+  if (count > 8) {
+    to = write_last_digits(to, eight_digits(value / kEightDigitsEnd % kEightDigitsEnd), count - 8);
+    count = 8;
+  }
+  return write_last_digits(to, eight_digits(value % kEightDigitsEnd), count);
 }
 
 // With a minus sign if `negative`. The value is below 10^19.
 inline char* write_magnitude(char* to, std::uint64_t value, bool negative) {
   *to = '-';
+  to += negative ? 1 : 0;
+  if (value < kEightDigitsEnd) [[likely]] {
+    const std::uint64_t digits = eight_digits(value);
+    return write_last_digits(to, digits, 8 - std::countr_zero(digits | std::uint64_t{1} << 56) / 8);
+  }
   const int fewest = static_cast<int>(std::bit_width(value)) * 1233 >> 12;  // Times log10(2).
-  const bool more = fewest < 19 && (value | 1) >= static_cast<std::uint64_t>(kPowersOfTen[fewest]);
-  return write_digits(to + (negative ? 1 : 0), value, fewest + (more ? 1 : 0));
+  const bool more = fewest < 19 && value >= static_cast<std::uint64_t>(kPowersOfTen[fewest]);
+  return write_digits(to, value, fewest + (more ? 1 : 0));
 }
 
 inline char* write_int(char* to, std::int64_t value) {

@@ -30,10 +30,11 @@ Dumper::Dumper(const std::vector<Column>& columns, const Options& options,
   for (std::size_t i = 0; i < columns.size(); ++i) {
     const types::TypeId type = columns[i].type.id;
     const types::Codec& codec = types::codec_of(type);
+    const bool is_string = types::type_info(type).category == types::Category::kString;
     sources_.push_back(
         {binary ? codec.write_binary : codec.write_text,
-         !quoted[i] && short_text_is_safe(options) ? codec.write_short_text : nullptr,
-         types::type_info(type).category == types::Category::kString, quoted[i]});
+         !quoted[i] && short_text_is_safe(options) ? codec.write_short_text : nullptr, is_string,
+         is_string && options.format == Format::kText, quoted[i]});
   }
   if (binary) {
     preamble_.assign(kBinarySignature).append(8, '\0');  // No flags and no extension.
@@ -66,22 +67,34 @@ void Dumper::add_end() {
   }
 }
 
+// Most fields need no quotes or escapes, and go straight into room that is reserved once.
 void Dumper::add_line(const exec::Batch& batch, std::size_t row) {
   const std::size_t start = begin_message();
+  const std::size_t short_line_bytes = sources_.size() * (types::kShortTextBytes + 1);
+  const SpecialBytes special = special_;
+  const char delimiter = options_.delimiter;
   const types::Value* const* column = batch.columns;
+  char* to = reserve(short_line_bytes);
   for (const Source& source : sources_) {
     const types::Value value = (*column++)[row];
     char* end = nullptr;
     if (source.write_short != nullptr && !value.is_null()) {
-      end = source.write_short(value, context_, reserve(types::kShortTextBytes + 1));
+      end = source.write_short(value, context_, to);
+    } else if (source.is_plain_string && !value.is_null()) {
+      const std::string_view text = value.as_bytes();
+      commit(to);
+      to = reserve(text.size() + short_line_bytes);
+      end = special.occur_in(text, to) ? nullptr : to + text.size();
     }
     if (end == nullptr) {
+      commit(to);
       add_field(source, value);
-      end = reserve(1);
+      end = reserve(short_line_bytes);
     }
-    *end = options_.delimiter;
-    commit(end + 1);
+    *end = delimiter;
+    to = end + 1;
   }
+  commit(to);
   end_line(start);
 }
 
@@ -153,7 +166,7 @@ void Dumper::add_bytes(std::string_view bytes) {
 }
 
 std::size_t Dumper::begin_message() {
-  add_bytes(kMessageHeader);
+  commit(std::ranges::copy(kMessageHeader, reserve(kMessageHeader.size())).out);
   return used_;
 }
 

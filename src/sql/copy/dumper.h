@@ -30,6 +30,7 @@ class Dumper {
     types::Writer write;
     types::ShortWriter write_short;  // Null unless its text can need neither quotes nor escapes.
     bool is_string;
+    bool is_plain_string;  // Only its special bytes can need attention.
     bool always_quoted;
   };
 

@@ -111,6 +111,11 @@ char* write_short_text(Value value, char* to) {
     return nullptr;
   }
   const std::uint64_t digits = magnitude(value.as_int());
+  if (value.scale() == 2) {  // Money, with a division that the compiler can make cheap.
+    to = write_magnitude(to, digits / 100, value.as_int() < 0);
+    *to = '.';
+    return write_two_digits(to + 1, digits % 100);
+  }
   const std::uint64_t unit = kPowersOfTen[value.scale()];
   to = write_magnitude(to, digits / unit, value.as_int() < 0);
   *to = '.';
