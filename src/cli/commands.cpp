@@ -234,7 +234,7 @@ void add_verifier(CLI::App& app) {
 
 }  // namespace
 
-int run_command_line(int argc, char** argv) {
+int run_command_line(std::vector<std::string> arguments) {
   CLI::App app("A multi-version transactional store that speaks the PostgreSQL protocol", "baton");
   app.set_version_flag("--version", "baton " BATON_VERSION);
   app.require_subcommand(1);
@@ -243,7 +243,8 @@ int run_command_line(int argc, char** argv) {
     add(app);
   }
   try {
-    app.parse(argc, argv);
+    std::ranges::reverse(arguments);  // CLI11 takes them from the back.
+    app.parse(arguments);
     return 0;
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kBadArguments;

@@ -1,6 +1,10 @@
+#include <re2/re2.h>
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <csignal>
+#include <cstring>
+#include <span>
 
 #include "cli/commands.h"
 
@@ -15,10 +19,22 @@ void allow_many_open_files() {
   }
 }
 
+// Takes the arguments, and erases any connection string with a password from what `ps` shows.
+std::vector<std::string> take_arguments(std::span<char*> shown) {
+  std::vector<std::string> arguments(shown.begin(), shown.end());
+  const RE2 holds_password(R"(password\s*=|://[^/@]*:[^/]*@)");
+  for (char* argument : shown) {
+    if (RE2::PartialMatch(argument, holds_password)) {
+      std::fill_n(argument, std::strlen(argument), 'x');
+    }
+  }
+  return arguments;
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
   allow_many_open_files();
-  return baton::cli::run_command_line(argc, argv);
+  return baton::cli::run_command_line(take_arguments(std::span(argv, argc).subspan(1)));
 }

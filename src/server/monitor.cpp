@@ -41,7 +41,8 @@ HttpResponse answer_monitor(const HttpRequest& request, std::string_view token,
   }
   if (path == "/health/replica") {
     const cluster::NodeStatus status = read().status;
-    return health(status.serving && (status.role == "sync" || status.role == "replica"));
+    return health(status.serving && (status.role == "sync" || status.role == "replica") &&
+                  !status.upstream.empty());
   }
   return {404, "try /metrics, /health, /health/primary, /health/replica or /health/live\n"};
 }

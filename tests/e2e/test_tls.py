@@ -185,6 +185,17 @@ def test_a_node_refuses_an_etcd_or_a_key_that_it_cannot_trust(deployment, baton,
     assert "chmod 600" in baton("serve", "--config", deployment.config("db2")).stderr
 
 
+@pytest.mark.parametrize("conninfo", ["host=127.0.0.1 port={} password=pencil",
+                                      "postgresql://baton:pencil@127.0.0.1:{}/baton"])
+def test_a_password_in_a_connection_string_is_erased_from_the_arguments(build, conninfo):
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        command = [build / "baton", "check", "-d", conninfo.format(silent.getsockname()[1])]
+        with subprocess.Popen(command, stderr=subprocess.DEVNULL) as client, silent.accept()[0]:
+            shown = " ".join(psutil.Process(client.pid).cmdline())
+            client.kill()
+    assert "check -d" in shown and "pencil" not in shown
+
+
 @pytest.mark.parametrize("nodes, complaint", [
     (["db1"], "NAME=HOST"), (["db1=10.0.0.1:5432"], "NAME=HOST"), (["a=h", "a=i"], "repeats"),
     (["../a=h"], '"name"'), (["a=0.0.0.0", "b=h"], '"host"')])
