@@ -15,6 +15,7 @@ enum class Purpose : std::uint8_t {
   kBeacons,  // The caller's beacons follow.
   kFollow,   // The conversation of replication/messages.h follows.
   kPages,    // That of paging/messages.h.
+  kSlot,     // One request of txn/slots.h follows, and gets one answer.
   // An operator's requests, which get one answer.
   kStatus,
   kSwitchover,

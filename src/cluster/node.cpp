@@ -250,6 +250,8 @@ void Node::answer(replication::Channel& channel) {
       return peers_.learn(call) ? steward_.feed(call.from, call.epoch, channel) : void();
     case Purpose::kPages:
       return peers_.learn(call) ? pages_.serve(channel) : void();
+    case Purpose::kSlot:
+      return peers_.learn(call) ? steward_.answer_about_slot(channel) : void();
     case Purpose::kStatus:
       return answer_call(channel, [&] { return json(status()); });
     case Purpose::kSwitchover:

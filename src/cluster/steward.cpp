@@ -4,6 +4,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
+#include "cluster/slot_calls.h"
+#include "txn/slots.h"
 
 namespace baton::cluster {
 
@@ -142,6 +144,24 @@ void Steward::feed(const Member& follower, Epoch epoch, replication::Channel& ch
   }
 }
 
+void Steward::answer_about_slot(replication::Channel& channel) {
+  const std::string request(channel.receive(after(replication::kPatience)));
+  const std::scoped_lock keeps_store(describing_);
+  std::unique_lock lock(mutex_);
+  txn::Store* store = open_ ? store_.get() : nullptr;
+  lock.unlock();
+  if (store != nullptr) {
+    channel.send(store->slots().answer(request), after(replication::kPatience));
+  }
+}
+
+std::string Steward::ask_primary_about_slot(const std::string& request) {
+  std::unique_lock lock(mutex_);
+  const std::string primary = duty_.follow;
+  lock.unlock();
+  return ask_about_slot(peers_, primary, request);
+}
+
 // Requires mutex_.
 bool Steward::superseded(const Duty& duty) const { return stopping_ || orders_->duty != duty; }
 
@@ -207,6 +227,8 @@ void Steward::open_store() {
         pages::inspect_folder(options_.storage) != pages::FolderState::kPartialCopy) {
       store = std::make_unique<txn::Store>(options_);
       pages_.attach(*store);
+      store->slots().set_forwarder(
+          [this](const std::string& request) { return ask_primary_about_slot(request); });
       follower_ = std::make_unique<replication::Follower>(*store, peers_.self().name);
     }
   } catch (const SqlError& error) {

@@ -51,6 +51,7 @@ class Steward {
 
   // Serves a follower for as long as this node leads or relays in `epoch`, which may be not at all.
   void feed(const Member& follower, Epoch epoch, replication::Channel& channel);
+  void answer_about_slot(replication::Channel& channel);
 
  private:
   void run();
@@ -59,6 +60,7 @@ class Steward {
   void update(const std::function<void()>& change);
 
   void note_damage();
+  std::string ask_primary_about_slot(const std::string& request);
   void open_store();
   void close_store();
   void lead(const Duty& duty);
@@ -78,7 +80,7 @@ class Steward {
   PageService& pages_;
   const Callbacks callbacks_;
 
-  // Held by describe(), which may read pages and so must not hold mutex_. The store outlives that.
+  // Held by calls that may wait for the store and so must not hold mutex_. The store outlives that.
   std::mutex describing_;
 
   // Guards what follows. The steward's thread may read without it whatever it alone writes.

@@ -243,7 +243,7 @@ class Server::Service {
 
   void converse(Channel& channel, CancelKey key, const StartupRequest& request) {
     const sql::Login login{key.pid, channel.socket().peer(), request.settings,
-                           request.user == options_.user ? "" : request.user};
+                           request.user == options_.user ? "" : request.user, request.replication};
     {
       const std::scoped_lock lock(mutex_);
       connections_.at(key.pid).has_session = true;

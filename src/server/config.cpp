@@ -198,6 +198,7 @@ Config from_toml(toml::table table, const fs::path& folder) {
   top.number("http_port", config.http_port);
   top.size("memory", config.memory_bytes);
   top.size("retention", config.retention_bytes);
+  top.size("slot_retention", config.slot_retention_bytes);
   top.number("workers", config.workers, 256U);
   top.number("max_connections", config.max_connections, 1'000'000U);
   top.size("temp_file_limit", config.temp_file_bytes);
@@ -254,6 +255,7 @@ void validate(const Config& config) {
           "metrics_token",
           "at least 16 characters long, and given if http_port is beyond loopback");
   require(config.memory_bytes >= kLeastMemoryBytes, "memory", "at least 32MB");
+  require(config.slot_retention_bytes >= 32 << 20, "slot_retention", "at least 32MB");
   require(config.retention_bytes >= 1 << 20, "retention", "at least 1MB");
   require(config.max_connections != 0, "max_connections", "at least 1");
   const auto slow = sql::parse_milliseconds(config.log_min_duration_statement);
@@ -315,6 +317,7 @@ void write_config(const Config& config, const fs::path& file) {
                     {"http_port", config.http_port},
                     {"memory", format_size(config.memory_bytes)},
                     {"retention", format_size(config.retention_bytes)},
+                    {"slot_retention", format_size(config.slot_retention_bytes)},
                     {"workers", config.workers},
                     {"max_connections", config.max_connections},
                     {"temp_file_limit", format_size(config.temp_file_bytes)},

@@ -21,6 +21,7 @@ struct Config {
   std::uint16_t http_port = 0;  // For metrics and health checks. Zero is none.
   std::uint64_t memory_bytes = 1ULL << 30;
   std::uint64_t retention_bytes = 32ULL << 30;
+  std::uint64_t slot_retention_bytes = 16ULL << 30;
   unsigned workers = 0;  // Zero is one for each core that the process may run on.
   unsigned max_connections = 10'000;
   std::uint64_t temp_file_bytes = std::uint64_t{64} << 30;

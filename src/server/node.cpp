@@ -151,7 +151,8 @@ txn::StoreOptions store_options(const Config& config, log::Disk& disk) {
                       .memory_bytes = storage_memory(config),
                       .keep_log_bytes = config.cluster ? kKeptLogBytes : 0,
                       .disk = &disk},
-          .retention_bytes = config.retention_bytes};
+          .retention_bytes = config.retention_bytes,
+          .slot_log_bytes = config.slot_retention_bytes};
 }
 
 }  // namespace

@@ -30,10 +30,6 @@ SqlError lost_slot(const std::string& name) {
       .with_hint("Drop the slot, and start the consumer again from a new copy of the tables.");
 }
 
-SqlError primary_unavailable() {
-  return {sqlstate::kConnectionFailure, "the primary, which keeps the slots, is not available"};
-}
-
 void encode_error(const SqlError& error, ByteWriter& out) {
   out.sized(error.state.code).sized(error.message).sized(error.detail).sized(error.hint);
 }
@@ -54,6 +50,10 @@ SqlError decode_error(ByteReader& in) {
 }
 
 }  // namespace
+
+SqlError primary_unavailable() {
+  return {sqlstate::kConnectionFailure, "the primary, which keeps the slots, is not available"};
+}
 
 Slots::Slots(Core& core, std::string_view encoded)
     : core_(core), table_(core.log, encoded), node_(random_node()) {}

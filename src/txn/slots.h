@@ -14,6 +14,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/error.h"
 #include "txn/slot_table.h"
 
 namespace baton::txn {
@@ -51,6 +52,9 @@ struct SlotStatus {
   std::optional<std::int32_t> user;  // A replica knows only of its own sessions.
   std::int64_t bytes_to_limit = 0;
 };
+
+// 08006.
+SqlError primary_unavailable();
 
 class Slots {
  public:

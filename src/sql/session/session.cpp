@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "sql/parse/replication_command.h"
+#include "sql/session/replication.h"
 #include "sql/session/slow_log.h"
 
 namespace baton::sql {
@@ -20,6 +22,11 @@ SqlError idle_in_transaction_timed_out() {
   return SqlError(sqlstate::kIdleInTransactionSessionTimeout,
                   "terminating connection due to idle-in-transaction timeout")
       .fatal();
+}
+
+SqlError in_failed_transaction() {
+  return {sqlstate::kInFailedSqlTransaction,
+          "current transaction is aborted, commands ignored until end of transaction block"};
 }
 
 bool is_allowed_after_failure(const ast::Statement* statement) {
@@ -88,9 +95,7 @@ void Session::begin_step(const SqlText& text, Step step) {
 
 void Session::refuse_if_failed(const Prepared& statement) const {
   if (status() == TransactionStatus::kFailed && !is_allowed_after_failure(statement.statement())) {
-    throw SqlError(
-        sqlstate::kInFailedSqlTransaction,
-        "current transaction is aborted, commands ignored until end of transaction block");
+    throw in_failed_transaction();
   }
 }
 
@@ -99,6 +104,9 @@ void Session::run(std::string_view text) {
   const auto shared_text = std::make_shared<const std::string>(text);
   begin_step(shared_text);
   env_.statements.remove("");
+  if (env_.takes_replication_commands && run_if_replication_command(text)) {
+    return;
+  }
   auto [statements, memory] = parse_within(env_.engine.query_memory, *shared_text);
   if (statements.empty()) {
     sync();
@@ -115,6 +123,22 @@ void Session::run(std::string_view text) {
         is_last);
   }
   log_if_slow(env_);
+}
+
+bool Session::run_if_replication_command(std::string_view text) {
+  env_.slot_snapshot.reset();
+  const std::optional<ast::ReplicationCommand> command = parse_replication_command(text);
+  if (!command) {
+    return false;
+  }
+  if (status() == TransactionStatus::kFailed) {
+    throw in_failed_transaction();
+  }
+  env_.statement_timeout.stop();
+  const std::string_view tag = run_replication_command(env_, *command);
+  sync();
+  env_.client.complete(tag);
+  return true;
 }
 
 // The last statement's tag waits for the commit, so that it never reports work that is then lost.

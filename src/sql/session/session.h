@@ -82,6 +82,7 @@ class Session {
   void begin_step(const SqlText& text, Step step = Step::kNew);
   PreparedPtr read_statement(std::string_view text, std::span<const types::TypeId> types);
   void refuse_if_failed(const Prepared& statement) const;
+  bool run_if_replication_command(std::string_view text);
   void run_statement(const PreparedPtr& statement, bool is_last);
   // Returns the command tag, or nothing if rows are left.
   std::optional<std::string> send_result(Portal& portal, std::uint64_t max_rows);

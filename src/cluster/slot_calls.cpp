@@ -1,0 +1,20 @@
+#include "cluster/slot_calls.h"
+
+#include "txn/slots.h"
+
+namespace baton::cluster {
+
+constexpr Duration kAnswerLimit = std::chrono::seconds(2);
+
+std::string ask_about_slot(Peers& peers, const std::string& primary, const std::string& request) {
+  try {
+    replication::Channel channel = Peers::connect(peers.find(primary));
+    peers.introduce(channel, Purpose::kSlot);
+    channel.send(request, after(kAnswerLimit));
+    return std::string(channel.receive(after(kAnswerLimit)));
+  } catch (const runtime::NetworkError& error) {
+    throw txn::primary_unavailable().with_detail(error.what());
+  }
+}
+
+}  // namespace baton::cluster
