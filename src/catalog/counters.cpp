@@ -129,7 +129,13 @@ Oid Counters::new_oid(txn::Transaction& transaction) {
 }
 
 CounterId Counters::new_counter(txn::Transaction& transaction) {
-  return CounterId{new_oid(transaction)};
+  const CounterId id{new_oid(transaction)};
+  transaction.create_counter(key_of(id));
+  return id;
+}
+
+void drop_counter(txn::Transaction& transaction, CounterId id) {
+  transaction.drop_counter(key_of(id));
 }
 
 std::uint64_t next_row_number(txn::Transaction& transaction, Counter& counter) {

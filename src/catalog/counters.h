@@ -55,12 +55,16 @@ class Counters {
   Counter& find(CounterId id);
 
   Oid new_oid(txn::Transaction& transaction);
+  // Its row goes if the transaction rolls back.
   CounterId new_counter(txn::Transaction& transaction);
 
  private:
   runtime::Mutex mutex_;
   absl::node_hash_map<CounterId, Counter> counters_;
 };
+
+// The counter's row goes once this commits and no snapshot can reach it.
+void drop_counter(txn::Transaction& transaction, CounterId id);
 
 // The next of 1, 2, 3...
 std::uint64_t next_row_number(txn::Transaction& transaction, Counter& counter);

@@ -33,6 +33,17 @@ LargeValueSource source_for(const WriteContext& context, Basis basis) {
                                : LargeValueSource(context.transaction());
 }
 
+SqlError stale_entry(const Index& index) {
+  return {sqlstate::kIndexCorrupted, "index \"{}\" has an entry for a row that is gone",
+          index.name};
+}
+
+// Not while an index is being built, nor if a row may be the parent of a later one.
+bool can_hold_back(const Table& table) {
+  return std::ranges::all_of(table.indexes, &Index::readable) &&
+         std::ranges::count(table.foreign_keys, table.oid, &ForeignKey::parent) == 0;
+}
+
 struct CompiledCheck {
   const Check* check;
   std::unique_ptr<RowExpression> expression;  // Compiled when first run.
@@ -55,6 +66,9 @@ class TableWriter::Impl {
   Impl(const Catalog& catalog, const Table& table, ExpressionCompiler& compiler, Columns assigned);
 
   void insert(const WriteContext& context, Row row);
+  void insert_later(const WriteContext& context, Row row, EntrySink& later);
+  void write_entries(const WriteContext& context, std::size_t tree,
+                     std::span<const txn::Entry> entries, std::size_t& written);
   bool try_insert(const WriteContext& context, Row row, std::span<const Index* const> arbiters,
                   std::string& conflicting_row_key);
   Outcome update(const WriteContext& context, const txn::Entry& old, Row values, Basis basis,
@@ -76,6 +90,8 @@ class TableWriter::Impl {
   void check_update(const WriteContext& context, const txn::Entry& old, Row values, Basis basis);
   void assign(Row values);
 
+  void write_row(const WriteContext& context, Row row, const txn::Entry& stored);
+  SqlError duplicate(const WriteContext& context, std::size_t tree, const txn::Entry& entry);
   void insert_row(const WriteContext& context, Row row, const txn::Entry& entry);
   void insert_entry(const WriteContext& context, IndexEntries& index, Row row,
                     std::string_view row_key);
@@ -95,6 +111,7 @@ class TableWriter::Impl {
   ExpressionCompiler& compiler_;
   const std::vector<ColumnPosition> assigned_;
   const Index* primary_key_;
+  const bool can_hold_back_ = can_hold_back(table_);
   RowEncoder encoder_;
   std::unique_ptr<ChangeRecorder> recorder_;  // Null unless the table is published.
   std::vector<ColumnPosition> required_;
@@ -283,8 +300,7 @@ void TableWriter::Impl::insert_entry(const WriteContext& context, IndexEntries& 
     return;
   }
   if (!shape.unique) {
-    throw SqlError(sqlstate::kIndexCorrupted, "index \"{}\" has an entry for a row that is gone",
-                   shape.name);
+    throw stale_entry(shape);
   }
   throw violations(context).duplicate(shape, index.parts_of(row, context.arena));
 }
@@ -315,11 +331,65 @@ void TableWriter::Impl::finish_insert(const WriteContext& context, Row row,
 void TableWriter::Impl::insert(const WriteContext& context, Row row) {
   check_new_row(context, row);
   const txn::Entry stored{encoder_.key(context, row), encoder_.encode(context, row)};
+  write_row(context, row, stored);
+}
+
+void TableWriter::Impl::write_row(const WriteContext& context, Row row, const txn::Entry& stored) {
   insert_row(context, row, stored);
   for (IndexEntries& index : indexes_) {
     insert_entry(context, index, row, stored.key);
   }
   finish_insert(context, row, stored);
+}
+
+void TableWriter::Impl::insert_later(const WriteContext& context, Row row, EntrySink& later) {
+  check_new_row(context, row);
+  const txn::Entry stored{encoder_.key(context, row), encoder_.encode(context, row)};
+  if (!can_hold_back_ || !encoder_.added().empty()) [[unlikely]] {
+    return write_row(context, row, stored);
+  }
+  later.add(0, stored);
+  for (std::size_t i = 0; i < indexes_.size(); ++i) {
+    if (const auto entry = indexes_[i].entry_of(row, stored.key, context.arena, new_entry_)) {
+      later.add(i + 1, *entry);
+    }
+  }
+  for (ParentCheck& parent : parents_) {
+    parent.check(context, row);
+  }
+}
+
+void TableWriter::Impl::write_entries(const WriteContext& context, std::size_t tree,
+                                      std::span<const txn::Entry> entries, std::size_t& written) {
+  const TreeId id = tree == 0 ? table_.tree : indexes_[tree - 1].index().tree;
+  while (!entries.empty()) {
+    const std::size_t count = context.transaction().insert_run(context.view, id, entries);
+    if (count == 0) {
+      throw duplicate(context, tree, entries.front());
+    }
+    for (std::size_t i = 0; tree == 0 && recorder_ && i < count; ++i) {
+      recorder_->insert(context, entries[i], {});
+    }
+    entries = entries.subspan(count);
+    written += count;
+  }
+}
+
+SqlError TableWriter::Impl::duplicate(const WriteContext& context, std::size_t tree,
+                                      const txn::Entry& entry) {
+  CHECK(tree != 0 || primary_key_ != nullptr, "table {} was given a row number twice", table_.oid);
+  const Index& index = tree == 0 ? *primary_key_ : indexes_[tree - 1].index();
+  if (!index.unique) {
+    return stale_entry(index);
+  }
+  txn::Entry stored = entry;
+  if (tree != 0) {
+    context.transaction().newest_view().read(table_.tree, entry.value, found_);
+    stored = {entry.value, found_};
+  }
+  RowReader(table_, index.uses).read_row(stored, context.transaction(), context.arena, after_);
+  IndexEntries entries(table_, index, compiler_);
+  return violations(context).duplicate(index, entries.parts_of(after_, context.arena));
 }
 
 // Inserts the row's entry in a unique index, or gives the key of the row that has it already.
@@ -512,6 +582,15 @@ TableWriter::TableWriter(TableWriter&&) noexcept = default;
 TableWriter::~TableWriter() = default;
 
 void TableWriter::insert(const WriteContext& context, Row row) { impl_->insert(context, row); }
+
+void TableWriter::insert_later(const WriteContext& context, Row row, EntrySink& later) {
+  impl_->insert_later(context, row, later);
+}
+
+void TableWriter::write_entries(const WriteContext& context, std::size_t tree,
+                                std::span<const txn::Entry> entries, std::size_t& written) {
+  impl_->write_entries(context, tree, entries, written);
+}
 
 bool TableWriter::try_insert(const WriteContext& context, Row row,
                              std::span<const Index* const> arbiters,

@@ -18,6 +18,13 @@
 
 namespace baton::catalog {
 
+// Takes the entries that a row needs. Tree 0 is the table's, and the rest are its other indexes'.
+class EntrySink {
+ public:
+  virtual ~EntrySink() = default;
+  virtual void add(std::size_t tree, const txn::Entry& entry) = 0;
+};
+
 class TableWriter {
  public:
   // `assigned` is the columns that update() sets. The catalog and compiler must outlive the writer.
@@ -29,6 +36,14 @@ class TableWriter {
   // `row` has a value for each column position, already cast to the column's type and modifier.
   // Dropped columns' values are ignored.
   void insert(const WriteContext& context, std::span<const types::Value> row);
+
+  // The same, but it may leave the row's entries to `later`, to be given to write_entries() before
+  // finish(). A table's entries go before its indexes'.
+  void insert_later(const WriteContext& context, std::span<const types::Value> row,
+                    EntrySink& later);
+  // Fastest with rising keys. `written` goes up with each entry, so it tells which one failed.
+  void write_entries(const WriteContext& context, std::size_t tree,
+                     std::span<const txn::Entry> entries, std::size_t& written);
 
   // For ON CONFLICT. If the row collides in one of the `arbiters` (its readable unique indexes),
   // this writes nothing, sets `conflicting_row_key` and returns false. That row is committed or our

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <memory>
+#include <cstddef>
 #include <string>
 #include <string_view>
 
@@ -22,9 +22,11 @@ class Builder {
  private:
   Forest& forest_;
   TreeId tree_;
-  std::unique_ptr<PageBuffer> buffer_ = std::make_unique<PageBuffer>();
-  Node leaf_{buffer_->bytes};
-  std::string payload_;
+  // What the tree's last leaf, which is empty, is yet to be given.
+  std::string run_;
+  int count_ = 0;
+  std::size_t free_bytes_;
+  std::string last_key_;
 };
 
 }  // namespace baton::tree

@@ -40,9 +40,58 @@ std::size_t LatchedEntry::bytes_needed(std::size_t value_bytes) const {
   return NodeView::entry_bytes(key_.size(), payload_bytes(value_bytes));
 }
 
-void LatchedEntry::write(
-    Stamp stamp, std::string_view new_value, WriteContext& context,
-    absl::FunctionRef<void(VersionStore::Shelf, VersionAddress)> on_address) && {
+void LatchedEntry::write(Stamp stamp, std::string_view value, WriteContext& context,
+                         OnAddress on_address) && {
+  const pages::WriteGuard leaf = log_write(stamp, value, {}, context, on_address);
+}
+
+// The version is logged first, so a crash between the two records leaves nothing that it misses.
+std::size_t LatchedEntry::insert_run(Stamp stamp, std::span<const Entry> rising,
+                                     WriteContext& context, OnAddress on_address) && {
+  std::string& other_keys = context.delta;
+  std::string& run = context.change;
+  const std::size_t count = pack_run(rising, other_keys, run);
+  pages::WriteGuard leaf = log_write(stamp, rising.front().value, other_keys, context, on_address);
+  if (count > 1) {
+    PageChange change(*forest_);
+    change.insert_run(change.add(std::move(leaf)), stamp.writer, stamp.statement, run);
+    change.commit();
+  }
+  return count;
+}
+
+std::size_t LatchedEntry::pack_run(std::span<const Entry> rising, std::string& keys,
+                                   std::string& run) const {
+  keys.clear();
+  run.clear();
+  const NodeView leaf = node();
+  const std::optional<std::string_view> upper = leaf.fences().upper;
+  std::size_t room = leaf.free_bytes() - bytes_needed(rising.front().value.size());
+  int count = 1;
+  for (int slot = slot_; count < std::ssize(rising); ++count) {
+    const auto& [key, value] = rising[count];
+    const std::size_t bytes = NodeView::entry_bytes(key.size(), payload_bytes(value.size()));
+    if (bytes > room || key.size() > kMaxKeyBytes || value.size() > kMaxValueBytes ||
+        keys.size() + key.size() > kMaxKeyBytes || key <= rising[count - 1].key ||
+        (upper && key >= *upper)) {
+      break;
+    }
+    if (slot < leaf.count() && leaf.key(slot) <= key) {
+      slot = leaf.lower_bound(key);
+      if (leaf.holds(slot, key)) {
+        break;
+      }
+    }
+    room -= bytes;
+    ByteWriter(keys).sized(key);
+    add_to_run(slot + count, rising[count], run);
+  }
+  return count;
+}
+
+pages::WriteGuard LatchedEntry::log_write(Stamp stamp, std::string_view new_value,
+                                          std::string_view other_keys, WriteContext& context,
+                                          OnAddress on_address) {
   pages::WriteGuard leaf = std::move(leaf_);
   const NodeView node(leaf.data());
   WriteRecord record{.leaf = leaf.id(), .slot = slot_, .change = new_value};
@@ -50,6 +99,7 @@ void LatchedEntry::write(
   version.writer = stamp.writer;
   version.tree = node.tree();
   version.key = key_;
+  version.delta = other_keys;
 
   if (exists_) {
     const std::string_view old_value = value_of(node.payload(slot_));
@@ -81,6 +131,7 @@ void LatchedEntry::write(
   room.page.mark_changed(position);
   record.apply_to_leaf(*forest_, leaf);
   leaf.mark_changed(position);
+  return leaf;
 }
 
 void LatchedEntry::put(PageChange& change, const Stamp& stamp, std::string_view value) && {

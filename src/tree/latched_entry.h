@@ -5,6 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -29,8 +30,13 @@ class [[nodiscard]] LatchedEntry {
 
   // Makes a new version and keeps the old one. The stamp's chain fields are filled in here.
   // `on_address` learns where the old one goes before the record is appended.
-  void write(Stamp stamp, std::string_view value, WriteContext& context,
-             absl::FunctionRef<void(VersionStore::Shelf, VersionAddress)> on_address) &&;
+  using OnAddress = absl::FunctionRef<void(VersionStore::Shelf, VersionAddress)>;
+  void write(Stamp stamp, std::string_view value, WriteContext& context, OnAddress on_address) &&;
+
+  // The first of `rising` is this entry, which does not exist. Inserts it, and with it as many of
+  // the next as are new too and fit in this leaf. They share one version. Returns how many.
+  std::size_t insert_run(Stamp stamp, std::span<const Entry> rising, WriteContext& context,
+                         OnAddress on_address) &&;
 
   // These keep no version. The caller may add to the change, and commits it.
   void put(PageChange& change, const Stamp& stamp, std::string_view value) &&;
@@ -44,6 +50,9 @@ class [[nodiscard]] LatchedEntry {
 
   NodeView node() const { return NodeView(leaf_.data()); }
   std::size_t bytes_needed(std::size_t value_bytes) const;
+  std::size_t pack_run(std::span<const Entry> rising, std::string& keys, std::string& run) const;
+  pages::WriteGuard log_write(Stamp stamp, std::string_view value, std::string_view other_keys,
+                              WriteContext& context, OnAddress on_address);
 
   Forest* forest_;
   pages::WriteGuard leaf_;

@@ -120,7 +120,7 @@ void Node::reset(TreeId tree, int level, const Fences& fences) {
               .upper_bytes = static_cast<std::uint16_t>(upper.size()),
               .level = static_cast<std::uint8_t>(level),
               .has_upper = fences.upper.has_value()};
-  std::ranges::copy(fences.lower, std::ranges::copy(upper, bytes_ + header().heap).out);
+  copy_bytes(fences.lower, copy_bytes(upper, bytes_ + header().heap));
 }
 
 void Node::refence(const Fences& fences) {
@@ -141,8 +141,8 @@ void Node::refence(const Fences& fences) {
   rebuilt.header().run_next = header().run_next - first;
   rebuilt.header().run_length = header().run_length;
   // Pages are compressed on disk, so stale bytes in the middle would take space.
-  std::fill(std::ranges::copy(rebuilt.front(), bytes_ + kTreeOffset).out, bytes_ + kPageBytes, 0);
-  std::ranges::copy(rebuilt.back(), bytes_ + kPageBytes - rebuilt.back().size());
+  std::fill(copy_bytes(rebuilt.front(), bytes_ + kTreeOffset), bytes_ + kPageBytes, 0);
+  copy_bytes(rebuilt.back(), bytes_ + kPageBytes - rebuilt.back().size());
 }
 
 void Node::place(int slot, std::string_view key, std::string_view payload) {
@@ -155,7 +155,7 @@ void Node::place(int slot, std::string_view key, std::string_view payload) {
   header().live += bytes - sizeof(Slot);
   char* cell = bytes_ + header().heap;
   store(cell, static_cast<std::uint16_t>(payload.size()));
-  std::ranges::copy(payload, std::ranges::copy(key, cell + kLengthBytes).out);
+  copy_bytes(payload, copy_bytes(key, cell + kLengthBytes));
   std::memmove(slots() + slot + 1, slots() + slot, (count() - slot) * sizeof(Slot));
   slots()[slot] = {head_of(key), header().heap, static_cast<std::uint16_t>(key.size())};
   ++header().count;
@@ -170,7 +170,7 @@ void Node::insert(int slot, std::string_view key, std::string_view payload) {
 void Node::replace(int slot, std::string_view replacement) {
   CHECK(slot < count(), "slot {} is past the page's end", slot);
   if (replacement.size() == payload(slot).size()) {
-    std::ranges::copy(replacement, payload_data(slot));
+    copy_bytes(replacement, payload_data(slot));
     return;
   }
   const std::string kept_key(key(slot));

@@ -24,6 +24,16 @@ namespace baton::tree {
 inline constexpr std::size_t kMaxKeyBytes = 2000;
 inline constexpr std::size_t kMaxValueBytes = 4000;
 
+struct Entry {
+  std::string_view key;
+  std::string_view value;
+};
+
+// Returns the end of the copy. g++ 12 makes a loop over single bytes of std::ranges::copy.
+inline char* copy_bytes(std::string_view bytes, char* to) {
+  return to + bytes.copy(to, bytes.size());
+}
+
 struct Fences {
   std::string_view lower;
   std::optional<std::string_view> upper;  // None in the last node of a level.

@@ -3,11 +3,13 @@
 #include <lz4.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/bytes.h"
 #include "base/check.h"
 #include "base/schedule_point.h"
 #include "pages/redo.h"
+#include "tree/stamp.h"
 
 // A record is the number of pages, each page's ID and whether it is fresh, then the edits. An edit
 // is the index of its page, its kind and its sized arguments.
@@ -29,9 +31,22 @@ void decompress(std::string_view compressed, char* to, std::size_t bytes) {
 }
 
 void restore_node(ByteReader& arguments, char* page) {
-  std::ranges::copy(arguments.sized(), page + NodeView::kTreeOffset);
+  copy_bytes(arguments.sized(), page + NodeView::kTreeOffset);
   const std::size_t back_bytes = arguments.varint();
   decompress(arguments.rest(), page + kPageBytes - back_bytes, back_bytes);
+}
+
+void insert_entries(ByteReader& arguments, Node& node) {
+  const Stamp stamp{arguments.varint<TxnId>(), arguments.varint<std::uint32_t>()};
+  std::array<char, payload_bytes(kMaxValueBytes)> payload{};
+  stamp.write(payload.data(), kMaxValueBytes);
+  while (!arguments.done()) {
+    const int slot = arguments.varint<int>();
+    const std::string_view key = arguments.sized();
+    const std::string_view value = arguments.sized().substr(0, kMaxValueBytes);
+    copy_bytes(value, payload.data() + Stamp::kLongBytes);
+    node.insert(slot, key, {payload.data(), payload_bytes(value.size())});
+  }
 }
 
 template <typename Visit>
@@ -93,6 +108,12 @@ void PageChange::insert(Page page, int slot, std::string_view key, std::string_v
   edit(page, Edit::kInsert, [&](ByteWriter to) { to.varint(slot).sized(key).bytes(payload); });
 }
 
+void PageChange::insert_run(Page page, TxnId writer, std::uint32_t statement,
+                            std::string_view run) {
+  edit(page, Edit::kInsertRun,
+       [&](ByteWriter to) { to.varint(writer).varint(statement).bytes(run); });
+}
+
 void PageChange::replace(Page page, int slot, std::string_view payload) {
   edit(page, Edit::kReplace, [&](ByteWriter to) { to.varint(slot).bytes(payload); });
 }
@@ -132,6 +153,8 @@ void PageChange::apply(Forest& forest, pages::WriteGuard& page, Edit kind,
       const std::string_view key = from.sized();
       return node.insert(slot, key, from.rest());
     }
+    case Edit::kInsertRun:
+      return insert_entries(from, node);
     case Edit::kReplace: {
       const int slot = from.varint<int>();
       return node.replace(slot, from.rest());
@@ -142,7 +165,7 @@ void PageChange::apply(Forest& forest, pages::WriteGuard& page, Edit kind,
     }
     case Edit::kSetBytes: {
       char* to = page.data() + from.varint();
-      std::ranges::copy(from.rest(), to);
+      copy_bytes(from.rest(), to);
       return;
     }
     case Edit::kClear:

@@ -18,6 +18,11 @@
 
 namespace baton::tree {
 
+// `slot` counts the run's earlier entries too.
+inline void add_to_run(int slot, const Entry& entry, std::string& run) {
+  ByteWriter(run).varint(slot).sized(entry.key).sized(entry.value);
+}
+
 // Each edit changes its page at once. Once one has been made, commit() must follow.
 class PageChange {
  public:
@@ -42,6 +47,8 @@ class PageChange {
   void set_node(Page page, const NodeView& contents);
   void refence(Page page, const Fences& fences);
   void insert(Page page, int slot, std::string_view key, std::string_view payload);
+  // `run` is from add_to_run(). Each of its entries gets this writer and statement, and no chain.
+  void insert_run(Page page, TxnId writer, std::uint32_t statement, std::string_view run);
   void replace(Page page, int slot, std::string_view payload);
   void remove(Page page, int first, int count);
   void set_bytes(Page page, std::size_t offset, std::string_view bytes);
@@ -64,7 +71,8 @@ class PageChange {
     kReplace,
     kRemove,
     kSetBytes,
-    kClear
+    kClear,
+    kInsertRun
   };
   struct Latched {
     pages::WriteGuard guard;

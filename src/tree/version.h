@@ -43,7 +43,16 @@ struct Version {
   // alone.
   std::optional<Stamp> replaced;
   std::optional<Anchor> anchor;
-  std::string_view delta;  // From the newer value to the replaced one.
+  // From the newer value to the replaced one. For a new key: the others inserted with it, each
+  // sized.
+  std::string_view delta;
+
+  template <typename Visit>
+  void for_each_other_key(const Visit& visit) const {
+    for (ByteReader keys(replaced ? "" : delta); !keys.done();) {
+      visit(keys.sized());
+    }
+  }
 
   void encode(std::string& out) const;
   // The result points into `bytes`.

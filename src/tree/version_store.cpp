@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "tree/forest.h"
+#include "tree/node.h"
 
 namespace baton::tree {
 namespace {
@@ -113,7 +114,7 @@ void VersionStore::put(pages::WriteGuard& page, VersionAddress address, const Ve
                        std::string_view encoded) {
   char* at = page.data() + offset_of(address);
   store(at, static_cast<Length>(encoded.size()));
-  const char* end = std::ranges::copy(encoded, at + sizeof(Length)).out;
+  const char* end = copy_bytes(encoded, at + sizeof(Length));
 
   VersionPageSummary summary = summary_of(page.data());
   summary.add(version, end - page.data());

@@ -47,6 +47,7 @@ PageId WriteRecord::leaf_of(std::string_view payload) {
 void WriteRecord::cut_dead_range(Forest& forest) const {
   if (!version.replaced || version.replaced->deleted()) {
     forest.dead_ranges.cut(version.tree, version.key);
+    version.for_each_other_key([&](auto key) { forest.dead_ranges.cut(version.tree, key); });
   }
 }
 

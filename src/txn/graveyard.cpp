@@ -6,6 +6,7 @@
 #include "tree/latched_entry.h"
 #include "tree/page_map.h"
 #include "tree/structure.h"
+#include "txn/types.h"
 
 namespace baton::txn {
 namespace {
@@ -16,6 +17,7 @@ struct Grave {
   std::string key;
   TreeId tree;
   std::uint64_t bytes;
+  std::string counter;  // If the tree is kCounterTree, only this key of it goes.
 };
 
 std::vector<Grave> graves_below(tree::Forest& forest, TxnId floor) {
@@ -29,12 +31,21 @@ std::vector<Grave> graves_below(tree::Forest& forest, TxnId floor) {
       const std::string_view payload = leaf.payload(slot);
       if (!tree::Stamp::of(payload).deleted()) {
         ByteReader value(tree::value_of(payload));
-        graves.push_back(
-            {std::string(leaf.key(slot)), value.fixed<TreeId>(), value.fixed<std::uint64_t>()});
+        graves.push_back({std::string(leaf.key(slot)), value.fixed<TreeId>(),
+                          value.fixed<std::uint64_t>(), std::string(value.rest())});
       }
     }
   }
   return graves;
+}
+
+void remove_entry(tree::Forest& forest, TreeId tree, std::string_view key) {
+  tree::PageChange change(forest);
+  if (auto entry = LatchedEntry::find(forest, tree, key); entry->exists()) {
+    std::move(*entry).remove(change);
+    change.commit();
+    tree::merge_if_thin(forest, tree, key);
+  }
 }
 
 }  // namespace
@@ -60,6 +71,20 @@ TreeId plant_with_grave(tree::Forest& forest, TxnId writer, std::string_view key
   return planted;
 }
 
+std::string counter_grave_value(std::string_view counter) {
+  return grave_value(kCounterTree, 0).append(counter);
+}
+
+void dig_counter_grave(tree::Forest& forest, TxnId writer, std::string_view key,
+                       std::string_view counter) {
+  const std::string value = counter_grave_value(counter);
+  tree::PageChange change(forest);
+  LatchedEntry::find(forest, kGraveyardTree, key, value.size())
+      .value()
+      .put(change, {.writer = writer}, value);
+  change.commit();
+}
+
 std::map<TxnId, std::uint64_t> list_dropped_bytes(tree::Forest& forest) {
   std::map<TxnId, std::uint64_t> dropped;
   for (const Grave& grave : graves_below(forest, TxnId{UINT64_MAX})) {
@@ -78,6 +103,11 @@ std::uint64_t dropped_bytes_kept(tree::Forest& forest, TxnId xmin) {
 
 void free_dead_trees(tree::Forest& forest, TxnId floor) {
   for (const Grave& grave : graves_below(forest, floor)) {
+    if (grave.tree == kCounterTree) {
+      remove_entry(forest, kCounterTree, grave.counter);
+      remove_entry(forest, kGraveyardTree, grave.key);
+      continue;
+    }
     tree::free_below_root(forest, grave.tree);
     tree::PageChange change(forest);
     LatchedEntry entry = LatchedEntry::find(forest, kGraveyardTree, grave.key).value();

@@ -2,7 +2,7 @@
 // a tree's fate as they do a row's. A live entry whose writer is below the floor frees its tree.
 //
 // Dropping a tree inserts an entry. Creating one makes an entry with the root page and then deletes
-// it, so a rollback brings the entry back.
+// it, so a rollback brings the entry back. Counters come and go in the same way.
 #pragma once
 
 #include <cstdint>
@@ -21,6 +21,10 @@ std::string grave_value(TreeId tree, std::uint64_t bytes);
 
 // Allocates a root together with its entry.
 TreeId plant_with_grave(tree::Forest& forest, TxnId writer, std::string_view key);
+
+std::string counter_grave_value(std::string_view counter);
+void dig_counter_grave(tree::Forest& forest, TxnId writer, std::string_view key,
+                       std::string_view counter);
 
 void free_dead_trees(tree::Forest& forest, TxnId floor);
 

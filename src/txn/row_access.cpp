@@ -181,15 +181,20 @@ std::uint8_t RowAccess::inherited_flags() const {
   return stamp.writer < core_.order.logged_floor() ? 0 : stamp.flags & Stamp::kReborn;
 }
 
-void RowAccess::write(std::uint8_t flags, std::string_view value) {
+Stamp RowAccess::begin_write(std::uint8_t flags) {
   const Stamp stamp{transaction_.writer_id(), view_.statement_, flags};
   tree::WriteContext& context = transaction_.writes_;
   context.floor = core_.order.logged_floor();
   context.floor_is_old =
       raw(stamp.writer) >= raw(context.floor) + core_.options.old_snapshot_transactions;
-  std::move(*entry_).write(stamp, value, context, [&](auto shelf, tree::VersionAddress address) {
-    transaction_.note_version(row_.tree, shelf, address);
-  });
+  return stamp;
+}
+
+void RowAccess::write(std::uint8_t flags, std::string_view value) {
+  std::move(*entry_).write(begin_write(flags), value, transaction_.writes_,
+                           [&](auto shelf, tree::VersionAddress address) {
+                             transaction_.note_version(row_.tree, shelf, address);
+                           });
 }
 
 bool RowAccess::insert(std::string_view value) {
@@ -220,6 +225,18 @@ bool RowAccess::insert(std::string_view value) {
   }
   write(Stamp::kReborn, value);
   return true;
+}
+
+std::size_t RowAccess::insert_run(std::span<const Entry> rising) {
+  latch(rising.front().value.size());
+  if (entry_->exists()) {
+    entry_.reset();
+    return insert(rising.front().value) ? 1 : 0;
+  }
+  return std::move(*entry_).insert_run(begin_write(0), rising, transaction_.writes_,
+                                       [&](auto shelf, tree::VersionAddress address) {
+                                         transaction_.note_version(row_.tree, shelf, address);
+                                       });
 }
 
 Outcome RowAccess::update(std::string_view value, Basis basis, std::string& newest) {

@@ -21,6 +21,7 @@ class RowAccess {
   static void check_sizes(std::string_view key, std::size_t value_bytes);
 
   bool insert(std::string_view value);
+  std::size_t insert_run(std::span<const Entry> rising);
   Outcome update(std::string_view value, Basis basis, std::string& newest);
   Outcome erase(std::optional<std::string_view> moved_to, Basis basis, std::string& newest);
   Outcome lock(LockMode mode, WaitPolicy policy, Basis basis, std::string& newest);
@@ -39,6 +40,7 @@ class RowAccess {
   Outcome follow_newer_versions(tree::Stamp stamp, Basis basis, std::string& newest);
   void refuse_if_repeatable(std::string_view what) const;
 
+  tree::Stamp begin_write(std::uint8_t flags);
   void write(std::uint8_t flags, std::string_view value);
   std::uint8_t inherited_flags() const;
 

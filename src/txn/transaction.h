@@ -91,6 +91,9 @@ class Transaction {
 
   // Returns false if a live entry has the key. Waits for an unfinished writer of that key.
   bool insert(const View& view, TreeId tree, std::string_view key, std::string_view value);
+  // Inserts the first entry, and as many of the next as rise and go in the same leaf, for little
+  // more than the cost of one. Returns how many, or zero where insert() would return false.
+  std::size_t insert_run(const View& view, TreeId tree, std::span<const Entry> rising);
   Outcome update(const View& view, TreeId tree, std::string_view key, std::string_view value,
                  Basis basis, std::string& newest);
   // `moved_to` is the row's new key when an update changes it. Waiting writers follow it.
@@ -118,7 +121,9 @@ class Transaction {
   // Counters lie outside transactions: a write takes effect at once and is never undone. The
   // caller orders writes to one key. Returns the position to depend on.
   Lsn write_counter(std::string_view key, std::string_view value);
-  void erase_counter(std::string_view key);
+  // But a counter is erased if its creation rolls back, or once its drop commits, as a tree is.
+  void create_counter(std::string_view key);
+  void drop_counter(std::string_view key);
   bool read_counter(std::string_view key, std::string& value) const;
 
  private:

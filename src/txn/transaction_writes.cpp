@@ -33,6 +33,11 @@ bool Transaction::insert(const View& view, TreeId tree, std::string_view key,
   return RowAccess(*this, view, tree, key).insert(value);
 }
 
+std::size_t Transaction::insert_run(const View& view, TreeId tree, std::span<const Entry> rising) {
+  require_room(core_, tree);
+  return RowAccess(*this, view, tree, rising.front().key).insert_run(rising);
+}
+
 Outcome Transaction::update(const View& view, TreeId tree, std::string_view key,
                             std::string_view value, Basis basis, std::string& newest) {
   require_room(core_, tree);
@@ -92,14 +97,18 @@ Lsn Transaction::write_counter(std::string_view key, std::string_view value) {
   return change.commit();
 }
 
-void Transaction::erase_counter(std::string_view key) {
+void Transaction::create_counter(std::string_view key) {
   require_primary();
-  tree::PageChange change(core_.forest);
-  if (auto entry = LatchedEntry::find(core_.forest, kCounterTree, key); entry->exists()) {
-    std::move(*entry).remove(change);
-    change.commit();
-    tree::merge_if_thin(core_.forest, kCounterTree, key);
-  }
+  const View view = newest_view();
+  const std::string grave = next_grave_key();
+  dig_counter_grave(core_.forest, id(), grave, key);
+  std::string unused;
+  erase(view, kGraveyardTree, grave, Basis::kNewest, unused);
+}
+
+void Transaction::drop_counter(std::string_view key) {
+  require_primary();
+  insert(newest_view(), kGraveyardTree, next_grave_key(), counter_grave_value(key));
 }
 
 bool Transaction::read_counter(std::string_view key, std::string& value) const {

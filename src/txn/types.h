@@ -18,10 +18,7 @@ using tree::kMaxValueBytes;
 inline constexpr TreeId kCatalogTree{1};
 inline constexpr TreeId kCounterTree{2};  // Unversioned: see Transaction::write_counter.
 
-struct Entry {
-  std::string_view key;
-  std::string_view value;
-};
+using tree::Entry;
 
 struct KeyRange {
   std::string_view lower;                 // Included. Empty is before every key.

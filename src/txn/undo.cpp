@@ -14,7 +14,8 @@ namespace {
 
 using tree::LatchedEntry;
 
-void undo_change(tree::Forest& forest, const tree::Version& version, tree::VersionAddress address) {
+void undo_one_key(tree::Forest& forest, const tree::Version& version,
+                  tree::VersionAddress address) {
   const tree::VersionAddress made = version.replaced ? address : tree::VersionAddress{};
   tree::PageChange change(forest);
   // The first look finds how much room the old value needs.
@@ -41,6 +42,14 @@ void undo_change(tree::Forest& forest, const tree::Version& version, tree::Versi
     }
     room = value.size();
   }
+}
+
+void undo_change(tree::Forest& forest, const tree::Version& version, tree::VersionAddress address) {
+  version.for_each_other_key([&](std::string_view key) {
+    undo_one_key(forest, {.writer = version.writer, .tree = version.tree, .key = key}, address);
+    runtime::yield_if_due();
+  });
+  undo_one_key(forest, version, address);
 }
 
 // Undoes every change that the version's writer made to its entry, back to any insert.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/task.h"
+#include "sql/exec/bulk_insert.h"
 #include "types/scan.h"
 #include "types/utf8.h"
 
@@ -57,16 +58,18 @@ Loader::Loader(std::string table, std::vector<Column> columns, const Options& op
 
 // A batch's values point into the input, so it is refilled only while the batch is empty.
 exec::Batch Loader::next(std::size_t limit) {
-  rows_before_ += lines_.size();
-  lines_.clear();
+  rows_before_ += std::exchange(rows_, 0);
+  while (jumps_.size() > 1 && jumps_[1].row + exec::kMostRowsHeldBack < rows_before_) {
+    jumps_.pop_front();
+  }
   arena_.reset();
   runtime::yield_point();
   try {
-    while (lines_.size() < limit) {
+    while (rows_ < limit) {
       if (read_line()) {
         continue;
       }
-      if (!lines_.empty() || (input_.ended() && !marker_seen_)) {
+      if (rows_ != 0 || (input_.ended() && !marker_seen_)) {
         break;
       }
       if (marker_seen_) {
@@ -79,7 +82,7 @@ exec::Batch Loader::next(std::size_t limit) {
     add_context(error);
     throw;
   }
-  return {lines_.size(), columns_.data()};
+  return {rows_, columns_.data()};
 }
 
 bool Loader::read_line() {
@@ -114,7 +117,10 @@ void Loader::use_fields() {
   }
   check_field_count();
   convert_fields();
-  lines_.push_back(line_);
+  const std::uint64_t row = rows_before_ + rows_++;
+  if (line_ - row != jumps_.back().line - jumps_.back().row) [[unlikely]] {
+    jumps_.push_back({row, line_});
+  }
 }
 
 void Loader::check_field_count() const {
@@ -147,7 +153,7 @@ void Loader::check_header() const {
 
 void Loader::convert_fields() {
   const Field* field = fields_.data();
-  std::size_t slot = lines_.size();
+  std::size_t slot = rows_;
   for (const Target& target : targets_) {
     const bool null =
         field->null ? !target.never_null : target.null_if_quoted && field->bytes == options_.null;
@@ -199,8 +205,9 @@ void Loader::add_context(SqlError& error) const {
 }
 
 void Loader::locate(SqlError& error, std::uint64_t row) const {
-  if (error.context.empty() && row >= rows_before_ && row - rows_before_ < lines_.size()) {
-    error.context = describe_line(lines_[row - rows_before_]);
+  const auto next = std::ranges::upper_bound(jumps_, row, {}, &Jump::row);
+  if (error.context.empty() && next != jumps_.begin() && row < rows_before_ + rows_) {
+    error.context = describe_line(std::prev(next)->line + row - std::prev(next)->row);
   }
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <memory>
 #include <string>
 #include <vector>
@@ -25,7 +26,7 @@ class Loader final : public exec::RowSource {
   // An error's context names the line, and the column if there is one.
   exec::Batch next(std::size_t limit) override;
 
-  // Gives such a context to an error in writing a row of the last batch. The first row of the
+  // Gives such a context to an error in writing a recent row. The first row of the
   // whole COPY is row zero.
   void locate(SqlError& error, std::uint64_t row) const;
 
@@ -68,7 +69,14 @@ class Loader final : public exec::RowSource {
   // The batch.
   std::vector<types::Value> values_;
   std::vector<const types::Value*> columns_;
-  std::vector<std::uint64_t> lines_;  // Of each row.
+  std::size_t rows_ = 0;
+
+  // Each row is on the line after the last one's, but for these.
+  struct Jump {
+    std::uint64_t row;
+    std::uint64_t line;
+  };
+  std::deque<Jump> jumps_{{0, 1}};
   std::uint64_t rows_before_ = 0;
 };
 

@@ -68,6 +68,11 @@ void Dropper::drop_relation(Oid oid) {
     drop_foreign_key(oid, key.oid);
   }
   drop_storage(edit_, *table);
+  if (table->kind != TableKind::kView) {
+    const bool is_sequence = table->kind == TableKind::kSequence;
+    catalog::drop_counter(edit_.transaction(),
+                          is_sequence ? table->sequence.counter : table->row_counter);
+  }
   edit_.erase(oid);
   for (const Oid sequence : owned_sequences(*edit_.catalog(), oid)) {
     drop_relation(sequence);

@@ -178,6 +178,7 @@ void change_sequence(Edit& edit, Oid oid, const ast::SequenceOptions& options,
   }
   apply_options(sequence, options, false);
   if (options.restart) {
+    catalog::drop_counter(edit.transaction(), sequence.counter);
     restart(edit, sequence, *options.restart);
   } else {
     require_last_value_within(edit, sequence);

@@ -4,12 +4,15 @@
 
 #include "base/error.h"
 #include "catalog/row_reader.h"
+#include "sql/exec/bulk_insert.h"
 #include "sql/exec/modify.h"
 
 namespace baton::sql::exec {
 namespace {
 
 using txn::Outcome;
+
+constexpr std::size_t kBulkRows = 64;
 
 class Insert final : public Modify {
  public:
@@ -18,15 +21,33 @@ class Insert final : public Modify {
 
  private:
   void change(const Batch& batch) override {
+    if (!bulk_ && batch.rows >= kBulkRows && step_.counts_rows && !step_.returns_rows) {
+      bulk_ = std::make_unique<BulkInsert>(writer_, state_.context->workspace, state_.rows_changed);
+    }
     assignments_.evaluate(batch, arena_);
     for (std::size_t row = 0; row < batch.rows; ++row) {
       assignments_.apply(row, table_row_);
-      writer_.insert(next_write(), table_row_);
+      bulk_ ? bulk_->add(next_write(), table_row_) : writer_.insert(next_write(), table_row_);
       changed(table_row_, batch, row);
+    }
+    if (bulk_) {
+      bulk_->write_if_due(next_write());
     }
   }
 
+  void end_changes() override {
+    if (bulk_) {
+      bulk_->finish(next_write());
+    }
+  }
+
+  bool release() override {
+    bulk_.reset();
+    return Modify::release();
+  }
+
   Assignments assignments_;
+  std::unique_ptr<BulkInsert> bulk_;
 };
 
 std::vector<ColumnId> existing_then_excluded(const bound::Modify& change) {

@@ -66,6 +66,7 @@ Batch Modify::produce(std::size_t /*wanted*/) {
   while (count_ == 0) {
     const Batch batch = input().next(kBatchRows);
     if (!batch) {
+      end_changes();
       return {};
     }
     arena_.reset();

@@ -36,6 +36,8 @@ class Modify : public Operator {
          std::span<const bound::Assignment> updated);
 
   virtual void change(const Batch& batch) = 0;
+  virtual void end_changes() {}
+  bool release() override;
 
   // Counts a changed row and, if it is wanted, gives it beside the input's columns.
   void changed(std::span<const Value> table_row, const Batch& source, std::size_t source_row);
@@ -53,7 +55,6 @@ class Modify : public Operator {
 
  private:
   Batch produce(std::size_t wanted) final;
-  bool release() override;
 
   std::vector<std::size_t> passed_;  // The input's columns, which come first in the output.
   std::vector<catalog::ColumnPosition> returned_;
