@@ -67,3 +67,22 @@ One difference was PostgreSQL's. Version 15 answers this with 2 and not NULL, so
 filters off grouping sets:
 
     SELECT g FROM generate_series(1, 3) g WHERE g = 2 GROUP BY ROLLUP (g) ORDER BY 1 DESC LIMIT 1;
+
+## Paying for long statements
+
+The limit of two million tokens allowed trees of several hundred megabytes outside the memory budget,
+built without yielding. Peak memory for one statement of 800,000 tokens, with its plan, was 177 bytes a
+token for `VALUES`, 216 for an `IN` list, 318 for `OR` and 363 for an array of sums. A script of 100,000
+tiny statements took 592, so it is undercharged. A text of over 16 kB now pays 400 bytes a token from
+the query memory before it is parsed, and is parsed on the blocking pool, where libpg_query's
+thread-local state is safe. Shorter texts pay nothing, or a busy node would refuse ordinary statements
+because sorts had taken the memory.
+
+## Dates
+
+The first reader took a date's parts wherever it found them, and so accepted `{2,2,5}`. Patching
+cases would not have ended, because PostgreSQL's refusals come from where it cuts the text into
+fields. The reader now cuts first, in the same places. On 100,000 mutated dates the first version
+still accepted 267 that PostgreSQL refuses, and read 11 differently: a `T` in a `time`, a fraction on a
+year, and a zone with `-0` in it. Those are refused now. Most of the 466 that only PostgreSQL accepted
+were nonsense that it takes for a POSIX time zone.

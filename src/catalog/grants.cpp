@@ -10,9 +10,9 @@
 namespace baton::catalog {
 namespace {
 
-constexpr auto kNames =
-    std::to_array<std::string_view>({"INSERT", "SELECT", "UPDATE", "DELETE", "TRUNCATE", "REFERENCES",
-                                     "TRIGGER", "USAGE", "CREATE", "TEMPORARY", "CONNECT"});
+constexpr auto kNames = std::to_array<std::string_view>(
+    {"INSERT", "SELECT", "UPDATE", "DELETE", "TRUNCATE", "REFERENCES", "TRIGGER", "USAGE", "CREATE",
+     "TEMPORARY", "CONNECT"});
 
 Acl::iterator find_entry(Acl& acl, const Grant& like) {
   return std::ranges::find_if(acl, [&](const Grant& each) {

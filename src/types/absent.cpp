@@ -9,7 +9,7 @@
 namespace baton::types {
 namespace {
 
-// A star ends a prefix.
+// In the lists of words, a star ends a prefix.
 constexpr std::string_view kFunctions =
     "abbrev aclcontains aclinsert aclremove acosd amvalidate area array_to_tsvector asind atan2d "
     "atand bit_count bound_box brin_* broadcast btequalimage btvarstrequalimage cash_words center "
@@ -71,7 +71,8 @@ constexpr std::string_view kFunctions =
     "websearch_to_tsquery width xml xml_is_well_formed xml_is_well_formed_content "
     "xml_is_well_formed_document xmlagg xmlcomment xmlexists xmlvalidate xpath xpath_exists";
 
-constexpr std::string_view kOperators = R"(!! ## &< &<| &> *< *<= *<> *= *> *>= -|- <-> <<= <<| <^ >>= >^ ?# ?- ?-| ?|| @-@ @? @@ @@@ |&> |>> ~<=~ ~<~ ~= ~>=~ ~>~)";
+constexpr std::string_view kOperators =
+    R"(!! ## &< &<| &> *< *<= *<> *= *> *>= -|- <-> <<= <<| <^ >>= >^ ?# ?- ?-| ?|| @-@ @? @@ @@@ |&> |>> ~<=~ ~<~ ~= ~>=~ ~>~)";
 
 // Each is a name and its parameters' types.
 constexpr std::string_view kOverloads =
@@ -84,10 +85,51 @@ constexpr std::string_view kOverloads =
     "row_to_json,record,bool rtrim,bytea,bytea width_bucket,anycompatible,anycompatiblearray "
     "~~,bytea,bytea";
 
+constexpr std::string_view kSystemTables =
+    "pg_aggregate pg_available_extension_versions pg_available_extensions "
+    "pg_backend_memory_contexts pg_config pg_file_settings pg_group pg_hba_file_rules "
+    "pg_ident_file_mappings pg_largeobject pg_matviews pg_policies pg_prepared_xacts "
+    "pg_replication_origin pg_replication_origin_status pg_rules pg_shdepend pg_shmem_allocations "
+    "pg_stat* pg_timezone_abbrevs pg_timezone_names pg_user_mappings";
+
+constexpr std::string_view kSettings =
+    "allow_in_place_tablespaces allow_system_table_mods archive_* authentication_timeout "
+    "autovacuum* backend_flush_after backslash_quote backtrace_functions bgwriter_* block_size "
+    "bonjour bonjour_name checkpoint_* client_connection_check_interval cluster_name commit_delay "
+    "commit_siblings composite_type_mismatch compute_query_id config_file constraint_exclusion "
+    "cpu_* cursor_tuple_fraction data_checksums data_directory data_sync_retry db_user_namespace "
+    "deadlock_timeout debug_* default_statistics_target default_text_search_config "
+    "default_toast_compression dynamic_library_path dynamic_shared_memory_type "
+    "effective_io_concurrency enable_* event_source exit_on_error extension_destdir "
+    "external_pid_file force_parallel_mode from_collapse_limit fsync full_page_writes geqo* "
+    "gin_fuzzy_search_limit gin_pending_list_limit hash_mem_multiplier hba_file hot_standby "
+    "hot_standby_feedback huge_page_size huge_pages ident_file ignore_checksum_failure "
+    "ignore_invalid_pages ignore_system_indexes jit_* join_collapse_limit krb_caseins_users "
+    "krb_server_keyfile lc_* listen_addresses lo_compat_privileges local_preload_libraries log_* "
+    "logging_collector logical_decoding_work_mem maintenance_io_concurrency max_* min_* "
+    "old_snapshot_threshold output_plugin_libraries parallel_leader_participation "
+    "parallel_setup_cost parallel_tuple_cost port post_auth_delay pre_auth_delay primary_conninfo "
+    "primary_slot_name promote_trigger_file recovery_* recursive_worktable_factor "
+    "remove_temp_files_after_crash restart_after_crash restore_command "
+    "restrict_nonsystem_relation_kind segment_size seq_page_cost session_preload_libraries "
+    "shared_buffers shared_memory_size shared_memory_size_in_huge_pages shared_memory_type "
+    "shared_preload_libraries ssl* stats_fetch_consistency superuser_reserved_connections "
+    "synchronous_standby_names syslog_* tcp_* temp_buffers temp_file_limit temp_tablespaces "
+    "timezone_abbreviations trace_* track_* unix_socket_* update_process_title vacuum_* wal_* "
+    "xmlbinary zero_damaged_pages";
+
+bool is_listed(std::string_view list, std::string_view name) {
+  return std::ranges::any_of(split(list, ' '), [&](std::string_view entry) {
+    return entry.ends_with('*') ? name.starts_with(entry.substr(0, entry.size() - 1))
+                                : name == entry;
+  });
+}
+
 Function read_overload(std::string_view text) {
   const std::vector<std::string_view> parts = split(text, ',');
   Function function{.name = std::string(parts.front())};
-  function.kind = absl::ascii_isalpha(text.front()) ? FunctionKind::kScalar : FunctionKind::kOperator;
+  function.kind =
+      absl::ascii_isalpha(text.front()) ? FunctionKind::kScalar : FunctionKind::kOperator;
   for (const std::string_view name : std::span(parts).subspan(1)) {
     const TypeInfo* type = find_type(name);
     CHECK(type != nullptr, "{} has a parameter of unknown type", text);
@@ -99,12 +141,12 @@ Function read_overload(std::string_view text) {
 }  // namespace
 
 bool is_absent_name(std::string_view name) {
-  const auto matches = [&](std::string_view entry) {
-    return entry.ends_with('*') ? name.starts_with(entry.substr(0, entry.size() - 1)) : name == entry;
-  };
-  return std::ranges::any_of(split(kFunctions, ' '), matches) ||
-         std::ranges::count(split(kOperators, ' '), name) != 0;
+  return is_listed(kFunctions, name) || std::ranges::count(split(kOperators, ' '), name) != 0;
 }
+
+bool is_absent_system_table(std::string_view name) { return is_listed(kSystemTables, name); }
+
+bool is_absent_setting(std::string_view name) { return is_listed(kSettings, to_lower(name)); }
 
 std::span<const Function> absent_overloads() {
   static const std::vector<Function> all = [] {

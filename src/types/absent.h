@@ -1,5 +1,5 @@
 // What PostgreSQL 15 has and Baton lacks, so that a call gets 0A000 and not "does not exist".
-// tests/differential/test_builtins.py checks the lists against PostgreSQL's catalog.
+// tests/differential/test_builtins.py checks the functions against PostgreSQL's catalog.
 #pragma once
 
 #include <span>
@@ -11,6 +11,10 @@ namespace baton::types {
 
 // For a function or operator that Baton has in no form.
 bool is_absent_name(std::string_view name);
+
+// For a name that Baton does not know.
+bool is_absent_system_table(std::string_view name);
+bool is_absent_setting(std::string_view name);
 
 // The forms that are missing of those that it has. They have no kernels.
 std::span<const Function> absent_overloads();

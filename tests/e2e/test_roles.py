@@ -76,8 +76,9 @@ def test_what_keeps_a_role_out(books):
         refused(complaint)
 
 
-def test_an_error_shows_no_value_that_the_role_cannot_read(books):
-    update = "UPDATE books.cards SET holder = NULL"
+@pytest.mark.parametrize("form", ["{}", "EXPLAIN ANALYZE {}"])
+def test_an_error_shows_no_value_that_the_role_cannot_read(books, form):
+    update = form.format("UPDATE books.cards SET holder = NULL")
     with books.connect() as owner, pytest.raises(errors.NotNullViolation, match="4111"):
         owner.execute(update)
     with log_in(books) as report, pytest.raises(errors.NotNullViolation) as refusal:

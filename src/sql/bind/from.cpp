@@ -10,6 +10,7 @@
 #include "sql/bind/names.h"
 #include "sql/bind/targets.h"
 #include "sql/parse/parse.h"
+#include "types/absent.h"
 #include "types/io.h"
 
 namespace baton::sql::binding {
@@ -49,6 +50,16 @@ void record_table(Scope& scope, const ast::FromItem& item, const RangeEntry& ent
   // Column aliases go by position, so dropping one of these would move the rest.
   for (std::size_t i = 0; i < item.alias.columns.size(); ++i) {
     record_use(scope, entry.columns[i]);
+  }
+}
+
+void refuse_absent_system_table(const Binder& binder, const ast::QualifiedName& name) {
+  const bool may_be_system =
+      name.name.starts_with("pg_") && (name.schema.empty() || name.schema == "pg_catalog");
+  if ((name.schema == "information_schema" ||
+       (may_be_system && types::is_absent_system_table(name.name))) &&
+      !binder.catalog.find_relation(name.schema, name.name, binder.search_path)) {
+    throw unsupported(fmt::format("system table {}", name.name));
   }
 }
 
@@ -296,6 +307,7 @@ RelPtr bind_from(Scope& scope, RelPtr input, const std::vector<ast::FromPtr>& it
 
 const catalog::Table& resolve_table(Binder& binder, const ast::QualifiedName& name) {
   return located(name.offset, [&]() -> const catalog::Table& {
+    refuse_absent_system_table(binder, name);
     return binder.catalog.resolve_table(name.schema, name.name, binder.search_path);
   });
 }

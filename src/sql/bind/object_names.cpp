@@ -13,12 +13,46 @@ namespace baton::sql {
 namespace {
 
 // Types that PostgreSQL has, so that the error can say "not supported" instead of "not known".
-constexpr std::array<std::string_view, 30> kMissingTypes = {
-    "timetz",    "money",     "bit",      "varbit",  "inet",      "cidr",
-    "macaddr",   "macaddr8",  "xml",      "point",   "line",      "lseg",
-    "box",       "path",      "polygon",  "circle",  "tsvector",  "tsquery",
-    "int4range", "int8range", "numrange", "tsrange", "tstzrange", "daterange",
-    "jsonpath",  "tid",       "cid",      "xid8",    "regconfig", "pg_snapshot"};
+constexpr auto kMissingTypes = std::to_array<std::string_view>({"timetz",
+                                                                "money",
+                                                                "bit",
+                                                                "varbit",
+                                                                "inet",
+                                                                "cidr",
+                                                                "macaddr",
+                                                                "macaddr8",
+                                                                "xml",
+                                                                "point",
+                                                                "line",
+                                                                "lseg",
+                                                                "box",
+                                                                "path",
+                                                                "polygon",
+                                                                "circle",
+                                                                "tsvector",
+                                                                "tsquery",
+                                                                "int4range",
+                                                                "int8range",
+                                                                "numrange",
+                                                                "tsrange",
+                                                                "tstzrange",
+                                                                "daterange",
+                                                                "jsonpath",
+                                                                "tid",
+                                                                "cid",
+                                                                "xid8",
+                                                                "regconfig",
+                                                                "pg_snapshot",
+                                                                "txid_snapshot",
+                                                                "regcollation",
+                                                                "regdictionary",
+                                                                "refcursor",
+                                                                "int4multirange",
+                                                                "int8multirange",
+                                                                "nummultirange",
+                                                                "tsmultirange",
+                                                                "tstzmultirange",
+                                                                "datemultirange"});
 
 SqlError invalid_name() { return {sqlstate::kInvalidName, "invalid name syntax"}; }
 

@@ -105,9 +105,14 @@ void start(Environment& env, Portal& portal, const ast::Explain& explain) {
   const txn::View view = open_for_explain(env, *query, options.analyze);
   const Environment::Running running(env, query->planned()->plan->catalog, view);
   auto rows = std::make_unique<StoredRows>(env.engine.workspace, 1);
-  for (const std::string& line : exec::explain(
-           query->planned()->plan, env.execution_context(view, portal.parameters), options)) {
-    rows->add_texts({line});
+  try {
+    for (const std::string& line : exec::explain(
+             query->planned()->plan, env.execution_context(view, portal.parameters), options)) {
+      rows->add_texts({line});
+    }
+  } catch (SqlError& error) {
+    env.hide_unreadable(error, *query->planned()->plan);
+    throw;
   }
   portal.start_command("EXPLAIN", std::move(rows));
 }

@@ -2,6 +2,8 @@
 
 #include <absl/strings/ascii.h>
 
+#include "types/absent.h"
+
 namespace baton::sql {
 namespace {
 
@@ -18,6 +20,9 @@ bool is_applications(std::string_view name) {
 }  // namespace
 
 SqlError unknown_setting(std::string_view name) {
+  if (types::is_absent_setting(name)) {
+    return unsupported(fmt::format("configuration parameter \"{}\"", name));
+  }
   return {sqlstate::kUndefinedObject, "unrecognized configuration parameter \"{}\"", name};
 }
 

@@ -1,6 +1,7 @@
 // Finds time zones. Only names that the system's zone folder lists ever reach the file system.
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <cmath>
 #include <filesystem>
 
@@ -16,13 +17,39 @@ constexpr int kMaxOffsetSeconds = 24 * 3600;
 
 // Minutes east of UTC. These mean the same all year, even where a zone has the same name.
 constexpr std::pair<std::string_view, int> kAbbreviations[] = {
-    {"z", 0},       {"zulu", 0},    {"ut", 0},     {"utc", 0},    {"gmt", 0},    {"wet", 0},
-    {"bst", 60},    {"cet", 60},    {"cest", 120}, {"eet", 120},  {"eest", 180}, {"ist", 120},
-    {"msk", 180},   {"sast", 120},  {"hkt", 480},  {"sgt", 480},  {"jst", 540},  {"kst", 540},
-    {"awst", 480},  {"acst", 570},  {"aest", 600}, {"aedt", 660}, {"nzst", 720}, {"nzdt", 780},
-    {"brt", -180},  {"nst", -210},  {"ast", -240}, {"adt", -180}, {"est", -300}, {"edt", -240},
-    {"cst", -360},  {"cdt", -300},  {"mst", -420}, {"mdt", -360}, {"pst", -480}, {"pdt", -420},
-    {"akst", -540}, {"akdt", -480}, {"hst", -600}};
+    {"acdt", 630},  {"acsst", 630},  {"acst", 570},  {"act", -300},  {"acwst", 525},
+    {"adt", -180},  {"aedt", 660},   {"aesst", 660}, {"aest", 600},  {"aft", 270},
+    {"akdt", -480}, {"akst", -540},  {"almst", 420}, {"almt", 360},  {"amt", -240},
+    {"ast", -240},  {"awsst", 540},  {"awst", 480},  {"azost", 0},   {"azot", -60},
+    {"bdst", 120},  {"bdt", 360},    {"bnt", 480},   {"bort", 480},  {"bot", -240},
+    {"bra", -180},  {"brst", -120},  {"brt", -180},  {"bst", 60},    {"btt", 360},
+    {"cadt", 630},  {"cast", 570},   {"cct", 480},   {"cdt", -300},  {"cest", 120},
+    {"cet", 60},    {"cetdst", 120}, {"chadt", 825}, {"chast", 765}, {"chut", 600},
+    {"clst", -180}, {"cot", -300},   {"cst", -360},  {"cxt", 420},   {"ddut", 600},
+    {"eat", 180},   {"edt", -240},   {"eest", 180},  {"eet", 120},   {"eetdst", 180},
+    {"egst", 0},    {"egt", -60},    {"est", -300},  {"fet", 180},   {"fjst", 780},
+    {"fjt", 720},   {"fnst", -60},   {"fnt", -120},  {"galt", -360}, {"gamt", -540},
+    {"gft", -180},  {"gilt", 720},   {"gmt", 0},     {"hkt", 480},   {"hst", -600},
+    {"ict", 420},   {"idt", 180},    {"irt", 210},   {"ist", 120},   {"jayt", 540},
+    {"jst", 540},   {"kdt", 600},    {"kgst", 360},  {"kst", 540},   {"lhst", 630},
+    {"ligt", 600},  {"mart", -570},  {"mdt", -360},  {"mest", 120},  {"mesz", 120},
+    {"met", 60},    {"metdst", 120}, {"mez", 60},    {"mht", 720},   {"mmt", 390},
+    {"mpt", 600},   {"msd", 240},    {"mst", -420},  {"must", 300},  {"mut", 240},
+    {"mvt", 300},   {"myt", 480},    {"ndt", -150},  {"nft", -210},  {"npt", 345},
+    {"nst", -210},  {"nzdt", 780},   {"nzst", 720},  {"nzt", 720},   {"pdt", -420},
+    {"pet", -300},  {"pgt", 600},    {"pht", 480},   {"pkst", 360},  {"pkt", 300},
+    {"pmdt", -120}, {"pmst", -180},  {"pont", 660},  {"pst", -480},  {"pwt", 540},
+    {"pyst", -180}, {"ret", 240},    {"sadt", 630},  {"sast", 120},  {"sct", 240},
+    {"taht", -600}, {"tft", 300},    {"tjt", 300},   {"tot", 780},   {"trut", 600},
+    {"tvt", 720},   {"uct", 0},      {"ulast", 540}, {"ut", 0},      {"utc", 0},
+    {"uyst", -120}, {"uyt", -180},   {"uzst", 360},  {"uzt", 300},   {"vut", 660},
+    {"wadt", 480},  {"wakt", 720},   {"wast", 420},  {"wat", 60},    {"wdt", 540},
+    {"wet", 0},     {"wetdst", 60},  {"wft", 720},   {"wgst", -120}, {"wgt", -180},
+    {"xjt", 360},   {"yapt", 600},   {"yekst", 360}, {"z", 0},       {"zulu", 0}};
+
+// These have stood for different offsets over the years.
+constexpr std::pair<std::string_view, std::string_view> kMovingAbbreviations[] = {
+    {"msk", "europe/moscow"}, {"sgt", "asia/singapore"}};
 
 absl::flat_hash_map<std::string, std::string> list_zone_names() {
   absl::flat_hash_map<std::string, std::string> names;
@@ -115,7 +142,10 @@ std::optional<absl::TimeZone> find_zone(std::string_view name) {
   if (const auto zone = parse_posix(name)) {
     return zone;
   }
-  const auto named = find_named(lower_name);
+  const auto* moving =
+      std::ranges::find(kMovingAbbreviations, lower_name, [](auto& each) { return each.first; });
+  const auto named = find_named(
+      moving != std::end(kMovingAbbreviations) ? std::string(moving->second) : lower_name);
   return named ? std::optional(named->zone) : std::nullopt;
 }
 
