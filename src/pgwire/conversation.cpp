@@ -51,11 +51,12 @@ Target read_target(MessageReader body, std::string_view message_name) {
 }  // namespace
 
 Conversation::Conversation(Channel& channel, sql::Engine& engine, const sql::Login& login,
-                           std::size_t max_message_bytes, Traffic& traffic)
+                           const ServerOptions& options, Traffic& traffic)
     : channel_(channel),
-      max_message_bytes_(max_message_bytes),
+      max_message_bytes_(options.max_message_bytes),
+      stall_timeout_(options.stall_timeout),
       traffic_(traffic),
-      client_(channel, max_message_bytes),
+      client_(channel, options.max_message_bytes),
       session_(engine, client_, login) {
   channel_.set_gate([this] { session_.await_saved(); });
   channel_.set_stall_handler([this](Duration stalled) { judge_stall(stalled); });
@@ -165,10 +166,14 @@ void Conversation::report(const SqlError& error) {
   }
 }
 
+// Its snapshot and its query's memory cost others only disk and speed, so it keeps those for
+// longer.
 void Conversation::judge_stall(Duration stalled) const {
   constexpr Duration kWhileOthersWait = std::chrono::seconds(2);
-  if (stalled >= kWhileOthersWait && session_.is_in_the_way()) {
-    spdlog::warn("ending a session that others wait for, since its client stopped reading");
+  if (stalled >= stall_timeout_ || (stalled >= kWhileOthersWait && session_.is_in_the_way())) {
+    spdlog::warn("ending a session whose client has read nothing for {} s{}",
+                 stalled / std::chrono::seconds(1),
+                 stalled >= stall_timeout_ ? "" : ", while others wait for its locks");
     throw SqlError(sqlstate::kConnectionFailure,
                    "terminating connection because the client stopped reading")
         .fatal();

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "pgwire/channel.h"
+#include "pgwire/server.h"
 #include "pgwire/traffic.h"
 #include "pgwire/wire_client.h"
 #include "sql/session/session.h"
@@ -14,7 +15,7 @@ namespace baton::pgwire {
 class Conversation {
  public:
   Conversation(Channel& channel, sql::Engine& engine, const sql::Login& login,
-               std::size_t max_message_bytes, Traffic& traffic);
+               const ServerOptions& options, Traffic& traffic);
   // Rolls back, and leaves in the channel only what may be shown.
   ~Conversation();
 
@@ -38,6 +39,7 @@ class Conversation {
 
   Channel& channel_;
   std::size_t max_message_bytes_;
+  Duration stall_timeout_;
   Traffic& traffic_;
   Deadline request_began_;
   WireClient client_;

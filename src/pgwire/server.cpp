@@ -250,7 +250,7 @@ class Server::Service {
       strangers_.erase(connections_.at(key.pid).arrival);
     }
     const auto admission = admit();
-    Conversation conversation(channel, *engine_, login, options_.max_message_bytes, traffic_);
+    Conversation conversation(channel, *engine_, login, options_, traffic_);
     channel.write('K').int32(key.pid).int32(key.secret).finish();
     conversation.run();
   }

@@ -32,6 +32,7 @@ struct ServerOptions {
   std::size_t spare_connections = 1000;
   std::size_t max_message_bytes = std::size_t{64} << 20;
   Duration authentication_timeout = std::chrono::seconds(60);
+  Duration stall_timeout = std::chrono::minutes(10);      // For a client that has stopped reading.
   sql::exec::WorkspaceOptions workspace;                  // Memory and temporary files for queries.
   sql::SettingsPtr settings = sql::Settings::defaults();  // What sessions start with.
   const runtime::TlsIdentity* tls = nullptr;              // With one, clients must use TLS.

@@ -69,6 +69,8 @@ class TableReader {
     });
   }
 
+  bool has(std::string_view key) const { return table_.contains(key); }
+
   // Takes the key only if its value is `false`.
   bool is_false(std::string_view key) {
     return table_[key].value_exact<bool>() == false && table_.erase(key) == 1;
@@ -190,6 +192,7 @@ void validate_cluster(const cluster::Settings& settings) {
 Config from_toml(toml::table table, const fs::path& folder) {
   Config config;
   TableReader top(std::move(table), "");
+  const bool named = top.has("name");
   top.text("name", config.name);
   top.path("data_dir", config.data_dir, folder);
   top.text("host", config.host);
@@ -217,6 +220,7 @@ Config from_toml(toml::table table, const fs::path& folder) {
     inner->refuse_the_rest();
   }
   if (auto inner = top.table("cluster")) {
+    require(named, "name", "given, above [cluster], for a node of a cluster");
     cluster::Settings& settings = config.cluster.emplace();
     inner->text("name", settings.name);
     inner->text("secret", settings.secret.text);

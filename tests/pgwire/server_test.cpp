@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include <array>
+#include <thread>
 
 #include "pgwire/raw_client.h"
 #include "support/test_server.h"
@@ -201,6 +202,20 @@ TEST(BadClients, OneThatStopsReadingLosesItsSessionIfOthersWaitForItsLocks) {
   EXPECT_EQ(other.exchange(query("DELETE FROM t WHERE id = 2")), "C(DELETE 1) Z(I)");
   cancel(harmless);
   EXPECT_TRUE(harmless.receive().ends_with("E(57014) Z(E)"));
+}
+
+TEST(BadClients, OneThatStopsReadingGivesUpItsSnapshotInTheEnd) {
+  pgwire::ServerOptions options = TestServer::default_options();
+  options.stall_timeout = 1ms;
+  const TestServer node(options);
+  RawClient stalled(node.conninfo());
+  stalled.exchange(query("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT pg_export_snapshot()"));
+  ASSERT_FALSE(node.store->horizon_holders().empty());
+  stalled.send(query(kEndlessRows));
+  while (node.server.connection_count() != 0) {
+    std::this_thread::sleep_for(10ms);
+  }
+  EXPECT_TRUE(node.store->horizon_holders().empty());
 }
 
 TEST(BadClients, OneThatVanishesMidStatementLosesItsLocks) {

@@ -13,7 +13,8 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-constexpr const char* kLeast = "data_dir = 'data'\npassword_verifier = 'SCRAM-SHA-256$x'\n";
+constexpr const char* kLeast =
+    "name = 'a'\ndata_dir = 'data'\npassword_verifier = 'SCRAM-SHA-256$x'\n";
 constexpr const char* kCluster =
     "[cluster]\nname = 'ledger'\nsecret = '0123456789abcdef'\netcd = ['http://127.0.0.1:1']\n";
 
@@ -68,9 +69,8 @@ TEST_F(ConfigFile, AMistakeIsRefusedByName) {
            {"memory = 1024", "\"memory\""},
            {"memory = '1MB'", "\"memory\""},
            {"retention = '99999999999TB'", "\"retention\""},
-           {"name = '../x'", "\"name\""},
            {"cluster = 'ledger'", "\"cluster\""},
-           {"port =", "line 3"},
+           {"port =", "line 4"},
            {"host = '10.0.0.1'", "\"tls\""},
            {"host = '0.0.0.0'", "\"tls\""},
            {"host = '10.0.0.1'\ntls = false\nhttp_port = 80", "\"metrics_token\""},
@@ -103,6 +103,20 @@ TEST_F(ConfigFile, NothingLeavesTheMachineInClearUnlessTheFileSaysSo) {
   EXPECT_THAT(complaint(host + tls + secure_etcd), HasSubstr("\"tls.authority\""));
   EXPECT_TRUE(peer_secret(read(host + tls + "authority = 'a'\n" + secure_etcd)).encrypts);
   EXPECT_FALSE(peer_secret(read(host + "tls = false\n" + plain_etcd)).encrypts);
+}
+
+TEST_F(ConfigFile, ANodeOfAClusterNeedsAUsableName) {
+  for (const std::string name : {"", "name = '../x'\n"}) {
+    cluster::write_private_file(file, name + kCluster);
+    EXPECT_THAT([&] { read_config(file); },
+                testing::ThrowsMessage<SqlError>(HasSubstr("\"name\"")));
+  }
+}
+
+TEST_F(ConfigFile, AFileSavedOnWindowsReadsTheSame) {
+  cluster::write_private_file(
+      file, "\xEF\xBB\xBFport = 99\r\ndata_dir = 'd'\r\npassword_verifier = 'SCRAM-SHA-256$x'");
+  EXPECT_EQ(read_config(file).port, 99);
 }
 
 TEST_F(ConfigFile, AFileThatOthersCanReadIsRefused) {
