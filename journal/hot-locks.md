@@ -17,8 +17,8 @@ Once a queue exists, every newcomer joins it, so it never drains: a convoy.
 |---|---|---|---|---|
 | Grant and wake (`b37046c`) | 30,300/s | 170 ms | not run | |
 | Offer, let newcomers pass, spin 24 us before queueing (`8241ae7`) | 42,000/s | 36 ms | 24,100/s | 183 ms |
-| The same, with up to 8 offers out for a long queue (`6e2fd11`, kept) | 45,700/s | 32 ms | 25,900/s | 91 ms |
-| The kept one, with 3 workers on cores of their own | 45,400/s | 16 ms | 44,000/s | 17 ms |
+| The same, with up to 8 offers out for a long queue (`6e2fd11`) | 45,700/s | 32 ms | 25,900/s | 91 ms |
+| That one, with 3 workers on cores of their own | 45,400/s | 16 ms | 44,000/s | 17 ms |
 
 384 clients, one run of 10-14 s each, on different amounts of accumulated data. In the last line the
 three workers were 96-98% busy, so the lock was no longer the limit at either skew.
@@ -27,10 +27,30 @@ Not built: running the next holder on the releasing thread. It is the literal re
 has no wake-up at all, but fibers would change threads, and with them every thread-local, timer and
 socket registration.
 
+## Waiters on the releasing thread first
+
+With all 8 workers on that machine the convoy was still there: 46,800 a second unthrottled with p99 140 ms,
+and 2.4 cores idle. `/proc/*/schedstat` gave the cause. A woken worker waited 100 to 400 us for a core,
+because at 70% load the kernel stops searching for an idle one. Pinning workers or changing their priority
+moved p99 between 14 and 141 ms with no pattern but that pinned runs were steadier, near 25.
+
+A waiter whose fiber lives on the releasing thread needs no wake-up at all. It gets the row first, for up to
+500 us of such hand-overs. A queue of L then drains about L/8 for each wake-up, so it limits itself. This has
+most of the benefit of moving fibers, and none move. It replaced the several offers.
+
+| 512 clients, one 8 s run each | Unthrottled | p99 |
+|---|---|---|
+| Several offers | 46,800/s | 140 ms |
+| Own thread first (`02e9b41`, kept) | 57,700/s | 24 ms |
+
+The same commit stopped a preempted request from yielding as soon as it ran again, often with the lock held.
+The two were not measured apart.
+
 ## What it gives up
 
 Strict order. A waiter can be passed while it wakes. If it arrives to find the row taken, it goes back to
-the head and is then granted the lock outright, so it is passed for at most one wake-up. PostgreSQL lets
+the head and is then granted the lock outright, so it is passed for one wake-up, and on a hot row for one
+thread's run. PostgreSQL lets
 newcomers take a just-released row too.
 
 It also cost a bug, found by rereading and not by any stress run. A writer that had stamped a row and was

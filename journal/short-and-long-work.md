@@ -15,7 +15,7 @@ It held nearly everyone. One report in ten takes 0.4 to 1.5 ms of CPU, and in a 
 collect wherever they wait longest. Short reports never queued, so the 167 sessions piled up in the
 long class and the dump shared it with them.
 
-## Kept
+## Second: long after five milliseconds
 
 Work stays short for 25 slices, about 5 ms, and takes turns there. COPY is long from its first row:
 a dump's ranges take about as long as that threshold, so it would otherwise spend most of its life
@@ -35,3 +35,32 @@ The share is the dump's bytes times its CPU cost a byte when it runs alone, over
 
 The price is the median short report on a saturated worker, which now waits one round of the others.
 Scans of whole tables still leave the round after 5 ms.
+
+## That round was the night's replica lag
+
+The lag probe is a query, so it waited a round too: p99 was 105 to 240 ms against a floor of 50, with replay
+only a few milliseconds behind. Rows marked *small* are 4 replicas on 5 cores with 668 sessions; the others
+are the full night at 40,000 a second. One run each, of 15 to 40 s, with compilers paused but other work
+on the machine.
+
+| | Lag p50, p99 | `statement` p99 | All reports' p99 |
+|---|---|---|---|
+| Turns, as above | 33, 237 ms | 97 ms | 218 ms |
+| Least-served session first (`9220b06`) | 25, 283 ms | 98 ms | 328 ms |
+| The same, small | 26, 220 ms | 75 ms | 254 ms |
+| A request's first 300 us first (`83c3267`), small | 5, 69 ms | 22 ms | 380 ms |
+| The same, with one worker a replica and not two (kept) | 7.5, 40 ms | 27 ms | 371 ms |
+
+**Fair queueing between sessions failed**, and I had been sure of it. A quiet session does run next, once.
+But a fair share of a saturated worker is about 5 us in each millisecond, so a 60 us query left the probe
+in debt for 10 ms or more, and its retry paid that. Timing a plain `SELECT` beside it showed this: 4 to 7 ms
+at the median with nothing to wait for.
+
+**Kept: three kinds by the request's own work**, with no memory of earlier requests. The sessions now collect
+among the reports that cost over 300 us, which is the first try's pile-up again, but apart from the dump. By
+Little's law those wait 2,000 sessions over a tenth of the report rate whatever the order, so they take long
+turns, which keeps their waits alike. The price is the reports' p99, and it is nearer its floor of 500 ms on a
+slow machine.
+
+Work is counted between yield points, at most 100 us for each step. Otherwise a cheap query that the system
+preempted would be sent to wait 300 ms.

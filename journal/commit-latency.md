@@ -1,0 +1,54 @@
+# Commit latency on busy cores
+
+## Problem
+
+On separate machines, with pgbench on the primary's 8 cores, 40,000 payments a second had a p99 of 14 to
+140 ms, though a commit needs about 2. On one machine the synchronous replicas share saturated cores with
+2,000 report sessions. In both, `/proc/*/schedstat` showed threads waiting longer for a core than they ran.
+
+## Fewer batches
+
+The log writer started a batch as soon as its last sync ended, 5,600 times a second, and each sender woke
+for the batch, its sync and its saving. A dozen batches were in flight to replicas 2 ms away. Every one
+cost wake-ups and tunnel packets on three machines, and above 70% load each extra wake-up delays others.
+
+`c9a5e7f` spaces batches by a third of the measured time to save one, and wakes a sender once a batch.
+Four-second windows on one 8-core machine with two replica machines, leaving out pgbench's start:
+
+| | Before (`02e9b41`), 512 clients | After, 384 clients |
+|---|---|---|
+| p50 at 40,000 a second | 5.1 ms | 2.5 ms |
+| p99 in each window | 19 to 92 ms | 6.8 to 12.3 ms |
+| Unthrottled, 512 clients | 57,700/s | 71,100/s |
+
+A fixed delay, as PostgreSQL's `commit_delay` is, would have needed one value for loopback and another for a
+network. Waiting for each acknowledgement would have added half a round trip. Neither was built.
+
+## Priorities
+
+Changed on live threads during one night on one machine, five seconds each. The figure is the mean wait for
+a core of a synchronous replica's receiving thread, and of its replay.
+
+| | Receiver | Replay |
+|---|---|---|
+| Workers at nice +5 | 35 us | 40 us |
+| And a 100 us slice for every other thread | 62 us | 95 us |
+| That, with replicas' workers at +19 | 16 us | 10 us |
+| Replicas' workers in `SCHED_IDLE` | 5 us | 8 us |
+
+I expected the short slice to be enough. It is not: a waking thread preempts only if it has not had more
+than its share, and at five steps of niceness a busy receiver often has.
+
+Idle workers would be best, but an unprivileged process cannot leave that class or lower its niceness, and
+any replica may become the primary. Other programs on the machine would starve them too. So `e432162` raises
+the log's threads instead, where that is allowed. At 80,000 a second the receiver's wait fell from 100 to
+22 us, and p99 in the windows after the first ten seconds from 9-141 ms to 4.5-12. That run also had eight
+pgbench threads, not four, so the gain in p99 is not all the server's.
+
+## No gain
+
+- Pinning each worker to a core, and workers at nice 0, once batches were spaced: 8 to 12 ms either way.
+- Four workers in place of eight used the same 2.4 cores.
+- Eight pgbench threads on the primary's machine, in place of three, took 3.1 cores and not 1.9.
+- Every run has a stall of 50 to 100 ms in its first second. It is probably pgbench, which prepares each
+  client's statements one round trip at a time while its schedule is already running.
