@@ -1,7 +1,5 @@
 #include "txn/transaction.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <limits>
 
 #include "base/check.h"
@@ -296,7 +294,7 @@ Lsn Transaction::commit() {
     changes_.log_rest(id(), core_.logged_shapes);
   }
   const Lsn position = core_.order.append_commit(id(), changed_schema_);
-  const absl::Cleanup finishes = [this] { finish(); };
+  finish();
   schedule_point("commit.appended");
   await_commit(position);
   return position;
