@@ -2,7 +2,7 @@
 include(GNUInstallDirs)
 
 install(TARGETS baton)
-install(FILES ../README.md ../CHANGELOG.md TYPE DOC)
+install(FILES ../README.md ../CHANGELOG.md ../CONTRIBUTING.md TYPE DOC)
 install(DIRECTORY ../docs TYPE DOC)
 # The unit names the program by its full path, which is known only once the prefix is.
 install(CODE "
