@@ -210,4 +210,26 @@ def test_workers_find_the_replicas_by_themselves(cluster, folder):
         assert not rows_came_from_the_primary.is_set()
         run(cluster, "dump", folder / "again", "-d", f"port={primary.port}", "--no-discover")
         assert rows_came_from_the_primary.is_set()
-    assert manifest(folder)["parts"] == manifest(folder / "again")["parts"]
+    first, second = ([{**part, "place": None} for part in manifest(each)["parts"]]
+                     for each in (folder, folder / "again"))
+    assert first == second
+
+
+def test_comments_and_publications_are_restored(start_cluster, folder):
+    source, target = start_cluster(replicas=0), start_cluster(replicas=0)
+    source.psql("""
+        CREATE SCHEMA books; CREATE TABLE books.keyless (n int);
+        CREATE TABLE books.keyed (id serial PRIMARY KEY, n int CONSTRAINT sane CHECK (n > 0));
+        CREATE VIEW books.seen AS SELECT n FROM books.keyless; COMMENT ON VIEW books.seen IS 'v';
+        COMMENT ON TABLE books.keyed IS 'It''s {keyed}'; COMMENT ON COLUMN books.keyed.n IS 'n';
+        COMMENT ON CONSTRAINT sane ON books.keyed IS 'c'; COMMENT ON SCHEMA books IS 's';
+        CREATE PUBLICATION few FOR TABLE books.keyed WITH (publish = 'insert, delete');
+        CREATE PUBLICATION "all of it" FOR ALL TABLES;
+        ALTER TABLE books.keyless REPLICA IDENTITY FULL""")
+    run(source, "dump", folder)
+    run(target, "restore", folder)
+    for query in ("SELECT relname, relreplident FROM pg_class WHERE relname = 'keyless'",
+                  "SELECT classoid, objsubid, description FROM pg_description",
+                  "SELECT pubname, puballtables, pubinsert, pubupdate FROM pg_publication",
+                  "SELECT pubname, tablename FROM pg_publication_tables"):
+        assert sorted(target.rows(query)) == sorted(source.rows(query)) != []

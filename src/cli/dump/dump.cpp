@@ -8,6 +8,7 @@
 #include "cli/client/connection.h"
 #include "cli/dump/crew.h"
 #include "cli/dump/definitions.h"
+#include "cli/dump/extras.h"
 #include "cli/dump/key_ranges.h"
 #include "cli/dump/manifest.h"
 #include "cli/dump/part_queue.h"
@@ -120,6 +121,9 @@ void dump(const DumpOptions& options) {
   use_dump_settings(coordinator);
   std::string snapshot = coordinator.begin_and_export_snapshot();
   Schema schema = read_schema(coordinator);
+  if (coordinator.query_row("SELECT pg_catalog.version()")[0].find("Baton") != std::string::npos) {
+    read_extras(coordinator, schema.definitions);
+  }
   Manifest manifest{.definitions = std::move(schema.definitions),
                     .parts = plan_parts(coordinator, schema.tables, options)};
   copy_all(options, {std::move(snapshot), sources, coordinator.address()}, manifest);

@@ -24,6 +24,7 @@ struct Definitions {
   std::vector<std::vector<std::string>> indexes;  // One list a table, unique constraints included.
   std::vector<std::string> after_indexes;         // Foreign keys and sequence values.
   std::vector<std::string> views;                 // In no particular order.
+  std::vector<std::string> after_views;           // Comments and publications.
   std::vector<std::string> privileges;            // Owners and grants.
 };
 

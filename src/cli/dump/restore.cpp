@@ -62,6 +62,7 @@ class Loader {
               [&](std::size_t worker, std::size_t table) { execute_all(worker, indexes[table]); });
     execute_all(0, manifest_.definitions.after_indexes);
     create_views();
+    execute_all(0, manifest_.definitions.after_views);
     execute_all(0, manifest_.definitions.privileges);
   }
 
