@@ -55,6 +55,7 @@ struct Select {
   std::vector<FromPtr> from;
   ExprPtr where;
   ExprList group_by;
+  bool distinct_groupings = false;
   ExprPtr having;
   std::vector<Window> windows;
 };

@@ -64,6 +64,9 @@ ExprPtr order_rows(Binder& binder, std::string_view op, const ExprList& left,
                    const ExprList& right) {
   const std::string_view strictly = op.substr(0, 1);
   const std::string_view or_equal = strictly == "<" ? "<=" : ">=";
+  for (std::size_t i = 0; i + 1 < left.size(); ++i) {
+    compare(binder, op, left[i], right[i]);  // So that the leftmost mistake is the one reported.
+  }
   SharedOperands operands(binder);
   ExprPtr result = compare(binder, op, left.back(), right.back());
   for (std::size_t i = left.size() - 1; i-- > 0;) {

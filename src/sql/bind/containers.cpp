@@ -53,8 +53,14 @@ ExprPtr bind_json_path(Scope& scope, ExprPtr value, const Subscripts& steps) {
       throw SqlError(sqlstate::kDatatypeMismatch, "jsonb subscript does not support slices");
     }
     // As in a path, a key of either kind serves for both objects and arrays.
-    const ExprPtr key =
-        coerce(scope.binder, bind_expr(scope, *step->upper), TypeId::kText, CastContext::kExplicit);
+    ExprPtr key = bind_expr(scope, *step->upper);
+    if (!types::can_cast(key->type.id, TypeId::kInt4, CastContext::kImplicit) &&
+        !types::can_cast(key->type.id, TypeId::kText, CastContext::kImplicit)) {
+      throw SqlError(sqlstate::kDatatypeMismatch, "subscript type {} is not supported",
+                     type_name(key->type))
+          .with_hint("jsonb subscript must be coercible to either integer or text.");
+    }
+    key = coerce(scope.binder, key, TypeId::kText, CastContext::kExplicit);
     value =
         call_operator(scope.binder, "#>", {value, make_array(TypeId::kTextArray, {key}, false)});
   }

@@ -245,10 +245,14 @@ Scope& owner_of_grouping(Scope& scope, const ast::ExprList& arguments) {
 
 }  // namespace
 
-void bind_group_by(Scope& scope, const ast::ExprList& items,
+void bind_group_by(Scope& scope, const ast::Select& select,
                    const std::function<ExprPtr(const ast::Expr&)>& bind_key) {
   scope.has_group_by = true;
-  KeySets sets = SetExpander(scope, bind_key).expand_all(items);
+  KeySets sets = SetExpander(scope, bind_key).expand_all(select.group_by);
+  if (select.distinct_groupings) {
+    std::set<KeySet> seen;
+    std::erase_if(sets, [&](const KeySet& set) { return !seen.insert(set).second; });
+  }
   if (sets.size() > 1) {
     scope.aggregate.grouping_sets = std::move(sets);
   }

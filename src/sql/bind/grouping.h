@@ -12,7 +12,7 @@
 namespace baton::sql::binding {
 
 // `bind_key` binds one item, which may name or number a target.
-void bind_group_by(Scope& scope, const ast::ExprList& items,
+void bind_group_by(Scope& scope, const ast::Select& select,
                    const std::function<ExprPtr(const ast::Expr&)>& bind_key);
 
 // Adds the call to the query whose columns it reads, which may be an outer one.

@@ -195,7 +195,7 @@ BoundQuery bind_select(Scope& scope, const ast::Query& query, std::optional<RowL
   TargetList targets(scope, select.targets);
   if (!select.group_by.empty()) {
     const Override in_group_by(scope.clause, kGroupBy);
-    bind_group_by(scope, select.group_by,
+    bind_group_by(scope, select,
                   [&](const ast::Expr& item) { return targets.bind_group_key(item); });
     scope.sets_beneath_grouping = scope.sets.size();
     rel = expand_sets(std::move(rel), scope.sets);

@@ -142,7 +142,6 @@ ast::Query start_query(const WithClause* with, Depth depth) {
 }
 
 ast::Select convert_plain_select(const SelectStmt& select, Depth depth) {
-  refuse_if(select.groupDistinct, "GROUP BY DISTINCT");
   ast::Select result{.distinct = select.distinctClause != nullptr};
   // Plain DISTINCT is a list of one null.
   if (result.distinct && nth(select.distinctClause, 0) != nullptr) {
@@ -152,6 +151,7 @@ ast::Select convert_plain_select(const SelectStmt& select, Depth depth) {
   result.from = convert_from(select.fromClause, depth);
   result.where = convert_expr(select.whereClause, depth);
   result.group_by = convert_exprs(select.groupClause, depth);
+  result.distinct_groupings = select.groupDistinct;
   result.having = convert_expr(select.havingClause, depth);
   result.windows = map<WindowDef>(
       select.windowClause, [&](const WindowDef& window) { return convert_window(window, depth); });

@@ -300,6 +300,7 @@ class Printer {
     put(select.targets);
     put_if(!select.from.empty(), " FROM ", select.from);
     put(select.where ? " WHERE " : "", select.where, select.group_by.empty() ? "" : " GROUP BY ");
+    put(select.distinct_groupings ? "DISTINCT " : "");
     put_grouping_items(select.group_by);
     put(select.having ? " HAVING " : "", select.having);
     for (const ast::Window& window : select.windows) {

@@ -184,14 +184,11 @@ class MomentReader {
   void read_number(std::string_view text) {
     const std::size_t point = text.find('.');
     const bool has_point = point != std::string_view::npos;
-    if (only_time() && has_point && at_ == 0 && fields_.size() >= 2 &&
-        fields_.back().kind == Kind::kJoined) {
+    const bool may_be_date =
+        only_time() ? at_ == 0 && fields_.back().kind == Kind::kJoined : (seen_ & kDate) == 0;
+    if (has_point && may_be_date) {
       read_date(text);
-    } else if (only_time()) {
-      read_packed_time(text);
-    } else if (has_point && (seen_ & kDate) == 0) {
-      read_date(text);
-    } else if (has_point && point > 2) {
+    } else if (only_time() || (has_point && point > 2)) {
       read_packed_time(text);
     } else if (!has_point && text.size() >= 6 && !has(kDate) &&
                ((seen_ & kDate) == 0 || !has(kTime))) {

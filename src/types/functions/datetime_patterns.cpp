@@ -145,9 +145,10 @@ std::string in_case(Text word, Text written) {
 
 std::string print_number(const Token& token, const NumberField& field, const Subject& subject) {
   const Int value = field.value(subject);
-  const bool padded = !token.unpadded || field.keyword == "MS" || field.keyword == "US";
-  std::string text =
-      fmt::format("{}{:0{}}", value < 0 ? "-" : "", magnitude(value), padded ? field.width : 1);
+  const bool is_fraction = field.keyword == "MS" || field.keyword == "US";
+  // As in PostgreSQL, a minus sign takes a digit's place only in these.
+  const int width = field.width + (value < 0 && !is_fraction && field.keyword != "DD" ? 1 : 0);
+  std::string text = fmt::format("{:0{}}", value, !token.unpadded || is_fraction ? width : 1);
   if (!token.ordinal.empty()) {
     constexpr Text kEndings[] = {"th", "st", "nd", "rd"};
     const std::uint64_t last = magnitude(value) % 10;
