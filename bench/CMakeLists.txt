@@ -5,7 +5,7 @@ add_library(night_client STATIC ${cli}/client/connection.cpp ${cli}/client/paral
                                 ${cli}/dump/key_ranges.cpp)
 target_link_libraries(night_client PUBLIC baton_base nlohmann_json::nlohmann_json PkgConfig::libpq)
 
-foreach(client IN ITEMS night_dump night_lag)
+foreach(client IN ITEMS night_dump night_lag night_stream)
   add_executable(${client} clients/${client}.cpp)
   target_link_libraries(${client} PRIVATE night_client)
 endforeach()

@@ -22,6 +22,7 @@ class Options:
     build: Path
     pg_bin: Path | None
     pg_max_wal_size: str
+    pg_wal_level: str
     folder: Path | None
     port: int | None
     primary: Node | None
@@ -85,6 +86,7 @@ def add_server_options(parser: argparse.ArgumentParser) -> None:
     add("--pg-bin", type=Path, help="PostgreSQL's programs; without it, PostgreSQL 18 comes from "
         "conda-forge and Baton is driven by the psql and pgbench on the PATH")
     add("--pg-max-wal-size", default="16GB", help="lower it where disk is short")
+    add("--pg-wal-level", choices=["replica", "logical"], default="replica")
     add("--dir", dest="folder", type=Path, help="keep the cluster here, and reuse its data")
     add("--port", type=positive, help="the first node's port (any free one)")
     add("--primary", type=node, metavar="HOST:PORT",

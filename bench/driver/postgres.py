@@ -84,6 +84,7 @@ class PostgresServers:
                 max(400, options.clients + sessions + options.dump_workers + SPARE_CONNECTIONS),
             "shared_buffers": options.replica_memory if index else options.memory,
             "max_wal_size": options.pg_max_wal_size,
+            "wal_level": options.pg_wal_level,
             "max_wal_senders": max(16, options.replicas + 4),
             "max_replication_slots": max(16, options.replicas + 4),
         }

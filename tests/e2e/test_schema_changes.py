@@ -2,6 +2,8 @@
 
 import random
 
+import psycopg
+import pytest
 from payers import Payers
 
 ACCOUNTS = 3000
@@ -74,3 +76,35 @@ def test_a_sequence_never_repeats_a_value_after_a_kill(standalone):
         standalone.start_node(0)
         standalone.wait_until_all_serve()
     assert standalone.rows("SELECT nextval('numbers')")[0][0] > seen
+
+
+def test_a_dump_has_its_snapshots_tables_whatever_happens_before_it_reaches_them(cluster, tmp_path):
+    tables = ("altered", "rewritten", "truncated", "dropped", "renamed")
+    cluster.psql(";".join(f"CREATE TABLE {table} AS SELECT generate_series(1, 3) AS id, 'a' AS note"
+                          for table in tables))
+    before = cluster.run("pg_dump", "--restrict-key=same")
+    with cluster.connect() as coordinator:
+        coordinator.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        snapshot, = coordinator.execute("SELECT pg_export_snapshot()").fetchone()
+        cluster.psql("""ALTER TABLE altered DROP COLUMN note, ADD COLUMN extra int DEFAULT 1;
+                        ALTER TABLE rewritten ALTER COLUMN id TYPE text USING 'new';
+                        TRUNCATE truncated; DROP TABLE dropped;
+                        ALTER TABLE renamed RENAME TO dropped""")
+        cluster.wait_for_replicas()
+        cluster.run("pg_dump", "-Fd", "-j2", "-f", tmp_path / "dump", f"--snapshot={snapshot}",
+                    node=1)
+    assert cluster.run("pg_restore", "--restrict-key=same", "-f-", tmp_path / "dump") == before
+
+
+def test_a_session_that_cached_a_shape_on_a_replica_keeps_a_later_index_once_promoted(cluster):
+    cluster.psql("CREATE TABLE t (id int PRIMARY KEY, n int)")
+    cluster.wait_for_replicas()
+    with cluster.connect(1) as first, cluster.connect(2) as second:
+        for session in (first, second):
+            session.execute("PREPARE add AS INSERT INTO t VALUES ($1, 1); SELECT * FROM t")
+        cluster.psql("CREATE UNIQUE INDEX ON t (n)")
+        cluster.kill(0)
+        promoted = (first, second)[cluster.primary() - 1]
+        promoted.execute("EXECUTE add(1); ALTER TABLE t ADD COLUMN extra int")
+        with pytest.raises(psycopg.errors.UniqueViolation):
+            promoted.execute("EXECUTE add(2)")

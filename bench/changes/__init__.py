@@ -1,0 +1,1 @@
+"""Consumers of the change stream, and the benchmarks and stress runs that use them."""

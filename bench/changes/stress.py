@@ -1,0 +1,167 @@
+"""Random schema changes beside a load, with a consumer that moves from node to node."""
+
+import contextlib
+import itertools
+import random
+import threading
+import time
+from collections import Counter
+from collections.abc import Callable
+
+import psycopg
+import psycopg2
+from driver import data
+from driver.cluster import Cluster, Node, Session, value_of
+from driver.processes import RunError
+
+from .consumer import Consumer
+from .mirror import COLUMNS, SHAPES, TABLES, Mirror, note_shape
+
+LOADED = ("accounts", "transfers", "holds")
+NEW_COLUMNS = (("int", None), ("int", "7"), ("text", "none"), ("numeric(8,2)", "1.50"))
+MOST_SPARES = 3  # Columns in a table, or tables, that the load knows nothing of.
+PATIENCE_SECONDS = 600
+
+
+class SchemaChanger:
+    """It keeps no state, so it does not matter whether a change that was cut off took effect."""
+
+    def __init__(self, seed: int):
+        self.chance = random.Random(seed)
+        self.names = (f"spare_{number}" for number in itertools.count())
+        self.done: Counter[str] = Counter()
+
+    def change(self, session: Session) -> None:
+        tables = [(oid, name) for oid, name in session.execute(TABLES).fetchall()
+                  if name in LOADED or name.startswith("spare_")]
+        oid, table = self.chance.choice(tables)
+        if self.chance.random() < 0.1:
+            session.execute("DROP INDEX IF EXISTS spare_index")
+            session.execute(f"CREATE INDEX CONCURRENTLY spare_index ON {table} ((id % 97))")
+            self.done["CREATE INDEX CONCURRENTLY"] += 1
+            return
+        spares = [name for _, name, _ in session.execute(COLUMNS.format(oid)).fetchall()
+                  if name.startswith("spare_")]
+        kind, sql, filler = self.chance.choice(self.choices(table, spares, len(tables)))
+        with session.transaction(force_rollback=self.chance.random() < 0.15):
+            session.execute(f"LOCK TABLE {table}")
+            self.write(session, table)
+            session.execute(sql)
+            if kind == "CREATE TABLE":
+                table = sql.split()[2]
+                oid = value_of(session, f"SELECT '{table}'::regclass::oid::int8")
+            note_shape(session, oid, filler)
+            if kind not in ("DROP TABLE", "RENAME TABLE"):
+                self.write(session, table)
+        self.done[kind] += 1
+
+    def write(self, session: Session, table: str) -> None:
+        if table not in LOADED:
+            session.execute(f"INSERT INTO {table} SELECT coalesce(max(id), 0) + 1 FROM {table}")
+        session.execute(f"UPDATE {table} SET id = id WHERE id = (SELECT max(id) FROM {table})")
+
+    def choices(self, table: str, spares: list[str],
+                tables: int) -> list[tuple[str, str, str | None]]:
+        name, alter = next(self.names), f"ALTER TABLE {table}"
+        identity = self.chance.choice(["FULL", "DEFAULT"])
+        plain = {"REPLICA IDENTITY": f"{alter} REPLICA IDENTITY {identity}",
+                 "CONSTRAINT": f"{alter} DROP CONSTRAINT IF EXISTS spare, "
+                               "ADD CONSTRAINT spare CHECK (id > 0) NOT VALID"}
+        if tables < len(LOADED) + MOST_SPARES:
+            plain["CREATE TABLE"] = f"CREATE TABLE {name} (id int PRIMARY KEY)"
+        if table not in LOADED:
+            plain |= {"TRUNCATE": f"TRUNCATE {table}", "DROP TABLE": f"DROP TABLE {table}",
+                      "RENAME TABLE": f"{alter} RENAME TO {name}"}
+        if spares:
+            column = self.chance.choice(spares)
+            plain |= {"DROP COLUMN": f"{alter} DROP COLUMN {column}",
+                      "RENAME COLUMN": f"{alter} RENAME COLUMN {column} TO {name}",
+                      "SET DEFAULT": f"{alter} ALTER COLUMN {column} SET DEFAULT '3'"}
+            if table != "transfers":  # It grows, and a rewrite stops its writers.
+                plain["TYPE"] = f"{alter} ALTER {column} DROP DEFAULT, ALTER {column} TYPE varchar"
+        choices: list[tuple[str, str, str | None]] = [(*each, None) for each in plain.items()]
+        if len(spares) < MOST_SPARES:
+            for type_, filler in self.chance.sample(NEW_COLUMNS, 2):
+                default = f"DEFAULT '{filler}'" if filler else ""
+                choices.append(("ADD COLUMN", f"{alter} ADD {name} {type_} {default}", filler))
+        return choices
+
+
+class Stress:
+    """`locate` gives the nodes that are up, in their present roles, or raises RunError."""
+
+    def __init__(self, locate: Callable[[], Cluster], seed: int):
+        self.locate = locate
+        self.changer = SchemaChanger(seed)
+        self.chance = random.Random(seed)
+        self.connections = 0
+        self.failure: BaseException | None = None
+        self.stopping = threading.Event()
+        cluster = locate()
+        with cluster.connect(cluster.primary) as session:
+            session.execute(SHAPES)
+            session.execute("CREATE PUBLICATION everything FOR ALL TABLES")
+            with Consumer(cluster, cluster.nodes[-1]) as consumer:
+                position, snapshot = consumer.create_slot("mirror")
+                self.mirror = Mirror(session, snapshot, position)
+        threading.Thread(target=self.keep_consuming, daemon=True).start()
+
+    def keep_consuming(self) -> None:
+        while not self.stopping.is_set():
+            try:
+                cluster = self.locate()
+                self.consume(cluster, self.chance.choice(cluster.nodes))
+            except (RunError, psycopg2.Error) as error:
+                if (getattr(error, "pgcode", None) or "08")[:2] not in ("08", "57") and \
+                        not isinstance(error, psycopg2.errors.ObjectInUse):
+                    self.failure = error
+                time.sleep(0.05)
+            except AssertionError as error:
+                self.failure = error
+                return
+
+    def consume(self, cluster: Cluster, node: Node) -> None:
+        """Leaves after a while, so that every node serves the slot."""
+        with Consumer(cluster, node) as consumer:
+            consumer.start("mirror", "everything")
+            self.connections += 1
+            last, leave_after = 0, self.mirror.transactions * 3 // 2 + 200
+            while not self.stopping.is_set() and self.mirror.transactions < leave_after:
+                if transaction := consumer.poll():
+                    assert transaction.end > last, "commits are out of order"
+                    last = transaction.end
+                    self.mirror.apply(transaction)
+                    consumer.confirm(last, at_once=self.mirror.transactions % 100 == 0)
+
+    def change_schema(self, times: int, pause: Callable[[], object]) -> None:
+        """Goes on across a failover."""
+        wanted = self.changer.done.total() + times
+        while self.changer.done.total() < wanted:
+            with contextlib.suppress(RunError, psycopg.OperationalError,
+                                     psycopg.errors.ReadOnlySqlTransaction):
+                cluster = self.locate()
+                with cluster.connect(cluster.primary) as session:
+                    while self.changer.done.total() < wanted and not self.failure:
+                        self.changer.change(session)
+                        pause()
+            if self.failure:
+                raise self.failure
+
+    def finish(self) -> list[str]:
+        """Call once the load has stopped. Returns how the nodes differ from the mirror."""
+        cluster = self.locate()
+        with cluster.connect(cluster.primary) as session:
+            before = data.log_position(cluster, cluster.primary)
+            note_shape(session, value_of(session, "SELECT 'shapes'::regclass::oid::int8"))
+        deadline = time.monotonic() + PATIENCE_SECONDS
+        while self.mirror.position <= before:
+            if self.failure or time.monotonic() > deadline:
+                raise self.failure or RunError("the consumer never caught up")
+            time.sleep(0.02)
+        self.stopping.set()
+        data.wait_for_replicas(cluster)
+        differences = []
+        for node in cluster.nodes:
+            with cluster.connect(node) as session:
+                differences += [f"{node}: {each}" for each in self.mirror.differences(session)]
+        return differences
