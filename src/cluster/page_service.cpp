@@ -123,12 +123,22 @@ void PageService::describe(txn::Store& store, NodeStatus& status) const {
   status.counters["pages_repaired"] = storage.borrower().pages_repaired();
   status.counters["hedged_page_reads"] = fetcher_.hedges();
   status.damaged_pages = storage.holdings().lost_pages().size();
-  if (keeping_ != Keeping::kShards) {
-    return;
+  if (keeping_ == Keeping::kShards) {
+    return describe_shards(storage.holdings().held(), status);
   }
+  const unsigned away = keeping_ == Keeping::kEverything
+                            ? 0
+                            : count(ShardSet::kAll - held_beyond(fetcher_.sightings(), Lsn{}));
+  if (away == 0) {
+    describe_horizon(store, status);
+  } else if (status.detail.empty()) {
+    status.detail = fmt::format("{} shards have no page server within reach", away);
+  }
+}
+
+void PageService::describe_shards(ShardSet held, NodeStatus& status) const {
   const paging::Placement now = placement();
   const paging::Server* self = now.find(peers_.self().name);
-  const ShardSet held = storage.holdings().held();
   const ShardSet wanted = self != nullptr ? self->wanted : ShardSet::kNone;
   for (unsigned shard = 0; shard < pages::kShards; ++shard) {
     if (has_shard(held, shard)) {
@@ -276,6 +286,7 @@ void PageService::tend(txn::Store& store, const std::stop_token& stop) {
 void PageService::set_limits(txn::Store& store) {
   const paging::Sightings seen = fetcher_.sightings();
   fetcher_.set_oldest_needed_log(oldest_needed_log(placement(), seen));
+  fetcher_.set_urgent(store.is_primary());
   if (store.is_primary()) {
     fetcher_.set_pace_limit(pace_limit(seen, store.log().saved()));
   }

@@ -9,11 +9,14 @@ void describe_store(txn::Store& store, NodeStatus& status) {
   status.saved = store.log().saved();
   status.durable = store.log().durable();
   status.appended = store.log().appended();
-  status.retained_bytes = store.retained_bytes();
   status.transactions = raw(store.core().order.published()->xmax) - 1;
   for (const auto& [name, count] : store.counters()) {
     status.counters.emplace(name, count);
   }
+}
+
+void describe_horizon(txn::Store& store, NodeStatus& status) {
+  status.retained_bytes = store.retained_bytes();
   for (txn::HorizonHolder& holder : store.horizon_holders()) {
     status.holders.push_back(
         {.owner = std::move(holder.owner),

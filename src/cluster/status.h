@@ -46,8 +46,9 @@ struct NodeStatus {
   unsigned shards_to_copy = 0;
 };
 
-// Fills in the positions and the horizon.
+// The first fills in the positions and counters. The second reads pages.
 void describe_store(txn::Store& store, NodeStatus& status);
+void describe_horizon(txn::Store& store, NodeStatus& status);
 
 // One key for each field, under the field's name. Positions are numbers.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HolderStatus, owner, xmin, age_ms, retained_bytes)

@@ -66,6 +66,7 @@ class Steward {
   void lead(const Duty& duty);
   void follow(const Duty& duty);
   // Returns how long to wait before asking the primary again.
+  bool copying_is_quicker(const replication::Answer& place);
   Duration follow_once(const Duty& duty);
   void call(const Duty& duty, const Member& peer,
             const std::function<void(replication::Channel&)>& converse);
@@ -100,6 +101,7 @@ class Steward {
   bool readable_ = false;
   bool trusted_ = false;
   bool connected_ = false;
+  bool asks_for_copy_ = false;
   bool open_ = false;
   Names lapsed_;
   std::optional<std::string> refusal_ = "";  // Nothing while the door is open.

@@ -16,6 +16,7 @@ using replication::Channel;
 
 constexpr Duration kFirstRetry = 5ms;
 constexpr Duration kLongestRetry = 200ms;
+constexpr std::uint64_t kMostLogInsteadOfCopy = 128 << 20;
 
 }  // namespace
 
@@ -56,6 +57,15 @@ void Steward::follow(const Duty& duty) {
   }
 }
 
+// A node that keeps no pages copies only a checkpoint and the little log after it. A voter keeps
+// its log for its vote, and a replica that is answering keeps its sessions.
+bool Steward::copying_is_quicker(const Answer& place) {
+  const std::scoped_lock lock(mutex_);
+  return options_.storage.keeping == pages::Keeping::kNothing && store_ && !place.copy &&
+         !readable_ && !contains(voters_, peers_.self().name) &&
+         place.appended > store_->log().appended() + kMostLogInsteadOfCopy;
+}
+
 Duration Steward::follow_once(const Duty& duty) {
   const auto request = [this](Channel& channel, const Answer& place) {
     return store_ && !folder_.damaged() && !place.copy
@@ -64,8 +74,13 @@ Duration Steward::follow_once(const Duty& duty) {
   };
   Answer place;
   call(duty, peers_.find(duty.follow), [&](Channel& channel) {
-    place = request(channel, {});
+    place = request(channel, {.copy = std::exchange(asks_for_copy_, false)});
     update([&] { connected_ = true; });
+    if (copying_is_quicker(place)) {
+      asks_for_copy_ = true;
+      place = {};
+      return;
+    }
     if (place.wait == Duration::zero() && place.relay.name.empty()) {
       take_log(channel, duty.follow, place, place);
     }

@@ -147,7 +147,7 @@ void Fetcher::dispatch(const std::shared_ptr<Job>& job, Deadline now) {
     peer->owed_since = now;
   }
   peer->unanswered[++tickets_] = {job, now};
-  peer->line->ask({tickets_, job->loan->page, job->loan->needed});
+  peer->line->ask({tickets_, job->loan->page, job->loan->needed, urgent_});
   look_again_at(job, now + std::clamp(kHedgeFactor * peer->latency, kSoonestHedge, kLatestHedge));
 }
 

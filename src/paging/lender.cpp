@@ -166,7 +166,7 @@ Lsn Lender::position_for(const Question& question) const {
 
 // Replay must have reached the question's position.
 bool Lender::try_answer(const Job& job, Source source) {
-  const auto& [ticket, page, needed] = job.question;
+  const auto& [ticket, page, needed, urgent] = job.question;
   pages::Storage& storage = store_.storage();
   const auto refuse = [&] {
     job.outbox->put({.ticket = job.question.ticket});
@@ -227,8 +227,9 @@ void Lender::defer(Job job) {
 }
 
 void Lender::queue_for_reader(Job job) {
-  to_read_.push_back(std::move(job));
-  if (to_read_.size() > idle_readers_ && readers_.size() < kMostReaders && !closed_) {
+  (job.question.urgent ? urgent_ : to_read_).push_back(std::move(job));
+  if (urgent_.size() + to_read_.size() > idle_readers_ && readers_.size() < kMostReaders &&
+      !closed_) {
     readers_.push_back(log::start_thread("page reader", [this] { run_reader(); }));
   }
   to_read_changed_.notify_one();
@@ -236,15 +237,19 @@ void Lender::queue_for_reader(Job job) {
 
 void Lender::run_reader() {
   std::unique_lock lock(mutex_);
-  while (true) {
+  for (unsigned turns = 0;;) {
     ++idle_readers_;
-    to_read_changed_.wait(lock, [this] { return closed_ || !to_read_.empty(); });
+    to_read_changed_.wait(lock,
+                          [this] { return closed_ || !urgent_.empty() || !to_read_.empty(); });
     --idle_readers_;
     if (closed_) {
       return;
     }
-    const Job job = std::move(to_read_.front());
-    to_read_.pop_front();
+    // The others get a turn in four, however many are urgent.
+    std::deque<Job>& queue =
+        urgent_.empty() || (!to_read_.empty() && ++turns % 4 == 0) ? to_read_ : urgent_;
+    const Job job = std::move(queue.front());
+    queue.pop_front();
     lock.unlock();
     try_answer(job, Source::kAnywhere);
     lock.lock();

@@ -62,6 +62,7 @@ class Lender {
   std::condition_variable channel_left_;
   std::multimap<Lsn, Job> waiting_;
   std::condition_variable waiting_changed_;
+  std::deque<Job> urgent_;
   std::deque<Job> to_read_;
   std::condition_variable to_read_changed_;
   std::size_t idle_readers_ = 0;

@@ -13,10 +13,11 @@ pages::LogPoint read_point(ByteReader& in) { return {in.varint<Epoch>(), in.vari
 
 void Question::write(ByteWriter& out) const {
   write_point(out.varint(ticket).varint(page), needed);
+  out.varint(urgent);
 }
 
 Question Question::read(ByteReader& in) {
-  return {in.varint(), in.varint<PageId>(), read_point(in)};
+  return {in.varint(), in.varint<PageId>(), read_point(in), in.varint<bool>()};
 }
 
 void Report::write(ByteWriter& out) const {

@@ -26,6 +26,7 @@ struct Question {
   std::uint64_t ticket = 0;
   PageId page{};
   pages::LogPoint needed;
+  bool urgent = false;  // A commit may be waiting for it, so it goes before others at the disk.
 
   void write(ByteWriter& out) const;
   static Question read(ByteReader& in);

@@ -59,7 +59,10 @@ class Planner {
 
   void take_in(Server& server, const Sighting& sighting) {
     const Report* report = current_report(sighting);
-    const bool stranded = sighting.report && sighting.report->durable < log_.oldest;
+    const bool stranded =
+        sighting.report && (sighting.report->durable < log_.oldest ||
+                            (sighting.stalled > kAbsenceLimit &&  // As with a hung disk.
+                             sighting.report->replayed + kMostLeadOverBest < log_.saved));
     if (sighting.report) {
       server.durable = sighting.report->durable;
       server.held = server.held & sighting.report->held;

@@ -40,6 +40,7 @@ cluster::NodeStatus Standalone::status() {
   cluster::NodeStatus status = identity_;
   status.epoch = store_->log().last_epoch();
   cluster::describe_store(*store_, status);
+  cluster::describe_horizon(*store_, status);
   door_.describe(status);
   return status;
 }

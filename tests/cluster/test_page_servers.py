@@ -114,6 +114,7 @@ def test_a_paused_server_is_read_around_and_a_new_replica_copies_no_pages(cluste
     added = add_node(cluster, like=2)
     cluster.wait_until_all_serve()
     assert cluster.status()[added]["counters"]["pages_borrowed"] < 50
+    assert not (cluster.folder / f"node{added}/log/{0:016x}").exists(), "it replayed all the log"
     assert cluster.rows(DIGEST, added) == right
     with pytest.raises(psycopg.OperationalError, match="page server"):
         cluster.connect(3)
@@ -127,6 +128,7 @@ def test_with_every_copy_away_statements_fail_and_nothing_is_lost(cluster):
         with pytest.raises(psycopg.errors.IoError, match="is not available"):
             reader.execute(unindexed)
         writer.execute("ROLLBACK")  # It cannot reach its rows, and leaves them to the background.
+        assert cluster.status()[0]["detail"] == "64 shards have no page server within reach"
         for server in SERVERS:
             cluster.start_node(server)
         cluster.wait_until_all_serve()

@@ -123,6 +123,19 @@ TEST_F(Placing, LogIsKeptForAnAbsentServerUntilItsShardsAreRebuilt) {
   EXPECT_EQ(oldest_needed_log(placement_, seen_), kNow);
 }
 
+TEST_F(Placing, AServerThatAnswersButNoLongerReplaysIsReplaced) {
+  for (const char* name : {"a", "b", "c"}) {
+    add(name, name, ShardSet::kAll);
+  }
+  settle();
+  seen_["c"].stalled = 1h;
+  EXPECT_EQ(settle(), 0) << "it is only idle";
+  report("c").replayed = report("c").durable = Lsn{5 << 20};
+  settle();
+  EXPECT_EQ(report("a").held & report("b").held, ShardSet::kAll);
+  EXPECT_EQ(oldest_needed_log(placement_, seen_), kNow);
+}
+
 TEST_F(Placing, LogIsKeptForEverForTheLastCopiesOfAShard) {
   for (const char* name : {"a", "b", "c"}) {
     add(name, name, ShardSet::kAll);
