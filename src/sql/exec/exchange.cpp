@@ -21,7 +21,7 @@ class Gather final : public Operator {
   Batch produce(std::size_t wanted) override {
     Batch batch = has_started_ ? reader_.next(wanted) : Batch();
     while (!batch && !(has_started_ && stage_.is_done())) {
-      Crew crew(state_.most_helpers());
+      Crew crew(state_.context->most_helpers());
       if (!std::exchange(has_started_, true)) {
         stage_.start(crew);
       }

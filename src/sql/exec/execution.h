@@ -8,6 +8,7 @@
 // a statement on a few rows run without allocating.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -27,6 +28,15 @@ namespace baton::sql::exec {
 
 // What this refers to must last until finish(). The workspace must outlive the Execution.
 struct Context {
+  // Each helper holds some megabytes of buffers that no Reservation counts, so a node with little
+  // memory has none.
+  unsigned most_helpers() const {
+    constexpr std::size_t kWorkspaceForEach = 16 << 20;
+    return parallelism.forced ? parallelism.helpers
+                              : std::min<std::size_t>(parallelism.helpers,
+                                                      workspace.memory_bytes() / kWorkspaceForEach);
+  }
+
   catalog::Session& session;  // Holds lock_for_write on the plan's written_tables.
   const txn::View& view;
   const catalog::SessionFacts& facts;

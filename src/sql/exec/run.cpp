@@ -21,8 +21,8 @@ Run::Run(const plan::Plan& plan, const Context& context, Activity* activity) {
 }
 
 bool Run::may_split(const plan::Plan& plan, const Context& context) {
-  const plan::Parallelism& settings = context.parallelism;
-  return settings.forced || (plan.is_large && settings.helpers != 0 && runtime::worker_count() > 1);
+  return context.parallelism.forced ||
+         (plan.is_large && context.most_helpers() != 0 && runtime::worker_count() > 1);
 }
 
 void Run::split() {
@@ -39,9 +39,9 @@ void Run::split() {
       return 0.0;  // The scan will meet the error itself, if it runs.
     }
   };
-  state_.parallel =
-      split_plan(*state_.plan, {std::min(runtime::worker_count(), 1 + state_.most_helpers()),
-                                state_.context->parallelism.forced, count_entries});
+  state_.parallel = split_plan(
+      *state_.plan, {std::min(runtime::worker_count(), 1 + state_.context->most_helpers()),
+                     state_.context->parallelism.forced, count_entries});
 }
 
 void Run::set_context(const Context& context) {

@@ -142,7 +142,8 @@ std::size_t Stage::affordable_pieces() const {
       copied_bytes += input->rows_.bytes() + input->rows_.rows() * row_bytes;
     }
   }
-  const std::size_t cores = std::min(runtime::worker_count(), 1 + team_.owner.most_helpers());
+  const std::size_t cores =
+      std::min(runtime::worker_count(), 1 + team_.owner.context->most_helpers());
   return 2 * cores * copied_bytes > team_.owner.workspace().memory_bytes() ? 1 : step_.pieces;
 }
 

@@ -50,13 +50,6 @@ struct State {
     return types;
   }
 
-  // Each core at work holds some buffers that no Reservation counts.
-  unsigned most_helpers() const {
-    constexpr std::size_t kWorkspaceForEach = 8 << 20;
-    return std::min<std::size_t>(context->parallelism.helpers,
-                                 1 + workspace().memory_bytes() / kWorkspaceForEach);
-  }
-
   // The context for functions, with their results going to `arena`.
   types::Context& functions_in(Arena& arena) {
     functions.arena = &arena;
