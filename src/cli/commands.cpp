@@ -114,6 +114,8 @@ void add_init(CLI::App& app) {
   command.add_option("--dir", options->folder, "Where to write them")->required();
   command.add_option("nodes", options->nodes, "NAME=HOST for each; the first three vote")
       ->required();
+  command.add_option("--page-server", options->page_servers, "One of those that stores pages")
+      ->allow_extra_args(false);
   command.add_option("--name", options->name, "The cluster's name");
   command.add_option("--port", options->port, "For SQL; peers and HTTP take the next two")
       ->check(CLI::Range(1, 65533));

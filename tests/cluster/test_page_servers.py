@@ -6,6 +6,7 @@ import random
 import re
 import shutil
 import signal
+import tomllib
 
 import psycopg
 import pytest
@@ -145,6 +146,20 @@ def test_the_whole_cluster_is_killed_and_comes_back(cluster):
             cluster.start_node(node)
         payers.wait_for(200)
     payers.check()
+
+
+def test_init_makes_page_servers_of_the_nodes_that_are_named(baton, tmp_path):
+    def init(*arguments):
+        return baton("init", "--dir", tmp_path / "new", *arguments)
+
+    nodes = [f"{name}=10.0.0.{number}" for number, name in enumerate("abcpqr", 1)]
+    assert "first_voters" in init(*nodes[:5], "--page-server", "a").stderr
+    assert init(*nodes[:5], "--page-server", "p", "--page-server", "q").returncode == 0
+    assert init(nodes[5]).returncode == 0
+    for name in "abcpqr":
+        settings = tomllib.loads((tmp_path / "new" / name / "baton/baton.toml").read_text())
+        assert settings["cluster"]["page_copies"] == 2
+        assert settings.get("page_server", False) == (name in "pq")
 
 
 @pytest.mark.skipif("BATON_ROUNDS" not in os.environ, reason="a soak test")

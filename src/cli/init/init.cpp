@@ -23,21 +23,23 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::size_t kVoters = 3;
+constexpr unsigned kDefaultPageCopies = 2;
 constexpr const char* kConfigFile = "baton/baton.toml";
 
 struct Machine {
   std::string name;
   std::string host;
+  bool page_server = false;
 };
 
-std::vector<Machine> parse_machines(const std::vector<std::string>& words) {
+std::vector<Machine> parse_machines(const InitOptions& options) {
   const auto fits_host = [](char c) {
     return absl::ascii_isalnum(c) || c == '.' || c == '-' || c == ':';
   };
   std::vector<Machine> machines;
   std::set<std::string> names;
   std::set<std::string> hosts;
-  for (const std::string& word : words) {
+  for (const std::string& word : options.nodes) {
     const std::size_t equals = std::min(word.find('='), word.size());
     const Machine machine{word.substr(0, equals), word.substr(std::min(equals + 1, word.size()))};
     if (machine.host.empty() || !std::ranges::all_of(machine.host, fits_host) ||
@@ -49,6 +51,13 @@ std::vector<Machine> parse_machines(const std::vector<std::string>& words) {
       throw std::runtime_error(fmt::format("\"{}\" repeats a name or a host", word));
     }
     machines.push_back(machine);
+  }
+  for (const std::string& name : options.page_servers) {
+    const auto machine = std::ranges::find(machines, name, &Machine::name);
+    if (machine == machines.end()) {
+      throw std::runtime_error(fmt::format("the page server \"{}\" is not among the nodes", name));
+    }
+    machine->page_server = true;
   }
   return machines;
 }
@@ -78,6 +87,8 @@ server::Config new_deployment(const InitOptions& options, const std::vector<Mach
     for (const Machine& voter : std::span(machines).first(std::min(kVoters, machines.size()))) {
       config.cluster->first_voters.push_back(voter.name);
     }
+    config.cluster->page_copies =
+        std::min<std::size_t>(kDefaultPageCopies, options.page_servers.size());
   }
   return config;
 }
@@ -100,6 +111,7 @@ server::Config config_of(const Machine& machine, server::Config like, const fs::
   const fs::path file = folder / machine.name / kConfigFile;
   like.name = machine.name;
   like.host = machine.host;
+  like.page_server = machine.page_server;
   like.tls = kIssuedFiles;
   server::validate(like);
   if (const auto host = fs::exists(file) ? server::read_config(file).host : machine.host;
@@ -145,7 +157,7 @@ void write_shared_files(const InitOptions& options, const std::vector<Machine>& 
                                 etcd_settings(options, member, etcd_members(machines)));
   }
   for (const Machine& machine : std::span(machines).subspan(1)) {
-    first.host += "," + machine.host;
+    first.host += machine.page_server ? "" : "," + machine.host;
   }
   first.tls->authority = fs::absolute(options.folder) / kIssuedFiles.authority;
   cluster::write_private_file(
@@ -172,7 +184,7 @@ void write_node(const server::Config& config, const fs::path& folder) {
 }  // namespace
 
 void init(const InitOptions& options) {
-  const std::vector<Machine> machines = parse_machines(options.nodes);
+  const std::vector<Machine> machines = parse_machines(options);
   const std::optional<server::Config> known = any_known_node(options.folder);
   if (!known && fs::exists(options.folder) && !fs::is_empty(options.folder)) {
     throw std::runtime_error(
