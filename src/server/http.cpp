@@ -51,7 +51,7 @@ HttpResponse answer(const std::optional<Request>& request, const HttpServer::Han
       {request->target().to_string(), (*request)[http::field::authorization].to_string()});
 }
 
-std::string serialize(HttpResponse answer, bool head_only) {
+std::string serialize(const HttpResponse& answer, bool head_only) {
   http::response<http::string_body> response;
   response.result(answer.status);
   response.keep_alive(false);
