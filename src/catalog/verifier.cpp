@@ -4,13 +4,11 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <openssl/evp.h>
-#include <openssl/hmac.h>
-#include <openssl/rand.h>
-#include <openssl/sha.h>
 
 #include <vector>
 
 #include "base/check.h"
+#include "base/crypto.h"
 #include "base/error.h"
 
 namespace baton::catalog {
@@ -26,26 +24,6 @@ unsigned char* output(std::string& bytes) { return reinterpret_cast<unsigned cha
 
 }  // namespace
 
-std::string sha256(std::string_view data) {
-  std::string digest(kKeyBytes, '\0');
-  CHECK(SHA256(input(data), data.size(), output(digest)) != nullptr, "SHA-256 failed");
-  return digest;
-}
-
-std::string hmac(std::string_view key, std::string_view data) {
-  std::string digest(kKeyBytes, '\0');
-  CHECK(HMAC(EVP_sha256(), key.data(), key.size(), input(data), data.size(), output(digest),
-             nullptr) != nullptr,
-        "HMAC failed");
-  return digest;
-}
-
-std::string random_bytes(std::size_t count) {
-  std::string bytes(count, '\0');
-  CHECK(RAND_bytes(output(bytes), count) == 1, "no random bytes are available");
-  return bytes;
-}
-
 std::string make_verifier(std::string_view password) {
   const Verifier verifier = Verifier::derive(password, random_bytes(kSaltBytes), kIterations);
   return fmt::format("{}${}:{}${}:{}", kScramMechanism, verifier.iterations,
@@ -54,12 +32,12 @@ std::string make_verifier(std::string_view password) {
 }
 
 Verifier Verifier::derive(std::string_view password, std::string salt, int iterations) {
-  std::string salted(kKeyBytes, '\0');
+  std::string salted(kSha256Bytes, '\0');
   CHECK(PKCS5_PBKDF2_HMAC(password.data(), password.size(), input(salt), salt.size(), iterations,
-                          EVP_sha256(), kKeyBytes, output(salted)) == 1,
+                          EVP_sha256(), kSha256Bytes, output(salted)) == 1,
         "PBKDF2 failed");
-  return {iterations, std::move(salt), sha256(hmac(salted, "Client Key")),
-          hmac(salted, "Server Key")};
+  return {iterations, std::move(salt), sha256(hmac_sha256(salted, "Client Key")),
+          hmac_sha256(salted, "Server Key")};
 }
 
 Verifier Verifier::parse(std::string_view text) {
@@ -70,7 +48,7 @@ Verifier Verifier::parse(std::string_view text) {
       !absl::Base64Unescape(parts[2], &verifier.salt) ||
       !absl::Base64Unescape(parts[3], &verifier.stored_key) ||
       !absl::Base64Unescape(parts[4], &verifier.server_key) ||
-      verifier.stored_key.size() != kKeyBytes || verifier.server_key.size() != kKeyBytes) {
+      verifier.stored_key.size() != kSha256Bytes || verifier.server_key.size() != kSha256Bytes) {
     throw SqlError(sqlstate::kInvalidParameterValue, "the password verifier is not a valid {} one",
                    kScramMechanism);
   }

@@ -1,7 +1,6 @@
 // Passwords as they are stored: SCRAM-SHA-256 verifiers (RFC 5802 and RFC 7677).
 #pragma once
 
-#include <cstddef>
 #include <string>
 #include <string_view>
 
@@ -23,11 +22,5 @@ struct Verifier {
   std::string stored_key;
   std::string server_key;
 };
-
-std::string random_bytes(std::size_t count);
-
-inline constexpr std::size_t kKeyBytes = 32;
-std::string sha256(std::string_view data);
-std::string hmac(std::string_view key, std::string_view data);
 
 }  // namespace baton::catalog

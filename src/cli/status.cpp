@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "cli/client/parallel.h"
+#include "log/frame.h"
 #include "server/admin.h"
 
 namespace baton::cli {
@@ -37,12 +38,6 @@ std::string align(const Table& table) {
   return text;
 }
 
-// As SQL shows it.
-std::string position(Lsn lsn) {
-  const auto offset = static_cast<std::uint64_t>(lsn);
-  return fmt::format("{:X}/{:X}", offset >> 32, offset & 0xFFFF'FFFF);
-}
-
 std::vector<std::string> node_row(const cluster::NodeStatus& node) {
   const std::string port = std::to_string(node.port);
   if (node.role == "down") {
@@ -57,10 +52,10 @@ std::vector<std::string> node_row(const cluster::NodeStatus& node) {
           node.upstream.empty() ? "-" : node.upstream,
           node.trusted ? "yes" : "no",
           std::to_string(static_cast<std::uint64_t>(node.epoch)),
-          position(node.appended),
-          position(node.durable),
-          position(node.saved),
-          position(node.published),
+          log::format_position(node.appended),
+          log::format_position(node.durable),
+          log::format_position(node.saved),
+          log::format_position(node.published),
           node.detail};
 }
 

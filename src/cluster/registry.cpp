@@ -5,8 +5,8 @@
 #include <fmt/format.h>
 #include <httplib.h>
 
+#include "base/crypto.h"
 #include "cluster/json.h"
-#include "replication/channel.h"
 
 namespace baton::cluster {
 namespace {
@@ -125,9 +125,7 @@ RegistryContents Registry::read_all_members() {
   return read();
 }
 
-RegistryContents Registry::create() {
-  return found(replication::random_hex(16), settings_.first_voters, {});
-}
+RegistryContents Registry::create() { return found(random_hex(16), settings_.first_voters, {}); }
 
 // The note says only that the cluster has opened before, so that an empty disk counts as one.
 RegistryContents Registry::recreate(const std::string& cluster_id, const Names& voters) {
@@ -136,16 +134,15 @@ RegistryContents Registry::recreate(const std::string& cluster_id, const Names& 
 
 RegistryContents Registry::found(const std::string& cluster_id, const Names& voters, Tip note) {
   return transact({{"id", cluster_id},
-                   {"generation", replication::random_hex(16)},
+                   {"generation", random_hex(16)},
                    {"record", without_revision({.primary = voters.front(), .voters = voters})},
                    {"note", note}},
                   0);
 }
 
 RegistryContents Registry::enrol(const Member& member) {
-  return transact(
-      {{std::string(kMembers) + member.name, member}, {"enrolment", replication::random_hex(8)}},
-      std::nullopt);
+  return transact({{std::string(kMembers) + member.name, member}, {"enrolment", random_hex(8)}},
+                  std::nullopt);
 }
 
 RegistryContents Registry::strike_off(const std::string& name) {

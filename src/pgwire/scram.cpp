@@ -1,18 +1,14 @@
 #include "pgwire/scram.h"
 
 #include <absl/strings/escaping.h>
-#include <openssl/crypto.h>
 
 #include <algorithm>
 
+#include "base/crypto.h"
 #include "base/error.h"
 
 namespace baton::pgwire {
 namespace {
-
-using catalog::hmac;
-using catalog::kKeyBytes;
-using catalog::sha256;
 
 constexpr std::size_t kNonceBytes = 18;
 
@@ -46,9 +42,9 @@ std::string_view read_header(std::string_view client_first, const ChannelBinding
 }  // namespace
 
 Verifier decoy_verifier(std::string_view user, const Verifier& configured) {
-  const std::string salt = catalog::hmac(catalog::sha256(configured.server_key), user);
-  return {configured.iterations, salt.substr(0, configured.salt.size()),
-          random_bytes(catalog::kKeyBytes), random_bytes(catalog::kKeyBytes)};
+  const std::string salt = hmac_sha256(sha256(configured.server_key), user);
+  return {configured.iterations, salt.substr(0, configured.salt.size()), random_bytes(kSha256Bytes),
+          random_bytes(kSha256Bytes)};
 }
 
 ScramExchange::ScramExchange(const Verifier& verifier, std::string server_nonce)
@@ -86,16 +82,16 @@ std::optional<std::string> ScramExchange::verify(std::string_view client_final) 
   rest = client_final.substr(proof_at + 1);
   std::string client_key;
   if (!absl::Base64Unescape(take_attribute(rest, 'p'), &client_key) ||
-      client_key.size() != kKeyBytes) {
+      client_key.size() != kSha256Bytes) {
     throw malformed("The proof is not a key in base64.");
   }
   const std::string transcript = transcript_ + std::string(client_final.substr(0, proof_at));
-  std::ranges::transform(client_key, hmac(verifier_.stored_key, transcript), client_key.begin(),
-                         std::bit_xor{});
-  if (CRYPTO_memcmp(sha256(client_key).data(), verifier_.stored_key.data(), kKeyBytes) != 0) {
+  std::ranges::transform(client_key, hmac_sha256(verifier_.stored_key, transcript),
+                         client_key.begin(), std::bit_xor{});
+  if (!secrets_equal(sha256(client_key), verifier_.stored_key)) {
     return std::nullopt;
   }
-  return "v=" + absl::Base64Escape(hmac(verifier_.server_key, transcript));
+  return "v=" + absl::Base64Escape(hmac_sha256(verifier_.server_key, transcript));
 }
 
 }  // namespace baton::pgwire

@@ -11,7 +11,6 @@ namespace baton::pgwire {
 
 using catalog::kScramMechanism;
 using catalog::make_verifier;
-using catalog::random_bytes;
 using catalog::Verifier;
 
 inline constexpr std::string_view kBoundScramMechanism = "SCRAM-SHA-256-PLUS";

@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "base/check.h"
+#include "base/crypto.h"
 #include "pgwire/conversation.h"
 #include "pgwire/startup.h"
 #include "runtime/scheduler.h"

@@ -1,17 +1,12 @@
 #include "replication/channel.h"
 
 #include <fmt/format.h>
-#include <openssl/crypto.h>
-#include <openssl/hmac.h>
-#include <openssl/rand.h>
 
 #include <algorithm>
-#include <array>
 #include <cstring>
-#include <vector>
 
 #include "base/bytes.h"
-#include "base/check.h"
+#include "base/crypto.h"
 #include "runtime/tls.h"
 
 namespace baton::replication {
@@ -25,14 +20,7 @@ constexpr std::size_t kMaxGreetingBytes = 128;
 constexpr std::size_t kNonceBytes = 16;
 
 std::string sign(std::string_view secret, Channel::Side side, std::string_view greetings) {
-  const std::string text = static_cast<char>(side) + std::string(greetings);
-  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
-  unsigned length = 0;
-  CHECK(HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()),
-             reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data(),
-             &length),
-        "HMAC failed");
-  return {digest.begin(), digest.begin() + length};
+  return hmac_sha256(secret, static_cast<char>(side) + std::string(greetings));
 }
 
 runtime::NetworkError different_secret() {
@@ -40,12 +28,6 @@ runtime::NetworkError different_secret() {
 }
 
 }  // namespace
-
-std::string random_hex(std::size_t bytes) {
-  std::vector<unsigned char> random(bytes);
-  CHECK(RAND_bytes(random.data(), static_cast<int>(bytes)) == 1, "no source of randomness");
-  return fmt::format("{:02x}", fmt::join(random, ""));
-}
 
 Channel::Channel(runtime::Socket socket)
     : socket_(std::move(socket)), max_message_bytes_(kMaxGreetingBytes) {}
@@ -96,9 +78,7 @@ void Channel::prove_by_signature(Side side, std::string_view secret, std::string
     send(sign(secret, side, greetings), deadline);
   }
   const std::string expected = sign(secret, dialer ? Side::kAcceptor : Side::kDialer, greetings);
-  const std::string_view proof = receive(deadline);
-  const bool proved = proof.size() == expected.size() &&
-                      CRYPTO_memcmp(proof.data(), expected.data(), proof.size()) == 0;
+  const bool proved = secrets_equal(receive(deadline), expected);
   if (!dialer) {
     send(proved ? sign(secret, side, greetings) : "", deadline);
   }

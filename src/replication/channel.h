@@ -16,9 +16,6 @@ namespace baton::replication {
 
 inline constexpr std::size_t kMaxMessageBytes = 4 << 20;
 
-// Fit for secrets.
-std::string random_hex(std::size_t bytes);
-
 class Channel {
  public:
   explicit Channel(runtime::Socket socket);

@@ -1,7 +1,6 @@
 #include "runtime/tls.h"
 
 #include <openssl/err.h>
-#include <openssl/hmac.h>
 #include <openssl/ssl.h>
 
 #include <array>
@@ -9,6 +8,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/crypto.h"
 #include "base/error.h"
 #include "runtime/socket.h"
 
@@ -157,11 +157,7 @@ TlsSession::~TlsSession() = default;
 std::unique_ptr<TlsSession> TlsSession::with_shared_secret(Role role, std::string_view secret) {
   static const Context context = Callbacks::shared_key_context();
   auto session = std::make_unique<TlsSession>(*context, role);
-  std::array<unsigned char, SHA256_DIGEST_LENGTH> key{};
-  CHECK(HMAC(EVP_sha256(), secret.data(), secret.size(), as_bytes(kSharedKeyName),
-             kSharedKeyName.size(), key.data(), nullptr) != nullptr,
-        "HMAC failed");
-  session->shared_key_.assign(key.begin(), key.end());
+  session->shared_key_ = hmac_sha256(secret, kSharedKeyName);
   // A server may ignore the key and show a certificate instead. We trust no authority, so it fails.
   if (role == Role::kClient) {
     SSL_set_verify(session->ssl_.get(), SSL_VERIFY_PEER, nullptr);

@@ -2,7 +2,7 @@
 
 #include <absl/strings/match.h>
 
-#include "catalog/verifier.h"
+#include "base/crypto.h"
 
 namespace baton::server {
 namespace {
@@ -11,11 +11,10 @@ HttpResponse health(bool good) {
   return good ? HttpResponse{200, "yes\n"} : HttpResponse{503, "no\n"};
 }
 
-// Comparing hashes takes the same time however much of the token is right.
 bool shows_token(const std::string& authorization, std::string_view token) {
   constexpr absl::string_view kScheme = "Bearer ";
   return absl::StartsWithIgnoreCase(authorization, kScheme) &&
-         catalog::sha256(authorization.substr(kScheme.size())) == catalog::sha256(token);
+         secrets_equal(authorization.substr(kScheme.size()), token);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include "base/crypto.h"
 #include "cluster/call.h"
 
 namespace baton::server {
@@ -18,7 +19,7 @@ Standalone::Standalone(const Config& config, const txn::StoreOptions& options, c
                 .trusted = true,
                 .serving = true} {
   if (folder_.cluster_id().empty()) {
-    folder_.bind(replication::random_hex(16));
+    folder_.bind(random_hex(16));
   }
   door_.refuse("this node is recovering its data");
   store_ = txn::Store::open_standalone(options);

@@ -2,11 +2,9 @@
 
 #include <absl/strings/escaping.h>
 #include <openssl/crypto.h>
-#include <openssl/evp.h>
-#include <openssl/hmac.h>
-#include <openssl/rand.h>
 
 #include "base/check.h"
+#include "base/crypto.h"
 #include "base/error.h"
 #include "tree/descent.h"
 
@@ -30,10 +28,7 @@ std::string read_key(tree::Forest& forest) {
 }
 
 std::string authenticate(std::string_view bytes, std::string_view key, std::size_t length) {
-  unsigned char code[EVP_MAX_MD_SIZE];
-  HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
-       reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(), code, nullptr);
-  return {reinterpret_cast<const char*>(code), length};
+  return hmac_sha256(key, bytes).substr(0, length);
 }
 
 std::string tag_of(std::string_view key) { return authenticate({}, key, kTagBytes); }
@@ -46,11 +41,8 @@ SqlError invalid_token(std::string detail) {
 }  // namespace
 
 void make_token_key(tree::PageChange& change, tree::PageChange::Page root) {
-  std::string key(kKeyBytes, '\0');
-  CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(key.data()), kKeyBytes) == 1,
-        "the system has no randomness");
   std::string payload;
-  tree::make_payload({}, key, payload);
+  tree::make_payload({}, random_bytes(kKeyBytes), payload);
   change.insert(root, 0, {}, payload);
 }
 

@@ -46,15 +46,6 @@ Entries scan_entries(const txn::View& view, TreeId tree, const txn::KeyRange& ra
   return all;
 }
 
-std::string state_of(const std::function<void()>& action) {
-  try {
-    action();
-  } catch (const SqlError& error) {
-    return std::string(error.state.code);
-  }
-  return "none";
-}
-
 std::unique_ptr<RowExpression> NoExpressions::compile(const Table& /*table*/, std::string_view sql,
                                                       types::Type /*type*/) {
   FATAL("a test's shape holds the expression {}", sql);

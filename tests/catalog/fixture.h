@@ -10,6 +10,7 @@
 #include "catalog/keys.h"
 #include "catalog/session.h"
 #include "catalog/table_writer.h"
+#include "support/sql_state.h"
 #include "support/temp_dir.h"
 #include "txn/store.h"
 
@@ -34,8 +35,7 @@ using Entries = std::vector<std::pair<std::string, std::string>>;
 
 Entries scan_entries(const txn::View& view, TreeId tree, const txn::KeyRange& range = {});
 
-// The SQLSTATE that `action` throws, or "none".
-std::string state_of(const std::function<void()>& action);
+using test::state_of;
 
 // For shapes that hold no SQL text.
 class NoExpressions final : public ExpressionCompiler {

@@ -5,6 +5,7 @@
 
 #include <atomic>
 
+#include "base/crypto.h"
 #include "replication/acceptor.h"
 
 namespace baton::replication {

@@ -28,15 +28,6 @@ Rows scan_rows(const View& view, TreeId tree, const KeyRange& range, Direction d
   return rows;
 }
 
-std::string state_of(const std::function<void()>& action) {
-  try {
-    action();
-  } catch (const SqlError& error) {
-    return std::string(error.state.code);
-  }
-  return "none";
-}
-
 Client::Client(Store& store, TreeId tree, Isolation isolation)
     : Transaction(store, "test client"), tree_(tree) {
   begin(isolation);

@@ -12,6 +12,7 @@
 #include <string>
 
 #include "base/schedule_point.h"
+#include "support/sql_state.h"
 #include "support/temp_dir.h"
 #include "txn/scan.h"
 #include "txn/store.h"
@@ -29,8 +30,7 @@ std::string key_of(std::uint64_t number, std::size_t padding = 0);
 Rows scan_rows(const View& view, TreeId tree, const KeyRange& range = {},
                Direction direction = Direction::kForward);
 
-// The SQLSTATE that `action` throws, or "none".
-std::string state_of(const std::function<void()>& action);
+using test::state_of;
 
 // A transaction with one-line statements.
 class Client : public Transaction {

@@ -10,8 +10,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/crypto.h"
 #include "cluster/private_file.h"
-#include "replication/channel.h"
 #include "runtime/socket.h"
 
 namespace baton::cli {
@@ -95,7 +95,7 @@ void write_key(const Holder& holder, const fs::path& file) {
 Holder open_authority(const fs::path& folder) {
   const fs::path certificate_file = folder / kIssuedFiles.authority;
   if (!fs::exists(certificate_file)) {
-    Holder made = make_holder("Baton authority " + replication::random_hex(4), kAuthorityDays,
+    Holder made = make_holder("Baton authority " + random_hex(4), kAuthorityDays,
                               {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
                                {NID_key_usage, "critical,keyCertSign,cRLSign"},
                                {NID_subject_key_identifier, "hash"}},

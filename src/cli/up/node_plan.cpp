@@ -1,12 +1,12 @@
 #include "cli/up/node_plan.h"
 
-#include <absl/strings/escaping.h>
 #include <fmt/core.h>
 
 #include <algorithm>
 #include <limits>
 #include <stdexcept>
 
+#include "base/crypto.h"
 #include "cli/init/authority.h"
 #include "cli/up/cluster_folder.h"
 #include "cli/up/cores.h"
@@ -70,7 +70,7 @@ unsigned share_of_cores(const std::string& list, std::size_t replicas) {
 
 }  // namespace
 
-std::string make_secret() { return absl::BytesToHexString(pgwire::random_bytes(kSecretBytes)); }
+std::string make_secret() { return random_hex(kSecretBytes); }
 
 server::Config first_node(const UpOptions& options, const std::string& password) {
   server::Config config{.port = kDefaultPort};

@@ -17,7 +17,7 @@ using enum types::TypeId;
 
 template <typename Check>
 Value run_check(const Call& call, Check check) {
-  auto& env = call.context.host_as<Environment>();
+  Environment& env = env_of(call);
   env.require_superuser("check data");
   if (env.running_view() == nullptr) {
     throw unsupported("checking data outside a query");

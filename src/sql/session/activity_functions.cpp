@@ -12,8 +12,6 @@ using types::Call;
 using types::Value;
 using enum types::TypeId;
 
-Environment& env_of(const Call& call) { return call.context.host_as<Environment>(); }
-
 void require_may_signal(const catalog::Authority& actor, catalog::Oid role) {
   const catalog::Authority* target = actor.rights().find(role);
   if (target != nullptr && target->is_superuser()) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "log/frame.h"
+
 namespace baton::sql {
 namespace {
 
@@ -54,9 +56,7 @@ std::string on_or_off(bool value) { return value ? "on" : "off"; }
 
 }  // namespace
 
-std::string to_text(Lsn position) {
-  return fmt::format("{:X}/{:X}", raw(position) >> 32, raw(position) & 0xFFFFFFFF);
-}
+std::string to_text(Lsn position) { return log::format_position(position); }
 
 Environment::Environment(Engine& shared, Client& own_client, const Login& login)
     : engine(shared),

@@ -145,6 +145,8 @@ class Environment final : public system::Host, public catalog::SessionFacts {
   const txn::View* running_view_ = nullptr;
 };
 
+inline Environment& env_of(const types::Call& call) { return call.context.host_as<Environment>(); }
+
 // A log position as pg_lsn prints it.
 std::string to_text(Lsn position);
 

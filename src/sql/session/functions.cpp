@@ -13,8 +13,6 @@ using types::Call;
 using types::Value;
 using enum types::TypeId;
 
-Environment& env_of(const Call& call) { return call.context.host_as<Environment>(); }
-
 Value void_value() { return Value::of_bytes(""); }
 
 // ---- Who and where ----

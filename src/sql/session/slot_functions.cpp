@@ -14,8 +14,6 @@ using types::RowList;
 using types::Value;
 using enum types::TypeId;
 
-Environment& env_of(const Call& call) { return call.context.host_as<Environment>(); }
-
 Lsn position_of(Value value) { return Lsn{static_cast<std::uint64_t>(value.as_int())}; }
 Value value_of(Lsn position) {
   return position == Lsn{} ? Value::null() : Value::of_int(raw(position));

@@ -1,9 +1,9 @@
 // Digests, encodings of bytea, and random UUIDs.
 #include <absl/strings/escaping.h>
 #include <openssl/evp.h>
-#include <openssl/rand.h>
 
 #include "base/check.h"
+#include "base/crypto.h"
 #include "types/codecs/codecs.h"
 #include "types/functions/builtins.h"
 
@@ -84,11 +84,10 @@ Text in_utf8(Text bytes, Text encoding) {
 }
 
 std::string random_uuid() {
-  std::array<unsigned char, 16> bytes;
-  CHECK(RAND_bytes(bytes.data(), bytes.size()) == 1, "no source of random numbers");
+  std::string bytes = random_bytes(16);
   bytes[6] = (bytes[6] & 0x0F) | 0x40;  // Version 4.
   bytes[8] = (bytes[8] & 0x3F) | 0x80;  // The variant of RFC 4122.
-  return {bytes.begin(), bytes.end()};
+  return bytes;
 }
 
 }  // namespace
