@@ -26,7 +26,8 @@ SortEntry::SortEntry(std::string_view key, std::string_view value, Arena& arena)
   char* record = arena.allocate(kHeaderBytes + key.size() + value.size());
   store<std::uint32_t>(record, key.size());
   store<std::uint32_t>(record + 4, value.size());
-  std::ranges::copy(value, std::ranges::copy(key, record + kHeaderBytes).out);
+  key.copy(record + kHeaderBytes, key.size());
+  value.copy(record + kHeaderBytes + key.size(), value.size());
   record_ = record;
   carry(key);
 }

@@ -9,10 +9,10 @@ namespace baton::types {
 namespace {
 
 // Exactly "2026-01-31 23:59:59", then optionally up to six decimals and "+05" or "Z".
-std::optional<Moment> parse_iso(std::string_view text) {
+bool parse_iso(std::string_view text, Moment& moment) {
   if (text.size() < 19 || text[4] != '-' || text[7] != '-' ||
       (text[10] != ' ' && text[10] != 'T') || text[13] != ':' || text[16] != ':') {
-    return std::nullopt;
+    return false;
   }
   bool valid = true;
   const auto pair = [&](const char* at) {
@@ -21,7 +21,7 @@ std::optional<Moment> parse_iso(std::string_view text) {
   };
   const CivilDate date{pair(&text[0]) * 100 + pair(&text[2]), pair(&text[5]), pair(&text[8])};
   const ClockTime clock{pair(&text[11]), pair(&text[14]), pair(&text[17])};
-  Moment moment{.time = ((clock.hour * 60 + clock.minute) * 60 + clock.second) * kMicrosPerSecond};
+  moment.time = ((clock.hour * 60 + clock.minute) * 60 + clock.second) * kMicrosPerSecond;
   text.remove_prefix(19);
   if (take(text, '.')) {
     for (int power = 5; power >= 0 && !text.empty() && is_digit(text[0]); --power) {
@@ -39,28 +39,30 @@ std::optional<Moment> parse_iso(std::string_view text) {
   }
   if (!valid || date.year == 0 || !is_real_date(date) || clock.hour > 23 || clock.minute > 59 ||
       clock.second > 59) {
-    return std::nullopt;
+    return false;
   }
   moment.days = days_from_civil(date);
-  return moment;
+  return true;
 }
 
 // Exactly "2026-01-31".
-std::optional<Moment> parse_iso_date(std::string_view text) {
+bool parse_iso_date(std::string_view text, Moment& moment) {
   CivilDate date{};
   const bool valid = text.size() == 10 && text[4] == '-' && text[7] == '-' &&
                      parse_whole(text.substr(0, 4), &date.year) &&
                      parse_whole(text.substr(5, 2), &date.month) &&
                      parse_whole(text.substr(8), &date.day) && date.year > 0 && is_real_date(date);
-  return valid ? std::optional(Moment{.days = days_from_civil(date)}) : std::nullopt;
+  moment.days = valid ? days_from_civil(date) : 0;
+  return valid;
 }
 
+// The result is filled in place, since copying it straight after would stall on its small fields.
 Moment parse_moment(std::string_view text, TypeId type, const Context& context) {
-  std::optional<Moment> iso;
-  if (type != TypeId::kTime) {
-    iso = text.size() == 10 ? parse_iso_date(text) : parse_iso(text);
+  Moment moment;
+  if (type == TypeId::kTime || !(text.size() == 10 ? parse_iso_date : parse_iso)(text, moment)) {
+    moment = read_moment(text, type, context);
   }
-  return iso ? *iso : read_moment(text, type, context);
+  return moment;
 }
 
 std::int64_t to_timestamp(const Moment& moment, int offset, std::string_view text) {
