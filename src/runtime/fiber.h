@@ -3,6 +3,7 @@
 
 #include <absl/functional/any_invocable.h>
 
+#include <algorithm>
 #include <boost/intrusive/list_hook.hpp>
 #include <boost/intrusive/set_hook.hpp>
 #include <memory>
@@ -37,7 +38,18 @@ class Fiber final : public Task,
   void suspend() { context_.suspend(); }
 
   Work kind() const {
-    return worked < kMiddleWork ? Work::kFresh : worked < kLongWork ? Work::kMiddle : Work::kLong;
+    if (worked >= kLongWork) {
+      return Work::kLong;
+    }
+    return worked >= kMiddleWork || costliness_ > kCostlyRequest ? Work::kMiddle : Work::kFresh;
+  }
+
+  // A fiber whose requests are often costly starts each in the middle. If its cheap ones went
+  // first, then on a saturated worker its costly ones would do all the waiting.
+  void begin_request() {
+    const int change = worked >= kMiddleWork ? kCostlyRequest : -1;
+    costliness_ = std::clamp(costliness_ + change, 0, 4 * kCostlyRequest);
+    worked = keeps_place_until = {};
   }
 
   // These belong to the worker.
@@ -50,6 +62,9 @@ class Fiber final : public Task,
   Deadline timer = kNever;
 
  private:
+  // So many cheap requests make up for a costly one. One alone changes nothing.
+  static constexpr int kCostlyRequest = 24;
+
   void block(Deadline deadline) override;
   bool make_runnable(Turn new_turn) override;
   void signal() override;
@@ -59,6 +74,7 @@ class Fiber final : public Task,
   std::shared_ptr<Worker> worker_;
   absl::AnyInvocable<void()> body_;
   Context context_;
+  int costliness_ = 0;
 };
 
 }  // namespace baton::runtime

@@ -126,7 +126,7 @@ void yield_if_due() {
 
 void begin_short_work() {
   if (Fiber* fiber = Fiber::running()) {
-    fiber->worked = fiber->keeps_place_until = {};
+    fiber->begin_request();
   }
 }
 

@@ -57,6 +57,22 @@ TEST_F(RunQueueTest, EachKindKeepsItsShareHoweverManyOthersThereAre) {
   EXPECT_NEAR(slices[Work::kLong], 400, 5);
 }
 
+TEST_F(RunQueueTest, OnlyRepeatedCostlyRequestsSendASessionsCheapOnesToTheMiddle) {
+  Fiber session(nullptr, [] {});
+  const auto after_requests = [&](int count, Duration each) {
+    for (; count > 0; --count) {
+      session.worked = each;
+      session.begin_request();
+    }
+    return session.kind();
+  };
+  EXPECT_EQ(after_requests(1, kLongWork), Work::kFresh);
+  EXPECT_EQ(after_requests(9, 0us), Work::kFresh);
+  EXPECT_EQ(after_requests(1, kMiddleWork), Work::kMiddle);
+  EXPECT_EQ(after_requests(1000, kMiddleWork), Work::kMiddle);
+  EXPECT_EQ(after_requests(100, 0us), Work::kFresh);
+}
+
 TEST_F(RunQueueTest, AMiddleRequestKeepsItsPlaceForOneTurn) {
   const Fiber& first = add(kMiddleWork);
   const Fiber& second = add(kMiddleWork);
