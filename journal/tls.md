@@ -39,3 +39,5 @@ the test checks their size instead.
 
 [docs/security.md](../docs/security.md#what-tls-costs) has the figures. Reports hardly notice, and one-row
 reads lose a third, so the cost is for each message and not for each byte.
+In a profile of a node under such reads, libssl and libcrypto took 11% of the time, spread over many small
+functions, and the kernel 62%. Nothing in that looked worth working around.

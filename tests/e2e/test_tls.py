@@ -17,6 +17,7 @@ from driver.processes import free_ports, run
 from harness import wait_until
 
 SSL_REQUEST = struct.pack("!ii", 8, 80877103)
+TLS_ALERT = b"\x15"
 
 
 def login(env, **changes):
@@ -67,6 +68,12 @@ def test_nothing_but_a_cancel_request_is_taken_in_clear(start_cluster):
     with socket.create_connection(("127.0.0.1", node.port)) as client:
         client.sendall(SSL_REQUEST + b"smuggled")
         assert b"unencrypted data after SSL request" in client.recv(1000)
+    for hello in (b"GET / HTTP/1.1\r\n\r\n", b"\x16\x03\x01\x00\x20\x01" + bytes(range(99))):
+        with socket.create_connection(("127.0.0.1", node.port)) as client:
+            client.sendall(SSL_REQUEST)
+            assert client.recv(1) == b"S"
+            client.sendall(hello)
+            assert client.makefile("rb").read()[:1] in (b"", TLS_ALERT)
     with contextlib.closing(login(env)) as sleeper:
         sleeper.pgconn.send_query(b"SELECT pg_sleep(1000)")
         wait_until(lambda: node.rows("SELECT FROM pg_stat_activity WHERE state = 'active' AND "

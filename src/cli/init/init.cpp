@@ -162,7 +162,8 @@ void write_shared_files(const InitOptions& options, const std::vector<Machine>& 
   first.tls->authority = fs::absolute(options.folder) / kIssuedFiles.authority;
   cluster::write_private_file(
       options.folder / "env",
-      client_env(first, password) + "export PGTARGETSESSIONATTRS=read-write\n");
+      client_env(first, password) +
+          "export PGTARGETSESSIONATTRS=read-write\nexport PGCONNECT_TIMEOUT=2\n");
 }
 
 void write_node(const server::Config& config, const fs::path& folder) {
