@@ -1,11 +1,17 @@
 #include "pages/prefetcher.h"
 
+#include <algorithm>
+
 #include "log/background.h"
 
 namespace baton::pages {
 namespace {
 
-constexpr std::size_t kMostThreads = 32;
+// A thread takes about 150 kB outside the pool, so a short queue, which means a small pool, has
+// few.
+std::size_t most_threads(std::size_t capacity) {
+  return std::clamp<std::size_t>(capacity / 128, 3, 32);
+}
 
 }  // namespace
 
@@ -24,7 +30,7 @@ void Prefetcher::add(PageId page) {
     return;
   }
   queue_.push_back(page);
-  if (queue_.size() > idle_threads_ && threads_.size() < kMostThreads) {
+  if (queue_.size() > idle_threads_ && threads_.size() < most_threads(capacity_)) {
     threads_.push_back(log::start_thread("prefetcher", [this] { run(); }));
   }
   lock.unlock();
