@@ -34,7 +34,6 @@ from driver.processes import ROOT, RunError, run, started
 
 FAULTS = ("kill-primary", "pause-primary", "switchover", "kill-sync", "pause-sync", "kill-replica",
           "pause-replica", "join-replica", "none")
-LOAD_SECONDS = 2  # Before the fault.
 AWAY_SECONDS = 1.5  # For a replica.
 PATIENCE_SECONDS = 120
 
@@ -90,7 +89,9 @@ class Lab:
         self.folder = folder
         self.cleanup = cleanup
         self.probes = Probes()
-        self.up = BatonUp(options.baton, folder / "cluster", 3, [f"--memory={options.memory}"])
+        self.up = BatonUp(options.baton, folder / "cluster", 3, [
+            f"--memory={options.memory}",
+            f"--replica-memory={options.replica_memory or options.memory}"])
         self.up.start()
         cleanup.callback(self.up.stop)
         cluster = self.up.cluster()
@@ -102,7 +103,7 @@ class Lab:
         cluster = self.up.cluster()
         of_primary = fault.endswith("primary") or fault == "switchover"
         with self.writers(cluster) as writers:
-            time.sleep(LOAD_SECONDS - 0.2)
+            time.sleep(self.options.load_seconds - 0.2)
             with self.probes.running(cluster) if of_primary else contextlib.nullcontext():
                 time.sleep(0.2)
                 start = time.time()
@@ -215,6 +216,8 @@ def main() -> int:
     parser.add_argument("--rate", type=int, default=40_000, help="0 for as fast as they can")
     parser.add_argument("--accounts", type=int, default=100_000)
     parser.add_argument("--memory", default="2GB", help="of each of the four nodes")
+    parser.add_argument("--replica-memory", help="less for the first replicas, to slow replay")
+    parser.add_argument("--load-seconds", type=float, default=2, help="before each fault")
     parser.add_argument("--baton", type=Path, default=ROOT / "build" / "baton")
     parser.add_argument("--verbose", action="store_true", help="print each trial")
     options = parser.parse_args()

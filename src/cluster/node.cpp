@@ -17,9 +17,6 @@ namespace {
 using nlohmann::json;
 using namespace std::chrono_literals;
 
-// A node that is not a voter has nothing to say, and only looks at etcd now and then.
-constexpr Duration kIdleStep = 100ms;
-
 Incarnation new_incarnation() {
   std::random_device random;
   return Incarnation{std::uniform_int_distribution<std::uint64_t>(1)(random)};
@@ -136,8 +133,7 @@ void Node::drive(const std::stop_token& stop) {
       send(*orders.beacon);
       lock.lock();
     }
-    changed_.wait_for(lock, stop, is_voter() ? kBeaconInterval / 2 : kIdleStep,
-                      [this] { return step_due_; });
+    changed_.wait_for(lock, stop, orders.longest_pause, [this] { return step_due_; });
   }
 }
 

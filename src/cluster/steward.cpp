@@ -89,6 +89,7 @@ void Steward::obey(const Orders& orders, const Names& voters, const std::string&
   if (store_ && orders.duty.lead) {
     store_->set_read_lease(orders.lease);
     store_->log().set_replicas_full(orders.voters_full);
+    store_->log().set_allowance(orders.allowance);
   }
   if (!orders_ || orders_->duty != orders.duty) {
     if (upstream_ != nullptr) {
@@ -209,7 +210,7 @@ void Steward::note_damage() {
   if (folder_.damaged()) {
     return;
   }
-  spdlog::error("this node's data is damaged, and will be replaced with a copy of the primary's");
+  spdlog::error("this node's data is damaged, and will be replaced with a copy of a peer's");
   folder_.set_damaged(true);
   const std::scoped_lock lock(mutex_);
   if (upstream_ != nullptr) {

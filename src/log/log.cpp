@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "base/check.h"
 #include "base/error.h"
+#include "base/schedule_point.h"
 #include "log/frame.h"
 #include "log/tail.h"
 
@@ -218,6 +219,24 @@ Lsn Log::flush() {
 void Log::acknowledge(Lsn position) {
   CHECK(role_.load() != Role::kFollower, "only a primary takes acknowledgements");
   learn_from_peer(position);
+}
+
+void Log::set_allowance(std::optional<Lsn> end) {
+  if (const Lsn next = end.value_or(Lsn{}); allowance_.load() != next) {
+    allowance_.store(next);
+    allowances_.advance(allowances_.value() + 1);
+  }
+}
+
+void Log::await_allowance() {
+  while (allowance_.load() != Lsn{}) {
+    const std::uint64_t seen = allowances_.value();
+    if (const Lsn end = allowance_.load(); end == Lsn{} || appended() <= end) {
+      return;
+    }
+    schedule_point("log.over_allowance");
+    allowances_.wait(seen + 1, kNever, runtime::Interruptible::kYes);
+  }
 }
 
 void Log::follow_saved(Lsn position) {

@@ -88,6 +88,10 @@ class Log {
   // Whether no synchronous replica has room for more log. Writers look before they add data.
   void set_replicas_full(bool full) { replicas_full_ = full; }
   bool replicas_full() const { return replicas_full_.load(std::memory_order_relaxed); }
+  // While the log is longer than its allowance, await_allowance() waits, interruptibly. Appending
+  // itself never does, since its callers hold latches. One thread sets it.
+  void set_allowance(std::optional<Lsn> end);
+  void await_allowance();
 
   // ---- On a follower, from one thread at a time ----
 
@@ -155,6 +159,8 @@ class Log {
 
   const std::function<void()> on_damage_;
   std::atomic<bool> replicas_full_ = false;
+  std::atomic<Lsn> allowance_{};  // Zero for no limit.
+  runtime::Watermark allowances_;
   ControlFile control_;
   Segments segments_;
   Holds holds_;

@@ -6,7 +6,6 @@
 #include <limits>
 
 #include "base/error.h"
-#include "base/schedule_point.h"
 #include "pages/folder_copy.h"
 #include "runtime/thread.h"
 
@@ -18,6 +17,8 @@ using namespace std::chrono_literals;
 constexpr Duration kReportInterval = 100ms;
 // There may be a thousand replicas below the roots, and the primary hears from every one.
 constexpr Duration kRelayedStandingInterval = 350ms;
+// Beyond this much unreplayed log, a replica leaves the rest with its source.
+constexpr std::uint64_t kMostBacklogBytes = 1 << 30;
 constexpr Duration kConfirmationLimit = 10s;  // Long enough for a failover.
 
 Answer ask(Channel& channel, const Request& request) {
@@ -64,7 +65,6 @@ void Follower::follow(Channel& channel, const Answer& place, Relay& relay, Durat
   bool was_level = false;
   Lsn acknowledged{};
   Deadline report_due{};
-  ReplayBrake brake;
   while (true) {
     const Batch batch = Batch::read(channel.receive(after(silence)));
     set_synchronous(batch.synchronous);
@@ -88,20 +88,16 @@ void Follower::follow(Channel& channel, const Answer& place, Relay& relay, Durat
     if (place.guest && !behind && batch.level && !batch.synchronous && !awaits_confirmation()) {
       return;
     }
-    if (!behind) {
-      let_replay_catch_up(brake);
+    if (!behind && !batch.synchronous) {
+      let_replay_catch_up();
     }
   }
 }
 
 // Each wait is short, so that reports go on and a closed channel is noticed.
-void Follower::let_replay_catch_up(ReplayBrake& brake) {
-  const Lsn replayed = store_.published();
-  const Deadline now = Clock::now();
-  const std::uint64_t limit = synchronous_ ? kVoterBacklogBytes : kReplicaBacklogBytes;
-  if (const Lsn wanted = brake.wanted(log_.saved(), replayed, limit, now); wanted > replayed) {
-    schedule_point("follower.braking");
-    store_.wait_published(wanted, now + kHeartbeat);
+void Follower::let_replay_catch_up() {
+  if (const Lsn saved = log_.saved(); saved > store_.published() + kMostBacklogBytes) {
+    store_.wait_published(Lsn{raw(saved) - kMostBacklogBytes}, after(kHeartbeat));
   }
 }
 

@@ -1,8 +1,8 @@
 // A replica's end of replication, for the life of one Store and through any number of primaries
 // and relays.
 //
-// The thread that receives log also syncs and acknowledges it, and never waits for queries. It
-// waits for replay only when that stays far behind: see replay_brake.h.
+// The thread that receives log also syncs and acknowledges it, and never waits for queries. While
+// commits depend on it, it never waits for replay either.
 #pragma once
 
 #include <atomic>
@@ -14,7 +14,6 @@
 #include "replication/channel.h"
 #include "replication/messages.h"
 #include "replication/relay.h"
-#include "replication/replay_brake.h"
 #include "runtime/sync.h"
 #include "txn/store.h"
 
@@ -50,7 +49,7 @@ class Follower {
     bool said_ready = false;
   };
 
-  void let_replay_catch_up(ReplayBrake& brake);
+  void let_replay_catch_up();
   void set_synchronous(bool synchronous);
   void take(const Batch& batch, std::uint64_t placement);
   void acknowledge();

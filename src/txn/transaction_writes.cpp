@@ -23,6 +23,7 @@ void require_room(const Core& core, TreeId tree) {
                    here ? "the disk is full" : "the synchronous replicas' disks are full")
         .with_hint("Writes are taken again as soon as there is room.");
   }
+  core.log.await_allowance();
 }
 
 }  // namespace

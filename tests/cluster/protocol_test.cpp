@@ -153,6 +153,17 @@ TEST_P(Failover, OfTwoEqualLogsTheOneWithLessToReplayIsElected) {
   EXPECT_EQ(world.primary(), &n2);
 }
 
+TEST_P(Failover, AnIdleClusterKeepsItsLeaseAndFailsOverAsQuickly) {
+  world.writing = false;
+  world.run_for(2s);
+  EXPECT_FALSE(world.run_until([&] { return world.primary() != &n0; }, 10s));
+  const std::uint64_t beacons = world.beacons;
+  world.run_for(3s);
+  EXPECT_LE(world.beacons - beacons, 3 * (1 + 3300ms / kQuietBeaconInterval));
+  world.kill(n0);
+  EXPECT_TRUE(resumes_within(1s));
+}
+
 TEST_P(Failover, OneVoterAloneCannotDeposeThePrimary) {
   world.cuts = {{"n0", "n1"}, {"n1", "n0"}};
   EXPECT_TRUE(keeps_saving_for(30s));

@@ -54,20 +54,27 @@ TEST_F(Replication, ACommitIsOnTheVotersDiskWhenItReturnsAndReachesEveryReplica)
   }
 }
 
-TEST_F(Replication, AVoterWhoseReplayStaysBehindHoldsBackTheLogButStillSavesIt) {
-  std::atomic<bool> stuck = true;
-  std::atomic<bool> braked = false;
-  const ScheduleHook replaying("replay.before_record", [&] { stuck.wait(true); });
-  const ScheduleHook braking("follower.braking", [&] { braked = true; });
-  for (int batch = 0; voter.log().saved() < voter.store->published() + kVoterBacklogBytes;) {
-    primary.put_batch(batch++);
-  }
-  EXPECT_TRUE(eventually([&] { return primary.put("key", "more") != Lsn{} && braked; }));
-  const Lsn commit = primary.put("key", "last");
-  stuck = false;
-  stuck.notify_all();
-  EXPECT_EQ(voter.get_at(commit, "key"), "last");
-  EXPECT_EQ(replica.get_at(commit, "key"), "last");
+TEST_F(Replication, WritersWaitWhileTheLogIsLongerThanItsAllowance) {
+  std::atomic<int> waits = 0;
+  const ScheduleHook waiting("log.over_allowance", [&] { ++waits; });
+  const Lsn end = primary.log().appended();
+  primary.log().set_allowance(Lsn{raw(end) - 2});
+  const std::jthread writer([&] { primary.put("key", "late"); });
+  EXPECT_TRUE(eventually([&] { return waits == 1; }));
+  primary.log().set_allowance(Lsn{raw(end) - 1});
+  EXPECT_TRUE(eventually([&] { return waits == 2; }));
+  EXPECT_EQ(primary.log().appended(), end);
+  primary.log().set_allowance(end);
+}
+
+TEST_F(Replication, AVoterThatIsNoLongerFedKeepsUpAndSavesOnceItIsAgain) {
+  primary.feed->set_voters({"voter", "replica"}, {"replica"}, {"voter", "replica"});
+  const Lsn first = primary.put("key", "without");
+  EXPECT_EQ(voter.get_at(first, "key"), "without");
+  replica.disconnect();
+  const Lsn end = write_unsaved();
+  primary.feed->set_voters({"voter", "replica"}, {"voter", "replica"}, {"voter", "replica"});
+  EXPECT_TRUE(primary.log().wait_saved(end, soon(), Interruptible::kNo));
 }
 
 TEST_F(Replication, AFollowerThatIsNotCountedSavesNothingUntilItIs) {

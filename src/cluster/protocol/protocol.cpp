@@ -12,7 +12,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kLongestStep = 250ms;
-constexpr Duration kBeaconLifetime = 500ms;
 constexpr Duration kHurriedBeaconInterval = 3ms;
 constexpr Duration kCandidacyLimit = 3s;
 constexpr Duration kVouchLifetime = 30s;
@@ -212,6 +211,7 @@ Orders Protocol::step(const Facts& facts, Deadline now) {
       orders.counted = tenure_->counted();
       orders.fed = tenure_->fed();
       orders.lease = tenure_->lease(awake_);
+      orders.allowance = tenure_->allowance();
       orders.voters_full = are_all_full(orders.counted);
       orders.lapsed = lapsed_;
     } else if (stance_ == Stance::kLeaderless) {
@@ -219,7 +219,13 @@ Orders Protocol::step(const Facts& facts, Deadline now) {
     }
     orders.duty = duty();
     orders.serve = may_serve(facts);
-    orders.beacon = beacon_if_due(own, now);
+    const Duration interval = beacon_interval(facts, now);
+    orders.beacon = beacon_if_due(own, interval, now);
+    if (is_voter()) {
+      orders.longest_pause = interval == kQuietBeaconInterval
+                                 ? last_beacon_at_ + interval - now
+                                 : std::min(interval, kBeaconInterval / 2);
+    }
   }
   orders.request = request_if_due(std::move(proposal), facts, now);
   return orders;
@@ -319,14 +325,26 @@ Beacon Protocol::describe(const Facts& facts, Deadline now) const {
           .lease_granted = promise_.holder.epoch == record_.epoch ? promise_.asked : 0};
 }
 
-std::optional<Beacon> Protocol::beacon_if_due(Beacon beacon, Deadline now) {
+// A beacon is also how a voter finds that the primary's port is closed.
+Duration Protocol::beacon_interval(const Facts& facts, Deadline now) const {
+  if (now < hurry_until_) {
+    return kHurriedBeaconInterval;
+  }
+  const bool settled = tenure_ ? stance_ == Stance::kLeading && !tenure_->switching_over()
+                               : stance_ == Stance::kFollowing && facts.connected;
+  const bool quiet = settled && facts.tip == last_beacon_.tip && facts.replayed == facts.tip.end;
+  return quiet && awake_ - last_change_ > kLease ? kQuietBeaconInterval : kBeaconInterval;
+}
+
+std::optional<Beacon> Protocol::beacon_if_due(Beacon beacon, Duration interval, Deadline now) {
   const auto news = [](const Beacon& b) {
     return std::tuple(b.record.revision, b.stance, b.fenced, b.trusted, b.promised);
   };
-  // A beacon is also how a voter finds that the primary's port is closed.
-  const Duration interval = now < hurry_until_ ? kHurriedBeaconInterval : kBeaconInterval;
   if (!is_voter() || (now < last_beacon_at_ + interval && news(beacon) == news(last_beacon_))) {
     return std::nullopt;
+  }
+  if (beacon.tip != last_beacon_.tip || news(beacon) != news(last_beacon_)) {
+    last_change_ = awake_;
   }
   beacon.sequence = last_beacon_.sequence + 1;
   last_beacon_ = beacon;

@@ -34,7 +34,7 @@ class Protocol {
   // For a short while, an election needs no proof once these voters take part.
   void vouch(Names disks);
 
-  // Call after every event, and at least once in each kBeaconInterval.
+  // Call after every event, and after Orders::longest_pause.
   Orders step(const Facts& facts, Deadline now);
 
   // Its revision is zero until etcd has answered.
@@ -66,7 +66,8 @@ class Protocol {
   void count_votes(const Beacon& own);
   std::optional<Record> nominate(const Beacon& own);
   Beacon describe(const Facts& facts, Deadline now) const;
-  std::optional<Beacon> beacon_if_due(Beacon beacon, Deadline now);
+  Duration beacon_interval(const Facts& facts, Deadline now) const;
+  std::optional<Beacon> beacon_if_due(Beacon beacon, Duration interval, Deadline now);
   std::optional<RegistryRequest> request_if_due(std::optional<Record> proposal, const Facts& facts,
                                                 Deadline now);
   Duty duty() const;
@@ -98,6 +99,7 @@ class Protocol {
 
   Beacon last_beacon_;
   Deadline last_beacon_at_{};
+  Duration last_change_{};  // Of what the beacons say.
   bool was_connected_ = false;
   Deadline hurry_until_{};
   bool request_in_flight_ = false;

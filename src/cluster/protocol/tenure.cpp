@@ -36,6 +36,7 @@ void Tenure::on_beacon(const Beacon& beacon, Duration awake) {
     return;
   }
   last_heard_ = awake;
+  replay_.on_beacon(beacon, awake);
   const Deadline until = Deadline(Duration(beacon.lease_granted)) + kLease;
   if (Deadline& grant = grants_[beacon.from]; beacon.lease_granted != 0 && until > grant) {
     grant = until;
@@ -82,6 +83,7 @@ void Tenure::step(const Facts& facts, bool etcd_answers, Duration awake) {
   if (change_) {
     advance_change(facts, awake);
   }
+  replay_.step(facts, counted(), awake);
 }
 
 void Tenure::watch_voters(const Facts& facts, Duration awake) {
@@ -143,6 +145,7 @@ Names Tenure::counted() const {
 
 Names Tenure::fed() const {
   Names names = counted();
+  std::erase(names, replay_.benched());
   if (change_ && !contains(names, change_->joining)) {
     names.push_back(change_->joining);
   }

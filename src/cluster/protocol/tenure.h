@@ -10,6 +10,7 @@
 #include <optional>
 #include <string>
 
+#include "cluster/protocol/replay_watch.h"
 #include "cluster/protocol/types.h"
 
 namespace baton::cluster {
@@ -42,6 +43,7 @@ class Tenure {
   Lsn saved() const { return saved_; }
   Names counted() const;
   Names fed() const;
+  std::optional<Lsn> allowance() const { return replay_.allowance(); }
   // A leaving voter's grant is worth nothing, since the next election may not include it.
   Deadline lease(Duration awake) const;
   bool ailing(Duration awake) const;
@@ -78,6 +80,7 @@ class Tenure {
   Lsn stalled_at_{};
   bool at_fault_ = true;  // For the stall, if there is one.
   std::map<std::string, Progress> progress_;
+  ReplayWatch replay_;
   std::optional<Change> change_;
   std::optional<Record> proposal_;
 };

@@ -16,6 +16,8 @@
 namespace baton::cluster {
 
 inline constexpr Duration kBeaconInterval = std::chrono::milliseconds(50);
+inline constexpr Duration kQuietBeaconInterval = 3 * kBeaconInterval;  // With no writes.
+inline constexpr Duration kBeaconLifetime = std::chrono::milliseconds(500);
 // A primary and its voters give each other up after this long without a word.
 inline constexpr Duration kSilenceLimit = std::chrono::seconds(2);
 // A primary reads for kLease after it asked, and the voter that agreed helps to elect nobody for
@@ -132,8 +134,10 @@ struct Orders {
   bool serve = false;
   bool voters_full = false;      // No voter that could save a commit has room for it.
   Deadline lease{};              // A primary answers no read after this.
+  std::optional<Lsn> allowance;  // Writers wait while the log is longer than this.
   std::optional<Beacon> beacon;  // For the other voters in its record.
   std::optional<RegistryRequest> request;
+  Duration longest_pause = kQuietBeaconInterval;  // Before the next step, if nothing happens.
 };
 
 }  // namespace baton::cluster

@@ -106,7 +106,7 @@ void World::take_up_duty(Machine& machine) {
 
 void World::lead(Machine& primary) {
   Process& process = *primary.process;
-  if (process.open() && chance(0.5)) {
+  if (process.open() && writing && chance(0.5)) {
     primary.log.insert(primary.log.end(), 1 + random() % 3, process.duty.epoch);
   }
   advance_saved(primary);

@@ -125,6 +125,7 @@ void World::step(Machine& machine) {
     call_etcd(machine, *process.orders.request);
   }
   if (process.orders.beacon) {
+    ++beacons;
     const auto beacon = std::make_shared<const Beacon>(std::move(*process.orders.beacon));
     for (const std::string& voter : beacon->record.voters) {
       if (voter != machine.name) {

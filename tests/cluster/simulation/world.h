@@ -105,6 +105,8 @@ class World {
   Weather weather;
   std::set<std::pair<std::string, std::string>> cuts;  // From and to: a machine's name, or "etcd".
   RegistryState etcd;
+  bool writing = true;
+  std::uint64_t beacons = 0;
 
   // A deliberate bug, to show that the checks can fail.
   bool catch_up_only_to_saved = false;
