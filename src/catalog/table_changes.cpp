@@ -1,0 +1,228 @@
+// How a TableWriter updates and deletes rows.
+#include <algorithm>
+
+#include "catalog/table_writer_impl.h"
+#include "catalog/unfinished_index.h"
+
+namespace baton::catalog {
+namespace {
+
+using txn::Basis;
+using txn::Outcome;
+using types::Value;
+using Row = std::span<const Value>;
+
+bool differ(Columns columns, Row before, Row after) {
+  return std::ranges::any_of(
+      columns, [&](ColumnPosition column) { return !before[column].identical(after[column]); });
+}
+
+LargeValueSource source_for(const WriteContext& context, Basis basis) {
+  return basis == Basis::kView ? LargeValueSource(context.view)
+                               : LargeValueSource(context.transaction());
+}
+
+}  // namespace
+
+TableWriter::Impl::Duties TableWriter::Impl::plan_update() {
+  Duties duties;
+  std::vector<ColumnPosition> read;
+  bool any = false;
+  const auto touched = [&](Columns columns, bool regardless = false) {
+    if (!regardless && !overlap(columns, assigned_)) {
+      return false;
+    }
+    merge_columns(read, columns);
+    any = true;
+    return true;
+  };
+  duties.may_move = primary_key_ != nullptr && touched(primary_key_->uses);
+  for (IndexEntries& index : indexes_) {
+    if (touched(index.index().uses, duties.may_move)) {
+      duties.indexes.push_back(&index);
+    }
+  }
+  for (CompiledCheck& check : checks_) {
+    if (touched(check.check->uses, !check.check->validated)) {
+      duties.checks.push_back(&check);
+    }
+  }
+  for (ParentCheck& parent : parents_) {
+    if (touched(parent.key().columns)) {
+      duties.parents.push_back(&parent);
+    }
+  }
+  for (ChildAction& child : children_) {
+    if (touched(child.key().parent_columns)) {
+      duties.children.push_back(&child);
+    }
+  }
+  if (any) {
+    duties.reader.emplace(table_, read);
+  }
+  return duties;
+}
+
+TableWriter::Impl::Duties TableWriter::Impl::plan_erase() {
+  Duties duties;
+  std::vector<ColumnPosition> read;
+  for (const IndexEntries& index : indexes_) {
+    merge_columns(read, index.index().uses);
+  }
+  for (const ChildAction& child : children_) {
+    merge_columns(read, child.key().parent_columns);
+  }
+  if (!read.empty()) {
+    duties.reader.emplace(table_, read);
+  }
+  return duties;
+}
+
+void TableWriter::Impl::assign(Row values) {
+  after_ = before_;
+  for (std::size_t i = 0; i < assigned_.size(); ++i) {
+    after_[assigned_[i]] = values[i];
+  }
+}
+
+void TableWriter::Impl::check_update(const WriteContext& context, const txn::Entry& old, Row values,
+                                     Basis basis) {
+  // An error shows the whole row, which an update does not otherwise decode.
+  const auto whole_row = [&]() -> Row {
+    RowReader(table_, table_.live_columns())
+        .read_row(old, source_for(context, basis), context.arena, before_);
+    assign(values);
+    return after_;
+  };
+  for (std::size_t i = 0; i < assigned_.size(); ++i) {
+    if (values[i].is_null() && table_.columns[assigned_[i]].not_null) [[unlikely]] {
+      throw violations(context).null_in(assigned_[i], whole_row());
+    }
+  }
+  for (CompiledCheck* check : update_->checks) {
+    if (!passes(*check, after_, context.arena)) {
+      throw violations(context).failed_check(*check->check, whole_row());
+    }
+  }
+}
+
+void TableWriter::Impl::erase_entry(const WriteContext& context, IndexEntries& index,
+                                    const txn::Entry& entry) {
+  txn::Transaction& transaction = context.transaction();
+  const Index& shape = index.index();
+  if (!shape.readable) {
+    UnfinishedIndex(transaction, table_, index).remove(entry);
+  } else if (transaction.erase(context.view, shape.tree, entry.key, Basis::kNewest, found_) !=
+             Outcome::kDone) [[unlikely]] {
+    throw SqlError(sqlstate::kIndexCorrupted, "index \"{}\" lacks the entry of a row", shape.name);
+  }
+}
+
+Outcome TableWriter::Impl::update(const WriteContext& context, const txn::Entry& old, Row values,
+                                  Basis basis, std::string& newest) {
+  if (!update_) [[unlikely]] {
+    update_.emplace(plan_update());
+  }
+  if (update_->reader) {
+    update_->reader->read_row(old, source_for(context, basis), context.arena, before_);
+    assign(values);
+  }
+  check_update(context, old, values, basis);
+  const txn::Entry changed{update_->may_move ? encoder_.key(context, after_) : old.key,
+                           encoder_.encode_changed(context, old, assigned_, values)};
+  const Outcome outcome = write_update(context, old, changed, basis, newest);
+  if (outcome == Outcome::kDone) {
+    if (recorder_) {
+      recorder_->update(context, old, source_for(context, basis), changed, encoder_.added());
+    }
+    encoder_.write_large_values(context);
+    follow_update(context, old.key, changed.key);
+  }
+  return outcome;
+}
+
+Outcome TableWriter::Impl::write_update(const WriteContext& context, const txn::Entry& old,
+                                        const txn::Entry& changed, Basis basis,
+                                        std::string& newest) {
+  txn::Transaction& transaction = context.transaction();
+  if (update_->may_move && changed.key != old.key) {
+    const Outcome outcome =
+        transaction.erase(context.view, table_.tree, old.key, basis, newest, changed.key);
+    if (outcome == Outcome::kDone) {
+      insert_row(context, after_, changed);
+    }
+    return outcome;
+  }
+  // Changing a referenced key has to wait for the transactions that rely on it.
+  if (std::ranges::any_of(update_->children, [&](const ChildAction* child) {
+        return child->takes_key(before_, after_);
+      })) {
+    const Outcome outcome =
+        transaction.lock(context.view, table_.tree, old.key, txn::LockMode::kUpdate,
+                         txn::WaitPolicy::kWait, basis, newest);
+    if (outcome != Outcome::kDone) {
+      return outcome;
+    }
+  }
+  return transaction.update(context.view, table_.tree, old.key, changed.value, basis, newest);
+}
+
+void TableWriter::Impl::follow_update(const WriteContext& context, std::string_view old_key,
+                                      std::string_view new_key) {
+  for (IndexEntries* index : update_->indexes) {
+    const auto was = index->entry_of(before_, old_key, context.arena, old_entry_);
+    const auto now = index->entry_of(after_, new_key, context.arena, new_entry_);
+    if (was && now && old_entry_ == new_entry_) {
+      continue;
+    }
+    if (was) {
+      erase_entry(context, *index, *was);
+    }
+    if (now) {
+      insert_entry(context, *index, after_, *now);
+    }
+  }
+  for (ParentCheck* parent : update_->parents) {
+    if (differ(parent->key().columns, before_, after_)) {
+      parent->check(context, after_);
+    }
+  }
+  ++changed_rows_;
+  for (ChildAction* child : update_->children) {
+    if (child->takes_key(before_, after_)) {
+      child->note(changed_rows_, before_, after_);
+    }
+  }
+}
+
+Outcome TableWriter::Impl::erase(const WriteContext& context, const txn::Entry& old, Basis basis,
+                                 std::string& newest) {
+  if (!erase_) [[unlikely]] {
+    erase_.emplace(plan_erase());
+  }
+  if (erase_->reader) {
+    erase_->reader->read_row(old, source_for(context, basis), context.arena, before_);
+  }
+  const Outcome outcome =
+      context.transaction().erase(context.view, table_.tree, old.key, basis, newest);
+  if (outcome != Outcome::kDone) {
+    return outcome;
+  }
+  if (recorder_) {
+    recorder_->erase(context, old, source_for(context, basis));
+  }
+  encoder_.discard(old.value);
+  encoder_.write_large_values(context);
+  for (IndexEntries& index : indexes_) {
+    if (const auto entry = index.entry_of(before_, old.key, context.arena, old_entry_)) {
+      erase_entry(context, index, *entry);
+    }
+  }
+  ++changed_rows_;
+  for (ChildAction& child : children_) {
+    child.note(changed_rows_, before_, {});
+  }
+  return outcome;
+}
+
+}  // namespace baton::catalog

@@ -1,0 +1,189 @@
+// How a TableWriter adds rows and their index entries.
+#include <algorithm>
+
+#include "base/check.h"
+#include "catalog/table_writer_impl.h"
+#include "catalog/unfinished_index.h"
+
+namespace baton::catalog {
+namespace {
+
+SqlError stale_entry(const Index& index) {
+  return {sqlstate::kIndexCorrupted, "index \"{}\" has an entry for a row that is gone",
+          index.name};
+}
+
+}  // namespace
+
+void TableWriter::Impl::check_new_row(const WriteContext& context, Row row) {
+  for (const ColumnPosition column : required_) {
+    if (row[column].is_null()) [[unlikely]] {
+      throw violations(context).null_in(column, row);
+    }
+  }
+  for (CompiledCheck& check : checks_) {
+    if (!passes(check, row, context.arena)) {
+      throw violations(context).failed_check(*check.check, row);
+    }
+  }
+}
+
+void TableWriter::Impl::insert_row(const WriteContext& context, Row row, const txn::Entry& entry) {
+  if (context.transaction().insert(context.view, table_.tree, entry.key, entry.value)) [[likely]] {
+    return;
+  }
+  CHECK(primary_key_ != nullptr, "table {} was given a row number twice", table_.oid);
+  IndexEntries primary(table_, *primary_key_, compiler_);
+  throw violations(context).duplicate(*primary_key_, primary.parts_of(row, context.arena));
+}
+
+void TableWriter::Impl::insert_entry(const WriteContext& context, IndexEntries& index, Row row,
+                                     std::string_view row_key) {
+  if (const auto entry = index.entry_of(row, row_key, context.arena, new_entry_)) {
+    insert_entry(context, index, row, *entry);
+  }
+}
+
+void TableWriter::Impl::insert_entry(const WriteContext& context, IndexEntries& index, Row row,
+                                     const txn::Entry& entry) {
+  const Index& shape = index.index();
+  txn::Transaction& transaction = context.transaction();
+  if (shape.readable ? transaction.insert(context.view, shape.tree, entry.key, entry.value)
+                     : UnfinishedIndex(transaction, table_, index).put(entry)) [[likely]] {
+    return;
+  }
+  if (!shape.unique) {
+    throw stale_entry(shape);
+  }
+  throw violations(context).duplicate(shape, index.parts_of(row, context.arena));
+}
+
+void TableWriter::Impl::finish_insert(const WriteContext& context, Row row,
+                                      const txn::Entry& stored) {
+  if (recorder_) {
+    recorder_->insert(context, stored, encoder_.added());
+  }
+  encoder_.write_large_values(context);
+  for (ParentCheck& parent : parents_) {
+    parent.check(context, row);
+  }
+}
+
+void TableWriter::Impl::insert(const WriteContext& context, Row row) {
+  check_new_row(context, row);
+  const txn::Entry stored{encoder_.key(context, row), encoder_.encode(context, row)};
+  write_row(context, row, stored);
+}
+
+void TableWriter::Impl::write_row(const WriteContext& context, Row row, const txn::Entry& stored) {
+  insert_row(context, row, stored);
+  for (IndexEntries& index : indexes_) {
+    insert_entry(context, index, row, stored.key);
+  }
+  finish_insert(context, row, stored);
+}
+
+void TableWriter::Impl::insert_later(const WriteContext& context, Row row, EntrySink& later) {
+  check_new_row(context, row);
+  const txn::Entry stored{encoder_.key(context, row), encoder_.encode(context, row)};
+  if (!can_hold_back_ || !encoder_.added().empty()) [[unlikely]] {
+    return write_row(context, row, stored);
+  }
+  later.add(0, stored);
+  for (std::size_t i = 0; i < indexes_.size(); ++i) {
+    if (const auto entry = indexes_[i].entry_of(row, stored.key, context.arena, new_entry_)) {
+      later.add(i + 1, *entry);
+    }
+  }
+  for (ParentCheck& parent : parents_) {
+    parent.check(context, row);
+  }
+}
+
+void TableWriter::Impl::write_entries(const WriteContext& context, std::size_t tree,
+                                      std::span<const txn::Entry> entries, std::size_t& written) {
+  const TreeId id = tree == 0 ? table_.tree : indexes_[tree - 1].index().tree;
+  while (!entries.empty()) {
+    const std::size_t count = context.transaction().insert_run(context.view, id, entries);
+    if (count == 0) {
+      throw duplicate(context, tree, entries.front());
+    }
+    for (std::size_t i = 0; tree == 0 && recorder_ && i < count; ++i) {
+      recorder_->insert(context, entries[i], {});
+    }
+    entries = entries.subspan(count);
+    written += count;
+  }
+}
+
+SqlError TableWriter::Impl::duplicate(const WriteContext& context, std::size_t tree,
+                                      const txn::Entry& entry) {
+  CHECK(tree != 0 || primary_key_ != nullptr, "table {} was given a row number twice", table_.oid);
+  const Index& index = tree == 0 ? *primary_key_ : indexes_[tree - 1].index();
+  if (!index.unique) {
+    return stale_entry(index);
+  }
+  txn::Entry stored = entry;
+  if (tree != 0) {
+    context.transaction().newest_view().read(table_.tree, entry.value, found_);
+    stored = {entry.value, found_};
+  }
+  RowReader(table_, index.uses).read_row(stored, context.transaction(), context.arena, after_);
+  IndexEntries entries(table_, index, compiler_);
+  return violations(context).duplicate(index, entries.parts_of(after_, context.arena));
+}
+
+// Inserts the row's entry in a unique index, or gives the key of the row that has it already.
+std::optional<std::string_view> TableWriter::Impl::claim(const WriteContext& context,
+                                                         const Index& arbiter, Row row,
+                                                         const txn::Entry& stored) {
+  std::optional<txn::Entry> entry = stored;
+  if (!arbiter.is_primary()) {
+    const auto index = std::ranges::find(indexes_, arbiter.oid,
+                                         [](const IndexEntries& each) { return each.index().oid; });
+    entry = index->entry_of(row, stored.key, context.arena, new_entry_);
+  }
+  txn::Transaction& transaction = context.transaction();
+  while (entry && !transaction.insert(context.view, arbiter.tree, entry->key, entry->value)) {
+    if (arbiter.is_primary()) {
+      return stored.key;
+    }
+    if (transaction.newest_view().read(arbiter.tree, entry->key, found_)) {
+      return found_;
+    }
+    runtime::yield_point();
+  }
+  return std::nullopt;
+}
+
+bool TableWriter::Impl::try_insert(const WriteContext& context, Row row,
+                                   std::span<const Index* const> arbiters,
+                                   std::string& conflicting_row_key) {
+  check_new_row(context, row);
+  const txn::Entry stored{encoder_.key(context, row), encoder_.encode(context, row)};
+  const txn::Savepoint start = context.transaction().savepoint();
+  for (const Index* arbiter : arbiters) {
+    if (const auto holder = claim(context, *arbiter, row, stored)) {
+      conflicting_row_key = *holder;
+      if (arbiter != arbiters.front()) {
+        context.transaction().rollback_to(start);
+      }
+      return false;
+    }
+  }
+  const auto claimed = [&](const Index* index) {
+    return std::ranges::find(arbiters, index) != arbiters.end();
+  };
+  if (!claimed(primary_key_)) {
+    insert_row(context, row, stored);
+  }
+  for (IndexEntries& index : indexes_) {
+    if (!claimed(&index.index())) {
+      insert_entry(context, index, row, stored.key);
+    }
+  }
+  finish_insert(context, row, stored);
+  return true;
+}
+
+}  // namespace baton::catalog

@@ -1,0 +1,108 @@
+// The inside of TableWriter, which table_writer.cpp, table_inserts.cpp and table_changes.cpp share.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "catalog/change_recorder.h"
+#include "catalog/child_action.h"
+#include "catalog/column_set.h"
+#include "catalog/index_entries.h"
+#include "catalog/parent_check.h"
+#include "catalog/row_encoder.h"
+#include "catalog/row_reader.h"
+#include "catalog/table_writer.h"
+#include "catalog/violations.h"
+
+namespace baton::catalog {
+
+class TableWriter::Impl {
+ public:
+  using Row = std::span<const types::Value>;
+
+  Impl(const Catalog& catalog, const Table& table, ExpressionCompiler& compiler, Columns assigned);
+
+  void insert(const WriteContext& context, Row row);
+  void insert_later(const WriteContext& context, Row row, EntrySink& later);
+  void write_entries(const WriteContext& context, std::size_t tree,
+                     std::span<const txn::Entry> entries, std::size_t& written);
+  bool try_insert(const WriteContext& context, Row row, std::span<const Index* const> arbiters,
+                  std::string& conflicting_row_key);
+  txn::Outcome update(const WriteContext& context, const txn::Entry& old, Row values,
+                      txn::Basis basis, std::string& newest);
+  txn::Outcome erase(const WriteContext& context, const txn::Entry& old, txn::Basis basis,
+                     std::string& newest);
+  void finish(const WriteContext& context, int depth);
+  void abandon();
+
+ private:
+  struct CompiledCheck {
+    const Check* check;
+    std::unique_ptr<RowExpression> expression;  // Compiled when first run.
+  };
+
+  // The indexes and constraints that one kind of change has to keep, and the columns that they
+  // read.
+  struct Duties {
+    std::vector<IndexEntries*> indexes;
+    std::vector<CompiledCheck*> checks;
+    std::vector<ParentCheck*> parents;
+    std::vector<ChildAction*> children;
+    bool may_move = false;            // The primary key is assigned.
+    std::optional<RowReader> reader;  // Nothing if they read no column.
+  };
+
+  Violations violations(const WriteContext& context) const {
+    return {catalog_, table_, context.printing};
+  }
+  Duties plan_update();
+  Duties plan_erase();
+
+  void check_new_row(const WriteContext& context, Row row);
+  bool passes(CompiledCheck& check, Row row, Arena& arena);
+  void check_update(const WriteContext& context, const txn::Entry& old, Row values,
+                    txn::Basis basis);
+  void assign(Row values);
+
+  void write_row(const WriteContext& context, Row row, const txn::Entry& stored);
+  SqlError duplicate(const WriteContext& context, std::size_t tree, const txn::Entry& entry);
+  void insert_row(const WriteContext& context, Row row, const txn::Entry& entry);
+  void insert_entry(const WriteContext& context, IndexEntries& index, Row row,
+                    std::string_view row_key);
+  void insert_entry(const WriteContext& context, IndexEntries& index, Row row,
+                    const txn::Entry& entry);
+  void erase_entry(const WriteContext& context, IndexEntries& index, const txn::Entry& entry);
+  void finish_insert(const WriteContext& context, Row row, const txn::Entry& stored);
+  std::optional<std::string_view> claim(const WriteContext& context, const Index& arbiter, Row row,
+                                        const txn::Entry& stored);
+  txn::Outcome write_update(const WriteContext& context, const txn::Entry& old,
+                            const txn::Entry& changed, txn::Basis basis, std::string& newest);
+  void follow_update(const WriteContext& context, std::string_view old_key,
+                     std::string_view new_key);
+
+  const Catalog& catalog_;
+  const Table& table_;
+  ExpressionCompiler& compiler_;
+  const std::vector<ColumnPosition> assigned_;
+  const Index* primary_key_;
+  const bool can_hold_back_;
+  RowEncoder encoder_;
+  std::unique_ptr<ChangeRecorder> recorder_;  // Null unless the table is published.
+  std::vector<ColumnPosition> required_;
+  std::vector<IndexEntries> indexes_;  // The secondary ones.
+  std::vector<CompiledCheck> checks_;
+  std::vector<ParentCheck> parents_;
+  std::vector<ChildAction> children_;
+  bool children_interfere_ = false;
+  std::uint64_t changed_rows_ = 0;  // By this statement.
+  std::optional<Duties> update_;
+  std::optional<Duties> erase_;
+
+  std::vector<types::Value> before_;
+  std::vector<types::Value> after_;
+  std::string old_entry_;
+  std::string new_entry_;
+  std::string found_;
+};
+
+}  // namespace baton::catalog
