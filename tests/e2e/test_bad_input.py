@@ -134,3 +134,15 @@ def test_a_bad_start_up_packet(node):
                            (struct.pack("!i", 2**31 - 1), "08P01")]:
         with socket.create_connection(("127.0.0.1", node.port)) as connection:
             assert first_sqlstate(last_words(connection, data)) == sqlstate, data
+
+
+def test_a_duplicate_that_a_load_held_back_is_reported_with_its_line(standalone):
+    rows = [f'{number * 7919 % 5003},{number},"two\nlines"\n' for number in range(1, 5000)]
+    standalone.psql("CREATE TABLE loaded (id int PRIMARY KEY, code int UNIQUE, note text)")
+    for twin, key in (("2916,0,\n", "(id)=(2916)"), ("0,7,\n", "(code)=(7)")):
+        with standalone.connect() as session, pytest.raises(psycopg.IntegrityError) as error:
+            with session.cursor().copy("COPY loaded FROM STDIN (FORMAT csv)") as copy:
+                copy.write("".join([*rows[:1000], twin, *rows[1000:]]))
+        assert key in error.value.diag.message_detail
+        assert error.value.diag.context == "COPY loaded, line 2001"
+    assert standalone.rows("SELECT count(*) FROM loaded") == [(0,)]

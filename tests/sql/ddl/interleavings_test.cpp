@@ -3,6 +3,8 @@
 
 #include "sql/runner/stop.h"
 #include "support/test_server.h"
+#include "txn/scan.h"
+#include "txn/transaction.h"
 
 namespace baton::test {
 namespace {
@@ -171,6 +173,27 @@ TEST_F(Interleavings, AShapeCachedAcrossARolledBackIndexDoesNotHideTheNextOne) {
   ddl_.run("CREATE INDEX by_n ON t (n)");
   stale.run("EXECUTE add(3001); ALTER TABLE t SET (fillfactor = 90); EXECUTE add(3002); COMMIT");
   expect_index_matches_table();
+}
+
+TEST_F(Interleavings, ACounterLeavesNoRowOnceNothingCanReachIt) {
+  const auto count_counters = [&] {
+    server_.store->clean_up();
+    txn::Transaction reader(*server_.store);
+    const txn::View view = reader.begin_statement(txn::Transaction::Intent::kRead);
+    return txn::Scan(view, txn::kCounterTree, {}, txn::Direction::kForward).next(100).size();
+  };
+  const std::string create = "CREATE TABLE u (n serial); INSERT INTO u DEFAULT VALUES;";
+  const std::size_t before = count_counters();
+  run("BEGIN;" + create + "ROLLBACK");
+  EXPECT_EQ(count_counters(), before);
+  run(create + "TRUNCATE u RESTART IDENTITY; INSERT INTO u DEFAULT VALUES");
+  run("BEGIN; DROP TABLE u; ROLLBACK");
+  ddl_.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+  EXPECT_EQ(count_counters(), before + 2);
+  run("DROP TABLE u");
+  EXPECT_EQ(count_counters(), before + 2);
+  ddl_.run("COMMIT");
+  EXPECT_EQ(count_counters(), before);
 }
 
 TEST_F(Interleavings, ReadersGoOnWhileAnIndexIsBuilt) {
