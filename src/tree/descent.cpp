@@ -135,38 +135,46 @@ std::optional<Path> descend(Forest& forest, TreeId tree, const Target& target, i
 
 void find_leaves(Forest& forest, TreeId tree, std::span<const std::string_view> keys,
                  std::span<std::optional<pages::ReadGuard>> leaves) {
-  struct Search {
-    std::optional<Path> parent;
-    PageId leaf{};
-  };
-  absl::InlinedVector<Search, 16> searches(keys.size());
-  for (std::size_t i = 0; i < keys.size(); ++i) {
-    Search& search = searches[i];
-    search.parent = descend(forest, tree, {keys[i]}, 1);
-    if (search.parent) {
-      search.leaf = look(search.parent->node, {keys[i]}, 0).child;
-      if (!search.parent->node.valid()) {
-        search.parent.reset();
+  std::ranges::fill(leaves, forest.pool.read(root_of(tree)));
+  absl::InlinedVector<PageId, kLookupsInFlight> children(keys.size());
+  const auto for_each_search = [&](const auto& visit) {
+    for (std::size_t i = 0; i < keys.size(); ++i) {
+      if (leaves[i]) {
+        visit(i);
       }
     }
-  }
-  for (const Search& search : searches) {
-    if (const char* leaf = search.parent ? approach(forest.pool, search.leaf) : nullptr) {
-      NodeView(leaf).prefetch_slots();
-    }
-  }
-  for (std::size_t i = 0; i < keys.size(); ++i) {
-    if (const std::optional<Path>& parent = searches[i].parent) {
-      const pages::ReadGuard leaf = forest.pool.read(searches[i].leaf);
-      leaves[i] = parent->node.valid() ? std::optional(leaf) : std::nullopt;
-    }
-  }
-  for (std::size_t i = 0; i < keys.size(); ++i) {
-    if (leaves[i]) {
-      const pages::RacyReads racy;
-      const NodeView node(leaves[i]->data());
-      node.prefetch_entry(node.guess_slot(keys[i]));
-    }
+  };
+  const auto for_each_node = [&](const auto& visit) {
+    const pages::RacyReads racy;
+    for_each_search([&](std::size_t i) { visit(NodeView(leaves[i]->data()), keys[i]); });
+  };
+  // Every search starts from one version of the root, so all are always on the same level.
+  for (int level = 1; level > 0;) {
+    level = 0;
+    for_each_search([&](std::size_t i) {
+      const Step step = look(*leaves[i], {keys[i]}, 0);
+      children[i] = step.child;
+      if (leaves[i]->valid() && step.tree == tree && step.level > 0) {
+        level = step.level - 1;
+      } else {
+        leaves[i].reset();
+      }
+    });
+    for_each_search([&](std::size_t i) {
+      if (const char* child = approach(forest.pool, children[i])) {
+        NodeView(child).prefetch_slot(0);
+      }
+    });
+    for_each_search([&](std::size_t i) {
+      const pages::ReadGuard child = forest.pool.read(children[i]);
+      leaves[i] = leaves[i]->valid() ? std::optional(child) : std::nullopt;
+    });
+    for_each_node([](NodeView node, auto) { node.prefetch_slot(std::max(node.count() - 1, 0)); });
+    for_each_node([](NodeView node, auto key) { node.prefetch_slot(node.estimate_slot(key)); });
+    for_each_node([level](NodeView node, auto key) {
+      const int slot = node.guess_slot(key);
+      level == 0 ? node.prefetch_entry(slot) : node.prefetch_child(std::max(slot - 1, 0));
+    });
   }
 }
 
@@ -200,6 +208,27 @@ bool read_entry(Forest& forest, TreeId tree, std::string_view key, Stamp& stamp,
 
 std::optional<Path> copy_leaf(Forest& forest, TreeId tree, const Target& target, PageBuffer& copy) {
   return copy_node(forest, tree, target, 0, copy);
+}
+
+std::optional<SlotRange> copy_short_range(Forest& forest, TreeId tree, std::string_view lower,
+                                          std::string_view upper, PageBuffer& copy) {
+  constexpr int kMostEntries = 16;
+  const std::optional<Path> path = descend(forest, tree, {lower});
+  if (!path) {
+    return std::nullopt;
+  }
+  const pages::RacyReads racy;
+  const NodeView leaf(path->node.data());
+  const int first = leaf.lower_bound(lower);
+  const int last = std::min(first + kMostEntries, leaf.count() - 1);
+  if (last < first || leaf.key(last) < upper) {
+    return std::nullopt;
+  }
+  int end = first;
+  while (end < last && leaf.key(end) < upper && leaf.copy_entry_to(end, copy.bytes)) {
+    ++end;
+  }
+  return path->node.valid() ? std::optional(SlotRange{first, end}) : std::nullopt;
 }
 
 void read_ahead(Forest& forest, const Path& path, int step) {

@@ -36,6 +36,8 @@ struct Path {
 // The node at `level` that covers the target. None if the tree has been freed or is not that high.
 std::optional<Path> descend(Forest& forest, TreeId tree, const Target& target, int level = 0);
 
+inline constexpr std::size_t kLookupsInFlight = 32;
+
 // Finds each key's leaf and brings the entry towards the CPU, a step for all keys at a time so that
 // their cache misses overlap. A leaf that it would have had to try again for is left as none.
 void find_leaves(Forest& forest, TreeId tree, std::span<const std::string_view> keys,
@@ -52,6 +54,15 @@ bool read_entry(Forest& forest, TreeId tree, std::string_view key, Stamp& stamp,
 
 // Copies the leaf that covers the target. The path's guard tells whether it has changed since.
 std::optional<Path> copy_leaf(Forest& forest, TreeId tree, const Target& target, PageBuffer& copy);
+
+struct SlotRange {
+  int first;
+  int end;
+};
+
+// If the range has only a few entries, all in one leaf, copies just those, as copy_entry_to() does.
+std::optional<SlotRange> copy_short_range(Forest& forest, TreeId tree, std::string_view lower,
+                                          std::string_view upper, PageBuffer& copy);
 
 // Starts loading the leaves that follow (`step` 1) or precede (-1) the path's, if they are on disk.
 void read_ahead(Forest& forest, const Path& path, int step);

@@ -36,19 +36,19 @@ bool is_before(std::string_view a, std::string_view b, Word first_b) {
   return a.size() <= sizeof(Word) || b.size() <= sizeof(Word) ? a.size() < b.size() : a < b;
 }
 
-// The first index from `low` up to `high` that fails the test. It has no branch on the outcome,
-// which no processor could predict.
+// The first index from `low` up to `high` that fails the test. The branches are hard to predict,
+// but on a page that is not in the cache, guessing starts the next miss early.
 template <typename Test>
 int first_failing(int low, int high, const Test& test) {
-  if (low >= high) {
-    return low;
+  while (low < high) {
+    const int middle = (low + high) / 2;
+    if (test(middle)) {
+      low = middle + 1;
+    } else {
+      high = middle;
+    }
   }
-  for (int size = high - low; size > 1;) {
-    const int half = size / 2;
-    low += half & -static_cast<int>(test(low + half - 1));
-    size -= half;
-  }
-  return low + static_cast<int>(test(low));
+  return low;
 }
 
 }  // namespace
@@ -96,9 +96,47 @@ int NodeView::lower_bound(std::string_view wanted) const {
                        precedes);
 }
 
+int NodeView::estimate_slot(std::string_view wanted) const {
+  const int last = std::max(count() - 1, 0);
+  const std::uint32_t head = head_of(wanted);
+  const std::uint32_t least = slots()[0].head;
+  const std::uint32_t greatest = slots()[last].head;
+  if (head <= least || head >= greatest) {
+    return head <= least ? 0 : last;
+  }
+  return static_cast<int>(std::uint64_t{head - least} * last / (greatest - least));
+}
+
+// Steps away from the estimate, twice as far each time, so a poor one at most doubles the search.
 int NodeView::guess_slot(std::string_view wanted) const {
-  return first_failing(
-      0, count(), [this, head = head_of(wanted)](int slot) { return slots()[slot].head < head; });
+  const auto precedes = [this, head = head_of(wanted)](int slot) {
+    return slots()[slot].head < head;
+  };
+  const int end = count();
+  int slot = estimate_slot(wanted);
+  int step = 1;
+  if (slot < end && precedes(slot)) {
+    for (; slot + step < end && precedes(slot + step); step *= 2) {
+      slot += step;
+    }
+    return first_failing(slot + 1, std::min(slot + step, end), precedes);
+  }
+  for (; slot - step >= 0 && !precedes(slot - step); step *= 2) {
+    slot -= step;
+  }
+  return first_failing(std::max(slot - step + 1, 0), slot, precedes);
+}
+
+bool NodeView::copy_entry_to(int slot, char* page) const {
+  const std::size_t start = key(slot).data() - kLengthBytes - page_;
+  const std::size_t end = payload(slot).end() - page_;
+  const std::size_t place = kSlotsOffset + slot * sizeof(Slot);
+  if (start > end || end > kPageBytes || place + sizeof(Slot) > kPageBytes) {
+    return false;
+  }
+  std::copy_n(page_ + place, sizeof(Slot), page + place);
+  std::copy(page_ + start, page_ + end, page + start);
+  return true;
 }
 
 std::string_view NodeView::front() const {

@@ -69,12 +69,19 @@ class NodeView {
   // For fetching an entry ahead of its use. The guess reads only slots, and is right unless keys
   // share their heads.
   int guess_slot(std::string_view key) const;
+  // Reads only the first slot and the last, and is right if the keys between are evenly spread.
+  int estimate_slot(std::string_view key) const;
   void prefetch_slots() const { prefetch_bytes(page_, kPrefetchedSlotBytes); }
   void prefetch_slot(int slot) const {
     prefetch_bytes(page_, 1);
     __builtin_prefetch(slots() + slot);
   }
   void prefetch_entry(int slot) const { prefetch_bytes(key(slot).data(), kPrefetchedEntryBytes); }
+  void prefetch_child(int slot) const { prefetch_bytes(key(slot).end(), 1); }
+
+  // Copies one entry to the same place in another page, where only key() and payload() can read it.
+  // Returns false if the page is changing and the entry would not fit.
+  bool copy_entry_to(int slot, char* page) const;
 
   std::size_t used_bytes() const { return kSlotsOffset + count() * sizeof(Slot) + header().live; }
   std::size_t bytes_of_entries() const { return used_bytes() - empty_bytes(fences()); }

@@ -77,6 +77,9 @@ bool Scan::load_next_leaf() {
   if (upper_ && lower_ >= *upper_) {
     return false;
   }
+  if (leaves_read_ == 0 && upper_ && load_short_range()) {
+    return true;
+  }
   const Target end =
       upper_ ? Target{*upper_, Target::Side::kJustBefore} : Target{.side = Target::Side::kPastAll};
   path_ = tree::copy_leaf(forest, tree_, forward() ? Target{lower_} : end, *leaf_);
@@ -103,6 +106,18 @@ bool Scan::load_next_leaf() {
     }
   }
   return true;
+}
+
+// Copying a whole leaf would take longer than all else that a scan of a few rows does.
+bool Scan::load_short_range() {
+  const auto slots = tree::copy_short_range(view_->core_->forest, tree_, lower_, *upper_, *leaf_);
+  view_->pin().check();
+  if (slots) {
+    slot_ = forward() ? slots->first : slots->end - 1;
+    slots_left_ = slots->end - slots->first;
+    more_leaves_ = notes_dead_leaves_ = false;
+  }
+  return slots.has_value();
 }
 
 void Scan::collect(std::size_t limit) {

@@ -37,6 +37,7 @@ class Scan {
 
   bool forward() const { return direction_ == Direction::kForward; }
   bool load_next_leaf();
+  bool load_short_range();
   void collect(std::size_t limit);
   void find_old_versions();
   void note_if_dead();

@@ -13,9 +13,8 @@
 namespace baton::txn {
 namespace {
 
+using tree::kLookupsInFlight;
 using tree::Stamp;
-
-constexpr std::size_t kLookupsInFlight = 16;
 
 }  // namespace
 

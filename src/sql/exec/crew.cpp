@@ -3,6 +3,7 @@
 #include <exception>
 #include <mutex>
 #include <system_error>
+#include <utility>
 #include <vector>
 
 #include "runtime/idle_workers.h"
@@ -40,7 +41,7 @@ class Crew::Board : public std::enable_shared_from_this<Board> {
       }
     }
     if (error_) {
-      std::rethrow_exception(error_);
+      std::rethrow_exception(std::exchange(error_, nullptr));
     }
     return next_;
   }
