@@ -26,3 +26,18 @@ def test_data_five_times_the_budget(start_cluster):
     payers.check()
     peaks = [peak_resident_mb(node["pid"]) for node in cluster.status()]
     assert max(peaks) <= BUDGET_MB, peaks
+
+
+def test_a_transaction_twice_the_budget_is_streamed(start_cluster):
+    node = start_cluster(replicas=0, memory=f"{BUDGET_MB}MB")
+    rows = 2 * BUDGET_MB * 1024
+    node.psql(f"""CREATE TABLE t (id int PRIMARY KEY, note text); CREATE PUBLICATION p FOR TABLE t;
+                  SELECT pg_create_logical_replication_slot('s', 'pgoutput');
+                  INSERT INTO t SELECT i, repeat('x', 1024) FROM generate_series(1, {rows}) AS i""")
+    end = node.psql("SELECT pg_current_wal_lsn()").strip()
+    output = node.folder / "changes"
+    node.run("pg_recvlogical", "-d", "baton", "--slot=s", "--start", "--no-loop", f"--endpos={end}",
+             "-f", output, "-o", "proto_version=1", "-o", "publication_names=p")
+    assert output.read_bytes().count(b"x" * 1024) == rows
+    output.unlink()
+    assert peak_resident_mb(node.status()[0]["pid"]) <= BUDGET_MB
