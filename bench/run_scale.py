@@ -10,6 +10,7 @@ Each machine runs the steps that concern it, with the same hosts and its own nam
     index    anywhere, once
     pay      anywhere: the writers. They find the primary again if it is lost
     report   on each replica's machine: its share of the report sessions
+    lag      anywhere: how long the replicas take to show a commit
     dump     on every replica's machine at once: one snapshot, whose parts each then verifies
     check    anywhere: the night's invariants, on a replica
     join     on a replica's machine, in place of serve: times a new replica's first answer
@@ -48,7 +49,7 @@ def main() -> int:
     add("--memory", default="4GB", help="serve, join: the node's budget")
     add("--sessions", type=int, default=4, help="this machine's clients or workers")
     add("--rate", type=int, default=0, help="pay: transactions a second (unlimited)")
-    add("--seconds", type=int, default=120, help="pay, report: for how long")
+    add("--seconds", type=int, default=120, help="pay, report, lag: for how long")
     add("--totals-only", action="store_true",
         help="check: only what needs no temporary files, in ranges spread over the replicas")
     options = parser.parse_args()

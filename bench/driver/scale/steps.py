@@ -16,10 +16,11 @@ from typing import Any
 import psycopg
 
 from .. import data
+from ..clients import connected_client
 from ..cluster import Cluster, Node, value_of
-from ..figures import MICRO, report_figures, write_figures
+from ..figures import MICRO, lag_figures, report_figures, write_figures
 from ..pgbench import PAY, pgbench, read_logs, report_arguments
-from ..processes import NIGHT, RunError, run
+from ..processes import NIGHT, ROOT, RunError, run
 from .deployment import Deployment
 
 Figures = dict[str, Any]
@@ -124,6 +125,21 @@ def report(deployment: Deployment, options: Namespace) -> Figures:
             "complaint": complaint}
 
 
+def lag(deployment: Deployment, options: Namespace) -> Figures:
+    cluster = deployment.find_primary()
+    with cluster.connect(cluster.primary) as session:
+        session.execute("DROP TABLE IF EXISTS night_probe; " + data.PROBE_TABLE)
+    data.wait_for_replicas(cluster)
+    with connected_client(ROOT / "build" / "night_lag", cluster, {
+            "primary": cluster.primary.conninfo,
+            "replicas": [node.conninfo for node in cluster.replicas]}) as probe:
+        probe.tell()
+        time.sleep(options.seconds)
+        probe.tell()
+        lags = zip(deployment.replicas, probe.answer()["lags_ms"])
+    return dataclasses.asdict(lag_figures(dict(lags)))
+
+
 def dump(deployment: Deployment, options: Namespace) -> Figures:
     folder, leader = deployment.folder / "dump", deployment.replicas[0]
     shutil.rmtree(folder, ignore_errors=True)
@@ -174,4 +190,4 @@ def check(deployment: Deployment, options: Namespace) -> Figures:
 
 
 ALL: dict[str, Callable[[Deployment, Namespace], Figures]] = {
-    step.__name__: step for step in (serve, load, index, pay, report, dump, check, join)}
+    step.__name__: step for step in (serve, load, index, pay, report, lag, dump, check, join)}
