@@ -15,7 +15,8 @@ using namespace std::chrono_literals;
 constexpr Duration kStopCheck = 50ms;
 constexpr Duration kLongestReplayWait = 30s;
 constexpr Duration kLongestPause = 1s;
-constexpr std::size_t kMostExpected = 4096;
+constexpr std::size_t kMostExpected = 32768;
+constexpr Duration kLongestExpectation = 2s;
 // An arrival whose queue grows past its limit is given up, and the page is asked for again.
 constexpr std::size_t kMostQueuedBytes = 4 << 20;
 constexpr std::size_t kMostQueuedBytesUnawaited = kPageBytes;
@@ -35,6 +36,7 @@ SqlError unusable(PageId page, std::string_view why) {
 // All but the loan and `skips` is guarded by the borrower's mutex.
 struct Borrower::Arrival {
   std::shared_ptr<Loan> loan = std::make_shared<Loan>();
+  Deadline asked = Clock::now();
   std::vector<QueuedRecord> queue;
   std::size_t queued_bytes = 0;
   std::atomic<int> skips = 0;  // Queued records that replay has not finished.
@@ -46,10 +48,27 @@ Borrower::Borrower(Frames& frames, Evictor& evictor, Holdings& holdings, log::Lo
                    PageSource* peers)
     : frames_(frames), evictor_(evictor), holdings_(holdings), log_(log), peers_(peers) {}
 
+// Pages that nobody has come for are given up. Younger ones are not, or many scans at once would
+// each undo the others' work.
+bool Borrower::make_room_to_expect() {
+  for (const Deadline now = Clock::now(); !expected_.empty(); expected_.pop_front()) {
+    if (const auto oldest = expected_.front().lock(); oldest && !oldest->awaited) {
+      if (now < oldest->asked + kLongestExpectation) {
+        break;
+      }
+      cancel(*oldest);
+    }
+  }
+  return arrivals_.size() < std::min(kMostExpected, frames_.capacity() / 8);
+}
+
 std::shared_ptr<Borrower::Arrival> Borrower::request(PageId page, Need need) {
   std::unique_lock lock(mutex_);
   ever_asked_ = true;
   if (frames_.find(page) != nullptr) {
+    return nullptr;
+  }
+  if (need == Need::kSoon && !make_room_to_expect()) {
     return nullptr;
   }
   std::shared_ptr<Arrival>& entry = arrivals_[page];
@@ -68,12 +87,6 @@ std::shared_ptr<Borrower::Arrival> Borrower::request(PageId page, Need need) {
   const Lsn needed = holdings_.needed_for(page);
   if (need == Need::kSoon) {
     expected_.push_back(arrival);
-  }
-  if (expected_.size() > std::min(kMostExpected, frames_.capacity() / 4)) {
-    if (const auto oldest = expected_.front().lock(); oldest && !oldest->awaited) {
-      cancel(*oldest);
-    }
-    expected_.pop_front();
   }
   lock.unlock();
   loan.needed = point_at(log_, needed);

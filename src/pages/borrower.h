@@ -82,7 +82,9 @@ class Borrower {
   void await(Loan& loan);
   Frame* install(Arrival& arrival);
   bool enter_pool(Arrival& arrival, Frame& frame);
-  void cancel(Arrival& arrival);  // Needs mutex_.
+  // These two need mutex_.
+  bool make_room_to_expect();
+  void cancel(Arrival& arrival);
 
   Frames& frames_;
   Evictor& evictor_;

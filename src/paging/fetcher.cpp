@@ -10,6 +10,8 @@ namespace {
 using namespace std::chrono_literals;
 using pages::Loan;
 
+// A copy with this many questions counts as twice as slow. Fewer would split every batch.
+constexpr int kQueueThatDoubles = 32;
 constexpr int kHedgeFactor = 4;
 constexpr Duration kSoonestHedge = 3ms;
 constexpr Duration kLatestHedge = 100ms;
@@ -127,7 +129,7 @@ Fetcher::Peer* Fetcher::choose(const Job& job, Deadline now) const {
     const auto queued = static_cast<int>(peer->unanswered.size());
     const Duration stuck = queued == 0 ? Duration::zero() : now - peer->owed_since;
     const std::pair cost(peer->report->replayed + kFarBehindBytes < job.loan->needed.position,
-                         std::max(peer->latency, stuck) * (queued + 1));
+                         std::max(peer->latency, stuck) * (queued + kQueueThatDoubles));
     if (best == nullptr || cost < best_cost) {
       best = peer.get();
       best_cost = cost;

@@ -18,6 +18,8 @@ using replication::Channel;
 constexpr std::size_t kMostReaders = 32;
 constexpr std::size_t kMostUnanswered = 512;  // On one connection.
 constexpr std::size_t kMessageBytes = 256 << 10;
+constexpr std::size_t kAnswersWorthSending = 16;
+constexpr Duration kLongestGathering = 300us;
 constexpr Duration kPatience = 30s;
 constexpr Duration kLongestWait = 1s;
 constexpr Duration kWaitStep = 2ms;
@@ -42,7 +44,18 @@ class Lender::Outbox {
     answer.write(out);
     const std::scoped_lock lock(mutex_);
     answers_.push_back(std::move(bytes));
-    filled_.notify_one();
+    if (answers_.size() == 1 || is_worth_sending()) {
+      filled_.notify_one();
+    }
+  }
+
+  // Says whether more questions of one message are about to come.
+  void set_reading(bool reading) {
+    const std::scoped_lock lock(mutex_);
+    reading_ = reading;
+    if (!answers_.empty() && is_worth_sending()) {
+      filled_.notify_one();
+    }
   }
 
   void ask_for_report() {
@@ -55,6 +68,7 @@ class Lender::Outbox {
   std::optional<std::vector<std::string>> take() {
     std::unique_lock lock(mutex_);
     filled_.wait(lock, [this] { return closed_ || report_due_ || !answers_.empty(); });
+    filled_.wait_for(lock, kLongestGathering, [this] { return closed_ || is_worth_sending(); });
     std::vector<std::string> taken;
     for (std::size_t bytes = 0; !answers_.empty() && bytes < kMessageBytes; answers_.pop_front()) {
       bytes += taken.emplace_back(std::move(answers_.front())).size();
@@ -73,11 +87,17 @@ class Lender::Outbox {
   }
 
  private:
+  // A packet costs more than a page, so an answer waits a moment for others that are on their way.
+  bool is_worth_sending() const {
+    return answers_.size() >= kAnswersWorthSending || (!reading_ && answers_.size() == unanswered_);
+  }
+
   std::mutex mutex_;
   std::condition_variable filled_;
   std::condition_variable drained_;
   std::deque<std::string> answers_;
   std::size_t unanswered_ = 0;
+  bool reading_ = false;
   bool report_due_ = false;
   bool closed_ = false;
 };
@@ -130,6 +150,7 @@ void Lender::read_questions(Channel& channel, const std::shared_ptr<Outbox>& out
     if (in.done()) {
       outbox->ask_for_report();
     }
+    outbox->set_reading(true);
     while (!in.done()) {
       if (!outbox->make_room()) {
         return;
@@ -139,6 +160,7 @@ void Lender::read_questions(Channel& channel, const std::shared_ptr<Outbox>& out
         defer(std::move(job));
       }
     }
+    outbox->set_reading(false);
   }
 }
 

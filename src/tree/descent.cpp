@@ -10,7 +10,8 @@
 namespace baton::tree {
 namespace {
 
-constexpr int kReadAheadLeaves = 16;
+constexpr std::uint64_t kReadAheadLeaves = 16;
+constexpr std::uint64_t kMostReadAheadLeaves = 192;
 
 // What one look at a node says about a target.
 struct Step {
@@ -231,21 +232,34 @@ std::optional<SlotRange> copy_short_range(Forest& forest, TreeId tree, std::stri
   return path->node.valid() ? std::optional(SlotRange{first, end}) : std::nullopt;
 }
 
-void read_ahead(Forest& forest, const Path& path, int step) {
+// A message to a page server costs far more than a page in it, and its answer takes longer than a
+// disk's. So a node that borrows its pages asks in batches, and further ahead as a scan goes on.
+void read_ahead(Forest& forest, const Path& path, int step, std::uint64_t leaves_read,
+                std::optional<std::string_view> end) {
   if (!path.parent) {
     return;
   }
-  absl::InlinedVector<PageId, kReadAheadLeaves> leaves;
+  const bool borrows = forest.pool.borrower().holdings().keeping() == pages::Keeping::kNothing;
+  const std::size_t wanted =
+      std::min(kReadAheadLeaves + (borrows ? 4 * leaves_read : 0), kMostReadAheadLeaves);
+  const int batch = kReadAheadLeaves * (leaves_read < 2 * kReadAheadLeaves ? 1 : 4);
+  absl::InlinedVector<PageId, kMostReadAheadLeaves> leaves;
   {
     const pages::RacyReads racy;
     const NodeView parent(path.parent->data());
-    for (int slot = path.slot_in_parent + step;
-         slot >= 0 && slot < parent.count() && leaves.size() < kReadAheadLeaves; slot += step) {
+    const auto [first, edge] =
+        step > 0 ? std::pair(0, parent.count() - 1) : std::pair(parent.count() - 1, 0);
+    if (borrows && leaves_read > 2 && std::abs(path.slot_in_parent - first) % batch != 0) {
+      return;
+    }
+    const int last = borrows && end ? Target{*end}.slot_in(parent) : edge;
+    for (int slot = path.slot_in_parent + step; (last - slot) * step >= 0 && leaves.size() < wanted;
+         slot += step) {
       leaves.push_back(parent.child(slot));
     }
   }
   if (leaves.empty() || !path.parent->valid() ||
-      forest.pool.read_if_cached(leaves[leaves.size() / 2])) {
+      (!borrows && forest.pool.read_if_cached(leaves[leaves.size() / 2]))) {
     return;
   }
   for (const PageId leaf : leaves) {

@@ -64,8 +64,10 @@ struct SlotRange {
 std::optional<SlotRange> copy_short_range(Forest& forest, TreeId tree, std::string_view lower,
                                           std::string_view upper, PageBuffer& copy);
 
-// Starts loading the leaves that follow (`step` 1) or precede (-1) the path's, if they are on disk.
-void read_ahead(Forest& forest, const Path& path, int step);
+// Starts loading the leaves that follow (`step` 1) or precede (-1) the path's, if they are not in
+// memory. `end` is the key that the reader stops at, if it has one.
+void read_ahead(Forest& forest, const Path& path, int step, std::uint64_t leaves_read = 0,
+                std::optional<std::string_view> end = std::nullopt);
 
 // About how many entries lie between two targets, tombstones included.
 double estimate_between(Forest& forest, TreeId tree, const Target& lower, const Target& upper);

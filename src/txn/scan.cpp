@@ -102,7 +102,8 @@ bool Scan::load_next_leaf() {
   if (more_leaves_) {
     forward() ? void(lower_ = *fences.upper) : void(upper_ = fences.lower);
     if (++leaves_read_ > 1) {
-      tree::read_ahead(forest, *path_, forward() ? 1 : -1);
+      tree::read_ahead(forest, *path_, forward() ? 1 : -1, leaves_read_,
+                       forward() ? std::optional<std::string_view>(upper_) : lower_);
     }
   }
   return true;
