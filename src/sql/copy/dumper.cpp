@@ -166,7 +166,7 @@ void Dumper::add_bytes(std::string_view bytes) {
 }
 
 std::size_t Dumper::begin_message() {
-  commit(std::ranges::copy(kMessageHeader, reserve(kMessageHeader.size())).out);
+  used_ += kMessageHeader.copy(reserve(kMessageHeader.size()), kMessageHeader.size());
   return used_;
 }
 

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <utility>
 
+#include "base/schedule_point.h"
 #include "runtime/idle_workers.h"
 #include "sql/exec/key_ranges.h"
 #include "sql/exec/router.h"
@@ -63,6 +64,7 @@ class Stage::Lane {
       own_state_->piece = &piece;
       own_state_->stack = stack;
     }
+    schedule_point("stage.before_piece");
     root_->open();
     while (const Batch batch = root_->next(kBatchRows)) {
       writer_.add(number, batch, router_.route(number, batch));

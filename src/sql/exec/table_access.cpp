@@ -13,7 +13,8 @@ Value pack_entry(const txn::Entry& entry, Arena& arena) {
   const std::size_t bytes = sizeof(std::uint16_t) + entry.key.size() + entry.value.size();
   char* packed = arena.allocate(bytes);
   store<std::uint16_t>(packed, entry.key.size());
-  std::ranges::copy(entry.value, std::ranges::copy(entry.key, packed + sizeof(std::uint16_t)).out);
+  char* key = packed + sizeof(std::uint16_t);
+  entry.value.copy(key + entry.key.copy(key, entry.key.size()), entry.value.size());
   return Value::of_bytes({packed, bytes});
 }
 

@@ -79,6 +79,12 @@ void for_each_expression(const Node& node, absl::FunctionRef<void(const Expr&)> 
   std::visit(ExpressionVisitor(visit), node.step);
 }
 
+bool has_subquery(const Node& node) {
+  bool found = false;
+  for_each_subquery(node, [&](const Expr& /*subquery*/) { found = true; });
+  return found;
+}
+
 void for_each_subquery(const Node& node, absl::FunctionRef<void(const Expr&)> visit) {
   for_each_expression(node, [&](const Expr& expr) { find_subqueries(expr, visit); });
 }

@@ -269,5 +269,6 @@ void for_each_expression(const Node& node, absl::FunctionRef<void(const Expr&)> 
 
 // The subqueries in those expressions, but not the ones nested inside these.
 void for_each_subquery(const Node& node, absl::FunctionRef<void(const Expr&)> visit);
+bool has_subquery(const Node& node);
 
 }  // namespace baton::sql::plan

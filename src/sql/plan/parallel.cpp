@@ -26,13 +26,15 @@ constexpr double kMostBroadcastRows = 200'000;
 constexpr double kFewGroups = 100;
 
 struct Need {
-  static Need grouped_by(const Keys& keys) { return {ColumnSet(keys)}; }
+  static Need in_order(bool reads_all = true) { return {true, {}, reads_all}; }
+  static Need grouped_by(const Keys& keys) { return {true, ColumnSet(keys)}; }
   Need and_grouped_by(const Keys& keys) const {
-    return {order_within ? *order_within & ColumnSet(keys) : ColumnSet(keys), reads_all};
+    return {true, is_ordered ? order_within & ColumnSet(keys) : ColumnSet(keys), reads_all};
   }
+  Need without_limit() const { return {is_ordered, order_within, reads_all}; }
 
-  // Order matters only among rows that agree on these columns, and with no set it never does.
-  std::optional<ColumnSet> order_within;
+  bool is_ordered = false;
+  ColumnSet order_within;  // Order matters only among rows that agree on these.
   bool reads_all = true;
   const Limit* limit = nullptr;  // Nothing but projections lies between it and this step.
 };
@@ -66,44 +68,6 @@ bool has_sort(const bound::Rel& rel) {
   bool found = rel.as<bound::Sort>() != nullptr;
   for_each_input(rel, [&](const RelPtr& input) { found = found || has_sort(*input); });
   return found;
-}
-
-bool has_subquery(const Node& node) {
-  bool found = false;
-  for_each_subquery(node, [&](const Expr& /*subquery*/) { found = true; });
-  return found;
-}
-
-bool merges(const AggregateCall& call) {
-  return call.function->aggregate.merge != nullptr && (call.distinct || call.order.empty());
-}
-
-// Columns such that the steps can merge if their input is split by them. With DISTINCT, each value
-// must be counted in one piece only.
-std::optional<Keys> merge_condition(const Aggregate& aggregate) {
-  Keys distinct;
-  for (const AggregateCall& call : aggregate.calls) {
-    if (!merges(call) || (call.distinct && !distinct.empty() && distinct != call.args)) {
-      return std::nullopt;
-    }
-    distinct = call.distinct ? call.args : distinct;
-  }
-  return distinct;
-}
-
-// The ORDER BY of the first call that cannot merge, if there are no keys and every such call has
-// one.
-std::optional<std::vector<SortKey>> shared_order(const Aggregate& aggregate) {
-  std::optional<std::vector<SortKey>> order;
-  for (const AggregateCall& call : aggregate.calls) {
-    if (!merges(call) && (call.order.empty() || !aggregate.keys.empty())) {
-      return std::nullopt;
-    }
-    if (!merges(call) && !order) {
-      order = call.order;
-    }
-  }
-  return order;
 }
 
 class Splitter {
@@ -167,7 +131,7 @@ class Splitter {
   Forms split(const Other& /*step*/, const NodePtr& node, const Need& need) {
     if constexpr (std::is_same_v<Other, Filter> || std::is_same_v<Other, LookupJoin> ||
                   std::is_same_v<Other, ExpandSets>) {
-      return follow(*node, visit(node->inputs[0], {need.order_within, need.reads_all}));
+      return follow(*node, visit(node->inputs[0], need.without_limit()));
     } else if constexpr (std::is_same_v<Other, Gate> || std::is_same_v<Other, Materialize>) {
       return follow(*node, visit(node->inputs[0], need), false);
     } else {
@@ -180,28 +144,28 @@ class Splitter {
   }
 
   Forms split(const NestedLoop& /*step*/, const NodePtr& node, const Need& need) {
-    return follow(*node, visit(node->inputs[0], {need.order_within, need.reads_all}),
+    return follow(*node, visit(node->inputs[0], need.without_limit()),
                   is_portable_tree(node->input(1), plan_));
   }
 
   Forms split(const Limit& limit, const NodePtr& node, const Need& /*need*/) {
-    const bool is_plain =
-        limit.count && limit.ties.empty() && is_portable(*node, plan_) && !has_subquery(*node);
-    return follow(*node,
-                  visit(node->inputs[0], {ColumnSet(), !limit.count, is_plain ? &limit : nullptr}),
-                  false);
+    Need below = Need::in_order(!limit.count);
+    if (limit.count && limit.ties.empty() && is_portable(*node, plan_) && !has_subquery(*node)) {
+      below.limit = &limit;
+    }
+    return follow(*node, visit(node->inputs[0], below), false);
   }
 
   Forms split(const Modify& modify, const NodePtr& node, const Need& /*need*/) {
     return modify.change->kind == bound::ModifyKind::kInsert
-               ? follow(*node, visit(node->inputs[0], {ColumnSet()}), false)
+               ? follow(*node, visit(node->inputs[0], Need::in_order()), false)
                : Forms{node};
   }
 
   Forms split(const With& with, const NodePtr& node, const Need& need) {
     std::vector<NodePtr> inputs{visit(node->inputs[0], need).whole};
     for (std::size_t i = 1; i <= with.ctes.size(); ++i) {
-      inputs.push_back(visit(node->inputs[i], {ColumnSet()}).whole);
+      inputs.push_back(visit(node->inputs[i], Need::in_order()).whole);
     }
     return {over(*node, std::move(inputs))};
   }
@@ -227,8 +191,7 @@ class Splitter {
     std::vector<NodePtr> wholes;
     std::vector<NodePtr> fragments;
     for (const NodePtr& input : node->inputs) {
-      Forms forms = visit(
-          input, {need.order_within ? std::optional(ColumnSet()) : std::nullopt, need.reads_all});
+      Forms forms = visit(input, {need.is_ordered, {}, need.reads_all});
       wholes.push_back(std::move(forms.whole));
       fragments.push_back(std::move(forms.fragment.node));
     }
@@ -271,7 +234,7 @@ class Splitter {
   Forms split(const Sort& sort, const NodePtr& node, const Need& need) {
     const Forms input = visit(node->inputs[0], {});
     Forms forms = follow(*node, input, false);
-    const Keys keys = keep_needed(node->input().columns, need.order_within.value_or(ColumnSet()));
+    const Keys keys = keep_needed(node->input().columns, need.order_within);
     if (!keys.empty() && is_large(*node)) {
       const Fragment parts = together(input, keys);
       forms.fragment = {over(*node, {parts.node}), parts.split_by};
@@ -397,13 +360,13 @@ bool is_worth_splitting(const Plan& plan) {
 
 ParallelPlan split_plan(const Plan& plan, const SplitOptions& options) {
   Splitter splitter(plan, options);
-  const Need need{has_sort(*plan.statement.root) ? std::optional(ColumnSet()) : std::nullopt};
+  const Need need{.is_ordered = has_sort(*plan.statement.root)};
   ParallelPlan parallel{splitter.visit(plan.root, need).whole};
   for (const auto& [query, subquery] : plan.subqueries) {
     if (runs_once(subquery)) {
       const bool reads_all = subquery.root->as<Materialize>() != nullptr;
       parallel.subqueries[&subquery] =
-          splitter.visit(subquery.root, {ColumnSet(), reads_all}).whole;
+          splitter.visit(subquery.root, Need::in_order(reads_all)).whole;
     }
   }
   return parallel;

@@ -38,6 +38,10 @@ bool is_portable(const Expr& expr, const Plan& plan) {
                              [&](const ExprPtr& arg) { return is_portable(*arg, plan); });
 }
 
+bool merges(const AggregateCall& call) {
+  return call.function->aggregate.merge != nullptr && (call.distinct || call.order.empty());
+}
+
 }  // namespace
 
 bool is_portable(const Node& node, const Plan& plan) {
@@ -59,6 +63,30 @@ bool is_portable_tree(const Node& node, const Plan& plan) {
   return !stays && is_portable(node, plan) &&
          std::ranges::all_of(node.inputs,
                              [&](const NodePtr& input) { return is_portable_tree(*input, plan); });
+}
+
+std::optional<std::vector<ColumnId>> merge_condition(const Aggregate& aggregate) {
+  std::vector<ColumnId> distinct;
+  for (const AggregateCall& call : aggregate.calls) {
+    if (!merges(call) || (call.distinct && !distinct.empty() && distinct != call.args)) {
+      return std::nullopt;
+    }
+    distinct = call.distinct ? call.args : distinct;
+  }
+  return distinct;
+}
+
+std::optional<std::vector<SortKey>> shared_order(const Aggregate& aggregate) {
+  std::optional<std::vector<SortKey>> order;
+  for (const AggregateCall& call : aggregate.calls) {
+    if (!merges(call) && (call.order.empty() || !aggregate.keys.empty())) {
+      return std::nullopt;
+    }
+    if (!merges(call) && !order) {
+      order = call.order;
+    }
+  }
+  return order;
 }
 
 double work_of(const Node& node, const Plan& plan) {

@@ -103,12 +103,6 @@ class RecheckBuilder {
   ColumnSet read_;
 };
 
-bool has_subquery(const Node& node) {
-  bool found = false;
-  for_each_subquery(node, [&](const Expr& /*subquery*/) { found = true; });
-  return found;
-}
-
 bool is_list_of_values(const Node& node) {
   return !has_subquery(node) && (node.as<Values>() != nullptr || (node.as<Project>() != nullptr &&
                                                                   is_list_of_values(node.input())));

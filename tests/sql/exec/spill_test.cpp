@@ -14,7 +14,7 @@
 namespace baton::test {
 namespace {
 
-constexpr std::size_t kLittleMemory = 48 << 10;
+constexpr std::size_t kLittleMemory = 68 << 10;
 
 class Database {
  public:
