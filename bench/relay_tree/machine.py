@@ -88,8 +88,9 @@ def start(options: argparse.Namespace) -> int:
     verifier = run([program, "verifier"], input=os.environ["PGPASSWORD"]).strip()
     for port in sorted(names.keys() - running(options.dir).keys()):
         file = write_config(options, names[port], port, verifier)
+        # In one session, or Linux would weigh threads' priorities only within each node.
         with file.with_suffix(".log").open("a") as log:
             process = subprocess.Popen([program, "serve", "--config", file], stdout=log, stderr=log,
-                                       stdin=subprocess.DEVNULL, start_new_session=True)
+                                       stdin=subprocess.DEVNULL, process_group=0)
         file.with_suffix(".pid").write_text(str(process.pid))
     return 0

@@ -102,7 +102,7 @@ Answer Feed::place(const Peer& follower, std::optional<Lsn> from) {
       tree_.place(follower, from, {.oldest = log_.oldest(), .guests = streams_.count(Seat::kGuest)},
                   Clock::now());
   if (!place) {
-    return {.wait = tree_.pause()};
+    return {.wait = tree_.pause(follower.name, Clock::now())};
   }
   if (place->relay.name.empty()) {  // The tree has counted the seats.
     streams_.seat(follower.name, place->guest ? Seat::kGuest : Seat::kChild,

@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 // primary.
 constexpr std::size_t kMostFailures = 3;
 constexpr std::size_t kMostDepth = 16;
+constexpr Duration kArrivalLimit = 300ms;
 constexpr Duration kShortestPause = 20ms;
 constexpr Duration kPauseForEachReplica = 3ms;
 
@@ -34,6 +35,7 @@ std::optional<RelayTree::Place> RelayTree::place(const Peer& replica, std::optio
   node.parent = choice->parent;
   node.guest = choice->guest;
   node.placement = ++placements_;
+  node.placed = now;
   node.present_until = now + kQuietLimit;
   node.healthy_until = now + kStaleLimit;
   if (node.parent != nullptr && node.guest) {
@@ -73,7 +75,10 @@ void RelayTree::lose(const std::string& name, std::uint64_t placement) {
   }
 }
 
-Duration RelayTree::pause() const {
+Duration RelayTree::pause(const std::string& name, Deadline now) const {
+  if (neighbour_is_arriving(nodes_.at(name), now)) {
+    return kShortestPause;
+  }
   return kShortestPause + kPauseForEachReplica * static_cast<Duration::rep>(nodes_.size());
 }
 
@@ -132,6 +137,9 @@ std::optional<RelayTree::Choice> RelayTree::choose(const Node& node, std::option
     return Choice{.guest = true};
   }
   if (Node* parent = best_parent(node, *from, now)) {
+    if (parent->host != node.host && neighbour_is_arriving(node, now)) {
+      return std::nullopt;
+    }
     return Choice{.parent = parent};
   }
   // Either no relay has its log, or none has room yet. It need not wait if the primary has room.
@@ -196,7 +204,7 @@ std::optional<RelayTree::Path> RelayTree::path_to(const Node& node, Deadline now
         ++path.depth > kMostDepth) {
       return std::nullopt;
     }
-    path.lags |= !each->standing->ready;
+    path.lags |= now >= each->healthy_until;
   }
   return path;
 }
@@ -232,6 +240,16 @@ RelayTree::Node* RelayTree::best_parent(const Node& node, Lsn from, Deadline now
     }
   }
   return best;
+}
+
+// A machine's replicas tend to ask together. Its first will soon be a parent for the rest.
+bool RelayTree::neighbour_is_arriving(const Node& node, Deadline now) const {
+  return std::ranges::any_of(nodes_, [&](const auto& entry) {
+    const Node& each = entry.second;
+    return each.host == node.host && !each.standing && now < each.placed + kArrivalLimit &&
+           now < each.present_until && !each.guest && each.failed_parents.empty() &&
+           !is_voter(each);
+  });
 }
 
 bool RelayTree::anyone_keeps(Lsn from, Deadline now) const {

@@ -71,7 +71,7 @@ class RelayTree {
   void lose(const std::string& name, std::uint64_t placement);
 
   // How long a replica without a place should wait, so that all together ask at a bounded rate.
-  Duration pause() const;
+  Duration pause(const std::string& name, Deadline now) const;
   // The replicas that are reporting, by name.
   std::vector<Entry> entries(Deadline now) const;
 
@@ -82,6 +82,7 @@ class RelayTree {
     Node* parent = nullptr;  // Null for the primary.
     std::uint64_t placement = 0;
     bool guest = false;
+    Deadline placed{};
     Deadline present_until{};
     Deadline healthy_until{};
     std::optional<Standing> standing;  // Since it was placed.
@@ -115,6 +116,7 @@ class RelayTree {
   Roots count_roots(bool whole, Deadline now) const;
   static std::optional<Path> path_to(const Node& node, Deadline now);
   Node* best_parent(const Node& node, Lsn from, Deadline now);
+  bool neighbour_is_arriving(const Node& node, Deadline now) const;
   bool anyone_keeps(Lsn from, Deadline now) const;
 
   const Deadline born_;

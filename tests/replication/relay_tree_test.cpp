@@ -109,6 +109,17 @@ TEST_F(Placing, AThousandReplicasGetABoundedTreeThatEntersEachMachineOnce) {
   EXPECT_EQ(tree.entries(now).size(), 1000);
 }
 
+TEST_F(Placing, AMachinesReplicasThatAskTogetherWaitForItsFirst) {
+  join_many(1, 5);
+  Replica& first = add("first", "there");
+  Replica& second = add("second", "there");
+  ASSERT_TRUE(ask(first));
+  EXPECT_FALSE(ask(second));
+  report(first);
+  ASSERT_TRUE(ask(second));
+  EXPECT_EQ(second.place->relay.name, "first");
+}
+
 TEST_F(Placing, TheTreeMendsWhicheverMachinesAreLost) {
   join_many(20, 10);
   std::mt19937 random(1);
