@@ -2,12 +2,17 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <limits>
 
 namespace baton::replication {
 namespace {
 
 constexpr std::uint64_t kAnyBytes = std::numeric_limits<std::uint64_t>::max();
+
+// Every parcel wakes several threads on every replica, so a large cluster gets fewer of them.
+constexpr Duration kIntervalForEachReplica = std::chrono::microseconds(400);
+constexpr Duration kLongestInterval = std::chrono::milliseconds(20);
 
 }  // namespace
 
@@ -101,6 +106,9 @@ Answer Feed::place(const Peer& follower, std::optional<Lsn> from) {
   const std::optional<RelayTree::Place> place =
       tree_.place(follower, from, {.oldest = log_.oldest(), .guests = streams_.count(Seat::kGuest)},
                   Clock::now());
+  streams_.set_interval(
+      std::clamp(kIntervalForEachReplica * static_cast<Duration::rep>(tree_.size()),
+                 Streams::kShortestInterval, kLongestInterval));
   if (!place) {
     return {.wait = tree_.pause(follower.name, Clock::now())};
   }

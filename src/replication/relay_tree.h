@@ -72,6 +72,8 @@ class RelayTree {
 
   // How long a replica without a place should wait, so that all together ask at a bounded rate.
   Duration pause(const std::string& name, Deadline now) const;
+  // How many have asked for a place.
+  std::size_t size() const { return nodes_.size(); }
   // The replicas that are reporting, by name.
   std::vector<Entry> entries(Deadline now) const;
 

@@ -15,12 +15,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Followers that no commit waits for get their log this often, in fewer and larger writes.
-constexpr Duration kLazyInterval = 5ms;
-
 // The same moment for every sender, so that they share a parcel.
-Deadline next_tick(Deadline now) {
-  return now + kLazyInterval - now.time_since_epoch() % kLazyInterval;
+Deadline next_tick(Deadline now, Duration interval) {
+  return now + interval - now.time_since_epoch() % interval;
 }
 
 runtime::Priority priority(bool fed) {
@@ -250,7 +247,7 @@ void Streams::send_log(Stream& stream, Start start) {
         continue;
       }
       if (draft.paced) {
-        std::this_thread::sleep_until(next_tick(now));
+        std::this_thread::sleep_until(next_tick(now, interval_));
       }
       changes_.wait(seen + 1, heartbeat, runtime::Interruptible::kNo);
     }

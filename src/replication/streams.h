@@ -72,6 +72,9 @@ class Streams {
 
   // Sends it down the streams that asked for it.
   void confirm(const Confirmation& confirmation);
+  // Followers that no commit waits for get the parcels that this node packs this often.
+  static constexpr Duration kShortestInterval = std::chrono::milliseconds(5);
+  void set_interval(Duration interval) { interval_ = interval; }
   Parcels& parcels() { return parcels_; }
   // There may be something new to send.
   void wake() { changes_.advance(++change_count_); }
@@ -113,6 +116,7 @@ class Streams {
   log::Log& log_;
   Source& source_;
   Parcels parcels_;
+  std::atomic<Duration> interval_ = kShortestInterval;
   runtime::Watermark changes_;
   std::atomic<std::uint64_t> change_count_ = 0;
 
