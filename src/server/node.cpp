@@ -22,16 +22,18 @@ namespace {
 // Beyond what the primary keeps for each replica: enough for one to carry on with a new primary.
 constexpr std::uint64_t kKeptLogBytes = 128 << 20;
 
-// What a node needs whatever its size: stacks, and buffers for its disks and peers.
-constexpr std::uint64_t kFixedMemoryBytes = 16 << 20;
+// What a node needs whatever its size: its threads' stacks and heaps, and buffers for its disks and
+// peers. A busy one uses about 21 MB for those.
+constexpr std::uint64_t kFixedMemoryBytes = 24 << 20;
+
+// A very small budget is overrun, rather than left with nothing to work in.
+std::uint64_t working_memory(const Config& config) {
+  return config.memory_bytes - std::min(kFixedMemoryBytes, config.memory_bytes / 2);
+}
 
 // What these two leave is for sessions, plans and locks.
-std::size_t storage_memory(const Config& config) {
-  return (config.memory_bytes - kFixedMemoryBytes) / 100 * 70;
-}
-std::size_t query_memory(const Config& config) {
-  return (config.memory_bytes - kFixedMemoryBytes) / 100 * 15;
-}
+std::size_t storage_memory(const Config& config) { return working_memory(config) / 100 * 70; }
+std::size_t query_memory(const Config& config) { return working_memory(config) / 100 * 15; }
 
 std::vector<sql::ReplicaRow> replica_rows(const cluster::Door::Replicas& replicas) {
   std::vector<sql::ReplicaRow> rows;
