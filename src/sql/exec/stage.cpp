@@ -33,7 +33,7 @@ std::unique_ptr<State> make_lane_state(Team& team, Activity& activity) {
   auto state = std::make_unique<State>();
   state->plan = owner.plan;
   state->context.emplace(*owner.context);
-  state->functions = owner.context->functions;
+  state->functions = owner.functions;
   state->functions.host = nullptr;
   state->activity = owner.activity != nullptr ? &activity : nullptr;
   state->team = &team;
