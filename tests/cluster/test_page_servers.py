@@ -79,7 +79,6 @@ def save_disk(cluster, node):
     return copy
 
 
-@pytest.mark.sanitize
 def test_shards_move_under_load_as_servers_are_wiped_rolled_back_added_and_lost(cluster):
     old_disk = save_disk(cluster, 4)
     pass_first_log(cluster)
@@ -138,6 +137,7 @@ def test_with_every_copy_away_statements_fail_and_nothing_is_lost(cluster):
     cluster.check_night()
 
 
+@pytest.mark.sanitize
 def test_the_whole_cluster_is_killed_and_comes_back(cluster):
     with Payers(cluster, ACCOUNTS) as payers:
         payers.wait_for(200)

@@ -2,6 +2,7 @@
 #include "paging/fetcher.h"
 
 #include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
 
 #include "replication/acceptor.h"
 
@@ -64,6 +65,9 @@ class FakeLender {
 
 class Fetching : public testing::Test {
  protected:
+  // ThreadSanitizer cannot see the lock under which the library makes its logger on first use.
+  static void SetUpTestSuite() { spdlog::default_logger(); }
+
   void connect(const std::vector<Contact>& contacts) {
     fetcher_.set_lenders(contacts);
     while (!std::ranges::all_of(fetcher_.sightings(),
