@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Time schema changes and the change stream under the night's writers, or stress them together.
 
-    run_changes.py columns,index,lag,backlog [options of run_night.py]
+    run_changes.py writers,columns,index,lag,backlog [options of run_night.py]
     run_changes.py stress [options of run_night.py]
 """
 
@@ -24,8 +24,9 @@ from driver.main import load_if_needed, servers
 from driver.options import Options, parse_options
 from driver.processes import RunError, started
 
-FIGURES = {"columns": figures.time_columns, "index": figures.time_index_builds,
-           "lag": figures.time_lag, "backlog": figures.time_backlog}
+FIGURES = {"writers": figures.time_writers, "columns": figures.time_columns,
+           "index": figures.time_index_builds, "lag": figures.time_lag,
+           "backlog": figures.time_backlog}
 CHANGES_PER_FAILOVER = 200
 
 

@@ -51,6 +51,12 @@ def timed(session: Session, sql: str) -> Span:
     return start, time.time()
 
 
+def time_writers(cluster: Cluster, options: Options) -> None:
+    with loaded(cluster, options, options.rates[0]) as load:
+        time.sleep(options.seconds)
+    print(f"writers alone    {load.describe()}")
+
+
 def time_columns(cluster: Cluster, options: Options) -> None:
     spans = []
     with loaded(cluster, options, options.rates[0]) as load, \

@@ -21,7 +21,7 @@ constexpr Duration kRenewalPeriod = 1s;
 constexpr Duration kProgressPeriod = 200ms;
 constexpr Duration kLongestPause = 50ms;
 
-const std::string& checked(const std::string& name) {
+std::string checked(const std::string& name) {
   const auto allowed = [](char c) {
     return absl::ascii_islower(c) || absl::ascii_isdigit(c) || c == '_';
   };
