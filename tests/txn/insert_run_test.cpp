@@ -65,22 +65,23 @@ TEST_F(InsertRunTest, IsUndoneByTheNextPrimary) {
 }
 
 TEST_F(InsertRunTest, EveryKeyIsFoundInWhatWasADeadRange) {
-  fill(0, 3000);
+  constexpr std::size_t kPadding = 500;  // So many leaves that their ranges are joined.
+  fill(0, 3000, kPadding);
   Client old(primary(), tree_, Isolation::kRepeatableRead);
   old.rows();
-  remove_range(0, 2900);
+  remove_range(0, 2900, kPadding);
   catch_up();
   for (Store* store : {&primary(), &replica()}) {
     EXPECT_EQ(Client(*store, tree_).rows().size(), 100U);  // It notes the dead leaves.
   }
   Client loader(primary(), tree_);
-  insert_all(loader, between(1500, 1503));
+  insert_all(loader, {{key_of(1500, kPadding) + "a", ""}, {key_of(1500, kPadding) + "b", ""}});
   loader.commit();
   catch_up();
-  const std::string last = key_of(1502) + "+";
+  const std::string last = key_of(1500, kPadding) + "b";
   for (Store* store : {&primary(), &replica()}) {
     Client reader(*store, tree_);
-    EXPECT_EQ(scan_rows(reader.begin_statement(Intent::kRead), tree_, {last}).begin()->first, last);
+    EXPECT_EQ(scan_rows(reader.begin_statement(Intent::kRead), tree_, {last}).count(last), 1U);
   }
 }
 
