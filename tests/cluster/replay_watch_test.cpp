@@ -80,7 +80,7 @@ TEST_F(SlowReplay, WritersKeepToTheQuickerOfTwoSlowVoters) {
   std::uint64_t written = 0;
   for (int second = 0; second < 10; ++second) {
     written += run(1s);
-    EXPECT_LT(backlog(other), 2 * kVoterBacklogBytes);
+    EXPECT_LT(backlog(other), 5 * kMegabyte);  // Half a second's worth.
   }
   EXPECT_GE(written, 90U);
   EXPECT_EQ(watch.benched(), "one");
@@ -92,7 +92,7 @@ TEST_F(SlowReplay, WritersKeepToTheQuickerOfTwoSlowVoters) {
 TEST_F(SlowReplay, WritersAreNeverStoppedAltogether) {
   one.megabytes_a_second = other.megabytes_a_second = 0;
   run(2s);
-  EXPECT_EQ(run(10s), 2U);
+  EXPECT_EQ(run(20s), 2U);
 }
 
 }  // namespace

@@ -13,20 +13,29 @@ constexpr Duration kRelapse = 5s;
 // Log that stays unsaved for this long needs the benched voter.
 constexpr Duration kSavingPatience = 20ms;
 // What writers may add even if replay stands still.
-constexpr std::uint64_t kTrickleBytesPerSecond = 256 << 10;
+constexpr std::uint64_t kTrickleBytesPerSecond = 128 << 10;
+constexpr std::uint64_t kHarmlessBytes = 256 << 10;
+
+std::uint64_t bytes_in(Duration time, std::uint64_t bytes_a_second) {
+  return bytes_a_second * static_cast<std::uint64_t>(time / 1us) / 1'000'000;
+}
 
 }  // namespace
 
 void ReplayWatch::on_beacon(const Beacon& beacon, Duration awake) {
-  Voter& voter = voters_.try_emplace(beacon.from, Voter{.level = awake}).first->second;
+  const Voter first{.replayed = beacon.replayed, .heard = awake, .level = awake};
+  Voter& voter = voters_.try_emplace(beacon.from, first).first->second;
+  const Duration elapsed = std::min<Duration>(awake - std::exchange(voter.heard, awake), 1s);
+  voter.speed -= bytes_in(elapsed, voter.speed);
+  voter.speed += std::max(beacon.replayed, voter.replayed) - voter.replayed;
   voter.replayed = beacon.replayed;
   voter.backlog = std::max(beacon.tip.end, beacon.replayed) - beacon.replayed;
-  voter.heard = awake;
-  const bool relapsed = voter.behind != Duration{} && awake - voter.behind < kRelapse;
-  if (voter.backlog <= kVoterBacklogBytes) {
+  if (voter.backlog <= std::max(kHarmlessBytes, bytes_in(kLongestBacklog, voter.speed))) {
     voter.level = awake;
-  } else if (relapsed || awake - voter.level >= kBacklogGrace) {
-    voter.behind = awake;
+    voter.behind = false;
+  } else if (awake < voter.strict_until || awake - voter.level >= kBacklogGrace) {
+    voter.behind = true;
+    voter.strict_until = awake + kRelapse;
   }
 }
 
@@ -42,7 +51,7 @@ void ReplayWatch::step(const Facts& facts, const Names& counted, Duration awake)
   benched_.clear();
   if (present.size() == 2 && awake >= no_bench_until_) {
     const Voter& slower = voters_.at(present.back());
-    if (slower.is_behind() && slower.backlog > 2 * voters_.at(present.front()).backlog) {
+    if (slower.behind && slower.backlog > 2 * voters_.at(present.front()).backlog) {
       benched_ = present.back();
     }
   }
@@ -60,7 +69,7 @@ void ReplayWatch::watch_saving(const Facts& facts, Duration awake) {
 
 void ReplayWatch::ration(const Facts& facts, const Voter* quickest, Duration awake) {
   const Duration elapsed = awake - std::exchange(last_step_, awake);
-  if (quickest == nullptr || !quickest->is_behind()) {
+  if (quickest == nullptr || !quickest->behind) {
     allowance_.reset();
     return;
   }
@@ -69,7 +78,7 @@ void ReplayWatch::ration(const Facts& facts, const Voter* quickest, Duration awa
     credited_ = quickest->replayed;
   }
   const Lsn before = std::exchange(credited_, std::max(credited_, quickest->replayed));
-  allowance_ = *allowance_ + (credited_ - before) / 2 + kTrickleBytesPerSecond * elapsed / 1s;
+  allowance_ = *allowance_ + (credited_ - before) / 2 + bytes_in(elapsed, kTrickleBytesPerSecond);
 }
 
 }  // namespace baton::cluster

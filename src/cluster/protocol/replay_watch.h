@@ -17,7 +17,8 @@
 
 namespace baton::cluster {
 
-inline constexpr std::uint64_t kVoterBacklogBytes = 4 << 20;
+// The limit is on time, at the speed of the voter's recent replay.
+inline constexpr Duration kLongestBacklog = std::chrono::milliseconds(250);
 // A backlog must last this long to count, so that a burst passes freely.
 inline constexpr Duration kBacklogGrace = std::chrono::seconds(1);
 
@@ -35,11 +36,11 @@ class ReplayWatch {
   struct Voter {
     Lsn replayed{};
     std::uint64_t backlog = 0;
+    std::uint64_t speed = 0;  // Bytes a second.
     Duration heard{};
-    Duration level{};   // When its backlog was last within the limit.
-    Duration behind{};  // When it last counted as behind, or zero.
-
-    bool is_behind() const { return behind == heard && backlog > kVoterBacklogBytes; }
+    Duration level{};         // When its backlog was last within the limit.
+    Duration strict_until{};  // It gets no grace before this.
+    bool behind = false;
   };
 
   void watch_saving(const Facts& facts, Duration awake);
