@@ -1,0 +1,54 @@
+# One version read a row, however old the snapshot
+
+## Problem
+
+Payers are uniform, so after 30 minutes each of 3 million accounts has changed about 19 times. Anchors
+come every sixteenth version, and do not help a chain that short. A dump then makes about 20 random reads
+a row, spread over 8 GB of versions, for two million rows a second. That is arithmetic: nobody waited for it.
+
+## Options
+
+| Option | Reads a row | Pages that must be cached | |
+|---|---|---|---|
+| Each version holds the delta back to the oldest snapshot | 1 | The last few minutes' versions, about 1 GB | Every write must read the version before. Not built |
+| Cleanup unlinks versions that no snapshot sees | 1 | The first few minutes', about 1 GB | A second write of every leaf, and replicas report only their oldest snapshot. Not built |
+| The old value stays in the leaf | 0 | None | Rows grow, and every full leaf splits. Not built |
+| A cache of rebuilt rows | 20 at first | The rows | Helps only a dump that repeats itself. Not built |
+| **The leaf points to a base, and bases are kept together** | 1 | About 60 bytes a changed row | Built, `c8cc575` |
+
+The difficulty is that an XOR delta is good only against the next value. A base holds plain bytes instead:
+all that lies between two margins that no change since has touched. The margins are in the stamp, so a
+writer checks them against the leaf and reads no version. Anchors now hold the same span, where they held
+the whole row.
+
+## What it costs
+
+- Six more bytes in each row's stamp. Index entries have no value, and go without.
+- A base is logged in both directions. In the small night of `cache-pressure.md`, a transaction's log went
+  from 225 to 245 bytes, and its stored bytes from 230 to 255. That is the worst case, since in two minutes
+  most changes are a row's first. So bases are made only once the floor is 131,072 transactions old.
+- A transaction's versions are no longer in address order. Only its first change to a row may go on the
+  bases' shelf, so undoing the other shelf first is right. After a crash there is no list of either, and
+  rollback follows each row's chain instead.
+- Only the oldest snapshot gains. A dump that starts under a forgotten snapshot walks anchors as before.
+
+In that night, the disk's reads at 120 s fell from 63,947 to 35,581 a second, while the dump rose from 91
+to 120 MB/s.
+
+## Rows added since
+
+The last range of a dumped table is open-ended, so its worker read every page that the night had appended,
+found nothing, and began again at once. A birth position in each inner entry would avoid even the first
+read, but changes every inner node for a cost that is 0.6% of a 3 TB dump. Instead a node remembers the
+long ranges in which a snapshot saw nothing (`b8f56f5`). Nothing can make that false, so nothing cuts them.
+
+## Cleanup afterwards
+
+One transaction in ten deletes, so every version page named a tombstone, and releasing a 30-minute
+snapshot would have read all 8 GB back. Under an old floor, deletes now go on the bases' shelf too, and the
+primary remembers which pages name none. After a restart or a failover it reads them all.
+
+## Do the tests notice?
+
+Each of these was broken once, and a test failed: ignoring a change outside the margins; undoing a crashed
+transaction in page order; letting a transaction that has written use a remembered range.
