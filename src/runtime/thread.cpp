@@ -37,6 +37,11 @@ struct Scheduling {
 
 }  // namespace
 
+void make_room_for_priorities() {
+  setpriority(PRIO_PROCESS, 0,
+              getpriority(PRIO_PROCESS, 0) - kNiceness.at(raw(Priority::kQueries)));
+}
+
 // A niceness below zero needs a privilege or RLIMIT_NICE. A refusal costs only speed.
 void describe_thread(const char* name, Priority priority) {
   pthread_setname_np(pthread_self(), name);

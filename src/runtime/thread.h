@@ -11,6 +11,10 @@ enum class Priority {
   kCommits,  // Runs for moments while commits wait, so it takes a busy core as soon as it wakes.
 };
 
+// Raises the process, where that is allowed, so that its queries are level with other programs.
+// Call it on the main thread before starting others.
+void make_room_for_priorities();
+
 // The name has at most 15 characters.
 void describe_thread(const char* name, Priority priority = Priority::kOrdinary);
 
