@@ -60,3 +60,54 @@ meanwhile, and was taken for hung. Replay now counts as progress.
 
 One model with a spare, three epochs and two restarts did not finish in 90 s. Split into three nodes
 with three epochs, and four nodes with two, it takes 929,473 states and 4 s.
+
+## Bounding a voter's replay
+
+The best log wins an election, and its node opens only once it has replayed it. Nothing limited that.
+
+The first answer (commit `36e7f8c`) had a voter that stayed 4 MiB behind take log only as fast as it
+replayed. It needed one wait in the follower and no message. But such a voter falls behind in *log*,
+so if the other voter then dies, commits wait for all of that to be replayed. I saw this by reading
+it, not in a run. Now voters always take log, and the primary acts on their beacons: a slow one gets
+only saved log, so it never wins an election and is never far from saving again, and if both are slow
+the writers wait.
+
+Both versions first kept the limit in bytes. With replicas of 128 MB under a million accounts, on a
+saturated 4-core machine, replay made only 5,000 to 9,000 transactions a second:
+
+| Limit | Gaps after killing the primary, ms |
+|---|---|
+| 4 MiB, in the follower | 81, 2,412, 2,596 |
+| 4 MiB, from the primary | Seven of 52 to 205, then 1,327, 2,303, 2,476, 2,721 and 2,949 |
+| 250 ms at the voter's own speed (kept) | 63, 97, 103, 108, 232, 241 |
+
+An older build with no limit at all gave 128 to 199 ms there, because its commits were as slow as its
+replay. So these runs show the limit working, and not what its absence costs.
+
+## A full disk waits
+
+Stopping the process was safe, but every node of a cluster fills at about the same time, and none
+restarts by itself. Unlike a failed sync, a refused allocation can be repeated. So the disk now waits
+for room, which the rest of the system already knew how to survive as a hung disk. A margin of 64 MiB
+makes the usual case a plain error instead. The first test of it found `baton status` hanging, behind
+a lock that was held while the store closed.
+
+## Five seconds for a hung disk
+
+A failover takes a tenth of a second, so five seconds of stalled commits is already generous, and a
+shorter limit would turn a cloud disk's hiccup into lost sessions. What was wrong was stepping down
+when no successor could do better, as when all nodes share the stalled storage. Log is sent before it
+is synced, so the primary can tell: if no voter has got past it, it now waits 20 s.
+
+## Clock jumps
+
+Nothing here reads the calendar. The monotonic clock can still jump forward, as when a virtual machine
+is moved, and that ended a voter's lease promise early. 2,000 seeds with about 4,800 random jumps
+missed it. A scripted case with both voters' clocks jumping beside a one-way cut gave a stale read at
+once. A promise must now also run out on the clock that counts only the protocol's own steps.
+
+## Finding a dead primary sooner
+
+A voter learnt that the primary's port was closed from its second beacon after the crash. It now
+beacons every 3 ms for a moment when its stream breaks. The gap was 96 to 148 ms in three trials
+before, and 41 to 83 ms in twenty after.
