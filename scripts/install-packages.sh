@@ -7,7 +7,7 @@ build=(
   cmake dpkg-dev file g++ make mold ninja-build pkg-config
   etcd-server tzdata
   libabsl-dev libboost-context-dev libcli11-dev libcpp-httplib-dev libfmt-dev libgmock-dev
-  libgmp-dev libgtest-dev liblz4-dev libmimalloc-dev libmpfr-dev libpg-query-dev libpq-dev
+  libgmp-dev libgtest-dev libidn-dev liblz4-dev libmimalloc-dev libmpfr-dev libpg-query-dev libpq-dev
   libre2-dev libspdlog-dev libssl-dev libtomlplusplus-dev
   libxxhash-dev nlohmann-json3-dev postgresql-server-dev-15 prometheus-cpp-dev rapidjson-dev
 )

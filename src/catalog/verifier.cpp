@@ -4,7 +4,10 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <openssl/evp.h>
+#include <stringprep.h>
 
+#include <cstdlib>
+#include <memory>
 #include <vector>
 
 #include "base/check.h"
@@ -22,10 +25,21 @@ const unsigned char* input(std::string_view bytes) {
 }
 unsigned char* output(std::string& bytes) { return reinterpret_cast<unsigned char*>(bytes.data()); }
 
+// Clients do the same: SASLprep (RFC 4013), or the bytes as they are if that refuses them.
+std::string normalized(std::string_view password) {
+  const std::string text(password);
+  char* prepared = nullptr;
+  const bool worked = stringprep_profile(text.c_str(), &prepared, "SASLprep",
+                                         STRINGPREP_NO_UNASSIGNED) == STRINGPREP_OK;
+  const std::unique_ptr<char, decltype(&std::free)> owner(prepared, &std::free);
+  return worked && *prepared != '\0' ? prepared : text;
+}
+
 }  // namespace
 
 std::string make_verifier(std::string_view password) {
-  const Verifier verifier = Verifier::derive(password, random_bytes(kSaltBytes), kIterations);
+  const Verifier verifier =
+      Verifier::derive(normalized(password), random_bytes(kSaltBytes), kIterations);
   return fmt::format("{}${}:{}${}:{}", kScramMechanism, verifier.iterations,
                      absl::Base64Escape(verifier.salt), absl::Base64Escape(verifier.stored_key),
                      absl::Base64Escape(verifier.server_key));

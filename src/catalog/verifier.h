@@ -8,8 +8,7 @@ namespace baton::catalog {
 
 inline constexpr std::string_view kScramMechanism = "SCRAM-SHA-256";
 
-// What a server stores in place of a password, in PostgreSQL's format, with a fresh salt. The
-// password is taken as it is, so one that is not ASCII must already be in SASLprep's normal form.
+// What a server stores in place of a password, in PostgreSQL's format, with a fresh salt.
 std::string make_verifier(std::string_view password);
 
 struct Verifier {

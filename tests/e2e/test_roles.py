@@ -56,6 +56,12 @@ def test_a_role_logs_in_with_its_password_and_settings(books):
             report.execute("SELECT 1")
 
 
+def test_a_password_is_normalized_as_clients_do_it(standalone):
+    for number, password in enumerate(["cafe\u0301\u00a0\u2168", "\u00ad", "\u0627 1", "\U0001f600"]):
+        standalone.psql(f"CREATE USER u{number} PASSWORD '{password}'")
+        log_in(standalone, user=f"u{number}", password=password).close()
+
+
 def test_what_keeps_a_role_out(books):
     def refused(complaint, **options):
         with pytest.raises(psycopg.OperationalError, match=complaint):
@@ -141,3 +147,13 @@ def test_a_dump_carries_roles_owners_and_grants(books, start_cluster, build, tmp
             ("ann", "41")]
         with pytest.raises(errors.InsufficientPrivilege):
             report.execute("SELECT number FROM cards")
+
+
+def test_a_dump_carries_the_grants_on_its_database(books, start_cluster, build, tmp_path):
+    books.psql("""REVOKE CONNECT ON DATABASE baton FROM PUBLIC;
+                  GRANT CONNECT, CREATE ON DATABASE baton TO readers""")
+    books.run(build / "baton", "dump", "-f", tmp_path / "dump")
+    target = start_cluster(replicas=0)
+    target.run(build / "baton", "restore", "-f", tmp_path / "dump")
+    grants = "SELECT unnest(datacl)::text FROM pg_database ORDER BY 1"
+    assert target.rows(grants) == books.rows(grants)

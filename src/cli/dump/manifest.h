@@ -17,6 +17,9 @@ struct RoleDefinition {
   std::vector<std::string> once_all_exist;  // Its memberships and settings.
 };
 
+// A database may be restored under another name.
+inline constexpr const char* kDatabaseMark = "DATABASE :\"database\"";
+
 // The SQL that rebuilds everything but the rows, in the order that restore runs it.
 struct Definitions {
   std::vector<RoleDefinition> roles;     // One that the target has already is left as it is.
@@ -26,6 +29,7 @@ struct Definitions {
   std::vector<std::string> views;                 // In no particular order.
   std::vector<std::string> after_views;           // Comments and publications.
   std::vector<std::string> privileges;            // Owners and grants.
+  std::vector<std::string> database_privileges;   // These say kDatabaseMark for its name.
 };
 
 struct Digest {

@@ -49,12 +49,16 @@ void sort_by_origin(std::vector<Grant>& grants, const std::string& owner) {
 class PrivilegeReader {
  public:
   PrivilegeReader(Connection& connection, Definitions& definitions)
-      : connection_(connection), roles_(definitions.roles), out_(definitions.privileges) {}
+      : connection_(connection),
+        roles_(definitions.roles),
+        out_(definitions.privileges),
+        database_(definitions.database_privileges) {}
 
   void read() {
     read_roles();
     read_memberships();
     read_role_settings();
+    read_database();
     read_schemas();
     read_relations();
     read_columns();
@@ -148,6 +152,15 @@ class PrivilegeReader {
     }
   }
 
+  // It comes first, so that all that is in `out_` is the database's.
+  void read_database() {
+    const Row row = connection_.query_row(
+        "SELECT datdba, datacl FROM pg_catalog.pg_database "
+        "WHERE datname = pg_catalog.current_database()");
+    replace_grants(kDatabaseMark, names_.at(row[0]), row[1]);
+    database_.swap(out_);
+  }
+
   void read_schemas() {
     for (const Row& row : connection_.query(fmt::format(
              "SELECT nspname, nspowner, nspacl FROM pg_catalog.pg_namespace n WHERE {} "
@@ -209,6 +222,7 @@ class PrivilegeReader {
   Connection& connection_;
   std::vector<RoleDefinition>& roles_;
   Statements& out_;
+  Statements& database_;
   std::map<std::string, std::string> names_{{"0", "PUBLIC"}};  // By OID.
   std::map<std::string, std::size_t> places_;                  // In roles_, by OID.
 };

@@ -1,5 +1,6 @@
 #include "cli/dump/restore.h"
 
+#include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 
 #include <optional>
@@ -64,6 +65,11 @@ class Loader {
     create_views();
     execute_all(0, manifest_.definitions.after_views);
     execute_all(0, manifest_.definitions.privileges);
+    const std::string database =
+        "DATABASE " + quote_identifier(connection(0).query_row("SELECT current_database()")[0]);
+    for (const std::string& sql : manifest_.definitions.database_privileges) {
+      execute(connection(0), absl::StrReplaceAll(sql, {{kDatabaseMark, database}}));
+    }
   }
 
  private:

@@ -45,6 +45,8 @@ types::Type resolve_type(const ast::TypeName& name);
 // Reads the text of a regclass: an OID, or a name with an optional schema. Throws 42P01.
 catalog::Oid resolve_regclass(std::string_view text, const catalog::Catalog& catalog,
                               catalog::SearchPath search_path);
+// Whether such a text gives the OID itself, and so names nothing.
+bool is_oid_text(std::string_view text);
 
 // The relation's name as SQL text, with its schema unless the path finds it.
 std::string regclass_name(catalog::Relation relation, const catalog::Catalog& catalog,

@@ -51,6 +51,10 @@ void record_literal(Binder& binder, const ExprPtr& literal, std::string_view fix
 
 ExprPtr read_regclass(Binder& binder, const ExprPtr& literal, std::string_view text) {
   const catalog::Oid oid = resolve_regclass(text, binder.catalog, binder.search_path);
+  if (!is_oid_text(text)) {  // Looking a name up takes the use of its schema, and nothing more.
+    const std::size_t need = binder.need(*binder.catalog.find_relation(oid).table, 0);
+    binder.statement.needs[need].only_for_columns = true;
+  }
   if (binder.recording != nullptr) {
     binder.recording->uses[oid];
     record_literal(binder, literal, std::to_string(oid), TypeId::kRegClass);

@@ -117,12 +117,18 @@ types::Type resolve_type(const ast::TypeName& name) {
   return name.is_array ? types::Type(types::array_of(type.id), type.typmod) : type;
 }
 
-catalog::Oid resolve_regclass(std::string_view text, const catalog::Catalog& catalog,
-                              catalog::SearchPath search_path) {
+bool is_oid_text(std::string_view text) {
   catalog::Oid oid = catalog::kNoOid;
   const char* const end = text.data() + text.size();
-  if (const auto number = std::from_chars(text.data(), end, oid);
-      text == "-" || (number.ec == std::errc() && number.ptr == end)) {
+  const auto number = std::from_chars(text.data(), end, oid);
+  return text == "-" || (number.ec == std::errc() && number.ptr == end);
+}
+
+catalog::Oid resolve_regclass(std::string_view text, const catalog::Catalog& catalog,
+                              catalog::SearchPath search_path) {
+  if (is_oid_text(text)) {
+    catalog::Oid oid = catalog::kNoOid;
+    std::from_chars(text.data(), text.data() + text.size(), oid);
     return oid;
   }
   const std::vector<std::string> parts = split_name(text);

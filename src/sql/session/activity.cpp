@@ -89,6 +89,8 @@ Activity::~Activity() {
   all_.by_pid_.erase(report_.pid);
 }
 
+std::string holder_name(std::int32_t pid) { return fmt::format("session {}", pid); }
+
 SqlError cancelled_by_user() {
   return {sqlstate::kQueryCanceled, "canceling statement due to user request"};
 }

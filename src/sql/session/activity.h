@@ -94,6 +94,9 @@ class Activity {
   ActivityReport report_;
 };
 
+// What a session is called among those who hold the horizon.
+std::string holder_name(std::int32_t pid);
+
 SqlError cancelled_by_user();
 SqlError terminated_by_administrator();
 

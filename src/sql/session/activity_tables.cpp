@@ -8,6 +8,7 @@
 #include "sql/session/replication.h"
 #include "sql/system/row_builder.h"
 #include "sql/system/system_tables.h"
+#include "txn/core.h"
 
 namespace baton::sql {
 namespace {
@@ -101,6 +102,25 @@ void set_progress(RowBuilder& rows, const ActivityReport& session) {
   }
 }
 
+// Each session's oldest ID in one of the lists of who holds the horizon.
+class HeldIds {
+ public:
+  explicit HeldIds(std::vector<txn::PinRegistry::Holder> holders) {
+    std::ranges::sort(holders, {}, &txn::PinRegistry::Holder::xmin);
+    for (txn::PinRegistry::Holder& holder : holders) {
+      ids_.try_emplace(std::move(holder.owner), holder.xmin);
+    }
+  }
+
+  Value of(std::int32_t pid) const {
+    const auto found = ids_.find(holder_name(pid));
+    return found == ids_.end() ? Value::null() : Value::of_int(raw(found->second) & UINT32_MAX);
+  }
+
+ private:
+  absl::flat_hash_map<std::string, TxnId> ids_;
+};
+
 void activity_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
   const catalog::Authority& viewer = context.facts.authority();
@@ -110,6 +130,11 @@ void activity_rows(const VirtualContext& context, RowSink& sink) {
       awaited[lock.pid] = lock_type(context.catalog, lock);
     }
   }
+  txn::Core& core = context.session.transaction().store().core();
+  std::vector<txn::PinRegistry::Holder> writing;
+  core.participants.list_holders(writing);
+  const HeldIds writers(std::move(writing));
+  const HeldIds snapshots(core.pins.holders());
   for (const ActivityReport& session : activities_of(context).list()) {
     const Settings& settings = session.settings ? *session.settings : *Settings::defaults();
     rows.start({{"datid", catalog::kDatabase},
@@ -120,8 +145,8 @@ void activity_rows(const VirtualContext& context, RowSink& sink) {
                 {"usename", viewer.rights().name_of(session.role)},
                 {"application_name", *settings.find("application_name")},
                 {"client_port", Value::null()},
-                {"backend_xid", Value::null()},
-                {"backend_xmin", Value::null()},
+                {"backend_xid", writers.of(session.pid)},
+                {"backend_xmin", snapshots.of(session.pid)},
                 {"query_id", Value::null()},
                 {"query", "<insufficient privilege>"}});
     if (viewer.has_privileges_of(session.role) ||

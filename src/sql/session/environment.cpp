@@ -61,7 +61,7 @@ std::string to_text(Lsn position) { return log::format_position(position); }
 Environment::Environment(Engine& shared, Client& own_client, const Login& login)
     : engine(shared),
       client(own_client),
-      transaction(engine.store, fmt::format("session {}", login.pid)),
+      transaction(engine.store, holder_name(login.pid)),
       catalogs(engine.catalogs, transaction),
       identity(catalogs, login.user, engine.options.database),
       activity(engine.activities, transaction,

@@ -46,7 +46,13 @@ std::optional<std::string> Host::object_name(TypeId kind, types::Oid oid) {
 
 types::Oid Host::object_oid(TypeId kind, std::string_view name) {
   if (kind == TypeId::kRegClass) {
-    return resolve_regclass(name, statement_catalog(), facts().search_path());
+    const catalog::Catalog& catalog = statement_catalog();
+    const types::Oid oid = resolve_regclass(name, catalog, facts().search_path());
+    if (!is_oid_text(name)) {
+      const types::Oid schema = catalog.find_relation(oid).table->schema;
+      facts().authority().require(*catalog.find_schema(schema), catalog::kUsage);
+    }
+    return oid;
   }
   if (kind == TypeId::kRegNamespace) {
     const catalog::Schema* schema = statement_catalog().find_schema(identifier(name));
