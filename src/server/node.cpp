@@ -13,6 +13,7 @@
 #include "cluster/private_file.h"
 #include "log/waiting_disk.h"
 #include "pgwire/server.h"
+#include "runtime/thread.h"
 #include "server/monitor.h"
 #include "server/standalone.h"
 
@@ -160,6 +161,7 @@ txn::StoreOptions store_options(const Config& config, log::Disk& disk) {
 }  // namespace
 
 void run_node(const Config& config) {
+  runtime::make_room_for_priorities();
   Ending ending;
   spdlog::set_default_logger(spdlog::stderr_logger_mt(config.name));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %n %l: %v", spdlog::pattern_time_type::utc);
