@@ -1,11 +1,14 @@
 find_package(GTest REQUIRED)
 include(GoogleTest)
 
+add_library(test_logger OBJECT support/logger.cpp)
+target_link_libraries(test_logger PRIVATE spdlog::spdlog)
+
 # Each tests/<layer>/ folder becomes one program, <layer>_test.
 foreach(layer IN LISTS BATON_LAYERS)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${layer}/*.cpp)
   if(sources)
-    add_executable(${layer}_test ${sources})
+    add_executable(${layer}_test ${sources} $<TARGET_OBJECTS:test_logger>)
     target_include_directories(${layer}_test PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
     target_compile_definitions(${layer}_test PRIVATE BATON_TESTS_DIR="${CMAKE_CURRENT_SOURCE_DIR}")
     target_link_libraries(${layer}_test PRIVATE baton_${layer} GTest::gmock GTest::gtest_main)
