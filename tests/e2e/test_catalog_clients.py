@@ -65,12 +65,13 @@ def test_what_pg_restore_makes_of_a_dump_dumps_the_same(described, start_cluster
     assert plain_dump(target) == plain_dump(described)
 
 
-def test_pg_dump_takes_one_snapshot_of_a_replica_under_load(cluster, start_cluster, tmp_path):
+@pytest.mark.parametrize("role", ["primary", "sync"])
+def test_pg_dump_takes_one_snapshot_under_load(cluster, start_cluster, tmp_path, role):
     cluster.load_night(2000)
     with Payers(cluster, 2000) as payers:
         payers.wait_for(100)
-        cluster.run("pg_dump", "-Fd", "-j8", "-f", tmp_path / "dump",
-                    node=cluster.with_role("sync")[0])
+        cluster.run("pg_dump", "-Fd", "-j64", "-f", tmp_path / "dump",
+                    node=cluster.with_role(role)[0])
     target = start_cluster(replicas=0)
     target.run("pg_restore", "--exit-on-error", "-j4", "-d", target.env()["PGDATABASE"],
                tmp_path / "dump")
