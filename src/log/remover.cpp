@@ -1,13 +1,15 @@
 #include "log/remover.h"
 
+#include <algorithm>
 #include <chrono>
 
 namespace baton::log {
 namespace {
 
-// About 200 MB a second.
+// About 200 MB a second, and faster in proportion while more than so many files wait.
+constexpr std::size_t kUnhurriedFiles = 24;
 constexpr std::uint64_t kStepBytes = 4 << 20;
-constexpr auto kPause = std::chrono::milliseconds(20);
+constexpr auto kPause = std::chrono::microseconds(20'000);
 
 }  // namespace
 
@@ -34,6 +36,11 @@ std::optional<std::filesystem::path> Remover::take() {
   return file;
 }
 
+Duration Remover::pause() {
+  const std::scoped_lock lock(mutex_);
+  return kPause * kUnhurriedFiles / std::max(files_.size(), kUnhurriedFiles);
+}
+
 void Remover::run() {
   while (!stopping_.load()) {
     if (const auto file = take()) {
@@ -55,7 +62,7 @@ void Remover::remove(const std::filesystem::path& path) {
     }
     file->resize(bytes - kStepBytes);
     file->sync();  // Blocks are discarded when their release is committed.
-    std::this_thread::sleep_for(kPause);
+    std::this_thread::sleep_for(pause());
   }
   disk_.remove(path);
 }

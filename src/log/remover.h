@@ -27,6 +27,7 @@ class Remover {
 
  private:
   std::optional<std::filesystem::path> take();
+  Duration pause();
   void run();
   void remove(const std::filesystem::path& path);
 
