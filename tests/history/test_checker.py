@@ -2,7 +2,7 @@
 
 import pytest
 from audit import checker, model, records
-from audit.records import Fault, Final, History, Incident, Journal, Operation, View
+from audit.records import Delivery, Fault, Final, History, Incident, Journal, Operation, View
 
 # Transaction and lanes, in commit order. Number n runs from time 10n to 10n + 1, at position 100n.
 COMMITS = [(1, [1, 2]), (2, [3]), (3, [4]), (4, [model.SHAPE_LANE]), (5, [1, 3])]
@@ -40,6 +40,20 @@ def write(txn, lanes, outcome="ok", **fields):
                      lanes=lanes, **fields)
 
 
+def delivery(txn, without=0):
+    """`without` leaves out that many of its changes."""
+    writers = {(lane, count): writer for lane, count, writer, _ in entries_of(ALL)}
+    rows = [row for lane, count, writer, serial in entries_of(ALL) if writer == txn
+            for row in model.changes(lane, count, txn, writers.get((lane, count - 1), 0), serial)]
+    return Delivery(100 * txn, txn, model.digest(sorted(rows[without:])),
+                    model.shape(1, txn) if txn == 4 else "")
+
+
+def visit(at, position, txns, form="follow"):
+    return Operation("stream", form, 1, False, at, at + 1, "ok", subscription="s",
+                     position=position, deliveries=[delivery(txn) for txn in txns])
+
+
 class Story:
     """A faultless history, with names for the parts that get doctored."""
 
@@ -54,9 +68,19 @@ class Story:
         self.export = read([1, 2, 3], 32, node=0, form="export", token="t")
         self.imported = read([1, 2, 3], 60, form="import", kind="import", token="t")
         self.waiter = read([1, 2, 3, 4], 55, form="wait_then_glance", waited_for=499)
+        self.writes[4].wrote_shaped_rows = True
+        for view in self.report.views:
+            view.totals = {"entries": [3, 3]}
+        self.subscribed = read([1], 12, form="first_snapshot", kind="import", subscription="s")
+        self.visits = [visit(60, 100, [2, 3]), visit(62, 0, [3, 4]), visit(64, 400, [5]),
+                       visit(66, 500, [], form="drain")]
+        self.inspected = Operation("read", "inspect", 1, False, 5, 6, "ok", rules={"unique": 0})
+        self.let_in = Operation("read", "peek", 1, False, 5, 6, "ok", access=[1, 1])
+        self.kept_out = Operation("read", "peek", 1, False, 7, 8, sqlstate="42501", access=[2, 2])
         self.history = History(
             [*self.writes.values(), self.refused, self.lost, self.report, self.export,
-             self.imported, self.waiter],
+             self.imported, self.waiter, self.subscribed, *self.visits, self.inspected, self.let_in,
+             self.kept_out],
             [Final(node, entries_of(ALL), view_of(ALL, 100), 7, [9] * 4) for node in (0, 1)])
         self.add = self.history.operations.append
         self.replica = self.history.finals[1]
@@ -146,7 +170,7 @@ def reorder_commits_that_did_not_overlap(story):
     story.writes[2].commit_lsn = 0
 
 
-@breaks("reads_are_prefixes_of_one_order")
+@breaks("reads_are_prefixes_of_one_order", "streams_are_in_commit_order")
 def reorder_commits_against_their_positions(story):
     story.writes[2].commit_lsn = 350
 
@@ -232,6 +256,104 @@ def drop_an_index_entry(story):
 def keep_a_stale_shape(story):
     for view in story.waiter.views:
         view.shape = story.report.views[0].shape
+
+
+@breaks("errors_are_the_documented_ones")
+def lack_a_page_after_the_servers_are_back(story):
+    story.report.sqlstate = "58030"
+    story.history.faults.append(Fault("lose_every_page_server", 0, 40, may_cause=["58030"]))
+
+
+@breaks()
+def lack_a_page_while_the_servers_are_away(story):
+    story.report.sqlstate = "58030"
+    story.history.faults.append(Fault("lose_every_page_server", 0, 46, may_cause=["58030"]))
+
+
+@breaks("errors_are_the_documented_ones")
+def lose_a_slot(story):
+    story.visits[1].sqlstate = "42704"
+
+
+@breaks("whole_tables_add_up")
+def skip_a_row_in_a_large_table(story):
+    story.report.views[0].totals["entries"] = [3, 2]
+
+
+@breaks("whole_tables_add_up")
+def show_later_rows_to_an_old_snapshot(story):
+    story.report.views[1].totals["entries"] = [4, 4]
+
+
+@breaks("constraints_hold")
+def let_an_old_writer_past_a_new_constraint(story):
+    story.inspected.rules["unique"] = 1
+
+
+@breaks("grants_bind_open_sessions")
+def read_after_a_revocation(story):
+    story.let_in.access = [2, 2]
+
+
+@breaks("grants_bind_open_sessions")
+def refuse_after_a_grant(story):
+    story.kept_out.access = [3, 3]
+
+
+@breaks()
+def read_during_a_revocation(story):
+    story.let_in.access = [1, 2]
+
+
+@breaks("only_saved_commits_are_streamed")
+def stream_a_commit_that_is_then_lost(story):
+    story.visits[2].deliveries.append(delivery(story.lost.txn))
+
+
+@breaks("streamed_commits_are_whole")
+def stream_part_of_a_commit(story):
+    story.visits[2].deliveries = [delivery(5, without=1)]
+
+
+@breaks("streamed_rows_have_their_own_shape")
+def stream_rows_under_the_old_columns(story):
+    story.visits[1].deliveries[1].shape = model.shape(0, 4)
+
+
+@breaks("streamed_rows_have_their_own_shape")
+def leave_out_the_rows_of_a_new_table(story):
+    story.visits[1].deliveries[1].shape = ""
+
+
+@breaks("streams_are_in_commit_order")
+def stream_two_commits_the_wrong_way_round(story):
+    story.visits[0].deliveries.reverse()
+
+
+@breaks("streams_are_in_commit_order")
+def stream_a_commit_at_another_position(story):
+    story.visits[2].deliveries[0].lsn += 1
+
+
+@breaks("streams_have_no_gap_or_repeat")
+def skip_a_commit_after_the_first_snapshot(story):
+    del story.visits[0].deliveries[0]
+
+
+@breaks("streams_have_no_gap_or_repeat")
+def skip_a_commit_in_a_failover(story):
+    del story.visits[1].deliveries[1]
+
+
+@breaks("streams_have_no_gap_or_repeat")
+def stream_what_the_first_snapshot_had(story):
+    story.visits[0].position = 0
+    story.visits[0].deliveries.insert(0, delivery(1))
+
+
+@breaks("streams_have_no_gap_or_repeat")
+def repeat_a_commit_before_the_position_asked_for(story):
+    story.visits[1].position = 300
 
 
 @breaks("nodes_end_equal")

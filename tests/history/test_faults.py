@@ -34,6 +34,22 @@ def test_promises_hold_through_faults(build, tmp_path, seed, faults):
         assert counts[wanted] > 0, wanted
 
 
+@pytest.mark.parametrize("seed, processes, mode, faults", [
+    (3, 6, ["--nodes=6", "--tls"], "kill_relay,kill_primary,pause_relay"),
+    (4, 7, ["--nodes=4", "--page-servers=3", "--memory=32MB"],
+     "empty_disk_pages,kill_primary,old_disk_pages"),
+], ids=["relay_tree", "page_servers"])
+def test_streams_constraints_and_grants_hold_in_each_mode(build, tmp_path, seed, processes, mode,
+                                                          faults):
+    out = tmp_path / "history"
+    run("local", f"--baton={build / 'baton'}", f"--out={out}", f"--seed={seed}", "--once", *mode,
+        "--stream", f"--faults={faults}", f"--port={free_ports(ports_needed(processes))}")
+    counts = checker.tally(records.load(out))
+    for wanted in ["scans", "streamed commits", "sums of whole tables", "constraints seen in force",
+                   "peeks after a revocation", *(f"fault {fault}" for fault in faults.split(","))]:
+        assert counts[wanted] > 0, wanted
+
+
 def test_a_running_cluster_can_be_recorded(cluster, tmp_path):
     hosts = ",".join(str(cluster.address(node)) for node in range(3))
     run("record", f"--hosts={hosts}", f"--out={tmp_path / 'history'}", "--seconds=5",

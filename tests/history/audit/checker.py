@@ -6,8 +6,8 @@ from collections.abc import Callable, Iterable, Iterator
 from itertools import accumulate, pairwise
 from operator import le
 
-from . import model
-from .ledger import Ledger
+from . import model, stream_checks
+from .evidence import Evidence, name
 from .records import History, Operation, View
 
 Sighting = tuple[Operation, View]
@@ -19,33 +19,12 @@ ALLOWED_ERRORS = {
     "upkeep": SESSION_ENDED | {"40P01", "57014"},
     "read": SESSION_ENDED | {"40001"},
     "import": SESSION_ENDED | {"40001", "42704", "55000"},
+    "stream": SESSION_ENDED | {"08006", "55006"},
+    "rule": SESSION_ENDED | {"40001", "40P01", "57014", "23502", "23503", "23505", "23514"},
+    "grant": SESSION_ENDED | {"57014"},
 }
-ALLOWED_ERRORS_BY_FORM = {"in_vain": {"23514"}, "wait_then_glance": {"57014", "55000"}}
-
-
-class Evidence:
-    def __init__(self, history: History):
-        self.history = history
-        self.operations = history.operations
-        self.writes = {op.txn: op for op in self.operations if op.kind == "write"}
-        self.ledgers = {final.node: Ledger(final, self.writes) for final in history.finals}
-        self.ledger = self.ledgers[history.finals[0].node]
-        self.all_sightings = [(op, view) for op in self.operations for view in op.views]
-        self.all_sightings += [
-            (Operation("read", "final", final.node, False, final.view.end), final.view)
-            for final in history.finals]
-        # The others are reported once, as having vanished.
-        self.sightings = [(op, view) for op, view in self.all_sightings
-                          if self.ledger.explains(view)]
-        self.fresh = [(op, view) for op, view in self.sightings if op.kind != "import"]
-
-    def may_be_ended(self, op: Operation) -> bool:
-        return any(fault.may_end_snapshots and fault.start <= op.end and op.start <= fault.end
-                   for fault in self.history.faults)
-
-
-def name(op: Operation) -> str:
-    return f"{op.form}{f' {op.txn}' if op.txn else ''} on node {op.node} at {op.start:.6f}"
+ALLOWED_ERRORS_BY_FORM = {"in_vain": {"23514"}, "wait_then_glance": {"57014", "55000"},
+                          "drop_slot": {"42704"}, "peek": {"42501"}}
 
 
 def progress(sighting: Sighting) -> int:
@@ -214,7 +193,8 @@ def errors_are_the_documented_ones(evidence: Evidence) -> Iterator[str]:
     for op in evidence.operations:
         if op.sqlstate == "40001" and evidence.may_be_ended(op):
             continue
-        if op.sqlstate not in ALLOWED_ERRORS[op.kind] | ALLOWED_ERRORS_BY_FORM.get(op.form, set()):
+        if (op.sqlstate not in ALLOWED_ERRORS[op.kind] | ALLOWED_ERRORS_BY_FORM.get(op.form, set())
+                and op.sqlstate not in evidence.errors_from_faults(op)):
             yield f"{name(op)} failed with {op.sqlstate} {op.message!r}"
 
 
@@ -253,6 +233,35 @@ def snapshots_see_their_own_shape(evidence: Evidence) -> Iterator[str]:
             yield f"{name(op)} saw {view.shape}, not {wanted}"
 
 
+def whole_tables_add_up(evidence: Evidence) -> Iterator[str]:
+    for op in evidence.operations:
+        first: dict[str, list[int]] = {}
+        for view in op.views:
+            for table, totals in view.totals.items():
+                if set(totals) != {first.setdefault(table, totals)[0]}:
+                    yield f"{name(op)} added up {table} as {totals}, and at first as {first[table]}"
+
+
+def constraints_hold(evidence: Evidence) -> Iterator[str]:
+    for op in evidence.operations:
+        for rule, breaches in op.rules.items():
+            if breaches:
+                yield f"{name(op)} saw the rule {rule} in force, and {breaches} rows that break it"
+
+
+def steady_peeks(operations: list[Operation]) -> Iterator[tuple[Operation, bool]]:
+    """Those during which their node's grants stood still, and whether they had access."""
+    for op in operations:
+        if len(op.access) == 2 and op.access[0] == op.access[1]:
+            yield op, op.access[0] % 2 == 1
+
+
+def grants_bind_open_sessions(evidence: Evidence) -> Iterator[str]:
+    for op, granted in steady_peeks(evidence.operations):
+        if op.sqlstate == "42501" if granted else op.outcome == "ok":
+            yield f"{name(op)} was {'refused' if granted else 'let in'} at count {op.access[0]}"
+
+
 def nodes_end_equal(evidence: Evidence) -> Iterator[str]:
     for one, other in pairwise(evidence.history.finals):
         if one.entries != other.entries:
@@ -266,7 +275,8 @@ CHECKS: list[Callable[[Evidence], Iterator[str]]] = [
     repeatable_read_is_stable, imports_are_exact, held_snapshots_can_be_imported,
     connected_readers_are_never_cancelled, errors_are_the_documented_ones,
     waits_never_yield_staler_data, scans_are_right_both_ways, indexes_agree_with_tables,
-    snapshots_see_their_own_shape, nodes_end_equal]
+    snapshots_see_their_own_shape, whole_tables_add_up, constraints_hold, grants_bind_open_sessions,
+    nodes_end_equal, *stream_checks.CHECKS]
 
 
 def check(history: History) -> dict[str, list[str]]:
@@ -293,6 +303,12 @@ def tally(history: History) -> Counter[str]:
         counts["scans"] += sum(len(view.scans) for view in op.views)
         counts["sequence values"] += len(op.serials)
         counts["shapes"] += op.lanes == [model.SHAPE_LANE] and op.outcome == "ok"
+        counts["sums of whole tables"] += sum(len(view.totals) for view in op.views)
+        counts["constraints seen in force"] += len(op.rules)
+        counts["streamed commits"] += len(op.deliveries)
+        counts["slots"] += op.form == "first_snapshot" and bool(op.views)
+    for _, granted in steady_peeks(history.operations):
+        counts["peeks with a grant" if granted else "peeks after a revocation"] += 1
     if history.finals:
         kept = {txn for _, _, txn, _ in history.finals[0].entries}
         counts["write unknown, and kept"] = sum(

@@ -28,9 +28,9 @@ class Shared:
     turns: Iterator[int] = field(default_factory=lambda: itertools.count(1))
 
 
-def read_view(session: Session, with_scans: bool = False) -> View:
+def read_view(session: Session, with_scans: bool = False, query: str = statements.VIEW) -> View:
     """Scans are statements of their own, so they need REPEATABLE READ."""
-    lanes, shape = session.row(statements.VIEW)
+    lanes, shape = session.row(query)
     pairs = [lane.split(":") for lane in lanes.split()]
     view = View(time.monotonic(), [int(count) for count, _ in pairs],
                 [int(writer) for _, writer in pairs], shape)
@@ -197,8 +197,21 @@ class Reshaper(Writer):
     def with_a_new_shape(self, session: Session, operation: Operation) -> None:
         send(session, operation, "BEGIN", statements.lock(model.SHAPE_LANE))
         count = operation.saw[0][1] + 1
-        send(session, operation, *statements.reshape(self.chance, count, operation.txn))
+        changes = statements.reshape(self.chance, count, operation.txn)
+        operation.wrote_shaped_rows = changes[-1].startswith(("INSERT", "UPDATE"))
+        send(session, operation, *changes)
         self.commit(session, operation, "COMMIT")
+
+
+class Loader(Writer):
+    """Replaces every row of the bulk table, so that its files grow and shrink."""
+
+    def step(self) -> None:
+        size = self.chance.choice([10, 3000, 12000])
+        with self.operation("upkeep", "reload", self.find_primary()) as (session, _):
+            session.ask(*statements.reload(next(self.shared.txns), size))
+            session.ask(self.chance.choice(["COMMIT", "COMMIT", "ROLLBACK"]))
+        self.shared.rest(self.chance.uniform(0, 5))
 
 
 class Reader(Client):
@@ -252,6 +265,28 @@ class Holder(Reader):
 
     def long_report(self, session: Session, operation: Operation) -> None:
         self.report(session, operation, seconds=8)
+
+
+class Keeper(Reader):
+    """Reads whole tables again and again from a snapshot that outlives several faults."""
+
+    def open(self, host: str) -> Session:
+        session = super().open(host)
+        session.ask(f"PREPARE view AS {statements.VIEW}")
+        return session
+
+    def step(self) -> None:
+        self.read(self.old_report)
+
+    def old_report(self, session: Session, operation: Operation) -> None:
+        session.ask(BEGIN_READ)
+        for _ in range(self.chance.choice([1, 1, 3, 12])):
+            operation.views.append(view := read_view(session, True, "EXECUTE view"))
+            for table, query in statements.TOTALS.items():
+                view.totals[table] = [int(total) for total in session.row(query)]
+            if self.shared.rest(self.chance.uniform(0, 8)):
+                break
+        session.ask("COMMIT")
 
 
 class Straggler(Reader):

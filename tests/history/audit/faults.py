@@ -7,11 +7,12 @@ import contextlib
 import random
 import signal
 import time
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 
 from .disks import LoopDisks
-from .lab import ETCD, PATIENCE_SECONDS, Lab, Status
+from .lab import ETCD, PAGE_COPIES, PATIENCE_SECONDS, Lab, Status
 from .network import Namespaces
 from .records import Fault, Incident
 
@@ -19,10 +20,21 @@ ROLES = ["primary", "sync", "replica"]
 SILENCE_SECONDS = 2
 LEASE_SECONDS = 60
 VOTER_REPLACED_SECONDS = 10
+SHARDS = 64
+SHARDS_REBUILT_SECONDS = 10
+NODES_WITHOUT_A_RELAY = 5
+DISK_FULL = "53100"
+PAGE_AWAY = "58030"
 
 
 class Stuck(Exception):
     """The cluster did not become whole again."""
+
+
+def has_every_copy(status: list[Status]) -> bool:
+    copies = Counter(shard for node in status for shard in node["shards"])
+    return (list(copies.values()) == [PAGE_COPIES] * SHARDS
+            and not any(node["shards_to_copy"] for node in status))
 
 
 class Nemesis:
@@ -30,23 +42,33 @@ class Nemesis:
         self.lab = lab
         self.chance = random.Random(seed)
         self.roles: dict[str, list[str]] = {}
+        self.may_cause: set[str] = set()  # By the fault in hand.
+        has_relay = len(lab.nodes) - len(lab.servers) > NODES_WITHOUT_A_RELAY
+        roles = ROLES + ["relay"] * has_relay + ["pages"] * bool(lab.servers)
         self.faults: dict[str, Callable[[], None]] = {
-            f"{fault.__name__}_{role}": partial(fault, role) for role in ROLES
+            f"{fault.__name__}_{role}": partial(fault, role) for role in roles
             for fault in (self.kill, self.pause, self.restart, self.empty_disk, self.old_disk)}
         whole = [self.kill_all, self.kill_all_and_empty_a_disk, self.kill_all_and_age_a_disk,
                  self.lose_unsaved_tail, self.pause_both_syncs, self.lose_etcd_member,
                  self.lose_etcd, self.second_failure, self.replace_voter, self.switchover,
                  self.broken_switchover, self.rolling_restart, self.lapse_lease]
         if isinstance(lab.network, Namespaces):
-            self.faults |= {f"{fault.__name__}_{role}": partial(fault, role) for role in ROLES
+            self.faults |= {f"{fault.__name__}_{role}": partial(fault, role) for role in roles
                             for fault in (self.isolate, self.cut_one_way)}
             whole += [self.cut_one_link, self.split_at_random, self.isolate_two_primaries]
         if isinstance(lab.disks, LoopDisks):
-            self.faults |= {f"{fault.__name__}_{role}": partial(fault, role) for role in ROLES
+            self.faults |= {f"{fault.__name__}_{role}": partial(fault, role) for role in roles
                             for fault in (self.power_loss, self.hang_disk, self.fill_disk,
-                                          self.fail_disk)}
+                                          self.fail_disk, self.outlast_full_disk)}
             whole += [self.power_loss_everywhere, self.power_loss_and_empty_primary]
+        if has_relay:
+            whole += [self.lose_relay_and_primary]
+        if lab.servers:
+            whole += [self.lose_page_server, self.lose_every_page_server,
+                      self.lose_page_server_and_primary]
         self.faults |= {fault.__name__: fault for fault in whole}
+        self.by_default = list(self.faults)
+        self.faults["damage_pages"] = self.damage_pages
 
     def survives(self, names: Iterable[str]) -> bool:
         """Inject those faults in turn, for as long as the cluster becomes whole again."""
@@ -62,9 +84,11 @@ class Nemesis:
         self.linger(0.5, 1.5)
         self.lab.note(f"--- {name}, with {self.roles}")
         start = time.monotonic()
+        self.may_cause = set()
         self.faults[name]()
         self.wait_until_whole()
-        self.lab.journal.add(Fault(name, start, time.monotonic(), name == "lapse_lease"))
+        self.lab.journal.add(Fault(name, start, time.monotonic(), name == "lapse_lease",
+                                   sorted(self.may_cause)))
 
     def wait_until_whole(self, intact: list[str] | None = None) -> None:
         """`intact` names the voters to vouch for, should the cluster ask for an operator."""
@@ -86,14 +110,18 @@ class Nemesis:
 
     def learn_roles(self, status: list[Status]) -> None:
         self.roles = {role: [node["name"] for node in status if node["role"] == role]
-                      for role in ROLES}
+                      for role in [*ROLES, "pages"]}
+        upstreams = {node["upstream"] for node in status}
+        relays = [name for name in self.roles["replica"] if name in upstreams]
+        self.roles["relay"] = relays or self.roles["replica"]
 
     def is_whole(self, status: list[Status], saved: int) -> bool:
         self.learn_roles(status)
         return (all(node["serving"] and node["trusted"] for node in status)
                 and min(node["published"] for node in status) >= saved
                 and len({node["epoch"] for node in status}) == 1
-                and (len(self.roles["primary"]), len(self.roles["sync"])) == (1, 2))
+                and (len(self.roles["primary"]), len(self.roles["sync"])) == (1, 2)
+                and (not self.lab.servers or has_every_copy(status)))
 
     def operate(self, *arguments: str) -> None:
         done = self.lab.baton(*arguments)
@@ -111,14 +139,20 @@ class Nemesis:
     @contextlib.contextmanager
     def killed(self, *names: str, gently: bool = False) -> Iterator[None]:
         self.lab.end(*names, gently=gently)
+        self.put_away(*names)
         yield
         self.lab.start(*names)
 
     @contextlib.contextmanager
     def paused(self, *names: str) -> Iterator[None]:
         self.lab.send(signal.SIGSTOP, *names)
+        self.put_away(*names)
         yield
         self.lab.send(signal.SIGCONT, *names)
+
+    def put_away(self, *names: str) -> None:
+        if len(set(names) & set(self.lab.servers)) >= PAGE_COPIES:
+            self.may_cause.add(PAGE_AWAY)
 
     def killed_or_paused(self, *names: str) -> contextlib.AbstractContextManager[None]:
         return self.killed(*names) if self.chance.random() < 0.5 else self.paused(*names)
@@ -160,6 +194,7 @@ class Nemesis:
 
     def kill_all(self) -> None:
         self.lab.end(*self.lab.nodes, *ETCD)
+        self.put_away(*self.lab.nodes)
         for name in self.chance.sample(self.lab.nodes + ETCD, len(self.lab.nodes + ETCD)):
             self.lab.start(name)
             self.linger(0, 0.3)
@@ -233,6 +268,35 @@ class Nemesis:
             self.lab.start(name)
             self.wait_until_whole()
 
+    def lose_relay_and_primary(self) -> None:
+        self.lose_with_the_primary("relay")
+
+    def lose_page_server_and_primary(self) -> None:
+        self.lose_with_the_primary("pages")
+
+    def lose_with_the_primary(self, role: str) -> None:
+        with self.killed_or_paused(self.one(role)):
+            self.linger(0, 2.5)
+            with self.killed_or_paused(self.one("primary")):
+                self.linger(1, 4)
+
+    def lose_page_server(self) -> None:
+        """It comes back while, or after, its shards are rebuilt on the others."""
+        with self.killed_or_paused(self.one("pages")):
+            self.linger(SHARDS_REBUILT_SECONDS, SHARDS_REBUILT_SECONDS + 6)
+
+    def lose_every_page_server(self) -> None:
+        with self.killed_or_paused(*self.lab.servers):
+            self.linger(2, 9)
+
+    def damage_pages(self) -> None:
+        """Always on one node, since damage may lie unread and a peer must have the page.
+
+        For the same reason it is not among the default faults, which may take those peers away.
+        """
+        self.lab.damage_pages(self.lab.servers[0] if self.lab.servers else self.lab.nodes[0])
+        self.linger(2, 4)
+
     def lapse_lease(self) -> None:
         name = self.one("replica")
         with self.apart([name]) if isinstance(self.lab.network, Namespaces) else self.paused(name):
@@ -246,6 +310,8 @@ class Nemesis:
         self.lab.note(f"cut {links}")
         for senders, receivers in links:
             network.drop(senders, receivers)
+            self.put_away(*senders)
+            self.put_away(*receivers)
         yield
         network.heal()
         self.lab.note("heal")
@@ -293,7 +359,13 @@ class Nemesis:
         with self.loop_disks().hung(name):
             self.linger(2, 9)
 
+    def outlast_full_disk(self, role: str) -> None:
+        self.may_cause.add(DISK_FULL)
+        with self.loop_disks().full(self.one(role)):
+            self.linger(3, VOTER_REPLACED_SECONDS + 3)
+
     def fill_disk(self, role: str) -> None:
+        self.may_cause.add(DISK_FULL)
         with self.loop_disks().full(name := self.one(role)):
             self.linger(4, 8)
             self.lab.end_if_running(name)

@@ -16,6 +16,7 @@ from .network import Loopback
 from .records import Incident, Journal
 
 ETCD = ["etcd0", "etcd1", "etcd2"]
+PAGE_COPIES = 2
 PATIENCE_SECONDS = 120  # Only ends a run that is stuck.
 DIE_WITH_US = ["setpriv", "--pdeathsig=KILL"]
 Status = dict[str, Any]
@@ -30,35 +31,43 @@ def ports_needed(nodes: int) -> int:
 
 
 class Lab:
-    def __init__(self, program: Path, folder: Path, nodes: int, port: int, sizes: dict[str, str],
+    def __init__(self, program: Path, folder: Path, nodes: list[str], servers: list[str], port: int,
                  network: Loopback, disks: Folders, journal: Journal):
         self.program = program
         self.folder = folder
         self.network = network
         self.disks = disks
         self.journal = journal
-        self.nodes = node_names(nodes)
+        self.servers = servers  # Of pages.
+        self.nodes = nodes + servers
         self.ports = {name: port + 2 * place for place, name in enumerate(self.nodes + ETCD)}
         self.running: dict[str, subprocess.Popen[bytes]] = {}
         os.environ.update(PGUSER="baton", PGDATABASE="baton", PGPASSWORD=secrets.token_hex(16))
-        self.write_settings(sizes)
 
     def endpoint(self, name: str, for_peers: bool = False) -> str:
         return f"{self.network.address(name)}:{self.ports[name] + for_peers}"
 
-    def write_settings(self, sizes: dict[str, str]) -> None:
+    def write_settings(self, sizes: dict[str, str], tls: bool) -> None:
         verifier = subprocess.check_output([self.program, "verifier"], text=True,
                                            input=os.environ["PGPASSWORD"]).strip()
         cluster = {"name": "audit", "secret": secrets.token_hex(32), "first_voters": self.nodes[:3],
+                   "page_copies": PAGE_COPIES if self.servers else 0,
                    "etcd": [f"http://{self.endpoint(member)}" for member in ETCD]}
+        security = self.make_certificate() if tls else "tls = false\n"
         for name in self.nodes:
             node = {"name": name, "data_dir": str(self.disks.data(name)),
                     "host": self.network.address(name), "port": self.ports[name],
-                    "peer_port": self.ports[name] + 1, "workers": 3, "tls": False,
-                    "password_verifier": verifier, **sizes}
+                    "peer_port": self.ports[name] + 1, "workers": 3,
+                    "password_verifier": verifier, "page_server": name in self.servers, **sizes}
             path = self.folder / f"{name}.toml"
             path.touch(0o600)
-            path.write_text(f"{toml(node)}\n[cluster]\n{toml(cluster)}")
+            path.write_text(f"{toml(node)}{security}\n[cluster]\n{toml(cluster)}")
+
+    def make_certificate(self) -> str:
+        subprocess.run(["openssl", "req", "-x509", "-newkey", "rsa:2048", "-noenc", "-subj",
+                        "/CN=audit", "-keyout", "node.key", "-out", "node.crt"],
+                       cwd=self.folder, check=True, capture_output=True)
+        return "[tls]\n" + toml({"certificate": "node.crt", "key": "node.key"})
 
     def command(self, name: str) -> list[str]:
         if name in self.nodes:
@@ -137,6 +146,14 @@ class Lab:
         self.note(f"empty {name}")
         shutil.rmtree(self.disks.data(name))
         self.disks.flush(name)
+
+    def damage_pages(self, name: str) -> None:
+        """Overwrites a few bytes here and there, under the running node."""
+        self.note(f"damage pages of {name}")
+        for path in sorted((self.disks.data(name) / "pages").iterdir()):
+            with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+                for offset in range(1 << 20, path.stat().st_size - 8, 1 << 18):
+                    os.pwrite(file.fileno(), b"damaged!", offset)
 
     def copy_disk(self, name: str) -> None:
         data = self.disks.data(name)

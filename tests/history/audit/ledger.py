@@ -16,7 +16,9 @@ class Ledger:
         self.writes = writes
         self.writers = [[0] for _ in range(model.LANES)]  # By lane and count.
         self.counts: dict[int, dict[int, int]] = {}  # By transaction and lane.
-        for lane, count, txn, _ in final.entries:
+        self.serials: dict[tuple[int, int], int] = {}  # By lane and transaction.
+        for lane, count, txn, serial in final.entries:
+            self.serials[lane, txn] = serial
             self.writers[lane].append(txn)
             self.counts.setdefault(txn, {})[lane] = count
 
@@ -33,6 +35,11 @@ class Ledger:
             for lane, last in enumerate(counts)
             for count in range(max(0, last - model.WINDOW) + 1, last + 1)
             for slot in range(model.SLOTS))
+
+    def changes(self, txn: int) -> str:
+        return model.digest(sorted(
+            row for lane, count in self.counts[txn].items() for row in model.changes(
+                lane, count, txn, self.writers[lane][count - 1], self.serials[lane, txn])))
 
     def measured(self, measure: Measure, default: float) -> list[list[Extreme]]:
         def pair(txn: int) -> Extreme:

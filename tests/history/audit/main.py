@@ -34,14 +34,18 @@ def parse_arguments() -> argparse.Namespace:
         mode.add_argument("--processes", type=int, default=4, help="of recording clients")
         mode.add_argument("--pgbench-scale", type=int, default=4)
         mode.add_argument("--pgbench-rate", type=int, default=2000)
+        mode.add_argument("--stream", action="store_true",
+                          help="publish every table, and follow two slots")
     local.add_argument("--baton", type=Path, default=ROOT / "build" / "baton")
-    local.add_argument("--nodes", type=int, default=5, help="at least 4")
+    local.add_argument("--nodes", type=int, default=5, help="at least 4; 6 or more have a relay")
+    local.add_argument("--page-servers", type=int, default=0, help="none, or at least 3")
+    local.add_argument("--tls", action="store_true", help="not with --partitions; needs openssl")
     local.add_argument("--port", type=int, default=7000, help="the first of 2 a node, and 6 more")
     local.add_argument("--memory", default="64MB")
     local.add_argument("--retention",
                        help="such as 8MB, to end snapshots; use --pgbench-scale 1")
     local.add_argument("--faults", type=lambda text: text.split(","), metavar="NAME,...",
-                       help="from audit/faults.py; all of them by default")
+                       help="from audit/faults.py; all but damage_pages by default")
     local.add_argument("--once", action="store_true", help="each fault once, whatever the time")
     local.add_argument("--partitions", action="store_true",
                        help="give each process a network namespace; needs root and nftables")
@@ -58,11 +62,11 @@ def parse_arguments() -> argparse.Namespace:
 
 def load_for(options: argparse.Namespace, hosts: list[str]) -> recorder.Load:
     return recorder.Load(hosts, options.out, options.seed, options.processes,
-                         options.pgbench_scale, options.pgbench_rate)
+                         options.pgbench_scale, options.pgbench_rate, options.stream)
 
 
 def schedule(options: argparse.Namespace, nemesis: Nemesis) -> Iterator[str]:
-    names = options.faults or list(nemesis.faults)
+    names = options.faults or nemesis.by_default
     if options.once:
         yield from names
         return
@@ -76,15 +80,17 @@ def schedule(options: argparse.Namespace, nemesis: Nemesis) -> Iterator[str]:
 
 def run_local(options: argparse.Namespace, journal: Journal) -> bool:
     nodes, folder = node_names(options.nodes), options.out.absolute()
-    network = Namespaces(nodes + ETCD) if options.partitions else Loopback()
-    disks = LoopDisks(folder, nodes) if options.disks else Folders(folder)
+    servers = node_names(options.nodes + options.page_servers)[options.nodes:]
+    network = Namespaces(nodes + servers + ETCD) if options.partitions else Loopback()
+    disks = LoopDisks(folder, nodes + servers) if options.disks else Folders(folder)
     sizes = {"memory": options.memory}
     if options.retention:
         sizes["retention"] = options.retention
         journal.add(Fault("small_retention", 0, math.inf, may_end_snapshots=True))
-    lab = Lab(options.baton.absolute(), folder, options.nodes, options.port, sizes, network, disks,
+    lab = Lab(options.baton.absolute(), folder, nodes, servers, options.port, network, disks,
               journal)
-    load = load_for(options, [lab.endpoint(name) for name in lab.nodes])
+    lab.write_settings(sizes, options.tls)
+    load = load_for(options, [lab.endpoint(name) for name in nodes])
     nemesis = Nemesis(lab, options.seed)
     if unknown := set(options.faults or []) - set(nemesis.faults):
         raise SystemExit(f"{sorted(unknown)} are not among the faults {list(nemesis.faults)}")
@@ -95,7 +101,8 @@ def run_local(options: argparse.Namespace, journal: Journal) -> bool:
         recorder.prepare(load)
         with recorder.recording(load):
             stuck = not nemesis.survives(schedule(options, nemesis))
-        shut = [number for number, node in enumerate(lab.status()) if not node["serving"]]
+        shut = [nodes.index(node["name"]) for node in lab.status()
+                if node["name"] in nodes and not node["serving"]]
         recorder.record_finals(load, journal, gone=shut if stuck else [])
         kept = report([options.out])
     finally:

@@ -28,5 +28,21 @@ def digest(items: Iterable[str]) -> str:
     return f"{len(listed)} rows {hashlib.sha1(' '.join(listed).encode()).hexdigest()[:12]}"
 
 
+def change(kind: str, table: str, **values: object) -> str:
+    return f"{kind} {table} {values!s}".replace("'", "")
+
+
+def changes(lane: int, count: int, txn: int, previous: int, serial: int) -> list[str]:
+    """What the change stream must say of one step in a lane."""
+    rows = [change("U", "audit_lanes", lane=lane, n=count, txn=txn, previous=previous),
+            change("I", "audit_entries", lane=lane, n=count, txn=txn, serial=serial)]
+    for slot in range(SLOTS):
+        rows.append(change("I", "audit_queue", lane=lane, n=count, slot=slot, txn=txn,
+                           tag=(txn * 7 + slot) % 1000, pad=str(txn) * 40))
+        if count > WINDOW:
+            rows.append(change("D", "audit_queue", lane=lane, n=count - WINDOW, slot=slot))
+    return rows
+
+
 def shape(count: int, txn: int) -> str:
     return " ".join(f'{{"id":{row},"c{count}":{txn}}}' for row in range(1, SHAPED_ROWS + 1))

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import math
 import multiprocessing
 import subprocess
 import threading
@@ -13,13 +14,15 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import TypeVar
 
-from . import clients, statements
+from . import clients, guards, statements
+from .consumers import Consumer
 from .records import Final, Incident, Journal
-from .wire import Failure, Session
+from .wire import Failure, Session, parse_lsn
 
 Result = TypeVar("Result")
 PATIENCE_SECONDS = 120  # Only ends a run that is stuck.
 TXNS_PER_PROCESS = 10**8
+SLOTS = {"audit_lasting": math.inf, "audit_passing": 2}  # With the visits that each lasts for.
 
 
 @dataclass(frozen=True)
@@ -30,6 +33,7 @@ class Load:
     processes: int
     pgbench_scale: int
     pgbench_rate: int
+    stream: bool
 
 
 def retry(attempt: Callable[[], Result]) -> Result:
@@ -76,7 +80,8 @@ def prepare(load: Load) -> None:
     on_primary(load.hosts, "SELECT 1")
     subprocess.run(pgbench(load, "-i", "-I", "dtpG", f"--scale={load.pgbench_scale}"),
                    check=True, capture_output=True)
-    lsn = on_primary(load.hosts, *statements.CREATE)
+    lsn = on_primary(load.hosts, *statements.CREATE, *guards.CREATE,
+                     *(statements.PUBLISH if load.stream else []))
     for host in load.hosts:
         retry(lambda: caught_up(host, lsn)).close()
 
@@ -100,7 +105,6 @@ def keep_stepping(client: clients.Client, stopping: threading.Event) -> None:
 
 
 def run_clients(load: Load, number: int, parent: Connection) -> None:
-    """One process. It runs until the parent closes the pipe, or dies."""
     stopping = threading.Event()
     shared = clients.Shared(load.hosts, Journal(load.folder, f"clients{number}"),
                             itertools.count((number + 1) * TXNS_PER_PROCESS), stopping.wait)
@@ -114,6 +118,26 @@ def run_clients(load: Load, number: int, parent: Connection) -> None:
                      for role in (clients.Reader, clients.Holder, clients.Straggler)]
     if number == 0:
         team.append(clients.Reshaper(shared, next(seeds)))
+    nodes = range(number, len(load.hosts), load.processes)
+    team += [clients.Keeper(shared, next(seeds), node) for node in nodes]
+    roles = [clients.Loader, guards.Legislator, guards.Granter, guards.Inspector, guards.Guest,
+             guards.Guest, guards.Offender, guards.Offender]
+    team += [role(shared, next(seeds)) for role in roles[number::load.processes]]
+    run_team(team, stopping, parent)
+
+
+def run_consumer(load: Load, slot: str, parent: Connection) -> None:
+    stopping = threading.Event()
+    shared = clients.Shared(load.hosts, Journal(load.folder, slot), iter(()), stopping.wait)
+    consumer = Consumer(shared, f"{load.seed} {slot}", slot, SLOTS[slot])
+    run_team([consumer], stopping, parent)
+    with contextlib.suppress(Failure):  # A cluster with no primary is reported with the finals.
+        lsn = on_primary(load.hosts, "SELECT 1")
+        consumer.drain(parse_lsn(lsn), time.monotonic() + PATIENCE_SECONDS)
+
+
+def run_team(team: list[clients.Client], stopping: threading.Event, parent: Connection) -> None:
+    """One process's clients run until the parent closes the pipe, or dies."""
     with ThreadPoolExecutor(len(team)) as pool:
         running = [pool.submit(keep_stepping, client, stopping) for client in team]
         parent.poll(None)
@@ -128,6 +152,8 @@ def recording(load: Load) -> Iterator[None]:
     theirs, ours = context.Pipe(duplex=False)
     processes = [context.Process(target=run_clients, args=(load, number, theirs))
                  for number in range(load.processes)]
+    processes += [context.Process(target=run_consumer, args=(load, slot, theirs))
+                  for slot in SLOTS if load.stream]
     for process in processes:
         process.start()
     stopping = threading.Event()

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any, Literal
 
 Outcome = Literal["ok", "failed", "unknown"]
-Kind = Literal["write", "read", "import", "upkeep"]
+Kind = Literal["write", "read", "import", "upkeep", "stream", "rule", "grant"]
 
 
 @dataclass
@@ -22,6 +22,16 @@ class View:
     writers: list[int]  # By lane, the transaction that made that count.
     shape: str
     scans: dict[str, str] = field(default_factory=dict)  # The queue's digest, by way of reading it.
+    totals: dict[str, list[int]] = field(default_factory=dict)  # Of large tables. Each list agrees.
+
+
+@dataclass
+class Delivery:
+    """A transaction, as the change stream gave it."""
+    lsn: int
+    txn: int
+    changes: str  # A digest.
+    shape: str  # The rows that it wrote to the shaped table.
 
 
 @dataclass
@@ -43,9 +53,17 @@ class Operation:
     lanes: list[int] = field(default_factory=list)  # Those that it meant to advance.
     saw: list[list[int]] = field(default_factory=list)  # Lane, count and writer, under a row lock.
     commit_lsn: int = 0
+    wrote_shaped_rows: bool = False
     # Reads.
     waited_for: int = 0  # WAIT FOR LSN succeeded with this, before the first view.
     token: str = ""  # Exported or imported.
+    # The change stream.
+    subscription: str = ""  # One life of a slot.
+    position: int = 0  # Where the slot starts, was asked to resume, or was to be drained to.
+    deliveries: list[Delivery] = field(default_factory=list)
+    # Constraints and grants, as guards.py describes them.
+    rules: dict[str, int] = field(default_factory=dict)  # Rows that break each rule in force.
+    access: list[int] = field(default_factory=list)  # The node's count before and after a peek.
 
 
 @dataclass
@@ -64,6 +82,7 @@ class Fault:
     start: float
     end: float
     may_end_snapshots: bool = False  # By a lapsed lease, or the retention limit.
+    may_cause: list[str] = field(default_factory=list)  # SQLSTATEs that the manual gives for it.
 
 
 @dataclass
@@ -108,6 +127,7 @@ def load(folder: Path) -> History:
 def add_record(history: History, kind: str, fields: dict[str, Any]) -> None:
     if kind == "Operation":
         fields["views"] = [View(**view) for view in fields["views"]]
+        fields["deliveries"] = [Delivery(**delivery) for delivery in fields["deliveries"]]
         history.operations.append(Operation(**fields))
     elif kind == "Final":
         fields["view"] = View(**fields["view"])

@@ -12,7 +12,7 @@ def fill_shaped(txn: int) -> str:
 
 
 CREATE = [
-    "DROP TABLE IF EXISTS audit_lanes, audit_entries, audit_queue, audit_shaped",
+    "DROP TABLE IF EXISTS audit_lanes, audit_entries, audit_queue, audit_shaped, audit_bulk",
     "DROP SEQUENCE IF EXISTS audit_serial",
     "CREATE SEQUENCE audit_serial",
     """CREATE TABLE audit_lanes (lane int PRIMARY KEY, n bigint NOT NULL CHECK (n >= 0),
@@ -28,7 +28,10 @@ CREATE = [
     "CREATE INDEX audit_tag_0 ON audit_queue (tag, pad)",
     "CREATE TABLE audit_shaped (id int PRIMARY KEY, c0 bigint)",
     fill_shaped(0),
+    "CREATE TABLE audit_bulk (batch int, n int, size int, pad text, PRIMARY KEY (batch, n))",
+    "CREATE INDEX ON audit_bulk (n)",
 ]
+PUBLISH = ["DROP PUBLICATION IF EXISTS audit", "CREATE PUBLICATION audit FOR ALL TABLES"]
 
 # Waits for open writers and refuses later ones, which settles every unknown outcome.
 SEAL = ["ALTER TABLE audit_entries DROP CONSTRAINT IF EXISTS sealed",
@@ -58,6 +61,13 @@ BOOKS = """SELECT (SELECT sum(abalance) FROM pgbench_accounts),
                   (SELECT sum(tbalance) FROM pgbench_tellers),
                   (SELECT sum(bbalance) FROM pgbench_branches),
                   (SELECT coalesce(sum(delta), 0) FROM pgbench_history)"""
+TOTALS = {
+    "entries": "SELECT count(*), (SELECT sum(n) FROM audit_lanes) FROM audit_entries",
+    "bulk": """SELECT count(*), coalesce(max(size), 0), coalesce(min(size), 0), count(DISTINCT n),
+                      count(*) FILTER (WHERE pad = repeat(md5(batch || ' ' || n), 12)),
+                      (SELECT count(*) FROM audit_bulk WHERE n > (SELECT 0))
+               FROM audit_bulk""",
+    "pgbench": BOOKS}
 NEXT_SERIAL = "SELECT nextval('audit_serial') AS serial"
 
 
@@ -92,6 +102,12 @@ def reshape(chance: random.Random, count: int, txn: int) -> list[str]:
          f"{alter} ALTER {new} TYPE numeric USING {txn}"],
         [rename, "TRUNCATE audit_shaped", fill_shaped(txn)],
         recreate])
+
+
+def reload(batch: int, size: int) -> list[str]:
+    return ["BEGIN", "LOCK audit_bulk IN EXCLUSIVE MODE", "DELETE FROM audit_bulk",
+            f"""INSERT INTO audit_bulk SELECT {batch}, n, {size}, repeat(md5('{batch} ' || n), 12)
+                FROM generate_series(1, {size}) n"""]
 
 
 def upkeep(chance: random.Random, turn: int) -> list[str]:

@@ -1,7 +1,9 @@
 """A session that gives up at a deadline, and keeps whatever came back before an error."""
 
+import contextlib
 import select
 import time
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 from psycopg import OperationalError, pq
@@ -41,11 +43,12 @@ def format_lsn(lsn: int) -> str:
 class Session:
     """The login comes from the PG* variables. After a Failure, use `recover` or `close`."""
 
-    def __init__(self, host: str, patience: float, settings: str = ""):
+    def __init__(self, host: str, patience: float, settings: str = "", replication: bool = False):
         name, _, port = host.rpartition(":")
         self.patience = patience
         self.connection = pq.PGconn.connect(
-            f"host={name} port={port} connect_timeout=3 sslmode=disable gssencmode=disable "
+            f"host={name} port={port} connect_timeout=3 gssencmode=disable "
+            f"replication={'database' if replication else 'off'} "
             f"options='-c baton.report_commit_lsn=on {settings}'".encode())
         if self.connection.status != pq.ConnStatus.OK:
             message = text(self.connection.error_message)
@@ -90,8 +93,7 @@ class Session:
             self.send(statements, pipelined)
             while result := self.next_result(deadline, pipelined):
                 if result.status == Status.FATAL_ERROR:
-                    errors.append(Failure(text(result.error_message),
-                                          text(result.error_field(pq.DiagnosticField.SQLSTATE))))
+                    errors.append(read_error(result))
                 elif result.status != Status.PIPELINE_ABORTED:
                     replies.append(read_reply(result))
         except OperationalError as error:
@@ -113,11 +115,8 @@ class Session:
     def next_result(self, deadline: float, pipelined: bool) -> pq.abc.PGresult | None:
         while True:
             while self.connection.is_busy():
-                poller = select.poll()
-                poller.register(self.connection.socket, select.POLLIN)
-                if not poller.poll(max(0, deadline - time.monotonic()) * 1000):
+                if not self.take_input(deadline - time.monotonic()):
                     raise OperationalError("the client gave up waiting")
-                self.connection.consume_input()
             result = self.connection.get_result()
             if result is not None and result.status == Status.PIPELINE_SYNC:
                 self.connection.exit_pipeline_mode()
@@ -126,6 +125,52 @@ class Session:
                 return result
             if self.connection.status != pq.ConnStatus.OK:
                 raise OperationalError("the connection was lost")
+
+    def take_input(self, seconds: float) -> bool:
+        poller = select.poll()
+        poller.register(self.connection.socket, select.POLLIN)
+        if not poller.poll(max(0, seconds) * 1000):
+            return False
+        self.connection.consume_input()
+        return True
+
+    def start_copy(self, statement: str) -> None:
+        with as_failure():
+            self.connection.send_query(statement.encode())
+            self.expect_copy()
+
+    def expect_copy(self) -> None:
+        result = self.next_result(time.monotonic() + self.patience, pipelined=False)
+        if result is None or result.status != Status.COPY_BOTH:
+            raise read_error(result) if result else Failure("the stream ended")
+
+    def receive_copy(self, seconds: float) -> bytes:
+        """Empty if no whole message has come."""
+        with as_failure():
+            length, message = self.connection.get_copy_data(1)
+            if length < 0:
+                self.expect_copy()
+            elif length == 0:
+                self.take_input(seconds)
+            return bytes(message)
+
+    def send_copy(self, message: bytes) -> None:
+        with as_failure():
+            self.connection.put_copy_data(message)
+            self.connection.flush()
+
+
+@contextlib.contextmanager
+def as_failure() -> Iterator[None]:
+    try:
+        yield
+    except OperationalError as error:
+        raise Failure(str(error)) from error
+
+
+def read_error(result: pq.abc.PGresult) -> Failure:
+    return Failure(text(result.error_message) or "the stream ended",
+                   text(result.error_field(pq.DiagnosticField.SQLSTATE)))
 
 
 def read_reply(result: pq.abc.PGresult) -> Reply:

@@ -1,0 +1,33 @@
+"""A history, arranged for the checks."""
+
+from .ledger import Ledger
+from .records import History, Operation
+
+
+class Evidence:
+    def __init__(self, history: History):
+        self.history = history
+        self.operations = history.operations
+        self.writes = {op.txn: op for op in self.operations if op.kind == "write"}
+        self.ledgers = {final.node: Ledger(final, self.writes) for final in history.finals}
+        self.ledger = self.ledgers[history.finals[0].node]
+        self.all_sightings = [(op, view) for op in self.operations for view in op.views]
+        self.all_sightings += [
+            (Operation("read", "final", final.node, False, final.view.end), final.view)
+            for final in history.finals]
+        # The others are reported once, as having vanished.
+        self.sightings = [(op, view) for op, view in self.all_sightings
+                          if self.ledger.explains(view)]
+        self.fresh = [(op, view) for op, view in self.sightings if op.kind != "import"]
+
+    def may_be_ended(self, op: Operation) -> bool:
+        return any(fault.may_end_snapshots and fault.start <= op.end and op.start <= fault.end
+                   for fault in self.history.faults)
+
+    def errors_from_faults(self, op: Operation) -> set[str]:
+        return {sqlstate for fault in self.history.faults for sqlstate in fault.may_cause
+                if fault.start <= op.end and op.start <= fault.end}
+
+
+def name(op: Operation) -> str:
+    return f"{op.form}{f' {op.txn}' if op.txn else ''} on node {op.node} at {op.start:.6f}"
