@@ -27,8 +27,7 @@ Replay::Replay(Core& core, Lsn position, const ReplayState& state)
       next_id_(state.next_id),
       writers_(state.writers),
       thread_(
-          [this](const std::stop_token& stop) { log::stop_node_on_failure([&] { run(stop); }); }) {
-}
+          [this](const std::stop_token& stop) { log::stop_node_on_failure([&] { run(stop); }); }) {}
 
 void Replay::stop() { thread_ = {}; }
 

@@ -6,12 +6,12 @@
 #include <ranges>
 
 #include "base/check.h"
+#include "runtime/thread.h"
 #include "tree/descent.h"
 #include "tree/page_map.h"
 #include "tree/structure.h"
 #include "tree/write_record.h"
 #include "txn/cleanup.h"
-#include "runtime/thread.h"
 #include "txn/core.h"
 #include "txn/graveyard.h"
 #include "txn/orphans.h"

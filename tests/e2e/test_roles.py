@@ -57,7 +57,8 @@ def test_a_role_logs_in_with_its_password_and_settings(books):
 
 
 def test_a_password_is_normalized_as_clients_do_it(standalone):
-    for number, password in enumerate(["cafe\u0301\u00a0\u2168", "\u00ad", "\u0627 1", "\U0001f600"]):
+    passwords = ["cafe\u0301\u00a0\u2168", "\u00ad", "\u0627 1", "\U0001f600"]
+    for number, password in enumerate(passwords):
         standalone.psql(f"CREATE USER u{number} PASSWORD '{password}'")
         log_in(standalone, user=f"u{number}", password=password).close()
 

@@ -15,7 +15,7 @@ namespace baton::cli {
 
 struct InitOptions {
   std::filesystem::path folder;
-  std::vector<std::string> nodes;  // Each is NAME=HOST.
+  std::vector<std::string> nodes;         // Each is NAME=HOST.
   std::vector<std::string> page_servers;  // The names of some of those.
   // The rest count only the first time.
   std::string name = "baton";
