@@ -10,9 +10,11 @@
 #include "catalog/row_encoder.h"
 #include "catalog/row_reader.h"
 #include "catalog/violations.h"
+#include "runtime/task.h"
 #include "sql/ddl/row_cursor.h"
 #include "sql/exec/row_expression.h"
 #include "sql/exec/sorter.h"
+#include "txn/store.h"
 
 namespace baton::sql::ddl {
 namespace {
@@ -48,14 +50,39 @@ void require_newest_rows(Edit& edit, const txn::View& view, const Table& table) 
   }
 }
 
+// Commits queue behind whatever log is on its way to the replicas, so a build beside writers keeps
+// only a little there. It then goes as fast as the links and disks allow.
+class Pacer {
+ public:
+  explicit Pacer(log::Log& log) : log_(log) {}
+
+  void count(const txn::Entry& entry) {
+    unsaved_bytes_ += entry.key.size() + entry.value.size();
+    if (unsaved_bytes_ >= kMostUnsavedBytes) {
+      log_.wait_saved(log_.appended(), kNever, runtime::Interruptible::kYes);
+      unsaved_bytes_ = 0;
+    }
+  }
+
+ private:
+  static constexpr std::size_t kMostUnsavedBytes = 48 << 10;
+
+  log::Log& log_;
+  std::size_t unsaved_bytes_ = 0;
+};
+
 // `duplicate` makes the error for an entry whose key has been seen already.
-TreeId build_sorted(Edit& edit, exec::Sorter& sorter, bool unique,
+TreeId build_sorted(Edit& edit, exec::Sorter& sorter, const Index& index,
                     absl::FunctionRef<SqlError(const txn::Entry&)> duplicate) {
   sorter.finish();
   std::string previous;
+  Pacer pacer(edit.transaction().store().log());
   return edit.transaction().build_tree([&] {
     const std::optional<txn::Entry> entry = sorter.next();
-    if (entry && unique) {
+    if (entry && !index.readable) {
+      pacer.count(*entry);
+    }
+    if (entry && index.unique) {
       if (entry->key == previous) {
         throw duplicate(*entry);
       }
@@ -157,7 +184,7 @@ TreeId copy_rows(Edit& edit, const Table& old, const Table& table, const ColumnC
     sorter.add(entry->key, entry->value);
   }
   require_newest_rows(edit, view, table);
-  return build_sorted(edit, sorter, true, [&](const txn::Entry& entry) {
+  return build_sorted(edit, sorter, *table.primary_key(), [&](const txn::Entry& entry) {
     return duplicate_error(edit, table, *table.primary_key(), entry, edit.transaction());
   });
 }
@@ -209,20 +236,22 @@ void build_index(Edit& edit, const txn::View& view, const Table& table, Index& i
   const CatalogPtr newest = edit.catalog();
   exec::ShapeCompiler compiler(*newest, edit.context().functions);
   catalog::IndexEntries entries(table, index, compiler);
-  exec::Sorter sorter(edit.context().workspace);
+  auto sorter = std::make_unique<exec::Sorter>(edit.context().workspace);
   std::string buffer;
   for (RowCursor rows(view, table, index.uses); rows.next();) {
     if (const auto entry =
             entries.entry_of(rows.decode(), rows.entry().key, rows.arena(), buffer)) {
-      sorter.add(entry->key, entry->value);
+      sorter->add(entry->key, entry->value);
     }
   }
   schedule_point("ddl.index.scanned");
-  index.tree = build_sorted(edit, sorter, index.unique, [&](const txn::Entry& entry) {
+  index.tree = build_sorted(edit, *sorter, index, [&](const txn::Entry& entry) {
     const bool found = view.read(table.tree, entry.value, buffer);
     CHECK(found, "a row of table {} vanished from a view", table.oid);
     return duplicate_error(edit, table, index, {entry.value, buffer}, view);
   });
+  // Giving back that much memory would hold up the worker's other sessions.
+  runtime::run_blocking([&] { sorter.reset(); });
 }
 
 void rewrite_table(Edit& edit, const Table& old, Table& table, const ColumnChange* change) {

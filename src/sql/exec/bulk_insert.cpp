@@ -28,6 +28,7 @@ void BulkInsert::add(std::size_t tree, const txn::Entry& entry) {
       entry.key > (pending.entries.empty() ? pending.last_key : pending.entries.back().key());
   value_ = entry.value;
   ByteWriter(value_).fixed(row_number_);
+  reserve_one_more(pending.entries);
   pending.entries.emplace_back(entry.key, value_, pending.records);
 }
 

@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::size_t kComparisonSortEntries = 48;
 constexpr std::size_t kEntriesBetweenYields = 8192;
+constexpr std::size_t kEntriesSlowToFree = 256 << 10;
 
 // The first eight bytes, big-endian and padded with zeros.
 std::uint64_t leading_word(std::string_view bytes) {
@@ -154,6 +155,21 @@ class RadixSort {
   std::vector<Range> pending_;
   std::size_t work_ = 0;
 };
+
+void grow_in_steps(std::vector<SortEntry>& entries) {
+  std::vector<SortEntry> larger;
+  larger.reserve(std::max<std::size_t>(2 * entries.size(), 1));
+  for (const SortEntry& entry : entries) {
+    larger.push_back(entry);
+    if (larger.size() % kEntriesBetweenYields == 0) {
+      runtime::yield_point();
+    }
+  }
+  entries.swap(larger);
+  if (larger.size() >= kEntriesSlowToFree) {
+    runtime::run_blocking([&] { larger = std::vector<SortEntry>(); });
+  }
+}
 
 void radix_sort(std::span<SortEntry> entries) { RadixSort().run(entries); }
 

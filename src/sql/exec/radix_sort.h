@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "base/arena.h"
 #include "base/bytes.h"
@@ -60,6 +61,15 @@ inline void prefetch_ahead(std::span<const SortEntry> entries, std::size_t index
          entries.subspan(index, std::min(kBurst, entries.size() - index))) {
       entry.prefetch_record();
     }
+  }
+}
+
+// Makes room as push_back() would, but with yield points: moving millions takes tens of
+// milliseconds.
+void grow_in_steps(std::vector<SortEntry>& entries);
+inline void reserve_one_more(std::vector<SortEntry>& entries) {
+  if (entries.size() == entries.capacity()) [[unlikely]] {
+    grow_in_steps(entries);
   }
 }
 

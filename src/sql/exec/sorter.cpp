@@ -98,6 +98,7 @@ class Sorter::Impl {
     if (!memory_.allows(records_.reserved_bytes() + array_bytes) && !entries_.empty()) {
       spill();
     }
+    reserve_one_more(entries_);
     entries_.emplace_back(key, value, records_);
     if (keep_ != 0 && entries_.size() >= 2 * keep_ + kMinRecordsBetweenTrims) {
       trim();
