@@ -176,7 +176,7 @@ class Server::Service {
 
   void converse_or_explain(Channel& channel, CancelKey key) {
     try {
-      if (const std::optional<StartupRequest> request = log_in(channel)) {
+      if (const std::optional<StartupRequest> request = log_in(channel, key)) {
         converse(channel, key, *request);
       }
     } catch (const SqlError& error) {
@@ -190,16 +190,16 @@ class Server::Service {
   }
 
   // Returns nothing if the client only came to cancel a statement.
-  std::optional<StartupRequest> log_in(Channel& channel) {
+  std::optional<StartupRequest> log_in(Channel& channel, CancelKey key) {
     runtime::Timeout timeout(authentication_timed_out);
     timeout.start(options_.authentication_timeout);
     auto first = read_first_request(channel, options_.tls);
-    if (const auto* key = std::get_if<CancelKey>(&first)) {
-      cancel(*key);
+    if (const auto* target = std::get_if<CancelKey>(&first)) {
+      cancel(*target);
       return std::nullopt;
     }
     auto& request = std::get<StartupRequest>(first);
-    if (!authenticate(channel, verifier_of(request.user))) {
+    if (!authenticate(channel, verifier_of(request.user, key.pid))) {
       traffic_.count(Traffic::kFailedLogin);
       spdlog::warn("password authentication failed for user \"{}\" from {}",
                    absl::Utf8SafeCEscape(request.user.substr(0, kLongestLoggedName)),
@@ -215,7 +215,8 @@ class Server::Service {
   }
 
   // Keeps the store attached for as long as the result lives, or throws if there is no room.
-  [[nodiscard]] auto admit() {
+  // Meanwhile a refusal interrupts the connection, since anything that reads the store may wait.
+  [[nodiscard]] auto admit(std::int32_t pid) {
     const std::scoped_lock lock(mutex_);
     if (refusal_) {
       throw SqlError(sqlstate::kCannotConnectNow, "{}", *refusal_);
@@ -225,16 +226,18 @@ class Server::Service {
       throw too_many_clients();
     }
     ++sessions_;
-    return absl::Cleanup([this] {
+    connections_.at(pid).has_session = true;
+    return absl::Cleanup([this, pid] {
       const std::scoped_lock leaving(mutex_);
+      connections_.at(pid).has_session = false;
       if (--sessions_ == 0) {
         no_sessions_.notify_all();
       }
     });
   }
 
-  Verifier verifier_of(const std::string& user) {
-    const auto admission = admit();
+  Verifier verifier_of(const std::string& user, std::int32_t pid) {
+    const auto admission = admit(pid);
     if (user == options_.user) {
       return verifier_;
     }
@@ -247,10 +250,9 @@ class Server::Service {
                            request.user == options_.user ? "" : request.user, request.replication};
     {
       const std::scoped_lock lock(mutex_);
-      connections_.at(key.pid).has_session = true;
       strangers_.erase(connections_.at(key.pid).arrival);
     }
-    const auto admission = admit();
+    const auto admission = admit(key.pid);
     Conversation conversation(channel, *engine_, login, options_, traffic_);
     channel.write('K').int32(key.pid).int32(key.secret).finish();
     conversation.run();

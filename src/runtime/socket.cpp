@@ -314,9 +314,16 @@ std::optional<std::size_t> Socket::read_some(std::span<char> into, Deadline dead
   if (!encryption_) {
     return receive(into, deadline, interruptible);
   }
-  while (true) {
+  for (bool has_received = false;; has_received = true) {
     if (const std::optional<std::size_t> plain = encryption_->session->decrypt(into)) {
       return plain;
+    }
+    // A peer can keep sending records that hold no data.
+    if (has_received) {
+      interruptible == Interruptible::kYes ? yield_point() : yield_if_due();
+      if (Clock::now() >= deadline) {
+        return std::nullopt;
+      }
     }
     if (const auto count = receive_encrypted(deadline, interruptible); count.value_or(0) == 0) {
       return count;

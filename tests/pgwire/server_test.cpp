@@ -123,6 +123,18 @@ TEST(Server, RefusesAndEndsSessionsUntilAttachedAgain) {
   EXPECT_EQ(RawClient(node.conninfo()).exchange(query("TABLE t")), "T(id) C(SELECT 0) Z(I)");
 }
 
+TEST(Server, ALoginThatWaitsToReadItsRoleDoesNotHoldUpAStepDown) {
+  TestServer node;
+  node.store->set_read_lease(Clock::now());
+  RawClient client(node.server.port());
+  client.send(startup(kVersion3, {"user", "guest"}));
+  while (node.server.connection_count() == 0) {
+    std::this_thread::sleep_for(1ms);
+  }
+  node.server.detach();
+  EXPECT_EQ(client.receive(), "E(57P01) (closed)");
+}
+
 TEST(Server, SessionsThatShareAPlanKeepTheirOwnPathsSettingsAndSequences) {
   pgwire::ServerOptions options = TestServer::default_options();
   options.workers = 1;
