@@ -2,6 +2,8 @@
 
 #include <absl/strings/match.h>
 
+#include <mutex>
+
 #include "base/crypto.h"
 
 namespace baton::server {
@@ -19,11 +21,19 @@ bool shows_token(const std::string& authorization, std::string_view token) {
 
 }  // namespace
 
-HttpResponse answer_monitor(const HttpRequest& request, std::string_view token,
-                            const std::function<Readings()>& read) {
+// A node's status is read under a thread's lock, and can wait for the disk. On a fiber that would
+// let a second caller block the worker on the same lock, for ever.
+Readings Monitor::read() {
+  const std::scoped_lock lock(reading_);
+  Readings readings;
+  runtime::run_blocking([&] { readings = read_(); });
+  return readings;
+}
+
+HttpResponse Monitor::answer(const HttpRequest& request) {
   const std::string path = request.target.substr(0, request.target.find('?'));
   if (path == "/metrics") {
-    if (!token.empty() && !shows_token(request.authorization, token)) {
+    if (!token_.empty() && !shows_token(request.authorization, token_)) {
       return {401, "send this node's metrics_token as a bearer token\n"};
     }
     return {200, format_metrics(read())};

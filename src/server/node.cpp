@@ -175,16 +175,14 @@ void run_node(const Config& config) {
   log::WaitingDisk disk(log::system_disk(), [&] { return log::free_bytes_at(config.data_dir); });
   const auto watch_until_the_end = [&](const std::function<cluster::NodeStatus()>& status) {
     const absl::Cleanup lets_the_node_end = [&] { disk.stop_waiting(); };
-    const auto read = [&] {
+    Monitor monitor(config.metrics_token, [&] {
       return Readings{status(), door.traffic(), config.data_dir,
                       tls ? std::optional(tls->expiry()) : std::nullopt};
-    };
+    });
     std::optional<HttpServer> http;
     if (config.http_port != 0) {
       http.emplace(runtime::Address{config.host, config.http_port}, identity,
-                   [&](const HttpRequest& request) {
-                     return answer_monitor(request, config.metrics_token, read);
-                   });
+                   [&](const HttpRequest& request) { return monitor.answer(request); });
     }
     ending.wait([&] { reload_certificate(tls); });
   };
