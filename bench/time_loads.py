@@ -18,7 +18,7 @@ from driver.options import parse_options
 from driver.processes import NIGHT, run
 from driver.usage import cpu_seconds
 
-LEAST_ROWS = 1_000_000  # A smaller input is loaded several times over.
+LEAST_ROWS = 200_000  # A smaller input is loaded several times over.
 INDEXES = {"transfers": "to_account, id", "accounts": "owner"}
 
 
@@ -36,7 +36,7 @@ def measure(cluster: Cluster, name: str, rows: int, prepare: str, timed: str) ->
             env=cluster.environment)
 
     assert cluster.primary.pid
-    times = max(1, LEAST_ROWS // rows // 10)
+    times = max(1, LEAST_ROWS // rows)
     cpu = wall = 0.0
     for _ in range(times):
         psql(prepare, "CHECKPOINT")

@@ -47,3 +47,22 @@ the radix sort, placing entries in pages, and compressing those for the log.
 
 ADD PRIMARY KEY loses because it copies the table, where PostgreSQL only adds an index. It took 2.2 s
 while every row went through the sorter, and about 0.9 s once a first pass noticed ordered keys.
+
+## Keeping commits fast meanwhile
+
+Measured at 40,000 transactions a second on virtual machines, with `bench/run_changes.py index`. The
+figures are the writers' p99 during the build, for `accounts` and then `transfers`.
+
+| | One node | With two replicas on other machines | The build, there |
+|---|---|---|---|
+| No build | 3.1 ms | 4.1 to 7.0 ms | |
+| At full speed | 15 and 16 ms | 1,054 and 3,202 ms | 3.8 and 5.6 s |
+| Paced, and with no long step | not yet measured | 8.4 to 10.1, and 5.2 to 9.2 ms | 12 to 19 s |
+
+The seconds appeared only with replicas, so they were not the CPU. The build logs its whole tree within
+a second, the links had carried a load at roughly 50 MB/s, and every commit waits for the log before it.
+A fixed rate would be wrong for any other network, so the build waits for the saved position after each
+48 kB instead. It is three times slower for it.
+
+On one node the longest stalls were 38 and 57 ms. The steps without a yield point were doubling the sort's
+array and freeing it. The first now yields, and the second runs on another thread.

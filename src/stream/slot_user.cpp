@@ -47,6 +47,18 @@ Lsn SlotUser::create(const std::string& name, bool temporary,
                      absl::FunctionRef<Lsn()> take_snapshot) {
   has_temporary_ = has_temporary_ || temporary;
   SlotClaim claim(*this, {Kind::kCreate, {.name = checked(name), .temporary = temporary}, pid_});
+  try {
+    return make_ready(claim, take_snapshot);
+  } catch (const SqlError& error) {
+    // A primary drops an unfinished slot of whose maker it has not heard.
+    if (error.state != sqlstate::kUndefinedObject) {
+      throw;
+    }
+    throw txn::primary_unavailable().with_detail("It was lost while the slot was being made.");
+  }
+}
+
+Lsn SlotUser::make_ready(SlotClaim& claim, absl::FunctionRef<Lsn()> take_snapshot) {
   for (Duration pause = 1ms; !store_.slots().has_passed(claim.first_reply_.mark);
        pause = std::min(2 * pause, kLongestPause)) {
     schedule_point("slot.waits_for_writers");

@@ -11,6 +11,8 @@
 
 namespace baton::stream {
 
+class SlotClaim;
+
 class SlotUser {
  public:
   SlotUser(txn::Store& store, std::int32_t pid) : store_(store), pid_(pid) {}
@@ -28,6 +30,8 @@ class SlotUser {
 
  private:
   friend class SlotClaim;
+
+  Lsn make_ready(SlotClaim& claim, absl::FunctionRef<Lsn()> take_snapshot);
 
   txn::Store& store_;
   const std::int32_t pid_;

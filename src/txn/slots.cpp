@@ -175,6 +175,7 @@ SlotReply Slots::decide(const SlotRequest& request, User user) {
   }
   if (request.kind == Kind::kCreate) {
     check_can_add(name);
+    claims_.erase(name);  // Any was on an earlier slot of that name.
     table_.add(name);
     return {claim(request, user), make_mark()};
   }

@@ -7,6 +7,7 @@
 #include "pgwire/message.h"
 #include "sql/runner/stop.h"
 #include "support/test_server.h"
+#include "txn/slots.h"
 
 namespace baton::test {
 namespace {
@@ -218,6 +219,17 @@ TEST_F(Publications, ANewSlotDoesNotRelyOnAShapeLoggedBeforeIt) {
   run(kCreateSlot);
   run("INSERT INTO t VALUES (2)");
   EXPECT_EQ(changes(), (Lines{"I t id=2", "commit"}));
+}
+
+TEST_F(Publications, ASlotThatANewPrimaryGaveUpWhileItWasBeingMadeCanBeTriedAgain) {
+  Stop ready("slot.before_snapshot");
+  admin_.send(kCreateSlot);
+  ready.await(admin_);
+  txn::SlotTable& slots = server_.store->slots().table();
+  slots.erase(slots.find("s").value());
+  ready.resume();
+  EXPECT_EQ(state_in(await(admin_)), "08006");
+  run(kCreateSlot);
 }
 
 TEST_F(Publications, ACancelledSlotIsGone) {
