@@ -84,8 +84,8 @@ class Worker {
   const Descriptor alarm_;
   RunQueue ready_;
   boost::intrusive::multiset<Fiber, boost::intrusive::compare<EarlierTimer>> timers_;
-  Deadline now_;  // When the running fiber was resumed.
-  Deadline counted_until_;  // Its last yield point.
+  Deadline now_;              // When the running fiber was resumed.
+  Deadline counted_until_;    // Its last yield point.
   Duration slice_ends_at_{};  // A value of its `worked`.
   Deadline last_poll_;
   Duration busy_time_{};
