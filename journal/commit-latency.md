@@ -52,3 +52,24 @@ pgbench threads, not four, so the gain in p99 is not all the server's.
 - Eight pgbench threads on the primary's machine, in place of three, took 3.1 cores and not 1.9.
 - Every run has a stall of 50 to 100 ms in its first second. It is probably pgbench, which prepares each
   client's statements one round trip at a time while its schedule is already running.
+
+## With twelve replica machines
+
+The full night, with thread settings changed live every five seconds, four windows each. Probes in a scratch
+build timed each stage: the primary's sync had a p99 of 1 to 2 ms, the first acknowledgement 6 to 7, and
+the session's wait 9 to 35. So the rest was the worker waiting for a core, with 30% of the machine idle.
+
+| The primary's workers | p99 in each window, ms |
+|---|---|
+| Nice +5, below pgbench | 13, 74, 32, 37 |
+| Nice 0 (kept, `c1815f5`) | 13, 17, 17, 19 |
+| Nice -5 | 12, 24, 15, 19 |
+| Pinned, nice 0 | 13, 22, 18, 20 |
+| Pinned, nice -5 | 24, 40, 34, 33 |
+| That, with a 100 us slice | 67, 47, 51, 69 |
+
+The workers' own waits fall all the way down that table. Past nice 0, pgbench does the waiting instead.
+
+The acknowledgement's tail did not move with the synchronous replicas' workers at nice 19 or idle, or with
+their report clients lowered. Those machines lost 5% of their busy time to the host. Two workers on each
+four-core replica, not four, gave 4.4 to 5.2 ms.

@@ -64,3 +64,19 @@ slow machine.
 
 Work is counted between yield points, at most 100 us for each step. Otherwise a cheap query that the system
 preempted would be sent to wait 300 ms.
+
+## Sessions that are often costly
+
+That price came due at once. On a slower machine, at 34,600 reports a second, their p99 was 834 ms, and a
+probe that was counted as costly once waited as long. Little's law allows only one cure: the cheap reports
+must share the waiting. But the probe must not, and in one request it looks the same as they do.
+
+What differs is the session. `7c6f5e8` starts every request of a session in the middle kind if more than
+about one in 25 of its recent ones was costly. One costly request alone changes nothing.
+
+| Twelve replica machines, about 160,000 reports a second | Reports' p50, p99 | Lag p99 |
+|---|---|---|
+| By request | 4.4, 215 ms | 36 ms |
+| By request and session (kept) | 12.7, 55 ms | 26 ms |
+
+On one machine the reports' p99 went from 371 to 84 ms, and their median from 2 to 27.
