@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "runtime/task.h"
+
 namespace baton::sql::exec {
 namespace {
 
@@ -84,8 +86,12 @@ Accumulator::Accumulator(const plan::AggregateCall& call, Stage stage, State& st
       filter_(call_.filter ? std::optional(position_of(input, *call_.filter)) : std::nullopt),
       operands_(input, operands_of(call_, stage)),
       memory_(state.workspace()) {
-  if (may_put_off(call_)) {
+  if (call_.arrives_sorted) {
+    in_order_.emplace(state.workspace(), call_.args.size());
+  } else if (may_put_off(call_)) {
     sorter_.emplace(state, operands_of(call_, stage), call_.order, call_.args);
+  }
+  if (may_put_off(call_)) {
     sorted_slice_.emplace(call_.args, call_.args);
   }
   if (call_.distinct && call_.args.size() == 1) {
@@ -97,6 +103,11 @@ Accumulator::~Accumulator() = default;
 
 void Accumulator::start_pass() {
   is_putting_off_ = false;
+  sorted_ = {};
+  sorted_row_ = rows_read_ = 0;
+  if (in_order_) {
+    in_order_->clear();
+  }
   if (recent_) {
     recent_->clear();
   }
@@ -122,7 +133,7 @@ void Accumulator::add(const Batch& batch, Targets targets, bool memory_is_short,
   }
   if (stage_ == Stage::kFinal) {
     function_.merge({operands.columns[0], operands.rows}, targets.states(offset_), scratch);
-  } else if (sorter_ && (memory_is_short || !call_.order.empty())) {
+  } else if (!call_.order.empty() || (sorter_ && memory_is_short)) {
     function_.preview(operands, targets.states(offset_), scratch);
     put_off(operands, targets);
   } else {
@@ -131,7 +142,12 @@ void Accumulator::add(const Batch& batch, Targets targets, bool memory_is_short,
 }
 
 void Accumulator::put_off(const Batch& operands, const Targets& targets) {
-  if (!std::exchange(is_putting_off_, true)) {
+  const bool is_first = !std::exchange(is_putting_off_, true);
+  if (in_order_) {
+    in_order_->append(operands);
+    return;
+  }
+  if (is_first) {
     sorter_->start();
   }
   has_numbers_ = !targets.one_for_all;
@@ -143,19 +159,27 @@ void Accumulator::put_off(const Batch& operands, const Targets& targets) {
 }
 
 void Accumulator::end_pass() {
-  if (is_putting_off_) {
+  if (is_putting_off_ && sorter_) {
     sorter_->finish();
-    sorted_ = {};
-    sorted_row_ = 0;
   }
+}
+
+Batch Accumulator::next_put_off() {
+  sorted_bytes_.reset();
+  if (sorter_) {
+    return sorter_->next(kBatchRows, sorted_bytes_, call_.distinct);
+  }
+  runtime::yield_point();
+  rows_read_ += sorted_.rows;
+  return rows_read_ < in_order_->size() ? reader_.read(*in_order_, rows_read_, kBatchRows)
+                                        : Batch();
 }
 
 Value Accumulator::result_with_rest(char* group, Arena& arena) {
   const types::States state = types::States::single(&group, offset_, group_bytes_);
   for (;;) {
     if (sorted_row_ == sorted_.rows) {
-      sorted_bytes_.reset();
-      sorted_ = sorter_->next(kBatchRows, sorted_bytes_, call_.distinct);
+      sorted_ = next_put_off();
       sorted_row_ = 0;
     }
     const std::size_t first = sorted_row_;

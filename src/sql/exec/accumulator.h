@@ -11,6 +11,7 @@
 
 #include "sql/exec/aggregate_call.h"
 #include "sql/exec/row_sorter.h"
+#include "sql/exec/row_store.h"
 
 namespace baton::sql::exec {
 
@@ -56,6 +57,7 @@ class Accumulator {
 
   Batch apply_filter(const Batch& batch, Targets& targets);
   void put_off(const Batch& operands, const Targets& targets);
+  Batch next_put_off();
   Value result_with_rest(char* group, Arena& arena);
   Value plain_result(const char* group, Arena& arena) const {
     return stage_ == plan::Aggregate::Stage::kPartial ? function_.save(group + offset_, arena)
@@ -73,6 +75,9 @@ class Accumulator {
   std::unique_ptr<RecentValues> recent_;
 
   std::optional<RowSorter> sorter_;
+  std::optional<RowStore> in_order_;  // In place of the sorter, for rows that arrive sorted.
+  RowStore::Reader reader_;
+  std::size_t rows_read_ = 0;
   bool is_putting_off_ = false;
   bool has_numbers_ = false;
   Buffer<GroupNumber> numbers_;

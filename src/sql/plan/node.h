@@ -118,7 +118,8 @@ struct AggregateCall {
   std::vector<ColumnId> args;
   std::optional<ColumnId> filter;
   bool distinct = false;
-  std::vector<SortKey> order;  // With DISTINCT, it covers every argument.
+  std::vector<SortKey> order;   // With DISTINCT, it covers every argument.
+  bool arrives_sorted = false;  // Only with no keys and no DISTINCT.
 };
 
 // Its columns are the keys, then the calls. With no keys there is always one group.

@@ -247,6 +247,7 @@ class Splitter {
       forms.whole = over(*node, {gather(make_node(passing(std::move(first), sorted)))});
     } else if (is_worth_sorting_apart(*node)) {
       forms.fragment = {over(*node, {in_ranges(input.fragment.node, sort.keys)})};
+      forms.whole = gather(forms.fragment.node);
     }
     return forms;
   }
@@ -323,10 +324,13 @@ class Splitter {
       return finalize(last, *node, over(*node, partial, {rows.node}));
     } else if (const auto order = shared_order(aggregate);
                order && is_worth_sorting_apart(node->input())) {
-      // The call still sorts, but finds nothing to do.
       const NodePtr sorted =
           make_node(passing(Sort{*order}, in_ranges(input.fragment.node, *order)));
-      forms.whole = over(*node, {gather(sorted)});
+      Aggregate fed = aggregate;
+      for (AggregateCall& call : fed.calls) {
+        call.arrives_sorted = !call.distinct && call.order == *order;
+      }
+      forms.whole = over(*node, std::move(fed), {gather(sorted)});
     }
     return forms;
   }

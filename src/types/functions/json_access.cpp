@@ -138,8 +138,12 @@ bool has_child(Stored whole, Text key, Stored wanted, Arena& arena) {
     runtime::yield_point();
   }
   for (Stored::Children children(whole); children.advance();) {
-    if (children.key() == key && contains(children.value(), wanted, arena)) {
-      return true;
+    if (children.key() != key) {
+      continue;
+    }
+    // An object has each key once, and an array's elements all have none.
+    if (const bool found = contains(children.value(), wanted, arena); found || !key.empty()) {
+      return found;
     }
   }
   return false;

@@ -10,25 +10,30 @@ namespace {
 
 constexpr std::size_t kSeparatorBytes = 2;  // ", " and ": ".
 
-std::size_t string_end(std::string_view text, std::size_t quote) {
-  std::size_t at = quote + 1;
-  while (at < text.size() && text[at] != '"') {
-    at += text[at] == '\\' ? 2 : 1;
+// From just after a string's opening quote to just after its closing one.
+const char* skip_string(const char* at, const char* end) {
+  for (;;) {
+    at = std::find_if(at, end, [](char c) { return c == '"' || c == '\\'; });
+    if (end - at < 2 || *at == '"') {
+      return std::min(at + 1, end);
+    }
+    at += 2;
   }
-  return at + 1;
 }
 
 std::size_t value_bytes(std::string_view text) {
   if (text.starts_with('"')) {
-    return string_end(text, 0);
+    return skip_string(text.begin() + 1, text.end()) - text.begin();
   }
-  std::size_t at = 0;
-  for (int depth = 0; at < text.size() && (depth != 0 || text[at] != ',');) {
-    const char c = text[at];
+  const char* at = text.begin();
+  for (int depth = 0; at != text.end() && (depth != 0 || *at != ',');) {
+    const char c = *at++;
+    if (c == '"') {
+      at = skip_string(at, text.end());
+    }
     depth += static_cast<int>(c == '[' || c == '{') - static_cast<int>(c == ']' || c == '}');
-    at = c == '"' ? string_end(text, at) : at + 1;
   }
-  return at;
+  return at - text.begin();
 }
 
 std::string_view take_value(std::string_view& text) {
