@@ -52,11 +52,13 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--disks", action="store_true",
                        help="give each node a disk that can be made to fail; needs root")
     record.add_argument("--hosts", type=lambda text: text.split(","), required=True,
-                        metavar="HOST:PORT,...", help="every node")
+                        metavar="HOST:PORT,...", help="every node but page servers")
     record.add_argument("--gone", type=int, nargs="*", default=[], metavar="N",
                         help="places in --hosts of nodes that need not answer at the end")
     record.add_argument("--leases-may-lapse", action="store_true",
                         help="a replica may be cut off for a minute, so 40001 is allowed")
+    record.add_argument("--may-cause", nargs="*", default=[], metavar="SQLSTATE",
+                        help="errors that the manual gives for your faults, such as 58030")
     return parser.parse_args()
 
 
@@ -117,8 +119,8 @@ def run_record(options: argparse.Namespace, journal: Journal) -> bool:
     with recorder.recording(load):
         print("recording", flush=True)
         time.sleep(options.seconds)
-    if options.leases_may_lapse:
-        journal.add(Fault("external", start, time.monotonic(), may_end_snapshots=True))
+    journal.add(Fault("external", start, time.monotonic(), options.leases_may_lapse,
+                      options.may_cause))
     recorder.record_finals(load, journal, options.gone)
     return report([options.out])
 
