@@ -31,6 +31,8 @@ class Channel {
   std::optional<Message> poll(std::size_t max_bytes);
   // The first messages on a connection have no type.
   MessageReader read_untyped(std::size_t max_bytes);
+  // What has come and is yet to be read. Valid until the next read.
+  std::string_view unread() const { return {in_.get() + begin_, end_ - begin_}; }
   bool has_input() const { return begin_ != end_; }
   // Gives back what large messages made the buffers grow by, and waits for input.
   void await_input();

@@ -193,6 +193,34 @@ void Conversation::become_ready() {
   ignoring_cancel([&] { channel_.await_input(); });
   request_began_ = Clock::now();
   session_.end_idle();
+  if (session_.wants_foresight()) {
+    look_ahead();
+  }
+}
+
+// Shows the session each Bind that has come, up to the end of the exchange.
+void Conversation::look_ahead() {
+  const auto ignoring_errors = [](const auto& step) {
+    try {
+      step();
+    } catch (const SqlError& error) {  // The message that causes it will report it in its turn.
+      spdlog::trace("looking ahead stopped: {}", error.message);
+    }
+  };
+  ignoring_errors([this] {
+    MessageReader input(channel_.unread());
+    for (char type = input.byte(); !ends_exchange(type); type = input.byte()) {
+      MessageReader body(
+          input.bytes(static_cast<std::uint32_t>(input.int32()) - sizeof(std::int32_t)));
+      if (type == 'B') {
+        body.string();
+        const std::string_view statement = body.string();
+        read_parameters(body);
+        session_.foresee(statement, parameters_);
+      }
+    }
+  });
+  ignoring_errors([this] { session_.fetch_foreseen(); });
 }
 
 void Conversation::parse(MessageReader body) {
@@ -208,9 +236,7 @@ void Conversation::parse(MessageReader body) {
   channel_.flush_if_full();
 }
 
-void Conversation::bind(MessageReader body) {
-  const std::string_view portal = read_name(body);
-  const std::string_view statement = read_name(body);
+void Conversation::read_parameters(MessageReader& body) {
   read_formats(body, formats_);
   parameters_.resize(body.int16());
   if (formats_.size() > 1 && formats_.size() != parameters_.size()) {
@@ -223,6 +249,12 @@ void Conversation::bind(MessageReader body) {
     parameters_[position] = {length == -1 ? std::nullopt : std::optional(body.bytes(length)),
                              sql::format_at(formats_, position)};
   }
+}
+
+void Conversation::bind(MessageReader body) {
+  const std::string_view portal = read_name(body);
+  const std::string_view statement = read_name(body);
+  read_parameters(body);
   read_formats(body, formats_);
   body.expect_end();
   session_.bind(portal, statement, parameters_, formats_);

@@ -28,10 +28,12 @@ class Conversation {
   void report(const SqlError& error);
   void judge_stall(Duration stalled) const;
   void become_ready();
+  void look_ahead();
   template <typename Wait>
   void ignoring_cancel(Wait wait);
 
   void parse(MessageReader body);
+  void read_parameters(MessageReader& body);
   void bind(MessageReader body);
   void describe(MessageReader body);
   void execute(MessageReader body);

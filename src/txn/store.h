@@ -8,6 +8,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <span>
 #include <string>
 #include <thread>
 #include <vector>
@@ -95,6 +96,11 @@ class Store {
 
   // On the primary: reclaims now all that background cleanup could.
   void clean_up();
+
+  // Whether its pages come from page servers.
+  bool borrows_pages() { return storage_.holdings().keeping() == pages::Keeping::kNothing; }
+  // Brings the leaves of these keys into memory together. Needs no snapshot, as it reads no entry.
+  void fetch_leaves(TreeId tree, std::span<const std::string_view> keys);
 
   // For the rest of this layer.
   Core& core() const { return *core_; }

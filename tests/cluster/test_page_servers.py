@@ -12,6 +12,7 @@ import psycopg
 import pytest
 from harness import wait_until
 from payers import Payers
+from psycopg.pq import ExecStatus
 
 ACCOUNTS = 60_000  # About 30 MB of pages, where a node caches 10.
 SERVERS = [3, 4, 5]
@@ -135,6 +136,30 @@ def test_with_every_copy_away_statements_fail_and_nothing_is_lost(cluster):
         assert reader.execute(unindexed).fetchall() == [(0,)]
         writer.execute("UPDATE accounts SET balance = balance + 0 WHERE id % 10 = 0")
     cluster.check_night()
+
+
+def test_a_pipeline_fetches_its_rows_before_its_first_lock(cluster):
+    update = "UPDATE accounts SET region = region + 1 WHERE id = %s"
+    hot, cold = 1, ACCOUNTS // 2
+    cluster.psql("CREATE TABLE filler AS SELECT repeat(md5(n::text), 30) "
+                 "FROM generate_series(1, 50000) n")  # Pushes the accounts out of the cache.
+    with cluster.connect() as holder, cluster.connect() as payer:
+        wire = payer.pgconn
+        assert wire.prepare(b"pay", (update % "$1").encode()).status == ExecStatus.COMMAND_OK
+        holder.execute("BEGIN")
+        holder.execute(update % hot)
+        wire.enter_pipeline_mode()
+        for account in (hot, cold):
+            wire.send_query_prepared(b"pay", [str(account).encode()])
+        wire.pipeline_sync()
+        wait_until(lambda: cluster.rows("SELECT 1 FROM pg_locks WHERE NOT granted"), "it waits")
+        cluster.kill(*SERVERS)
+        holder.execute("COMMIT")
+        for _ in range(2):
+            assert wire.get_result().command_status == b"UPDATE 1"
+            assert wire.get_result() is None
+        assert wire.get_result().status == ExecStatus.PIPELINE_SYNC
+        wire.exit_pipeline_mode()
 
 
 @pytest.mark.sanitize

@@ -42,6 +42,13 @@ bool can_pause(const Prepared& statement) {
   return statement.is_query() && !changes_rows(**statement.statement()->as<ast::QueryPtr>());
 }
 
+// Reading some other types needs a running statement's catalog or settings.
+bool is_usual_key(types::TypeId type) {
+  using enum types::TypeId;
+  return type == kInt2 || type == kInt4 || type == kInt8 || type == kText || type == kVarchar ||
+         type == kUuid;
+}
+
 types::Value read_parameter(const Parameter& parameter, types::Type type, types::Context& context) {
   if (!parameter.bytes) {
     return types::Value::null();
@@ -221,6 +228,25 @@ void Session::bind(std::string_view portal_name, std::string_view statement_name
       statement->planned()->plan->written_tables.empty()) {
     start_statement(env_, portal);
   }
+}
+
+void Session::foresee(std::string_view statement_name, std::span<const Parameter> parameters) {
+  const PreparedPtr statement = env_.statements.find(statement_name);
+  if (!statement || !statement->is_query() || !statement->planned() ||
+      statement->planned()->plan->written_tables.empty() ||
+      parameters.size() != statement->parameter_types().size()) {
+    return;
+  }
+  Arena arena;
+  types::Context context = env_.functions;
+  context.arena = &arena;
+  absl::InlinedVector<types::Value, 8> values;
+  for (std::size_t position = 0; position < parameters.size(); ++position) {
+    const types::Type type = statement->parameter_types()[position];
+    values.push_back(is_usual_key(type.id) ? read_parameter(parameters[position], type, context)
+                                           : types::Value::null());
+  }
+  foresight_.add(*statement->planned()->plan->root, values);
 }
 
 bool Session::execute(std::string_view portal_name, std::uint64_t max_rows) {

@@ -16,6 +16,7 @@
 #include "sql/session/client.h"
 #include "sql/session/commands.h"
 #include "sql/session/environment.h"
+#include "sql/session/foresight.h"
 #include "sql/session/portal.h"
 
 namespace baton::sql {
@@ -48,6 +49,13 @@ class Session {
   const Portal& describe_portal(std::string_view name);
   void close_statement(std::string_view name);
   void close_portal(std::string_view name);
+
+  // For statements that have arrived but not yet run (foresight.h). These need no fail().
+  bool wants_foresight() const {
+    return env_.engine.store.borrows_pages() && env_.engine.store.is_primary();
+  }
+  void foresee(std::string_view statement, std::span<const Parameter> parameters);
+  void fetch_foreseen() { foresight_.fetch(env_.engine.store); }
 
   // Commits an implicit transaction.
   void sync();
@@ -89,6 +97,7 @@ class Session {
 
   Environment env_;
   SqlText text_;
+  Foresight foresight_;
   runtime::Timeout idle_timeout_;
   runtime::Timeout idle_in_transaction_timeout_;
 
