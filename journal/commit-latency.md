@@ -73,3 +73,17 @@ The workers' own waits fall all the way down that table. Past nice 0, pgbench do
 The acknowledgement's tail did not move with the synchronous replicas' workers at nice 19 or idle, or with
 their report clients lowered. Those machines lost 5% of their busy time to the host. Two workers on each
 four-core replica, not four, gave 4.4 to 5.2 ms.
+
+## One wake-up a batch
+
+At 71,000 a second the workers and pgbench used little more CPU than at 40,000, so most of it went on
+wake-ups: one for each request, and one for its commit. But a worker with commits in flight is woken by the
+next batch anyway, and a new request cannot leave before the next batch. So such a worker now sleeps without
+listening to its sockets, while all its recent requests have ended in a commit.
+
+Switched every ten seconds during one night on 13 machines, at a time when their hosts were busy:
+
+| | p50, ms | p99 in each window, ms | Context switches a second |
+|---|---|---|---|
+| Woken by sockets | 3.2 to 4.5 | 25, 39, 27, 30, 27, 36 | 83,000 to 98,000 |
+| Woken by batches (kept) | 3.7 to 4.6 | 13, 22, 21, 20, 18, 21, 15 | 71,000 to 80,000 |

@@ -57,8 +57,9 @@ class Fiber final : public Task,
   Fiber* next_in_inbox = nullptr;
   Turn turn = Turn::kInOrder;
   Duration run_time{};
-  Duration worked{};             // On its present request.
-  Duration keeps_place_until{};  // A value of `worked`.
+  Duration worked{};              // On its present request.
+  Duration keeps_place_until{};   // A value of `worked`.
+  bool waited_for_batch = false;  // In its present request.
   Deadline timer = kNever;
 
  private:

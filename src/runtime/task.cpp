@@ -127,12 +127,26 @@ void yield_if_due() {
 void begin_short_work() {
   if (Fiber* fiber = Fiber::running()) {
     fiber->begin_request();
+    fiber->worker().rhythm().note_request(std::exchange(fiber->waited_for_batch, false));
   }
 }
 
 void begin_long_work() {
   if (Fiber* fiber = Fiber::running()) {
     fiber->worked = kLongWork;
+  }
+}
+
+BatchWait::BatchWait() {
+  if (Fiber* fiber = Fiber::running()) {
+    fiber->waited_for_batch = true;
+    fiber->worker().rhythm().begin_wait();
+  }
+}
+
+BatchWait::~BatchWait() {
+  if (Fiber* fiber = Fiber::running()) {
+    fiber->worker().rhythm().end_wait();
   }
 }
 

@@ -140,6 +140,15 @@ void yield_if_due();
 void begin_short_work();
 void begin_long_work();
 
+// Marks a wait that ends together with many others, as that for a batch of log does.
+class BatchWait {
+ public:
+  BatchWait();
+  BatchWait(const BatchWait&) = delete;
+  BatchWait& operator=(const BatchWait&) = delete;
+  ~BatchWait();
+};
+
 void sleep_for(Duration duration, Interruptible interruptible = Interruptible::kNo);
 
 // Paces a retry loop: spins at first, then lets other fibers and threads run, then sleeps.

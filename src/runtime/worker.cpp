@@ -21,6 +21,7 @@ constexpr Duration kPollInterval = std::chrono::microseconds(150);
 // More time than this between yield points mostly means that the system gave the core to another
 // thread, which must not make a request look costly, or yield while it holds a hot lock.
 constexpr Duration kLongestStep = std::chrono::microseconds(100);
+constexpr int kLongestNapMilliseconds = 1;
 
 Descriptor opened(int fd) {
   if (fd < 0) {
@@ -59,12 +60,15 @@ void report(Watch& watch, std::uint32_t events) {
 Worker::Worker(unsigned index)
     : index_(index),
       epoll_(opened(epoll_create1(EPOLL_CLOEXEC))),
+      nap_epoll_(opened(epoll_create1(EPOLL_CLOEXEC))),
       doorbell_(opened(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK))),
       alarm_(opened(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK))) {
   // Edge-triggered, so each write or expiry is reported and neither ever needs to be read.
-  CHECK(add_to_epoll(epoll_, doorbell_.get(), EPOLLIN, nullptr) &&
-            add_to_epoll(epoll_, alarm_.get(), EPOLLIN, nullptr),
-        "cannot watch a worker's wake-ups");
+  for (const Descriptor* epoll : {&epoll_, &nap_epoll_}) {
+    CHECK(add_to_epoll(*epoll, doorbell_.get(), EPOLLIN, nullptr) &&
+              add_to_epoll(*epoll, alarm_.get(), EPOLLIN, nullptr),
+          "cannot watch a worker's wake-ups");
+  }
 }
 
 void Worker::run() {
@@ -204,9 +208,17 @@ void Worker::sleep() {
   }
   asleep_.store(true);
   if (inbox_.load() == nullptr) {
-    poll(-1);
+    rhythm_.is_kept() ? nap() : poll(-1);
   }
   asleep_.store(false, std::memory_order_relaxed);
+}
+
+// Sleeps without listening to sockets, and looks at them afterwards.
+void Worker::nap() {
+  std::array<epoll_event, 2> events;
+  epoll_wait(nap_epoll_.get(), events.data(), events.size(), kLongestNapMilliseconds);
+  asleep_.store(false, std::memory_order_relaxed);
+  poll(0);
 }
 
 void Worker::poll(int timeout_ms) {

@@ -16,6 +16,7 @@
 #include "base/spin_lock.h"
 #include "runtime/descriptor.h"
 #include "runtime/fiber.h"
+#include "runtime/rhythm.h"
 #include "runtime/run_queue.h"
 
 namespace baton::runtime {
@@ -64,6 +65,8 @@ class Worker {
   bool watch(int fd, Watch& watch);
   void unwatch(int fd);
 
+  Rhythm& rhythm() { return rhythm_; }
+
  private:
   struct EarlierTimer {
     bool operator()(const Fiber& a, const Fiber& b) const { return a.timer < b.timer; }
@@ -74,15 +77,18 @@ class Worker {
   void cancel_timer(Fiber& fiber);
   void fire_timers();
   void sleep();
+  void nap();
   void poll(int timeout_ms);
 
   static inline thread_local constinit Worker* current_ = nullptr;
 
   const unsigned index_;
   const Descriptor epoll_;
+  const Descriptor nap_epoll_;  // Only the next two.
   const Descriptor doorbell_;
   const Descriptor alarm_;
   RunQueue ready_;
+  Rhythm rhythm_;
   boost::intrusive::multiset<Fiber, boost::intrusive::compare<EarlierTimer>> timers_;
   Deadline now_;              // When the running fiber was resumed.
   Deadline counted_until_;    // Its last yield point.

@@ -301,6 +301,7 @@ Lsn Transaction::commit() {
 }
 
 void Transaction::await_commit(Lsn position) {
+  const runtime::BatchWait batch_wait;
   try {
     core_.log.wait_saved(position, kNever, Interruptible::kYes);
   } catch (const SqlError& cause) {

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "runtime/scheduler.h"
+#include "runtime/sync.h"
 #include "runtime/tls.h"
 
 namespace baton::runtime {
@@ -170,6 +171,41 @@ TEST(Address, ParsesWhatItPrints) {
   }
   for (const char* text : {"db1", ":1", "db1:", "db1:65536", "db1:x"}) {
     EXPECT_EQ(Address::parse(text), std::nullopt) << text;
+  }
+}
+
+TEST(Rhythm, AWorkerWhoseBatchNeverComesStillReadsItsSockets) {
+  Listener listener({"127.0.0.1", 0});
+  Socket client = Socket::connect({"127.0.0.1", listener.port()}, kNever);
+  Watermark batch;
+  Watermark listening;
+  Scheduler scheduler(1);
+  for (int waiter = 0; waiter < 10; ++waiter) {
+    scheduler.spawn([&] {
+      const BatchWait batch_wait;
+      batch.wait(1, kNever, Interruptible::kNo);
+    });
+  }
+  scheduler.spawn([&] {
+    Socket server = listener.accept(kNever).value();
+    for (int request = 0; request < 100; ++request) {
+      static_cast<void>(BatchWait());
+      begin_short_work();
+    }
+    listening.advance(1);
+    std::array<char, 1> byte{};
+    for (int request = 0; request < 20; ++request) {
+      server.read_exact(byte, kNever);
+      server.write_all("r", kNever);
+    }
+    batch.advance(1);
+  });
+  listening.wait(1, kNever, Interruptible::kNo);
+  for (int request = 0; request < 20; ++request) {
+    std::array<char, 1> reply{};
+    client.write_all("q", kNever);
+    client.read_exact(reply, kNever);
+    EXPECT_EQ(reply[0], 'r');
   }
 }
 
