@@ -11,6 +11,8 @@ from .processes import ROOT, parse_cores
 FULL_CORES = 32
 FULL = {"accounts": 3_000_000, "replicas": 12, "sessions": 2000, "dump_workers": 64,
         "clients": 64, "rates": [40_000], "seconds": 120, "memory": "4GB", "replica_memory": "2GB"}
+# With --rate, each writer keeps a schedule of its own, so a few would queue behind themselves.
+FULL_TOGETHER = {"clients": 512, "replica_memory": "4GB", "dump_mb_s": 550}
 SMALL = {"accounts": 100_000, "replicas": 2, "sessions": 8, "dump_workers": 4, "clients": 16,
          "rates": [1000], "seconds": 15, "memory": "512MB", "replica_memory": "512MB"}
 PAY_SCRIPTS = {"zipfian": "pay.sql", "uniform": "pay_uniform.sql", "house": "pay_house.sql"}
@@ -116,7 +118,7 @@ def add_load_options(parser: argparse.ArgumentParser) -> None:
     add("--skew", choices=list(PAY_SCRIPTS), default="zipfian")
     add("--sessions", type=int, help="report sessions, over all replicas")
     add("--dump-workers", type=int)
-    add("--dump-mb-s", type=float, default=0, help="hold the dump to this speed")
+    add("--dump-mb-s", type=float, help="hold the dump to this speed, or with 0 do not")
     add("--dump-on", choices=["replicas", "replica", "primary"],
         help="all replicas (Baton), the last one (PostgreSQL), or the primary")
     add("--only", choices=["writes", "reports", "dump"], help="leave the other two out")
@@ -141,7 +143,9 @@ def parse_options(arguments: list[str] | None = None) -> Options:
     only, size = given.pop("only"), given.pop("size")
     cores = sorted(os.sched_getaffinity(0))
     full = size == "full" or (size is None and len(cores) >= FULL_CORES)
-    defaults = dict(FULL if full else SMALL)
+    defaults: dict[str, object] = {"dump_mb_s": 0, **(FULL if full else SMALL)}
+    if full and not only:
+        defaults.update(FULL_TOGETHER)
     defaults.update(zip(("primary_cores", "replica_cores", "client_cores"), split_cores(cores)))
     defaults["dump_on"] = "replicas" if given["engine"] == "baton" else "replica"
     if given["primary"]:
