@@ -17,7 +17,8 @@ the new parent's is counted. We set it aside on paper, for three reasons.
 
 So each replica's report goes up whole, about three times a second, and only the primary keeps leases.
 Nothing is handed over. The one hazard left is a report that overtakes another by a different path,
-which stamps settle. The price is work on the primary that grows with the cluster; see the figures below.
+which stamps settle. The price is work on the primary that grows with the cluster; 1,000
+idle replicas cost it 4% of a core, and under load no more than 12 did ([figures](../docs/relay-tree.md)).
 
 ## Who chooses the parents
 
@@ -31,6 +32,26 @@ A mistake that we found by reading, before any run: at first a replica was place
 that was level with the primary, and a relay that lagged sent its children away. In a bulk load that
 every replica falls behind, most would have had no parent, and lost their leases after a minute. Now
 being cut off and being behind are separate signals, and a lagging parent is better than none.
+
+## What the first runs on many machines showed
+
+With 12 replicas on one 4-core machine we had 4,249 reports a second for each core, and with 50 on three
+only 2,758, with a worst lag p99 of 111 ms. Listing the tree showed one cause: a machine's replicas ask
+together, before its first has reported, so 13 of one machine's 16 had parents elsewhere. They now wait
+20 ms for a neighbour that is arriving. The driver had also given each node a session of its own, which
+makes Linux weigh thread priorities only within a node. With both mended, and with the higher priority
+that replay and relaying got at the same time, a 50 s run gave 4,367 and 43 ms. We did not separate them.
+
+Receiving and passing on 200 batches a second still cost each replica 1.6% of a core, more than the 1.3%
+of replay itself. A batch every 20 ms gave 4,813 reports against 4,367, and a median lag of 18 ms against
+7, in one run of each. So the interval grows with the cluster, and stays at 5 ms for 12 replicas.
+
+## etcd
+
+Limiting how often replicas read was not enough: with 200 idle replicas etcd used 41% of a core, at 100
+small reads and 5,000 member rows a second. Reading the list only when a node has enrolled or left, and
+halving the small reads, brought that to 18%. A start of 999 replicas on three machines took 7 s, with
+etcd at 3 cores and the primary at 0.2 in the busiest two seconds.
 
 ## Compression
 
