@@ -47,7 +47,8 @@ class Nemesis:
         roles = ROLES + ["relay"] * has_relay + ["pages"] * bool(lab.servers)
         self.faults: dict[str, Callable[[], None]] = {
             f"{fault.__name__}_{role}": partial(fault, role) for role in roles
-            for fault in (self.kill, self.pause, self.restart, self.empty_disk, self.old_disk)}
+            for fault in (self.kill, self.pause, self.restart, self.empty_disk, self.old_disk,
+                          self.crash_loop)}
         whole = [self.kill_all, self.kill_all_and_empty_a_disk, self.kill_all_and_age_a_disk,
                  self.lose_unsaved_tail, self.pause_both_syncs, self.lose_etcd_member,
                  self.lose_etcd, self.second_failure, self.replace_voter, self.switchover,
@@ -174,6 +175,16 @@ class Nemesis:
             self.lab.empty_disk(name)
         if self.chance.random() < 0.5:  # Once more, while it catches up.
             self.linger(0, 0.7)
+            self.lab.end(name)
+            self.lab.start(name)
+
+    def crash_loop(self, role: str) -> None:
+        """Kills it again and again as it starts, half the time from an empty disk."""
+        with self.killed(name := self.one(role)):
+            if self.chance.random() < 0.5:
+                self.lab.empty_disk(name)
+        for longest in (0.03, 0.06, 0.1, 0.2, 0.4, 0.8, 1.5):
+            self.linger(0, longest)
             self.lab.end(name)
             self.lab.start(name)
 
