@@ -90,10 +90,22 @@ class Planner {
     });
   }
 
+  // How many shards `server` already has in common with the shard's other servers. If two mirrored
+  // each other, losing one would leave the other all its reads and all the rebuilding.
+  unsigned overlap(unsigned shard, const Server& server, const Server* leaving = nullptr) const {
+    unsigned common = 0;
+    for (const Member& other : members_) {
+      if (&other.server != leaving && has_shard(other.server.wanted, shard)) {
+        common += count(other.server.wanted & server.wanted);
+      }
+    }
+    return common;
+  }
+
   Member* best_to_add(unsigned shard) {
     const auto cost = [&](const Server& server) {
       return std::tuple(shares_host(shard, server), !has_shard(server.held, shard),
-                        count(server.wanted));
+                        count(server.wanted) + overlap(shard, server));
     };
     Member* best = nullptr;
     for (Member& each : members_) {
@@ -133,16 +145,19 @@ class Planner {
 
   // A shard that `to` can take from `from` without sharing a host more: one that it has, if any.
   std::optional<unsigned> movable(const Server& from, const Server& to) const {
-    const ShardSet offered = from.wanted - to.wanted;
-    for (const ShardSet choice : {offered & to.held, offered - from.held, offered}) {
-      for (unsigned shard = 0; shard < kShards; ++shard) {
-        if (has_shard(choice, shard) &&
-            (!shares_host(shard, to, &from) || shares_host(shard, from))) {
-          return shard;
-        }
+    const auto cost = [&](unsigned shard) {
+      return std::tuple(!has_shard(to.held, shard), overlap(shard, to, &from),
+                        kShards * copies_ - overlap(shard, from, &from));
+    };
+    std::optional<unsigned> best;
+    for (unsigned shard = 0; shard < kShards; ++shard) {
+      if (has_shard(from.wanted - to.wanted, shard) &&
+          (!shares_host(shard, to, &from) || shares_host(shard, from)) &&
+          (!best || cost(shard) < cost(*best))) {
+        best = shard;
       }
     }
-    return std::nullopt;
+    return best;
   }
 
   // From the fullest server that can give, to the emptiest that can take.

@@ -83,6 +83,26 @@ TEST_F(Placing, CopiesAreOnDifferentHostsInEvenShares) {
   }
 }
 
+TEST_F(Placing, NoTwoServersMirrorEachOther) {
+  for (const bool one_by_one : {false, true}) {
+    placement_ = {};
+    seen_.clear();
+    for (char name = 'a'; name < 'a' + 12; ++name) {
+      add({name}, {name}, one_by_one && name != 'a' ? ShardSet::kNone : ShardSet::kAll);
+      if (one_by_one) {
+        settle();
+      }
+    }
+    settle();
+    for (const Server& one : placement_.servers) {
+      for (const Server& other : placement_.servers) {
+        EXPECT_TRUE(&one == &other || count(one.held & other.held) <= 3)
+            << one.name << " and " << other.name << " share " << count(one.held & other.held);
+      }
+    }
+  }
+}
+
 TEST_F(Placing, ASecondHostTakesOneCopyOfEverything) {
   add("a1", "a", ShardSet::kAll);
   add("a2", "a", ShardSet::kAll);
