@@ -15,6 +15,7 @@ Steward::Steward(txn::StoreOptions options, Folder& folder, Door& door, Peers& p
                  PageService& pages, Callbacks callbacks)
     : options_(std::move(options)),
       folder_(folder),
+      folder_was_new_(folder.cluster_id().empty()),
       door_(door),
       peers_(peers),
       pages_(pages),
@@ -75,6 +76,10 @@ void Steward::obey(const Orders& orders, const Names& voters, const std::string&
              refusal_ != reason) {
     door_.refuse(reason);
     refusal_ = reason;
+  }
+  // A new folder gets its identity with etcd's first answer. Data without one could never open.
+  if (folder_was_new_ && voters.empty()) {
+    return;
   }
   if (feed_) {
     feed_->set_voters(orders.counted, orders.fed, voters);

@@ -76,6 +76,7 @@ class Steward {
 
   txn::StoreOptions options_;
   Folder& folder_;
+  const bool folder_was_new_;
   Door& door_;
   Peers& peers_;
   PageService& pages_;
