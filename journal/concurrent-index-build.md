@@ -55,9 +55,9 @@ figures are the writers' p99 during the build, for `accounts` and then `transfer
 
 | | One node | With two replicas on other machines | The build, there |
 |---|---|---|---|
-| No build | 3.1 ms | 4.1 to 7.0 ms | |
+| No build | 1.0 to 3.2 ms | 4.1 to 7.0 ms | |
 | At full speed | 15 and 16 ms | 1,054 and 3,202 ms | 3.8 and 5.6 s |
-| Paced, and with no long step | not yet measured | 8.4 to 10.1, and 5.2 to 9.2 ms | 12 to 19 s |
+| Paced, and with no long step | 2.4 and 1.7 ms | 8.4 to 10.1, and 5.2 to 9.2 ms | 12 to 19 s |
 
 The seconds appeared only with replicas, so they were not the CPU. The build logs its whole tree within
 a second, the links had carried a load at roughly 50 MB/s, and every commit waits for the log before it.
@@ -65,4 +65,4 @@ A fixed rate would be wrong for any other network, so the build waits for the sa
 48 kB instead. It is three times slower for it.
 
 On one node the longest stalls were 38 and 57 ms. The steps without a yield point were doubling the sort's
-array and freeing it. The first now yields, and the second runs on another thread.
+array and freeing it. The first now yields, and the second runs on another thread. They fell to 16 and 7 ms.

@@ -1,0 +1,53 @@
+# Bulk loads
+
+`COPY` was an `INSERT` for each row: a descent, a version and a log record for the row, and again for each
+index entry. `bench/time_loads.py` showed under twice PostgreSQL's speed for each core.
+
+## What was built
+
+The design says that loads write whole pages. That is safe only in a tree that nobody else can reach, and
+the night's load is several sessions filling one table. So a load writes **runs**: all the new keys that
+fall in one leaf go in under one latch, with one version that lists them for a rollback. A version that
+gave only their range would be smaller, but could not tell them from earlier rows in between.
+
+Runs need sorted input, so entries wait in memory and are sorted for each tree. Those that come in order
+are written after every batch. Nothing spills: when memory runs out, what is held is written.
+
+| Nanoseconds of CPU a row, 1,000,000 rows, one virtual machine | Before | After | PostgreSQL 18 |
+|---|---|---|---|
+| `transfers`, sorted | 640 | 420 | 1,230 |
+| `transfers`, sorted, with an index | 1,650 | 790 | 4,140 |
+| `transfers`, shuffled | 1,610 | 540 | 3,290 |
+| `transfers`, shuffled, with an index | 3,820 | 950 | 6,270 |
+| Index on `transfers (to_account, id)` | 270 | 250 | 760 |
+| `accounts`, sorted | 1,120 | 1,130 | 1,660 |
+| `accounts`, sorted, with an index | 2,460 | 1,360 | 3,260 |
+| `accounts`, shuffled | 2,400 | 1,090 | 3,470 |
+| `accounts`, shuffled, with an index | 4,740 | 2,990 | 5,410 |
+| Index on `accounts (owner)` | 350 | 310 | 2,110 |
+
+"Before" is the tree at `8c8f26e`, so the difference includes other work of the same hour, such as a stamp
+six bytes longer.
+
+## What the profiles showed
+
+- `std::ranges::copy` from a `string_view` is a loop over bytes in g++ 12. `Node::place` and `refence` fell
+  from 10% of a load to under 2% with `memcpy`, and every write on every node uses them.
+- An index build compressed each leaf for the log, decompressed it to apply it, and rebuilt it to give it
+  its upper fence. It now adds the next leaf first and logs a run. The gain was small, 7 to 11%.
+- Returning a parsed timestamp through `std::optional` took 5% of a load of `accounts`. It is now filled in place.
+
+## What did not work
+
+Sorted `accounts` got faster by the clock, 0.73 to 0.48 s, and not by CPU. Compressing its pages was 28% of
+the profile. LZ4's faster settings were tried, and cost too much disk:
+
+| Acceleration | 1 | 4 | 12 |
+|---|---|---|---|
+| `accounts`, MB | 146 | 147 | 187 |
+| `transfers`, MB | 51 | 67 | 76 |
+
+In the rest of the profile nothing reaches 7%.
+
+The first test of a run that lands among deleted rows passed without its fix. Its table had too few leaves
+for dead ranges to be joined, and only a joined range outlives the first key's cut.
