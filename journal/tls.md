@@ -15,8 +15,7 @@ held across a system call. `Socket` moves the encrypted bytes with the functions
 the plain path gains one test of a pointer, the saved system call stays, and 128 kB of records leave in
 one `send`. The price is one more copy in each direction.
 
-An idle connection keeps no record buffer. 10,000 idle sessions held 23.7 kB each without TLS and 41.7
-with it, against a limit of 100.
+An idle connection keeps no record buffer. TLS adds 18 kB to each of 10,000 idle sessions.
 
 ## Between nodes: the secret, not certificates
 
@@ -37,7 +36,10 @@ the test checks their size instead.
 
 ## Cost
 
-[docs/security.md](../docs/security.md#what-tls-costs) has the figures. Reports hardly notice, and one-row
-reads lose a third, so the cost is for each message and not for each byte.
-In a profile of a node under such reads, libssl and libcrypto took 11% of the time, spread over many small
+[docs/security.md](../docs/security.md#what-tls-costs) has the figures. An earlier set, on another virtual
+machine and with records of 16 kB, gave -17% for writes, -2% for reports, -12% for the dump and -36% for
+one-row reads. So the dump's loss has grown to -30%. The smaller records are the likely cause, but the two
+sizes were not compared on one machine.
+
+In a profile of a node under one-row reads, libssl and libcrypto took 11% of the time, spread over many small
 functions, and the kernel 62%. Nothing in that looked worth working around.
