@@ -59,6 +59,8 @@ one large one. The scheduler also changed between those commits, so the p99s are
 The last two did not improve at first. `deep_page` was never split, because the cost of a sort under a
 LIMIT looked smaller than that of moving its rows. `latency` was sorted in parallel and then again by
 the aggregate, on the guess that sorting sorted rows is nearly free. It took 255 of 409 ms.
+With both mended (60eef81) they gave 3.7 and 1.5. In that run `wide_frame` gave 1.7, and `either_party`,
+which is too short to time well this way, 0.8.
 
 ## What went wrong
 
