@@ -31,6 +31,7 @@ other way to find them.
 - **Anchors.** Skip links cannot jump over deltas. Every sixteenth version holds the whole value and
   links back by powers of eight. A row updated 10,000,000 times since the snapshot is read in 64-67 us
   (two runs, first read, shared machine). A walk without them was not timed; it is ten million steps.
+  They do nothing for a chain of a few dozen, which bases later solved (`old-snapshot-reads.md`).
 - **A tombstone holds the deleter's ID in place of the creator's**, and the deleted version moves to the
   store with both. A separate deleter field in every leaf entry would cost 8 bytes on entries of 46.
 
