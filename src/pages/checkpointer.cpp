@@ -50,6 +50,7 @@ void Checkpointer::start(std::function<Checkpoint()> capture) {
   const auto backlog =
       static_cast<double>(raw(log_.appended()) - raw(store_.last_checkpoint().redo));
   const double room = 1 - backlog / static_cast<double>(pace_.log_bytes);
+  opened_at_ = log_.appended();
   first_turn_speed_ = 1 / std::max(room, 1 / kMostFirstTurnSpeed);
   stopping_.store(false);
   thread_ = log::start_thread("checkpointer", [this] { run(); });
@@ -89,7 +90,10 @@ double Checkpointer::choose_speed(std::size_t step) const {
     dirty_pages += frame.dirty.load() && !is_version_page(frame.page.load()) ? kSampleStride : 0;
   }
   const double for_pages = std::max(1.0, static_cast<double>(dirty_pages) / kMostDirtyPages);
-  return step < kStepsInTurn ? std::max(for_pages, first_turn_speed_) : for_pages;
+  // The positions noted during recovery are old ones, so it takes more than a turn to get past
+  // them.
+  const bool has_old_log = store_.last_checkpoint().redo < opened_at_;
+  return has_old_log ? std::max(for_pages, first_turn_speed_) : for_pages;
 }
 
 bool Checkpointer::checkpoint_now(Deadline deadline) {

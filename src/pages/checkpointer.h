@@ -76,7 +76,8 @@ class Checkpointer {
   log::Log& log_;
   const Pace pace_;
   std::function<Checkpoint()> capture_;
-  double first_turn_speed_ = 1;
+  Lsn opened_at_{};
+  double first_turn_speed_ = 1;  // Until a checkpoint reaches opened_at_.
 
   Deadline next_space_check_;  // These two are the thread's own.
   bool is_shrinking_ = false;

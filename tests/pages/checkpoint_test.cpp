@@ -103,6 +103,32 @@ TEST(Checkpoint, ComesSoonerWhenChangedPagesAreEvicted) {
   }));
 }
 
+// Otherwise a node that keeps crashing would have more to replay each time.
+TEST(Checkpoint, GetsPastTheLogOfALongRecoveryWithinATurn) {
+  SimDisk disk;
+  StorageOptions options = tiny_storage(disk);
+  options.checkpoint_time = std::chrono::hours(1);
+  options.checkpoint_log_bytes = 2 << 20;
+  Counters counters(options);
+  counters.lead();
+  Storage& storage = counters.storage;
+  storage.stop_checkpoints();
+  const Checkpoint old = storage.last_checkpoint();
+  Lsn opened{};
+  while (opened < old.redo + options.checkpoint_log_bytes) {
+    opened = counters.add(PageId{1}, PageId{2});
+  }
+  std::atomic<int> steps_of_recovery = 8;
+  storage.start_checkpoints([&] {
+    return --steps_of_recovery >= 0 ? old : Checkpoint{storage.log().appended(), "state"};
+  });
+  EXPECT_TRUE(eventually([&] {
+    return counters.add(PageId{1}, PageId{2}) > opened && storage.last_checkpoint().redo >= opened;
+  }));
+  storage.stop_checkpoints();
+  EXPECT_LT(storage.log().appended() - opened, options.checkpoint_log_bytes);
+}
+
 TEST(Checkpoint, ComesToAnIdleNodeToo) {
   SimDisk disk;
   StorageOptions options = tiny_storage(disk);
