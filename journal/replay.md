@@ -57,6 +57,12 @@ to learn that it is new enough. A turn of the checkpoint now also ends after 250
 have been evicted, or sooner if that many are dirty. A node whose data fits in a few gigabytes
 reaches neither, so it writes no more than before.
 
+A replica that was killed every 51 s under load showed a second hole: it opened after 2, 4, 5, 8 and
+in the end 51 s. The first turn after a start was hurried, but the positions that it noted were
+replay's, from the middle of recovery, so its checkpoints gained almost nothing. Turns now stay hurried
+until one passes the log that the node opened with. A lone node never showed this, because its log
+does not grow until it has opened.
+
 Redo on demand would open at once at any size. It needs the log since the checkpoint indexed by page
 and in memory, over a gigabyte outside any budget, so it was set aside on paper.
 
