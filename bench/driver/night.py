@@ -6,6 +6,7 @@ dump's snapshot is exported once payments are flowing.
 
 import contextlib
 import math
+import os
 import time
 from dataclasses import dataclass, field, replace
 from pathlib import Path
@@ -15,7 +16,8 @@ from .answers import Answer, HeldSnapshot
 from .clients import Client, connected_client
 from .cluster import Cluster, Node
 from .options import Options
-from .pgbench import Pgbench, pgbench, read_logs, report_arguments, writer_arguments
+from .pgbench import (Pgbench, pgbench, read_logs, report_arguments, start_writing_out,
+                      writer_arguments)
 from .processes import RunError
 from .recompute import ReportSampler
 from .usage import CpuMeter
@@ -68,6 +70,7 @@ class Night:
 
     def run(self) -> Outcome:
         cluster = self.cluster
+        os.sync()  # What a build or a load left unwritten is no part of the run.
         data.wait_for_replicas(cluster)
         rows_before = data.count_rows(cluster, cluster.primary)
         logged, stored = data.log_position(cluster, cluster.primary), data.stored_bytes(cluster)
@@ -167,6 +170,7 @@ class Night:
 
     def sleep_while_writing(self, until: float) -> None:
         while time.time() < until and not (self.writers and self.writers.process.poll()):
+            start_writing_out(self.logs)
             time.sleep(min(0.2, max(0, until - time.time())))
 
     def process_groups(self) -> dict[str, list[int]]:

@@ -2,6 +2,7 @@
 
 import contextlib
 import io
+import os
 import subprocess
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -53,6 +54,13 @@ def read_logs(files: list[Path]) -> Log:
                                          usecols=(2, 3, 4, 5), ndmin=2))
     latency, script, seconds, microseconds = np.concatenate(tables).T
     return Log(latency, script, seconds * 1_000_000 + microseconds)
+
+
+def start_writing_out(folder: Path) -> None:
+    """Left to itself the system writes half a minute of logs at once, ahead of a server's syncs."""
+    for file in folder.iterdir():
+        with file.open("rb") as log:
+            os.posix_fadvise(log.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 @dataclass
