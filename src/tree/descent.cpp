@@ -305,6 +305,29 @@ std::uint64_t estimate_pages(Forest& forest, TreeId tree) {
   return static_cast<std::uint64_t>(estimate_subtree(forest, root_of(tree), kSampledNodes));
 }
 
+void fetch_near(Forest& forest, TreeId tree, std::span<const double> fractions) {
+  std::vector<std::pair<PageId, double>> level;
+  for (const double fraction : fractions) {
+    level.emplace_back(root_of(tree), fraction);
+  }
+  while (!level.empty()) {
+    for (const auto& [id, fraction] : std::exchange(level, {})) {
+      const pages::ReadGuard page = forest.pool.read(id);
+      const pages::RacyReads racy;
+      const NodeView node(page.data());
+      const int count = node.count();
+      const int slot = std::clamp(static_cast<int>(fraction * count), 0, std::max(count - 1, 0));
+      const PageId child = node.tree() != tree || node.is_leaf() ? PageId{} : node.child(slot);
+      if (child != PageId{} && page.valid()) {
+        level.emplace_back(child, std::clamp(fraction * count - slot, 0.0, 1.0));
+      }
+    }
+    for (const auto& [child, fraction] : level) {
+      forest.pool.expect(child);
+    }
+  }
+}
+
 std::string key_near(Forest& forest, TreeId tree, double fraction) {
   std::string key;
   trace(forest, tree, [&](const NodeView& node) {

@@ -77,6 +77,8 @@ std::uint64_t estimate_pages(Forest& forest, TreeId tree);
 
 // A key about that far through the tree, from 0 to 1. It need not be a live entry's.
 std::string key_near(Forest& forest, TreeId tree, double fraction);
+// Brings the paths to many such places into memory, a whole level at a time.
+void fetch_near(Forest& forest, TreeId tree, std::span<const double> fractions);
 
 // Rising keys, strictly inside the range, that cut it into at most `pieces` of about equal size.
 std::vector<std::string> cut_range(Forest& forest, TreeId tree, std::string_view lower,

@@ -34,9 +34,14 @@ void visit_sample(const catalog::Table& table, double table_rows, const txn::Vie
   txn::Scan scan(view, table.tree, {}, txn::Direction::kForward);
   const bool whole = table_rows <= 2 * kSampleRows;
   const double golden_step = (std::sqrt(5.0) - 1) / 2;
+  std::vector<double> places;
+  for (std::size_t i = 0; !whole && i < kSampleRows; ++i) {
+    places.push_back(std::fmod(static_cast<double>(i) * golden_step, 1));
+  }
+  view.fetch_near(table.tree, places);
   for (std::size_t i = 0; i < (whole ? 2 : 1) * kSampleRows; ++i) {
     if (!whole) {
-      const double place = std::fmod(static_cast<double>(i) * golden_step, 1);
+      const double place = places[i];
       scan.restart({view.key_near(table.tree, place),
                     view.key_near(table.tree, place + kProbeEntries / table_rows)});
     }
