@@ -50,7 +50,7 @@ of replay itself. A batch every 20 ms gave 4,813 reports against 4,367, and a me
 
 Limiting how often replicas read was not enough: with 200 idle replicas etcd used 41% of a core, at 100
 small reads and 5,000 member rows a second. Reading the list only when a node has enrolled or left, and
-halving the small reads, brought that to 18%. A start of 999 replicas on three machines took 7 s, with
+halving the small reads, brought that to 18%, and to 26% and 32% on two other machines later. A start of 999 replicas on three machines took 7 s, with
 etcd at 3 cores and the primary at 0.2 in the busiest two seconds.
 
 ## Compression
