@@ -87,3 +87,14 @@ Switched every ten seconds during one night on 13 machines, at a time when their
 |---|---|---|---|
 | Woken by sockets | 3.2 to 4.5 | 25, 39, 27, 30, 27, 36 | 83,000 to 98,000 |
 | Woken by batches (kept) | 3.7 to 4.6 | 13, 22, 21, 20, 18, 21, 15 | 71,000 to 80,000 |
+
+## The bursts were the benchmark's own
+
+Nights on one machine kept falling up to two seconds behind, 5 to 15 s after their start and less badly about
+every 30 s, while the disk wrote 800 to 1,070 MB/s and not 420. We blamed checkpoints, and fixed a real
+fault there that changed nothing. Adding up each thread's `/proc/*/io` showed 390 MB/s that no node had
+written. It was the kernel flushing half a minute of cached writes at once: a fresh build's output at first,
+and then pgbench's logs. The driver now syncs before a run and writes its logs out five times a second
+(`95b75af`). At 60,000 a second, p99 went from 526 ms to 8.3 in the next run.
+
+So any program that writes in bulk through the cache, on the log's disk, will stall commits.
