@@ -54,3 +54,26 @@ On virtual machines whose network runs through a tunnel on their own cores.
 - **Failing at once when a shard has long been away** was built and removed. A test restarted the
   servers, saw them serve, and got the error from a replica that had yet to read their new addresses
   from etcd. Every loan now waits its 5 s, and a status leaves out what needs pages instead.
+- **Batching, measured at 10 GB** (before, then after): index build 60 and 36 s, dump 101 and 64 s,
+  reports 370 to 410 and 430 to 960 a second on a replica. Writes from 64 clients fell from 10,200 to
+  8,600 a second. The later build also fetches pipelines' rows first, and these are single runs, so I
+  do not know whether gathering answers is what cost that.
+- **The hot lock.** I had put off fetching a pipeline's rows before its first lock, expecting the
+  network to be the limit. At 100 GB, 256 writers made 8,800 transactions a second with p50 9 ms and
+  p99 560 ms, which is a queue for the hottest account. With the look-ahead they made 11,200, with
+  p99 68 ms, on another eight-core machine.
+- **Mirrored pairs.** Giving each shard to the emptiest servers made pairs with the same shards. When
+  one was lost, its twin ran at 92% CPU and sent 82 MB/s while the other ten sent 9 to 17, and the
+  dump and the rebuild both waited for it. The planner now also counts what two servers have in
+  common. The price: with two copies, losing any two servers loses data, where before only a pair did.
+  The new placement has been tested, but not timed.
+- **The planner's sample.** Restarted replicas answered nothing for two minutes of the night. A first
+  plan read 1,300 pages one after another, 3.4 and 2.9 s for two reports on quiet page servers.
+  Fetching the sample a level at a time made that 1.0 and 0.24 s. I did not repeat the night.
+
+## Page servers or full copies
+
+At 1 GB, where everything is cached, they are level. At 10 GB with 4 GB nodes, full copies made twice
+the writes and two to three times the reports, since a miss is a local read. Page servers took 21 GB
+of disk where five full copies took 69, and a new replica answered in under a second, not in minutes.
+So full copies stay the default.
