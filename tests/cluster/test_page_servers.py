@@ -80,6 +80,7 @@ def save_disk(cluster, node):
     return copy
 
 
+@pytest.mark.sanitize
 def test_shards_move_under_load_as_servers_are_wiped_rolled_back_added_and_lost(cluster):
     old_disk = save_disk(cluster, 4)
     pass_first_log(cluster)
