@@ -60,7 +60,8 @@ reaches neither, so it writes no more than before.
 A replica that was killed every 51 s under load showed a second hole: it opened after 2, 4, 5, 8 and
 in the end 51 s. The first turn after a start was hurried, but the positions that it noted were
 replay's, from the middle of recovery, so its checkpoints gained almost nothing. Turns now stay hurried
-until one passes the log that the node opened with. A lone node never showed this, because its log
+until one passes the log that the node opened with. Eleven kills then took 1.6 to 6.9 s each, with no
+trend, though at about 31,000 transactions a second instead of 40,000. A lone node never showed this, because its log
 does not grow until it has opened.
 
 Redo on demand would open at once at any size. It needs the log since the checkpoint indexed by page
