@@ -46,7 +46,7 @@ On virtual machines whose network runs through a tunnel on their own cores.
   had eight again, and I did not trace why. With two as a limit, the 100 GB load logged 75 MB/s.
 - **A new replica took 9 and 17 s at 1 GB, and 1.3 and 1.6 s at 10 GB.** At the small size a page
   server still had the whole log, so the replica was sent there to replay it all. It now asks for a
-  checkpoint whenever it is more than 128 MiB behind.
+  checkpoint whenever it is more than 128 MiB behind, and took 1.4 and 2.6 s at 1 GB.
 - **Packets, not pages.** A replica that scanned from page servers spent half its two cores in the
   kernel and 2% in LZ4. Each leaf asked for one more page, and each answer went alone. I had meant to
   send stored pages without compressing them again, and dropped that when I saw the profile. Scans now
@@ -54,7 +54,7 @@ On virtual machines whose network runs through a tunnel on their own cores.
 - **Failing at once when a shard has long been away** was built and removed. A test restarted the
   servers, saw them serve, and got the error from a replica that had yet to read their new addresses
   from etcd. Every loan now waits its 5 s, and a status leaves out what needs pages instead.
-- **Batching, measured at 10 GB** (before, then after): index build 60 and 36 s, dump 101 and 64 s,
+- **Batching, measured at 10 GB** (before, then after): index build 60 and 36 s, dump 101 and 64 s, `check.sql` 393 and 349 s,
   reports 370 to 410 and 430 to 960 a second on a replica. Writes from 64 clients fell from 10,200 to
   8,600 a second. The later build also fetches pipelines' rows first, and these are single runs, so I
   do not know whether gathering answers is what cost that.

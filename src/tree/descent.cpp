@@ -307,6 +307,7 @@ std::uint64_t estimate_pages(Forest& forest, TreeId tree) {
 
 void fetch_near(Forest& forest, TreeId tree, std::span<const double> fractions) {
   std::vector<std::pair<PageId, double>> level;
+  level.reserve(fractions.size());
   for (const double fraction : fractions) {
     level.emplace_back(root_of(tree), fraction);
   }
