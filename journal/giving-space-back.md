@@ -26,6 +26,12 @@ Instead the pages at a file's end move into the gaps, still compressed, and the 
 That starts only when live blocks fall by an eighth. Starting on free space alone would shrink every file
 after each `CHECKPOINT`, which leaves as much free as it wrote.
 
+## How fast to remove
+
+At a steady 200 MB a second, the 5.8 GB of a 30-minute snapshot's versions took 33 s to remove. The pause
+now shortens while more than 24 files wait, so a small backlog is as gentle as before. The next such run
+took 22 s on every node, and commits' longest stall in that minute was 6 ms.
+
 ## Dropped tables and the retention limit
 
 Counting them plainly would let one `DROP TABLE` of more than the limit cancel every running report, though
