@@ -22,6 +22,7 @@ class DeletionTally {
       total_.fetch_add(bytes, std::memory_order_relaxed);
     }
   }
+  std::uint64_t total() const { return total_.load(std::memory_order_relaxed); }
   void note_opening(std::uint64_t page);
   void forget_before(std::uint64_t page);
   std::uint64_t bytes_since(std::uint64_t page) const;

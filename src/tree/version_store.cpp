@@ -48,11 +48,13 @@ VersionStore::Reservation VersionStore::reserve(Shelf shelf, unsigned lane_numbe
   Lane& lane = lanes_[raw(shelf) * kLanes + lane_number % kLanes];
   std::unique_lock lock(lane.mutex);
   const std::size_t bytes = sizeof(Length) + version_bytes;
-  const bool opens = !lane.page || lane.summary.used_bytes + bytes > kPageBytes;
+  const bool opens = !lane.page || lane.summary.used_bytes + bytes > kPageBytes ||
+                     growth() - lane.growth_at_opening > longest_span_;
   if (opens) {
     close_page(lane);
     lane.page = end_++;
     lane.summary = {.used_bytes = kFirstOffset};
+    lane.growth_at_opening = growth();
     deletions_.note_opening(*lane.page);
   }
   // This can fail, so it comes first: a gap in a page would hide the versions after it.

@@ -77,6 +77,10 @@ class VersionStore {
     return pages::is_version_page(page) && page < version_page_id(begin_);
   }
 
+  // A page takes no more versions once the store has grown by this much since it was opened. It is
+  // kept until its newest version can go, and so are all later pages.
+  void set_longest_span(std::uint64_t bytes) { longest_span_ = bytes; }
+
   // A lane's addresses only rise.
   Reservation reserve(Shelf shelf, unsigned lane, const Version& version,
                       std::size_t version_bytes);
@@ -111,8 +115,10 @@ class VersionStore {
     runtime::Mutex mutex;
     std::optional<VersionPageNumber> page;
     VersionPageSummary summary;
+    std::uint64_t growth_at_opening = 0;
   };
 
+  std::uint64_t growth() const { return end_ * pages::kPageBytes + deletions_.total(); }
   void extend_to(VersionPageNumber end);
   void close_page(Lane& lane);
   std::optional<VersionPageSummary> remembered_summary(VersionPageNumber number) const;
@@ -120,6 +126,7 @@ class VersionStore {
   pages::BufferPool& pool_;
   std::atomic<VersionPageNumber> begin_;
   std::atomic<VersionPageNumber> end_;
+  std::atomic<std::uint64_t> longest_span_ = ~std::uint64_t{0};
   std::array<Lane, std::size_t{kShelves} * kLanes> lanes_;
 
   DeletionTally deletions_;

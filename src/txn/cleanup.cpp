@@ -19,7 +19,16 @@ constexpr tree::VersionPageNumber kReadAheadPages = 256;
 // once the writer has been ended, they get time to finish before they too count as old.
 constexpr Duration kGraceAfterEndingWriter = std::chrono::seconds(5);
 
+// The limit may end a snapshot that keeps this share less than it, because versions go by the page.
+constexpr std::uint64_t kSpansInRetention = 16;
+constexpr std::uint64_t kLeastSpanBytes = 1 << 20;
+
 }  // namespace
+
+Cleanup::Cleanup(Core& core) : core_(core), cleaned_(core.forest.versions.begin()) {
+  core.forest.versions.set_longest_span(
+      std::max(core.options.retention_bytes / kSpansInRetention, kLeastSpanBytes));
+}
 
 bool Cleanup::step() {
   tree::VersionStore& versions = core_.forest.versions;

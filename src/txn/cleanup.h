@@ -12,7 +12,7 @@ namespace baton::txn {
 
 class Cleanup {
  public:
-  explicit Cleanup(Core& core) : core_(core), cleaned_(core.forest.versions.begin()) {}
+  explicit Cleanup(Core& core);
 
   // Does a bounded share of the work, without waiting for the log. Returns whether more is ready.
   // One caller at a time.

@@ -224,6 +224,30 @@ TEST_F(HandoffTest, TheRetentionLimitEndsOnlyTheOldestSnapshotsOnEveryNode) {
   }
 }
 
+// Each thread has a page of versions open. This one's was opened early, and is written to late.
+TEST_F(HandoffTest, ALongIdleThreadsWriteDoesNotMakeARecentSnapshotLookOld) {
+  options_.retention_bytes = 4 << 20;
+  restart_primary();
+  const auto rewrite = [&](int times) {
+    Client writer(primary(), tree_);
+    for (int time = 0; time < times; ++time) {
+      writer.set(key_of(1), std::string(1000, static_cast<char>('a' + time % 26)));
+    }
+    writer.commit();
+  };
+  Client forgotten(primary(), tree_, kRepeatable);
+  forgotten.get(key_of(0));
+  rewrite(1);
+  in_background([&] { rewrite(2500); }).get();
+  Client recent(primary(), tree_, kRepeatable);
+  const Rows rows = recent.rows();
+  rewrite(2500);
+  primary().clean_up();
+
+  EXPECT_THAT(detail_of([&] { forgotten.rows(); }), HasSubstr("retention limit"));
+  EXPECT_EQ(recent.rows(), rows);
+}
+
 TEST_F(HandoffTest, TheRetentionLimitEndsAForgottenWriter) {
   options_.retention_bytes = 2 * pages::kPageBytes;
   restart_primary();
