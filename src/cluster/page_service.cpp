@@ -126,12 +126,13 @@ void PageService::describe(txn::Store& store, NodeStatus& status) const {
   if (keeping_ == Keeping::kShards) {
     return describe_shards(storage.holdings().held(), status);
   }
-  const unsigned away = keeping_ == Keeping::kEverything
-                            ? 0
-                            : count(ShardSet::kAll - held_beyond(fetcher_.sightings(), Lsn{}));
-  if (away == 0) {
-    describe_horizon(store, status);
-  } else if (status.detail.empty()) {
+  if (keeping_ == Keeping::kEverything) {
+    return describe_horizon(store, status);
+  }
+  // A borrowed page can wait for a primary, and `baton recover` needs a status when there is none.
+  describe_horizon(store, status, txn::Store::Count::kRough);
+  const unsigned away = count(ShardSet::kAll - held_beyond(fetcher_.sightings(), Lsn{}));
+  if (away != 0 && status.detail.empty()) {
     status.detail = fmt::format("{} shards have no page server within reach", away);
   }
 }

@@ -15,9 +15,9 @@ void describe_store(txn::Store& store, NodeStatus& status) {
   }
 }
 
-void describe_horizon(txn::Store& store, NodeStatus& status) {
-  status.retained_bytes = store.retained_bytes();
-  for (txn::HorizonHolder& holder : store.horizon_holders()) {
+void describe_horizon(txn::Store& store, NodeStatus& status, txn::Store::Count count) {
+  status.retained_bytes = store.retained_bytes(count);
+  for (txn::HorizonHolder& holder : store.horizon_holders(count)) {
     status.holders.push_back(
         {.owner = std::move(holder.owner),
          .xmin = holder.xmin,

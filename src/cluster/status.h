@@ -48,7 +48,8 @@ struct NodeStatus {
 
 // The first fills in the positions and counters. The second reads pages.
 void describe_store(txn::Store& store, NodeStatus& status);
-void describe_horizon(txn::Store& store, NodeStatus& status);
+void describe_horizon(txn::Store& store, NodeStatus& status,
+                      txn::Store::Count count = txn::Store::Count::kFromPages);
 
 // One key for each field, under the field's name. Positions are numbers.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HolderStatus, owner, xmin, age_ms, retained_bytes)

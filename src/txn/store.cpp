@@ -205,7 +205,7 @@ void Store::set_pin_confirmer(std::function<bool(TxnId)> confirm) {
 
 void Store::set_read_lease(Deadline until) { core_->read_lease.set(until); }
 
-std::vector<HorizonHolder> Store::horizon_holders() {
+std::vector<HorizonHolder> Store::horizon_holders(Count count) {
   std::vector<PinRegistry::Holder> holders = core_->pins.holders();
   core_->participants.list_holders(holders);
   std::ranges::sort(holders, {}, [](const auto& of) { return std::pair(of.xmin, of.since); });
@@ -213,8 +213,9 @@ std::vector<HorizonHolder> Store::horizon_holders() {
   const Deadline now = Clock::now();
   for (PinRegistry::Holder& holder : holders) {
     const bool as_before = !listed.empty() && listed.back().xmin == holder.xmin;
-    const std::uint64_t bytes =
-        as_before ? listed.back().retained_bytes : bytes_retained_for(holder.xmin);
+    const std::uint64_t bytes = as_before                ? listed.back().retained_bytes
+                                : count == Count::kRough ? retained_bytes(count)
+                                                         : bytes_retained_for(holder.xmin);
     listed.push_back({std::move(holder.owner), holder.xmin, now - holder.since, bytes});
   }
   return listed;
@@ -231,9 +232,10 @@ std::uint64_t Store::bytes_retained_for(TxnId xmin) const {
          (first_kept == numbers.end() ? 0 : versions.bytes_kept_from(*first_kept));
 }
 
-std::uint64_t Store::retained_bytes() const {
+std::uint64_t Store::retained_bytes(Count count) const {
   const tree::VersionStore& versions = core_->forest.versions;
-  return dropped_bytes_kept(core_->forest, {}) + versions.bytes_kept_from(versions.begin());
+  return (count == Count::kRough ? 0 : dropped_bytes_kept(core_->forest, {})) +
+         versions.bytes_kept_from(versions.begin());
 }
 
 std::uint64_t Store::stored_bytes() const {

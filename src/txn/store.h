@@ -83,9 +83,12 @@ class Store {
   // to the primary and return whether the primary holds the floor there. It may throw SqlError.
   void set_pin_confirmer(std::function<bool(TxnId)> confirm);
 
+  // A rough count reads no page, so it never waits for another node. It leaves dropped tables out,
+  // and gives every holder all that is retained.
+  enum class Count : bool { kRough, kFromPages };
   // Oldest first.
-  std::vector<HorizonHolder> horizon_holders();
-  std::uint64_t retained_bytes() const;
+  std::vector<HorizonHolder> horizon_holders(Count count = Count::kFromPages);
+  std::uint64_t retained_bytes(Count count = Count::kFromPages) const;
   // The pages of all trees and of the version store, before compression.
   std::uint64_t stored_bytes() const;
   // Events on this node since the store opened, by name.
