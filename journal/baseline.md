@@ -46,10 +46,24 @@ at once on the disk that the log syncs to, and the dump's version walks are rand
 postpones that, so a 30-minute night needs it solved. The same code gave three times the reports on this
 machine as on the first, so compare only alternating runs.
 
-## What to try next
+## What was to be tried next
 
 - Put log syncs before page I/O, and keep a dump's reads from evicting what replay needs.
 - An old snapshot walks every version of a row since, up to the first anchor. After 30 minutes that is about
   15 random reads a row. Versions that no snapshot can see could be skipped when they are written.
 - Lag: give a query's first slice priority over reports that have already run (`short-and-long-work.md`).
 - Loading is one descent and one record a row, under twice PostgreSQL's speed. Append runs to a leaf.
+
+`cache-pressure.md`, `old-snapshot-reads.md`, `short-and-long-work.md` and `commit-latency.md` say how those
+went. `docs/performance.md` has `e1713d0` in turn with this baseline.
+
+## Still open
+
+- With 64 unthrottled clients on one host, Baton made 52,000 to 57,000 a second at any skew, so latency sets
+  it. Spacing batches and napping workers were both judged between machines, at a fixed rate. They may cost
+  a closed loop on loopback: 185,000 a second was seen before them with 256 clients, and 158,000 after with
+  384. Time them alternately, and consider napping only when the spacing is long.
+- The first minute is the worst in most nights. pgbench's start explains a stall of 50 to 100 ms, but not a
+  p99 of 94 to 280 ms on the slower host.
+- Lag's p99 rises from about 20 to 45 ms between 40,000 and 55,000 a second, while its median stays at 6.
+  Not traced. The evictor's first touch of new memory takes up to a core across the replicas.
