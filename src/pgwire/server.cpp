@@ -15,14 +15,21 @@
 #include "base/crypto.h"
 #include "pgwire/conversation.h"
 #include "pgwire/startup.h"
+#include "runtime/descriptor_budget.h"
 #include "runtime/scheduler.h"
 #include "runtime/sync.h"
 
 namespace baton::pgwire {
 namespace {
 
+using runtime::DescriptorUse;
+using runtime::has_descriptors_for;
+
 // How long work goes on for a client that has closed its side. It may still be reading.
 constexpr Duration kHangUpGrace = std::chrono::seconds(1);
+
+constexpr Duration kDescriptorWatchInterval = std::chrono::seconds(1);
+constexpr Duration kAcceptPause = std::chrono::milliseconds(5);
 
 constexpr std::size_t kLongestLoggedName = 63;
 
@@ -32,6 +39,12 @@ SqlError authentication_timed_out() {
 
 SqlError too_many_clients() {
   return SqlError(sqlstate::kTooManyConnections, "sorry, too many clients already").fatal();
+}
+
+SqlError too_few_descriptors() {
+  return too_many_clients()
+      .with_detail("The node is short of file descriptors.")
+      .with_hint("Raise its limit on open files.");
 }
 
 SqlError client_lost() {
@@ -51,9 +64,10 @@ class Server::Service {
         verifier_(Verifier::parse(options.password_verifier)),
         listener_(options.address),
         scheduler_(options.workers),
-        acceptor_([this] { accept_clients(); }) {}
+        acceptor_([this](const std::stop_token& stop) { accept_clients(stop); }) {}
 
   ~Service() {
+    acceptor_.request_stop();
     listener_.shutdown();
     acceptor_.join();
     detach();
@@ -126,32 +140,64 @@ class Server::Service {
 
   // The connection that has taken longest to log in goes, so silent ones cannot keep others out.
   void make_room() {
-    if (sessions_ + strangers_.size() >= options_.max_connections + options_.spare_connections &&
-        !strangers_.empty()) {
+    const bool crowded =
+        sessions_ + strangers_.size() >= options_.max_connections + options_.spare_connections ||
+        !has_descriptors_for(DescriptorUse::kSlowLogin);
+    if (crowded && !strangers_.empty()) {
       connections_.at(strangers_.begin()->second).task->interrupt(too_many_clients());
       strangers_.erase(strangers_.begin());
     }
   }
 
-  void accept_clients() {
-    while (std::optional<runtime::Socket> socket = listener_.accept(kNever)) {
-      const auto secret = load<std::int32_t>(random_bytes(sizeof(std::int32_t)).data());
-      const std::scoped_lock lock(mutex_);
-      make_room();
-      do {
-        last_pid_ = last_pid_ % std::numeric_limits<std::int32_t>::max() + 1;
-      } while (connections_.contains(last_pid_));
-      const CancelKey key{last_pid_, secret};
-      try {
-        auto body = [this, key, client = std::move(*socket)]() mutable {
-          serve(std::move(client), key);
-        };
-        connections_.emplace(key.pid,
-                             Connection{scheduler_.spawn(std::move(body)), secret, ++arrivals_});
-        strangers_.emplace(arrivals_, key.pid);
-      } catch (const std::system_error& error) {
-        spdlog::warn("dropped a new connection: {}", error.what());
+  // The node's own files have grown into what clients hold, so the newest of those go.
+  void give_back_descriptors() {
+    const std::scoped_lock lock(mutex_);
+    make_room();
+    std::map<std::uint64_t, runtime::Task*, std::greater<>> newest_first;
+    if (!has_descriptors_for(DescriptorUse::kNewConnection, connections_.size() - sessions_)) {
+      for (const auto& [pid, connection] : connections_) {
+        newest_first.emplace(connection.arrival, connection.task.get());
       }
+    }
+    std::size_t ended = 0;
+    for (const auto& [arrival, task] : newest_first) {
+      if (!has_descriptors_for(DescriptorUse::kSlowLogin, ended++)) {
+        task->interrupt(too_few_descriptors());
+      }
+    }
+  }
+
+  void accept_clients(const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      runtime::measure_descriptors();
+      if (!has_descriptors_for(DescriptorUse::kNewConnection)) {
+        give_back_descriptors();
+        runtime::sleep_for(kAcceptPause);
+      } else if (auto socket = listener_.accept(after(kDescriptorWatchInterval))) {
+        start_connection(std::move(*socket));
+      }
+    }
+  }
+
+  void start_connection(runtime::Socket socket) {
+    const auto secret = load<std::int32_t>(random_bytes(sizeof(std::int32_t)).data());
+    const std::scoped_lock lock(mutex_);
+    make_room();
+    do {
+      last_pid_ = last_pid_ % std::numeric_limits<std::int32_t>::max() + 1;
+    } while (connections_.contains(last_pid_));
+    const CancelKey key{last_pid_, secret};
+    try {
+      auto body = [this, key, client = std::move(socket),
+                   counted = runtime::ClientDescriptor()]() mutable {
+        const runtime::ClientDescriptor until_closed = std::move(counted);
+        serve(std::move(client), key);
+      };
+      connections_.emplace(key.pid,
+                           Connection{scheduler_.spawn(std::move(body)), secret, ++arrivals_});
+      strangers_.emplace(arrivals_, key.pid);
+    } catch (const std::system_error& error) {
+      spdlog::warn("dropped a new connection: {}", error.what());
     }
   }
 
@@ -225,6 +271,10 @@ class Server::Service {
       traffic_.count(Traffic::kTurnedAway);
       throw too_many_clients();
     }
+    if (!has_descriptors_for(DescriptorUse::kNewSession, connections_.size() - sessions_)) {
+      traffic_.count(Traffic::kTurnedAway);
+      throw too_few_descriptors();
+    }
     ++sessions_;
     connections_.at(pid).has_session = true;
     return absl::Cleanup([this, pid] {
@@ -284,7 +334,7 @@ class Server::Service {
 
   runtime::Listener listener_;
   runtime::Scheduler scheduler_;  // Destroyed before what its fibers use, and waits for them.
-  std::thread acceptor_;
+  std::jthread acceptor_;
 };
 
 Server::Server(const ServerOptions& options) : service_(std::make_unique<Service>(options)) {}

@@ -3,6 +3,10 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
+#include "runtime/descriptor_budget.h"
+
 namespace baton::replication {
 namespace {
 
@@ -30,7 +34,10 @@ void Acceptor::accept_until(const std::stop_token& stop) {
     try {
       auto socket = listener_.accept(after(10s));
       connections_.remove_if([](const Connection& connection) { return connection.done.load(); });
-      if (socket && connections_.size() < kMaxConnections) {
+      const std::size_t unknown =
+          std::ranges::count_if(connections_, [](const Connection& each) { return !each.proved; });
+      if (socket && connections_.size() < kMaxConnections &&
+          unknown < runtime::most_unknown_callers()) {
         Connection& connection = connections_.emplace_back(std::move(*socket));
         connection.thread = std::jthread([this, &connection] { run(connection); });
       }
@@ -48,6 +55,7 @@ void Acceptor::accept_until(const std::stop_token& stop) {
 void Acceptor::run(Connection& connection) {
   try {
     connection.channel.authenticate(Channel::Side::kAcceptor, secret_, after(kAuthenticationLimit));
+    connection.proved = true;
     serve_(connection.channel);
   } catch (const std::exception& error) {
     spdlog::debug("a peer's connection ended: {}", error.what());

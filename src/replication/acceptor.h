@@ -24,6 +24,7 @@ class Acceptor {
     explicit Connection(runtime::Socket socket) : channel(std::move(socket)) {}
 
     Channel channel;
+    std::atomic<bool> proved = false;
     std::atomic<bool> done = false;
     std::jthread thread;
   };

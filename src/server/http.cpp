@@ -10,6 +10,8 @@
 #include <optional>
 #include <sstream>
 
+#include "runtime/descriptor_budget.h"
+
 namespace baton::server {
 namespace {
 
@@ -75,7 +77,7 @@ HttpServer::~HttpServer() { listener_.shutdown(); }
 
 void HttpServer::accept_callers() {
   while (std::optional<runtime::Socket> socket = listener_.accept(kNever)) {
-    if (callers_ >= kMaxCallers) {
+    if (callers_ >= std::min(kMaxCallers, runtime::most_unknown_callers())) {
       continue;
     }
     ++callers_;

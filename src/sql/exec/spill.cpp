@@ -39,6 +39,10 @@ void transfer_all(std::string_view action, std::size_t bytes, const Transfer& tr
 }  // namespace
 
 SpillFile::SpillFile(Workspace& workspace) : workspace_(workspace) {
+  if (!runtime::has_descriptors_for(runtime::DescriptorUse::kTemporaryFile)) {
+    throw SqlError(sqlstate::kInsufficientResources,
+                   "could not create temporary file: the node is short of file descriptors");
+  }
   std::string path = workspace.options_.directory / "spill.XXXXXX";
   runtime::run_blocking([&] {
     const int descriptor = ::mkostemp(path.data(), O_CLOEXEC);

@@ -10,6 +10,7 @@
 
 #include "base/bytes.h"
 #include "runtime/descriptor.h"
+#include "runtime/descriptor_budget.h"
 #include "sql/exec/columns.h"
 #include "sql/exec/workspace.h"
 
@@ -23,6 +24,7 @@ struct Extent {
 // An append-only file with no name, which only this object ever reads. Thread-safe.
 class SpillFile {
  public:
+  // Throws 53000 if the node is short of descriptors.
   explicit SpillFile(Workspace& workspace);
   SpillFile(const SpillFile&) = delete;
   SpillFile& operator=(const SpillFile&) = delete;
@@ -34,6 +36,7 @@ class SpillFile {
 
  private:
   Workspace& workspace_;
+  runtime::ClientDescriptor counted_;
   runtime::Descriptor file_;
   std::atomic<std::uint64_t> size_ = 0;
 };
