@@ -101,6 +101,7 @@ struct Check {
   std::string sql;
   std::vector<ColumnPosition> uses;
   bool validated = true;
+  bool immutable = false;  // Its answer depends on nothing but the row.
   std::string comment;
 };
 

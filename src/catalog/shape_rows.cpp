@@ -17,7 +17,7 @@
 namespace baton::catalog {
 namespace {
 
-constexpr std::uint64_t kFormatVersion = 1;
+constexpr std::uint64_t kFormatVersion = 2;
 constexpr std::size_t kScanBatch = 256;
 
 enum class ShapeKind : std::uint8_t { kSchema, kTable, kRole, kAccess, kPublication };
@@ -66,6 +66,10 @@ auto fields(Role& r) {
                   r.verifier, r.member_of, r.settings, r.default_grants);
 }
 
+// Format 2 stores these after the others. A shape of format 1 leaves them at their defaults.
+auto later_fields(auto& /*shape*/) { return std::tie(); }
+auto later_fields(Check& c) { return std::tie(c.immutable); }
+
 template <typename T>
 concept Number = std::integral<T> || std::is_enum_v<T>;
 template <typename T>
@@ -90,12 +94,18 @@ void put(ByteWriter& out, T& value) {
       put(out, element);
     }
   } else {
-    std::apply([&](auto&... field) { (put(out, field), ...); }, fields(value));
+    std::apply([&](auto&... field) { (put(out, field), ...); },
+               std::tuple_cat(fields(value), later_fields(value)));
   }
 }
 
+struct ShapeReader : ByteReader {
+  using ByteReader::ByteReader;
+  std::uint64_t format = varint();
+};
+
 template <typename T>
-void get(ByteReader& in, T& value) {
+void get(ShapeReader& in, T& value) {
   if constexpr (Number<T>) {
     value = in.varint<T>();
   } else if constexpr (std::same_as<T, std::string>) {
@@ -109,7 +119,11 @@ void get(ByteReader& in, T& value) {
       get(in, value.emplace_back());
     }
   } else {
-    std::apply([&](auto&... field) { (get(in, field), ...); }, fields(value));
+    const auto get_all = [&](auto&... field) { (get(in, field), ...); };
+    std::apply(get_all, fields(value));
+    if (in.format >= 2) {
+      std::apply(get_all, later_fields(value));
+    }
   }
 }
 
@@ -134,10 +148,10 @@ std::uint64_t fingerprint_of(std::string_view bytes) {
 }
 
 void decode(std::string_view bytes, StoredShapes& shapes) {
-  ByteReader in(bytes);
-  if (const std::uint64_t format = in.varint(); format != kFormatVersion) {
+  ShapeReader in(bytes);
+  if (in.format == 0 || in.format > kFormatVersion) {
     throw SqlError(sqlstate::kDataCorrupted,
-                   "the catalog has format version {}, and this server reads version {}", format,
+                   "the catalog has format version {}, and this server reads up to {}", in.format,
                    kFormatVersion);
   }
   const auto kind = in.varint<ShapeKind>();

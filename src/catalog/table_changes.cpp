@@ -43,7 +43,7 @@ TableWriter::Impl::Duties TableWriter::Impl::plan_update() {
     }
   }
   for (CompiledCheck& check : checks_) {
-    if (touched(check.check->uses, !check.check->validated)) {
+    if (touched(check.check->uses, !check.check->validated || !check.check->immutable)) {
       duties.checks.push_back(&check);
     }
   }

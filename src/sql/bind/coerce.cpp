@@ -103,9 +103,7 @@ ExprPtr call_resolved(Binder& binder, const types::Resolution& resolution, ExprL
   return make_expr(bound::Call{resolution.function}, resolution.result, std::move(args));
 }
 
-}  // namespace
-
-ExprPtr try_coerce(Binder& binder, const ExprPtr& expr, Type to, CastContext how) {
+ExprPtr convert(Binder& binder, const ExprPtr& expr, Type to, CastContext how) {
   const Type from = expr->type;
   const bool keeps_modifier = how != CastContext::kExplicit || to.id == TypeId::kRecord;
   if (from == to || (from.id == to.id && to.typmod < 0 && keeps_modifier)) {
@@ -122,6 +120,31 @@ ExprPtr try_coerce(Binder& binder, const ExprPtr& expr, Type to, CastContext how
   }
   const auto plan = types::find_cast(from, to, how);
   return plan ? apply_cast(*plan, expr, to) : nullptr;
+}
+
+// Operands are cast before the expression that holds them, so theirs are in its text already.
+void show_cast(Recording& recording, const ExprPtr& expr, TypeId to) {
+  const auto source = recording.sources.extract(expr);
+  if (source.empty() || expr->type.id == to || to == TypeId::kRecord) {
+    return;
+  }
+  const bool is_array = types::is_array(to);
+  const ast::TypeName type{
+      .name = {.name = std::string(types::type_info(is_array ? types::element_of(to) : to).name)},
+      .is_array = is_array};
+  const ast::ExprPtr unowned(ast::ExprPtr(), source.mapped());
+  std::string text = to_sql(*ast::make_expr(ast::Cast{unowned, type}), recording.substitutions);
+  recording.substitutions[source.mapped()] = std::move(text);
+}
+
+}  // namespace
+
+ExprPtr try_coerce(Binder& binder, const ExprPtr& expr, Type to, CastContext how) {
+  ExprPtr result = convert(binder, expr, to, how);
+  if (result && binder.recording != nullptr && how != CastContext::kExplicit) {
+    show_cast(*binder.recording, expr, to.id);
+  }
+  return result;
 }
 
 ExprPtr coerce(Binder& binder, const ExprPtr& expr, Type to, CastContext how) {

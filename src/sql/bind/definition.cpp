@@ -128,6 +128,19 @@ bound::RowExpr bind_stored_expression(std::string_view sql, const catalog::Table
   return {std::move(value), std::move(binder.statement.arena)};
 }
 
+std::string show_casts(std::string_view sql, const catalog::Table& table, types::Type type,
+                       const BindContext& context) {
+  const ast::ExprPtr expr = parse_expression(sql);
+  Recording recording{.shows_casts = true};
+  Binder binder(context);
+  binder.recording = &recording;
+  const ExprPtr value = bind_over_row(binder, *expr, table, "stored expressions");
+  if (value->type.id == types::TypeId::kUnknown) {
+    coerce(binder, value, type.id, types::CastContext::kAssignment);
+  }
+  return to_sql(*expr, recording.substitutions);
+}
+
 std::string display_expression(std::string_view sql, const catalog::Catalog& catalog,
                                catalog::SearchPath search_path) {
   return to_sql_with_relation_names(*parse_expression(sql), relation_namer(catalog, search_path));

@@ -33,6 +33,11 @@ ExpressionDefinition define_expression(const ast::Expr& expr, ExpressionUse use,
 bound::RowExpr bind_stored_expression(std::string_view sql, const catalog::Table& table,
                                       types::Type type, const catalog::Catalog& catalog);
 
+// Stored text with the types of its literals and the casts of its operands written out, so that it
+// keeps them when a column changes its type. `type` is what a lone literal is read as.
+std::string show_casts(std::string_view sql, const catalog::Table& table, types::Type type,
+                       const BindContext& context);
+
 // Stored text as a user should see it, with relations by name.
 std::string display_expression(std::string_view sql, const catalog::Catalog& catalog,
                                catalog::SearchPath search_path);

@@ -211,6 +211,21 @@ ExprPtr bind_node(Scope& /*scope*/, const ast::GroupingSet& /*set*/) {
   throw SqlError(sqlstate::kSyntaxError, "a grouping set is not allowed in this context");
 }
 
+// IN would give its constants the type of its left side again, so it is written with ANY.
+void note_source(Recording& recording, const ExprPtr& value, const ast::Expr& expr) {
+  recording.sources[value] = &expr;
+  const auto* in = expr.as<ast::InList>();
+  const ExprPtr& test = value->as<bound::Not>() ? value->args.front() : value;
+  if (in && test->as<bound::InList>() && !types::is_array(test->args.front()->type.id)) {
+    const ast::ArrayComparison any{.name = in->negated ? "<>" : "=",
+                                   .all = in->negated,
+                                   .left = in->left,
+                                   .array = ast::make_expr(ast::ArrayConstructor{in->items})};
+    std::string text = to_sql(*ast::make_expr(any), recording.substitutions);
+    recording.substitutions[&expr] = std::move(text);
+  }
+}
+
 }  // namespace
 
 ExprPtr bind_expr(Scope& scope, const ast::Expr& expr) {
@@ -226,7 +241,11 @@ ExprPtr bind_expr(Scope& scope, const ast::Expr& expr) {
       return bind_node(scope, node);
     }
   };
-  return located(expr.offset, [&] { return std::visit(dispatch, expr.node); });
+  ExprPtr value = located(expr.offset, [&] { return std::visit(dispatch, expr.node); });
+  if (Recording* recording = scope.binder.recording; recording && recording->shows_casts) {
+    note_source(*recording, value, expr);
+  }
+  return value;
 }
 
 ExprList bind_exprs(Scope& scope, const ast::ExprList& exprs) {

@@ -1,6 +1,9 @@
 #include <algorithm>
+#include <map>
 #include <variant>
 
+#include "sql/bound/walk.h"
+#include "sql/ddl/column_changes.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/dropper.h"
@@ -16,18 +19,58 @@ namespace {
 
 namespace alter = ast::alter;
 
+// PostgreSQL's order for the actions of one statement, whatever order they are written in.
+enum class Pass {
+  kDrop,
+  kType,
+  kColumn,
+  kNotNull,
+  kAdoptedKey,
+  kKey,
+  kDefault,
+  kConstraint,
+  kRest
+};
+
+Pass pass_of(const ast::Constraint& constraint) {
+  using Kind = ast::Constraint::Kind;
+  if (constraint.kind == Kind::kCheck || constraint.kind == Kind::kForeignKey) {
+    return Pass::kConstraint;
+  }
+  return constraint.index.empty() ? Pass::kKey : Pass::kAdoptedKey;
+}
+
+Pass pass_of(const alter::Action& action) {
+  return std::visit(
+      bound::Overloaded{
+          [](const alter::DropColumn&) { return Pass::kDrop; },
+          [](const alter::DropConstraint&) { return Pass::kDrop; },
+          [](const alter::DropIdentity&) { return Pass::kDrop; },
+          [](const alter::SetType&) { return Pass::kType; },
+          [](const alter::AddColumn&) { return Pass::kColumn; },
+          [](const alter::SetNotNull& set) { return set.not_null ? Pass::kNotNull : Pass::kDrop; },
+          [](const alter::SetDefault& set) { return set.value ? Pass::kDefault : Pass::kDrop; },
+          [](const alter::AddIdentity&) { return Pass::kDefault; },
+          [](const alter::AddConstraint& add) { return pass_of(add.constraint); },
+          [](const auto&) { return Pass::kRest; }},
+      action);
+}
+
+// What the actions of one statement share.
+struct Agenda {
+  void add(const alter::Action& action) { actions.emplace(pass_of(action), action); }
+
+  ColumnChanges columns;
+  std::multimap<Pass, alter::Action> actions;
+};
+
 // Runs one action on the table's newest shape, and saves the result.
 class Alteration {
  public:
-  Alteration(Edit& edit, Locked target)
-      : edit_(edit), target_(std::move(target)), table_(target_.table) {}
+  Alteration(Edit& edit, Agenda& agenda, Locked target)
+      : edit_(edit), agenda_(agenda), target_(std::move(target)), table_(target_.table) {}
 
   void run(const alter::Action& action) {
-    const bool tunes_index =
-        std::holds_alternative<alter::SetStorage>(action) && target_.index != catalog::kNoOid;
-    if (!tunes_index && !std::holds_alternative<alter::SetOwner>(action)) {
-      require_kind(target_, ast::ObjectKind::kTable);
-    }
     std::visit([this](const auto& each) { apply(each); }, action);
   }
 
@@ -40,11 +83,10 @@ class Alteration {
       return;
     }
     const CatalogPtr before = edit_.catalog();
-    add_column(edit_, table_, action.column);
+    agenda_.columns.add_column(table_, action.column);
     save_new_column_names(edit_, table_, *before);
     for (const ast::Constraint& constraint : action.column.constraints) {
-      add_constraint(edit_, table_, constraint);
-      save();
+      agenda_.add(alter::AddConstraint{constraint});
     }
   }
 
@@ -57,7 +99,7 @@ class Alteration {
   }
 
   void apply(const alter::SetType& action) {
-    set_type(edit_, table_, action);
+    agenda_.columns.set_type(table_, action);
     save();
   }
 
@@ -155,25 +197,41 @@ class Alteration {
   }
 
   Edit& edit_;
+  Agenda& agenda_;
   Locked target_;
   Table& table_;
 };
 
-// Whatever order they are written in, drops come first and constraints after their columns.
-int pass_of(const alter::Action& action) {
-  const auto* set_default = std::get_if<alter::SetDefault>(&action);
-  const auto* set_not_null = std::get_if<alter::SetNotNull>(&action);
-  if (std::holds_alternative<alter::DropColumn>(action) ||
-      std::holds_alternative<alter::DropConstraint>(action) ||
-      std::holds_alternative<alter::DropIdentity>(action) ||
-      (set_default != nullptr && !set_default->value) ||
-      (set_not_null != nullptr && !set_not_null->not_null)) {
-    return 0;
+void alter_relation(Edit& edit, const Locked& target, std::span<const alter::Action> actions) {
+  Agenda agenda{{edit, target.table}};
+  std::vector<alter::Action> constraints;
+  for (const alter::Action& action : actions) {
+    const bool tunes_index =
+        std::holds_alternative<alter::SetStorage>(action) && target.index != catalog::kNoOid;
+    if (!tunes_index && !std::holds_alternative<alter::SetOwner>(action)) {
+      require_kind(target, ast::ObjectKind::kTable);
+    }
+    if (const auto* set_type = std::get_if<alter::SetType>(&action)) {
+      agenda.columns.prepare(*set_type);
+    }
+    if (std::holds_alternative<alter::AddConstraint>(action)) {
+      constraints.push_back(action);  // They come after those that are written on new columns.
+    } else {
+      agenda.add(action);
+    }
   }
-  if (std::holds_alternative<alter::SetType>(action)) {
-    return 1;
+  const auto run_through = [&](Pass last) {
+    while (!agenda.actions.empty() && agenda.actions.begin()->first <= last) {
+      const auto next = agenda.actions.extract(agenda.actions.begin());
+      Alteration(edit, agenda, {*edit.lock(target.table.oid), target.index}).run(next.mapped());
+    }
+  };
+  run_through(Pass::kColumn);
+  agenda.columns.finish();
+  for (const alter::Action& constraint : constraints) {
+    agenda.add(constraint);
   }
-  return std::holds_alternative<alter::AddColumn>(action) ? 2 : 3;
+  run_through(Pass::kRest);
 }
 
 }  // namespace
@@ -195,11 +253,7 @@ void alter_table(Edit& edit, const ast::AlterTable& statement) {
   if (statement.kind != ast::ObjectKind::kTable) {
     require_kind(*target, statement.kind);
   }
-  std::vector<alter::Action> actions = statement.actions;
-  std::ranges::stable_sort(actions, {}, pass_of);
-  for (const alter::Action& action : actions) {
-    Alteration(edit, {*edit.lock(target->table.oid), target->index}).run(action);
-  }
+  alter_relation(edit, *target, statement.actions);
 }
 
 }  // namespace baton::sql::ddl

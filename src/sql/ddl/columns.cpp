@@ -5,14 +5,9 @@
 
 #include "catalog/change_format.h"
 #include "catalog/column_set.h"
-#include "sql/ddl/constraints.h"
-#include "sql/ddl/indexes.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/table_data.h"
-#include "sql/ddl/views.h"
-#include "sql/exec/row_expression.h"
 #include "sql/parse/parse.h"
-#include "types/cast.h"
 
 namespace baton::sql::ddl {
 namespace {
@@ -20,7 +15,6 @@ namespace {
 using catalog::Identity;
 using types::Type;
 using types::TypeId;
-using types::Value;
 
 std::optional<TypeId> serial_type(const ast::TypeName& type) {
   constexpr std::array<std::pair<std::string_view, TypeId>, 6> kSerials{{
@@ -42,6 +36,13 @@ std::optional<TypeId> serial_type(const ast::TypeName& type) {
   return std::nullopt;
 }
 
+SqlError is_identity_error(const Table& table, const Column& column) {
+  return {sqlstate::kSyntaxError, R"(column "{}" of relation "{}" is an identity column)",
+          column.name, table.name};
+}
+
+}  // namespace
+
 void require_storable(const std::string& column, Type type) {
   const TypeId element = types::element_of(type.id);
   const types::Category category =
@@ -55,73 +56,6 @@ void require_storable(const std::string& column, Type type) {
 std::string next_value_sql(Oid sequence) {
   return fmt::format("nextval('{}'::regclass)", sequence);
 }
-
-SqlError is_identity_error(const Table& table, const Column& column) {
-  return {sqlstate::kSyntaxError, R"(column "{}" of relation "{}" is an identity column)",
-          column.name, table.name};
-}
-
-// Sets the column of every row to the expression, which is over the old shape.
-void rewrite_column(Edit& edit, const Table& old, Table& table, ColumnPosition position,
-                    std::string_view sql) {
-  const CatalogPtr newest = edit.catalog();
-  const auto expression = exec::ShapeCompiler(*newest, edit.context().functions)
-                              .compile(old, sql, table.columns[position].type);
-  const ColumnChange change{position, *expression};
-  rewrite_table(edit, old, table, &change);
-}
-
-void set_missing_value(Edit& edit, const Table& table, Column& column) {
-  const CatalogPtr newest = edit.catalog();
-  const auto expression = exec::ShapeCompiler(*newest, edit.context().functions)
-                              .compile(table, column.default_sql, column.type);
-  Arena arena;
-  const Value value = expression->evaluate({}, arena);
-  if (!value.is_null()) {
-    types::pack_value(value, column.missing_value.emplace());
-  }
-}
-
-// Whether every stored value and key of one type is also the right one for the other.
-bool is_relabelling(Type from, Type to) {
-  if (from == to) {
-    return true;
-  }
-  const auto is_string = [](Type type) {
-    return type.id == TypeId::kText || type.id == TypeId::kVarchar;
-  };
-  return is_string(from) && is_string(to) &&
-         (to.typmod < 0 || (from.typmod >= 0 && from.typmod <= to.typmod));
-}
-
-std::string conversion_sql(Edit& edit, const Table& old, const Column& column, Type from,
-                           const ast::ExprPtr& conversion) {
-  if (!conversion && !types::can_cast(from.id, column.type.id, types::CastContext::kAssignment)) {
-    const std::string type = types::format_type(column.type);
-    throw SqlError(sqlstate::kDatatypeMismatch,
-                   "column \"{}\" cannot be cast automatically to type {}", column.name,
-                   types::format_type(column.type.id))
-        .with_hint(fmt::format("You might need to specify \"USING {}::{}\".", column.name, type));
-  }
-  const ast::ExprPtr expr = conversion ? conversion : ast::make_expr(ast::ColumnRef{{column.name}});
-  return edit.define(*expr, ExpressionUse::kConversion, old, &column).sql;
-}
-
-void recast_default(Edit& edit, Table& table, ColumnPosition position) {
-  const Column& column = table.columns[position];
-  try {
-    set_default(edit, table, position, parse_expression(column.default_sql).get());
-  } catch (const SqlError& error) {
-    if (error.state != sqlstate::kDatatypeMismatch) {
-      throw;
-    }
-    throw SqlError(sqlstate::kDatatypeMismatch,
-                   "default for column \"{}\" cannot be cast automatically to type {}", column.name,
-                   types::format_type(column.type.id));
-  }
-}
-
-}  // namespace
 
 ColumnPosition append_column(Table& table, const std::string& name, Type type) {
   if (table.find_column(name)) {
@@ -160,29 +94,6 @@ ColumnPosition define_column(Edit& edit, Table& table, const ast::ColumnDefiniti
     set_default(edit, table, position, definition.default_value.get());
   }
   return position;
-}
-
-void add_column(Edit& edit, Table& table, const ast::ColumnDefinition& definition) {
-  const Table old = table;
-  const ColumnPosition position = define_column(edit, table, definition);
-  Column& column = table.columns[position];
-  column.added_in = ++table.layout_version;
-  if (column.identity != Identity::kNone) {
-    rewrite_column(edit, old, table, position, next_value_sql(column.identity_sequence));
-    return;
-  }
-  if (!column.default_sql.empty()) {
-    const ExpressionDefinition value =
-        edit.define(*parse_expression(column.default_sql), ExpressionUse::kDefault, table, &column);
-    if (value.volatility == types::Volatility::kVolatile) {
-      rewrite_column(edit, old, table, position, column.default_sql);
-      return;
-    }
-    set_missing_value(edit, table, column);
-  }
-  if (column.not_null && !column.missing_value) {
-    validate_not_null(edit, table, position);
-  }
 }
 
 void clear_default(Column& column) {
@@ -246,36 +157,6 @@ void add_identity(Edit& edit, Table& table, ColumnPosition position,
   }
   column.identity_sequence = create_owned_sequence(edit, table, position, identity.sequence);
   column.identity = identity.always ? Identity::kAlways : Identity::kByDefault;
-}
-
-void set_type(Edit& edit, Table& table, const ast::alter::SetType& action) {
-  const Table old = table;
-  const ColumnPosition position = require_column(table, action.column);
-  Column& column = table.columns[position];
-  const Type from = column.type;
-  column.type = resolve_type(action.type);
-  require_storable(column.name, column.type);
-  const std::string conversion = conversion_sql(edit, old, column, from, action.conversion);
-
-  const CatalogPtr newest = edit.catalog();
-  if (const auto views = views_using(*newest, table.oid, position); !views.empty()) {
-    throw SqlError(sqlstate::kFeatureNotSupported,
-                   "cannot alter type of a column used by a view or rule")
-        .with_detail(fmt::format("view {} depends on column \"{}\"",
-                                 newest->table(views.front()).name, column.name));
-  }
-  if (column.identity != Identity::kNone) {
-    change_sequence(edit, column.identity_sequence, {}, column.type);
-  } else if (!column.default_sql.empty()) {
-    recast_default(edit, table, position);
-  }
-  refresh_index_parts(edit, table);
-  const bool rewrites = action.conversion || !is_relabelling(from, column.type);
-  if (rewrites) {
-    rewrite_column(edit, old, table, position, conversion);
-    edit.save(table);
-    revalidate_constraints(edit, table, position);
-  }
 }
 
 }  // namespace baton::sql::ddl

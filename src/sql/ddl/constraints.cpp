@@ -8,6 +8,7 @@
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/storage_options.h"
 #include "sql/ddl/table_data.h"
+#include "sql/parse/parse.h"
 #include "types/ordering.h"
 
 namespace baton::sql::ddl {
@@ -151,7 +152,8 @@ void add_check(Edit& edit, Table& table, const ast::Constraint& constraint) {
                        .name = constraint_name(table, constraint, column, "check"),
                        .sql = std::move(definition.sql),
                        .uses = std::move(definition.columns),
-                       .validated = !constraint.not_valid || !has_storage(table)};
+                       .validated = !constraint.not_valid || !has_storage(table),
+                       .immutable = definition.volatility == types::Volatility::kImmutable};
   if (check.validated) {
     validate_check(edit, table, check);
   }
@@ -306,25 +308,29 @@ void validate_constraint(Edit& edit, Table& table, std::string_view name) {
   }
 }
 
-void revalidate_constraints(Edit& edit, const Table& table, ColumnPosition column) {
-  const CatalogPtr newest = edit.catalog();
+void refresh_checks(Edit& edit, Table& table) {
+  for (catalog::Check& check : table.checks) {
+    check.immutable =
+        edit.define(*parse_expression(check.sql), ExpressionUse::kCheck, table).volatility ==
+        types::Volatility::kImmutable;
+  }
+}
+
+void revalidate_constraints(Edit& edit, const Table& table, catalog::Columns columns) {
   for (const catalog::Check& check : table.checks) {
-    if (catalog::contains(check.uses, column)) {
-      bind_stored_expression(check.sql, table, types::TypeId::kBool, *newest);
-      if (check.validated) {
-        validate_check(edit, table, check);
-      }
+    if (check.validated && catalog::overlap(check.uses, columns)) {
+      validate_check(edit, table, check);
     }
   }
   for (const ForeignKey& key : table.foreign_keys) {
-    if (catalog::contains(key.columns, column)) {
+    if (catalog::overlap(key.columns, columns)) {
       revalidate(edit, table, key);
     }
   }
   for (const Oid oid : table.referenced_by) {
     const Table child = *edit.lock(oid);
     for (const ForeignKey& key : child.foreign_keys) {
-      if (key.parent == table.oid && catalog::contains(key.parent_columns, column)) {
+      if (key.parent == table.oid && catalog::overlap(key.parent_columns, columns)) {
         revalidate(edit, child, key);
       }
     }

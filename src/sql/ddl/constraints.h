@@ -4,6 +4,7 @@
 
 #include <string_view>
 
+#include "catalog/column_set.h"
 #include "sql/ddl/edit.h"
 
 namespace baton::sql::ddl {
@@ -13,8 +14,10 @@ void add_constraint(Edit& edit, Table& table, const ast::Constraint& constraint)
 
 void validate_constraint(Edit& edit, Table& table, std::string_view name);
 
-// Checks again the checks and foreign keys, from either side, that involve a rewritten column.
-void revalidate_constraints(Edit& edit, const Table& table, ColumnPosition column);
+// Binds the checks again, after columns have changed their types.
+void refresh_checks(Edit& edit, Table& table);
+// Checks again the checks and foreign keys, from either side, that involve rewritten columns.
+void revalidate_constraints(Edit& edit, const Table& table, catalog::Columns columns);
 
 // The name of the constraint, wherever it is kept, or null.
 std::string* find_constraint_name(Table& table, std::string_view name);

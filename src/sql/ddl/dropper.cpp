@@ -156,6 +156,8 @@ void Dropper::remove_index(Oid table, Oid index, const std::string& subject) {
   std::erase_if(shape.indexes, [&](const Index& each) { return each.oid == index; });
   if (old.find_index(index)->is_primary()) {
     refresh_index_parts(edit_, shape);
+    edit_.save(shape);
+    drop_views(views_missing_key(*edit_.catalog(), table), subject);
     rewrite_table(edit_, old, shape);
   } else {
     edit_.transaction().drop_tree(old.find_index(index)->tree);

@@ -99,6 +99,9 @@ void refresh_index_parts(Edit& edit, Table& table) {
       const ast::ExprPtr expr = part.column ? nullptr : parse_expression(part.expression_sql);
       resolve_part(edit, table, part, expr.get(), index.uses);
     }
+    if (index.is_partial()) {
+      edit.define(*parse_expression(index.predicate_sql), ExpressionUse::kIndexPredicate, table);
+    }
   }
 }
 

@@ -105,19 +105,20 @@ SqlError duplicate_error(Edit& edit, const Table& table, const Index& index,
 }
 
 // Whether the old rows come with strictly rising new keys, as those of a fresh load often do.
-bool keeps_order(const txn::View& view, const Table& old, const Table& table,
-                 const ColumnChange* change) {
+bool keeps_order(const txn::View& view, const RowSource& source, const Table& table) {
   const Index* key = table.primary_key();
   if (key == nullptr) {
     return true;
   }
-  if (change != nullptr && catalog::contains(key->uses, change->column)) {
+  if (std::ranges::any_of(source.changes, [&](const ColumnChange& change) {
+        return catalog::contains(key->uses, change.column);
+      })) {
     return false;
   }
   std::vector<Value> parts;
   std::string previous;
   std::string current;
-  for (RowCursor rows(view, old, key->uses); rows.next(); previous.swap(current)) {
+  for (RowCursor rows(view, source.table, key->uses); rows.next(); previous.swap(current)) {
     if (catalog::gather_key(key->uses, rows.decode(), parts) != 0) {
       return false;
     }
@@ -133,13 +134,12 @@ bool keeps_order(const txn::View& view, const Table& old, const Table& table,
 // The old table's rows as entries of the new one. Their large values are written on the way.
 class NewRows {
  public:
-  NewRows(Edit& edit, const txn::View& view, const Table& old, const Table& table,
-          const ColumnChange* change)
+  NewRows(Edit& edit, const txn::View& view, const RowSource& source, const Table& table)
       : edit_(edit),
         table_(table),
-        old_width_(old.columns.size()),
-        change_(change),
-        rows_(view, old, old.live_columns(), table.columns.size()),
+        changes_(source.changes),
+        rows_(view, source.table, source.table.live_columns(), table.columns.size()),
+        row_(table.columns.size()),
         encoder_(table),
         context_{edit.context().session, view, rows_.arena(), edit.context().functions} {}
 
@@ -147,9 +147,11 @@ class NewRows {
     if (!rows_.next()) {
       return std::nullopt;
     }
-    const std::span<Value> row = rows_.decode();
-    if (change_ != nullptr) {
-      row[change_->column] = change_->value.evaluate(row.first(old_width_), rows_.arena());
+    const std::span<const Value> old = rows_.decode();
+    const std::span<Value> row = row_;
+    std::ranges::copy(old, row.begin());
+    for (const ColumnChange& change : changes_) {
+      row[change.column] = change.value->evaluate(old, rows_.arena());
     }
     for (std::size_t position = 0; position < row.size(); ++position) {
       if (row[position].is_null() && table_.columns[position].not_null) {
@@ -164,17 +166,17 @@ class NewRows {
  private:
   Edit& edit_;
   const Table& table_;
-  const std::size_t old_width_;
-  const ColumnChange* change_;
+  std::span<const ColumnChange> changes_;
   RowCursor rows_;
+  std::vector<Value> row_;
   catalog::RowEncoder encoder_;
   const catalog::WriteContext context_;
 };
 
-TreeId copy_rows(Edit& edit, const Table& old, const Table& table, const ColumnChange* change) {
+TreeId copy_rows(Edit& edit, const RowSource& source, const Table& table) {
   const txn::View view = view_for_build(edit);
-  NewRows rows(edit, view, old, table, change);
-  if (keeps_order(view, old, table, change)) {
+  NewRows rows(edit, view, source, table);
+  if (keeps_order(view, source, table)) {
     const TreeId tree = edit.transaction().build_tree([&] { return rows.next(); });
     require_newest_rows(edit, view, table);
     return tree;
@@ -254,13 +256,13 @@ void build_index(Edit& edit, const txn::View& view, const Table& table, Index& i
   runtime::run_blocking([&] { sorter.reset(); });
 }
 
-void rewrite_table(Edit& edit, const Table& old, Table& table, const ColumnChange* change) {
+void rewrite_table(Edit& edit, const Table& old, Table& table, const RowSource& source) {
   if (!has_storage(old)) {
     return;
   }
   forget_old_layouts(table);
   table.large_value_tree = edit.transaction().create_tree();
-  table.tree = copy_rows(edit, old, table, change);
+  table.tree = copy_rows(edit, source, table);
   for (Index& index : table.indexes) {
     if (index.is_primary()) {
       index.tree = table.tree;

@@ -22,16 +22,24 @@ void build_index(Edit& edit, const Table& table, Index& index);
 // The same for the rows that a view sees, which needs no lock.
 void build_index(Edit& edit, const txn::View& view, const Table& table, Index& index);
 
-// A column's new value, from a row of the old shape.
 struct ColumnChange {
   ColumnPosition column;
-  catalog::RowExpression& value;
+  std::unique_ptr<catalog::RowExpression> value;  // Over a row of the source.
 };
 
-// Copies the rows of `old` into new trees for `table`, and builds its indexes. It checks NOT NULL
-// and uniqueness.
-void rewrite_table(Edit& edit, const Table& old, Table& table,
-                   const ColumnChange* change = nullptr);
+// Where a rewrite gets its rows: a shape that the table has had in this statement, and the columns
+// that it does not copy as they are.
+struct RowSource {
+  const Table& table;
+  std::vector<ColumnChange> changes;
+};
+
+// Copies rows into new trees for `table`, builds its indexes, and drops the trees of `old`. It
+// checks NOT NULL and uniqueness.
+void rewrite_table(Edit& edit, const Table& old, Table& table, const RowSource& source);
+inline void rewrite_table(Edit& edit, const Table& old, Table& table) {
+  rewrite_table(edit, old, table, {old});
+}
 
 // These throw if a row breaks the constraint.
 void validate_not_null(Edit& edit, const Table& table, ColumnPosition column);

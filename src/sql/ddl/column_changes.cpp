@@ -1,0 +1,182 @@
+#include "sql/ddl/column_changes.h"
+
+#include "sql/ddl/columns.h"
+#include "sql/ddl/constraints.h"
+#include "sql/ddl/indexes.h"
+#include "sql/ddl/sequences.h"
+#include "sql/ddl/views.h"
+#include "sql/exec/row_expression.h"
+#include "sql/parse/parse.h"
+#include "types/cast.h"
+
+namespace baton::sql::ddl {
+namespace {
+
+using types::Type;
+using types::TypeId;
+
+// Whether every stored value and key of one type is also the right one for the other.
+bool is_relabelling(Type from, Type to) {
+  if (from == to) {
+    return true;
+  }
+  const auto is_string = [](Type type) {
+    return type.id == TypeId::kText || type.id == TypeId::kVarchar;
+  };
+  return is_string(from) && is_string(to) &&
+         (to.typmod < 0 || (from.typmod >= 0 && from.typmod <= to.typmod));
+}
+
+void recast_default(Edit& edit, Table& table, ColumnPosition position) {
+  const Column& column = table.columns[position];
+  try {
+    set_default(edit, table, position, parse_expression(column.default_sql).get());
+  } catch (const SqlError& error) {
+    if (error.state != sqlstate::kDatatypeMismatch) {
+      throw;
+    }
+    throw SqlError(sqlstate::kDatatypeMismatch,
+                   "default for column \"{}\" cannot be cast automatically to type {}", column.name,
+                   types::format_type(column.type.id));
+  }
+}
+
+void require_unused_by_views(const catalog::Catalog& catalog, const Table& table,
+                             ColumnPosition position) {
+  if (const auto views = views_using(catalog, table.oid, position); !views.empty()) {
+    throw SqlError(sqlstate::kFeatureNotSupported,
+                   "cannot alter type of a column used by a view or rule")
+        .with_detail(fmt::format("view {} depends on column \"{}\"",
+                                 catalog.table(views.front()).name, table.columns[position].name));
+  }
+}
+
+}  // namespace
+
+void ColumnChanges::prepare(const ast::alter::SetType& action) {
+  const ColumnPosition position = require_column(original_, action.column);
+  const Type from = original_.columns[position].type;
+  const Column column{.name = action.column, .type = resolve_type(action.type)};
+  require_storable(column.name, column.type);
+  if (!action.conversion &&
+      !types::can_cast(from.id, column.type.id, types::CastContext::kAssignment)) {
+    throw SqlError(sqlstate::kDatatypeMismatch,
+                   "column \"{}\" cannot be cast automatically to type {}", column.name,
+                   types::format_type(column.type.id))
+        .with_hint(fmt::format("You might need to specify \"USING {}::{}\".", column.name,
+                               types::format_type(column.type)));
+  }
+  const ast::ExprPtr value =
+      action.conversion ? action.conversion : ast::make_expr(ast::ColumnRef{{column.name}});
+  values_[position] = edit_.define(*value, ExpressionUse::kConversion, original_, &column).sql;
+  rewrites_ |= action.conversion || !is_relabelling(from, column.type);
+}
+
+// As in PostgreSQL, `price / 2` stays a division of numerics when `price` becomes an integer.
+void ColumnChanges::keep_types_in_expressions(Table& table, ColumnPosition position) const {
+  const CatalogPtr newest = edit_.catalog();
+  const auto keep = [&](std::string& sql, Type type) {
+    if (!sql.empty()) {
+      sql = show_casts(sql, original_, type, edit_.binding(*newest));
+    }
+  };
+  // An expression that reads a column which changed earlier has been dealt with.
+  const auto is_due = [&](catalog::Columns uses) {
+    return catalog::contains(uses, position) && !catalog::overlap(uses, retyped_);
+  };
+  keep(table.columns[position].default_sql, table.columns[position].type);
+  for (catalog::Check& check : table.checks) {
+    if (is_due(check.uses)) {
+      keep(check.sql, TypeId::kBool);
+    }
+  }
+  for (Index& index : table.indexes) {
+    if (is_due(index.uses)) {
+      keep(index.predicate_sql, TypeId::kBool);
+      for (catalog::IndexPart& part : index.parts) {
+        keep(part.expression_sql, part.type);
+      }
+    }
+  }
+}
+
+void ColumnChanges::set_type(Table& table, const ast::alter::SetType& action) {
+  const ColumnPosition position = require_column(table, action.column);
+  Column& column = table.columns[position];
+  if (column.type != original_.columns[position].type) {
+    throw SqlError(sqlstate::kFeatureNotSupported, "cannot alter type of column \"{}\" twice",
+                   column.name);
+  }
+  require_unused_by_views(*edit_.catalog(), table, position);
+  const Type type = resolve_type(action.type);
+  if (type.id != column.type.id) {
+    keep_types_in_expressions(table, position);
+    retyped_.push_back(position);
+  }
+  column.type = type;
+  if (column.identity != catalog::Identity::kNone) {
+    change_sequence(edit_, column.identity_sequence, {}, column.type);
+  } else if (!column.default_sql.empty()) {
+    recast_default(edit_, table, position);
+  }
+}
+
+void ColumnChanges::add_column(Table& table, const ast::ColumnDefinition& definition) {
+  const ColumnPosition position = define_column(edit_, table, definition);
+  Column& column = table.columns[position];
+  column.added_in = ++table.layout_version;
+  std::string& value = values_[position];
+  value = column.identity != catalog::Identity::kNone ? next_value_sql(column.identity_sequence)
+          : column.default_sql.empty()                ? "NULL"
+                                                      : column.default_sql;
+  rewrites_ |=
+      edit_.define(*parse_expression(value), ExpressionUse::kDefault, table, &column).volatility ==
+      types::Volatility::kVolatile;
+}
+
+// The rows stay as they are, and the shape says what they hold in the columns that they lack.
+void ColumnChanges::keep_old_rows(Table& table) const {
+  const CatalogPtr newest = edit_.catalog();
+  exec::ShapeCompiler compiler(*newest, edit_.context().functions);
+  Arena arena;
+  for (std::size_t position = original_.columns.size(); position < table.columns.size();
+       ++position) {
+    Column& column = table.columns[position];
+    const auto expression = compiler.compile(original_, values_.at(position), column.type);
+    if (const types::Value value = expression->evaluate({}, arena); !value.is_null()) {
+      types::pack_value(value, column.missing_value.emplace());
+    } else if (column.not_null) {
+      validate_not_null(edit_, table, position);
+    }
+  }
+}
+
+void ColumnChanges::finish() {
+  if (values_.empty()) {
+    return;
+  }
+  Table table = *edit_.lock(original_.oid);
+  if (values_.begin()->first < original_.columns.size()) {
+    refresh_index_parts(edit_, table);
+    refresh_checks(edit_, table);
+  }
+  if (!rewrites_) {
+    keep_old_rows(table);
+    edit_.save(table);
+    return;
+  }
+  const CatalogPtr newest = edit_.catalog();
+  exec::ShapeCompiler compiler(*newest, edit_.context().functions);
+  RowSource source{original_};
+  std::vector<ColumnPosition> changed;
+  for (const auto& [position, sql] : values_) {
+    source.changes.push_back(
+        {position, compiler.compile(original_, sql, table.columns[position].type)});
+    changed.push_back(position);
+  }
+  rewrite_table(edit_, Table(table), table, source);
+  edit_.save(table);
+  revalidate_constraints(edit_, table, changed);
+}
+
+}  // namespace baton::sql::ddl

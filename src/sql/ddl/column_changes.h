@@ -1,0 +1,40 @@
+// What one ALTER TABLE does to the values in a table's rows: new types, and new columns.
+//
+// Every new value comes from the row as it was before the statement, the rows are copied at most
+// once, and constraints are checked only then. Until finish() the saved shape may not describe the
+// stored rows, so nothing else may read them.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "sql/ddl/table_data.h"
+
+namespace baton::sql::ddl {
+
+class ColumnChanges {
+ public:
+  ColumnChanges(Edit& edit, Table original) : edit_(edit), original_(std::move(original)) {}
+
+  // Call for every change of type before the statement changes anything.
+  void prepare(const ast::alter::SetType& action);
+
+  // These change a copy of the table's newest shape, which the caller saves.
+  void set_type(Table& table, const ast::alter::SetType& action);
+  void add_column(Table& table, const ast::ColumnDefinition& definition);
+
+  void finish();
+
+ private:
+  void keep_types_in_expressions(Table& table, ColumnPosition position) const;
+  void keep_old_rows(Table& table) const;
+
+  Edit& edit_;
+  const Table original_;
+  std::map<ColumnPosition, std::string> values_;  // Expressions over the original.
+  std::vector<ColumnPosition> retyped_;
+  bool rewrites_ = false;
+};
+
+}  // namespace baton::sql::ddl
