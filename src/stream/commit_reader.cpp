@@ -129,8 +129,8 @@ void CommitReader::add_shape(const log::Record& record) {
 }
 
 bool CommitReader::end_transaction(const log::Record& record, ChangeSink& sink) {
-  const TxnId id = txn::decode_ending(record).id;
-  const auto found = open_.find(id);
+  const txn::Ending ending = txn::decode_ending(record);
+  const auto found = open_.find(ending.id);
   if (found == open_.end()) {
     position_ = record.end;
     return true;
@@ -140,7 +140,7 @@ bool CommitReader::end_transaction(const log::Record& record, ChangeSink& sink) 
   buffered_bytes_ -= open.bytes.size();
   bool goes_on = true;
   if (record.type == RecordType::kCommit && record.end > after_) {
-    const Commit commit{id, record.end, open.commit_time};
+    const Commit commit{ending.id, record.end, std::max(ending.commit_time, open.commit_time)};
     if (open.has_gap) {
       throw_incomplete(commit);
     }

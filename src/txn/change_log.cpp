@@ -1,6 +1,5 @@
 #include "txn/change_log.h"
 
-#include <absl/time/clock.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -67,7 +66,7 @@ void ChangeBuffer::append(TxnId writer, std::string_view bytes) {
     const std::size_t room = kPieceBytes - std::min(pending_.size(), kPieceBytes);
     pending_ += bytes.substr(0, room);
     bytes.remove_prefix(room);
-    log_piece(writer, 0);
+    log_piece(writer, false);
   }
   pending_ += bytes;
 }
@@ -77,9 +76,9 @@ void ChangeBuffer::cut_to(std::uint64_t size) {
   pending_.resize(size - logged_bytes_);
 }
 
-void ChangeBuffer::log_piece(TxnId writer, std::int64_t commit_time) {
+void ChangeBuffer::log_piece(TxnId writer, bool is_last) {
   record_.clear();
-  ByteWriter(record_).varint(writer).varint(logged_bytes_).varint(commit_time).bytes(pending_);
+  ByteWriter(record_).varint(writer).varint(logged_bytes_).varint(is_last ? 1 : 0).bytes(pending_);
   const Lsn position = log_.append(log::RecordType::kChanges, record_);
   if (first_piece_ == Lsn{}) {
     first_piece_ = position;
@@ -89,7 +88,7 @@ void ChangeBuffer::log_piece(TxnId writer, std::int64_t commit_time) {
 }
 
 void ChangeBuffer::log_rest(TxnId writer, LoggedShapes& logged) {
-  log_piece(writer, absl::ToUnixMicros(absl::Now()));
+  log_piece(writer, true);
   for (const ChangeShapePtr& shape : shapes_) {
     logged.require(*shape, first_piece_);
   }

@@ -44,8 +44,9 @@ struct ChangePiece {
 
   TxnId writer;
   std::uint64_t offset;
-  std::int64_t commit_time;  // Microseconds since 1970 in the last piece, and otherwise zero.
-  std::string_view bytes;    // Once joined: each change's length as a varint, then the change.
+  // Zero in all but the last piece. Where the commit record has no time, this is its time.
+  std::int64_t commit_time;
+  std::string_view bytes;  // Once joined: each change's length as a varint, then the change.
 };
 
 // Which shapes the primary has logged lately. Thread-safe.
@@ -84,7 +85,7 @@ class ChangeBuffer {
 
  private:
   void append(TxnId writer, std::string_view bytes);
-  void log_piece(TxnId writer, std::int64_t commit_time);
+  void log_piece(TxnId writer, bool is_last);
 
   log::Log& log_;
   std::vector<ChangeShapePtr> shapes_;

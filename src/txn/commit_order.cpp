@@ -58,26 +58,28 @@ void CommitOrder::lead(const ReplayState& replayed) {
   leading_ = true;
 }
 
-Lsn CommitOrder::append_ending(log::RecordType type, TxnId id, bool changed_schema) {
-  const std::string payload = encode_ending(id, changed_schema);
+Lsn CommitOrder::append_ending(log::RecordType type, Ending ending) {
   const std::scoped_lock lock(mutex_);
-  const Ending ending{id, log_.append(type, payload), changed_schema};
+  if (type == log::RecordType::kCommit) {  // A clock can step back, and so can a new primary's.
+    ending.commit_time = std::max(ending.commit_time, appended_.commit_time);
+  }
+  ending.position = log_.append(type, encode_ending(ending));
   appended_.advance(ending);
   unpublished_.push_back(ending);
   last_ending_.store(ending.position, std::memory_order_release);
-  if (changed_schema) {
+  if (ending.changed_schema) {
     newest_schema_version_ = ending.position;
   }
   return ending.position;
 }
 
 Lsn CommitOrder::append_commit(TxnId id, bool changed_schema) {
-  return append_ending(log::RecordType::kCommit, id, changed_schema);
+  const auto now = std::chrono::system_clock::now().time_since_epoch();
+  return append_ending(log::RecordType::kCommit,
+                       {id, {}, changed_schema, now / std::chrono::microseconds(1)});
 }
 
-Lsn CommitOrder::append_abort(TxnId id) {
-  return append_ending(log::RecordType::kAbort, id, false);
-}
+Lsn CommitOrder::append_abort(TxnId id) { return append_ending(log::RecordType::kAbort, {id}); }
 
 void CommitOrder::append_floor(const FloorRecord& record) {
   const std::scoped_lock lock(mutex_);

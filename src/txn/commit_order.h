@@ -57,7 +57,7 @@ class CommitOrder {
   }
 
  private:
-  Lsn append_ending(log::RecordType type, TxnId id, bool changed_schema);
+  Lsn append_ending(log::RecordType type, Ending ending);
 
   log::Log& log_;
   std::atomic<bool> leading_ = false;

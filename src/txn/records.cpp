@@ -1,35 +1,50 @@
 #include "txn/records.h"
 
+#include <cstring>
+
 namespace baton::txn {
 namespace {
 
-// Both of the frequent records are a number and a flag, in one varint.
+// Enough for microseconds until the year 4253. An ending then fits in a string without a heap.
+constexpr std::size_t kTimeBytes = 7;
+
+// Both of the frequent records start with a number and a flag, in one varint.
 std::string encode_flagged(TxnId id, bool flag) {
   std::string payload;
   ByteWriter(payload).varint(raw(id) << 1 | (flag ? 1 : 0));
   return payload;
 }
 
-std::pair<TxnId, bool> decode_flagged(std::string_view payload) {
-  const std::uint64_t packed = ByteReader(payload).varint();
+std::pair<TxnId, bool> decode_flagged(ByteReader& from) {
+  const std::uint64_t packed = from.varint();
   return {TxnId{packed >> 1}, (packed & 1) != 0};
 }
 
 }  // namespace
 
-std::string encode_ending(TxnId id, bool changed_schema) {
-  return encode_flagged(id, changed_schema);
+std::string encode_ending(const Ending& ending) {
+  std::string payload = encode_flagged(ending.id, ending.changed_schema);
+  if (ending.commit_time != 0) {
+    payload.append(reinterpret_cast<const char*>(&ending.commit_time), kTimeBytes);
+  }
+  return payload;
 }
 
 Ending decode_ending(const log::Record& record) {
-  const auto [id, changed_schema] = decode_flagged(record.payload);
-  return {id, record.end, changed_schema};
+  ByteReader from(record.payload);
+  const auto [id, changed_schema] = decode_flagged(from);
+  Ending ending{id, record.end, changed_schema};
+  if (!from.done()) {
+    std::memcpy(&ending.commit_time, from.bytes(kTimeBytes).data(), kTimeBytes);
+  }
+  return ending;
 }
 
 std::string FloorRecord::encode() const { return encode_flagged(floor, forced); }
 
 FloorRecord FloorRecord::decode(std::string_view payload) {
-  const auto [floor, forced] = decode_flagged(payload);
+  ByteReader from(payload);
+  const auto [floor, forced] = decode_flagged(from);
   return {floor, forced};
 }
 
@@ -52,6 +67,7 @@ std::string ReplayState::encode() const {
   for (const auto& [id, span] : writers) {
     to.varint(id).varint(span.first).varint(span.last);
   }
+  to.varint(TxnId{}).varint(snapshot.commit_time);
   return bytes;
 }
 
@@ -66,6 +82,10 @@ ReplayState ReplayState::decode(std::string_view bytes) {
   state.deletions = from.sized();
   while (!from.done()) {
     const auto id = from.varint<TxnId>();
+    if (id == TxnId{}) {  // The writers end here. The first release wrote nothing after them.
+      state.snapshot.commit_time = from.varint<std::int64_t>();
+      break;
+    }
     state.writers[id] = {from.varint(), from.varint()};
   }
   return state;

@@ -11,7 +11,8 @@
 
 namespace baton::txn {
 
-std::string encode_ending(TxnId id, bool changed_schema);
+// Of a kCommit or kAbort record. The position is the record's own.
+std::string encode_ending(const Ending& ending);
 Ending decode_ending(const log::Record& record);
 
 struct FloorRecord {

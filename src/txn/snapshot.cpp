@@ -6,6 +6,7 @@ namespace baton::txn {
 
 void Snapshot::advance(const Ending& ending) {
   position = ending.position;
+  commit_time = std::max(commit_time, ending.commit_time);
   if (ending.changed_schema) {
     schema_version = ending.position;
   }

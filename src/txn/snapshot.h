@@ -14,6 +14,9 @@ struct Ending {
   TxnId id;
   Lsn position;
   bool changed_schema = false;
+  // Microseconds since 1970, never less than an earlier commit's. Zero for an abort, and in the log
+  // of the first release.
+  std::int64_t commit_time = 0;
 };
 
 // The set of transactions whose commit or abort record lies at or before one log position. It is a
@@ -26,6 +29,7 @@ struct Snapshot {
   Lsn schema_version{};                       // Of the last commit that changed the catalog.
   TxnId xmax{1};                              // This ID and all above it are unfinished.
   absl::InlinedVector<TxnId, 16> unfinished;  // Those below xmax, in order.
+  std::int64_t commit_time = 0;               // Of the last commit. encode() leaves it out.
 
   TxnId xmin() const { return unfinished.empty() ? xmax : unfinished.front(); }
 

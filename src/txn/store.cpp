@@ -188,6 +188,8 @@ bool Store::wait_published(Lsn position, Deadline deadline) {
          (!is_primary() || log().wait_saved(position, deadline, Interruptible::kYes));
 }
 
+std::int64_t Store::last_commit_time() { return core_->order.published()->commit_time; }
+
 TxnId Store::oldest_xmin() { return core_->pins.horizon(); }
 
 bool Store::hold_floor(const std::string& replica, TxnId xmin) {

@@ -68,6 +68,8 @@ class Store {
   // The position that a new snapshot reads at. The wait is interruptible.
   Lsn published();
   bool wait_published(Lsn position, Deadline deadline);
+  // The time of the last commit there, in microseconds since 1970. Zero if none has a time.
+  std::int64_t last_commit_time();
 
   // On a replica: the oldest xmin that it uses or could hand out now, to report to the primary.
   TxnId oldest_xmin();

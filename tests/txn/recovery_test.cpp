@@ -1,5 +1,8 @@
 // Transactions that the log leaves unfinished. A replica is promoted while they are still open on
 // the primary, which is what a crash leaves too.
+#include <absl/time/clock.h>
+
+#include "txn/core.h"
 #include "txn/harness.h"
 
 namespace baton::txn {
@@ -100,6 +103,37 @@ TEST_F(RecoveryTest, ReadersCarryOnThroughPromotionAndCountersSurvive) {
   std::string counter;
   EXPECT_TRUE(writer.read_counter("sequence", counter));
   EXPECT_EQ(counter, "1024");
+}
+
+TEST_F(RecoveryTest, ACommitsTimeIsInItsRecordAndOnEveryNode) {
+  const std::int64_t before = absl::ToUnixMicros(absl::Now() - absl::Seconds(1));
+  const Lsn start = primary().log().appended();
+  fill(0, 1);
+  const std::int64_t time = primary().last_commit_time();
+  EXPECT_GT(time, before);
+  EXPECT_LT(time, absl::ToUnixMicros(absl::Now() + absl::Seconds(1)));
+  {
+    log::Reader reader(primary().log(), start);
+    const log::Record commit = reader.next(primary().published()).back();
+    ASSERT_EQ(commit.type, log::RecordType::kCommit);
+    EXPECT_EQ(decode_ending(commit).commit_time, time);
+  }
+  Client(primary(), tree_).set(key_of(0), "rolled back");
+  save();
+  catch_up();
+  EXPECT_EQ(replica().last_commit_time(), time);
+  ASSERT_TRUE(primary().storage().checkpoint_now(kNever));
+  restart_primary();
+  EXPECT_EQ(primary().last_commit_time(), time);
+}
+
+TEST_F(RecoveryTest, CommitTimesDoNotFallWhenTheClockDoes) {
+  const std::int64_t tomorrow = absl::ToUnixMicros(absl::Now() + absl::Hours(24));
+  const TxnId id = primary().core().order.assign_id();
+  primary().log().append(log::RecordType::kCommit, encode_ending({id, {}, false, tomorrow}));
+  restart_primary();
+  fill(0, 1);
+  EXPECT_EQ(primary().last_commit_time(), tomorrow);
 }
 
 }  // namespace
