@@ -11,10 +11,12 @@ row's lock through the previous payment's replication, which is what early relea
 The wait is at the one place where bytes leave, the flush of the connection's buffer. A pipeline runs
 on while its replies collect, and by its own commit everything before it is saved too, so the wait
 costs nothing. Rows, errors, notices and COPY data all pass there, so a new kind of reply cannot miss it.
-If the session is ended during the wait, the buffer is dropped and only the reason is sent.
+If the session is ended during the wait, the buffer is dropped back to the tag of its last saved commit,
+and the reason follows that. At first the whole buffer was dropped, so a pipeline's first transaction,
+though saved, got only an error, and a retry paid twice.
 
 With that one call removed, four of the six tests in `tests/pgwire/unsaved_test.cpp` fail: rows, a count
 that depends on contents, an error and COPY data all leak.
 
-An unknown commit outcome sends nothing at all, not even what is buffered. An implicit transaction's
+An unknown commit outcome sends nothing after that tag, not even a reason. An implicit transaction's
 `INSERT 0 1` is in the buffer before its commit starts, and a client could take it for success.

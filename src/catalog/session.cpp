@@ -109,9 +109,11 @@ void Session::forget_catalogs() {
   newest_ = nullptr;
 }
 
-// Sequences lie outside snapshots, so an old one must not go on with a replaced counter.
-const Table& Session::newest_shape_of(const Table* sequence) {
+// Returns its newest shape. A change to a sequence replaces its counter, and a value that the old
+// one gave afterwards would be given again.
+const Table& Session::lock_sequence(const Table* sequence) {
   require_sequence(*sequence);
+  transaction_.lock_table(sequence->oid, txn::TableLock::kWrite);
   if (transaction_.newest_schema_version() == version_) [[likely]] {
     return *sequence;
   }
@@ -133,7 +135,7 @@ Session::SequenceUse& Session::use_of(const Table& sequence) {
 }
 
 std::int64_t Session::next_value(const Table& sequence) {
-  const Table& shape = newest_shape_of(&sequence);
+  const Table& shape = lock_sequence(&sequence);
   SequenceUse& use = use_of(shape);
   const std::optional<std::int64_t> value = use.counter->next(transaction_, shape.sequence);
   if (!value) {
@@ -167,7 +169,7 @@ std::int64_t Session::last_value() const {
 }
 
 void Session::set_value(const Table& sequence, std::int64_t value, bool called) {
-  const Table& shape = newest_shape_of(&sequence);
+  const Table& shape = lock_sequence(&sequence);
   if (value < shape.sequence.min || value > shape.sequence.max) {
     throw SqlError(sqlstate::kNumericValueOutOfRange,
                    "setval: value {} is out of bounds for sequence \"{}\" ({}..{})", value,

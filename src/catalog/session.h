@@ -74,7 +74,7 @@ class Session {
 
   void refresh(const txn::View& view);
   void forget_catalogs();
-  const Table& newest_shape_of(const Table* sequence);
+  const Table& lock_sequence(const Table* sequence);
   SequenceUse& use_of(const Table& sequence);
 
   Manager& manager_;

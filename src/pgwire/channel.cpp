@@ -96,7 +96,7 @@ void Channel::pass_gate() {
   if (gate_ && released_ != out_.size()) {
     gate_();
   }
-  released_ = out_.size();
+  release();
 }
 
 void Channel::flush() {
@@ -129,11 +129,7 @@ bool Channel::flush_until(Deadline deadline) {
 }
 
 void Channel::settle_output() {
-  try {
-    pass_gate();
-  } catch (const SqlError&) {
-    out_.resize(released_);
-  }
+  out_.resize(released_);
   gate_ = nullptr;
   on_stall_ = nullptr;
 }

@@ -57,7 +57,10 @@ class Channel {
     }
   }
 
-  // For a connection's end: drops whatever the gate will not let out, and removes both hooks.
+  // What has been written so far need not pass the gate.
+  void release() { released_ = out_.size(); }
+
+  // For a connection's end: drops whatever has not been released, and removes both hooks.
   void settle_output();
   // Sends the rest, if the client takes it soon.
   void flush_last();
@@ -84,7 +87,7 @@ class Channel {
 
   std::string out_;
   std::size_t sent_ = 0;
-  std::size_t released_ = 0;  // How much of out_ has passed the gate.
+  std::size_t released_ = 0;  // How much of out_ may leave.
 };
 
 }  // namespace baton::pgwire

@@ -62,7 +62,12 @@ Conversation::Conversation(Channel& channel, sql::Engine& engine, const sql::Log
   channel_.set_stall_handler([this](Duration stalled) { judge_stall(stalled); });
 }
 
-Conversation::~Conversation() { channel_.settle_output(); }
+Conversation::~Conversation() {
+  if (session_.replies_are_saved()) {
+    channel_.release();
+  }
+  channel_.settle_output();
+}
 
 // Between statements there is nothing for a cancel request to stop.
 template <typename Wait>

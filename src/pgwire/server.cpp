@@ -230,8 +230,8 @@ class Server::Service {
       // Clients take any error in reply to a commit to mean that it failed.
       if (error.state != sqlstate::kTransactionResolutionUnknown) {
         write_error(channel, sql::Severity::kFatal, error);
-        channel.flush_last();
       }
+      channel.flush_last();
     }
   }
 

@@ -20,6 +20,7 @@ class WireClient final : public sql::Client {
                  const types::Context& context) override;
   void complete(std::string_view tag) override;
   void complete_empty() override;
+  void release_replies() override { channel_.release(); }
   void notify(sql::Severity severity, const SqlError& notice) override;
 
   void begin_copy_in(sql::Format format, std::size_t columns) override;

@@ -25,6 +25,8 @@ constexpr Duration kHotInterval = 5ms;
 constexpr Duration kLongestLocalRun = 500us;
 constexpr int kMostSearched = 128;
 
+enum class Blockers : bool { kHolders, kHoldersAndQueue };
+
 }  // namespace
 
 bool BriefSpin::pause() {
@@ -121,12 +123,15 @@ struct Lock {
 
   // Calls `visit` with those that `waiter` waits for. Nearer waiters stand for farther ones.
   template <typename Visit>
-  void for_each_blocker(const Locker& waiter, const Visit& visit) const {
+  void for_each_blocker(const Locker& waiter, Blockers which, const Visit& visit) const {
     const LockMode mode = waiter.awaited_mode;
     for (const Holder& holder : holders) {
       if (holder.locker != &waiter && conflict(holder.mode, mode)) {
         visit(*holder.locker);
       }
+    }
+    if (which == Blockers::kHolders || waiter.is_holder) {
+      return;
     }
     for (auto ahead = waiters.iterator_to(waiter); ahead != waiters.begin();) {
       --ahead;
@@ -194,10 +199,12 @@ Lock& LockTable::find_or_add(Shard& shard, const LockName& name) {
 LockTable::Result LockTable::request(Locker& locker, const Request& request, Grant& grant) {
   Shard& shard = shard_of(request.name);
   if (request.will_stamp && shard.count == 0) {
+    shard.pass_legacy_to(locker, request.mode);
     return Result::kNotNeeded;
   }
   const std::scoped_lock guard(shard.lock);
   if (request.will_stamp && !shard.locks.contains(request.name)) {
+    shard.pass_legacy_to(locker, request.mode);
     return Result::kNotNeeded;
   }
   Lock& lock = find_or_add(shard, request.name);
@@ -210,6 +217,7 @@ LockTable::Result LockTable::request(Locker& locker, const Request& request, Gra
   if (!lock.is_used_against(locker, request.mode) &&
       (upgrading || lock.is_on_offer() || !lock.is_awaited_against(request.mode))) {
     lock.add_holder(locker, request.mode);
+    shard.pass_legacy_to(locker, request.mode);
     return Result::kGranted;
   }
   if (!request.may_wait) {
@@ -219,6 +227,7 @@ LockTable::Result LockTable::request(Locker& locker, const Request& request, Gra
   locker.awaited = &lock;
   locker.awaited_mode = request.mode;
   locker.standing_aside = false;
+  locker.is_holder = upgrading;
   locker.insists = request.name.tree == TreeId{};  // Tables are not held briefly.
   locker.task = &runtime::Task::current();
   locker.thread = runtime::thread_index();
@@ -243,13 +252,14 @@ void LockTable::settle(Lock& lock, runtime::WakeBatch& wakes) {
   for (auto next = lock.waiters.begin(); next != lock.waiters.end();) {
     Locker& waiter = *next++;
     const LockMode mode = waiter.awaited_mode;
-    if (!(strongest_ahead && conflict(*strongest_ahead, mode)) &&
+    if ((waiter.is_holder || !(strongest_ahead && conflict(*strongest_ahead, mode))) &&
         !lock.is_held_against(waiter, mode)) {
       lock.grant(waiter, wakes);
     } else if (!waiter.standing_aside) {
       strongest_ahead = std::max(mode, strongest_ahead.value_or(mode));
     }
-    if (strongest_ahead >= LockMode::kNoKeyUpdate && !lock.key_share_awaited) {
+    if (strongest_ahead >= LockMode::kNoKeyUpdate && !lock.key_share_awaited &&
+        (next == lock.waiters.end() || !next->is_holder)) {
       break;  // Everyone further back conflicts, and a hot row's queue is long.
     }
   }
@@ -264,6 +274,8 @@ void LockTable::release(Locker& locker, const Grant& grant, runtime::WakeBatch& 
   Lock& lock = *grant.lock;
   const std::scoped_lock guard(lock.shard.lock);
   lock.holders.erase(lock.find_holder(locker, grant.mode));
+  (grant.mode == LockMode::kKeyShare ? lock.shard.of_key_shares : lock.shard.of_others)
+      .leave(locker.dependencies);
   lock.offer_to_local_waiter(wakes);
   settle(lock, wakes);
 }
@@ -278,6 +290,7 @@ bool LockTable::claim(Locker& locker, const Grant& grant) {
     }
     if (!lock.is_used_against(locker, grant.mode)) {
       lock.find_holder(locker, grant.mode)->offered = false;
+      lock.shard.pass_legacy_to(locker, grant.mode);
       return true;
     }
     guard.unlock();
@@ -341,7 +354,6 @@ void LockTable::wait(Locker& locker, const Grant& grant, const Limits& limits) {
   std::move(on_error).Cancel();
 }
 
-// Withdraws the request if it returns true, before anyone else in the cycle can check.
 bool LockTable::is_in_the_way(const Locker& holder) {
   const auto waits_for_it = [&](const auto& entry) {
     const Lock& lock = *entry.second;
@@ -357,6 +369,10 @@ bool LockTable::is_in_the_way(const Locker& holder) {
   });
 }
 
+// Withdraws the request if it returns true, before anyone else in the cycle can check.
+//
+// Only a cycle of waits for holders is a deadlock. Any other cycle has a member that waits only for
+// its place in a queue, and that one passes the queue when it checks.
 bool LockTable::is_deadlocked(Locker& locker) {
   runtime::WakeBatch wakes;
   for (Shard& shard : shards_) {
@@ -367,12 +383,19 @@ bool LockTable::is_deadlocked(Locker& locker) {
       shard.lock.unlock();
     }
   };
+  if (locker.awaited == nullptr) {
+    return false;
+  }
+  Lock& lock = *locker.awaited;
+  const Blockers which = lock.is_held_against(locker, locker.awaited_mode)
+                             ? Blockers::kHolders
+                             : Blockers::kHoldersAndQueue;
   absl::flat_hash_set<const Locker*> reached;
   for (std::vector<const Locker*> pending{&locker}; !pending.empty();) {
     const Locker& waiter = *pending.back();
     pending.pop_back();
     if (const Lock* awaited = waiter.awaited) {
-      awaited->for_each_blocker(waiter, [&](const Locker& blocker) {
+      awaited->for_each_blocker(waiter, which, [&](const Locker& blocker) {
         if (reached.insert(&blocker).second) {
           pending.push_back(&blocker);
         }
@@ -382,8 +405,7 @@ bool LockTable::is_deadlocked(Locker& locker) {
   if (!reached.contains(&locker)) {
     return false;
   }
-  Lock& lock = *locker.awaited;
-  if (!lock.is_held_against(locker, locker.awaited_mode)) {  // Only the queue's order is at fault.
+  if (which == Blockers::kHoldersAndQueue) {
     locker.insists = true;
     lock.grant(locker, wakes);
     return false;
@@ -406,7 +428,7 @@ std::vector<LockWait> LockTable::list_waits() {
             wait.holders.emplace_back(holder.locker, holder.mode);
           }
         }
-        lock->for_each_blocker(waiter,
+        lock->for_each_blocker(waiter, Blockers::kHoldersAndQueue,
                                [&](const Locker& other) { wait.blockers.push_back(&other); });
         waits.push_back(std::move(wait));
       }

@@ -11,6 +11,9 @@
 //
 // A waiter on the releasing thread needs no wake-up. So when a row changes hands quickly, such
 // waiters go first for a moment, and the longer its queue grows the faster it drains.
+//
+// Invariant: whoever is granted a lock depends on all that its earlier holders in conflicting modes
+// depended on (README.md). A lock's entry goes with its last holder, so its shard remembers that.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -27,6 +30,7 @@
 #include "base/clock.h"
 #include "base/spin_lock.h"
 #include "runtime/task.h"
+#include "txn/dependencies.h"
 #include "txn/types.h"
 
 namespace baton::txn {
@@ -61,10 +65,13 @@ class BriefSpin {
 
 // One transaction, as the lock table knows it. It waits for one lock at a time.
 struct Locker : boost::intrusive::list_base_hook<> {
-  // All guarded by the shard of `awaited`.
+  Dependencies dependencies;  // They outlast each transaction, as its replies may leave later.
+
+  // The rest is guarded by the shard of `awaited`.
   std::atomic<Lock*> awaited = nullptr;
   LockMode awaited_mode{};
   bool standing_aside = false;  // Later requests may pass this one.
+  bool is_holder = false;       // In a weaker mode. The queue may wait for it, so it goes first.
   bool insists = false;         // It gets the lock itself, not an offer.
   runtime::Task* task = nullptr;
   unsigned thread = 0;
@@ -125,7 +132,16 @@ class LockTable {
   struct alignas(kCacheLineBytes) Shard {
     SpinLock lock;
     std::atomic<std::size_t> count = 0;
+    Legacy of_key_shares;  // These are many, and conflict with little.
+    Legacy of_others;
     absl::flat_hash_map<LockName, std::unique_ptr<Lock>> locks;
+
+    void pass_legacy_to(Locker& locker, LockMode mode) {
+      of_others.pass_to(locker.dependencies);
+      if (conflict(mode, LockMode::kKeyShare)) {
+        of_key_shares.pass_to(locker.dependencies);
+      }
+    }
   };
   friend struct Lock;
   class Courtesy;

@@ -127,6 +127,7 @@ void Participants::enter_table_locks(std::uint64_t table) {
 bool Participants::lock_table(Participant& participant, std::uint64_t table, TableLock mode,
                               bool may_wait, Deadline deadline) {
   const bool exclusive = mode == TableLock::kExclusive;
+  Exclusives& exclusives = exclusives_of(table);
   {
     const std::scoped_lock guard(participant.tables_lock);
     if (std::ranges::any_of(participant.tables, [&](const Participant::Table& held) {
@@ -134,14 +135,15 @@ bool Participants::lock_table(Participant& participant, std::uint64_t table, Tab
         })) {
       return true;
     }
-    if (!exclusive && exclusive_requests(table) == 0) {
+    if (!exclusive && exclusives.requests == 0) {
+      exclusives.legacy.pass_to(participant.locker.dependencies);
       participant.tables.push_back({table, mode});
       return true;
     }
   }
-  absl::Cleanup on_failure = [&] { exclusive_requests(table) -= exclusive ? 1 : 0; };
+  absl::Cleanup on_failure = [&] { exclusives.requests -= exclusive ? 1 : 0; };
   if (exclusive) {
-    ++exclusive_requests(table);
+    ++exclusives.requests;
     enter_table_locks(table);
   }
   Grant grant;
@@ -169,7 +171,9 @@ void Participants::release_tables(Participant& participant, std::size_t kept,
       locks_.release(participant.locker, *held.grant, wakes);
     }
     if (held.mode == TableLock::kExclusive) {
-      --exclusive_requests(held.table);
+      Exclusives& exclusives = exclusives_of(held.table);
+      exclusives.legacy.leave(participant.locker.dependencies);
+      --exclusives.requests;
     }
   }
 }

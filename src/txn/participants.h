@@ -79,16 +79,20 @@ class Participants {
     absl::flat_hash_map<TxnId, Participant*> writers;
   };
 
+  // What a writer must know of the exclusive locks on some tables, to stay out of the lock table.
+  struct Exclusives {
+    std::atomic<int> requests = 0;  // Held or awaited.
+    Legacy legacy;
+  };
+
   Shard& shard_of(TxnId id) { return shards_[raw(id) % shards_.size()]; }
-  std::atomic<int>& exclusive_requests(std::uint64_t table) {
-    return exclusive_requests_[table % exclusive_requests_.size()];
-  }
+  Exclusives& exclusives_of(std::uint64_t table) { return exclusives_[table % exclusives_.size()]; }
   void release_rows(Participant& writer, runtime::WakeBatch& wakes);
   void enter_table_locks(std::uint64_t table);
 
   LockTable& locks_;
   std::array<Shard, 64> shards_;
-  std::array<std::atomic<int>, 251> exclusive_requests_{};
+  std::array<Exclusives, 251> exclusives_;
   runtime::Mutex all_mutex_;
   absl::flat_hash_set<Participant*> all_;  // Guarded by all_mutex_.
 };

@@ -117,11 +117,13 @@ View Transaction::newest_view() {
 Lsn Transaction::newest_schema_version() const { return core_.order.newest_schema_version(); }
 
 void Transaction::await_saved(Reveals reveals) {
-  const Lsn position =
-      reveals == Reveals::kExistence ? dependencies_.existence : dependencies_.contents;
-  if (position > core_.log.saved()) {
-    core_.log.wait_saved(position, kNever, Interruptible::kYes);
+  if (!is_saved(reveals)) {
+    core_.log.wait_saved(dependencies_.of(reveals), kNever, Interruptible::kYes);
   }
+}
+
+bool Transaction::is_saved(Reveals reveals) const {
+  return dependencies_.of(reveals) <= core_.log.saved();
 }
 
 std::string Transaction::export_snapshot(const View& view) {
@@ -211,8 +213,12 @@ void Transaction::release_row_locks(std::size_t kept, runtime::WakeBatch& wakes)
 bool Transaction::lock_table(std::uint64_t table, TableLock mode, WaitPolicy policy) {
   require_primary();
   reads_appended_ = true;
-  return core_.participants.lock_table(self_, table, mode, policy == WaitPolicy::kWait,
-                                       lock_deadline());
+  const bool granted = core_.participants.lock_table(self_, table, mode,
+                                                     policy == WaitPolicy::kWait, lock_deadline());
+  if (granted && mode == TableLock::kExclusive) {
+    depend_on(core_.order.last_ending());  // Writers leave no trace of the lock that they shared.
+  }
+  return granted;
 }
 
 Savepoint Transaction::savepoint() {
@@ -294,6 +300,7 @@ Lsn Transaction::commit() {
     changes_.log_rest(id(), core_.logged_shapes);
   }
   const Lsn position = core_.order.append_commit(id(), changed_schema_);
+  depend_on(position);  // Before any lock passes on.
   finish();
   schedule_point("commit.appended");
   await_commit(position);

@@ -82,6 +82,7 @@ class Transaction {
 
   // Call before bytes leave for the client. Waits until the commits that they depend on are saved.
   void await_saved(Reveals reveals);
+  bool is_saved(Reveals reveals) const;
   // Makes replies that reveal contents, and the transaction's end, wait for `position` too.
   void depend_on(Lsn position) { dependencies_.add(Reveals::kContents, position); }
 
@@ -145,8 +146,8 @@ class Transaction {
   Store& store_;
   Core& core_;
   std::optional<Duration> lock_timeout_;
-  Dependencies dependencies_;  // Outlasts each transaction, as its replies may leave later.
   Participant self_;
+  Dependencies& dependencies_ = self_.locker.dependencies;
 
   Isolation isolation_ = Isolation::kReadCommitted;
   bool has_snapshot_ = false;

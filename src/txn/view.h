@@ -13,34 +13,13 @@
 
 #include "base/arena.h"
 #include "tree/stamp.h"
+#include "txn/dependencies.h"
 #include "txn/pins.h"
 #include "txn/types.h"
 
 namespace baton::txn {
 
 struct Core;
-
-// The newest unsaved commits that a session's replies could give away.
-struct Dependencies {
-  Lsn existence{};
-  Lsn contents{};  // Never below `existence`.
-
-  // Calls may overlap each other.
-  void add(Reveals reveals, Lsn position) {
-    raise(contents, position);
-    if (reveals == Reveals::kExistence) {
-      raise(existence, position);
-    }
-  }
-
- private:
-  static void raise(Lsn& mark, Lsn position) {
-    const std::atomic_ref shared(mark);
-    for (Lsn seen = shared.load(std::memory_order_relaxed);
-         seen < position && !shared.compare_exchange_weak(seen, position);) {
-    }
-  }
-};
 
 class [[nodiscard]] View {
  public:

@@ -77,10 +77,13 @@ class Story:
         self.inspected = Operation("read", "inspect", 1, False, 5, 6, "ok", rules={"unique": 0})
         self.let_in = Operation("read", "peek", 1, False, 5, 6, "ok", access=[1, 1])
         self.kept_out = Operation("read", "peek", 1, False, 7, 8, sqlstate="42501", access=[2, 2])
+        self.purse = [Operation("purse", form, 0, True, start, 9, "ok", locked_at=at, withdrawn=seen)
+                      for form, start, at, seen in [("withdraw", 1, 2, 0), ("withdraw", 1, 4, 1),
+                                                    ("check_later", 5, 6, 2)]]
         self.history = History(
             [*self.writes.values(), self.refused, self.lost, self.report, self.export,
              self.imported, self.waiter, self.subscribed, *self.visits, self.inspected, self.let_in,
-             self.kept_out],
+             self.kept_out, *self.purse],
             [Final(node, entries_of(ALL), view_of(ALL, 100), 7, [9] * 4) for node in (0, 1)])
         self.add = self.history.operations.append
         self.replica = self.history.finals[1]
@@ -298,6 +301,16 @@ def read_after_a_revocation(story):
 @breaks("grants_bind_open_sessions")
 def refuse_after_a_grant(story):
     story.kept_out.access = [3, 3]
+
+
+@breaks("a_lock_shows_its_last_holders_commit")
+def withdraw_twice_on_one_check(story):
+    story.purse[1].withdrawn = 0
+
+
+@breaks("a_lock_shows_its_last_holders_commit")
+def miss_a_withdrawal_in_the_next_transaction(story):
+    story.purse[2].withdrawn = 1
 
 
 @breaks()

@@ -30,7 +30,8 @@ def test_promises_hold_through_faults(build, tmp_path, seed, faults):
         f"--faults={faults}", f"--nodes={NODES}", f"--port={free_ports(ports_needed(NODES))}")
     counts = checker.tally(records.load(out))
     for wanted in ["read ok", "import ok", "scans", "shapes", "views on a primary",
-                   "views after a wait", *(f"fault {fault}" for fault in faults.split(","))]:
+                   "views after a wait", "withdrawals",
+                   *(f"fault {fault}" for fault in faults.split(","))]:
         assert counts[wanted] > 0, wanted
 
 

@@ -1,8 +1,10 @@
 // Locks pass on before a commit is saved. No client may learn anything of it until it is.
 #include <gtest/gtest.h>
 
+#include <latch>
 #include <thread>
 
+#include "base/schedule_point.h"
 #include "pgwire/raw_client.h"
 #include "support/test_server.h"
 
@@ -97,6 +99,36 @@ TEST_F(Unsaved, CopiedRowsAreWithheld) {
 TEST_F(Unsaved, AnUnknownOutcomeIsNeitherSuccessNorFailure) {
   server.refuse("stopping");
   EXPECT_EQ(payer->receive(), "(closed)");
+}
+
+TEST_F(Unsaved, ASavedCommitKeepsItsTagWhenLaterRepliesAreWithheld) {
+  next->exchange(query("UPDATE a SET balance = 5 WHERE id = 1"));
+  RawClient pipeline(TestServer::conninfo_of(server));
+  replica.resume();
+  const std::string sql =
+      "BEGIN; INSERT INTO a VALUES (2, 0); COMMIT;"
+      "BEGIN; SELECT balance FROM a WHERE id = 1 FOR UPDATE";
+  pipeline.send(query(sql));
+  await_activity(*observer, pipeline, "wait_event_type = 'Lock'");
+  replica.pause();
+  next->send(query("COMMIT"));
+  await_activity(*observer, pipeline, "state LIKE 'idle%'");
+  server.refuse("stopping");
+  EXPECT_EQ(pipeline.receive('\0'), "C(BEGIN) C(INSERT 0 1) C(COMMIT) E(57P01) (closed)");
+}
+
+TEST_F(Unsaved, ASavedCommitKeepsItsTagWhenALaterOutcomeIsUnknown) {
+  RawClient pipeline(TestServer::conninfo_of(server));
+  replica.resume();
+  pipeline.send(query("BEGIN; INSERT INTO a VALUES (2, 0); COMMIT; UPDATE a SET balance = 1"));
+  await_activity(*observer, pipeline, "wait_event_type = 'Lock'");
+  replica.pause();
+  std::latch appended(1);
+  const ScheduleHook hook("commit.appended", [&] { appended.count_down(); });
+  next->send(query("ROLLBACK"));
+  appended.wait();
+  server.refuse("stopping");
+  EXPECT_EQ(pipeline.receive('\0'), "C(BEGIN) C(INSERT 0 1) C(COMMIT) (closed)");
 }
 
 }  // namespace

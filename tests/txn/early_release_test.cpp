@@ -149,5 +149,65 @@ TEST_F(EarlyReleaseTest, APrimaryWhoseLeaseHasRunOutTakesNoSnapshot) {
   EXPECT_EQ(Client(primary(), tree_).get(a_), "0");
 }
 
+// Each way to hold a lock, against each way to be granted it next.
+TEST_F(EarlyReleaseTest, AGrantCountsAsReadingTheLastHoldersCommit) {
+  using Take = std::function<void(Client&)>;
+  const auto row = [&](LockMode mode) { return [=, this](Client& by) { by.lock_row(a_, mode); }; };
+  const auto table = [](TableLock mode) { return [=](Client& by) { by.lock_table(7, mode); }; };
+  const Take update = [&](Client& by) { by.set(a_, "x"); };
+  const std::vector<std::pair<Take, Take>> handoffs{
+      {table(TableLock::kWrite), table(TableLock::kExclusive)},
+      {table(TableLock::kExclusive), table(TableLock::kWrite)},
+      {table(TableLock::kExclusive), table(TableLock::kExclusive)},
+      {row(LockMode::kUpdate), row(LockMode::kUpdate)},
+      {row(LockMode::kUpdate), row(LockMode::kKeyShare)},
+      {row(LockMode::kKeyShare), row(LockMode::kUpdate)},
+      {row(LockMode::kShare), update},
+      {update, row(LockMode::kShare)}};
+  for (std::size_t number = 0; number < handoffs.size(); ++number) {
+    SCOPED_TRACE(number);
+    const std::string key = "by " + std::to_string(number);
+    commit_unsaved([&](Client& holder) {
+      handoffs[number].first(holder);
+      holder.put_new(key, "");
+    });
+    Client next(primary(), tree_);
+    handoffs[number].second(next);
+    EXPECT_TRUE(holds_back(next, Reveals::kContents));
+    next.rollback();
+    for (const Isolation isolation : {Isolation::kReadCommitted, Isolation::kRepeatableRead}) {
+      next.begin(isolation);
+      EXPECT_TRUE(waits([&] { next.get(key); })) << "its next snapshot would lack the commit";
+      next.rollback();
+    }
+    save();
+    EXPECT_TRUE(next.get(key));
+  }
+}
+
+TEST_F(EarlyReleaseTest, AHolderThatWroteNothingPassesOnWhatItSaw) {
+  commit_unsaved([&](Client& client) { client.set(a_, "unsaved"); });
+  Client middle(primary(), tree_);
+  middle.lock_row(b_, LockMode::kUpdate);
+  EXPECT_EQ(middle.get(a_), "unsaved");
+  middle.rollback();
+  Client next(primary(), tree_);
+  next.lock_row(b_, LockMode::kUpdate);
+  EXPECT_TRUE(holds_back(next, Reveals::kContents));
+}
+
+TEST_F(EarlyReleaseTest, LocksThatDoNotConflictPassNothingOn) {
+  commit_unsaved([&](Client& client) {
+    client.lock_table(7, TableLock::kWrite);
+    client.lock_row(a_, LockMode::kKeyShare);
+    client.put_new("child", "of a");
+  });
+  Client next(primary(), tree_);
+  next.lock_table(7, TableLock::kWrite);
+  next.lock_row(a_, LockMode::kKeyShare);
+  next.set(a_, "paid");
+  EXPECT_FALSE(holds_back(next, Reveals::kContents));
+}
+
 }  // namespace
 }  // namespace baton::txn

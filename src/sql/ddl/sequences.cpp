@@ -90,9 +90,15 @@ void restart(Edit& edit, Sequence& sequence, std::optional<std::int64_t> value) 
   sequence.counter = edit.new_counter();
 }
 
-void require_last_value_within(Edit& edit, const Sequence& sequence) {
-  catalog::Counter& counter = edit.context().session.manager().counters().find(sequence.counter);
-  require_within(sequence, "RESTART", counter.read(edit.transaction(), sequence).last);
+// On a copy of the counter, so that a rollback also takes back what was drawn under the new
+// options.
+void carry_on(Edit& edit, Sequence& sequence) {
+  catalog::Counters& counters = edit.context().session.manager().counters();
+  const catalog::CounterState state =
+      counters.find(sequence.counter).read(edit.transaction(), sequence);
+  require_within(sequence, "RESTART", state.last);
+  sequence.counter = edit.new_counter();
+  counters.find(sequence.counter).set(edit.transaction(), state);
 }
 
 void set_owner(Edit& edit, Table& shape, const ast::Names& owner) {
@@ -177,11 +183,11 @@ void change_sequence(Edit& edit, Oid oid, const ast::SequenceOptions& options,
     set_type(sequence, type ? *type : resolve_type(*options.type));
   }
   apply_options(sequence, options, false);
+  catalog::drop_counter(edit.transaction(), sequence.counter);
   if (options.restart) {
-    catalog::drop_counter(edit.transaction(), sequence.counter);
     restart(edit, sequence, *options.restart);
   } else {
-    require_last_value_within(edit, sequence);
+    carry_on(edit, sequence);
   }
   if (options.owned_by) {
     set_owner(edit, *shape, *options.owned_by);

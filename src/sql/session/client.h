@@ -47,6 +47,9 @@ class Client {
                          const types::Context& context) = 0;
   virtual void complete(std::string_view tag) = 0;
   virtual void complete_empty() = 0;
+  // All that it has been given so far is saved. It must reach the client even if the session ends
+  // with later replies held back, since an error in its place would deny a commit.
+  virtual void release_replies() = 0;
   virtual void notify(Severity severity, const SqlError& notice) = 0;
 
   virtual void begin_copy_in(Format format, std::size_t columns) = 0;

@@ -163,8 +163,16 @@ void Session::run_statement(const PreparedPtr& statement, bool is_last) {
   if (is_last) {
     sync();
   }
-  env_.client.complete(tag);
+  complete(tag);
   runtime::yield_if_due();
+}
+
+void Session::complete(std::string_view tag) {
+  env_.client.complete(tag);
+  if (env_.block.last_commit() != completed_commit_ && replies_are_saved()) {
+    completed_commit_ = env_.block.last_commit();
+    env_.client.release_replies();
+  }
 }
 
 // A text that another session on this thread has prepared need not even be parsed.
@@ -272,7 +280,7 @@ bool Session::execute(std::string_view portal_name, std::uint64_t max_rows) {
   }
   const std::optional<std::string> tag = send_result(*portal, max_rows);
   if (tag) {
-    env_.client.complete(*tag);
+    complete(*tag);
     log_if_slow(env_);
   }
   runtime::yield_if_due();
@@ -384,6 +392,7 @@ void Session::end_idle() {
   idle_timeout_.stop();
   idle_in_transaction_timeout_.stop();
   env_.reveals = txn::Reveals::kExistence;
+  completed_commit_ = env_.block.last_commit();
   runtime::Task::current().discard_interrupt();
 }
 

@@ -75,6 +75,7 @@ class Session {
 
   // Waits until every commit that the client's unsent replies depend on is saved.
   void await_saved();
+  bool replies_are_saved() const { return env_.transaction.is_saved(env_.reveals); }
 
   // Lists the settings that the client must be told of, which at first is all that are reported.
   void report_settings(absl::FunctionRef<void(std::string_view, std::string_view)> report);
@@ -94,6 +95,7 @@ class Session {
   void run_statement(const PreparedPtr& statement, bool is_last);
   // Returns the command tag, or nothing if rows are left.
   std::optional<std::string> send_result(Portal& portal, std::uint64_t max_rows);
+  void complete(std::string_view tag);
 
   Environment env_;
   SqlText text_;
@@ -105,6 +107,7 @@ class Session {
   SettingsPtr reported_settings_;
   bool reported_standby_ = false;
   Lsn reported_commit_{};
+  Lsn completed_commit_{};
 };
 
 }  // namespace baton::sql

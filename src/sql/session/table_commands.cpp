@@ -10,7 +10,7 @@ namespace {
 
 // Neither LOCK nor VACUUM may be what fixes a transaction's snapshot.
 catalog::CatalogPtr catalog_without_snapshot(Environment& env) {
-  if (env.block.isolation() == Isolation::kRepeatableRead && env.transaction.has_snapshot()) {
+  if (env.block.isolation() >= Isolation::kRepeatableRead && env.transaction.has_snapshot()) {
     return env.catalogs.catalog(env.open_view(txn::Transaction::Intent::kRead));
   }
   return env.catalogs.newest_catalog();

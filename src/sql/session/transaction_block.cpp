@@ -23,9 +23,10 @@ SqlError too_late(std::string_view message) {
   return {sqlstate::kActiveSqlTransaction, "{}", message};
 }
 
-// READ UNCOMMITTED is READ COMMITTED, as in PostgreSQL.
+// READ UNCOMMITTED is READ COMMITTED, as in PostgreSQL. SERIALIZABLE orders a transaction only
+// among serializable writers. There are none, so a snapshot gives a reader all that it promises.
 txn::Isolation engine_isolation(Isolation isolation) {
-  return isolation == Isolation::kRepeatableRead ? txn::Isolation::kRepeatableRead
+  return isolation >= Isolation::kRepeatableRead ? txn::Isolation::kRepeatableRead
                                                  : txn::Isolation::kReadCommitted;
 }
 
@@ -103,6 +104,10 @@ std::string_view TransactionBlock::run(const ast::Transaction& statement) {
       if (status_ == TransactionStatus::kInBlock) {
         env_.warn(too_late("there is already a transaction in progress"));
       }
+      // A script that goes on after the refusal must not find itself in autocommit.
+      if (is_serializable_writer(statement.modes)) {
+        status_ = TransactionStatus::kInBlock;
+      }
       set_modes(statement.modes);
       status_ = TransactionStatus::kInBlock;
       return statement.kind == Kind::kBegin ? "BEGIN" : "START TRANSACTION";
@@ -145,7 +150,15 @@ std::string_view TransactionBlock::end_block(const ast::Transaction& statement) 
   return tag;
 }
 
+bool TransactionBlock::is_serializable_writer(const ast::TransactionModes& changes) const {
+  return changes.isolation.value_or(modes_.isolation) == Isolation::kSerializable &&
+         !changes.read_only.value_or(modes_.read_only);
+}
+
 void TransactionBlock::set_modes(const ast::TransactionModes& modes) {
+  if (is_serializable_writer(modes)) {
+    refuse_serializable(Isolation::kSerializable);
+  }
   if (modes.isolation) {
     set_isolation(*modes.isolation);
   }
@@ -156,7 +169,6 @@ void TransactionBlock::set_modes(const ast::TransactionModes& modes) {
 }
 
 void TransactionBlock::set_isolation(Isolation isolation) {
-  refuse_serializable(isolation);
   if (isolation == modes_.isolation) {
     return;
   }
@@ -225,7 +237,7 @@ void TransactionBlock::import_snapshot(std::string_view token) {
   if (queried_ || !savepoints_.empty()) {
     throw too_late("SET TRANSACTION SNAPSHOT must be called before any query");
   }
-  if (modes_.isolation != Isolation::kRepeatableRead) {
+  if (modes_.isolation < Isolation::kRepeatableRead) {
     throw SqlError(sqlstate::kFeatureNotSupported,
                    "a snapshot-importing transaction must have isolation level SERIALIZABLE or "
                    "REPEATABLE READ");

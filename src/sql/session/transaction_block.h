@@ -78,6 +78,7 @@ class TransactionBlock {
   void rollback();
   void ended(bool committed);
   std::string_view end_block(const ast::Transaction& statement);
+  bool is_serializable_writer(const ast::TransactionModes& changes) const;
   void set_isolation(Isolation isolation);
   void set_read_only(bool read_only);
   void add_savepoint(const std::string& name);

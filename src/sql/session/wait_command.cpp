@@ -62,7 +62,7 @@ void start(Environment& env, Portal& portal, const ast::WaitForLsn& wait) {
   const auto target = static_cast<Lsn>(
       types::from_text(wait.position, types::TypeId::kLsn, env.functions).as_int());
   const Deadline deadline = read_options(wait.options);
-  if (env.block.isolation() == Isolation::kRepeatableRead && env.transaction.has_snapshot()) {
+  if (env.block.isolation() >= Isolation::kRepeatableRead && env.transaction.has_snapshot()) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
                    "WAIT FOR must be called without an active or registered snapshot")
         .with_hint("Wait before the transaction's first query.");

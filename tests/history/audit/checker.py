@@ -22,6 +22,7 @@ ALLOWED_ERRORS = {
     "stream": SESSION_ENDED | {"08006", "55006"},
     "rule": SESSION_ENDED | {"40001", "40P01", "57014", "23502", "23503", "23505", "23514"},
     "grant": SESSION_ENDED | {"57014"},
+    "purse": SESSION_ENDED | {"57014"},
 }
 ALLOWED_ERRORS_BY_FORM = {"in_vain": {"23514"}, "wait_then_glance": {"57014", "55000"},
                           "drop_slot": {"42704"}, "peek": {"42501"}}
@@ -262,6 +263,19 @@ def grants_bind_open_sessions(evidence: Evidence) -> Iterator[str]:
             yield f"{name(op)} was {'refused' if granted else 'let in'} at count {op.access[0]}"
 
 
+def a_lock_shows_its_last_holders_commit(evidence: Evidence) -> Iterator[str]:
+    """A withdrawal holds its lock until it commits. So it is seen by the next withdrawal, and by
+    whoever asked for the lock once it had it."""
+    done = [op for op in evidence.operations if op.kind == "purse" and op.outcome == "ok"]
+    newest: dict[int, Operation] = {}
+    for op in sorted(done, key=lambda op: op.locked_at if op.form == "withdraw" else op.start):
+        last = newest.get(op.purse)
+        if last and op.withdrawn <= last.withdrawn:
+            yield f"{name(op)} had the lock after {name(last)}, and missed its withdrawal"
+        elif op.form == "withdraw":
+            newest[op.purse] = op
+
+
 def nodes_end_equal(evidence: Evidence) -> Iterator[str]:
     for one, other in pairwise(evidence.history.finals):
         if one.entries != other.entries:
@@ -276,7 +290,7 @@ CHECKS: list[Callable[[Evidence], Iterator[str]]] = [
     connected_readers_are_never_cancelled, errors_are_the_documented_ones,
     waits_never_yield_staler_data, scans_are_right_both_ways, indexes_agree_with_tables,
     snapshots_see_their_own_shape, whole_tables_add_up, constraints_hold, grants_bind_open_sessions,
-    nodes_end_equal, *stream_checks.CHECKS]
+    a_lock_shows_its_last_holders_commit, nodes_end_equal, *stream_checks.CHECKS]
 
 
 def check(history: History) -> dict[str, list[str]]:
@@ -305,6 +319,7 @@ def tally(history: History) -> Counter[str]:
         counts["shapes"] += op.lanes == [model.SHAPE_LANE] and op.outcome == "ok"
         counts["sums of whole tables"] += sum(len(view.totals) for view in op.views)
         counts["constraints seen in force"] += len(op.rules)
+        counts["withdrawals"] += op.form == "withdraw" and op.outcome == "ok"
         counts["streamed commits"] += len(op.deliveries)
         counts["slots"] += op.form == "first_snapshot" and bool(op.views)
     for _, granted in steady_peeks(history.operations):

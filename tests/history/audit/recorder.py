@@ -14,7 +14,7 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import TypeVar
 
-from . import clients, guards, statements
+from . import clients, guards, purses, statements
 from .consumers import Consumer
 from .records import Final, Incident, Journal
 from .wire import Failure, Session, parse_lsn
@@ -80,7 +80,7 @@ def prepare(load: Load) -> None:
     on_primary(load.hosts, "SELECT 1")
     subprocess.run(pgbench(load, "-i", "-I", "dtpG", f"--scale={load.pgbench_scale}"),
                    check=True, capture_output=True)
-    lsn = on_primary(load.hosts, *statements.CREATE, *guards.CREATE,
+    lsn = on_primary(load.hosts, *statements.CREATE, *guards.CREATE, *purses.CREATE,
                      *(statements.PUBLISH if load.stream else []))
     for host in load.hosts:
         retry(lambda: caught_up(host, lsn)).close()
@@ -121,7 +121,7 @@ def run_clients(load: Load, number: int, parent: Connection) -> None:
     nodes = range(number, len(load.hosts), load.processes)
     team += [clients.Keeper(shared, next(seeds), node) for node in nodes]
     roles = [clients.Loader, guards.Legislator, guards.Granter, guards.Inspector, guards.Guest,
-             guards.Guest, guards.Offender, guards.Offender]
+             guards.Guest, guards.Offender, guards.Offender, *[purses.Withdrawer] * 4]
     team += [role(shared, next(seeds)) for role in roles[number::load.processes]]
     run_team(team, stopping, parent)
 

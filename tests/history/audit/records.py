@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any, Literal
 
 Outcome = Literal["ok", "failed", "unknown"]
-Kind = Literal["write", "read", "import", "upkeep", "stream", "rule", "grant"]
+Kind = Literal["write", "read", "import", "upkeep", "stream", "rule", "grant", "purse"]
 
 
 @dataclass
@@ -64,6 +64,10 @@ class Operation:
     # Constraints and grants, as guards.py describes them.
     rules: dict[str, int] = field(default_factory=dict)  # Rows that break each rule in force.
     access: list[int] = field(default_factory=list)  # The node's count before and after a peek.
+    # Locks, as purses.py describes them.
+    purse: int = 0
+    locked_at: float = 0
+    withdrawn: int = 0  # The last number that it saw afterwards.
 
 
 @dataclass
