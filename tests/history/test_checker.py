@@ -77,9 +77,9 @@ class Story:
         self.inspected = Operation("read", "inspect", 1, False, 5, 6, "ok", rules={"unique": 0})
         self.let_in = Operation("read", "peek", 1, False, 5, 6, "ok", access=[1, 1])
         self.kept_out = Operation("read", "peek", 1, False, 7, 8, sqlstate="42501", access=[2, 2])
-        self.purse = [Operation("purse", form, 0, True, start, 9, "ok", locked_at=at, withdrawn=seen)
-                      for form, start, at, seen in [("withdraw", 1, 2, 0), ("withdraw", 1, 4, 1),
-                                                    ("check_later", 5, 6, 2)]]
+        self.purse = [Operation("purse", form, 0, True, start, 9, "ok", locked_at=at, withdrawn=n)
+                      for form, start, at, n in [("withdraw", 1, 2, 0), ("withdraw", 1, 4, 1),
+                                                 ("check_later", 5, 6, 2)]]
         self.history = History(
             [*self.writes.values(), self.refused, self.lost, self.report, self.export,
              self.imported, self.waiter, self.subscribed, *self.visits, self.inspected, self.let_in,
