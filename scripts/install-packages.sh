@@ -6,7 +6,7 @@ set -euo pipefail
 build=(
   cmake dpkg-dev file g++ make mold ninja-build pkg-config
   etcd-server tzdata
-  libabsl-dev libboost-context-dev libcli11-dev libcpp-httplib-dev libfmt-dev libgmock-dev
+  libabsl-dev libboost-context-dev libcli11-dev libfmt-dev libgmock-dev
   libgmp-dev libgtest-dev libidn-dev liblz4-dev libmimalloc-dev libmpfr-dev libpg-query-dev libpq-dev
   libre2-dev libspdlog-dev libssl-dev libtomlplusplus-dev
   libxxhash-dev nlohmann-json3-dev postgresql-server-dev-15 prometheus-cpp-dev rapidjson-dev
@@ -16,7 +16,7 @@ night=("${build[@]}" postgresql-15 postgresql-client-15 python3-numpy python3-ps
 test=(
   "${night[@]}" python3-pytest python3-pytest-xdist spin systemd
   default-jdk-headless libpostgresql-jdbc-java pgbouncer python3-asyncpg sysbench
-  python3-psycopg2 python3-sqlalchemy
+  etcd-client python3-psycopg2 python3-sqlalchemy
   e2fsprogs iproute2 nftables # For the partitions and disk faults of tests/history/run_history.py.
 )
 lint=("${test[@]}" clang-format-19 clang-tidy-19 flake8 mypy shellcheck)

@@ -1,10 +1,12 @@
 """Fixtures that give a test real Baton processes. tests/e2e/harness.py has what they can do."""
 
+import contextlib
 import shutil
 import subprocess
 from pathlib import Path
 
 import pytest
+from deployment import Deployment
 from driver.processes import ROOT
 from harness import LocalCluster
 
@@ -59,3 +61,10 @@ def standalone(start_cluster):
 def cluster(start_cluster):
     """A primary and two synchronous replicas."""
     return start_cluster(replicas=2)
+
+
+@pytest.fixture
+def deployment(build, tmp_path):
+    """Files from `baton init`, with nothing running yet."""
+    with contextlib.ExitStack() as stack:
+        yield Deployment(build / "baton", tmp_path / "deployment", stack)

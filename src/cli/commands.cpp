@@ -88,7 +88,7 @@ void add_up(CLI::App& app) {
       ->check(CLI::Range(0, kMostReplicas));
   up_command.add_option("--page-servers", options->page_servers, "Nodes that store the pages (0)")
       ->check(CLI::Range(0, 64));
-  up_command.add_option("--page-copies", options->page_copies, "How many store each page (2)")
+  up_command.add_option("--page-copies", options->page_copies, "How many store each page (3)")
       ->check(CLI::Range(1, 8));
   up_command.add_option("--port", options->port, "Node i takes SQL on this port plus i (5500)")
       ->check(CLI::Range(1, 65535));

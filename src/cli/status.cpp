@@ -74,11 +74,22 @@ std::string holders_as_text(const Nodes& nodes) {
   return holders.size() > 1 ? "\n" + align(holders) : "";
 }
 
+// The primary knows most, so its word goes first.
+std::string warning_as_text(Nodes nodes) {
+  std::ranges::stable_partition(nodes, [](const auto& node) { return node.role == "primary"; });
+  for (const cluster::NodeStatus& node : nodes) {
+    if (!node.unprotected.empty() && nodes.size() > 1) {
+      return fmt::format("\nUNPROTECTED: no failover, says {}: {}\n", node.name, node.unprotected);
+    }
+  }
+  return "";
+}
+
 std::string positions_as_text(const Nodes& nodes) {
   Table members = {{"NAME", "ROLE", "HOST", "PORT", "PID", "UPSTREAM", "TRUSTED", "EPOCH",
                     "APPENDED", "DURABLE", "SAVED", "PUBLISHED", ""}};
   std::ranges::transform(nodes, std::back_inserter(members), node_row);
-  return align(members) + holders_as_text(nodes);
+  return align(members) + holders_as_text(nodes) + warning_as_text(nodes);
 }
 
 // How far a node's snapshots are behind the newest commit that any node shows. The nodes answer a
@@ -150,7 +161,7 @@ std::string activity_as_text(const Nodes& nodes, const Nodes& before, Duration i
                      rate[2], std::to_string(node.connections), megabytes(node.retained_bytes),
                      node.detail});
   }
-  return align(table) + holders_as_text(nodes);
+  return align(table) + holders_as_text(nodes) + warning_as_text(nodes);
 }
 
 void show_status(const StatusOptions& options, const std::function<Nodes()>& query) {

@@ -10,11 +10,13 @@
 #include "cluster/json.h"
 #include "cluster/pace.h"
 #include "runtime/thread.h"
+#include "txn/read_lease.h"
 
 namespace baton::cluster {
 namespace {
 
 using nlohmann::json;
+using txn::ReadLease;  // The protocol runs on its clock.
 using namespace std::chrono_literals;
 
 Incarnation new_incarnation() {
@@ -63,8 +65,8 @@ Node::Node(const NodeOptions& options, Door& door, std::function<void(const std:
               .peer_port = listener.port(),
               .page_server = options.page_server},
              options.cluster.secret),
-      protocol_(options.name, peers_.self().incarnation, Clock::now()),
-      registry_(options.cluster),
+      protocol_(options.name, peers_.self().incarnation, ReadLease::now()),
+      membership_(options.cluster, folder_, peers_),
       pages_(options.cluster, peers_),
       steward_(options.store, folder_, door, peers_, pages_,
                {.facts_changed = [this] { tell([] {}); }, .failed = failed_}) {
@@ -93,6 +95,8 @@ NodeStatus Node::status() {
     status.epoch = protocol_.record().epoch;
     status.role =
         role_of(self, protocol_.record(), stance == Stance::kLeading || stance == Stance::kAiling);
+    status.unprotected = registry_problem_.empty() ? protocol_.weakness() : registry_problem_;
+    status.record_went_back = protocol_.record_went_back();
   }
   steward_.describe(status);
   door_.describe(status);
@@ -112,7 +116,7 @@ void Node::drive(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     step_due_ = false;
     const Facts facts = steward_.facts();
-    Orders orders = protocol_.step(facts, Clock::now());
+    Orders orders = protocol_.step(facts, ReadLease::now());
     const bool joined = protocol_.record().revision != 0;
     steward_.obey(orders, protocol_.record().voters,
                   joined ? protocol_.obstacle() : registry_problem_);
@@ -165,24 +169,30 @@ void Node::serve_registry(const std::stop_token& stop) {
   while (requested_.wait(lock, stop, [this] { return request_.has_value(); })) {
     const RegistryRequest request = *std::exchange(request_, std::nullopt);
     wait_for_turn(lock, stop);
+    const bool hurry = is_voter();
     lock.unlock();
     std::optional<RegistryState> state;
     std::string problem;
     try {
-      state = consult_registry(request);
+      state = consult_registry(request, hurry);
     } catch (const RegistryError& error) {
       problem = error.what();
     } catch (const SqlError& error) {
       failed_(error.message);
       return;
     }
-    if (problem.empty() != registry_problem_.empty()) {
-      state ? spdlog::info("etcd works") : spdlog::warn("there is no failover while {}", problem);
-    }
+    bool changed = false;
     tell([&] {
-      protocol_.on_registry(state, Clock::now());
-      registry_problem_ = problem;
+      protocol_.on_registry(state, ReadLease::now());
+      if (state && protocol_.record_went_back()) {
+        problem = kRecordWentBack;
+      }
+      changed = problem.empty() != std::exchange(registry_problem_, problem).empty();
     });
+    if (changed) {
+      problem.empty() ? spdlog::info("etcd works")
+                      : spdlog::warn("there is no failover: {}", problem);
+    }
     lock.lock();
   }
 }
@@ -198,43 +208,13 @@ void Node::wait_for_turn(std::unique_lock<std::mutex>& lock, const std::stop_tok
   last_consulted_ = Clock::now();
 }
 
-RegistryState Node::consult_registry(const RegistryRequest& request) {
-  const Member& self = peers_.self();
-  if (!enrolled_) {
-    registry_.narrow(self.name);
-    check_registry(folder_.cluster_id().empty() ? registry_.create() : registry_.read());
-    registry_.enrol(self);
-    enrolled_ = true;
+RegistryState Node::consult_registry(const RegistryRequest& request, bool hurry) {
+  RegistryState state = membership_.consult(request, hurry);
+  if (state.record.revision >= request.revision) {  // Or else etcd has gone back.
+    pages_.set_voters(state.record.voters);
+    door_.list_nodes(nodes_in(peers_.members(), state.record));
   }
-  RegistryContents contents = registry_.perform(request);
-  const bool voter = contains(contents.state.record.voters, self.name);
-  if (roster_.should_read(contents, voter, Clock::now())) {
-    contents = registry_.read_all_members();
-    roster_.note_read(contents);
-  }
-  check_registry(contents);
-  const auto entry = contents.members.find(self.name);
-  if (entry == contents.members.end()) {
-    enrolled_ = false;
-  } else if (entry->second.incarnation != self.incarnation) {
-    throw SqlError(sqlstate::kObjectInUse, "a newer node, at {}:{}, has taken the name \"{}\"",
-                   entry->second.host, entry->second.port, self.name);
-  }
-  peers_.learn(contents);
-  pages_.set_voters(contents.state.record.voters);
-  door_.list_nodes(nodes_in(peers_.members(), contents.state.record));
-  return contents.state;
-}
-
-void Node::check_registry(const RegistryContents& contents) {
-  if (contents.cluster_id.empty()) {
-    throw RegistryError("etcd does not know this cluster; if it lost its data, run baton recover");
-  }
-  if (contents.generation != registry_.generation()) {
-    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
-                   "the cluster's record in etcd was made anew; start this node again");
-  }
-  folder_.bind(contents.cluster_id);
+  return state;
 }
 
 void Node::answer(replication::Channel& channel) {
@@ -268,7 +248,7 @@ void Node::answer(replication::Channel& channel) {
 void Node::hear_beacons(replication::Channel& channel) {
   while (true) {
     const Beacon beacon = json::parse(channel.receive(after(replication::kPatience)));
-    tell([&] { protocol_.on_beacon(beacon, Clock::now()); });
+    tell([&] { protocol_.on_beacon(beacon, ReadLease::now()); });
     channel.send({}, after(kSilenceLimit));
   }
 }

@@ -13,11 +13,10 @@
 #include "cluster/door.h"
 #include "cluster/folder.h"
 #include "cluster/link.h"
+#include "cluster/membership.h"
 #include "cluster/page_service.h"
 #include "cluster/peers.h"
 #include "cluster/protocol/protocol.h"
-#include "cluster/registry.h"
-#include "cluster/roster.h"
 #include "cluster/settings.h"
 #include "cluster/status.h"
 #include "cluster/steward.h"
@@ -56,8 +55,7 @@ class Node {
 
   void serve_registry(const std::stop_token& stop);
   void wait_for_turn(std::unique_lock<std::mutex>& lock, const std::stop_token& stop);
-  RegistryState consult_registry(const RegistryRequest& request);
-  void check_registry(const RegistryContents& contents);
+  RegistryState consult_registry(const RegistryRequest& request, bool hurry);
 
   void answer(replication::Channel& channel);
   void hear_beacons(replication::Channel& channel);
@@ -77,10 +75,8 @@ class Node {
   std::condition_variable_any requested_;  // Or haste_ has changed.
 
   // Used by registrar_ alone.
-  Registry registry_;
-  bool enrolled_ = false;
+  Membership membership_;
   Deadline last_consulted_{};
-  Roster roster_;
 
   // Used by driver_ alone.
   std::map<std::string, Link> links_;

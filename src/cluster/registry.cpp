@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
-#include <httplib.h>
 
 #include "base/crypto.h"
 #include "cluster/json.h"
@@ -12,10 +11,8 @@ namespace baton::cluster {
 namespace {
 
 using nlohmann::json;
-using namespace std::chrono_literals;
 
-constexpr auto kConnectLimit = 300ms;
-constexpr auto kAnswerLimit = 2s;
+constexpr std::string_view kFounders = "founders/";
 constexpr std::string_view kMembers = "members/";
 
 std::string decode(const json& base64) {
@@ -32,12 +29,13 @@ void parse_range(const json& range, std::size_t prefix_length, RegistryContents&
   for (const json& entry : range.value("kvs", json::array())) {
     const std::string key = decode(entry.at("key")).substr(prefix_length);
     json value = json::parse(decode(entry.at("value")));
+    const std::uint64_t revision = json::parse(entry.at("mod_revision").get<std::string>());
     if (key == "id") {
       contents.cluster_id = value;
     } else if (key == "generation") {
       contents.generation = value;
     } else if (key == "record") {
-      value["revision"] = json::parse(entry.at("mod_revision").get<std::string>());
+      value["revision"] = revision;
       contents.state.record = value;
     } else if (key == "enrolment") {
       contents.last_enrolment = value;
@@ -45,6 +43,11 @@ void parse_range(const json& range, std::size_t prefix_length, RegistryContents&
       contents.state.note = value;
     } else if (key.starts_with(kMembers)) {
       contents.members[key.substr(kMembers.size())] = value;
+      contents.enrolled_at[key.substr(kMembers.size())] = revision;
+    } else if (key.starts_with(kFounders)) {
+      contents.founders.push_back(key.substr(kFounders.size()));
+    } else if (key == "objector") {
+      contents.objector = value;
     }
   }
 }
@@ -85,38 +88,12 @@ json without_revision(const Record& record) {
   return value;
 }
 
-// Over https, each end checks the other's certificate.
-std::unique_ptr<httplib::Client> client_of(const std::string& url, const runtime::TlsFiles& tls) {
-  auto client = std::make_unique<httplib::Client>(url, tls.certificate, tls.key);
-  client->set_ca_cert_path(tls.authority);
-  client->enable_server_certificate_verification(true);
-  client->set_keep_alive(true);
-  client->set_tcp_nodelay(true);
-  client->set_connection_timeout(kConnectLimit);
-  client->set_read_timeout(kAnswerLimit);
-  client->set_write_timeout(kAnswerLimit);
-  return client;
-}
-
-std::string_view describe(httplib::Error error) {
-  switch (error) {
-    case httplib::Error::SSLServerVerification:
-      return "has a certificate that is not for that host, has expired, or is not by tls.authority";
-    case httplib::Error::SSLConnection:
-      return "does not complete a TLS handshake";
-    case httplib::Error::SSLLoadingCerts:
-      return "cannot be checked, since tls.authority holds no certificate";
-    default:
-      return "does not answer";
-  }
-}
-
 }  // namespace
 
 Registry::Registry(const Settings& settings)
-    : settings_(settings), prefix_(fmt::format("/baton/{}/", settings.name)) {}
-
-Registry::~Registry() = default;
+    : settings_(settings),
+      prefix_(fmt::format("/baton/{}/", settings.name)),
+      client_(settings.etcd, settings.etcd_tls) {}
 
 RegistryContents Registry::read() { return transact({}, std::nullopt); }
 
@@ -125,19 +102,34 @@ RegistryContents Registry::read_all_members() {
   return read();
 }
 
-RegistryContents Registry::create() { return found(random_hex(16), settings_.first_voters, {}); }
-
-// The note says only that the cluster has opened before, so that an empty disk counts as one.
-RegistryContents Registry::recreate(const std::string& cluster_id, const Names& voters) {
-  return found(cluster_id, voters, {.epoch = Epoch{1}});
+RegistryContents Registry::add_founder(const std::string& name) {
+  return transact({{std::string(kFounders) + name, true}}, 0);
 }
 
-RegistryContents Registry::found(const std::string& cluster_id, const Names& voters, Tip note) {
-  return transact({{"id", cluster_id},
+RegistryContents Registry::set_objector(const std::string& name) {
+  return transact({{"objector", name.empty() ? json() : json(name)}}, 0);
+}
+
+RegistryContents Registry::create() { return found(random_hex(16), settings_.first_voters, {}, 0); }
+
+// The note says only that the cluster has opened before, so that an empty disk counts as one.
+RegistryContents Registry::recreate(const std::string& cluster_id, const Names& voters,
+                                    std::uint64_t revision) {
+  return found(cluster_id, voters, {.epoch = Epoch{1}}, revision);
+}
+
+RegistryContents Registry::found(const std::string& cluster_id, const Names& voters, Tip note,
+                                 std::uint64_t revision) {
+  Writes writes = {{"id", cluster_id},
                    {"generation", random_hex(16)},
                    {"record", without_revision({.primary = voters.front(), .voters = voters})},
-                   {"note", note}},
-                  0);
+                   {"note", note},
+                   {"placement", nullptr},
+                   {"objector", nullptr}};
+  for (const std::string& founder : settings_.first_voters) {
+    writes[std::string(kFounders) + founder] = nullptr;
+  }
+  return transact(writes, revision);
 }
 
 RegistryContents Registry::enrol(const Member& member) {
@@ -181,7 +173,8 @@ RegistryContents Registry::transact(const Writes& writes, std::optional<std::uin
     body["success"].push_back(std::move(read));
   }
   try {
-    RegistryContents contents = parse_responses(post(body).at("responses"), prefix_.size());
+    RegistryContents contents =
+        parse_responses(client_.transact(body).at("responses"), prefix_.size());
     generation_ = generation_.empty() ? contents.generation : generation_;
     const Names& voters = contents.state.record.voters;
     const bool other_voters = std::exchange(voters_, voters) != voters;
@@ -218,32 +211,17 @@ Registry::Entry Registry::swap_key(const std::string& name, const std::optional<
         {{"request_put", {{"key", key}, {"value", absl::Base64Escape(change->value)}}}});
   }
   body["success"].push_back(read);
-  const json range = post(body).at("responses").back().at("response_range");
-  if (!range.contains("kvs")) {
-    return {};
+  const json range = client_.transact(body).at("responses").back().at("response_range");
+  Entry entry;
+  if (range.contains("kvs")) {
+    const json& found = range["kvs"].at(0);
+    entry = {decode(found.at("value")), std::stoull(found.at("mod_revision").get<std::string>())};
   }
-  const json& found = range["kvs"].at(0);
-  return {decode(found.at("value")), std::stoull(found.at("mod_revision").get<std::string>())};
-}
-
-// Stays with an endpoint for as long as it answers. Every transaction here is safe to repeat.
-json Registry::post(const json& body) {
-  std::string problem;
-  for (std::size_t tried = 0; tried < settings_.etcd.size(); ++tried) {
-    const std::string& url = settings_.etcd[endpoint_];
-    if (!client_) {
-      client_ = client_of(url, settings_.etcd_tls);
-    }
-    const httplib::Result result = client_->Post("/v3/kv/txn", body.dump(), "application/json");
-    if (result && result->status == 200) {
-      return json::parse(result->body);
-    }
-    problem = result ? fmt::format("etcd at {} answered {}", url, result->body)
-                     : fmt::format("etcd at {} {}", url, describe(result.error()));
-    client_.reset();
-    endpoint_ = (endpoint_ + 1) % settings_.etcd.size();
+  if (entry.revision < revisions_[name]) {
+    throw RegistryError(fmt::format("etcd has gone back to an older {}", name));
   }
-  throw RegistryError(problem);
+  revisions_[name] = entry.revision;
+  return entry;
 }
 
 }  // namespace baton::cluster

@@ -53,14 +53,15 @@ Context new_context(int oldest_version) {
   return context;
 }
 
+void require(bool worked, const std::filesystem::path& file) {
+  if (!worked) {
+    throw SqlError(sqlstate::kConfigFileError, "cannot use {} for TLS: {}", file.string(),
+                   take_error());
+  }
+}
+
 Context load_identity(const TlsFiles& files) {
   Context context = new_context(TLS1_2_VERSION);
-  const auto require = [](bool worked, const std::filesystem::path& file) {
-    if (!worked) {
-      throw SqlError(sqlstate::kConfigFileError, "cannot use {} for TLS: {}", file.string(),
-                     take_error());
-    }
-  };
   SSL_CTX_set_max_send_fragment(context.get(), kClientRecordBytes);
   // Without this, a key with a passphrase would make the node ask at the terminal.
   SSL_CTX_set_default_passwd_cb(context.get(), [](char*, int, int, void*) { return 0; });
@@ -161,6 +162,21 @@ std::unique_ptr<TlsSession> TlsSession::with_shared_secret(Role role, std::strin
   // A server may ignore the key and show a certificate instead. We trust no authority, so it fails.
   if (role == Role::kClient) {
     SSL_set_verify(session->ssl_.get(), SSL_VERIFY_PEER, nullptr);
+  }
+  return session;
+}
+
+std::unique_ptr<TlsSession> TlsSession::with_server(const std::string& host,
+                                                    const TlsFiles& files) {
+  const Context context = load_identity(files);
+  require(SSL_CTX_load_verify_file(context.get(), files.authority.c_str()) == 1, files.authority);
+  auto session = std::make_unique<TlsSession>(*context, Role::kClient);
+  SSL* ssl = session->ssl_.get();
+  SSL_set_verify(ssl, SSL_VERIFY_PEER, nullptr);
+  const bool is_number = X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(ssl), host.c_str()) == 1;
+  if (!is_number &&
+      (SSL_set1_host(ssl, host.c_str()) != 1 || SSL_set_tlsext_host_name(ssl, host.c_str()) != 1)) {
+    throw tls_failure();
   }
   return session;
 }

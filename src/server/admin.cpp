@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "cluster/call.h"
 #include "cluster/folder.h"
+#include "cluster/protocol/quorum.h"
 #include "cluster/registry.h"
 
 namespace baton::server {
@@ -54,9 +55,13 @@ cluster::Registry registry_of(const Config& config) {
   return cluster::Registry(*config.cluster);
 }
 
-cluster::RegistryContents read_registry(const Config& config) {
+// Nodes enrol even in an etcd that has no record, and can then say what they are waiting for.
+enum class Need : bool { kMembers, kRecord };
+
+cluster::RegistryContents read_registry(const Config& config, Need need = Need::kRecord) {
   cluster::RegistryContents contents = registry_of(config).read();
-  if (contents.cluster_id.empty()) {
+  if (need == Need::kRecord ? contents.cluster_id.empty()
+                            : contents.members.empty() && contents.cluster_id.empty()) {
     throw refusal("etcd does not know cluster \"{}\"", config.cluster->name);
   }
   for (const std::string& voter : contents.state.record.voters) {
@@ -74,8 +79,10 @@ bool takes_writes(const NodeStatus& status) { return status.role == "primary" &&
 std::string await_primary_after(const Config& config, Epoch epoch, Duration election_limit) {
   const Deadline start = Clock::now();
   while (true) {
-    const NodeStatus primary = status_of_primary(config, read_registry(config));
-    if (primary.epoch > epoch && takes_writes(primary)) {
+    const cluster::RegistryContents contents = read_registry(config);
+    const NodeStatus primary = status_of_primary(config, contents);
+    if (primary.epoch > epoch && primary.epoch == contents.state.record.epoch &&
+        takes_writes(primary)) {
       return primary.name;
     }
     if (Clock::now() - start > (primary.epoch > epoch ? kOpeningLimit : election_limit)) {
@@ -86,18 +93,40 @@ std::string await_primary_after(const Config& config, Epoch epoch, Duration elec
   }
 }
 
-void recreate_record(const Config& config, const cluster::Names& voters) {
+void recreate_record(const Config& config, const cluster::Names& voters,
+                     cluster::Registry& registry, std::uint64_t revision) {
   const std::size_t wanted = config.cluster->first_voters.size();
   if (std::set(voters.begin(), voters.end()).size() != wanted || voters.size() != wanted) {
-    throw refusal("etcd does not know cluster \"{}\": name all {} of its last voters",
+    throw refusal("etcd has lost the record of cluster \"{}\": name all {} of its last voters",
                   config.cluster->name, wanted);
+  }
+  for (const NodeStatus& node : query_cluster(config)) {
+    if (node.serving && (node.role == "primary" || node.role == "sync") &&
+        !cluster::contains(voters, node.name)) {
+      throw refusal("{} is running as a voter, so it must be among those named", node.name);
+    }
   }
   const std::string id = cluster::Folder::read_cluster_id(config.data_dir, config.cluster->name);
   if (id.empty()) {
-    throw refusal("etcd does not know cluster \"{}\", and nor does {}: use a node that has data",
-                  config.cluster->name, config.data_dir.string());
+    throw refusal(
+        "etcd has lost the record of cluster \"{}\", and {} is new: use a node that has data",
+        config.cluster->name, config.data_dir.string());
   }
-  registry_of(config).recreate(id, voters);
+  registry.recreate(id, voters, revision);
+}
+
+// To say who the voters were is not to vouch for their disks.
+void await_election_or_doubt(const Config& config) {
+  for (const Deadline end = after(kOpeningLimit); Clock::now() < end;) {
+    const cluster::RegistryContents contents = read_registry(config);
+    if (contents.state.record.epoch != Epoch{}) {
+      return;
+    }
+    if (status_of_primary(config, contents).detail == cluster::kTwoDisksLost) {
+      throw refusal("the record is made again, but {}", cluster::kTwoDisksLost);
+    }
+    std::this_thread::sleep_for(20ms);
+  }
 }
 
 }  // namespace
@@ -117,7 +146,7 @@ std::vector<NodeStatus> query_cluster(const Config& config) {
     return {query_node(config)};
   }
   std::vector<std::shared_future<NodeStatus>> answers;
-  for (const auto& [name, member] : read_registry(config).members) {
+  for (const auto& [name, member] : read_registry(config, Need::kMembers).members) {
     if (answers.size() >= kNodesAskedAtOnce) {
       answers[answers.size() - kNodesAskedAtOnce].wait();
     }
@@ -147,9 +176,12 @@ std::string switchover(const Config& config, const std::string& target) {
 }
 
 std::string recover(const Config& config, const std::vector<std::string>& vouched) {
-  if (registry_of(config).read().cluster_id.empty()) {
-    recreate_record(config, vouched);
-    return await_primary_after(config, Epoch{}, kOpeningLimit);
+  cluster::Registry registry = registry_of(config);
+  const std::uint64_t revision = registry.read().state.record.revision;
+  if (revision == 0 || std::ranges::any_of(query_cluster(config), &NodeStatus::record_went_back)) {
+    recreate_record(config, vouched, registry, revision);
+    await_election_or_doubt(config);
+    return await_primary_after(config, Epoch{}, kAnswerLimit);
   }
   const cluster::RegistryContents contents = read_registry(config);
   const cluster::Record& record = contents.state.record;

@@ -23,8 +23,8 @@ std::string switchover(const Config& config, const std::string& target);
 
 // Opens a cluster that cannot prove that it has every saved commit, from a log at least as good as
 // the named voters'. They and a majority of voters must be running, if only on empty disks. Commits
-// that none of them holds are lost. If etcd has lost the cluster, `vouched` must name all of
-// its last voters. Returns the new primary's name.
+// that none of them holds are lost. If etcd has lost the record or gone back to an old one,
+// `vouched` must name all of its last voters. Returns the new primary's name.
 std::string recover(const Config& config, const std::vector<std::string>& vouched);
 
 // Takes a node that is gone for good off the list of members. It must be down and not a voter. If

@@ -2,7 +2,6 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
-#include <absl/strings/strip.h>
 #include <toml++/toml.h>
 
 #include <algorithm>
@@ -13,6 +12,7 @@
 #include <sstream>
 
 #include "base/error.h"
+#include "cluster/etcd_client.h"
 #include "cluster/private_file.h"
 #include "runtime/socket.h"
 #include "sql/session/settings.h"
@@ -109,7 +109,7 @@ class TableReader {
     std::optional<TableReader> inner;
     take(key, "a table", [&](const toml::node& node) {
       if (node.is_table()) {
-        inner.emplace(*node.as_table(), fmt::format("{}.", key));
+        inner.emplace(*node.as_table(), fmt::format("{}{}.", prefix_, key));
       }
       return inner.has_value();
     });
@@ -142,18 +142,9 @@ void require_name(std::string_view name, std::string_view key) {
           "a name of 1 to 63 letters, digits, hyphens and underscores");
 }
 
-struct Url {
-  bool encrypted;
-  runtime::Address address;
-};
-
-std::optional<Url> parse_url(absl::string_view text) {
-  const bool encrypted = absl::ConsumePrefix(&text, "https://");
-  if (!encrypted && !absl::ConsumePrefix(&text, "http://")) {
-    return std::nullopt;
-  }
-  const auto address = runtime::Address::parse({text.data(), text.size()});
-  return address ? std::optional<Url>({encrypted, *address}) : std::nullopt;
+runtime::TlsFiles etcd_files(const Config& config) {
+  const runtime::TlsFiles& own = config.cluster->etcd_tls;
+  return own.certificate.empty() ? config.tls.value_or(runtime::TlsFiles{}) : own;
 }
 
 // Nothing leaves the machine unencrypted, unless the file says `tls = false`.
@@ -166,10 +157,10 @@ void validate_encryption(const Config& config) {
           "given when \"host\" is beyond loopback. Add a [tls] table, as `baton init` does, or "
           "set tls = false on a private network");
   for (const std::string& text : config.cluster.value_or(cluster::Settings{}).etcd) {
-    const Url url = *parse_url(text);
+    const cluster::Endpoint url = *cluster::Endpoint::parse(text);
     require(url.encrypted || config.trusts_network || url.address.is_loopback(), "cluster.etcd",
             "https addresses beyond loopback, unless tls = false");
-    require(!url.encrypted || (config.tls && !config.tls->authority.empty()), "tls.authority",
+    require(!url.encrypted || !etcd_files(config).authority.empty(), "tls.authority",
             "the certificate that signed etcd's, since etcd has an https address");
   }
 }
@@ -178,7 +169,9 @@ void validate_cluster(const cluster::Settings& settings) {
   require_name(settings.name, "cluster.name");
   require(settings.secret.text.size() >= kLeastSecretLength, "cluster.secret",
           "at least 16 characters long");
-  const auto is_url = [](const std::string& url) { return parse_url(url).has_value(); };
+  const auto is_url = [](const std::string& url) {
+    return cluster::Endpoint::parse(url).has_value();
+  };
   require(!settings.etcd.empty() && std::ranges::all_of(settings.etcd, is_url), "cluster.etcd",
           "a list of addresses such as \"https://10.0.0.1:2379\"");
   const std::set<std::string> voters(settings.first_voters.begin(), settings.first_voters.end());
@@ -187,6 +180,18 @@ void validate_cluster(const cluster::Settings& settings) {
   for (const std::string& voter : voters) {
     require_name(voter, "cluster.first_voters");
   }
+}
+
+std::optional<runtime::TlsFiles> read_tls_files(TableReader& outer, std::string_view key,
+                                                const fs::path& folder) {
+  std::optional<runtime::TlsFiles> files;
+  if (auto inner = outer.table(key)) {
+    inner->path("certificate", files.emplace().certificate, folder);
+    inner->path("key", files->key, folder);
+    inner->path("authority", files->authority, folder);
+    inner->refuse_the_rest();
+  }
+  return files;
 }
 
 Config from_toml(toml::table table, const fs::path& folder) {
@@ -212,20 +217,19 @@ Config from_toml(toml::table table, const fs::path& folder) {
   top.text("password_verifier", config.password_verifier);
   top.flag("page_server", config.page_server);
   config.trusts_network = top.is_false("tls");
-  if (auto inner = top.table("tls")) {
-    runtime::TlsFiles& files = config.tls.emplace();
-    inner->path("certificate", files.certificate, folder);
-    inner->path("key", files.key, folder);
-    inner->path("authority", files.authority, folder);
-    inner->refuse_the_rest();
-  }
+  config.tls = read_tls_files(top, "tls", folder);
   if (auto inner = top.table("cluster")) {
     require(named, "name", "given, above [cluster], for a node of a cluster");
     cluster::Settings& settings = config.cluster.emplace();
     inner->text("name", settings.name);
     inner->text("secret", settings.secret.text);
     settings.secret.encrypts = config.tls.has_value();
-    settings.etcd_tls = config.tls.value_or(runtime::TlsFiles{});
+    if (const auto files = read_tls_files(*inner, "etcd_tls", folder)) {
+      require(!files->certificate.empty() && !files->key.empty() && !files->authority.empty(),
+              "cluster.etcd_tls", "a table with certificate, key and authority");
+      settings.etcd_tls = *files;
+    }
+    settings.etcd_tls = etcd_files(config);
     inner->list("etcd", settings.etcd);
     inner->list("first_voters", settings.first_voters);
     inner->number("page_copies", settings.page_copies, 8U);
@@ -234,6 +238,12 @@ Config from_toml(toml::table table, const fs::path& folder) {
   top.refuse_the_rest();
   validate(config);
   return config;
+}
+
+toml::table to_toml(const runtime::TlsFiles& files, const fs::path& file) {
+  return toml::table{{"certificate", seen_from(file, files.certificate)},
+                     {"key", seen_from(file, files.key)},
+                     {"authority", seen_from(file, files.authority)}};
 }
 
 toml::array to_toml(const std::vector<std::string>& items) {
@@ -331,9 +341,7 @@ void write_config(const Config& config, const fs::path& file) {
                     {"database", config.database},
                     {"password_verifier", config.password_verifier}};
   if (const auto& files = config.tls) {
-    table.insert("tls", toml::table{{"certificate", seen_from(file, files->certificate)},
-                                    {"key", seen_from(file, files->key)},
-                                    {"authority", seen_from(file, files->authority)}});
+    table.insert("tls", to_toml(*files, file));
   } else if (config.trusts_network) {
     table.insert("tls", false);
   }
@@ -343,6 +351,9 @@ void write_config(const Config& config, const fs::path& file) {
                                         {"etcd", to_toml(settings->etcd)},
                                         {"first_voters", to_toml(settings->first_voters)},
                                         {"page_copies", settings->page_copies}});
+    if (etcd_files(config).certificate != config.tls.value_or(runtime::TlsFiles{}).certificate) {
+      table["cluster"].as_table()->insert("etcd_tls", to_toml(settings->etcd_tls, file));
+    }
   }
   if (config.page_server) {
     table.insert("page_server", true);

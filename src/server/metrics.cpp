@@ -45,6 +45,8 @@ void add_role(Families& to, const cluster::NodeStatus& node) {
                                                                  {"role", node.role}};
   to.gauge("serving", "1 if it answers SQL, and as a primary takes writes.", node.serving);
   to.gauge("trusted", "1 if it has caught up since it started.", node.trusted);
+  to.gauge("unprotected", "1 if it knows that a failover would not work.",
+           !node.unprotected.empty());
   to.gauge("epoch", "Rises with every start of a primary.", raw(node.epoch));
 }
 

@@ -53,7 +53,10 @@ HttpResponse Monitor::answer(const HttpRequest& request) {
     return health(status.serving && (status.role == "sync" || status.role == "replica") &&
                   !status.upstream.empty());
   }
-  return {404, "try /metrics, /health, /health/primary, /health/replica or /health/live\n"};
+  if (path == "/health/failover") {
+    return health(read().status.unprotected.empty());
+  }
+  return {404, "try /metrics, /health, or /health/ and primary, replica, failover or live\n"};
 }
 
 }  // namespace baton::server

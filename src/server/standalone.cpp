@@ -17,7 +17,8 @@ Standalone::Standalone(const Config& config, const txn::StoreOptions& options, c
                 .port = config.port,
                 .pid = ::getpid(),
                 .trusted = true,
-                .serving = true} {
+                .serving = true,
+                .unprotected = "this node is standalone"} {
   if (folder_.cluster_id().empty()) {
     folder_.bind(random_hex(16));
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <ctime>
 
 #include "base/clock.h"
 #include "runtime/sync.h"
@@ -11,6 +12,13 @@ namespace baton::txn {
 // paused and deposed finds it run out, and so does not answer from a stale snapshot. Thread-safe.
 class ReadLease {
  public:
+  // A lease's times are on this clock. Unlike Clock, it goes on while the machine is suspended.
+  static Deadline now() {
+    timespec time{};
+    clock_gettime(CLOCK_BOOTTIME, &time);
+    return Deadline(std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec));
+  }
+
   void set(Deadline until) {
     until_ = until;
     renewals_.advance(renewals_.value() + 1);
@@ -20,7 +28,7 @@ class ReadLease {
   void await() {
     while (until_.load() != kNever) {
       const std::uint64_t seen = renewals_.value();
-      if (Clock::now() < until_.load()) {
+      if (now() < until_.load()) {
         return;
       }
       renewals_.wait(seen + 1, kNever, runtime::Interruptible::kYes);

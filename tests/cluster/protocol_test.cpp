@@ -81,6 +81,13 @@ TEST_P(Failover, APrimaryThatHearsNobodyIsReplacedWithinThreeSeconds) {
   EXPECT_FALSE(n0.process->orders.serve);
 }
 
+TEST_P(Failover, AFirewallThatRejectsDoesNotCutThePromisesShort) {
+  world.cuts_reject = true;
+  world.cuts = {{"n1", "n0"}, {"n2", "n0"}, {"n0", "n1"}, {"n0", "n2"}, {"n0", "etcd"}};
+  EXPECT_TRUE(resumes_within(1s));
+  world.run_for(1s);
+}
+
 TEST_P(Failover, APrimaryWithAHungDiskIsReplaced) {
   n0.disk_hung_until = world.now + 1h;
   EXPECT_TRUE(resumes_within(kStallLimit + 1s));
@@ -259,6 +266,28 @@ TEST_P(Failover, AnEtcdThatWasRestoredFromABackupIsRefused) {
   std::ranges::for_each(world.machines, [&](Machine& machine) { world.start(machine); });
   EXPECT_FALSE(resumes_within(20s));
   EXPECT_THAT(obstacle(n0), HasSubstr("older than the logs"));
+}
+
+TEST_P(Failover, EveryNodeNoticesAnEtcdThatIsRestoredWhileItRuns) {
+  const RegistryState backup = world.etcd;
+  restart(n0);
+  ASSERT_TRUE(resumes_within(3s));
+  EXPECT_TRUE(keeps_saving_for(3s));
+  const auto notices = [](const Machine& each) {
+    return each.process->protocol.record_went_back();
+  };
+  EXPECT_TRUE(std::ranges::none_of(world.machines, notices));
+  world.etcd = backup;
+  world.run_for(3s);
+  EXPECT_TRUE(std::ranges::all_of(world.machines, notices));
+}
+
+TEST_P(Failover, ThePrimarySaysWhichVoterAnElectionWouldLack) {
+  world.run_for(1s);
+  EXPECT_EQ(n0.process->protocol.weakness(), "");
+  world.kill(n1);
+  world.run_for(1s);
+  EXPECT_THAT(n0.process->protocol.weakness(), HasSubstr("n1"));
 }
 
 TEST_P(Failover, ADeadVoterIsReplacedAndItsSuccessorCanVote) {

@@ -157,6 +157,7 @@ class Storm {
 
   void cut(const Machine& machine) {
     ++counts_["partitions"];
+    world_.cuts_reject = world_.chance(0.5);
     Names others = {"etcd"};
     std::ranges::transform(world_.machines, std::back_inserter(others), &Machine::name);
     const double share = world_.chance(0.5) ? 1 : 0.4;

@@ -5,11 +5,11 @@ import os
 import random
 import shutil
 import signal
+import subprocess
+import sys
 import time
-import tomllib
-import urllib.request
+from pathlib import Path
 
-import psutil
 import psycopg
 import pytest
 from harness import is_running, paused, wait_until
@@ -82,6 +82,35 @@ def test_a_paused_primary_wakes_to_answer_nothing_stale_and_rejoins(four_nodes):
     assert cluster.rows("SELECT value, pg_is_in_recovery() FROM flag", 0) == [(1, True)]
 
 
+def test_a_primary_whose_machine_was_suspended_answers_nothing_stale(cluster, tmp_path):
+    """It wakes alone, with a monotonic clock that has missed its sleep."""
+    missed = tmp_path / "missed"
+    missed.write_bytes(bytes(8))
+    subprocess.run(["cc", "-shared", "-fPIC", f'-DMISSED="{missed}"', "-o", tmp_path / "clock.so",
+                    Path(__file__).with_name("suspended_clock.c")], check=True)
+    cluster.psql("CREATE TABLE flag (value int); INSERT INTO flag VALUES (0)")
+    cluster.kill(2)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(tmp_path / "clock.so"))
+        sleeper = cluster.start_node(2)
+    cluster.wait_until_all_serve()
+    wait_until(lambda: subprocess.run([cluster.program, "switchover", "--dir", cluster.folder,
+                                       "--to=node2"]).returncode == 0, "node 2 is the primary")
+    cluster.wait_until_all_serve()
+    others = [node["pid"] for node in cluster.status()[:2]] + [cluster.etcd().pid]
+    with cluster.connect(2) as stale, contextlib.ExitStack() as alone:
+        stale.execute("SET statement_timeout = 100")
+        began = time.monotonic_ns()
+        with paused(sleeper.pid):
+            cluster.psql("UPDATE flag SET value = 1", node=cluster.primary())
+            for pid in others:
+                alone.enter_context(paused(pid))
+            with missed.open("r+b") as file:
+                file.write((time.monotonic_ns() - began).to_bytes(8, sys.byteorder))
+        with pytest.raises(psycopg.OperationalError):
+            stale.execute("SELECT value FROM flag")
+
+
 @pytest.mark.sanitize
 def test_switchovers_go_where_they_are_told(four_nodes, baton):
     cluster = four_nodes
@@ -133,10 +162,8 @@ def test_only_a_replica_that_is_down_can_be_forgotten(start_cluster, baton):
 
 def test_commits_do_not_need_etcd_but_a_failover_waits_for_it(four_nodes):
     cluster = four_nodes
-    up = psutil.Process(cluster.status()[0]["pid"]).parent()
-    etcd, = (child for child in up.children() if child.name() == "etcd")
     with Payers(cluster, ACCOUNTS) as payers:
-        with paused(etcd.pid):
+        with paused(cluster.etcd().pid):
             payers.wait_for(500)
             cluster.kill(0)
             log = cluster.folder / "node1.log"
@@ -180,23 +207,6 @@ def test_two_empty_disks_keep_the_cluster_shut_until_an_operator_recovers_it(fou
     payers.check()
 
 
-def test_recover_makes_the_record_again_when_etcd_has_lost_it(cluster, baton):
-    cluster.psql("CREATE TABLE marks (n int); INSERT INTO marks VALUES (1)")
-    epoch = cluster.status()[0]["epoch"]
-    etcd, = tomllib.loads((cluster.folder / "node0.toml").read_text())["cluster"]["etcd"]
-    everything = b'{"key": "AA==", "range_end": "AA=="}'
-    with urllib.request.urlopen(f"{etcd}/v3/kv/deleterange", everything):
-        cluster.psql("INSERT INTO marks VALUES (2)")
-    cluster.kill(0, 1, 2)
-    start(cluster, 0, 1, 2)
-    wait_for_refusal(cluster, 0, "etcd does not know this cluster")
-    recover = ("recover", "--dir", cluster.folder, "--trust")
-    assert "name all 3" in baton(*recover, "node0").stderr
-    assert baton(*recover, "node0,node1,node2").returncode == 0
-    assert cluster.rows("SELECT sum(n) FROM marks") == [(3,)]
-    assert cluster.status()[0]["epoch"] > epoch
-
-
 def test_a_folder_that_cannot_be_opened_is_replaced(cluster):
     cluster.psql("CREATE TABLE marks (n int); INSERT INTO marks VALUES (1)")
     cluster.kill(1)
@@ -224,6 +234,7 @@ def test_with_one_replica_both_nodes_are_needed(start_cluster):
     wait_for_refusal(cluster, 0, "cannot save commits")
     start(cluster, 1)
     cluster.wait_until_all_serve()
+    assert all("only two voters" in node["unprotected"] for node in cluster.status())
     cluster.psql("INSERT INTO marks VALUES (2)")
     assert cluster.rows("SELECT sum(n) FROM marks") == [(3,)]
 

@@ -4,15 +4,13 @@ import os
 import shutil
 import signal
 
-import psutil
 from harness import wait_until
 
 
 def test_a_new_node_that_is_killed_before_etcd_answers_starts_again(cluster):
     cluster.kill(2)
     shutil.rmtree(cluster.folder / "node2")
-    etcd, = (child for child in psutil.Process(cluster.process.pid).children()
-             if child.name() == "etcd")
+    etcd = cluster.etcd()
     os.kill(etcd.pid, signal.SIGSTOP)
     try:
         cluster.start_node(2)

@@ -21,20 +21,22 @@ DIGEST = "SELECT count(*), sum(balance * id) FROM accounts"
 
 @pytest.fixture
 def cluster(start_cluster):
-    cluster = start_cluster(memory="32MB", options=[f"--page-servers={len(SERVERS)}"])
+    cluster = start_cluster(memory="32MB",
+                            options=[f"--page-servers={len(SERVERS)}", "--page-copies=2"])
     cluster.load_night(ACCOUNTS)
     wait_until_placed(cluster, SERVERS)
     return cluster
 
 
-def wait_until_placed(cluster, servers):
-    """Those servers hold two copies of each shard between them, in even shares."""
+def wait_until_placed(cluster, servers, wanted=2):
+    """Those servers hold that many copies of each shard between them, in even shares."""
     def placed():
         assert not cluster.bug_reports()
         status = cluster.status()
         shares = [status[server]["shards"] for server in servers]
         copies = collections.Counter(shard for share in shares for shard in share)
-        return (list(copies.values()) == [2] * 64 and all(status[s]["serving"] for s in servers)
+        return (list(copies.values()) == [wanted] * 64
+                and all(status[s]["serving"] for s in servers)
                 and max(map(len, shares)) - min(map(len, shares)) <= 1)
     wait_until(placed, f"the shards are spread over {servers}")
 
@@ -172,6 +174,14 @@ def test_the_whole_cluster_is_killed_and_comes_back(cluster):
             cluster.start_node(node)
         payers.wait_for(200)
     payers.check()
+
+
+def test_three_servers_keep_three_copies_so_any_two_may_be_lost(start_cluster):
+    cluster = start_cluster(memory="32MB", options=[f"--page-servers={len(SERVERS)}"])
+    cluster.load_night(ACCOUNTS)
+    wait_until_placed(cluster, SERVERS, wanted=3)
+    cluster.kill(*SERVERS[:2])
+    cluster.check_night()
 
 
 def test_init_makes_page_servers_of_the_nodes_that_are_named(baton, tmp_path):

@@ -69,6 +69,12 @@ class LocalCluster(BatonUp):
     def address(self, node=None):
         return Node("127.0.0.1", self.port + (self.primary() if node is None else node))
 
+    def etcd(self):
+        """The process that `baton up` started."""
+        etcd, = (child for child in psutil.Process(self.process.pid).children()
+                 if child.name() == "etcd")
+        return etcd
+
     def with_role(self, role):
         return [number for number, node in enumerate(self.status())
                 if node["role"] == role and node["serving"]]

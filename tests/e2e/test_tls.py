@@ -1,7 +1,6 @@
 """Encrypted clusters as stock clients see them, and a deployment made by `baton init`."""
 
 import contextlib
-import json
 import os
 import signal
 import socket
@@ -13,7 +12,6 @@ from pathlib import Path
 import psutil
 import psycopg
 import pytest
-from driver.processes import free_ports, run
 from harness import wait_until
 
 SSL_REQUEST = struct.pack("!ii", 8, 80877103)
@@ -91,59 +89,9 @@ def test_no_record_is_larger_than_libpq_has_room_for(start_cluster):
         assert len(client.recv(20_000)) == 8192
 
 
-class Deployment:
-    """Follows docs/deployment.md, with a loopback address standing in for each machine."""
-
-    def __init__(self, program, folder, stack):
-        self.program, self.folder, self.stack = program, folder, stack
-        self.port = free_ports(5)
-        self.hosts = {}
-        self.nodes = {}
-
-    def init(self, *numbers):
-        hosts = {f"db{number}": f"127.0.0.{number}" for number in numbers}
-        self.hosts.update(hosts)
-        run([self.program, "init", "--dir", self.folder, f"--port={self.port}", "--memory=64MB",
-             f"--etcd-port={self.port + 3}", "--data-dir=data", *map("=".join, hosts.items())])
-
-    def spawn(self, name, command, env=None):
-        with open(self.folder.parent / f"{name}.log", "a") as log:
-            process = subprocess.Popen(command, env=env, stdout=log, stderr=log)
-        self.stack.callback(process.wait)
-        self.stack.callback(process.kill)
-        return process
-
-    def config(self, name):
-        return self.folder / name / "baton/baton.toml"
-
-    def start(self, name):
-        etcd = self.folder / name / "etcd"
-        if etcd.exists():
-            text = (etcd / "etcd.env").read_text().replace("/etc/etcd", str(etcd))
-            lines = text.replace("/var/lib/etcd", str(etcd)).splitlines()
-            self.spawn(f"etcd-{name}", ["etcd"],
-                       {**os.environ, **dict(line.split("=", 1) for line in lines)})
-        self.nodes[name] = self.spawn(name, [self.program, "serve", "--config", self.config(name)])
-
-    def serving(self):
-        status = subprocess.run([self.program, "status", "--json", "--config", self.config("db1")],
-                                capture_output=True)
-        nodes = json.loads(status.stdout)["nodes"] if status.returncode == 0 else []
-        return [node["name"] for node in nodes if node["serving"]]
-
-    def psql(self, sql, *arguments):
-        return run(["bash", "-c", '. "$0" && psql -XAtq "$@"', self.folder / "env", "-c", sql,
-                    *arguments])
-
-    def certificate(self, name):
-        with start_tls(self.hosts[name], self.port, self.folder / "ca.crt") as client:
-            return client.getpeercert()["serialNumber"]
-
-
-@pytest.fixture
-def deployment(build, tmp_path):
-    with contextlib.ExitStack() as stack:
-        yield Deployment(build / "baton", tmp_path / "deployment", stack)
+def certificate(deployment, name):
+    with start_tls(deployment.hosts[name], deployment.port, deployment.folder / "ca.crt") as client:
+        return client.getpeercert()["serialNumber"]
 
 
 def test_a_deployment_starts_grows_renews_and_keeps_its_secrets(deployment, tmp_path):
@@ -153,11 +101,11 @@ def test_a_deployment_starts_grows_renews_and_keeps_its_secrets(deployment, tmp_
     wait_until(lambda: len(deployment.serving()) == 3, "the voters serve")
     deployment.psql("CREATE TABLE t AS SELECT 7 AS n")
 
-    before = deployment.certificate("db1")
+    before = certificate(deployment, "db1")
     deployment.init(1, 4)
     deployment.start("db4")
     deployment.nodes["db1"].send_signal(signal.SIGHUP)
-    wait_until(lambda: deployment.certificate("db1") != before, "db1 shows its new certificate")
+    wait_until(lambda: certificate(deployment, "db1") != before, "db1 shows its new certificate")
     wait_until(lambda: "db4" in deployment.serving(), "the new node serves")
     assert deployment.psql("TABLE t", "host=127.0.0.4 target_session_attrs=any") == "7\n"
 
@@ -174,6 +122,7 @@ def test_a_deployment_starts_grows_renews_and_keeps_its_secrets(deployment, tmp_
     seen = "".join(log.read_text() for log in tmp_path.glob("*.log"))
     seen += str([process.cmdline() for process in psutil.Process().children()])
     assert not [secret for secret in secrets if secret in seen]
+    assert "ignoring common name" not in seen
     assert not [path for path in [deployment.folder, *deployment.folder.glob("*/*/*")]
                 if path.stat().st_mode & 0o077]
 

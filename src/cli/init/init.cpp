@@ -23,7 +23,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::size_t kVoters = 3;
-constexpr unsigned kDefaultPageCopies = 2;
 constexpr const char* kConfigFile = "baton/baton.toml";
 
 struct Machine {
@@ -113,6 +112,9 @@ server::Config config_of(const Machine& machine, server::Config like, const fs::
   like.host = machine.host;
   like.page_server = machine.page_server;
   like.tls = kIssuedFiles;
+  if (like.cluster) {
+    like.cluster->etcd_tls = kIssuedFiles;
+  }
   server::validate(like);
   if (const auto host = fs::exists(file) ? server::read_config(file).host : machine.host;
       host != machine.host) {
@@ -122,7 +124,8 @@ server::Config config_of(const Machine& machine, server::Config like, const fs::
   return like;
 }
 
-// In the form that Debian's etcd service reads. etcd listens only on a numeric address.
+// In the form that Debian's etcd service reads. etcd listens only on a numeric address. Its
+// leader may die with the primary, so it must elect another well within a failover's one second.
 std::string etcd_settings(const InitOptions& options, const Machine& self,
                           std::span<const Machine> members) {
   std::vector<std::string> peers;
@@ -134,7 +137,8 @@ std::string etcd_settings(const InitOptions& options, const Machine& self,
       "ETCD_NAME={0}\nETCD_DATA_DIR=/var/lib/etcd/{1}\nETCD_INITIAL_CLUSTER_TOKEN={1}\n"
       "ETCD_INITIAL_CLUSTER={2}\nETCD_LISTEN_CLIENT_URLS={3}\nETCD_ADVERTISE_CLIENT_URLS={4}\n"
       "ETCD_LISTEN_PEER_URLS={5}\nETCD_INITIAL_ADVERTISE_PEER_URLS={6}\n"
-      "ETCD_AUTO_COMPACTION_RETENTION=10m\n",
+      "ETCD_AUTO_COMPACTION_RETENTION=10m\n"
+      "ETCD_HEARTBEAT_INTERVAL=25\nETCD_ELECTION_TIMEOUT=250\nETCD_PRE_VOTE=true\n",
       self.name, options.name, fmt::join(peers, ","), url(listen_on, options.etcd_port),
       url(self.host, options.etcd_port), url(listen_on, options.etcd_port + 1),
       url(self.host, options.etcd_port + 1));

@@ -3,7 +3,8 @@
 //   env            what a client needs, as shell exports
 //   node<i>.toml   node i's settings, beside node<i>/ with its data and node<i>.log
 //   etcd/          etcd's data, beside etcd.log
-//   ca.*, node.*   with --tls, an authority and the certificate that all of them use
+//   etcd-keys/     the certificate without which etcd lets nobody in, and its authority
+//   ca.*, node.*   with --tls, an authority and the certificate that all the nodes use
 #pragma once
 
 #include <cstdint>

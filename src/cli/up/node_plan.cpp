@@ -18,7 +18,6 @@ namespace {
 constexpr std::size_t kDefaultReplicas = 2;
 constexpr std::uint16_t kDefaultPort = 5500;  // Installing pgbench puts a PostgreSQL on 5432.
 constexpr std::size_t kVoters = 3;
-constexpr unsigned kDefaultPageCopies = 2;
 constexpr std::size_t kSecretBytes = 16;
 
 std::size_t count_page_servers(const std::vector<server::Config>& nodes) {

@@ -9,6 +9,9 @@
 
 namespace baton::cli {
 
+// Or as many as there are page servers, if that is fewer.
+inline constexpr unsigned kDefaultPageCopies = 3;
+
 // A random secret of letters and digits.
 std::string make_secret();
 

@@ -59,9 +59,7 @@ class ReservedPort {
   ReservedPort& operator=(const ReservedPort&) = delete;
   ~ReservedPort() { close(socket_); }
 
-  std::string url(bool tls) const {
-    return fmt::format("{}://127.0.0.1:{}", tls ? "https" : "http", port_);
-  }
+  std::string url() const { return fmt::format("https://127.0.0.1:{}", port_); }
 
  private:
   int socket_;
@@ -86,16 +84,16 @@ class LocalCluster {
   }
 
   void start(const cpu_set_t& primary_cores, const cpu_set_t& replica_cores) {
+    const runtime::TlsFiles etcd_keys =
+        configs_.front().cluster ? start_etcd() : runtime::TlsFiles{};
     for (std::size_t i = 0; i < configs_.size(); ++i) {
       if (configs_[i].cluster) {
-        configs_[i].cluster->etcd = {etcd_clients_.url(configs_[i].tls.has_value())};
+        configs_[i].cluster->etcd = {etcd_clients_.url()};
+        configs_[i].cluster->etcd_tls = etcd_keys;
       }
       server::write_config(configs_[i], folder_.config_file(i));
     }
     configs_ = folder_.read_configs();  // Makes their paths absolute.
-    if (configs_.front().cluster) {
-      start_etcd(configs_.front().tls);
-    }
     const std::string program = std::filesystem::read_symlink("/proc/self/exe");
     for (std::size_t i = 0; i < configs_.size(); ++i) {
       const std::string& name = configs_[i].name;
@@ -142,9 +140,16 @@ class LocalCluster {
  private:
   static bool asks_to_stop(int signal) { return signal > 0 && signal != SIGCHLD; }
 
-  void start_etcd(const std::optional<runtime::TlsFiles>& tls) {
-    const std::string clients = etcd_clients_.url(tls.has_value());
-    const std::string peers = etcd_peers_.url(tls.has_value());
+  // Every user of this machine can reach its ports, so it asks for the certificate that is
+  // returned.
+  runtime::TlsFiles start_etcd() {
+    const std::filesystem::path keys = folder_.path() / "etcd-keys";
+    make_private_folder(keys);
+    issue_certificate(keys, "127.0.0.1", keys);
+    runtime::TlsFiles tls{keys / kIssuedFiles.certificate, keys / kIssuedFiles.key,
+                          keys / kIssuedFiles.authority};
+    const std::string clients = etcd_clients_.url();
+    const std::string peers = etcd_peers_.url();
     std::vector<std::string> command = {
         "etcd", "--name=baton", "--data-dir=" + (folder_.path() / "etcd").string(),
         "--listen-client-urls=" + clients, "--advertise-client-urls=" + clients,
@@ -152,15 +157,14 @@ class LocalCluster {
         "--initial-cluster=baton=" + peers, "--auto-compaction-retention=10m",
         // A lone member has nobody to wait for.
         "--heartbeat-interval=20", "--election-timeout=200"};
-    if (tls) {
-      for (const std::string side : {"--", "--peer-"}) {
-        command.insert(command.end(), {side + "cert-file=" + tls->certificate.string(),
-                                       side + "key-file=" + tls->key.string(),
-                                       side + "trusted-ca-file=" + tls->authority.string(),
-                                       side + "client-cert-auth"});
-      }
+    for (const std::string side : {"--", "--peer-"}) {
+      command.insert(
+          command.end(),
+          {side + "cert-file=" + tls.certificate.string(), side + "key-file=" + tls.key.string(),
+           side + "trusted-ca-file=" + tls.authority.string(), side + "client-cert-auth"});
     }
     children_.emplace_back("etcd", command, folder_.path() / "etcd.log", parse_cores(""));
+    return tls;
   }
 
   const ClusterFolder folder_;

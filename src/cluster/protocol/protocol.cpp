@@ -1,5 +1,7 @@
 #include "cluster/protocol/protocol.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <tuple>
 #include <utility>
@@ -12,12 +14,16 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kLongestStep = 250ms;
+constexpr Duration kLongestSteadyStep = 50ms;
+constexpr Duration kSettlingTime = 1s;  // Before beacons slow down.
 constexpr Duration kHurriedBeaconInterval = 3ms;
 constexpr Duration kCandidacyLimit = 3s;
 constexpr Duration kVouchLifetime = 30s;
 constexpr Duration kAbstention = 1s;
 constexpr Duration kRegistryInterval = 1s;
 constexpr Duration kRegistryRetry = 100ms;
+// An etcd that is full still answers reads, so even an idle primary writes now and then.
+constexpr Duration kLongestNoteInterval = 5s;
 constexpr std::uint64_t kMostHeirBacklogBytes = 64 << 20;
 
 Vote vote_of(const Beacon& beacon, bool trusted) {
@@ -42,7 +48,12 @@ Protocol::Protocol(std::string name, Incarnation incarnation, Deadline now)
     : name_(std::move(name)),
       incarnation_(incarnation),
       last_step_(now),
-      promise_{.until = now + kPromise, .until_awake = kPromise + kLongestStep} {}
+      promise_(promise_from(now)) {}
+
+// Of the steps to come, the first began before now, and one more may be a jump.
+Protocol::Promise Protocol::promise_from(Deadline now) const {
+  return {.until = now + kPromise, .until_steady = steady_ + kPromise + 2 * kLongestSteadyStep};
+}
 
 void Protocol::on_beacon(const Beacon& beacon, Deadline now) {
   if (record_.revision == 0) {
@@ -75,29 +86,44 @@ void Protocol::hear_primary(const Beacon& beacon, Deadline now) {
     lapsed_ = beacon.lapsed;
   }
   if (beacon.lease_asked != 0) {
-    promise_ = {.holder = record_,
-                .until = now + kPromise,
-                .until_awake = awake_ + kPromise + kLongestStep,
-                .asked = beacon.lease_asked};
+    promise_ = promise_from(now);
+    promise_.holder = record_;
+    promise_.asked = beacon.lease_asked;
     vouched_.clear();
   }
 }
 
 void Protocol::on_gone(Incarnation incarnation) {
   primary_lost_ |= incarnation == record_.incarnation;
-  if (incarnation == promise_.holder.incarnation) {
-    promise_ = {};
-  }
 }
 
 void Protocol::on_registry(const std::optional<RegistryState>& state, Deadline now) {
   request_in_flight_ = false;
   last_answer_ = now;
-  last_request_failed_ = !state;
   if (state) {
+    // Every revision that we knew had been in etcd before we asked.
+    registry_went_back_ = state->record.revision < revision_asked_;
     note_ = std::max(note_, state->note);
     adopt(state->record);
   }
+  last_request_failed_ = !state || registry_went_back_;
+}
+
+std::string Protocol::weakness() const {
+  if (record_.revision == 0) {
+    return "etcd has not answered yet";
+  }
+  if (record_.voters.size() < 3) {
+    return "the cluster has only two voters, and needs both";
+  }
+  if (!tenure_) {
+    return "";
+  }
+  Names unfit = record_.voters;
+  std::erase_if(unfit, [this](const std::string& voter) {
+    return voter == name_ || (voters_.contains(voter) && can_vote(voters_.at(voter)));
+  });
+  return unfit.empty() ? "" : fmt::format("an election would need {}", fmt::join(unfit, " and "));
 }
 
 void Protocol::adopt(const Record& record) {
@@ -193,7 +219,9 @@ void Protocol::vouch(Names disks) {
 }
 
 Orders Protocol::step(const Facts& facts, Deadline now) {
-  awake_ += std::min(now - std::exchange(last_step_, now), kLongestStep);
+  const Duration elapsed = now - std::exchange(last_step_, now);
+  awake_ += std::min(elapsed, kLongestStep);
+  steady_ += std::min(elapsed, kLongestSteadyStep);
   if (tenure_ || awake_ - vouched_at_ > kVouchLifetime) {
     vouched_.clear();
   }
@@ -222,9 +250,9 @@ Orders Protocol::step(const Facts& facts, Deadline now) {
     const Duration interval = beacon_interval(facts, now);
     orders.beacon = beacon_if_due(own, interval, now);
     if (is_voter()) {
-      orders.longest_pause = interval == kQuietBeaconInterval
-                                 ? last_beacon_at_ + interval - now
-                                 : std::min(interval, kBeaconInterval / 2);
+      const Duration quiet_pause = tenure_ ? last_beacon_at_ + interval - now : interval;
+      orders.longest_pause =
+          interval == kQuietBeaconInterval ? quiet_pause : std::min(interval, kBeaconInterval / 2);
     }
   }
   orders.request = request_if_due(std::move(proposal), facts, now);
@@ -296,10 +324,10 @@ std::optional<Record> Protocol::nominate(const Beacon& own) {
   const Vote& best = best_vote(votes, record_);
   // Only a record that an operator has made anew, at epoch zero, may be behind the logs.
   if (best.tip.epoch > record_.epoch && record_.epoch != Epoch{}) {
-    obstacle_ = "the record in etcd is older than the logs; delete it and run baton recover";
+    obstacle_ = kRecordWentBack;
     return std::nullopt;
   }
-  obstacle_ = "an election is waiting for etcd";
+  obstacle_ = registry_went_back_ ? kRecordWentBack : "an election is waiting for etcd";
   return Record{.epoch = successor(std::max(record_.epoch, best.tip.epoch)),
                 .primary = best.name,
                 .incarnation = best.incarnation,
@@ -316,7 +344,7 @@ Beacon Protocol::describe(const Facts& facts, Deadline now) const {
           .stance = stance_,
           .fenced = facts.duty == duty() && awake_ >= abstain_until_,
           .trusted = facts.trusted,
-          .promised = now < promise_.until || awake_ < promise_.until_awake,
+          .promised = now < promise_.until || steady_ < promise_.until_steady,
           .tip = facts.tip,
           .replayed = facts.replayed,
           .full = facts.full,
@@ -333,13 +361,17 @@ Duration Protocol::beacon_interval(const Facts& facts, Deadline now) const {
   const bool settled = tenure_ ? stance_ == Stance::kLeading && !tenure_->switching_over()
                                : stance_ == Stance::kFollowing && facts.connected;
   const bool quiet = settled && facts.tip == last_beacon_.tip && facts.replayed == facts.tip.end;
-  return quiet && awake_ - last_change_ > kLease ? kQuietBeaconInterval : kBeaconInterval;
+  return quiet && awake_ - last_change_ > kSettlingTime ? kQuietBeaconInterval : kBeaconInterval;
 }
 
 std::optional<Beacon> Protocol::beacon_if_due(Beacon beacon, Duration interval, Deadline now) {
   const auto news = [](const Beacon& b) {
     return std::tuple(b.record.revision, b.stance, b.fenced, b.trusted, b.promised);
   };
+  // A quiet voter keeps time with its primary, so that a lease is returned while it is fresh.
+  if (interval == kQuietBeaconInterval && !tenure_) {
+    interval = beacon.lease_granted != last_beacon_.lease_granted ? Duration::zero() : 2 * interval;
+  }
   if (!is_voter() || (now < last_beacon_at_ + interval && news(beacon) == news(last_beacon_))) {
     return std::nullopt;
   }
@@ -356,7 +388,8 @@ std::optional<RegistryRequest> Protocol::request_if_due(std::optional<Record> pr
                                                         const Facts& facts, Deadline now) {
   RegistryRequest request{.revision = record_.revision, .record = std::move(proposal)};
   const Tip saved{record_.epoch, facts.saved};
-  if (tenure_ && facts.open && saved > note_) {
+  const bool probes = last_request_failed_ || now > last_noted_ + kLongestNoteInterval;
+  if (tenure_ && facts.open && (saved > note_ || (saved == note_ && probes))) {
     request.note = saved;
   }
   Duration pause = kRegistryInterval;
@@ -370,6 +403,8 @@ std::optional<RegistryRequest> Protocol::request_if_due(std::optional<Record> pr
     return std::nullopt;
   }
   request_in_flight_ = true;
+  revision_asked_ = request.revision;
+  last_noted_ = request.note ? now : last_noted_;
   return request;
 }
 

@@ -18,12 +18,16 @@
 
 namespace baton::cluster {
 
+inline constexpr const char* kRecordWentBack =
+    "the record in etcd is older than the logs or the nodes' own, as after a restore; run baton "
+    "recover";
+
 class Protocol {
  public:
   Protocol(std::string name, Incarnation incarnation, Deadline now);
 
   void on_beacon(const Beacon& beacon, Deadline now);
-  // That process is known to have ended.
+  // That process's port refuses connections. It has probably ended, but a firewall can do the same.
   void on_gone(Incarnation incarnation);
   // The answer to the last Orders::request. No other request is made until it comes.
   void on_registry(const std::optional<RegistryState>& state, Deadline now);
@@ -42,6 +46,10 @@ class Protocol {
   Stance stance() const { return stance_; }
   // Why there is no primary, if this node knows.
   const std::string& obstacle() const { return obstacle_; }
+  // Why the voters could not replace the primary now, or empty.
+  std::string weakness() const;
+  // No swap can work then, since each names the revision that it replaces.
+  bool record_went_back() const { return registry_went_back_ || obstacle_ == kRecordWentBack; }
 
  private:
   struct Heard {
@@ -51,11 +59,12 @@ class Protocol {
   struct Promise {
     Record holder;
     Deadline until;
-    Duration until_awake{};  // So that a jump of the clock does not cut it short.
+    Duration until_steady{};  // So that a jump of the clock does not cut it short.
     Duration::rep asked = 0;
   };
 
   bool is_voter() const { return contains(record_.voters, name_); }
+  Promise promise_from(Deadline now) const;
   void adopt(const Record& record);
   void hear_primary(const Beacon& beacon, Deadline now);
   bool can_vote(const Heard& voter) const;
@@ -84,6 +93,7 @@ class Protocol {
   // Patience is measured on a clock that skips the time for which this process did not run. After
   // a pause it therefore reads its messages before it suspects anyone. Leases use the real clock.
   Duration awake_{};
+  Duration steady_{};  // The same in shorter steps, for promises.
   Deadline last_step_;
 
   Duration primary_heard_{};
@@ -103,6 +113,9 @@ class Protocol {
   bool was_connected_ = false;
   Deadline hurry_until_{};
   bool request_in_flight_ = false;
+  std::uint64_t revision_asked_ = 0;  // Known when the last request was made.
+  bool registry_went_back_ = false;
+  Deadline last_noted_{};
   Deadline last_answer_{};
   bool last_request_failed_ = false;
 };

@@ -44,8 +44,7 @@ std::optional<std::string> why_no_quorum(const std::vector<Vote>& votes, const R
   }
   // All the voters together hold it unless two disks have gone back.
   if (std::ranges::count_if(votes, [&](const Vote& vote) { return vote.tip < note; }) > 1) {
-    return "two voters' disks are empty or old, so commits may be missing; restore one, or vouch "
-           "for the third with baton recover";
+    return kTwoDisksLost;
   }
   return std::nullopt;
 }

@@ -9,6 +9,10 @@
 
 namespace baton::cluster {
 
+inline constexpr const char* kTwoDisksLost =
+    "two voters' disks are empty or old, so commits may be missing; restore one, or vouch for the "
+    "third with baton recover";
+
 struct Vote {
   std::string name;
   Incarnation incarnation{};

@@ -170,7 +170,7 @@ bool Tenure::ailing(Duration awake) const {
 }
 
 bool Tenure::hears_voters(Duration awake) const {
-  return awake - last_heard_ < kSilenceLimit - kPromise;
+  return awake - last_heard_ < kSilenceLimit - 2 * kPromise;
 }
 
 }  // namespace baton::cluster

@@ -22,8 +22,9 @@ inline constexpr Duration kBeaconLifetime = std::chrono::milliseconds(500);
 inline constexpr Duration kSilenceLimit = std::chrono::seconds(2);
 // A primary reads for kLease after it asked, and the voter that agreed helps to elect nobody for
 // kPromise after it was asked. The difference allows for clocks that run at different rates.
-inline constexpr Duration kLease = std::chrono::milliseconds(1000);
-inline constexpr Duration kPromise = std::chrono::milliseconds(1200);
+// A killed primary's successor waits the promise out (journal/leases-and-firewalls.md).
+inline constexpr Duration kLease = std::chrono::milliseconds(400);
+inline constexpr Duration kPromise = std::chrono::milliseconds(480);
 
 using Names = std::vector<std::string>;
 

@@ -142,10 +142,15 @@ void World::step(Machine& machine) {
 }
 
 void World::send_beacon(Machine& from, Machine& to, const std::shared_ptr<const Beacon>& beacon) {
-  if (to.process) {
+  const auto refused = [&from, gone = to.last_incarnation] {
+    from.process->protocol.on_gone(gone);
+  };
+  if (cuts_reject && cuts.contains({from.name, to.name})) {
+    send(from, from, refused);
+  } else if (to.process) {
     send(from, to, [this, &to, beacon] { to.process->protocol.on_beacon(*beacon, clock(to)); });
   } else if (to.powered) {
-    send(to, from, [&from, gone = to.last_incarnation] { from.process->protocol.on_gone(gone); });
+    send(to, from, refused);
   }
 }
 

@@ -104,6 +104,7 @@ class World {
   std::vector<Machine> machines;
   Weather weather;
   std::set<std::pair<std::string, std::string>> cuts;  // From and to: a machine's name, or "etcd".
+  bool cuts_reject = false;  // As a firewall may, so that a live node's port seems closed.
   RegistryState etcd;
   bool writing = true;
   std::uint64_t beacons = 0;
