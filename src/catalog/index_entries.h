@@ -1,6 +1,7 @@
 // Works out which entry a row has in one index, running the index's expressions and predicate.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <span>
@@ -25,6 +26,11 @@ class IndexEntries {
 
   // The values of the index's parts, valid until the next call.
   std::span<const types::Value> parts_of(std::span<const types::Value> row, Arena& arena);
+
+  // Whether the last entry's key has a NULL that sets it apart from every other row's.
+  bool had_distinct_null() const {
+    return index_.nulls_distinct && std::ranges::any_of(parts_, &types::Value::is_null);
+  }
 
  private:
   const Index& index_;

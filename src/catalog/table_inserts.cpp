@@ -133,7 +133,9 @@ SqlError TableWriter::Impl::duplicate(const WriteContext& context, std::size_t t
   return violations(context).duplicate(index, entries.parts_of(after_, context.arena));
 }
 
-// Inserts the row's entry in a unique index, or gives the key of the row that has it already.
+// Inserts the row's entry in a unique index, or gives the key of the row that has it already. A
+// key with a distinct NULL conflicts with none, and is left out: its entry is told apart by the
+// primary key, so it could only clash over that.
 std::optional<std::string_view> TableWriter::Impl::claim(const WriteContext& context,
                                                          const Index& arbiter, Row row,
                                                          const txn::Entry& stored) {
@@ -142,6 +144,7 @@ std::optional<std::string_view> TableWriter::Impl::claim(const WriteContext& con
     const auto index = std::ranges::find(indexes_, arbiter.oid,
                                          [](const IndexEntries& each) { return each.index().oid; });
     entry = index->entry_of(row, stored.key, context.arena, new_entry_);
+    entry = index->had_distinct_null() ? std::nullopt : entry;
   }
   txn::Transaction& transaction = context.transaction();
   while (entry && !transaction.insert(context.view, arbiter.tree, entry->key, entry->value)) {
@@ -178,7 +181,7 @@ bool TableWriter::Impl::try_insert(const WriteContext& context, Row row,
     insert_row(context, row, stored);
   }
   for (IndexEntries& index : indexes_) {
-    if (!claimed(&index.index())) {
+    if (!claimed(&index.index()) || index.had_distinct_null()) {
       insert_entry(context, index, row, stored.key);
     }
   }

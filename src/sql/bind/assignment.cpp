@@ -95,6 +95,8 @@ std::vector<bound::Assignment> bind_set_list(Scope& scope, const catalog::Table&
                                               : coerce_to_column(scope.binder, row[i], column)});
     }
   }
+  // PostgreSQL computes them in this order, which volatile calls can tell.
+  std::ranges::sort(result, {}, &bound::Assignment::column);
   return result;
 }
 

@@ -9,6 +9,7 @@
 #include "sql/bind/json_records.h"
 #include "sql/bind/names.h"
 #include "sql/bind/targets.h"
+#include "sql/bound/walk.h"
 #include "sql/parse/parse.h"
 #include "types/absent.h"
 #include "types/io.h"
@@ -61,6 +62,23 @@ void refuse_absent_system_table(const Binder& binder, const ast::QualifiedName& 
       !binder.catalog.find_relation(name.schema, name.name, binder.search_path)) {
     throw unsupported(fmt::format("system table {}", name.name));
   }
+}
+
+// Marks the top of each run of operators in a view that can turn rows away.
+RelPtr hide_rows(const RelPtr& rel, bool is_covered = false) {
+  const auto* filter = rel->as<bound::Filter>();
+  if (filter != nullptr && filter->hides_rows) {
+    return rel;  // Another view's.
+  }
+  const auto* operation = rel->as<bound::SetOperation>();
+  const bool selects = filter != nullptr || rel->as<bound::Join>() != nullptr;
+  RelPtr result = map_inputs(rel, [&](const RelPtr& input) { return hide_rows(input, selects); });
+  if (selects ? is_covered : operation == nullptr || operation->kind == bound::SetKind::kUnion) {
+    return result;
+  }
+  return make_rel(filter != nullptr
+                      ? bound::Filter{result->as<bound::Filter>()->input, filter->condition, true}
+                      : bound::Filter{result, nullptr, true});
 }
 
 class FromBinder {
@@ -196,7 +214,7 @@ class FromBinder {
                      "the query of view \"{}\" no longer matches its columns", view.name);
     }
     scope_.add_table(view, alias, ids_of(query.columns));
-    return query.rel;
+    return hide_rows(query.rel);
   }
 
   RelPtr bind_item(const ast::FromSubquery& subquery, const ast::FromItem& item) {

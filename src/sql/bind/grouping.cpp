@@ -1,6 +1,7 @@
 #include "sql/bind/grouping.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "sql/bind/call.h"
 #include "sql/bind/coerce.h"
@@ -45,8 +46,8 @@ KeySets cross(const KeySets& left, const KeySets& right) {
 
 class SetExpander {
  public:
-  SetExpander(Scope& scope, const std::function<ExprPtr(const ast::Expr&)>& bind_key)
-      : scope_(scope), bind_key_(bind_key) {}
+  SetExpander(Scope& scope, TargetList& targets, bool has_sets)
+      : scope_(scope), targets_(targets), has_sets_(has_sets) {}
 
   KeySets expand_all(const ast::ExprList& items) {
     KeySets sets(1);
@@ -84,10 +85,18 @@ class SetExpander {
   }
 
   std::size_t add_key(const ast::Expr& item) {
-    const ExprPtr key = bind_key_(item);
-    if (const auto index = key_index(scope_, key)) {
-      return *index;
+    KeySource source;
+    const ExprPtr key = targets_.bind_group_key(item, has_sets_ ? &source : nullptr);
+    for (std::size_t index = 0; const KeySource& other : scope_.key_sources) {
+      const bool same_source = source.target && other.target
+                                   ? source.target == other.target
+                                   : !source.is_repeat && !other.is_repeat;
+      if (same_source && equal(scope_.aggregate.keys[index].expr, key)) {
+        return index;
+      }
+      ++index;
     }
+    scope_.key_sources.push_back(source);
     located(item.offset, [&] { require_equality(key->type); });
     const auto* column = key->as<bound::ColumnRef>();
     const std::string name = column ? scope_.binder.statement.columns[raw(column->id)].name : "";
@@ -96,7 +105,8 @@ class SetExpander {
   }
 
   Scope& scope_;
-  const std::function<ExprPtr(const ast::Expr&)>& bind_key_;
+  TargetList& targets_;
+  bool has_sets_;
 };
 
 bool same_call(const bound::AggregateCall& a, const bound::AggregateCall& b) {
@@ -245,10 +255,12 @@ Scope& owner_of_grouping(Scope& scope, const ast::ExprList& arguments) {
 
 }  // namespace
 
-void bind_group_by(Scope& scope, const ast::Select& select,
-                   const std::function<ExprPtr(const ast::Expr&)>& bind_key) {
+void bind_group_by(Scope& scope, const ast::Select& select, TargetList& targets) {
   scope.has_group_by = true;
-  KeySets sets = SetExpander(scope, bind_key).expand_all(select.group_by);
+  const bool has_sets = std::ranges::any_of(select.group_by, [](const ast::ExprPtr& item) {
+    return item->as<ast::GroupingSet>() != nullptr;
+  });
+  KeySets sets = SetExpander(scope, targets, has_sets).expand_all(select.group_by);
   if (select.distinct_groupings) {
     std::set<KeySet> seen;
     std::erase_if(sets, [&](const KeySet& set) { return !seen.insert(set).second; });
@@ -327,8 +339,19 @@ ExprPtr bind_grouping_call(Scope& scope, const ast::ExprList& arguments) {
   return result;
 }
 
-ExprPtr find_key(const Scope& scope, const ExprPtr& expr) {
-  const auto index = key_index(scope, expr);
+ExprPtr find_key(const Scope& scope, const ExprPtr& expr, std::optional<std::size_t> target) {
+  std::optional<std::size_t> index = key_index(scope, expr);
+  for (std::size_t i = index.value_or(scope.key_sources.size()); i < scope.key_sources.size();
+       ++i) {
+    const KeySource& source = scope.key_sources[i];
+    if (target && source.target == target) {
+      index = i;
+      break;
+    }
+    if (!source.is_repeat && equal(scope.aggregate.keys[i].expr, expr)) {
+      index = i;
+    }
+  }
   return index ? scope.binder.reference(scope.aggregate.keys[*index].id) : nullptr;
 }
 

@@ -5,22 +5,20 @@
 // cannot be rewritten once it is bound, so its references are mapped as they are made.
 #pragma once
 
-#include <functional>
+#include <optional>
 
-#include "sql/bind/scope.h"
+#include "sql/bind/targets.h"
 
 namespace baton::sql::binding {
 
-// `bind_key` binds one item, which may name or number a target.
-void bind_group_by(Scope& scope, const ast::Select& select,
-                   const std::function<ExprPtr(const ast::Expr&)>& bind_key);
+void bind_group_by(Scope& scope, const ast::Select& select, TargetList& targets);
 
 // Adds the call to the query whose columns it reads, which may be an outer one.
 ExprPtr bind_group_aggregate(Scope& scope, const ast::FunctionCall& call);
 ExprPtr bind_grouping_call(Scope& scope, const ast::ExprList& arguments);
 
-// The column of the group that holds this key, or null.
-ExprPtr find_key(const Scope& scope, const ExprPtr& expr);
+// The column of the group that holds this key, or null. Give `target` if the expression is one.
+ExprPtr find_key(const Scope& scope, const ExprPtr& expr, std::optional<std::size_t> target = {});
 
 // Rewrites an expression to read the group's keys. Throws 42803 if it needs more than those.
 ExprPtr read_group(Scope& scope, const ExprPtr& expr);

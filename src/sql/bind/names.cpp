@@ -175,6 +175,9 @@ NamedValue whole_row(Scope& user, const FoundEntry& found, int offset) {
   for (ScopeColumn& column : found.entry->columns) {
     refuse_renaming(*found.owner, column);
     fields.push_back(use_column(user, *found.owner, column, offset));
+    if (const catalog::Table* table = found.entry->table) {
+      fields.back().name = table->columns[column.origin.number - 1].name;  // Not its alias.
+    }
   }
   if (found.entry->scalar) {
     return fields.front();
@@ -252,6 +255,21 @@ std::vector<NamedValue> expand_entries(Scope& scope, const ast::Expr& star,
   return values;
 }
 
+// The entry whose whole row the field is taken from, if there is one.
+FoundEntry find_row(Scope& scope, const ast::FieldSelection& selection) {
+  const auto* row = selection.argument->as<ast::ColumnRef>();
+  if (row == nullptr || row->path.size() != 1) {
+    return {};
+  }
+  for (Scope* level = &scope; level != nullptr && !row->star; level = level->parent) {
+    if (has_column(*level, row->path.front())) {
+      return {};
+    }
+  }
+  const FoundEntry found = find_entry(scope, {}, row->path.front());
+  return found.entry != nullptr && !found.entry->scalar ? found : FoundEntry();
+}
+
 }  // namespace
 
 NamedValue bind_column(Scope& scope, const ast::Expr& reference) {
@@ -275,19 +293,9 @@ NamedValue bind_column(Scope& scope, const ast::Expr& reference) {
 }
 
 ExprPtr bind_column_of_row(Scope& scope, const ast::FieldSelection& selection) {
-  const auto* row = selection.argument->as<ast::ColumnRef>();
-  if (row == nullptr || row->path.size() != 1) {
-    return nullptr;
-  }
-  for (Scope* level = &scope; level != nullptr && !row->star; level = level->parent) {
-    if (has_column(*level, row->path.front())) {
-      return nullptr;
-    }
-  }
-  const FoundEntry found = find_entry(scope, {}, row->path.front());
-  ScopeColumn* column = found.entry != nullptr && !found.entry->scalar
-                            ? find_in_entry(*found.entry, selection.name, nullptr)
-                            : nullptr;
+  const FoundEntry found = find_row(scope, selection);
+  ScopeColumn* column =
+      found.entry != nullptr ? find_in_entry(*found.entry, selection.name, nullptr) : nullptr;
   if (column == nullptr) {
     return nullptr;
   }
@@ -302,7 +310,13 @@ std::optional<std::vector<NamedValue>> expand_star(Scope& scope, const ast::Expr
       return expand_entries(scope, expr, column->path);
     }
     if (const auto* field = expr.as<ast::FieldSelection>(); field && field->name.empty()) {
-      return record_fields(scope.binder, bind_expr(scope, *field->argument));
+      std::vector<NamedValue> fields =
+          record_fields(scope.binder, bind_expr(scope, *field->argument));
+      const RangeEntry* entry = find_row(scope, *field).entry;
+      for (std::size_t i = 0; entry != nullptr && i < fields.size(); ++i) {
+        fields[i].name = entry->columns[i].name;
+      }
+      return fields;
     }
     return std::nullopt;
   });

@@ -87,6 +87,13 @@ struct PendingSet {
   int generation = 0;
 };
 
+// The target that GROUP BY named for a key. Grouping sets keep two such targets apart, even if they
+// are one expression.
+struct KeySource {
+  std::optional<std::size_t> target;
+  bool is_repeat = false;  // An earlier target is the same, and so is what the expression means.
+};
+
 struct Scope {
   Scope(Binder& statement_binder, Scope* outer) : binder(statement_binder), parent(outer) {}
   Scope(const Scope&) = delete;
@@ -123,6 +130,7 @@ struct Scope {
   std::vector<bound::LockTarget> locks;
 
   bound::Aggregate aggregate;
+  std::vector<KeySource> key_sources;  // For each of the aggregate's keys.
   bool has_group_by = false;
   bool in_aggregate = false;
   // A subquery read a column that is not grouped, which is wrong only if this query aggregates.

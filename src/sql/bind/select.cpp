@@ -10,6 +10,7 @@
 #include "sql/bind/grouping.h"
 #include "sql/bind/targets.h"
 #include "sql/bind/window.h"
+#include "sql/bound/walk.h"
 
 namespace baton::sql::binding {
 namespace {
@@ -92,17 +93,55 @@ ExprPtr bind_count(Scope& scope, const ast::ExprPtr& count, std::string_view cla
   });
 }
 
-// Everything from the Compute of the targets up.
-BoundQuery finish(Scope& scope, const ast::Query& query, RelPtr rel, TargetList& targets,
-                  const Ordering& ordering) {
-  std::vector<NamedValue>& values = targets.values();
-  ColumnMaker maker(scope.binder, scope.outer_columns);
-  for (NamedValue& value : values) {
-    if (value.expr->type.id != TypeId::kUnknown) {
-      value.expr = maker.reference_for(value.expr, value.name);
-    }
+// Which values wait until the rows are sorted and DISTINCT ON has picked some. As in PostgreSQL,
+// those are the volatile ones and, unless any of them is sorted on, the ones that read `sets`.
+std::vector<bool> find_late_values(const std::vector<NamedValue>& values, const Ordering& ordering,
+                                   std::span<const PendingSet> sets, bool& sets_are_late) {
+  bound::ColumnSet expanded;
+  for (const PendingSet& set : sets) {
+    expanded.add(set.call.columns);
   }
-  rel = maker.compute(std::move(rel));
+  const auto reads_set = [&](std::size_t index) {
+    return !sets.empty() && free_columns(*values[index].expr).overlaps(expanded);
+  };
+  const auto is_key = [&](std::size_t index) {
+    return ordering.sorts_by(index) ||
+           (ordering.distinct && std::ranges::count(*ordering.distinct, index) > 0);
+  };
+  sets_are_late = true;
+  for (std::size_t i = 0; i < values.size(); ++i) {
+    sets_are_late = sets_are_late && !(is_key(i) && reads_set(i));
+  }
+  std::vector<bool> late(values.size());
+  for (std::size_t i = 0; i < values.size(); ++i) {
+    late[i] = !is_key(i) &&
+              ((sets_are_late && reads_set(i)) ||
+               ((ordering.distinct || !sets.empty()) && usage_of(*values[i].expr).is_volatile));
+  }
+  return late;
+}
+
+// Everything from the expansion of `sets` and the Compute of the targets up.
+BoundQuery finish(Scope& scope, const ast::Query& query, RelPtr rel, TargetList& targets,
+                  const Ordering& ordering, std::span<const PendingSet> sets = {}) {
+  std::vector<NamedValue>& values = targets.values();
+  bool sets_are_late = false;
+  const std::vector<bool> late = query.order_by.empty()
+                                     ? std::vector<bool>(values.size())
+                                     : find_late_values(values, ordering, sets, sets_are_late);
+  const auto compute_values = [&](bool late_ones) {
+    if (sets_are_late == late_ones) {
+      rel = expand_sets(std::move(rel), sets);
+    }
+    ColumnMaker maker(scope.binder, scope.outer_columns);
+    for (std::size_t i = 0; i < values.size(); ++i) {
+      if (late[i] == late_ones && values[i].expr->type.id != TypeId::kUnknown) {
+        values[i].expr = maker.reference_for(values[i].expr, values[i].name);
+      }
+    }
+    rel = maker.compute(std::move(rel));
+  };
+  compute_values(false);
   const auto id_of = [&](std::size_t index) {
     return values[index].expr->as<bound::ColumnRef>()->id;
   };
@@ -127,6 +166,7 @@ BoundQuery finish(Scope& scope, const ast::Query& query, RelPtr rel, TargetList&
     }
     rel = make_rel(std::move(distinct));
   }
+  compute_values(true);
   if (!scope.locks.empty()) {
     rel = make_rel(bound::Lock{std::move(rel), std::move(scope.locks)});
   }
@@ -147,8 +187,8 @@ RelPtr apply_grouping(Scope& scope, RelPtr input, TargetList& targets, const Exp
     throw SqlError(sqlstate::kInvalidRecursion,
                    "aggregate functions are not allowed in a recursive query's recursive term");
   }
-  for (NamedValue& value : targets.values()) {
-    const ExprPtr key = find_key(scope, value.expr);
+  for (std::size_t target = 0; NamedValue & value : targets.values()) {
+    const ExprPtr key = find_key(scope, value.expr, target++);
     value.expr = key ? key : read_group(scope, value.expr);
   }
   for (ExprPtr* expr : window_inputs(scope)) {
@@ -195,8 +235,7 @@ BoundQuery bind_select(Scope& scope, const ast::Query& query, std::optional<RowL
   TargetList targets(scope, select.targets);
   if (!select.group_by.empty()) {
     const Override in_group_by(scope.clause, kGroupBy);
-    bind_group_by(scope, select,
-                  [&](const ast::Expr& item) { return targets.bind_group_key(item); });
+    bind_group_by(scope, select, targets);
     scope.sets_beneath_grouping = scope.sets.size();
     rel = expand_sets(std::move(rel), scope.sets);
   }
@@ -218,8 +257,9 @@ BoundQuery bind_select(Scope& scope, const ast::Query& query, std::optional<RowL
     rel = apply_grouping(scope, std::move(rel), targets, having);
   }
   rel = apply_windows(scope, std::move(rel));
-  rel = expand_sets(std::move(rel), std::span(scope.sets).subspan(scope.sets_beneath_grouping));
-  return finish(scope, query, std::move(rel), targets, ordering);
+  const std::vector<PendingSet> sets(scope.sets.begin() + scope.sets_beneath_grouping,
+                                     scope.sets.end());
+  return finish(scope, query, std::move(rel), targets, ordering, sets);
 }
 
 BoundQuery sort_and_limit(Scope& scope, const ast::Query& query, BoundQuery input) {

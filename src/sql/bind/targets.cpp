@@ -213,13 +213,32 @@ std::optional<std::size_t> TargetList::find_by_label(const ast::Expr& item,
   return settle(literal->integer - 1);
 }
 
-ExprPtr TargetList::bind_group_key(const ast::Expr& item) {
+// A target that is still waiting may hold an aggregate, which GROUP BY cannot bind.
+bool TargetList::repeats_earlier(std::size_t index) {
+  for (std::size_t i = 0; i < index; ++i) {
+    if (values_[i].expr || syntax_[i]->expr->as<ast::ColumnRef>()) {
+      bind(i);
+      if (equal(values_[i].expr, values_[index].expr)) {
+        return true;
+      }
+    } else if (syntax_[index] != nullptr &&
+               to_sql(*syntax_[i]->expr) == to_sql(*syntax_[index]->expr)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+ExprPtr TargetList::bind_group_key(const ast::Expr& item, KeySource* source) {
   const std::string* name = bare_name(item);
   if (name == nullptr || !located(item.offset, [&] { return has_column(scope_, *name); })) {
     if (const auto index = find_by_label(item, "GROUP BY")) {
       if (Recording* recording = scope_.binder.recording) {
         // By number, since a table may later gain a column of that name, which would win.
         recording->substitutions[&item] = std::to_string(*index + 1);
+      }
+      if (source != nullptr) {
+        *source = {index, repeats_earlier(*index)};
       }
       return values_[*index].expr;
     }

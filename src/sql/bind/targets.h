@@ -17,7 +17,8 @@ class TargetList {
   // Binds the targets that are still waiting.
   void bind_all();
   // An item of GROUP BY, which prefers an input column to a target of the same name.
-  ExprPtr bind_group_key(const ast::Expr& item);
+  // It sets `source`, unless that is null.
+  ExprPtr bind_group_key(const ast::Expr& item, KeySource* source);
   // An item of ORDER BY or DISTINCT ON. Returns its index, after adding it if it is no target.
   std::size_t find_or_add(const ast::Expr& item, std::string_view clause);
 
@@ -30,6 +31,7 @@ class TargetList {
   std::optional<std::size_t> find_by_name(std::string_view name, std::string_view clause);
   std::optional<std::size_t> find_by_label(const ast::Expr& item, std::string_view clause);
   std::optional<std::size_t> find_by_text(const ast::Expr& item);
+  bool repeats_earlier(std::size_t index);
   std::size_t settle(std::size_t index);
 
   Scope& scope_;

@@ -5,8 +5,9 @@
 //
 //   FROM, Filter, Aggregate, Filter, Window, Compute, ExpandSets, Sort, Distinct, Lock, Limit
 //
-// with a Compute wherever an operator needs an expression as a column. A Sort's order lasts through
-// Filter, Compute, ExpandSets, Distinct, Lock and Limit.
+// with a Compute wherever an operator needs an expression as a column, and ExpandSets after
+// Distinct if it is not sorted on. A Sort's order lasts through Filter, Compute, ExpandSets,
+// Distinct, Lock and Limit.
 #pragma once
 
 #include <cstdint>
@@ -64,7 +65,10 @@ struct ExpandSets {
 
 struct Filter {
   RelPtr input;
-  ExprPtr condition;
+  ExprPtr condition;  // May be null if it hides rows.
+  // In a view. No condition from above that could show a value in an error sees a row that this,
+  // or a join below it, turns away.
+  bool hides_rows = false;
 };
 
 // The input's columns and some more, which read only the input's.

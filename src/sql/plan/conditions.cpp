@@ -50,7 +50,7 @@ void add_alternatives(const ExprPtr& condition, Conditions& out) {
     if (branch.empty()) {
       return;
     }
-    rest.push_back(all_of(std::move(branch)));
+    rest.push_back(conjunction(std::move(branch)));
   }
   out.push_back(make_expr(bound::Or{}, TypeId::kBool, std::move(rest)));
 }
@@ -153,13 +153,10 @@ void add_conditions(const ExprPtr& condition, Conditions& out) {
   }
 }
 
-ExprPtr all_of(Conditions conditions) {
+ExprPtr conjunction(Conditions conditions) {
   if (conditions.size() <= 1) {
     return conditions.empty() ? nullptr : conditions.front();
   }
-  // A subquery costs far more than any other test, so it goes last.
-  std::ranges::stable_partition(conditions,
-                                [](const ExprPtr& part) { return !usage_of(*part).has_subquery; });
   return make_expr(bound::And{}, TypeId::kBool, std::move(conditions));
 }
 

@@ -10,7 +10,7 @@
 #include <variant>
 #include <vector>
 
-#include "sql/plan/conditions.h"
+#include "sql/plan/condition_order.h"
 #include "sql/plan/plan.h"
 
 namespace baton::sql::plan {
@@ -79,7 +79,7 @@ struct Gate {
 // Gives each input row once for each list of expressions. Only grouping sets have several.
 struct Project {
   std::vector<std::vector<ExprPtr>> lists;
-  bool row_at_a_time = false;  // Several are volatile, and may see each other's effects.
+  bool row_at_a_time = false;  // See side_effects.h.
 };
 
 // Its inputs one after another. Each has this node's columns.

@@ -5,6 +5,7 @@
 
 #include "sql/plan/parallel.h"
 #include "sql/plan/planner.h"
+#include "sql/plan/side_effects.h"
 
 namespace baton::sql::plan {
 
@@ -15,6 +16,7 @@ PlanPtr make_plan(bound::Statement statement, catalog::CatalogPtr catalog, const
   plan->statement = std::move(statement);
   Planner(*plan, view, statistics).plan_statement();
   plan->reveals = what_count_reveals(*plan);
+  keep_calls_in_order(*plan);
   plan->is_large = is_worth_splitting(*plan);
   return plan;
 }

@@ -26,6 +26,9 @@ class InnerJoinSearch {
   InnerJoinSearch(Planner& planner, const bound::Join& join, Request request)
       : planner_(planner), request_(std::move(request)), conditions_(request_.filters) {
     flatten(join);
+    if (rels_.size() > kMaxRelations) {
+      nest_surplus();
+    }
     late_ = take_if(conditions_, [](const bound::Usage& usage) { return usage.is_volatile; });
     needed_ = request_.needed | columns_of(late_);
     describe_relations();
@@ -59,16 +62,51 @@ class InnerJoinSearch {
   };
 
   void flatten(const bound::Join& join) {
-    ++joins_;
     add_conditions(join.condition, conditions_);
     for (const RelPtr& side : {join.left, join.right}) {
       const auto* inner = side->as<bound::Join>();
-      if (inner != nullptr && inner->kind == JoinKind::kInner && joins_ + 1 < kMaxRelations) {
+      if (inner != nullptr && inner->kind == JoinKind::kInner) {
         flatten(*inner);
       } else {
         rels_.push_back(side);
       }
     }
+  }
+
+  // Makes one relation of those that are too many to search among. Each that it takes is linked to
+  // an earlier one if any is, so that they have conditions to be joined by.
+  void nest_surplus() {
+    std::vector<bound::Usage> usages;
+    ColumnSet unjoined;
+    for (const RelPtr& rel : rels_) {
+      unjoined.add(usages.emplace_back(usage_of(*rel)).defined);
+    }
+    std::vector<ColumnSet> links;
+    for (const ExprPtr& condition : conditions_) {
+      links.push_back(free_columns(*condition) & unjoined);
+    }
+    RelPtr nested;
+    while (rels_.size() >= kMaxRelations) {
+      runtime::yield_point();
+      std::vector<ColumnSet> lacking;  // By the links that have a part in `nested`.
+      for (const ColumnSet& link : links) {
+        if (!unjoined.contains(link) && unjoined.overlaps(link)) {
+          lacking.push_back(link & unjoined);
+        }
+      }
+      const auto linked = std::ranges::find_if(usages, [&](const bound::Usage& usage) {
+        return !usage.free().overlaps(unjoined) &&
+               std::ranges::any_of(lacking, [&](const ColumnSet& columns) {
+                 return usage.defined.contains(columns);
+               });
+      });
+      const auto next = linked != usages.end() ? linked - usages.begin() : 0;
+      nested = nested ? make_rel(bound::Join{JoinKind::kInner, nested, rels_[next]}) : rels_[next];
+      unjoined = unjoined - usages[next].defined;
+      usages.erase(usages.begin() + next);
+      rels_.erase(rels_.begin() + next);
+    }
+    rels_.insert(rels_.begin(), std::move(nested));
   }
 
   void describe_relations() {
@@ -205,7 +243,6 @@ class InnerJoinSearch {
   Conditions conditions_;
   Conditions late_;  // Volatile, so tested once for each joined row.
   ColumnSet needed_;
-  std::size_t joins_ = 0;
   std::vector<RelPtr> rels_;
   std::deque<JoinInput> inputs_;
   std::vector<Members> prerequisites_;  // What a lateral relation must follow.

@@ -172,14 +172,11 @@ NodePtr Planner::project(NodePtr input, const ColumnSet& kept,
   for (const ColumnId id : columns) {
     list.push_back(statement().reference(id));
   }
-  int volatiles = 0;
   for (const NamedExpr& column : computed) {
     columns.push_back(column.id);
     list.push_back(column.expr);
-    volatiles += usage_of(*column.expr).is_volatile ? 1 : 0;
   }
-  Node node =
-      passing(Project{{std::move(list)}, volatiles > 1}, std::move(input), cost::kExpression);
+  Node node = passing(Project{{std::move(list)}}, std::move(input), cost::kExpression);
   node.columns = std::move(columns);
   return make_node(std::move(node));
 }
@@ -229,6 +226,7 @@ NodePtr Planner::plan_op(const bound::ExpandSets& expand, Request request) {
                           [&](const bound::Usage& usage) { return !usage.read.overlaps(defined); });
   if (!columns_of(request.order).overlaps(defined)) {
     below.order = request.order;
+    below.goal = request.filters.empty() ? request.goal : kAllRows;
   }
   Node node = passing(ExpandSets{&expand}, plan(expand.input, std::move(below)),
                       kDefaultSetRows * cost::kExpression);
@@ -238,7 +236,37 @@ NodePtr Planner::plan_op(const bound::ExpandSets& expand, Request request) {
   return filter(make_node(std::move(node)), std::move(request.filters), request.needed);
 }
 
+// In one table's scan, it is enough to test the reader's conditions after the view's. So they can
+// still choose an index, which takes none of them to a hidden row.
+NodePtr Planner::plan_hiding(const bound::Filter& filter, Request request) {
+  const bound::Usage usage = usage_of(*filter.input);
+  const bound::Filter plain{filter.input, filter.condition};
+  const auto shows_values = [&](const ExprPtr& test) { return !is_harmless(*test, usage.defined); };
+  Conditions above;
+  std::ranges::copy_if(request.filters, std::back_inserter(above), shows_values);
+  if (!above.empty() && filter.input->as<bound::Scan>() != nullptr) {
+    Node node = *plan_op(plain, request);
+    if (auto* scan = std::get_if<TableScan>(&node.step)) {
+      const bool has_several = scan->filter && scan->filter->as<bound::And>() != nullptr;
+      Conditions tests = has_several ? scan->filter->args : Conditions();
+      std::ranges::stable_partition(tests, [&](const ExprPtr& test) {
+        return std::ranges::none_of(above, [&](const ExprPtr& own) { return own == test; });
+      });
+      scan->filter = has_several ? conjunction(std::move(tests)) : scan->filter;
+      return make_node(std::move(node));
+    }
+  }
+  std::erase_if(request.filters, shows_values);
+  const ColumnSet needed = request.needed;
+  request.needed.add(columns_of(above));
+  request.goal /= estimator_.selectivity(above);
+  return this->filter(plan_op(plain, std::move(request)), std::move(above), needed);
+}
+
 NodePtr Planner::plan_op(const bound::Filter& filter, Request request) {
+  if (filter.hides_rows) {
+    return plan_hiding(filter, std::move(request));
+  }
   Conditions conditions;
   add_conditions(filter.condition, conditions);
   Conditions here =

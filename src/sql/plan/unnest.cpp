@@ -44,7 +44,7 @@ RelPtr join_to_test(JoinKind kind, const RelPtr& input, RelPtr query, const Expr
   Conditions conditions;
   add_conditions(test, conditions);
   for (;;) {
-    if (const auto* filter = query->as<bound::Filter>()) {
+    if (const auto* filter = query->as<bound::Filter>(); filter != nullptr && !filter->hides_rows) {
       add_conditions(filter->condition, conditions);
     } else if (const auto* compute = query->as<bound::Compute>()) {
       Conditions lowered = take_substituted(conditions, compute->columns);
@@ -86,7 +86,7 @@ RelPtr as_join(const RelPtr& input, const Expr& condition, bound::Statement& sta
 
 RelPtr unnest_subqueries(const RelPtr& rel, bound::Statement& statement) {
   const auto* filter = rel->as<bound::Filter>();
-  if (filter != nullptr && usage_of(*filter->condition).has_subquery) {
+  if (filter != nullptr && filter->condition && usage_of(*filter->condition).has_subquery) {
     Conditions conditions;
     add_conditions(filter->condition, conditions);
     RelPtr input = filter->input;
@@ -101,8 +101,10 @@ RelPtr unnest_subqueries(const RelPtr& rel, bound::Statement& statement) {
       return joined != nullptr;
     });
     input = unnest_subqueries(input, statement);
-    return conditions.empty() ? input
-                              : make_rel(bound::Filter{input, all_of(std::move(conditions))});
+    return conditions.empty() && !filter->hides_rows
+               ? input
+               : make_rel(
+                     bound::Filter{input, conjunction(std::move(conditions)), filter->hides_rows});
   }
   return map_inputs(rel, [&](const RelPtr& input) { return unnest_subqueries(input, statement); });
 }

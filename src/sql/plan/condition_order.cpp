@@ -1,0 +1,104 @@
+#include "sql/plan/condition_order.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+namespace baton::sql::plan {
+namespace {
+
+using types::TypeId;
+
+// As many calls as a subquery is worth, if it runs for each row.
+constexpr double kSubqueryCalls = 1000;
+
+types::Category category_of(types::Type type) { return types::type_info(type.id).category; }
+
+bool takes_any_value(const types::Function& function, const Expr& call) {
+  static constexpr std::array<std::string_view, 11> kNames = {
+      "->",    "->>",   "@>",     "<@",          "?",           "&&",
+      "lower", "upper", "length", "starts_with", "jsonb_typeof"};
+  static constexpr std::array<std::string_view, 4> kLike = {"~~", "!~~", "~~*", "!~~*"};
+  if (function.kind == types::FunctionKind::kCast) {
+    const TypeId from = call.args[0]->type.id;
+    const TypeId to = call.type.id;
+    const bool widens =
+        types::is_integer(from) && (to == TypeId::kNumeric || to == TypeId::kFloat8);
+    const bool is_text = to == TypeId::kText && category_of(from) == types::Category::kString;
+    return call.type == types::Type(to) && (widens || is_text);
+  }
+  if (std::ranges::count(kLike, function.name) != 0) {
+    const auto* pattern = call.args[1]->as<bound::Constant>();
+    return pattern != nullptr && !pattern->value.as_bytes().ends_with('\\');
+  }
+  // Reading `json` parses it again, which can fail.
+  return function.comparison != types::Comparison::kNone ||
+         (std::ranges::count(kNames, function.name) != 0 && call.args[0]->type.id != TypeId::kJson);
+}
+
+// As PostgreSQL counts them. It has worked out beforehand whatever reads no column.
+double calls_in(const Expr& expr) {
+  if (expr.args.empty() && expr.as<bound::Subquery>() == nullptr) {
+    return 0;
+  }
+  if (const bound::Usage usage = usage_of(expr); usage.free().empty() && !usage.is_volatile) {
+    return 0;
+  }
+  double calls = 0;
+  if (const auto* subquery = expr.as<bound::Subquery>()) {
+    calls = free_columns(*subquery->query).empty() ? 0 : kSubqueryCalls;
+  } else if (const auto* call = expr.as<bound::Call>()) {
+    const bool through_text = call->function->kind == types::FunctionKind::kCast &&
+                              (category_of(expr.type) == types::Category::kString) !=
+                                  (category_of(expr.args[0]->type) == types::Category::kString);
+    calls = through_text ? 2 : 1;
+  } else if (expr.as<bound::InList>() != nullptr) {
+    calls = std::clamp(static_cast<double>(expr.args.size() - 1) / 2, 1.0, 4.0);
+  } else if (expr.as<bound::ArrayCompare>() != nullptr) {
+    calls = 2;
+  }
+  for (const ExprPtr& arg : expr.args) {
+    calls += calls_in(*arg);
+  }
+  return calls;
+}
+
+}  // namespace
+
+bool is_harmless(const Expr& expr, const ColumnSet& columns) {
+  const auto harmless = [&](const ExprPtr& arg) { return is_harmless(*arg, columns); };
+  const auto* call = expr.as<bound::Call>();
+  const auto* list = expr.as<bound::InList>();
+  const auto* compare = expr.as<bound::ArrayCompare>();
+  const types::Function* test = list != nullptr      ? list->equals
+                                : compare != nullptr ? compare->op
+                                                     : nullptr;
+  const bool may_fail = (call != nullptr && !takes_any_value(*call->function, expr)) ||
+                        (test != nullptr && test->comparison == types::Comparison::kNone) ||
+                        expr.as<bound::Subquery>() != nullptr || expr.as<bound::Let>() != nullptr;
+  return may_fail ? !free_columns(expr).overlaps(columns)
+                  : std::ranges::all_of(expr.args, harmless);
+}
+
+Conditions in_order_of_testing(Conditions conditions) {
+  if (conditions.size() <= 1) {
+    return conditions;
+  }
+  const ColumnSet columns = columns_of(conditions);
+  std::vector<std::pair<std::pair<bool, double>, ExprPtr>> ranked;
+  ranked.reserve(conditions.size());
+  for (const ExprPtr& condition : conditions) {
+    const bool is_late = !is_harmless(*condition, columns) || usage_of(*condition).is_volatile;
+    ranked.emplace_back(std::pair(is_late, calls_in(*condition)), condition);
+  }
+  std::ranges::stable_sort(ranked, {}, [](const auto& entry) { return entry.first; });
+  std::ranges::transform(ranked, conditions.begin(),
+                         [](const auto& entry) { return entry.second; });
+  return conditions;
+}
+
+ExprPtr all_of(Conditions conditions) {
+  return conjunction(in_order_of_testing(std::move(conditions)));
+}
+
+}  // namespace baton::sql::plan
