@@ -94,7 +94,17 @@ void add_lookups(Registry& registry) {
                   return table != nullptr && table->kind == catalog::TableKind::kTable;
                 })
       .stable();
-  // No table is a partition, so none has ancestors.
+  // No table is a partition, so none is in a tree of them.
+  registry
+      .function("pg_partition_root", {kRegClass}, kRegClass,
+                [](Oid /*table*/) { return std::optional<Oid>(); })
+      .stable();
+  registry
+      .set_function("pg_partition_tree", {kRegClass}, kRegClass,
+                    types::list_opener([](Row /*row*/, RowList& /*list*/) {}))
+      .with_columns(
+          {{"relid", kRegClass}, {"parentrelid", kRegClass}, {"isleaf", kBool}, {"level", kInt4}})
+      .stable();
   registry
       .set_function("pg_partition_ancestors", {kRegClass}, kRegClass,
                     types::list_opener([](Row /*row*/, RowList& /*list*/) {}))
