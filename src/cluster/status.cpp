@@ -17,7 +17,11 @@ void describe_store(txn::Store& store, NodeStatus& status) {
 
 void describe_horizon(txn::Store& store, NodeStatus& status, txn::Store::Count count) {
   status.retained_bytes = store.retained_bytes(count);
+  const TxnId newest = store.core().order.published()->xmin();
   for (txn::HorizonHolder& holder : store.horizon_holders(count)) {
+    if (holder.xmin >= newest && holder.owner.starts_with("replica ")) {
+      continue;  // Every replica has a lease. This one keeps no more than a new snapshot would.
+    }
     status.holders.push_back(
         {.owner = std::move(holder.owner),
          .xmin = holder.xmin,

@@ -99,3 +99,8 @@ def test_watch_names_the_holder_and_ends_when_nobody_reads(standalone, build):
             watch.stdout.close()
         assert screen[2].split()[:2] == ["node0", "primary"]
         assert str(session.info.backend_pid) in screen[5]
+
+
+def test_an_idle_cluster_has_no_holder_of_the_horizon(cluster):
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n; UPDATE t SET n = 2")
+    wait_until(lambda: not any(node["holders"] for node in cluster.status()), "nobody is named")
