@@ -2,10 +2,11 @@
 # src/cli, so measuring PostgreSQL does not need the engine built.
 set(cli ${PROJECT_SOURCE_DIR}/src/cli)
 add_library(night_client STATIC ${cli}/client/connection.cpp ${cli}/client/parallel.cpp
-                                ${cli}/dump/key_ranges.cpp)
+                                ${cli}/dump/key_ranges.cpp clients/change_stream.cpp
+                                clients/mirror.cpp)
 target_link_libraries(night_client PUBLIC baton_base nlohmann_json::nlohmann_json PkgConfig::libpq)
 
-foreach(client IN ITEMS night_dump night_lag night_stream)
+foreach(client IN ITEMS night_dump night_lag night_mirror night_stream)
   add_executable(${client} clients/${client}.cpp)
   target_link_libraries(${client} PRIVATE night_client)
 endforeach()

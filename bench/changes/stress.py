@@ -2,25 +2,37 @@
 
 import contextlib
 import itertools
+import json
 import random
 import threading
 import time
 from collections import Counter
 from collections.abc import Callable
+from pathlib import Path
+from typing import Any
 
 import psycopg
-import psycopg2
 from driver import data
-from driver.cluster import Cluster, Node, Session, value_of
+from driver.clients import connected_client
+from driver.cluster import Cluster, Session, value_of
 from driver.processes import RunError
 
-from .consumer import Consumer
-from .mirror import COLUMNS, SHAPES, TABLES, Mirror, note_shape
-
+SHAPES = "CREATE TABLE shapes (id bigserial PRIMARY KEY, relation oid, shape text)"
+COLUMNS = """SELECT attnum, attname::text, atttypid::int8 FROM pg_attribute
+             WHERE attrelid = {} AND attnum > 0 AND NOT attisdropped ORDER BY attnum"""
+TABLES = "SELECT oid::int8, relname::text FROM pg_class WHERE relkind = 'r' AND oid >= 16384"
 LOADED = ("accounts", "transfers", "holds")
 NEW_COLUMNS = (("int", None), ("int", "7"), ("text", "none"), ("numeric(8,2)", "1.50"))
 MOST_SPARES = 3  # Columns in a table, or tables, that the load knows nothing of.
+MOST_COMMITS_PER_CONNECTION = 200_000
 PATIENCE_SECONDS = 600
+
+
+def note_shape(session: Session, oid: int, filler: str | None = None) -> None:
+    """For clients/mirror.h. `filler` is what a column that was just added holds in older rows."""
+    shape = {"columns": session.execute(COLUMNS.format(oid)).fetchall(), "filler": filler}
+    session.execute("INSERT INTO shapes (relation, shape) VALUES (%s, %s)",
+                    [oid, json.dumps(shape)])
 
 
 class SchemaChanger:
@@ -90,48 +102,56 @@ class SchemaChanger:
 class Stress:
     """`locate` gives the nodes that are up, in their present roles, or raises RunError."""
 
-    def __init__(self, locate: Callable[[], Cluster], seed: int):
+    def __init__(self, locate: Callable[[], Cluster], build: Path, seed: int):
         self.locate = locate
         self.changer = SchemaChanger(seed)
         self.chance = random.Random(seed)
-        self.connections = 0
+        self.consumed: dict[str, Any] = {"position": 0, "commits": 0}  # The mirror's last answer.
         self.failure: BaseException | None = None
         self.stopping = threading.Event()
         cluster = locate()
         with cluster.connect(cluster.primary) as session:
             session.execute(SHAPES)
             session.execute("CREATE PUBLICATION everything FOR ALL TABLES")
-            with Consumer(cluster, cluster.nodes[-1]) as consumer:
-                position, snapshot = consumer.create_slot("mirror")
-                self.mirror = Mirror(session, snapshot, position)
-        threading.Thread(target=self.keep_consuming, daemon=True).start()
+        self.stack = contextlib.ExitStack()
+        self.mirror = self.stack.enter_context(connected_client(build / "night_mirror", cluster, {
+            "slot": "mirror", "publication": "everything", "node": cluster.primary.conninfo,
+            "slot_node": cluster.nodes[-1].conninfo}))
+        self.consumer = threading.Thread(target=self.keep_consuming, daemon=True)
+        self.consumer.start()
+
+    def __enter__(self) -> "Stress":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.stop_consuming()
+        self.stack.close()
+
+    def ask(self, **order: str) -> dict[str, Any]:
+        self.mirror.tell(json.dumps(order))
+        return self.mirror.answer()
 
     def keep_consuming(self) -> None:
-        while not self.stopping.is_set():
-            try:
-                cluster = self.locate()
-                self.consume(cluster, self.chance.choice(cluster.nodes))
-            except (RunError, psycopg2.Error) as error:
-                if (getattr(error, "pgcode", None) or "08")[:2] not in ("08", "57") and \
-                        not isinstance(error, psycopg2.errors.ObjectInUse):
-                    self.failure = error
-                time.sleep(0.05)
-            except AssertionError as error:
-                self.failure = error
-                return
+        while not self.stopping.is_set() and not self.failure:
+            with contextlib.suppress(RunError):  # There is no primary just now.
+                self.consume(self.chance.choice(self.locate().nodes).conninfo)
+            time.sleep(0.02)
 
-    def consume(self, cluster: Cluster, node: Node) -> None:
+    def consume(self, node: str) -> None:
         """Leaves after a while, so that every node serves the slot."""
-        with Consumer(cluster, node) as consumer:
-            consumer.start("mirror", "everything")
-            self.connections += 1
-            last, leave_after = 0, self.mirror.transactions * 3 // 2 + 200
-            while not self.stopping.is_set() and self.mirror.transactions < leave_after:
-                if transaction := consumer.poll():
-                    assert transaction.end > last, "commits are out of order"
-                    last = transaction.end
-                    self.mirror.apply(transaction)
-                    consumer.confirm(last, at_once=self.mirror.transactions % 100 == 0)
+        commits = self.consumed["commits"]
+        leave_after = commits + min(commits // 2 + 200, MOST_COMMITS_PER_CONNECTION)
+        try:
+            while not self.stopping.is_set() and self.consumed["commits"] < leave_after:
+                self.consumed = self.ask(consume=node)
+                if self.consumed["left"]:
+                    return
+        except RunError as error:
+            self.failure = error
+
+    def stop_consuming(self) -> None:
+        self.stopping.set()
+        self.consumer.join()
 
     def change_schema(self, times: int, pause: Callable[[], object]) -> None:
         """Goes on across a failover."""
@@ -154,14 +174,11 @@ class Stress:
             before = data.log_position(cluster, cluster.primary)
             note_shape(session, value_of(session, "SELECT 'shapes'::regclass::oid::int8"))
         deadline = time.monotonic() + PATIENCE_SECONDS
-        while self.mirror.position <= before:
+        while self.consumed["position"] <= before:
             if self.failure or time.monotonic() > deadline:
                 raise self.failure or RunError("the consumer never caught up")
             time.sleep(0.02)
-        self.stopping.set()
+        self.stop_consuming()
         data.wait_for_replicas(cluster)
-        differences = []
-        for node in cluster.nodes:
-            with cluster.connect(node) as session:
-                differences += [f"{node}: {each}" for each in self.mirror.differences(session)]
-        return differences
+        return [f"{node}: {each}" for node in cluster.nodes
+                for each in self.ask(compare=node.conninfo)["differences"]]

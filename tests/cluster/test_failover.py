@@ -94,8 +94,7 @@ def test_a_primary_whose_machine_was_suspended_answers_nothing_stale(cluster, tm
         patch.setenv("LD_PRELOAD", str(tmp_path / "clock.so"))
         sleeper = cluster.start_node(2)
     cluster.wait_until_all_serve()
-    wait_until(lambda: subprocess.run([cluster.program, "switchover", "--dir", cluster.folder,
-                                       "--to=node2"]).returncode == 0, "node 2 is the primary")
+    wait_until(lambda: cluster.switch_over(2), "node 2 is the primary")
     cluster.wait_until_all_serve()
     others = [node["pid"] for node in cluster.status()[:2]] + [cluster.etcd().pid]
     with cluster.connect(2) as stale, contextlib.ExitStack() as alone:

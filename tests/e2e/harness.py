@@ -113,6 +113,11 @@ class LocalCluster(BatonUp):
             os.kill(pid, signal.SIGKILL)
         wait_until(lambda: not any(map(is_running, pids)), "the killed nodes are gone")
 
+    def switch_over(self, node):
+        """Returns whether that node became the primary."""
+        command = [self.program, "switchover", "--dir", self.folder, f"--to=node{node}"]
+        return subprocess.run(command, capture_output=True).returncode == 0
+
     def start_node(self, node):
         """Returns its process at once, since it may need others before it can serve."""
         with (self.folder / f"node{node}.log").open("a") as log:

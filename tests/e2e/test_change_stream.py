@@ -1,13 +1,14 @@
 """The change stream, with real consumers, through failovers and copies of a node's folder."""
 
+import contextlib
 import shutil
 
 import psycopg
 import psycopg2
 import pytest
-from changes.consumer import Consumer
-from changes.mirror import printed_rows
 from changes.stress import Stress
+from consumer import Consumer
+from driver.processes import RunError
 from harness import wait_until
 from oracle import postgres_session
 from payers import Payers
@@ -30,6 +31,12 @@ FILL = r"""
                                       FROM generate_series(1, 3000) AS j) END
     FROM generate_series({0}, {0} + 99) AS i;
     INSERT INTO lines SELECT id, story FROM "Odd one".kinds WHERE id >= {0};"""
+
+
+def printed_rows(session, table):
+    result = session.execute(f"SELECT * FROM {table}").pgresult
+    return [tuple(result.get_value(row, column) for column in range(result.nfields))
+            for row in range(result.ntuples)]
 
 
 def consumer_on(cluster, node=None):
@@ -148,6 +155,31 @@ def test_a_stopped_consumer_resumes_after_a_failover_with_no_gap_and_no_repeat(c
             ["I t id=2"], ["I t id=3"], ["I t key=4"]]
 
 
+def test_a_slot_outlives_the_replacement_of_a_voter(start_cluster):
+    """The new voter copied its folder after the slot was made, and ends as the primary."""
+    cluster = start_cluster(replicas=3)
+    cluster.kill(3)
+    shutil.rmtree(cluster.folder / "node3")
+    cluster.psql(f"{TABLE}; {CREATE_SLOT}; INSERT INTO t VALUES (1); INSERT INTO t VALUES (2)")
+    with consumer_on(cluster, 1).start("s", "p") as consumer:
+        first = take(consumer)
+        consumer.confirm(first.end)
+        wait_for_confirmation(cluster, first.end)
+        cluster.kill(1)
+    write_log(cluster, 170)
+    checkpoint(cluster, 0, 2)
+    cluster.start_node(3)
+    wait_until(lambda: cluster.with_role("sync") == [2, 3], "node 3 is a voter")
+    cluster.psql("INSERT INTO t VALUES (3)")
+    checkpoint(cluster, 0, 2, 3)
+    wait_until(lambda: cluster.switch_over(3), "node 3 is the primary")
+    cluster.kill(0)
+    cluster.psql("INSERT INTO t VALUES (4)")
+    with consumer_on(cluster, 3).start("s", "p") as consumer:
+        assert [changes_of(take(consumer)) for _ in range(3)] == [
+            ["I t id=2"], ["I t id=3"], ["I t id=4"]]
+
+
 def test_a_node_that_copied_its_folder_has_the_log_of_an_old_slot(cluster):
     cluster.psql(f"{TABLE}; {CREATE_SLOT}; INSERT INTO t VALUES (1)")
     cluster.kill(2)
@@ -230,15 +262,25 @@ def test_publications_survive_pg_dump(standalone):
         ("All", "t"), ("p", "t")]
 
 
-def test_a_consumer_rebuilds_the_tables_through_random_schema_changes_and_a_failover(cluster):
+def test_a_consumer_rebuilds_the_tables_through_schema_changes_and_a_failover(cluster, build):
     cluster.load_night(3000)
-    with Payers(cluster, 3000, sessions=4) as payers:
-        payers.wait_for(20)
-        stress = Stress(cluster.cluster, seed=1)
-        stress.change_schema(40, lambda: payers.wait_for(5))
-        cluster.kill(0)
-        stress.change_schema(40, lambda: payers.wait_for(5))
-        cluster.start_node(0)
-    payers.check()
-    assert stress.finish() == []
-    assert stress.connections > 1
+    with contextlib.ExitStack() as stack:
+        with Payers(cluster, 3000, sessions=4) as payers:
+            payers.wait_for(20)
+            stress = stack.enter_context(Stress(cluster.cluster, build, seed=1))
+            stress.change_schema(40, lambda: payers.wait_for(5))
+            cluster.kill(0)
+            stress.change_schema(40, lambda: payers.wait_for(5))
+            cluster.start_node(0)
+        payers.check()
+        assert stress.finish() == []
+        assert stress.consumed["connections"] > 1
+
+        # The checks can fail.
+        primary = cluster.address().conninfo
+        cluster.psql("UPDATE accounts SET balance = balance + 1 WHERE id = 7")
+        difference, = stress.ask(compare=primary)["differences"]
+        assert "2999 of the consumer's 3000 rows" in difference
+        cluster.psql("ALTER TABLE accounts ADD unnoted int; UPDATE accounts SET unnoted = 1")
+        with pytest.raises(RunError, match="has the columns .*unnoted"):
+            wait_until(lambda: not stress.ask(consume=primary), "the shape is missed")
