@@ -15,7 +15,7 @@ void require_admin(const Edit& edit, Oid role) {
   if (group.superuser && !actor.is_superuser()) {
     throw SqlError(sqlstate::kInsufficientPrivilege, "must be superuser to alter superusers");
   }
-  if (!actor.role().create_role && !actor.is_admin_of(role)) {
+  if (!actor.is_admin_of(role)) {
     throw SqlError(sqlstate::kInsufficientPrivilege, "must have admin option on role \"{}\"",
                    group.name);
   }

@@ -1,4 +1,4 @@
-// CREATE, ALTER and DROP ROLE, under PostgreSQL 15's rules for who may.
+// CREATE, ALTER and DROP ROLE, under PostgreSQL 16's rules for who may.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -93,9 +93,20 @@ void require_may_create(const Role& actor, const Role& role) {
   if (!actor.create_role) {
     throw denied("permission denied to create role");
   }
+  if (role.create_database && !actor.create_database) {
+    throw denied("must have the createdb attribute to give it");
+  }
 }
 
-void require_may_alter(const Role& actor, const Role& role, const ast::RoleOptions& options) {
+// CREATEROLE reaches only the roles that its holder administers.
+bool may_manage(const Edit& edit, const Role& role) {
+  const CatalogPtr newest = edit.catalog();
+  const catalog::Authority& actor = edit.authority(*newest);
+  return actor.role().create_role && actor.is_admin_of(role.oid);
+}
+
+void require_may_alter(const Edit& edit, const Role& role, const ast::RoleOptions& options) {
+  const Role actor = current_role(edit);
   if (actor.superuser) {
     return;
   }
@@ -110,15 +121,18 @@ void require_may_alter(const Role& actor, const Role& role, const ast::RoleOptio
   }
   const bool beyond_password = options.inherit || options.create_role || options.create_database ||
                                options.login || options.connection_limit || options.valid_until;
-  if (!actor.create_role && (actor.oid != role.oid || beyond_password)) {
+  if (!may_manage(edit, role) && (actor.oid != role.oid || beyond_password)) {
     throw denied("permission denied");
+  }
+  if (options.create_database && !actor.create_database) {
+    throw denied("must have the createdb attribute to change it");
   }
 }
 
 // `verb` is "rename" or "drop".
 void require_may_remove(const Edit& edit, const Role& role, std::string_view verb) {
   const Role actor = current_role(edit);
-  if (!actor.superuser && (role.superuser || !actor.create_role)) {
+  if (!actor.superuser && (role.superuser || !may_manage(edit, role))) {
     throw denied(role.superuser ? fmt::format("must be superuser to {} superusers", verb)
                                 : fmt::format("permission denied to {} role", verb));
   }
@@ -152,8 +166,8 @@ void require_unused(const Edit& edit, const Role& role) {
 }
 
 void drop_role(Edit& edit, const Role& role) {
-  require_may_remove(edit, role, "drop");
   require_unused(edit, role);
+  require_may_remove(edit, role, "drop");
   edit.transaction().lock_table(role.oid, txn::TableLock::kExclusive);
   require_may_remove(edit, lock_role(edit, role.oid), "drop");
   if (const std::vector<std::string> found = dependents_of(edit, role.oid); !found.empty()) {
@@ -202,6 +216,11 @@ void run(Edit& edit, const ast::CreateRole& statement) {
   claim_name(edit, role.name);
   role.oid = edit.new_oid();
   save_role(edit, role);
+  if (!actor.superuser) {
+    Role creator = lock_role(edit, actor.oid);
+    creator.member_of.push_back({role.oid, catalog::kBootstrapRole, true});
+    save_role(edit, creator);
+  }
   for (const ast::RoleSpec& group : options.in_roles.value_or(ast::RoleSpecs())) {
     add_members(edit, ddl::find_role(edit, group), {{.name = role.name}}, false, actor.oid);
   }
@@ -222,8 +241,8 @@ void run(Edit& edit, const ast::AlterRole& statement) {
   if (options.members && others == ast::RoleOptions()) {
     return;
   }
-  Role role = lock_role_if(
-      edit, oid, [&](const Role& now) { require_may_alter(current_role(edit), now, options); });
+  Role role =
+      lock_role_if(edit, oid, [&](const Role& now) { require_may_alter(edit, now, options); });
   apply_options(edit, options, role);
   if (oid == catalog::kBootstrapRole &&
       (!role.superuser || !role.login || options.password || options.valid_until)) {
@@ -256,7 +275,7 @@ void change_settings(Edit& edit, const ast::AlterRoleSetting& statement,
   }
   Role role = lock_role_if(edit, ddl::find_role(edit, statement.role), [&](const Role& now) {
     const Role actor = current_role(edit);
-    if (!actor.superuser && (now.superuser || (!actor.create_role && actor.oid != now.oid))) {
+    if (!actor.superuser && (now.superuser || (!may_manage(edit, now) && actor.oid != now.oid))) {
       throw denied(now.superuser ? "must be superuser to alter superusers" : "permission denied");
     }
   });
@@ -265,7 +284,9 @@ void change_settings(Edit& edit, const ast::AlterRoleSetting& statement,
 }
 
 void run(Edit& edit, const ast::DropRole& statement) {
-  require_may_remove(edit, {}, "drop");
+  if (const Role actor = current_role(edit); !actor.superuser && !actor.create_role) {
+    throw denied("permission denied to drop role");
+  }
   for (const ast::RoleSpec& spec : statement.roles) {
     if (spec.kind != ast::RoleSpec::Kind::kNamed) {
       throw SqlError(sqlstate::kInvalidParameterValue,
