@@ -15,6 +15,14 @@ constexpr std::size_t kComfortableRowBytes = 2000;
 // Smaller values leave only if the row would not fit at all.
 constexpr std::size_t kWorthMovingBytes = 200;
 
+// The layout finds such a column at a fixed place in the key.
+void check_fits_primary_key(Value position) {
+  if (static_cast<std::uint64_t>(position.as_int()) >= types::kFirstWidePosition) {
+    throw SqlError(sqlstate::kProgramLimitExceeded,
+                   "a pg_lsn in a primary key must be below 7FFFFFFF/FFFFFFFF");
+  }
+}
+
 }  // namespace
 
 RowEncoder::RowEncoder(const Table& table)
@@ -34,7 +42,11 @@ std::string_view RowEncoder::key(const WriteContext& context, std::span<const Va
     return key_;
   }
   for (std::size_t i = 0; i < key_columns_.size(); ++i) {
-    key_columns_[i].append(row[*primary_key_->parts[i].column], key_);
+    const IndexPart& part = primary_key_->parts[i];
+    if (part.type.id == types::TypeId::kLsn) [[unlikely]] {
+      check_fits_primary_key(row[*part.column]);
+    }
+    key_columns_[i].append(row[*part.column], key_);
   }
   check_key_size(*primary_key_, key_);
   return key_;

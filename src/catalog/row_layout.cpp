@@ -17,7 +17,8 @@ void place_key_columns(const Table& table, std::vector<Slot>& slots) {
   }
   std::uint32_t offset = 0;
   for (const IndexPart& part : primary->parts) {
-    if (types::ordering_of(part.type.id).kind != types::OrderKind::kInteger) {
+    if (const types::OrderKind kind = types::ordering_of(part.type.id).kind;
+        kind != types::OrderKind::kInteger && kind != types::OrderKind::kUnsigned) {
       return;
     }
     slots[*part.column].place = Slot::Place::kKey;

@@ -1,7 +1,5 @@
 # libpg_query's raw trees are PostgreSQL's own structs, so their headers must be of its version.
 find_library(PG_QUERY_LIBRARY libpg_query.a REQUIRED)
-find_path(POSTGRES_SERVER_INCLUDE_DIR nodes/parsenodes.h
-          PATHS /usr/include/postgresql/15/server NO_DEFAULT_PATH REQUIRED)
 
 baton_layer(sql baton_stream absl::cleanup absl::strings absl::flat_hash_map absl::flat_hash_set
             absl::inlined_vector ${PG_QUERY_LIBRARY})

@@ -9,8 +9,15 @@
 namespace baton::types {
 namespace {
 
+// A name that has several forms is listed here only with its parameters' types after it.
+constexpr std::string_view kPostgresFunctions[] = {
+#include "postgres_functions.inc"
+};
+
 // In the lists of words, a star ends a prefix.
 constexpr std::string_view kFunctions =
+    "bit bpchar in_range interval jsonb_delete money numeric plpgsql_* time timestamp timestamptz "
+    "timetz varchar "
     "abbrev aclcontains aclinsert aclremove acosd amvalidate area array_to_tsvector asind atan2d "
     "atand bit_count bound_box brin_* broadcast btequalimage btvarstrequalimage cash_words center "
     "convert cosd cot cotd current_query currtid2 cursor_to_xml cursor_to_xmlschema "
@@ -83,7 +90,7 @@ constexpr std::string_view kOverloads =
     "overlaps,time,time,time,interval overlay,bytea,bytea,int4 overlay,bytea,bytea,int4,int4 "
     "pg_database_size,oid pg_get_viewdef,oid,int4 pg_relation_size,regclass,text "
     "row_to_json,record,bool rtrim,bytea,bytea width_bucket,anycompatible,anycompatiblearray "
-    "~~,bytea,bytea";
+    "~~,bytea,bytea like_escape,bytea,bytea";
 
 constexpr std::string_view kSystemTables =
     "pg_aggregate pg_available_extension_versions pg_available_extensions "
@@ -141,7 +148,8 @@ Function read_overload(std::string_view text) {
 }  // namespace
 
 bool is_absent_name(std::string_view name) {
-  return is_listed(kFunctions, name) || std::ranges::count(split(kOperators, ' '), name) != 0;
+  return std::ranges::count(kPostgresFunctions, name) != 0 || is_listed(kFunctions, name) ||
+         std::ranges::count(split(kOperators, ' '), name) != 0;
 }
 
 bool is_absent_system_table(std::string_view name) { return is_listed(kSystemTables, name); }

@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "types/array.h"
 #include "types/cast_table.h"
+#include "types/datetime/calendar.h"
 #include "types/io.h"
 #include "types/typmod.h"
 
@@ -62,6 +63,20 @@ const Function* typmod_function() {
       }));
   return &function;
 }
+
+constexpr auto kWidenForComparison = [](const Call& call, std::int64_t value) {
+  const bool is_date = call.args[0].type.id == kDate;
+  const std::int64_t beyond = value < 0 ? kTimestampMinusInfinity + 1 : kTimestampInfinity - 1;
+  if (is_date && is_finite_date(value) && !timestamp_in_range(__int128_t{value} * kMicrosPerDay)) {
+    return beyond;
+  }
+  const std::int64_t local = is_date ? date_to_timestamp(value) : value;
+  try {
+    return call.result_type.id == kTimestampTz ? from_local(local, call.context.zone) : local;
+  } catch (const SqlError&) {
+    return beyond;
+  }
+};
 
 // Whether the type's text depends on the session's settings, the clock or the catalog.
 bool has_stable_text(TypeId id) {
@@ -125,6 +140,13 @@ std::optional<CastPlan> find_cast(Type from, Type to, CastContext context) {
 
 bool can_cast(TypeId from, TypeId to, CastContext context) {
   return find_conversion(from, to, context).has_value();
+}
+
+const Function* find_comparison_cast(TypeId from, TypeId to) {
+  static const Conversion widen(strict_kernel(kWidenForComparison));
+  const bool widens = (from == kDate && to == kTimestamp) ||
+                      ((from == kDate || from == kTimestamp) && to == kTimestampTz);
+  return widens ? widen.choose(to == kTimestampTz) : nullptr;
 }
 
 Value cast_value(Value value, Type from, Type to, CastContext how, Context& context) {

@@ -103,6 +103,18 @@ constexpr Ordering kIntervalOrdering = {
       append_big_endian(static_cast<std::uint64_t>(span_of(value) >> 64) ^ kSignBit, out);
       append_big_endian(static_cast<std::uint64_t>(span_of(value)), out);
     }};
+std::uint64_t unsigned_rank(Value value) { return static_cast<std::uint64_t>(value.as_int()); }
+
+constexpr Ordering kPositionOrdering = {
+    OrderKind::kUnsigned, 8,
+    [](Value left, Value right) { return three_way(unsigned_rank(left), unsigned_rank(right)); },
+    [](Value value) { return hash_int(value.as_int()); },
+    [](Value value, std::string& out) {
+      append_big_endian(std::min(unsigned_rank(value), kFirstWidePosition) ^ kSignBit, out);
+      if (unsigned_rank(value) >= kFirstWidePosition) {
+        append_big_endian(unsigned_rank(value), out);
+      }
+    }};
 constexpr Ordering kNumericOrdering = {OrderKind::kOther, 0, numeric::compare, numeric::hash,
                                        numeric::append_key};
 constexpr Ordering kIntegerOrdering = ranked<integer_rank>(OrderKind::kInteger);
@@ -126,12 +138,13 @@ const Ordering* find_ordering(TypeId id) {
     case kInt4:
     case kInt8:
     case kXid:
-    case kLsn:
     case kDate:
     case kTime:
     case kTimestamp:
     case kTimestampTz:
       return &kIntegerOrdering;
+    case kLsn:
+      return &kPositionOrdering;
     case kFloat4:
     case kFloat8:
       return &kFloatOrdering;
@@ -205,8 +218,11 @@ bool KeyColumn::take_null_marker(std::string_view& key) const {
 
 std::string_view KeyColumn::take_body(std::string_view& key) const {
   const bool fixed = ordering_->key_width != 0;
-  const std::string_view body = ByteReader(key).bytes(
-      fixed ? ordering_->key_width : key.find(options_.descending ? ~kKeyEnd : kKeyEnd));
+  const bool wide = ordering_->kind == OrderKind::kUnsigned &&
+                    ByteReader(key).fixed<std::int64_t>() == (options_.descending ? 0 : -1);
+  const std::string_view body =
+      ByteReader(key).bytes(fixed ? ordering_->key_width * (wide ? 2 : 1)
+                                  : key.find(options_.descending ? ~kKeyEnd : kKeyEnd));
   key.remove_prefix(body.size() + (fixed ? 0 : 1));
   return body;
 }
@@ -224,8 +240,9 @@ Value KeyColumn::take(std::string_view& key, Arena& arena) const {
   }
   const std::string_view body = take_body(key);
   const std::int64_t flip = options_.descending ? -1 : 0;
-  if (ordering_->kind == OrderKind::kInteger) {
-    return Value::of_int(swap_bytes(load<std::int64_t>(body.data())) ^ INT64_MIN ^ flip);
+  if (ordering_->kind != OrderKind::kBytes) {
+    const auto word = swap_bytes(load<std::int64_t>(body.substr(body.size() - 8).data())) ^ flip;
+    return Value::of_int(body.size() == 8 ? word ^ INT64_MIN : word);
   }
   if (!options_.descending && body.find(kKeyEscape) == std::string_view::npos) {
     return Value::of_bytes(body);

@@ -16,10 +16,14 @@ namespace baton::types {
 
 // For callers that inline the common cases.
 enum class OrderKind : std::uint8_t {
-  kInteger,  // Compare as_int().
-  kBytes,    // Compare as_bytes().
+  kInteger,   // Compare as_int().
+  kUnsigned,  // The same, without a sign.
+  kBytes,     // Compare as_bytes().
   kOther,
 };
+
+// A pg_lsn from here on has a longer key: that of this one, and then its own eight bytes.
+inline constexpr std::uint64_t kFirstWidePosition = INT64_MAX;
 
 // None of these takes NULL.
 struct Ordering {

@@ -86,8 +86,9 @@ def failure(result: PGresult) -> Outcome | None:
     sqlstate = result.error_field(DiagnosticField.SQLSTATE)
     if sqlstate is None:
         raise ConnectionError(result.error_message.decode())
+    message = result.error_field(DiagnosticField.MESSAGE_PRIMARY) or b""
     return Outcome(EQUIVALENT_ERRORS.get(sqlstate.decode(), sqlstate.decode()),
-                   (result.error_field(DiagnosticField.MESSAGE_PRIMARY) or b"").decode())
+                   message.decode(errors="replace"))  # PostgreSQL may quote half a character.
 
 
 def run(session: Session, statement: Statement) -> Outcome:

@@ -16,15 +16,13 @@ UNDEFINED = "42883"
 STAND_INS = {"anyelement": "int", "anynonarray": "int", "anycompatible": "int", '"any"': "int",
              "anyarray": "int[]", "anycompatiblearray": "int[]"}
 
-# Leaves out what only implements an operator, an aggregate, an index or a type's text.
+# Leaves out what SQL cannot call.
 FUNCTIONS = """
     SELECT proname, ARRAY(SELECT format_type(CASE WHEN n = pronargs AND provariadic <> 0
                                                   THEN provariadic ELSE t END, -1)
                           FROM unnest(proargtypes) WITH ORDINALITY AS a (t, n))
     FROM pg_proc WHERE pronamespace = 11 AND prokind <> 'w' AND proname NOT LIKE 'binary_upgrade%'
     AND NOT (proargtypes::regtype[] || prorettype::regtype) && '{internal, cstring, trigger}'
-    AND obj_description(oid, 'pg_proc') !~ '^(implementation of|aggregate .* function|I/O|hash'
-        '|less-equal-greater|(larger|smaller) of two|window RANGE|adjust|convert .* to |\\(int)'
 """
 OPERATORS = """
     SELECT oprname, ARRAY(SELECT format_type(t, -1) FROM unnest(ARRAY[oprleft, oprright]) AS t
@@ -61,7 +59,7 @@ def test_what_postgresql_has_is_never_said_not_to_exist(postgres: Session, stand
                 if actual.sqlstate == UNDEFINED or (actual.columns and expected != actual):
                     wrong.append(call)
         assert run(baton, Statement("SELECT no_such_function()")).sqlstate == UNDEFINED
-    assert wrong == []
+    assert wrong == [], " ".join(wrong)
     assert compared > 900
 
 

@@ -243,6 +243,11 @@ void coerce_arguments(Binder& binder, const types::Resolution& resolution, ExprL
   const std::vector<TypeId>& declared = resolution.function->params;
   for (std::size_t i = 0; i < args.size(); ++i) {
     const bool takes_anything = declared[std::min(i, declared.size() - 1)] == TypeId::kAny;
+    if (const types::Function* widen =
+            types::find_comparison_cast(args[i]->type.id, resolution.args[i]);
+        widen != nullptr && resolution.function->comparison != types::Comparison::kNone) {
+      args[i] = make_expr(bound::Call{widen}, resolution.args[i], {args[i]});
+    }
     args[i] = takes_anything ? settle_literal(binder, args[i])
                              : coerce(binder, args[i], resolution.args[i]);
   }

@@ -27,8 +27,8 @@ std::optional<int> find_name(std::span<const std::string_view> names, std::strin
 // Digits may follow these directly. After any other word they make a zone such as "utc+3".
 bool is_keyword(std::string_view word) {
   constexpr auto kWords = std::to_array<std::string_view>(
-      {"t", "j", "jd", "julian", "am", "pm", "ad", "bc", "at", "on", "now", "today", "tomorrow",
-       "yesterday", "epoch", "allballs"});
+      {"t",     "j",        "jd",        "julian", "am",       "pm", "ad", "bc", "at", "on", "now",
+       "today", "tomorrow", "yesterday", "epoch",  "allballs", "y",  "m",  "d",  "h",  "mm", "s"});
   return find_month(word) || is_weekday(word) || std::ranges::count(kWords, word) != 0;
 }
 

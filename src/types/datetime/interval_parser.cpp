@@ -1,8 +1,9 @@
 // Reads intervals: "1 day 2 hours ago", "1-2 3 04:05:06" and ISO 8601's "P1DT2H".
 
 #include <cmath>
-#include <vector>
+#include <ranges>
 
+#include "types/datetime/fields.h"
 #include "types/datetime/interval.h"
 #include "types/datetime/text.h"
 
@@ -14,106 +15,108 @@ struct Quantity {
   double fraction = 0;  // With the sign of the whole number.
 };
 
+// Longer names of units are told apart by this many letters.
+constexpr std::size_t kUnitLetters = 10;
+
+constexpr unsigned bit_of(TimeUnit unit) { return 1U << static_cast<int>(unit); }
+constexpr unsigned kSecondsBits =
+    bit_of(TimeUnit::kMicrosecond) | bit_of(TimeUnit::kMillisecond) | bit_of(TimeUnit::kSecond);
+
+std::optional<TimeUnit> find_unit(std::string_view word) {
+  for (const std::string_view name : {"microsecond", "millisecond"}) {
+    word = word.starts_with(name.substr(0, kUnitLetters)) ? name : word;
+  }
+  return find_time_unit(word.starts_with("millennium") ? "millennium" : word);
+}
+
 class IntervalParser {
  public:
-  IntervalParser(std::string_view text, std::int32_t typmod)
-      : text_(text), lower_(to_lower(trim_spaces(text))), fields_(typmod >> 16) {}
+  IntervalParser(std::string_view text, std::int32_t typmod) : text_(text), fields_(typmod >> 16) {}
 
   Interval parse() {
-    rest_ = lower_;
-    if (take(rest_, 'p')) {
-      parse_iso();
+    if (text_.starts_with('P') && text_.size() > 1) {
+      parse_iso(text_.substr(1));
     } else {
-      parse_words();
+      parse_words(to_lower(text_));
     }
-    if (seen_units_ == 0) {
-      fail();
-    }
-    if (__int128_t{static_cast<std::int32_t>(months_)} != months_ ||
-        __int128_t{static_cast<std::int32_t>(days_)} != days_ ||
-        __int128_t{static_cast<std::int64_t>(micros_)} != micros_) {
-      overflow();
-    }
-    const Interval result = Interval::checked(months_, days_, micros_);
+    const Interval result = Interval::checked(years_ * 12 + months_, days_, micros_);
     return ago_ ? -result : result;
   }
 
  private:
-  [[noreturn]] void fail() const { throw_invalid_datetime("interval", text_); }
-  [[noreturn]] void overflow() const {
-    throw SqlError(sqlstate::kIntervalFieldOverflow, "interval field value out of range: \"{}\"",
-                   text_);
-  }
-
-  void skip_blanks() {
-    take_while(rest_, [](char c) { return is_space(c) || c == ',' || c == '@'; });
-  }
-
-  Quantity take_quantity(bool negative) {
-    const std::string_view whole = take_digits(rest_);
-    const std::string_view fraction = take(rest_, '.') ? take_digits(rest_) : "";
-    Quantity quantity;
-    if (whole.empty() && fraction.empty()) {
-      fail();
+  void require(bool well_formed) const {
+    if (!well_formed) {
+      throw_invalid_datetime("interval", text_);
     }
-    if (!whole.empty() && !parse_whole(whole, &quantity.whole)) {
-      overflow();
+  }
+  void require_in_range(bool fits) const {
+    if (!fits) {
+      throw SqlError(sqlstate::kIntervalFieldOverflow, "interval field value out of range: \"{}\"",
+                     text_);
     }
-    quantity.fraction = parse_fraction(fraction);
-    return negative ? Quantity{-quantity.whole, -quantity.fraction} : quantity;
   }
 
   void add(Quantity quantity, TimeUnit unit) {
-    const unsigned bit = 1U << static_cast<int>(unit);
-    if ((seen_units_ & bit) != 0 || unit == TimeUnit::kQuarter) {
-      fail();
-    }
-    seen_units_ |= bit;
     const Interval length = length_of(unit);
-    months_ += __int128_t{quantity.whole} * length.months;
-    days_ += __int128_t{quantity.whole} * length.days;
-    micros_ += __int128_t{quantity.whole} * length.micros;
+    const __int128_t whole = quantity.whole;
     if (unit > TimeUnit::kMonth) {
+      years_ += whole * (length.months / 12);
       months_ += std::llrint(quantity.fraction * length.months);
-      return;
-    }
-    const double days = quantity.fraction * (length.months * 30 + length.days);
-    days_ += static_cast<std::int64_t>(days);
-    micros_ += std::llrint((days - std::trunc(days)) * kMicrosPerDay +
-                           quantity.fraction * static_cast<double>(length.micros));
-  }
-
-  // The rest of "1:02:03.4", after its first number and colon.
-  void parse_clock(Quantity first, bool negative) {
-    std::vector<Quantity> parts = {first, take_quantity(negative)};
-    if (take(rest_, ':')) {
-      parts.push_back(take_quantity(negative));
-    } else if (parts[1].fraction != 0 ||
-               fields_ == (interval_field::kMinute | interval_field::kSecond)) {
-      parts.insert(parts.begin(), Quantity{});
     } else {
-      parts.emplace_back();
+      const double days = quantity.fraction * (length.months * 30 + length.days);
+      const double micros = (days - std::trunc(days)) * kMicrosPerDay +
+                            quantity.fraction * static_cast<double>(length.micros);
+      months_ += whole * length.months;
+      days_ += whole * length.days + static_cast<std::int64_t>(days);
+      // Exactly half a microsecond is dropped.
+      micros_ += whole * length.micros + static_cast<std::int64_t>(std::copysign(
+                                             std::ceil(std::fabs(micros) - 0.5), micros));
     }
-    if (parts[0].fraction != 0 || parts[1].fraction != 0) {
-      fail();
+    for (const __int128_t part : {years_, months_, days_}) {
+      require_in_range(part == static_cast<std::int32_t>(part));
     }
-    if (std::abs(parts[1].whole) > 59 || std::abs(parts[2].whole) > 60) {
-      overflow();
-    }
-    add(parts[0], TimeUnit::kHour);
-    add(parts[1], TimeUnit::kMinute);
-    add(parts[2], TimeUnit::kSecond);
+    require_in_range(micros_ == static_cast<std::int64_t>(micros_));
   }
 
-  // A number without a unit counts days before a clock, and otherwise the type's last field.
-  TimeUnit implied_unit() const {
+  void claim(unsigned units) {
+    require((seen_units_ & units) == 0);
+    seen_units_ |= units;
+  }
+
+  // No digits count as zero.
+  std::int64_t take_whole(std::string_view& text) const {
+    const std::string_view digits = take_digits(text);
+    std::int64_t value = 0;
+    require_in_range(digits.empty() || parse_whole(digits, &value));
+    return value;
+  }
+
+  void read_clock(std::string_view text, bool negative) {
+    std::array<std::int64_t, 3> parts = {take_whole(text)};
+    std::size_t count = 1;
+    for (; count < parts.size() && take(text, ':'); ++count) {
+      parts[count] = take_whole(text);
+    }
+    const bool has_fraction = take(text, '.');
+    const double fraction = parse_fraction(take_digits(text));
+    require(text.empty() && count > 1);
+    if (count == 2 &&
+        (has_fraction || fields_ == (interval_field::kMinute | interval_field::kSecond))) {
+      parts = {0, parts[0], parts[1]};
+    }
+    require_in_range(parts[1] <= 59 && parts[2] <= 60);
+    const __int128_t micros =
+        ((__int128_t{parts[0]} * 60 + parts[1]) * 60 + parts[2]) * kMicrosPerSecond +
+        std::llrint(fraction * kMicrosPerSecond);
+    require_in_range(micros <= INT64_MAX);
+    add({static_cast<std::int64_t>(negative ? -micros : micros)}, TimeUnit::kMicrosecond);
+    claim(kSecondsBits | bit_of(TimeUnit::kMinute) | bit_of(TimeUnit::kHour));
+    unit_ = TimeUnit::kDay;
+  }
+
+  // What a last number without a unit counts.
+  TimeUnit last_field() const {
     using namespace interval_field;
-    if (rest_.find(':') != std::string_view::npos) {
-      return TimeUnit::kDay;
-    }
-    if (!rest_.empty()) {
-      return fields_ == (kDay | kHour) ? TimeUnit::kDay : (fail(), TimeUnit::kDay);
-    }
     constexpr std::pair<std::int32_t, TimeUnit> kLastFields[] = {{kSecond, TimeUnit::kSecond},
                                                                  {kMinute, TimeUnit::kMinute},
                                                                  {kHour, TimeUnit::kHour},
@@ -127,60 +130,106 @@ class IntervalParser {
     return TimeUnit::kYear;
   }
 
-  void parse_part() {
-    const bool negative = take_sign(rest_);
-    skip_blanks();
-    const Quantity quantity = take_quantity(negative);
-    if (take(rest_, ':')) {
-      parse_clock(quantity, negative);
-    } else if (take(rest_, '-')) {
-      const Quantity months = take_quantity(negative);
-      if (rest_.starts_with('-')) {
-        fail();
+  void read_number(std::string_view text, bool negative) {
+    Quantity quantity{take_whole(text)};
+    if (take(text, '-')) {
+      const std::int64_t months = take_whole(text);
+      require_in_range(months < 12 && quantity.whole <= INT32_MAX);
+      quantity.whole = quantity.whole * 12 + months;
+      unit_ = TimeUnit::kMonth;
+    } else if (take(text, '.')) {
+      quantity.fraction = parse_fraction(take_digits(text));
+    }
+    require(text.empty() && unit_ && unit_ != TimeUnit::kQuarter);
+    add(negative ? Quantity{-quantity.whole, -quantity.fraction} : quantity, *unit_);
+    claim(unit_ == TimeUnit::kSecond && quantity.fraction != 0 ? kSecondsBits : bit_of(*unit_));
+    unit_ = unit_ == TimeUnit::kHour ? TimeUnit::kDay : unit_;
+  }
+
+  // From the right, so that each number's unit is known when it comes.
+  void parse_words(std::string_view lower) {
+    const std::optional<DateFields> fields = split_date_fields(lower);
+    require(fields.has_value());
+    unit_ = last_field();
+    for (auto [kind, text] : std::views::reverse(*fields)) {
+      if (kind == DateField::Kind::kWord) {
+        unit_ = find_unit(text);
+        require(unit_ || text == "ago");
+        ago_ |= !unit_;
+        continue;
       }
-      if (std::abs(months.whole) > 11) {
-        overflow();
+      const bool negative = take_sign(text);
+      take_while(text, is_space);
+      if (text.find(':') != std::string_view::npos) {
+        read_clock(text, negative);
+      } else {
+        read_number(text, negative);
       }
-      add(quantity, TimeUnit::kYear);
-      add(months, TimeUnit::kMonth);
-    } else {
-      skip_blanks();
-      const std::string_view word = take_while(rest_, absl::ascii_isalpha);
-      const auto unit = word.empty() ? implied_unit() : find_time_unit(word);
-      add(quantity, unit ? *unit : (fail(), TimeUnit::kDay));
+    }
+    require(seen_units_ != 0);
+  }
+
+  Quantity take_iso_number(std::string_view& text) const {
+    double value = 0;
+    const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+    require(error == std::errc{} && !absl::ascii_isalpha(text[0]));
+    require_in_range(std::fabs(value) <= 1e15);
+    text.remove_prefix(end - text.data());
+    return {static_cast<std::int64_t>(value), value - std::trunc(value)};
+  }
+
+  // The date or the time of "P0001-02-03T04:05:06" or "P00010203T040506".
+  void parse_iso_positions(std::string_view text, std::span<const TimeUnit, 3> units) {
+    const bool is_date = units[0] == TimeUnit::kYear;
+    std::string_view digits = text.substr(text.starts_with('-') ? 1 : 0);
+    const bool packed = take_digits(digits).size() == (is_date ? 8 : 6);
+    const Quantity first = take_iso_number(text);
+    if (packed && text.empty()) {
+      add({first.whole / 10'000}, units[0]);
+      add({first.whole / 100 % 100}, units[1]);
+      add({first.whole % 100, first.fraction}, units[2]);
+      return;
+    }
+    add(first, units[0]);
+    for (std::size_t i = 1; !text.empty(); ++i) {
+      require(i < units.size() && take(text, is_date ? '-' : ':'));
+      add(take_iso_number(text), units[i]);
     }
   }
 
-  void parse_words() {
-    for (skip_blanks(); !rest_.empty(); skip_blanks()) {
-      if (rest_ == "ago") {
-        ago_ = true;
-        return;
-      }
-      parse_part();
+  void parse_iso_part(std::string_view text, bool is_date) {
+    using enum TimeUnit;
+    const std::string_view letters = is_date ? "YMDW" : "HMS";
+    const std::array units = is_date ? std::array{kYear, kMonth, kDay, kWeek}
+                                     : std::array{kHour, kMinute, kSecond, kSecond};
+    if (!text.empty() && text.find_first_of(letters) == std::string_view::npos) {
+      parse_iso_positions(text, std::span(units).first<3>());
+      return;
+    }
+    while (!text.empty()) {
+      const Quantity quantity = take_iso_number(text);
+      const std::size_t unit = text.empty() ? std::string_view::npos : letters.find(text[0]);
+      require(unit != std::string_view::npos);
+      add(quantity, units[unit]);
+      text.remove_prefix(1);
     }
   }
 
-  void parse_iso() {
-    for (bool in_time = false; !rest_.empty();) {
-      in_time = take(rest_, 't') || in_time;
-      const Quantity quantity = take_quantity(take_sign(rest_));
-      const std::string_view letter = rest_.substr(0, 1);
-      rest_.remove_prefix(letter.size());
-      const auto unit = letter == "m" && !in_time ? TimeUnit::kMonth : find_time_unit(letter);
-      if (!unit || in_time != (*unit < TimeUnit::kDay) || *unit > TimeUnit::kYear) {
-        fail();
-      }
-      add(quantity, *unit);
+  void parse_iso(std::string_view text) {
+    for (bool is_date = true; !text.empty(); is_date = false) {
+      const std::string_view part = take_while(text, [](char c) { return c != 'T'; });
+      parse_iso_part(part, is_date);
+      require(is_date || text.empty() || part.empty() || absl::ascii_isalpha(part.back()));
+      take(text, 'T');
     }
   }
 
   std::string_view text_;
-  std::string lower_;
   std::int32_t fields_;
-  std::string_view rest_;
+  std::optional<TimeUnit> unit_;  // Of the next number to the left.
   unsigned seen_units_ = 0;
   bool ago_ = false;
+  __int128_t years_ = 0;
   __int128_t months_ = 0;
   __int128_t days_ = 0;
   __int128_t micros_ = 0;

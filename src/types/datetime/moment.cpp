@@ -240,28 +240,9 @@ class MomentReader {
   }
 
   void read_offset(std::string_view text) {
-    const bool west = take_sign(text);
-    take_while(text, is_space);
-    const auto take_part = [&] {
-      const bool negative = take(text, '-');
-      const std::string_view digits = take_digits(text);
-      int value = 0;
-      const bool fits = digits.empty() || parse_whole(digits, &value);
-      return fits && (!negative || value == 0) ? value : std::numeric_limits<int>::max();
-    };
-    const bool is_packed = text.size() > 2 && std::ranges::all_of(text, is_digit);
-    int hours = take_part();
-    const int minutes = is_packed         ? std::exchange(hours, hours / 100) % 100
-                        : take(text, ':') ? take_part()
-                                          : 0;
-    const int seconds = take(text, ':') ? take_part() : 0;
-    if (hours > 15 || minutes > 59 || seconds > 59) {
-      throw SqlError(sqlstate::kInvalidTimeZoneDisplacementValue,
-                     "time zone displacement out of range: \"{}\"", text_);
-    }
-    require(text.empty());
+    moment_.offset = parse_utc_offset(text, text_);
+    require(moment_.offset.has_value());
     add(kZone);
-    moment_.offset = ((hours * 60 + minutes) * 60 + seconds) * (west ? -1 : 1);
   }
 
   bool read_zone(std::string_view name) {
@@ -435,6 +416,30 @@ class MomentReader {
 };
 
 }  // namespace
+
+std::optional<int> parse_utc_offset(std::string_view text, std::string_view whole) {
+  const bool west = take_sign(text);
+  take_while(text, is_space);
+  const auto take_part = [&] {
+    const bool negative = take(text, '-');
+    const std::string_view digits = take_digits(text);
+    int value = 0;
+    const bool fits = digits.empty() || parse_whole(digits, &value);
+    return fits && (!negative || value == 0) ? value : std::numeric_limits<int>::max();
+  };
+  const bool is_packed = text.size() > 2 && std::ranges::all_of(text, is_digit);
+  int hours = take_part();
+  const int minutes = is_packed         ? std::exchange(hours, hours / 100) % 100
+                      : take(text, ':') ? take_part()
+                                        : 0;
+  const int seconds = take(text, ':') ? take_part() : 0;
+  if (hours > 15 || minutes > 59 || seconds > 59) {
+    throw SqlError(sqlstate::kInvalidTimeZoneDisplacementValue,
+                   "time zone displacement out of range: \"{}\"", whole);
+  }
+  return text.empty() ? std::optional(((hours * 60 + minutes) * 60 + seconds) * (west ? -1 : 1))
+                      : std::nullopt;
+}
 
 Moment read_moment(std::string_view text, TypeId type, const Context& context) {
   return MomentReader(text, type, context).read();

@@ -17,6 +17,9 @@ struct Moment {
   int infinite = 0;  // The sign of an infinity.
 };
 
+// Seconds east of UTC, from "+05:30" or "-0800". Throws 22009, quoting `whole`, beyond 16 hours.
+std::optional<int> parse_utc_offset(std::string_view text, std::string_view whole);
+
 // The result has a time if the type is time. Otherwise it has days, or is infinite.
 Moment read_moment(std::string_view text, TypeId type, const Context& context);
 

@@ -7,7 +7,8 @@
 
 #include "runtime/task.h"
 #include "types/context.h"
-#include "types/datetime/calendar.h"
+#include "types/datetime/interval.h"
+#include "types/datetime/rule_zone.h"
 
 namespace baton::types {
 namespace {
@@ -51,8 +52,10 @@ constexpr std::pair<std::string_view, int> kAbbreviations[] = {
 constexpr std::pair<std::string_view, std::string_view> kMovingAbbreviations[] = {
     {"msk", "europe/moscow"}, {"sgt", "asia/singapore"}};
 
-absl::flat_hash_map<std::string, std::string> list_zone_names() {
-  absl::flat_hash_map<std::string, std::string> names;
+using ZoneNames = absl::flat_hash_map<std::string, std::string>;
+
+ZoneNames list_zone_names() {
+  ZoneNames names;
   std::error_code ignored;
   for (const auto& entry : std::filesystem::recursive_directory_iterator(kZoneFolder, ignored)) {
     const std::string name = entry.path().lexically_relative(kZoneFolder);
@@ -71,9 +74,15 @@ std::optional<NamedTimeZone> find_named(const std::string& lower_name) {
   if (const auto found = loaded.find(lower_name); found != loaded.end()) {
     return found->second;
   }
+  // Once the folder has been listed, a name that it lacks needs no thread to wait for the disk.
+  static std::atomic<const ZoneNames*> listed = nullptr;
+  if (const ZoneNames* names = listed.load(); names != nullptr && !names->contains(lower_name)) {
+    return std::nullopt;
+  }
   std::optional<NamedTimeZone> result;
   runtime::run_blocking([&] {
     static const auto names = list_zone_names();
+    listed = &names;
     const auto found = names.find(lower_name);
     if (absl::TimeZone zone; found != names.end() && absl::LoadTimeZone(found->second, &zone)) {
       result = {zone, found->second};
@@ -85,8 +94,10 @@ std::optional<NamedTimeZone> find_named(const std::string& lower_name) {
   return result;
 }
 
-// "UTC+3", "<+03>-3" or "+03:00", in which a plus means west of Greenwich.
-std::optional<absl::TimeZone> parse_posix(std::string_view text) {
+// "UTC+3", "<+03>-3" or "+03:00", in which a plus means west of Greenwich. A second name and
+// rules for daylight saving may follow.
+std::optional<absl::TimeZone> parse_posix(const std::string_view spec) {
+  std::string_view text = spec;
   if (take(text, '<')) {
     take_while(text, [](char c) { return c != '>'; });
     take(text, '>');
@@ -96,9 +107,10 @@ std::optional<absl::TimeZone> parse_posix(std::string_view text) {
   const bool east = take_sign(text);
   int seconds = 0;
   int unit = 3600;
-  for (const std::string_view part : split(text, ':')) {
+  for (const std::string_view part :
+       split(take_while(text, [](char c) { return is_digit(c) || c == ':'; }), ':')) {
     int count = 0;
-    if (unit == 0 || part.size() > 2 || !parse_whole(part, &count) || !is_digit(part[0])) {
+    if (unit == 0 || part.size() > 2 || !parse_whole(part, &count) || count > 59) {
       return std::nullopt;
     }
     seconds += count * unit;
@@ -107,29 +119,49 @@ std::optional<absl::TimeZone> parse_posix(std::string_view text) {
   if (seconds >= kMaxOffsetSeconds) {
     return std::nullopt;
   }
-  return absl::FixedTimeZone(east ? seconds : -seconds);
+  const int offset = east ? seconds : -seconds;
+  return text.empty() ? absl::FixedTimeZone(offset) : load_rule_zone(spec, offset);
 }
 
-NamedTimeZone from_hours(double hours) {
-  const auto minutes = static_cast<int>(std::lround(std::fabs(hours) * 60));
-  std::string offset = fmt::format("{:02}", minutes / 60);
-  if (minutes % 60 != 0) {
-    offset += fmt::format(":{:02}", minutes % 60);
+std::optional<NamedTimeZone> from_seconds(double seconds_east) {
+  if (!(std::fabs(seconds_east) < kMaxOffsetSeconds)) {
+    return std::nullopt;
   }
-  return {absl::FixedTimeZone((hours < 0 ? -60 : 60) * minutes),
-          fmt::format(fmt::runtime(hours < 0 ? "<-{0}>+{0}" : "<+{0}>-{0}"), offset)};
+  const auto seconds = static_cast<int>(std::fabs(seconds_east));
+  std::string offset =
+      fmt::format("{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60);
+  offset.resize(seconds % 60 != 0 ? 8 : (seconds % 3600 != 0 ? 5 : 2));
+  const bool west = seconds_east <= -1;
+  return NamedTimeZone{absl::FixedTimeZone(west ? -seconds : seconds),
+                       fmt::format(fmt::runtime(west ? "<-{0}>+{0}" : "<+{0}>-{0}"), offset)};
+}
+
+// "INTERVAL '-08:00'", which is what SET TIME ZONE INTERVAL stands for.
+std::optional<NamedTimeZone> from_interval(std::string_view quoted) {
+  if (!take(quoted, '\'') || !quoted.ends_with('\'')) {
+    return std::nullopt;
+  }
+  const Interval offset = parse_interval(quoted.substr(0, quoted.size() - 1), -1);
+  const std::int64_t seconds = offset.micros / kMicrosPerSecond;
+  return offset.months == 0 && offset.days == 0 ? from_seconds(static_cast<double>(seconds))
+                                                : std::nullopt;
 }
 
 }  // namespace
 
 std::optional<NamedTimeZone> find_time_zone(std::string_view name) {
   if (double hours = 0; parse_whole(name.substr(name.starts_with('+') ? 1 : 0), &hours)) {
-    return std::fabs(hours) < 24 ? std::optional(from_hours(hours)) : std::nullopt;
+    return from_seconds(hours * 3600);
   }
-  if (const auto zone = parse_posix(name)) {
-    return NamedTimeZone{*zone, to_upper(name)};
+  if (constexpr std::string_view kWord = "interval";
+      equals_ignoring_case(name.substr(0, kWord.size()), kWord)) {
+    return from_interval(trim_spaces(name.substr(kWord.size())));
   }
-  return find_named(to_lower(name));
+  if (auto named = find_named(to_lower(name))) {
+    return named;
+  }
+  const auto zone = parse_posix(name);
+  return zone ? std::optional(NamedTimeZone{*zone, to_upper(name)}) : std::nullopt;
 }
 
 std::optional<absl::TimeZone> find_zone(std::string_view name) {
@@ -139,14 +171,11 @@ std::optional<absl::TimeZone> find_zone(std::string_view name) {
       return absl::FixedTimeZone(minutes * 60);
     }
   }
-  if (const auto zone = parse_posix(name)) {
-    return zone;
-  }
   const auto* moving =
       std::ranges::find(kMovingAbbreviations, lower_name, [](auto& each) { return each.first; });
   const auto named = find_named(
       moving != std::end(kMovingAbbreviations) ? std::string(moving->second) : lower_name);
-  return named ? std::optional(named->zone) : std::nullopt;
+  return named ? std::optional(named->zone) : parse_posix(name);
 }
 
 }  // namespace baton::types

@@ -167,14 +167,13 @@ void add_aggregates(Registry& registry) {
   add_sum_and_avg<FloatTotal<kFloat4>, FloatTotal<kFloat8>>(registry, kFloat4, kFloat4, kFloat8);
   add_sum_and_avg<FloatTotal<kFloat8>>(registry, kFloat8, kFloat8, kFloat8);
   add_sum_and_avg<IntervalTotal>(registry, kInterval, kInterval, kInterval);
-  for (const TypeId type :
-       {kInt2, kInt4, kInt8, kOid, kLsn, kDate, kTime, kTimestamp, kTimestampTz}) {
+  for (const TypeId type : {kInt2, kInt4, kInt8, kOid, kDate, kTime, kTimestamp, kTimestampTz}) {
     registry.aggregate("min", {type}, type, accumulate<MergedByResult<Fold<Least>>>());
     registry.aggregate("max", {type}, type, accumulate<MergedByResult<Fold<Greatest>>>());
   }
   registry.aggregate("min", {kNumeric}, kNumeric, accumulate<MergedByResult<Extreme<-1, true>>>());
   registry.aggregate("max", {kNumeric}, kNumeric, accumulate<MergedByResult<Extreme<1, true>>>());
-  for (const TypeId type : {kFloat4, kFloat8, kText, kBpchar, kInterval, kAnyArray}) {
+  for (const TypeId type : {kFloat4, kFloat8, kLsn, kText, kBpchar, kInterval, kAnyArray}) {
     registry.aggregate("min", {type}, type, accumulate<MergedByResult<Extreme<-1>>>());
     registry.aggregate("max", {type}, type, accumulate<MergedByResult<Extreme<1>>>());
   }

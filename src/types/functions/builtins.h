@@ -11,6 +11,7 @@ void add_math_functions(Registry& registry);
 void add_string_functions(Registry& registry);
 void add_like(Registry& registry);
 void add_byte_functions(Registry& registry);
+void add_hashes(Registry& registry);
 void add_datetime_operators(Registry& registry);
 void add_array_functions(Registry& registry);
 void add_series(Registry& registry);

@@ -118,6 +118,7 @@ void add_byte_functions(Registry& registry) {
   registry.function("to_hex", {kInt8}, kText,
                     [](std::uint64_t n) { return fmt::format("{:x}", n); });
   registry.function("gen_random_uuid", {}, kUuid, [] { return random_uuid(); }).varying();
+  add_hashes(registry);
 }
 
 }  // namespace baton::types

@@ -56,8 +56,16 @@ struct CollectedArray {
     if (values.empty()) {
       return Value::null();
     }
-    return call.args[0].type.id == element ? make_array(element, values, call.arena())
-                                           : stack_arrays(element, values, call.arena());
+    if (call.args[0].type.id == element) {
+      return make_array(element, values, call.arena());
+    }
+    if (!values[0].is_null() && Array::unpack(values[0]).elements.empty()) {
+      throw SqlError(sqlstate::kArraySubscriptError, "cannot accumulate empty arrays");
+    }
+    if (std::ranges::any_of(values, &Value::is_null)) {
+      throw SqlError(sqlstate::kNullValueNotAllowed, "cannot accumulate null arrays");
+    }
+    return stack_arrays(element, values, call.arena());
   }
   ValueList list;
 };

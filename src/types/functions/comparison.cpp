@@ -89,14 +89,13 @@ void add_comparisons(Registry& registry) {
   add_family<BytesOrder>(registry, {kText, kName});
   add_family<NumericOrder>(registry, {kNumeric});
   add_family<AnyOrder>(registry, {kFloat4, kFloat8});
-  for (const TypeId type :
-       {kBool, kChar, kOid, kXid, kLsn, kDate, kTime, kTimestamp, kTimestampTz}) {
+  for (const TypeId type : {kBool, kChar, kOid, kXid, kDate, kTime, kTimestamp, kTimestampTz}) {
     add_family<IntegerOrder>(registry, {type});
   }
   for (const TypeId type : {kBytea, kUuid, kAclItem}) {
     add_family<BytesOrder>(registry, {type});
   }
-  for (const TypeId type : {kBpchar, kInterval, kJsonb, kAnyArray, kRecord}) {
+  for (const TypeId type : {kLsn, kBpchar, kInterval, kJsonb, kAnyArray, kRecord}) {
     add_family<AnyOrder>(registry, {type});
   }
   registry.function("num_nulls", {kAny}, kInt4, kCountArguments<true>).repeat_last();

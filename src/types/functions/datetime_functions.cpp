@@ -2,6 +2,7 @@
 #include <cmath>
 
 #include "types/datetime/interval.h"
+#include "types/datetime/moment.h"
 #include "types/functions/builtins.h"
 
 namespace baton::types {
@@ -202,13 +203,31 @@ Interval interval_arguments(Row row) {
                                (row.size() > 6 ? seconds_to_micros(row[6].as_double()) : 0));
 }
 
+// Here a bare offset counts east, as in a timestamp. To AT TIME ZONE it counts west.
+absl::TimeZone offset_or_zone(Text name) {
+  const bool has_sign = name.starts_with('+') || name.starts_with('-');
+  try {
+    if (const auto offset = has_sign ? parse_utc_offset(name, name) : std::nullopt) {
+      return absl::FixedTimeZone(*offset);
+    }
+  } catch (const SqlError&) {
+    throw SqlError(sqlstate::kInvalidParameterValue, "numeric time zone \"{}\" out of range", name);
+  }
+  if (!name.empty() && is_digit(name[0])) {
+    throw SqlError(sqlstate::kInvalidParameterValue,
+                   "invalid input syntax for numeric time zone: \"{}\"", name)
+        .with_hint("Numeric time zones must start with \"-\" or \"+\".");
+  }
+  return zone_named(name);
+}
+
 void add_constructors(Registry& registry) {
   const auto zoned = [](Row row) {
     return row.has_null()
                ? Value::null()
                : Value::of_int(from_local(
                      make_timestamp(date_arguments(row), time_arguments(row, 3)),
-                     row.size() > 6 ? zone_named(row[6].as_bytes()) : row.call.context.zone));
+                     row.size() > 6 ? offset_or_zone(row[6].as_bytes()) : row.call.context.zone));
   };
   add_with_optional(registry, "make_date", {kInt4, kInt4, kInt4}, 3, kDate,
                     [](Row row) { return checked_date(days_from_civil(date_arguments(row))); });

@@ -186,27 +186,30 @@ bool has_name(Text document, Value name, Arena& arena) {
 }
 
 void add_tests(Registry& registry) {
-  registry.op("@>", {kJsonb, kJsonb}, kBool, [](const Call& call, Text a, Text b) {
-    return document_contains(a, b, call.arena());
-  });
-  registry.op("<@", {kJsonb, kJsonb}, kBool, [](const Call& call, Text a, Text b) {
-    return document_contains(b, a, call.arena());
-  });
-  registry.op("?", {kJsonb, kText}, kBool, [](const Call& call, Text document, Value name) {
+  // Drivers that take ? for a parameter call these by name.
+  const auto add = [&](Text symbol, Text name, TypeId second, auto body) {
+    registry.op(symbol, {kJsonb, second}, kBool, body);
+    registry.function(name, {kJsonb, second}, kBool, body);
+  };
+  add("@>", "jsonb_contains", kJsonb,
+      [](const Call& call, Text a, Text b) { return document_contains(a, b, call.arena()); });
+  add("<@", "jsonb_contained", kJsonb,
+      [](const Call& call, Text a, Text b) { return document_contains(b, a, call.arena()); });
+  add("?", "jsonb_exists", kText, [](const Call& call, Text document, Value name) {
     return has_name(document, name, call.arena());
   });
-  registry.op("?|", {kJsonb, kTextArray}, kBool,
-              [](const Call& call, Text document, const Array& names) {
-                return std::ranges::any_of(names.elements, [&](Value name) {
-                  return !name.is_null() && has_name(document, name, call.arena());
-                });
-              });
-  registry.op("?&", {kJsonb, kTextArray}, kBool,
-              [](const Call& call, Text document, const Array& names) {
-                return std::ranges::all_of(names.elements, [&](Value name) {
-                  return name.is_null() || has_name(document, name, call.arena());
-                });
-              });
+  add("?|", "jsonb_exists_any", kTextArray,
+      [](const Call& call, Text document, const Array& names) {
+        return std::ranges::any_of(names.elements, [&](Value name) {
+          return !name.is_null() && has_name(document, name, call.arena());
+        });
+      });
+  add("?&", "jsonb_exists_all", kTextArray,
+      [](const Call& call, Text document, const Array& names) {
+        return std::ranges::all_of(names.elements, [&](Value name) {
+          return name.is_null() || has_name(document, name, call.arena());
+        });
+      });
 }
 
 }  // namespace

@@ -136,7 +136,7 @@ std::string change_at(Node root, std::span<const Value> path, Change change) {
       throw SqlError(sqlstate::kNullValueNotAllowed, "path element at position {} is null", i + 1);
     }
     const Text step = path[i].as_bytes();
-    if (std::int32_t index = 0; node->kind == Kind::kArray && !parse_whole(step, &index)) {
+    if (std::int64_t index = 0; node->kind == Kind::kArray && !json::parse_index(step, &index)) {
       throw SqlError(sqlstate::kInvalidTextRepresentation,
                      "path element at position {} is not an integer: \"{}\"", i + 1, step);
     }

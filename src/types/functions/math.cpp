@@ -163,15 +163,20 @@ Int width_bucket(std::array<int, 3> order, bool well_formed, Int count, Inside b
 }
 
 void add_width_bucket(Registry& registry) {
-  registry.function("width_bucket", {kFloat8, kFloat8, kFloat8, kInt4}, kInt4,
-                    [](double x, double first, double second, Int count) {
-                      return width_bucket(
-                          {three_way(x, first), three_way(x, second), three_way(first, second)},
-                          !std::isnan(x) && std::isfinite(first - second), count, [&] {
-                            return static_cast<Int>(static_cast<double>(count) *
-                                                    ((x - first) / (second - first)));
-                          });
-                    });
+  registry.function(
+      "width_bucket", {kFloat8, kFloat8, kFloat8, kInt4}, kInt4,
+      [](double x, double first, double second, Int count) {
+        return width_bucket(
+            {three_way(x, first), three_way(x, second), three_way(first, second)},
+            !std::isnan(x) && std::isfinite(first - second), count, [&] {
+              const auto buckets = static_cast<double>(count);
+              const double scaled = buckets * (x - first);
+              return static_cast<Int>(std::isfinite(scaled)
+                                          ? scaled / (second - first) + 1
+                                          : buckets * ((x - first) / (second - first)) + 1) -
+                     1;
+            });
+      });
   registry.function(
       "width_bucket", {kNumeric, kNumeric, kNumeric, kInt4}, kInt4,
       [](const Call& call, Value x, Value first, Value second, Int count) {

@@ -1,7 +1,5 @@
-// Regular expressions, run by RE2 in time linear in the text. So there are no back references or
-// lookaround, and asking for them is an error.
-#include <re2/re2.h>
-
+// The functions and operators that take a regular expression.
+#include "types/regex/regex.h"
 #include "runtime/task.h"
 #include "types/array.h"
 #include "types/functions/builtins.h"
@@ -13,64 +11,11 @@ namespace baton::types {
 namespace {
 
 using enum TypeId;
-using RegexPtr = std::shared_ptr<const RE2>;
-using Groups = std::vector<re2::StringPiece>;  // The whole match first.
+using regex::Regex;
+using RegexPtr = std::shared_ptr<const Regex>;
+using Groups = std::vector<Text>;  // The whole match first.
 
 constexpr std::size_t kCachedPatterns = 16;
-constexpr std::int64_t kMaxPatternMemory = 1 << 20;
-
-// Rewrites the escapes that RE2 spells differently.
-std::string to_re2_syntax(Text pattern) {
-  static constexpr std::pair<char, Text> kEscapes[] = {
-      {'y', "\\b"}, {'Y', "\\B"}, {'Z', "\\z"}, {'b', "\\x08"}, {'B', "\\\\"}};
-  std::string result;
-  while (!pattern.empty()) {
-    result += take_while(pattern, [](char c) { return c != '\\'; });
-    Text escape = pattern.substr(0, 2);
-    pattern.remove_prefix(escape.size());
-    const char letter = escape.size() == 2 ? escape[1] : '\0';
-    if ((letter >= '1' && letter <= '9') || letter == 'm' || letter == 'M' || letter == 'C') {
-      throw unsupported(fmt::format("{} in a regular expression", escape));
-    }
-    for (const auto& [from, to] : kEscapes) {
-      escape = letter == from ? to : escape;
-    }
-    result += escape;
-  }
-  return result;
-}
-
-RegexPtr compile_anew(Text pattern, Text flags) {
-  RE2::Options options(RE2::Quiet);
-  options.set_max_mem(kMaxPatternMemory);
-  options.set_dot_nl(true);
-  // PostgreSQL prefers the longest match, unless a quantifier asks for the shortest.
-  static const RE2 lazy_quantifier(R"([^\\][*+?}]\?)");
-  options.set_longest_match(!RE2::PartialMatch({pattern.data(), pattern.size()}, lazy_quantifier));
-  std::string prefix;
-  for (const char flag : flags) {
-    if (flag == 'i' || flag == 'c') {
-      options.set_case_sensitive(flag == 'c');
-    } else if (flag == 'n' || flag == 'm') {
-      options.set_dot_nl(false);
-      prefix = "(?m)";
-    } else if (Text("bepqtwx").find(flag) != Text::npos) {
-      throw unsupported(fmt::format("regular expression option \"{}\"", flag));
-    } else if (flag != 'g' && flag != 's') {
-      throw SqlError(sqlstate::kInvalidParameterValue, "invalid regular expression option: \"{}\"",
-                     flags);
-    }
-  }
-  auto regex = std::make_shared<const RE2>(prefix + to_re2_syntax(pattern), options);
-  if (regex->error_code() == RE2::ErrorBadPerlOp) {
-    throw unsupported(fmt::format("{} in a regular expression", regex->error_arg()));
-  }
-  if (!regex->ok()) {
-    throw SqlError(sqlstate::kInvalidRegularExpression, "invalid regular expression: {}",
-                   regex->error());
-  }
-  return regex;
-}
 
 RegexPtr compile(Text pattern, Text flags = "") {
   struct Cached {
@@ -84,7 +29,8 @@ RegexPtr compile(Text pattern, Text flags = "") {
       return cached.regex;
     }
   }
-  RegexPtr regex = compile_anew(pattern, flags);
+  runtime::yield_point();
+  auto regex = std::make_shared<const Regex>(pattern, flags);
   if (cache.size() == kCachedPatterns) {
     cache.erase(cache.begin());
   }
@@ -92,16 +38,12 @@ RegexPtr compile(Text pattern, Text flags = "") {
   return regex;
 }
 
-Text text_of(re2::StringPiece piece) { return {piece.data(), piece.size()}; }
-
 // Calls `visit` with the first match from byte `from` on, or with each one.
 template <typename Visit>
-void for_matches(Text text, const RE2& regex, bool all, Visit visit, std::size_t from = 0) {
-  const re2::StringPiece whole(text.empty() ? "" : text.data(), text.size());
-  Groups groups(regex.NumberOfCapturingGroups() + 1);
-  for (std::size_t at = from;
-       at <= text.size() && regex.Match(whole, at, text.size(), RE2::UNANCHORED, groups.data(),
-                                        static_cast<int>(groups.size()));) {
+void for_matches(Text text, const Regex& regex, bool all, Visit visit, std::size_t from = 0) {
+  const Text whole = text.empty() ? "" : text;
+  Groups groups(regex.group_count() + 1);
+  for (std::size_t at = from; at <= text.size() && regex.find(whole, at, groups);) {
     const std::size_t start = groups[0].data() - whole.data();
     visit(groups, start);
     if (!all) {
@@ -125,8 +67,8 @@ Text flags_argument(Row row, std::size_t index, bool allow_global) {
 // The parenthesized parts, or the whole match if there are none.
 std::vector<Value> captures(const Groups& groups) {
   std::vector<Value> values;
-  for (const re2::StringPiece group : std::span(groups).subspan(groups.size() > 1 ? 1 : 0)) {
-    values.push_back(group.data() == nullptr ? Value::null() : Value::of_bytes(text_of(group)));
+  for (const Text group : std::span(groups).subspan(groups.size() > 1 ? 1 : 0)) {
+    values.push_back(group.data() == nullptr ? Value::null() : Value::of_bytes(group));
   }
   return values;
 }
@@ -137,7 +79,7 @@ void append_replacement(Text replacement, const Groups& groups, std::string& out
         replacement[i] == '\\' && i + 1 < replacement.size() ? replacement[i + 1] : ' ';
     if (next == '&' || (next >= '1' && next <= '9')) {
       const std::size_t group = next == '&' ? 0 : next - '0';
-      out += group < groups.size() ? text_of(groups[group]) : "";
+      out += group < groups.size() ? groups[group] : "";
       check_value_size(out.size());
       ++i;
     } else {
@@ -195,7 +137,7 @@ std::optional<Text> find_part(Row row, std::size_t flags_index) {
   const auto visit = [&](const Groups& groups, std::size_t /*start*/) {
     const std::size_t group = groups.size() == 1 && part == 1 ? 0 : part;
     if (--left == 0 && group < groups.size() && groups[group].data() != nullptr) {
-      found = text_of(groups[group]);
+      found = groups[group];
     }
   };
   for_matches(row[0].as_bytes(),
@@ -268,7 +210,7 @@ std::string from_similar(Text pattern, Text escape) {
 }
 
 bool matches(Text text, Text pattern, Text flags) {
-  return RE2::PartialMatch({text.data(), text.size()}, *compile(pattern, flags));
+  return compile(pattern, flags)->occurs_in(text);
 }
 
 Value first_capture(Text text, Text pattern) {

@@ -58,7 +58,8 @@ using Estimate = std::optional<double>;
 // Sums of squared and crossed distances from the means, updated as Youngs and Cramer describe,
 // which loses little precision.
 struct Moments {
-  void add(double y, double x) {
+  // PostgreSQL divides for one argument and multiplies for two, which the last digit shows.
+  void add(double y, double x, bool paired) {
     ++count;
     sum_x += x;
     sum_y += y;
@@ -67,7 +68,7 @@ struct Moments {
     const double weight = count > 1 ? 1 / (count * (count - 1)) : 0;
     xx += dx * dx * weight;
     yy += dy * dy * weight;
-    xy += dx * dy * weight;
+    xy += paired || count == 1 ? dx * dy * weight : dx * dy / (count * (count - 1));
   }
 
   void add(const Moments& other) {
@@ -103,7 +104,7 @@ struct FloatStatistic {
 
   void add_row(Row row, const Step& /*step*/) {
     if (!row.has_null()) {
-      moments.add(row[0].as_double(), row[row.size() - 1].as_double());
+      moments.add(row[0].as_double(), row[row.size() - 1].as_double(), row.size() == 2);
     }
   }
   void save(std::string& out, const Call& /*call*/) const { ByteWriter(out).fixed(moments); }

@@ -56,4 +56,7 @@ void append_key(Value value, TypeId type, const Context& context, std::string& o
 
 std::string_view kind_name(Kind kind);
 
+// A step of a path as an index into an array, which may have spaces and a sign in front.
+bool parse_index(std::string_view step, std::int64_t* index);
+
 }  // namespace baton::types::json

@@ -118,9 +118,15 @@ Node* Node::element(std::int64_t index) {
              : nullptr;
 }
 
+bool parse_index(std::string_view step, std::int64_t* index) {
+  take_while(step, is_space);
+  return !(take(step, '+') && step.starts_with('-')) && parse_whole(step, index) &&
+         *index == static_cast<std::int32_t>(*index);
+}
+
 Node* Node::step(std::string_view name_or_index) {
   std::int64_t index = 0;
-  return kind == Kind::kArray && parse_whole(name_or_index, &index) ? element(index)
+  return kind == Kind::kArray && parse_index(name_or_index, &index) ? element(index)
                                                                     : member(name_or_index);
 }
 

@@ -105,7 +105,7 @@ std::optional<Stored> Stored::element(std::int64_t index) const {
 
 std::optional<Stored> Stored::step(std::string_view name_or_index) const {
   std::int64_t index = 0;
-  return kind() == Kind::kArray && parse_whole(name_or_index, &index) ? element(index)
+  return kind() == Kind::kArray && parse_index(name_or_index, &index) ? element(index)
                                                                       : member(name_or_index);
 }
 

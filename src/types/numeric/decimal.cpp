@@ -1,5 +1,6 @@
 #include "types/numeric/decimal.h"
 
+#include "runtime/task.h"
 #include "types/scan.h"
 
 namespace baton::types::numeric {
@@ -108,6 +109,7 @@ Decimal Decimal::of(Value value) {
 }
 
 Value Decimal::to_value(Arena& arena) const {
+  runtime::yield_point();  // Whatever led here may have taken milliseconds.
   if (scale > kMaxScale) {
     throw_overflow();
   }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "runtime/task.h"
 #include "types/numeric/decimal.h"
 #include "types/scan.h"
 
@@ -16,9 +17,15 @@ constexpr Value kOne = Value::of_int(1);
 
 class Real {
  public:
-  Real(Value value, int digits) {
+  // A logarithm depends on few of its argument's whole digits, however many there are.
+  enum class Keep : bool { kAllDigits, kFraction };
+
+  Real(Value value, int digits, Keep keep = Keep::kAllDigits) {
+    runtime::yield_point();
     const Decimal decimal = Decimal::of(value);
-    const auto own_digits = static_cast<int>(mpz_sizeinbase(decimal.mantissa.get_mpz_t(), 10));
+    const int own_digits = keep == Keep::kFraction
+                               ? decimal.scale
+                               : static_cast<int>(mpz_sizeinbase(decimal.mantissa.get_mpz_t(), 10));
     mpfr_init2(real_, 4 * (digits + own_digits) + 128);
     mpfr_set_z(real_, decimal.mantissa.get_mpz_t(), MPFR_RNDN);
     mpfr_div_z(real_, real_, power_of_ten(decimal.scale).get_mpz_t(), MPFR_RNDN);
@@ -52,6 +59,8 @@ class Real {
   mpfr_t real_;
 };
 
+using enum Real::Keep;
+
 // For a result whose first digit has the power of ten `exponent`.
 int result_scale(int exponent, Value first, Value second = kOne) {
   return std::min(std::max({kMinSignificantDigits - exponent, scale_of(first), scale_of(second)}),
@@ -65,7 +74,8 @@ int ln_exponent(Value value, Arena& arena) {
     const Value distance = subtract(value, kOne, arena);
     return sign(distance) == 0 ? 0 : Digits::of(distance).exponent();
   }
-  return static_cast<int>(std::log10(std::fabs(Real(value, 0).apply(mpfr_log).to_double())));
+  return static_cast<int>(
+      std::log10(std::fabs(Real(value, 0, kFraction).apply(mpfr_log).to_double())));
 }
 
 void check_logarithm_argument(Value value) {
@@ -119,7 +129,7 @@ Value ln(Value value, Arena& arena) {
     return value;
   }
   const int scale = result_scale(ln_exponent(value, arena), value);
-  return Real(value, scale).apply(mpfr_log).to_value(scale, arena);
+  return Real(value, scale, kFraction).apply(mpfr_log).to_value(scale, arena);
 }
 
 Value log(Value base, Value value, Arena& arena) {
@@ -137,9 +147,9 @@ Value log(Value base, Value value, Arena& arena) {
   const int exponent = ln_exponent(value, arena) - ln_exponent(base, arena);
   const int scale = result_scale(exponent, base, value);
   const int digits = scale + std::max(exponent, 0);
-  return Real(value, digits)
+  return Real(value, digits, kFraction)
       .apply(mpfr_log)
-      .apply(mpfr_div, Real(base, digits).apply(mpfr_log))
+      .apply(mpfr_div, Real(base, digits, kFraction).apply(mpfr_log))
       .to_value(scale, arena);
 }
 
@@ -157,7 +167,7 @@ Value power(Value base, Value exponent, Arena& arena) {
   const Real rough_exponent(exponent, 0);
   const bool small_whole = whole && std::fabs(rough_exponent.to_double()) <= INT32_MAX;
   const double result_digits = sign(base) == 0 ? 0
-                                               : Real(base, 0)
+                                               : Real(base, 0, kFraction)
                                                      .apply(mpfr_abs)
                                                      .apply(mpfr_log10)
                                                      .apply(mpfr_mul, rough_exponent)

@@ -1,0 +1,315 @@
+#include "types/regex/regex.h"
+
+#include <algorithm>
+#include <map>
+
+#include "runtime/task.h"
+#include "types/scan.h"
+#include "types/utf8.h"
+
+namespace baton::types::regex {
+namespace {
+
+using Text = std::string_view;
+
+constexpr std::int64_t kMaxPatternMemory = 1 << 20;
+constexpr std::size_t kMaxSplitterBytes = 1 << 18;  // Of the sources of all its programs.
+
+// Rewrites the escapes that RE2 spells differently, and refuses what only RE2 has.
+std::string to_re2_syntax(Text pattern) {
+  static constexpr std::pair<char, Text> kEscapes[] = {
+      {'y', "\\b"}, {'Y', "\\B"}, {'Z', "\\z"}, {'b', "\\x08"}, {'B', "\\\\"}};
+  std::string result;
+  while (!pattern.empty()) {
+    result += take_while(pattern, [](char c) { return c != '\\'; });
+    Text escape = pattern.substr(0, 2);
+    pattern.remove_prefix(escape.size());
+    const char letter = escape.size() == 2 ? escape[1] : '\0';
+    if ((letter >= '1' && letter <= '9') || Text("mMCQ").find(letter) != Text::npos) {
+      throw unsupported(fmt::format("{} in a regular expression", escape));
+    }
+    for (const auto& [from, to] : kEscapes) {
+      escape = letter == from ? to : escape;
+    }
+    result += escape;
+  }
+  return result;
+}
+
+// The "i" of "(?i)abc".
+Text take_embedded_flags(Text& pattern) {
+  Text rest = pattern;
+  if (!take(rest, '(') || !take(rest, '?')) {
+    return {};
+  }
+  const Text flags = take_while(rest, absl::ascii_isalpha);
+  if (flags.empty() || !take(rest, ')')) {
+    return {};
+  }
+  pattern = rest;
+  return flags;
+}
+
+// Where a match that starts at `start` and ends by `limit` ends, at the latest.
+std::optional<std::size_t> longest_end(const RE2& program, Text text, std::size_t start,
+                                       std::size_t limit) {
+  re2::StringPiece match;
+  return program.Match(text, start, limit, RE2::ANCHOR_START, &match, 1)
+             ? std::optional(start + match.size())
+             : std::nullopt;
+}
+
+bool spans(const RE2& program, Text text, std::size_t start, std::size_t end) {
+  return longest_end(program, text, start, end) == end;
+}
+
+Text joined(std::span<const Piece> pieces) {
+  return pieces.empty() ? Text()
+                        : Text(pieces.front().source.data(),
+                               pieces.back().source.data() + pieces.back().source.size());
+}
+
+// How many pieces from the front are matched as one, since nothing in them needs a boundary.
+std::size_t run_length(std::span<const Piece> pieces) {
+  Preference preference = Preference::kNone;
+  for (std::size_t i = 0; i < pieces.size(); ++i) {
+    const Piece& piece = pieces[i];
+    preference = preference == Preference::kNone ? piece.preference : preference;
+    if (piece.captures || piece.mixed ||
+        (piece.preference != Preference::kNone && piece.preference != preference)) {
+      return std::max<std::size_t>(i, 1);
+    }
+  }
+  return pieces.size();
+}
+
+Preference preference_of(std::span<const Piece> pieces) {
+  const auto first = std::ranges::find_if(
+      pieces, [](const Piece& piece) { return piece.preference != Preference::kNone; });
+  return first == pieces.end() ? Preference::kNone : first->preference;
+}
+
+// The atom of `piece`, from `least` to `most` times.
+std::string repeated(const Piece& piece, int least, int most) {
+  return fmt::format("{}{{{},{}}}", piece.atom, least, most < 0 ? "" : std::to_string(most));
+}
+
+}  // namespace
+
+// Divides a match among the groups. Time is at worst quadratic in the match's length.
+class Regex::Splitter {
+ public:
+  explicit Splitter(const Regex& regex) : regex_(regex) { prepare(regex.syntax_); }
+
+  struct Match {
+    Text text;
+    std::span<Text> groups;
+  };
+
+  void split(const Choice& choice, const Match& match, std::size_t start, std::size_t end) const {
+    for (const auto& branch : choice.branches) {
+      if (choice.branches.size() == 1 || spans(program(joined(branch)), match.text, start, end)) {
+        split_branch(branch, match, start, end);
+        return;
+      }
+    }
+  }
+
+ private:
+  void need(Text source) {
+    auto& program = programs_[std::string(source)];
+    if (program == nullptr) {
+      bytes_ += source.size() + 100;
+      if (bytes_ > kMaxSplitterBytes) {
+        throw SqlError(sqlstate::kInvalidRegularExpression,
+                       "invalid regular expression: regular expression is too complex");
+      }
+      program = regex_.compile(std::string(source));
+    }
+  }
+  const RE2& program(Text source) const { return *programs_.find(source)->second; }
+
+  void prepare(const Choice& choice) {
+    for (std::span<const Piece> rest : choice.branches) {
+      need(joined(rest));
+      while (std::ranges::any_of(rest, &Piece::captures)) {
+        prepare(rest.front());
+        const std::size_t count = run_length(rest);
+        need(joined(rest.first(count)));
+        need(joined(rest = rest.subspan(count)));
+      }
+    }
+  }
+
+  void prepare(const Piece& piece) {
+    if (!piece.captures) {
+      return;
+    }
+    if (piece.inner->captures) {
+      prepare(*piece.inner);
+    }
+    need(piece.atom);
+    if (piece.least > 0 || piece.most < 0) {
+      need(repeated(piece, std::max(piece.least - 1, 0), piece.most - 1));
+    }
+    for (int left = 0; piece.least == 0 && left < piece.most; ++left) {
+      need(repeated(piece, 0, left));
+    }
+  }
+
+  // The latest or earliest point, from `earliest` on, at which `left` can end and `right` start.
+  std::size_t boundary(Text left, Text right, Preference preference, Text text, std::size_t start,
+                       std::size_t earliest, std::size_t end) const {
+    const RE2& first = program(left);
+    const RE2& second = program(right);
+    const std::size_t latest = longest_end(first, text, start, end).value_or(end);
+    const bool rising = preference == Preference::kShortest;
+    for (std::size_t step = 0; earliest + step <= latest; ++step) {
+      const std::size_t at = rising ? earliest + step : latest - step;
+      if ((at == end || !utf8::is_continuation(text[at])) && spans(second, text, at, end) &&
+          spans(first, text, start, at)) {
+        return at;
+      }
+      runtime::yield_point();
+    }
+    return end;
+  }
+
+  void split_branch(std::span<const Piece> rest, const Match& match, std::size_t start,
+                    std::size_t end) const {
+    while (std::ranges::any_of(rest, &Piece::captures)) {
+      const std::span<const Piece> run = rest.first(run_length(rest));
+      rest = rest.subspan(run.size());
+      const std::size_t middle = rest.empty()
+                                     ? end
+                                     : boundary(joined(run), joined(rest), preference_of(run),
+                                                match.text, start, start, end);
+      if (run.front().captures) {
+        split_piece(run.front(), match, start, middle);
+      }
+      start = middle;
+    }
+  }
+
+  // Where the last repetition starts, which is the one that is captured.
+  std::size_t last_start(const Piece& piece, Text text, std::size_t start, std::size_t end) const {
+    if (piece.least > 0) {
+      return piece.most == 1 ? start
+                             : boundary(repeated(piece, piece.least - 1, piece.most - 1),
+                                        piece.atom, piece.preference, text, start, start, end);
+    }
+    for (int left = piece.most - 1; start < end; left -= left < 0 ? 0 : 1) {
+      const std::size_t next = boundary(piece.atom, repeated(piece, 0, left),
+                                        piece.inner->preference, text, start, start + 1, end);
+      if (next == end) {
+        break;
+      }
+      start = next;
+    }
+    return start;
+  }
+
+  void split_piece(const Piece& piece, const Match& match, std::size_t start,
+                   std::size_t end) const {
+    if (piece.least == 0 && start == end &&
+        (piece.inner->preference == Preference::kShortest ||
+         !spans(program(piece.atom), match.text, start, end))) {
+      return;
+    }
+    start = last_start(piece, match.text, start, end);
+    if (piece.group != 0 && piece.group < std::ssize(match.groups)) {
+      match.groups[piece.group] = match.text.substr(start, end - start);
+    }
+    if (piece.inner->captures) {
+      split(*piece.inner, match, start, end);
+    }
+  }
+
+  const Regex& regex_;
+  std::map<std::string, std::unique_ptr<const RE2>, std::less<>> programs_;
+  std::size_t bytes_ = 0;
+};
+
+Regex::Regex(Text pattern, Text flags) {
+  options_.set_max_mem(kMaxPatternMemory);
+  options_.set_dot_nl(true);
+  options_.set_longest_match(true);
+  for (const char flag : std::string(flags).append(take_embedded_flags(pattern))) {
+    if (flag == 'i' || flag == 'c') {
+      options_.set_case_sensitive(flag == 'c');
+    } else if (flag == 'n' || flag == 'm' || flag == 's') {
+      options_.set_dot_nl(flag == 's');
+      modes_ = flag == 's' ? "" : "(?m)";
+    } else if (Text("bepqtwx").find(flag) != Text::npos) {
+      throw unsupported(fmt::format("regular expression option \"{}\"", flag));
+    } else if (flag != 'g') {
+      throw SqlError(sqlstate::kInvalidParameterValue, "invalid regular expression option: \"{}\"",
+                     flags);
+    }
+  }
+  source_ = to_re2_syntax(pattern);
+  whole_ = compile(source_);
+  syntax_ = parse(source_);
+  if (syntax_.preference == Preference::kShortest) {
+    options_.set_longest_match(false);
+    first_ = compile(source_);
+    options_.set_longest_match(true);
+  }
+}
+
+Regex::~Regex() = default;
+
+std::unique_ptr<const RE2> Regex::compile(const std::string& source) const {
+  auto program = std::make_unique<const RE2>(modes_ + source, options_);
+  if (program->error_code() == RE2::ErrorBadPerlOp) {
+    throw unsupported(fmt::format("{} in a regular expression", program->error_arg()));
+  }
+  if (!program->ok()) {
+    throw SqlError(sqlstate::kInvalidRegularExpression, "invalid regular expression: {}",
+                   program->error());
+  }
+  return program;
+}
+
+const Regex::Splitter& Regex::splitter() const {
+  const std::scoped_lock lock(mutex_);
+  if (splitter_ == nullptr) {
+    splitter_ = std::make_unique<Splitter>(*this);
+  }
+  return *splitter_;
+}
+
+bool Regex::occurs_in(Text text) const { return RE2::PartialMatch(text, *whole_); }
+
+// RE2 can only say whether some match ends by a limit, so this doubles the limit and then halves.
+std::size_t Regex::shortest_end(Text text, std::size_t start, std::size_t longest) const {
+  std::size_t low = start;
+  for (std::size_t reach = 1; low < longest; reach = std::min(2 * reach, longest)) {
+    const std::size_t limit = low + std::min(reach, (longest - low) / 2);
+    const auto end = longest_end(*whole_, text, start, limit);
+    (end ? longest : low) = end.value_or(limit + 1);
+  }
+  return longest;
+}
+
+bool Regex::find(Text text, std::size_t from, std::span<Text> groups) const {
+  std::vector<re2::StringPiece> parts(syntax_.plain ? groups.size() : 1);
+  if (!(first_ ? first_ : whole_)
+           ->Match(text, from, text.size(), RE2::UNANCHORED, parts.data(),
+                   static_cast<int>(parts.size()))) {
+    return false;
+  }
+  for (std::size_t i = 0; i < groups.size(); ++i) {
+    groups[i] = i < parts.size() ? Text(parts[i].data(), parts[i].size()) : Text();
+  }
+  const std::size_t start = groups[0].data() - text.data();
+  if (syntax_.preference == Preference::kShortest) {
+    groups[0] = text.substr(start, shortest_end(text, start, start + groups[0].size()) - start);
+  }
+  if (parts.size() < groups.size()) {
+    splitter().split(syntax_, {text, groups}, start, start + groups[0].size());
+  }
+  return true;
+}
+
+}  // namespace baton::types::regex
