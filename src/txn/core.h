@@ -1,11 +1,11 @@
 #pragma once
 
-#include <atomic>
 #include <functional>
 
 #include "pages/storage.h"
 #include "runtime/sync.h"
 #include "tree/forest.h"
+#include "txn/bulk_locks.h"
 #include "txn/change_log.h"
 #include "txn/commit_order.h"
 #include "txn/participants.h"
@@ -36,12 +36,13 @@ struct Core {
   CommitOrder order;
   PinRegistry pins;
   LockTable locks;
+  LockBudget lock_budget{options.storage.memory_bytes};
+  BulkLocks bulk_locks{locks, lock_budget};
   Participants participants{locks};
   ReadLease read_lease;
   Orphans* orphans = nullptr;  // Set before the first write.
   LoggedShapes logged_shapes{log};
   Slots slots;
-  std::atomic<std::size_t> explicit_row_locks = 0;
 
   runtime::Mutex confirmer_mutex;
   std::function<bool(TxnId)> confirm_pin;  // Guarded by confirmer_mutex.

@@ -208,7 +208,7 @@ LockTable::Result LockTable::request(Locker& locker, const Request& request, Gra
     return Result::kNotNeeded;
   }
   Lock& lock = find_or_add(shard, request.name);
-  if (lock.is_held_by(locker, request.mode)) {
+  if (!request.outlasts_others && lock.is_held_by(locker, request.mode)) {
     return Result::kNotNeeded;
   }
   grant = {&lock, request.mode};
@@ -274,10 +274,15 @@ void LockTable::release(Locker& locker, const Grant& grant, runtime::WakeBatch& 
   Lock& lock = *grant.lock;
   const std::scoped_lock guard(lock.shard.lock);
   lock.holders.erase(lock.find_holder(locker, grant.mode));
-  (grant.mode == LockMode::kKeyShare ? lock.shard.of_key_shares : lock.shard.of_others)
-      .leave(locker.dependencies);
+  lock.shard.legacy_of(grant.mode).leave(locker.dependencies);
   lock.offer_to_local_waiter(wakes);
   settle(lock, wakes);
+}
+
+void LockTable::leave_legacy_everywhere(const Locker& holder, LockMode mode) {
+  for (Shard& shard : shards_) {
+    shard.legacy_of(mode).leave(holder.dependencies);
+  }
 }
 
 // Returns whether the lock is now the locker's. If not, the locker is in its queue.

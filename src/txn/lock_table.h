@@ -39,7 +39,7 @@ constexpr bool conflict(LockMode a, LockMode b) {
   return raw(a) + raw(b) >= raw(LockMode::kUpdate);
 }
 
-// A row, or with no tree, a table.
+// A row, or with no tree, a table or an advisory lock.
 struct LockName {
   TreeId tree;
   std::string_view key;
@@ -102,6 +102,8 @@ class LockTable {
     bool may_wait = true;
     // The caller is about to stamp the row, so it needs an entry only if others have made one.
     bool will_stamp = false;
+    // It may be released after the caller's stronger lock of that name, so it needs its own entry.
+    bool outlasts_others = false;
   };
   struct Limits {
     Deadline deadline = kNever;
@@ -124,6 +126,8 @@ class LockTable {
   bool is_in_the_way(const Locker& holder);
 
   void release(Locker& locker, const Grant& grant, runtime::WakeBatch& wakes);
+  // Call before letting go of locks that were held by other means, and that are not known by name.
+  void leave_legacy_everywhere(const Locker& holder, LockMode mode);
 
   // For people to look at: it is not of one instant.
   std::vector<LockWait> list_waits();
@@ -136,6 +140,9 @@ class LockTable {
     Legacy of_others;
     absl::flat_hash_map<LockName, std::unique_ptr<Lock>> locks;
 
+    Legacy& legacy_of(LockMode mode) {
+      return mode == LockMode::kKeyShare ? of_key_shares : of_others;
+    }
     void pass_legacy_to(Locker& locker, LockMode mode) {
       of_others.pass_to(locker.dependencies);
       if (conflict(mode, LockMode::kKeyShare)) {

@@ -55,6 +55,18 @@ void RowAccess::give_back_lock() {
   transaction_.release_row_locks(locks_before_, wakes);
 }
 
+LockTable::Result RowAccess::request(LockMode mode, Hold hold, bool may_queue, Grant& grant) {
+  const bool in_bulk = hold == Hold::kExplicitly && transaction_.locks_in_bulk();
+  const LockTable::Result result = core_.locks.request(
+      transaction_.self_.locker, {row_, mode, may_queue, hold == Hold::kByStamp || in_bulk}, grant);
+  if (result == LockTable::Result::kGranted) {
+    transaction_.hold_row_lock(grant);
+  } else if (result == LockTable::Result::kNotNeeded && in_bulk) {
+    transaction_.hold_in_bulk(row_, mode);
+  }
+  return result;
+}
+
 bool RowAccess::acquire(LockMode mode, Hold hold, WaitPolicy policy,
                         std::optional<std::size_t> value_bytes) {
   Locker& locker = transaction_.self_.locker;
@@ -72,14 +84,12 @@ bool RowAccess::acquire(LockMode mode, Hold hold, WaitPolicy policy,
         give_back_lock();
       }
     }
-    Grant grant;
-    const LockTable::Result result =
-        core_.locks.request(locker, {row_, mode, may_queue, hold == Hold::kByStamp}, grant);
-    if (result == LockTable::Result::kNotNeeded) {
-      return true;
+    if (core_.bulk_locks.enter_holders(locker, row_, mode)) {
+      give_back_lock();
     }
-    if (result == LockTable::Result::kGranted) {
-      transaction_.hold_row_lock(grant);
+    Grant grant;
+    const LockTable::Result result = request(mode, hold, may_queue, grant);
+    if (result == LockTable::Result::kNotNeeded || result == LockTable::Result::kGranted) {
       return true;
     }
     entry_.reset();
@@ -117,10 +127,7 @@ Outcome RowAccess::judge(LockMode mode, Basis basis, std::string& newest) {
       }
       // The caller will come back for the row, so nobody else may take it meanwhile.
       Grant grant;
-      if (core_.locks.request(transaction_.self_.locker, {row_, mode, false}, grant) ==
-          LockTable::Result::kGranted) {
-        transaction_.hold_row_lock(grant);
-      }
+      request(mode, Hold::kExplicitly, false, grant);
       newest = entry_->value();
       // Only a key-share lock gets past an unfinished writer, whose versions it must not read.
       const bool unfinished =

@@ -32,6 +32,8 @@ class RowAccess {
   void latch(std::optional<std::size_t> value_bytes);
   // Leaves the leaf latched and the lock ours. Returns false if it would have had to wait.
   bool acquire(LockMode mode, Hold hold, WaitPolicy policy, std::optional<std::size_t> value_bytes);
+  // Under the latch. Keeps the lock if it gets it at once.
+  LockTable::Result request(LockMode mode, Hold hold, bool may_queue, Grant& grant);
   bool may_be_locked_by(const tree::Stamp& stamp) const;
   void give_back_lock();
 

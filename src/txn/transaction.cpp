@@ -19,8 +19,7 @@ using runtime::Interruptible;
 constexpr Duration kCancelledCommitGrace = 1s;
 constexpr Duration kImportWait = 30s;
 
-// An explicit row lock takes about this much memory. They may use a quarter as much as the pages.
-constexpr std::size_t kBytesForEachRowLock = 256;
+// A transaction may always have this many, so that a short one never touches the shared budget.
 constexpr std::size_t kUncountedRowLocks = 64;
 
 SqlError expired_snapshot() {
@@ -32,7 +31,10 @@ SqlError expired_snapshot() {
 }  // namespace
 
 Transaction::Transaction(Store& store, std::string owner)
-    : store_(store), core_(store.core()), changes_(core_.log) {
+    : store_(store),
+      core_(store.core()),
+      advisory_(core_.locks, core_.lock_budget, self_.locker),
+      changes_(core_.log) {
   self_.owner = std::move(owner);
   core_.participants.add(self_);
 }
@@ -193,21 +195,53 @@ void Transaction::note_version(TreeId tree, UndoList::Shelf shelf, tree::Version
 
 void Transaction::hold_row_lock(const Grant& grant) {
   row_locks_.push_back(grant);
-  const std::size_t limit = core_.options.storage.memory_bytes / 4 / kBytesForEachRowLock;
-  if (row_locks_.size() > kUncountedRowLocks && ++core_.explicit_row_locks > limit) {
-    throw SqlError(sqlstate::kOutOfMemory, "too many row locks")
-        .with_detail(fmt::format("This node's memory budget allows {} at once.", limit))
-        .with_hint("Lock fewer rows, or use LOCK TABLE. Updated rows do not count.");
+  if (row_locks_.size() > kUncountedRowLocks && !core_.lock_budget.take(LockBudget::kEntryBytes)) {
+    throw core_.lock_budget.exhausted();
   }
+}
+
+// From then on, only a lock that already has an entry gets one of its own.
+bool Transaction::locks_in_bulk() const {
+  const LockBudget& budget = core_.lock_budget;
+  return row_locks_.size() >= kUncountedRowLocks &&
+         (row_locks_.size() * LockBudget::kEntryBytes >= budget.limit() / 8 ||
+          budget.used() >= budget.limit() / 2);
+}
+
+void Transaction::hold_in_bulk(const LockName& row, LockMode mode) {
+  auto set = std::ranges::find_if(bulk_locks_, [&](const BulkLocks::Set* each) {
+    return each->tree == row.tree && each->mode == mode;
+  });
+  if (set == bulk_locks_.end()) {
+    bulk_locks_.reserve(bulk_locks_.size() + 1);
+    set =
+        bulk_locks_.insert(bulk_locks_.end(), &core_.bulk_locks.open(self_.locker, row.tree, mode));
+  }
+  core_.bulk_locks.add(**set, row.key);
 }
 
 void Transaction::release_row_locks(std::size_t kept, runtime::WakeBatch& wakes) {
   for (; row_locks_.size() > kept; row_locks_.pop_back()) {
     core_.locks.release(self_.locker, row_locks_.back(), wakes);
     if (row_locks_.size() > kUncountedRowLocks) {
-      --core_.explicit_row_locks;
+      core_.lock_budget.give_back(LockBudget::kEntryBytes);
     }
   }
+}
+
+// A set from before the savepoint keeps the rows that were added to it later.
+void Transaction::release_locks_after(const Savepoint& kept, runtime::WakeBatch& wakes) {
+  for (; bulk_locks_.size() > kept.bulk_locks; bulk_locks_.pop_back()) {
+    core_.bulk_locks.close(*bulk_locks_.back(), wakes);
+  }
+  release_row_locks(kept.locks, wakes);
+  core_.participants.release_tables(self_, kept.table_locks, wakes);
+  advisory_.release_after(kept.advisory_locks, wakes);
+}
+
+bool Transaction::lock_advisory(const AdvisoryLock& lock, AdvisoryScope scope, WaitPolicy policy) {
+  reads_appended_ = true;
+  return advisory_.lock(lock, scope, policy == WaitPolicy::kWait, lock_deadline());
 }
 
 bool Transaction::lock_table(std::uint64_t table, TableLock mode, WaitPolicy policy) {
@@ -223,7 +257,8 @@ bool Transaction::lock_table(std::uint64_t table, TableLock mode, WaitPolicy pol
 
 Savepoint Transaction::savepoint() {
   const std::scoped_lock guard(self_.tables_lock);
-  return {undo_.mark(), row_locks_.size(), self_.tables.size(), changes_.size()};
+  return {undo_.mark(),    row_locks_.size(),  self_.tables.size(),
+          changes_.size(), bulk_locks_.size(), advisory_.count_for_transaction()};
 }
 
 // Returns false if a page is not to be had, now or in an earlier call.
@@ -247,8 +282,7 @@ void Transaction::rollback_to(const Savepoint& savepoint) {
   runtime::WakeBatch wakes;
   // Those who wait for a row that is still ours enter its lock again.
   core_.participants.release_entered_rows(self_, wakes);
-  release_row_locks(savepoint.locks, wakes);
-  core_.participants.release_tables(self_, savepoint.table_locks, wakes);
+  release_locks_after(savepoint, wakes);
 }
 
 // Locks pass on here, when the last record has been appended and long before it is saved.
@@ -257,8 +291,7 @@ void Transaction::finish() {
   if (id() != TxnId{}) {
     core_.participants.remove_writer(self_, wakes);
   }
-  release_row_locks(0, wakes);
-  core_.participants.release_tables(self_, 0, wakes);
+  release_locks_after({}, wakes);
 
   self_.id = TxnId{};
   self_.first_version_page = Participant::kNoVersions;

@@ -14,6 +14,8 @@
 
 #include "base/clock.h"
 #include "tree/latched_entry.h"
+#include "txn/advisory_locks.h"
+#include "txn/bulk_locks.h"
 #include "txn/change_log.h"
 #include "txn/participants.h"
 #include "txn/types.h"
@@ -29,6 +31,8 @@ struct Savepoint {
   std::size_t locks = 0;
   std::size_t table_locks = 0;
   std::uint64_t change_bytes = 0;
+  std::size_t bulk_locks = 0;
+  std::size_t advisory_locks = 0;
 };
 
 class Transaction {
@@ -107,6 +111,10 @@ class Transaction {
   // Held to the end. `table` is any number that names it. Returns false only for kNoWait.
   bool lock_table(std::uint64_t table, TableLock mode, WaitPolicy policy = WaitPolicy::kWait);
 
+  // Works on a replica too. Returns false only for kNoWait.
+  bool lock_advisory(const AdvisoryLock& lock, AdvisoryScope scope, WaitPolicy policy);
+  AdvisoryLocks& advisory_locks() { return advisory_; }
+
   // A rollback frees the new tree.
   TreeId create_tree();
   // Fills a new tree page by page from entries in strictly rising key order. Any view that can
@@ -138,7 +146,10 @@ class Transaction {
   Deadline lock_deadline() const { return lock_timeout_ ? after(*lock_timeout_) : kNever; }
   void note_version(TreeId tree, UndoList::Shelf shelf, tree::VersionAddress address);
   void hold_row_lock(const Grant& grant);
+  bool locks_in_bulk() const;
+  void hold_in_bulk(const LockName& row, LockMode mode);
   void release_row_locks(std::size_t kept, runtime::WakeBatch& wakes);
+  void release_locks_after(const Savepoint& kept, runtime::WakeBatch& wakes);
   bool undo_after(const UndoList::Mark& kept);
   void finish();
   void await_commit(Lsn position);
@@ -157,6 +168,8 @@ class Transaction {
   std::optional<Pin> snapshot_pin_;  // Under REPEATABLE READ.
   std::vector<Pin> exported_pins_;
   std::vector<Grant> row_locks_;
+  std::vector<BulkLocks::Set*> bulk_locks_;
+  AdvisoryLocks advisory_;
 
   tree::WriteContext writes_;
   UndoList undo_;

@@ -154,6 +154,11 @@ TEST_F(EarlyReleaseTest, AGrantCountsAsReadingTheLastHoldersCommit) {
   using Take = std::function<void(Client&)>;
   const auto row = [&](LockMode mode) { return [=, this](Client& by) { by.lock_row(a_, mode); }; };
   const auto table = [](TableLock mode) { return [=](Client& by) { by.lock_table(7, mode); }; };
+  const auto advisory = [](bool shared) {
+    return [=](Client& by) {
+      by.lock_advisory({7, false, shared}, AdvisoryScope::kTransaction, WaitPolicy::kWait);
+    };
+  };
   const Take update = [&](Client& by) { by.set(a_, "x"); };
   const std::vector<std::pair<Take, Take>> handoffs{
       {table(TableLock::kWrite), table(TableLock::kExclusive)},
@@ -162,6 +167,8 @@ TEST_F(EarlyReleaseTest, AGrantCountsAsReadingTheLastHoldersCommit) {
       {row(LockMode::kUpdate), row(LockMode::kUpdate)},
       {row(LockMode::kUpdate), row(LockMode::kKeyShare)},
       {row(LockMode::kKeyShare), row(LockMode::kUpdate)},
+      {advisory(false), advisory(true)},
+      {advisory(true), advisory(false)},
       {row(LockMode::kShare), update},
       {update, row(LockMode::kShare)}};
   for (std::size_t number = 0; number < handoffs.size(); ++number) {
@@ -207,6 +214,27 @@ TEST_F(EarlyReleaseTest, LocksThatDoNotConflictPassNothingOn) {
   next.lock_row(a_, LockMode::kKeyShare);
   next.set(a_, "paid");
   EXPECT_FALSE(holds_back(next, Reveals::kContents));
+}
+
+TEST_F(EarlyReleaseTest, ALockThatWasHeldInBulkHandsOnItsCommit) {
+  constexpr std::uint64_t kRows = 5000;
+  commit_unsaved([&](Client& client) {
+    for (std::uint64_t number = 4; number < kRows; ++number) {
+      client.put_new(key_of(number), "");
+    }
+  });
+  save();
+  commit_unsaved([&](Client& client) {
+    for (std::uint64_t number = 0; number < kRows; ++number) {
+      client.lock_row(key_of(number), LockMode::kKeyShare);
+    }
+    client.put_new("child", "");
+  });
+  for (std::uint64_t number = kRows - 100; number < kRows; ++number) {
+    Client next(primary(), tree_);
+    next.lock_row(key_of(number), LockMode::kUpdate);
+    EXPECT_TRUE(holds_back(next, Reveals::kContents));
+  }
 }
 
 }  // namespace

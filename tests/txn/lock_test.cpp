@@ -1,5 +1,6 @@
 #include <set>
 
+#include "txn/core.h"
 #include "txn/harness.h"
 
 namespace baton::txn {
@@ -222,6 +223,64 @@ TEST_F(LockTest, NewWritersPassDdlThatWaitsForASlowOne) {
   slow.commit();
   waiting.get();
   EXPECT_FALSE(slow.lock_table(7, TableLock::kWrite, WaitPolicy::kNoWait));
+}
+
+// The budget has entries for 32,768.
+TEST_F(LockTest, ATransactionCanLockAnyNumberOfRows) {
+  constexpr std::uint64_t kRows = 120'000;
+  fill(4, kRows);
+  Client loader(primary(), tree_);
+  const Savepoint start = loader.savepoint();
+  for (std::uint64_t number = 0; number < kRows; number += 2) {
+    ASSERT_EQ(loader.lock_row(key_of(number), LockMode::kKeyShare), Outcome::kDone);
+  }
+  int busy_for_nothing = 0;
+  for (std::uint64_t number = 0; number < kRows; number += 7) {
+    const bool busy =
+        Client(primary(), tree_).lock_row(key_of(number), LockMode::kUpdate, WaitPolicy::kNoWait) ==
+        Outcome::kBusy;
+    ASSERT_TRUE(busy || number % 2 == 1) << number;
+    busy_for_nothing += busy && number % 2 == 1 ? 1 : 0;
+  }
+  EXPECT_LT(busy_for_nothing, 3);
+
+  const std::string last = key_of(kRows - 2);
+  EXPECT_EQ(Client(primary(), tree_).set(last, "its key stays"), Outcome::kDone);
+  auto removed = blocked([&] { return Client(primary(), tree_).remove(last); });
+  loader.rollback_to(start);
+  EXPECT_EQ(removed.get(), Outcome::kDone);
+  EXPECT_EQ(primary().core().lock_budget.used(), 0);
+}
+
+TEST_F(LockTest, ADeadlockThroughALockHeldInBulkIsFound) {
+  constexpr std::uint64_t kRows = 5000;
+  fill(4, kRows);
+  Client loader(primary(), tree_);
+  for (std::uint64_t number = 1; number < kRows; ++number) {
+    loader.lock_row(key_of(number), LockMode::kShare);
+  }
+  const auto update_or_give_up = [](Client& client, const std::string& key) {
+    const std::string state = state_of([&] { client.set(key, ""); });
+    client.rollback();
+    return state;
+  };
+  Client other(primary(), tree_);
+  other.set(a_, "");
+  auto first = blocked([&] { return update_or_give_up(other, key_of(kRows - 1)); });
+  const std::string second = update_or_give_up(loader, a_);
+  EXPECT_EQ((std::set{first.get(), second}), (std::set<std::string>{"40P01", "none"}));
+}
+
+TEST_F(LockTest, AdvisoryLocksHaveALimit) {
+  Transaction greedy(primary());
+  EXPECT_EQ(state_of([&] {
+              for (std::uint64_t number = 0; number < 1'000'000; ++number) {
+                greedy.lock_advisory({number}, AdvisoryScope::kSession, WaitPolicy::kWait);
+              }
+            }),
+            "53200");
+  greedy.advisory_locks().unlock_all();
+  EXPECT_EQ(primary().core().lock_budget.used(), 0);
 }
 
 }  // namespace

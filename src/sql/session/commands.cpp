@@ -47,6 +47,7 @@ void start(Environment& env, Portal& portal, const ast::Discard& discard) {
     env.portals.close_opened_after(0);
     env.statements.remove_named();
     env.settings.reset_all();
+    env.transaction.advisory_locks().unlock_all();
   }
   if (discard.kind == Kind::kAll || discard.kind == Kind::kSequences) {
     env.catalogs.discard_sequences();

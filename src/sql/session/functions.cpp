@@ -90,9 +90,6 @@ Value sleep_seconds(const Call& /*call*/, double seconds) {
   return void_value();
 }
 
-// No advisory lock can be taken, so none is ever held. Connection pools call this anyway.
-Value unlock_all(const Call& /*call*/) { return void_value(); }
-
 // ---- Positions. Each is saved, so it means the same after any failover. ----
 
 bool is_replica(const Call& call) { return !env_of(call).engine.store.is_primary(); }
@@ -152,7 +149,7 @@ void add_session_functions(types::Registry& registry) {
   add<set_config>(registry, "set_config", {kText, kText, kBool}, kText);
 
   add<sleep_seconds>(registry, "pg_sleep", {kFloat8}, kVoid);
-  add<unlock_all>(registry, "pg_advisory_unlock_all", {}, kVoid);
+  add_advisory_functions(registry);
 
   add<is_replica>(registry, "pg_is_in_recovery", {}, kBool);
   add<current_position>(registry, "pg_current_wal_lsn", {}, kLsn);
