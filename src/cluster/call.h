@@ -16,6 +16,7 @@ enum class Purpose : std::uint8_t {
   kFollow,   // The conversation of replication/messages.h follows.
   kPages,    // That of paging/messages.h.
   kSlot,     // One request of txn/slots.h follows, and gets one answer.
+  kLog,      // The same, of log_calls.h.
   // An operator's requests, which get one answer.
   kStatus,
   kSwitchover,

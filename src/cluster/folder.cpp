@@ -1,6 +1,7 @@
 #include "cluster/folder.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 
 #include <nlohmann/json.hpp>
@@ -83,7 +84,11 @@ void Folder::set_damaged(bool damaged) {
     fs::remove(dir_ / kDamageFile);
     damaged_ = false;
   } else if (!damaged_.exchange(true)) {
-    write_private_file(dir_ / kDamageFile, json{{"format", kFormat}}.dump());
+    try {
+      write_private_file(dir_ / kDamageFile, json{{"format", kFormat}}.dump());
+    } catch (const SqlError& error) {
+      spdlog::warn("the damage will be forgotten at a restart: {}", error.message);
+    }
   }
 }
 

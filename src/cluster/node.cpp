@@ -118,8 +118,7 @@ void Node::drive(const std::stop_token& stop) {
     const Facts facts = steward_.facts();
     Orders orders = protocol_.step(facts, ReadLease::now());
     const bool joined = protocol_.record().revision != 0;
-    steward_.obey(orders, protocol_.record().voters,
-                  joined ? protocol_.obstacle() : registry_problem_);
+    steward_.obey(orders, protocol_.record(), joined ? protocol_.obstacle() : registry_problem_);
     if (joined) {
       log_changes(protocol_.record(), protocol_.stance(), protocol_.obstacle());
     }
@@ -228,6 +227,8 @@ void Node::answer(replication::Channel& channel) {
       return peers_.learn(call) ? pages_.serve(channel) : void();
     case Purpose::kSlot:
       return peers_.learn(call) ? steward_.answer_about_slot(channel) : void();
+    case Purpose::kLog:
+      return peers_.learn(call) ? steward_.answer_about_log(channel) : void();
     case Purpose::kStatus:
       return answer_call(channel, [&] { return json(status()); });
     case Purpose::kSwitchover:

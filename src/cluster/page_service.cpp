@@ -76,6 +76,7 @@ void PageService::configure(pages::StorageOptions& options) {
 void PageService::attach(txn::Store& store) {
   const std::scoped_lock lock(mutex_);
   store_ = &store;
+  belongs_ = true;
   lender_ = std::make_shared<paging::Lender>(store, [this](paging::Report& report) {
     report.caught_up = caught_up_;
     report.obeyed = obeyed_;
@@ -101,11 +102,16 @@ void PageService::set_voters(const Names& voters) {
   voters_ = voters;
 }
 
-bool PageService::may_discard(txn::Store& store) const {
-  const Lsn durable = store.log().durable();
+bool PageService::may_discard(txn::Store* store) {
+  {
+    const std::scoped_lock lock(mutex_);
+    belongs_ = true;
+    changed_.notify_all();
+  }
+  const Lsn durable = store != nullptr ? store->log().durable() : Lsn{};
+  const ShardSet held = store != nullptr ? store->storage().holdings().held() : ShardSet::kAll;
   return keeping_ != Keeping::kShards || durable == log::kLogStart ||
-         store.storage().holdings().held() - held_beyond(fetcher_.sightings(), durable) ==
-             ShardSet::kNone;
+         held - held_beyond(fetcher_.sightings(), durable) == ShardSet::kNone;
 }
 
 void PageService::serve(replication::Channel& channel) {
@@ -182,7 +188,7 @@ void PageService::watch(const std::stop_token& stop) {
   }
   {
     std::unique_lock lock(mutex_);  // Until then, the folder may prove to be another cluster's.
-    changed_.wait(lock, stop, [this] { return store_ != nullptr; });
+    changed_.wait(lock, stop, [this] { return belongs_; });
   }
   Registry registry(settings_);
   for (Duration step{}; pause(stop, step);) {

@@ -37,8 +37,9 @@ class PageService {
 
   void set_voters(const Names& voters);
   void set_caught_up(bool caught_up) { caught_up_ = caught_up; }
-  // False for a page server whose folder may be all that is left of some shard.
-  bool may_discard(txn::Store& store) const;
+  // False for a page server whose folder may be all that is left of some shard. `store` is null
+  // if the folder does not open. Call only once a primary has answered.
+  bool may_discard(txn::Store* store);
 
   void serve(replication::Channel& channel);
   // Fills in the horizon too, unless that could wait for a page.
@@ -67,8 +68,9 @@ class PageService {
   std::atomic<bool> caught_up_ = false;
   std::atomic<std::uint64_t> obeyed_ = 0;
 
-  mutable std::mutex mutex_;  // Guards the next five.
+  mutable std::mutex mutex_;  // Guards the next six.
   txn::Store* store_ = nullptr;
+  bool belongs_ = false;  // The folder has opened, or a primary has answered.
   std::shared_ptr<paging::Lender> lender_;
   Names voters_;
   paging::Placement placement_;

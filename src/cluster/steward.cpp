@@ -4,7 +4,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
+#include "cluster/log_calls.h"
 #include "cluster/slot_calls.h"
+#include "log/file_format.h"
 #include "txn/slots.h"
 
 namespace baton::cluster {
@@ -61,7 +63,8 @@ Facts Steward::facts() {
   return facts;
 }
 
-void Steward::obey(const Orders& orders, const Names& voters, const std::string& obstacle) {
+void Steward::obey(const Orders& orders, const Record& record, const std::string& obstacle) {
+  const Names& voters = record.voters;
   const std::scoped_lock lock(mutex_);
   if (orders.serve && readable_ && peers_.self().page_server) {
     if (std::exchange(refusal_, std::nullopt)) {
@@ -114,10 +117,15 @@ void Steward::describe(NodeStatus& status) {
   const bool promoting = (duty_.lead || status.role == "primary") && !open_;
   status.serving = !refusal_ && !promoting;
   status.detail = refusal_.value_or(promoting ? "this node is being promoted" : "");
-  if (options_.storage.disk->is_full()) {
-    status.detail =
-        status.detail.empty() ? "its disk is full" : status.detail + "; its disk is full";
-  }
+  const auto mention = [&](bool applies, std::string_view what) {
+    if (applies) {
+      status.detail += fmt::format("{}{}", status.detail.empty() ? "" : "; ", what);
+    }
+  };
+  mention(options_.storage.disk->is_full(), "its disk is full");
+  mention(!open_failure_.empty(), open_failure_);
+  mention(folder_.damaged(), "its data is damaged, and is to be replaced");
+  mention(keeps_only_copy_, "it keeps its folder, which may have the only copy of some shards");
   txn::Store* store = store_.get();
   lock.unlock();
   if (store != nullptr) {
@@ -161,6 +169,15 @@ void Steward::answer_about_slot(replication::Channel& channel) {
   }
 }
 
+void Steward::answer_about_log(replication::Channel& channel) {
+  const std::string request(channel.receive(after(replication::kPatience)));
+  const std::scoped_lock keeps_store(describing_);
+  std::unique_lock lock(mutex_);
+  txn::Store* store = store_.get();
+  lock.unlock();
+  channel.send(store != nullptr ? lend_log(store->log(), request) : "", after(kSilenceLimit));
+}
+
 std::string Steward::ask_primary_about_slot(const std::string& request) {
   std::unique_lock lock(mutex_);
   const std::string primary = duty_.follow;
@@ -188,7 +205,7 @@ void Steward::update(const std::function<void()>& change) {
 void Steward::run() {
   pthread_setname_np(pthread_self(), "steward");
   pages_.configure(options_.storage);
-  options_.storage.on_damage = [this] { note_damage(); };
+  options_.storage.on_damage = std::bind_front(&Steward::mend_log, this);
   try {
     while (true) {
       std::unique_lock lock(mutex_);
@@ -212,7 +229,7 @@ void Steward::run() {
 
 // On any thread, which may hold a page's latch.
 void Steward::note_damage() {
-  if (folder_.damaged()) {
+  if (folder_.damaged() || peers_.self().page_server) {
     return;
   }
   spdlog::error("this node's data is damaged, and will be replaced with a copy of a peer's");
@@ -223,14 +240,23 @@ void Steward::note_damage() {
   }
 }
 
+std::string Steward::mend_log(Lsn from, const log::History& history) {
+  std::unique_lock lock(mutex_);
+  const Names voters = voters_;
+  lock.unlock();
+  std::string records = borrow_log(peers_, voters, from, history);
+  note_damage();
+  return records;
+}
+
 void Steward::open_store() {
   if (store_) {
     return;
   }
   std::unique_ptr<txn::Store> store;
+  std::string failure;
   try {
-    if (!folder_.damaged() &&
-        pages::inspect_folder(options_.storage) != pages::FolderState::kPartialCopy) {
+    if (pages::inspect_folder(options_.storage) != pages::FolderState::kPartialCopy) {
       store = std::make_unique<txn::Store>(options_);
       pages_.attach(*store);
       store->slots().set_forwarder(
@@ -238,13 +264,17 @@ void Steward::open_store() {
       follower_ = std::make_unique<replication::Follower>(*store, peers_.self().name);
     }
   } catch (const SqlError& error) {
-    if (error.state != sqlstate::kDataCorrupted && error.state != sqlstate::kUndefinedFile) {
+    if (!log::is_damage(error)) {
       throw;
     }
-    spdlog::error("{}", error.message);
+    failure = error.message;
+    if (failure != open_failure_) {
+      spdlog::error("the data folder does not open: {}", failure);
+    }
     note_damage();
   }
   update([&] {
+    open_failure_ = failure;
     store_ = std::move(store);
     trusted_ = trusted_ && store_;
   });

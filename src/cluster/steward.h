@@ -2,8 +2,12 @@
 // leading, and opening or closing the door to clients. Thread-safe.
 //
 // Slow work, such as opening, copying and promoting the store, runs on the steward's own thread, so
-// that the protocol keeps talking meanwhile. A folder that is damaged or half copied is not opened:
-// it counts as an empty disk until a primary has replaced it.
+// that the protocol keeps talking meanwhile.
+//
+// Damaged log is mended from a voter, so that the node goes on working. A node that can be copied
+// is then replaced all the same, once the primary can spare it, since its disk may have changed
+// more. A folder that does not open counts as an empty disk. A page server gives its folder up only
+// while it can see its shards on other servers.
 #pragma once
 
 #include <condition_variable>
@@ -42,7 +46,7 @@ class Steward {
 
   Facts facts();
   // `obstacle` is what clients are told if they are refused.
-  void obey(const Orders& orders, const Names& voters, const std::string& obstacle);
+  void obey(const Orders& orders, const Record& record, const std::string& obstacle);
   // Fills in whatever concerns the store, given the role.
   void describe(NodeStatus& status);
 
@@ -52,6 +56,7 @@ class Steward {
   // Serves a follower for as long as this node leads or relays in `epoch`, which may be not at all.
   void feed(const Member& follower, Epoch epoch, replication::Channel& channel);
   void answer_about_slot(replication::Channel& channel);
+  void answer_about_log(replication::Channel& channel);
 
  private:
   void run();
@@ -60,6 +65,7 @@ class Steward {
   void update(const std::function<void()>& change);
 
   void note_damage();
+  std::string mend_log(Lsn from, const log::History& history);
   std::string ask_primary_about_slot(const std::string& request);
   void open_store();
   void close_store();
@@ -103,6 +109,8 @@ class Steward {
   bool trusted_ = false;
   bool connected_ = false;
   bool asks_for_copy_ = false;
+  bool keeps_only_copy_ = false;  // It has been told to copy, and may not.
+  std::string open_failure_;
   bool open_ = false;
   Names lapsed_;
   std::optional<std::string> refusal_ = "";  // Nothing while the door is open.

@@ -67,10 +67,12 @@ bool Steward::copying_is_quicker(const Answer& place) {
 }
 
 Duration Steward::follow_once(const Duty& duty) {
+  if (keeps_only_copy_) {
+    open_store();  // A voter may be there by now to mend its log.
+  }
   const auto request = [this](Channel& channel, const Answer& place) {
-    return store_ && !folder_.damaged() && !place.copy
-               ? follower_->request(channel, place.guest)
-               : replication::request_copy(channel, place.guest);
+    return store_ && !place.copy ? follower_->request(channel, place.guest, folder_.damaged())
+                                 : replication::request_copy(channel, place.guest);
   };
   Answer place;
   call(duty, peers_.find(duty.follow), [&](Channel& channel) {
@@ -117,11 +119,13 @@ void Steward::take_log(Channel& channel, const std::string& from, Answer answer,
   update([&] { upstream_name_ = from; });
   while (answer.copy) {
     update([&] { trusted_ = false; });
-    if (store_ && !pages_.may_discard(*store_)) {
+    if (pages::inspect_folder(options_.storage) == pages::FolderState::kWhole &&
+        !pages_.may_discard(store_.get())) {
+      update([&] { keeps_only_copy_ = true; });
       wait_for_change(duty_, 1s);
       update([&] { connected_ = false; });
       throw runtime::NetworkError(
-          "the log that this node needs is gone, and it keeps its pages until other page servers "
+          "this node cannot go on from its own log, and keeps its pages until other page servers "
           "that have them are up");
     }
     spdlog::info("replacing this node's data with a copy from {}", from);
@@ -129,10 +133,11 @@ void Steward::take_log(Channel& channel, const std::string& from, Answer answer,
     replication::receive_copy(channel, options_.storage);
     folder_.set_damaged(false);
     open_store();
-    answer = store_ && !folder_.damaged() ? follower_->request(channel, place.guest)
-                                          : replication::request_copy(channel, place.guest);
+    answer = store_ ? follower_->request(channel, place.guest, folder_.damaged())
+                    : replication::request_copy(channel, place.guest);
     place.appended = std::max(place.appended, answer.appended);
   }
+  update([&] { keeps_only_copy_ = false; });
   if (!relay_) {
     auto relay = std::make_shared<replication::Relay>(*store_, [this] { follower_->hurry(); });
     update([&] { relay_ = std::move(relay); });

@@ -17,9 +17,20 @@ namespace {
 
 using Path = Disk::Path;
 
+SqlState state_of(std::string_view action, int error) {
+  if (error == ENOSPC || error == EDQUOT) {
+    return sqlstate::kDiskFull;
+  }
+  if (error == ENOENT) {
+    return sqlstate::kUndefinedFile;
+  }
+  // A bad sector, or a checksum or structure that the file system itself finds wrong.
+  const bool is_bad = error == EIO || error == EBADMSG || error == EUCLEAN;
+  return is_bad && action == "read" ? sqlstate::kDataCorrupted : sqlstate::kIoError;
+}
+
 [[noreturn]] void fail(std::string_view action, const Path& path, int error) {
-  throw SqlError(error == ENOSPC ? sqlstate::kDiskFull : sqlstate::kIoError,
-                 "could not {} \"{}\": {}", action, path.string(),
+  throw SqlError(state_of(action, error), "could not {} \"{}\": {}", action, path.string(),
                  std::generic_category().message(error));
 }
 

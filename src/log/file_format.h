@@ -8,6 +8,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/error.h"
 #include "log/disk.h"
 
 namespace baton::log {
@@ -25,6 +26,11 @@ struct FileFormat {
   void replace(Disk& disk, const std::filesystem::path& path, std::string_view body) const;
   std::string read(Disk& disk, const std::filesystem::path& path) const;
 };
+
+// Whether it says that a file is missing, cannot be read back, or is not what was written.
+inline bool is_damage(const SqlError& error) {
+  return error.state == sqlstate::kDataCorrupted || error.state == sqlstate::kUndefinedFile;
+}
 
 // Log segments and page slices are named by a number, in 16 hexadecimal digits.
 std::string numbered_name(std::uint64_t number);

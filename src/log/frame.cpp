@@ -4,6 +4,8 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include <algorithm>
+
 #include "base/bytes.h"
 #include "base/error.h"
 
@@ -11,6 +13,27 @@ namespace baton::log {
 namespace {
 
 constexpr int kLengthBits = 24;
+
+std::size_t length_of(Frame frame) { return frame.length_and_type & ((1U << kLengthBits) - 1); }
+RecordType type_of(Frame frame) {
+  return static_cast<RecordType>(frame.length_and_type >> kLengthBits);
+}
+bool is_possible(Frame frame) {
+  return type_of(frame) != RecordType{} && length_of(frame) <= kMaxPayloadBytes;
+}
+
+// The length of `run` records at the front of `bytes`, going by their frames alone, or zero.
+std::size_t measure_run(std::string_view bytes, std::size_t run) {
+  std::size_t done = 0;
+  for (; run > 0 && done + sizeof(Frame) <= bytes.size(); --run) {
+    const auto frame = load<Frame>(bytes.data() + done);
+    if (!is_possible(frame)) {
+      return 0;
+    }
+    done += sizeof frame + length_of(frame);
+  }
+  return run == 0 && done <= bytes.size() ? done : 0;
+}
 
 }  // namespace
 
@@ -27,9 +50,9 @@ Parsed parse_records(std::string_view bytes, Lsn start, std::vector<Record>& rec
   std::size_t done = 0;
   while (bytes.size() - done >= sizeof(Frame)) {
     const auto frame = load<Frame>(bytes.data() + done);
-    const std::size_t length = frame.length_and_type & ((1U << kLengthBits) - 1);
-    const auto type = static_cast<RecordType>(frame.length_and_type >> kLengthBits);
-    if (type == RecordType{} || length > kMaxPayloadBytes) {
+    const std::size_t length = length_of(frame);
+    const RecordType type = type_of(frame);
+    if (!is_possible(frame)) {
       return {done, true};
     }
     const std::string_view payload = bytes.substr(done + sizeof frame, length);
@@ -43,6 +66,18 @@ Parsed parse_records(std::string_view bytes, Lsn start, std::vector<Record>& rec
     records.push_back({type, start + done, payload});
   }
   return {done, false};
+}
+
+std::optional<Lsn> find_record(std::string_view bytes, Lsn start, std::size_t run) {
+  std::vector<Record> records;
+  for (std::size_t skipped = 0; skipped < std::min(bytes.size(), kMaxRecordBytes); ++skipped) {
+    const std::size_t length = measure_run(bytes.substr(skipped), run);
+    if (length != 0 &&
+        !parse_records(bytes.substr(skipped, length), start + skipped, records).damaged) {
+      return start + skipped;
+    }
+  }
+  return std::nullopt;
 }
 
 std::string format_position(Lsn position) {

@@ -6,6 +6,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -31,6 +32,10 @@ struct Parsed {
 
 // Replaces `records` with the valid ones at the front of `bytes`, which lie at `start` in the log.
 Parsed parse_records(std::string_view bytes, Lsn start, std::vector<Record>& records);
+
+// Where the first of `run` valid records in a row starts, if that is within a record's length of
+// `start`, which need not be a boundary.
+std::optional<Lsn> find_record(std::string_view bytes, Lsn start, std::size_t run);
 
 inline Lsn start_of(const Record& record) {
   return Lsn{raw(record.end) - record.payload.size() - sizeof(Frame)};

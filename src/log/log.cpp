@@ -1,5 +1,7 @@
 #include "log/log.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <chrono>
 
@@ -43,7 +45,7 @@ Log::Log(const LogOptions& options, Lsn known_saved)
                .durable_moved = [this] { on_durable(); }}) {
   const Lsn end = recover(known_saved);
   writer_.set_delay(kFollowerDelay);
-  writer_.restart_at(end, end + kMaxWriteBytes);
+  writer_.restart_at(end, end + kTornBytes);
   forget_epochs_from(end);
   housekeeper_.start(oldest() + 1, [this] { return Housekeeper::Positions{durable(), saved()}; });
 }
@@ -56,17 +58,30 @@ void Log::create_after(const LogOptions& options, const History& history) {
 }
 
 Lsn Log::recover(Lsn known_saved) {
-  if (known_saved < oldest() ||
-      (known_saved > oldest() && !segments_.has(Lsn{raw(known_saved) - 1}))) {
+  const bool lacks_start = known_saved > oldest() && !segments_.has(Lsn{raw(known_saved) - 1});
+  // Whatever a peer has of these epochs is the same as what was here.
+  const History history{control_.get().epochs, Lsn{UINT64_MAX}};
+  if (known_saved < oldest() || (lacks_start && mend(known_saved, history, history.end).empty())) {
     throw_missing_log(known_saved);
   }
-  const Lsn end = find_end(segments_, known_saved, saved());
-  if (end < saved()) {
-    on_damage_();
-    throw_damaged_log(end);
+  for (Lsn end = known_saved;;) {
+    end = find_end(segments_, end, saved());
+    const Beyond beyond = end < saved() ? Beyond{saved()} : look_beyond(segments_, end);
+    if (beyond.synced == end) {
+      if (beyond.written > end) {
+        spdlog::warn(
+            "the log's last write is incomplete, as after a power cut: it ends at {}, and "
+            "whatever is left of it up to {} is dropped",
+            format_position(end), format_position(beyond.written));
+      }
+      segments_.sync(Lsn{raw(end) - std::min(raw(end), kMaxWriteBytes)}, end + kTornBytes);
+      return end;
+    }
+    if (const std::size_t bytes = mend(end, history, history.end).size();
+        bytes == 0 || find_end(segments_, end, end) < end + bytes) {
+      throw_damaged_log(end);
+    }
   }
-  segments_.sync(Lsn{raw(end) - std::min(raw(end), kMaxWriteBytes)}, end + kMaxWriteBytes);
-  return end;
 }
 
 void Log::keep_for_consumers(std::optional<Lsn> from) {

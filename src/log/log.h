@@ -5,6 +5,7 @@
 // client, replayed, or reflected in a page on disk.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <filesystem>
@@ -33,20 +34,25 @@
 
 namespace baton::log {
 
+// Runs, on any thread, when the record at a position is damaged on this disk. It returns what a
+// peer's Log::lend() gives for that position and history, or nothing.
+using OnDamage = std::function<std::string(Lsn, const History&)>;
+
 struct LogOptions {
   std::filesystem::path dir;
   std::size_t buffer_bytes = 16 << 20;
   std::size_t segment_bytes = 16 << 20;  // For a new log. An existing one keeps its own.
   std::uint64_t keep_bytes = 0;          // The newest log that is always kept, for absent replicas.
   Disk* disk = &system_disk();
-  // Runs, on any thread, just before a damaged record on this disk is reported by a throw.
-  std::function<void()> on_damage = [] {};
+  OnDamage on_damage;  // May be empty.
 };
 
 class Log {
  public:
   // Opens or creates the log and finds its end by reading on from `known_saved`, a record boundary.
-  // It starts as a follower, with saved() at `known_saved` or a later position that it remembers.
+  // Throws SqlError (XX001) and erases nothing if log that was once whole is not, and cannot be
+  // mended. It starts as a follower, with saved() at `known_saved` or a later position that it
+  // remembers.
   Log(const LogOptions& options, Lsn known_saved);
   // Whatever is not durable by now is lost.
   ~Log();
@@ -110,11 +116,14 @@ class Log {
 
   // ---- Sending ----
 
-  // Appends to `out` up to `max_bytes` of the log in [from, limit), and returns how many. They may
-  // end inside a record. Bytes not yet synced are included; a record still being copied in is not,
-  // but the listener runs again after it. Recent log comes from memory and the rest from disk, on
-  // the calling thread, where it needs a Hold.
+  // Appends to `out` whole records from between two boundaries, and returns their length: at most
+  // `max_bytes`, which must be enough for any record. Those not yet synced are included; one still
+  // being copied in is not, but the listener runs again after it. Recent log comes from memory. The
+  // rest is read and checked on the calling thread, and needs a Hold. Throws as a Reader does.
   std::size_t read_bytes(Lsn from, Lsn limit, std::size_t max_bytes, std::string& out);
+  // For a peer whose own copy is damaged: some saved records from `from` on, if both logs hold the
+  // same there and this one's are sound.
+  std::string lend(Lsn from, const History& theirs);
 
   // `listener` runs when a batch starts, and when saved() moves, though on a primary only once it
   // has reached batched(): until then the next batch brings the news. It runs on any thread, and
@@ -124,9 +133,11 @@ class Log {
   // ---- Keeping ----
 
   // Empty if the log at `from` is already gone.
-  std::optional<Hold> hold(Lsn from) { return holds_.add(from); }
-  // The first position that is still kept.
-  Lsn oldest() const { return holds_.oldest(); }
+  std::optional<Hold> hold(Lsn from) { return from < oldest() ? std::nullopt : holds_.add(from); }
+  // The first position that is still kept, and that comes after any damage which was not mended.
+  Lsn oldest() const { return std::max(holds_.oldest(), sound_from_.load()); }
+  // The first record boundary in [from, limit], where `limit` is one. Needs a Hold.
+  Lsn boundary_from(Lsn from, Lsn limit);
 
   // Keeps the log from a record boundary on for change streams, in place of the last such call, or
   // as much of that as is still here. A copy of this log must start no later.
@@ -155,9 +166,14 @@ class Log {
   void update_saved();
   void notify_listener();
   std::size_t readable_bytes(Lsn from, Lsn limit) const;
-  void copy(Lsn from, std::span<char> out);
+  bool copy(Lsn from, std::span<char> out);
+  std::size_t append_sound(Lsn from, Lsn limit, std::size_t max_bytes, std::string& out);
+  std::string mend(Lsn from, const History& history, Lsn writable_end);
+  std::string mend_or_throw(Lsn from, std::size_t max_bytes);
 
-  const std::function<void()> on_damage_;
+  const OnDamage on_damage_;
+  std::mutex mending_;
+  std::atomic<Lsn> sound_from_{};
   std::atomic<bool> replicas_full_ = false;
   std::atomic<Lsn> allowance_{};  // Zero for no limit.
   runtime::Watermark allowances_;
@@ -195,7 +211,8 @@ class Reader {
   Reader(Log& log, Lsn from);
 
   // The next records that end at or before `limit`: all that are at hand, or none at the limit.
-  // Their payloads are valid until the next call. Throws SqlError (XX001) if one is damaged.
+  // Their payloads are valid until the next call. Throws SqlError (XX001) if one is damaged and
+  // no peer can mend it.
   std::span<const Record> next(Lsn limit);
 
  private:

@@ -1,8 +1,11 @@
-// Reading the log back, as bytes for a peer or as records for replay.
+// Reading the log back, as bytes for a peer or as records for replay, and mending it.
+
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <cstring>
 
+#include "base/check.h"
 #include "log/frame.h"
 #include "log/log.h"
 
@@ -26,8 +29,10 @@ std::size_t Log::readable_bytes(Lsn from, Lsn limit) const {
   return end > from ? end - from : 0;
 }
 
-void Log::copy(Lsn from, std::span<char> out) {
+// Returns whether any of it came from the disk.
+bool Log::copy(Lsn from, std::span<char> out) {
   const std::shared_lock lock(cut_mutex_);
+  const Lsn start = from;
   while (!out.empty() && !ring_.copy(from, out)) {
     // The ring lets go only of whole blocks that are durable, so these are not being written.
     const Hold hold = hold_or_throw(*this, from);
@@ -39,12 +44,75 @@ void Log::copy(Lsn from, std::span<char> out) {
     out = out.subspan(end - from);
     from = end;
   }
+  return from != start;
+}
+
+// Stops before a damaged record. Returns the length that it tried, and `out` shows what it got.
+std::size_t Log::append_sound(Lsn from, Lsn limit, std::size_t max_bytes, std::string& out) {
+  const std::size_t readable = readable_bytes(from, limit);
+  const std::size_t bytes = std::min(max_bytes, readable);
+  const std::size_t before = out.size();
+  out.resize(before + bytes);
+  if (copy(from, std::span(out).last(bytes)) || bytes < readable) {
+    std::vector<Record> records;
+    out.resize(before + parse_records(std::string_view(out).substr(before), from, records).bytes);
+  }
+  return bytes;
 }
 
 std::size_t Log::read_bytes(Lsn from, Lsn limit, std::size_t max_bytes, std::string& out) {
-  const std::size_t bytes = std::min(max_bytes, readable_bytes(from, limit));
-  out.resize(out.size() + bytes);
-  copy(from, std::span(out).last(bytes));
+  CHECK(max_bytes >= kMaxRecordBytes, "{} bytes may not hold a record", max_bytes);
+  const std::size_t before = out.size();
+  if (const std::size_t tried = append_sound(from, limit, max_bytes, out);
+      tried != 0 && out.size() == before) {
+    out += mend_or_throw(from, tried);
+  }
+  return out.size() - before;
+}
+
+// It mends nothing, or two nodes with the same damage would ask each other for ever.
+std::string Log::lend(Lsn from, const History& theirs) {
+  std::string records;
+  if (const std::optional<Hold> held = hold(from)) {
+    const Lsn limit = saved();  // First, since only what is saved cannot change its history.
+    append_sound(from, std::min(limit, shared_prefix(history(), theirs)), kReadBytes, records);
+  }
+  return records;
+}
+
+Lsn Log::boundary_from(Lsn from, Lsn limit) {
+  std::string bytes(std::min(limit - from, 2 * kMaxRecordBytes), '\0');
+  copy(from, bytes);
+  return find_record(bytes, from, 1).value_or(limit);
+}
+
+// Returns a peer's records from `from` on, and writes them over ours up to a block boundary.
+std::string Log::mend(Lsn from, const History& history, Lsn writable_end) {
+  spdlog::error("the log is damaged at position {}", format_position(from));
+  std::string bytes = on_damage_ ? on_damage_(from, history) : "";
+  std::vector<Record> records;
+  bytes.resize(parse_records(bytes, from, records).bytes);
+  if (const Lsn end = std::min(from + bytes.size(), writable_end); end > from) {
+    const std::scoped_lock lock(mending_);
+    const std::shared_lock no_cut(cut_mutex_);
+    const Lsn first{round_down_to_block(raw(from))};
+    const Mapping blocks(round_up_to_block(end - first));
+    segments_.read(first, blocks.first(blocks.size()));
+    bytes.copy(blocks.data() + (from - first), end - from);
+    segments_.overwrite(first, blocks.first(blocks.size()));
+    spdlog::info("the log at {} is mended from another node", format_position(from));
+  }
+  return bytes;
+}
+
+std::string Log::mend_or_throw(Lsn from, std::size_t max_bytes) {
+  std::string bytes = mend(from, history(), Lsn{round_down_to_block(raw(durable()))});
+  std::vector<Record> records;
+  bytes.resize(parse_records(std::string_view(bytes).substr(0, max_bytes), from, records).bytes);
+  if (bytes.empty()) {
+    raise(sound_from_, from + 1);
+    throw_damaged_log(from);
+  }
   return bytes;
 }
 
@@ -67,12 +135,14 @@ std::string_view Reader::read(std::size_t bytes) {
 
 std::span<const Record> Reader::next(Lsn limit) {
   const std::string_view bytes = read(std::min(kReadBytes, log_.readable_bytes(position_, limit)));
-  const Parsed parsed = parse_records(bytes, position_, records_);
+  Parsed parsed = parse_records(bytes, position_, records_);
   // A damaged length can also make a record seem to run past the log's end.
   const bool stuck = !bytes.empty() && position_ + bytes.size() == log_.saved();
   if (records_.empty() && (parsed.damaged || stuck)) {
-    log_.on_damage_();
-    throw_damaged_log(position_);
+    ahead_.reset();
+    const std::size_t length =
+        log_.mend_or_throw(position_, bytes.size()).copy(buffer_.data(), bytes.size());
+    parsed = parse_records({buffer_.data(), length}, position_, records_);
   }
   position_ = position_ + parsed.bytes;
   hold_.advance(position_);

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <thread>
 
+#include "base/error.h"
 #include "log/file_format.h"
 #include "log/memory.h"
 
@@ -20,6 +21,19 @@ constexpr std::size_t kMostAhead = 12;
 // Filling a new file is paced, because a commit's sync waits for whatever the disk has queued.
 constexpr std::size_t kFillStepBytes = 256 << 10;
 constexpr auto kFillPause = std::chrono::microseconds(500);
+
+template <typename Read>
+bool is_undamaged(Read read) {
+  try {
+    read();
+    return true;
+  } catch (const SqlError& error) {
+    if (!is_damage(error)) {
+      throw;
+    }
+    return false;
+  }
+}
 
 }  // namespace
 
@@ -42,10 +56,17 @@ bool Segments::has(Lsn position) const {
   return present_.contains(segment_start(position));
 }
 
+std::optional<Lsn> Segments::first_after(Lsn position) const {
+  const std::scoped_lock lock(mutex_);
+  const auto next = present_.upper_bound(position);
+  return next == present_.end() ? std::nullopt : std::optional(*next);
+}
+
+// The header holds nothing but the version, and each record has a checksum of its own.
 std::unique_ptr<File> Segments::open(Lsn start) const {
   const Path path = path_of(start);
   auto file = disk_.open(path, Disk::Create::kNo);
-  kSegmentFormat.read(*file, path);
+  is_undamaged([&] { kSegmentFormat.read(*file, path); });
   return file;
 }
 
@@ -57,36 +78,55 @@ std::unique_ptr<File> Segments::create_draft(const Path& path) const {
   return file;
 }
 
-void Segments::read(Lsn from, std::span<char> blocks) const {
+template <typename Bytes, typename Visit>
+void Segments::for_each_part(Lsn from, std::span<Bytes> blocks, Visit visit) const {
   while (!blocks.empty()) {
     const Lsn start = segment_start(from);
     const auto part = blocks.first(std::min(blocks.size(), (start + bytes_) - from));
-    if (has(start)) {
-      open(start)->read(kBlockBytes + (from - start), part);
-    } else {
+    visit(start, kBlockBytes + (from - start), part);
+    from = from + part.size();
+    blocks = blocks.subspan(part.size());
+  }
+}
+
+std::optional<Lsn> Segments::read(Lsn from, std::span<char> blocks) const {
+  std::optional<Lsn> unreadable;
+  for_each_part(from, blocks, [&](Lsn start, std::uint64_t offset, std::span<char> part) {
+    std::unique_ptr<File> file;
+    if (!has(start) || !disk_.exists(path_of(start)) ||
+        !is_undamaged([&] { file = open(start); })) {
       std::ranges::fill(part, 0);
+    } else if (!is_undamaged([&] { file->read(offset, part); })) {
+      for (; !part.empty(); part = part.subspan(kBlockBytes), offset += kBlockBytes) {
+        if (!is_undamaged([&] { file->read(offset, part.first(kBlockBytes)); })) {
+          std::ranges::fill(part.first(kBlockBytes), 0);
+          unreadable = start + (offset - kBlockBytes);
+        }
+      }
     }
-    from = from + part.size();
-    blocks = blocks.subspan(part.size());
-  }
+  });
+  return unreadable;
 }
 
-void Segments::write(Lsn from, std::span<const char> blocks) {
-  while (!blocks.empty()) {
-    const Lsn start = segment_start(from);
-    const auto part = blocks.first(std::min(blocks.size(), (start + bytes_) - from));
-    file_for_writing(start).write_and_sync(kBlockBytes + (from - start), part);
-    from = from + part.size();
-    blocks = blocks.subspan(part.size());
-  }
+void Segments::write(Lsn from, std::span<const char> blocks, Sync sync) {
+  for_each_part(from, blocks, [&](Lsn start, std::uint64_t offset, std::span<const char> part) {
+    if (!writing_ || writing_start_ != start) {
+      writing_ = open_or_create(start);
+      writing_start_ = start;
+    }
+    sync == Sync::kYes ? writing_->write_and_sync(offset, part) : writing_->write(offset, part);
+  });
 }
 
-File& Segments::file_for_writing(Lsn start) {
-  if (writing_ && writing_start_ == start) {
-    return *writing_;
-  }
+void Segments::overwrite(Lsn from, std::span<const char> blocks) {
+  for_each_part(from, blocks, [&](Lsn start, std::uint64_t offset, std::span<const char> part) {
+    open_or_create(start)->write_and_sync(offset, part);
+  });
+}
+
+std::unique_ptr<File> Segments::open_or_create(Lsn start) {
   std::unique_lock lock(mutex_);
-  const bool missing = !present_.contains(start);
+  const bool missing = !present_.contains(start) || !disk_.exists(path_of(start));
   if (missing) {
     // Nothing was ready. An unwritten file syncs more slowly, but filling it would take far longer.
     const Path draft = dir_ / "urgent.new";
@@ -99,9 +139,7 @@ File& Segments::file_for_writing(Lsn start) {
   if (!name_is_durable) {
     disk_.sync_folder(dir_);
   }
-  writing_ = open(start);
-  writing_start_ = start;
-  return *writing_;
+  return open(start);
 }
 
 void Segments::sync(Lsn from, Lsn to) const {
@@ -140,6 +178,9 @@ void Segments::recycle_before(Lsn oldest, Lsn end) {
     }
     const Path file = path_of(present_.extract(present_.begin()).value());
     lock.unlock();
+    if (!disk_.exists(file)) {
+      continue;
+    }
     if (count_ahead(end) < kMostAhead) {
       install_ahead(file, end);
     } else {

@@ -12,6 +12,7 @@
 #include <filesystem>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <span>
 #include <string_view>
@@ -27,12 +28,18 @@ class Segments {
   Segments(Disk& disk, std::filesystem::path dir, std::uint64_t segment_bytes);
 
   Lsn segment_start(Lsn position) const { return Lsn{raw(position) / bytes_ * bytes_}; }
+  Lsn segment_end(Lsn position) const { return segment_start(position) + bytes_; }
   bool has(Lsn position) const;
+  // The start of the first segment that is there, after the one with `position`.
+  std::optional<Lsn> first_after(Lsn position) const;
 
-  // Positions and lengths are whole blocks. A missing segment reads as zeros.
-  void read(Lsn from, std::span<char> blocks) const;
-  // Durable on return.
-  void write(Lsn from, std::span<const char> blocks);
+  // Positions and lengths are whole blocks. A missing segment reads as zeros. So does a block that
+  // the disk cannot give, and the last such is returned.
+  std::optional<Lsn> read(Lsn from, std::span<char> blocks) const;
+  enum class Sync : bool { kNo, kYes };
+  void write(Lsn from, std::span<const char> blocks, Sync sync = Sync::kYes);
+  // Durably writes over old log, which the writing thread has left for good. From any thread.
+  void overwrite(Lsn from, std::span<const char> blocks);
   // Syncs what an earlier process may have written to [from, to) just before it died.
   void sync(Lsn from, Lsn to) const;
 
@@ -47,7 +54,9 @@ class Segments {
   Path path_of(Lsn start) const;
   std::unique_ptr<File> open(Lsn start) const;
   std::unique_ptr<File> create_draft(const Path& path) const;
-  File& file_for_writing(Lsn start);
+  std::unique_ptr<File> open_or_create(Lsn start);
+  template <typename Bytes, typename Visit>
+  void for_each_part(Lsn from, std::span<Bytes> blocks, Visit visit) const;
   std::size_t count_ahead(Lsn end) const;
   void install_ahead(const Path& file, Lsn end);
 

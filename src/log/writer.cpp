@@ -7,6 +7,12 @@
 #include "log/tail.h"
 
 namespace baton::log {
+namespace {
+
+// Long enough that a client which commits without pause never waits behind the extra write.
+constexpr Duration kIdleBeforeSeal = std::chrono::milliseconds(5);
+
+}  // namespace
 
 Writer::Writer(Ring& ring, Segments& segments, Events events)
     : ring_(ring), segments_(segments), events_(std::move(events)), staging_(kMaxWriteBytes) {}
@@ -18,7 +24,9 @@ Writer::~Writer() {
 
 void Writer::restart_at(Lsn end, Lsn erase_to) {
   const std::scoped_lock lock(write_mutex_);
+  erase(segments_, erase_to, erase_to + kSealReachBytes);  // Or it would call a torn cut damage.
   erase(segments_, end, erase_to);
+  sealed_ = segments_.has(end) ? Lsn{} : end;
   ring_.reset(end, read_last_block(segments_, end));
   taken_.store(end);
   batched_.store(end);
@@ -33,7 +41,7 @@ void Writer::run() {
     // Either this sees an appender's bytes, or the appender sees asleep_.
     asleep_.store(true);
     if (ring_.reserved() == durable()) {
-      doorbell_.wait_until(kNever);
+      sleep();
     }
     asleep_.store(false);
 
@@ -47,6 +55,24 @@ void Writer::run() {
       flush();
     }
   }
+}
+
+// No later batch will vouch for the last one, so its seal is written again. That needs no sync: if
+// it is lost, less is proved.
+void Writer::sleep() {
+  for (const Deadline due = after(kIdleBeforeSeal); Clock::now() < due;) {
+    doorbell_.wait_until(due);
+    if (!asleep_.load() || urgent_.load() || stopping_.load()) {
+      return;
+    }
+  }
+  {
+    const std::scoped_lock lock(write_mutex_);
+    if (sealed_ != durable()) {
+      write(Lsn{round_down_to_block(raw(durable()))}, durable(), Segments::Sync::kNo);
+    }
+  }
+  doorbell_.wait_until(kNever);
 }
 
 void Writer::flush() {
@@ -78,13 +104,16 @@ void Writer::flush() {
 // the bytes that were durable are the same in both.
 void Writer::write_batch(Lsn end) {
   schedule_point("log.before_write");
-  for (Lsn from{round_down_to_block(raw(durable()))}; from < end; from = from + kMaxWriteBytes) {
-    const std::size_t bytes = std::min(end - from, kMaxWriteBytes);
-    const std::span blocks = staging_.first(round_up_to_block(bytes));
-    CHECK(ring_.copy(from, blocks.first(bytes)), "unwritten log was overwritten");
-    std::ranges::fill(blocks.subspan(bytes), 0);
-    segments_.write(from, blocks);
+  constexpr std::size_t kStepBytes = kMaxWriteBytes - kBlockBytes;  // Leaves room for the seal.
+  for (Lsn from{round_down_to_block(raw(durable()))}; from < end; from = from + kStepBytes) {
+    write(from, std::min(end, from + kStepBytes), Segments::Sync::kYes);
   }
+}
+
+void Writer::write(Lsn first, Lsn end, Segments::Sync sync) {
+  CHECK(ring_.copy(first, staging_.first(end - first)), "unwritten log was overwritten");
+  sealed_ = durable();
+  segments_.write(first, seal(staging_.first(staging_.size()), first, end, sealed_), sync);
 }
 
 bool Writer::wait(Lsn position, Deadline deadline) {

@@ -69,7 +69,9 @@ class Writer {
   static constexpr std::size_t kUnpromptedBytes = 512 << 10;
 
   void run();
+  void sleep();
   void write_batch(Lsn end);
+  void write(Lsn first, Lsn end, Segments::Sync sync);
 
   Ring& ring_;
   Segments& segments_;
@@ -78,6 +80,7 @@ class Writer {
   Pace pace_;
   std::mutex write_mutex_;
   Mapping staging_;  // Guarded by write_mutex_.
+  Lsn sealed_{};     // Guarded by write_mutex_. The seal on disk vouches for the log up to here.
 
   // Not a Watermark, because a cut lowers it.
   std::atomic<Lsn> durable_{};

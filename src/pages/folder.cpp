@@ -68,17 +68,13 @@ void Folder::mark_whole() const {
   disk().sync_folder(options_.dir);
 }
 
-std::function<void()> Folder::on_damage() const {
-  return options_.on_damage ? options_.on_damage : [] {};
-}
-
 log::LogOptions Folder::log_options() const {
   return {.dir = options_.dir / kLogDir,
           .buffer_bytes = log_buffer_bytes(options_),
           .segment_bytes = options_.log_segment_bytes,
           .keep_bytes = options_.keep_log_bytes,
           .disk = options_.disk,
-          .on_damage = on_damage()};
+          .on_damage = options_.on_damage};
 }
 
 std::size_t Folder::pool_bytes() const {

@@ -27,8 +27,7 @@ struct StorageOptions {
   std::uint64_t keep_log_bytes = 0;              // Newest log kept for absent replicas.
   std::size_t log_segment_bytes = 16 << 20;
   log::Disk* disk = &log::system_disk();
-  // If set, runs on any thread just before a damaged log record is reported by a throw.
-  std::function<void()> on_damage;
+  log::OnDamage on_damage;
   Keeping keeping = Keeping::kEverything;
   PageSource* peers = nullptr;  // Needed unless it keeps everything. Damaged pages come from here.
 };
@@ -58,7 +57,6 @@ class Folder {
   void mark_whole() const;
 
  private:
-  std::function<void()> on_damage() const;
   void check_can_open() const;
   void empty() const;
 

@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "base/schedule_point.h"
+#include "log/frame.h"
 #include "runtime/thread.h"
 
 namespace baton::pages {
@@ -54,14 +55,23 @@ std::string decompress(std::string_view packed) {
 }  // namespace
 
 FolderSource::FolderSource(Storage& storage) : storage_(storage) {
-  // A newer checkpoint may release the log between these two steps.
+  log::Log& log = storage_.log();
+  // A newer checkpoint may release the log between these steps.
   while (!hold_) {
+    const Lsn oldest = log.oldest();
+    if (storage_.last_checkpoint().redo < oldest) {  // The log after it is damaged.
+      storage_.checkpoint_now(after(kRepairLimit));
+    }
     checkpoint_ = storage_.last_checkpoint();
-    log::Log& log = storage_.log();
-    const Lsn for_consumers = log.kept_for_consumers().value_or(checkpoint_.redo);
+    if (checkpoint_.redo < oldest) {
+      log::throw_damaged_log(oldest);
+    }
+    // While it replays, a node knows the slots as they were, and they may ask for more than it has.
+    const Lsn wanted =
+        std::min(checkpoint_.redo, log.kept_for_consumers().value_or(checkpoint_.redo));
+    hold_ = log.hold(std::max(wanted, oldest));
     next_position_ =
-        for_consumers < log.oldest() ? checkpoint_.redo : std::min(checkpoint_.redo, for_consumers);
-    hold_ = log.hold(next_position_);
+        hold_ && wanted < oldest ? log.boundary_from(oldest, checkpoint_.redo) : wanted;
   }
 }
 

@@ -64,9 +64,12 @@ void Feed::serve(const Peer& follower, Channel& channel) {
 // Sets `placement` if the follower's place is here.
 std::optional<Streams::Start> Feed::agree(const Peer& follower, Channel& channel,
                                           std::uint64_t& placement) {
+  const Request request = Request::read(channel.receive(after(kPatience)));
   // Only log can bring a node up to date that stores some of the pages.
-  std::optional<Lsn> from = start_for(Request::read(channel.receive(after(kPatience))),
-                                      follower.whole ? kLongestCatchUpBytes : kAnyBytes);
+  std::optional<Lsn> from =
+      grants_copy(follower.name, request)
+          ? std::nullopt
+          : start_for(request, follower.whole ? kLongestCatchUpBytes : kAnyBytes);
   std::optional<log::Hold> hold = from ? log_.hold(*from) : std::nullopt;
   Answer answer = place(follower, from);
   if (from && answer.wait != Duration::zero()) {
@@ -90,6 +93,16 @@ std::optional<Streams::Start> Feed::agree(const Peer& follower, Channel& channel
   answer.appended = log_.appended();
   send(channel, answer);
   return Streams::Start{*from, std::move(*hold)};
+}
+
+bool Feed::grants_copy(const std::string& follower, const Request& request) {
+  const std::scoped_lock lock(mutex_);
+  if (request.damaged && !streams_.can_spare(follower)) {
+    awaiting_copy_.insert(follower);
+    return false;
+  }
+  awaiting_copy_.erase(follower);
+  return request.damaged;
 }
 
 std::optional<Lsn> Feed::start_for(const Request& request, std::uint64_t most_bytes) const {
@@ -136,7 +149,9 @@ void Feed::hear(std::vector<Standing> standings) {
       streams_.confirm({standing.name, standing.stamp.placement, standing.ticket, *held});
     }
     const std::scoped_lock lock(mutex_);
-    if (!tree_.hear(standing, now)) {
+    const bool may_copy =
+        awaiting_copy_.contains(standing.name) && streams_.can_spare(standing.name);
+    if (!tree_.hear(standing, now) || may_copy) {
       streams_.dismiss(standing.name);
     }
   }

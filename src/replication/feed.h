@@ -5,6 +5,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -46,14 +47,16 @@ class Feed : private Streams::Source {
 
   std::optional<Streams::Start> agree(const Peer& follower, Channel& channel,
                                       std::uint64_t& placement);
+  bool grants_copy(const std::string& follower, const Request& request);
   std::optional<Lsn> start_for(const Request& request, std::uint64_t most_bytes) const;
   Answer place(const Peer& follower, std::optional<Lsn> from);
 
   txn::Store& store_;
   log::Log& log_;
-  std::optional<Leases> leases_;  // Until close().
-  std::mutex mutex_;              // Taken before that of streams_.
-  RelayTree tree_;                // Guarded by mutex_.
+  std::optional<Leases> leases_;         // Until close().
+  std::mutex mutex_;                     // Taken before that of streams_.
+  RelayTree tree_;                       // Guarded by mutex_.
+  std::set<std::string> awaiting_copy_;  // Guarded by mutex_. Damaged, but needed for now.
   Streams streams_;
 };
 

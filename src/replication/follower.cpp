@@ -33,8 +33,10 @@ Follower::Follower(txn::Store& store, std::string name)
   store.set_pin_confirmer([this](TxnId xmin) { return confirm_pin(xmin); });
 }
 
-Answer Follower::request(Channel& channel, bool guest) {
-  Answer answer = ask(channel, {.guest = guest, .saved = log_.saved(), .history = log_.history()});
+Answer Follower::request(Channel& channel, bool guest, bool damaged) {
+  Answer answer =
+      ask(channel,
+          {.damaged = damaged, .guest = guest, .saved = log_.saved(), .history = log_.history()});
   if (answer.copy || answer.wait != Duration::zero()) {
     return answer;
   }

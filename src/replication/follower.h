@@ -25,7 +25,7 @@ class Follower {
   Follower(txn::Store& store, std::string name);
 
   // If the answer is to take log, cuts whatever the primary does not share.
-  Answer request(Channel& channel, bool guest = false);
+  Answer request(Channel& channel, bool guest = false, bool damaged = false);
 
   // Takes log, and passes it on to `relay`. `place` is the primary's answer. Calls `caught_up` once
   // the log is durable as far as `place.appended`. Returns when a guest has no more to gain, and

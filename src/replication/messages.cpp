@@ -6,13 +6,14 @@ namespace baton::replication {
 
 void Request::write(std::string& out) const {
   ByteWriter writer(out);
-  writer.varint(has_folder).varint(guest).varint(saved).varint(history.end);
+  writer.varint(has_folder).varint(damaged).varint(guest).varint(saved).varint(history.end);
   log::write_epochs(writer, history.epochs);
 }
 
 Request Request::read(std::string_view message) {
   ByteReader in(message);
   Request request{.has_folder = in.varint<bool>(),
+                  .damaged = in.varint<bool>(),
                   .guest = in.varint<bool>(),
                   .saved = in.varint<Lsn>(),
                   .history = {.end = in.varint<Lsn>()}};

@@ -38,6 +38,7 @@ struct Peer {
 
 struct Request {
   bool has_folder = true;  // Otherwise it holds an unfinished copy, or has been told to copy.
+  bool damaged = false;    // It can go on, but wants a copy once the cluster can do without it.
   bool guest = false;      // To a relay: what the primary's Answer said.
   Lsn saved{};             // Its pages may reflect the log this far, so it cannot cut earlier.
   log::History history;

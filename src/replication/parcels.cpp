@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "log/frame.h"
 #include "replication/messages.h"
 
 namespace baton::replication {
@@ -46,7 +47,8 @@ Parcels::Next Parcels::starting_at(Lsn from) {
   if (later != kept_.end() && (*later)->from == from) {
     const Parcel& parcel = **later;
     return {.parcel = *later,
-            .more = *later != kept_.back() || parcel.end - parcel.from == kMaxBatchBytes,
+            .more = *later != kept_.back() ||
+                    parcel.end - parcel.from + log::kMaxRecordBytes > kMaxBatchBytes,
             .relayed = parcel.end <= relayed_end_};
   }
   const Lsn saved = log_.saved();

@@ -138,6 +138,14 @@ std::map<std::string, Lsn> Streams::followers() {
   return positions;
 }
 
+bool Streams::can_spare(const std::string& follower) {
+  const std::scoped_lock lock(mutex_);
+  return !contains(counted_, follower) || std::ranges::any_of(streams_, [&](const auto& entry) {
+    const Stream& other = *entry.second;
+    return other.name != follower && other.counted && !other.ended && other.durable >= log_.saved();
+  });
+}
+
 void Streams::confirm(const Confirmation& confirmation) {
   const std::scoped_lock lock(mutex_);
   for (const auto& [name, stream] : streams_) {

@@ -70,6 +70,9 @@ class Streams {
   // How far each follower that takes log holds it durably.
   std::map<std::string, Lsn> followers();
 
+  // Whether commits would go on, and stay on two nodes, if this follower dropped its log.
+  bool can_spare(const std::string& follower);
+
   // Sends it down the streams that asked for it.
   void confirm(const Confirmation& confirmation);
   // Followers that no commit waits for get the parcels that this node packs this often.

@@ -251,6 +251,7 @@ std::vector<SlotStatus> Slots::list() {
     const std::scoped_lock lock(mutex_);
     for (const Slot& slot : table_.list()) {
       SlotStatus& status = listed.emplace_back(SlotStatus{slot});
+      status.slot.lost = slot.lost || slot.restart < core_.log.oldest();
       status.bytes_to_limit = static_cast<std::int64_t>(
           slot.restart + core_.options.slot_log_bytes - core_.log.saved());
       if (const Claim* claim = find_claim(slot.name)) {

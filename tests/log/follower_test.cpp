@@ -39,7 +39,7 @@ TEST_F(Pair, AFollowerHoldsBackAPartialRecordAndRefusesDamage) {
   replicate(primary, follower);
   const Lsn end = primary.append(RecordType::kWrite, "payload");
   std::string bytes;
-  primary.read_bytes(epoch_record, end, 100, bytes);
+  primary.read_bytes(epoch_record, end, 1 << 20, bytes);
 
   follower.append_bytes(epoch_record, bytes.substr(0, 10));
   EXPECT_EQ(follower.appended(), epoch_record);

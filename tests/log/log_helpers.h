@@ -49,11 +49,12 @@ inline std::vector<std::string> read_payloads(log::Log& log, Lsn from = log::kLo
 
 // Sends `to` what it lacks of `from`, in pieces of `piece_bytes`.
 inline void replicate(log::Log& from, log::Log& to, std::size_t piece_bytes = 1 << 20) {
+  const Lsn start = to.appended();
   std::string bytes;
-  for (Lsn next = to.appended(); from.read_bytes(next, from.appended(), piece_bytes, bytes) > 0;
-       bytes.clear()) {
-    to.append_bytes(next, bytes);
-    next = next + bytes.size();
+  while (from.read_bytes(start + bytes.size(), from.appended(), 1 << 20, bytes) > 0) {
+  }
+  for (std::size_t done = 0; done < bytes.size(); done += piece_bytes) {
+    to.append_bytes(start + done, std::string_view(bytes).substr(done, piece_bytes));
   }
 }
 

@@ -120,7 +120,7 @@ TEST(Log, NothingPassesARecordThatIsStillBeingCopied) {
   std::string bytes;
   EXPECT_FALSE(log.wait_durable(end, after(std::chrono::milliseconds(20))));
   EXPECT_EQ(log.durable(), start);
-  EXPECT_EQ(log.read_bytes(start, end, 100, bytes), 0U);
+  EXPECT_EQ(log.read_bytes(start, end, 1 << 20, bytes), 0U);
   resume.count_down();
   EXPECT_TRUE(log.wait_durable(end, kNever));
   EXPECT_THAT(read_payloads(log), ElementsAre("slow", "quick"));
@@ -190,7 +190,10 @@ TEST_F(SavedLog, AMissingControlFileIsAnError) {
 TEST_F(SavedLog, AReaderReportsDamageThatComesAfterOpening) {
   int reports = 0;
   LogOptions options = small_log(disk);
-  options.on_damage = [&] { ++reports; };
+  options.on_damage = [&](Lsn, const History&) {
+    ++reports;
+    return std::string();
+  };
   Log log(options, kLogStart);
   disk.tamper(second_segment, [](std::string& bytes) { bytes[9000] ^= 1; });
   EXPECT_THAT([&] { read_payloads(log); }, throws_state(sqlstate::kDataCorrupted));

@@ -225,6 +225,26 @@ TEST_F(Copy, ReplacesAnOldFolder) {
   expect_counts(copy, workloads, source->storage.log().appended());
 }
 
+// Until it has replayed its log, a new copy believes that a slot needs more than it was given.
+TEST_F(Copy, OfACopyHasTheLogThatConsumersNeed) {
+  log::Log& log = source->storage.log();
+  const Lsn was_needed = log.appended();
+  workloads[0].add(*source);
+  const Lsn needed = log.appended();
+  log.keep_for_consumers(needed);
+  workloads[0].add(*source);
+  ASSERT_TRUE(source->storage.checkpoint_now(kNever));
+  SimDisk first;
+  copy_to(first);
+
+  source.emplace(tiny_storage(first));
+  source->storage.log().keep_for_consumers(was_needed);
+  SimDisk second;
+  copy_to(second);
+  EXPECT_EQ(Storage(tiny_storage(second)).log().oldest(), needed);
+  source.reset();
+}
+
 TEST_F(Copy, RefusesADamagedOrSkippedChunk) {
   SimDisk target;
   FolderSource from(source->storage);

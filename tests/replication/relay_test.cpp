@@ -167,7 +167,7 @@ TEST_F(Relaying, SendersShareParcelsAndOneThatIsBehindFindsItsWayBackToThem) {
   }
   EXPECT_EQ(parcels.starting_at(last->from).parcel, last);
   std::string log;
-  primary.log().read_bytes(start, ahead, ahead - start, log);
+  primary.log().read_bytes(start, ahead, kMaxBatchBytes, log);
   EXPECT_EQ(received, log);
   EXPECT_THROW(unpack(last->packed.substr(1), last->end - last->from, log), SqlError);
 }
