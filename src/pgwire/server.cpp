@@ -245,7 +245,7 @@ class Server::Service {
       return std::nullopt;
     }
     auto& request = std::get<StartupRequest>(first);
-    if (!authenticate(channel, verifier_of(request.user, key.pid))) {
+    if (!authenticate(channel, verifier_of(request.user, key.pid), brake_)) {
       traffic_.count(Traffic::kFailedLogin);
       spdlog::warn("password authentication failed for user \"{}\" from {}",
                    absl::Utf8SafeCEscape(request.user.substr(0, kLongestLoggedName)),
@@ -320,6 +320,7 @@ class Server::Service {
   const ServerOptions options_;
   const Verifier verifier_;
   Traffic traffic_;
+  GuessBrake brake_;
 
   runtime::Mutex mutex_;  // Guards this group. Sessions use the engine without it.
   std::optional<sql::Engine> engine_;

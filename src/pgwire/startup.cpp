@@ -152,7 +152,7 @@ std::variant<StartupRequest, CancelKey> read_first_request(Channel& channel,
   }
 }
 
-bool authenticate(Channel& channel, const Verifier& verifier) {
+bool authenticate(Channel& channel, const Verifier& verifier, GuessBrake& brake) {
   const runtime::TlsSession* tls = channel.socket().tls();
   ChannelBinding binding{.offered = tls != nullptr ? tls->certificate_hash() : ""};
   MessageWriter offer = channel.write('R');
@@ -172,6 +172,7 @@ bool authenticate(Channel& channel, const Verifier& verifier) {
   const std::string challenge = exchange.challenge(first.bytes(first.int32()), binding);
   channel.write('R').int32(kSaslContinue).bytes(challenge).finish();
   const std::optional<std::string> last = exchange.verify(await_sasl_response(channel).rest());
+  brake.await_turn(channel.socket().peer().host, last.has_value());
   if (last) {
     channel.write('R').int32(kSaslFinal).bytes(*last).finish();
     channel.write('R').int32(kOk).finish();

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "pgwire/channel.h"
+#include "pgwire/guess_brake.h"
 #include "pgwire/scram.h"
 #include "runtime/tls.h"
 
@@ -31,6 +32,6 @@ std::variant<StartupRequest, CancelKey> read_first_request(Channel& channel,
                                                            const runtime::TlsIdentity* tls);
 
 // Runs the whole exchange, and returns whether the client knew the password.
-bool authenticate(Channel& channel, const Verifier& verifier);
+bool authenticate(Channel& channel, const Verifier& verifier, GuessBrake& brake);
 
 }  // namespace baton::pgwire
