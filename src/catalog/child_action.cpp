@@ -5,34 +5,24 @@
 
 #include "base/check.h"
 #include "catalog/column_set.h"
-#include "catalog/keys.h"
 #include "catalog/violations.h"
-#include "txn/scan.h"
+#include "runtime/task.h"
 #include "types/cast.h"
+#include "types/ordering.h"
 
 namespace baton::catalog {
 namespace {
 
 using types::Value;
 
-constexpr std::size_t kScanBatch = 128;
 constexpr int kMaxActionDepth = 500;
 
-// An index whose first parts are the key's columns, in any order.
-const Index* index_over(const Table& table, Columns columns) {
-  const auto found = std::ranges::find_if(table.indexes, [&](const Index& index) {
-    if (!index.readable || index.is_partial() || index.parts.size() < columns.size()) {
-      return false;
-    }
-    return std::ranges::all_of(
-        std::span(index.parts).first(columns.size()),
-        [&](const IndexPart& part) { return part.column && contains(columns, *part.column); });
-  });
-  return found != table.indexes.end() ? &*found : nullptr;
-}
-
-bool refuses(KeyAction action) {
-  return action == KeyAction::kNoAction || action == KeyAction::kRestrict;
+// Whether two children could clash if they were given their new keys in another order.
+bool order_matters(const Table& child, const ForeignKey& key) {
+  return key.on_update == KeyAction::kCascade &&
+         std::ranges::any_of(child.indexes, [&](const Index& index) {
+           return index.unique && overlap(index.uses, key.columns);
+         });
 }
 
 }  // namespace
@@ -44,7 +34,6 @@ ChildAction::ChildAction(const Catalog& catalog, const Table& child, const Forei
       key_(key),
       compiler_(compiler),
       finder_(catalog, key),
-      reader_(child, key.columns),
       defaults_(key.columns.size()) {}
 
 bool ChildAction::takes_key(std::span<const Value> before, std::span<const Value> after) const {
@@ -64,18 +53,25 @@ bool ChildAction::interferes_with(const ChildAction& other) const {
          !(only_refuses(key_) && only_refuses(other.key_));
 }
 
-void ChildAction::note(std::uint64_t row_number, std::span<const Value> before,
-                       std::span<const Value> after) {
+void ChildAction::note(const WriteContext& context, std::uint64_t row_number,
+                       std::span<const Value> before, std::span<const Value> after) {
   if (gather_key(key_.parent_columns, before, values_) != 0) {
     return;
   }
-  ByteWriter(noted_).varint(row_number).fixed<char>(after.empty() ? 1 : 0);
+  DeferredChecks& deferred = context.session.deferred();
+  const bool defers = (after.empty() ? key_.on_delete : key_.on_update) == KeyAction::kNoAction &&
+                      deferred.defers(key_.oid, key_.timing);
+  std::string& noted =
+      defers
+          ? deferred.queue({DeferredChecks::Kind::kHasNoChild, child_.oid, key_.oid, key_.parent})
+          : noted_;
+  ByteWriter(noted).varint(row_number).fixed<char>(after.empty() ? 1 : 0);
   for (const std::span<const Value> row : {before, after}) {
     for (const ColumnPosition column : row.empty() ? Columns() : Columns(key_.parent_columns)) {
-      types::pack_value(row[column], noted_);
+      types::pack_value(row[column], noted);
     }
   }
-  check_pending_size(key_, noted_.size());
+  check_pending_size(key_.name, noted.size());
 }
 
 void ChildAction::finish(const WriteContext& context, int depth) {
@@ -97,20 +93,14 @@ void ChildAction::finish(const WriteContext& context, int depth) {
 }
 
 void ChildAction::act_through(const WriteContext& context, std::uint64_t last_row) {
-  Arena keys;
-  const Changes changes = unpack(last_row, context, keys);
-  if (changes.empty()) {
-    return;
-  }
-  Arena scratch;
-  const txn::View view = context.transaction().newest_view();
-  const WriteContext newest{context.session, view, scratch, context.printing};
-  const Index* index = index_over(child_, key_.columns);
-  for (bool complete = false; !complete;) {
-    const txn::View searched = context.transaction().newest_view();
-    const Pass pass{newest, searched, changes};
-    complete = index != nullptr ? search_index(pass, *index) : search_table(pass);
-  }
+  ByteReader noted(std::string_view(noted_).substr(done_bytes_));
+  act(context, noted, last_row);
+  done_bytes_ = noted_.size() - noted.remaining();
+}
+
+void ChildAction::verify(const WriteContext& context, std::string_view queued) {
+  ByteReader noted(queued);
+  act(context, noted, UINT64_MAX);
 }
 
 void ChildAction::abandon() {
@@ -119,110 +109,74 @@ void ChildAction::abandon() {
   writer_ = nullptr;
 }
 
-std::string ChildAction::identity(std::span<const Value> values) const {
-  std::string bytes;
-  for (std::size_t i = 0; i < values.size(); ++i) {
-    types::KeyColumn(child_.columns[key_.columns[i]].type.id, {}).append(values[i], bytes);
+void ChildAction::act(const WriteContext& context, ByteReader& noted, std::uint64_t last_row) {
+  if (!is_due(noted, last_row)) {
+    return;
   }
-  return bytes;
+  Arena keys;
+  Arena scratch;
+  const txn::View view = context.transaction().newest_view();
+  const WriteContext newest{context.session, view, scratch, context.printing};
+  Round round{newest, {child_, key_}};
+  unpack(round, noted, last_row, keys);
+  const bool in_order =
+      order_matters(child_, key_) && !std::ranges::all_of(round.changes, &Change::deleted);
+  for (bool complete = round.changes.empty(); !complete;) {
+    complete = true;
+    const txn::View searched = context.transaction().newest_view();
+    round.children.for_each(searched, in_order,
+                            [&](std::size_t /*number*/, const std::string& row) {
+                              complete &= act_on(round, searched, row);
+                            });
+  }
 }
 
-ChildAction::Changes ChildAction::unpack(std::uint64_t last_row, const WriteContext& context,
-                                         Arena& arena) {
-  const txn::View view = context.transaction().newest_view();
-  Changes changes;
-  ByteReader in(std::string_view(noted_).substr(done_bytes_));
-  const auto take_values = [&] {
-    const std::span<Value> values = arena.allocate_array<Value>(key_.columns.size());
-    std::ranges::generate(values, [&] { return types::unpack_value(in); });
-    return values;
-  };
-  for (; !in.done() && in.varint() <= last_row; done_bytes_ = noted_.size() - in.remaining()) {
-    Change change{.deleted = in.fixed<char>() != 0};
+void ChildAction::unpack(Round& round, ByteReader& noted, std::uint64_t last_row, Arena& arena) {
+  const std::size_t width = key_.columns.size();
+  for (; is_due(noted, last_row); runtime::yield_point()) {
+    noted.varint();
+    Change change{.deleted = noted.fixed<char>() != 0};
     change.action = change.deleted ? key_.on_delete : key_.on_update;
-    change.before = take_values();
+    change.before = unpack_key(noted, arena.allocate_array<Value>(width));
     if (!change.deleted) {
-      change.after = take_values();
+      change.after = unpack_key(noted, arena.allocate_array<Value>(width));
     }
     // NO ACTION is content if another row has taken over the key.
-    if (change.action != KeyAction::kNoAction || !finder_.exists(view, change.before)) {
-      changes.emplace(identity(change.before), change);
-    }
-    runtime::yield_point();
-  }
-  return changes;
-}
-
-bool ChildAction::search_index(const Pass& pass, const Index& index) {
-  bool complete = true;
-  RangeBuilder ranges;
-  std::vector<Value> prefix(key_.columns.size());
-  txn::Scan scan(pass.view, index.tree, {"", ""}, txn::Direction::kForward);
-  for (const auto& [unused, change] : pass.changes) {
-    for (std::size_t i = 0; i < prefix.size(); ++i) {
-      const auto column = std::ranges::find(key_.columns, *index.parts[i].column);
-      prefix[i] = change.before[column - key_.columns.begin()];
-    }
-    scan.restart(ranges.build(index, prefix, std::nullopt, std::nullopt));
-    for (auto found = scan.next(kScanBatch); !found.empty(); found = scan.next(kScanBatch)) {
-      for (const txn::Entry& entry : found) {
-        complete &=
-            act_on(pass, std::string(index.is_primary() ? entry.key : row_key_of(index, entry)));
-      }
+    const bool is_content =
+        change.action == KeyAction::kNoAction && finder_.exists(round.context.view, change.before);
+    if (!is_content && round.children.add(change.before)) {
+      round.changes.push_back(change);
     }
   }
-  return complete;
 }
 
-bool ChildAction::search_table(const Pass& pass) {
-  bool complete = true;
-  txn::Scan scan(pass.view, child_.tree, {}, txn::Direction::kForward);
-  for (auto found = scan.next(kScanBatch); !found.empty(); found = scan.next(kScanBatch)) {
-    for (const txn::Entry& entry : found) {
-      if (change_for(entry, pass.view, pass) != nullptr) {
-        complete &= act_on(pass, std::string(entry.key));
-      }
-    }
-    pass.context.arena.reset();
-  }
-  return complete;
-}
-
-const ChildAction::Change* ChildAction::change_for(const txn::Entry& child, LargeValueSource source,
-                                                   const Pass& pass) {
-  values_.resize(key_.columns.size());
-  reader_.read(child, source, pass.context.arena, values_.data());
-  const auto found = pass.changes.find(identity(values_));
-  return found != pass.changes.end() ? &found->second : nullptr;
-}
-
-bool ChildAction::act_on(const Pass& pass, const std::string& row_key) {
+bool ChildAction::act_on(Round& round, const txn::View& searched, const std::string& row_key) {
   const txn::LockMode mode = refuses(key_.on_delete) && refuses(key_.on_update)
                                  ? txn::LockMode::kShare
                                  : txn::LockMode::kNoKeyUpdate;
-  txn::Transaction& transaction = pass.context.transaction();
+  txn::Transaction& transaction = round.context.transaction();
   const auto lock = [&](const txn::View& view, std::string& value) {
     return transaction.lock(view, child_.tree, row_key, mode, txn::WaitPolicy::kWait,
                             txn::Basis::kView, value);
   };
   std::string newest;
-  const txn::Outcome outcome = lock(pass.view, newest);
+  const txn::Outcome outcome = lock(searched, newest);
   if (outcome == txn::Outcome::kGone || outcome == txn::Outcome::kMoved) {
     return false;
   }
   // A child that has been given another noted key stays there.
-  if (std::string unused; lock(pass.context.view, unused) != txn::Outcome::kSelfModified) {
+  if (std::string unused; lock(round.context.view, unused) != txn::Outcome::kSelfModified) {
     const txn::Entry child{row_key, newest};
-    if (const Change* change = change_for(child, transaction, pass)) {
-      apply(pass.context, child, *change);
+    if (const std::optional<std::size_t> number = round.children.number_of(child, transaction)) {
+      apply(round, child, round.changes[*number]);
     }
-    pass.context.arena.reset();
+    round.context.arena.reset();
   }
   return true;
 }
 
-void ChildAction::apply(const WriteContext& context, const txn::Entry& child,
-                        const Change& change) {
+void ChildAction::apply(const Round& round, const txn::Entry& child, const Change& change) {
+  const WriteContext& context = round.context;
   const auto still_referenced = [&] {
     return Violations(catalog_, child_, context.printing).still_referenced(key_, change.before);
   };
@@ -244,10 +198,11 @@ void ChildAction::apply(const WriteContext& context, const txn::Entry& child,
   if (change.action == KeyAction::kCascade && change.deleted) {
     outcome = writer_->erase(context, child, txn::Basis::kNewest, unused);
   } else {
+    values_.resize(key_.columns.size());
     for (std::size_t i = 0; i < values_.size(); ++i) {
       values_[i] = new_value(context, change, i);
     }
-    if (change.action == KeyAction::kSetDefault && identity(values_) == identity(change.before)) {
+    if (change.action == KeyAction::kSetDefault && round.children.is_same(values_, change.before)) {
       throw still_referenced();
     }
     outcome = writer_->update(context, child, values_, txn::Basis::kNewest, unused);

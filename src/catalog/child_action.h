@@ -1,5 +1,6 @@
 // The parent's side of a foreign key: what happens to the children when a key is deleted or
-// changed. Keys are remembered as rows change, and dealt with when the statement ends.
+// changed. Keys are remembered as rows change, and dealt with in that order when the statement
+// ends, or for a deferred NO ACTION at the commit.
 //
 // Children are read at the log's appended end. A transaction that adds a child holds kKeyShare on
 // the parent, so it has ended before the parent's change goes through, and its child is seen.
@@ -7,16 +8,14 @@
 // place. So the search is repeated until it has locked every child that it saw.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <memory>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "catalog/child_finder.h"
 #include "catalog/parent_check.h"
-#include "catalog/row_reader.h"
 #include "catalog/table_writer.h"
 
 namespace baton::catalog {
@@ -35,13 +34,15 @@ class ChildAction {
   bool interferes_with(const ChildAction& other) const;
 
   // `row_number` counts the statement's parent rows. `after` is empty if the row was deleted.
-  void note(std::uint64_t row_number, std::span<const types::Value> before,
-            std::span<const types::Value> after);
+  void note(const WriteContext& context, std::uint64_t row_number,
+            std::span<const types::Value> before, std::span<const types::Value> after);
   // Deals with the keys of the rows up to this one. finish() deals with the rest, and with whatever
   // the changes to the children call for in turn.
   void act_through(const WriteContext& context, std::uint64_t last_row);
   void finish(const WriteContext& context, int depth);
   void abandon();
+  // Runs checks that note() deferred.
+  void verify(const WriteContext& context, std::string_view queued);
 
  private:
   struct Change {
@@ -50,24 +51,19 @@ class ChildAction {
     std::span<const types::Value> before;
     std::span<const types::Value> after;
   };
-  // By the key that was taken away, as identity() gives it.
-  using Changes = absl::flat_hash_map<std::string, Change>;
 
-  // One search for children.
-  struct Pass {
-    const WriteContext& context;  // Its view is the first pass's, and every change is made with it.
-    const txn::View& view;
-    const Changes& changes;
+  // One round of actions. Each change has the number that the finder gave its old key.
+  struct Round {
+    const WriteContext& context;  // Every change to a child is made with its view.
+    ChildFinder children;
+    std::vector<Change> changes;
   };
 
-  std::string identity(std::span<const types::Value> values) const;
-  Changes unpack(std::uint64_t last_row, const WriteContext& context, Arena& arena);
-  // These three return false if a child was deleted or moved before it could be locked.
-  bool search_index(const Pass& pass, const Index& index);
-  bool search_table(const Pass& pass);
-  bool act_on(const Pass& pass, const std::string& row_key);
-  const Change* change_for(const txn::Entry& child, LargeValueSource source, const Pass& pass);
-  void apply(const WriteContext& context, const txn::Entry& child, const Change& change);
+  void act(const WriteContext& context, ByteReader& noted, std::uint64_t last_row);
+  void unpack(Round& round, ByteReader& noted, std::uint64_t last_row, Arena& arena);
+  // False if the child was deleted or moved before it could be locked.
+  bool act_on(Round& round, const txn::View& searched, const std::string& row_key);
+  void apply(const Round& round, const txn::Entry& child, const Change& change);
   types::Value new_value(const WriteContext& context, const Change& change, std::size_t i);
 
   const Catalog& catalog_;
@@ -75,7 +71,6 @@ class ChildAction {
   const ForeignKey& key_;
   ExpressionCompiler& compiler_;
   ParentFinder finder_;
-  RowReader reader_;
   std::unique_ptr<TableWriter> writer_;  // Made when first needed, as keys may form a cycle.
   std::vector<std::unique_ptr<RowExpression>> defaults_;
   std::vector<types::Value> values_;

@@ -82,14 +82,16 @@ txn::KeyRange RangeBuilder::build(const Index& index, std::span<const types::Val
 }
 
 std::string_view row_key_of(const Index& index, const txn::Entry& entry) {
-  if (index.unique) {
+  if (index.is_declared_unique()) {
     return entry.value;
   }
   return entry.key.substr(entry.key.size() - ByteReader(entry.value).varint());
 }
 
 IndexEntryBuilder::IndexEntryBuilder(const Table& table, const Index& index)
-    : index_(index), ends_with_row_key_(ends_with_primary_key(table, index)) {
+    : index_(index),
+      is_unique_(index.is_declared_unique()),
+      ends_with_row_key_(ends_with_primary_key(table, index)) {
   columns_.reserve(index.parts.size());
   std::ranges::transform(index.parts, std::back_inserter(columns_), key_column);
 }
@@ -97,7 +99,7 @@ IndexEntryBuilder::IndexEntryBuilder(const Table& table, const Index& index)
 txn::Entry IndexEntryBuilder::build(std::span<const types::Value> parts, std::string_view row_key,
                                     std::string& buffer) const {
   buffer.clear();
-  bool identifies_row = index_.unique;
+  bool identifies_row = is_unique_;
   for (std::size_t i = 0; i < columns_.size(); ++i) {
     columns_[i].append(parts[i], buffer);
     identifies_row &= !parts[i].is_null() || !index_.nulls_distinct;
@@ -107,7 +109,7 @@ txn::Entry IndexEntryBuilder::build(std::span<const types::Value> parts, std::st
   }
   check_key_size(index_, buffer);
   const std::size_t key_bytes = buffer.size();
-  if (index_.unique) {
+  if (is_unique_) {
     buffer += row_key;
   } else {
     ByteWriter(buffer).varint(row_key.size());

@@ -61,6 +61,7 @@ class IndexEntryBuilder {
  private:
   const Index& index_;
   std::vector<types::KeyColumn> columns_;
+  bool is_unique_;
   bool ends_with_row_key_;
 };
 

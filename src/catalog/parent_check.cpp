@@ -1,8 +1,9 @@
 #include "catalog/parent_check.h"
 
 #include <algorithm>
-#include <utility>
+#include <optional>
 
+#include "catalog/child_finder.h"
 #include "catalog/keys.h"
 #include "catalog/violations.h"
 #include "runtime/task.h"
@@ -11,13 +12,9 @@ namespace baton::catalog {
 
 using types::Value;
 
-void check_pending_size(const ForeignKey& key, std::size_t bytes) {
-  if (bytes > kMaxPendingKeyBytes) {
-    throw SqlError(sqlstate::kProgramLimitExceeded,
-                   "one statement leaves more than {} MB of keys to check for foreign key \"{}\"",
-                   kMaxPendingKeyBytes >> 20, key.name)
-        .with_hint("Change the rows in several statements.");
-  }
+std::span<const Value> unpack_key(ByteReader& in, std::span<Value> values) {
+  std::ranges::generate(values, [&] { return types::unpack_value(in); });
+  return values;
 }
 
 std::size_t gather_key(std::span<const ColumnPosition> columns, std::span<const Value> row,
@@ -88,31 +85,95 @@ bool ParentFinder::lock_newest(txn::Transaction& transaction, const txn::View& v
   return false;
 }
 
-ParentCheck::ParentCheck(const Catalog& catalog, const Table& child, const ForeignKey& key)
-    : catalog_(catalog), child_(child), key_(key), finder_(catalog, key) {}
+ParentCheck::ParentCheck(const Catalog& catalog, const Table& child, const ForeignKey& key,
+                         const std::uint64_t& changed_rows)
+    : catalog_(catalog),
+      child_(child),
+      key_(key),
+      changed_rows_(changed_rows),
+      finder_(catalog, key) {}
 
 void ParentCheck::check(const WriteContext& context, std::span<const Value> row) {
+  // Past this much, a transaction is a bulk load. Only what fails now is left for later.
+  constexpr std::size_t kMostUntriedBytes = 1 << 20;
   const std::size_t nulls = gather_key(key_.columns, row, values_);
-  if (key_.match_full && nulls != 0 && nulls != values_.size()) {
-    throw Violations(catalog_, child_, context.printing).partly_null(key_);
+  if (key_.match_full ? nulls == values_.size() : nulls != 0) {
+    return;
   }
-  if (nulls == 0 && !finder_.lock(context, values_)) {
-    for (const Value value : values_) {
-      types::pack_value(value, missing_);
+  DeferredChecks& deferred = context.session.deferred();
+  if (deferred.defers(key_.oid, key_.timing)) {
+    std::string& queue =
+        deferred.queue({DeferredChecks::Kind::kHasParent, child_.oid, key_.oid, child_.oid});
+    if (queue.size() < kMostUntriedBytes || !passes(context)) {
+      note(queue);
     }
-    check_pending_size(key_, missing_.size());
+  } else if (contested_ || !passes(context)) {
+    note(noted_);
   }
 }
 
-void ParentCheck::finish(const WriteContext& context) {
-  const std::string missing = std::exchange(missing_, {});
-  for (ByteReader in(missing); !in.done();) {
-    std::ranges::generate(values_, [&] { return types::unpack_value(in); });
-    if (!finder_.lock(context, values_)) {
-      throw Violations(catalog_, child_, context.printing).no_parent(key_, values_);
-    }
-    runtime::yield_point();
+bool ParentCheck::passes(const WriteContext& context) {
+  return std::ranges::none_of(values_, &Value::is_null) && finder_.lock(context, values_);
+}
+
+void ParentCheck::note(std::string& noted) const {
+  ByteWriter(noted).varint(changed_rows_);
+  for (const Value value : values_) {
+    types::pack_value(value, noted);
   }
+  check_pending_size(key_.name, noted.size());
+}
+
+void ParentCheck::check_through(const WriteContext& context, std::uint64_t last_row) {
+  ByteReader noted(std::string_view(noted_).substr(done_bytes_));
+  run(context, noted, last_row);
+  done_bytes_ = noted_.size() - noted.remaining();
+}
+
+void ParentCheck::finish(const WriteContext& context) {
+  if (!noted_.empty()) {
+    check_through(context, UINT64_MAX);
+    noted_ = std::string();
+    done_bytes_ = 0;
+  }
+}
+
+void ParentCheck::verify(const WriteContext& context, std::string_view queued) {
+  contested_ = true;
+  ByteReader noted(queued);
+  run(context, noted, UINT64_MAX);
+}
+
+// A contested key without a parent is no fault if its child has been deleted or changed since.
+void ParentCheck::run(const WriteContext& context, ByteReader& noted, std::uint64_t last_row) {
+  Arena keys;
+  std::optional<ChildFinder> orphans;
+  values_.resize(key_.columns.size());
+  for (; is_due(noted, last_row); runtime::yield_point()) {
+    noted.varint();
+    unpack_key(noted, values_);
+    if (passes(context)) {
+      continue;
+    }
+    if (!contested_) {
+      throw failure(context, values_);
+    }
+    const std::span<Value> key = keys.allocate_array<Value>(values_.size());
+    std::ranges::copy(values_, key.begin());
+    (orphans ? *orphans : orphans.emplace(child_, key_)).add(key);
+  }
+  if (orphans) {
+    orphans->for_each(context.transaction().begin_statement(txn::Transaction::Intent::kWrite),
+                      false, [&](std::size_t number, const std::string& /*row_key*/) {
+                        throw failure(context, orphans->key(number));
+                      });
+  }
+}
+
+SqlError ParentCheck::failure(const WriteContext& context, std::span<const Value> values) const {
+  const Violations violations(catalog_, child_, context.printing);
+  return std::ranges::any_of(values, &Value::is_null) ? violations.partly_null(key_)
+                                                      : violations.no_parent(key_, values);
 }
 
 }  // namespace baton::catalog

@@ -9,15 +9,16 @@
 #include <string>
 #include <vector>
 
+#include "base/bytes.h"
 #include "catalog/catalog.h"
 #include "catalog/write_context.h"
 #include "types/value.h"
 
 namespace baton::catalog {
 
-// What one statement may remember for each foreign key until it ends.
-inline constexpr std::size_t kMaxPendingKeyBytes = std::size_t{128} << 20;
-void check_pending_size(const ForeignKey& key, std::size_t bytes);
+inline bool refuses(KeyAction action) {
+  return action == KeyAction::kNoAction || action == KeyAction::kRestrict;
+}
 
 // Looks for parents. Values are given in the order of the foreign key's columns.
 class ParentFinder {
@@ -44,24 +45,51 @@ class ParentFinder {
 std::size_t gather_key(std::span<const ColumnPosition> columns, std::span<const types::Value> row,
                        std::vector<types::Value>& values);
 
+// Both sides remember a key as the number of the changed row that it came from, then packed values.
+inline bool is_due(ByteReader noted, std::uint64_t last_row) {
+  return !noted.done() && noted.varint() <= last_row;
+}
+std::span<const types::Value> unpack_key(ByteReader& in, std::span<types::Value> values);
+
 class ParentCheck {
  public:
-  ParentCheck(const Catalog& catalog, const Table& child, const ForeignKey& key);
+  // `changed_rows` counts the rows that the statement has updated or deleted.
+  ParentCheck(const Catalog& catalog, const Table& child, const ForeignKey& key,
+              const std::uint64_t& changed_rows);
 
   const ForeignKey& key() const { return key_; }
 
+  // Says that the statement may take keys from the parent, with an action that changes children.
+  // Then whether a child passes depends on whose turn comes first, so every key is kept for its.
+  void contest() { contested_ = true; }
+  bool is_contested() const { return contested_ && !noted_.empty(); }
+
   // A missing parent is looked for again by finish(), since the statement may yet insert it.
   void check(const WriteContext& context, std::span<const types::Value> row);
+  void check_through(const WriteContext& context, std::uint64_t last_row);
   void finish(const WriteContext& context);
-  void abandon() { missing_.clear(); }
+  void abandon() {
+    noted_.clear();
+    done_bytes_ = 0;
+  }
+  // Runs checks that check() deferred.
+  void verify(const WriteContext& context, std::string_view queued);
 
  private:
+  bool passes(const WriteContext& context);
+  void note(std::string& noted) const;
+  void run(const WriteContext& context, ByteReader& noted, std::uint64_t last_row);
+  SqlError failure(const WriteContext& context, std::span<const types::Value> values) const;
+
   const Catalog& catalog_;
   const Table& child_;
   const ForeignKey& key_;
+  const std::uint64_t& changed_rows_;
   ParentFinder finder_;
+  bool contested_ = false;
   std::vector<types::Value> values_;
-  std::string missing_;  // Packed values.
+  std::string noted_;
+  std::size_t done_bytes_ = 0;
 };
 
 }  // namespace baton::catalog

@@ -89,6 +89,7 @@ bool Session::lock_for_write(const Catalog& catalog, std::span<const Oid> tables
 }
 
 void Session::end_transaction() {
+  deferred_.clear();
   rolled_back_to_savepoint();
   wrote_catalog_ = false;
 }

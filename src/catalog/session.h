@@ -18,6 +18,7 @@
 
 #include "base/error.h"
 #include "catalog/catalog.h"
+#include "catalog/deferred_checks.h"
 #include "catalog/manager.h"
 #include "txn/transaction.h"
 
@@ -30,6 +31,7 @@ class Session {
 
   Manager& manager() const { return manager_; }
   txn::Transaction& transaction() const { return transaction_; }
+  DeferredChecks& deferred() { return deferred_; }
 
   // The view's catalog, with this transaction's own DDL. While nothing changes this is two
   // comparisons and touches no shared memory. The reference is valid until the next call.
@@ -79,6 +81,7 @@ class Session {
 
   Manager& manager_;
   txn::Transaction& transaction_;
+  DeferredChecks deferred_;
   bool wrote_catalog_ = false;
   Lsn version_{};
   CatalogPtr catalog_;

@@ -9,6 +9,11 @@ const Index* Table::primary_key() const {
   return found != indexes.end() ? &*found : nullptr;
 }
 
+const Index* Table::declared_primary_key() const {
+  const auto found = std::ranges::find_if(indexes, &Index::is_declared_primary);
+  return found != indexes.end() ? &*found : nullptr;
+}
+
 const Index* Table::find_index(Oid index) const {
   const auto found = std::ranges::find(indexes, index, &Index::oid);
   return found != indexes.end() ? &*found : nullptr;

@@ -71,6 +71,10 @@ struct IndexPart {
   bool nullable = true;
 };
 
+// When a constraint is checked. SET CONSTRAINTS can move the last two to the end of the statement
+// or to the commit, which is where they start.
+enum class Timing : std::uint8_t { kNotDeferrable, kImmediate, kDeferred };
+
 enum class IndexConstraint : std::uint8_t { kNone, kUnique, kPrimaryKey };
 
 struct Index {
@@ -79,10 +83,13 @@ struct Index {
   TreeId tree{};  // The primary key's is the table's own, and its entries are the rows.
   std::vector<IndexPart> parts;
   std::vector<ColumnPosition> included;  // INCLUDE columns, which are recorded but not stored.
-  bool unique = false;
+  bool unique = false;  // At all times, so not for a deferrable key (deferrable_key.h).
   bool nulls_distinct = true;
   IndexConstraint constraint = IndexConstraint::kNone;
   Oid constraint_oid = kNoOid;
+  Timing timing = Timing::kNotDeferrable;
+  // A deferrable PRIMARY KEY cannot hold the rows. It is a kUnique that goes by the other name.
+  bool named_primary = false;
   std::string predicate_sql;         // Empty unless it is partial.
   std::vector<ColumnPosition> uses;  // Every column that the parts and the predicate read.
   // False while it is built concurrently: writers keep it and readers must not use it.
@@ -92,6 +99,9 @@ struct Index {
   std::string constraint_comment;
 
   bool is_primary() const { return constraint == IndexConstraint::kPrimaryKey; }
+  bool is_declared_primary() const { return is_primary() || named_primary; }
+  bool is_deferrable() const { return timing != Timing::kNotDeferrable; }
+  bool is_declared_unique() const { return unique || is_deferrable(); }
   bool is_partial() const { return !predicate_sql.empty(); }
 };
 
@@ -117,6 +127,7 @@ struct ForeignKey {
   KeyAction on_update = KeyAction::kNoAction;
   KeyAction on_delete = KeyAction::kNoAction;
   bool match_full = false;
+  Timing timing = Timing::kNotDeferrable;
   bool validated = true;
   std::string comment;
 };
@@ -216,6 +227,7 @@ struct Table {
 
   // Null if rows are keyed by a hidden row number.
   const Index* primary_key() const;
+  const Index* declared_primary_key() const;
   const Index* find_index(Oid index) const;
   // Skips dropped columns.
   std::optional<ColumnPosition> find_column(std::string_view column) const;

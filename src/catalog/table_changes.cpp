@@ -1,6 +1,7 @@
 // How a TableWriter updates and deletes rows.
 #include <algorithm>
 
+#include "catalog/deferrable_key.h"
 #include "catalog/table_writer_impl.h"
 #include "catalog/unfinished_index.h"
 
@@ -110,6 +111,9 @@ void TableWriter::Impl::erase_entry(const WriteContext& context, IndexEntries& i
                                     const txn::Entry& entry) {
   txn::Transaction& transaction = context.transaction();
   const Index& shape = index.index();
+  if (shape.is_deferrable() && DeferrableKey(context, table_, shape).erase_aside(entry)) {
+    return;
+  }
   if (!shape.readable) {
     UnfinishedIndex(transaction, table_, index).remove(entry);
   } else if (transaction.erase(context.view, shape.tree, entry.key, Basis::kNewest, found_) !=
@@ -182,15 +186,15 @@ void TableWriter::Impl::follow_update(const WriteContext& context, std::string_v
       insert_entry(context, *index, after_, *now);
     }
   }
+  ++changed_rows_;
   for (ParentCheck* parent : update_->parents) {
     if (differ(parent->key().columns, before_, after_)) {
       parent->check(context, after_);
     }
   }
-  ++changed_rows_;
   for (ChildAction* child : update_->children) {
     if (child->takes_key(before_, after_)) {
-      child->note(changed_rows_, before_, after_);
+      child->note(context, changed_rows_, before_, after_);
     }
   }
 }
@@ -220,7 +224,7 @@ Outcome TableWriter::Impl::erase(const WriteContext& context, const txn::Entry& 
   }
   ++changed_rows_;
   for (ChildAction& child : children_) {
-    child.note(changed_rows_, before_, {});
+    child.note(context, changed_rows_, before_, {});
   }
   return outcome;
 }

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "catalog/deferrable_key.h"
 #include "catalog/table_writer_impl.h"
 #include "catalog/unfinished_index.h"
 
@@ -51,6 +52,9 @@ void TableWriter::Impl::insert_entry(const WriteContext& context, IndexEntries& 
   if (shape.readable ? transaction.insert(context.view, shape.tree, entry.key, entry.value)
                      : UnfinishedIndex(transaction, table_, index).put(entry)) [[likely]] {
     return;
+  }
+  if (shape.is_deferrable()) {
+    return DeferrableKey(context, table_, shape).set_aside(entry);
   }
   if (!shape.unique) {
     throw stale_entry(shape);

@@ -11,9 +11,11 @@ using txn::Basis;
 using txn::Outcome;
 using types::Value;
 
-// Not while an index is being built, nor if a row may be the parent of a later one.
+// Not while an index is being built, nor if keys may clash for now, nor if a row may be the parent
+// of a later one.
 bool can_hold_back(const Table& table) {
   return std::ranges::all_of(table.indexes, &Index::readable) &&
+         std::ranges::none_of(table.indexes, &Index::is_deferrable) &&
          std::ranges::count(table.foreign_keys, table.oid, &ForeignKey::parent) == 0;
 }
 
@@ -40,6 +42,7 @@ TableWriter::Impl::Impl(const Catalog& catalog, const Table& table, ExpressionCo
   for (const Index& index : table.indexes) {
     if (!index.is_primary()) {
       indexes_.emplace_back(table, index, compiler);
+      has_deferrable_key_ |= index.is_deferrable();
     }
   }
   for (const Check& check : table.checks) {
@@ -47,8 +50,9 @@ TableWriter::Impl::Impl(const Catalog& catalog, const Table& table, ExpressionCo
   }
   std::ranges::sort(checks_, {}, [](const CompiledCheck& each) { return each.check->name; });
   for (const ForeignKey& key : table.foreign_keys) {
-    parents_.emplace_back(catalog, table, key);
+    parents_.emplace_back(catalog, table, key, changed_rows_);
   }
+  contest_keys_taken_by(*this);
   for (const Oid oid : table.referenced_by) {
     const Table& child = catalog.table(oid);
     for (const ForeignKey& key : child.foreign_keys) {
@@ -57,6 +61,18 @@ TableWriter::Impl::Impl(const Catalog& catalog, const Table& table, ExpressionCo
         children_interfere_ |= std::ranges::any_of(
             children_, [&](const ChildAction& other) { return added.interferes_with(other); });
       }
+    }
+  }
+}
+
+void TableWriter::Impl::contest_keys_taken_by(const Impl& writer) {
+  for (ParentCheck& parent : parents_) {
+    const ForeignKey& key = parent.key();
+    if (key.parent == writer.table_.oid &&
+        (writer.erases_
+             ? !refuses(key.on_delete)
+             : !refuses(key.on_update) && overlap(key.parent_columns, writer.assigned_))) {
+      parent.contest();
     }
   }
 }
@@ -73,9 +89,16 @@ void TableWriter::Impl::finish(const WriteContext& context, int depth) {
   // Each key takes all the rows at once, unless the outcome could tell that from PostgreSQL's
   // order.
   const std::uint64_t rows = std::exchange(changed_rows_, 0);
-  for (std::uint64_t row = 1; children_interfere_ && row <= rows; ++row) {
+  const bool row_by_row =
+      children_interfere_ || std::ranges::any_of(parents_, &ParentCheck::is_contested);
+  for (std::uint64_t row = 0; row_by_row && row <= rows; ++row) {
     for (ChildAction& child : children_) {
       child.act_through(context, row);
+    }
+    for (ParentCheck& parent : parents_) {
+      if (parent.is_contested()) {
+        parent.check_through(context, row);
+      }
     }
   }
   for (ChildAction& child : children_) {
@@ -83,6 +106,10 @@ void TableWriter::Impl::finish(const WriteContext& context, int depth) {
   }
   for (ParentCheck& parent : parents_) {
     parent.finish(context);
+  }
+  if (has_deferrable_key_) {
+    context.session.deferred().run(DeferredChecks::Which::kImmediate, context.session, compiler_,
+                                   context.printing);
   }
 }
 
@@ -126,6 +153,13 @@ Outcome TableWriter::update(const WriteContext& context, const txn::Entry& old,
 Outcome TableWriter::erase(const WriteContext& context, const txn::Entry& old, Basis basis,
                            std::string& newest) {
   return impl_->erase(context, old, basis, newest);
+}
+
+void TableWriter::expect_erasures() { impl_->expect_erasures(); }
+
+void TableWriter::share_statement(TableWriter& other) {
+  impl_->contest_keys_taken_by(*other.impl_);
+  other.impl_->contest_keys_taken_by(*impl_);
 }
 
 void TableWriter::finish(const WriteContext& context, int depth) { impl_->finish(context, depth); }

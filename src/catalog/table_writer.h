@@ -59,6 +59,11 @@ class TableWriter {
   txn::Outcome erase(const WriteContext& context, const txn::Entry& old, txn::Basis basis,
                      std::string& newest);
 
+  // Call if the statement will erase(), and then for each other writer that it has. They must
+  // finish() in the order in which they made their changes.
+  void expect_erasures();
+  void share_statement(TableWriter& other);
+
   // Call at the end of every statement. Checks foreign keys and runs their actions, which call it
   // again with a greater `depth`.
   void finish(const WriteContext& context, int depth = 0);

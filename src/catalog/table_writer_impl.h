@@ -32,6 +32,8 @@ class TableWriter::Impl {
                       txn::Basis basis, std::string& newest);
   txn::Outcome erase(const WriteContext& context, const txn::Entry& old, txn::Basis basis,
                      std::string& newest);
+  void expect_erasures() { erases_ = true; }
+  void contest_keys_taken_by(const Impl& writer);
   void finish(const WriteContext& context, int depth);
   void abandon();
 
@@ -94,6 +96,8 @@ class TableWriter::Impl {
   std::vector<ParentCheck> parents_;
   std::vector<ChildAction> children_;
   bool children_interfere_ = false;
+  bool erases_ = false;
+  bool has_deferrable_key_ = false;
   std::uint64_t changed_rows_ = 0;  // By this statement.
   std::optional<Duties> update_;
   std::optional<Duties> erase_;

@@ -7,8 +7,9 @@ from typing import Any
 import pytest
 from alterations import Alterations
 from comparison import Difference
+from constraints import Constraints
 from driver.cluster import Session
-from outcomes import Statement, run
+from outcomes import Outcome, Statement, run
 from test_differential import FIRST_SEED, LAST_SEED, postgres
 
 __all__ = ["postgres"]
@@ -16,7 +17,14 @@ __all__ = ["postgres"]
 ROUNDS = 10
 SCRIPTS: dict[str, Callable[[Random], Iterator[str]]] = {
     "alterations": lambda random: Alterations(random).statements(),
+    "constraints": lambda random: Constraints(random).statements(),
 }
+
+
+def has_two_faults(sql: str, expected: Outcome, actual: Outcome) -> bool:
+    """Of several faults in a schema change, or several broken keys, either may be reported."""
+    states = {expected.sqlstate, actual.sqlstate}
+    return "" not in states if sql.startswith("ALTER") else states == {"23503", "23505"}
 
 
 @pytest.mark.sanitize
@@ -29,9 +37,7 @@ def test_agrees_with_postgresql(script: str, postgres: Session, standalone: Any)
             for sql in SCRIPTS[script](Random(seed)):
                 statement = Statement(sql, exact=True)
                 expected, actual = run(postgres, statement), run(baton, statement)
-                # Of several faults in a schema change, either server may report any.
-                both_refuse = sql.startswith("ALTER") and expected.sqlstate and actual.sqlstate
-                if expected != actual and not both_refuse:
+                if expected != actual and not has_two_faults(sql, expected, actual):
                     pytest.fail(";\n".join([*done, str(Difference(statement, expected, actual))]),
                                 pytrace=False)
                 done.append(sql)

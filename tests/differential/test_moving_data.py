@@ -9,6 +9,7 @@ from driver.processes import run
 from oracle import postgres_session
 
 SCHEMA = (Path(__file__).parent.parent / "e2e/dump_schema.sql").read_text() + """
+    CREATE VIEW by_key AS SELECT id, code FROM parent GROUP BY id;
     CREATE ROLE keeper; CREATE ROLE reader;
     ALTER TABLE parent OWNER TO keeper;
     GRANT SELECT ON parent TO reader WITH GRANT OPTION;

@@ -50,3 +50,11 @@ CREATE TABLE empty (id int PRIMARY KEY);
 CREATE VIEW older AS SELECT id FROM parent;
 CREATE VIEW newer AS SELECT id, amount FROM parent WHERE amount > 20;
 CREATE OR REPLACE VIEW older AS SELECT id FROM newer;
+
+CREATE TABLE seat (
+    id     int PRIMARY KEY DEFERRABLE,
+    place  int UNIQUE INITIALLY DEFERRED,
+    parent bigint REFERENCES parent DEFERRABLE INITIALLY DEFERRED
+);
+INSERT INTO seat SELECT n, n, 10 FROM generate_series(1, 20) AS n;
+UPDATE seat SET id = id + 1, place = 21 - place;

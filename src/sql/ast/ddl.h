@@ -31,7 +31,10 @@ struct Identity {
   SequenceOptions sequence;
 };
 
-// One written on a column has that column in `columns`. All are checked immediately.
+// As catalog::Timing: NOT DEFERRABLE, and DEFERRABLE INITIALLY IMMEDIATE or DEFERRED.
+enum class Timing { kNotDeferrable, kImmediate, kDeferred };
+
+// One written on a column has that column in `columns`.
 struct Constraint {
   enum class Kind { kPrimaryKey, kUnique, kCheck, kForeignKey };
   enum class Action { kNoAction, kRestrict, kCascade, kSetNull, kSetDefault };
@@ -48,6 +51,7 @@ struct Constraint {
   bool match_full = false;
   Action on_update = Action::kNoAction;
   Action on_delete = Action::kNoAction;
+  Timing timing = Timing::kNotDeferrable;
   bool not_valid = false;
   int offset = -1;
 };
@@ -174,6 +178,10 @@ struct DropConstraint {
   bool if_exists = false;
   bool cascade = false;
 };
+struct SetTiming {
+  std::string constraint;
+  Timing timing;
+};
 struct ValidateConstraint {
   std::string name;
 };
@@ -190,7 +198,7 @@ struct SetOwner {
 };
 
 using Action = std::variant<AddColumn, DropColumn, SetType, SetDefault, SetNotNull, AddIdentity,
-                            SetIdentity, DropIdentity, AddConstraint, DropConstraint,
+                            SetIdentity, DropIdentity, AddConstraint, DropConstraint, SetTiming,
                             ValidateConstraint, SetStorage, SetReplicaIdentity, SetOwner>;
 
 }  // namespace alter

@@ -29,6 +29,11 @@ struct SetTransaction {
   bool session = false;
 };
 
+struct SetConstraints {
+  std::vector<QualifiedName> names;  // Empty for ALL.
+  bool deferred = false;
+};
+
 struct SetSnapshot {
   std::string token;
 };
@@ -143,9 +148,9 @@ struct Copy {
 };
 
 struct Statement {
-  std::variant<QueryPtr, Ddl, AccessControl, Copy, Transaction, SetTransaction, SetSnapshot, Set,
-               Reset, Show, Prepare, Execute, Deallocate, DeclareCursor, Fetch, CloseCursor,
-               Discard, Lock, Vacuum, Checkpoint, Explain, Unlisten, WaitForLsn>
+  std::variant<QueryPtr, Ddl, AccessControl, Copy, Transaction, SetTransaction, SetSnapshot,
+               SetConstraints, Set, Reset, Show, Prepare, Execute, Deallocate, DeclareCursor, Fetch,
+               CloseCursor, Discard, Lock, Vacuum, Checkpoint, Explain, Unlisten, WaitForLsn>
       node;
   // Where it lies in the parsed text, without its semicolon.
   std::size_t offset = 0;

@@ -169,6 +169,16 @@ ViewDefinition define_view(const ast::Query& query, const BindContext& context) 
   return view;
 }
 
+std::set<catalog::Oid> keys_grouped_by(const catalog::Table& view,
+                                       const catalog::Catalog& catalog) {
+  Recording recording;
+  if (view.view_sql.find(" GROUP BY ") != std::string::npos) {
+    const types::Context any_session;
+    record_view(*parse_query(view.view_sql), {catalog, {}, any_session}, recording);
+  }
+  return recording.grouped_by_key;
+}
+
 std::string rename_in_view(const catalog::Table& view, const Renaming& renaming,
                            const catalog::Catalog& catalog) {
   const ast::QueryPtr query = parse_query(view.view_sql);

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -52,6 +53,9 @@ struct ViewDefinition {
 };
 
 ViewDefinition define_view(const ast::Query& query, const BindContext& context);
+
+// The tables whose primary key the view needs, because it groups by that and shows other columns.
+std::set<catalog::Oid> keys_grouped_by(const catalog::Table& view, const catalog::Catalog& catalog);
 
 // A new name for a relation, or for one of its columns.
 struct Renaming {

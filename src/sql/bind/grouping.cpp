@@ -181,6 +181,9 @@ ExprPtr regroup_column(Scope& scope, const ExprPtr& expr, const Ungrouped& repor
       report(fmt::format("{}.{}", entry.name, found->name), id);
       break;
     }
+    if (Recording* recording = scope.binder.recording) {
+      recording->grouped_by_key.insert(entry.table->oid);
+    }
     const ExprPtr value = add_aggregate(
         scope, {.function = &syntax_functions().group_value, .args = {column}}, column->type);
     return make_expr(value->node, expr->type);

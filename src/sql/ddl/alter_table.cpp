@@ -159,6 +159,7 @@ class Alteration {
     if (find_constraint_name(table_, name) == nullptr) {
       edit_.skip_or_throw(action.if_exists, no_such_constraint(table_, name));
     } else if (key != table_.foreign_keys.end()) {
+      edit_.require_no_deferred_checks(edit_.catalog()->table(key->parent), "ALTER TABLE");
       dropper.drop_foreign_key(table_.oid, key->oid);
     } else if (std::erase_if(table_.checks,
                              [&](const auto& check) { return check.name == name; })) {
@@ -166,6 +167,11 @@ class Alteration {
     } else {
       dropper.drop_index(table_.oid, std::ranges::find(table_.indexes, name, &Index::name)->oid);
     }
+  }
+
+  void apply(const alter::SetTiming& action) {
+    alter_constraint(table_, action);
+    save();
   }
 
   void apply(const alter::ValidateConstraint& action) {
@@ -203,6 +209,7 @@ class Alteration {
 };
 
 void alter_relation(Edit& edit, const Locked& target, std::span<const alter::Action> actions) {
+  edit.require_no_deferred_checks(target.table, "ALTER TABLE");
   Agenda agenda{{edit, target.table}};
   std::vector<alter::Action> constraints;
   for (const alter::Action& action : actions) {

@@ -120,7 +120,7 @@ void set_default(Edit& edit, Table& table, ColumnPosition position, const ast::E
 
 void set_not_null(Edit& edit, Table& table, ColumnPosition position, bool not_null) {
   Column& column = table.columns[position];
-  const Index* primary = table.primary_key();
+  const Index* primary = table.declared_primary_key();
   if (!not_null && column.identity != Identity::kNone) {
     throw is_identity_error(table, column);
   }

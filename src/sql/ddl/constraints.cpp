@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "catalog/column_set.h"
+#include "sql/ddl/columns.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/storage_options.h"
 #include "sql/ddl/table_data.h"
@@ -18,6 +19,13 @@ using catalog::ForeignKey;
 using catalog::IndexConstraint;
 using catalog::KeyAction;
 using Kind = ast::Constraint::Kind;
+
+catalog::Timing timing_of(ast::Timing timing) { return static_cast<catalog::Timing>(timing); }
+
+void set_timing(Index& index, ast::Timing timing) {
+  index.timing = timing_of(timing);
+  index.unique = !index.is_deferrable();
+}
 
 std::string constraint_name(Table& table, const ast::Constraint& constraint,
                             std::string_view columns, std::string_view label) {
@@ -50,7 +58,7 @@ std::vector<ast::IndexKey> index_keys(const Table& table, const ast::Constraint&
 
 bool is_same_key(const Index& left, const Index& right) {
   return left.uses == right.uses && left.included == right.included &&
-         left.nulls_distinct == right.nulls_distinct;
+         left.nulls_distinct == right.nulls_distinct && left.timing == right.timing;
 }
 
 void name_key(Edit& edit, Table& table, Index& index, const std::string& name) {
@@ -64,7 +72,7 @@ std::optional<Index> define_key(Edit& edit, Table& table, const ast::Constraint&
   const bool primary = constraint.kind == Kind::kPrimaryKey;
   const std::vector<ast::IndexKey> keys = index_keys(table, constraint);
   Index index = define_index(edit, table, keys, constraint.included, nullptr);
-  index.unique = true;
+  set_timing(index, constraint.timing);
   index.nulls_distinct = constraint.nulls_distinct;
   set_options(index.options, constraint.storage);
   if (!constraint.name.empty()) {
@@ -105,6 +113,7 @@ Index adopt_index(Edit& edit, Table& table, const ast::Constraint& constraint) {
   }
   Index index = std::move(*found);
   table.indexes.erase(found);
+  set_timing(index, constraint.timing);
   if (constraint.name.empty() || constraint.name == index.name) {
     require_new_constraint_name(table, index.name);
   } else {
@@ -115,7 +124,7 @@ Index adopt_index(Edit& edit, Table& table, const ast::Constraint& constraint) {
 
 void add_key(Edit& edit, Table& table, const ast::Constraint& constraint) {
   const bool primary = constraint.kind == Kind::kPrimaryKey;
-  if (primary && table.primary_key() != nullptr) {
+  if (primary && table.declared_primary_key() != nullptr) {
     throw SqlError(sqlstate::kInvalidTableDefinition,
                    "multiple primary keys for table \"{}\" are not allowed", table.name)
         .at(constraint.offset);
@@ -127,9 +136,15 @@ void add_key(Edit& edit, Table& table, const ast::Constraint& constraint) {
   if (!index) {
     return;
   }
-  index->constraint = primary ? IndexConstraint::kPrimaryKey : IndexConstraint::kUnique;
+  const bool holds_rows = primary && !index->is_deferrable();
+  index->constraint = holds_rows ? IndexConstraint::kPrimaryKey : IndexConstraint::kUnique;
+  index->named_primary = primary && !holds_rows;
   index->constraint_oid = edit.new_oid();
-  if (!primary) {
+  if (!holds_rows) {
+    for (const ColumnPosition position :
+         primary ? catalog::Columns(index->uses) : catalog::Columns()) {
+      set_not_null(edit, table, position, true);
+    }
     if (!adopts) {
       build_index(edit, table, *index);
     }
@@ -177,13 +192,21 @@ std::vector<ColumnPosition> foreign_key_columns(const Table& table, const ast::N
   return columns;
 }
 
+SqlError deferrable_parent(const Table& parent, std::string_view key) {
+  return {sqlstate::kObjectNotInPrerequisiteState,
+          "cannot use a deferrable {} for referenced table \"{}\"", key, parent.name};
+}
+
 void resolve_parent(ForeignKey& key, const Table& parent, const ast::Names& names) {
   key.parent = parent.oid;
   if (names.empty()) {
-    const Index* primary = parent.primary_key();
+    const Index* primary = parent.declared_primary_key();
     if (primary == nullptr) {
       throw SqlError(sqlstate::kUndefinedObject,
                      "there is no primary key for referenced table \"{}\"", parent.name);
+    }
+    if (primary->is_deferrable()) {
+      throw deferrable_parent(parent, "primary key");
     }
     key.parent_columns = primary->uses;
     key.parent_index = primary->oid;
@@ -198,6 +221,12 @@ void resolve_parent(ForeignKey& key, const Table& parent, const ast::Names& name
                                [](const auto& part) { return part.column.has_value(); });
   });
   if (found == parent.indexes.end()) {
+    if (std::ranges::any_of(parent.indexes, [&](const Index& index) {
+          return index.is_deferrable() &&
+                 std::ranges::is_permutation(index.uses, key.parent_columns);
+        })) {
+      throw deferrable_parent(parent, "unique constraint");
+    }
     throw SqlError(sqlstate::kInvalidForeignKey,
                    "there is no unique constraint matching given keys for referenced table \"{}\"",
                    parent.name);
@@ -253,6 +282,7 @@ void add_foreign_key(Edit& edit, Table& table, const ast::Constraint& constraint
                  .on_update = action_of(constraint.on_update),
                  .on_delete = action_of(constraint.on_delete),
                  .match_full = constraint.match_full,
+                 .timing = timing_of(constraint.timing),
                  .validated = !constraint.not_valid};
   resolve_parent(key, parent, constraint.referenced_columns);
   edit.authority(*edit.catalog())
@@ -305,6 +335,19 @@ void validate_constraint(Edit& edit, Table& table, std::string_view name) {
                    name, table.name);
   } else {
     throw no_such_constraint(table, name);
+  }
+}
+
+void alter_constraint(Table& table, const ast::alter::SetTiming& action) {
+  const auto key = std::ranges::find(table.foreign_keys, action.constraint, &ForeignKey::name);
+  if (key != table.foreign_keys.end()) {
+    key->timing = timing_of(action.timing);
+  } else if (find_constraint_name(table, action.constraint) != nullptr) {
+    throw SqlError(sqlstate::kWrongObjectType,
+                   R"(constraint "{}" of relation "{}" is not a foreign key constraint)",
+                   action.constraint, table.name);
+  } else {
+    throw no_such_constraint(table, action.constraint);
   }
 }
 

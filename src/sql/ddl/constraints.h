@@ -12,6 +12,7 @@ namespace baton::sql::ddl {
 // For a foreign key, the table's newest shape must have been saved.
 void add_constraint(Edit& edit, Table& table, const ast::Constraint& constraint);
 
+void alter_constraint(Table& table, const ast::alter::SetTiming& action);
 void validate_constraint(Edit& edit, Table& table, std::string_view name);
 
 // Binds the checks again, after columns have changed their types.

@@ -59,6 +59,7 @@ void Dropper::drop_relation(Oid oid) {
   if (!table) {
     return;
   }
+  edit_.require_no_deferred_checks(*table, "DROP TABLE");
   doom(oid);
   const std::string subject = describe(*table);
   drop_views(views_using(*edit_.catalog(), oid), subject);
@@ -155,9 +156,13 @@ void Dropper::remove_index(Oid table, Oid index, const std::string& subject) {
   Table shape = old;
   std::erase_if(shape.indexes, [&](const Index& each) { return each.oid == index; });
   if (old.find_index(index)->is_primary()) {
+    const CatalogPtr newest = edit_.catalog();
+    std::vector<Oid> views = views_using(*newest, table);
+    std::erase_if(views, [&](Oid view) {
+      return !keys_grouped_by(newest->table(view), *newest).contains(table);
+    });
+    drop_views(views, subject);
     refresh_index_parts(edit_, shape);
-    edit_.save(shape);
-    drop_views(views_missing_key(*edit_.catalog(), table), subject);
     rewrite_table(edit_, old, shape);
   } else {
     edit_.transaction().drop_tree(old.find_index(index)->tree);

@@ -164,6 +164,14 @@ void Edit::lock_together(std::vector<Oid>& tables) {
   }
 }
 
+void Edit::require_no_deferred_checks(const Table& table, std::string_view command) const {
+  if (context_.session.deferred().awaits(table.oid)) {
+    throw SqlError(sqlstate::kObjectInUse, "cannot {} \"{}\" because it has pending trigger events",
+                   command, table.name)
+        .with_hint("Run its deferred checks first, with SET CONSTRAINTS ALL IMMEDIATE.");
+  }
+}
+
 void Edit::rely_on(Oid relation, const catalog::Catalog& seen) {
   const Table* table = seen.find_relation(relation).table;
   if (table == nullptr || table->kind == TableKind::kSystem) {

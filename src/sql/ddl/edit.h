@@ -75,6 +75,9 @@ class Edit {
   // that takes them in a different order is neither held up nor deadlocked.
   void lock_together(std::vector<Oid>& tables);
 
+  // Throws 55006 if this transaction has deferred checks of its changes to the table.
+  void require_no_deferred_checks(const Table& table, std::string_view command) const;
+
   // Keeps a relation from changing or being dropped, as it was in `seen`, or throws 40001.
   void rely_on(Oid relation, const catalog::Catalog& seen);
 

@@ -123,6 +123,7 @@ std::optional<Index> plan_index(Edit& edit, const Table& table, const ast::Creat
 void create_index(Edit& edit, const ast::CreateIndex& statement) {
   Table table = edit.lock_table(statement.table);
   edit.require_create_in(table.schema);
+  edit.require_no_deferred_checks(table, "CREATE INDEX");
   if (std::optional<Index> index = plan_index(edit, table, statement)) {
     build_index(edit, table, *index);
     table.indexes.push_back(*std::move(index));

@@ -50,11 +50,12 @@ void copy_index(const Table& source, const Index& index, ExpandedTable& into) {
   if (index.constraint != catalog::IndexConstraint::kNone) {
     using Kind = ast::Constraint::Kind;
     into.table.constraints.push_back(
-        {.kind = index.is_primary() ? Kind::kPrimaryKey : Kind::kUnique,
+        {.kind = index.is_declared_primary() ? Kind::kPrimaryKey : Kind::kUnique,
          .columns = names_of(source, index.uses),
          .included = names_of(source, index.included),
          .nulls_distinct = index.nulls_distinct,
-         .storage = storage});
+         .storage = storage,
+         .timing = static_cast<ast::Timing>(index.timing)});
     return;
   }
   ast::CreateIndex copy{.unique = index.unique,

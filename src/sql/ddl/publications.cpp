@@ -157,6 +157,10 @@ void change_tables(Edit& edit, const Publication& publication,
 }
 
 void require_identifying(const Table& table, const Index& index) {
+  if (index.is_deferrable()) {
+    throw SqlError(sqlstate::kFeatureNotSupported,
+                   "cannot use non-immediate index \"{}\" as replica identity", index.name);
+  }
   if (!index.unique || !index.readable) {
     throw SqlError(sqlstate::kWrongObjectType,
                    "cannot use non-unique index \"{}\" as replica identity", index.name);

@@ -82,7 +82,7 @@ TreeId build_sorted(Edit& edit, exec::Sorter& sorter, const Index& index,
     if (entry && !index.readable) {
       pacer.count(*entry);
     }
-    if (entry && index.unique) {
+    if (entry && index.is_declared_unique()) {
       if (entry->key == previous) {
         throw duplicate(*entry);
       }

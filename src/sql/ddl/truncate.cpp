@@ -37,6 +37,7 @@ void truncate(Edit& edit, const ast::Truncate& statement) {
     }
   }
   for (Table& table : tables) {
+    edit.require_no_deferred_checks(table, "TRUNCATE");
     renew_storage(edit, table);
     edit.save(table);
     if (statement.restart_identity) {

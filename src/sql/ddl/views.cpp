@@ -120,21 +120,6 @@ void save_new_column_names(Edit& edit, Table& relation, const catalog::Catalog& 
   }
 }
 
-std::vector<Oid> views_missing_key(const catalog::Catalog& catalog, Oid table) {
-  std::vector<Oid> views;
-  for (const Oid oid : views_using(catalog, table)) {
-    try {
-      rename_in_view(catalog.table(oid), {}, catalog);
-    } catch (const SqlError& error) {
-      if (error.state != sqlstate::kGroupingError) {
-        throw;
-      }
-      views.push_back(oid);
-    }
-  }
-  return views;
-}
-
 std::vector<Oid> views_using(const catalog::Catalog& catalog, Oid relation,
                              std::optional<ColumnPosition> column) {
   std::vector<Oid> views;

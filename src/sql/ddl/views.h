@@ -15,9 +15,6 @@ void create_view(Edit& edit, const ast::CreateView& statement);
 void save_new_column_names(Edit& edit, Table& relation, const catalog::Catalog& before,
                            const Renaming& renaming = {});
 
-// Those that no longer bind, because they group by a primary key that the table has just lost.
-std::vector<Oid> views_missing_key(const catalog::Catalog& catalog, Oid table);
-
 // The views whose text names the relation, or that column of it.
 std::vector<Oid> views_using(const catalog::Catalog& catalog, Oid relation,
                              std::optional<ColumnPosition> column = std::nullopt);

@@ -58,6 +58,12 @@ Modify::Modify(const plan::Modify& step, const plan::Node& node, State& state,
       passed_.push_back(position_of(input().layout(), id));
     }
   }
+  if (step.change->kind == bound::ModifyKind::kDelete) {
+    writer_.expect_erasures();
+  }
+  for (catalog::TableWriter* other : state.writers) {
+    writer_.share_statement(*other);
+  }
   state.writers.push_back(&writer_);
 }
 
@@ -67,6 +73,8 @@ Batch Modify::produce(std::size_t /*wanted*/) {
     const Batch batch = input().next(kBatchRows);
     if (!batch) {
       end_changes();
+      const auto own = std::ranges::find(state_.writers, &writer_);
+      std::rotate(own, own + 1, state_.writers.end());
       return {};
     }
     arena_.reset();

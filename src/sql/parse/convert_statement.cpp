@@ -205,6 +205,12 @@ std::optional<Statement> convert_statement(const Node& node) {
       return convert_transaction(as<TransactionStmt>(&node));
     case T_VariableSetStmt:
       return convert_set(as<VariableSetStmt>(&node));
+    case T_ConstraintsSetStmt: {
+      const auto& set = as<ConstraintsSetStmt>(&node);
+      return Statement{ast::SetConstraints{
+          map<RangeVar>(set.constraints, [](const RangeVar& name) { return convert_name(name); }),
+          set.deferred}};
+    }
     case T_VariableShowStmt:
       return Statement{ast::Show{as<VariableShowStmt>(&node).name}};
     case T_PrepareStmt:

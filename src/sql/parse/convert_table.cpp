@@ -20,17 +20,56 @@ ast::Constraint::Action convert_action(char action) {
   }
 }
 
+ast::Timing convert_timing(bool deferrable, bool deferred) {
+  return deferred     ? ast::Timing::kDeferred
+         : deferrable ? ast::Timing::kImmediate
+                      : ast::Timing::kNotDeferrable;
+}
+
+// On a column, DEFERRABLE and INITIALLY are items of their own, after the key that they are for.
+class TimingClauses {
+ public:
+  // Null for an item that cannot be deferred.
+  void start(ast::Constraint* key) {
+    *this = {};
+    key_ = key;
+  }
+
+  void add(const Constraint& clause) {
+    const auto refuse = [&](bool condition, std::string_view message) {
+      if (condition) {
+        throw SqlError(sqlstate::kSyntaxError, "{}", message).at(clause.location);
+      }
+    };
+    const ConstrType type = clause.contype;
+    const bool is_initial = type == CONSTR_ATTR_DEFERRED || type == CONSTR_ATTR_IMMEDIATE;
+    std::optional<bool>& setting = is_initial ? deferred_ : deferrable_;
+    refuse(key_ == nullptr, "misplaced DEFERRABLE or INITIALLY clause");
+    refuse(setting.has_value(), "multiple DEFERRABLE or INITIALLY clauses not allowed");
+    setting = type == CONSTR_ATTR_DEFERRED || type == CONSTR_ATTR_DEFERRABLE;
+    refuse(deferred_ == true && deferrable_ == false,
+           "constraint declared INITIALLY DEFERRED must be DEFERRABLE");
+    key_->timing = convert_timing(deferrable_ == true, deferred_ == true);
+  }
+
+ private:
+  ast::Constraint* key_ = nullptr;
+  std::optional<bool> deferrable_;
+  std::optional<bool> deferred_;
+};
+
 ast::Constraint convert_constraint(const Constraint& constraint) {
   using Kind = ast::Constraint::Kind;
   const int offset = constraint.location;
   refuse_if(constraint.contype == CONSTR_EXCLUSION, "an exclusion constraint", offset);
-  refuse_if(constraint.deferrable || constraint.initdeferred, "a deferrable constraint", offset);
   refuse_if(constraint.is_no_inherit, "NO INHERIT", offset);
   refuse_if(constraint.fk_del_set_cols, "a column list for a foreign key's action", offset);
   check_placement(nullptr, constraint.indexspace);
 
-  ast::Constraint result{
-      .name = text(constraint.conname), .not_valid = constraint.skip_validation, .offset = offset};
+  ast::Constraint result{.name = text(constraint.conname),
+                         .timing = convert_timing(constraint.deferrable, constraint.initdeferred),
+                         .not_valid = constraint.skip_validation,
+                         .offset = offset};
   if (constraint.contype == CONSTR_CHECK) {
     result.check = convert_expr(constraint.raw_expr, {});
   } else if (constraint.contype == CONSTR_FOREIGN) {
@@ -92,6 +131,7 @@ ast::ColumnDefinition convert_column(const ColumnDef& column, std::string_view t
   ast::ColumnDefinition result{
       .name = column.colname, .type = convert_column_type(column), .offset = column.location};
   bool nullable = false;
+  TimingClauses timing;
   for_each<Constraint>(column.constraints, [&](const Constraint& constraint) {
     const auto conflict_if = [&](bool condition, std::string_view problem) {
       if (condition) {
@@ -119,14 +159,16 @@ ast::ColumnDefinition convert_column(const ColumnDef& column, std::string_view t
         throw unsupported("a generated column").at(constraint.location);
       case CONSTR_ATTR_DEFERRABLE:
       case CONSTR_ATTR_DEFERRED:
-        throw unsupported("a deferrable constraint").at(constraint.location);
       case CONSTR_ATTR_NOT_DEFERRABLE:
       case CONSTR_ATTR_IMMEDIATE:
-        break;
+        return timing.add(constraint);
       default:
         result.constraints.push_back(convert_constraint(constraint));
         result.constraints.back().columns = {result.name};
     }
+    const bool is_key = constraint.contype == CONSTR_PRIMARY ||
+                        constraint.contype == CONSTR_UNIQUE || constraint.contype == CONSTR_FOREIGN;
+    timing.start(is_key ? &result.constraints.back() : nullptr);
     conflict_if(nullable && (result.not_null || result.identity),
                 "conflicting NULL/NOT NULL declarations");
     conflict_if(result.default_value && result.identity, "both default and identity specified");
@@ -147,8 +189,6 @@ std::string_view action_name(AlterTableType type) {
       return "SET STORAGE";
     case AT_SetCompression:
       return "SET COMPRESSION";
-    case AT_AlterConstraint:
-      return "ALTER CONSTRAINT";
     case AT_ClusterOn:
     case AT_DropCluster:
       return "CLUSTER";
@@ -209,6 +249,11 @@ ast::alter::Action convert_command(const AlterTableCmd& command, std::string_vie
       return alter::AddConstraint{convert_constraint(as<Constraint>(command.def))};
     case AT_DropConstraint:
       return alter::DropConstraint{name, command.missing_ok, cascade};
+    case AT_AlterConstraint: {
+      const auto& constraint = as<Constraint>(command.def);
+      return alter::SetTiming{constraint.conname,
+                              convert_timing(constraint.deferrable, constraint.initdeferred)};
+    }
     case AT_ValidateConstraint:
       return alter::ValidateConstraint{name};
     case AT_SetRelOptions:

@@ -39,6 +39,10 @@ void start(Environment& env, Portal& portal, const ast::DeclareCursor& declare);
 void start(Environment& env, Portal& portal, const ast::Fetch& fetch);
 void start(Environment& env, Portal& portal, const ast::CloseCursor& close);
 
+// constraint_commands.cpp
+void start(Environment& env, Portal& portal, const ast::SetConstraints& set);
+void run_deferred_checks(Environment& env, catalog::DeferredChecks::Which which);
+
 // role_commands.cpp
 void start(Environment& env, Portal& portal, const ast::AccessControl& statement);
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "sql/session/environment.h"
+#include "sql/session/commands.h"
 
 namespace baton::sql {
 namespace {
@@ -53,6 +53,9 @@ void TransactionBlock::start(Modes modes) {
 void TransactionBlock::commit() {
   // If this fails, the whole transaction is rolled back and the block is over.
   status_ = TransactionStatus::kIdle;
+  if (!env_.catalogs.deferred().empty()) {
+    run_deferred_checks(env_, catalog::DeferredChecks::Which::kAll);
+  }
   env_.portals.prepare_to_commit();
   runtime::Task::current().check_interrupt();
   // Interrupting the wait for a commit costs the connection, which no timeout is meant to do.
@@ -207,7 +210,7 @@ void TransactionBlock::add_savepoint(const std::string& name) {
                    kMaxSavepoints);
   }
   savepoints_.push_back({name, env_.transaction.savepoint(), env_.settings.state(),
-                         env_.portals.opened(), modes_.read_only});
+                         env_.portals.opened(), modes_.read_only, env_.catalogs.deferred().mark()});
 }
 
 std::vector<TransactionBlock::Savepoint>::iterator TransactionBlock::find_savepoint(
@@ -229,6 +232,7 @@ void TransactionBlock::undo_to_last_savepoint() {
   env_.portals.close_opened_after(savepoint.portals);
   env_.transaction.rollback_to(savepoint.position);
   env_.catalogs.rolled_back_to_savepoint();
+  env_.catalogs.deferred().rollback_to(savepoint.checks);
   env_.settings.restore(savepoint.settings);
   modes_.read_only = savepoint.read_only;
 }

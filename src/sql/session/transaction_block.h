@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "catalog/deferred_checks.h"
 #include "runtime/task.h"
 #include "sql/ast/statement.h"
 #include "sql/session/setting_scopes.h"
@@ -70,6 +71,7 @@ class TransactionBlock {
     SettingScopes::State settings;
     std::uint64_t portals;  // How many had been opened.
     bool read_only;
+    catalog::DeferredChecks::Mark checks;
   };
 
   Modes default_modes() const;

@@ -8,8 +8,8 @@ void for_each_constraint(const catalog::Catalog& catalog, Visit visit) {
   for (const catalog::TablePtr& table : catalog.tables()) {
     for (const catalog::Index& index : table->indexes) {
       if (index.constraint != catalog::IndexConstraint::kNone) {
-        visit({index.constraint_oid, index.name, index.is_primary() ? 'p' : 'u', index.uses, true,
-               table.get(), &index});
+        visit({index.constraint_oid, index.name, index.is_declared_primary() ? 'p' : 'u',
+               index.uses, true, table.get(), &index});
       }
     }
     for (const catalog::Check& check : table->checks) {
@@ -43,7 +43,7 @@ std::optional<Constraint> find_constraint(const catalog::Catalog& catalog, catal
 
 std::string_view constraint_keyword(const Constraint& constraint) {
   if (constraint.index != nullptr) {
-    return constraint.index->is_primary() ? "PRIMARY KEY" : "UNIQUE";
+    return constraint.index->is_declared_primary() ? "PRIMARY KEY" : "UNIQUE";
   }
   return constraint.check != nullptr ? "CHECK" : "FOREIGN KEY";
 }

@@ -12,6 +12,14 @@ namespace baton::sql::system {
 
 // One of the three pointers is set.
 struct Constraint {
+  catalog::Timing timing() const {
+    return index != nullptr         ? index->timing
+           : foreign_key != nullptr ? foreign_key->timing
+                                    : catalog::Timing::kNotDeferrable;
+  }
+  bool is_deferrable() const { return timing() != catalog::Timing::kNotDeferrable; }
+  bool is_deferred() const { return timing() == catalog::Timing::kDeferred; }
+
   catalog::Oid oid;
   std::string_view name;
   char type;  // pg_constraint.contype.

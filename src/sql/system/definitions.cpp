@@ -104,8 +104,8 @@ std::string Definitions::index(catalog::Relation index) const {
     }
   }
   return fmt::format(
-      "CREATE {}INDEX {} ON {} USING btree ({}){}{}{}{}", shape.unique ? "UNIQUE " : "",
-      quote_identifier(shape.name),
+      "CREATE {}INDEX {} ON {} USING btree ({}){}{}{}{}",
+      shape.is_declared_unique() ? "UNIQUE " : "", quote_identifier(shape.name),
       pretty_ ? regclass_name({index.table}, catalog_, path_) : qualified_name(*index.table),
       fmt::join(parts, ", "), include_clause(*index.table, &shape), nulls_clause(&shape),
       with_clause(shape.options),
@@ -114,11 +114,13 @@ std::string Definitions::index(catalog::Relation index) const {
 
 std::string Definitions::constraint(const Constraint& constraint) const {
   return fmt::format(
-      "{}{} {}{}{}{}", constraint_keyword(constraint), nulls_clause(constraint.index),
+      "{}{} {}{}{}{}{}{}", constraint_keyword(constraint), nulls_clause(constraint.index),
       constraint.check != nullptr ? "(" + expression(constraint.check->sql) + ")"
                                   : column_list(*constraint.table, constraint.columns),
       include_clause(*constraint.table, constraint.index),
       constraint.foreign_key != nullptr ? foreign_key(*constraint.foreign_key) : "",
+      constraint.is_deferrable() ? " DEFERRABLE" : "",
+      constraint.is_deferred() ? " INITIALLY DEFERRED" : "",
       constraint.validated ? "" : " NOT VALID");
 }
 

@@ -3,6 +3,7 @@
 
 #include <cmath>
 
+#include "sql/bind/definition.h"
 #include "sql/system/acl_text.h"
 #include "sql/system/constraint_list.h"
 #include "sql/system/definitions.h"
@@ -114,6 +115,13 @@ class Dependencies {
       const ColumnPosition column = table.sequence.owner_column;
       add(kClassTable, table.oid, owner->columns[column].identity_sequence == table.oid ? 'i' : 'a',
           kClassTable, owner->oid, number_of(column));
+    }
+    if (table.kind == TableKind::kView) {
+      add(kRuleTable, table.oid, 'i', kClassTable, table.oid);
+      for (const Oid keyed : keys_grouped_by(table, catalog)) {
+        add(kRuleTable, table.oid, 'n', kConstraintTable,
+            catalog.table(keyed).primary_key()->constraint_oid);
+      }
     }
     for (const catalog::Dependency& use : table.view_uses) {
       add(kClassTable, table.oid, 'n', kClassTable, use.relation);
@@ -235,10 +243,10 @@ void pg_index_rows(const VirtualContext& context, RowSink& sink) {
            {"indrelid", table->oid},
            {"indnatts", index.parts.size() + index.included.size()},
            {"indnkeyatts", index.parts.size()},
-           {"indisunique", index.unique},
+           {"indisunique", index.is_declared_unique()},
            {"indnullsnotdistinct", !index.nulls_distinct},
-           {"indisprimary", index.is_primary()},
-           {"indimmediate", true},
+           {"indisprimary", index.is_declared_primary()},
+           {"indimmediate", !index.is_deferrable()},
            {"indisvalid", index.readable},
            {"indisreplident", index.oid == table->identity_index},
            {"indisready", true},
@@ -263,6 +271,8 @@ void pg_constraint_rows(const VirtualContext& context, RowSink& sink) {
                 {"conname", constraint.name},
                 {"connamespace", constraint.table->schema},
                 {"contype", constraint.type},
+                {"condeferrable", constraint.is_deferrable()},
+                {"condeferred", constraint.is_deferred()},
                 {"convalidated", constraint.validated},
                 {"conrelid", constraint.table->oid},
                 {"confupdtype", ' '},
@@ -284,6 +294,22 @@ void pg_constraint_rows(const VirtualContext& context, RowSink& sink) {
       rows.set({{"conindid", constraint.index->oid}});
     }
     rows.finish();
+  }
+}
+
+// By a view's rule, pg_dump learns that it must put off the view's query until a key exists.
+void pg_rewrite_rows(const VirtualContext& context, RowSink& sink) {
+  RowBuilder rows(context, sink);
+  for (const TablePtr& table : context.catalog.tables()) {
+    if (table->kind == TableKind::kView) {
+      rows.add({{"oid", table->oid},
+                {"rulename", "_RETURN"},
+                {"ev_class", table->oid},
+                {"ev_type", '1'},
+                {"ev_enabled", 'O'},
+                {"is_instead", true},
+                {"ev_action", table->view_sql}});
+    }
   }
 }
 

@@ -195,7 +195,9 @@ void table_constraints_rows(const VirtualContext& context, RowSink& sink) {
       continue;
     }
     start_with_constraint(rows, context, constraint)
-        .set({{"constraint_type", constraint_keyword(constraint)}})
+        .set({{"constraint_type", constraint_keyword(constraint)},
+              {"is_deferrable", constraint.is_deferrable() ? "YES" : "NO"},
+              {"initially_deferred", constraint.is_deferred() ? "YES" : "NO"}})
         .finish();
   }
 }

@@ -143,7 +143,7 @@ constexpr auto kSystemTables = std::to_array<Definition>({
     {3541, "pg_range", no_rows,
      "rngtypid:oid rngsubtype:oid rngmultitypid:oid rngcollation:oid rngsubopc:oid "
      "rngcanonical:regproc rngsubdiff:regproc"},
-    {2618, "pg_rewrite", no_rows,
+    {2618, "pg_rewrite", pg_rewrite_rows,
      "oid:oid rulename:name ev_class:oid ev_type:char ev_enabled:char is_instead:bool "
      "ev_qual:pg_node_tree ev_action:pg_node_tree"},
     {12000, "pg_roles", pg_roles_rows,
@@ -223,7 +223,8 @@ constexpr auto kInformationTables = std::to_array<Definition>({
      "udt_name:name is_identity:varchar identity_generation:varchar"},
     {13004, "table_constraints", table_constraints_rows,
      "constraint_catalog:name constraint_schema:name constraint_name:name table_catalog:name "
-     "table_schema:name table_name:name constraint_type:varchar"},
+     "table_schema:name table_name:name constraint_type:varchar is_deferrable:varchar "
+     "initially_deferred:varchar"},
     {13005, "key_column_usage", key_column_usage_rows,
      "constraint_catalog:name constraint_schema:name constraint_name:name table_catalog:name "
      "table_schema:name table_name:name column_name:name ordinal_position:int4"},

@@ -14,6 +14,7 @@ RowsOf pg_class_rows;
 RowsOf pg_constraint_rows;
 RowsOf pg_depend_rows;
 RowsOf pg_index_rows;
+RowsOf pg_rewrite_rows;
 RowsOf pg_sequence_rows;
 
 // database_rows.cpp

@@ -17,6 +17,7 @@ inline constexpr types::Oid kClassTable = 1259;
 inline constexpr types::Oid kDefaultTable = 2604;
 inline constexpr types::Oid kConstraintTable = 2606;
 inline constexpr types::Oid kNamespaceTable = 2615;
+inline constexpr types::Oid kRuleTable = 2618;
 
 inline types::Oid collation_of(types::TypeId type) {
   if (type == types::TypeId::kName) {

@@ -1,0 +1,52 @@
+// Finds the rows that refer to some keys under one foreign key: through an index if there is one,
+// and otherwise with one scan for them all.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "catalog/row_reader.h"
+
+namespace baton::catalog {
+
+class ChildFinder {
+ public:
+  using Key = std::span<const types::Value>;  // In the order of the foreign key's columns.
+  using Visit = absl::FunctionRef<void(std::size_t number, const std::string& row_key)>;
+
+  ChildFinder(const Table& child, const ForeignKey& key);
+
+  // Gives the key the next number, from zero, or returns false if it has one. The values must
+  // outlive the finder.
+  bool add(Key key);
+  bool empty() const { return keys_.empty(); }
+  Key key(std::size_t number) const { return keys_[number]; }
+
+  // The number of the key that a row refers to, if it is one of these.
+  std::optional<std::size_t> number_of(const txn::Entry& child, LargeValueSource source);
+
+  // With `in_order`, the children of each key come before those of the next.
+  void for_each(const txn::View& view, bool in_order, Visit visit);
+
+  bool is_same(Key left, Key right) const { return identity(left) == identity(right); }
+
+ private:
+  std::string identity(Key key) const;
+  void search_index(const txn::View& view, const Index& index, Visit visit) const;
+  void search_table(const txn::View& view, Visit visit);
+
+  const Table& child_;
+  const ForeignKey& foreign_key_;
+  RowReader reader_;
+  std::vector<Key> keys_;
+  absl::flat_hash_map<std::string, std::size_t> numbers_;
+  std::vector<types::Value> values_;
+  Arena scratch_;
+};
+
+}  // namespace baton::catalog

@@ -1,0 +1,56 @@
+#include "catalog/deferrable_key.h"
+
+#include "base/bytes.h"
+#include "base/check.h"
+#include "catalog/keys.h"
+#include "catalog/row_reader.h"
+#include "catalog/violations.h"
+#include "runtime/task.h"
+
+namespace baton::catalog {
+namespace {
+
+std::string key_aside(const txn::Entry& entry) { return std::string(entry.key) += entry.value; }
+
+}  // namespace
+
+void DeferrableKey::set_aside(const txn::Entry& entry) const {
+  const std::string key = key_aside(entry);
+  check_key_size(index_, key);
+  if (!context_.transaction().insert(context_.view, index_.tree, key, entry.value)) {
+    throw SqlError(sqlstate::kIndexCorrupted, "index \"{}\" has two entries for a row",
+                   index_.name);
+  }
+  std::string& queue = context_.session.deferred().queue(
+      {DeferredChecks::Kind::kUnique, table_.oid, index_.constraint_oid, table_.oid});
+  ByteWriter(queue).sized(entry.key).sized(entry.value);
+  check_pending_size(index_.name, queue.size());
+}
+
+bool DeferrableKey::erase_aside(const txn::Entry& entry) const {
+  const std::string key = key_aside(entry);
+  std::string unused;
+  return key.size() <= txn::kMaxKeyBytes &&
+         context_.transaction().erase(context_.view, index_.tree, key, txn::Basis::kNewest,
+                                      unused) == txn::Outcome::kDone;
+}
+
+void DeferrableKey::verify(const Catalog& catalog, std::string_view queued) const {
+  txn::Transaction& transaction = context_.transaction();
+  for (ByteReader in(queued); !in.done(); runtime::yield_point()) {
+    const txn::Entry entry{in.sized(), in.sized()};
+    if (!erase_aside(entry) ||
+        transaction.insert(context_.view, index_.tree, entry.key, entry.value)) {
+      continue;
+    }
+    std::string row;
+    const bool found = transaction.newest_view().read(table_.tree, entry.value, row);
+    CHECK(found, "a row of table {} left its entry behind", table_.oid);
+    std::vector<types::Value> parts(index_.uses.size());
+    RowReader(table_, index_.uses)
+        .read({entry.value, row}, transaction, context_.arena, parts.data());
+    throw Violations(catalog, table_, context_.printing).duplicate(index_, parts);
+  }
+}
+
+}  // namespace baton::catalog

@@ -1,0 +1,33 @@
+// A unique constraint that a transaction may break for a while.
+//
+// Its index is stored as any unique one. An entry whose key is taken is set aside under that key
+// followed by its row's, where a search for the key still finds it. The check moves it to its
+// proper key or fails, so no such entry is ever committed, and rows that never clash cost nothing.
+#pragma once
+
+#include <string_view>
+
+#include "catalog/catalog.h"
+#include "catalog/write_context.h"
+
+namespace baton::catalog {
+
+class DeferrableKey {
+ public:
+  DeferrableKey(const WriteContext& context, const Table& table, const Index& index)
+      : context_(context), table_(table), index_(index) {}
+
+  // Also queues its check.
+  void set_aside(const txn::Entry& entry) const;
+  // False if the entry had not been set aside.
+  bool erase_aside(const txn::Entry& entry) const;
+  // Runs queued checks. Throws 23505.
+  void verify(const Catalog& catalog, std::string_view queued) const;
+
+ private:
+  const WriteContext& context_;
+  const Table& table_;
+  const Index& index_;
+};
+
+}  // namespace baton::catalog

@@ -1,0 +1,84 @@
+// SET CONSTRAINTS, and the checks that wait for it or for the commit.
+#include "sql/exec/row_expression.h"
+#include "sql/session/commands.h"
+#include "sql/system/constraint_list.h"
+
+namespace baton::sql {
+namespace {
+
+// Every constraint of that name in the first schema that has one.
+std::vector<system::Constraint> find_constraints(Environment& env, const catalog::Catalog& catalog,
+                                                 const ast::QualifiedName& name) {
+  std::vector<const catalog::Schema*> schemas = catalog.searched_schemas(env.search_path(), false);
+  if (!name.schema.empty()) {
+    schemas = {catalog.find_schema(name.schema)};
+    if (schemas.front() == nullptr) {
+      throw SqlError(sqlstate::kInvalidSchemaName, "schema \"{}\" does not exist", name.schema);
+    }
+    env.authority().require(*schemas.front(), catalog::kUsage);
+  }
+  for (const catalog::Schema* schema : schemas) {
+    std::vector<system::Constraint> found = system::all_constraints(catalog);
+    std::erase_if(found, [&](const system::Constraint& each) {
+      return each.name != name.name || each.table->schema != schema->oid;
+    });
+    if (!found.empty()) {
+      return found;
+    }
+  }
+  throw SqlError(sqlstate::kUndefinedObject, "constraint \"{}\" does not exist", name.name);
+}
+
+// An error's detail shows a key of the table that it names, or of that table's parent.
+bool may_see_keys(Environment& env, const catalog::Catalog& catalog, const SqlError& error) {
+  const auto may_read = [&](const catalog::Table& table) {
+    return (env.authority().held(table) & catalog::kSelect) != 0;
+  };
+  const catalog::Table& table = catalog.resolve_table(error.schema, error.table, {});
+  return may_read(table) && std::ranges::all_of(table.foreign_keys, [&](const auto& key) {
+           return key.name != error.constraint || may_read(catalog.table(key.parent));
+         });
+}
+
+}  // namespace
+
+void run_deferred_checks(Environment& env, catalog::DeferredChecks::Which which) {
+  env.reveals = txn::Reveals::kContents;
+  env.use_newest_catalog();
+  const catalog::CatalogPtr catalog = env.catalogs.newest_catalog();
+  exec::ShapeCompiler compiler(*catalog, env.functions);
+  try {
+    env.catalogs.deferred().run(which, env.catalogs, compiler, env.functions);
+  } catch (SqlError& error) {
+    if (!error.constraint.empty() && !may_see_keys(env, *catalog, error)) {
+      error.detail.clear();
+    }
+    throw;
+  }
+}
+
+void start(Environment& env, Portal& portal, const ast::SetConstraints& set) {
+  env.block.warn_unless_block("SET CONSTRAINTS");
+  env.refresh_identity();
+  catalog::DeferredChecks& checks = env.catalogs.deferred();
+  if (set.names.empty()) {
+    checks.set_all(set.deferred);
+  }
+  for (const ast::QualifiedName& name : set.names) {
+    const catalog::CatalogPtr catalog = env.catalogs.newest_catalog();
+    for (const system::Constraint& constraint : find_constraints(env, *catalog, name)) {
+      if (constraint.is_deferrable()) {
+        checks.set(constraint.oid, set.deferred);
+      } else if (set.deferred) {
+        throw SqlError(sqlstate::kWrongObjectType, "constraint \"{}\" is not deferrable",
+                       name.name);
+      }
+    }
+  }
+  if (!checks.empty()) {
+    run_deferred_checks(env, catalog::DeferredChecks::Which::kImmediate);
+  }
+  portal.start_command("SET CONSTRAINTS");
+}
+
+}  // namespace baton::sql
