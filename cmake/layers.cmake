@@ -1,8 +1,8 @@
 # baton_layer(<name> <library>...) builds every source under the current folder, apart from
-# main.cpp, as the static library baton_<name>.
+# a program's own main.cpp and allocator.cpp, as the static library baton_<name>.
 function(baton_layer name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp *.h)
-  list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+  list(FILTER sources EXCLUDE REGEX "/(main|allocator)\\.cpp$")
   add_library(baton_${name} STATIC CMakeLists.txt ${sources})
   set_target_properties(baton_${name} PROPERTIES LINKER_LANGUAGE CXX)
   target_include_directories(baton_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)

@@ -7,20 +7,12 @@ namespace {
 
 constexpr std::size_t kSmallestBlockBytes = 2 << 10;
 constexpr std::size_t kLargestBlockBytes = 64 << 10;
-// Enough for any ordinary batch, which so never fails because sorts have taken the memory.
-constexpr std::size_t kUnchargedBytes = 8 << 20;
 
 }  // namespace
 
 void Arena::grow(std::size_t bytes) {
   const std::size_t block_bytes =
       std::max(bytes, std::clamp(reserved_bytes_, kSmallestBlockBytes, kLargestBlockBytes));
-  if (budget_ != nullptr && reserved_bytes_ + block_bytes > kUnchargedBytes) {
-    if (!share_) {
-      share_ = budget_->new_share();
-    }
-    share_->require(reserved_bytes_ + block_bytes - kUnchargedBytes);
-  }
   next_ = blocks_.emplace_back(std::make_unique_for_overwrite<char[]>(block_bytes)).get();
   end_ = next_ + block_bytes;
   reserved_bytes_ += block_bytes;
@@ -30,7 +22,6 @@ void Arena::reset() {
   if (blocks_.empty()) {
     return;
   }
-  share_.reset();
   next_ = blocks_.back().get();
   reserved_bytes_ = end_ - next_;
   if (reserved_bytes_ > kLargestBlockBytes) {

@@ -10,21 +10,6 @@
 
 namespace baton {
 
-// A limit that several users of memory share. Thread-safe.
-class MemoryBudget {
- public:
-  // One user's part, which it gives back when it is destroyed.
-  class Share {
-   public:
-    virtual ~Share() = default;
-    // Raises the part to this much in all, or throws.
-    virtual void require(std::size_t bytes) = 0;
-  };
-
-  virtual ~MemoryBudget() = default;
-  virtual std::unique_ptr<Share> new_share() = 0;
-};
-
 // Hands out memory that is freed all at once. Not thread-safe.
 class Arena {
  public:
@@ -54,9 +39,6 @@ class Arena {
   // Frees everything, but keeps one block so that a short statement allocates nothing.
   void reset();
 
-  // What it holds beyond its first few megabytes then comes out of the budget, if there is one.
-  void charge_to(MemoryBudget* budget) { budget_ = budget; }
-
   std::size_t reserved_bytes() const { return reserved_bytes_; }
 
  private:
@@ -66,8 +48,6 @@ class Arena {
   char* next_ = nullptr;
   char* end_ = nullptr;
   std::size_t reserved_bytes_ = 0;
-  MemoryBudget* budget_ = nullptr;
-  std::unique_ptr<MemoryBudget::Share> share_;
 };
 
 }  // namespace baton

@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "base/error.h"
 #include "catalog/keys.h"
+#include "runtime/heap.h"
 #include "runtime/task.h"
 
 namespace baton::catalog {
@@ -43,6 +44,9 @@ void append_block(std::string_view block, std::string& out) {
 
 std::string_view read_chunks(const txn::View& view, TreeId tree, LargePointer pointer,
                              Arena& arena) {
+  if (pointer.length >= kBlockBytes) {
+    runtime::heap::make_room(pointer.length);
+  }
   char* const bytes = arena.allocate(pointer.length);
   std::string unread;
   std::string chunk;

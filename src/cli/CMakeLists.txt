@@ -4,10 +4,11 @@ pkg_check_modules(libpq REQUIRED IMPORTED_TARGET GLOBAL libpq)
 baton_layer(cli baton_server CLI11::CLI11 PkgConfig::libpq)
 target_compile_definitions(baton_cli PRIVATE BATON_VERSION="${PROJECT_VERSION}")
 
-add_executable(baton main.cpp)
+add_executable(baton main.cpp allocator.cpp)
 if(NOT BATON_SANITIZE)
   # It replaces malloc by being linked first. The sanitizers bring their own.
   find_package(mimalloc REQUIRED)
   target_link_libraries(baton PRIVATE mimalloc)
+  target_compile_definitions(baton PRIVATE BATON_MIMALLOC)
 endif()
 target_link_libraries(baton PRIVATE baton_cli)

@@ -1,16 +1,45 @@
 #include "pgwire/channel.h"
 
 #include <algorithm>
+#include "runtime/heap.h"
+#include "runtime/wait_event.h"
 
 namespace baton::pgwire {
 
 using runtime::Interruptible;
 
 constexpr std::size_t kTypedHeaderBytes = 5;
+constexpr runtime::WaitEvent kClientRead{"Client", "ClientRead"};
+constexpr runtime::WaitEvent kClientWrite{"Client", "ClientWrite"};
 
 Message Channel::read(std::size_t max_bytes) {
-  const std::string_view message = take(kTypedHeaderBytes, max_bytes);
-  return {message.front(), MessageReader(message.substr(kTypedHeaderBytes))};
+  if (dropped_ && dropped_->bytes_left != 0) [[unlikely]] {
+    return finish_dropping();
+  }
+  try {
+    const std::string_view message = take(kTypedHeaderBytes, max_bytes);
+    return {message.front(), MessageReader(message.substr(kTypedHeaderBytes))};
+  } catch (const SqlError& error) {
+    if (error.state != sqlstate::kOutOfMemory) {
+      throw;
+    }
+    const std::size_t missing = 1 + next_length(kTypedHeaderBytes) - (end_ - begin_);
+    dropped_ = std::make_unique<Dropped>(Dropped{in_[begin_], error, missing});
+  }
+  begin_ = end_;
+  resize_input(kFullBytes);
+  return finish_dropping();
+}
+
+Message Channel::finish_dropping() {
+  while (dropped_->bytes_left != 0) {
+    receive(1);
+    const std::size_t count = std::min(dropped_->bytes_left, end_ - begin_);
+    begin_ += count;
+    dropped_->bytes_left -= count;
+    runtime::yield_if_due();
+  }
+  return {dropped_->type, MessageReader({}, &dropped_->reason)};
 }
 
 std::optional<Message> Channel::poll(std::size_t max_bytes) {
@@ -57,11 +86,16 @@ std::string_view Channel::take(std::size_t header_bytes, std::size_t max_bytes) 
 // The buffer grows only when the client has filled it, never on the word of a header.
 bool Channel::receive(std::size_t wanted, Deadline deadline) {
   if (end_ == capacity_ && capacity_ < std::max(wanted, kFullBytes)) {
-    resize_input(std::max(2 * capacity_, kSmallBytes));
+    const std::size_t larger = std::clamp(2 * capacity_, kSmallBytes, std::max(wanted, kFullBytes));
+    if (wanted > kFullBytes && capacity_ >= kFullBytes) {
+      runtime::heap::make_room(larger);
+    }
+    resize_input(larger);
   } else if (begin_ != 0) {
     std::memmove(in_.get(), in_.get() + begin_, end_ - begin_);
     end_ -= std::exchange(begin_, 0);
   }
+  const runtime::Waiting waiting(kClientRead);
   const std::optional<std::size_t> count =
       socket_.read_some({&in_[end_], capacity_ - end_}, deadline, Interruptible::kYes);
   if (count == 0) {
@@ -101,6 +135,7 @@ void Channel::pass_gate() {
 
 void Channel::flush() {
   pass_gate();
+  const runtime::Waiting waiting(kClientWrite);
   constexpr Duration kStallStep = std::chrono::seconds(1);
   for (Duration stalled{}; sent_ < out_.size();) {
     const std::size_t count = socket_.write_some(std::string_view(out_).substr(sent_),
@@ -118,6 +153,7 @@ void Channel::flush() {
 bool Channel::flush_until(Deadline deadline) {
   pass_gate();
   if (sent_ < out_.size()) {
+    const runtime::Waiting waiting(kClientWrite);
     sent_ +=
         socket_.write_some(std::string_view(out_).substr(sent_), deadline, Interruptible::kYes);
   }

@@ -25,7 +25,8 @@ class Channel {
 
   runtime::Socket& socket() { return socket_; }
 
-  // A length beyond `max_bytes` throws an error that ends the session.
+  // A length beyond `max_bytes` throws an error that ends the session. If there is no memory for a
+  // body, it is dropped, and reading it throws 53200.
   Message read(std::size_t max_bytes);
   // Nothing, at once, unless a whole message has come.
   std::optional<Message> poll(std::size_t max_bytes);
@@ -71,6 +72,7 @@ class Channel {
   static constexpr std::size_t kFullBytes = 64 << 10;
 
   std::string_view take(std::size_t header_bytes, std::size_t max_bytes);
+  Message finish_dropping();
   std::int32_t next_length(std::size_t header_bytes) const;
   bool receive(std::size_t wanted, Deadline deadline = kNever);
   void resize_input(std::size_t capacity);
@@ -84,6 +86,13 @@ class Channel {
   std::size_t capacity_ = 0;
   std::size_t begin_ = 0;  // [begin_, end_) is unread.
   std::size_t end_ = 0;
+
+  struct Dropped {
+    char type;
+    SqlError reason;
+    std::size_t bytes_left;
+  };
+  std::unique_ptr<Dropped> dropped_;  // The message that is being read, or the last one.
 
   std::string out_;
   std::size_t sent_ = 0;

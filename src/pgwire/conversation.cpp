@@ -5,6 +5,7 @@
 #include <new>
 
 #include "base/ids.h"
+#include "runtime/heap.h"
 #include "runtime/task.h"
 
 namespace baton::pgwire {
@@ -171,14 +172,14 @@ void Conversation::report(const SqlError& error) {
   }
 }
 
-// Its snapshot and its query's memory cost others only disk and speed, so it keeps those for
-// longer.
+// Its snapshot costs others only disk and speed, so it keeps that for longer.
 void Conversation::judge_stall(Duration stalled) const {
   constexpr Duration kWhileOthersWait = std::chrono::seconds(2);
-  if (stalled >= stall_timeout_ || (stalled >= kWhileOthersWait && session_.is_in_the_way())) {
+  if (stalled >= stall_timeout_ || (stalled >= kWhileOthersWait &&
+                                    (session_.is_in_the_way() || runtime::heap::is_in_the_way()))) {
     spdlog::warn("ending a session whose client has read nothing for {} s{}",
                  stalled / std::chrono::seconds(1),
-                 stalled >= stall_timeout_ ? "" : ", while others wait for its locks");
+                 stalled >= stall_timeout_ ? "" : ", while others wait for its locks or memory");
     throw SqlError(sqlstate::kConnectionFailure,
                    "terminating connection because the client stopped reading")
         .fatal();

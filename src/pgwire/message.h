@@ -21,7 +21,9 @@ T swap_bytes(T value) {
 // The body of one message. Whatever does not fit its layout throws 08P01.
 class MessageReader {
  public:
-  explicit MessageReader(std::string_view body) : rest_(body) {}
+  // With `missing`, there is no body, and reading throws that.
+  explicit MessageReader(std::string_view body, const SqlError* missing = nullptr)
+      : rest_(body), missing_(missing) {}
 
   char byte() { return bytes(1).front(); }
   std::uint16_t int16() { return swap_bytes(load<std::uint16_t>(bytes(2).data())); }
@@ -29,7 +31,7 @@ class MessageReader {
 
   std::string_view bytes(std::size_t count) {
     if (count > rest_.size()) [[unlikely]] {
-      throw SqlError(sqlstate::kProtocolViolation, "insufficient data left in message");
+      fail("insufficient data left in message");
     }
     const std::string_view taken(rest_.data(), count);
     rest_.remove_prefix(count);
@@ -38,20 +40,25 @@ class MessageReader {
   std::string_view string() {
     const std::size_t end = rest_.find('\0');
     if (end == std::string_view::npos) [[unlikely]] {
-      throw SqlError(sqlstate::kProtocolViolation, "invalid string in message");
+      fail("invalid string in message");
     }
     return bytes(end + 1).substr(0, end);
   }
-  std::string_view rest() { return bytes(rest_.size()); }
+  std::string_view rest() { return bytes(missing_ == nullptr ? rest_.size() : 1); }
 
   void expect_end() const {
-    if (!rest_.empty()) [[unlikely]] {
-      throw SqlError(sqlstate::kProtocolViolation, "invalid message format");
+    if (!rest_.empty() || missing_ != nullptr) [[unlikely]] {
+      fail("invalid message format");
     }
   }
 
  private:
+  [[noreturn]] void fail(std::string_view problem) const {
+    throw missing_ != nullptr ? *missing_ : SqlError(sqlstate::kProtocolViolation, "{}", problem);
+  }
+
   std::string_view rest_;
+  const SqlError* missing_;
 };
 
 // Appends one message to a buffer. One that is not finished, as after an exception, is taken back.

@@ -5,6 +5,7 @@
 
 #include "base/ids.h"
 #include "pgwire/change_sender.h"
+#include "runtime/heap.h"
 
 namespace baton::pgwire {
 namespace {
@@ -60,6 +61,7 @@ void WireClient::describe_rows(const sql::Columns& columns, std::span<const sql:
 void WireClient::send_rows(const sql::exec::Batch& batch, std::span<const types::Writer> writers,
                            const types::Context& context) {
   constexpr std::uint32_t kNull = -1;
+  const runtime::heap::Refusable refusable;
   for (std::size_t row = 0; row < batch.rows; ++row) {
     MessageWriter message = channel_.write('D');
     message.int16(writers.size());
@@ -134,6 +136,7 @@ void WireClient::begin_copy_out(sql::Format format, std::size_t columns) {
 }
 
 void WireClient::write_copy_data(std::string_view messages) {
+  const runtime::heap::Refusable refusable;
   channel_.write_raw(messages);
   channel_.flush_if_full();
 }

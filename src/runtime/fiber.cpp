@@ -26,7 +26,9 @@ Fiber::Fiber(std::shared_ptr<Worker> worker, absl::AnyInvocable<void()> body)
 
 bool Fiber::resume() {
   running_ = this;
+  heap::enter(heap_account);
   context_.resume();
+  heap::leave();
   running_ = nullptr;
   return !context_.finished();
 }
@@ -42,5 +44,10 @@ bool Fiber::make_runnable(Turn new_turn) {
 }
 
 void Fiber::signal() { worker_->signal(); }
+
+WaitSlot& own_wait_slot() {
+  thread_local WaitSlot plain_threads = nullptr;
+  return Fiber::running() != nullptr ? Fiber::running()->wait_slot : plain_threads;
+}
 
 }  // namespace baton::runtime

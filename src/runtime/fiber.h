@@ -9,7 +9,9 @@
 #include <memory>
 
 #include "runtime/context.h"
+#include "runtime/heap.h"
 #include "runtime/task.h"
+#include "runtime/wait_event.h"
 
 namespace baton::runtime {
 
@@ -51,6 +53,9 @@ class Fiber final : public Task,
     costliness_ = std::clamp(costliness_ + change, 0, 4 * kCostlyRequest);
     worked = keeps_place_until = {};
   }
+
+  heap::Account heap_account;
+  WaitSlot wait_slot = nullptr;
 
   // These belong to the worker.
   std::shared_ptr<Fiber> keep_alive;

@@ -7,6 +7,7 @@
 #include <fstream>
 #include <limits>
 #include <vector>
+#include "runtime/heap.h"
 
 namespace baton::server {
 namespace {
@@ -99,6 +100,11 @@ void add_machine(Families& to, const Readings& readings) {
   std::uint64_t resident_pages = 0;
   std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
   to.gauge("resident_memory_bytes", "The process's memory.", resident_pages * getpagesize());
+  const runtime::heap::Usage heap = runtime::heap::usage();
+  to.gauge("heap_bytes", "Memory in use besides the cache: sessions, queries, locks.", heap.used);
+  to.gauge("heap_limit_bytes", "What large statements may raise that to.", heap.limit);
+  to.gauge("memory_waiters", "Statements that are waiting for memory.", heap.waiting);
+  to.counter("memory_refusals", "Statements that failed for lack of it.", heap.refusals);
   std::error_code error;
   if (const auto disk = std::filesystem::space(readings.data_dir, error); !error) {
     to.gauge("disk_free_bytes", "Room on the data folder's file system.", disk.available);

@@ -13,6 +13,7 @@
 #include "cluster/private_file.h"
 #include "log/waiting_disk.h"
 #include "pgwire/server.h"
+#include "runtime/heap.h"
 #include "runtime/thread.h"
 #include "server/monitor.h"
 #include "server/standalone.h"
@@ -32,9 +33,27 @@ std::uint64_t working_memory(const Config& config) {
   return config.memory_bytes - std::min(kFixedMemoryBytes, config.memory_bytes / 2);
 }
 
-// What these two leave is for sessions, plans and locks.
-std::size_t storage_memory(const Config& config) { return working_memory(config) / 100 * 70; }
-std::size_t query_memory(const Config& config) { return working_memory(config) / 100 * 15; }
+std::size_t storage_memory(const Config& config) {
+  constexpr std::uint64_t kSessionsBytes = 32 << 20;  // Their plans and locks too.
+  const std::uint64_t working = working_memory(config);
+  return working / 100 * 95 - std::min(kSessionsBytes, working / 100 * 25);
+}
+
+// One operator takes at most half of this.
+std::size_t query_memory(const Config& config) { return working_memory(config) / 100 * 10; }
+
+// A node may go a tenth and 64 MB past `memory`. Some of that is kept for what is not measured:
+// stacks, and memory that the allocator has yet to give back.
+std::size_t heap_limit(const Config& config) {
+  constexpr std::uint64_t kOverrunBytes = 64 << 20;
+  return (working_memory(config) - storage_memory(config) + config.memory_bytes / 10 +
+          kOverrunBytes) /
+         100 * 70;
+}
+
+unsigned worker_count(const Config& config) {
+  return config.workers == 0 ? runtime::allowed_cores() : config.workers;
+}
 
 std::vector<sql::ReplicaRow> replica_rows(const cluster::Door::Replicas& replicas) {
   std::vector<sql::ReplicaRow> rows;
@@ -60,7 +79,7 @@ class SqlDoor : public cluster::Door {
                  .user = config.user,
                  .database = config.database,
                  .password_verifier = config.password_verifier,
-                 .workers = config.workers == 0 ? runtime::allowed_cores() : config.workers,
+                 .workers = worker_count(config),
                  .max_connections = config.max_connections,
                  .workspace = {.memory_bytes = query_memory(config),
                                .file_bytes = config.temp_file_bytes,
@@ -171,6 +190,7 @@ void run_node(const Config& config) {
     tls.emplace(*config.tls);
   }
   const runtime::TlsIdentity* identity = tls ? &*tls : nullptr;
+  runtime::heap::set_limit(heap_limit(config), worker_count(config));
   SqlDoor door(config, identity);
   log::WaitingDisk disk(log::system_disk(), [&] { return log::free_bytes_at(config.data_dir); });
   const auto watch_until_the_end = [&](const std::function<cluster::NodeStatus()>& status) {

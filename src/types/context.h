@@ -36,7 +36,6 @@ struct Context {
   std::int64_t statement_start = 0;
   int extra_float_digits = 1;
   Host* host = nullptr;
-  MemoryBudget* budget = nullptr;  // Pays for the results.
 };
 
 // The wall clock as a timestamptz.

@@ -28,10 +28,7 @@ struct Argument {
 
 struct Call {
   // For the results.
-  Arena& arena() const {
-    context.arena->charge_to(context.budget);
-    return *context.arena;
-  }
+  Arena& arena() const { return *context.arena; }
 
   Context& context;
   std::span<const Argument> args;  // With their resolved types, never polymorphic ones.

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "runtime/heap.h"
 #include "types/functions/builtins.h"
 
 namespace baton::types {
@@ -70,6 +71,7 @@ Value call_function(const Function& function, Context& context, std::span<const 
     arguments.push_back(Argument::constant(&args[i], arg_types[i]));
   }
   Value result;
+  const runtime::heap::Refusable refusable(!function.needs_session);
   function.kernel({context, arguments, result_type}, &result);
   return result;
 }

@@ -1,6 +1,7 @@
 #include "types/value.h"
 
 #include "base/error.h"
+#include "runtime/heap.h"
 #include "runtime/task.h"
 
 namespace baton::types {
@@ -64,7 +65,10 @@ void check_room(std::size_t bytes, const Arena& arena) {
             fmt::format("The values computed for one batch of rows can take at most {} bytes.",
                         kMaxBatchBytes));
   }
+  // The caller may hold a copy already, and others may fill the memory during the yield.
+  runtime::heap::make_room();
   runtime::yield_point();
+  runtime::heap::make_room();
 }
 
 }  // namespace baton::types

@@ -23,7 +23,7 @@ def test_long_statements_are_paid_for_while_they_are_kept(standalone):
 def test_computed_values_are_paid_for_and_given_back(standalone, prepare):
     with standalone.connect() as session:
         for refused in ("SELECT length(repeat('x', 100000000))",
-                        "SELECT lpad('a', 15000000) = rpad('b', 15000000)"):
+                        "SELECT lpad('a', 35000000) = rpad('b', 35000000)"):
             with pytest.raises(errors.OutOfMemory):
                 session.execute(refused, prepare=prepare)
         for size in range(20_000_000, 20_000_004):

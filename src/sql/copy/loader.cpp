@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/heap.h"
 #include "runtime/task.h"
 #include "sql/exec/bulk_insert.h"
 #include "types/scan.h"
@@ -64,6 +65,7 @@ exec::Batch Loader::next(std::size_t limit) {
   }
   arena_.reset();
   runtime::yield_point();
+  const runtime::heap::Refusable refusable;
   try {
     while (rows_ < limit) {
       if (read_line()) {

@@ -3,10 +3,13 @@
 #include <algorithm>
 #include <utility>
 
+#include "runtime/heap.h"
 #include "sql/bound/walk.h"
 
 namespace baton::sql::exec {
 namespace {
+
+constexpr std::size_t kLargeResultBytes = 256 << 10;
 
 // A constant or an outer reference.
 class Fixed final : public Evaluator {
@@ -71,7 +74,11 @@ class FunctionCall final : public Evaluator {
     }
     const std::size_t count = constant ? 1 : rows.count;
     Value* out = results(count);
+    const runtime::heap::Refusable refusable(!function_.needs_session);
     function_.kernel({state_.functions_in(arena), values_, type(), count}, out);
+    if (arena.reserved_bytes() > kLargeResultBytes) [[unlikely]] {
+      runtime::heap::make_room();
+    }
     return constant ? as_constant(out) : as_column();
   }
 

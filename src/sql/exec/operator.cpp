@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/heap.h"
 #include "runtime/task.h"
 
 namespace baton::sql::exec {
@@ -9,6 +10,7 @@ namespace {
 
 constexpr std::size_t kWorkForEachBatch = 8;
 constexpr std::size_t kWorkBetweenYields = 512;
+constexpr std::size_t kWorkOfShortStatement = 64;  // Which never waits for memory.
 
 }  // namespace
 
@@ -56,12 +58,15 @@ void Operator::start() { input().open(); }
 
 void Operator::fetch(std::size_t wanted) {
   state_.stack.check();
+  arena_.reset();
   work_since_yield_ += current_.rows + kWorkForEachBatch;
+  if (work_since_yield_ >= kWorkOfShortStatement) {
+    runtime::heap::make_room();
+  }
   if (work_since_yield_ >= kWorkBetweenYields) {
     work_since_yield_ = 0;
     runtime::yield_point();
   }
-  arena_.reset();
   const Deadline began = activity_ != nullptr ? Clock::now() : Deadline();
   current_ = produce(std::min(wanted, affordable_rows_));
   if (arena_.reserved_bytes() > kBatchBytes) [[unlikely]] {

@@ -2,12 +2,19 @@
 
 #include <utility>
 
+#include "runtime/heap.h"
 #include "runtime/idle_workers.h"
 #include "sql/exec/key_ranges.h"
 
 namespace baton::sql::exec {
 
 Run::Run(const plan::Plan& plan, const Context& context, Activity* activity) {
+  // A statement that waits here holds next to nothing meanwhile.
+  constexpr double kCostOfShortStatement = 200'000;
+  constexpr std::size_t kStartingBytes = 256 << 10;
+  if (runtime::heap::is_tight() && plan.root->estimate.total > kCostOfShortStatement) {
+    runtime::heap::make_room(kStartingBytes);
+  }
   state_.plan = &plan;
   state_.activity = activity;
   set_context(context);
@@ -21,8 +28,8 @@ Run::Run(const plan::Plan& plan, const Context& context, Activity* activity) {
 }
 
 bool Run::may_split(const plan::Plan& plan, const Context& context) {
-  return context.parallelism.forced ||
-         (plan.is_large && context.most_helpers() != 0 && runtime::worker_count() > 1);
+  return context.parallelism.forced || (plan.is_large && context.most_helpers() != 0 &&
+                                        runtime::worker_count() > 1 && !runtime::heap::is_tight());
 }
 
 void Run::split() {

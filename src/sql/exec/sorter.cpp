@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "runtime/heap.h"
 #include "runtime/task.h"
 #include "sql/exec/radix_sort.h"
 #include "sql/exec/spill.h"
@@ -13,7 +14,9 @@ namespace baton::sql::exec {
 namespace {
 
 constexpr std::size_t kMaxMergeWidth = 64;
-constexpr std::size_t kMergeBytes = 16 << 20;  // A merge holds a record of each run.
+constexpr std::size_t kMergeBytes = 16 << 20;
+constexpr std::size_t kLeastMergeBytes = 1 << 20;
+constexpr std::size_t kBlockBytes = 64 << 10;  // A merge holds a block or a record of each run.
 // Above this, picking the best records again and again costs more than sorting them all.
 constexpr std::size_t kMaxKeptRecords = 100'000;
 constexpr std::size_t kMinRecordsBetweenTrims = 32;
@@ -118,8 +121,9 @@ class Sorter::Impl {
     spill();
     entries_ = std::vector<SortEntry>();
     memory_.release();
-    while (runs_.size() > merge_width()) {
-      Merge merge(take_runs());
+    const std::size_t width = reserve_merge();
+    while (runs_.size() > width) {
+      Merge merge(take_runs(std::min(width, runs_.size() - width + 1)));
       SpillStream& run = runs_.emplace_back(file_);
       while (const std::optional<txn::Entry> entry = merge.next()) {
         write_record(run, entry->key, entry->value);
@@ -127,7 +131,7 @@ class Sorter::Impl {
       }
       run.end_writing();
     }
-    merge_.emplace(take_runs());
+    merge_.emplace(take_runs(width));
   }
 
   std::optional<txn::Entry> next() {
@@ -146,6 +150,7 @@ class Sorter::Impl {
   void pace() {
     if (++steps_ % kRecordsBetweenYields == 0) {
       runtime::yield_point();
+      runtime::heap::make_room();
     }
   }
 
@@ -185,13 +190,21 @@ class Sorter::Impl {
     records_ = Arena();
   }
 
-  std::size_t merge_width() const {
-    return std::clamp<std::size_t>(kMergeBytes / largest_record_, 2, kMaxMergeWidth);
+  // Returns how many runs to merge at once.
+  std::size_t reserve_merge() {
+    const std::size_t each = kBlockBytes + largest_record_;
+    std::size_t width = std::min({runs_.size(), kMergeBytes / each, kMaxMergeWidth});
+    while (!memory_.allows(width * each) && width * each > kLeastMergeBytes) {
+      width /= 2;
+    }
+    width = std::max<std::size_t>(width, 2);
+    runtime::heap::make_room(width * each);
+    return width;
   }
 
-  std::vector<SpillStream> take_runs() {
+  std::vector<SpillStream> take_runs(std::size_t count) {
     std::vector<SpillStream> taken;
-    for (; !runs_.empty() && taken.size() < merge_width(); runs_.pop_front()) {
+    for (; !runs_.empty() && taken.size() < count; runs_.pop_front()) {
       taken.push_back(std::move(runs_.front()));
     }
     return taken;

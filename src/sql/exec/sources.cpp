@@ -1,6 +1,7 @@
 // Rows that come from no tree: VALUES, system tables, COPY's data and set-returning functions.
 #include <utility>
 
+#include "runtime/heap.h"
 #include "sql/exec/operator.h"
 #include "types/array.h"
 
@@ -66,6 +67,7 @@ class VirtualScan final : public Operator, private catalog::RowSink {
 
   Batch produce(std::size_t wanted) override {
     if (!std::exchange(computed_, true)) {
+      runtime::heap::favour();
       const Context& context = *state_.context;
       table_.virtual_rows(
           {table_, *state_.plan->catalog, context.view, context.session, context.facts, bytes_},
@@ -103,6 +105,7 @@ class SetCall {
     const auto* function = call.call->as<bound::Call>();
     if (function != nullptr && function->function->open != nullptr) {
       open_ = function->function->open;
+      is_refusable_ = !function->function->needs_session;
       args_ = make_evaluators(call.call->args, scope);
     } else {
       args_.push_back(make_evaluator(call.call, scope));
@@ -118,6 +121,7 @@ class SetCall {
       values_.push_back(arg->evaluate(row, arena));
     }
     has_single_row_ = open_ == nullptr;
+    const runtime::heap::Refusable refusable(is_refusable_);
     source_ = has_single_row_ ? nullptr : open_({state_.functions_in(arena), values_, type_});
   }
 
@@ -129,6 +133,7 @@ class SetCall {
       write_single_row(columns, first);
       filled = 1;
     }
+    const runtime::heap::Refusable refusable(is_refusable_);
     while (source_ && filled < count) {
       for (std::size_t column = 0; column < width(); ++column) {
         starts_[column] = columns[column] + first + filled;
@@ -164,6 +169,7 @@ class SetCall {
   std::vector<Argument> values_;
   std::vector<Value*> starts_;
   std::unique_ptr<types::RowSource> source_;
+  bool is_refusable_ = false;
   bool has_single_row_ = false;
 };
 

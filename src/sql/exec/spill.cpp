@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "runtime/heap.h"
 #include "runtime/task.h"
 #include "types/ordering.h"
 
@@ -86,6 +87,7 @@ void SpillFile::read(Extent extent, std::string& block) const {
 void SpillStream::flush() {
   blocks_.push_back(file_->append(block_));
   block_.clear();
+  runtime::heap::make_room();
 }
 
 void SpillStream::end_writing() {
@@ -97,6 +99,9 @@ void SpillStream::end_writing() {
 
 bool SpillStream::advance() {
   if (in_.done() && blocks_read_ < blocks_.size()) {
+    if (blocks_[blocks_read_].bytes > block_.capacity()) {
+      runtime::heap::make_room(blocks_[blocks_read_].bytes);
+    }
     file_->read(blocks_[blocks_read_++], block_);
     in_ = ByteReader(block_);
   }

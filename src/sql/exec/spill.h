@@ -66,7 +66,7 @@ class SpillStream {
   }
 
  private:
-  static constexpr std::size_t kBlockBytes = 60 << 10;
+  static constexpr std::size_t kBlockBytes = 56 << 10;  // Just under a size that a string grows to.
 
   void flush();
 

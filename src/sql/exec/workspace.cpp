@@ -1,6 +1,7 @@
 #include "sql/exec/workspace.h"
 
 #include "base/error.h"
+#include "runtime/heap.h"
 
 namespace baton::sql::exec {
 
@@ -19,7 +20,11 @@ bool Reservation::take(std::size_t bytes, bool leave_as_much) {
   return true;
 }
 
-bool Reservation::grow(std::size_t bytes) { return take(bytes, true); }
+// While statements take turns, those that wait hold the workspace. Each turn has room of its own.
+bool Reservation::grow(std::size_t bytes) {
+  constexpr std::size_t kBytesInTurn = 2 << 20;
+  return runtime::heap::is_tight() ? bytes <= kBytesInTurn : take(bytes, true);
+}
 
 void Reservation::require(std::size_t bytes) {
   if (bytes > allowance_ + held_ && !take(bytes, false)) {

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/check.h"
+#include "runtime/heap.h"
 
 namespace baton::sql {
 
@@ -16,7 +17,9 @@ std::vector<ActivityReport> Activities::list() {
   reports.reserve(by_pid_.size());
   for (const auto& [pid, activity] : by_pid_) {
     const std::scoped_lock report_lock(activity->lock_);
-    reports.emplace_back(activity->report_).waits_for_lock = activity->transaction_.is_waiting();
+    ActivityReport& report = reports.emplace_back(activity->report_);
+    report.waits_for_lock = activity->transaction_.is_waiting();
+    report.waits_for = activity->wait_slot_.load(std::memory_order_relaxed);
   }
   return reports;
 }
@@ -82,9 +85,11 @@ Activity::Activity(Activities& all, txn::Transaction& transaction, ActivityRepor
     : all_(all), transaction_(transaction), report_(std::move(first)) {
   const std::scoped_lock lock(all_.mutex_);
   CHECK(all_.by_pid_.emplace(report_.pid, this).second, "two sessions have one pid");
+  runtime::heap::add_connections(1);
 }
 
 Activity::~Activity() {
+  runtime::heap::add_connections(-1);
   const std::scoped_lock lock(all_.mutex_);
   all_.by_pid_.erase(report_.pid);
 }

@@ -13,6 +13,7 @@
 #include "base/spin_lock.h"
 #include "runtime/socket.h"
 #include "runtime/sync.h"
+#include "runtime/wait_event.h"
 #include "sql/session/settings.h"
 #include "txn/transaction.h"
 
@@ -33,6 +34,7 @@ struct ActivityReport {
   std::int64_t state_change = 0;
   std::string_view state = "idle";
   bool waits_for_lock = false;
+  const runtime::WaitEvent* waits_for = nullptr;
   SqlText query;
   SettingsPtr settings;
 };
@@ -90,6 +92,7 @@ class Activity {
   Activities& all_;
   txn::Transaction& transaction_;
   runtime::Task& task_ = runtime::Task::current();
+  runtime::WaitSlot& wait_slot_ = runtime::own_wait_slot();
   SpinLock lock_;
   ActivityReport report_;
 };

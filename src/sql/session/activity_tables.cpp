@@ -97,7 +97,10 @@ void set_progress(RowBuilder& rows, const ActivityReport& session) {
             {"state", session.state},
             {"query", session.query ? shown_text(*session.query, kShownQueryBytes) : ""},
             {"backend_type", "client backend"}});
-  if (!session.is_active()) {
+  if (session.waits_for != nullptr) {
+    rows.set(
+        {{"wait_event_type", session.waits_for->type}, {"wait_event", session.waits_for->name}});
+  } else if (!session.is_active()) {
     rows.set({{"wait_event_type", "Client"}, {"wait_event", "ClientRead"}});
   }
 }

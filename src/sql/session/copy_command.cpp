@@ -1,6 +1,7 @@
 // COPY: joins the client's data to an insert, or a query's rows to the client.
 #include <absl/cleanup/cleanup.h>
 
+#include "runtime/heap.h"
 #include "sql/copy/dumper.h"
 #include "sql/copy/loader.h"
 #include "sql/copy/target.h"
@@ -77,6 +78,7 @@ std::uint64_t copy_to(Environment& env, const SqlText& text, const ast::Copy& st
 
   std::uint64_t rows = 0;
   while (const exec::Batch batch = run.next(exec::kBatchRows)) {
+    const runtime::heap::Refusable refusable;
     for (std::size_t row = 0; row < batch.rows; ++row) {
       dumper.add_row(batch, row);
       if (dumper.pending_bytes() >= kSendBytes) {

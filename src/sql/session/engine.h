@@ -46,7 +46,6 @@ class Engine {
   const std::int64_t started;  // A timestamptz.
   catalog::Manager catalogs;
   exec::Workspace workspace;
-  QueryMemory query_memory{workspace};
   plan::Statistics statistics;
   Activities activities;
 

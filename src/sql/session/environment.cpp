@@ -69,7 +69,7 @@ Environment::Environment(Engine& shared, Client& own_client, const Login& login)
                 .role = identity.session_role(),
                 .client = login.client,
                 .session_start = types::current_timestamp()}),
-      functions{.host = this, .budget = &engine.query_memory},
+      functions{.host = this},
       settings(login_settings(engine, identity, login), [this] { apply_settings(); }),
       portals(*this),
       block(*this),

@@ -3,12 +3,14 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
+#include "runtime/heap.h"
 #include "sql/session/environment.h"
 
 namespace baton::sql {
 namespace {
 
 constexpr std::size_t kMaxNamedPortals = 10'000;
+constexpr std::size_t kFewPortals = 16;
 
 }  // namespace
 
@@ -106,6 +108,9 @@ const PortalPtr& Portals::open(std::string_view name, const PreparedPtr& stateme
   if (!name.empty()) {
     if (find_open(name) != nullptr) {
       throw SqlError(sqlstate::kDuplicateCursor, "cursor \"{}\" already exists", name);
+    }
+    if (named_.size() >= kFewPortals) {
+      runtime::heap::require_ease();
     }
     if (named_.size() == kMaxNamedPortals) {
       throw SqlError(sqlstate::kProgramLimitExceeded, "cannot have more than {} cursors",

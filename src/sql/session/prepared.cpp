@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/heap.h"
 #include "sql/bind/bind.h"
 #include "sql/session/environment.h"
 
@@ -9,6 +10,7 @@ namespace baton::sql {
 namespace {
 
 constexpr std::size_t kMaxNamedStatements = 100'000;
+constexpr std::size_t kFewNamedStatements = 512;  // More than drivers keep by default.
 constexpr std::int64_t kSizeCheckMicroseconds = 1'000'000;
 
 ast::QueryPtr inner_query(const ast::Statement& statement) {
@@ -45,7 +47,7 @@ absl::string_view key_of(std::string_view name) { return {name.data(), name.size
 }  // namespace
 
 Prepared::Prepared(SqlText text, std::optional<ast::Statement> statement, DeclaredTypes declared,
-                   std::shared_ptr<MemoryBudget::Share> memory)
+                   std::shared_ptr<exec::Reservation> memory)
     : memory_(std::move(memory)),
       text_(std::move(text)),
       statement_(std::move(statement)),
@@ -115,8 +117,10 @@ PlannedQueryPtr Prepared::make_planned(Environment& env, const txn::View& view,
   const catalog::CatalogPtr catalog = env.catalogs.catalog(view);
   const BindContext context = env.bind_context(catalog);
   const ast::QueryPtr& query = *statement_->as<ast::QueryPtr>();
-  bound::Statement bound =
-      declared_ ? bind_query(*query, context, types) : bind_query(*query, context);
+  bound::Statement bound = [&] {
+    const runtime::heap::Refusable refusable;
+    return declared_ ? bind_query(*query, context, types) : bind_query(*query, context);
+  }();
   ColumnsPtr columns = bound.returns_rows ? std::make_shared<Columns>(bound.output) : nullptr;
   return std::make_shared<PlannedQuery>(PlannedQuery{
       .plan = plan::make_plan(std::move(bound), catalog, view, &env.engine.statistics),
@@ -141,6 +145,9 @@ void require_same_columns(const ColumnsPtr& told, const ColumnsPtr& actual) {
 }
 
 void PreparedStatements::add(std::string_view name, PreparedPtr statement) {
+  if (!name.empty() && named_.size() >= kFewNamedStatements) {
+    runtime::heap::require_ease();
+  }
   if (name.empty()) {
     unnamed_ = std::move(statement);
   } else if (named_.size() == kMaxNamedStatements) {

@@ -27,7 +27,7 @@ class Prepared {
  public:
   // With no statement it stands for an empty query. `memory` pays for a long one.
   Prepared(SqlText text, std::optional<ast::Statement> statement, DeclaredTypes declared,
-           std::shared_ptr<MemoryBudget::Share> memory = nullptr);
+           std::shared_ptr<exec::Reservation> memory = nullptr);
   static PreparedPtr of_query(SqlText text, ast::QueryPtr query, DeclaredTypes declared = {});
 
   const SqlText& text() const { return text_; }
@@ -58,7 +58,7 @@ class Prepared {
 
   PlannedQueryPtr planned_;
   std::uint64_t path_version_ = 0;
-  std::shared_ptr<MemoryBudget::Share> memory_;
+  std::shared_ptr<exec::Reservation> memory_;
   SqlText text_;
   PreparedPtr inner_;
   bool shares_plans_ = false;

@@ -1,5 +1,6 @@
 #include "sql/session/query_memory.h"
 
+#include "runtime/heap.h"
 #include "runtime/task.h"
 #include "sql/parse/parse.h"
 
@@ -10,28 +11,17 @@ namespace {
 constexpr std::size_t kLongestShortText = 16 << 10;
 // Long lists and conditions were measured at 180 to 360, with their plans.
 constexpr std::size_t kBytesPerToken = 400;
-
-class WorkspaceShare final : public MemoryBudget::Share {
- public:
-  explicit WorkspaceShare(exec::Workspace& workspace) : reservation_(workspace) {}
-
-  void require(std::size_t bytes) override { reservation_.require(bytes); }
-
- private:
-  exec::Reservation reservation_;
-};
+// The scanner and the grammar copy a long literal this often.
+constexpr std::size_t kCopiesOfText = 5;
 
 }  // namespace
 
-std::unique_ptr<MemoryBudget::Share> QueryMemory::new_share() {
-  return std::make_unique<WorkspaceShare>(workspace_);
-}
-
-ParsedText parse_within(MemoryBudget& budget, std::string_view text) {
+ParsedText parse_within(exec::Workspace& workspace, std::string_view text) {
   if (text.size() <= kLongestShortText) {
     return {parse(text)};
   }
-  ParsedText parsed{.memory = budget.new_share()};
+  const runtime::heap::Unmeasured copies(kCopiesOfText * text.size());
+  ParsedText parsed{.memory = std::make_shared<exec::Reservation>(workspace)};
   runtime::run_blocking([&] {
     parsed.statements = parse(text, [&](std::size_t tokens) {
       parsed.memory->require(text.size() + tokens * kBytesPerToken);

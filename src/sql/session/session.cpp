@@ -5,12 +5,15 @@
 #include <algorithm>
 #include <limits>
 
+#include "runtime/heap.h"
 #include "sql/parse/replication_command.h"
 #include "sql/session/replication.h"
 #include "sql/session/slow_log.h"
 
 namespace baton::sql {
 namespace {
+
+constexpr std::size_t kLongestIdleText = 4 << 10;  // More than pg_stat_activity shows.
 
 SqlError idle_timed_out() {
   return SqlError(sqlstate::kIdleSessionTimeout,
@@ -49,6 +52,11 @@ bool is_usual_key(types::TypeId type) {
          type == kUuid;
 }
 
+SqlText keep_text(std::string_view text) {
+  const runtime::heap::Refusable refusable;
+  return std::make_shared<const std::string>(text);
+}
+
 types::Value read_parameter(const Parameter& parameter, types::Type type, types::Context& context) {
   if (!parameter.bytes) {
     return types::Value::null();
@@ -59,6 +67,7 @@ types::Value read_parameter(const Parameter& parameter, types::Type type, types:
   }
   const types::Reader read =
       parameter.format == Format::kText ? codec.read_text : codec.read_binary;
+  const runtime::heap::Refusable refusable;
   return read(*parameter.bytes, type, context).copy_to(*context.arena);
 }
 
@@ -108,13 +117,13 @@ void Session::refuse_if_failed(const Prepared& statement) const {
 
 void Session::run(std::string_view text) {
   types::check_utf8(text);
-  const auto shared_text = std::make_shared<const std::string>(text);
+  const auto shared_text = keep_text(text);
   begin_step(shared_text);
   env_.statements.remove("");
   if (env_.takes_replication_commands && run_if_replication_command(text)) {
     return;
   }
-  auto [statements, memory] = parse_within(env_.engine.query_memory, *shared_text);
+  auto [statements, memory] = parse_within(env_.engine.workspace, *shared_text);
   if (statements.empty()) {
     sync();
     env_.client.complete_empty();
@@ -183,8 +192,8 @@ PreparedPtr Session::read_statement(std::string_view text, std::span<const types
     return Prepared::of_query(text_, known->query, std::move(declared));
   }
   types::check_utf8(text);
-  begin_step(std::make_shared<const std::string>(text));
-  auto [statements, memory] = parse_within(env_.engine.query_memory, *text_);
+  begin_step(keep_text(text));
+  auto [statements, memory] = parse_within(env_.engine.workspace, *text_);
   if (statements.size() > 1) {
     throw SqlError(sqlstate::kSyntaxError,
                    "cannot insert multiple commands into a prepared statement");
@@ -378,6 +387,13 @@ void Session::begin_idle() {
     idle_in_transaction_timeout_.start(settings.idle_in_transaction_timeout);
   }
   env_.portals.trim();
+  if (text_ && text_->size() > kLongestIdleText) [[unlikely]] {
+    text_ = keep_text(std::string_view(*text_).substr(0, kLongestIdleText));
+    env_.activity.update([&](ActivityReport& report) { report.query = text_; });
+  }
+  const bool keeps_nothing = now == TransactionStatus::kIdle && env_.portals.named().empty();
+  runtime::heap::settle(keeps_nothing ? runtime::heap::Keeps::kNothing
+                                      : runtime::heap::Keeps::kItsMemory);
   env_.activity.update([&](ActivityReport& report) {
     report.state = now == TransactionStatus::kIdle      ? "idle"
                    : now == TransactionStatus::kInBlock ? "idle in transaction"

@@ -76,8 +76,9 @@ void add_concatenation(Registry& registry) {
     const std::size_t size = text.size() * std::max<Int>(count, 0);
     check_value_size(size);
     std::string repeated;
-    while (repeated.size() < size) {
-      repeated += text;
+    repeated.reserve(size);
+    for (repeated.append(text, 0, size); repeated.size() < size;) {
+      repeated.append(repeated, 0, size - repeated.size());
     }
     return repeated;
   });

@@ -1,0 +1,111 @@
+// Replaces the program's operator new and delete, to measure the heap (runtime/heap.h).
+#include <malloc.h>
+#include <sys/mman.h>
+#include <unistd.h>
+#ifdef BATON_MIMALLOC
+#include <mimalloc.h>
+#endif
+
+#include <cstdint>
+#include <cstdlib>
+#include <new>
+
+#include "runtime/heap.h"
+
+namespace {
+
+namespace heap = baton::runtime::heap;
+
+#ifdef BATON_MIMALLOC
+// Or its wholly free segments of 32 MB stay resident until it next wants one.
+[[gnu::constructor]] void return_free_segments() {
+  mi_option_set(mi_option_segment_decommit_delay, 0);
+}
+
+// Returning every free page at once would slow ordinary work down.
+void follow_tightness() {
+  static const long usual_delay = mi_option_get(mi_option_decommit_delay);
+  const long delay = heap::is_tight() ? 0 : usual_delay;
+  if (mi_option_get(mi_option_decommit_delay) != delay) {
+    mi_option_set(mi_option_decommit_delay, delay);
+  }
+}
+#else
+void follow_tightness() {}
+#endif
+
+// The allocator keeps what a thread frees for that thread, even if it never needs as much again.
+// Beyond a share for each thread, the pages of a big block go back to the kernel instead.
+constexpr std::size_t kBigBytes = 32 << 10;
+thread_local constinit std::size_t kept_bytes = 0;
+
+[[gnu::noinline]] void keep_or_return(void* block, std::size_t bytes) {
+  follow_tightness();
+  if (kept_bytes + bytes <= heap::most_kept_by_a_thread()) {
+    kept_bytes += bytes;
+    return;
+  }
+  static const std::size_t page = getpagesize();
+  const std::size_t skipped = -reinterpret_cast<std::uintptr_t>(block) % page;
+  if (bytes > skipped) {
+    madvise(static_cast<char*>(block) + skipped, (bytes - skipped) / page * page, MADV_DONTNEED);
+  }
+}
+
+void* try_allocate(std::size_t bytes, std::align_val_t alignment) noexcept {
+  const auto unit = static_cast<std::size_t>(alignment);
+  void* block = unit == 0 ? std::malloc(bytes) : memalign(unit, bytes);
+  bytes = malloc_usable_size(block);
+  heap::count(static_cast<std::int64_t>(bytes));
+  if (bytes >= kBigBytes) [[unlikely]] {
+    kept_bytes -= bytes <= kept_bytes ? bytes : 0;
+  }
+  return block;
+}
+
+void* allocate(std::size_t bytes, std::align_val_t alignment) {
+  if (bytes >= heap::kLargeBytes) [[unlikely]] {
+    heap::before_large_allocation(bytes);
+  }
+  void* block = try_allocate(bytes, alignment);
+  if (block == nullptr) [[unlikely]] {
+    throw std::bad_alloc();
+  }
+  return block;
+}
+
+void release(void* block) noexcept {
+  const std::size_t bytes = malloc_usable_size(block);
+  heap::count(-static_cast<std::int64_t>(bytes));
+  if (bytes >= kBigBytes) [[unlikely]] {
+    keep_or_return(block, bytes);
+  }
+  std::free(block);
+}
+
+}  // namespace
+
+// The allocator's own library defines every form, so every form must be replaced.
+#define REPLACE(new_form, delete_form)                                                            \
+  void* operator new_form(std::size_t bytes) { return allocate(bytes, {}); }                      \
+  void* operator new_form(std::size_t bytes, std::align_val_t to) { return allocate(bytes, to); } \
+  void* operator new_form(std::size_t bytes, const std::nothrow_t&) noexcept {                    \
+    return try_allocate(bytes, {});                                                               \
+  }                                                                                               \
+  void* operator new_form(std::size_t bytes, std::align_val_t to,                                 \
+                          const std::nothrow_t&) noexcept {                                       \
+    return try_allocate(bytes, to);                                                               \
+  }                                                                                               \
+  void operator delete_form(void* block) noexcept { release(block); }                             \
+  void operator delete_form(void* block, std::size_t) noexcept { release(block); }                \
+  void operator delete_form(void* block, std::align_val_t) noexcept { release(block); }           \
+  void operator delete_form(void* block, std::size_t, std::align_val_t) noexcept {                \
+    release(block);                                                                               \
+  }                                                                                               \
+  void operator delete_form(void* block, const std::nothrow_t&) noexcept { release(block); }      \
+  void operator delete_form(void* block, std::align_val_t, const std::nothrow_t&) noexcept {      \
+    release(block);                                                                               \
+  }
+
+REPLACE(new, delete)
+REPLACE(new[], delete[])

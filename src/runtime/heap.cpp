@@ -1,0 +1,362 @@
+// Well below the limit, tasks take what they like. Near it they take turns, oldest first, and
+// only as many run as leave each other room to grow. journal/memory-limit.md has the reasons.
+#include "runtime/heap.h"
+
+#include <algorithm>
+#include <boost/intrusive/list.hpp>
+#include <limits>
+#include <mutex>
+
+#include "runtime/task.h"
+#include "runtime/wait_event.h"
+
+namespace baton::runtime::heap {
+
+struct Claim : boost::intrusive::list_base_hook<> {
+  enum class Answer { kNone, kGranted, kRefused };
+
+  bool is_waiting() const { return answer == Answer::kNone; }
+
+  Task& task = Task::current();
+  const WaitSlot& wait_slot = own_wait_slot();
+  std::int64_t held = 0;  // When it last asked.
+  std::int64_t wanted = 0;
+  bool is_favoured = false;
+  bool has_turn = false;
+  Deadline asked;
+  Answer answer = Answer::kGranted;
+};
+
+namespace {
+
+using namespace std::chrono_literals;
+using detail::tally;
+
+constexpr WaitEvent kQueryMemory{"IPC", "QueryMemory"};
+
+constexpr std::int64_t kConnectionBytes = 16 << 10;
+// A task that holds no more is never held up.
+constexpr std::int64_t kAllowanceBytes = 32 << 10;
+// A task is expected to grow by twice what it has, and by this much at least.
+constexpr std::int64_t kLeastGrowthBytes = 3 << 20;
+// Beyond the limit, for one task to finish when waiters hold the rest, and again for the favoured.
+constexpr std::int64_t kReserveBytes = 8 << 20;
+
+// A task loses its turn once it has not asked for this long: sooner if it waits for somebody else.
+constexpr Duration kTurn = 2s;
+constexpr Duration kTurnWhileWaiting = 100ms;
+// Memory is freed without notice, so the first waiter looks this often.
+constexpr Duration kLookInterval = 2ms;
+// How long a request waits that does not fit, while nobody is running and while somebody is.
+constexpr Duration kPatienceWhenStuck = 3s;
+constexpr Duration kPatience = 20s;
+
+alignas(kCacheLineBytes) std::atomic<std::int64_t> used = 0;
+std::atomic<std::int64_t> limit = std::numeric_limits<std::int64_t>::max() / 2;
+std::atomic<std::int64_t> budget = limit.load();  // The part of the limit that is for queries.
+std::atomic<std::size_t> most_kept = SIZE_MAX / 2;
+
+std::int64_t room() {
+  return limit.load(std::memory_order_relaxed) - used.load(std::memory_order_relaxed);
+}
+// What is left before tasks must take turns.
+std::int64_t spare_room() {
+  constexpr std::int64_t kAmpleBytes = 128 << 20;
+  const std::int64_t all = budget.load(std::memory_order_relaxed);
+  return room() - std::clamp(kAmpleBytes, all / 4, all / 2);
+}
+
+void add_used(std::int64_t bytes) {
+  used.fetch_add(bytes, std::memory_order_relaxed);
+  if (const bool tight = spare_room() < 0; tight != is_tight()) {
+    detail::tight.store(tight, std::memory_order_relaxed);
+  }
+}
+
+std::int64_t held_by(const Account& account) { return account.held + tally.net; }
+
+SqlError out_of_memory(std::int64_t held, std::int64_t wanted) {
+  return SqlError(sqlstate::kOutOfMemory, "out of memory")
+      .with_detail(fmt::format("The statement needs at least {} bytes. All statements on this node "
+                               "share {}, of which {} are free.",
+                               std::max<std::int64_t>(held, 0) + wanted, budget.load(),
+                               std::max<std::int64_t>(room(), 0)))
+      .with_hint("Give the node more memory, or run fewer large statements at once.");
+}
+
+class Queue {
+ public:
+  // Returns whether the bytes were granted, and then they count as used.
+  bool ask(Claim& claim, std::int64_t held, std::int64_t wanted, bool is_favoured) {
+    const Deadline now = Clock::now();
+    std::unique_lock lock(lock_);
+    if (!claim.is_linked()) {
+      claims_.push_back(claim);
+    }
+    claim.held = std::max<std::int64_t>(held, 0);
+    claim.wanted = wanted;
+    claim.is_favoured = is_favoured;
+    claim.asked = now;
+    if (claim.has_turn && wanted <= room() + (&claim == leader_ ? kReserveBytes : 0)) {
+      add_used(wanted);
+      return true;
+    }
+    claim.answer = Claim::Answer::kNone;
+    ++waiting_;
+    const Load load = answer_those_who_can_be(now);
+    if (claim.is_waiting() && !is_worth_waiting(claim, load)) {
+      answer(claim, Claim::Answer::kRefused);
+    }
+    if (claim.is_waiting()) {
+      wait(claim, lock);
+    }
+    return claim.answer == Claim::Answer::kGranted;
+  }
+
+  void end_turn(Claim& claim, Keeps keeps) {
+    const std::scoped_lock lock(lock_);
+    claim.has_turn = false;
+    leader_ = leader_ == &claim ? nullptr : leader_;
+    if (keeps == Keeps::kNothing && claim.is_linked()) {
+      claims_.erase(claims_.iterator_to(claim));
+    }
+  }
+
+  Usage usage() {
+    const std::scoped_lock lock(lock_);
+    return {used.load(), limit.load(), waiting_, refusals_};
+  }
+
+  bool is_short() {
+    const std::scoped_lock lock(lock_);
+    return waiting_ != 0 || Clock::now() < last_refusal_ + kPatienceWhenStuck;
+  }
+
+ private:
+  struct Load {
+    std::int64_t held = 0;
+    std::int64_t held_by_favoured = 0;
+    std::int64_t held_by_waiters = 0;
+    std::int64_t growth = 0;  // Expected of those who have a turn.
+    bool somebody_runs = false;
+  };
+
+  static std::int64_t growth_of(const Claim& claim) {
+    return std::clamp(2 * (claim.held + claim.wanted), kLeastGrowthBytes,
+                      std::max(budget.load() / 2, kLeastGrowthBytes));
+  }
+
+  // Waiters hold memory too, and must leave enough for some of them to finish.
+  static bool is_worth_waiting(const Claim& claim, const Load& load) {
+    const std::int64_t all = budget.load();
+    const bool is_crowded =
+        room() < -all / 8 || (room() < all / 8 && load.held_by_waiters > all / 4);
+    return claim.held + claim.wanted <= all &&
+           (claim.has_turn || claim.held <= kAllowanceBytes || !is_crowded);
+  }
+
+  static bool may_go(const Claim& claim, const Load& load) {
+    if (claim.is_favoured && claim.wanted + load.held_by_favoured <= kReserveBytes) {
+      return true;
+    }
+    return claim.wanted + (claim.has_turn ? 0 : load.growth + growth_of(claim)) <= room();
+  }
+
+  // Small queries still run if the heap is full of something else, such as locks.
+  static bool may_lead(const Claim& claim, const Load& load) {
+    return claim.wanted <= room() + kReserveBytes || claim.wanted + load.held <= kReserveBytes;
+  }
+
+  Load measure(Deadline now) {
+    Load load;
+    for (Claim& claim : claims_) {
+      const WaitEvent* event = claim.wait_slot.load(std::memory_order_relaxed);
+      const bool is_busy = event == nullptr || event == &kQueryMemory || event->type == "IO";
+      claim.has_turn &=
+          claim.is_waiting() || now < claim.asked + (is_busy ? kTurn : kTurnWhileWaiting);
+      const std::int64_t held = claim.held + (claim.is_waiting() ? 0 : claim.wanted);
+      load.held += held;
+      load.held_by_favoured += claim.is_favoured ? held : 0;
+      load.held_by_waiters += claim.is_waiting() ? held : 0;
+      load.growth += claim.has_turn ? growth_of(claim) : 0;
+      load.somebody_runs |= claim.has_turn && !claim.is_waiting();
+    }
+    leader_ = leader_ != nullptr && leader_->has_turn ? leader_ : nullptr;
+    return load;
+  }
+
+  // Refuses only the youngest, since what that frees may be enough for the rest.
+  Load answer_those_who_can_be(Deadline now) {
+    Load load = measure(now);
+    for (Claim& claim : claims_) {
+      if (!claim.is_waiting()) {
+        continue;
+      }
+      // One that has not begun would only add to the crowd, while others can finish.
+      const bool leads = (leader_ == nullptr || leader_ == &claim) && may_lead(claim, load) &&
+                         (claim.has_turn || load.growth == 0);
+      if (leads || may_go(claim, load)) {
+        leader_ = leads ? &claim : leader_;
+        load.growth += std::exchange(claim.has_turn, true) ? 0 : growth_of(claim);
+        load.held += claim.wanted;
+        load.held_by_favoured += claim.is_favoured ? claim.wanted : 0;
+        load.somebody_runs = true;
+        claim.asked = now;
+        add_used(claim.wanted);
+        answer(claim, Claim::Answer::kGranted);
+      }
+    }
+    const Deadline too_early = now - (load.somebody_runs ? kPatience : kPatienceWhenStuck);
+    const auto hopeless = std::find_if(claims_.rbegin(), claims_.rend(), [&](const Claim& claim) {
+      return claim.is_waiting() && claim.wanted > room() && claim.asked < too_early;
+    });
+    if (hopeless != claims_.rend()) {
+      answer(*hopeless, Claim::Answer::kRefused);
+    }
+    return load;
+  }
+
+  void answer(Claim& claim, Claim::Answer given) {
+    claim.answer = given;
+    --waiting_;
+    if (given == Claim::Answer::kRefused) {
+      claim.has_turn = false;
+      claim.wanted = 0;
+      ++refusals_;
+      last_refusal_ = Clock::now();
+    }
+    claim.task.unpark();
+  }
+
+  void wait(Claim& claim, std::unique_lock<SpinLock>& lock) {
+    const Waiting waiting(kQueryMemory);
+    try {
+      while (claim.is_waiting()) {
+        lookout_ = lookout_ != nullptr ? lookout_ : &claim;
+        const bool looks = lookout_ == &claim;
+        lock.unlock();
+        claim.task.check_interrupt();
+        claim.task.park_until(looks ? after(kLookInterval) : kNever);
+        lock.lock();
+        if (looks) {
+          answer_those_who_can_be(Clock::now());
+        }
+      }
+    } catch (...) {
+      lock.lock();
+      waiting_ -= claim.is_waiting() ? 1 : 0;
+      add_used(claim.answer == Claim::Answer::kGranted ? -claim.wanted : 0);
+      claim.answer = Claim::Answer::kRefused;
+      claim.has_turn = false;
+      claim.wanted = 0;
+      relieve(claim);
+      throw;
+    }
+    relieve(claim);
+  }
+
+  void relieve(const Claim& claim) {
+    if (lookout_ == &claim) {
+      const auto next = std::find_if(claims_.rbegin(), claims_.rend(),
+                                     [](const Claim& each) { return each.is_waiting(); });
+      lookout_ = next != claims_.rend() ? &*next : nullptr;
+      if (lookout_ != nullptr) {
+        lookout_->task.unpark();
+      }
+    }
+  }
+
+  SpinLock lock_;                         // Guards the rest, and every listed claim.
+  boost::intrusive::list<Claim> claims_;  // Oldest first.
+  Claim* leader_ = nullptr;               // May use the reserve.
+  Claim* lookout_ = nullptr;
+  std::size_t waiting_ = 0;
+  std::uint64_t refusals_ = 0;
+  Deadline last_refusal_;
+};
+
+Queue queue;
+
+}  // namespace
+
+Account::Account() = default;
+
+Account::~Account() {
+  if (claim) {
+    queue.end_turn(*claim, Keeps::kNothing);
+  }
+}
+
+void detail::tell() { add_used(tally.net - std::exchange(tally.told, tally.net)); }
+
+void before_large_allocation(std::size_t bytes) {
+  if (tally.account != nullptr && tally.account->is_refusable) {
+    make_room(bytes);
+  }
+}
+
+std::size_t most_kept_by_a_thread() { return most_kept.load(std::memory_order_relaxed); }
+
+void set_limit(std::size_t bytes, unsigned workers) {
+  constexpr std::size_t kSegmentBytes = 32 << 20;  // The allocator itself keeps no more.
+  const std::size_t share = bytes / 5 / workers;
+  most_kept = share < kSegmentBytes ? share : SIZE_MAX / 2;
+  budget = static_cast<std::int64_t>(bytes);
+  limit = used + budget;
+}
+
+void add_connections(int count) { limit += count * kConnectionBytes; }
+
+Usage usage() { return queue.usage(); }
+
+void make_room(std::size_t bytes) {
+  Account* const account = tally.account;
+  const auto wanted = static_cast<std::int64_t>(std::min<std::size_t>(bytes, 1ULL << 48));
+  if (account == nullptr || held_by(*account) + wanted <= kAllowanceBytes ||
+      (bytes < kLargeBytes && wanted <= spare_room())) {
+    return;
+  }
+  if (!account->claim) {
+    account->claim = std::make_unique<Claim>();
+  }
+  detail::tell();
+  if (!queue.ask(*account->claim, held_by(*account), wanted, account->is_favoured)) {
+    throw out_of_memory(held_by(*account), wanted);
+  }
+  tally.told += wanted;  // The allocation that follows has been counted already.
+}
+
+void require_ease() {
+  if (is_tight()) {
+    throw out_of_memory(0, kAllowanceBytes);
+  }
+}
+
+void favour() {
+  if (tally.account != nullptr) {
+    tally.account->is_favoured = true;
+  }
+}
+
+bool is_in_the_way() {
+  return tally.account != nullptr && held_by(*tally.account) > kLeastGrowthBytes &&
+         queue.is_short();
+}
+
+void settle(Keeps keeps) {
+  Account* const account = tally.account;
+  if (account == nullptr) {
+    return;
+  }
+  account->is_favoured = false;
+  if (account->claim) [[unlikely]] {
+    queue.end_turn(*account->claim, keeps);
+    detail::tell();
+  }
+  if (keeps == Keeps::kNothing) {
+    account->claim.reset();
+    account->held = -tally.net;
+  }
+}
+
+}  // namespace baton::runtime::heap
