@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 
 #include "pages/storage.h"
@@ -41,6 +42,7 @@ struct Core {
   Participants participants{locks};
   ReadLease read_lease;
   Orphans* orphans = nullptr;  // Set before the first write.
+  std::atomic<bool> chores_paused = false;
   LoggedShapes logged_shapes{log};
   Slots slots;
 

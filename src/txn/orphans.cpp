@@ -28,7 +28,7 @@ void Orphans::adopt(Participant& writer, VersionSpan span) {
   runtime::WakeBatch wakes;
   const std::scoped_lock lock(mutex_);
   Orphan& orphan = adopted_.emplace_back();
-  orphan.participant.owner = "rollback that waits for a page";
+  orphan.participant.owner = "rollback in the background";
   orphan.participant.id = writer.id;
   orphan.participant.first_version_page = orphan.first = span.first;
   orphan.end = span.last + 1;

@@ -1,6 +1,6 @@
 // The transactions that a new primary finds unfinished in the log. Their stamps go on locking their
 // rows, so the node opens at once and rolls them back in the background. A session's rollback that
-// cannot get at a page ends up here too.
+// cannot get at a page, or is paused, ends up here too.
 #pragma once
 
 #include <list>

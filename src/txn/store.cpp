@@ -24,7 +24,7 @@ namespace {
 using namespace std::chrono_literals;
 using runtime::Interruptible;
 
-constexpr Duration kCleanupInterval = 100ms;
+constexpr Duration kIdleInterval = 100ms;
 constexpr Duration kRetryInterval = 1s;
 
 // `work` returns how long to pause before it runs again. It is retried if a page is not to be had.
@@ -125,20 +125,23 @@ void Store::promote() {
   }
   replay_->position().advance(UINT64_MAX);  // Its waiters now wait for the saved position.
   rollback_thread_ = std::jthread([this](const std::stop_token& stop) {
-    repeat_until_stopped("rollback", stop,
-                         [&] { return orphans_->step() ? Duration::zero() : kRetryInterval; });
+    repeat_until_stopped("rollback", stop, [&] {
+      return !core_->chores_paused && orphans_->step() ? Duration::zero() : kIdleInterval;
+    });
   });
   if (core_->options.background_cleanup) {
     cleanup_thread_ = std::jthread([this](const std::stop_token& stop) {
       repeat_until_stopped("cleanup", stop, [&] {
         const std::scoped_lock lock(cleanup_mutex_);
-        return cleanup_->step() ? Duration::zero() : kCleanupInterval;
+        return !core_->chores_paused && cleanup_->step() ? Duration::zero() : kIdleInterval;
       });
     });
   }
 }
 
 bool Store::is_primary() const { return core_->order.leading(); }
+
+void Store::pause_chores(bool paused) { core_->chores_paused = paused && is_primary(); }
 
 pages::Checkpoint Store::capture_checkpoint() {
   core_->slots.enforce_limit();

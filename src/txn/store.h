@@ -64,6 +64,10 @@ class Store {
   // unfinished transactions in the background.
   void promote();
   bool is_primary() const;
+  // For a primary that serves nobody, since what it changes now may never be saved. Cleanup stops,
+  // and so does any large rollback, whose session can then end at once. That transaction keeps its
+  // rows until the pause ends, or until the next primary finds it unfinished.
+  void pause_chores(bool paused);
 
   // The position that a new snapshot reads at. The wait is interruptible.
   Lsn published();

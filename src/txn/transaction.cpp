@@ -261,11 +261,11 @@ Savepoint Transaction::savepoint() {
           changes_.size(), bulk_locks_.size(), advisory_.count_for_transaction()};
 }
 
-// Returns false if a page is not to be had, now or in an earlier call.
+// Returns false if a page is not to be had or chores are paused, now or in an earlier call.
 bool Transaction::undo_after(const UndoList::Mark& kept) {
   try {
     if (!failed_undo_) {
-      undo_.undo_after(core_.forest, id(), kept);
+      undo_.undo_after(core_.forest, id(), kept, core_.chores_paused);
     }
   } catch (const SqlError& error) {
     failed_undo_ = std::make_unique<SqlError>(

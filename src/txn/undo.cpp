@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/error.h"
 #include "base/schedule_point.h"
 #include "runtime/task.h"
 #include "tree/delta.h"
@@ -91,11 +92,17 @@ void UndoList::add(Shelf shelf, tree::VersionAddress address) {
   last_[raw(shelf)] = address;
 }
 
-void UndoList::undo_after(tree::Forest& forest, TxnId writer, const Mark& kept) {
+void UndoList::undo_after(tree::Forest& forest, TxnId writer, const Mark& kept,
+                          const std::atomic<bool>& paused) {
+  constexpr int kPagesDespitePause = 2;
+  int undone = 0;
   for (const Shelf shelf : {Shelf::kRecent, Shelf::kLasting}) {
     std::vector<tree::VersionPageNumber>& pages = pages_[raw(shelf)];
     const tree::VersionAddress last_kept = kept[raw(shelf)];
     for (; last_[raw(shelf)] > last_kept && !pages.empty(); pages.pop_back()) {
+      if (++undone > kPagesDespitePause && paused) {
+        throw SqlError(sqlstate::kAdminShutdown, "this node has stopped serving");
+      }
       undo_each(forest, writer, pages.back(), last_kept, undo_change);
       if (last_kept != tree::VersionAddress{} && pages.back() == tree::page_number_of(last_kept)) {
         break;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <vector>
 
 #include "tree/forest.h"
@@ -18,7 +19,9 @@ class UndoList {
 
   void add(Shelf shelf, tree::VersionAddress address);
   const Mark& mark() const { return last_; }
-  void undo_after(tree::Forest& forest, TxnId writer, const Mark& kept);
+  // Throws SqlError if a page is not to be had, or if there is much to undo and `paused` is set.
+  void undo_after(tree::Forest& forest, TxnId writer, const Mark& kept,
+                  const std::atomic<bool>& paused);
   void clear();
 
  private:

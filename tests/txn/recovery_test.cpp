@@ -70,6 +70,26 @@ TEST_F(RecoveryTest, ChangesFromBeforeTheCheckpointAndAHalfDoneRollbackAreUndone
   EXPECT_TRUE(client.rows() == before);
 }
 
+TEST_F(RecoveryTest, APausedPrimaryLeavesALargeRollbackToItselfLaterOrToTheNextPrimary) {
+  fill(0, 3001);
+  const Rows before = Client(primary(), tree_).rows();
+  Client unfinished(primary(), tree_);
+  scribble(unfinished);
+  primary().pause_chores(true);
+  unfinished.rollback();
+  EXPECT_EQ(Client(primary(), tree_).lock_row(key_of(0), LockMode::kUpdate, WaitPolicy::kNoWait),
+            Outcome::kBusy);
+  save();
+  catch_up();
+  promote_replica();
+  primary().pause_chores(false);
+  for (Store* store : {&primary(), &replica()}) {
+    Client client(*store, tree_);
+    EXPECT_EQ(client.lock_row(key_of(0), LockMode::kUpdate), Outcome::kDone);
+    EXPECT_TRUE(client.rows() == before);
+  }
+}
+
 // The first change is a base, on a page that is newer than the second change's.
 TEST_F(RecoveryTest, ChangesToOneRowOnBothShelvesAreUndone) {
   options_.old_snapshot_transactions = 0;
