@@ -76,7 +76,7 @@ class Space:
 
     def usage(self) -> list[Usage]:
         """Of each node, in the order of their names."""
-        return [Usage(node["retained_bytes"],
+        return [Usage(node["retained_bytes"] + node["cleanup_bytes"],
                       self.cluster.ask(Node(node["host"], node["port"]), STORED_BYTES),
                       bytes_on_disk(self.up.folder / node["name"] / "pages"),
                       bytes_on_disk(self.up.folder / node["name"] / "log"))

@@ -1,5 +1,7 @@
 #include "cluster/status.h"
 
+#include <algorithm>
+
 #include "txn/core.h"
 
 namespace baton::cluster {
@@ -16,7 +18,9 @@ void describe_store(txn::Store& store, NodeStatus& status) {
 }
 
 void describe_horizon(txn::Store& store, NodeStatus& status, txn::Store::Count count) {
-  status.retained_bytes = store.retained_bytes(count);
+  const std::uint64_t kept = store.retained_bytes(count);
+  status.retained_bytes = std::min(kept, store.bytes_retained_for(store.floor(), count));
+  status.cleanup_bytes = kept - status.retained_bytes;
   const TxnId newest = store.core().order.published()->xmin();
   for (txn::HorizonHolder& holder : store.horizon_holders(count)) {
     if (holder.xmin >= newest && holder.owner.starts_with("replica ")) {

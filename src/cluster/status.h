@@ -40,7 +40,8 @@ struct NodeStatus {
   Lsn published{};
   std::vector<HolderStatus> holders;  // Oldest first.
   std::uint64_t retained_bytes = 0;
-  std::uint64_t transactions = 0;  // The cluster's writers so far, as this node's snapshots see.
+  std::uint64_t cleanup_bytes = 0;  // Of old versions that no snapshot needs.
+  std::uint64_t transactions = 0;   // The cluster's writers so far, as this node's snapshots see.
   std::uint64_t connections = 0;
   std::uint64_t requests = 0;  // Answered since the node started.
   std::map<std::string, std::uint64_t> counters;
@@ -58,8 +59,8 @@ void describe_horizon(txn::Store& store, NodeStatus& status,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HolderStatus, owner, xmin, age_ms, retained_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, name, role, host, port, pid, trusted, serving,
                                    detail, upstream, unprotected, record_went_back, epoch, appended,
-                                   durable, saved, published, holders, retained_bytes, transactions,
-                                   connections, requests, counters, damaged_pages, shards,
-                                   shards_to_copy)
+                                   durable, saved, published, holders, retained_bytes,
+                                   cleanup_bytes, transactions, connections, requests, counters,
+                                   damaged_pages, shards, shards_to_copy)
 
 }  // namespace baton::cluster

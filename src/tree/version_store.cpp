@@ -1,6 +1,7 @@
 #include "tree/version_store.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/bytes.h"
 #include "tree/forest.h"
@@ -144,6 +145,20 @@ VersionPageSummary VersionStore::summary(VersionPageNumber number) const {
   VersionPageSummary summary;
   read_consistently(pool_, number, [&](const char* page) { summary = summary_of(page); });
   return summary;
+}
+
+VersionPageNumber VersionStore::first_page_since(TxnId writer, Source source) const {
+  const auto is_older = [&](VersionPageNumber number) {
+    if (source == Source::kAnywhere || remembered_summary(number)) {
+      return summary(number).newest_writer < writer;
+    }
+    const std::optional<pages::ReadGuard> page = pool_.read_if_cached(version_page_id(number));
+    const pages::RacyReads racy;
+    return page && summary_of(page->data()).newest_writer < writer && page->valid();
+  };
+  const VersionPageNumber first = begin();
+  const auto numbers = std::views::iota(first, std::max(first, end()));
+  return first + (std::ranges::partition_point(numbers, is_older) - numbers.begin());
 }
 
 VersionPage VersionStore::read_page(VersionPageNumber number) const {

@@ -94,6 +94,9 @@ class VersionStore {
   std::optional<Version> read(VersionAddress address, std::string& buffer,
                               Source source = Source::kAnywhere) const;
   VersionPageSummary summary(VersionPageNumber number) const;
+  // The first page with a version by `writer` or a later one, or about that, since writers only
+  // roughly rise with pages. It may be too early if it would need the disk.
+  VersionPageNumber first_page_since(TxnId writer, Source source) const;
   VersionPage read_page(VersionPageNumber number) const;
   // Starts bringing a page into memory, unless it is known to name no tombstone.
   void prefetch_for_cleanup(VersionPageNumber number) const;

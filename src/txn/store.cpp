@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/check.h"
 #include "runtime/thread.h"
@@ -218,23 +217,21 @@ std::vector<HorizonHolder> Store::horizon_holders(Count count) {
   const Deadline now = Clock::now();
   for (PinRegistry::Holder& holder : holders) {
     const bool as_before = !listed.empty() && listed.back().xmin == holder.xmin;
-    const std::uint64_t bytes = as_before                ? listed.back().retained_bytes
-                                : count == Count::kRough ? retained_bytes(count)
-                                                         : bytes_retained_for(holder.xmin);
+    const std::uint64_t bytes =
+        as_before ? listed.back().retained_bytes : bytes_retained_for(holder.xmin, count);
     listed.push_back({std::move(holder.owner), holder.xmin, now - holder.since, bytes});
   }
   return listed;
 }
 
-// Writers rise with page numbers closely enough for a binary search.
-std::uint64_t Store::bytes_retained_for(TxnId xmin) const {
+std::uint64_t Store::bytes_retained_for(TxnId xmin, Count count) const {
+  using Source = tree::VersionStore::Source;
   const tree::VersionStore& versions = core_->forest.versions;
-  const tree::VersionPageNumber begin = versions.begin();
-  const auto numbers = std::views::iota(begin, std::max(begin, versions.end()));
-  const auto first_kept = std::ranges::partition_point(
-      numbers, [&](auto page) { return versions.summary(page).newest_writer < xmin; });
+  if (count == Count::kRough) {
+    return versions.bytes_kept_from(versions.first_page_since(xmin, Source::kMemory));
+  }
   return dropped_bytes_kept(core_->forest, xmin) +
-         (first_kept == numbers.end() ? 0 : versions.bytes_kept_from(*first_kept));
+         versions.bytes_kept_from(versions.first_page_since(xmin, Source::kAnywhere));
 }
 
 std::uint64_t Store::retained_bytes(Count count) const {

@@ -90,11 +90,13 @@ class Store {
   void set_pin_confirmer(std::function<bool(TxnId)> confirm);
 
   // A rough count reads no page, so it never waits for another node. It leaves dropped tables out,
-  // and gives every holder all that is retained.
+  // and may give a holder all that is retained.
   enum class Count : bool { kRough, kFromPages };
   // Oldest first.
   std::vector<HorizonHolder> horizon_holders(Count count = Count::kFromPages);
   std::uint64_t retained_bytes(Count count = Count::kFromPages) const;
+  // The part that a snapshot at `xmin` keeps. What lies under the floor only waits for cleanup.
+  std::uint64_t bytes_retained_for(TxnId xmin, Count count) const;
   // The pages of all trees and of the version store, before compression.
   std::uint64_t stored_bytes() const;
   // Events on this node since the store opened, by name.
@@ -116,7 +118,6 @@ class Store {
 
  private:
   pages::Checkpoint capture_checkpoint();
-  std::uint64_t bytes_retained_for(TxnId xmin) const;
 
   pages::Storage storage_;
   std::unique_ptr<Core> core_;

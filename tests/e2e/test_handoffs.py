@@ -215,7 +215,8 @@ def test_a_paused_replica_keeps_its_snapshots_until_its_lease_lapses(start_clust
         with paused(replica):
             wait_until(lambda: ("replica node3",) not in cluster.rows(holders), "its lease lapses")
             cluster.psql(replace_rows)
-            wait_until(lambda: cluster.status()[0]["retained_bytes"] < 256 << 10, "cleanup has run")
+            wait_until(lambda: (node := cluster.status()[0])["retained_bytes"]
+                       + node["cleanup_bytes"] < 256 << 10, "cleanup has run")
         cluster.wait_for_replicas()
         with pytest.raises(errors.SerializationFailure) as ended:
             old.execute(ROWS)

@@ -7,6 +7,7 @@
 #include <array>
 #include <thread>
 
+#include "base/schedule_point.h"
 #include "pgwire/raw_client.h"
 #include "support/test_server.h"
 
@@ -121,6 +122,22 @@ TEST(Server, RefusesAndEndsSessionsUntilAttachedAgain) {
   EXPECT_EQ(node.server.connection_count(), 0);
   node.server.attach(*node.store);
   EXPECT_EQ(RawClient(node.conninfo()).exchange(query("TABLE t")), "T(id) C(SELECT 0) Z(I)");
+}
+
+TEST(Server, ALargeRollbackDoesNotHoldUpAStepDown) {
+  constexpr int kRows = 20'000;
+  TestServer node;
+  RawClient writer(node.conninfo());
+  writer.exchange(query(
+      fmt::format("CREATE TABLE t (id int); INSERT INTO t SELECT generate_series(1, {})", kRows)));
+  writer.exchange(query("BEGIN; DELETE FROM t"));
+  std::atomic<int> undone = 0;
+  const ScheduleHook hook("undo.after_change", [&] { ++undone; });
+  node.server.detach();
+  EXPECT_LT(undone, kRows / 2);
+  node.server.attach(*node.store);
+  EXPECT_EQ(RawClient(node.conninfo()).exchange(query("DELETE FROM t")),
+            fmt::format("C(DELETE {}) Z(I)", kRows));
 }
 
 TEST(Server, ALoginThatWaitsToReadItsRoleDoesNotHoldUpAStepDown) {

@@ -264,6 +264,27 @@ TEST_F(OldSnapshotTest, DeletedRowsStillCountAsRetainedAfterARestart) {
   EXPECT_EQ(replica().retained_bytes(), retained);
 }
 
+TEST_F(OldSnapshotTest, WhatOnlyWaitsForCleanupIsNotPutDownToASnapshot) {
+  fill(0, 3000, 400);
+  primary().clean_up();
+  const auto kept_for_snapshots = [&] {
+    return primary().bytes_retained_for(primary().floor(), Store::Count::kRough);
+  };
+  Client old(primary(), tree_, Isolation::kRepeatableRead);
+  old.rows();
+  remove_range(0, 3000, 400);
+  primary().clean_up();
+  EXPECT_GT(kept_for_snapshots(), 3000U * 400);
+  old.commit();
+
+  Gate cleaning("cleanup.before_page");
+  auto cleanup = in_background([&] { primary().clean_up(); });
+  cleaning.wait_until_reached();
+  EXPECT_GT(primary().retained_bytes(), 3000U * 400);
+  EXPECT_EQ(kept_for_snapshots(), 0U);
+  cleaning.resume();
+}
+
 TEST_F(OldSnapshotTest, CleanupAfterAnOldSnapshotReadsOnlyThePagesOfDeletes) {
   options_.old_snapshot_transactions = 0;
   restart_primary();
