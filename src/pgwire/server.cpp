@@ -104,6 +104,7 @@ class Server::Service {
                                                 options_.list_replicas, options_.settings});
     }
     CHECK(&engine_->store == &store, "another store is still attached");
+    store.pause_chores(false);
     refusal_.reset();
   }
 
@@ -131,6 +132,9 @@ class Server::Service {
 
   void end_sessions(const std::string& reason) {
     refusal_ = reason;
+    if (engine_) {
+      engine_->store.pause_chores(true);
+    }
     for (const auto& [pid, connection] : connections_) {
       if (connection.has_session) {
         connection.task->interrupt(shutting_down(reason));
