@@ -1,11 +1,13 @@
 #include "replication/acceptor.h"
 
-#include <pthread.h>
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
+#include <exception>
+#include <thread>
 
 #include "runtime/descriptor_budget.h"
+#include "runtime/thread.h"
 
 namespace baton::replication {
 namespace {
@@ -14,54 +16,99 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t kMaxConnections = 2048;
 constexpr Duration kAuthenticationLimit = 5s;
+constexpr Duration kLongestWaitForThread = 5s;
 
 }  // namespace
 
-Acceptor::Acceptor(runtime::Listener listener, Secret secret, std::function<void(Channel&)> serve)
+void converse_on_thread(Channel& channel, const std::function<void()>& work) {
+  channel.leave_fiber();
+  std::exception_ptr error;
+  runtime::Watermark done;
+  std::jthread thread([&] {
+    runtime::describe_thread("peer");
+    try {
+      work();
+    } catch (...) {
+      error = std::current_exception();
+    }
+    done.advance(1);
+  });
+  done.wait(1, kNever, runtime::Interruptible::kNo);
+  thread.join();
+  if (error) {
+    std::rethrow_exception(error);
+  }
+}
+
+void ThreadQuota::converse(Channel& channel, const std::function<void()>& work) {
+  std::unique_lock lock(mutex_);
+  for (const Deadline deadline = after(kLongestWaitForThread); free_ == 0;) {
+    if (Clock::now() >= deadline) {
+      throw runtime::NetworkError("too many callers are being served");
+    }
+    freed_.wait_until(lock, deadline);
+  }
+  --free_;
+  lock.unlock();
+  const absl::Cleanup gives_back = [&] {
+    lock.lock();
+    ++free_;
+    freed_.notify_one();
+  };
+  converse_on_thread(channel, work);
+}
+
+Acceptor::Acceptor(runtime::Listener listener, Secret secret, std::function<void(Channel&)> serve,
+                   Serves serves)
     : listener_(std::move(listener)),
       secret_(std::move(secret)),
       serve_(std::move(serve)),
-      thread_([this](const std::stop_token& stop) { accept_until(stop); }) {}
-
-Acceptor::~Acceptor() {
-  thread_.request_stop();
-  listener_.shutdown();
+      serves_(serves) {
+  scheduler_.spawn([this] { accept_peers(); });
 }
 
-void Acceptor::accept_until(const std::stop_token& stop) {
-  pthread_setname_np(pthread_self(), "peer");  // The threads that it starts inherit the name.
-  while (!stop.stop_requested()) {
-    try {
-      auto socket = listener_.accept(after(10s));
-      connections_.remove_if([](const Connection& connection) { return connection.done.load(); });
-      const std::size_t unknown =
-          std::ranges::count_if(connections_, [](const Connection& each) { return !each.proved; });
-      if (socket && connections_.size() < kMaxConnections &&
-          unknown < runtime::most_unknown_callers()) {
-        Connection& connection = connections_.emplace_back(std::move(*socket));
-        connection.thread = std::jthread([this, &connection] { run(connection); });
+Acceptor::~Acceptor() { listener_.shutdown(); }
+
+void Acceptor::accept_peers() {
+  runtime::describe_thread("peers");  // Beacons come this way, so it goes before queries.
+  while (std::optional<runtime::Socket> socket = listener_.accept(kNever)) {
+    if (callers_ < kMaxConnections && unproved_ < runtime::most_unknown_callers()) {
+      try {
+        scheduler_.spawn([this, caller = std::move(*socket)]() mutable {
+          Channel channel(std::move(caller));
+          run(channel);
+          --callers_;
+        });
+        ++callers_;
+        ++unproved_;
+      } catch (const std::system_error& error) {
+        spdlog::warn("cannot accept a peer: {}", error.what());
       }
-    } catch (const std::exception& error) {
-      spdlog::warn("cannot accept a peer: {}", error.what());
-      std::this_thread::sleep_for(100ms);
     }
+    runtime::yield_if_due();
   }
-  for (Connection& connection : connections_) {
-    connection.channel.shutdown();
+  closed_ = true;
+  for (Channel* channel : channels_) {
+    channel->shutdown();
   }
-  connections_.clear();
 }
 
-void Acceptor::run(Connection& connection) {
+void Acceptor::run(Channel& channel) {
+  channels_.insert(&channel);
+  if (closed_) {
+    channel.shutdown();
+  }
   try {
-    connection.channel.authenticate(Channel::Side::kAcceptor, secret_, after(kAuthenticationLimit));
-    connection.proved = true;
-    serve_(connection.channel);
+    {
+      const absl::Cleanup counts = [this] { --unproved_; };
+      channel.authenticate(Channel::Side::kAcceptor, secret_, after(kAuthenticationLimit));
+    }
+    serves_ == Serves::kOnFiber ? serve_(channel)
+                                : converse_on_thread(channel, [&] { serve_(channel); });
   } catch (const std::exception& error) {
     spdlog::debug("a peer's connection ended: {}", error.what());
   }
-  connection.channel.shutdown();
-  connection.done = true;
+  channels_.erase(&channel);
 }
 
 }  // namespace baton::replication

@@ -1,7 +1,7 @@
 // Whole messages between two nodes that have proved to each other that they know a secret. The
 // secret never travels. The messages are encrypted if the Secret says so.
 //
-// For plain threads: one may receive while another sends. Failures throw runtime::NetworkError.
+// On plain threads, one may receive while another sends. Failures throw runtime::NetworkError.
 #pragma once
 
 #include <cstddef>
@@ -36,6 +36,7 @@ class Channel {
 
   // From any thread. Ends every wait, now and later.
   void shutdown() { socket_.shutdown(); }
+  void leave_fiber() { socket_.leave_fiber(); }
 
  private:
   void prove_by_tls(Side side, std::string_view secret, Deadline deadline);

@@ -160,8 +160,13 @@ Socket& Socket::operator=(Socket&& other) noexcept {
 
 Socket::~Socket() {
   end_tls();
+  leave_fiber();
+}
+
+void Socket::leave_fiber() {
   if (Worker* worker = Worker::current(); worker != nullptr && watch_) {
     worker->unwatch(fd_.get());
+    watch_.reset();
   }
 }
 

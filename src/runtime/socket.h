@@ -78,6 +78,9 @@ class Socket {
   // Ends both directions, and so any wait on this socket.
   void shutdown();
 
+  // From the owning fiber: gives the socket up, so that plain threads may use it.
+  void leave_fiber();
+
   // From the owning fiber. `action` runs on its worker, outside any fiber, and must not wait.
   void on_hang_up(std::function<void()> action);
 

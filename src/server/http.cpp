@@ -68,15 +68,15 @@ std::string serialize(const HttpResponse& answer, bool head_only) {
 
 HttpServer::HttpServer(const runtime::Address& address, const runtime::TlsIdentity* tls,
                        Handler handler)
-    : tls_(tls),
-      handler_(std::move(handler)),
-      listener_(address),
-      acceptor_([this] { accept_callers(); }) {}
+    : tls_(tls), handler_(std::move(handler)), listener_(address) {
+  scheduler_.spawn([this] { accept_callers(); });
+}
 
 HttpServer::~HttpServer() { listener_.shutdown(); }
 
 void HttpServer::accept_callers() {
   while (std::optional<runtime::Socket> socket = listener_.accept(kNever)) {
+    runtime::yield_if_due();
     if (callers_ >= std::min(kMaxCallers, runtime::most_unknown_callers())) {
       continue;
     }

@@ -4,11 +4,9 @@
 // cannot delay a load balancer's health check.
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <string>
-#include <thread>
 
 #include "runtime/scheduler.h"
 #include "runtime/socket.h"
@@ -43,10 +41,9 @@ class HttpServer {
 
   const runtime::TlsIdentity* const tls_;
   const Handler handler_;
-  std::atomic<std::size_t> callers_ = 0;
+  std::size_t callers_ = 0;  // Used by the fibers alone.
   runtime::Listener listener_;
   runtime::Scheduler scheduler_{1};  // Waits for its fibers, which use the members above.
-  std::jthread acceptor_;
 };
 
 }  // namespace baton::server

@@ -28,8 +28,10 @@ Standalone::Standalone(const Config& config, const txn::StoreOptions& options, c
   folder_.publish_peer_port(listener.port());
   door_.list_nodes({identity_});
   door_.attach(*store_);
-  operators_.emplace(std::move(listener), peer_secret(config),
-                     [this](replication::Channel& channel) { answer(channel); });
+  operators_.emplace(
+      std::move(listener), peer_secret(config),
+      [this](replication::Channel& channel) { answer(channel); },
+      replication::Acceptor::Serves::kOnFiber);
   spdlog::info("accepting clients");
 }
 
@@ -49,7 +51,9 @@ cluster::NodeStatus Standalone::status() {
 
 void Standalone::answer(replication::Channel& channel) {
   if (cluster::receive_call(channel).purpose == cluster::Purpose::kStatus) {
-    cluster::answer_call(channel, [this] { return nlohmann::json(status()); });
+    status_threads_.converse(channel, [&] {
+      cluster::answer_call(channel, [this] { return nlohmann::json(status()); });
+    });
   }
 }
 

@@ -28,6 +28,7 @@ class Standalone {
   cluster::Folder folder_;
   cluster::NodeStatus identity_;
   std::unique_ptr<txn::Store> store_;
+  replication::ThreadQuota status_threads_{2};
   std::optional<replication::Acceptor> operators_;
 };
 
