@@ -39,6 +39,15 @@ foreach(layer IN LISTS BATON_LAYERS)
   add_subdirectory(src/${layer})
 endforeach()
 
+# The same holds for the folders of src/sql.
+set(BATON_SQL_STAGES ast,parse,bound,bind,plan,exec,copy,ddl,roles,system,check,session)
+list(JOIN BATON_LAYERS , layers)
+set(check_includes -DROOT=${PROJECT_SOURCE_DIR}/src -P ${PROJECT_SOURCE_DIR}/cmake/check_includes.cmake)
+add_custom_target(check_includes
+                  COMMAND ${CMAKE_COMMAND} -DORDER=${layers} ${check_includes}
+                  COMMAND ${CMAKE_COMMAND} -DORDER=${BATON_SQL_STAGES} -DPREFIX=sql/ ${check_includes})
+add_dependencies(baton check_includes)
+
 add_subdirectory(packaging)
 add_subdirectory(bench)
 add_subdirectory(bench/engine)

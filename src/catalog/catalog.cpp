@@ -13,11 +13,13 @@ constexpr std::string_view kSystemSchemaName = "pg_catalog";
 }  // namespace
 
 Catalog::Catalog(std::vector<Schema> schemas, std::vector<TablePtr> tables,
-                 std::vector<Publication> publications, std::unique_ptr<const Rights> rights)
+                 std::vector<Publication> publications, std::unique_ptr<const Rights> rights,
+                 const types::Registry* functions)
     : schemas_(std::move(schemas)),
       tables_(std::move(tables)),
       publications_(std::move(publications)),
-      rights_(std::move(rights)) {
+      rights_(std::move(rights)),
+      functions_(functions) {
   std::ranges::sort(schemas_, {}, &Schema::oid);
   by_oid_.reserve(2 * tables_.size());
   by_name_.reserve(2 * tables_.size());
@@ -31,6 +33,11 @@ Catalog::Catalog(std::vector<Schema> schemas, std::vector<TablePtr> tables,
       add({table.get(), &index});
     }
   }
+}
+
+const types::Registry& Catalog::functions() const {
+  CHECK(functions_ != nullptr, "this catalog was made without functions");
+  return *functions_;
 }
 
 const Schema* Catalog::find_schema(Oid oid) const {

@@ -13,6 +13,10 @@
 #include "catalog/rights.h"
 #include "catalog/shape.h"
 
+namespace baton::types {
+class Registry;
+}
+
 namespace baton::catalog {
 
 // Tables, views, sequences and indexes share one set of names in a schema.
@@ -35,9 +39,12 @@ class Catalog {
  public:
   // The tables are in OID order.
   Catalog(std::vector<Schema> schemas, std::vector<TablePtr> tables,
-          std::vector<Publication> publications, std::unique_ptr<const Rights> rights);
+          std::vector<Publication> publications, std::unique_ptr<const Rights> rights,
+          const types::Registry* functions = nullptr);
 
   const Rights& rights() const { return *rights_; }
+  // Every function, operator and aggregate that SQL can name.
+  const types::Registry& functions() const;
 
   // In OID order, system objects included.
   std::span<const Schema> schemas() const { return schemas_; }
@@ -72,6 +79,7 @@ class Catalog {
   std::vector<TablePtr> tables_;
   std::vector<Publication> publications_;
   std::unique_ptr<const Rights> rights_;
+  const types::Registry* functions_;
   absl::flat_hash_map<Oid, Relation> by_oid_;
   absl::flat_hash_map<std::pair<Oid, std::string_view>, Relation> by_name_;
 };

@@ -8,8 +8,9 @@
 
 namespace baton::catalog {
 
-Manager::Manager(std::vector<Table> system_tables, std::string superuser)
-    : superuser_(std::move(superuser)) {
+Manager::Manager(std::vector<Table> system_tables, std::string superuser,
+                 const types::Registry* functions)
+    : superuser_(std::move(superuser)), functions_(functions) {
   for (Table& table : system_tables) {
     system_tables_.push_back(std::make_shared<const Table>(std::move(table)));
   }
@@ -49,9 +50,9 @@ CatalogPtr Manager::load(const txn::View& view) {
   shapes.tables.insert(shapes.tables.begin(), system_tables_.begin(), system_tables_.end());
   auto rights = std::make_unique<const Rights>(std::move(shapes.roles), std::move(shapes.accesses),
                                                superuser_);
-  CatalogPtr loaded =
-      std::make_shared<const Catalog>(std::move(shapes.schemas), std::move(shapes.tables),
-                                      std::move(shapes.publications), std::move(rights));
+  CatalogPtr loaded = std::make_shared<const Catalog>(
+      std::move(shapes.schemas), std::move(shapes.tables), std::move(shapes.publications),
+      std::move(rights), functions_);
   CatalogPtr replaced;  // Freed after the spin lock is released.
   const std::scoped_lock lock(lock_);
   replaced = std::exchange(last_loaded_, loaded);

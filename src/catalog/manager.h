@@ -16,8 +16,10 @@ namespace baton::catalog {
 
 class Manager {
  public:
-  // The system tables are part of every catalog, and so is a superuser of this name.
-  explicit Manager(std::vector<Table> system_tables, std::string superuser = "baton");
+  // The system tables are part of every catalog, and so are a superuser of this name and the
+  // functions, without which no SQL can be bound.
+  explicit Manager(std::vector<Table> system_tables, std::string superuser = "baton",
+                   const types::Registry* functions = nullptr);
 
   // The catalog of a view whose transaction has not written to the catalog.
   CatalogPtr committed(const txn::View& view);
@@ -34,6 +36,7 @@ class Manager {
 
   std::vector<TablePtr> system_tables_;
   std::string superuser_;
+  const types::Registry* functions_;
   Counters counters_;
   runtime::Mutex loading_;  // So that a new version is read once, not by every session.
   SpinLock lock_;

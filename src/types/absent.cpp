@@ -55,7 +55,7 @@ constexpr std::string_view kFunctions =
     "pg_is_wal_replay_paused pg_isolation_test_session_is_blocked pg_jit_available "
     "pg_last_committed_xact pg_last_xact_replay_timestamp pg_listening_channels pg_lock_status "
     "pg_log_backend_memory_contexts pg_logical_* pg_ls_* pg_mcv_list_items pg_my_temp_schema "
-    "pg_nextoid pg_notification_queue_usage pg_notify pg_partition_root pg_partition_tree "
+    "pg_nextoid pg_notification_queue_usage pg_notify "
     "pg_prepared_statement pg_prepared_xact pg_promote pg_read_binary_file pg_read_file "
     "pg_read_file_old pg_relation_filenode pg_relation_filepath pg_relation_is_updatable "
     "pg_reload_conf pg_replication_origin_* pg_rotate_logfile pg_rotate_logfile_old "

@@ -10,7 +10,6 @@
 #include "sql/bind/grouping.h"
 #include "sql/bind/json_records.h"
 #include "sql/bind/window.h"
-#include "sql/functions.h"
 
 namespace baton::sql::binding {
 namespace {
@@ -65,10 +64,10 @@ ExprList bind_arguments(Scope& scope, const ast::FunctionCall& call) {
   return args;
 }
 
-bool names_aggregate(std::string_view name) {
-  return std::ranges::any_of(functions().overloads(name), [](const types::Function* function) {
-    return function->kind == FunctionKind::kAggregate;
-  });
+bool names_aggregate(const Binder& binder, std::string_view name) {
+  return std::ranges::any_of(
+      binder.catalog.functions().overloads(name),
+      [](const types::Function* function) { return function->kind == FunctionKind::kAggregate; });
 }
 
 void check_within_group(const ast::FunctionCall& call, const types::Function& function) {
@@ -164,7 +163,7 @@ BoundAggregate bind_aggregate_call(Scope& scope, const ast::FunctionCall& call) 
     }
   }
   const types::Resolution resolution =
-      functions().resolve_function(call.name.name, types_of(result.args));
+      scope.binder.catalog.functions().resolve_function(call.name.name, types_of(result.args));
   result.function = resolution.function;
   if (result.args.empty() && !call.star) {
     throw SqlError(sqlstate::kWrongObjectType,
@@ -187,7 +186,7 @@ BoundAggregate bind_aggregate_call(Scope& scope, const ast::FunctionCall& call) 
 ExprPtr bind_node(Scope& scope, const ast::FunctionCall& call) {
   const std::string& name = call.name.name;
   check_schema(scope.binder, call.name);
-  if (call.over && (is_window_function(name) || names_aggregate(name))) {
+  if (call.over && (is_window_function(name) || names_aggregate(scope.binder, name))) {
     return bind_window_call(scope, call);
   }
   if (is_window_function(name)) {
@@ -200,17 +199,19 @@ ExprPtr bind_node(Scope& scope, const ast::FunctionCall& call) {
     throw SqlError(sqlstate::kSyntaxError,
                    "a column definition list is required for functions returning \"record\"");
   }
-  if (names_aggregate(name)) {
+  if (names_aggregate(scope.binder, name)) {
     return bind_group_aggregate(scope, call);
   }
 
   ExprList args = bind_arguments(scope, call);
   if (const types::TypeInfo* type = types::find_type(name);
-      type && args.size() == 1 && !call.over && functions().overloads(name).empty()) {
+      type && args.size() == 1 && !call.over &&
+      scope.binder.catalog.functions().overloads(name).empty()) {
     refuse_aggregate_syntax(call);
     return coerce(scope.binder, args.front(), resolve_type({call.name}), CastContext::kExplicit);
   }
-  const types::Resolution resolution = functions().resolve_function(name, types_of(args));
+  const types::Resolution resolution =
+      scope.binder.catalog.functions().resolve_function(name, types_of(args));
   refuse_aggregate_syntax(call);
   if (call.over) {
     throw SqlError(sqlstate::kWrongObjectType,

@@ -6,7 +6,6 @@
 
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/syntax_functions.h"
-#include "sql/functions.h"
 #include "types/io.h"
 #include "types/ordering.h"
 
@@ -261,12 +260,14 @@ ExprPtr call_operator(Binder& binder, std::string_view name, ExprList args) {
       arg = binder.parameter(parameter->index + 1);
     }
   }
-  const types::Resolution resolution = functions().resolve_operator(name, types_of(args));
+  const types::Resolution resolution =
+      binder.catalog.functions().resolve_operator(name, types_of(args));
   return call_resolved(binder, resolution, std::move(args));
 }
 
 ExprPtr call_scalar(Binder& binder, std::string_view name, ExprList args) {
-  const types::Resolution resolution = functions().resolve_function(name, types_of(args));
+  const types::Resolution resolution =
+      binder.catalog.functions().resolve_function(name, types_of(args));
   return call_resolved(binder, resolution, std::move(args));
 }
 

@@ -7,7 +7,6 @@
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/expression.h"
 #include "sql/bind/query.h"
-#include "sql/functions.h"
 
 namespace baton::sql::binding {
 namespace {
@@ -152,7 +151,7 @@ ExprPtr try_in_list(Binder& binder, const ExprPtr& value, const std::vector<Expr
     return nullptr;
   }
   const types::Resolution equals =
-      functions().resolve_operator("=", std::array{value->type.id, common});
+      binder.catalog.functions().resolve_operator("=", std::array{value->type.id, common});
   args.front() = coerce(binder, value, equals.args[0]);
   for (std::size_t i = 1; i < args.size(); ++i) {
     args[i] = coerce(binder, coerce(binder, args[i], common), equals.args[1]);
@@ -256,8 +255,8 @@ ExprPtr bind_node(Scope& scope, const ast::ArrayComparison& comparison) {
   if (element == TypeId::kInvalid) {
     throw SqlError(sqlstate::kWrongObjectType, "op ANY/ALL (array) requires array on right side");
   }
-  const types::Resolution op =
-      functions().resolve_operator(comparison.name, std::array{left->type.id, element});
+  const types::Resolution op = binder.catalog.functions().resolve_operator(
+      comparison.name, std::array{left->type.id, element});
   if (op.result != TypeId::kBool) {
     throw SqlError(sqlstate::kWrongObjectType,
                    "op ANY/ALL (array) requires operator to yield boolean");

@@ -1,6 +1,7 @@
 #include "sql/session/engine.h"
 
 #include "sql/session/activity_tables.h"
+#include "sql/session/all_functions.h"
 #include "sql/session/status_tables.h"
 #include "sql/system/system_tables.h"
 #include "types/context.h"
@@ -21,7 +22,7 @@ Engine::Engine(txn::Store& attached, EngineOptions chosen)
     : store(attached),
       options(std::move(chosen)),
       started(types::current_timestamp()),
-      catalogs(all_system_tables(), options.user),
+      catalogs(all_system_tables(), options.user, &all_functions()),
       workspace(options.workspace) {}
 
 std::optional<std::string> Engine::find_verifier(std::string_view user) {

@@ -1,4 +1,4 @@
-#include "sql/check/functions.h"
+#include "sql/session/check_functions.h"
 
 #include "sql/check/page_check.h"
 #include "sql/check/table_check.h"

@@ -1,7 +1,7 @@
-#include "sql/functions.h"
+#include "sql/session/all_functions.h"
 
-#include "sql/check/functions.h"
 #include "sql/session/activity_tables.h"
+#include "sql/session/check_functions.h"
 #include "sql/session/functions.h"
 #include "sql/system/host.h"
 
@@ -21,7 +21,7 @@ struct AllFunctions {
 
 }  // namespace
 
-const types::Registry& functions() {
+const types::Registry& all_functions() {
   static const AllFunctions all;
   return all.registry;
 }

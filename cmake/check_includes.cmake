@@ -1,0 +1,23 @@
+# Fails if a source under ROOT includes a header from a folder that comes after its own in ORDER.
+# Usage: cmake -DROOT=src -DORDER=base,runtime,... [-DPREFIX=sql/] -P check_includes.cmake
+cmake_minimum_required(VERSION 3.25)
+
+string(REPLACE "," ";" order "${ORDER}")
+file(GLOB_RECURSE sources RELATIVE ${ROOT}/${PREFIX} ${ROOT}/${PREFIX}*.cpp ${ROOT}/${PREFIX}*.h)
+foreach(source IN LISTS sources)
+  string(REGEX MATCH "^[^/]+" folder ${source})
+  list(FIND order ${folder} place)
+  if(place EQUAL -1)
+    message(SEND_ERROR "src/${PREFIX}${source} is in none of the folders ${ORDER}")
+    continue()
+  endif()
+  list(SUBLIST order ${place} -1 later)
+  list(TRANSFORM later PREPEND "${PREFIX}")
+  list(POP_FRONT later)
+  list(APPEND later "\\.\\.")
+  list(JOIN later "|" later)
+  file(STRINGS ${ROOT}/${PREFIX}${source} upward REGEX "^ *# *include *[\"<](${later})/")
+  if(upward)
+    message(SEND_ERROR "src/${PREFIX}${source} may use only the folders before its own: ${upward}")
+  endif()
+endforeach()
