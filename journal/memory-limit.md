@@ -39,6 +39,17 @@ machine was busy, so no times are given.
 - A cache that shrinks when queries grow would give it the last 5%. It would have to write dirty pages before a
   query could go on.
 
+## A failover during a check
+
+A primary with `memory = "1GB"`, on a machine that left it about that much, was replaced while `check.sql` ran. The
+kernel had under 100 MB free and read the disk at over 1 GB/s. Pages are read directly and the check reads its
+spills once, so that rate points to the kernel dropping and rereading what little else it caches: the program's
+code. A primary whose protocol thread waits 2 s for that is replaced. This is inferred, and was not reproduced.
+
+All three parts of it are closed. Queries are within the limit, temporary files beyond the first 128 MB are written
+behind and dropped from the kernel's cache, and the code is locked in memory. Direct I/O for temporary files would
+make small spills, which now never reach the disk, wait for it.
+
 ## Not measured
 
 What C libraries allocate. The parser's share is estimated from the text, and TLS's is part of a connection's cost.

@@ -95,7 +95,9 @@ void add_up(CLI::App& app) {
   up_command.add_option("--http-port", options->http_port,
                         "The same for metrics and health (none)");
   up_command.add_flag("--tls", options->tls, "Make certificates, and encrypt every connection");
-  up_command.add_option("--memory", options->memory_bytes, "Each node's memory budget (1GB)")
+  up_command
+      .add_option("--memory", options->memory_bytes,
+                  "Each node's memory budget (a share of half the machine's)")
       ->transform(size_in_bytes());
   up_command.add_option("--replica-memory", options->replica_memory_bytes, "Another for replicas")
       ->transform(size_in_bytes());
@@ -121,9 +123,10 @@ void add_init(CLI::App& app) {
       ->check(CLI::Range(1, 65533));
   command.add_option("--etcd-port", options->etcd_port, "etcd takes this and the next")
       ->check(CLI::Range(1, 65534));
-  command.add_option("--memory", options->memory_bytes, "Each node's memory budget")
-      ->transform(size_in_bytes())
-      ->default_str("1GB");
+  command
+      .add_option("--memory", options->memory_bytes,
+                  "Each node's memory budget (65% of its machine's)")
+      ->transform(size_in_bytes());
   command.add_option("--data-dir", options->data_dir, "Each node's data folder");
   command.callback([options] { init(*options); });
 }

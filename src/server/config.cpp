@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <toml++/toml.h>
 
 #include <algorithm>
@@ -15,6 +16,7 @@
 #include "cluster/etcd_client.h"
 #include "cluster/private_file.h"
 #include "runtime/socket.h"
+#include "server/machine.h"
 #include "sql/session/settings.h"
 
 namespace baton::server {
@@ -91,6 +93,22 @@ class TableReader {
       out = bytes.value_or(0);
       return bytes.has_value();
     });
+  }
+
+  void size(std::string_view key, std::optional<std::uint64_t>& out) {
+    if (has(key)) {
+      size(key, out.emplace());
+    }
+  }
+
+  // Takes the key only if its value is such as "50%".
+  void percentage(std::string_view key, double& out) {
+    const std::string text = table_[key].value_or(std::string());
+    if (text.ends_with('%')) {
+      require(absl::SimpleAtod(text.substr(0, text.size() - 1), &out), key,
+              "a number before its %");
+      table_.erase(key);
+    }
   }
 
   void list(std::string_view key, std::vector<std::string>& out) {
@@ -204,6 +222,7 @@ Config from_toml(toml::table table, const fs::path& folder) {
   top.number("port", config.port);
   top.number("peer_port", config.peer_port);
   top.number("http_port", config.http_port);
+  top.percentage("memory", config.memory_percent);
   top.size("memory", config.memory_bytes);
   top.size("retention", config.retention_bytes);
   top.size("slot_retention", config.slot_retention_bytes);
@@ -268,7 +287,10 @@ void validate(const Config& config) {
                (config.http_port == 0 || runtime::Address{config.host}.is_loopback())),
           "metrics_token",
           "at least 16 characters long, and given if http_port is beyond loopback");
-  require(config.memory_bytes >= kLeastMemoryBytes, "memory", "at least 32MB");
+  require(config.memory_bytes.value_or(kLeastMemoryBytes) >= kLeastMemoryBytes, "memory",
+          "at least 32MB");
+  require(config.memory_percent > 0 && config.memory_percent <= 90, "memory",
+          "above 0% and at most 90%");
   require(config.slot_retention_bytes >= 32 << 20, "slot_retention", "at least 32MB");
   require(config.retention_bytes >= 1 << 20, "retention", "at least 1MB");
   require(config.max_connections != 0, "max_connections", "at least 1");
@@ -289,6 +311,12 @@ void validate(const Config& config) {
   require(!config.page_server || std::ranges::count(config.cluster->first_voters, config.name) == 0,
           "page_server", "false on a node in cluster.first_voters");
   validate_encryption(config);
+}
+
+std::uint64_t memory_of(const Config& config) {
+  static const auto available = static_cast<double>(available_memory());
+  const auto share = static_cast<std::uint64_t>(available * config.memory_percent / 100);
+  return config.memory_bytes.value_or(std::max(share, kLeastMemoryBytes));
 }
 
 std::optional<std::uint64_t> parse_size(std::string_view text) {
@@ -329,17 +357,20 @@ void write_config(const Config& config, const fs::path& file) {
                     {"port", config.port},
                     {"peer_port", config.peer_port},
                     {"http_port", config.http_port},
-                    {"memory", format_size(config.memory_bytes)},
+                    {"memory", config.memory_bytes ? format_size(*config.memory_bytes)
+                                                   : fmt::format("{:.3g}%", config.memory_percent)},
                     {"retention", format_size(config.retention_bytes)},
                     {"slot_retention", format_size(config.slot_retention_bytes)},
                     {"workers", config.workers},
                     {"max_connections", config.max_connections},
-                    {"temp_file_limit", format_size(config.temp_file_bytes)},
                     {"log_min_duration_statement", config.log_min_duration_statement},
                     {"metrics_token", config.metrics_token},
                     {"user", config.user},
                     {"database", config.database},
                     {"password_verifier", config.password_verifier}};
+  if (config.temp_file_bytes) {
+    table.insert("temp_file_limit", format_size(*config.temp_file_bytes));
+  }
   if (const auto& files = config.tls) {
     table.insert("tls", to_toml(*files, file));
   } else if (config.trusts_network) {

@@ -12,6 +12,8 @@
 
 namespace baton::server {
 
+inline constexpr double kDefaultMemoryPercent = 65;
+
 struct Config {
   std::string name = "node0";
   std::filesystem::path data_dir;  // In a file, relative to that file's folder.
@@ -19,12 +21,13 @@ struct Config {
   std::uint16_t port = 5432;
   std::uint16_t peer_port = 0;  // For peers and operators' commands. Zero picks a free one.
   std::uint16_t http_port = 0;  // For metrics and health checks. Zero is none.
-  std::uint64_t memory_bytes = 1ULL << 30;
+  std::optional<std::uint64_t> memory_bytes;
+  double memory_percent = kDefaultMemoryPercent;  // Of the machine's, if there are no bytes.
   std::uint64_t retention_bytes = 32ULL << 30;
   std::uint64_t slot_retention_bytes = 16ULL << 30;
   unsigned workers = 0;  // Zero is one for each core that the process may run on.
   unsigned max_connections = 10'000;
-  std::uint64_t temp_file_bytes = std::uint64_t{64} << 30;
+  std::optional<std::uint64_t> temp_file_bytes;  // By default it follows the disk.
   std::string log_min_duration_statement = "-1";
   std::string user = "baton";
   std::string database = "baton";
@@ -35,6 +38,9 @@ struct Config {
   bool page_server = false;
   std::optional<cluster::Settings> cluster;  // Without it the node is standalone.
 };
+
+// What `memory` comes to on this machine.
+std::uint64_t memory_of(const Config& config);
 
 // What a caller on the peer port must know. A standalone node has only the one secret.
 inline replication::Secret peer_secret(const Config& config) {

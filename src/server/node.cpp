@@ -15,8 +15,10 @@
 #include "pgwire/server.h"
 #include "runtime/heap.h"
 #include "runtime/thread.h"
+#include "server/machine.h"
 #include "server/monitor.h"
 #include "server/standalone.h"
+#include "sql/exec/spill_file.h"
 
 namespace baton::server {
 namespace {
@@ -30,7 +32,7 @@ constexpr std::uint64_t kFixedMemoryBytes = 24 << 20;
 
 // A very small budget is overrun, rather than left with nothing to work in.
 std::uint64_t working_memory(const Config& config) {
-  return config.memory_bytes - std::min(kFixedMemoryBytes, config.memory_bytes / 2);
+  return memory_of(config) - std::min(kFixedMemoryBytes, memory_of(config) / 2);
 }
 
 std::size_t storage_memory(const Config& config) {
@@ -46,7 +48,7 @@ std::size_t query_memory(const Config& config) { return working_memory(config) /
 // stacks, and memory that the allocator has yet to give back.
 std::size_t heap_limit(const Config& config) {
   constexpr std::uint64_t kOverrunBytes = 64 << 20;
-  return (working_memory(config) - storage_memory(config) + config.memory_bytes / 10 +
+  return (working_memory(config) - storage_memory(config) + memory_of(config) / 10 +
           kOverrunBytes) /
          100 * 70;
 }
@@ -168,6 +170,24 @@ void reload_certificate(std::optional<runtime::TlsIdentity>& tls) {
   }
 }
 
+// The node must never count as full because of what a query has spilled.
+std::uint64_t room_for_data(const Config& config) {
+  std::uint64_t room = log::free_bytes_at(config.data_dir);
+  while (room < 2 * log::WaitingDisk::kMarginBytes && sql::exec::SpillFile::sacrifice_largest()) {
+    room = log::free_bytes_at(config.data_dir);
+  }
+  return room;
+}
+
+void take_memory(const Config& config) {
+  runtime::heap::set_limit(heap_limit(config), worker_count(config));
+  spdlog::info("using {} MB of memory{}", memory_of(config) >> 20,
+               keep_code_in_memory() ? "" : "; raise ulimit -l to 64 MB to keep its code resident");
+  if (const std::uint64_t available = available_memory(); memory_of(config) / 10 * 11 > available) {
+    spdlog::warn("\"memory\" is too much for this machine, which allows {} MB", available >> 20);
+  }
+}
+
 txn::StoreOptions store_options(const Config& config, log::Disk& disk) {
   return {.storage = {.dir = config.data_dir,
                       .memory_bytes = storage_memory(config),
@@ -190,9 +210,9 @@ void run_node(const Config& config) {
     tls.emplace(*config.tls);
   }
   const runtime::TlsIdentity* identity = tls ? &*tls : nullptr;
-  runtime::heap::set_limit(heap_limit(config), worker_count(config));
+  take_memory(config);
   SqlDoor door(config, identity);
-  log::WaitingDisk disk(log::system_disk(), [&] { return log::free_bytes_at(config.data_dir); });
+  log::WaitingDisk disk(log::system_disk(), [&] { return room_for_data(config); });
   const auto watch_until_the_end = [&](const std::function<cluster::NodeStatus()>& status) {
     const absl::Cleanup lets_the_node_end = [&] { disk.stop_waiting(); };
     Monitor monitor(config.metrics_token, [&] {

@@ -20,6 +20,14 @@ TEST(NodePlan, TheFirstThreeNodesVote) {
   EXPECT_EQ(new_cluster({}).size(), 3);
 }
 
+TEST(NodePlan, NodesShareHalfOfTheMachine) {
+  EXPECT_EQ(new_cluster({.replicas = 0}).at(0).memory_percent, 50);
+  for (const server::Config& node : plan_nodes(new_cluster({}), {.replicas = 4})) {
+    EXPECT_FALSE(node.memory_bytes);
+    EXPECT_EQ(node.memory_percent, 10);
+  }
+}
+
 TEST(NodePlan, ASecondStartKeepsWhatItIsNotGiven) {
   std::vector<server::Config> nodes =
       new_cluster({.port = 7000, .memory_bytes = 1 << 30, .replica_memory_bytes = 1 << 28});

@@ -4,7 +4,9 @@ import asyncio
 import collections
 import contextlib
 import hashlib
+import re
 import resource
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -137,3 +139,10 @@ def test_a_wait_for_memory_can_be_cancelled(node):
         session.execute("SET statement_timeout = '50ms'")
         with pytest.raises(psycopg.errors.QueryCanceled):
             session.execute("SELECT length(repeat('x', 40000000))")
+
+
+def test_the_program_keeps_its_code_in_memory(standalone):
+    if 0 <= resource.getrlimit(resource.RLIMIT_MEMLOCK)[0] < 8 << 20:
+        pytest.skip("this system allows too little locked memory")
+    status = Path(f"/proc/{standalone.status()[0]['pid']}/status").read_text()
+    assert int(re.search(r"VmLck:\s*(\d+)", status)[1]) > 1024

@@ -1,10 +1,13 @@
 #include "server/config.h"
 
 #include <gmock/gmock.h>
+
 #include <gtest/gtest.h>
+#include <fstream>
 
 #include "base/error.h"
 #include "cluster/private_file.h"
+#include "server/machine.h"
 #include "support/temp_dir.h"
 
 namespace baton::server {
@@ -57,6 +60,33 @@ TEST_F(ConfigFile, WhatIsWrittenIsReadBack) {
   EXPECT_THAT(config.cluster->first_voters, ElementsAre("a", "b"));
 }
 
+TEST_F(ConfigFile, MemoryFollowsTheMachineUnlessItIsASize) {
+  const auto machine = static_cast<double>(available_memory());
+  EXPECT_NEAR(memory_of(read("")), 0.65 * machine, 2);
+  write_config(read("memory = '12.5%'"), file);
+  EXPECT_NEAR(memory_of(read_config(file)), machine / 8, 2);
+  EXPECT_FALSE(read_config(file).temp_file_bytes);
+  EXPECT_EQ(memory_of(read("memory = '0.00001%'")), 32 << 20);
+}
+
+TEST(Machine, TheLowestLimitOfAnyEnclosingGroupCounts) {
+  const test::TempDir root;
+  const auto put = [&](const std::string& name, const std::string& text) {
+    std::filesystem::create_directories((root.path() / name).parent_path());
+    std::ofstream(root.path() / name) << text << '\n';
+  };
+  put("proc/self/cgroup", "0::/slice/unit");
+  put("sys/fs/cgroup/slice/unit/memory.max", "max");
+  EXPECT_GT(available_memory(root.path()), 9'000'000);
+  put("sys/fs/cgroup/slice/memory.max", "9000000");
+  EXPECT_EQ(available_memory(root.path()), 9'000'000);
+  put("sys/fs/cgroup/slice/unit/memory.high", "8000000");
+  EXPECT_EQ(available_memory(root.path()), 8'000'000);
+  put("proc/self/cgroup", "5:cpu:/\n4:memory:/outside/the/container");
+  put("sys/fs/cgroup/memory/memory.limit_in_bytes", "7000000");
+  EXPECT_EQ(available_memory(root.path()), 7'000'000);
+}
+
 TEST_F(ConfigFile, AMistakeIsRefusedByName) {
   const std::string cluster = kCluster;
   for (const auto& [text, named] : std::vector<std::pair<std::string, std::string>>{
@@ -66,6 +96,8 @@ TEST_F(ConfigFile, AMistakeIsRefusedByName) {
            {"port = '5432'", "\"port\""},
            {"workers = -1", "\"workers\""},
            {"workers = 1.0", "\"workers\""},
+           {"memory = '100%'", "\"memory\""},
+           {"memory = 'nan%'", "\"memory\""},
            {"memory = 1024", "\"memory\""},
            {"memory = '1MB'", "\"memory\""},
            {"retention = '99999999999TB'", "\"retention\""},

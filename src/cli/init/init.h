@@ -8,6 +8,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -21,7 +22,7 @@ struct InitOptions {
   std::string name = "baton";
   std::uint16_t port = 5432;       // Peers use the next one, and monitoring the one after.
   std::uint16_t etcd_port = 2379;  // Its peers use the next one.
-  std::uint64_t memory_bytes = 1ULL << 30;
+  std::optional<std::uint64_t> memory_bytes;
   std::filesystem::path data_dir = "/var/lib/baton";
 };
 

@@ -19,6 +19,7 @@ constexpr std::size_t kDefaultReplicas = 2;
 constexpr std::uint16_t kDefaultPort = 5500;  // Installing pgbench puts a PostgreSQL on 5432.
 constexpr std::size_t kVoters = 3;
 constexpr std::size_t kSecretBytes = 16;
+constexpr double kMemoryPercent = 50;  // For all nodes together. Their clients need some too.
 
 std::size_t count_page_servers(const std::vector<server::Config>& nodes) {
   return std::ranges::count(nodes, true, &server::Config::page_server);
@@ -72,7 +73,7 @@ unsigned share_of_cores(const std::string& list, std::size_t replicas) {
 std::string make_secret() { return random_hex(kSecretBytes); }
 
 server::Config first_node(const UpOptions& options, const std::string& password) {
-  server::Config config{.port = kDefaultPort};
+  server::Config config{.port = kDefaultPort, .memory_percent = kMemoryPercent};
   config.password_verifier = pgwire::make_verifier(password);
   const std::size_t replicas = options.replicas.value_or(kDefaultReplicas);
   if (replicas > 0) {
@@ -108,14 +109,18 @@ std::vector<server::Config> plan_nodes(std::vector<server::Config> nodes,
     if (options.tls) {
       node.tls = kIssuedFiles;
     }
-    node.memory_bytes = options.memory_bytes.value_or(node.memory_bytes);
+    node.memory_bytes = options.memory_bytes ? options.memory_bytes : node.memory_bytes;
+    if (count != existing) {
+      node.memory_percent = kMemoryPercent / static_cast<double>(count);
+    }
     if (node.cluster) {
       node.cluster->page_copies = options.page_copies.value_or(node.cluster->page_copies);
     }
     if (i == 0) {
       continue;
     }
-    node.memory_bytes = options.replica_memory_bytes.value_or(node.memory_bytes);
+    node.memory_bytes =
+        options.replica_memory_bytes ? options.replica_memory_bytes : node.memory_bytes;
     if (i >= existing) {
       node.peer_port = 0;
       node.page_server = i >= first_new_page_server;

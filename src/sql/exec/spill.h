@@ -1,7 +1,6 @@
 // Temporary storage for what does not fit in memory.
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -9,37 +8,10 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "runtime/descriptor.h"
-#include "runtime/descriptor_budget.h"
 #include "sql/exec/columns.h"
-#include "sql/exec/workspace.h"
+#include "sql/exec/spill_file.h"
 
 namespace baton::sql::exec {
-
-struct Extent {
-  std::uint64_t offset = 0;
-  std::size_t bytes = 0;
-};
-
-// An append-only file with no name, which only this object ever reads. Thread-safe.
-class SpillFile {
- public:
-  // Throws 53000 if the node is short of descriptors.
-  explicit SpillFile(Workspace& workspace);
-  SpillFile(const SpillFile&) = delete;
-  SpillFile& operator=(const SpillFile&) = delete;
-  ~SpillFile();
-
-  // Throws 53400 past the workspace's limit, and 53100 when the disk is full.
-  Extent append(std::string_view block);
-  void read(Extent extent, std::string& block) const;
-
- private:
-  Workspace& workspace_;
-  runtime::ClientDescriptor counted_;
-  runtime::Descriptor file_;
-  std::atomic<std::uint64_t> size_ = 0;
-};
 
 // Records that are written once and then read in order. Many streams can share a file.
 class SpillStream {

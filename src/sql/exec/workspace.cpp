@@ -4,6 +4,19 @@
 #include "runtime/heap.h"
 
 namespace baton::sql::exec {
+namespace {
+
+// An error reads as endless room.
+std::uint64_t disk_bytes(const std::filesystem::path& folder) {
+  std::error_code ignored;
+  return std::filesystem::space(folder, ignored).capacity;
+}
+
+}  // namespace
+
+Workspace::Workspace(WorkspaceOptions options)
+    : options_(std::move(options)),
+      file_limit_(options_.file_bytes.value_or(disk_bytes(options_.directory) / 4)) {}
 
 bool Reservation::take(std::size_t bytes, bool leave_as_much) {
   // A little extra spares the shared counter a visit for every batch.

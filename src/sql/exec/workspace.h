@@ -6,31 +6,37 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 
 namespace baton::sql::exec {
 
 struct WorkspaceOptions {
   std::size_t memory_bytes = std::size_t{256} << 20;
-  std::uint64_t file_bytes = std::uint64_t{64} << 30;
+  std::optional<std::uint64_t> file_bytes;  // By default, a quarter of the disk.
   std::filesystem::path directory = std::filesystem::temp_directory_path();  // Must exist.
 };
 
 // One for each node. Thread-safe. Its files have no names, so a crash leaves nothing behind.
 class Workspace {
  public:
-  explicit Workspace(WorkspaceOptions options = {}) : options_(std::move(options)) {}
+  explicit Workspace(WorkspaceOptions options = {});
 
   std::size_t memory_bytes() const { return options_.memory_bytes; }
   std::size_t memory_in_use() const { return memory_used_.load(std::memory_order_relaxed); }
   std::uint64_t file_bytes_in_use() const { return files_used_.load(std::memory_order_relaxed); }
+  std::uint64_t files_made() const { return files_made_; }
+  std::uint64_t file_bytes_written() const { return file_bytes_written_; }
 
  private:
   friend class Reservation;
   friend class SpillFile;
 
   const WorkspaceOptions options_;
+  const std::uint64_t file_limit_;
   std::atomic<std::size_t> memory_used_ = 0;
   std::atomic<std::uint64_t> files_used_ = 0;
+  std::atomic<std::uint64_t> files_made_ = 0;
+  std::atomic<std::uint64_t> file_bytes_written_ = 0;
 };
 
 // One operator's part of the memory. A small allowance is always granted and never counted, so

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "runtime/heap.h"
+#include "runtime/task.h"
 #include "types/json/json.h"
 #include "types/scan.h"
 #include "types/utf8.h"
@@ -13,6 +15,7 @@ namespace {
 
 // A tree takes many times the memory of its text.
 constexpr std::size_t kMaxNodes = std::size_t{1} << 21;
+constexpr std::size_t kNodesBetweenYields = 2048;
 
 // RapidJSON's handler, hence the method names. The stream is always just past the token.
 class TreeBuilder : public rapidjson::BaseReaderHandler<rapidjson::UTF8<>, TreeBuilder> {
@@ -64,6 +67,10 @@ class TreeBuilder : public rapidjson::BaseReaderHandler<rapidjson::UTF8<>, TreeB
   Node start(Kind kind) {
     if (++nodes_ > kMaxNodes) {
       throw SqlError(sqlstate::kProgramLimitExceeded, "JSON has more than {} values", kMaxNodes);
+    }
+    if (nodes_ % kNodesBetweenYields == 0) {
+      runtime::heap::make_room();
+      runtime::yield_point();
     }
     return {kind, text_.substr(text_.find_first_not_of(" \t\r\n,:", token_end_)),
             std::exchange(key_, {})};

@@ -1,0 +1,49 @@
+// The temporary files of queries, which always give way to the node's own data.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "runtime/descriptor.h"
+#include "runtime/descriptor_budget.h"
+#include "sql/exec/workspace.h"
+
+namespace baton::sql::exec {
+
+struct Extent {
+  std::uint64_t offset = 0;
+  std::size_t bytes = 0;
+};
+
+// An append-only file with no name, which only this object ever reads. Thread-safe.
+class SpillFile {
+ public:
+  // Throws 53000 if the node is short of descriptors.
+  explicit SpillFile(Workspace& workspace);
+  SpillFile(const SpillFile&) = delete;
+  SpillFile& operator=(const SpillFile&) = delete;
+  ~SpillFile();
+
+  // Throws 53400 past the workspace's limit, and 53100 if it would leave the disk too little.
+  Extent append(std::string_view block);
+  void read(Extent extent, std::string& block) const;
+
+  // Empties the process's largest file, whose query then fails with 53100 if it uses it again.
+  // Returns false if there was none. It blocks the thread.
+  static bool sacrifice_largest();
+
+ private:
+  void require_room(std::size_t bytes) const;
+  void write_behind(Extent extent) const;
+  void require_whole() const;
+
+  Workspace& workspace_;
+  runtime::ClientDescriptor counted_;
+  runtime::Descriptor file_;
+  std::atomic<std::uint64_t> size_ = 0;
+  std::atomic<bool> is_sacrificed_ = false;
+};
+
+}  // namespace baton::sql::exec
