@@ -152,7 +152,7 @@ void ChildAction::unpack(Round& round, ByteReader& noted, std::uint64_t last_row
 
 bool ChildAction::act_on(Round& round, const txn::View& searched, const std::string& row_key) {
   const txn::LockMode mode = refuses(key_.on_delete) && refuses(key_.on_update)
-                                 ? txn::LockMode::kShare
+                                 ? txn::LockMode::kKeyShare
                                  : txn::LockMode::kNoKeyUpdate;
   txn::Transaction& transaction = round.context.transaction();
   const auto lock = [&](const txn::View& view, std::string& value) {

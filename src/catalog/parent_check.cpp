@@ -57,8 +57,7 @@ bool ParentFinder::lock(const WriteContext& context, std::span<const Value> valu
     return false;
   }
   if (!lock_newest(transaction, transaction.newest_view())) {
-    throw SqlError(sqlstate::kSerializationFailure,
-                   "could not serialize access due to concurrent update");
+    throw txn::concurrent_change("update");
   }
   return true;
 }

@@ -67,8 +67,21 @@ LockTable::Result RowAccess::request(LockMode mode, Hold hold, bool may_queue, G
   return result;
 }
 
-bool RowAccess::acquire(LockMode mode, Hold hold, WaitPolicy policy,
-                        std::optional<std::size_t> value_bytes) {
+// REPEATABLE READ cannot have a row that a later commit changed, and a foreign key cannot rest on
+// one that no commit has made.
+bool RowAccess::is_lost(LockMode mode, Basis basis) {
+  const bool may_be_lost = basis == Basis::kView ? is_repeatable() : mode == LockMode::kKeyShare;
+  if (!may_be_lost || !entry_->exists() || !may_be_locked_by(entry_->stamp())) {
+    return false;
+  }
+  std::string value;
+  const Stamp committed = newest_committed(value, true);
+  const Outcome outcome = follow_newer_versions(committed, mode, basis, value);
+  return outcome == Outcome::kGone || outcome == Outcome::kMoved;
+}
+
+Outcome RowAccess::acquire(LockMode mode, Hold hold, WaitPolicy policy, Basis basis,
+                           std::optional<std::size_t> value_bytes) {
   Locker& locker = transaction_.self_.locker;
   BriefSpin spin;
   for (bool may_queue = false;;) {
@@ -76,7 +89,7 @@ bool RowAccess::acquire(LockMode mode, Hold hold, WaitPolicy policy,
     if (entry_->exists()) {
       const Stamp stamp = entry_->stamp();
       if (view_.is_own(stamp) && mode_of(stamp) >= mode) {
-        return true;
+        return Outcome::kDone;
       }
       if (may_be_locked_by(stamp) && conflict(mode_of(stamp), mode) &&
           core_.participants.enter_row_lock(stamp.writer, row_, mode_of(stamp))) {
@@ -90,12 +103,15 @@ bool RowAccess::acquire(LockMode mode, Hold hold, WaitPolicy policy,
     Grant grant;
     const LockTable::Result result = request(mode, hold, may_queue, grant);
     if (result == LockTable::Result::kNotNeeded || result == LockTable::Result::kGranted) {
-      return true;
+      return Outcome::kDone;
+    }
+    if (result == LockTable::Result::kBusy && is_lost(mode, basis)) {
+      return Outcome::kGone;
     }
     entry_.reset();
     if (result == LockTable::Result::kBusy) {
       if (policy != WaitPolicy::kWait) {
-        return false;
+        return Outcome::kBusy;
       }
       may_queue = !spin.pause();
       continue;
@@ -107,9 +123,8 @@ bool RowAccess::acquire(LockMode mode, Hold hold, WaitPolicy policy,
 }
 
 void RowAccess::refuse_if_repeatable(std::string_view what) const {
-  if (view_.transaction_pin_ != nullptr) {
-    throw SqlError(sqlstate::kSerializationFailure,
-                   "could not serialize access due to concurrent {}", what);
+  if (is_repeatable()) {
+    throw concurrent_change(what);
   }
 }
 
@@ -128,16 +143,9 @@ Outcome RowAccess::judge(LockMode mode, Basis basis, std::string& newest) {
       // The caller will come back for the row, so nobody else may take it meanwhile.
       Grant grant;
       request(mode, Hold::kExplicitly, false, grant);
-      newest = entry_->value();
       // Only a key-share lock gets past an unfinished writer, whose versions it must not read.
-      const bool unfinished =
-          mode == LockMode::kKeyShare && core_.participants.is_writing(stamp.writer);
-      entry_.reset();
-      Stamp committed = stamp;
-      while (unfinished && committed.writer == stamp.writer) {
-        view_.step_back(committed, newest, false);
-      }
-      return follow_newer_versions(committed, basis, newest);
+      const Stamp committed = newest_committed(newest, mode == LockMode::kKeyShare);
+      return follow_newer_versions(committed, mode, basis, newest);
     }
     if (own && basis == Basis::kView && !view_.sees(stamp)) {
       entry_.reset();
@@ -152,9 +160,25 @@ Outcome RowAccess::judge(LockMode mode, Basis basis, std::string& newest) {
   return Outcome::kGone;
 }
 
+Stamp RowAccess::newest_committed(std::string& value, bool may_be_unfinished) {
+  Stamp stamp = entry_->stamp();
+  const TxnId writer = stamp.writer;
+  value = entry_->value();
+  const bool unfinished = may_be_unfinished && core_.participants.is_writing(writer);
+  entry_.reset();
+  while (unfinished && stamp.writer == writer) {
+    if (stamp.previous == tree::VersionAddress{}) {
+      return {.flags = Stamp::kDeleted};
+    }
+    view_.step_back(stamp, value, false);
+  }
+  return stamp;
+}
+
 // `stamp` and `newest` are the row's newest committed version. If the row that the view saw was
 // deleted on the way there, a later row with the same key is another row.
-Outcome RowAccess::follow_newer_versions(Stamp stamp, Basis basis, std::string& newest) {
+Outcome RowAccess::follow_newer_versions(Stamp stamp, LockMode mode, Basis basis,
+                                         std::string& newest) {
   if (!stamp.deleted() && view_.sees(stamp)) {
     return Outcome::kDone;
   }
@@ -175,7 +199,9 @@ Outcome RowAccess::follow_newer_versions(Stamp stamp, Basis basis, std::string& 
       view_.step_back(stamp, value, false);
     }
   }
-  refuse_if_repeatable(fate.deleted() && !fate.has(Stamp::kMoved) ? "delete" : "update");
+  if (fate.deleted() || mode != LockMode::kKeyShare) {
+    refuse_if_repeatable(fate.deleted() && !fate.has(Stamp::kMoved) ? "delete" : "update");
+  }
   if (!fate.deleted()) {
     return basis == Basis::kView ? Outcome::kChanged : Outcome::kDone;
   }
@@ -212,7 +238,7 @@ bool RowAccess::insert(std::string_view value) {
       (!is_taken() || (may_be_locked_by(entry_->stamp()) &&
                        core_.participants.is_writing(entry_->stamp().writer)))) {
     entry_.reset();
-    acquire(LockMode::kShare, Hold::kByStamp, WaitPolicy::kWait, value.size());
+    acquire(LockMode::kShare, Hold::kByStamp, WaitPolicy::kWait, Basis::kNewest, value.size());
     give_back_lock();
   }
   if (!entry_->exists()) {
@@ -227,8 +253,13 @@ bool RowAccess::insert(std::string_view value) {
   if (is_taken()) {
     return false;
   }
-  if (unseen) {  // The snapshot would have to show the old row and the new one under one key.
-    refuse_if_repeatable("delete");
+  if (unseen && is_repeatable() && !is_absent_from_view_) {
+    entry_.reset();
+    if (std::string unused; view_.read(row_.tree, row_.key, unused)) {
+      refuse_if_repeatable("delete");  // It would have to show two rows under one key.
+    }
+    is_absent_from_view_ = true;
+    return insert(value);
   }
   write(Stamp::kReborn, value);
   return true;
@@ -247,7 +278,7 @@ std::size_t RowAccess::insert_run(std::span<const Entry> rising) {
 }
 
 Outcome RowAccess::update(std::string_view value, Basis basis, std::string& newest) {
-  acquire(LockMode::kNoKeyUpdate, Hold::kByStamp, WaitPolicy::kWait, value.size());
+  acquire(LockMode::kNoKeyUpdate, Hold::kByStamp, WaitPolicy::kWait, basis, value.size());
   const Outcome outcome = judge(LockMode::kNoKeyUpdate, basis, newest);
   if (outcome == Outcome::kDone) {
     const Stamp old = entry_->stamp();
@@ -260,7 +291,7 @@ Outcome RowAccess::update(std::string_view value, Basis basis, std::string& newe
 
 Outcome RowAccess::erase(std::optional<std::string_view> moved_to, Basis basis,
                          std::string& newest) {
-  acquire(LockMode::kUpdate, Hold::kByStamp, WaitPolicy::kWait,
+  acquire(LockMode::kUpdate, Hold::kByStamp, WaitPolicy::kWait, basis,
           moved_to ? std::optional(moved_to->size()) : std::nullopt);
   const Outcome outcome = judge(LockMode::kUpdate, basis, newest);
   if (outcome == Outcome::kDone) {
@@ -272,8 +303,9 @@ Outcome RowAccess::erase(std::optional<std::string_view> moved_to, Basis basis,
 }
 
 Outcome RowAccess::lock(LockMode mode, WaitPolicy policy, Basis basis, std::string& newest) {
-  if (!acquire(mode, Hold::kExplicitly, policy, std::nullopt)) {
-    return Outcome::kBusy;
+  const Outcome acquired = acquire(mode, Hold::kExplicitly, policy, basis, std::nullopt);
+  if (acquired != Outcome::kDone) {
+    return acquired;
   }
   const Outcome outcome = judge(mode, basis, newest);
   if (entry_) {

@@ -30,16 +30,22 @@ class RowAccess {
   enum class Hold : bool { kByStamp, kExplicitly };
 
   void latch(std::optional<std::size_t> value_bytes);
-  // Leaves the leaf latched and the lock ours. Returns false if it would have had to wait.
-  bool acquire(LockMode mode, Hold hold, WaitPolicy policy, std::optional<std::size_t> value_bytes);
+  // Leaves the leaf latched and the lock ours. Otherwise it gives kBusy or kGone.
+  Outcome acquire(LockMode mode, Hold hold, WaitPolicy policy, Basis basis,
+                  std::optional<std::size_t> value_bytes);
   // Under the latch. Keeps the lock if it gets it at once.
   LockTable::Result request(LockMode mode, Hold hold, bool may_queue, Grant& grant);
   bool may_be_locked_by(const tree::Stamp& stamp) const;
+  // May release the latch. Returns true, or throws, if no wait could make the row ours.
+  bool is_lost(LockMode mode, Basis basis);
   void give_back_lock();
 
   // Anything but kDone releases the latch.
   Outcome judge(LockMode mode, Basis basis, std::string& newest);
-  Outcome follow_newer_versions(tree::Stamp stamp, Basis basis, std::string& newest);
+  // Releases the latch. Sets `value` too. A row that no commit has made comes as deleted.
+  tree::Stamp newest_committed(std::string& value, bool may_be_unfinished);
+  Outcome follow_newer_versions(tree::Stamp stamp, LockMode mode, Basis basis, std::string& newest);
+  bool is_repeatable() const { return view_.transaction_pin_ != nullptr; }
   void refuse_if_repeatable(std::string_view what) const;
 
   tree::Stamp begin_write(std::uint8_t flags);
@@ -51,6 +57,7 @@ class RowAccess {
   const View& view_;
   const LockName row_;
   const std::size_t locks_before_;
+  bool is_absent_from_view_ = false;
   std::optional<tree::LatchedEntry> entry_;
 };
 

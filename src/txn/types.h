@@ -5,6 +5,7 @@
 #include <optional>
 #include <string_view>
 
+#include "base/error.h"
 #include "base/ids.h"
 #include "tree/node.h"
 
@@ -44,7 +45,8 @@ enum class Basis : bool {
 };
 
 // The outcome of locking or changing an entry. Under REPEATABLE READ, a newer version than the
-// view's throws 40001 instead of kChanged, kMoved or kGone.
+// view's throws 40001 instead of kChanged, kMoved or kGone. But kKeyShare gets kChanged, since only
+// the caller knows which of a value's bytes are keys.
 enum class Outcome {
   kDone,
   kChanged,       // Locked but not written. `newest` has its value: re-check, then use kNewest.
@@ -53,6 +55,12 @@ enum class Outcome {
   kSelfModified,  // Basis::kView only: this statement or a later one already changed it.
   kBusy,          // Locked by another, under kNoWait or kSkipLocked.
 };
+
+// `change` is "update" or "delete".
+inline SqlError concurrent_change(std::string_view change) {
+  return {sqlstate::kSerializationFailure, "could not serialize access due to concurrent {}",
+          change};
+}
 
 // What a reply tells the client, which decides the unsaved commits that it must wait for.
 enum class Reveals : bool {

@@ -95,12 +95,12 @@ class Upsert final : public Modify {
                                      basis, entry_);
   }
 
-  // Under REPEATABLE READ a row that the snapshot cannot see must not decide the outcome, and
-  // trying to lock one fails with 40001.
+  // Under REPEATABLE READ a row that the snapshot cannot see must not decide the outcome.
   bool skip_conflict() {
     if (state_.transaction().isolation() == txn::Isolation::kRepeatableRead &&
-        !state_.view().read(table_.tree, key_, entry_)) {
-      lock(txn::LockMode::kKeyShare);
+        !state_.view().read(table_.tree, key_, entry_) &&
+        lock(txn::LockMode::kKeyShare) == Outcome::kChanged) {
+      throw txn::concurrent_change("update");
     }
     return true;
   }

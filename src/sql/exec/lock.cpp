@@ -1,15 +1,31 @@
 // FOR UPDATE and its kin. It locks only as many rows as its reader asks for, so that a LIMIT above
 // it leaves the rest to others.
+#include <algorithm>
 #include <optional>
 #include <utility>
 
 #include "base/error.h"
+#include "catalog/column_set.h"
+#include "catalog/row_reader.h"
 #include "sql/exec/operator.h"
 #include "sql/exec/recheck.h"
 #include "sql/exec/table_access.h"
 
 namespace baton::sql::exec {
 namespace {
+
+// Those that a foreign key could name.
+std::vector<catalog::ColumnPosition> key_columns(const catalog::Table& table) {
+  std::vector<catalog::ColumnPosition> columns;
+  for (const catalog::Index& index : table.indexes) {
+    if (index.unique && !index.is_partial() &&
+        std::ranges::all_of(index.parts,
+                            [](const auto& part) { return part.column.has_value(); })) {
+      catalog::merge_columns(columns, index.uses);
+    }
+  }
+  return columns;
+}
 
 class Lock final : public Operator {
  public:
@@ -83,6 +99,15 @@ class Lock final : public Operator {
     key = unpack_entry(row).key;
     txn::Outcome outcome = state_.transaction().lock(state_.view(), table.tree, key, mode, policy,
                                                      txn::Basis::kView, newest);
+    if (outcome == txn::Outcome::kChanged && mode == txn::LockMode::kKeyShare) {
+      if (has_same_keys(table, unpack_entry(row), {key, newest})) {
+        newest = unpack_entry(row).value;
+        return true;
+      }
+      if (state_.transaction().isolation() == txn::Isolation::kRepeatableRead) {
+        throw txn::concurrent_change("update");
+      }
+    }
     changed |= outcome != txn::Outcome::kDone;
     outcome = follow_row(state_, table.tree, outcome, mode, policy, key, newest);
     if (outcome == txn::Outcome::kBusy && policy == txn::WaitPolicy::kNoWait) {
@@ -90,6 +115,17 @@ class Lock final : public Operator {
                      table.name);
     }
     return outcome == txn::Outcome::kDone;
+  }
+
+  bool has_same_keys(const catalog::Table& table, const txn::Entry& seen,
+                     const txn::Entry& locked) {
+    const std::vector<catalog::ColumnPosition> columns = key_columns(table);
+    catalog::RowReader reader(table, columns);
+    std::vector<Value> before(columns.size());
+    std::vector<Value> after(columns.size());
+    reader.read(seen, state_.view(), arena_, before.data());
+    reader.read_locked(locked, state_.transaction(), arena_, after.data());
+    return std::ranges::equal(before, after, [](Value a, Value b) { return a.identical(b); });
   }
 
   void give(const Batch& batch, std::size_t row) {

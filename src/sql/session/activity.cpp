@@ -35,6 +35,9 @@ std::vector<LockRow> Activities::list_locks(const txn::Transaction& asker) {
       rows.push_back(
           {pid, {}, held.table, is_shared ? txn::LockMode::kKeyShare : txn::LockMode::kUpdate});
     }
+    for (const txn::AdvisoryLock& held : activity->transaction_.advisory_locks().list()) {
+      rows.push_back({.pid = pid, .object = held.number, .advisory = held});
+    }
   }
   absl::flat_hash_set<std::pair<const txn::Locker*, std::uint64_t>> listed;
   // Not a hash of the key, against which anyone could test guesses.
@@ -46,6 +49,7 @@ std::vector<LockRow> Activities::list_locks(const txn::Transaction& asker) {
         on_row ? row_numbers.try_emplace({wait.tree, wait.key}, row_numbers.size()).first->second
                : load<std::uint64_t>(wait.key.data()),
         wait.mode, false};
+    row.advisory = txn::AdvisoryLock::named({wait.tree, wait.key}, wait.mode);
     for (const auto& [holder, mode] : wait.holders) {
       if (on_row && listed.emplace(holder, row.object).second) {
         rows.push_back({pids[holder], wait.tree, row.object, mode});

@@ -39,7 +39,7 @@ struct ActivityReport {
   SettingsPtr settings;
 };
 
-// A lock on a table or a name, or one on a row that somebody waits for.
+// A lock on a table or a name, an advisory lock, or one on a row that somebody waits for.
 struct LockRow {
   std::int32_t pid = 0;
   TreeId tree{};  // Zero unless it is on a row.
@@ -48,6 +48,7 @@ struct LockRow {
   txn::LockMode mode{};
   bool granted = true;
   std::vector<std::int32_t> blockers;  // Zero stands for work of the node's own.
+  std::optional<txn::AdvisoryLock> advisory;
 };
 
 class Activity;

@@ -47,6 +47,9 @@ std::string_view lock_type(const catalog::Catalog& catalog, const LockRow& lock)
   if (lock.tree != TreeId{}) {
     return "tuple";
   }
+  if (lock.advisory) {
+    return "advisory";
+  }
   const bool is_oid = lock.object == static_cast<catalog::Oid>(lock.object);
   return is_oid && catalog.find_table(lock.object) != nullptr ? "relation" : "object";
 }
@@ -56,6 +59,9 @@ std::string_view mode_name(const LockRow& lock) {
                                  "AccessExclusiveLock"};
   if (lock.tree != TreeId{}) {
     return kRowModes.at(raw(lock.mode));
+  }
+  if (lock.advisory) {
+    return lock.advisory->shared ? "ShareLock" : "ExclusiveLock";
   }
   return lock.mode == txn::LockMode::kKeyShare ? "RowExclusiveLock" : "ExclusiveLock";
 }
@@ -68,6 +74,7 @@ void lock_rows(const VirtualContext& context, RowSink& sink) {
     const auto only = [&](std::string_view wanted, std::int64_t value) {
       return type == wanted ? Value::of_int(value) : Value::null();
     };
+    const std::string_view numbered = lock.advisory ? type : "object";
     rows.add(
         {{"locktype", type},
          {"database", catalog::kDatabase},
@@ -76,9 +83,10 @@ void lock_rows(const VirtualContext& context, RowSink& sink) {
          {"page", only("tuple", lock.object)},
          {"tuple", only("tuple", 0)},
          {"transactionid", Value::null()},
-         {"classid", only("object", lock.object >> 32)},
-         {"objid", only("object", lock.object & UINT32_MAX)},
-         {"objsubid", only("object", 0)},
+         {"classid", only(numbered, lock.object >> 32)},
+         {"objid", only(numbered, lock.object & UINT32_MAX)},
+         {"objsubid",
+          only(numbered, lock.advisory ? 1 + static_cast<int>(lock.advisory->is_pair) : 0)},
          {"pid", lock.pid},
          {"mode", mode_name(lock)},
          {"granted", lock.granted}});
