@@ -40,7 +40,7 @@ def test_files_that_are_held_give_way_to_data(cluster, folder):
         holder.execute(f"BEGIN; DECLARE sorted CURSOR FOR {SORT.format(50_000)}; FETCH sorted")
 
         def data_has_grown():
-            writer.execute("INSERT INTO marks SELECT repeat('x', 900) FROM generate_series(1, 2000)")
+            writer.execute("INSERT INTO marks SELECT lpad('', 900) FROM generate_series(1, 2000)")
             return "removing a query's temporary file" in log_of_primary(cluster)
         with filled(folder, leave=135 << 20):
             wait_until(data_has_grown, "the disk is nearly full")
