@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "cluster/private_file.h"
+#include "log/waiting_disk.h"
 #include "pages/storage.h"
 
 namespace baton::cluster {
@@ -20,6 +21,23 @@ constexpr int kFormat = 1;
 constexpr const char* kIdentityFile = "identity";
 constexpr const char* kContactFile = "contact";
 constexpr const char* kDamageFile = "damaged";
+constexpr const char* kReserveFile = "reserve";
+constexpr std::uint64_t kReserveBytes = 1 << 20;
+
+// A start writes a few small files. On a full disk, they get the room that an earlier one kept.
+void keep_or_spend_reserve(const fs::path& dir) {
+  log::Disk& disk = log::system_disk();
+  try {
+    if (log::free_bytes_at(dir) >= 2 * kReserveBytes) {
+      return disk.open(dir / kReserveFile, log::Disk::Create::kIfMissing)->resize(kReserveBytes);
+    }
+  } catch (const SqlError& error) {
+    if (error.state != sqlstate::kDiskFull) {
+      throw;
+    }
+  }
+  disk.remove(dir / kReserveFile);
+}
 
 SqlError refusal(const fs::path& dir, std::string_view why) {
   return {sqlstate::kObjectNotInPrerequisiteState, "the data folder {} {}", dir.string(), why};
@@ -33,9 +51,7 @@ std::string owner(const std::string& cluster_name) {
 
 Folder::Folder(fs::path dir, std::string cluster_name)
     : dir_(std::move(dir)), cluster_name_(std::move(cluster_name)) {
-  if (fs::create_directories(dir_)) {
-    fs::permissions(dir_, fs::perms::owner_all);
-  }
+  log::system_disk().create_folder(dir_);
   lock_ = runtime::Descriptor(::open(dir_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!lock_.is_open()) {
     throw refusal(dir_, "cannot be opened");
@@ -49,6 +65,7 @@ Folder::Folder(fs::path dir, std::string cluster_name)
     throw refusal(dir_, "holds data, but has lost the file that says whose it is");
   }
   pages::require_known_format(dir_);
+  keep_or_spend_reserve(dir_);
 }
 
 std::string Folder::read_cluster_id(const fs::path& dir, const std::string& cluster_name) {
@@ -93,14 +110,22 @@ void Folder::set_damaged(bool damaged) {
 }
 
 void Folder::publish_peer_port(std::uint16_t port) const {
-  write_private_file(dir_ / kContactFile, json{{"format", kFormat}, {"peer_port", port}}.dump());
+  fs::remove(dir_ / kContactFile);  // Which makes room for the new one.
+  try {
+    write_private_file(dir_ / kContactFile, json{{"format", kFormat}, {"peer_port", port}}.dump());
+  } catch (const SqlError& error) {
+    spdlog::warn("commands on this machine may not find this node: {}", error.message);
+  }
 }
 
 std::optional<std::uint16_t> Folder::read_peer_port(const fs::path& dir) {
-  if (!fs::exists(dir / kContactFile)) {
+  try {
+    return json::parse(read_private_file(dir / kContactFile)).at("peer_port").get<std::uint16_t>();
+  } catch (const json::exception&) {
+    return std::nullopt;
+  } catch (const SqlError&) {
     return std::nullopt;
   }
-  return json::parse(read_private_file(dir / kContactFile)).at("peer_port").get<std::uint16_t>();
 }
 
 }  // namespace baton::cluster

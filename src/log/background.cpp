@@ -1,5 +1,9 @@
 #include "log/background.h"
 
+#include <spdlog/spdlog.h>
+
+#include <cstdlib>
+
 #include "base/check.h"
 
 namespace baton::log {
@@ -20,6 +24,9 @@ void Doorbell::wait_until(Deadline deadline) {
 void stop_node_on_failure(const std::function<void()>& work) {
   try {
     work();
+  } catch (const GaveUpOnRoom& error) {
+    spdlog::info("ending without waiting for room: {}", error.message);
+    std::_Exit(EXIT_SUCCESS);
   } catch (const std::exception& error) {
     FATAL("storage failed: {}", error.what());
   }

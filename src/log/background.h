@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "base/error.h"
 #include "runtime/thread.h"
 
 namespace baton::log {
@@ -41,8 +42,14 @@ T raise(std::atomic<T>& value, T to) {
   return seen;
 }
 
+// A write that still had no room when the node was told to end.
+struct GaveUpOnRoom : SqlError {
+  explicit GaveUpOnRoom(const SqlError& cause) : SqlError(cause) {}
+};
+
 // Stops the process if `work` throws. After a failed write or sync nobody knows what the disk
 // holds, and a retry can succeed without the data, so the only safe way on is recovery.
+// After GaveUpOnRoom that is no failure, since every start is a recovery.
 void stop_node_on_failure(const std::function<void()>& work);
 
 // Runs `work` under stop_node_on_failure(). The name has at most 15 characters.

@@ -4,14 +4,23 @@
 #include <spdlog/spdlog.h>
 
 #include <chrono>
+#include <csignal>
 #include <thread>
 
 #include "base/error.h"
+#include "log/background.h"
 
 namespace baton::log {
 namespace {
 
 constexpr auto kRetryInterval = std::chrono::milliseconds(100);
+
+// A node that is still starting has blocked its signals, and is not yet waiting for them.
+bool is_told_to_end() {
+  sigset_t pending{};
+  sigpending(&pending);
+  return sigismember(&pending, SIGTERM) == 1 || sigismember(&pending, SIGINT) == 1;
+}
 
 }  // namespace
 
@@ -33,8 +42,11 @@ auto WaitingDisk::when_room(const Change& change) {
     try {
       return change();
     } catch (const SqlError& error) {
-      if (error.state != sqlstate::kDiskFull || !may_wait_) {
+      if (error.state != sqlstate::kDiskFull) {
         throw;
+      }
+      if (!may_wait_ || is_told_to_end()) {
+        throw GaveUpOnRoom(error);
       }
       if (!std::exchange(waits, true) && ++waiting_ == 1) {
         spdlog::error("waiting for room: {}", error.message);

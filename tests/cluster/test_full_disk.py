@@ -3,6 +3,7 @@
 import contextlib
 import os
 import shutil
+import signal
 import subprocess
 from pathlib import Path
 
@@ -13,18 +14,23 @@ from payers import Payers
 
 ACCOUNTS = 5_000
 IN_OWN_MOUNTS = ["unshare", "--map-root-user", "--mount"]
+MOUNT = 'mount -t tmpfs -o size=256m,mode=700 none "$1"'
+RUN_ONCE = MOUNT + ' && exec "$2" serve --config "$1.toml"'
+# Runs the node again each time that it ends, on the same file system, and notes each status.
+RUN_THRICE = MOUNT + """ && for run in 1 2 3; do
+    setpriv --pdeathsig=KILL "$2" serve --config "$1.toml" &
+    echo $! > "$1.pid"; wait $!; echo $? >> "$1.ended"; done"""
 
 pytestmark = pytest.mark.skipif(
     subprocess.run([*IN_OWN_MOUNTS, "true"], capture_output=True).returncode != 0,
     reason="this system does not allow mount namespaces")
 
 
-def move_to_small_disk(cluster, node):
+def move_to_small_disk(cluster, node, script=RUN_ONCE):
     """Starts it again with an empty folder, and returns where we can see that."""
     folder = cluster.folder / f"node{node}"
     cluster.kill(node)
     (folder / "contact").unlink()
-    script = 'mount -t tmpfs -o size=256m,mode=700 none "$1" && exec "$2" serve --config "$1.toml"'
     with folder.with_suffix(".log").open("a") as log:
         process = subprocess.Popen([*IN_OWN_MOUNTS, "sh", "-c", script, "-", folder,
                                     cluster.program], stdout=log, stderr=log)
@@ -67,6 +73,37 @@ def test_a_full_primary_hands_over_and_comes_back_when_there_is_room(cluster, ba
             payers.wait_for(500)
     payers.check()
     assert cluster.restarted[-1].poll() is None
+
+
+@pytest.mark.parametrize("replicas, node", [(0, 0), (2, 1)], ids=["standalone", "voter"])
+def test_a_node_ends_cleanly_and_starts_again_on_a_wholly_full_disk(start_cluster, replicas, node):
+    cluster = start_cluster(replicas=replicas)
+    seen = move_to_small_disk(cluster, node, RUN_THRICE)
+    folder = cluster.folder / f"node{node}"
+    ended = folder.with_suffix(".ended")
+
+    def count():
+        with contextlib.suppress(psycopg.OperationalError):
+            return cluster.rows("SELECT count(*) FROM marks", node) == [(1,)]
+
+    def end(runs):
+        os.kill(int(folder.with_suffix(".pid").read_text()), signal.SIGTERM)
+        wait_until(lambda: ended.exists() and len(ended.read_text().split()) == runs, "it ends")
+
+    cluster.psql("CREATE TABLE marks (n int); CREATE TABLE other (n int)")
+    cluster.psql("INSERT INTO marks VALUES (1)")
+    wait_until(count, "it has the row")
+    with filled(seen, leave=0):
+        with contextlib.suppress(psycopg.errors.DiskFull), cluster.connect(0) as session:
+            session.execute("DROP TABLE other")
+        wait_until(lambda: "waiting for room" in folder.with_suffix(".log").read_text(),
+                   "it misses the room")
+        end(runs=1)
+        wait_until(count, "it answers again")
+    end(runs=2)
+    wait_until(count, "it answers with room")
+    end(runs=3)
+    assert ended.read_text().split() == ["0", "0", "0"]
 
 
 def test_with_nowhere_to_save_them_writes_are_refused_and_reads_go_on(start_cluster):
