@@ -94,6 +94,7 @@ void Steward::obey(const Orders& orders, const Record& record, const std::string
     upstream_->shutdown();
   }
   voters_ = voters;
+  vouched_epoch_ = record.vouched.empty() ? vouched_epoch_ : record.epoch;
   if (store_ && orders.duty.lead) {
     store_->set_read_lease(orders.lease);
     store_->log().set_replicas_full(orders.voters_full);
@@ -313,7 +314,9 @@ void Steward::lead(const Duty& duty) {
   }
   log::Log& log = store_->log();
   log.flush();
-  const Lsn first = log.lead(duty.epoch, log::Log::Replicas::kSynchronous);
+  auto past = log::Log::Past::kWhole;
+  update([&] { past = vouched_epoch_ == duty.epoch ? log::Log::Past::kInDoubt : past; });
+  const Lsn first = log.lead(duty.epoch, log::Log::Replicas::kSynchronous, past);
   Names expected = peers_.other_members();
   update([&] {
     lapsed_ = orders_->lapsed;

@@ -104,6 +104,7 @@ class Steward {
   replication::Channel* upstream_ = nullptr;
   std::string upstream_name_;  // While it takes log.
   Names voters_;
+  Epoch vouched_epoch_{};  // Its election rests on an operator's word.
   std::optional<Lsn> readable_at_;
   bool readable_ = false;
   bool trusted_ = false;

@@ -17,6 +17,7 @@ std::string encode(const Control& control) {
   ByteWriter out(body);
   out.varint(control.segment_bytes).varint(control.oldest).varint(control.saved);
   write_epochs(out, control.epochs);
+  write_epochs(out, control.losses);
   return body;
 }
 
@@ -25,7 +26,8 @@ Control decode(std::string_view body) {
   return {.segment_bytes = in.varint(),
           .oldest = in.varint<Lsn>(),
           .saved = in.varint<Lsn>(),
-          .epochs = read_epochs(in)};
+          .epochs = read_epochs(in),
+          .losses = in.done() ? std::vector<EpochStart>() : read_epochs(in)};
 }
 
 }  // namespace

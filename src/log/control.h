@@ -20,6 +20,9 @@ struct Control {
   Lsn saved = kLogStart;   // Saved, and durable here: the log can never end before it.
   // An epoch is added before its first record is written, so the last may start at the log's end.
   std::vector<EpochStart> epochs;
+  std::vector<EpochStart> losses;  // As in History.
+
+  History history_to(Lsn end) const { return History{epochs, end, losses}.before(end); }
 
   bool operator==(const Control&) const = default;
 };

@@ -4,6 +4,19 @@
 
 namespace baton::log {
 
+Epoch History::epoch_at(Lsn position) const {
+  const auto later = std::ranges::lower_bound(epochs, position, {}, &EpochStart::start);
+  return later == epochs.begin() ? Epoch{} : std::prev(later)->epoch;
+}
+
+History History::before(Lsn position) const {
+  History earlier{epochs, position, losses};
+  for (auto* starts : {&earlier.epochs, &earlier.losses}) {
+    std::erase_if(*starts, [&](const EpochStart& each) { return each.start >= position; });
+  }
+  return earlier;
+}
+
 Lsn shared_prefix(const History& one, const History& other) {
   const auto [in_one, in_other] = std::ranges::mismatch(one.epochs, other.epochs);
   if (in_one == one.epochs.begin()) {

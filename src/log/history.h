@@ -22,8 +22,13 @@ struct EpochStart {
 struct History {
   std::vector<EpochStart> epochs;  // Every epoch since the log began, oldest first.
   Lsn end = kLogStart;
+  std::vector<EpochStart> losses;  // The epochs at whose start saved log may have been given up.
 
   Epoch last_epoch() const { return epochs.empty() ? Epoch{} : epochs.back().epoch; }
+  // Of the record that ends there.
+  Epoch epoch_at(Lsn position) const;
+  // That of a log which ends there.
+  History before(Lsn position) const;
 };
 
 // The end of the longest prefix that two logs of one cluster share.

@@ -17,10 +17,10 @@ std::optional<Hold> Holds::add(Lsn from) {
   return Hold(*this, held_.emplace_back(from));
 }
 
-Lsn Holds::raise_oldest(Lsn wanted) {
+Lsn Holds::raise_oldest(Lsn wanted, Lsn limit) {
   const std::scoped_lock lock(mutex_);
   for (const auto& from : held_) {
-    wanted = std::min(wanted, from.load());
+    wanted = std::min(wanted, std::max(from.load(), limit));
   }
   oldest_.store(std::max(oldest(), wanted));
   return oldest();

@@ -1,7 +1,7 @@
 // Who still needs old log. Thread-safe.
 //
-// Invariant: oldest() never passes a Hold. Adding one and raising oldest() exclude each other, and
-// a hold below oldest() is refused.
+// Invariant: oldest() never passes a Hold, short of its limit. Adding one and raising oldest()
+// exclude each other, and a hold below oldest() is refused.
 #pragma once
 
 #include <atomic>
@@ -16,7 +16,7 @@ namespace baton::log {
 
 class Holds;
 
-// Keeps the log from a position on. Must not outlive its Log.
+// Keeps the log from a position on, within the housekeeper's limits. Must not outlive its Log.
 class [[nodiscard]] Hold {
  public:
   // Lets go of the log before `position`. Costs one store.
@@ -44,8 +44,9 @@ class Holds {
 
   std::optional<Hold> add(Lsn from);
   Lsn oldest() const { return oldest_.load(); }
-  // Raises oldest() as far towards `wanted` as the holds allow, and returns it.
-  Lsn raise_oldest(Lsn wanted);
+  // Raises oldest() as far towards `wanted` as the holds allow, and returns it. No hold keeps
+  // anything before `limit`.
+  Lsn raise_oldest(Lsn wanted, Lsn limit);
 
  private:
   friend class Hold;

@@ -1,5 +1,7 @@
 #include "log/housekeeper.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <chrono>
 
@@ -11,8 +13,12 @@ constexpr Duration kNotePeriod = std::chrono::seconds(1);
 }  // namespace
 
 Housekeeper::Housekeeper(ControlFile& control, Segments& segments, Holds& holds,
-                         std::uint64_t keep_bytes)
-    : control_(control), segments_(segments), holds_(holds), keep_bytes_(keep_bytes) {}
+                         std::uint64_t keep_bytes, Limits limits)
+    : control_(control),
+      segments_(segments),
+      holds_(holds),
+      keep_bytes_(keep_bytes),
+      limits_(limits) {}
 
 void Housekeeper::start(Lsn recovery_start, std::function<Positions()> positions) {
   positions_ = std::move(positions);
@@ -28,8 +34,8 @@ void Housekeeper::stop() {
 }
 
 void Housekeeper::note_saved() {
-  const auto [durable, saved] = positions_();
-  const Lsn both = std::min(durable, saved);
+  const Positions positions = positions_();
+  const Lsn both = std::min(positions.durable, positions.saved);
   control_.change([&](Control& control) {
     control.saved = std::max(control.saved, both);
     control.oldest = holds_.oldest();
@@ -50,18 +56,34 @@ void Housekeeper::on_durable(Lsn position) {
 
 // The byte before the start of recovery stays, so that a lost segment never looks like an empty
 // one.
-Lsn Housekeeper::raise_oldest(Lsn end) {
-  const Lsn newest_kept{raw(end) - std::min(raw(end), keep_bytes_ + 1)};
-  const Lsn wanted = std::min(Lsn{raw(recovery_start_.load()) - 1}, newest_kept);
-  return holds_.raise_oldest(segments_.segment_start(wanted));
+Lsn Housekeeper::raise_oldest(const Positions& positions) {
+  const auto back = [end = raw(positions.durable)](std::uint64_t bytes) {
+    return Lsn{end - std::min(end, bytes)};
+  };
+  const Lsn wanted = std::min(Lsn{raw(recovery_start_.load()) - 1}, back(keep_bytes_ + 1));
+  const Lsn limit =
+      back(segments_.is_disk_full() ? limits_.held_bytes_on_full_disk : limits_.held_bytes);
+  return holds_.raise_oldest(segments_.segment_start(wanted),
+                             std::min(limit, positions.consumers.value_or(limit)));
+}
+
+void Housekeeper::check_growth(Lsn end) {
+  const bool overgrown = end > recovery_start_.load() + limits_.recovery_bytes;
+  if (overgrown_.exchange(overgrown) != overgrown) {
+    overgrown ? spdlog::error("over {} MB of log have not reached a checkpoint",
+                              limits_.recovery_bytes >> 20)
+              : spdlog::info("checkpoints have caught up with the log");
+  }
 }
 
 void Housekeeper::run() {
   const Lsn opened_in = last_segment_.load();
   for (Deadline next_note = after(kNotePeriod); !stopping_.load();) {
-    const Lsn end = positions_().durable;
+    const Positions positions = positions_();
+    const Lsn end = positions.durable;
+    check_growth(end);
     const Lsn was_first = segments_.segment_start(holds_.oldest());
-    const Lsn first = segments_.segment_start(raise_oldest(end));
+    const Lsn first = segments_.segment_start(raise_oldest(positions));
     // The control file must stop promising a segment before the segment goes.
     if (first > was_first || Clock::now() >= next_note) {
       note_saved();

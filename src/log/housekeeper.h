@@ -5,6 +5,7 @@
 #include <atomic>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <thread>
 
 #include "base/ids.h"
@@ -20,9 +21,18 @@ class Housekeeper {
   struct Positions {
     Lsn durable;
     Lsn saved;
+    std::optional<Lsn> consumers;  // Slots have a limit of their own.
+  };
+  struct Limits {
+    // With more log than this after the start of recovery, it is overgrown.
+    std::uint64_t recovery_bytes = 16ULL << 30;
+    // A reader or a copy that is further behind loses its log, and gets an error.
+    std::uint64_t held_bytes = 256ULL << 30;
+    std::uint64_t held_bytes_on_full_disk = 4ULL << 30;
   };
 
-  Housekeeper(ControlFile& control, Segments& segments, Holds& holds, std::uint64_t keep_bytes);
+  Housekeeper(ControlFile& control, Segments& segments, Holds& holds, std::uint64_t keep_bytes,
+              Limits limits);
 
   void start(Lsn recovery_start, std::function<Positions()> positions);
   // Notes the saved position one last time.
@@ -32,6 +42,7 @@ class Housekeeper {
   void note_saved();
   void release_before(Lsn recovery_start);
   void on_durable(Lsn position);
+  bool is_overgrown() const { return overgrown_.load(std::memory_order_relaxed); }
 
   // Preparing a segment doubles the bytes written, so it is done only after this call, and only
   // once the log has outgrown the segment that it was opened in.
@@ -39,17 +50,20 @@ class Housekeeper {
 
  private:
   void run();
-  Lsn raise_oldest(Lsn end);
+  Lsn raise_oldest(const Positions& positions);
+  void check_growth(Lsn end);
 
   ControlFile& control_;
   Segments& segments_;
   Holds& holds_;
   const std::uint64_t keep_bytes_;
+  const Limits limits_;
   std::function<Positions()> positions_;
 
   std::atomic<Lsn> recovery_start_{};
   std::atomic<Lsn> last_segment_{};
   std::atomic<bool> syncs_are_awaited_ = false;
+  std::atomic<bool> overgrown_ = false;
   std::atomic<bool> stopping_ = false;
   Doorbell doorbell_;
   std::jthread thread_;

@@ -27,7 +27,8 @@ Control new_control(const LogOptions& options, const History& history) {
   return {.segment_bytes = options.segment_bytes,
           .oldest = history.end,
           .saved = history.end,
-          .epochs = history.epochs};
+          .epochs = history.epochs,
+          .losses = history.losses};
 }
 
 }  // namespace
@@ -37,7 +38,7 @@ Log::Log(const LogOptions& options, Lsn known_saved)
       control_(*options.disk, options.dir, new_control(options, {})),
       segments_(*options.disk, options.dir, control_.get().segment_bytes),
       holds_(control_.get().oldest),
-      housekeeper_(control_, segments_, holds_, options.keep_bytes),
+      housekeeper_(control_, segments_, holds_, options.keep_bytes, options.limits),
       ring_(options.buffer_bytes),
       saved_(raw(std::max(known_saved, control_.get().saved))),
       writer_(ring_, segments_,
@@ -47,7 +48,9 @@ Log::Log(const LogOptions& options, Lsn known_saved)
   writer_.set_delay(kFollowerDelay);
   writer_.restart_at(end, end + kTornBytes);
   forget_epochs_from(end);
-  housekeeper_.start(oldest() + 1, [this] { return Housekeeper::Positions{durable(), saved()}; });
+  housekeeper_.start(oldest() + 1, [this] {
+    return Housekeeper::Positions{durable(), saved(), kept_for_consumers()};
+  });
 }
 
 Log::~Log() { housekeeper_.stop(); }
@@ -102,23 +105,31 @@ std::optional<Lsn> Log::kept_for_consumers() {
 // ---- Epochs ----
 
 History Log::history() const {
-  History history{.end = appended()};
-  history.epochs = control_.get().epochs;
-  std::erase_if(history.epochs, [&](const EpochStart& each) { return each.start >= history.end; });
-  return history;
+  const Lsn end = appended();  // First, since an epoch is added before its record.
+  return control_.get().history_to(end);
 }
 
 Epoch Log::last_epoch() const { return history().last_epoch(); }
 
-void Log::add_epoch(EpochStart epoch) {
-  stop_node_on_failure(
-      [&] { control_.change([&](Control& control) { control.epochs.push_back(epoch); }); });
+void Log::add_epoch(EpochStart epoch, Past past) {
+  stop_node_on_failure([&] {
+    control_.change([&](Control& control) {
+      control.epochs.push_back(epoch);
+      if (past == Past::kInDoubt) {
+        control.losses.push_back(epoch);
+      }
+    });
+  });
+  numbering_.learn(control_.get().losses);
 }
 
 void Log::forget_epochs_from(Lsn end) {
   control_.change([end](Control& control) {
-    std::erase_if(control.epochs, [end](const EpochStart& each) { return each.start >= end; });
+    History kept = control.history_to(end);
+    control.epochs = std::move(kept.epochs);
+    control.losses = std::move(kept.losses);
   });
+  numbering_.learn(control_.get().losses);
 }
 
 // ---- Appending ----
@@ -134,13 +145,16 @@ Lsn Log::append_when_room(TryAppend try_append) {
   }
 }
 
-Lsn Log::lead(Epoch epoch, Replicas replicas) {
+Lsn Log::lead(Epoch epoch, Replicas replicas, Past past) {
   CHECK(role_.load() == Role::kFollower, "the log already has a primary");
   CHECK(epoch > last_epoch(), "epoch {} is not new", raw(epoch));
   const Lsn start = appended();
-  add_epoch({epoch, start});
+  add_epoch({epoch, start}, past);
   std::string payload;
   ByteWriter(payload).fixed(epoch);
+  if (past == Past::kInDoubt) {
+    ByteWriter(payload).fixed(past);
+  }
 
   elsewhere_.store(Lsn{});
   epoch_record_.store(start + sizeof(Frame) + payload.size());
@@ -181,7 +195,9 @@ void Log::append_held_back() {
   }
   for (const Record& record : received_) {
     if (record.type == RecordType::kEpoch) {
-      add_epoch({ByteReader(record.payload).fixed<Epoch>(), start_of(record)});
+      ByteReader in(record.payload);
+      const EpochStart epoch{in.fixed<Epoch>(), start_of(record)};
+      add_epoch(epoch, in.done() ? Past::kWhole : in.fixed<Past>());
     }
   }
   append_when_room([&] { return ring_.try_append_framed({held_back_.data(), parsed.bytes}); });

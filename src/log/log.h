@@ -25,6 +25,7 @@
 #include "log/history.h"
 #include "log/holds.h"
 #include "log/housekeeper.h"
+#include "log/numbering.h"
 #include "log/read_ahead.h"
 #include "log/record.h"
 #include "log/ring.h"
@@ -43,6 +44,7 @@ struct LogOptions {
   std::size_t buffer_bytes = 16 << 20;
   std::size_t segment_bytes = 16 << 20;  // For a new log. An existing one keeps its own.
   std::uint64_t keep_bytes = 0;          // The newest log that is always kept, for absent replicas.
+  Housekeeper::Limits limits;
   Disk* disk = &system_disk();
   OnDamage on_damage;  // May be empty.
 };
@@ -68,6 +70,7 @@ class Log {
   Epoch last_epoch() const;
   // Ends at appended().
   History history() const;
+  const Numbering& numbering() const { return numbering_; }
 
   // Each starts a flush if one is needed, and returns whether the position was reached in time.
   bool wait_saved(Lsn position, Deadline deadline, runtime::Interruptible interruptible);
@@ -82,7 +85,8 @@ class Log {
   // Starts appending, with an epoch record. Returns that record's position. With no replicas,
   // whatever is durable is saved.
   enum class Replicas : bool { kNone, kSynchronous };
-  Lsn lead(Epoch epoch, Replicas replicas);
+  enum class Past : bool { kWhole, kInDoubt };
+  Lsn lead(Epoch epoch, Replicas replicas, Past past = Past::kWhole);
 
   // Returns the record's position. Waits, uninterruptibly, only when the buffer is full. The record
   // is written soon, and at once if anyone waits for it.
@@ -94,6 +98,8 @@ class Log {
   // Whether no synchronous replica has room for more log. Writers look before they add data.
   void set_replicas_full(bool full) { replicas_full_ = full; }
   bool replicas_full() const { return replicas_full_.load(std::memory_order_relaxed); }
+  // Whether recovery needs so much log that no more should be added. They look at this too.
+  bool is_overgrown() const { return housekeeper_.is_overgrown(); }
   // While the log is longer than its allowance, await_allowance() waits, interruptibly. Appending
   // itself never does, since its callers hold latches. One thread sets it.
   void set_allowance(std::optional<Lsn> end);
@@ -156,7 +162,7 @@ class Log {
   enum class Role { kFollower, kAlone, kPrimary };
 
   Lsn recover(Lsn known_saved);
-  void add_epoch(EpochStart epoch);
+  void add_epoch(EpochStart epoch, Past past);
   void forget_epochs_from(Lsn end);
   template <typename TryAppend>
   Lsn append_when_room(TryAppend try_append);
@@ -178,6 +184,7 @@ class Log {
   std::atomic<Lsn> allowance_{};  // Zero for no limit.
   runtime::Watermark allowances_;
   ControlFile control_;
+  Numbering numbering_;
   Segments segments_;
   Holds holds_;
   Housekeeper housekeeper_;

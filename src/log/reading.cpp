@@ -106,6 +106,7 @@ std::string Log::mend(Lsn from, const History& history, Lsn writable_end) {
 }
 
 std::string Log::mend_or_throw(Lsn from, std::size_t max_bytes) {
+  const Hold hold = hold_or_throw(*this, from);  // Or it was recycled, and is not damaged.
   std::string bytes = mend(from, history(), Lsn{round_down_to_block(raw(durable()))});
   std::vector<Record> records;
   bytes.resize(parse_records(std::string_view(bytes).substr(0, max_bytes), from, records).bytes);

@@ -19,7 +19,7 @@ constexpr std::uint8_t kCopyVersion = 1;
 enum class Kind : std::uint8_t {
   kState = 1,  // The next part of the checkpoint's state.
   kStart = 2,  // Whether all pages follow, the redo position, where the log starts, and the epochs
-               // before that.
+               // and losses before that.
   kPages = 3,  // Page numbers, each with its page, compressed.
   kLog = 4,    // A position, and the log from there, compressed.
   kEnd = 5,    // Where the log ends.
@@ -107,13 +107,13 @@ void FolderSource::write_state(ByteWriter& out) {
 }
 
 void FolderSource::write_start(ByteWriter& out) {
-  auto epochs = storage_.log().history().epochs;
-  std::erase_if(epochs, [&](const auto& epoch) { return epoch.start >= next_position_; });
+  const log::History history = storage_.log().history().before(next_position_);
   out.fixed(Kind::kStart)
       .fixed(storage_.store_.keeping() == Keeping::kEverything)
       .varint(checkpoint_.redo)
       .varint(next_position_);
-  log::write_epochs(out, epochs);
+  log::write_epochs(out, history.epochs);
+  log::write_epochs(out, history.losses);
   stage_ = Stage::kPages;
 }
 
@@ -243,7 +243,8 @@ void FolderSink::start(ByteReader& in) {
   }
   checkpoint_.redo = in.varint<Lsn>();
   const auto first = in.varint<Lsn>();
-  log::Log::create_after(folder_.log_options(), {log::read_epochs(in), first});
+  log::Log::create_after(folder_.log_options(),
+                         {log::read_epochs(in), first, log::read_epochs(in)});
   log_.emplace(folder_.log_options(), first);
 }
 

@@ -83,17 +83,17 @@ void ChangeSender::keep_alive(bool caught_up) {
   const Deadline now = Clock::now();
   if (now > heard_at_ + kSilenceLimit / 2 && !std::exchange(asked_for_reply_, true)) {
     send_keepalive(true);
-  } else if (changes_.position() > told_ &&
+  } else if (changes_.number() > told_ &&
              now > told_at_ + (caught_up ? kKeepalivePause : kLongestWait)) {
     send_keepalive(false);
   }
 }
 
 void ChangeSender::send_keepalive(bool wants_reply) {
-  told_ = std::max(told_, changes_.position());
+  told_ = std::max(told_, changes_.number());
   told_at_ = Clock::now();
   std::string body = "k";
-  put_integer(raw(changes_.position()), body);
+  put_integer(raw(changes_.number()), body);
   put_integer(types::current_timestamp(), body);
   channel_.write('d').bytes(body).byte(wants_reply ? 1 : 0).finish();
 }
@@ -131,7 +131,7 @@ void ChangeSender::handle(Message message) {
   }
   if (kind == 'r') {
     read_position(message.body);  // Written.
-    changes_.confirm(read_position(message.body));
+    changes_.confirm(changes_.log().numbering().position_of(read_position(message.body)));
     message.body.bytes(2 * sizeof(std::uint64_t));  // Applied, and the time.
     if (message.body.byte() != 0 && channel_.is_flushed()) {
       send_keepalive(false);

@@ -115,6 +115,39 @@ void recreate_record(const Config& config, const cluster::Names& voters,
   registry.recreate(id, voters, revision);
 }
 
+// Commits cannot be taken out of pages again.
+void check_page_servers(const Config& config, const cluster::Names& voters, cluster::Tip note) {
+  constexpr std::string_view kWayBack =
+      "Bring back a voter's disk that has them, or make a new cluster and restore a dump into it.";
+  if (config.cluster->page_copies == 0) {
+    return;
+  }
+  const std::vector<NodeStatus> nodes = query_cluster(config);
+  Lsn best{};
+  for (const NodeStatus& node : nodes) {
+    best = cluster::contains(voters, node.name) ? std::max(best, node.durable) : best;
+  }
+  cluster::Names ahead;
+  for (const NodeStatus& node : nodes) {
+    if (node.role == "pages" && node.saved > best) {
+      ahead.push_back(node.name);
+    }
+  }
+  if (!ahead.empty()) {
+    throw refusal("these page servers have commits that would be lost, and could not rejoin: {}",
+                  fmt::join(ahead, ", "))
+        .with_detail("Nothing has been changed. To go on without their pages, stop them first.")
+        .with_hint(std::string(kWayBack));
+  }
+  if (note.end > best) {
+    fmt::print(
+        stderr,
+        "Saved commits are being given up, and a page server that has any of them "
+        "cannot rejoin. If that leaves shards without a server, the tables cannot be read. {}\n",
+        kWayBack);
+  }
+}
+
 // To say who the voters were is not to vouch for their disks.
 void await_election_or_doubt(const Config& config) {
   for (const Deadline end = after(kOpeningLimit); Clock::now() < end;) {
@@ -201,6 +234,7 @@ std::string recover(const Config& config, const std::vector<std::string>& vouche
     throw refusal("a commit needs two voters: start another of {}, if only on an empty disk",
                   fmt::join(record.voters, ", "));
   }
+  check_page_servers(config, running, contents.state.note);
   for (const std::string& voter : running) {
     ask(config, contents.members.at(voter), {.purpose = Purpose::kVouch, .names = vouched});
   }

@@ -16,7 +16,7 @@ struct StreamRequest {
   OutputOptions output;
 };
 
-class ChangeStream {
+class ChangeStream final : private ChangeSink {
  public:
   // `sink` must outlive it.
   ChangeStream(SlotUser& user, const StreamRequest& request, const types::Context& printing,
@@ -31,17 +31,28 @@ class ChangeStream {
 
   // Gives the sink a bounded number of messages. Returns false once there are none before `limit`,
   // or the sink wants no more.
-  bool read(Lsn limit) { return reader_.read(limit, output_); }
+  bool read(Lsn limit) { return reader_.read(limit, *this); }
   // Every commit up to here has been given to the sink.
   Lsn position() const { return reader_.position(); }
+  // The same, as the consumer knows it.
+  Lsn number() const { return log_.numbering().number_of(position()); }
 
   // The consumer will never again need the commits up to `position`.
   void confirm(Lsn position) {
     const Lsn confirmed = std::max(claim_.slot().confirmed, std::min(position, log_.saved()));
-    claim_.confirm(confirmed, reader_.restart_for(confirmed), output_.last_sent());
+    claim_.confirm(confirmed, reader_.restart_for(confirmed),
+                   log_.numbering().position_of(output_.last_sent()));
   }
 
  private:
+  Commit as_known(const Commit& commit) const {
+    return {commit.id, log_.numbering().number_of(commit.position), commit.time};
+  }
+  void change(const Commit& commit, std::string_view change) override {
+    output_.change(as_known(commit), change);
+  }
+  bool end(const Commit& commit) override { return output_.end(as_known(commit)); }
+
   log::Log& log_;
   SlotClaim claim_;
   CommitReader reader_;

@@ -23,10 +23,18 @@ std::uint64_t random_node() {
   return std::uniform_int_distribution<std::uint64_t>()(random);
 }
 
-SqlError lost_slot(const std::string& name) {
+// Its consumer may have been given commits that are now lost.
+bool predates_loss(const Slot& slot, const log::Log& log) {
+  return slot.id <= log.numbering().last_loss();
+}
+
+SqlError lost_slot(const Slot& slot, const log::Log& log) {
   return SqlError(sqlstate::kObjectNotInPrerequisiteState,
-                  "can no longer get changes from replication slot \"{}\"", name)
-      .with_detail("The slot was invalidated, because the log that it kept passed the limit.")
+                  "can no longer get changes from replication slot \"{}\"", slot.name)
+      .with_detail(predates_loss(slot, log)
+                       ? "The slot was invalidated, because the cluster was recovered and may have "
+                         "lost commits."
+                       : "The slot was invalidated, because the log that it kept passed the limit.")
       .with_hint("Drop the slot, and start the consumer again from a new copy of the tables.");
 }
 
@@ -221,8 +229,9 @@ Slot Slots::claim(const SlotRequest& request, User user) {
     throw SqlError(sqlstate::kObjectInUse, "replication slot \"{}\" is active for PID {}",
                    told.name, other->user.pid);
   }
+  slot->lost = slot->lost || predates_loss(*slot, core_.log);
   if (slot->lost && request.kind < Kind::kRelease) {
-    throw lost_slot(told.name);
+    throw lost_slot(*slot, core_.log);
   }
   const bool moves =
       !slot->lost && (told.confirmed > slot->confirmed || told.restart > slot->restart);
@@ -251,7 +260,8 @@ std::vector<SlotStatus> Slots::list() {
     const std::scoped_lock lock(mutex_);
     for (const Slot& slot : table_.list()) {
       SlotStatus& status = listed.emplace_back(SlotStatus{slot});
-      status.slot.lost = slot.lost || slot.restart < core_.log.oldest();
+      status.slot.lost =
+          slot.lost || slot.restart < core_.log.oldest() || predates_loss(slot, core_.log);
       status.bytes_to_limit = static_cast<std::int64_t>(
           slot.restart + core_.options.slot_log_bytes - core_.log.saved());
       if (const Claim* claim = find_claim(slot.name)) {
@@ -292,9 +302,11 @@ void Slots::enforce_limit() {
   const std::scoped_lock lock(mutex_);
   drop_abandoned();
   for (Slot& slot : table_.list()) {
+    const bool too_old = core_.log.saved() > slot.restart + core_.options.slot_log_bytes;
     if ((slot.temporary || core_.order.leading()) && !slot.lost &&
-        core_.log.saved() > slot.restart + core_.options.slot_log_bytes) {
-      spdlog::warn("slot {} keeps more log than the limit, and is invalidated", slot.name);
+        (too_old || predates_loss(slot, core_.log))) {
+      spdlog::warn("slot {} {}, and is invalidated", slot.name,
+                   too_old ? "keeps more log than the limit" : "is from before a recovery");
       slot.lost = true;
       table_.put(slot);
     }

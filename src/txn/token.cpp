@@ -8,7 +8,8 @@
 #include "base/error.h"
 #include "tree/descent.h"
 
-// A token is the prefix, then in base64: the cluster's tag, the snapshot, and their code.
+// A token is the prefix, then in base64: the cluster's tag, the snapshot, the epoch of its
+// position, and their code.
 
 namespace baton::txn {
 namespace {
@@ -17,6 +18,7 @@ constexpr std::string_view kPrefix = "baton1-";
 constexpr std::size_t kKeyBytes = 32;
 constexpr std::size_t kTagBytes = 6;
 constexpr std::size_t kCodeBytes = 16;
+constexpr Duration kLogWait = std::chrono::seconds(30);
 
 std::string read_key(tree::Forest& forest) {
   tree::Stamp stamp;
@@ -38,6 +40,19 @@ SqlError invalid_token(std::string detail) {
       .with_detail(std::move(detail));
 }
 
+// Saved log changes only when an operator gives some up, and another epoch then has its positions.
+void require_in_log(log::Log& log, Lsn position, Epoch epoch) {
+  const bool has_moved_on = log.history().epoch_at(std::min(position, log.saved())) > epoch;
+  if (!has_moved_on && !log.wait_saved(position, after(kLogWait), runtime::Interruptible::kYes)) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   "could not import the requested snapshot")
+        .with_detail("This node has not received the log up to the snapshot's position.");
+  }
+  if (has_moved_on || log.history().epoch_at(position) != epoch) {
+    throw invalid_token("It has commits that were given up when the cluster was recovered.");
+  }
+}
+
 }  // namespace
 
 void make_token_key(tree::PageChange& change, tree::PageChange::Page root) {
@@ -55,6 +70,7 @@ std::string make_token(tree::Forest& forest, const Snapshot& snapshot) {
   std::string bytes = tag_of(key);
   ByteWriter to(bytes);
   snapshot.encode(to);
+  to.varint(forest.log.history().epoch_at(snapshot.position));
   to.bytes(authenticate(bytes, key, kCodeBytes));
   return std::string(kPrefix) + absl::WebSafeBase64Escape(bytes);
 }
@@ -76,7 +92,9 @@ Snapshot read_token(tree::Forest& forest, std::string_view token) {
     throw invalid_token("It was altered or cut short after it was exported.");
   }
   ByteReader from(body.substr(kTagBytes));
-  return Snapshot::decode(from);
+  Snapshot snapshot = Snapshot::decode(from);
+  require_in_log(forest.log, snapshot.position, from.varint<Epoch>());
+  return snapshot;
 }
 
 }  // namespace baton::txn

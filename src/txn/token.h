@@ -21,7 +21,8 @@ std::uint64_t cluster_number(tree::Forest& forest);
 
 std::string make_token(tree::Forest& forest, const Snapshot& snapshot);
 
-// Throws 22023 for a token that is mangled or from another cluster.
+// Throws 22023 for a token that is mangled, from another cluster, or from log that was given up.
+// Waits for this node to have the log that would show that.
 Snapshot read_token(tree::Forest& forest, std::string_view token);
 
 }  // namespace baton::txn

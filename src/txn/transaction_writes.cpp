@@ -23,6 +23,13 @@ void require_room(const Core& core, TreeId tree) {
                    here ? "the disk is full" : "the synchronous replicas' disks are full")
         .with_hint("Writes are taken again as soon as there is room.");
   }
+  if (core.log.is_overgrown() && raw(tree) > tree::kFixedTrees && core.order.leading())
+      [[unlikely]] {
+    throw SqlError(sqlstate::kConfigurationLimitExceeded,
+                   "could not write: too much log has not reached a checkpoint")
+        .with_detail("A page server is away, or the disk cannot keep up with the writes.")
+        .with_hint("Writes are taken again as soon as the log can be let go.");
+  }
   core.log.await_allowance();
 }
 

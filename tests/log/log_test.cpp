@@ -157,6 +157,51 @@ TEST(Log, KeepsOldLogOnlyForRecoveryHoldsAndAbsentReplicas) {
   EXPECT_THAT(log.history().epochs, ElementsAre(EpochStart{Epoch{1}, kLogStart}));
 }
 
+TEST(Log, NeitherAHoldNorRecoveryMakesItGrowWithoutLimit) {
+  SimDisk disk;
+  LogOptions options = small_log(disk);
+  options.limits = {.recovery_bytes = 1 << 20, .held_bytes = 1 << 20};
+  Log log(options, kLogStart);
+  const Lsn start = log.lead(Epoch{1}, kAlone);
+  Reader stalled(log, start);
+  const Lsn slot = append_saved(log, std::string(100'000, 'x'));
+  log.keep_for_consumers(slot);
+  for (int count = 0; count < 30; ++count) {
+    append_saved(log, std::string(100'000, 'x'));
+  }
+  EXPECT_TRUE(eventually([&] { return log.is_overgrown(); }));
+  log.release_before(log.saved());
+  EXPECT_TRUE(eventually([&] { return !log.is_overgrown() && log.oldest() == slot; }));
+  EXPECT_THAT([&] { stalled.next(log.saved()); }, throws_state(sqlstate::kUndefinedFile));
+}
+
+TEST(Log, NumbersJumpOverEachLossOnEveryNodeAndAfterARestart) {
+  SimDisk disk;
+  std::vector<Lsn> kept;
+  std::vector<Lsn> lost;
+  for (const Epoch epoch : {Epoch{1}, Epoch{2}, Epoch{3}}) {
+    Log log(small_log(disk), kLogStart);
+    log.lead(epoch, kAlone, epoch == Epoch{1} ? Log::Past::kWhole : Log::Past::kInDoubt);
+    kept.push_back(log.numbering().number_of(append_saved(log, "kept")));
+    lost.push_back(kept.back() + 20);
+  }
+  lost.pop_back();
+  Log log(small_log(disk), kLogStart);
+  SimDisk other_disk;
+  Log follower(small_log(other_disk), kLogStart);
+  replicate(log, follower);
+  for (const Numbering* numbering : {&log.numbering(), &follower.numbering()}) {
+    EXPECT_EQ(numbering->position_of(kept.back()), log.appended());
+    for (const Lsn number : kept) {
+      EXPECT_EQ(numbering->number_of(numbering->position_of(number)), number);
+    }
+    for (const Lsn number : lost) {
+      EXPECT_THAT([&] { numbering->position_of(number); },
+                  throws_state(sqlstate::kObjectNotInPrerequisiteState));
+    }
+  }
+}
+
 class SavedLog : public testing::Test {
  protected:
   SavedLog() {

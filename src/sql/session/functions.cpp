@@ -99,17 +99,22 @@ std::uint64_t current_position(const Call& call) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "recovery is in progress")
         .with_hint("Use pg_last_wal_replay_lsn() on a replica.");
   }
-  return raw(env_of(call).engine.store.published());
+  txn::Store& store = env_of(call).engine.store;
+  return raw(store.log().numbering().number_of(store.published()));
 }
 
 std::optional<std::uint64_t> replayed_position(const Call& call) {
   txn::Store& store = env_of(call).engine.store;
-  return store.is_primary() ? std::nullopt : std::optional(raw(store.published()));
+  return store.is_primary()
+             ? std::nullopt
+             : std::optional(raw(store.log().numbering().number_of(store.published())));
 }
 
 std::optional<std::uint64_t> received_position(const Call& call) {
   txn::Store& store = env_of(call).engine.store;
-  return store.is_primary() ? std::nullopt : std::optional(raw(store.log().saved()));
+  return store.is_primary()
+             ? std::nullopt
+             : std::optional(raw(store.log().numbering().number_of(store.log().saved())));
 }
 
 std::string export_snapshot(const Call& call) {

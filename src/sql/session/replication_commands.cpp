@@ -31,7 +31,8 @@ void identify_system(Environment& env) {
   txn::Store& store = env.engine.store;
   send_row(env, {{"systemid", Value::of_bytes(std::to_string(store.identifier()))},
                  {"timeline", Value::of_int(1), TypeId::kInt4},
-                 {"xlogpos", Value::of_bytes(to_text(store.published()))},
+                 {"xlogpos",
+                  Value::of_bytes(to_text(store.log().numbering().number_of(store.published())))},
                  {"dbname", Value::of_bytes(env.database_name())}});
 }
 
@@ -133,7 +134,8 @@ Lsn create_slot(Environment& env, const std::string& name, std::string_view plug
         sqlstate::kActiveSqlTransaction,
         "cannot create logical replication slot in transaction that has performed writes");
   }
-  return env.slots.create(name, temporary, take_snapshot);
+  const Lsn start = env.slots.create(name, temporary, take_snapshot);
+  return env.engine.store.log().numbering().number_of(start);
 }
 
 stream::StreamRequest make_request(Environment& env, std::string slot, Lsn start,
@@ -143,7 +145,9 @@ stream::StreamRequest make_request(Environment& env, std::string slot, Lsn start
   for (const ast::Option& option : options) {
     named.emplace_back(option.name, option.value);
   }
-  stream::StreamRequest request{std::move(slot), start, stream::OutputOptions::parse(named)};
+  stream::StreamRequest request{std::move(slot),
+                                env.engine.store.log().numbering().position_of(start),
+                                stream::OutputOptions::parse(named)};
   // A misspelt name would otherwise give an empty stream, which the consumer would confirm.
   const catalog::CatalogPtr newest = env.catalogs.newest_catalog();
   for (const std::string& name : request.output.publications) {

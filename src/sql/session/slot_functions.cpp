@@ -46,12 +46,13 @@ void advance(Row row, RowList& rows) {
   env.require_replication("use replication slots");
   NoMessages sink;
   stream::ChangeStream changes(env.slots, {std::string(row[0].as_bytes())}, env.functions, sink);
-  const Lsn confirmed = changes.claim().slot().confirmed;
-  const Lsn target = std::min(position_of(row[1]), changes.log().saved());
+  const log::Numbering& numbering = changes.log().numbering();
+  const Lsn confirmed = numbering.number_of(changes.claim().slot().confirmed);
+  const Lsn target = std::min(numbering.position_of(position_of(row[1])), changes.log().saved());
   if (position_of(row[1]) < confirmed) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
-                   "cannot advance replication slot to {}, minimum is {}", to_text(target),
-                   to_text(confirmed));
+                   "cannot advance replication slot to {}, minimum is {}",
+                   to_text(position_of(row[1])), to_text(confirmed));
   }
   while (changes.read(target)) {
     changes.claim().renew_if_due();
@@ -60,7 +61,7 @@ void advance(Row row, RowList& rows) {
   changes.confirm(target);
   changes.claim().release();
   rows.add(row[0]);
-  rows.add(value_of(changes.claim().slot().confirmed));
+  rows.add(value_of(numbering.number_of(changes.claim().slot().confirmed)));
 }
 
 // The arguments are the slot, a position and a count to stop at, and options in pairs.
@@ -74,7 +75,9 @@ class ChangeRows final : public types::RowSource, private stream::MessageSink {
   explicit ChangeRows(Row row)
       : changes_(env_of(row.call).slots, request_of(row), row.call.context, *this),
         limit_(std::min(changes_.log().saved(),
-                        row[1].is_null() ? Lsn{UINT64_MAX} : position_of(row[1]))),
+                        row[1].is_null()
+                            ? Lsn{UINT64_MAX}
+                            : changes_.log().numbering().position_of(position_of(row[1])))),
         most_messages_(row[2].is_null() || row[2].as_int() <= 0 ? INT64_MAX : row[2].as_int()) {}
 
   std::size_t next(types::Context& context, std::span<Value* const> columns,
@@ -171,24 +174,26 @@ void add_slot_functions(types::Registry& registry) {
 
 void slot_rows(const catalog::VirtualContext& context, catalog::RowSink& sink) {
   system::RowBuilder rows(context, sink);
-  for (const auto& [slot, user, bytes_to_limit] :
-       context.session.transaction().store().slots().list()) {
-    rows.add({{"slot_name", slot.name},
-              {"plugin", "pgoutput"},
-              {"slot_type", "logical"},
-              {"datoid", catalog::kDatabase},
-              {"database", context.facts.database_name()},
-              {"temporary", slot.temporary},
-              {"active", user.has_value()},
-              {"active_pid", user ? Value::of_int(*user) : Value::null()},
-              {"xmin", Value::null()},
-              {"catalog_xmin", Value::null()},
-              {"restart_lsn", slot.lost ? Value::null() : value_of(slot.restart)},
-              {"confirmed_flush_lsn", value_of(slot.confirmed)},
-              {"wal_status", slot.lost            ? "lost"
-                             : bytes_to_limit < 0 ? "unreserved"
-                                                  : "reserved"},
-              {"safe_wal_size", slot.lost ? Value::null() : Value::of_int(bytes_to_limit)}});
+  txn::Store& store = context.session.transaction().store();
+  const log::Numbering& numbering = store.log().numbering();
+  for (const auto& [slot, user, bytes_to_limit] : store.slots().list()) {
+    rows.add(
+        {{"slot_name", slot.name},
+         {"plugin", "pgoutput"},
+         {"slot_type", "logical"},
+         {"datoid", catalog::kDatabase},
+         {"database", context.facts.database_name()},
+         {"temporary", slot.temporary},
+         {"active", user.has_value()},
+         {"active_pid", user ? Value::of_int(*user) : Value::null()},
+         {"xmin", Value::null()},
+         {"catalog_xmin", Value::null()},
+         {"restart_lsn", slot.lost ? Value::null() : value_of(numbering.number_of(slot.restart))},
+         {"confirmed_flush_lsn", value_of(numbering.number_of(slot.confirmed))},
+         {"wal_status", slot.lost            ? "lost"
+                        : bytes_to_limit < 0 ? "unreserved"
+                                             : "reserved"},
+         {"safe_wal_size", slot.lost ? Value::null() : Value::of_int(bytes_to_limit)}});
   }
 }
 

@@ -48,15 +48,16 @@ void node_rows(const VirtualContext& context, RowSink& sink) {
 }
 
 void replica_rows(const VirtualContext& context, RowSink& sink) {
+  const log::Numbering& numbering = env_of(context).engine.store.log().numbering();
   for (const ReplicaRow& replica : env_of(context).engine.options.list_replicas()) {
     sink.add(std::array{
         text(context, replica.name),
         text(context, replica.host),
         Value::of_int(raw(replica.xmin)),
         text(context, replica.level ? "streaming" : "catchup"),
-        Value::of_int(raw(replica.appended)),
-        Value::of_int(raw(replica.durable)),
-        Value::of_int(raw(replica.replayed)),
+        Value::of_int(raw(numbering.number_of(replica.appended))),
+        Value::of_int(raw(numbering.number_of(replica.durable))),
+        Value::of_int(raw(numbering.number_of(replica.replayed))),
         text(context, replica.synchronous ? "quorum" : "async"),
         text(context, replica.upstream),
     });

@@ -61,7 +61,8 @@ void TransactionBlock::commit() {
   // Interrupting the wait for a commit costs the connection, which no timeout is meant to do.
   env_.statement_timeout.stop();
   timeout_.stop();
-  last_commit_ = std::max(last_commit_, env_.transaction.commit());
+  const Lsn position = env_.transaction.commit();
+  last_commit_ = std::max(last_commit_, env_.engine.store.log().numbering().number_of(position));
   ended(true);
 }
 

@@ -56,6 +56,20 @@ Deadline read_options(const ast::Options& options) {
   return deadline;
 }
 
+// A replica learns of a recovery from its log, so what the number means can change meanwhile.
+bool wait_for_number(txn::Store& store, Lsn number, Deadline deadline) {
+  constexpr Duration kStep = std::chrono::milliseconds(250);
+  const log::Numbering& numbering = store.log().numbering();
+  do {
+    const Lsn position = numbering.position_of(number);
+    if (store.wait_published(position, std::min(deadline, after(kStep))) &&
+        numbering.position_of(number) == position) {
+      return true;
+    }
+  } while (Clock::now() < deadline);
+  return false;
+}
+
 }  // namespace
 
 void start(Environment& env, Portal& portal, const ast::WaitForLsn& wait) {
@@ -72,11 +86,11 @@ void start(Environment& env, Portal& portal, const ast::WaitForLsn& wait) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "recovery is not in progress")
         .with_hint("The primary already shows every acknowledged commit.");
   }
-  if (!store.wait_published(target, deadline)) {
+  if (!wait_for_number(store, target, deadline)) {
     throw SqlError(sqlstate::kQueryCanceled,
                    "timed out while waiting for target LSN {} to be replayed; current "
                    "standby_replay LSN {}",
-                   to_text(target), to_text(store.published()));
+                   to_text(target), to_text(store.log().numbering().number_of(store.published())));
   }
   auto rows = std::make_unique<StoredRows>(env.engine.workspace, 1);
   rows->add_texts({"success"});

@@ -10,6 +10,7 @@ from .records import Operation
 from .wire import Failure, Session, format_lsn, parse_lsn
 
 CONFIRM_SECONDS = 0.2
+SLOT_LOST = "55000"
 
 
 class Consumer(Client):
@@ -65,13 +66,17 @@ class Consumer(Client):
         """Asks for its own position, or leaves it to the slot and may get repeats."""
         with self.operation("stream", "follow", self.any_node()) as (session, op):
             op.subscription, op.position = self.subscription, self.chance.choice([0, self.position])
-            session.start_copy(
-                f"START_REPLICATION SLOT {self.slot} LOGICAL {format_lsn(op.position)} "
-                "(proto_version '1', publication_names 'audit')")
             try:
+                session.start_copy(
+                    f"START_REPLICATION SLOT {self.slot} LOGICAL {format_lsn(op.position)} "
+                    "(proto_version '1', publication_names 'audit')")
                 self.consume(Stream(session), op, time.monotonic() + seconds)
             except (ValueError, KeyError) as error:
                 raise Failure(repr(error), MALFORMED) from error
+            except Failure as failure:
+                if failure.sqlstate == SLOT_LOST:
+                    self.subscription = ""
+                raise
 
     def consume(self, stream: Stream, operation: Operation, deadline: float) -> None:
         confirm_at = 0.0

@@ -25,8 +25,11 @@ class Evidence:
                    for fault in self.history.faults)
 
     def errors_from_faults(self, op: Operation) -> set[str]:
-        return {sqlstate for fault in self.history.faults for sqlstate in fault.may_cause
-                if fault.start <= op.end and op.start <= fault.end}
+        lost_slot = op.kind == "stream" and any(
+            fault.name == "recover" and fault.start <= op.end for fault in self.history.faults)
+        return ({"55000"} if lost_slot else set()) | {
+            sqlstate for fault in self.history.faults for sqlstate in fault.may_cause
+            if fault.start <= op.end and op.start <= fault.end}
 
 
 def name(op: Operation) -> str:

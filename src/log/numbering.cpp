@@ -1,0 +1,51 @@
+#include "log/numbering.h"
+
+#include <algorithm>
+#include <iterator>
+#include <mutex>
+
+#include "base/error.h"
+#include "log/frame.h"
+
+namespace baton::log {
+namespace {
+
+// It goes by the epoch, not by a count of losses, since a loss can take an earlier one with it.
+// Each is a terabyte beyond any before it.
+std::uint64_t jump_after(const EpochStart& loss) { return raw(loss.epoch) << 40; }
+
+}  // namespace
+
+void Numbering::learn(std::vector<EpochStart> losses) {
+  const std::scoped_lock lock(lock_);
+  losses_.swap(losses);
+  last_loss_ = losses_.empty() ? Lsn{} : losses_.back().start;
+}
+
+Lsn Numbering::number_of(Lsn position) const {
+  if (last_loss() == Lsn{}) [[likely]] {
+    return position;
+  }
+  const std::scoped_lock lock(lock_);
+  const auto later = std::ranges::lower_bound(losses_, position, {}, &EpochStart::start);
+  return later == losses_.begin() ? position : position + jump_after(*std::prev(later));
+}
+
+Lsn Numbering::position_of(Lsn number) const {
+  std::uint64_t jump = 0;
+  const std::scoped_lock lock(lock_);
+  for (const EpochStart& loss : losses_) {
+    if (number <= loss.start + jump) {
+      break;
+    }
+    jump = jump_after(loss);
+    if (number <= loss.start + jump) {
+      throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                     "position {} is not in this cluster's log", format_position(number))
+          .with_detail("The commits there were given up when the cluster was recovered.");
+    }
+  }
+  return Lsn{raw(number) - jump};
+}
+
+}  // namespace baton::log

@@ -1,0 +1,33 @@
+// The numbers that clients know positions by. Thread-safe.
+//
+// They are the positions themselves until commits are given up, by an operator's word or a restore.
+// The log then reuses the lost commits' positions, so from there on the numbers jump ahead of any
+// that those commits had, and a number in the jump is refused.
+#pragma once
+
+#include <atomic>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/spin_lock.h"
+#include "log/history.h"
+
+namespace baton::log {
+
+class Numbering {
+ public:
+  void learn(std::vector<EpochStart> losses);
+
+  Lsn number_of(Lsn position) const;
+  // Throws SqlError (55000) if the number is from log that was given up.
+  Lsn position_of(Lsn number) const;
+  // Where the log last went on after a loss, or zero.
+  Lsn last_loss() const { return last_loss_.load(); }
+
+ private:
+  std::atomic<Lsn> last_loss_{};
+  mutable SpinLock lock_;
+  std::vector<EpochStart> losses_;  // Guarded by lock_.
+};
+
+}  // namespace baton::log

@@ -1,0 +1,85 @@
+"""What was handed out before `baton recover` gave up commits is never matched to other commits."""
+
+import shutil
+
+import psycopg
+import psycopg2
+import pytest
+from consumer import Consumer, parse_position
+from harness import wait_until
+
+
+def insert(cluster, first, last):
+    """One commit each. Returns the last one's position."""
+    with cluster.connect() as session:
+        for row in range(first, last + 1):
+            session.execute(f"INSERT INTO t VALUES ({row})")
+        return session.execute("SHOW baton.commit_lsn").fetchone()[0]
+
+
+def lose_two_disks(cluster):
+    cluster.kill(0, 1)
+    for node in (0, 1):
+        shutil.rmtree(cluster.folder / f"node{node}")
+    for node in range(3):
+        cluster.start_node(node)
+    wait_until(lambda: "recover" in cluster.status()[2]["detail"], "the cluster is shut")
+
+
+def test_old_tokens_positions_and_slots_are_refused(cluster, baton):
+    cluster.psql("CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION p FOR TABLE t")
+    cluster.psql("SELECT pg_create_logical_replication_slot('s', 'pgoutput')")
+    kept = insert(cluster, 0, 0)
+    cluster.wait_for_replicas()
+    wait_until(lambda: len({node["durable"] for node in cluster.status()}) == 1, "all have it")
+    cluster.kill(2)
+    lost = insert(cluster, 1, 200)
+    (token,), = cluster.rows("SELECT pg_export_snapshot()")
+    lose_two_disks(cluster)
+    assert baton("recover", "--dir", cluster.folder, "--trust", "node2").returncode == 0
+    cluster.wait_until_all_serve()
+
+    holder = cluster.connect()
+    holder.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM t")
+    cluster.psql("SELECT pg_create_logical_replication_slot('fresh', 'pgoutput')")
+    newest = insert(cluster, 1001, 1400)
+    for node in (0, 1):
+        with cluster.connect(node) as session:
+            for position in (kept, newest):
+                session.execute(f"WAIT FOR LSN '{position}'")
+            assert session.execute("SELECT count(*) FROM t").fetchone() == (401,)
+            assert session.execute(f"SELECT pg_last_wal_replay_lsn() >= '{newest}'").fetchone()[0]
+            with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="given up"):
+                session.execute(f"WAIT FOR LSN '{lost}'")
+            session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+            with pytest.raises(psycopg.errors.InvalidParameterValue, match="given up"):
+                session.execute(f"SET TRANSACTION SNAPSHOT '{token}'")
+            session.execute("ROLLBACK")
+
+    peek = ("SELECT max(lsn)::text FROM pg_logical_slot_peek_binary_changes("
+            "'{}', NULL, NULL, 'proto_version', '1', 'publication_names', 'p')")
+    assert cluster.rows(peek.format("fresh")) == [(newest,)]
+    assert cluster.rows("SELECT slot_name, wal_status FROM pg_replication_slots ORDER BY 1") == [
+        ("fresh", "reserved"), ("s", "lost")]
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="recovered"):
+        cluster.rows(peek.format("s"))
+    with Consumer(cluster.cluster(), cluster.address()) as consumer:
+        with pytest.raises(psycopg2.Error, match="given up"):
+            consumer.start("fresh", "p", parse_position(lost))
+    with Consumer(cluster.cluster(), cluster.address()) as consumer:
+        consumer.start("fresh", "p", parse_position(newest) - 1)
+        assert wait_until(consumer.poll, "a commit arrives").end == parse_position(newest)
+
+
+def test_recover_says_first_that_page_servers_could_not_rejoin(start_cluster, baton):
+    cluster = start_cluster(memory="32MB", options=["--page-servers=2"])
+    cluster.psql("CREATE TABLE t (id int)")
+    cluster.kill(2)
+    insert(cluster, 1, 10)
+    saved = cluster.status()[0]["saved"]
+    wait_until(lambda: cluster.status()[3]["saved"] >= saved, "a page server has the commits")
+    lose_two_disks(cluster)
+    refused = baton("recover", "--dir", cluster.folder, "--trust", "node2")
+    assert refused.returncode == 1
+    assert "could not rejoin: node3" in refused.stderr and "restore" in refused.stderr
+    assert cluster.with_role("primary") == []
