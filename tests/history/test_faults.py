@@ -51,6 +51,22 @@ def test_streams_constraints_and_grants_hold_in_each_mode(build, tmp_path, seed,
         assert counts[wanted] > 0, wanted
 
 
+@pytest.mark.parametrize("seed, processes, mode, faults", [
+    (5, 4, [], "damage_needed_log,damage_log_stopped_sync,damage_control_stopped_primary,"
+     "damage_checkpoint_stopped_replica,damage_slice_running_primary,damage_identity_running_sync"),
+    (6, 7, ["--page-servers=3"], "damage_log_running_pages,damage_shards_stopped_pages,"
+     "damage_slice_stopped_pages,damage_log_running_primary"),
+], ids=["full_copies", "page_servers"])
+def test_promises_hold_through_damaged_files(build, tmp_path, seed, processes, mode, faults):
+    out = tmp_path / "history"
+    run("local", f"--baton={build / 'baton'}", f"--out={out}", f"--seed={seed}", "--once", *mode,
+        "--nodes=4", "--memory=32MB", "--stream", f"--faults={faults}",
+        f"--port={free_ports(ports_needed(processes))}")
+    counts = checker.tally(records.load(out))
+    for wanted in ["scans", "streamed commits", *(f"fault {fault}" for fault in faults.split(","))]:
+        assert counts[wanted] > 0, wanted
+
+
 def test_a_running_cluster_can_be_recorded(cluster, tmp_path):
     hosts = ",".join(str(cluster.address(node)) for node in range(3))
     run("record", f"--hosts={hosts}", f"--out={tmp_path / 'history'}", "--seconds=5",

@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 
 from .disks import LoopDisks
-from .lab import ETCD, PAGE_COPIES, PATIENCE_SECONDS, Lab, Status
+from .lab import ETCD, FILE_KINDS, PAGE_COPIES, PATIENCE_SECONDS, WAYS_OF_DAMAGE, Lab, Status
 from .network import Namespaces
 from .records import Fault, Incident
 
@@ -23,6 +23,7 @@ VOTER_REPLACED_SECONDS = 10
 SHARDS = 64
 SHARDS_REBUILT_SECONDS = 10
 NODES_WITHOUT_A_RELAY = 5
+LOG_IN_MEMORY_BYTES = 2 << 20  # With up to 64 MB for a node.
 DISK_FULL = "53100"
 PAGE_AWAY = "58030"
 
@@ -70,6 +71,10 @@ class Nemesis:
         self.faults |= {fault.__name__: fault for fault in whole}
         self.by_default = list(self.faults)
         self.faults["damage_pages"] = self.damage_pages
+        self.faults["damage_needed_log"] = self.damage_needed_log
+        self.faults |= {f"damage_{kind}_{state}_{role}": partial(self.damage, kind, state, role)
+                        for kind in FILE_KINDS for state in ("running", "stopped") for role in roles
+                        if lab.servers or kind != "shards"}
 
     def survives(self, names: Iterable[str]) -> bool:
         """Inject those faults in turn, for as long as the cluster becomes whole again."""
@@ -307,6 +312,72 @@ class Nemesis:
         """
         self.lab.damage_pages(self.lab.servers[0] if self.lab.servers else self.lab.nodes[0])
         self.linger(2, 4)
+
+    def damage(self, kind: str, state: str, role: str) -> None:
+        """Spoils one file. A restart then makes the node meet whatever it has not met yet."""
+        name = self.one(role)
+
+        def spoil() -> None:
+            files = self.lab.files_of(name, kind)
+            if kind == "log":  # Not one that is only ready for later.
+                end = f"{durable:016x}"
+                files = [file for file in files if file.name <= end][-1:]
+            if files:
+                self.lab.damage_file(self.chance.choice(files), self.chance.choice(WAYS_OF_DAMAGE),
+                                     self.chance)
+
+        durable = self.status_of(name)["durable"]
+        if state == "running":
+            spoil()
+            self.linger(0.1, 0.5)
+        with self.killed(name):
+            if state == "stopped":
+                spoil()
+        if kind == "identity":
+            self.replace_if_refused(name)
+        if kind == "slice":  # Or a later fault could take the good copy of a page that lay unread.
+            self.wait_until_whole()
+            self.read_every_page(name)
+
+    def replace_if_refused(self, name: str) -> None:
+        """A node never guesses whose its folder is. The runbook says to move that away."""
+        process = self.lab.running[name]
+        self.wait_for(lambda: process.poll() is not None or bool(self.status_of(name)["serving"]),
+                      f"{name} neither started nor refused")
+        if process.poll() == 1:
+            self.lab.end_if_running(name)
+            self.lab.empty_disk(name)
+            self.lab.start(name)
+
+    def read_every_page(self, name: str) -> None:
+        if name in self.lab.servers:  # It takes no SQL.
+            with self.killed(name):
+                self.lab.empty_disk(name)
+        else:
+            self.lab.check_node(name)
+
+    def damage_needed_log(self) -> None:
+        """The running primary's only readers of a record are replicas that were away."""
+        primary, away = self.one("primary"), self.one("sync")
+        copies = self.lab.count_in_log(primary, "replacing this node's data")
+        with self.killed(away):
+            victim = int(self.status_of(primary)["appended"]) + 100
+            pushed_out = victim + LOG_IN_MEMORY_BYTES
+            self.wait_for(lambda: int(self.status_of(primary)["durable"]) > pushed_out,
+                          "the log stood still")
+            self.lab.flip_log_at(primary, victim)
+        self.wait_for(lambda: self.lab.count_in_log(primary, "replacing this node's data") > copies,
+                      f"{primary} was not copied again after damage to its log")
+
+    def status_of(self, name: str) -> Status:
+        return self.lab.status()[self.lab.nodes.index(name)]
+
+    def wait_for(self, condition: Callable[[], bool], complaint: str) -> None:
+        deadline = time.monotonic() + PATIENCE_SECONDS
+        while not condition():
+            if time.monotonic() > deadline:
+                raise Stuck(complaint)
+            time.sleep(0.1)
 
     def lapse_lease(self) -> None:
         name = self.one("replica")

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import random
 import secrets
 import shutil
 import signal
@@ -19,6 +20,13 @@ ETCD = ["etcd0", "etcd1", "etcd2"]
 PAGE_COPIES = 2
 PATIENCE_SECONDS = 120  # Only ends a run that is stuck.
 DIE_WITH_US = ["setpriv", "--pdeathsig=KILL"]
+SEGMENT_BYTES = 16 << 20
+# Another version is rightly refused, and the header has no checksum to tell that from damage.
+HEADER_BYTES = 12
+FILE_KINDS = {"log": "log/0*", "control": "log/control", "checkpoint": "checkpoint",
+              "slice": "pages/0*", "shards": "pages/shards", "identity": "identity",
+              "spare": "[lr][oe][cs]*"}  # The last are the lock and the reserve.
+WAYS_OF_DAMAGE = ["flip", "zero", "cut", "remove"]
 Status = dict[str, Any]
 
 
@@ -154,6 +162,45 @@ class Lab:
             with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
                 for offset in range(1 << 20, path.stat().st_size - 8, 1 << 18):
                     os.pwrite(file.fileno(), b"damaged!", offset)
+
+    def files_of(self, name: str, kind: str) -> list[Path]:
+        return sorted(self.disks.data(name).glob(FILE_KINDS[kind]))
+
+    def damage_file(self, path: Path, way: str, chance: random.Random) -> None:
+        """Hits bytes that are in use, as far as one can tell from outside."""
+        self.note(f"{way} {path}")
+        if way == "remove":
+            return path.unlink(missing_ok=True)
+        with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+            data = file.read().rstrip(b"\0")
+            offset = chance.randrange(HEADER_BYTES, max(len(data), HEADER_BYTES + 1))
+            if way == "cut":
+                file.truncate(offset)
+            elif way == "zero":
+                os.pwrite(file.fileno(), bytes(4096), offset // 4096 * 4096)
+            elif offset < len(data):
+                os.pwrite(file.fileno(), bytes([data[offset] ^ 1 << chance.randrange(8)]), offset)
+            os.fsync(file.fileno())
+
+    def flip_log_at(self, name: str, position: int) -> None:
+        self.note(f"flip a bit in the log of {name} at {position}")
+        start, offset = position // SEGMENT_BYTES * SEGMENT_BYTES, 4096 + position % SEGMENT_BYTES
+        with (self.disks.data(name) / "log" / f"{start:016x}").open("r+b") as file:
+            byte, = os.pread(file.fileno(), 1, offset)
+            os.pwrite(file.fileno(), bytes([byte ^ 1]), offset)
+            os.fsync(file.fileno())
+
+    def check_node(self, name: str) -> None:
+        """Reads every page, which repairs them, and then stores them."""
+        host, port = self.endpoint(name).split(":")
+        target = f"--dbname=host={host} port={port}"
+        for command in ([str(self.program), "check", "--no-discover", target],
+                        ["psql", "-Xqc", "CHECKPOINT", target]):
+            done = subprocess.run(command, text=True, capture_output=True, check=False)
+            self.note(f"{command[:2]} on {name}: {done.stdout.strip()} {done.stderr.strip()}")
+
+    def count_in_log(self, name: str, words: str) -> int:
+        return (self.folder / f"{name}.log").read_text(errors="replace").count(words)
 
     def copy_disk(self, name: str) -> None:
         data = self.disks.data(name)

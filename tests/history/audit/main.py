@@ -1,6 +1,7 @@
 """Records a history and checks it. The exit status is 1 if a promise was broken."""
 
 import argparse
+import fnmatch
 import math
 import time
 from collections import Counter
@@ -45,7 +46,7 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--retention",
                        help="such as 8MB, to end snapshots; use --pgbench-scale 1")
     local.add_argument("--faults", type=lambda text: text.split(","), metavar="NAME,...",
-                       help="from audit/faults.py; all but damage_pages by default")
+                       help="from audit/faults.py, * for any part; by default not damage_*")
     local.add_argument("--once", action="store_true", help="each fault once, whatever the time")
     local.add_argument("--partitions", action="store_true",
                        help="give each process a network namespace; needs root and nftables")
@@ -68,7 +69,9 @@ def load_for(options: argparse.Namespace, hosts: list[str]) -> recorder.Load:
 
 
 def schedule(options: argparse.Namespace, nemesis: Nemesis) -> Iterator[str]:
-    names = options.faults or nemesis.by_default
+    names = [name for pattern in options.faults or []
+             for name in fnmatch.filter(nemesis.faults, pattern)]
+    names = names or nemesis.by_default
     if options.once:
         yield from names
         return
@@ -94,7 +97,8 @@ def run_local(options: argparse.Namespace, journal: Journal) -> bool:
     lab.write_settings(sizes, options.tls)
     load = load_for(options, [lab.endpoint(name) for name in nodes])
     nemesis = Nemesis(lab, options.seed)
-    if unknown := set(options.faults or []) - set(nemesis.faults):
+    if unknown := [name for name in options.faults or []
+                   if not fnmatch.filter(nemesis.faults, name)]:
         raise SystemExit(f"{sorted(unknown)} are not among the faults {list(nemesis.faults)}")
     kept = False
     try:
