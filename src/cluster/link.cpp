@@ -6,14 +6,14 @@
 
 namespace baton::cluster {
 
-Link::Link(Peers& peers, std::string to, std::function<void(Incarnation)> gone)
+Link::Link(Peers& peers, std::function<void(Incarnation)> gone)
     : peers_(peers),
-      to_(std::move(to)),
       gone_(std::move(gone)),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
-void Link::post(const std::string& beacon) {
+void Link::post(const std::string& to, const std::string& beacon) {
   const std::scoped_lock lock(mutex_);
+  to_ = to;
   newest_ = beacon;
   posted_.notify_one();
 }
@@ -22,19 +22,22 @@ void Link::post(const std::string& beacon) {
 void Link::run(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   while (posted_.wait(lock, stop, [this] { return !newest_.empty(); }) && !stop.stop_requested()) {
+    const std::string to = to_;
     lock.unlock();
     Member peer;
     try {
-      peer = peers_.find(to_);
+      peer = peers_.find(to);
       carry(peer, stop);
     } catch (const runtime::NetworkError& error) {
-      spdlog::debug("no link to {}: {}", to_, error.what());
+      spdlog::debug("no link to {}: {}", to, error.what());
       if (error.error_number == ECONNREFUSED) {
         gone_(peer.incarnation);
       }
     }
     lock.lock();
-    newest_.clear();
+    if (to_ == to) {
+      newest_.clear();
+    }
   }
 }
 
@@ -46,7 +49,7 @@ void Link::carry(const Member& peer, const std::stop_token& stop) {
   peers_.introduce(channel, Purpose::kBeacons);
   while (true) {
     std::unique_lock lock(mutex_);
-    if (!posted_.wait(lock, stop, [this] { return !newest_.empty(); })) {
+    if (!posted_.wait(lock, stop, [this] { return !newest_.empty(); }) || to_ != peer.name) {
       return;
     }
     const std::string beacon = std::exchange(newest_, {});

@@ -72,8 +72,10 @@ Node::Node(const NodeOptions& options, Door& door, std::function<void(const std:
                {.facts_changed = [this] { tell([] {}); }, .failed = failed_}) {
   door.show_replicas([this] { return steward_.replicas(); });
   folder_.publish_peer_port(listener.port());
-  acceptor_.emplace(std::move(listener), options.cluster.secret,
-                    [this](replication::Channel& channel) { answer(channel); });
+  acceptor_.emplace(
+      std::move(listener), options.cluster.secret,
+      [this](replication::Channel& channel) { answer(channel); },
+      replication::Acceptor::Serves::kOnFiber);
   registrar_ = std::jthread([this](const std::stop_token& stop) { serve_registry(stop); });
   driver_ = std::jthread([this](const std::stop_token& stop) { drive(stop); });
 }
@@ -143,10 +145,10 @@ void Node::drive(const std::stop_token& stop) {
 void Node::send(const Beacon& beacon) {
   const std::string text = to_text(beacon);
   const auto gone = [this](Incarnation process) { tell([&] { protocol_.on_gone(process); }); };
-  for (const std::string& voter : beacon.record.voters) {
-    if (voter != beacon.from) {
-      links_.try_emplace(voter, peers_, voter, gone).first->second.post(text);
-    }
+  Names others = beacon.record.voters;
+  std::erase(others, beacon.from);
+  for (std::size_t i = 0; i < others.size(); ++i) {
+    (i < links_.size() ? links_[i] : links_.emplace_back(peers_, gone)).post(others[i], text);
   }
 }
 
@@ -216,21 +218,27 @@ RegistryState Node::consult_registry(const RegistryRequest& request, bool hurry)
   return state;
 }
 
+// On a fiber, so whatever may wait for the store or the disk goes to a thread.
 void Node::answer(replication::Channel& channel) {
   const Call call = receive_call(channel);
+  const bool from_operator = call.purpose >= Purpose::kStatus;
+  if (!from_operator && !peers_.learn(call)) {
+    return;
+  }
   switch (call.purpose) {
     case Purpose::kBeacons:
-      return peers_.learn(call) ? hear_beacons(channel) : void();
+      return hear_beacons(channel);
     case Purpose::kFollow:
-      return peers_.learn(call) ? steward_.feed(call.from, call.epoch, channel) : void();
+      return feed(call, channel);
     case Purpose::kPages:
-      return peers_.learn(call) ? pages_.serve(channel) : void();
+      return replication::converse_on_thread(channel, [&] { pages_.serve(channel); });
     case Purpose::kSlot:
-      return peers_.learn(call) ? steward_.answer_about_slot(channel) : void();
+      return request_threads_.converse(channel, [&] { steward_.answer_about_slot(channel); });
     case Purpose::kLog:
-      return peers_.learn(call) ? steward_.answer_about_log(channel) : void();
+      return request_threads_.converse(channel, [&] { steward_.answer_about_log(channel); });
     case Purpose::kStatus:
-      return answer_call(channel, [&] { return json(status()); });
+      return status_threads_.converse(
+          channel, [&] { answer_call(channel, [&] { return json(status()); }); });
     case Purpose::kSwitchover:
       return answer_call(channel, [&] {
         std::string target;
@@ -244,6 +252,16 @@ void Node::answer(replication::Channel& channel) {
         return json();
       });
   }
+}
+
+// Commits wait for a voter, so it waits for no other follower.
+void Node::feed(const Call& call, replication::Channel& channel) {
+  std::unique_lock lock(mutex_);
+  const bool votes = contains(protocol_.record().voters, call.from.name);
+  lock.unlock();
+  const auto work = [&] { steward_.feed(call.from, call.epoch, channel); };
+  votes ? replication::converse_on_thread(channel, work)
+        : follower_threads_.converse(channel, work);
 }
 
 void Node::hear_beacons(replication::Channel& channel) {

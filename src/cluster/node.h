@@ -3,8 +3,8 @@
 
 #include <condition_variable>
 #include <cstdint>
+#include <deque>
 #include <functional>
-#include <map>
 #include <mutex>
 #include <optional>
 #include <string>
@@ -58,6 +58,7 @@ class Node {
   RegistryState consult_registry(const RegistryRequest& request, bool hurry);
 
   void answer(replication::Channel& channel);
+  void feed(const Call& call, replication::Channel& channel);
   void hear_beacons(replication::Channel& channel);
 
   const std::function<void(const std::string&)> failed_;
@@ -79,11 +80,15 @@ class Node {
   Deadline last_consulted_{};
 
   // Used by driver_ alone.
-  std::map<std::string, Link> links_;
+  std::deque<Link> links_;  // One for each other voter.
   std::string last_logged_;
 
   PageService pages_;
   Steward steward_;
+  // The relay tree seats at most half as many here. The others only ask for a place, and leave.
+  replication::ThreadQuota follower_threads_{32};
+  replication::ThreadQuota request_threads_{4};
+  replication::ThreadQuota status_threads_{2};
   std::optional<replication::Acceptor> acceptor_;
   std::jthread registrar_;
   std::jthread driver_;
