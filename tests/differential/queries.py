@@ -217,6 +217,11 @@ class Queries:
         if self.spend(0.6 if lateral else 0.25):
             sql = f"{keyword}({self.query(kinds, visible).sql}) AS {alias}"
             return named_source(sql, alias, kinds)
+        if lateral and self.chance(0.4):
+            targets = ", ".join(f"{self.expressions.make(kind, visible, 1)} AS {name}"
+                                for name, kind in zip(column_names(kinds), kinds))
+            test = f" WHERE {self.expressions.condition(visible, 0)}" if self.chance(0.4) else ""
+            return named_source(f"LATERAL (SELECT {targets}{test}) AS {alias}", alias, kinds)
         if self.chance(0.06):
             rows = [", ".join(self.expressions.leaf(kind, visible) for kind in kinds)
                     for _ in range(self.random.randint(1, 3))]

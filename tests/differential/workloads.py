@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from expressions import Value
+from order_of_rows import set_returning, upserts, volatile_calls
 from outcomes import Statement
 from queries import Queries, column_names, table_source
 from schemas import Column, Table, random_cell
@@ -165,5 +166,8 @@ WORKLOADS = {
     "large_selects": Workload(large_selects, rounds=30, row_counts=LARGE),
     "views": Workload(views, rounds=40),
     "changes": Workload(changes, rounds=60),
+    "upserts": Workload(upserts, rounds=10, row_counts=(0,)),
+    "volatile_calls": Workload(volatile_calls, rounds=8, row_counts=(0,)),
+    "set_returning": Workload(set_returning, rounds=40),
     "large_changes": Workload(changes, rounds=10, row_counts=LARGE),
 }
