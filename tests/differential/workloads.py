@@ -79,6 +79,32 @@ def large_selects(queries: Queries) -> Iterator[Statement]:
                        f"GROUP BY {names} ORDER BY count(*) DESC, {names} LIMIT 100", ordered=True)
 
 
+def first_rows(queries: Queries) -> Iterator[Statement]:
+    """The first few rows or groups of large tables, in an order that an index may give."""
+    random, maker = queries.random, queries.expressions
+    queries.start_statement()
+    maker.subquery_rate = 0
+    table = random.choice(queries.tables)
+    source = table_source(table, "r")
+    rows = random.choice((
+        source.sql, source.sql, f"(TABLE {table.name} UNION ALL TABLE {table.name}) AS r"))
+    if queries.chance(0.5):
+        rows += f" WHERE {maker.condition(source.values, 0)}"
+    keys = [value.sql for value in random.sample(source.values, random.randint(1, 2))]
+    if queries.chance(0.1):
+        keys.insert(0, f"{source.values[1].sql} + 1")
+    listed = ", ".join(keys)
+    order = ", ".join(key + maker.direction() for key in keys)
+    total = f"{order}, id{random.choice(('', ' DESC'))}"
+    limit = random.choice(("LIMIT 1", "LIMIT 2", "LIMIT 3 OFFSET 1", "LIMIT 70"))
+    call = maker.aggregate(maker.kind_in(source.values), source.values) or "count(*)"
+    yield Statement.of(random.choice((
+        f"SELECT {listed}, id FROM {rows} ORDER BY {total} {limit}",
+        f"SELECT {listed}, {call} FROM {rows} GROUP BY {listed} ORDER BY {order} {limit}",
+        f"SELECT DISTINCT {listed} FROM {rows} ORDER BY {order} {limit}",
+        f"SELECT DISTINCT ON ({listed}) id FROM {rows} ORDER BY {total} {limit}")), ordered=True)
+
+
 def views(queries: Queries) -> Iterator[Statement]:
     """A view is stored as text, so this checks that queries print as they were written."""
     queries.start_statement()
@@ -164,6 +190,7 @@ WORKLOADS = {
     "selects": Workload(selects, rounds=400),
     "misplaced": Workload(misplaced),
     "large_selects": Workload(large_selects, rounds=30, row_counts=LARGE),
+    "first_rows": Workload(first_rows, rounds=60, row_counts=(300, 1300)),
     "views": Workload(views, rounds=40),
     "changes": Workload(changes, rounds=60),
     "upserts": Workload(upserts, rounds=10, row_counts=(0,)),

@@ -1,10 +1,11 @@
-// Aggregation by hashing.
+// Aggregation: of all rows, by hashing, or of sorted rows.
 #include <cstring>
 #include <deque>
 #include <utility>
 
 #include "sql/exec/accumulator.h"
 #include "sql/exec/grouper.h"
+#include "sql/exec/last_key.h"
 
 namespace baton::sql::exec {
 namespace {
@@ -30,6 +31,16 @@ class Accumulating : public Operator {
       call.add(batch, targets, memory_is_short, arena_);
     }
     arena_.reset();
+  }
+
+  void give(std::span<const Value> key, char* group, std::size_t row) {
+    Value* const* column = output_.starts().data();
+    for (const Value part : key) {
+      (*column++)[row] = part;
+    }
+    for (Accumulator& call : calls_) {
+      (*column++)[row] = call.result(group, arena_);
+    }
   }
 
   bool release() override { return false; }
@@ -125,13 +136,7 @@ class GroupAggregate final : public Accumulating {
     std::size_t rows = 0;
     for (; rows < wanted && arena_.reserved_bytes() <= kBatchBytes; ++rows) {
       char* group = table.group(next_group_++);
-      Value* const* column = output_.starts().data();
-      for (const Value key : std::span(table.key_of(group), step_.keys.size())) {
-        (*column++)[rows] = key;
-      }
-      for (Accumulator& call : calls_) {
-        (*column++)[rows] = call.result(group, arena_);
-      }
+      give({table.key_of(group), step_.keys.size()}, group, rows);
     }
     return output_.batch(rows);
   }
@@ -142,11 +147,109 @@ class GroupAggregate final : public Accumulating {
   std::size_t next_group_ = 0;
 };
 
+// Each pass takes rows until a batch has a new group in it, and leaves the last group's for the
+// next.
+class SortedAggregate final : public Accumulating {
+ public:
+  SortedAggregate(const plan::Aggregate& step, const plan::Node& node, State& state)
+      : Accumulating(step, node, state),
+        key_positions_(positions_of(input().layout(), step.keys)),
+        last_(state, input().layout(), step.keys),
+        slice_(input().layout(), input().layout()),
+        memory_(state.workspace()) {}
+
+ private:
+  void start() override {
+    input().open();
+    last_.clear();
+    batch_ = {};
+    groups_.clear();
+    row_ = next_group_ = 0;
+  }
+
+  Value* key_of(char* group) const { return reinterpret_cast<Value*>(group + group_bytes_); }
+
+  void add_group(std::size_t row) {
+    char* const group = states_.allocate(group_bytes_ + key_positions_.size() * sizeof(Value));
+    std::memset(group, 0, group_bytes_);
+    if (numbers_groups_) {
+      store(group, static_cast<GroupNumber>(groups_.size()));
+    }
+    for (std::size_t part = 0; part < key_positions_.size(); ++part) {
+      key_of(group)[part] = batch_.columns[key_positions_[part]][row].copy_to(states_);
+    }
+    groups_.push_back(group);
+  }
+
+  // Returns whether the pass may go on.
+  bool add_rows() {
+    if (row_ == batch_.rows) {
+      batch_ = input().next(kBatchRows);
+      row_ = 0;
+      if (!batch_) {
+        return false;
+      }
+      begins_ = last_.advance(batch_);
+    }
+    const std::size_t first = std::exchange(row_, batch_.rows);
+    for (std::size_t row = groups_.empty() ? first + 1 : first; row < batch_.rows; ++row) {
+      row_ = begins_[row] ? row : row_;
+    }
+    char** targets = targets_.reserve(batch_.rows);
+    for (std::size_t row = first; row < row_; ++row) {
+      if (begins_[row]) {
+        add_group(row);
+      }
+      targets[row - first] = groups_.back();
+    }
+    if (row_ != first) {
+      add(slice_.from(batch_, first, row_ - first), {targets, false, states_}, false);
+      memory_.require(states_.reserved_bytes());
+    }
+    return row_ == batch_.rows;
+  }
+
+  Batch produce(std::size_t wanted) override {
+    if (next_group_ == groups_.size()) {
+      groups_.clear();
+      states_.reset();
+      memory_.release();
+      next_group_ = 0;
+      start_pass();
+      while (add_rows()) {
+      }
+      end_pass();
+    }
+    const std::size_t rows = std::min(wanted, groups_.size() - next_group_);
+    output_.reserve(rows);
+    for (std::size_t row = 0; row < rows; ++row) {
+      char* const group = groups_[next_group_++];
+      give({key_of(group), key_positions_.size()}, group, row);
+    }
+    return output_.batch(rows);
+  }
+
+  const std::vector<std::size_t> key_positions_;
+  LastKey last_;
+  Picker slice_;
+  Batch batch_;
+  const bool* begins_ = nullptr;
+  std::size_t row_ = 0;
+  Arena states_;
+  Reservation memory_;
+  std::vector<char*> groups_;  // Each is its states, then its key.
+  Buffer<char*> targets_;
+  std::size_t next_group_ = 0;
+};
+
 }  // namespace
 
 OperatorPtr make_step(const plan::Aggregate& step, const plan::Node& node, State& state) {
   if (step.keys.empty()) {
     return std::make_unique<WholeAggregate>(step, node, state);
+  }
+  if (step.sorted) {
+    return std::make_unique<SortedAggregate>(step, node, state);
   }
   return std::make_unique<GroupAggregate>(step, node, state);
 }

@@ -4,7 +4,7 @@
 
 #include "sql/bound/walk.h"
 #include "sql/exec/evaluator.h"
-#include "sql/exec/value_set.h"
+#include "sql/exec/row_set.h"
 #include "types/array.h"
 
 namespace baton::sql::exec {
@@ -33,7 +33,7 @@ class Membership final : public Evaluator {
                        usage.cte_scans.empty();
     if (lasts && op.comparison == (all ? types::Comparison::kNe : types::Comparison::kEq) &&
         (is_array || items_.size() >= kMinHashedItems)) {
-      set_.emplace(item_type_);
+      set_.emplace(std::span(&item_type_, 1));
     }
   }
 
@@ -49,15 +49,22 @@ class Membership final : public Evaluator {
   }
 
  private:
+  void add_to_set(std::span<const Value> values) {
+    for (std::size_t first = 0; first < values.size(); first += kBatchRows) {
+      const Value* column = values.data() + first;
+      set_->add({std::min(kBatchRows, values.size() - first), &column});
+    }
+  }
+
   void fill_set(Arena& arena) {
     set_->clear();
     for (const EvaluatorPtr& item : items_) {
       const Value value = item->scalar(arena);
       null_array_ = is_array_ && value.is_null();
       if (!is_array_) {
-        set_->add({&value, 1});
+        add_to_set({&value, 1});
       } else if (!null_array_) {
-        set_->add(types::Array::unpack(value).elements);
+        add_to_set(types::Array::unpack(value).elements);
       }
     }
     filled_in_run_ = state_.run_number;
@@ -69,7 +76,7 @@ class Membership final : public Evaluator {
     }
     const Value* operands = operand_->column(rows, arena);
     Value* out = results(rows.count);
-    set_->test(operands, rows.count, out);
+    set_->test({rows.count, &operands}, out);
     for (std::size_t i = 0; (all_ || null_array_) && i < rows.count; ++i) {
       out[i] = null_array_ || out[i].is_null() ? Value() : Value::of_bool(!out[i].as_bool());
     }
@@ -129,7 +136,7 @@ class Membership final : public Evaluator {
   EvaluatorPtr operand_;
   std::vector<EvaluatorPtr> items_;
   Buffer<Value> tests_;
-  std::optional<ValueSet> set_;  // If the items are the same throughout a run.
+  std::optional<RowSet> set_;  // If the items are the same throughout a run.
   std::uint64_t filled_in_run_ = 0;
   bool null_array_ = false;
 };

@@ -87,6 +87,8 @@ OperatorPtr make_step(const plan::Filter& step, const plan::Node& node, State& s
 OperatorPtr make_step(const plan::Gate& step, const plan::Node& node, State& state);
 OperatorPtr make_step(const plan::Project& step, const plan::Node& node, State& state);
 OperatorPtr make_step(const plan::Append& step, const plan::Node& node, State& state);
+OperatorPtr make_step(const plan::MergeAppend& step, const plan::Node& node, State& state);
+OperatorPtr make_step(const plan::Either& step, const plan::Node& node, State& state);
 OperatorPtr make_step(const plan::NestedLoop& step, const plan::Node& node, State& state);
 OperatorPtr make_step(const plan::LookupJoin& step, const plan::Node& node, State& state);
 OperatorPtr make_step(const plan::HashJoin& step, const plan::Node& node, State& state);

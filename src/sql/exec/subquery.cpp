@@ -5,12 +5,36 @@
 
 #include "base/error.h"
 #include "sql/exec/operator.h"
-#include "sql/exec/value_set.h"
+#include "sql/exec/row_set.h"
 #include "types/array.h"
 
 namespace baton::sql::exec {
 
 using bound::SubqueryKind;
+
+namespace {
+
+// One side of a hashed test.
+class KeyColumns {
+ public:
+  KeyColumns(std::span<const ExprPtr> parts, const Scope& scope)
+      : parts_(make_evaluators(parts, scope)), columns_(parts.size()) {}
+
+  bool empty() const { return parts_.empty(); }
+
+  Batch evaluate(const Rows& rows, Arena& arena) {
+    for (std::size_t part = 0; part < parts_.size(); ++part) {
+      columns_[part] = parts_[part]->column(rows, arena);
+    }
+    return {rows.count, columns_.data()};
+  }
+
+ private:
+  std::vector<EvaluatorPtr> parts_;
+  std::vector<const Value*> columns_;
+};
+
+}  // namespace
 
 // Shared by every evaluator of one subquery, so that a re-check sees the result that the scan saw.
 class SubqueryRun {
@@ -22,7 +46,7 @@ class SubqueryRun {
         state_(state),
         root_(make_operator(state.parallel.root_of(plan), state)),
         memory_(state.workspace()),
-        hashed_(make_evaluator(plan.hashed, {state, root_->layout()})) {
+        keys_(plan.keys, {state, root_->layout()}) {
     for (const ColumnId id : plan.outer_references) {
       references_.push_back({&state.outer[id], {}});
     }
@@ -30,7 +54,7 @@ class SubqueryRun {
 
   Operator& rows() { return *root_; }
 
-  // Not for kAny. The bytes last until it runs again.
+  // Not for one that has a test. The bytes last until it runs again.
   Value result() {
     if (!is_current()) {
       forget();
@@ -44,7 +68,7 @@ class SubqueryRun {
   }
 
   // The values of a hashed ANY. Null if they do not fit in memory.
-  ValueSet* set() {
+  RowSet* set() {
     if (!is_current()) {
       forget();
       fill_set();
@@ -120,11 +144,13 @@ class SubqueryRun {
   }
 
   void fill_set() {
-    set_.emplace(plan_.hashed->type);
+    std::vector<types::Type> key_types(plan_.keys.size());
+    std::ranges::transform(plan_.keys, key_types.begin(), &Expr::type);
+    set_.emplace(key_types);
     root_->open();
     while (const Batch batch = root_->next(kBatchRows)) {
       arena_.reset();
-      set_->add({hashed_->column(batch, arena_), batch.rows});
+      set_->add(keys_.evaluate(batch, arena_));
       if (!memory_.allows(set_->bytes())) {
         forget();
         return;
@@ -138,12 +164,12 @@ class SubqueryRun {
   State& state_;
   OperatorPtr root_;
   Reservation memory_;
-  EvaluatorPtr hashed_;
+  KeyColumns keys_;
   std::vector<Reference> references_;
   std::uint64_t computed_in_run_ = 0;
   Arena arena_;
   Value result_;
-  std::optional<ValueSet> set_;
+  std::optional<RowSet> set_;
 };
 
 namespace {
@@ -179,18 +205,20 @@ class AnyRow final : public Evaluator {
       : Evaluator(expr.type),
         run_(run),
         outer_(scope.state, scope.layout, free_columns(expr).list()),
-        test_(make_evaluator(expr.args[0], {scope.state, run.rows().layout()})),
-        operand_(plan.hashed ? make_evaluator(expr.args[0]->args[0], scope) : nullptr) {}
+        test_(make_evaluator(plan.test, {scope.state, run.rows().layout()})),
+        operands_(plan.operands, scope),
+        is_exists_(expr.as<bound::Subquery>()->kind == SubqueryKind::kExists) {}
 
   Argument evaluate(const Rows& rows, Arena& arena) override {
     Value* out = results(rows.count);
-    if (ValueSet* set = operand_ ? run_.set() : nullptr) {
-      set->test(operand_->column(rows, arena), rows.count, out);
+    if (RowSet* set = operands_.empty() ? nullptr : run_.set()) {
+      set->test(operands_.evaluate(rows, arena), out, is_exists_);
       return as_column();
     }
     for (std::size_t i = 0; i < rows.count; ++i) {
       outer_.set(rows.columns, rows[i]);
-      out[i] = search();
+      const Value found = search();
+      out[i] = is_exists_ ? Value::of_bool(found.is_true()) : found;
     }
     return as_column();
   }
@@ -213,8 +241,9 @@ class AnyRow final : public Evaluator {
 
   SubqueryRun& run_;
   OuterRow outer_;
-  EvaluatorPtr test_;     // Over the subquery's rows.
-  EvaluatorPtr operand_;  // The enclosing row's side of a hashed test.
+  EvaluatorPtr test_;  // Over the subquery's rows.
+  KeyColumns operands_;
+  bool is_exists_;
   Arena scratch_;
 };
 
@@ -247,7 +276,7 @@ EvaluatorPtr make_subquery(const Expr& expr, const Scope& scope) {
   }
   SubqueryRun& run = *state.subqueries.at(subquery.query.get());
   EvaluatorPtr evaluator;
-  if (subquery.kind == SubqueryKind::kAny) {
+  if (plan.test) {
     evaluator = std::make_unique<AnyRow>(expr, plan, run, scope);
   } else {
     evaluator = std::make_unique<SubqueryValue>(expr, plan, run, scope);

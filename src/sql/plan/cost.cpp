@@ -16,6 +16,11 @@ double cost_of(const Node& node, const Request& request) {
   return cost_of(node, request.order, std::min(1.0, request.goal / node.estimate.rows));
 }
 
+NodePtr cheaper(NodePtr one, NodePtr other, const Request& request) {
+  return other && cost_of(*other, request) < cost_of(*one, request) ? std::move(other)
+                                                                    : std::move(one);
+}
+
 Estimate blocking(const Estimate& input, double input_row_cost, double rows) {
   const double startup = input.total + input.rows * input_row_cost;
   return {rows, startup, startup + rows * cost::kExpression};

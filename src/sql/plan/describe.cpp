@@ -79,6 +79,8 @@ class StepDescriber {
     out_.title = project.lists.size() == 1 ? "Result" : "Grouping Sets";
   }
   void operator()(const Append& /*append*/) { out_.title = "Append"; }
+  void operator()(const MergeAppend& /*merge*/) { out_.title = "Merge Append"; }
+  void operator()(const Either& /*either*/) { out_.title = "Either"; }
   void operator()(const NestedLoop& join) {
     out_.title = join.kind == bound::JoinKind::kInner
                      ? "Nested Loop"
@@ -103,7 +105,9 @@ class StepDescriber {
   void operator()(const Aggregate& aggregate) {
     constexpr std::string_view kStages[] = {"", "Partial ", "Finalize "};
     out_.title = fmt::format("{}{}Aggregate", kStages[raw(aggregate.stage)],
-                             aggregate.keys.empty() ? "" : "Hash");
+                             aggregate.keys.empty() ? ""
+                             : aggregate.sorted     ? "Group"
+                                                    : "Hash");
     detail("Group Key", aggregate.keys);
   }
   void operator()(const Distinct& distinct) {
@@ -255,7 +259,7 @@ Description Describer::describe(const Node& node) const {
 std::string Describer::subquery_name(const Expr& subquery) const {
   const auto& node = *subquery.as<bound::Subquery>();
   const SubqueryPlan& plan = plan_.subqueries.at(node.query.get());
-  const bool runs_once = plan.outer_references.empty() && node.kind != bound::SubqueryKind::kAny;
+  const bool runs_once = plan.outer_references.empty() && !plan.test;
   return fmt::format("{} {}", runs_once ? "InitPlan" : "SubPlan", plan.number);
 }
 
@@ -333,7 +337,7 @@ std::string Describer::print(const Expr& expr) const {
             return fmt::format("({} WITH {} = {})", arg(1), name(let.name), arg(0));
           },
           [&](const Subquery& subquery) {
-            const bool hashed = plan_.subqueries.at(subquery.query.get()).hashed != nullptr;
+            const bool hashed = !plan_.subqueries.at(subquery.query.get()).keys.empty();
             return fmt::format("({}{})", hashed ? "hashed " : "", subquery_name(expr));
           },
       },

@@ -39,7 +39,8 @@ bool can_preview(const types::Function& function, const Expr& call) {
   const bool tells_time = types::type_info(call.type.id).category == types::Category::kDateTime;
   return is_plain(call.type) && plain_args && function.kernel != nullptr &&
          (function.kind == types::FunctionKind::kScalar
-              ? tells_time && (function.name == "now" || function.name == "date_trunc")
+              ? tells_time && !function.needs_session &&
+                    function.volatility != types::Volatility::kVolatile
               : function.volatility == types::Volatility::kImmutable || tells_time);
 }
 
@@ -302,7 +303,15 @@ double Estimator::scanned_entries(const TableScan& scan) {
     return entries;
   }
   const std::optional<double> measured = measure_range(scan);
-  return measured ? *measured : entries * selectivity(scan.key_conditions);
+  if (measured) {
+    return *measured;
+  }
+  const int edges = (scan.low.value ? 1 : 0) + (scan.high.value ? 1 : 0);
+  const bool edges_are_implied = edges != 0 && scan.key_conditions.size() == scan.prefix.size();
+  return entries * selectivity(scan.key_conditions) *
+         (!edges_are_implied ? 1
+          : edges == 1       ? kOpenRangeFraction
+                             : kClosedRangeFraction);
 }
 
 }  // namespace baton::sql::plan

@@ -34,6 +34,8 @@ class Estimator {
   // known.
   double scanned_entries(const TableScan& scan);
 
+  std::optional<double> measure_range(const TableScan& scan);
+
   // The fraction of rows that pass.
   double selectivity(const Expr& condition);
   double selectivity(const Conditions& conditions);
@@ -58,7 +60,6 @@ class Estimator {
   double comparison_fraction(const Comparison& comparison);
   double membership_fraction(const Expr& condition);
   double range_fraction(const Comparison& low, const Comparison& high);
-  std::optional<double> measure_range(const TableScan& scan);
 
   Plan& plan_;
   const txn::View& view_;

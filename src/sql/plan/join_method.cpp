@@ -182,12 +182,7 @@ const NodePtr& JoinInput::given(const Conditions& conditions) {
 }
 
 bool JoinInput::is_table() const {
-  const bound::Rel* rel = rel_.get();
-  while (rel->as<bound::Filter>() != nullptr || rel->as<bound::Compute>() != nullptr) {
-    for_each_input(*rel, [&](const RelPtr& input) { rel = input.get(); });
-  }
-  const auto* scan = rel->as<bound::Scan>();
-  return scan != nullptr && !scan->table->indexes.empty() && !usage_.is_volatile;
+  return !usage_.is_volatile && planner_.reads_indexed_tables(*rel_, true);
 }
 
 std::vector<NodePtr> join_methods(Planner& planner, const JoinStep& step) {

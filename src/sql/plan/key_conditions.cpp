@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "sql/bind/definition.h"
+#include "sql/plan/implications.h"
 #include "types/ordering.h"
 
 namespace baton::sql::plan {
@@ -11,35 +11,20 @@ namespace {
 
 using Op = types::Comparison;
 
-// Stored expressions name columns by position. Null if the expression defines a column of its own.
-ExprPtr rename_positions(const ExprPtr& expr, const bound::Scan& table) {
-  if (const auto* column = expr->as<bound::ColumnRef>()) {
-    return raw(column->id) < table.columns.size()
-               ? make_expr(bound::ColumnRef{table.columns[raw(column->id)]}, expr->type)
-               : nullptr;
-  }
-  std::vector<ExprPtr> args;
-  for (const ExprPtr& arg : expr->args) {
-    if (!args.emplace_back(rename_positions(arg, table))) {
-      return nullptr;
-    }
-  }
-  return make_expr(expr->node, expr->type, std::move(args));
-}
-
 bool bounds_below(Op op) { return op == Op::kGt || op == Op::kGe; }
 bool bounds_above(Op op) { return op == Op::kLt || op == Op::kLe; }
 
 // A text that no match of a LIKE comes before, or after. Empty if there is none.
 std::string like_bound(const Expr& condition, bool low) {
   const auto* call = condition.as<bound::Call>();
-  if (call == nullptr || call->function->name != "~~" ||
+  const bool is_like = call != nullptr && call->function->name == "~~";
+  if (call == nullptr || (!is_like && call->function->name != "starts_with") ||
       condition.args[0]->type.id != types::TypeId::kText) {
     return {};
   }
   const auto* pattern = condition.args[1]->as<bound::Constant>();
   const std::string_view text = pattern != nullptr ? pattern->value.as_bytes() : "";
-  std::string prefix(text.substr(0, text.find_first_of("%_\\")));
+  std::string prefix(text.substr(0, text.find_first_of(is_like ? "%_\\" : "")));
   if (low) {
     return prefix;
   }
@@ -53,30 +38,20 @@ std::string like_bound(const Expr& condition, bool low) {
   return prefix;
 }
 
-const Expr* tested_for_not_null(const Expr& condition) {
-  return condition.as<bound::Not>() != nullptr && condition.args[0]->as<bound::IsNull>() != nullptr
-             ? condition.args[0]->args[0].get()
-             : nullptr;
-}
-
 }  // namespace
 
 KeyMatcher::KeyMatcher(const Planner& planner, const bound::Scan& table,
                        const catalog::Index& index)
     : planner_(planner), table_(table), index_(index), own_(table.columns) {
   for (const catalog::IndexPart& part : index.parts) {
-    expressions_.push_back(part.column ? nullptr : bind(part.expression_sql, part.type));
+    expressions_.push_back(
+        part.column ? nullptr : bind_over_scan(planner, table, part.expression_sql, part.type));
   }
   if (index.is_partial()) {
-    const ExprPtr predicate = bind(index.predicate_sql, types::TypeId::kBool);
+    const ExprPtr predicate =
+        bind_over_scan(planner, table, index.predicate_sql, types::TypeId::kBool);
     add_conditions(predicate ? predicate : constant({}, types::TypeId::kBool), predicate_);
   }
-}
-
-ExprPtr KeyMatcher::bind(std::string_view sql, types::Type type) {
-  bound::RowExpr stored = bind_stored_expression(sql, *table_.table, type, planner_.catalog());
-  arenas_.push_back(std::move(stored.arena));
-  return rename_positions(stored.expr, table_);
 }
 
 bool KeyMatcher::is_part(const Expr& expr, std::size_t part) const {
@@ -106,6 +81,10 @@ std::optional<KeyMatch> KeyMatcher::match_part(const Expr& condition, std::size_
   if (const auto comparison = compare_part(condition, part)) {
     return comparison->op == Op::kEq ? std::optional(KeyMatch{kValues, {comparison->right}})
                                      : std::nullopt;
+  }
+  const bool is_negated = condition.as<bound::Not>() != nullptr;
+  if (is_part(is_negated ? *condition.args[0] : condition, part)) {
+    return KeyMatch{kValues, {constant(types::Value::of_bool(!is_negated), types::TypeId::kBool)}};
   }
   if (condition.as<bound::Or>() != nullptr) {
     return match_alternatives(condition, part);
@@ -152,6 +131,15 @@ ExprPtr KeyMatcher::implied_bound(const Expr& condition, std::size_t part, bool 
     return op == Op::kEq || (low ? bounds_below(op) : bounds_above(op)) ? comparison->right
                                                                         : nullptr;
   }
+  if (const std::optional<Comparison> written = as_comparison(condition)) {
+    for (const auto& [op, left, right] : {*written, written->mirrored()}) {
+      const ExprPtr operand = narrow_operand(*left);
+      if (operand && is_part(*operand, part) && is_fixed(*right) &&
+          (op == Op::kEq || (low ? bounds_below(op) : bounds_above(op)))) {
+        return narrowed_bound(right, operand->type, low);
+      }
+    }
+  }
   if (const std::string edge = like_bound(condition, low);
       !edge.empty() && is_part(*condition.args[0], part)) {
     return constant(types::Value::of_bytes(planner_.statement().arena.copy(edge)),
@@ -194,17 +182,19 @@ void KeyMatcher::match_bounds(Conditions& conditions, TableScan& scan) const {
       }
     }
   }
+  // Any bound leaves out the NULLs.
+  for (const ExprPtr& condition : conditions) {
+    const ExprPtr least = index_.parts[part].nullable ? least_value_allowed(*condition) : nullptr;
+    if (least && !scan.low.value && !scan.high.value &&
+        is_part(*condition->args[0]->args[0], part)) {
+      scan.low.value = least;
+    }
+  }
 }
 
 bool KeyMatcher::covers(const Conditions& conditions) const {
-  return std::ranges::all_of(predicate_, [&](const ExprPtr& required) {
-    const Expr* operand = tested_for_not_null(*required);
-    if (operand != nullptr && operand->as<bound::ColumnRef>() != nullptr) {
-      return rejects_nulls(conditions, free_columns(*operand));
-    }
-    return std::ranges::any_of(
-        conditions, [&](const ExprPtr& known) { return same_expression(*known, *required); });
-  });
+  return std::ranges::all_of(
+      predicate_, [&](const ExprPtr& required) { return implies(conditions, *required); });
 }
 
 std::optional<TableScan> KeyMatcher::match(Conditions& conditions) const {
@@ -233,44 +223,72 @@ std::optional<TableScan> KeyMatcher::match(Conditions& conditions) const {
   return scan;
 }
 
+// Rows that tie on a secondary index's own parts lie in the order of the primary key.
+std::vector<const catalog::IndexPart*> KeyMatcher::sorting_parts() const {
+  std::vector<const catalog::IndexPart*> parts;
+  const catalog::Index* primary = table_.table->primary_key();
+  for (const catalog::Index* index : {&index_, index_.is_primary() ? nullptr : primary}) {
+    for (std::size_t i = 0; index != nullptr && i < index->parts.size(); ++i) {
+      const catalog::IndexPart& part = index->parts[i];
+      if (index == &index_ ||
+          std::ranges::count(index_.parts, part.column, &catalog::IndexPart::column) == 0) {
+        parts.push_back(&part);
+      }
+    }
+  }
+  return parts;
+}
+
 std::optional<txn::Direction> KeyMatcher::direction_for(const TableScan& scan,
                                                         const Conditions& conditions,
                                                         std::span<const SortKey> order) const {
+  if (order.empty()) {
+    return txn::Direction::kForward;
+  }
+  const std::vector<const catalog::IndexPart*> parts = sorting_parts();
   const auto is_pinned = [&](std::size_t part) {
     return part < scan.prefix.size() && scan.prefix[part].is_single();
   };
   const auto names = [&](std::size_t part, ColumnId id) {
-    return index_.parts[part].column && table_.columns[*index_.parts[part].column] == id;
+    if (parts[part]->column) {
+      return table_.columns[*parts[part]->column] == id;
+    }
+    const Expr* computed = planner_.computed_sort_key(id);
+    return computed != nullptr && is_part(*computed, part);
   };
   const auto has_nulls = [&](std::size_t part) {
-    const catalog::ColumnPosition position = *index_.parts[part].column;
-    return !table_.table->columns[position].not_null && part >= scan.prefix.size() &&
-           !rejects_nulls(conditions, ColumnSet({&table_.columns[position], 1}));
+    const std::optional<catalog::ColumnPosition> position = parts[part]->column;
+    return part >= scan.prefix.size() &&
+           (!position || (!table_.table->columns[*position].not_null &&
+                          !rejects_nulls(conditions, ColumnSet({&table_.columns[*position], 1}))));
   };
+  const bool ends_with_row = table_.table->primary_key() != nullptr;
   std::optional<bool> backward;
   std::size_t part = 0;
-  bool one_row_left = index_.unique;
+  bool is_unique = index_.unique;
   for (const SortKey& key : order) {
     bool constant = false;
     for (std::size_t other = 0; other < scan.prefix.size(); ++other) {
       constant |= is_pinned(other) && names(other, key.column);
     }
     for (; is_pinned(part); ++part) {
-      one_row_left &= scan.prefix[part].kind != KeyMatch::Kind::kNull;
+      is_unique &= scan.prefix[part].kind != KeyMatch::Kind::kNull;
     }
-    if (constant || (part == index_.parts.size() && one_row_left)) {
+    const bool one_row_left =
+        (part >= index_.parts.size() && is_unique) || (part == parts.size() && ends_with_row);
+    if (constant || one_row_left) {
       continue;
     }
-    if (part == index_.parts.size() || !names(part, key.column)) {
+    if (part == parts.size() || !names(part, key.column)) {
       return std::nullopt;
     }
-    const catalog::IndexPart& shape = index_.parts[part];
+    const catalog::IndexPart& shape = *parts[part];
     const bool reversed = key.descending != shape.descending;
     if (backward.value_or(reversed) != reversed ||
         (has_nulls(part) && key.nulls_first != (shape.nulls_first != reversed))) {
       return std::nullopt;
     }
-    one_row_left &= !has_nulls(part);
+    is_unique &= !has_nulls(part);
     backward = reversed;
     ++part;
   }

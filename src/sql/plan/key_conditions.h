@@ -26,7 +26,7 @@ class KeyMatcher {
   bool holds(std::span<const ColumnId> columns) const;
 
  private:
-  ExprPtr bind(std::string_view sql, types::Type type);
+  std::vector<const catalog::IndexPart*> sorting_parts() const;
   bool is_part(const Expr& expr, std::size_t part) const;
   bool is_fixed(const Expr& expr) const;
   std::optional<Comparison> compare_part(const Expr& condition, std::size_t part) const;
@@ -40,7 +40,6 @@ class KeyMatcher {
   const bound::Scan& table_;
   const catalog::Index& index_;
   const ColumnSet own_;
-  std::vector<Arena> arenas_;         // Hold the constants of the index's expressions.
   std::vector<ExprPtr> expressions_;  // By part. Null for a plain column.
   Conditions predicate_;
 };

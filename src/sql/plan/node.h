@@ -85,6 +85,15 @@ struct Project {
 // Its inputs one after another. Each has this node's columns.
 struct Append {};
 
+// Like Append, for inputs that are each in this node's order, which it keeps.
+struct MergeAppend {};
+
+// For a key range whose size only a run can know. Its first input is the TableScan of that range,
+// and the second gives the same rows another way, which is better if the range is large.
+struct Either {
+  double most_entries;  // For the first.
+};
+
 // Runs its second input again for each row of the first. The join's condition is inside it.
 struct NestedLoop {
   bound::JoinKind kind;  // Not kRight or kFull.
@@ -132,6 +141,7 @@ struct Aggregate {
   std::vector<AggregateCall> calls;
   std::vector<std::vector<types::Value>> certain_groups;  // Those of the empty grouping sets.
   Stage stage = Stage::kWhole;
+  bool sorted = false;  // Equal keys arrive together, and the order is kept.
 };
 
 // Keeps the first row for each key.
@@ -239,10 +249,10 @@ struct Exchange {
   std::size_t pieces = 1;  // How many its input is worth cutting into.
 };
 
-using Step =
-    std::variant<TableScan, VirtualScan, Values, ExternalRows, ExpandSets, Filter, Gate, Project,
-                 Append, NestedLoop, LookupJoin, HashJoin, Aggregate, Distinct, SetCompare, Window,
-                 Sort, Limit, Materialize, With, CteScan, Recursive, Lock, Modify, Exchange>;
+using Step = std::variant<TableScan, VirtualScan, Values, ExternalRows, ExpandSets, Filter, Gate,
+                          Project, Append, MergeAppend, Either, NestedLoop, LookupJoin, HashJoin,
+                          Aggregate, Distinct, SetCompare, Window, Sort, Limit, Materialize, With,
+                          CteScan, Recursive, Lock, Modify, Exchange>;
 
 // Costs are in rough nanoseconds, inputs included.
 struct Estimate {

@@ -200,6 +200,24 @@ class Splitter {
             {all_split ? over(*node, std::move(fragments)) : nullptr}};
   }
 
+  Forms split(const MergeAppend& /*step*/, const NodePtr& node, const Need& need) {
+    std::vector<NodePtr> inputs;
+    inputs.reserve(node->inputs.size());
+    for (const NodePtr& input : node->inputs) {
+      inputs.push_back(visit(input, Need::in_order(need.reads_all)).whole);
+    }
+    return {over(*node, std::move(inputs))};
+  }
+
+  Forms split(const Either& either, const NodePtr& node, const Need& need) {
+    const Node& range = node->input();
+    if (has_subquery(range)) {
+      return {over(*node, {node->inputs[0], visit(node->inputs[1], need).whole})};
+    }
+    const bool is_narrow = options_.count_entries(*range.as<TableScan>()) <= either.most_entries;
+    return visit(node->inputs[is_narrow ? 0 : 1], need);
+  }
+
   Forms split(HashJoin join, const NodePtr& node, const Need& need) {
     const Forms probe = visit(node->inputs[0], {.reads_all = need.reads_all});
     const Forms build = visit(node->inputs[1], {});
@@ -268,6 +286,9 @@ class Splitter {
 
   Forms split(const Distinct& distinct, const NodePtr& node, const Need& need) {
     const Need below = distinct.sorted ? need : Need{.reads_all = need.reads_all};
+    if (distinct.sorted && !node->input().as<Sort>()) {  // An index gives the order.
+      return follow(*node, visit(node->inputs[0], Need::in_order(need.reads_all)), false);
+    }
     const Forms input = visit(node->inputs[0], below.and_grouped_by(distinct.keys));
     Forms forms = follow(*node, input, input.fragment.keeps_together(distinct.keys));
     if (input.fragment && !forms.fragment && !distinct.sorted && !distinct.keys.empty() &&
@@ -296,7 +317,10 @@ class Splitter {
            2 * rows * static_cast<double>(pieces_for(input)) < input.estimate.rows;
   }
 
-  Forms split(const Aggregate& aggregate, const NodePtr& node, const Need& /*need*/) {
+  Forms split(const Aggregate& aggregate, const NodePtr& node, const Need& need) {
+    if (aggregate.sorted) {
+      return follow(*node, visit(node->inputs[0], Need::in_order(need.reads_all)), false);
+    }
     const std::optional<Keys> distinct = merge_condition(aggregate);
     const Forms input =
         visit(node->inputs[0], distinct ? Need() : Need::grouped_by(aggregate.keys));

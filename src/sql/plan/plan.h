@@ -29,8 +29,11 @@ struct SubqueryPlan {
   std::vector<bound::ColumnId> outer_references;
   // Its result holds for as long as the outer references keep their values.
   bool repeatable = true;
-  // For an ANY that is one equality: the query's side of it, whose values go into a hash table.
-  bound::ExprPtr hashed;
+  // For ANY, and an EXISTS that is run as one: what to try each of its rows with.
+  bound::ExprPtr test;
+  // If that is all equalities: the query's sides, which go into a hash table, and the other sides.
+  std::vector<bound::ExprPtr> keys;
+  std::vector<bound::ExprPtr> operands;
 };
 
 struct Plan {
@@ -45,6 +48,7 @@ struct Plan {
   NodePtr root;
   absl::flat_hash_map<const bound::Rel*, SubqueryPlan> subqueries;  // By Subquery::query.
   std::vector<bound::RelPtr> rewritten;  // Operators that nodes point into, like the statement's.
+  std::vector<Arena> constants;          // Of stored expressions that nodes use.
   std::vector<TableSize> assumed_sizes;
   bool is_large = false;  // It may be worth running in parallel.
 };

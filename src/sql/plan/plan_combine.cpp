@@ -41,6 +41,18 @@ NodePtr append(std::vector<NodePtr> inputs, const std::vector<ColumnId>& columns
   return make_node({Append{}, std::move(inputs), columns, estimate});
 }
 
+NodePtr merge(std::vector<NodePtr> inputs, const std::vector<ColumnId>& columns,
+              const Request& request) {
+  Estimate estimate{0, 0, 0};
+  for (NodePtr& input : inputs) {
+    input = sort(input, request.order, ColumnSet(columns), request.goal);
+    estimate.rows += input->estimate.rows;
+    estimate.startup += input->estimate.startup;
+    estimate.total += input->estimate.total + input->estimate.rows * cost::kHashInsert;
+  }
+  return make_node({MergeAppend{}, std::move(inputs), columns, estimate, request.order});
+}
+
 }  // namespace
 
 NodePtr Planner::plan_op(const bound::SetOperation& operation, Request request) {
@@ -57,11 +69,28 @@ NodePtr Planner::plan_op(const bound::SetOperation& operation, Request request) 
     below.goal = request.order.empty() ? request.goal : kAllRows;
   }
   std::vector<NodePtr> inputs;
-  inputs.reserve(branches.size());
+  std::vector<NodePtr> sorted_inputs;
+  const bool may_merge = is_union && operation.all && !request.order.empty() &&
+                         ColumnSet(operation.columns).contains(columns_of(request.order));
+  bool any_streams = false;
+  const bool was_in_union = std::exchange(in_union_, true);
   for (const bound::Query* branch : branches) {
-    inputs.push_back(plan(renamed(*branch, operation.columns, statement()), below));
+    const RelPtr rows = renamed(*branch, operation.columns, statement());
+    inputs.push_back(plan(rows, below));
+    if (may_merge) {
+      const Request ordered{below.needed | columns_of(request.order), below.filters, request.order,
+                            request.goal};
+      const NodePtr streaming = plan_if_sorted(rows, ordered);
+      any_streams |= streaming != nullptr;
+      sorted_inputs.push_back(streaming ? streaming : inputs.back());
+    }
   }
+  in_union_ = was_in_union;
   std::vector<ColumnId> columns = keep_needed(operation.columns, below.needed);
+  if (any_streams && below.needed.contains(columns_of(request.order))) {
+    return cheaper(append(std::move(inputs), columns),
+                   merge(std::move(sorted_inputs), columns, request), request);
+  }
   if (is_union) {
     NodePtr all = append(std::move(inputs), columns);
     return operation.all ? all : make_node(passing(Distinct{columns}, all, cost::kHashInsert));

@@ -101,10 +101,33 @@ NodePtr extreme_rows(Planner& planner, const RelPtr& input, const Aggregate& agg
   return append.inputs.empty() ? nullptr : make_node(std::move(append));
 }
 
-bool reads_one_table(const bound::Rel& rel) {
-  const auto* filter = rel.as<bound::Filter>();
-  return (filter != nullptr ? *filter->input : rel).as<bound::Scan>() != nullptr &&
-         !usage_of(rel).is_volatile;
+// An order of `keys` that starts as `wanted` does, or nothing if that names another column. `names`
+// has what it calls each key.
+std::vector<SortKey> grouping_order(std::span<const SortKey> wanted,
+                                    std::span<const ColumnId> names,
+                                    std::span<const ColumnId> keys) {
+  std::vector<SortKey> order;
+  for (SortKey key : wanted) {
+    const auto name = std::ranges::find(names, key.column);
+    if (name == names.end()) {
+      return {};
+    }
+    key.column = keys[name - names.begin()];
+    order.push_back(key);
+  }
+  const bool descending = !order.empty() && order.back().descending;
+  for (const ColumnId key : keys) {
+    if (!columns_of(order).contains(key)) {
+      order.push_back({key, descending, descending});
+    }
+  }
+  return order;
+}
+
+// For a step that reads sorted rows, and gives a group as soon as the next begins.
+Estimate group_by_group(const Estimate& input, double groups) {
+  const double total = input.total + input.rows * cost::kExpression;
+  return {groups, input.startup + (total - input.startup) / groups, total};
 }
 
 // Repeats each row for each grouping set, with NULL for the keys that the set lacks. The set's
@@ -218,15 +241,25 @@ NodePtr Planner::plan_op(const bound::Aggregate& aggregate, Request request) {
     }
   }
   below.needed = operands.columns();
-  NodePtr input = plan(operands.input(), std::move(below));
+  NodePtr input = plan(operands.input(), below);
   double groups = estimator_.group_count(step.keys, input->estimate.rows);
+  const Request wanted{.order = request.order,
+                       .goal = request.goal / estimator_.selectivity(request.filters)};
+  NodePtr sorted_input;
+  if (aggregate.grouping_sets.empty() && wanted.goal < groups &&
+      !usage_of(*operands.input()).is_volatile) {
+    below.order = grouping_order(wanted.order, columns, step.keys);
+    below.goal = wanted.goal * input->estimate.rows / groups;
+    sorted_input = plan_if_sorted(operands.input(), std::move(below));
+  }
   std::vector<NamedExpr> groupings;
   if (!aggregate.grouping_sets.empty()) {
     input = group_finely(std::move(input), step, groups);
     input = expand_grouping_sets(*this, std::move(input), aggregate, step);
     columns = step.keys;
     groups += aggregate.grouping_sets.size();
-  } else if (step.keys.empty() && reads_one_table(*aggregate.input)) {
+  } else if (step.keys.empty() && reads_indexed_tables(*aggregate.input) &&
+             !usage_of(*aggregate.input).is_volatile) {
     const NodePtr extremes = extreme_rows(*this, operands.input(), step, operands.columns());
     input = extremes && extremes->estimate.total < input->estimate.total ? extremes : input;
   } else {
@@ -241,7 +274,17 @@ NodePtr Planner::plan_op(const bound::Aggregate& aggregate, Request request) {
     columns.push_back(call.id);
   }
   const Estimate estimate = blocking(input->estimate, cost::kHashProbe, groups);
-  NodePtr node = make_node({std::move(step), {input}, std::move(columns), estimate});
+  NodePtr node = make_node({step, {input}, columns, estimate});
+  if (sorted_input) {
+    step.sorted = true;
+    node = cheaper(node,
+                   make_node({std::move(step),
+                              {sorted_input},
+                              std::move(columns),
+                              group_by_group(sorted_input->estimate, groups),
+                              wanted.order}),
+                   wanted);
+  }
   return filter(project(std::move(node), needed, groupings), std::move(request.filters),
                 request.needed);
 }
@@ -309,16 +352,29 @@ NodePtr Planner::plan_op(const bound::Distinct& distinct, Request request) {
     below.needed.add(columns_of(order));
   }
   const ColumnSet needed = below.needed;
-  Node node = passing(Distinct{distinct.keys, adjacent}, plan(distinct.input, std::move(below)),
-                      cost::kHashProbe);
-  node.estimate.rows = estimator_.group_count(distinct.keys, node.estimate.rows);
+  const NodePtr input = plan(distinct.input, below);
+  Node node = passing(Distinct{distinct.keys, adjacent}, input, cost::kHashProbe);
+  const double groups = estimator_.group_count(distinct.keys, node.estimate.rows);
+  node.estimate.rows = groups;
   if (distinct.keys.size() == 1) {
     estimator_.note_distinct(distinct.keys[0], node.estimate.rows);
   }
   if (!adjacent) {
     node.order.clear();  // Rows that spill come out later.
   }
-  NodePtr result = sort(make_node(std::move(node)), std::move(order), needed, kAllRows);
+  NodePtr result = sort(make_node(std::move(node)), order, needed, kAllRows);
+  const Request wanted{.order = sorted != nullptr ? std::vector<SortKey>() : request.order,
+                       .goal = request.goal / estimator_.selectivity(request.filters)};
+  if (wanted.goal < groups && (adjacent || !wanted.order.empty()) &&
+      !usage_of(*distinct.input).is_volatile) {
+    below.order = adjacent ? order : grouping_order(wanted.order, distinct.keys, distinct.keys);
+    below.goal = wanted.goal * input->estimate.rows / groups;
+    if (const NodePtr rows = plan_if_sorted(distinct.input, std::move(below))) {
+      Node unique = passing(Distinct{distinct.keys, true}, rows);
+      unique.estimate = group_by_group(rows->estimate, groups);
+      result = cheaper(result, make_node(std::move(unique)), wanted);
+    }
+  }
   return filter(std::move(result), std::move(request.filters), request.needed);
 }
 

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "sql/plan/cost.h"
+#include "sql/plan/implications.h"
 #include "sql/plan/key_conditions.h"
 
 namespace baton::sql::plan {
@@ -10,6 +11,9 @@ namespace {
 
 constexpr double kVirtualTableRows = 100;
 constexpr std::size_t kMostAlternatives = 16;
+// The rows that pass a filter are often clustered in an index's order, so a scan for the first few
+// is charged this share of those that it may have to pass over.
+constexpr double kClusteringRisk = 0.05;
 
 ExprPtr is_not_true(const ExprPtr& test) {
   constexpr types::TypeId kBool = types::TypeId::kBool;
@@ -50,11 +54,39 @@ class ScanPlanner {
     for (Node& path : paths_) {
       path.estimate.rows = rows;
     }
-    return make_node(std::move(*std::ranges::min_element(
-        paths_, {}, [&](const Node& path) { return cost_of(path, request_); })));
+    const NodePtr best = make_node(*std::ranges::min_element(
+        paths_, {}, [&](const Node& path) { return cost_of(path, request_); }));
+    return may_split_or ? unless_range_is_narrow(best) : best;
   }
 
  private:
+  static double entry_cost(const TableScan& scan) {
+    const bool visits_table =
+        scan.index != nullptr && !scan.index->is_primary() && !scan.index_only;
+    return cost::kScanRow + (visits_table ? cost::kBatchedLookup : 0);
+  }
+
+  // A range whose size was only guessed, as from a parameter, may turn out far better than `best`.
+  NodePtr unless_range_is_narrow(const NodePtr& best) const {
+    const auto* chosen = best->as<TableScan>();
+    const double cost = cost_of(*best, request_);
+    if (chosen == nullptr || !best->order.empty() || cost < cost::kWorthASecondLook) {
+      return best;
+    }
+    for (const Node& path : paths_) {
+      const auto* scan = path.as<TableScan>();
+      if (scan != nullptr && scan->index != chosen->index && scan->has_key_range() &&
+          std::ranges::all_of(scan->prefix, &KeyMatch::is_single) &&
+          !planner_.estimator().measure_range(*scan)) {
+        return make_node({Either{best->estimate.total / entry_cost(*scan)},
+                          {make_node(path), best},
+                          columns_,
+                          best->estimate});
+      }
+    }
+    return best;
+  }
+
   // Returns true if nothing can beat this index.
   bool consider(const catalog::Index& index) {
     const KeyMatcher matcher(planner_, scan_, index);
@@ -104,13 +136,11 @@ class ScanPlanner {
 
   void add_path(TableScan scan, Conditions rest, bool gives_order) {
     const double entries = std::max(1.0, planner_.estimator().scanned_entries(scan));
-    const bool visits_table =
-        scan.index != nullptr && !scan.index->is_primary() && !scan.index_only;
     const double start = scan.is_lookup() ? cost::kLookup : cost::kSeek;
-    const double row_cost = cost::kScanRow + rest.size() * cost::kExpression +
-                            (visits_table ? cost::kBatchedLookup : 0);
+    const double row_cost = entry_cost(scan) + rest.size() * cost::kExpression;
     const double fraction = entries > 1 ? planner_.estimator().selectivity(rest) : 1;
-    const Estimate estimate{entries * fraction, start,
+    const double passed_over = gives_order ? entries * (1 - fraction) * kClusteringRisk : 0;
+    const Estimate estimate{entries * fraction, start + passed_over * row_cost,
                             start * range_count(scan) + entries * row_cost};
     scan.filter = all_of(std::move(rest));
     paths_.push_back({std::move(scan),
@@ -133,7 +163,12 @@ class ScanPlanner {
 NodePtr Planner::plan_op(const bound::Scan& scan, Request request) {
   if (scan.table->virtual_rows == nullptr) {
     estimator_.note_table(scan);
-    return ScanPlanner(*this, scan, request).choose(request.filters.size() <= kMostAlternatives);
+    const NodePtr rows =
+        ScanPlanner(*this, scan, request).choose(request.filters.size() <= kMostAlternatives);
+    // Binding the checks takes time, and pays only where each table holds a range of the rows.
+    const ExprPtr allowed =
+        in_union_ ? conjunction(allowed_by_checks(*this, scan, request.filters)) : nullptr;
+    return allowed ? make_node(passing(Gate{allowed}, rows)) : rows;
   }
   const double build = kVirtualTableRows * cost::kBatchedLookup;
   NodePtr node = make_node({VirtualScan{&scan},

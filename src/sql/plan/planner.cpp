@@ -13,22 +13,8 @@ namespace {
 constexpr double kDefaultSetRows = 100;
 constexpr double kDefaultLimitRows = 100;
 
-// The same order in terms of a Compute's input, or nothing if a key is really computed.
-std::vector<SortKey> order_below(std::vector<SortKey> order, std::span<const NamedExpr> computed,
-                                 const bound::Statement& statement) {
-  for (SortKey& key : order) {
-    const auto found = std::ranges::find(computed, key.column, &NamedExpr::id);
-    if (found == computed.end()) {
-      continue;
-    }
-    const auto* source = found->expr->as<bound::ColumnRef>();
-    if (source == nullptr || !same_ordering(found->expr->type, statement.type_of(source->id))) {
-      return {};
-    }
-    key.column = source->id;
-  }
-  return order;
-}
+// Each order that is tried plans its input once more, so nested ones multiply.
+constexpr int kMostOrdersOnTrial = 3;
 
 }  // namespace
 
@@ -98,44 +84,93 @@ NodePtr Planner::plan_tree(const RelPtr& rel, ColumnSet needed, double goal) {
   return plan(unnested, {.needed = std::move(needed), .goal = goal});
 }
 
-void Planner::plan_subqueries(const Node& node) {
-  for_each_subquery(node, [&](const Expr& expr) { plan_subquery(expr); });
-  for (const NodePtr& input : node.inputs) {
-    plan_subqueries(*input);
+// The same order in terms of a Compute's input, or nothing if no index could give it.
+std::vector<SortKey> Planner::order_below(std::vector<SortKey> order,
+                                          std::span<const NamedExpr> computed) {
+  for (SortKey& key : order) {
+    const auto found = std::ranges::find(computed, key.column, &NamedExpr::id);
+    if (found == computed.end()) {
+      continue;
+    }
+    const auto* source = found->expr->as<bound::ColumnRef>();
+    if (source == nullptr) {
+      computed_sort_keys_[key.column] = found->expr;
+    } else if (same_ordering(found->expr->type, statement().type_of(source->id))) {
+      key.column = source->id;
+    } else {
+      return {};
+    }
   }
+  return order;
 }
 
-void Planner::plan_subquery(const Expr& expr) {
-  using enum bound::SubqueryKind;
-  const auto& subquery = *expr.as<bound::Subquery>();
-  if (plan_.subqueries.contains(subquery.query.get())) {
-    return;
+const Expr* Planner::computed_sort_key(ColumnId column) const {
+  const auto found = computed_sort_keys_.find(column);
+  return found != computed_sort_keys_.end() ? found->second.get() : nullptr;
+}
+
+bool Planner::reads_indexed_tables(const bound::Rel& rel, bool through_groups) const {
+  if (const auto* scan = rel.as<bound::Scan>()) {
+    return !scan->table->indexes.empty();
   }
-  bound::Usage usage = usage_of(*subquery.query);
-  ColumnSet needed;
-  if (subquery.kind == kAny) {
-    needed = free_columns(*expr.args[0]) & usage.defined;
-  } else if (subquery.kind != kExists) {
-    needed.add(subquery.result);
+  if (const auto* scan = rel.as<bound::CteScan>()) {
+    const auto use = ctes_.find(scan->cte);
+    return use != ctes_.end() && use->second.inlined &&
+           reads_indexed_tables(*use->second.definition->query.rel, through_groups);
   }
-  usage.read.add(needed);
-  SubqueryPlan planned{.number = plan_.subqueries.size() + 1,
-                       .outer_references = usage.free().list()};
-  planned.root = plan_tree(subquery.query, needed, subquery.kind == kExists ? 1 : kAllRows);
-  usage.is_volatile &= !planned.outer_references.empty();
-  planned.repeatable = !is_unrepeatable(usage);
-  if (subquery.kind == kAny && planned.repeatable && planned.outer_references.empty()) {
-    const Expr& test = *expr.args[0];
-    const auto equality = as_equality(test, free_columns(test) - needed, needed);
-    if (equality && equality->right == test.args[1]) {
-      planned.hashed = equality->right;
-    }
-    planned.root = make_node(passing(Materialize{}, planned.root));
+  const auto* operation = rel.as<bound::SetOperation>();
+  const bool groups = rel.as<bound::Distinct>() != nullptr ||
+                      rel.as<bound::Aggregate>() != nullptr || rel.as<bound::Sort>() != nullptr ||
+                      operation != nullptr;
+  bool does =
+      rel.as<bound::Filter>() != nullptr || rel.as<bound::Compute>() != nullptr ||
+      (operation != nullptr && operation->kind == bound::SetKind::kUnion && operation->all) ||
+      (through_groups && groups);
+  for_each_input(rel, [&](const RelPtr& input) {
+    does = does && reads_indexed_tables(*input, through_groups);
+  });
+  return does;
+}
+
+// Null unless the first rows come in that order without all being read.
+NodePtr Planner::plan_if_sorted(const RelPtr& rel, Request request) {
+  if (request.order.empty() || request.goal == kAllRows || orders_on_trial_ == kMostOrdersOnTrial) {
+    return nullptr;
   }
-  const NodePtr root = planned.root;
-  plan_.rewritten.push_back(subquery.query);
-  plan_.subqueries.emplace(subquery.query.get(), std::move(planned));
-  plan_subqueries(*root);
+  const std::vector<SortKey> order = request.order;
+  ++orders_on_trial_;
+  NodePtr node = plan(rel, std::move(request));
+  --orders_on_trial_;
+  const bool streams = 2 * node->estimate.startup < node->estimate.total;
+  return streams && is_sorted_by(*node, order) ? node : nullptr;
+}
+
+// If an index gives the order of a Sort's first key, only the rows up to the limit, and those that
+// tie with the last, need sorting.
+NodePtr Planner::plan_partly_sorted(const bound::Limit& limit, const Request& request) {
+  const auto* sorted = limit.input->as<bound::Sort>();
+  if (sorted == nullptr || sorted->keys.size() < 2) {
+    return nullptr;
+  }
+  bound::Usage usage = usage_of(*sorted->input);
+  for (const ExprPtr& clause : {limit.count, limit.offset}) {
+    usage.is_volatile |= clause && usage_of(*clause).is_volatile;
+  }
+  const SortKey& first = sorted->keys.front();
+  const NodePtr rows =
+      usage.is_volatile
+          ? nullptr
+          : plan_if_sorted(sorted->input,
+                           {request.needed | columns_of(sorted->keys), {}, {first}, request.goal});
+  if (!rows) {
+    return nullptr;
+  }
+  Node tied = passing(Limit{limit.count, limit.offset, {first.column}, true}, rows);
+  const double ties =
+      rows->estimate.rows / estimator_.group_count({&first.column, 1}, rows->estimate.rows);
+  tied.estimate.total = cost_of(*rows, Request{.goal = request.goal + ties});
+  tied.estimate.rows = std::min(rows->estimate.rows, request.goal + ties);
+  return sort(make_node(std::move(tied)), sorted->keys, request.needed, request.goal);
 }
 
 NodePtr Planner::plan(const RelPtr& rel, Request request) {
@@ -284,7 +319,7 @@ NodePtr Planner::plan_op(const bound::Filter& filter, Request request) {
 }
 
 NodePtr Planner::plan_op(const bound::Compute& compute, Request request) {
-  Request below{.order = order_below(request.order, compute.columns, statement())};
+  Request below{.order = order_below(request.order, compute.columns)};
   Conditions here = std::move(request.filters);
   below.filters = take_substituted(here, compute.columns);
   if (below.order.size() == request.order.size()) {
@@ -349,8 +384,11 @@ NodePtr Planner::plan_op(const bound::Limit& limit, Request request) {
                 .goal = std::max(1.0, offset + count)};
   below.needed.add(limit.ties);
   const double goal = below.goal;
-  Node node =
-      passing(Limit{limit.count, limit.offset, limit.ties}, plan(limit.input, std::move(below)));
+  NodePtr input = plan(limit.input, below);
+  if (input->estimate.startup > cost::kWorthASecondLook) {
+    input = cheaper(input, plan_partly_sorted(limit, below), below);
+  }
+  Node node = passing(Limit{limit.count, limit.offset, limit.ties}, std::move(input));
   node.estimate.total = cost_of(node, Request{.goal = goal});
   node.estimate.rows = std::min(count, node.estimate.rows - offset);
   return filter(make_node(std::move(node)), std::move(request.filters), request.needed);

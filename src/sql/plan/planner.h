@@ -55,6 +55,16 @@ class Planner {
   // values: it is volatile, or reads a CTE that is computed again.
   bool is_unrepeatable(const bound::Usage& usage) const;
 
+  // Whether a filter or an order on the relation reaches scans of indexed tables, and only those.
+  // With `through_groups`, that may hold only for a filter on a grouping's keys.
+  bool reads_indexed_tables(const bound::Rel& rel, bool through_groups = false) const;
+
+  // An order may name a column that is computed above a scan, for an index on that expression.
+  const Expr* computed_sort_key(ColumnId column) const;
+
+  // Keeps a stored expression's constants for as long as the plan.
+  void keep(Arena constants) const { plan_.constants.push_back(std::move(constants)); }
+
  private:
   struct CteUse {
     const bound::Cte* definition = nullptr;  // Null for a recursive query's last round.
@@ -64,8 +74,14 @@ class Planner {
   };
 
   NodePtr plan_tree(const RelPtr& rel, ColumnSet needed, double goal);
-  void plan_subqueries(const Node& node);
-  void plan_subquery(const Expr& expr);
+  std::vector<SortKey> order_below(std::vector<SortKey> order, std::span<const NamedExpr> computed);
+  NodePtr plan_if_sorted(const RelPtr& rel, Request request);
+  NodePtr plan_partly_sorted(const bound::Limit& limit, const Request& request);
+
+  // plan_subquery.cpp
+  void plan_subqueries(const Node& node, double share = 1);
+  void plan_subquery(const Expr& expr, double uses);
+  std::optional<SubqueryPlan> hash_exists(const RelPtr& query, const ColumnSet& outer);
 
   NodePtr plan_op(const bound::Values& values, Request request);
   NodePtr plan_op(const bound::ExternalRows& rows, Request request);
@@ -102,9 +118,12 @@ class Planner {
   Estimator estimator_;
   StackLimit stack_;
   double expected_runs_ = 1;
+  int orders_on_trial_ = 0;
   bool in_cte_ = false;
+  bool in_union_ = false;
   bool modifies_ = false;
   absl::flat_hash_map<bound::CteId, CteUse> ctes_;
+  absl::flat_hash_map<ColumnId, ExprPtr> computed_sort_keys_;
 };
 
 NodePtr make_node(Node node);
@@ -116,6 +135,10 @@ NodePtr sort(NodePtr input, std::vector<SortKey> keys, const ColumnSet& needed, 
 
 // Those of `columns` that are needed, in the same order.
 std::vector<ColumnId> keep_needed(std::span<const ColumnId> columns, const ColumnSet& needed);
+
+// Moves the filters at the top of a subquery into `conditions`, and returns what lies below them.
+// Null if a condition cannot be put in its terms.
+RelPtr lift_conditions(RelPtr query, Conditions& conditions);
 
 // Turns IN, EXISTS and NOT EXISTS in WHERE into joins where it can.
 RelPtr unnest_subqueries(const RelPtr& rel, bound::Statement& statement);

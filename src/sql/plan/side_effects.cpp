@@ -22,29 +22,34 @@ class Effects {
     // VALUES is computed row by row anyway, so its cells count only against other nodes.
     const bool is_in_order = node.as<Values>() != nullptr;
     const std::optional<Effects> others = is_in_order ? std::optional(*this) : std::nullopt;
-    for_each_expression(node, [&](const Expr& expr) { add(expr, others ? *others : *this); });
+    for_each_expression(node, [&](const Expr& expr) {
+      add(expr, others ? *others : *this, node.as<Filter>() != nullptr);
+    });
     for (const NodePtr& input : node.inputs) {
       add(*input);
     }
   }
 
-  void add(const Expr& expr, const Effects& others) {
+  void add(const Expr& expr, const Effects& others, bool skips_rows) {
     if (const auto* subquery = expr.as<bound::Subquery>()) {
       add(*plan_.subqueries.at(subquery->query.get()).root);
     } else if (const auto* call = expr.as<bound::Call>()) {
-      add(*call->function, expr, others);
+      add(*call->function, expr, others, skips_rows);
     }
     for (const ExprPtr& arg : expr.args) {
-      add(*arg, others);
+      add(*arg, others, skips_rows || expr.as<bound::Call>() == nullptr);
     }
   }
 
-  void add(const types::Function& function, const Expr& call, const Effects& others) {
+  void add(const types::Function& function, const Expr& call, const Effects& others,
+           bool skips_rows) {
     const bool is_volatile = function.volatility == types::Volatility::kVolatile;
     if (!is_volatile && !function.needs_session) {
       return;
     }
-    const bool advances = function.name == "nextval" || function.name == "next value for";
+    // If only some rows get to a call, lastval() can tell afterwards which sequence came last.
+    const bool advances =
+        !skips_rows && (function.name == "nextval" || function.name == "next value for");
     if (const auto* sequence = advances ? call.args[0]->as<bound::Constant>() : nullptr) {
       interact_ |= others.changes_ || others.advanced_.contains(sequence->value.as_int());
       advanced_.insert(sequence->value.as_int());
@@ -74,7 +79,7 @@ NodePtr one_row_at_a_time(const NodePtr& input, const Plan& plan) {
 }
 
 NodePtr paced(const NodePtr& node, const Plan& plan) {
-  if (!Effects(*node, plan).any()) {
+  if (node->as<Either>() != nullptr || !Effects(*node, plan).any()) {
     return node;
   }
   Node result = *node;

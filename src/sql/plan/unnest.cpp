@@ -43,21 +43,9 @@ RelPtr join_with_distinct(const RelPtr& input, const RelPtr& query, const ExprPt
 RelPtr join_to_test(JoinKind kind, const RelPtr& input, RelPtr query, const ExprPtr& test) {
   Conditions conditions;
   add_conditions(test, conditions);
-  for (;;) {
-    if (const auto* filter = query->as<bound::Filter>(); filter != nullptr && !filter->hides_rows) {
-      add_conditions(filter->condition, conditions);
-    } else if (const auto* compute = query->as<bound::Compute>()) {
-      Conditions lowered = take_substituted(conditions, compute->columns);
-      if (!std::exchange(conditions, std::move(lowered)).empty()) {
-        return nullptr;
-      }
-    } else if (query->as<bound::Sort>() == nullptr) {
-      break;
-    }
-    for_each_input(*RelPtr(query), [&](const RelPtr& below) { query = below; });
-  }
+  query = lift_conditions(std::move(query), conditions);
   const ColumnSet outer = usage_of(*input).defined;
-  if (free_columns(*query).overlaps(outer) || !columns_of(conditions).overlaps(outer)) {
+  if (!query || free_columns(*query).overlaps(outer) || !columns_of(conditions).overlaps(outer)) {
     return nullptr;
   }
   return make_rel(bound::Join{kind, input, query, all_of(std::move(conditions))});
@@ -83,6 +71,22 @@ RelPtr as_join(const RelPtr& input, const Expr& condition, bound::Statement& sta
 }
 
 }  // namespace
+
+RelPtr lift_conditions(RelPtr query, Conditions& conditions) {
+  for (;;) {
+    if (const auto* filter = query->as<bound::Filter>(); filter != nullptr && !filter->hides_rows) {
+      add_conditions(filter->condition, conditions);
+    } else if (const auto* compute = query->as<bound::Compute>()) {
+      Conditions lowered = take_substituted(conditions, compute->columns);
+      if (!std::exchange(conditions, std::move(lowered)).empty()) {
+        return nullptr;
+      }
+    } else if (query->as<bound::Sort>() == nullptr) {
+      return query;
+    }
+    for_each_input(*RelPtr(query), [&](const RelPtr& below) { query = below; });
+  }
+}
 
 RelPtr unnest_subqueries(const RelPtr& rel, bound::Statement& statement) {
   const auto* filter = rel->as<bound::Filter>();
