@@ -36,6 +36,7 @@ TABLES = {  # Rows, and indexes besides the primary key.
     "dim": (20_000, ("name",)),
 }
 NUMBERS = ("id", "even", "skewed", "clustered", "few", "sparse", "ref")
+TOPS = {"even": 5000, "skewed": 12, "clustered": 60, "few": 7, "sparse": 900}  # Of tested values.
 
 
 def load(session: Session) -> None:
@@ -67,7 +68,7 @@ class Generator:
         random = self.random
         name = random.choice(NUMBERS)
         column = f"{alias}.{name}"
-        top = {"even": 5000, "skewed": 12, "clustered": 60, "few": 7, "sparse": 900}.get(name, 20000)
+        top = TOPS.get(name, 20000)
         low = random.randrange(top)
         day = f"2030-{random.choice((1, 1, 2, 3, 9, 10)):02}-{random.randint(1, 28):02}"
         forms: list[Callable[[], str]] = [

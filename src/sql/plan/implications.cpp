@@ -6,11 +6,11 @@
 #include <utility>
 
 #include "sql/bind/definition.h"
-#include "sql/functions.h"
 #include "types/cast.h"
 #include "types/datetime/calendar.h"
 #include "types/kernel.h"
 #include "types/ordering.h"
+#include "types/registry.h"
 
 namespace baton::sql::plan {
 namespace {
@@ -141,7 +141,8 @@ const types::Function* narrowing() {
 }
 
 // What must hold of the two values if one operand is to pass both tests. Null if nothing must.
-ExprPtr overlap_of(const Comparison& filter, const Comparison& check) {
+ExprPtr overlap_of(const Comparison& filter, const Comparison& check,
+                   const types::Registry& registry) {
   const unsigned first = outcomes(filter.op);
   const unsigned second = outcomes(check.op);
   const bool not_above = (first & kLess) == 0 && (second & kGreater) == 0;
@@ -155,8 +156,7 @@ ExprPtr overlap_of(const Comparison& filter, const Comparison& check) {
                                 : not_above            ? (may_meet ? "<=" : "<")
                                                        : (may_meet ? ">=" : ">");
   const types::Function* compare =
-      functions()
-          .resolve_operator(name, std::array{filter.right->type.id, check.right->type.id})
+      registry.resolve_operator(name, std::array{filter.right->type.id, check.right->type.id})
           .function;
   // A check passes when it is NULL.
   return make_expr(bound::Coalesce{}, TypeId::kBool,
@@ -229,7 +229,8 @@ Conditions allowed_by_checks(const Planner& planner, const bound::Scan& table,
     const auto check = as_test_of(*promise, own);
     for (std::size_t i = 0; check && i < filters.size(); ++i) {
       const auto filter = as_test_of(*filters[i], own);
-      add_conditions(filter ? overlap_of(*filter, *check) : nullptr, allowed);
+      add_conditions(filter ? overlap_of(*filter, *check, planner.catalog().functions()) : nullptr,
+                     allowed);
     }
   }
   return allowed;
