@@ -2,12 +2,14 @@
 
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from pathlib import Path
 
 from .cluster import Cluster, Node, Session
 from .data import RowCounts, count_rows
 from .pgbench import HOLD, PAY, SETTLE, Log
 from .processes import NIGHT, RunError, run
 
+CHECK = NIGHT / "check.sql"
 INVARIANTS = 4
 NEARLY_EMPTY_QUEUE = 10_000
 
@@ -18,28 +20,38 @@ class Answer:
     problems: list[str]
 
 
-def broken_invariants(cluster: Cluster, node: Node, snapshot: str | None = None) -> list[str]:
+def broken_invariants(cluster: Cluster, node: Node, snapshot: str | None = None,
+                      script: Path = CHECK) -> list[str]:
     before = ["-c", "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY",
               "-c", f"SET TRANSACTION SNAPSHOT '{snapshot}'"] if snapshot else []
     try:
-        lines = run(cluster.psql(node, *before, "-f", NIGHT / "check.sql"),
-                    env=cluster.environment).splitlines()
+        lines = run(cluster.psql(node, *before, "-f", script), env=cluster.environment).splitlines()
     except RunError as error:
         return [str(error)]
     if len(lines) != INVARIANTS:
-        return [f"{node}: check.sql printed {lines}"]
+        return [f"{node}: {script.name} printed {lines}"]
     return [f"{node}: {line}" for line in lines if not line.endswith("|0")]
 
 
-def check_every_node(cluster: Cluster) -> Answer:
+def check_every_node(cluster: Cluster, script: Path = CHECK) -> Answer:
     with ThreadPoolExecutor(len(cluster.nodes)) as pool:
-        found = pool.map(lambda node: broken_invariants(cluster, node), cluster.nodes)
-    return Answer(f"check.sql gives zeros on the primary and {len(cluster.replicas)} replicas",
+        found = pool.map(lambda node: broken_invariants(cluster, node, None, script), cluster.nodes)
+    return Answer(f"{script.name} gives zeros on the primary and {len(cluster.replicas)} replicas",
                   [problem for problems in found for problem in problems])
 
 
-def check_acknowledgements(cluster: Cluster, before: RowCounts, committed: Log) -> Answer:
-    transfers = before.transfers + committed.count(PAY)
+def check_structure(cluster: Cluster, program: Path) -> Answer:
+    problems = []
+    try:
+        run([program, "check", "-j", "4", "-d", cluster.primary.conninfo], env=cluster.environment)
+    except RunError as error:
+        problems.append(str(error))
+    return Answer("`baton check` finds every node's trees and indexes sound", problems)
+
+
+def check_acknowledgements(cluster: Cluster, before: RowCounts, committed: Log,
+                           purged: int = 0) -> Answer:
+    transfers = before.transfers + committed.count(PAY) - purged
     holds = before.holds + committed.count(HOLD) - committed.count(SETTLE)
     with ThreadPoolExecutor(len(cluster.nodes)) as pool:
         counts = pool.map(lambda node: count_rows(cluster, node), cluster.nodes)

@@ -22,10 +22,14 @@ class LoadTimes:
     index_seconds: float
 
 
+def has_table(cluster: Cluster, name: str) -> bool:
+    return bool(
+        cluster.ask(cluster.primary, f"SELECT count(*) FROM pg_class WHERE relname = '{name}'"))
+
+
 def is_loaded(cluster: Cluster, accounts: int) -> bool:
     """The probe's table is made last, so it marks a load that finished."""
-    probes = "SELECT count(*) FROM pg_class WHERE relname = 'night_probe'"
-    if not cluster.ask(cluster.primary, probes):
+    if not has_table(cluster, "night_probe"):
         return False
     found = cluster.ask(cluster.primary, "SELECT max(id) FROM accounts")
     if found != accounts:

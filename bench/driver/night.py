@@ -19,6 +19,7 @@ from .options import Options
 from .pgbench import (Pgbench, pgbench, read_logs, report_arguments, start_writing_out,
                       writer_arguments)
 from .processes import RunError
+from .purge import Purge, Purger, invariants
 from .recompute import ReportSampler
 from .usage import CpuMeter
 
@@ -36,6 +37,7 @@ class Outcome:
     reports: figures.Reports | None = None
     lag: figures.Lag | None = None
     dump: figures.Dump | None = None
+    purge: Purge | None = None
     cores_used: dict[str, float] = field(default_factory=dict)
     answers: list[Answer] = field(default_factory=list)
 
@@ -66,6 +68,7 @@ class Night:
         self.dump: Client | None = None
         self.lag: Client | None = None
         self.held: HeldSnapshot | None = None
+        self.purger: Purger | None = None
         self.snapshot = ""
 
     def run(self) -> Outcome:
@@ -81,6 +84,7 @@ class Night:
             # Read while the snapshot is still held, so that the versions that it keeps count.
             logged = data.log_position(cluster, cluster.primary) - logged
             stored = data.stored_bytes(cluster) - stored
+            self.finish_purge()
             self.finish_reports(start, end)
             self.finish_lag()
             self.finish_dump()
@@ -88,11 +92,17 @@ class Night:
                 self.outcome.answers.append(self.held.check())
         data.wait_for_replicas(cluster)
         self.finish_writes(rows_before, logged, stored)
-        self.outcome.answers.append(answers.check_every_node(cluster))
+        self.outcome.answers.append(answers.check_every_node(cluster, invariants(cluster)))
+        if self.purger and self.options.engine == "baton":
+            self.outcome.answers.append(
+                answers.check_structure(cluster, self.options.build / "baton"))
         return self.outcome
 
     def connect_clients(self) -> None:
         cluster, options, enter = self.cluster, self.options, self.stack.enter_context
+        if options.clients and options.purge is not None:
+            self.purger = Purger(cluster, options.purge, options.purge_rows)
+            self.stack.callback(self.purger.stopping.set)
         if options.dump_workers:
             exporter, importers = dump_nodes(cluster, options)
             self.dump = enter(connected_client(options.build / "night_dump", cluster, {
@@ -146,6 +156,8 @@ class Night:
             self.writers = self.stack.enter_context(pgbench(
                 self.cluster, self.cluster.primary, self.logs / "writes",
                 writer_arguments(self.options, self.rate)))
+        if self.purger:
+            self.purger.start(self.options.seconds)
         time.sleep(SETTLING_SECONDS)
         if self.lag:
             self.lag.tell()
@@ -183,6 +195,12 @@ class Night:
         }
         return {name: [pid for pid in pids if pid] for name, pids in groups.items()}
 
+    def finish_purge(self) -> None:
+        if self.purger:
+            self.outcome.purge = self.purger.finish()
+            self.outcome.answers.append(Answer(
+                "each purge deleted all the transfers of its range", self.purger.problems))
+
     def finish_reports(self, start: float, end: float) -> None:
         if not self.sampler:
             return
@@ -211,9 +229,10 @@ class Night:
             f"{result['ranges_compared']:,} dumped ranges match the exporter's counts and "
             "checksums", result["problems"]))
         if self.options.part in (None, 0):
+            script = invariants(self.cluster)
             self.outcome.answers.append(Answer(
-                "check.sql gives zeros on the exported snapshot",
-                answers.broken_invariants(self.cluster, exporter, self.snapshot)))
+                f"{script.name} gives zeros on the exported snapshot",
+                answers.broken_invariants(self.cluster, exporter, self.snapshot, script)))
 
     def finish_writes(self, rows_before: data.RowCounts, logged: int, stored: int) -> None:
         if not self.writers:
@@ -226,4 +245,5 @@ class Night:
         outcome.writes = figures.write_figures(log, self.rate, options.seconds, options.window)
         outcome.logged_bytes_each = logged / len(committed)
         outcome.stored_bytes_each = stored / len(committed)
-        outcome.answers.append(answers.check_acknowledgements(self.cluster, rows_before, committed))
+        outcome.answers.append(answers.check_acknowledgements(
+            self.cluster, rows_before, committed, outcome.purge.rows if outcome.purge else 0))

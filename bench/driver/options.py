@@ -50,6 +50,8 @@ class Options:
     dump_on: str
     hold_snapshot: str | None
     hold_margin: int
+    purge: int | None
+    purge_rows: int
     spread: str | None
     part: int | None
     window: int
@@ -62,8 +64,12 @@ def node(text: str) -> Node:
     return Node(host, int(port))
 
 
+def rate(text: str) -> int:
+    return 0 if text == "max" else positive(text)
+
+
 def rates(text: str) -> list[int]:
-    return [0 if rate == "max" else positive(rate) for rate in text.split(",")]
+    return [rate(part) for part in text.split(",")]
 
 
 def positive(text: str) -> int:
@@ -128,6 +134,9 @@ def add_load_options(parser: argparse.ArgumentParser) -> None:
     add("--hold-snapshot", choices=["primary", "replica"], help="keep one open there throughout")
     add("--hold-margin", type=positive, default=0, metavar="SECONDS",
         help="take that snapshot so long after the start, and release it so long before the end")
+    add("--purge", type=rate, metavar="R", help="in place of the dump, delete the oldest transfers, "
+        "so many a second or max; later runs on this data check its books more coarsely")
+    add("--purge-rows", type=positive, default=500_000, help="in each of those transactions")
     add = parser.add_argument_group("output").add_argument
     add("--window", type=positive, default=60, help="also show the writes in steps of this many "
         "seconds")
@@ -163,6 +172,10 @@ def parse_options(arguments: list[str] | None = None) -> Options:
     for part, key in (("writes", "clients"), ("reports", "sessions"), ("dump", "dump_workers")):
         if only not in (None, part):
             given[key] = 0
+    if given["purge"] is not None:
+        if given["dump_workers"] or given["hold_snapshot"] or given["clients"] == 0:
+            parser.error("--purge needs writers, and no dump or held snapshot to stop cleanup")
+        given["dump_workers"] = 0
     given.update({key: value for key, value in defaults.items() if given[key] is None})
     options = Options(**given)
     writers_share = 0.8 if only else 0.4

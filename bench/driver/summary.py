@@ -26,6 +26,9 @@ def floors(outcome: Outcome) -> dict[str, bool]:
         held["replica lag's p99 at most 50 ms"] = outcome.lag.p99_ms <= 50
     if outcome.dump:
         held["dump of at least 500 MB/s"] = outcome.dump.mb_per_second >= 500
+    if writes and outcome.purge:
+        held["old transfers go 1.25 times as fast as new ones come"] = (
+            outcome.purge.per_second >= 1.25 * writes.payments / writes.seconds)
     return held
 
 
@@ -105,6 +108,13 @@ def show_figures(outcome: Outcome) -> None:
     if dump := outcome.dump:
         show("Dump", f"{dump.mb_per_second:,.0f} MB/s, {dump.passes:.1f} passes, "
              f"{len(dump.cancelled)} queries cancelled")
+    if purge := outcome.purge:
+        show("Purge", f"{purge.per_second:,.0f} rows/s deleted and cleaned up, {purge.rows:,} in "
+             f"all; longest transaction {purge.longest_delete_seconds:.1f} s; cleanup ended "
+             f"{purge.cleanup_seconds:.1f} s after the last")
+        show("", f"stored MB: {purge.first_bytes / 1e6:,.0f} at first, at most "
+             + ", ".join(f"{size / 1e6:,.0f}" for size in purge.most_bytes)
+             + f" in each quarter, {purge.last_bytes / 1e6:,.0f} at last")
     show("Cores", ", ".join(f"{name} {cores:.1f}" for name, cores in outcome.cores_used.items()))
 
 

@@ -46,6 +46,14 @@ def test_the_other_forms_and_skews_keep_the_books(cluster, night, form, skew):
     assert status == 0 and figures["writes"]["failed"] == 0
 
 
+def test_a_purge_keeps_the_books_and_its_check_notices_a_misplaced_cent(cluster, night):
+    status, figures = night(cluster, "--purge=max", "--purge-rows=3000")
+    assert status == 0 and figures["purge"]["rows"] >= 3000
+    assert any("baton check" in answer["claim"] for answer in figures["answers"])
+    cluster.psql("UPDATE accounts SET balance = balance + (id - 77.5) / 50 WHERE id IN (77, 78)")
+    assert night(cluster, "--seconds=1", "--only=writes")[0] == 1
+
+
 def test_readers_can_be_run_by_drivers_of_their_own(cluster, night):
     with ThreadPoolExecutor() as pool:
         parts = [pool.submit(night, cluster, "--spread=first", f"--part={part}") for part in (0, 1)]
