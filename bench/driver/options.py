@@ -134,8 +134,8 @@ def add_load_options(parser: argparse.ArgumentParser) -> None:
     add("--hold-snapshot", choices=["primary", "replica"], help="keep one open there throughout")
     add("--hold-margin", type=positive, default=0, metavar="SECONDS",
         help="take that snapshot so long after the start, and release it so long before the end")
-    add("--purge", type=rate, metavar="R", help="in place of the dump, delete the oldest transfers, "
-        "so many a second or max; later runs on this data check its books more coarsely")
+    add("--purge", type=rate, metavar="R", help="in place of the dump, delete the oldest "
+        "transfers, so many a second or max; later runs check this data's books more coarsely")
     add("--purge-rows", type=positive, default=500_000, help="in each of those transactions")
     add = parser.add_argument_group("output").add_argument
     add("--window", type=positive, default=60, help="also show the writes in steps of this many "

@@ -1,0 +1,1 @@
+"""Workloads other than the night, with more data than memory."""

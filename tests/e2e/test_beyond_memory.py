@@ -1,0 +1,31 @@
+"""The workloads of run_beyond_memory.py, at a tiny size."""
+
+import subprocess
+
+import pytest
+from beyond.trial import Trial
+from beyond.workloads import ITEMS_IN_STORE, WORKLOADS
+from driver.processes import ROOT
+
+DAMAGE = {"documents": "UPDATE documents SET revision = 1 WHERE id = md5('7')::uuid",
+          "stores": "DELETE FROM sales WHERE item = 7",
+          "tickets": "DELETE FROM replies WHERE ticket LIKE '%0007'"}
+
+
+def test_every_answer_is_right(build):
+    subprocess.run([ROOT / "bench" / "run_beyond_memory.py", f"--build={build}", "--engine=baton",
+                    "--no-limit", "--ratio=0.2", "--seconds=1"], check=True, timeout=900)
+
+
+@pytest.mark.parametrize("name", WORKLOADS)
+def test_the_data_is_as_large_as_is_said_and_the_audit_notices_damage(standalone, name):
+    workload = WORKLOADS[name]
+    trial = Trial(standalone.cluster(), workload, ITEMS_IN_STORE)
+    trial.load(streams=1)
+    csv = "".join(standalone.psql(f"COPY {table} TO STDOUT (FORMAT csv)")
+                  for table in workload.rows)
+    assert len(csv) / trial.units == pytest.approx(workload.unit_bytes, rel=0.05)
+    assert trial.audit()[1] == []
+    assert "[]" not in trial.answers().values()
+    standalone.psql(DAMAGE[name])
+    assert trial.audit()[1] != []
