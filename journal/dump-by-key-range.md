@@ -12,11 +12,14 @@
 | `baton dump -j8`, one part a table | 2.03, 2.19, 1.94 |
 | `baton dump -j8`, ranges of 100,000 keys | 0.67, 0.64, 0.67 |
 
-**Choosing the bounds.** Stepping through the key with `OFFSET 100000 LIMIT 1` gives even parts for any
-key, but it is serial and grows with the table: 0.29 s for the two tables, nearly half of the dump
-itself. Reading the lowest and highest key took 0.9 ms. So a key that is one integer is cut into
-equal widths, with up to eight ranges a worker to absorb gaps, and every other key is stepped through.
-A table whose integer keys are bunched at one end of their span still dumps mostly on one worker.
+**Choosing the bounds.**
 
-**Not tried.** Bounds from the tree's inner pages would be even and quick for every key, but need a
-function in the engine. Parts are not compressed.
+| Option | Result |
+|---|---|
+| Step through the key with `OFFSET 100000 LIMIT 1` | Even for any key whose first column varies, but serial: 0.29 s for the two tables, nearly half of the dump |
+| Cut an integer key into equal widths | 0.9 ms, and the first choice. But ids 1 to 600,000 and one of 9e18 put 600,000 rows in one part of 512 |
+| Conditions on the columns of keys from the tree | Leaves a table with no key in one part, and needs row comparisons that an index can serve |
+| **Stored keys from the tree's inner pages, given back to `COPY` as they are** | Chosen. It works for any key or none |
+
+The tree is cut eight times finer than wanted, since a level with 1.5 keys for each part would give some
+parts twice the pages of others. PostgreSQL's tables are cut by blocks, for the same reasons.

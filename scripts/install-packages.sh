@@ -8,7 +8,7 @@ build=(
   etcd-server tzdata
   libabsl-dev libboost-context-dev libcli11-dev libfmt-dev libgmock-dev
   libgmp-dev libgtest-dev libidn-dev liblz4-dev libmimalloc-dev libmpfr-dev libpg-query-dev libpq-dev
-  libre2-dev libspdlog-dev libssl-dev libtomlplusplus-dev
+  libre2-dev libspdlog-dev libssl-dev libtomlplusplus-dev libzstd-dev
   libxxhash-dev nlohmann-json3-dev postgresql-server-dev-15 prometheus-cpp-dev rapidjson-dev
 )
 # Debian ships pgbench with the server.

@@ -11,6 +11,7 @@
 #include <fmt/core.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <atomic>
 #include <future>
 #include <map>
@@ -20,7 +21,6 @@
 #include "base/clock.h"
 #include "cli/client/connection.h"
 #include "cli/client/parallel.h"
-#include "cli/dump/key_ranges.h"
 #include "control.h"
 
 namespace baton::bench {
@@ -57,6 +57,25 @@ struct Worker {
   std::string failure;  // What ended it early.
 };
 
+// Conditions that cut the table's ids into equal widths, which any server can read.
+std::vector<std::string> id_ranges(Connection& connection, std::string_view table,
+                                   std::int64_t most) {
+  const cli::Row ends = connection.query_row(
+      fmt::format("SELECT coalesce((SELECT id FROM {0} ORDER BY id LIMIT 1), 0), "
+                  "coalesce((SELECT id FROM {0} ORDER BY id DESC LIMIT 1), 0)",
+                  table));
+  const std::int64_t lowest = std::stoll(ends[0]);
+  const std::int64_t width = std::stoll(ends[1]) - lowest + 1;
+  const std::int64_t count = std::min(width, most);
+  std::vector<std::string> ranges(count);
+  for (std::int64_t i = 1; i < count; ++i) {
+    const std::int64_t bound = lowest + width * i / count;
+    ranges[i - 1] += fmt::format("{}id < {}", i > 1 ? " AND " : "", bound);
+    ranges[i] = fmt::format("id >= {}", bound);
+  }
+  return ranges;
+}
+
 class NightDump {
  public:
   explicit NightDump(const nlohmann::json& settings)
@@ -80,9 +99,7 @@ class NightDump {
     }
     snapshot_ = given.empty() ? exporter_.begin_and_export_snapshot() : given;
     for (const char* table : {"accounts", "transfers", "holds"}) {
-      const std::vector<std::string> ranges =
-          cli::split_table(exporter_, {.name = table, .key = "id", .key_is_one_integer = true},
-                           {.rows_per_range = 1, .most_ranges = workers_.size()});
+      const std::vector<std::string> ranges = id_ranges(exporter_, table, workers_.size());
       for (std::size_t i = 0; i < ranges.size(); ++i) {
         workers_[i].ranges.push_back({fmt::format("COPY (SELECT * FROM {}{}{}) TO STDOUT", table,
                                                   ranges[i].empty() ? "" : " WHERE ", ranges[i])});

@@ -77,6 +77,11 @@ template <typename Options>
 void add_dump_options(CLI::App& command, Options& options) {
   add_client_options(command, options);
   command.add_option("-f,--folder", options.folder, "The dump's folder")->required();
+  Selection& chosen = options.selection;
+  command.add_option("-t,--table", chosen.tables, "Only these tables, views and sequences");
+  command.add_option("-T,--exclude-table", chosen.excluded_tables, "Not these");
+  command.add_option("-n,--schema", chosen.schemas, "Only these schemas");
+  command.add_option("-N,--exclude-schema", chosen.excluded_schemas, "Not these");
 }
 
 void add_up(CLI::App& app) {
@@ -155,6 +160,12 @@ void add_dump(CLI::App& app) {
   command.add_option("--part-rows", options->part_rows, "Split tables into ranges of about this")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
+  command.add_option("--snapshot", options->snapshot, "Reads in this exported snapshot");
+  command.add_flag("--compress", options->compress, "Compresses the parts with zstd");
+  command.add_option("--leave-out", options->leave_out,
+                     "Goes on without this thing of PostgreSQL's, named as the refusal lists it");
+  command.add_option("--leave-out-file", options->leave_out_file, "The same, for a name a line")
+      ->check(CLI::ExistingFile);
   command.add_flag("!--no-discover", options->discover, "Do not look for replicas to read from");
   command
       .add_option("--patience", options->patience_seconds, "Seconds before a silent node is left")

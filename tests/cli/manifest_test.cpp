@@ -11,7 +11,7 @@ namespace baton::cli {
 namespace {
 
 Manifest sample() {
-  return {.definitions = {.before_rows = {"CREATE TABLE t (id int)"}},
+  return {.definitions = {.before_rows = {{"CREATE TABLE t (id int)", {{"public", "t"}}}}},
           .parts = {{.file = "000001.copy",
                      .table = "t",
                      .columns = "id",

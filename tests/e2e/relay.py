@@ -7,9 +7,11 @@ import threading
 
 class Relay:
     """Calls `action` when a connection has carried `after_bytes` from the node, and then holds
-    that connection until the action returns. It is cut there if the action returns True."""
+    that connection until the action returns. It is cut there if the action returns True.
+    With `counts_requests` it counts the bytes to the node instead."""
 
-    def __init__(self, node, after_bytes, action):
+    def __init__(self, node, after_bytes, action, counts_requests=False):
+        self.counts_requests = counts_requests
         self.node = node
         self.after_bytes = after_bytes
         self.action = action
@@ -33,8 +35,10 @@ class Relay:
     def serve(self, client):
         with (client, contextlib.suppress(OSError),
               socket.create_connection((self.node.host, self.node.port)) as server):
-            threading.Thread(target=self.pass_on, args=[client, server, None], daemon=True).start()
-            self.pass_on(server, client, self.after_bytes)
+            there, back = ((self.after_bytes, None) if self.counts_requests
+                           else (None, self.after_bytes))
+            threading.Thread(target=self.pass_on, args=[client, server, there], daemon=True).start()
+            self.pass_on(server, client, back)
 
     def pass_on(self, source, sink, until_action):
         with contextlib.suppress(OSError):

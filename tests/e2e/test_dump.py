@@ -1,15 +1,19 @@
 """`baton dump` and `baton restore`."""
 
+import contextlib
 import json
 import shutil
+import statistics
 import subprocess
 import threading
 from pathlib import Path
 
 import psycopg
+import psycopg2
 import pytest
 from harness import PATIENCE_SECONDS
 from payers import Payers
+from psycopg2.extras import LogicalReplicationConnection
 from relay import Relay
 
 ACCOUNTS = 20_000
@@ -65,12 +69,12 @@ def test_definitions_and_awkward_values_survive(start_cluster, folder):
     run(target, "restore", folder)
     for relation in (ODD_TABLE, "parent", "child", "keyless", "extremes", "empty", "older"):
         assert contents(target, relation) == contents(source, relation), relation
-    assert sum("Täble" in part["table"] for part in manifest(folder)["parts"]) == 7
+    assert sum("Täble" in part["table"] for part in manifest(folder)["parts"]) == 8
 
     run(target, "dump", folder / "again")
     first, second = (manifest(path)["definitions"] for path in (folder, folder / "again"))
     for step, statements in first.items():
-        assert sorted(second[step]) == sorted(statements)
+        assert sorted(second[step], key=str) == sorted(statements, key=str)
 
     with target.connect() as session:
         assert session.execute("SELECT nextval('unused')").fetchone() == (42,)
@@ -100,7 +104,7 @@ def cut_in_half(file):
 
 
 def raise_the_version(file):
-    file.write_text(file.read_text().replace('"version": 1', '"version": 2'))
+    file.write_text(file.read_text().replace('"version": 2', '"version": 3'))
 
 
 def test_a_damaged_dump_is_refused_before_anything_is_loaded(start_cluster, folder, baton):
@@ -114,7 +118,7 @@ def test_a_damaged_dump_is_refused_before_anything_is_loaded(start_cluster, fold
             (part, Path.unlink, f"{part}: No such file"),
             ("manifest.json", flip_a_byte, "manifest.json is damaged"),
             ("manifest.json", cut_in_half, "manifest.json is damaged"),
-            ("manifest.json", raise_the_version, "this program reads version 1"),
+            ("manifest.json", raise_the_version, "this program reads up to version 2"),
             ("manifest.json", Path.unlink, "did not finish")]:
         whole = (folder / name).read_bytes()
         damage(folder / name)
@@ -193,7 +197,7 @@ def test_a_dump_outlives_its_exporter_and_a_failover(start_cluster, folder, bato
         hosts = (f"host=127.0.0.1,127.0.0.1 port={replica.port},{source.port} "
                  "target_session_attrs=read-write")  # The one worker takes the first host.
         dump = baton("dump", "-d", hosts, "-f", folder, "-j", 1, "--part-rows", 5000,
-                     env=source.environment())
+                     "--no-discover", env=source.environment())
     assert dump.returncode == 0, dump.stderr
     assert source.primary() != 0
 
@@ -233,3 +237,131 @@ def test_comments_and_publications_are_restored(start_cluster, folder):
                   "SELECT pubname, puballtables, pubinsert, pubupdate FROM pg_publication",
                   "SELECT pubname, tablename FROM pg_publication_tables"):
         assert sorted(target.rows(query)) == sorted(source.rows(query)) != []
+
+
+def test_the_primary_is_spared_when_it_is_listed_and_not_needed_when_it_is_not(cluster, folder):
+    cluster.load_night(ACCOUNTS)
+    cluster.wait_for_replicas()
+    rows_came_from_the_primary = threading.Event()
+    replicas = f"{cluster.address(1).port},{cluster.address(2).port}"
+    with Relay(cluster.address(), INTO_THE_FIRST_PART, rows_came_from_the_primary.set) as primary:
+        for name, ports in (("all", f"{primary.port},{replicas}"), ("replicas", replicas)):
+            hosts = ",".join("127.0.0.1" for _ in ports.split(","))
+            run(cluster, "dump", folder / name, "-j", "6", "--part-rows", "1000",
+                "-d", f"host={hosts} port={ports} target_session_attrs=read-write")
+    assert not rows_came_from_the_primary.is_set()
+
+
+def test_parts_are_even_for_any_key_or_none(standalone, folder):
+    standalone.psql("""
+        CREATE TABLE keyless AS SELECT n, md5(n::text) FROM generate_series(1, 100000) n;
+        CREATE TABLE lopsided (n bigint PRIMARY KEY, filler text);
+        INSERT INTO lopsided TABLE keyless; INSERT INTO lopsided VALUES (9e18);
+        CREATE TABLE one_tenant (tenant int, n int, filler text, PRIMARY KEY (tenant, filler));
+        INSERT INTO one_tenant SELECT 1, * FROM keyless""")
+    run(standalone, "dump", folder, "--part-rows", "2000")
+    for table, total in (("keyless", 100_000), ("lopsided", 100_001), ("one_tenant", 100_000)):
+        rows = [part["digest"]["rows"] for part in manifest(folder)["parts"]
+                if part["object"]["name"] == table]
+        assert sum(rows) == total and len(rows) > 20
+        assert max(rows) <= 2 * statistics.median(rows)
+
+
+def test_a_range_needs_the_right_to_read_the_table(standalone):
+    standalone.psql("CREATE TABLE secret AS SELECT 1 AS n; CREATE ROLE stranger")
+    with standalone.connect() as session:
+        session.execute("SET ROLE stranger")
+        for sql in ("SELECT baton_split('secret', 1, 9)", "COPY secret TO STDOUT (KEY_FROM '00')"):
+            with pytest.raises(psycopg.errors.InsufficientPrivilege):
+                session.execute(sql)
+
+
+def test_a_dump_in_a_slots_snapshot_ends_where_its_changes_start(standalone, folder):
+    standalone.psql("CREATE TABLE t AS SELECT 1 AS n")
+    login = {key: standalone.environment()[f"PG{key.upper()}"]
+             for key in ("host", "port", "user", "password")}
+    with contextlib.closing(psycopg2.connect(connection_factory=LogicalReplicationConnection,
+                                             dbname="baton", **login)) as stream:
+        cursor = stream.cursor()
+        cursor.execute("CREATE_REPLICATION_SLOT s LOGICAL pgoutput EXPORT_SNAPSHOT")
+        _, start, token, _ = cursor.fetchone()
+        standalone.psql("INSERT INTO t VALUES (2)")
+        assert "1 rows" in run(standalone, "dump", folder, "--snapshot", token)
+    assert manifest(folder)["position"] == start
+    assert standalone.rows(f"SELECT '{manifest(folder)['time']}' < now()") == [(True,)]
+
+
+def test_compressed_parts_restore_and_are_checked(start_cluster, folder, baton):
+    source, target = start_cluster(replicas=0), start_cluster(replicas=0)
+    source.load_night(ACCOUNTS)
+    source.psql("CREATE TABLE empty (n int)")
+    run(source, "dump", folder, "--compress")
+    part = max(manifest(folder)["parts"], key=lambda part: part["digest"]["bytes"])
+    file = folder / part["file"]
+    assert file.stat().st_size < part["digest"]["bytes"]
+    run(target, "restore", folder)
+    target.check_night()
+    whole = file.read_bytes()
+    for damaged in (whole[:-1], whole + b"x", whole[:999] + b"damage" + whole[1005:], b""):
+        file.write_bytes(damaged)
+        assert "is damaged" in baton("restore", "--check", "-f", folder).stderr
+
+
+@pytest.mark.parametrize("chosen_in", ["dump", "restore"])
+def test_tables_and_schemas_can_be_chosen(start_cluster, folder, baton, chosen_in):
+    source, target = start_cluster(replicas=0), start_cluster(replicas=0)
+    source.psql("""
+        CREATE SCHEMA books; CREATE ROLE reader; CREATE TABLE payer (id serial PRIMARY KEY);
+        CREATE TABLE books.debit (id serial PRIMARY KEY, payer int REFERENCES payer);
+        CREATE TABLE books.scratch (n int); CREATE INDEX ON books.scratch (n);
+        INSERT INTO payer DEFAULT VALUES; INSERT INTO books.debit (payer) VALUES (1);
+        GRANT SELECT ON payer, books.debit, books.scratch TO reader;
+        COMMENT ON TABLE payer IS 'p'; CREATE PUBLICATION p FOR TABLE payer, books.debit""")
+    for number, (choice, relations) in enumerate([
+            (["-t", "books.deb*"], "debit debit_id_seq debit_pkey"),
+            (["-n", "books", "-T", "debit"], "scratch scratch_n_idx"),
+            (["-N", "books"], "payer payer_id_seq payer_pkey")]):
+        run(source, "dump", folder / str(number), *choice * (chosen_in == "dump"))
+        run(target, "restore", folder / str(number), *choice * (chosen_in == "restore"))
+        assert target.psql("SELECT string_agg(relname, ' ' ORDER BY relname) FROM pg_class "
+                           "WHERE oid >= 16384").strip() == relations
+        if number == 0:
+            assert target.rows("SELECT *, has_table_privilege('reader', 'books.debit', 'SELECT'), "
+                               "nextval('books.debit_id_seq') > 1 FROM books.debit"
+                               ) == [(1, 1, True, True)]
+        target.psql("DROP SCHEMA IF EXISTS books CASCADE")
+    misspelt = baton(chosen_in, "-f", folder / ("0" if chosen_in == "restore" else "new"),
+                     "-t", "debt", env=source.environment())
+    assert misspelt.returncode == 1 and 'no table matches "debt"' in misspelt.stderr
+
+
+@pytest.mark.parametrize("victim", ["restore", "node"])
+def test_an_interrupted_restore_carries_on(start_cluster, folder, baton, victim):
+    source, target = start_cluster(replicas=0), start_cluster(replicas=0)
+    source.load_night(ACCOUNTS)
+    source.psql("CREATE TABLE keyless AS SELECT * FROM accounts")
+    run(source, "dump", folder / "whole", "--part-rows", "1000")
+    run(source, "dump", folder / "other", "-t", "keyless")
+    parts = manifest(folder / "whole")["parts"]
+    sent = sum(part["digest"]["bytes"] for part in parts)
+
+    def strike():
+        restore.kill() if victim == "restore" else target.kill(0)
+        return True
+
+    for _ in range(2):
+        with Relay(target.address(), sent // 3, strike, counts_requests=True) as relay:
+            restore = subprocess.Popen([target.program, "restore", "-f", folder / "whole", "-j1",
+                                        "-d", f"port={relay.port}"], env=target.environment())
+            assert restore.wait(PATIENCE_SECONDS) != 0
+        if victim == "node":
+            target.start_node(0)
+            target.wait_until_all_serve()
+    other = baton("restore", "-f", folder / "other", env=target.environment())
+    assert other.returncode == 1 and "unfinished restore of another dump" in other.stderr
+    last = baton("restore", "-f", folder / "whole", env=target.environment())
+    assert last.returncode == 0 and "carrying on" in last.stderr
+    assert f" {len(parts)} of " not in last.stderr
+    target.check_night()
+    assert contents(target, "keyless") == contents(source, "keyless")
+    assert target.rows("SELECT to_regnamespace('baton_restore')") == [(None,)]

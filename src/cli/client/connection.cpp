@@ -69,8 +69,13 @@ bool ClientError::blames_node() const {
          sqlstate == "55000" || sqlstate.starts_with("57P") || sqlstate == "58030";
 }
 
-Connection::Connection(const std::string& conninfo)
-    : connection_(connect(conninfo, {}), PQfinish) {}
+Connection::Connection(pg_conn* connection) : connection_(connection, PQfinish) {}
+
+Connection::Connection(const std::string& conninfo) : Connection(connect(conninfo, {})) {}
+
+Connection Connection::to_any_node(const std::string& conninfo) {
+  return Connection(connect(conninfo, {{"target_session_attrs", "any"}}));
+}
 
 Connection::Connection(const std::string& conninfo, const Address& address,
                        std::chrono::seconds patience)
@@ -184,8 +189,12 @@ std::uint64_t Connection::finish_copy() {
   return std::stoull(PQcmdTuples(result.get()));
 }
 
-std::string Connection::begin_and_export_snapshot() {
-  query(kBeginSnapshot);
+std::string Connection::begin_and_export_snapshot(const std::string& imported) {
+  if (imported.empty()) {
+    query(kBeginSnapshot);
+  } else {
+    begin_in_snapshot(imported);
+  }
   return query_row("SELECT pg_catalog.pg_export_snapshot()").at(0);
 }
 

@@ -44,6 +44,8 @@ class Connection {
   // `conninfo` is a libpq connection string, a URI or a database name. The PG* environment
   // variables fill in what it leaves out.
   explicit Connection(const std::string& conninfo);
+  // The same, but it takes a replica whatever target_session_attrs asks for.
+  static Connection to_any_node(const std::string& conninfo);
   // The same, but to this address whatever hosts `conninfo` names, and with set_patience().
   Connection(const std::string& conninfo, const Address& address, std::chrono::seconds patience);
 
@@ -63,7 +65,8 @@ class Connection {
   std::uint64_t copy_in(const std::string& sql, absl::FunctionRef<std::string_view()> produce);
 
   // Starts a read-only transaction, and returns a token that others can import while it lasts.
-  std::string begin_and_export_snapshot();
+  // With `imported`, it is in that snapshot.
+  std::string begin_and_export_snapshot(const std::string& imported = {});
   void begin_in_snapshot(const std::string& token);
 
   Address address() const;
@@ -71,6 +74,8 @@ class Connection {
   std::vector<Address> listed_addresses() const;
 
  private:
+  explicit Connection(pg_conn* connection);
+
   void await_input();
   pg_result* next_result();
   pg_result* execute(const std::string& sql);

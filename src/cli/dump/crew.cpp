@@ -15,7 +15,7 @@
 namespace baton::cli {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Address, host, port)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Reading, snapshot, sources, exporter)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Reading, snapshot, sources, exporter, server)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Assignment, number, part)
 
 namespace {
@@ -169,11 +169,11 @@ void join_dump(const DumpOptions& options) {
   }
 }
 
-Crew::Crew(const DumpOptions& options, Reading reading, const Definitions& definitions,
-           PartQueue& queue, Progress& progress)
+Crew::Crew(const DumpOptions& options, Reading reading, const Manifest& manifest, PartQueue& queue,
+           Progress& progress)
     : options_(options),
       reading_(std::move(reading)),
-      definitions_(definitions),
+      manifest_(manifest),
       queue_(queue),
       progress_(progress),
       places_{place_of(options.folder)},
@@ -240,7 +240,9 @@ void Crew::converse(Channel& channel, const std::string& place, std::size_t orde
       continue;
     }
     if (!manifest) {
-      manifest = json(Manifest{definitions_, queue_.parts()}).dump();
+      Manifest whole = manifest_;
+      whole.parts = queue_.parts();
+      manifest = json(whole).dump();
     }
     channel.send(std::string_view(*manifest).substr(0, kManifestPieceBytes), patience(options_));
     manifest->erase(0, kManifestPieceBytes);

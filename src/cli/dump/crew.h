@@ -29,8 +29,8 @@ std::string place_of(const std::filesystem::path& folder);
 class Crew {
  public:
   // Returns once `options.machines` - 1 others have joined. Throws if they have not in time.
-  Crew(const DumpOptions& options, Reading reading, const Definitions& definitions,
-       PartQueue& queue, Progress& progress);
+  Crew(const DumpOptions& options, Reading reading, const Manifest& manifest, PartQueue& queue,
+       Progress& progress);
 
   // Returns once no joiner is left. Throws if one has finished parts but not stored the manifest.
   void wait_for_joiners();
@@ -42,7 +42,7 @@ class Crew {
 
   const DumpOptions& options_;
   const Reading reading_;
-  const Definitions& definitions_;
+  const Manifest& manifest_;  // Its parts come from the queue.
   PartQueue& queue_;
   Progress& progress_;
 

@@ -1,6 +1,5 @@
 #include "cli/dump/definitions.h"
 
-#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <map>
@@ -16,6 +15,11 @@ using Oid = std::uint64_t;
 
 Oid to_oid(const std::string& text) { return std::stoull(text); }
 
+// What depends on a column. 1259 is pg_class.
+constexpr const char* kColumnDependents =
+    "SELECT objid, refobjid, refobjsubid, deptype FROM pg_catalog.pg_depend "
+    "WHERE classid = 1259 AND refobjsubid > 0";
+
 struct Column {
   std::string name;
   std::string type;
@@ -28,10 +32,10 @@ struct Column {
 
 struct Table {
   std::string name;
-  std::map<int, Column> columns;  // By attribute number.
-  std::vector<int> key;
+  Object object;
+  std::map<int, Column> columns;         // By attribute number.
   std::vector<std::string> constraints;  // Those that go inside CREATE TABLE.
-  std::vector<std::string> indexes;
+  Steps indexes;
 };
 
 std::string column_definition(const Column& column) {
@@ -57,28 +61,23 @@ std::string create_table(const Table& table) {
   return fmt::format("CREATE TABLE {} ({})", table.name, fmt::join(elements, ", "));
 }
 
-TableToDump describe_rows(const Table& table) {
+TableToDump describe_rows(Oid oid, const Table& table) {
   std::vector<std::string> stored;
   for (const auto& [number, column] : table.columns) {
     if (!column.generated) {
       stored.push_back(column.name);
     }
   }
-  TableToDump result{.name = table.name, .columns = fmt::format("{}", fmt::join(stored, ", "))};
-  if (!table.key.empty()) {
-    const Column& first = table.columns.at(table.key.front());
-    result.key = first.name;
-    result.key_is_one_integer =
-        table.key.size() == 1 &&
-        (first.type == "bigint" || first.type == "integer" || first.type == "smallint");
-  }
-  return result;
+  return {table.name, fmt::format("{}", fmt::join(stored, ", ")), table.object,
+          std::to_string(oid)};
 }
 
 // Each query reads one catalog relation, and the joins are made here.
 class SchemaReader {
  public:
-  explicit SchemaReader(Connection& connection) : connection_(connection) {}
+  SchemaReader(Connection& connection, const Selection& selection,
+               const std::set<std::string>& skipped)
+      : connection_(connection), selection_(selection), skipped_(skipped) {}
 
   Schema read() && {
     read_relations(read_namespaces());
@@ -86,15 +85,15 @@ class SchemaReader {
     read_sequences();
     read_indexes(read_constraints());
     for (const auto& [oid, table] : tables_) {
-      definitions().before_rows.push_back(create_table(table));
+      definitions().before_rows.push_back({create_table(table), {table.object}});
       if (!table.indexes.empty()) {
         definitions().indexes.push_back(table.indexes);
       }
-      schema_.tables.push_back(describe_rows(table));
+      schema_.tables.push_back(describe_rows(oid, table));
     }
     definitions().before_rows.insert(definitions().before_rows.end(), ownerships_.begin(),
                                      ownerships_.end());
-    read_privileges(connection_, definitions());
+    read_privileges(connection_, schema_);
     return std::move(schema_);
   }
 
@@ -114,36 +113,63 @@ class SchemaReader {
       if (name.starts_with("pg_") || name == "information_schema") {
         continue;
       }
-      namespaces[to_oid(row[0])] = quote_identifier(name);
+      namespaces[to_oid(row[0])] = name;
       if (name != "public") {
-        definitions().before_rows.push_back("CREATE SCHEMA " + quote_identifier(name));
+        definitions().before_rows.push_back({"CREATE SCHEMA " + quote_identifier(name), {{name}}});
       }
     }
     return namespaces;
   }
 
+  // The tables that own sequences.
+  std::map<std::string, std::string> read_sequence_tables() {
+    std::map<std::string, std::string> tables;
+    for (const Row& row : connection_.query(fmt::format(
+             "{} AND objid IN (SELECT seqrelid FROM pg_catalog.pg_sequence)", kColumnDependents))) {
+      tables[row[0]] = row[1];
+    }
+    return tables;
+  }
+
   void read_relations(const std::map<Oid, std::string>& namespaces) {
-    for (const Row& row :
-         connection_.query("SELECT oid, relnamespace, relname, relkind FROM pg_catalog.pg_class")) {
-      const auto space = namespaces.find(to_oid(row[1]));
-      if (space == namespaces.end()) {
-        continue;
+    std::vector<Row> relations = connection_.query(
+        "SELECT oid, relnamespace, relname, relkind FROM pg_catalog.pg_class "
+        "WHERE relkind NOT IN ('i', 'I', 'c')");
+    std::erase_if(relations, [&](const Row& row) { return !namespaces.contains(to_oid(row[1])); });
+    std::vector<Object> known;
+    known.reserve(namespaces.size() + relations.size());
+    for (const auto& [oid, name] : namespaces) {
+      known.push_back({name});
+    }
+    for (const Row& row : relations) {
+      known.push_back(objects_[row[0]] = {namespaces.at(to_oid(row[1])), row[2]});
+    }
+    selection_.require_matches(known);
+    const std::map<std::string, std::string> sequence_tables = read_sequence_tables();
+    for (const Row& row : relations) {
+      const auto table = sequence_tables.find(row[0]);
+      const bool has_table = table != sequence_tables.end() && !skipped_.contains(table->second);
+      const Object& owner = objects_.at(has_table ? table->second : row[0]);
+      if (!skipped_.contains(row[0]) && selection_.has(owner)) {
+        schema_.owners[row[0]] = owner;
+        add_relation(to_oid(row[0]), objects_.at(row[0]), row[3]);
       }
-      const Oid oid = to_oid(row[0]);
-      const std::string name = space->second + "." + quote_identifier(row[2]);
-      const std::string& kind = row[3];
-      if (kind == "r") {
-        tables_[oid].name = name;
-      } else if (kind == "S") {
-        sequences_[oid] = name;
-      } else if (kind == "v") {
-        const Row body = connection_.query_row(fmt::format(
-            "SELECT pg_catalog.pg_get_viewdef(oid) FROM pg_catalog.pg_class WHERE oid = {}", oid));
-        definitions().views.push_back(fmt::format("CREATE VIEW {} AS {}", name, body[0]));
-      } else if (kind != "i") {
-        throw std::runtime_error(
-            fmt::format("cannot dump {}: relations of kind '{}' are not supported", name, kind));
-      }
+    }
+  }
+
+  void add_relation(Oid oid, const Object& object, const std::string& kind) {
+    const std::string name = quote_identifier(object.schema) + "." + quote_identifier(object.name);
+    if (kind == "r") {
+      tables_[oid] = {name, object};
+    } else if (kind == "S") {
+      sequences_[oid] = name;
+    } else if (kind == "v") {
+      const Row body = connection_.query_row(fmt::format(
+          "SELECT pg_catalog.pg_get_viewdef(oid) FROM pg_catalog.pg_class WHERE oid = {}", oid));
+      definitions().views.push_back({fmt::format("CREATE VIEW {} AS {}", name, body[0]), {object}});
+    } else {
+      throw std::runtime_error(
+          fmt::format("cannot dump {}: relations of kind '{}' are not supported", name, kind));
     }
   }
 
@@ -172,9 +198,7 @@ class SchemaReader {
   // Notes which columns own sequences, and returns the identity columns by their sequence.
   std::map<Oid, Column*> read_sequence_owners() {
     std::map<Oid, Column*> identities;
-    for (const Row& row :
-         connection_.query("SELECT objid, refobjid, refobjsubid, deptype FROM pg_catalog.pg_depend "
-                           "WHERE classid = 1259 AND refobjsubid > 0")) {  // 1259 is pg_class.
+    for (const Row& row : connection_.query(kColumnDependents)) {
       const auto sequence = sequences_.find(to_oid(row[0]));
       Table* table = find_table(row[1]);
       if (sequence == sequences_.end() || table == nullptr) {
@@ -184,8 +208,9 @@ class SchemaReader {
       if (row[3] == "i") {
         identities[sequence->first] = &column;
       } else {
-        ownerships_.push_back(fmt::format("ALTER SEQUENCE {} OWNED BY {}.{}", sequence->second,
-                                          table->name, column.name));
+        ownerships_.push_back({fmt::format("ALTER SEQUENCE {} OWNED BY {}.{}", sequence->second,
+                                           table->name, column.name),
+                               {table->object}});
       }
     }
     return identities;
@@ -201,6 +226,7 @@ class SchemaReader {
         continue;
       }
       const std::string& name = sequence->second;
+      const Object& owner = schema_.owners.at(row[0]);
       const std::string options =
           fmt::format("START WITH {} INCREMENT BY {} MINVALUE {} MAXVALUE {} CACHE {} {}", row[2],
                       row[3], row[4], row[5], row[6], row[7] == "t" ? "CYCLE" : "NO CYCLE");
@@ -208,12 +234,14 @@ class SchemaReader {
         identity->second->identity_sequence = fmt::format("SEQUENCE NAME {} {}", name, options);
       } else {
         definitions().before_rows.push_back(
-            fmt::format("CREATE SEQUENCE {} AS {} {}", name, row[1], options));
+            {fmt::format("CREATE SEQUENCE {} AS {} {}", name, row[1], options), {owner}});
       }
       // Sequences are outside snapshots. Read now, the value is past every one in the dump's rows.
       const Row state = connection_.query_row("SELECT last_value, is_called FROM " + name);
-      definitions().after_indexes.push_back(fmt::format(
-          "SELECT pg_catalog.setval({}, {}, {})", quote_literal(name), state[0], state[1] == "t"));
+      definitions().after_indexes.push_back(
+          {fmt::format("SELECT pg_catalog.setval({}, {}, {})", quote_literal(name), state[0],
+                       state[1] == "t"),
+           {owner}});
     }
   }
 
@@ -221,29 +249,28 @@ class SchemaReader {
   std::set<Oid> read_constraints() {
     std::set<Oid> implied_indexes;
     for (const Row& row :
-         connection_.query("SELECT conrelid, conname, contype, conkey, conindid, "
-                           "pg_catalog.pg_get_constraintdef(oid) FROM pg_catalog.pg_constraint")) {
+         connection_.query("SELECT conrelid, conname, contype, condeferrable, conindid, "
+                           "pg_catalog.pg_get_constraintdef(oid), oid, confrelid FROM "
+                           "pg_catalog.pg_constraint")) {
       Table* table = find_table(row[0]);
       const std::string& kind = row[2];
-      if (table == nullptr || kind == "n") {  // NOT NULL is written with its column.
+      // NOT NULL is written with its column, and a constraint trigger is a trigger.
+      if (table == nullptr || kind == "n" || kind == "t" ||
+          skipped_.contains("constraint " + row[6])) {
         continue;
       }
       const std::string clause = fmt::format("CONSTRAINT {} {}", quote_identifier(row[1]), row[5]);
-      const std::string alter = fmt::format("ALTER TABLE {} ADD {}", table->name, clause);
+      Step alter(fmt::format("ALTER TABLE {} ADD {}", table->name, clause), {table->object});
+      if (kind == "f") {
+        alter.needs.push_back(objects_.at(row[7]));
+      }
       if (kind == "f" || clause.ends_with(" NOT VALID")) {
         definitions().after_indexes.push_back(alter);
         continue;
       }
       implied_indexes.insert(to_oid(row[4]));
-      if (kind == "p") {
-        const std::vector<std::string> numbers =
-            absl::StrSplit(row[3], absl::ByAnyChar("{,}"), absl::SkipEmpty());
-        for (const std::string& number : numbers) {
-          table->key.push_back(std::stoi(number));
-        }
-      }
       // A table is clustered by its primary key, so adding that after the rows would copy them.
-      if (kind == "p" || kind == "c") {
+      if ((kind == "p" && row[3] == "f") || kind == "c") {
         table->constraints.push_back(clause);
       } else {
         table->indexes.push_back(alter);
@@ -257,21 +284,46 @@ class SchemaReader {
          connection_.query("SELECT indrelid, indexrelid, pg_catalog.pg_get_indexdef(indexrelid) "
                            "FROM pg_catalog.pg_index WHERE indisvalid")) {
       Table* table = find_table(row[0]);
-      if (table != nullptr && !implied_indexes.contains(to_oid(row[1]))) {
-        table->indexes.push_back(row[2]);
+      if (table == nullptr || skipped_.contains(row[1])) {
+        continue;
+      }
+      schema_.owners[row[1]] = table->object;
+      if (!implied_indexes.contains(to_oid(row[1]))) {
+        table->indexes.push_back({row[2], {table->object}});
       }
     }
   }
 
   Connection& connection_;
+  const Selection& selection_;
+  const std::set<std::string>& skipped_;
   Schema schema_;
+  std::map<std::string, Object> objects_;  // Chosen or not, by OID.
   std::map<Oid, Table> tables_;
   std::map<Oid, std::string> sequences_;
-  std::vector<std::string> ownerships_;
+  Steps ownerships_;
 };
 
 }  // namespace
 
-Schema read_schema(Connection& connection) { return SchemaReader(connection).read(); }
+Schema read_schema(Connection& connection, const Selection& selection,
+                   const std::set<std::string>& skipped) {
+  return SchemaReader(connection, selection, skipped).read();
+}
+
+// pg_class is read in the snapshot, while the two functions look at the newest catalog.
+void lock_tables(Connection& postgres, const std::vector<TableToDump>& tables) {
+  for (const TableToDump& table : tables) {
+    const Row unchanged = postgres.query_row(fmt::format(
+        "LOCK TABLE ONLY {} IN ACCESS SHARE MODE; SELECT relfilenode = pg_relation_filenode(oid) "
+        "AND oid = to_regclass({}) FROM pg_class WHERE oid = {}",
+        table.name, quote_literal(table.name), table.oid));
+    if (unchanged[0] != "t") {
+      throw std::runtime_error(fmt::format(
+          "{} was truncated, rewritten or replaced after the snapshot was taken; start again",
+          table.name));
+    }
+  }
+}
 
 }  // namespace baton::cli

@@ -1,8 +1,10 @@
 #include "cli/dump/dump.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <fstream>
 #include <stdexcept>
 
 #include "cli/client/connection.h"
@@ -11,6 +13,7 @@
 #include "cli/dump/extras.h"
 #include "cli/dump/key_ranges.h"
 #include "cli/dump/manifest.h"
+#include "cli/dump/omissions.h"
 #include "cli/dump/part_queue.h"
 #include "cli/dump/progress.h"
 #include "cli/dump/session.h"
@@ -19,50 +22,95 @@
 namespace baton::cli {
 namespace {
 
-// Several ranges a worker, so that a slow node or an uneven key does not leave the rest idle.
+// A large table gets longer ranges, so that the manifest and the folder stay small. But there are
+// several for each worker, so that a slow node does not leave the rest idle.
+constexpr std::uint64_t kMostRanges = 4096;
 constexpr std::uint64_t kRangesPerJob = 8;
-// Splitting a table can mean reading all its keys before any answer.
+// PostgreSQL may make the session that plans the dump wait for its locks.
 constexpr int kPlanningPatienceFactor = 10;
 
-// The nodes that the workers are spread over. Must run outside a transaction, since it may fail.
-std::vector<Address> find_sources(Connection& coordinator, bool discover) {
-  std::vector<Address> sources = coordinator.listed_addresses();
-  if (sources.size() > 1) {
-    return sources;
-  }
-  sources.clear();
+// The primary's snapshot is the newest, but a dump can do without if only replicas are named.
+Connection connect_coordinator(const std::string& conninfo) {
   try {
-    if (discover) {
-      for (const Row& row : coordinator.query("SELECT host, port FROM baton_nodes "
-                                              "WHERE role = 'sync' OR role = 'replica'")) {
-        sources.push_back({row[0], row[1]});
-      }
-    }
+    return Connection(conninfo);
   } catch (const ClientError& error) {
-    if (error.sqlstate != "42P01") {  // PostgreSQL has no such relation.
+    if (std::string_view(error.what()).find("read-only") == std::string_view::npos) {
       throw;
     }
+    return Connection::to_any_node(conninfo);
   }
-  return sources.empty() ? std::vector{coordinator.address()} : sources;
 }
 
-std::vector<Part> plan_parts(Connection& coordinator, const std::vector<TableToDump>& tables,
-                             const DumpOptions& options) {
-  const SplitLimits limits{.rows_per_range = options.part_rows,
-                           .most_ranges = options.machines * options.jobs * kRangesPerJob};
+// The nodes that the workers are spread over. The primary is one only if there is no other.
+std::vector<Address> find_sources(Connection& coordinator, Server server, bool discover) {
+  if (server == Server::kPostgres) {  // Which shares a snapshot with no other server.
+    return {coordinator.address()};
+  }
+  std::vector<Address> named = coordinator.listed_addresses();
+  const bool names_primary = coordinator.query_row("SELECT pg_is_in_recovery()")[0] == "f";
+  std::vector<Address> replicas;
+  if (discover && (names_primary || named.size() == 1)) {
+    for (const Row& row : coordinator.query(
+             "SELECT host, port FROM baton_nodes WHERE role IN ('sync', 'replica')")) {
+      replicas.push_back({row[0], row[1]});
+    }
+  }
+  if (names_primary) {
+    std::erase(named, coordinator.address());
+  }
+  return !replicas.empty() ? replicas : !named.empty() ? named : std::vector{coordinator.address()};
+}
+
+std::vector<std::string> accepted_omissions(const DumpOptions& options) {
+  std::vector<std::string> names = options.leave_out;
+  std::ifstream file(options.leave_out_file);
+  for (std::string line; std::getline(file, line);) {
+    names.emplace_back(absl::StripAsciiWhitespace(line));
+  }
+  return names;
+}
+
+std::vector<Part> plan_parts(Connection& coordinator, Server server,
+                             const std::vector<TableToDump>& tables, const DumpOptions& options) {
+  const SplitLimits limits{
+      .rows_per_range = options.part_rows,
+      .most_ranges = std::max(kMostRanges, options.machines * options.jobs * kRangesPerJob)};
   std::vector<Part> parts;
   for (const TableToDump& table : tables) {
-    for (std::string& range : split_table(coordinator, table, limits)) {
-      // A table with no key to split by can be the longest part, so whole tables start first.
+    for (std::string& range : split_table(coordinator, server, table, limits)) {
+      // A table that cannot be split can be the longest part, so whole tables start first.
       const auto place = range.empty() ? parts.begin() : parts.end();
-      parts.insert(place,
-                   {.table = table.name, .columns = table.columns, .range = std::move(range)});
+      parts.insert(place, {.table = table.name,
+                           .columns = table.columns,
+                           .range = std::move(range),
+                           .object = table.object});
     }
   }
   for (std::size_t i = 0; i < parts.size(); ++i) {
-    parts[i].file = fmt::format("{:06}.copy", i + 1);
+    parts[i].file = fmt::format("{:06}.copy{}", i + 1, options.compress ? ".zst" : "");
   }
   return parts;
+}
+
+// Everything but the parts' digests and places.
+Manifest plan_dump(Connection& coordinator, Server server, const DumpOptions& options) {
+  Manifest manifest{.time = coordinator.query_row("SELECT now()")[0]};
+  Omissions omissions;
+  if (server == Server::kPostgres) {
+    omissions = find_omissions(coordinator, options.selection, accepted_omissions(options));
+  }
+  Schema schema = read_schema(coordinator, options.selection, omissions.oids);
+  if (server == Server::kPostgres) {
+    lock_tables(coordinator, schema.tables);
+  } else {
+    manifest.position = coordinator.query_row("SELECT baton_snapshot_position()")[0];
+    read_extras(coordinator, schema);
+  }
+  manifest.left_out = std::move(omissions.names);
+  manifest.definitions = std::move(schema.definitions);
+  manifest.parts = plan_parts(coordinator, server, schema.tables, options);
+  options.selection.apply(manifest);
+  return manifest;
 }
 
 // The workers of the machine that has the queue.
@@ -88,7 +136,7 @@ void copy_all(DumpOptions options, const Reading& reading, Manifest& manifest) {
   PartQueue queue(manifest.parts, progress);
   std::optional<Crew> crew;
   if (!options.listen.empty()) {
-    crew.emplace(options, reading, manifest.definitions, queue, progress);
+    crew.emplace(options, reading, manifest, queue, progress);
   }
   make_private_folder(options.folder);
   LocalSupply supply(queue, place_of(options.folder));
@@ -114,22 +162,25 @@ void dump(const DumpOptions& options) {
   if (!options.join.empty()) {
     return join_dump(options);
   }
-  Connection coordinator(options.conninfo);
+  Connection coordinator = connect_coordinator(options.conninfo);
   coordinator.set_patience(kPlanningPatienceFactor *
                            std::chrono::seconds(options.patience_seconds));
-  const std::vector<Address> sources = find_sources(coordinator, options.discover);
   use_dump_settings(coordinator);
-  std::string snapshot = coordinator.begin_and_export_snapshot();
-  Schema schema = read_schema(coordinator);
-  if (coordinator.query_row("SELECT pg_catalog.version()")[0].find("Baton") != std::string::npos) {
-    read_extras(coordinator, schema.definitions);
+  Reading reading{.exporter = coordinator.address(), .server = server_of(coordinator)};
+  reading.sources = find_sources(coordinator, reading.server, options.discover);
+  reading.snapshot = coordinator.begin_and_export_snapshot(options.snapshot);
+  Manifest manifest = plan_dump(coordinator, reading.server, options);
+  copy_all(options, reading, manifest);
+  if (reading.server == Server::kPostgres) {
+    coordinator.query("COMMIT");  // Fails if its locks did not last.
   }
-  Manifest manifest{.definitions = std::move(schema.definitions),
-                    .parts = plan_parts(coordinator, schema.tables, options)};
-  copy_all(options, {std::move(snapshot), sources, coordinator.address()}, manifest);
   write_manifest(options.folder, manifest);
-  fmt::print("dumped {} tables, {} rows, {} bytes in {} parts\n", schema.tables.size(),
-             manifest.rows(), manifest.bytes(), manifest.parts.size());
+  std::set<Object> tables;
+  for (const Part& part : manifest.parts) {
+    tables.insert(part.object);
+  }
+  fmt::print("dumped {} tables, {} rows, {} bytes in {} parts\n", tables.size(), manifest.rows(),
+             manifest.bytes(), manifest.parts.size());
 }
 
 }  // namespace baton::cli

@@ -4,6 +4,9 @@
 #include <cstdint>
 #include <filesystem>
 #include <string>
+#include <vector>
+
+#include "cli/dump/selection.h"
 
 namespace baton::cli {
 
@@ -12,7 +15,12 @@ struct DumpOptions {
   std::filesystem::path folder;
   std::size_t jobs = 4;
   std::uint64_t part_rows = 100'000;
-  bool discover = true;  // Ask the cluster for its replicas, if `conninfo` names only one host.
+  bool discover = true;  // Ask the cluster for its replicas, unless `conninfo` names only those.
+  std::string snapshot;  // A token to read from, in place of a new snapshot.
+  bool compress = false;
+  Selection selection;
+  std::vector<std::string> leave_out;  // As omissions.h names them.
+  std::filesystem::path leave_out_file;
   unsigned patience_seconds = 60;  // A node or machine that is silent for this long is given up.
   // For a dump on several machines (crew.h). Both are addresses.
   std::string listen;

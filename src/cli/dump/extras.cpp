@@ -16,8 +16,7 @@ constexpr const char* kRelationKind =
 
 class ExtrasReader {
  public:
-  ExtrasReader(Connection& connection, Definitions& definitions)
-      : connection_(connection), definitions_(definitions) {}
+  ExtrasReader(Connection& connection, Schema& schema) : connection_(connection), schema_(schema) {}
 
   void read() {
     read_comments();
@@ -32,22 +31,32 @@ class ExtrasReader {
         fmt::arg("name", kRelationName), fmt::arg("kind", kRelationKind)));
   }
 
+  void add(const std::string& relation, std::string sql) {
+    if (const auto owner = schema_.owners.find(relation); owner != schema_.owners.end()) {
+      schema_.definitions.after_views.push_back({std::move(sql), {owner->second}});
+    }
+  }
+
   void read_comments() {
+    for (const Row& row : query("SELECT n.nspname, d.description "
+                                "FROM pg_catalog.pg_namespace n JOIN pg_catalog.pg_description d "
+                                "ON d.objoid = n.oid AND d.classoid = 2615 WHERE {schemas}")) {
+      schema_.definitions.after_views.push_back(
+          {fmt::format("COMMENT ON SCHEMA {} IS {}", quote_identifier(row[0]),
+                       quote_literal(row[1])),
+           {{row[0]}}});
+    }
     for (const Row& row :
-         query("SELECT 'SCHEMA ' || pg_catalog.quote_ident(n.nspname), d.description "
-               "FROM pg_catalog.pg_namespace n JOIN pg_catalog.pg_description d "
-               "ON d.objoid = n.oid AND d.classoid = 2615 WHERE {schemas} "
-               "UNION ALL SELECT CASE WHEN d.objsubid = 0 THEN {kind} || ' ' || {name} "
+         query("SELECT CASE WHEN d.objsubid = 0 THEN {kind} || ' ' || {name} "
                "ELSE 'COLUMN ' || {name} || '.' || pg_catalog.quote_ident(a.attname) END, "
-               "d.description FROM {relations} JOIN pg_catalog.pg_description d "
+               "d.description, c.oid FROM {relations} JOIN pg_catalog.pg_description d "
                "ON d.objoid = c.oid AND d.classoid = 1259 LEFT JOIN pg_catalog.pg_attribute a "
                "ON a.attrelid = c.oid AND a.attnum = d.objsubid WHERE {schemas} "
                "UNION ALL SELECT 'CONSTRAINT ' || pg_catalog.quote_ident(k.conname) || ' ON ' || "
-               "{name}, d.description FROM {relations} JOIN pg_catalog.pg_constraint k "
+               "{name}, d.description, c.oid FROM {relations} JOIN pg_catalog.pg_constraint k "
                "ON k.conrelid = c.oid JOIN pg_catalog.pg_description d "
                "ON d.objoid = k.oid AND d.classoid = 2606 WHERE {schemas}")) {
-      definitions_.after_views.push_back(
-          fmt::format("COMMENT ON {} IS {}", row[0], quote_literal(row[1])));
+      add(row[2], fmt::format("COMMENT ON {} IS {}", row[0], quote_literal(row[1])));
     }
   }
 
@@ -57,35 +66,39 @@ class ExtrasReader {
                "CASE WHEN pubinsert THEN 'insert' END, CASE WHEN pubupdate THEN 'update' END, "
                "CASE WHEN pubdelete THEN 'delete' END, CASE WHEN pubtruncate THEN 'truncate' END) "
                "FROM pg_catalog.pg_publication")) {
-      definitions_.after_views.push_back(
+      schema_.definitions.after_views.emplace_back(
           fmt::format("CREATE PUBLICATION {}{} WITH (publish = '{}')", quote_identifier(row[0]),
                       row[1] == "t" ? " FOR ALL TABLES" : "", row[2]));
     }
     for (const Row& row :
-         query("SELECT p.pubname, {name} FROM {relations} JOIN pg_catalog.pg_publication_rel r "
+         query("SELECT p.pubname, {name}, c.oid FROM {relations} JOIN "
+               "pg_catalog.pg_publication_rel r "
                "ON r.prrelid = c.oid JOIN pg_catalog.pg_publication p ON p.oid = r.prpubid")) {
-      definitions_.after_views.push_back(
-          fmt::format("ALTER PUBLICATION {} ADD TABLE {}", quote_identifier(row[0]), row[1]));
+      // One table that is restored alone finds no publication, so this belongs to the database.
+      if (schema_.owners.contains(row[2])) {
+        schema_.definitions.after_views.push_back(
+            {fmt::format("ALTER PUBLICATION {} ADD TABLE {}", quote_identifier(row[0]), row[1]),
+             {schema_.owners.at(row[2]), kWholeDatabase}});
+      }
     }
     for (const Row& row :
          query("SELECT {name}, CASE c.relreplident WHEN 'f' THEN 'FULL' WHEN 'n' THEN 'NOTHING' "
                "ELSE 'USING INDEX ' || (SELECT pg_catalog.quote_ident(x.relname) "
                "FROM pg_catalog.pg_index i JOIN pg_catalog.pg_class x ON x.oid = i.indexrelid "
-               "WHERE i.indrelid = c.oid AND i.indisreplident) END FROM {relations} "
+               "WHERE i.indrelid = c.oid AND i.indisreplident) END, c.oid FROM {relations} "
                "WHERE {schemas} AND c.relkind = 'r' AND c.relreplident <> 'd'")) {
-      definitions_.after_views.push_back(
-          fmt::format("ALTER TABLE {} REPLICA IDENTITY {}", row[0], row[1]));
+      add(row[2], fmt::format("ALTER TABLE {} REPLICA IDENTITY {}", row[0], row[1]));
     }
   }
 
   Connection& connection_;
-  Definitions& definitions_;
+  Schema& schema_;
 };
 
 }  // namespace
 
-void read_extras(Connection& connection, Definitions& definitions) {
-  ExtrasReader(connection, definitions).read();
+void read_extras(Connection& connection, Schema& schema) {
+  ExtrasReader(connection, schema).read();
 }
 
 }  // namespace baton::cli

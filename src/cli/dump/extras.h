@@ -2,11 +2,11 @@
 #pragma once
 
 #include "cli/client/connection.h"
-#include "cli/dump/manifest.h"
+#include "cli/dump/definitions.h"
 
 namespace baton::cli {
 
 // Adds them, from the connection's current snapshot.
-void read_extras(Connection& connection, Definitions& definitions);
+void read_extras(Connection& connection, Schema& schema);
 
 }  // namespace baton::cli

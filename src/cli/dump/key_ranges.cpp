@@ -7,75 +7,70 @@
 namespace baton::cli {
 namespace {
 
-// Costs two lookups, whatever the table's size.
-std::vector<std::string> integer_bounds(Connection& connection, const TableToDump& table,
-                                        SplitLimits limits) {
-  const auto end = [&](std::string_view direction) {
-    return connection.query(fmt::format("SELECT {0} FROM {1} ORDER BY {0} {2} LIMIT 1", table.key,
-                                        table.name, direction));
-  };
-  const std::vector<Row> lowest = end("ASC");
-  if (lowest.empty()) {
-    return {};
-  }
-  return even_bounds(std::stoll(lowest[0][0]), std::stoll(end("DESC").at(0)[0]), limits);
-}
-
-// Works for any key, but steps over every row once.
-std::vector<std::string> counted_bounds(Connection& connection, const TableToDump& table,
-                                        SplitLimits limits) {
-  std::vector<std::string> bounds;
-  for (;;) {
-    const std::string after =
-        bounds.empty() ? "" : fmt::format("WHERE {} > {}", table.key, bounds.back());
-    const std::vector<Row> next =
-        connection.query(fmt::format("SELECT {0} FROM {1} {2} ORDER BY {0} LIMIT 1 OFFSET {3}",
-                                     table.key, table.name, after, limits.rows_per_range));
-    if (next.empty()) {
-      return bounds;
-    }
-    bounds.push_back(quote_literal(next[0][0]));
-  }
-}
-
-}  // namespace
-
-std::vector<std::string> split_table(Connection& connection, const TableToDump& table,
+std::vector<std::string> tree_bounds(Connection& baton, const TableToDump& table,
                                      SplitLimits limits) {
-  if (table.key.empty()) {
-    return {""};
-  }
-  return ranges_between(table.key, table.key_is_one_integer
-                                       ? integer_bounds(connection, table, limits)
-                                       : counted_bounds(connection, table, limits));
-}
-
-std::vector<std::string> even_bounds(std::int64_t lowest, std::int64_t highest,
-                                     SplitLimits limits) {
-  const __int128 width = __int128{highest} - lowest + 1;
-  const __int128 wanted = (width + limits.rows_per_range - 1) / limits.rows_per_range;
-  const __int128 ranges = std::min<__int128>(wanted, limits.most_ranges);
   std::vector<std::string> bounds;
-  for (__int128 i = 1; i < ranges; ++i) {
-    bounds.push_back(std::to_string(static_cast<std::int64_t>(lowest + width * i / ranges)));
+  for (const Row& row : baton.query(fmt::format(
+           "SELECT encode(bound, 'hex') FROM unnest(baton_split({}::regclass, {}, {})) AS bound",
+           table.oid, std::min<std::uint64_t>(limits.rows_per_range, INT64_MAX),
+           limits.most_ranges))) {
+    bounds.push_back(quote_literal(row[0]));
   }
   return bounds;
 }
 
-std::vector<std::string> ranges_between(const std::string& key,
-                                        const std::vector<std::string>& bounds) {
+// Before version 14 each range would read the whole table. One that was never analyzed is taken to
+// have 50 rows in a block.
+std::vector<std::string> block_bounds(Connection& postgres, const TableToDump& table,
+                                      SplitLimits limits) {
+  const Row size = postgres.query_row(fmt::format(
+      "SELECT pg_relation_size(oid) / current_setting('block_size')::int, "
+      "CASE WHEN relpages > 0 AND reltuples > 0 THEN ceil(reltuples / relpages) ELSE 50 END, "
+      "current_setting('server_version_num')::int >= 140000 FROM pg_class WHERE oid = {}",
+      table.oid));
+  const std::uint64_t blocks = size[2] == "t" ? std::stoull(size[0]) : 0;
+  const std::uint64_t ranges = std::min<std::uint64_t>(
+      {blocks * std::stoull(size[1]) / limits.rows_per_range + 1, limits.most_ranges, blocks});
+  std::vector<std::string> bounds;
+  for (std::uint64_t i = 1; i < ranges; ++i) {
+    bounds.push_back(fmt::format("'({},0)'", blocks * i / ranges));
+  }
+  return bounds;
+}
+
+}  // namespace
+
+std::vector<std::string> split_table(Connection& connection, Server server,
+                                     const TableToDump& table, SplitLimits limits) {
+  const bool is_baton = server == Server::kBaton;
+  const std::vector<std::string> bounds =
+      (is_baton ? tree_bounds : block_bounds)(connection, table, limits);
   std::vector<std::string> ranges;
   for (std::size_t i = 0; i <= bounds.size(); ++i) {
-    std::vector<std::string> conditions;
+    std::vector<std::string> ends;
     if (i > 0) {
-      conditions.push_back(fmt::format("{} >= {}", key, bounds[i - 1]));
+      ends.push_back((is_baton ? "KEY_FROM " : "ctid >= ") + bounds[i - 1]);
     }
     if (i < bounds.size()) {
-      conditions.push_back(fmt::format("{} < {}", key, bounds[i]));
+      ends.push_back((is_baton ? "KEY_BELOW " : "ctid < ") + bounds[i]);
     }
-    ranges.push_back(fmt::format("{}", fmt::join(conditions, " AND ")));
+    ranges.push_back(fmt::to_string(fmt::join(ends, is_baton ? ", " : " AND ")));
   }
   return ranges;
+}
+
+// On PostgreSQL, a worker that queued behind a schema change, which waits for the dump's own lock,
+// would wait for ever.
+std::string copy_statement(Server server, const Part& part) {
+  const std::string whole = fmt::format("COPY {} TO STDOUT", part.copy_target());
+  if (server == Server::kBaton) {
+    return part.range.empty() ? whole : fmt::format("{} ({})", whole, part.range);
+  }
+  return fmt::format("LOCK TABLE ONLY {} IN ACCESS SHARE MODE NOWAIT; {}", part.table,
+                     part.range.empty()
+                         ? whole
+                         : fmt::format("COPY (SELECT {} FROM ONLY {} WHERE {}) TO STDOUT",
+                                       part.columns, part.table, part.range));
 }
 
 }  // namespace baton::cli

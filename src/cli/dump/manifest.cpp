@@ -15,7 +15,7 @@ namespace {
 constexpr const char* kFileName = "manifest.json";
 constexpr const char* kPlaceFileName = "place.json";
 constexpr const char* kFormatName = "baton dump";
-constexpr int kFormatVersion = 1;
+constexpr int kFormatVersion = 2;
 
 // Taken over compact JSON with sorted keys, so that it does not depend on the file's layout.
 std::string checksum(const nlohmann::json& contents) {
@@ -24,9 +24,10 @@ std::string checksum(const nlohmann::json& contents) {
 }
 
 Manifest decode(const nlohmann::json& file, const std::string& name) {
-  if (file.at("format") != kFormatName || file.at("version") != kFormatVersion) {
+  if (file.at("format") != kFormatName || file.at("version") < 1 ||
+      file.at("version") > kFormatVersion) {
     throw std::runtime_error(
-        fmt::format("{} has format {} version {}; this program reads version {}", name,
+        fmt::format("{} has format {} version {}; this program reads up to version {}", name,
                     file.at("format").dump(), file.at("version").dump(), kFormatVersion));
   }
   if (file.at("xxh3") != checksum(file.at("contents"))) {
@@ -40,6 +41,8 @@ Manifest decode(const nlohmann::json& file, const std::string& name) {
 }
 
 }  // namespace
+
+std::string Manifest::checksum() const { return cli::checksum(*this); }
 
 std::uint64_t Manifest::rows() const {
   std::uint64_t total = 0;

@@ -20,16 +20,38 @@ struct RoleDefinition {
 // A database may be restored under another name.
 inline constexpr const char* kDatabaseMark = "DATABASE :\"database\"";
 
+// A table, view or sequence, or with no name a schema. Not quoted.
+struct Object {
+  std::string schema;
+  std::string name;
+
+  auto operator<=>(const Object&) const = default;
+  std::string text() const { return name.empty() ? schema : schema + "." + name; }
+};
+
+inline const Object kWholeDatabase;
+
+struct Step {
+  // NOLINTNEXTLINE(google-explicit-constructor)
+  Step(std::string statement = {}, std::vector<Object> objects = {})
+      : sql(std::move(statement)), needs(std::move(objects)) {}
+  bool operator==(const Step&) const = default;
+
+  std::string sql;
+  std::vector<Object> needs;  // What it belongs to, then what it refers to. None for the database.
+};
+using Steps = std::vector<Step>;
+
 // The SQL that rebuilds everything but the rows, in the order that restore runs it.
 struct Definitions {
-  std::vector<RoleDefinition> roles;     // One that the target has already is left as it is.
-  std::vector<std::string> before_rows;  // Schemas, sequences, and tables with their primary keys.
-  std::vector<std::vector<std::string>> indexes;  // One list a table, unique constraints included.
-  std::vector<std::string> after_indexes;         // Foreign keys and sequence values.
-  std::vector<std::string> views;                 // In no particular order.
-  std::vector<std::string> after_views;           // Comments and publications.
-  std::vector<std::string> privileges;            // Owners and grants.
-  std::vector<std::string> database_privileges;   // These say kDatabaseMark for its name.
+  std::vector<RoleDefinition> roles;  // One that the target has already is left as it is.
+  Steps before_rows;                  // Schemas, sequences, and tables with their primary keys.
+  std::vector<Steps> indexes;         // One list a table, unique constraints included.
+  Steps after_indexes;                // Foreign keys and sequence values.
+  Steps views;                        // In no particular order.
+  Steps after_views;                  // Comments and publications.
+  Steps privileges;                   // Owners and grants.
+  Steps database_privileges;          // These say kDatabaseMark for its name.
 };
 
 struct Digest {
@@ -40,14 +62,15 @@ struct Digest {
   bool operator==(const Digest&) const = default;
 };
 
-// One file of COPY text: a whole table, or a range of its primary key.
+// One file of COPY text: a whole table, or a range of it. A name that ends in .zst is compressed.
 struct Part {
   std::string file;
   std::string table;    // Quoted and qualified.
   std::string columns;  // Quoted, with commas between.
-  std::string range;    // A condition on the key, or empty for the whole table.
-  Digest digest;
-  std::string place;  // The machine and folder that it was written to.
+  std::string range;    // As split_table() gave it.
+  Digest digest;        // Of the text.
+  std::string place;    // The machine and folder that it was written to.
+  Object object;
 
   // The table with its column list, as COPY takes it.
   std::string copy_target() const { return columns.empty() ? table : table + " (" + columns + ")"; }
@@ -56,7 +79,12 @@ struct Part {
 struct Manifest {
   Definitions definitions;
   std::vector<Part> parts;
+  // The dump has every commit up to this position, and none after. Empty for PostgreSQL.
+  std::string position;
+  std::string time;                   // When the dump took its snapshot, or imported it.
+  std::vector<std::string> left_out;  // At the operator's word (omissions.h).
 
+  std::string checksum() const;
   std::uint64_t rows() const;
   std::uint64_t bytes() const;
   // Only the parts that were written there.

@@ -5,19 +5,12 @@
 #include <stdexcept>
 
 #include "cli/client/parallel.h"
+#include "cli/dump/key_ranges.h"
 #include "cli/dump/part_file.h"
 #include "cli/dump/session.h"
 
 namespace baton::cli {
 namespace {
-
-std::string copy_statement(const Part& part) {
-  if (part.range.empty()) {
-    return fmt::format("COPY {} TO STDOUT", part.copy_target());
-  }
-  return fmt::format("COPY (SELECT {} FROM {} WHERE {}) TO STDOUT", part.columns, part.table,
-                     part.range);
-}
 
 struct Worker {
   // Returns false if the node failed, and true when there is nothing more to do.
@@ -26,7 +19,7 @@ struct Worker {
     try {
       connection.emplace(options.conninfo, node, std::chrono::seconds(options.patience_seconds));
       use_dump_settings(*connection);
-      connection->begin_in_snapshot(snapshot);
+      connection->begin_in_snapshot(reading.snapshot);
     } catch (const ClientError& error) {
       progress.note(fmt::format("cannot use {}: {}", node.text(), error.what()));
       return false;
@@ -36,6 +29,11 @@ struct Worker {
       try {
         supply.finish(assignment->number, copy_part(*connection, part));
       } catch (const ClientError& error) {
+        if (error.sqlstate == "55P03") {
+          throw std::runtime_error(
+              fmt::format("a schema change is waiting for {}, and the dump gives way; start again",
+                          part.table));
+        }
         if (!error.blames_node()) {
           throw std::runtime_error(fmt::format("reading {}: {}", part.table, error.what()));
         }
@@ -52,7 +50,7 @@ struct Worker {
   Digest copy_part(Connection& connection, const Part& part) const {
     PartWriter writer(options.folder / part.file, progress);
     const std::uint64_t sent = connection.copy_out(
-        copy_statement(part), [&](std::string_view row) { writer.append(row); });
+        copy_statement(reading.server, part), [&](std::string_view row) { writer.append(row); });
     Digest digest = writer.finish();
     if (digest.rows != sent) {
       throw std::runtime_error(fmt::format("the server counted {} rows of {}, but {} arrived", sent,
@@ -62,7 +60,7 @@ struct Worker {
   }
 
   const DumpOptions& options;
-  const std::string& snapshot;
+  const Reading& reading;
   PartSupply& supply;
   Progress& progress;
 };
@@ -71,7 +69,7 @@ struct Worker {
 
 void copy_parts(const DumpOptions& options, const Reading& reading, PartSupply& supply,
                 Progress& progress) {
-  const Worker worker{options, reading.snapshot, supply, progress};
+  const Worker worker{options, reading, supply, progress};
   const std::vector<Address>& sources = reading.sources;
   run_workers(options.jobs, [&](std::size_t number, const std::stop_token& stop) {
     for (std::size_t turn = 0; turn < sources.size(); ++turn) {

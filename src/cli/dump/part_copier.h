@@ -11,6 +11,7 @@
 #include "cli/dump/dump.h"
 #include "cli/dump/manifest.h"
 #include "cli/dump/progress.h"
+#include "cli/dump/session.h"
 
 namespace baton::cli {
 
@@ -19,6 +20,7 @@ struct Reading {
   std::string snapshot;
   std::vector<Address> sources;
   Address exporter;  // The last resort.
+  Server server = Server::kBaton;
 };
 
 struct Assignment {

@@ -12,6 +12,7 @@ namespace baton::cli {
 namespace {
 
 constexpr std::size_t kChunkBytes = 256 << 10;
+constexpr int kFastestLevel = 1;
 
 // COPY text escapes the line breaks inside values, so each one ends a row.
 std::uint64_t count_rows(std::string_view text) {
@@ -56,26 +57,52 @@ void PartFile::require(bool worked, std::string_view action) const {
   }
 }
 
+std::size_t PartFile::checked(std::size_t result) const {
+  if (ZSTD_isError(result) != 0) {
+    throw std::runtime_error(
+        fmt::format("{} is damaged: {}", path_.string(), ZSTD_getErrorName(result)));
+  }
+  return result;
+}
+
 PartWriter::PartWriter(std::filesystem::path path, Progress& progress)
-    : PartFile(std::move(path), "we", progress) {
+    : PartFile(std::move(path), "we", progress),
+      compressor_(is_compressed() ? ZSTD_createCCtx() : nullptr, ZSTD_freeCCtx) {
   require(fchmod(fileno(stream()), S_IRUSR | S_IWUSR) == 0, "protect");
+  if (is_compressed()) {
+    checked(ZSTD_CCtx_setParameter(compressor_.get(), ZSTD_c_compressionLevel, kFastestLevel));
+    compressed_.resize(kChunkBytes);
+  }
 }
 
 void PartWriter::append(std::string_view text) {
   buffer_.append(text);
   if (buffer_.size() >= kChunkBytes) {
-    flush();
+    flush(ZSTD_e_continue);
   }
 }
 
-void PartWriter::flush() {
-  require(std::fwrite(buffer_.data(), 1, buffer_.size(), stream()) == buffer_.size(), "write");
+void PartWriter::write(std::string_view bytes) {
+  require(std::fwrite(bytes.data(), 1, bytes.size(), stream()) == bytes.size(), "write");
+}
+
+void PartWriter::flush(ZSTD_EndDirective directive) {
+  ZSTD_inBuffer in{buffer_.data(), buffer_.size(), 0};
+  for (bool more = compressor_ != nullptr; more;) {
+    ZSTD_outBuffer out{compressed_.data(), compressed_.size(), 0};
+    const std::size_t held = checked(ZSTD_compressStream2(compressor_.get(), &out, &in, directive));
+    write({compressed_.data(), out.pos});
+    more = directive == ZSTD_e_end ? held != 0 : in.pos < in.size;
+  }
+  if (!compressor_) {
+    write(buffer_);
+  }
   add_to_digest(buffer_);
   buffer_.clear();
 }
 
 Digest PartWriter::finish() {
-  flush();
+  flush(ZSTD_e_end);
   require(std::fflush(stream()) == 0 && fsync(fileno(stream())) == 0, "sync");
   return digest();
 }
@@ -83,12 +110,35 @@ Digest PartWriter::finish() {
 PartReader::PartReader(const std::filesystem::path& folder, const Part& part, Progress& progress)
     : PartFile(folder / part.file, "re", progress),
       expected_(part.digest),
-      buffer_(kChunkBytes, '\0') {}
+      buffer_(kChunkBytes, '\0'),
+      decompressor_(is_compressed() ? ZSTD_createDCtx() : nullptr, ZSTD_freeDCtx),
+      compressed_(is_compressed() ? kChunkBytes : 0, '\0') {}
+
+std::string_view PartReader::read(std::string& into) {
+  const std::size_t bytes = std::fread(into.data(), 1, into.size(), stream());
+  require(std::ferror(stream()) == 0, "read");
+  return {into.data(), bytes};
+}
+
+std::string_view PartReader::decompress() {
+  ZSTD_outBuffer out{buffer_.data(), buffer_.size(), 0};
+  while (out.pos == 0) {
+    if (input_.pos == input_.size) {
+      input_ = {compressed_.data(), read(compressed_).size(), 0};
+    }
+    if (input_.size == 0 && !in_frame_) {
+      break;
+    }
+    in_frame_ = checked(ZSTD_decompressStream(decompressor_.get(), &out, &input_)) != 0;
+    if (input_.size == 0 && out.pos == 0) {
+      throw std::runtime_error(fmt::format("{} is damaged: it is cut short", path().string()));
+    }
+  }
+  return {buffer_.data(), out.pos};
+}
 
 std::string_view PartReader::next() {
-  const std::string_view chunk(buffer_.data(),
-                               std::fread(buffer_.data(), 1, buffer_.size(), stream()));
-  require(std::ferror(stream()) == 0, "read");
+  const std::string_view chunk = is_compressed() ? decompress() : read(buffer_);
   add_to_digest(chunk);
   if (chunk.empty() && digest() != expected_) {
     throw std::runtime_error(fmt::format("{} is damaged: it has {}, but the manifest says {}",

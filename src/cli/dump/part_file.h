@@ -1,7 +1,9 @@
-// A part's file holds plain COPY text. Its format version and its digest are in the manifest.
+// A part's file holds COPY text, which is one zstd frame if its name ends in .zst. Its format
+// version and its digest are in the manifest.
 #pragma once
 
 #include <xxhash.h>
+#include <zstd.h>
 
 #include <cstdio>
 #include <filesystem>
@@ -23,6 +25,9 @@ class PartFile {
   Digest digest() const;
   // Throws with errno's text unless `worked`.
   void require(bool worked, std::string_view action) const;
+  bool is_compressed() const { return path_.extension() == ".zst"; }
+  // Throws if zstd has returned an error.
+  std::size_t checked(std::size_t result) const;
   std::FILE* stream() const { return stream_.get(); }
   const std::filesystem::path& path() const { return path_; }
 
@@ -45,9 +50,12 @@ class PartWriter : private PartFile {
   Digest finish();
 
  private:
-  void flush();
+  void flush(ZSTD_EndDirective directive);
+  void write(std::string_view bytes);
 
   std::string buffer_;
+  std::unique_ptr<ZSTD_CCtx, std::size_t (*)(ZSTD_CCtx*)> compressor_;
+  std::string compressed_;
 };
 
 class PartReader : private PartFile {
@@ -59,8 +67,15 @@ class PartReader : private PartFile {
   std::string_view next();
 
  private:
+  std::string_view read(std::string& into);
+  std::string_view decompress();
+
   Digest expected_;
   std::string buffer_;
+  std::unique_ptr<ZSTD_DCtx, std::size_t (*)(ZSTD_DCtx*)> decompressor_;
+  std::string compressed_;
+  ZSTD_inBuffer input_{};
+  bool in_frame_ = true;
 };
 
 }  // namespace baton::cli

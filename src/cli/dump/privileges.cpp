@@ -8,8 +8,6 @@
 namespace baton::cli {
 namespace {
 
-using Statements = std::vector<std::string>;
-
 constexpr std::string_view kBootstrapRole = "10";
 constexpr std::string_view kUserSchema =
     "n.nspname NOT LIKE 'pg\\_%' AND n.nspname <> 'information_schema'";
@@ -48,11 +46,12 @@ void sort_by_origin(std::vector<Grant>& grants, const std::string& owner) {
 
 class PrivilegeReader {
  public:
-  PrivilegeReader(Connection& connection, Definitions& definitions)
+  PrivilegeReader(Connection& connection, Schema& schema)
       : connection_(connection),
-        roles_(definitions.roles),
-        out_(definitions.privileges),
-        database_(definitions.database_privileges) {}
+        owners_(schema.owners),
+        roles_(schema.definitions.roles),
+        out_(schema.definitions.privileges),
+        database_(schema.definitions.database_privileges) {}
 
   void read() {
     read_roles();
@@ -66,6 +65,17 @@ class PrivilegeReader {
   }
 
  private:
+  void add(std::string sql) { out_.emplace_back(std::move(sql), subject_); }
+
+  // Makes what is added next belong to the relation. False if that is not dumped.
+  bool turn_to(const std::string& relation) {
+    const auto owner = owners_.find(relation);
+    if (owner != owners_.end()) {
+      subject_ = {owner->second};
+    }
+    return owner != owners_.end();
+  }
+
   void read_roles() {
     const bool is_superuser = connection_.query_row("SHOW is_superuser")[0] == "on";
     for (const Row& row : connection_.query(fmt::format(
@@ -138,16 +148,15 @@ class PrivilegeReader {
     sort_by_origin(grants, owner);
     for (const Grant& grant : grants) {
       const std::string sql = grant.sql(columns, object);
-      out_.push_back(grant.grantor == owner
-                         ? sql
-                         : fmt::format("SET ROLE {}; {}; RESET ROLE", grant.grantor, sql));
+      add(grant.grantor == owner ? sql
+                                 : fmt::format("SET ROLE {}; {}; RESET ROLE", grant.grantor, sql));
     }
   }
 
   // An empty `acl` is NULL, for the privileges that an object starts with.
   void replace_grants(const std::string& object, const std::string& owner, const std::string& acl) {
     if (!acl.empty()) {
-      out_.push_back(fmt::format("REVOKE ALL ON {} FROM PUBLIC, {}", object, owner));
+      add(fmt::format("REVOKE ALL ON {} FROM PUBLIC, {}", object, owner));
       add_grants(object, owner, acl);
     }
   }
@@ -167,9 +176,10 @@ class PrivilegeReader {
              "AND (nspname <> 'public' OR nspacl::text IS DISTINCT FROM "
              "'{{pg_database_owner=UC/pg_database_owner,=U/pg_database_owner}}') ORDER BY oid",
              kUserSchema))) {
+      subject_ = {{row[0]}};
       const std::string schema = "SCHEMA " + quote_identifier(row[0]);
       if (row[1] != kBootstrapRole || row[0] == "public") {
-        out_.push_back(fmt::format("ALTER {} OWNER TO {}", schema, names_.at(row[1])));
+        add(fmt::format("ALTER {} OWNER TO {}", schema, names_.at(row[1])));
       }
       replace_grants(schema, names_.at(row[1]), row[2]);
     }
@@ -177,14 +187,17 @@ class PrivilegeReader {
 
   // Tables come first, since they hand over the sequences that belong to them.
   void read_relations() {
-    for (const Row& row : connection_.query(
-             fmt::format("SELECT nspname, relname, relowner, relacl FROM pg_catalog.pg_class c "
-                         "JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace "
-                         "WHERE {} AND relkind IN ('r', 'v', 'S') ORDER BY relkind = 'S', c.oid",
-                         kUserSchema))) {
+    for (const Row& row : connection_.query(fmt::format(
+             "SELECT nspname, relname, relowner, relacl, c.oid FROM pg_catalog.pg_class c "
+             "JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace "
+             "WHERE {} AND relkind IN ('r', 'v', 'S') ORDER BY relkind = 'S', c.oid",
+             kUserSchema))) {
+      if (!turn_to(row[4])) {
+        continue;
+      }
       const std::string name = quote_identifier(row[0]) + "." + quote_identifier(row[1]);
       if (row[2] != kBootstrapRole) {
-        out_.push_back(fmt::format("ALTER TABLE {} OWNER TO {}", name, names_.at(row[2])));
+        add(fmt::format("ALTER TABLE {} OWNER TO {}", name, names_.at(row[2])));
       }
       replace_grants(name, names_.at(row[2]), row[3]);
     }
@@ -192,11 +205,15 @@ class PrivilegeReader {
 
   void read_columns() {
     for (const Row& row : connection_.query(fmt::format(
-             "SELECT nspname, relname, relowner, attacl, attname FROM pg_catalog.pg_attribute "
+             "SELECT nspname, relname, relowner, attacl, attname, c.oid FROM "
+             "pg_catalog.pg_attribute "
              "JOIN pg_catalog.pg_class c ON c.oid = attrelid "
              "JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace "
              "WHERE {} AND attacl IS NOT NULL AND NOT attisdropped ORDER BY c.oid, attnum",
              kUserSchema))) {
+      if (!turn_to(row[5])) {
+        continue;
+      }
       add_grants(quote_identifier(row[0]) + "." + quote_identifier(row[1]), names_.at(row[2]),
                  row[3], " (" + quote_identifier(row[4]) + ")");
     }
@@ -208,29 +225,32 @@ class PrivilegeReader {
              "WHEN 'S' THEN 'SEQUENCES' ELSE 'SCHEMAS' END FROM pg_catalog.pg_default_acl d "
              "LEFT JOIN pg_catalog.pg_namespace n ON n.oid = defaclnamespace "
              "WHERE defaclobjtype IN ('r', 'S', 'n') ORDER BY d.oid")) {
+      subject_ = row[1].empty() ? std::vector<Object>() : std::vector<Object>{{row[1]}};
       const std::string& role = names_.at(row[0]);
       const std::string alter =
           fmt::format("ALTER DEFAULT PRIVILEGES FOR ROLE {}{} ", role,
                       row[1].empty() ? "" : " IN SCHEMA " + quote_identifier(row[1]));
-      out_.push_back(fmt::format("{}REVOKE ALL ON {} FROM {}", alter, row[3], role));
+      add(fmt::format("{}REVOKE ALL ON {} FROM {}", alter, row[3], role));
       for (const Grant& grant : grants_in(row[2])) {
-        out_.push_back(alter + grant.sql("", row[3]));
+        add(alter + grant.sql("", row[3]));
       }
     }
   }
 
   Connection& connection_;
+  const Owners& owners_;
   std::vector<RoleDefinition>& roles_;
-  Statements& out_;
-  Statements& database_;
+  Steps& out_;
+  Steps& database_;
+  std::vector<Object> subject_;
   std::map<std::string, std::string> names_{{"0", "PUBLIC"}};  // By OID.
   std::map<std::string, std::size_t> places_;                  // In roles_, by OID.
 };
 
 }  // namespace
 
-void read_privileges(Connection& connection, Definitions& definitions) {
-  PrivilegeReader(connection, definitions).read();
+void read_privileges(Connection& connection, Schema& schema) {
+  PrivilegeReader(connection, schema).read();
 }
 
 }  // namespace baton::cli

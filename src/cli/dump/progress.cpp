@@ -15,9 +15,10 @@ constexpr std::string_view kEraseLine = "\r\033[K";
 
 }  // namespace
 
-Progress::Progress(std::string activity, std::size_t parts)
+Progress::Progress(std::string activity, std::size_t parts, Unit unit)
     : activity_(std::move(activity)),
       parts_(parts),
+      unit_(unit),
       terminal_(isatty(STDERR_FILENO) == 1),
       thread_([this](const std::stop_token& stop) { keep_showing(stop); }) {}
 
@@ -34,10 +35,12 @@ void Progress::note(const std::string& text) const {
 void Progress::show(bool last) const {
   const double megabytes = static_cast<double>(bytes_.load()) / 1e6;
   const double seconds = std::chrono::duration<double>(Clock::now() - started_).count();
-  const std::string line =
-      fmt::format("{}{}: {}{} parts, {:.1f} MB, {:.0f} MB/s{}", terminal_ ? kEraseLine : "",
-                  activity_, finished_parts_.load(), parts_ == 0 ? "" : fmt::format("/{}", parts_),
-                  megabytes, megabytes / seconds, terminal_ && !last ? "" : "\n");
+  const std::string amount = unit_ == Unit::kSteps ? fmt::format("steps, {:.0f} s", seconds)
+                                                   : fmt::format("parts, {:.1f} MB, {:.0f} MB/s",
+                                                                 megabytes, megabytes / seconds);
+  const std::string line = fmt::format(
+      "{}{}: {}{} {}{}", terminal_ ? kEraseLine : "", activity_, finished_parts_.load(),
+      parts_ == 0 ? "" : fmt::format("/{}", parts_), amount, terminal_ && !last ? "" : "\n");
   std::fputs(line.c_str(), stderr);
 }
 

@@ -13,8 +13,10 @@ namespace baton::cli {
 // A terminal gets one line that is redrawn; anything else gets a new line every few seconds.
 class Progress {
  public:
+  enum class Unit : bool { kParts, kSteps };  // Steps have no bytes.
+
   // `parts` is zero if their number is not known.
-  Progress(std::string activity, std::size_t parts);
+  Progress(std::string activity, std::size_t parts, Unit unit = Unit::kParts);
   ~Progress();
 
   void add_bytes(std::uint64_t bytes) { bytes_.fetch_add(bytes, std::memory_order_relaxed); }
@@ -29,6 +31,7 @@ class Progress {
 
   const std::string activity_;
   const std::size_t parts_;
+  const Unit unit_;
   const bool terminal_;
   const Clock::time_point started_ = Clock::now();
   std::atomic<std::uint64_t> bytes_ = 0;

@@ -1,6 +1,5 @@
 #include "cli/dump/restore.h"
 
-#include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 
 #include <optional>
@@ -8,9 +7,11 @@
 
 #include "cli/client/connection.h"
 #include "cli/client/parallel.h"
+#include "cli/dump/definer.h"
 #include "cli/dump/manifest.h"
 #include "cli/dump/part_file.h"
 #include "cli/dump/progress.h"
+#include "cli/dump/restore_record.h"
 #include "cli/dump/session.h"
 
 namespace baton::cli {
@@ -32,44 +33,60 @@ void check_parts(const RestoreOptions& options, const std::vector<Part>& parts) 
   });
 }
 
-void execute(Connection& connection, const std::string& sql) {
-  try {
-    connection.query(sql);
-  } catch (const ClientError& error) {
-    throw ClientError(error.sqlstate, fmt::format("{}\nin: {}", error.what(), sql));
+// The dump's objects, so that a choice can be checked against them.
+std::vector<Object> objects_in(const Definitions& definitions) {
+  std::vector<Object> objects;
+  for (const Steps* steps : {&definitions.before_rows, &definitions.views}) {
+    for (const Step& step : *steps) {
+      if (step.needs.empty()) {
+        throw std::runtime_error("a dump of version 1 can only be restored whole");
+      }
+      objects.push_back(step.needs.front());
+    }
   }
+  return objects;
 }
 
 class Loader {
  public:
   Loader(const RestoreOptions& options, const Manifest& manifest)
-      : options_(options), manifest_(manifest), connections_(options.jobs) {}
+      : options_(options),
+        manifest_(manifest),
+        connections_(options.jobs),
+        record_(connection(0), manifest.checksum()) {}
+
+  std::vector<Part> parts_left() const {
+    std::vector<Part> parts = manifest_.parts;
+    std::erase_if(parts, [&](const Part& part) { return record_.was_done(part.file); });
+    return parts;
+  }
 
   // All or nothing, so that a clash of names changes nothing.
   void create_tables() {
-    connection(0).query("BEGIN");
-    create_roles();
-    execute_all(0, manifest_.definitions.before_rows);
+    if (record_.is_resumed()) {
+      fmt::print(stderr, "carrying on an unfinished restore, with {} of {} parts left\n",
+                 parts_left().size(), manifest_.parts.size());
+      return;
+    }
+    connection(0).query("BEGIN ISOLATION LEVEL READ COMMITTED");
+    Definer(connection(0), manifest_.definitions).start();
+    record_.create(connection(0));
     connection(0).query("COMMIT");
   }
 
   void fill_tables() {
     load_rows();
-    const std::vector<std::vector<std::string>>& indexes = manifest_.definitions.indexes;
-    if (!indexes.empty()) {
-      fmt::print(stderr, "building the indexes of {} tables\n", indexes.size());
+    const Definitions& definitions = manifest_.definitions;
+    run_lists("building indexes", definitions.indexes);
+    std::vector<Steps> keys;
+    for (const Step& step : definitions.after_indexes) {
+      keys.push_back({step});
     }
-    run_tasks(options_.jobs, indexes.size(),
-              [&](std::size_t worker, std::size_t table) { execute_all(worker, indexes[table]); });
-    execute_all(0, manifest_.definitions.after_indexes);
-    create_views();
-    execute_all(0, manifest_.definitions.after_views);
-    execute_all(0, manifest_.definitions.privileges);
-    const std::string database =
-        "DATABASE " + quote_identifier(connection(0).query_row("SELECT current_database()")[0]);
-    for (const std::string& sql : manifest_.definitions.database_privileges) {
-      execute(connection(0), absl::StrReplaceAll(sql, {{kDatabaseMark, database}}));
-    }
+    run_lists("checking keys", keys);
+    connection(0).query("BEGIN ISOLATION LEVEL READ COMMITTED");
+    RestoreRecord::drop(connection(0));
+    Definer(connection(0), definitions).finish();
+    connection(0).query("COMMIT");
   }
 
  private:
@@ -77,89 +94,85 @@ class Loader {
     std::optional<Connection>& slot = connections_[worker];
     if (!slot) {
       use_dump_settings(slot.emplace(options_.conninfo));
+      slot->query("SET client_min_messages = warning");
     }
     return *slot;
   }
 
-  void execute_all(std::size_t worker, const std::vector<std::string>& statements) {
-    for (const std::string& sql : statements) {
-      execute(connection(worker), sql);
-    }
-  }
-
   void load_rows() {
-    const std::vector<Part>& parts = manifest_.parts;
+    const std::vector<Part> parts = parts_left();
     Progress progress("loading", parts.size());
     run_tasks(options_.jobs, parts.size(), [&](std::size_t worker, std::size_t number) {
       const Part& part = parts[number];
-      PartReader reader(options_.folder, part, progress);
-      const std::uint64_t loaded = connection(worker).copy_in(
-          fmt::format("COPY {} FROM STDIN", part.copy_target()), [&] { return reader.next(); });
-      if (loaded != part.digest.rows) {
-        throw std::runtime_error(fmt::format("{} holds {} rows of {}, but the server took {}",
-                                             part.file, part.digest.rows, part.table, loaded));
-      }
+      RestoreRecord::once(connection(worker), part.file, [&] {
+        PartReader reader(options_.folder, part, progress);
+        const std::uint64_t loaded = connection(worker).copy_in(
+            fmt::format("COPY {} FROM STDIN", part.copy_target()), [&] { return reader.next(); });
+        if (loaded != part.digest.rows) {
+          throw std::runtime_error(fmt::format("{} holds {} rows of {}, but the server took {}",
+                                               part.file, part.digest.rows, part.table, loaded));
+        }
+      });
       progress.finish_part();
     });
   }
 
-  // Not through execute(), whose errors would print a password's verifier.
-  void create_roles() {
-    std::vector<std::string> afterwards;
-    for (const RoleDefinition& role : manifest_.definitions.roles) {
-      if (connection(0)
-              .query("SELECT 1 FROM pg_catalog.pg_roles WHERE rolname = " +
-                     quote_literal(role.name))
-              .empty()) {
-        connection(0).query(role.creation);
-        afterwards.insert(afterwards.end(), role.once_all_exist.begin(), role.once_all_exist.end());
-      }
+  // The lists run in parallel, and the steps of each in turn.
+  void run_lists(const std::string& activity, const std::vector<Steps>& lists) {
+    std::size_t steps = 0;
+    for (const Steps& list : lists) {
+      steps += list.size();
     }
-    execute_all(0, afterwards);
-  }
-
-  // A view that reads one not yet created waits for the next round.
-  void create_views() {
-    std::vector<std::string> views = manifest_.definitions.views;
-    while (!views.empty()) {
-      std::vector<std::string> postponed;
-      for (const std::string& sql : views) {
-        try {
-          execute(connection(0), sql);
-        } catch (const ClientError& error) {
-          postponed.push_back(sql);
-          if (error.sqlstate != "42P01" || postponed.size() == views.size()) {
-            throw;
-          }
-        }
-      }
-      views = std::move(postponed);
+    if (steps == 0) {
+      return;
     }
+    Progress progress(activity, steps, Progress::Unit::kSteps);
+    run_tasks(options_.jobs, lists.size(), [&](std::size_t worker, std::size_t list) {
+      for (std::size_t i = 0; i < lists[list].size(); ++i) {
+        RestoreRecord::once(connection(worker), fmt::format("{} {}.{}", activity, list, i),
+                            [&] { run_step(connection(worker), lists[list][i]); });
+        progress.finish_part();
+      }
+    });
   }
 
   const RestoreOptions& options_;
   const Manifest& manifest_;
   std::vector<std::optional<Connection>> connections_;  // One a worker, opened when first needed.
+  const RestoreRecord record_;
 };
+
+void load(const RestoreOptions& options, const Manifest& manifest) {
+  Loader loader(options, manifest);
+  check_parts(options, loader.parts_left());
+  loader.create_tables();
+  try {
+    loader.fill_tables();
+  } catch (const std::exception& error) {
+    throw std::runtime_error(fmt::format(
+        "{}\nThe database holds only part of the dump. Run the same command to carry on.",
+        error.what()));
+  }
+}
 
 }  // namespace
 
 void restore(const RestoreOptions& options) {
   Manifest manifest = read_manifest(options.folder);
+  if (!options.selection.is_everything()) {
+    options.selection.require_matches(objects_in(manifest.definitions));
+    options.selection.apply(manifest);
+  }
   if (options.share_only) {
     manifest = manifest.share_of(read_place(options.folder));
   }
-  check_parts(options, manifest.parts);
-  if (!options.check_only) {
-    Loader loader(options, manifest);
-    loader.create_tables();
-    try {
-      loader.fill_tables();
-    } catch (const std::exception& error) {
-      throw std::runtime_error(fmt::format(
-          "{}\nThe database holds only part of the dump. Drop what was restored, and start again.",
-          error.what()));
-    }
+  for (const std::string& name : manifest.left_out) {
+    fmt::print(stderr, "the dump left out: {}\n", name);
+  }
+  if (options.check_only) {
+    check_parts(options, manifest.parts);
+  } else {
+    load(options, manifest);
   }
   fmt::print("{} {} rows, {} bytes in {} parts\n", options.check_only ? "checked" : "restored",
              manifest.rows(), manifest.bytes(), manifest.parts.size());

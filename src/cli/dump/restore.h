@@ -5,18 +5,21 @@
 #include <filesystem>
 #include <string>
 
+#include "cli/dump/selection.h"
+
 namespace baton::cli {
 
 struct RestoreOptions {
   std::string conninfo;
   std::filesystem::path folder;
   std::size_t jobs = 4;
+  Selection selection;
   bool check_only = false;
   bool share_only = false;  // Checks only the parts that were written to this folder.
 };
 
-// Throws unless everything was restored. A bad dump, or a name that is already taken, leaves the
-// database untouched.
+// Throws unless everything was restored. A bad dump, or a definition that the database refuses,
+// leaves it untouched. After any later failure, the same call carries on from where it stopped.
 void restore(const RestoreOptions& options);
 
 }  // namespace baton::cli

@@ -1,18 +1,21 @@
 #include "sql/copy/options.h"
 
+#include <absl/strings/escaping.h>
+
 #include <algorithm>
 #include <map>
 
 #include "base/error.h"
 #include "sql/copy/transcoder.h"
+#include "txn/types.h"
 #include "types/scan.h"
 
 namespace baton::sql::copy {
 namespace {
 
 constexpr std::string_view kKnownOptions[] = {
-    "format", "freeze",   "delimiter",   "null",           "header",    "quote",
-    "escape", "encoding", "force_quote", "force_not_null", "force_null"};
+    "format",   "freeze",      "delimiter",      "null",       "header",   "quote",    "escape",
+    "encoding", "force_quote", "force_not_null", "force_null", "key_from", "key_below"};
 
 void require(bool condition, SqlState state, std::string_view message) {
   if (!condition) {
@@ -26,7 +29,8 @@ void allow(bool condition, std::string_view message) {
 
 class OptionReader {
  public:
-  explicit OptionReader(const ast::Copy& copy) : loading_(copy.from) {
+  explicit OptionReader(const ast::Copy& copy)
+      : loading_(copy.from), of_query_(copy.query != nullptr) {
     for (const ast::Option& option : copy.options) {
       if (std::ranges::count(kKnownOptions, option.name) == 0) {
         throw SqlError(sqlstate::kSyntaxError, "option \"{}\" not recognized", option.name)
@@ -47,6 +51,8 @@ class OptionReader {
     options_.force_quote = columns("force_quote", "force quote", !loading_);
     options_.force_not_null = columns("force_not_null", "force not null", loading_);
     options_.force_null = columns("force_null", "force null", loading_);
+    options_.key_from = key("key_from");
+    options_.key_below = key("key_below");
     if (const auto encoding = text("encoding")) {
       options_.charset = charset_of(*encoding);
     }
@@ -75,6 +81,18 @@ class OptionReader {
     const std::string value = text(name).value_or(std::string(1, usual));
     allow(value.size() == 1, fmt::format("COPY {} must be a single one-byte character", name));
     return value[0];
+  }
+
+  std::optional<std::string> key(std::string_view name) const {
+    const std::optional<std::string> hex = text(name);
+    if (!hex) {
+      return std::nullopt;
+    }
+    allow(!loading_ && !of_query_, fmt::format("COPY {} available only from a table", name));
+    require(hex->size() % 2 == 0 && hex->size() <= 2 * txn::kMaxKeyBytes &&
+                std::ranges::all_of(*hex, absl::ascii_isxdigit),
+            sqlstate::kInvalidParameterValue, fmt::format("COPY {} must be a key in hex", name));
+    return absl::HexStringToBytes(*hex);
   }
 
   bool csv() const { return options_.format == Format::kCsv; }
@@ -148,6 +166,7 @@ class OptionReader {
   }
 
   bool loading_;
+  bool of_query_;
   std::map<std::string_view, const ast::Option*> given_;
   Options options_;
 };

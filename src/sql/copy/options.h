@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -30,6 +31,9 @@ struct Options {
   ColumnChoice force_quote;
   ColumnChoice force_not_null;
   ColumnChoice force_null;
+  // Only the rows between these stored keys (session/table_ranges.h).
+  std::optional<std::string> key_from;
+  std::optional<std::string> key_below;
 };
 
 Options read_options(const ast::Copy& copy);

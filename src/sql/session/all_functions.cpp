@@ -3,6 +3,7 @@
 #include "sql/session/activity_tables.h"
 #include "sql/session/check_functions.h"
 #include "sql/session/functions.h"
+#include "sql/session/table_ranges.h"
 #include "sql/system/host.h"
 
 namespace baton::sql {
@@ -12,6 +13,7 @@ struct AllFunctions {
   AllFunctions() {
     add_session_functions(registry);
     add_activity_functions(registry);
+    add_range_functions(registry);
     check::add_functions(registry);
     system::add_functions(registry);
   }

@@ -6,6 +6,7 @@
 #include "sql/copy/loader.h"
 #include "sql/copy/target.h"
 #include "sql/session/commands.h"
+#include "sql/session/table_ranges.h"
 
 namespace baton::sql {
 namespace {
@@ -59,25 +60,18 @@ std::uint64_t copy_from(Environment& env, const ast::Copy& statement,
   return execution.rows_changed();
 }
 
-std::uint64_t copy_to(Environment& env, const SqlText& text, const ast::Copy& statement,
-                      const copy::Options& options) {
-  if (!statement.query) {
-    const txn::View view = env.open_view(txn::Transaction::Intent::kRead);
-    copy::resolve_target(statement, *env.catalogs.catalog(view), env.search_path());
-  }
-  QueryRun run(env, *Prepared::of_query(text, copy::query_of(statement)), {});
-  if (!run.plan().statement.returns_rows) {
-    throw SqlError(sqlstate::kFeatureNotSupported, "COPY query must have a RETURNING clause");
-  }
+std::uint64_t send_rows(Environment& env, const plan::Plan& plan, const copy::Options& options,
+                        absl::FunctionRef<exec::Batch()> next) {
   std::vector<copy::Column> columns;
-  for (const bound::OutputColumn& column : run.plan().statement.output) {
+  columns.reserve(plan.statement.output.size());
+  for (const bound::OutputColumn& column : plan.statement.output) {
     columns.push_back({column.name, column.type});
   }
   copy::Dumper dumper(columns, options, env.functions);
   env.client.begin_copy_out(wire_format(options), columns.size());
 
   std::uint64_t rows = 0;
-  while (const exec::Batch batch = run.next(exec::kBatchRows)) {
+  while (const exec::Batch batch = next()) {
     const runtime::heap::Refusable refusable;
     for (std::size_t row = 0; row < batch.rows; ++row) {
       dumper.add_row(batch, row);
@@ -91,6 +85,34 @@ std::uint64_t copy_to(Environment& env, const SqlText& text, const ast::Copy& st
   env.client.write_copy_data(dumper.take_messages());
   env.client.end_copy_out();
   return rows;
+}
+
+// The whole table's query is planned only for its privileges and its columns.
+std::uint64_t copy_range(Environment& env, Prepared& whole, const ast::Copy& statement,
+                         const copy::Options& options) {
+  const txn::View view = open_statement(env, whole);
+  const plan::PlanPtr plan = whole.planned()->plan;
+  const Environment::Running running(env, plan->catalog, view);
+  RangeReader reader(view, copy::resolve_target(statement, *plan->catalog, env.search_path()),
+                     options);
+  return send_rows(env, *plan, options, [&] { return reader.next(); });
+}
+
+std::uint64_t copy_to(Environment& env, const SqlText& text, const ast::Copy& statement,
+                      const copy::Options& options) {
+  if (!statement.query) {
+    const txn::View view = env.open_view(txn::Transaction::Intent::kRead);
+    copy::resolve_target(statement, *env.catalogs.catalog(view), env.search_path());
+  }
+  const PreparedPtr query = Prepared::of_query(text, copy::query_of(statement));
+  if (options.key_from || options.key_below) {
+    return copy_range(env, *query, statement, options);
+  }
+  QueryRun run(env, *query, {});
+  if (!run.plan().statement.returns_rows) {
+    throw SqlError(sqlstate::kFeatureNotSupported, "COPY query must have a RETURNING clause");
+  }
+  return send_rows(env, run.plan(), options, [&] { return run.next(exec::kBatchRows); });
 }
 
 }  // namespace

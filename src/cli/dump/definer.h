@@ -1,0 +1,43 @@
+// Runs a dump's definitions on one connection, inside the caller's transaction.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cli/client/connection.h"
+#include "cli/dump/manifest.h"
+
+namespace baton::cli {
+
+// Its error says which statement failed.
+void run_step(Connection& connection, const Step& step);
+
+class Definer {
+ public:
+  Definer(Connection& connection, const Definitions& definitions)
+      : connection_(connection), definitions_(definitions) {}
+
+  // Creates the roles and the empty tables, and tries all the other steps on those and undoes them.
+  // Throws with a list of every step that failed.
+  void start();
+  // What follows the keys: views, comments, publications, owners and grants.
+  void finish();
+
+ private:
+  // Gives the error of a statement that failed, which is then undone.
+  std::optional<ClientError> attempt(const std::string& sql);
+  void run(const Steps& steps);
+  void create_roles();
+  void create_views();
+  void run_last_steps();
+  void require_no_failure() const;
+
+  Connection& connection_;
+  const Definitions& definitions_;
+  std::vector<std::string> failures_;
+  std::set<Object> missing_;  // Could not be created, so their other steps are not tried.
+};
+
+}  // namespace baton::cli

@@ -1,0 +1,141 @@
+#include "cli/dump/omissions.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <stdexcept>
+
+namespace baton::cli {
+namespace {
+
+// Each gives a name, the table that the thing belongs to or else its schema, and an OID to skip.
+// Catalog rows are read as JSON where their columns depend on PostgreSQL's version.
+constexpr std::array kQueries{
+    R"(SELECT CASE relkind WHEN 'p' THEN 'partitioned table ' WHEN 'm' THEN 'materialized view '
+         ELSE 'foreign table ' END || oid::regclass, oid, 0, oid
+       FROM pg_class WHERE relkind IN ('p', 'm', 'f'))",
+    R"(SELECT 'row security on ' || oid::regclass, oid, 0, 0 FROM pg_class WHERE relrowsecurity)",
+    R"(SELECT format('policy %I on %s', polname, polrelid::regclass), polrelid, 0, 0
+       FROM pg_policy)",
+    R"(SELECT format('trigger %I on %s', tgname, tgrelid::regclass), tgrelid, 0, 0
+       FROM pg_trigger WHERE NOT tgisinternal)",
+    R"(SELECT DISTINCT 'disabled constraints on ' || tgrelid::regclass, tgrelid, 0, 0
+       FROM pg_trigger WHERE tgisinternal AND tgenabled IN ('D', 'R'))",
+    R"(SELECT format('rule %I on %s', rulename, ev_class::regclass), ev_class, 0, 0
+       FROM pg_rewrite WHERE rulename <> '_RETURN')",
+    R"(SELECT format('option %s of %s', option_name, oid::regclass), oid, 0, 0
+       FROM pg_class, pg_options_to_table(reloptions) WHERE relkind = 'v' AND
+         CASE option_name WHEN 'check_option' THEN true ELSE option_value::boolean END)",
+    R"(SELECT format('inheritance of %s from %s', inhrelid::regclass, inhparent::regclass),
+         side, 0, 0
+       FROM pg_inherits JOIN pg_class c ON c.oid = inhparent,
+         unnest(ARRAY[inhrelid, inhparent]) side WHERE c.relkind IN ('r', 'f'))",
+    R"(SELECT format('collation of %s.%I', attrelid::regclass, attname), attrelid, 0, 0
+       FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
+         JOIN pg_collation l ON l.oid = attcollation
+       WHERE c.relkind = 'r' AND NOT attisdropped AND
+         (l.oid >= 16384 OR collname NOT IN ('default', 'C', 'POSIX', 'ucs_basic')))",
+    R"(SELECT 'collation of the database', 0, 0, 0 FROM pg_database d
+       WHERE datname = current_database() AND CASE to_jsonb(d) ->> 'datlocprovider'
+         WHEN 'i' THEN true WHEN 'b' THEN false ELSE datcollate !~* '^(C|POSIX|C\.utf-?8)$' END)",
+    R"(SELECT format('constraint %I on %s', conname, conrelid::regclass), conrelid, 0, skipped
+       FROM pg_constraint k,
+         unnest(ARRAY['constraint ' || oid, CASE WHEN contype <> 'f' THEN conindid::text END]) skipped
+       WHERE contype = 'x' OR to_jsonb(k) @> '{"conperiod": true}' OR
+         to_jsonb(k) @> '{"conenforced": false}')",
+    R"(SELECT format('foreign keys of %s to partitions', conrelid::regclass), conrelid, 0,
+         'constraint ' || oid
+       FROM pg_constraint k WHERE confrelid IN (SELECT oid FROM pg_class WHERE relkind = 'p') OR
+         conrelid = (SELECT conrelid FROM pg_constraint WHERE oid = k.conparentid))",
+    R"(SELECT 'index ' || indexrelid::regclass, indrelid, 0, indexrelid FROM pg_index
+       WHERE indisvalid AND NOT indisexclusion AND indexrelid >= 16384 AND EXISTS (
+         SELECT FROM pg_opclass o JOIN pg_am a ON a.oid = opcmethod
+         WHERE o.oid = ANY (indclass) AND (amname <> 'btree' OR NOT opcdefault)))",
+    R"(SELECT 'extension ' || quote_ident(extname), 0, 0, 0 FROM pg_extension
+       WHERE extname <> 'plpgsql')",
+    R"(SELECT (i).type || ' ' || (i).identity, 0, home, 0 FROM (
+         SELECT pg_identify_object(tableoid, oid, 0) AS i, home FROM (
+           SELECT tableoid, oid, pronamespace AS home FROM pg_proc
+           UNION ALL SELECT tableoid, oid, typnamespace FROM pg_type t
+             WHERE typtype <> 'm' AND NOT EXISTS (SELECT FROM pg_type WHERE typarray = t.oid) AND
+               NOT EXISTS (SELECT FROM pg_class c WHERE c.oid = typrelid AND relkind <> 'c')
+           UNION ALL SELECT tableoid, oid, oprnamespace FROM pg_operator
+           UNION ALL SELECT tableoid, oid, opcnamespace FROM pg_opclass
+           UNION ALL SELECT tableoid, oid, collnamespace FROM pg_collation
+           UNION ALL SELECT tableoid, oid, connamespace FROM pg_conversion
+           UNION ALL SELECT tableoid, oid, cfgnamespace FROM pg_ts_config
+           UNION ALL SELECT tableoid, oid, dictnamespace FROM pg_ts_dict
+           UNION ALL SELECT tableoid, oid, 0 FROM pg_cast
+           UNION ALL SELECT tableoid, oid, 0 FROM pg_event_trigger
+           UNION ALL SELECT tableoid, oid, 0 FROM pg_foreign_server
+           UNION ALL SELECT tableoid, oid, 0 FROM pg_publication) o
+         WHERE oid >= 16384 AND NOT EXISTS (SELECT FROM pg_depend
+           WHERE classid = o.tableoid AND objid = o.oid AND deptype IN ('e', 'i'))) named)",
+    R"(SELECT 'subscription ' || quote_ident(subname), 0, 0, 0 FROM pg_subscription
+       WHERE subdbid = (SELECT oid FROM pg_database WHERE datname = current_database()))",
+    R"(SELECT 'large objects', 0, 0, 0 WHERE EXISTS (SELECT FROM pg_largeobject_metadata))",
+    R"(SELECT 'security labels', 0, 0, 0 WHERE EXISTS (SELECT FROM pg_seclabel))",
+    R"(SELECT format('setting %s of %s', split_part(setting, '=', 1), CASE
+         WHEN setrole <> 0 THEN 'role ' || setrole::regrole
+         WHEN setdatabase <> 0 THEN 'the database' ELSE 'all roles' END), 0, 0, 0
+       FROM pg_db_role_setting, unnest(setconfig) setting
+       WHERE setdatabase = (SELECT oid FROM pg_database WHERE datname = current_database()) OR
+         setdatabase = 0 AND setrole IN (0, 10))",
+    R"(SELECT format('options of membership of %s in %s', member::regrole, roleid::regrole), 0, 0, 0
+       FROM pg_auth_members m JOIN pg_roles r ON r.oid = member
+       WHERE member >= 16384 AND (to_jsonb(m) @> '{"set_option": false}' OR
+         to_jsonb(m) @> jsonb_build_object('inherit_option', NOT rolinherit)))",
+    R"(SELECT 'privileges on ' || (pg_identify_object(o.tableoid, o.oid, 0)).identity, 0, 0, 0
+       FROM (SELECT tableoid, oid, relacl AS acl FROM pg_class WHERE relnamespace = 11
+         UNION ALL SELECT tableoid, oid, proacl FROM pg_proc WHERE pronamespace = 11
+         UNION ALL SELECT tableoid, oid, nspacl FROM pg_namespace WHERE oid = 11) o
+       LEFT JOIN pg_init_privs ON classoid = o.tableoid AND objoid = o.oid AND objsubid = 0
+       WHERE acl IS NOT NULL AND NOT coalesce(acl @> initprivs AND acl <@ initprivs, false))",
+};
+
+// What belongs to an extension, or to a relation that cannot be dumped, goes with that.
+constexpr std::string_view kWithOwners = R"(
+    SELECT f.name, n.nspname, c.relname, f.skipped
+    FROM ({}) f (name, relation, home, skipped)
+      LEFT JOIN pg_class c ON c.oid = f.relation
+      LEFT JOIN pg_namespace n ON n.oid = coalesce(c.relnamespace, f.home)
+    WHERE c.oid IS NULL OR n.nspname !~ '^pg_' AND n.nspname <> 'information_schema' AND
+      (c.relkind IN ('r', 'v') OR c.oid::text = f.skipped::text))";
+
+constexpr const char* kExtensionMembers =
+    "SELECT objid FROM pg_depend WHERE classid = 'pg_class'::regclass AND deptype = 'e' AND "
+    "objid NOT IN (SELECT unnest(extconfig) FROM pg_extension)";
+
+}  // namespace
+
+Omissions find_omissions(Connection& postgres, const Selection& selection,
+                         const std::vector<std::string>& accepted) {
+  Omissions omissions;
+  std::set<std::string> names;
+  for (const char* query : kQueries) {
+    for (const Row& row : postgres.query(fmt::format(kWithOwners, query))) {
+      omissions.oids.insert(row[3]);
+      if (row[1].empty() || selection.has({row[1], row[2]})) {
+        names.insert(row[0]);
+      }
+    }
+  }
+  for (const Row& row : postgres.query(kExtensionMembers)) {
+    omissions.oids.insert(row[0]);
+  }
+  omissions.names.assign(names.begin(), names.end());
+  for (const std::string& name : accepted) {
+    names.erase(name);
+  }
+  if (!names.empty()) {
+    throw std::runtime_error(fmt::format(
+        "a dump cannot carry these, and they may protect data or change answers:\n  {}\n"
+        "Nothing was dumped. To go on without one, name it with --leave-out, or on a line of "
+        "a --leave-out-file.",
+        fmt::join(names, "\n  ")));
+  }
+  return omissions;
+}
+
+}  // namespace baton::cli

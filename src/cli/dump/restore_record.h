@@ -1,0 +1,38 @@
+// Which steps of a restore are done. It is a table in the database that is being restored, and
+// goes when the restore ends.
+//
+// Invariant: a step and its row commit together, so each takes effect exactly once, however the
+// restore or the server was stopped, and even if an earlier attempt's session is still running.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <set>
+#include <string>
+
+#include "cli/client/connection.h"
+
+namespace baton::cli {
+
+class RestoreRecord {
+ public:
+  // `identity` tells this dump, and the choice from it, from any other. Throws if the database has
+  // an unfinished restore of another.
+  RestoreRecord(Connection& connection, std::string identity);
+
+  bool is_resumed() const { return !done_.empty(); }
+  bool was_done(const std::string& step) const { return done_.contains(step); }
+
+  // These run in the caller's transaction.
+  void create(Connection& connection) const;
+  static void drop(Connection& connection);
+
+  // Runs `work` in a transaction, unless the step is done. Thread-safe.
+  static void once(Connection& connection, const std::string& step, absl::FunctionRef<void()> work);
+
+ private:
+  const std::string identity_;
+  std::set<std::string> done_;  // By earlier attempts.
+};
+
+}  // namespace baton::cli

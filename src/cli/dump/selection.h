@@ -1,0 +1,35 @@
+// Which tables and schemas a dump or a restore takes.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cli/dump/manifest.h"
+
+namespace baton::cli {
+
+// Patterns are the shell's. One for tables matches a name, or a schema, a dot and a name. Views and
+// sequences count as tables, but a column's own sequence goes with its table.
+struct Selection {
+  using Patterns = std::vector<std::string>;
+
+  Patterns tables;
+  Patterns excluded_tables;
+  Patterns schemas;
+  Patterns excluded_schemas;
+
+  bool has(const Object& object) const;
+  // Throws if a pattern matches none of the objects, since it is then probably misspelt.
+  void require_matches(const std::vector<Object>& objects) const;
+  // Takes out what is not chosen, and says which foreign keys that costs.
+  void apply(Manifest& manifest) const;
+  bool is_everything() const {
+    return !is_narrow() && excluded_tables.empty() && excluded_schemas.empty();
+  }
+
+ private:
+  bool is_narrow() const { return !tables.empty() || !schemas.empty(); }
+  bool keeps(const Step& step) const;
+};
+
+}  // namespace baton::cli

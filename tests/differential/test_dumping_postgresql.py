@@ -1,0 +1,130 @@
+"""A dump of PostgreSQL drops nothing silently, and keeps schema changes out."""
+
+import json
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import psycopg
+import pytest
+from driver.cluster import Session
+from oracle import postgres_session
+
+UNCARRIED = """
+    CREATE TABLE ledger (tenant text, cents int, note text COLLATE "C.utf8", tags int[]);
+    CREATE INDEX tagged ON ledger USING gin (tags);
+    ALTER TABLE ledger ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON ledger USING (cents > 0);
+    CREATE VIEW invoked WITH (security_invoker, security_barrier = off) AS TABLE ledger;
+    CREATE VIEW fenced WITH (security_barrier) AS TABLE ledger WITH CHECK OPTION;
+    CREATE TABLE base (n int PRIMARY KEY); CREATE TABLE heir () INHERITS (base);
+    INSERT INTO base SELECT generate_series(1, 2000); INSERT INTO heir VALUES (1000);
+    ANALYZE base; CREATE RULE keep AS ON DELETE TO base DO INSTEAD NOTHING;
+    CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+    CREATE TRIGGER stamped BEFORE INSERT ON base FOR EACH ROW EXECUTE FUNCTION stamp();
+    CREATE TABLE booking (n int, CONSTRAINT apart EXCLUDE (n WITH =));
+    CREATE TABLE by_day (n int PRIMARY KEY) PARTITION BY RANGE (n);
+    CREATE TABLE day_one PARTITION OF by_day DEFAULT; CREATE TABLE entry (n int REFERENCES by_day);
+    CREATE MATERIALIZED VIEW totals AS SELECT 1; CREATE DOMAIN positive AS int CHECK (VALUE > 0);
+    CREATE PUBLICATION feed; SELECT lo_create(0);
+    ALTER DATABASE postgres SET TimeZone = 'Asia/Tokyo'; REVOKE SELECT ON pg_class FROM PUBLIC;
+    CREATE SCHEMA aside; CREATE TABLE aside.t (n int); CREATE POLICY other ON aside.t"""
+NAMES = """
+    collation of public.ledger.note
+    constraint apart on public.booking
+    foreign keys of public.entry to partitions
+    function public.stamp()
+    index public.tagged
+    inheritance of public.heir from public.base
+    large objects
+    materialized view public.totals
+    option check_option of public.fenced
+    option security_barrier of public.fenced
+    option security_invoker of public.invoked
+    partitioned table public.by_day
+    policy own on public.ledger
+    privileges on pg_catalog.pg_class
+    publication feed
+    row security on public.ledger
+    rule keep on public.base
+    setting TimeZone of the database
+    trigger stamped on public.base
+    type public.positive""".strip().split("\n    ")
+
+
+@pytest.fixture
+def postgres() -> Iterator[Session]:
+    with postgres_session() as session:
+        yield session
+
+
+def conninfo(postgres: Session, user: str = "oracle") -> str:
+    return f"host={postgres.info.host} port={postgres.info.port} user={user} dbname=postgres"
+
+
+def test_everything_that_cannot_be_carried_must_be_named(
+        postgres: Session, standalone: Any, baton: Any, tmp_path: Path) -> None:
+    postgres.execute(UNCARRIED)
+    folder, names = tmp_path / "dump", tmp_path / "names"
+    dump = ["dump", "-d", conninfo(postgres), "-f", folder, "-N", "aside", "--part-rows", 500]
+
+    def listed(*options: Any) -> list[str]:
+        refused = baton(*dump, *options)
+        assert refused.returncode == 1 and not folder.exists()
+        return [line[2:] for line in refused.stderr.splitlines() if line.startswith("  ")]
+
+    assert listed() == NAMES
+    names.write_text("\n".join(NAMES[1:]))
+    assert listed("--leave-out-file", names) == NAMES[:1]
+    done = baton(*dump, "--leave-out-file", names, "--leave-out", NAMES[0])
+    assert done.returncode == 0, done.stderr
+    manifest = json.loads((folder / "manifest.json").read_text())["contents"]
+    assert manifest["left_out"] == NAMES
+    assert sum(part["object"]["name"] == "base" for part in manifest["parts"]) > 1
+    standalone.run(standalone.program, "restore", "-f", folder)
+    assert standalone.rows("SELECT count(*), (SELECT n FROM heir) FROM base") == [(2000, 1000)]
+
+
+def test_a_policy_never_hides_rows_from_a_dump(
+        postgres: Session, baton: Any, tmp_path: Path) -> None:
+    postgres.execute("CREATE TABLE t AS SELECT 1; ALTER TABLE t ENABLE ROW LEVEL SECURITY; "
+                     "CREATE ROLE reader LOGIN; GRANT SELECT ON t TO reader")
+    refused = baton("dump", "-d", conninfo(postgres, "reader"), "-f", tmp_path / "dump",
+                    "--leave-out", "row security on public.t")
+    assert refused.returncode == 1 and "would be affected by row-level security" in refused.stderr
+
+
+def test_every_refused_definition_is_listed_before_a_row_is_loaded(
+        postgres: Session, standalone: Any, baton: Any, tmp_path: Path) -> None:
+    postgres.execute("CREATE TABLE fine AS SELECT 'a' AS t; CREATE TABLE odd (at box); "
+                     "CREATE INDEX ON fine (to_tsvector('simple', t)); CREATE VIEW v AS "
+                     "SELECT xmlcomment(t)::text FROM fine")
+    assert baton("dump", "-d", conninfo(postgres), "-f", tmp_path / "dump").returncode == 0
+    refused = baton("restore", "-f", tmp_path / "dump", env=standalone.environment())
+    assert "refuses 3 of the definitions" in refused.stderr and "loading" not in refused.stderr
+    assert standalone.rows("SELECT to_regclass('fine')") == [(None,)]
+
+
+def test_a_table_emptied_since_the_snapshot_fails_the_dump(
+        postgres: Session, baton: Any, tmp_path: Path) -> None:
+    postgres.execute("CREATE TABLE t AS SELECT 1")
+    with psycopg.connect(conninfo(postgres)) as exporter:
+        token = exporter.execute("SELECT pg_export_snapshot()").fetchall()[0][0]
+        postgres.execute("TRUNCATE t")
+        refused = baton("dump", "-d", conninfo(postgres), "-f", tmp_path / "dump",
+                        "--snapshot", token)
+    assert refused.returncode == 1 and "was truncated" in refused.stderr
+
+
+def test_tables_are_locked_before_any_is_read(postgres: Session, build: Path,
+                                              tmp_path: Path) -> None:
+    postgres.execute("CREATE TABLE first AS SELECT 1; CREATE TABLE second AS SELECT 1")
+    with psycopg.connect(conninfo(postgres)) as obstacle:
+        obstacle.execute("LOCK second")
+        dump = subprocess.Popen([build / "baton", "dump", "-d", conninfo(postgres),
+                                 "-f", tmp_path / "dump"])
+        while not postgres.execute("SELECT 1 FROM pg_locks WHERE NOT granted").fetchall():
+            assert dump.poll() is None
+        with pytest.raises(psycopg.errors.LockNotAvailable):
+            postgres.execute("BEGIN; LOCK first NOWAIT")
+    assert dump.wait() == 0
