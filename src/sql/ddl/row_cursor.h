@@ -15,9 +15,9 @@ class RowCursor {
  public:
   // Rows have at least `width` positions, of which `columns` are read.
   RowCursor(const txn::View& view, const catalog::Table& table, catalog::Columns columns,
-            std::size_t width = 0)
+            const txn::KeyRange& range = {}, std::size_t width = 0)
       : view_(view),
-        scan_(view, table.tree, {}, txn::Direction::kForward),
+        scan_(view, table.tree, range, txn::Direction::kForward),
         reader_(table, columns),
         row_(std::max(width, table.columns.size())) {}
 

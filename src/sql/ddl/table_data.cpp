@@ -1,5 +1,6 @@
 #include "sql/ddl/table_data.h"
 
+#include <deque>
 #include <vector>
 
 #include "base/check.h"
@@ -12,6 +13,7 @@
 #include "catalog/violations.h"
 #include "runtime/task.h"
 #include "sql/ddl/row_cursor.h"
+#include "sql/ddl/shared_scan.h"
 #include "sql/exec/row_expression.h"
 #include "sql/exec/sorter.h"
 #include "txn/store.h"
@@ -22,16 +24,54 @@ namespace {
 using catalog::Violations;
 using types::Value;
 
-template <typename Check>
-void check_each_row(Edit& edit, const Table& table, catalog::Columns columns, Check check) {
+// `check` is called for each piece of the table, perhaps on another fiber.
+void check_rows(Edit& edit, const Table& table, catalog::Columns columns, bool shared,
+                absl::FunctionRef<void(RowCursor&, const txn::View&)> check) {
   if (!has_storage(table)) {
     return;
   }
   const txn::View view = edit.transaction().newest_view();
-  for (RowCursor rows(view, table, columns); rows.next();) {
-    check(rows.decode(), rows.arena());
-  }
+  SharedScan(edit, view, table, shared).run([&](std::size_t /*piece*/, const txn::KeyRange& range) {
+    RowCursor rows(view, table, columns, range);
+    check(rows, view);
+  });
 }
+
+// Gives the entries of a few finished sorters in one order.
+class Merged {
+ public:
+  explicit Merged(std::deque<exec::Sorter>& sorters) {
+    for (exec::Sorter& sorter : sorters) {
+      if (const std::optional<txn::Entry> entry = sorter.next()) {
+        heads_.push_back({&sorter, *entry});
+      }
+    }
+  }
+
+  std::optional<txn::Entry> next() {
+    if (given_ != nullptr) {
+      if (const std::optional<txn::Entry> entry = given_->sorter->next()) {
+        given_->entry = *entry;
+      } else {
+        *given_ = heads_.back();
+        heads_.pop_back();
+      }
+    }
+    const auto least =
+        std::ranges::min_element(heads_, {}, [](const Head& head) { return head.entry.key; });
+    given_ = least != heads_.end() ? &*least : nullptr;
+    return given_ != nullptr ? std::optional(given_->entry) : std::nullopt;
+  }
+
+ private:
+  struct Head {
+    exec::Sorter* sorter;
+    txn::Entry entry;
+  };
+
+  std::vector<Head> heads_;
+  Head* given_ = nullptr;
+};
 
 // A built tree shows the same entries to every view, this transaction's own included. So with a
 // fixed snapshot the rows are read from that, and must turn out to be the newest as well.
@@ -72,13 +112,13 @@ class Pacer {
 };
 
 // `duplicate` makes the error for an entry whose key has been seen already.
-TreeId build_sorted(Edit& edit, exec::Sorter& sorter, const Index& index,
+TreeId build_sorted(Edit& edit, std::deque<exec::Sorter>& sorters, const Index& index,
                     absl::FunctionRef<SqlError(const txn::Entry&)> duplicate) {
-  sorter.finish();
+  Merged merged(sorters);
   std::string previous;
   Pacer pacer(edit.transaction().store().log());
   return edit.transaction().build_tree([&] {
-    const std::optional<txn::Entry> entry = sorter.next();
+    const std::optional<txn::Entry> entry = merged.next();
     if (entry && !index.readable) {
       pacer.count(*entry);
     }
@@ -138,7 +178,7 @@ class NewRows {
       : edit_(edit),
         table_(table),
         changes_(source.changes),
-        rows_(view, source.table, source.table.live_columns(), table.columns.size()),
+        rows_(view, source.table, source.table.live_columns(), {}, table.columns.size()),
         row_(table.columns.size()),
         encoder_(table),
         context_{edit.context().session, view, rows_.arena(), edit.context().functions} {}
@@ -181,12 +221,14 @@ TreeId copy_rows(Edit& edit, const RowSource& source, const Table& table) {
     require_newest_rows(edit, view, table);
     return tree;
   }
-  exec::Sorter sorter(edit.context().workspace);
+  std::deque<exec::Sorter> sorters;
+  exec::Sorter& sorter = sorters.emplace_back(edit.context().workspace);
   while (const std::optional<txn::Entry> entry = rows.next()) {
     sorter.add(entry->key, entry->value);
   }
   require_newest_rows(edit, view, table);
-  return build_sorted(edit, sorter, *table.primary_key(), [&](const txn::Entry& entry) {
+  sorter.finish();
+  return build_sorted(edit, sorters, *table.primary_key(), [&](const txn::Entry& entry) {
     return duplicate_error(edit, table, *table.primary_key(), entry, edit.transaction());
   });
 }
@@ -237,23 +279,31 @@ void build_index(Edit& edit, const Table& table, Index& index) {
 void build_index(Edit& edit, const txn::View& view, const Table& table, Index& index) {
   const CatalogPtr newest = edit.catalog();
   exec::ShapeCompiler compiler(*newest, edit.context().functions);
-  catalog::IndexEntries entries(table, index, compiler);
-  auto sorter = std::make_unique<exec::Sorter>(edit.context().workspace);
-  std::string buffer;
-  for (RowCursor rows(view, table, index.uses); rows.next();) {
-    if (const auto entry =
-            entries.entry_of(rows.decode(), rows.entry().key, rows.arena(), buffer)) {
-      sorter->add(entry->key, entry->value);
-    }
+  const SharedScan scan(edit, view, table, index.readable);  // Not while writers need the cores.
+  std::deque<exec::Sorter> sorters;
+  while (sorters.size() < scan.pieces()) {
+    sorters.emplace_back(edit.context().workspace);
   }
+  scan.run([&](std::size_t piece, const txn::KeyRange& range) {
+    catalog::IndexEntries entries(table, index, compiler);
+    std::string buffer;
+    for (RowCursor rows(view, table, index.uses, range); rows.next();) {
+      if (const auto entry =
+              entries.entry_of(rows.decode(), rows.entry().key, rows.arena(), buffer)) {
+        sorters[piece].add(entry->key, entry->value);
+      }
+    }
+    sorters[piece].finish();
+  });
   schedule_point("ddl.index.scanned");
-  index.tree = build_sorted(edit, *sorter, index, [&](const txn::Entry& entry) {
+  index.tree = build_sorted(edit, sorters, index, [&](const txn::Entry& entry) {
+    std::string buffer;
     const bool found = view.read(table.tree, entry.value, buffer);
     CHECK(found, "a row of table {} vanished from a view", table.oid);
     return duplicate_error(edit, table, index, {entry.value, buffer}, view);
   });
   // Giving back that much memory would hold up the worker's other sessions.
-  runtime::run_blocking([&] { sorter.reset(); });
+  runtime::run_blocking([&] { sorters.clear(); });
 }
 
 void rewrite_table(Edit& edit, const Table& old, Table& table, const RowSource& source) {
@@ -274,40 +324,59 @@ void rewrite_table(Edit& edit, const Table& old, Table& table, const RowSource& 
 }
 
 void validate_not_null(Edit& edit, const Table& table, ColumnPosition column) {
-  check_each_row(edit, table, {&column, 1}, [&](std::span<const Value> row, Arena& /*arena*/) {
-    if (row[column].is_null()) {
-      throw Violations(*edit.catalog(), table, edit.context().functions).existing_null(column);
+  const CatalogPtr newest = edit.catalog();
+  check_rows(edit, table, {&column, 1}, true, [&](RowCursor& rows, const txn::View& /*view*/) {
+    while (rows.next()) {
+      if (rows.decode()[column].is_null()) {
+        throw Violations(*newest, table, edit.context().functions).existing_null(column);
+      }
     }
   });
 }
 
 void validate_check(Edit& edit, const Table& table, const catalog::Check& check) {
   const CatalogPtr newest = edit.catalog();
-  const auto expression = exec::ShapeCompiler(*newest, edit.context().functions)
-                              .compile(table, check.sql, types::TypeId::kBool);
-  check_each_row(edit, table, check.uses, [&](std::span<const Value> row, Arena& arena) {
-    const Value result = expression->evaluate(row, arena);
-    if (!result.is_null() && !result.as_bool()) {
-      throw Violations(*newest, table, edit.context().functions).existing_failed_check(check);
-    }
-  });
+  check_rows(
+      edit, table, check.uses, check.immutable, [&](RowCursor& rows, const txn::View& /*view*/) {
+        const auto expression = exec::ShapeCompiler(*newest, edit.context().functions)
+                                    .compile(table, check.sql, types::TypeId::kBool);
+        while (rows.next()) {
+          const Value result = expression->evaluate(rows.decode(), rows.arena());
+          if (!result.is_null() && !result.as_bool()) {
+            throw Violations(*newest, table, edit.context().functions).existing_failed_check(check);
+          }
+        }
+      });
 }
 
+// Printing a value can need the session, so the pieces only pass on the first key that fails.
 void validate_foreign_key(Edit& edit, const Table& table, const catalog::ForeignKey& key) {
+  struct Orphan : std::exception {
+    std::string packed;
+  };
   const CatalogPtr newest = edit.catalog();
-  const Violations violations(*newest, table, edit.context().functions);
-  const txn::View view = edit.transaction().newest_view();
-  catalog::ParentFinder parents(*newest, key);
-  std::vector<Value> values;
-  check_each_row(edit, table, key.columns, [&](std::span<const Value> row, Arena& /*arena*/) {
-    const std::size_t nulls = catalog::gather_key(key.columns, row, values);
-    if (key.match_full && nulls != 0 && nulls != values.size()) {
-      throw violations.partly_null(key);
-    }
-    if (nulls == 0 && !parents.exists(view, values)) {
-      throw violations.no_parent(key, values);
-    }
-  });
+  try {
+    check_rows(edit, table, key.columns, true, [&](RowCursor& rows, const txn::View& view) {
+      catalog::ParentFinder parents(*newest, key);
+      for (std::vector<Value> values; rows.next();) {
+        const std::size_t nulls = catalog::gather_key(key.columns, rows.decode(), values);
+        if (nulls == 0 ? !parents.exists(view, values) : key.match_full && nulls != values.size()) {
+          Orphan orphan;
+          for (const Value value : values) {
+            types::pack_value(value, orphan.packed);
+          }
+          throw std::move(orphan);
+        }
+      }
+    });
+  } catch (const Orphan& orphan) {
+    ByteReader in(orphan.packed);
+    std::vector<Value> values(key.columns.size());
+    catalog::unpack_key(in, values);
+    const Violations violations(*newest, table, edit.context().functions);
+    throw std::ranges::any_of(values, &Value::is_null) ? violations.partly_null(key)
+                                                       : violations.no_parent(key, values);
+  }
 }
 
 }  // namespace baton::sql::ddl
