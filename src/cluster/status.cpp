@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "txn/core.h"
+#include "txn/retention.h"
 
 namespace baton::cluster {
 
@@ -21,6 +22,9 @@ void describe_horizon(txn::Store& store, NodeStatus& status, txn::Store::Count c
   const std::uint64_t kept = store.retained_bytes(count);
   status.retained_bytes = std::min(kept, store.bytes_retained_for(store.floor(), count));
   status.cleanup_bytes = kept - status.retained_bytes;
+  for (const std::string& warning : txn::retention_warnings(store.core())) {
+    status.detail += fmt::format("{}WARNING: {}", status.detail.empty() ? "" : "; ", warning);
+  }
   const TxnId newest = store.core().order.published()->xmin();
   for (txn::HorizonHolder& holder : store.horizon_holders(count)) {
     if (holder.xmin >= newest && holder.owner.starts_with("replica ")) {

@@ -359,8 +359,6 @@ void write_config(const Config& config, const fs::path& file) {
                     {"http_port", config.http_port},
                     {"memory", config.memory_bytes ? format_size(*config.memory_bytes)
                                                    : fmt::format("{:.3g}%", config.memory_percent)},
-                    {"retention", format_size(config.retention_bytes)},
-                    {"slot_retention", format_size(config.slot_retention_bytes)},
                     {"workers", config.workers},
                     {"max_connections", config.max_connections},
                     {"log_min_duration_statement", config.log_min_duration_statement},
@@ -370,6 +368,12 @@ void write_config(const Config& config, const fs::path& file) {
                     {"password_verifier", config.password_verifier}};
   if (config.temp_file_bytes) {
     table.insert("temp_file_limit", format_size(*config.temp_file_bytes));
+  }
+  for (const auto& [key, bytes] : {std::pair{"retention", config.retention_bytes},
+                                   {"slot_retention", config.slot_retention_bytes}}) {
+    if (bytes != kAsTheDiskAllows) {
+      table.insert(key, format_size(bytes));
+    }
   }
   if (const auto& files = config.tls) {
     table.insert("tls", to_toml(*files, file));

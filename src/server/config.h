@@ -14,6 +14,8 @@ namespace baton::server {
 
 inline constexpr double kDefaultMemoryPercent = 65;
 
+inline constexpr std::uint64_t kAsTheDiskAllows = std::uint64_t{1} << 62;
+
 struct Config {
   std::string name = "node0";
   std::filesystem::path data_dir;  // In a file, relative to that file's folder.
@@ -24,7 +26,7 @@ struct Config {
   std::optional<std::uint64_t> memory_bytes;
   double memory_percent = kDefaultMemoryPercent;  // Of the machine's, if there are no bytes.
   std::uint64_t retention_bytes = 32ULL << 30;
-  std::uint64_t slot_retention_bytes = 16ULL << 30;
+  std::uint64_t slot_retention_bytes = kAsTheDiskAllows;
   unsigned workers = 0;  // Zero is one for each core that the process may run on.
   unsigned max_connections = 10'000;
   std::optional<std::uint64_t> temp_file_bytes;  // By default it follows the disk.

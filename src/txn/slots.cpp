@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "txn/core.h"
+#include "txn/retention.h"
 
 namespace baton::txn {
 namespace {
@@ -262,8 +263,7 @@ std::vector<SlotStatus> Slots::list() {
       SlotStatus& status = listed.emplace_back(SlotStatus{slot});
       status.slot.lost =
           slot.lost || slot.restart < core_.log.oldest() || predates_loss(slot, core_.log);
-      status.bytes_to_limit = static_cast<std::int64_t>(
-          slot.restart + core_.options.slot_log_bytes - core_.log.saved());
+      status.bytes_to_limit = room_left(core_, slot);
       if (const Claim* claim = find_claim(slot.name)) {
         status.user = claim->user.pid;
         status.slot.confirmed = std::max(slot.confirmed, claim->confirmed);
@@ -302,7 +302,7 @@ void Slots::enforce_limit() {
   const std::scoped_lock lock(mutex_);
   drop_abandoned();
   for (Slot& slot : table_.list()) {
-    const bool too_old = core_.log.saved() > slot.restart + core_.options.slot_log_bytes;
+    const bool too_old = room_left(core_, slot) < 0;
     if ((slot.temporary || core_.order.leading()) && !slot.lost &&
         (too_old || predates_loss(slot, core_.log))) {
       spdlog::warn("slot {} {}, and is invalidated", slot.name,

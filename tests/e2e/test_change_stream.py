@@ -201,15 +201,17 @@ def test_a_node_that_copied_its_folder_has_the_log_of_an_old_slot(cluster):
 def test_a_stalled_consumer_loses_its_slot_at_the_limit_and_is_told(standalone):
     standalone.kill(0)
     config = standalone.folder / "node0.toml"
-    config.write_text(config.read_text().replace("16GB", "64MB"))  # slot_retention.
+    config.write_text(f'slot_retention = "64MB"\n{config.read_text()}')
     standalone.start_node(0)
     standalone.wait_until_all_serve()
     standalone.psql(f"{TABLE}; {CREATE_SLOT}")
     with consumer_on(standalone).start("s", "p") as stalled:
         fill = "INSERT INTO t SELECT i, repeat('x', 1000) FROM generate_series({0}, {0} + 24999) i"
+        assert standalone.status()[0]["detail"] == ""
         standalone.psql(f"{fill.format(0)}; CHECKPOINT")
         assert slot_column(standalone, "wal_status") == "reserved"
         assert first_kept_position(standalone) == 0
+        assert "at 64 MB the slot will be invalidated" in standalone.status()[0]["detail"]
         standalone.psql(f"{fill.format(25000)}; {fill.format(50000)}; CHECKPOINT")
         assert slot_column(standalone, "wal_status") == "lost"
         wait_until(lambda: first_kept_position(standalone) > 64 << 20, "the log is let go")
