@@ -74,10 +74,11 @@ def test_the_newest_sessions_go_when_the_node_needs_their_descriptors(standalone
 def test_queries_that_spill_fail_before_the_node_does(start_cluster, stack):
     node = start_cluster(replicas=0, memory="32MB")
     limit_files(node, 0, LIMIT)
-    session = fill_with_sessions(node, stack)[0]
+    first, *sorters = fill_with_sessions(node, stack)
     with pytest.raises(psycopg.errors.InsufficientResources, match="descriptors"):
-        with session.transaction():
-            for cursor in range(LIMIT):
-                session.execute(f"DECLARE c{cursor} CURSOR FOR SELECT repeat('x', 1000) || n "
-                                f"FROM generate_series(1, 5000) n ORDER BY 1; FETCH c{cursor}")
-    open_new_files(session)
+        for session in sorters:
+            session.execute("BEGIN; DECLARE c CURSOR FOR SELECT repeat('x', 1000) || n "
+                            "FROM generate_series(1, 5000) n ORDER BY 1; FETCH c")
+    for session in sorters:
+        session.close()
+    open_new_files(first)
