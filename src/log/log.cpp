@@ -11,6 +11,7 @@
 #include "base/schedule_point.h"
 #include "log/frame.h"
 #include "log/tail.h"
+#include "runtime/wait_event.h"
 
 namespace baton::log {
 namespace {
@@ -231,6 +232,8 @@ bool Log::wait_saved(Lsn position, Deadline deadline, runtime::Interruptible int
   if (role_.load() != Role::kFollower) {
     writer_.request(position);
   }
+  static constexpr runtime::WaitEvent kWait{"IPC", "SyncRep"};
+  const runtime::Waiting waiting(kWait);
   return saved_.wait(raw(position), deadline, interruptible);
 }
 
@@ -266,6 +269,8 @@ void Log::await_allowance() {
       return;
     }
     schedule_point("log.over_allowance");
+    static constexpr runtime::WaitEvent kWait{"IPC", "ReplicaReplay"};
+    const runtime::Waiting waiting(kWait);
     allowances_.wait(seen + 1, kNever, runtime::Interruptible::kYes);
   }
 }

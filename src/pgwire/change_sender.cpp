@@ -1,6 +1,7 @@
 #include "pgwire/change_sender.h"
 
 #include "runtime/task.h"
+#include "runtime/wait_event.h"
 
 namespace baton::pgwire {
 namespace {
@@ -140,6 +141,8 @@ void ChangeSender::handle(Message message) {
 }
 
 void ChangeSender::wait_for_log() {
+  static constexpr runtime::WaitEvent kWait{"Client", "WalSenderWaitForWAL"};
+  const runtime::Waiting waiting(kWait);
   runtime::sleep_for(kBatchPause, Interruptible::kYes);
   changes_.log().wait_saved(changes_.position() + 1, after(kLongestWait), Interruptible::kYes);
   runtime::begin_short_work();

@@ -144,6 +144,7 @@ void Conversation::dispatch(char type, MessageReader body) {
       return session_.sync();
     case 'H':
       body.expect_end();
+      session_.pause();
       return channel_.flush();
     case 'F':
       throw unsupported("the function call message");
@@ -166,6 +167,7 @@ void Conversation::report(const SqlError& error) {
       error.state == sqlstate::kDeadlockDetected) {
     traffic_.count(Traffic::kConflict);
   }
+  session_.count_error(error);
   session_.fail();
   if (skipping_to_sync_) {
     ignoring_cancel([&] { channel_.flush(); });

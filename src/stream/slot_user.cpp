@@ -9,6 +9,7 @@
 #include "base/schedule_point.h"
 #include "catalog/shape.h"
 #include "runtime/task.h"
+#include "runtime/wait_event.h"
 
 namespace baton::stream {
 namespace {
@@ -62,6 +63,8 @@ Lsn SlotUser::make_ready(SlotClaim& claim, absl::FunctionRef<Lsn()> take_snapsho
   for (Duration pause = 1ms; !store_.slots().has_passed(claim.first_reply_.mark);
        pause = std::min(2 * pause, kLongestPause)) {
     schedule_point("slot.waits_for_writers");
+    static constexpr runtime::WaitEvent kWait{"Lock", "transactionid"};
+    const runtime::Waiting waiting(kWait);
     runtime::sleep_for(pause, Interruptible::kYes);
     claim.renew_if_due();
   }
@@ -82,6 +85,8 @@ void SlotUser::drop(const std::string& name, bool wait) {
         throw;
       }
     }
+    static constexpr runtime::WaitEvent kWait{"IPC", "ReplicationSlotDrop"};
+    const runtime::Waiting waiting(kWait);
     runtime::sleep_for(kLongestPause, Interruptible::kYes);
   }
 }

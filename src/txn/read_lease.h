@@ -5,6 +5,7 @@
 
 #include "base/clock.h"
 #include "runtime/sync.h"
+#include "runtime/wait_event.h"
 
 namespace baton::txn {
 
@@ -31,6 +32,8 @@ class ReadLease {
       if (now() < until_.load()) {
         return;
       }
+      static constexpr runtime::WaitEvent kWait{"IPC", "ReadLease"};
+      const runtime::Waiting waiting(kWait);
       renewals_.wait(seen + 1, kNever, runtime::Interruptible::kYes);
     }
   }

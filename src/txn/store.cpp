@@ -143,6 +143,7 @@ bool Store::is_primary() const { return core_->order.leading(); }
 void Store::pause_chores(bool paused) { core_->chores_paused = paused && is_primary(); }
 
 pages::Checkpoint Store::capture_checkpoint() {
+  ++checkpoints_begun_;
   core_->slots.enforce_limit();
   const std::scoped_lock lock(role_mutex_);
   if (!is_primary()) {

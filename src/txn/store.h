@@ -101,6 +101,7 @@ class Store {
   std::uint64_t stored_bytes() const;
   // Events on this node since the store opened, by name.
   std::map<std::string_view, std::uint64_t> counters() const;
+  std::uint64_t checkpoints_begun() const { return checkpoints_begun_; }
 
   // On the primary: once `until` has passed, new snapshots wait for a later call. One caller.
   void set_read_lease(Deadline until);
@@ -119,6 +120,7 @@ class Store {
  private:
   pages::Checkpoint capture_checkpoint();
 
+  std::atomic<std::uint64_t> checkpoints_begun_ = 0;
   pages::Storage storage_;
   std::unique_ptr<Core> core_;
   runtime::Mutex role_mutex_;  // Keeps a checkpoint from being captured in mid-promotion.

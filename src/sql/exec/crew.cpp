@@ -8,6 +8,7 @@
 
 #include "runtime/idle_workers.h"
 #include "runtime/sync.h"
+#include "runtime/wait_event.h"
 
 namespace baton::sql::exec {
 namespace {
@@ -34,6 +35,8 @@ class Crew::Board : public std::enable_shared_from_this<Board> {
     }
     while (running_ != 0) {
       try {
+        static constexpr runtime::WaitEvent kWait{"IPC", "ParallelFinish"};
+        const runtime::Waiting waiting(kWait);
         finished_.wait_until(lock, kNever,
                              error_ ? runtime::Interruptible::kNo : runtime::Interruptible::kYes);
       } catch (const SqlError&) {

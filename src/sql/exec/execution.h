@@ -18,6 +18,7 @@
 #include "catalog/session.h"
 #include "catalog/virtual_table.h"
 #include "sql/exec/batch.h"
+#include "sql/exec/usage.h"
 #include "sql/exec/workspace.h"
 #include "sql/plan/parallelism.h"
 #include "sql/plan/plan.h"
@@ -47,6 +48,7 @@ struct Context {
   // Feeds bound::ExternalRows. An insert writes each batch in order before it asks for the next,
   // so after an error, rows_changed() is the number of the failed row, from zero.
   RowSource* external_rows = nullptr;
+  Usage* usage = nullptr;
 };
 
 class Run;

@@ -125,7 +125,10 @@ class LookupJoin final : public Operator {
         joined_layout_(concatenated(input().layout(), decoder_.layout())),
         joined_(joined_layout_.size()),
         filter_(make_evaluator(step.lookup.filter, {state, joined_layout_})),
-        output_(joined_layout_, layout()) {
+        output_(joined_layout_, layout()),
+        uses_(Usage::uses_of(state.context->usage,
+                             {step.lookup.table->table->oid, step.lookup.index->oid},
+                             *state.plan->catalog)) {
     for (const plan::KeyMatch& match : step.lookup.prefix) {
       key_sources_.push_back(make_evaluator(match.values.front(), input_scope()));
     }
@@ -164,7 +167,9 @@ class LookupJoin final : public Operator {
         fetcher_.add_key(key_, row, arena_);
       }
     }
+    uses_->add(Usage::kScans, fetcher_.queued());
     const std::span<const txn::Entry> entries = fetcher_.fetch_queued(state_.view(), arena_);
+    uses_->add(Usage::kRowsRead, entries.size());
     const std::span<const RowIndex> found = fetcher_.labels();
     right_.reserve(left.rows);
     decoder_.decode(entries, state_.view(), arena_, right_.starts());
@@ -208,6 +213,7 @@ class LookupJoin final : public Operator {
   EvaluatorPtr filter_;
   std::vector<RowIndex> unmatched_;
   Picker output_;
+  Usage::UsesPtr uses_;
 };
 
 }  // namespace

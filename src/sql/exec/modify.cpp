@@ -50,7 +50,9 @@ Modify::Modify(const plan::Modify& step, const plan::Node& node, State& state,
       compiler_(*state.plan->catalog, state.functions),
       writer_(*state.plan->catalog, table_, compiler_, assigned(updated)),
       table_row_(table_.columns.size()),
-      output_(layout().size()) {
+      output_(layout().size()),
+      uses_(Usage::uses_of(state.context->usage, {table_.oid, catalog::kNoOid},
+                           *state.plan->catalog)) {
   for (const ColumnId id : layout()) {
     if (std::ranges::count(step.change->result, id) != 0) {
       returned_.push_back(position_of(step.change->result, id));
@@ -87,6 +89,12 @@ Batch Modify::produce(std::size_t /*wanted*/) {
 void Modify::changed(std::span<const Value> table_row, const Batch& source,
                      std::size_t source_row) {
   state_.rows_changed += step_.counts_rows ? 1 : 0;
+  // An upsert that updates gives the row that it met, and not its own.
+  const bound::ModifyKind kind = step_.change->kind;
+  const bool is_new = kind == bound::ModifyKind::kInsert && table_row.data() == table_row_.data();
+  uses_->add(is_new                               ? Usage::kInserted
+             : kind == bound::ModifyKind::kDelete ? Usage::kDeleted
+                                                  : Usage::kUpdated);
   if (!step_.returns_rows) {
     return;
   }

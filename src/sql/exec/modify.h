@@ -62,6 +62,7 @@ class Modify : public Operator {
   std::size_t count_ = 0;
   std::size_t writes_ = 0;
   Arena scratch_;
+  Usage::UsesPtr uses_;
 };
 
 OperatorPtr make_insert(const plan::Modify& step, const plan::Node& node, State& state);

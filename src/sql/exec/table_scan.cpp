@@ -43,6 +43,13 @@ class EntryFilter {
   Buffer<txn::Entry> passed_;
 };
 
+// A table is kept in its primary key's order, so reading all of that is reading the table.
+Usage::Relation relation_of(const plan::TableScan& scan) {
+  const bool uses_index =
+      scan.index != nullptr && (!scan.index->is_primary() || scan.has_key_range());
+  return {scan.table->table->oid, uses_index ? scan.index->oid : catalog::kNoOid};
+}
+
 class TableScan final : public Operator {
  public:
   TableScan(const plan::TableScan& step, const plan::Node& node, State& state)
@@ -51,7 +58,8 @@ class TableScan final : public Operator {
         is_lookup_(step.is_lookup()),
         ranges_(step, state),
         decoder_(step, node.columns),
-        output_(layout().size()) {
+        output_(layout().size()),
+        uses_(Usage::uses_of(state.context->usage, relation_of(step), *state.plan->catalog)) {
     if (is_lookup_ || (step.index != nullptr && !step.index->is_primary() && !step.index_only)) {
       fetcher_.emplace(*step.table->table, *step.index);
     }
@@ -68,9 +76,11 @@ class TableScan final : public Operator {
     if (step_.source != plan::PieceSource::kNone) {
       const Piece& piece = *state_.piece;
       in_range_ = piece.source == step_.source;
+      uses_->add(Usage::kScans, in_range_ && !scan_ ? 1 : 0);
       scan_range({piece.lower, piece.upper});
       return;
     }
+    uses_->add(Usage::kScans);
     ranges_.start();
     in_range_ = false;
     more_keys_ = is_lookup_ && ranges_.advance();
@@ -82,6 +92,7 @@ class TableScan final : public Operator {
       if (entries.empty()) {
         return {};
       }
+      uses_->add(Usage::kRowsRead, entries.size());
       entries = filter_ ? filter_->apply(entries, state_.view(), arena_) : entries;
       if (!entries.empty()) {
         output_.reserve(entries.size());
@@ -141,6 +152,7 @@ class TableScan final : public Operator {
   std::optional<EntryFilter> filter_;
   EntryDecoder decoder_;
   Columns output_;
+  Usage::UsesPtr uses_;
   std::optional<txn::Scan> scan_;
   bool in_range_ = false;
   bool more_keys_ = false;

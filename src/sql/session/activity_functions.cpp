@@ -3,6 +3,7 @@
 
 #include "sql/session/activity_tables.h"
 #include "sql/session/environment.h"
+#include "sql/session/usage_tables.h"
 #include "types/array.h"
 
 namespace baton::sql {
@@ -72,6 +73,7 @@ Value blocking_pids(const Call& call, std::int32_t pid) {
 }  // namespace
 
 void add_activity_functions(types::Registry& registry) {
+  add_usage_functions(registry);
   registry
       .function("pg_cancel_backend", {kInt4}, kBool,
                 [](const Call& call, std::int32_t pid) {

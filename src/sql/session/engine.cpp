@@ -3,6 +3,7 @@
 #include "sql/session/activity_tables.h"
 #include "sql/session/all_functions.h"
 #include "sql/session/status_tables.h"
+#include "sql/session/usage_tables.h"
 #include "sql/system/system_tables.h"
 #include "types/context.h"
 
@@ -13,6 +14,7 @@ std::vector<catalog::Table> all_system_tables() {
   std::vector<catalog::Table> tables = system::system_tables();
   add_status_tables(tables);
   add_activity_tables(tables);
+  add_usage_tables(tables);
   return tables;
 }
 
@@ -35,6 +37,26 @@ std::optional<std::string> Engine::find_verifier(std::string_view user) {
   const std::optional<std::int64_t> expiry = found->role().valid_until;
   const bool has_expired = expiry && *expiry < types::current_timestamp();
   return has_expired ? std::nullopt : std::optional(found->role().verifier);
+}
+
+Engine::Counts Engine::node_counts() {
+  Counts counts = store.counters();
+  counts["checkpoints"] = store.checkpoints_begun();
+  counts["temp_files"] = workspace.files_made();
+  counts["temp_bytes"] = workspace.file_bytes_written();
+  return counts;
+}
+
+void Engine::reset_usage() {
+  const std::scoped_lock lock(mutex_);
+  usage.reset();
+  counts_at_reset_ = node_counts();
+  reset_time_ = types::current_timestamp();
+}
+
+Engine::Counts Engine::counts_at_reset() {
+  const std::scoped_lock lock(mutex_);
+  return counts_at_reset_;
 }
 
 PlanCache& Engine::plan_cache() {

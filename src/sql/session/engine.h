@@ -9,12 +9,15 @@
 #include <vector>
 
 #include "catalog/manager.h"
+#include "sql/exec/usage.h"
 #include "sql/exec/workspace.h"
 #include "sql/plan/statistics.h"
 #include "sql/session/activity.h"
+#include "sql/session/log_clock.h"
 #include "sql/session/node_row.h"
 #include "sql/session/plan_cache.h"
 #include "sql/session/query_memory.h"
+#include "sql/session/statement_log.h"
 #include "txn/store.h"
 
 namespace baton::sql {
@@ -41,6 +44,14 @@ class Engine {
   // that is valid now. The bootstrap superuser's is in the configuration. Call it from a task.
   std::optional<std::string> find_verifier(std::string_view user);
 
+  // The store's and the workspace's, which only rise.
+  using Counts = std::map<std::string_view, std::uint64_t>;
+  Counts node_counts();
+  // For pg_stat_reset(). The time is a timestamptz.
+  void reset_usage();
+  Counts counts_at_reset();
+  std::int64_t reset_time() const { return reset_time_; }
+
   txn::Store& store;
   const EngineOptions options;
   const std::int64_t started;  // A timestamptz.
@@ -48,10 +59,15 @@ class Engine {
   exec::Workspace workspace;
   plan::Statistics statistics;
   Activities activities;
+  exec::Usage usage;
+  StatementLog statement_log;
+  LogClock log_clock{store};
 
  private:
   runtime::Mutex mutex_;
   std::map<std::thread::id, PlanCache> plan_caches_;
+  Counts counts_at_reset_;
+  std::atomic<std::int64_t> reset_time_ = started;
 };
 
 }  // namespace baton::sql

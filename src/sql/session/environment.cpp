@@ -139,7 +139,9 @@ exec::Context Environment::execution_context(const txn::View& view,
           functions,
           engine.workspace,
           parameters,
-          settings.values().parallelism};
+          settings.values().parallelism,
+          nullptr,
+          &engine.usage};
 }
 
 const catalog::Catalog& Environment::statement_catalog() {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/wait_event.h"
 #include "sql/session/environment.h"
 #include "sql/session/replication.h"
 #include "types/array.h"
@@ -85,6 +86,8 @@ Value sleep_seconds(const Call& /*call*/, double seconds) {
   constexpr double kLongestSeconds = 1e9;
   if (seconds > 0) {
     const std::chrono::duration<double> time(std::min(seconds, kLongestSeconds));
+    static constexpr runtime::WaitEvent kWait{"Timeout", "PgSleep"};
+    const runtime::Waiting waiting(kWait);
     runtime::sleep_for(std::chrono::ceil<Duration>(time), runtime::Interruptible::kYes);
   }
   return void_value();

@@ -3,6 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
+#include <charconv>
+
 #include "runtime/heap.h"
 #include "sql/session/environment.h"
 
@@ -85,6 +87,14 @@ std::string Portal::tag(std::uint64_t rows) const {
     text.append(count.data(), count.size());
   }
   return text;
+}
+
+std::uint64_t Portal::rows_handled() const {
+  std::uint64_t rows = count_ == Count::kRowsChanged ? rows_changed_ : position_;
+  if (count_ == Count::kNone) {
+    std::from_chars(tag_.data() + (tag_.rfind(' ') + 1), tag_.data() + tag_.size(), rows);
+  }
+  return rows;
 }
 
 void Portal::end_rows() {

@@ -28,6 +28,9 @@ class Portal final : public exec::RowSource {
   // How many rows it has given.
   std::uint64_t position() const { return position_; }
 
+  // Those that it has given, changed or copied.
+  std::uint64_t rows_handled() const;
+
   // Starting it is one of these three. A query takes `parameters`.
   void start_query(Environment& env, const PreparedPtr& query);
   void start_command(std::string_view tag, std::unique_ptr<exec::RowSource> rows = nullptr);

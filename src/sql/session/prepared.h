@@ -13,6 +13,7 @@
 
 #include "sql/ast/statement.h"
 #include "sql/session/plan_cache.h"
+#include "sql/session/statement_log.h"
 
 namespace baton::sql {
 
@@ -50,6 +51,8 @@ class Prepared {
   ColumnsPtr columns() const { return planned_ ? planned_->columns : nullptr; }
   // Throws 0A000 if a new plan has other columns than the client was told of.
   const plan::Plan& plan_for(Environment& env, const txn::View& view);
+
+  StatementLog::EntryPtr log_entry;
 
  private:
   void replan(Environment& env, const txn::View& view);

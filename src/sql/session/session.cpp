@@ -93,6 +93,9 @@ void Session::begin_step(const SqlText& text, Step step) {
   if (is_new) {
     env_.functions.statement_start = types::current_timestamp();
     text_ = text;
+    timer_.mark(env_.functions.statement_start);
+  } else {
+    pause();
   }
   env_.use_newest_catalog();
   env_.block.ensure_started();
@@ -150,7 +153,9 @@ bool Session::run_if_replication_command(std::string_view text) {
   if (status() == TransactionStatus::kFailed) {
     throw in_failed_transaction();
   }
-  env_.statement_timeout.stop();
+  if (command->kind == ast::ReplicationCommand::Kind::kStart) {
+    env_.statement_timeout.stop();  // A stream has no end.
+  }
   const std::string_view tag = run_replication_command(env_, *command);
   sync();
   env_.client.complete(tag);
@@ -168,12 +173,35 @@ void Session::run_statement(const PreparedPtr& statement, bool is_last) {
     env_.client.describe_rows(*portal->columns, portal->formats);
   }
   const std::string tag = *send_result(*portal, 0);
+  count(*portal, *statement);
   portal->close();
   if (is_last) {
     sync();
   }
   complete(tag);
   runtime::yield_if_due();
+}
+
+void Session::count(const Portal& portal, Prepared& statement) {
+  const ast::Statement& parsed = *statement.statement();
+  const std::string_view text = *statement.text();
+  timer_.finished(statement.log_entry, env_.current_role(),
+                  parsed.length == 0 ? text : text.substr(parsed.offset, parsed.length),
+                  portal.rows_handled());
+}
+
+void Session::pause() {
+  if (timer_.is_pending()) {
+    timer_.mark(types::current_timestamp());
+  }
+}
+
+void Session::count_error(const SqlError& error) {
+  if (error.state == sqlstate::kDeadlockDetected) {
+    env_.engine.usage.count(exec::Usage::kDeadlock);
+  } else if (error.state == sqlstate::kSerializationFailure && !env_.engine.store.is_primary()) {
+    env_.engine.usage.count(exec::Usage::kLostSnapshot);
+  }
 }
 
 void Session::complete(std::string_view tag) {
@@ -289,6 +317,7 @@ bool Session::execute(std::string_view portal_name, std::uint64_t max_rows) {
   }
   const std::optional<std::string> tag = send_result(*portal, max_rows);
   if (tag) {
+    count(*portal, *portal->statement());
     complete(*tag);
     log_if_slow(env_);
   }
@@ -401,6 +430,7 @@ void Session::begin_idle() {
     report.transaction_start = env_.block.is_active() ? env_.functions.transaction_start : 0;
     report.state_change = types::current_timestamp();
   });
+  timer_.mark(env_.activity.report().state_change);
   runtime::begin_short_work();
 }
 

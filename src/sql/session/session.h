@@ -61,6 +61,9 @@ class Session {
   void sync();
   // Rolls back, or leaves an explicit transaction failed.
   void fail();
+  void count_error(const SqlError& error);
+  // Call before waiting for the client in mid-exchange, so that no statement is charged for that.
+  void pause();
 
   // As in Environment.
   void require_superuser(std::string_view action) { env_.require_superuser(action); }
@@ -96,10 +99,12 @@ class Session {
   // Returns the command tag, or nothing if rows are left.
   std::optional<std::string> send_result(Portal& portal, std::uint64_t max_rows);
   void complete(std::string_view tag);
+  void count(const Portal& portal, Prepared& statement);
 
   Environment env_;
   SqlText text_;
   Foresight foresight_;
+  StatementTimer timer_{env_.engine.statement_log};
   runtime::Timeout idle_timeout_;
   runtime::Timeout idle_in_transaction_timeout_;
 

@@ -4,6 +4,7 @@
 
 #include "sql/session/environment.h"
 #include "types/array.h"
+#include "types/datetime/interval.h"
 
 namespace baton::sql {
 namespace {
@@ -49,6 +50,10 @@ void node_rows(const VirtualContext& context, RowSink& sink) {
 
 void replica_rows(const VirtualContext& context, RowSink& sink) {
   const log::Numbering& numbering = env_of(context).engine.store.log().numbering();
+  const auto lag = [&](Lsn position) {
+    const Duration time = env_of(context).engine.log_clock.lag_of(position);
+    return types::to_value(types::Interval{time / std::chrono::microseconds(1)}, &context.arena);
+  };
   for (const ReplicaRow& replica : env_of(context).engine.options.list_replicas()) {
     sink.add(std::array{
         text(context, replica.name),
@@ -58,6 +63,9 @@ void replica_rows(const VirtualContext& context, RowSink& sink) {
         Value::of_int(raw(numbering.number_of(replica.appended))),
         Value::of_int(raw(numbering.number_of(replica.durable))),
         Value::of_int(raw(numbering.number_of(replica.replayed))),
+        lag(replica.appended),
+        lag(replica.durable),
+        lag(replica.replayed),
         text(context, replica.synchronous ? "quorum" : "async"),
         text(context, replica.upstream),
     });
@@ -109,6 +117,9 @@ void add_status_tables(std::vector<catalog::Table>& tables) {
        {"write_lsn", kLsn},
        {"flush_lsn", kLsn},
        {"replay_lsn", kLsn},
+       {"write_lag", kInterval},
+       {"flush_lag", kInterval},
+       {"replay_lag", kInterval},
        {"sync_state", kText},
        {"upstream", kText}});
   add("baton_counters", counter_rows, {{"name", kText}, {"value", kInt8}});

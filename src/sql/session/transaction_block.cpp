@@ -75,6 +75,7 @@ void TransactionBlock::rollback() {
 }
 
 void TransactionBlock::ended(bool committed) {
+  env_.engine.usage.count(committed ? exec::Usage::kCommit : exec::Usage::kRollback);
   active_ = false;
   savepoints_.clear();
   timeout_.stop();

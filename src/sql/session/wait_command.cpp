@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 
+#include "runtime/wait_event.h"
 #include "sql/session/commands.h"
 #include "sql/session/stored_rows.h"
 
@@ -60,6 +61,8 @@ Deadline read_options(const ast::Options& options) {
 bool wait_for_number(txn::Store& store, Lsn number, Deadline deadline) {
   constexpr Duration kStep = std::chrono::milliseconds(250);
   const log::Numbering& numbering = store.log().numbering();
+  static constexpr runtime::WaitEvent kWait{"Client", "WaitForWalReplay"};
+  const runtime::Waiting waiting(kWait);
   do {
     const Lsn position = numbering.position_of(number);
     if (store.wait_published(position, std::min(deadline, after(kStep))) &&
