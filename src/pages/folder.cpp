@@ -53,6 +53,17 @@ void Folder::check_can_open() const {
     throw SqlError(sqlstate::kDataCorrupted, "data folder \"{}\" has lost its log",
                    options_.dir.string());
   }
+  // With pages, it may be a full copy under the wrong settings. That is refused later, and a page
+  // server keeps it either way.
+  if (keeping() != Keeping::kEverything && disk().exists(checkpoint_file()) &&
+      !disk().exists(pages_dir() / "shards") &&
+      (keeping() == Keeping::kShards || !disk().exists(pages_dir()) ||
+       disk().list(pages_dir()).empty())) {
+    throw SqlError(sqlstate::kDataCorrupted,
+                   "data folder \"{}\" has lost its list of shards, or was made for a node that "
+                   "stores every page",
+                   options_.dir.string());
+  }
 }
 
 void Folder::empty() const {

@@ -130,6 +130,18 @@ def test_a_page_server_with_the_only_copy_mends_its_log(start_cluster):
     assert cluster.rows(COUNT) == [(50_001,)]
 
 
+def test_nodes_that_lose_their_list_of_shards_are_copied_again(start_cluster):
+    cluster = start_cluster(memory="32MB", options=["--page-servers=2", "--page-copies=2"])
+    cluster.psql(TABLE)
+    mark(cluster, "kept")
+    for node in (2, 3):
+        cluster.kill(node)
+        (cluster.folder / f"node{node}" / "pages" / "shards").unlink()
+        cluster.start_node(node)
+        wait_until_copied(cluster, node)
+    assert cluster.rows(COUNT, 2) == [(1,)]
+
+
 def test_a_page_server_that_cannot_open_keeps_its_folder_until_its_shards_are_seen(start_cluster):
     cluster = start_cluster(memory="32MB", options=["--page-servers=2", "--page-copies=2"])
     cluster.psql(TABLE)
