@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "base/error.h"
+#include "cli/backup/backup.h"
 #include "cli/check.h"
 #include "cli/dump/dump.h"
 #include "cli/dump/restore.h"
@@ -193,6 +194,43 @@ void add_restore(CLI::App& app) {
   command.callback([options] { restore(*options); });
 }
 
+void add_point_in_time(CLI::App& command, const std::shared_ptr<PointInTime>& options) {
+  command.add_option("--data-dir", options->data_dir, "The empty folder to fill")->required();
+  CLI::Option* time = command.add_option("--time", options->time, "Keep commits up to this time");
+  command.add_option("--position", options->position, "Or up to this log position")->excludes(time);
+  command.add_option("--memory", options->memory_bytes, "For replaying the log (1GB)")
+      ->transform(size_in_bytes());
+  command.callback([options] { restore_backup(*options); });
+}
+
+void add_backup(CLI::App& app) {
+  CLI::App& group =
+      *app.add_subcommand("backup", "Physical backups, and recovery to a point in time");
+  group.require_subcommand(1);
+  auto options = std::make_shared<PointInTime>();
+  const auto add = [&](const char* name, const char* what) -> CLI::App& {
+    CLI::App& command = *group.add_subcommand(name, what);
+    command.add_option("-f,--folder", options->vault, "Where backups and log are kept")->required();
+    return command;
+  };
+  auto choice = std::make_shared<ClusterChoice>();
+  auto node = std::make_shared<std::string>();
+  CLI::App& take = add("take", "Copy a running node's data");
+  choice->add_to(take);
+  take.add_option("--node", *node, "Which node (a replica)");
+  take.callback([=] { take_backup(choice->any_node(), *node, options->vault); });
+  add("verify", "Check every backup and the log, without restoring").callback([options] {
+    verify_backups(options->vault);
+  });
+  auto keep = std::make_shared<std::size_t>();
+  add("prune", "Remove old backups, and the log that only they need")
+      .callback([options, keep] { prune_backups(options->vault, *keep); })
+      ->add_option("--keep", *keep, "How many of the newest to keep")
+      ->check(CLI::Range(1, 1'000'000))
+      ->required();
+  add_point_in_time(add("restore", "Make the first data folder of a new cluster"), options);
+}
+
 void add_check(CLI::App& app) {
   auto options = std::make_shared<CheckOptions>();
   CLI::App& command = *app.add_subcommand("check", "Verify each node's pages, trees and indexes");
@@ -254,8 +292,8 @@ int run_command_line(std::vector<std::string> arguments) {
   CLI::App app("A multi-version transactional store that speaks the PostgreSQL protocol", "baton");
   app.set_version_flag("--version", "baton " BATON_VERSION);
   app.require_subcommand(1);
-  for (const auto add : {add_up, add_init, add_serve, add_status, add_dump, add_restore, add_check,
-                         add_switchover, add_recover, add_forget, add_verifier}) {
+  for (const auto add : {add_up, add_init, add_serve, add_status, add_dump, add_restore, add_backup,
+                         add_check, add_switchover, add_recover, add_forget, add_verifier}) {
     add(app);
   }
   try {

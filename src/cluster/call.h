@@ -21,6 +21,7 @@ enum class Purpose : std::uint8_t {
   kStatus,
   kSwitchover,
   kVouch,
+  kBackup,  // The answer is that of replication/backup.h.
 };
 
 struct Call {

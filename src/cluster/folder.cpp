@@ -21,6 +21,8 @@ constexpr int kFormat = 1;
 constexpr const char* kIdentityFile = "identity";
 constexpr const char* kContactFile = "contact";
 constexpr const char* kDamageFile = "damaged";
+constexpr const char* kRestoringFile = "restoring";
+constexpr const char* kRestoredFile = "restored";
 constexpr const char* kReserveFile = "reserve";
 constexpr std::uint64_t kReserveBytes = 1 << 20;
 
@@ -47,21 +49,32 @@ std::string owner(const std::string& cluster_name) {
   return cluster_name.empty() ? "a standalone node" : fmt::format("cluster \"{}\"", cluster_name);
 }
 
+runtime::Descriptor create_and_lock(const fs::path& dir) {
+  log::system_disk().create_folder(dir);
+  runtime::Descriptor lock(::open(dir.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock.is_open()) {
+    throw refusal(dir, "cannot be opened");
+  }
+  if (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    throw refusal(dir, "is in use by a running node");
+  }
+  return lock;
+}
+
 }  // namespace
 
 Folder::Folder(fs::path dir, std::string cluster_name)
-    : dir_(std::move(dir)), cluster_name_(std::move(cluster_name)) {
-  log::system_disk().create_folder(dir_);
-  lock_ = runtime::Descriptor(::open(dir_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!lock_.is_open()) {
-    throw refusal(dir_, "cannot be opened");
-  }
-  if (::flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) {
-    throw refusal(dir_, "is in use by a running node");
+    : dir_(std::move(dir)),
+      cluster_name_(std::move(cluster_name)),
+      lock_(create_and_lock(dir_)),
+      restored_(fs::exists(dir_ / kRestoredFile)) {
+  if (fs::exists(dir_ / kRestoringFile)) {
+    throw refusal(dir_, "holds an unfinished restore; run that again");
   }
   damaged_ = fs::exists(dir_ / kDamageFile);
   cluster_id_ = read_cluster_id(dir_, cluster_name_);
-  if (cluster_id_.empty() && pages::inspect_folder({.dir = dir_}) != pages::FolderState::kEmpty) {
+  if (cluster_id_.empty() && !restored_ &&
+      pages::inspect_folder({.dir = dir_}) != pages::FolderState::kEmpty) {
     throw refusal(dir_, "holds data, but has lost the file that says whose it is");
   }
   pages::require_known_format(dir_);
@@ -91,6 +104,7 @@ void Folder::bind(const std::string& cluster_id) {
     const json identity = {{"format", kFormat}, {"cluster", cluster_name_}, {"id", cluster_id}};
     write_private_file(dir_ / kIdentityFile, identity.dump());
     cluster_id_ = cluster_id;
+    fs::remove(dir_ / kRestoredFile);
   } else if (cluster_id != cluster_id_) {
     throw refusal(dir_, "belongs to another cluster of the same name");
   }
@@ -126,6 +140,25 @@ std::optional<std::uint16_t> Folder::read_peer_port(const fs::path& dir) {
   } catch (const SqlError&) {
     return std::nullopt;
   }
+}
+
+RestoredFolder::RestoredFolder(fs::path dir) : dir_(std::move(dir)), lock_(create_and_lock(dir_)) {
+  log::Disk& disk = log::system_disk();
+  std::vector<std::string> names = disk.list(dir_);
+  std::erase(names, "lost+found");
+  if (std::erase(names, kRestoringFile) == 0 && !names.empty()) {
+    throw refusal(dir_, "is not empty");
+  }
+  for (const std::string& name : names) {
+    disk.remove(dir_ / name);
+  }
+  disk.open(dir_ / kRestoringFile, log::Disk::Create::kIfMissing)->sync();
+  disk.sync_folder(dir_);
+}
+
+void RestoredFolder::finish() const {
+  log::system_disk().rename(dir_ / kRestoringFile, dir_ / kRestoredFile);
+  log::system_disk().sync_folder(dir_);
 }
 
 }  // namespace baton::cluster

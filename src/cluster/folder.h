@@ -21,6 +21,8 @@ class Folder {
   const std::string& cluster_id() const { return cluster_id_; }
   static std::string read_cluster_id(const std::filesystem::path& dir,
                                      const std::string& cluster_name);
+  // Whether it is unbound and holds data all the same, which only a new cluster may take.
+  bool is_restored() const { return restored_ && cluster_id_.empty(); }
   // Ties a new folder to the cluster for good, and refuses one that is tied to another.
   void bind(const std::string& cluster_id);
 
@@ -37,7 +39,20 @@ class Folder {
   std::string cluster_name_;
   std::string cluster_id_;
   runtime::Descriptor lock_;
+  bool restored_ = false;
   std::atomic<bool> damaged_ = false;
+};
+
+// A restore's claim on the folder that it fills. No node starts there until finish().
+class RestoredFolder {
+ public:
+  // Refuses a folder that holds anything but an unfinished restore.
+  explicit RestoredFolder(std::filesystem::path dir);
+  void finish() const;
+
+ private:
+  std::filesystem::path dir_;
+  runtime::Descriptor lock_;
 };
 
 }  // namespace baton::cluster

@@ -44,6 +44,14 @@ void Membership::require_same_cluster(const RegistryContents& contents) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
                    "the cluster's record in etcd was made anew; start this node again");
   }
+  // Any election that it took no part in has made another history.
+  if (folder_.is_restored() &&
+      (contents.state.record.epoch != Epoch{} || contents.state.note.epoch != Epoch{} ||
+       !contains(contents.state.record.voters, peers_.self().name))) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   "a restored data folder is only for one of the first voters of a new cluster")
+        .with_hint("Give the cluster a new name, and start its other nodes on empty folders.");
+  }
   folder_.bind(contents.cluster_id);
 }
 

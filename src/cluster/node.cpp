@@ -236,6 +236,8 @@ void Node::answer(replication::Channel& channel) {
       return request_threads_.converse(channel, [&] { steward_.answer_about_slot(channel); });
     case Purpose::kLog:
       return request_threads_.converse(channel, [&] { steward_.answer_about_log(channel); });
+    case Purpose::kBackup:
+      return replication::converse_on_thread(channel, [&] { steward_.send_backup(channel); });
     case Purpose::kStatus:
       return status_threads_.converse(
           channel, [&] { answer_call(channel, [&] { return json(status()); }); });

@@ -48,6 +48,8 @@ struct NodeStatus {
   std::uint64_t damaged_pages = 0;  // That are yet to be repaired.
   std::vector<unsigned> shards;     // That a page server holds.
   unsigned shards_to_copy = 0;
+  std::uint64_t archive_backlog_bytes = 0;  // Saved log that is yet to be archived.
+  bool archive_broken = false;
 };
 
 // The first fills in the positions and counters. The second reads pages.
@@ -61,6 +63,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, name, role, host, port, pid, trus
                                    detail, upstream, unprotected, record_went_back, epoch, appended,
                                    durable, saved, published, holders, retained_bytes,
                                    cleanup_bytes, transactions, connections, requests, counters,
-                                   damaged_pages, shards, shards_to_copy)
+                                   damaged_pages, shards, shards_to_copy, archive_backlog_bytes,
+                                   archive_broken)
 
 }  // namespace baton::cluster

@@ -22,6 +22,7 @@ Steward::Steward(txn::StoreOptions options, Folder& folder, Door& door, Peers& p
       peers_(peers),
       pages_(pages),
       callbacks_(std::move(callbacks)),
+      duty_{.follow = peers.self().name},
       thread_([this] { run(); }) {}
 
 Steward::~Steward() { stop(); }
@@ -156,6 +157,17 @@ void Steward::feed(const Member& follower, Epoch epoch, replication::Channel& ch
                 channel);
   } else if (relay) {
     relay->serve(follower.name, channel);
+  }
+}
+
+void Steward::send_backup(replication::Channel& channel) {
+  std::unique_lock lock(mutex_);
+  const auto [feed, relay] = std::pair(feed_, relay_);
+  lock.unlock();
+  if (feed) {
+    feed->serve_backup(channel);
+  } else if (relay) {
+    relay->serve_backup(channel);
   }
 }
 

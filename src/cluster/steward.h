@@ -55,6 +55,7 @@ class Steward {
 
   // Serves a follower for as long as this node leads or relays in `epoch`, which may be not at all.
   void feed(const Member& follower, Epoch epoch, replication::Channel& channel);
+  void send_backup(replication::Channel& channel);
   void answer_about_slot(replication::Channel& channel);
   void answer_about_log(replication::Channel& channel);
 
@@ -96,7 +97,9 @@ class Steward {
   std::condition_variable changed_;
   std::optional<Orders> orders_;
   bool stopping_ = false;
-  Duty duty_;  // In effect.
+  // In effect. Until the store has opened it is one that is never ordered, or the node would vote
+  // with an empty log.
+  Duty duty_;
   std::unique_ptr<txn::Store> store_;
   std::unique_ptr<replication::Follower> follower_;
   std::shared_ptr<replication::Feed> feed_;

@@ -26,6 +26,8 @@ class FolderSource {
 
   // Replaces `chunk` with the next one. Returns false when there are no more.
   bool next(std::string& chunk);
+  // Of the copy's log, once there are no more.
+  Lsn end() const { return end_; }
 
  private:
   enum class Stage { kState, kStart, kPages, kLog, kDone };

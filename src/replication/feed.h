@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "replication/backup.h"
 #include "replication/channel.h"
 #include "replication/leases.h"
 #include "replication/messages.h"
@@ -27,6 +28,9 @@ class Feed : private Streams::Source {
 
   // Refers one follower to a relay, or serves it until its connection ends.
   void serve(const Peer& follower, Channel& channel);
+  void serve_backup(Channel& channel) {
+    streams_.serve_once(channel, [&] { send_backup(store_, channel); });
+  }
   // Ends every serve(), now and later. After this the store is not touched.
   void close();
 

@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "replication/backup.h"
 #include "replication/channel.h"
 #include "replication/messages.h"
 #include "replication/streams.h"
@@ -29,6 +30,9 @@ class Relay : private Streams::Source {
 
   // Serves a follower that the primary has sent here, until its connection ends.
   void serve(const std::string& follower, Channel& channel);
+  void serve_backup(Channel& channel) {
+    streams_.serve_once(channel, [&] { send_backup(store_, channel); });
+  }
   // Ends every serve(), now and later. After this the store is not touched.
   void close() { streams_.close(); }
 

@@ -12,6 +12,7 @@
 #include "cluster/folder.h"
 #include "cluster/protocol/quorum.h"
 #include "cluster/registry.h"
+#include "replication/messages.h"
 
 namespace baton::server {
 namespace {
@@ -46,6 +47,14 @@ NodeStatus status_of(const Config& config, const Member& node) {
     down.detail = error.what();
   }
   return down;
+}
+
+// Without asking etcd.
+Member member_of(const Config& config) {
+  return {.name = config.name,
+          .host = config.host,
+          .port = config.port,
+          .peer_port = cluster::Folder::read_peer_port(config.data_dir).value_or(config.peer_port)};
 }
 
 cluster::Registry registry_of(const Config& config) {
@@ -165,8 +174,7 @@ void await_election_or_doubt(const Config& config) {
 }  // namespace
 
 NodeStatus query_node(const Config& config) {
-  Member node{.name = config.name, .host = config.host, .port = config.port};
-  node.peer_port = cluster::Folder::read_peer_port(config.data_dir).value_or(config.peer_port);
+  const Member node = member_of(config);
   if (node.peer_port == 0) {
     return {
         .name = node.name, .host = node.host, .port = node.port, .detail = "it has not started"};
@@ -239,6 +247,15 @@ std::string recover(const Config& config, const std::vector<std::string>& vouche
     ask(config, contents.members.at(voter), {.purpose = Purpose::kVouch, .names = vouched});
   }
   return await_primary_after(config, record.epoch, 10s);
+}
+
+replication::BackupFacts fetch_backup(const Config& config, const std::string& node,
+                                      const std::filesystem::path& folder) {
+  const Member source = config.cluster ? read_registry(config).members.at(node) : member_of(config);
+  const Deadline deadline = after(replication::kPatience);
+  replication::Channel channel(runtime::Socket::connect({source.host, source.peer_port}, deadline));
+  cluster::place_call(channel, peer_secret(config), {.purpose = Purpose::kBackup}, deadline);
+  return replication::receive_backup(channel, folder);
 }
 
 void forget(const Config& config, const std::string& name) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/status.h"
+#include "replication/backup.h"
 #include "server/config.h"
 
 namespace baton::server {
@@ -26,6 +27,10 @@ std::string switchover(const Config& config, const std::string& target);
 // that none of them holds are lost. If etcd has lost the record or gone back to an old one,
 // `vouched` must name all of its last voters. Returns the new primary's name.
 std::string recover(const Config& config, const std::vector<std::string>& vouched);
+
+// Copies the named node's data into an empty folder. Throws runtime::NetworkError too.
+replication::BackupFacts fetch_backup(const Config& config, const std::string& node,
+                                      const std::filesystem::path& folder);
 
 // Takes a node that is gone for good off the list of members. It must be down and not a voter. If
 // it ever starts again, it joins as a new one.

@@ -18,8 +18,9 @@ inline constexpr std::uint64_t kAsTheDiskAllows = std::uint64_t{1} << 62;
 
 struct Config {
   std::string name = "node0";
-  std::filesystem::path data_dir;  // In a file, relative to that file's folder.
-  std::string host = "127.0.0.1";  // Listened on, and given to peers.
+  std::filesystem::path data_dir;     // In a file, relative to that file's folder.
+  std::filesystem::path archive_dir;  // The same. Empty if this node archives no log.
+  std::string host = "127.0.0.1";     // Listened on, and given to peers.
   std::uint16_t port = 5432;
   std::uint16_t peer_port = 0;  // For peers and operators' commands. Zero picks a free one.
   std::uint16_t http_port = 0;  // For metrics and health checks. Zero is none.

@@ -62,6 +62,10 @@ void add_store(Families& to, const cluster::NodeStatus& node) {
   to.gauge("horizon_holders", "Snapshots and leases that hold cleanup back.", node.holders.size());
   to.gauge("horizon_age_seconds", "The age of the oldest of them.",
            node.holders.empty() ? 0 : static_cast<double>(node.holders.front().age_ms) / 1e3);
+  to.gauge("archive_backlog_bytes", "Saved log that is yet to be archived.",
+           node.archive_backlog_bytes);
+  to.gauge("archive_broken", "1 if the archive has a gap, until the next backup.",
+           node.archive_broken);
   to.gauge("damaged_pages", "Pages that are yet to be repaired.", node.damaged_pages);
   for (const auto& [name, count] : node.counters) {
     to.counter(name, "As in the baton_counters view.", count);

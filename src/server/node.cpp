@@ -15,6 +15,7 @@
 #include "pgwire/server.h"
 #include "runtime/heap.h"
 #include "runtime/thread.h"
+#include "server/backup/archiver.h"
 #include "server/machine.h"
 #include "server/monitor.h"
 #include "server/standalone.h"
@@ -77,7 +78,8 @@ std::vector<sql::ReplicaRow> replica_rows(const cluster::Door::Replicas& replica
 class SqlDoor : public cluster::Door {
  public:
   SqlDoor(const Config& config, const runtime::TlsIdentity* tls)
-      : server_({.address = {config.host, config.port},
+      : archive_dir_(config.archive_dir),
+        server_({.address = {config.host, config.port},
                  .user = config.user,
                  .database = config.database,
                  .password_verifier = config.password_verifier,
@@ -104,13 +106,31 @@ class SqlDoor : public cluster::Door {
     const auto requests = traffic().requests;
     status.requests = std::reduce(requests.begin(), requests.end());
     status.connections = server_.connection_count();
+    const std::scoped_lock lock(mutex_);
+    if (archiver_) {
+      archiver_->describe(status);
+    }
   }
   pgwire::Traffic::Totals traffic() const { return server_.traffic(); }
-  void attach(txn::Store& store) override { server_.attach(store); }
+  void attach(txn::Store& store) override {
+    server_.attach(store);
+    const std::scoped_lock lock(mutex_);
+    if (!archiver_) {
+      archiver_ = std::make_unique<Archiver>(store, archive_dir_);
+    }
+  }
   void refuse(const std::string& reason) override { server_.refuse(reason); }
-  void detach() override { server_.detach(); }
+  void detach() override {
+    server_.detach();
+    std::unique_lock lock(mutex_);
+    const std::unique_ptr<Archiver> ending = std::move(archiver_);
+    lock.unlock();  // It may be waiting for its disk.
+  }
 
  private:
+  const std::filesystem::path archive_dir_;
+  std::mutex mutex_;
+  std::unique_ptr<Archiver> archiver_;  // Guarded by mutex_.
   std::function<Replicas()> list_replicas_ = [] { return Replicas(); };
   pgwire::Server server_;
 };

@@ -5,6 +5,7 @@
 
 #include "base/crypto.h"
 #include "cluster/call.h"
+#include "replication/backup.h"
 
 namespace baton::server {
 
@@ -50,7 +51,10 @@ cluster::NodeStatus Standalone::status() {
 }
 
 void Standalone::answer(replication::Channel& channel) {
-  if (cluster::receive_call(channel).purpose == cluster::Purpose::kStatus) {
+  const cluster::Purpose purpose = cluster::receive_call(channel).purpose;
+  if (purpose == cluster::Purpose::kBackup) {
+    replication::converse_on_thread(channel, [&] { replication::send_backup(*store_, channel); });
+  } else if (purpose == cluster::Purpose::kStatus) {
     status_threads_.converse(channel, [&] {
       cluster::answer_call(channel, [this] { return nlohmann::json(status()); });
     });

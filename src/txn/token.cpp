@@ -7,6 +7,7 @@
 #include "base/crypto.h"
 #include "base/error.h"
 #include "tree/descent.h"
+#include "txn/transaction.h"
 
 // A token is the prefix, then in base64: the cluster's tag, the snapshot, the epoch of its
 // position, and their code.
@@ -59,6 +60,17 @@ void make_token_key(tree::PageChange& change, tree::PageChange::Page root) {
   std::string payload;
   tree::make_payload({}, random_bytes(kKeyBytes), payload);
   change.insert(root, 0, {}, payload);
+}
+
+void replace_token_key(Store& store) {
+  Transaction transaction(store);
+  transaction.begin(Isolation::kReadCommitted);
+  std::string old;
+  const Outcome outcome =
+      transaction.update(transaction.begin_statement(Transaction::Intent::kWrite), kTokenKeyTree,
+                         {}, random_bytes(kKeyBytes), Basis::kView, old);
+  CHECK(outcome == Outcome::kDone, "the key for tokens is missing");
+  transaction.commit();
 }
 
 std::uint64_t cluster_number(tree::Forest& forest) {

@@ -11,10 +11,15 @@
 
 namespace baton::txn {
 
+class Store;
+
 inline constexpr TreeId kTokenKeyTree{4};
 
 // Puts a random key in the root of kTokenKeyTree, which is empty.
 void make_token_key(tree::PageChange& change, tree::PageChange::Page root);
+
+// Makes the store another cluster's, to which no earlier token belongs. For a primary.
+void replace_token_key(Store& store);
 
 // The same on every node of one cluster, and on no other. It gives nothing of the key away.
 std::uint64_t cluster_number(tree::Forest& forest);

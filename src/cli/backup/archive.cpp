@@ -1,0 +1,83 @@
+#include "cli/backup/archive.h"
+
+#include <absl/time/time.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "log/frame.h"
+#include "txn/records.h"
+
+namespace baton::cli {
+
+using server::PieceName;
+
+// The head is read first, so every piece that it promises is in the list.
+Archive::Archive(const server::Vault& vault)
+    : vault_(vault), end_(vault.read_head().value_or(server::ArchiveHead()).end) {
+  for (const PieceName piece : vault.pieces()) {
+    if (pieces_.empty() || piece.to > pieces_.back().to) {
+      pieces_.push_back(piece);
+      end_ = std::max(end_, piece.to);
+    }
+  }
+}
+
+PieceName Archive::piece_with(Lsn number) const {
+  const auto found = std::ranges::upper_bound(pieces_, number, {}, &PieceName::to);
+  if (found != pieces_.end() && found->from <= number) {
+    return *found;
+  }
+  if (number >= end_) {
+    throw SqlError(sqlstate::kUndefinedFile, "the archive has no log after {}",
+                   log::format_position(number));
+  }
+  throw SqlError(sqlstate::kUndefinedFile, "the archive lacks the log from {} to {}",
+                 log::format_position(number),
+                 log::format_position(found != pieces_.end() ? found->from : end_));
+}
+
+void Archive::require_for(const replication::BackupFacts& backup) const {
+  if (backup.has_archive && end_ == Lsn{}) {
+    throw SqlError(sqlstate::kUndefinedFile, "the cluster was archiving log, but {} has none",
+                   vault_.dir().string())
+        .with_hint(fmt::format("To restore the backup alone, give its position, {}.",
+                               log::format_position(backup.end)));
+  }
+}
+
+void Archive::require(Lsn from, Lsn to) const {
+  while (from < to) {
+    from = piece_with(from).to;
+  }
+}
+
+void Archive::read(std::uint64_t cluster, Lsn from, Lsn to,
+                   absl::FunctionRef<bool(const Stretch&)> take) const {
+  std::vector<log::Record> records;
+  while (from < to) {
+    const PieceName name = piece_with(from);
+    const server::Piece piece = vault_.read_piece(cluster, name);
+    const Lsn position = piece.position + (from - name.from);
+    const std::string_view bytes = std::string_view(piece.records).substr(from - name.from);
+    if (const std::size_t sound = log::parse_records(bytes, position, records).bytes;
+        sound != bytes.size()) {
+      log::throw_damaged_log(from + sound);
+    }
+    if (!take({from, position, bytes, records})) {
+      return;
+    }
+    from = name.to;
+  }
+}
+
+std::string format_commit_time(std::int64_t time) {
+  return absl::FormatTime("%Y-%m-%d %H:%M:%E6S+00", absl::FromUnixMicros(time),
+                          absl::UTCTimeZone());
+}
+
+std::int64_t commit_time_of(const log::Record& record) {
+  return record.type == log::RecordType::kCommit ? txn::decode_ending(record).commit_time : 0;
+}
+
+}  // namespace baton::cli

@@ -1,0 +1,33 @@
+// The `baton backup` commands (docs/backups.md).
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+
+#include "server/config.h"
+
+namespace baton::cli {
+
+// From the node that is named, or else from the one that commits depend on least.
+void take_backup(const server::Config& any_node, const std::string& node,
+                 const std::filesystem::path& vault);
+
+// Reads every backup, and all log after the oldest. Throws at the first thing that is wrong.
+void verify_backups(const std::filesystem::path& vault);
+
+// Removes all but the newest backups, and log that only those needed, once the rest is verified.
+void prune_backups(const std::filesystem::path& vault, std::size_t keep);
+
+struct PointInTime {
+  std::filesystem::path vault;
+  std::filesystem::path data_dir;
+  std::string time;  // With neither of these, everything that the vault has.
+  std::string position;
+  std::uint64_t memory_bytes = 1ULL << 30;
+};
+
+// Makes the first data folder of a new cluster. One that is cut short never opens.
+void restore_backup(const PointInTime& options);
+
+}  // namespace baton::cli

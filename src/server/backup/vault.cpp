@@ -1,0 +1,225 @@
+#include "server/backup/vault.h"
+
+#include <fcntl.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <fstream>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "cluster/private_file.h"
+#include "log/file_format.h"
+
+namespace baton::server {
+namespace {
+
+namespace fs = std::filesystem;
+using log::system_disk;
+
+// Each file of ours is this, a body, and an XXH3 of both.
+constexpr std::string_view kFormat = "baton-backup-1\n";
+constexpr const char* kLogDir = "log";
+constexpr const char* kHeadFile = "log/head";
+constexpr const char* kBackupsDir = "backups";
+constexpr const char* kDraftDir = "unfinished";
+constexpr const char* kDataDir = "data";
+constexpr const char* kManifestFile = "manifest";
+
+[[noreturn]] void throw_damaged(const fs::path& file) {
+  throw SqlError(sqlstate::kDataCorrupted, "{} is damaged", file.string());
+}
+
+void write_checked(const fs::path& file, std::string_view body) {
+  std::string bytes(kFormat);
+  bytes += body;
+  ByteWriter(bytes).fixed(XXH3_64bits(bytes.data(), bytes.size()));
+  system_disk().create_folder(file.parent_path());
+  cluster::write_private_file(file, bytes);
+}
+
+std::string read_checked(const fs::path& file) {
+  std::ifstream in(file, std::ios::binary | std::ios::ate);
+  if (!in) {
+    throw SqlError(sqlstate::kUndefinedFile, "{} is missing or cannot be read", file.string());
+  }
+  std::string bytes(in.tellg(), '\0');
+  const std::size_t checked = bytes.size() - sizeof(XXH64_hash_t);
+  if (!in.seekg(0).read(bytes.data(), std::ssize(bytes)) ||
+      bytes.size() < kFormat.size() + sizeof(XXH64_hash_t) ||
+      load<XXH64_hash_t>(bytes.data() + checked) != XXH3_64bits(bytes.data(), checked)) {
+    throw_damaged(file);
+  }
+  if (!bytes.starts_with(kFormat)) {
+    throw SqlError(sqlstate::kFeatureNotSupported, "{} was written by a newer version of Baton",
+                   file.string());
+  }
+  return bytes.substr(kFormat.size(), checked - kFormat.size());
+}
+
+std::vector<std::string> names_in(const fs::path& folder) {
+  std::vector<std::string> names;
+  if (system_disk().exists(folder)) {
+    names = system_disk().list(folder);
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
+std::optional<PieceName> parse_piece_name(std::string_view name) {
+  const std::size_t dash = name.find('-');
+  const auto from = log::parse_numbered_name(name.substr(0, dash));
+  const auto to = log::parse_numbered_name(name.substr(dash + 1));
+  return from && to && from < to ? std::optional(PieceName{Lsn{*from}, Lsn{*to}}) : std::nullopt;
+}
+
+[[noreturn]] void throw_foreign(const fs::path& path) {
+  throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "{} belongs to another cluster",
+                 path.string())
+      .with_hint("A restored cluster is a new one, and needs a folder of its own for backups.");
+}
+
+}  // namespace
+
+std::optional<ArchiveHead> Vault::read_head() const {
+  if (!system_disk().exists(dir_ / kHeadFile) && pieces().empty()) {
+    return std::nullopt;
+  }
+  const std::string body = read_checked(dir_ / kHeadFile);
+  ByteReader in(body);
+  return ArchiveHead{in.varint(), in.varint<Lsn>(), in.varint<Lsn>()};
+}
+
+void Vault::write_head(const ArchiveHead& head) const {
+  std::string body;
+  ByteWriter(body).varint(head.cluster).varint(head.end).varint(head.gap_end);
+  write_checked(dir_ / kHeadFile, body);
+}
+
+fs::path Vault::piece_file(PieceName name) const {
+  return dir_ / kLogDir /
+         fmt::format("{}-{}", log::numbered_name(raw(name.from)), log::numbered_name(raw(name.to)));
+}
+
+std::vector<PieceName> Vault::pieces() const {
+  std::vector<PieceName> found;
+  for (const std::string& name : names_in(dir_ / kLogDir)) {
+    if (const std::optional<PieceName> piece = parse_piece_name(name)) {
+      found.push_back(*piece);
+    }
+  }
+  return found;
+}
+
+Piece Vault::read_piece(std::uint64_t cluster, PieceName name) const {
+  const std::string body = read_checked(piece_file(name));
+  ByteReader in(body);
+  if (in.varint() != cluster) {
+    throw_foreign(piece_file(name));
+  }
+  const auto from = in.varint<Lsn>();
+  Piece piece{in.varint<Lsn>(), std::string(in.rest())};
+  if (PieceName{from, from + piece.records.size()} != name) {
+    throw_damaged(piece_file(name));
+  }
+  return piece;
+}
+
+void Vault::write_piece(std::uint64_t cluster, Lsn from, const Piece& piece) const {
+  std::string body;
+  ByteWriter(body).varint(cluster).varint(from).varint(piece.position).bytes(piece.records);
+  write_checked(piece_file({from, from + piece.records.size()}), body);
+}
+
+// By the stem, so that what a killed archiver was writing goes too.
+void Vault::remove_log_before(Lsn end) const {
+  for (const std::string& name : names_in(dir_ / kLogDir)) {
+    if (const auto piece = parse_piece_name(fs::path(name).stem().string());
+        piece && piece->to <= end) {
+      system_disk().remove(dir_ / kLogDir / name);
+    }
+  }
+}
+
+fs::path Vault::backup_dir(Lsn backup) const {
+  return dir_ / kBackupsDir / log::numbered_name(raw(backup));
+}
+
+fs::path Vault::data_of(Lsn backup) const { return backup_dir(backup) / kDataDir; }
+fs::path Vault::draft_data() const { return dir_ / kDraftDir / kDataDir; }
+
+std::vector<Lsn> Vault::backups() const {
+  std::vector<Lsn> ends;
+  for (const std::string& name : names_in(dir_ / kBackupsDir)) {
+    if (const auto end = log::parse_numbered_name(name)) {
+      ends.push_back(Lsn{*end});
+    }
+  }
+  return ends;
+}
+
+BackupManifest Vault::read_manifest(Lsn backup) const {
+  const std::string body = read_checked(backup_dir(backup) / kManifestFile);
+  ByteReader in(body);
+  BackupManifest manifest{
+      {in.varint(), in.varint<Lsn>(), in.varint<std::int64_t>(), in.varint<bool>()}};
+  while (!in.done()) {
+    manifest.files.push_back({std::string(in.sized()), in.varint(), in.varint()});
+  }
+  if (manifest.facts.end != backup) {
+    throw_damaged(backup_dir(backup) / kManifestFile);
+  }
+  return manifest;
+}
+
+// A backup of an idle cluster can end where the last one does, and then takes its place.
+void Vault::finish_backup(const BackupManifest& manifest) const {
+  std::string body;
+  ByteWriter out(body);
+  out.varint(manifest.facts.cluster).varint(manifest.facts.end).varint(manifest.facts.time);
+  out.varint(manifest.facts.has_archive);
+  for (const BackupFile& file : manifest.files) {
+    out.sized(file.name).varint(file.bytes).varint(file.checksum);
+  }
+  write_checked(dir_ / kDraftDir / kManifestFile, body);
+  const fs::path target = backup_dir(manifest.facts.end);
+  system_disk().create_folder(target.parent_path());
+  if (!system_disk().exists(target)) {
+    system_disk().rename(dir_ / kDraftDir, target);
+  } else if (::renameat2(AT_FDCWD, (dir_ / kDraftDir).c_str(), AT_FDCWD, target.c_str(),
+                         RENAME_EXCHANGE) != 0) {
+    throw SqlError(sqlstate::kDuplicateObject, "nothing has changed since the backup {}",
+                   target.string());
+  }
+  system_disk().sync_folder(target.parent_path());
+  system_disk().remove(dir_ / kDraftDir);
+}
+
+void Vault::remove_backup(Lsn backup) const {
+  system_disk().rename(backup_dir(backup), dir_ / kDraftDir);
+  system_disk().sync_folder(dir_ / kBackupsDir);
+  system_disk().remove(dir_ / kDraftDir);
+}
+
+std::unique_ptr<log::File> Vault::begin_change() const {
+  system_disk().create_folder(dir_);
+  auto lock = system_disk().open(dir_ / "lock", log::Disk::Create::kIfMissing);
+  if (!lock->try_lock()) {
+    throw SqlError(sqlstate::kObjectInUse, "another backup or prune is running in {}",
+                   dir_.string());
+  }
+  system_disk().remove(dir_ / kDraftDir);
+  return lock;
+}
+
+void Vault::require_owner(std::uint64_t cluster) const {
+  const std::optional<ArchiveHead> head = read_head();
+  const std::vector<Lsn> ends = head ? std::vector<Lsn>() : backups();
+  if (head ? head->cluster != cluster
+           : !ends.empty() && read_manifest(ends.back()).facts.cluster != cluster) {
+    throw_foreign(dir_);
+  }
+}
+
+}  // namespace baton::server

@@ -1,0 +1,300 @@
+"""Physical backups, archived log, and recovery to a point in time."""
+
+import random
+import re
+import shutil
+import subprocess
+import time
+
+import psycopg
+import pytest
+from harness import LocalCluster, wait_until
+from payers import Payers
+
+ACCOUNTS = 5_000
+MARKS = "SELECT n FROM marks ORDER BY n"
+
+
+class Vault:
+    """A folder of backups and log, and the commands on it."""
+
+    def __init__(self, baton, folder):
+        self.baton = baton
+        self.folder = folder
+
+    def attempt(self, verb, *arguments):
+        return self.baton("backup", verb, "--folder", self.folder, *arguments)
+
+    def run(self, verb, *arguments):
+        done = self.attempt(verb, *arguments)
+        assert done.returncode == 0, done.stderr
+        return done.stdout
+
+    def refusal(self, verb, *arguments):
+        done = self.attempt(verb, *arguments)
+        assert done.returncode == 1, done.stdout
+        return done.stderr
+
+    def pieces(self):
+        return sorted((self.folder / "log").glob("?" * 16 + "-" + "?" * 16))
+
+    def receive_from(self, cluster, more=""):
+        """Starts the cluster again, with every node set to archive here."""
+        cluster.stop()
+        for file in cluster.folder.glob("node*.toml"):
+            kept = [line for line in file.read_text().splitlines(keepends=True)
+                    if not (more and line.startswith(more.split()[0]))]
+            file.write_text(f"archive_dir = '{self.folder}'\n{more}\n" + "".join(kept))
+        cluster.start()
+        wait_until((self.folder / "log" / "head").exists, "archiving has begun")
+
+    def wait_for(self, cluster):
+        (position,), = cluster.rows("SELECT pg_current_wal_lsn() - '0/0'")
+        wait_until(lambda: any(int(piece.name[17:], 16) >= position for piece in self.pieces()),
+                   "the log is archived")
+
+
+@pytest.fixture
+def vault(baton, tmp_path):
+    return Vault(baton, tmp_path / "vault")
+
+
+@pytest.fixture
+def restore(vault, build, tmp_path):
+    """Starts a new cluster from the vault."""
+    clusters = []
+
+    def start(*target, replicas=0):
+        folder = tmp_path / f"restored{len(clusters)}"
+        vault.run("restore", "--data-dir", folder / "node0", "--memory=64MB", *target)
+        clusters.append(LocalCluster(build / "baton", folder, replicas, ["--memory=128MB"]))
+        clusters[-1].start()
+        return clusters[-1]
+
+    yield start
+    for cluster in clusters:
+        cluster.stop()
+        assert not cluster.bug_reports()
+        shutil.rmtree(cluster.folder)
+
+
+def mark(cluster, *numbers):
+    """Returns the last one's position."""
+    with cluster.connect() as session:
+        for number in numbers:
+            session.execute(f"INSERT INTO marks VALUES ({number})")
+        return session.execute("SHOW baton.commit_lsn").fetchone()[0]
+
+
+@pytest.fixture
+def archived(standalone, vault):
+    """A backup has mark 1, and the archive has marks 2 to 4, in a piece each."""
+    vault.receive_from(standalone)
+    standalone.psql("CREATE TABLE marks (n int)")
+    mark(standalone, 1)
+    standalone.positions = re.findall(r"\w+/\w+", vault.run("take", "--dir", standalone.folder))
+    for number in (2, 3, 4):
+        standalone.positions.append(mark(standalone, number))
+        vault.wait_for(standalone)
+    return standalone
+
+
+@pytest.mark.sanitize
+def test_the_drill(cluster, vault, restore):
+    cluster.load_night(ACCOUNTS)
+    vault.receive_from(cluster)
+    with Payers(cluster, ACCOUNTS) as payers:
+        payers.wait_for(100)
+        assert "node0" not in vault.run("take", "--dir", cluster.folder), "it spares the primary"
+        for _ in range(2):
+            payers.wait_for(200)
+            cluster.kill(dead := cluster.primary())
+            payers.wait_for(200)
+            cluster.start_node(dead)
+            cluster.wait_until_all_serve()
+        with cluster.connect() as session:
+            session.execute("BEGIN; LOCK TABLE accounts, transfers")
+            acknowledged = set(payers.acknowledged)
+            then = session.execute("SELECT memo FROM transfers ORDER BY id").fetchall()
+            moment, = session.execute("SELECT clock_timestamp()::text").fetchone()
+            session.execute("DELETE FROM transfers; COMMIT")
+        cluster.kill(cluster.primary())
+        payers.wait_for(200)
+    (token,), = cluster.rows("SELECT pg_export_snapshot()")
+    (later,), = cluster.rows("SELECT pg_current_wal_lsn()::text")
+    vault.wait_for(cluster)
+    assert "the log is sound" in vault.run("verify")
+
+    restored = restore("--time", moment, replicas=2)
+    for node in range(3):
+        assert restored.rows("SELECT memo FROM transfers ORDER BY id", node) == then
+    assert {f"test {number}" for number in acknowledged} <= {memo for memo, in then}
+    restored.check_night()
+    assert restored.rows("SELECT slot_name FROM pg_replication_slots") == []
+    with restored.connect((restored.primary() + 1) % 3) as session:
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="given up"):
+            session.execute(f"WAIT FOR LSN '{later}'")
+        with pytest.raises(psycopg.errors.InvalidParameterValue, match="another cluster"):
+            session.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; "
+                            f"SET TRANSACTION SNAPSHOT '{token}'")
+    assert "another cluster" in vault.refusal("take", "--dir", restored.folder)
+
+
+def test_a_restore_ends_exactly_where_it_is_told(archived, vault, restore, tmp_path):
+    for count, position in enumerate(archived.positions[:3], 1):
+        assert restore("--position", position).rows(MARKS) == [(n + 1,) for n in range(count)]
+    assert restore().rows(MARKS) == [(1,), (2,), (3,), (4,)]
+    for target, why in [(["--position=1/0"], "has no log after"),
+                        (["--position=0/1000"], "no backup from before"),
+                        (["--time=2001-01-01 00:00:00+00"], "no backup from before"),
+                        (["--time=2999-01-01 00:00:00+00"], "no commit after that time"),
+                        (["--time=2999-01-01 00:00:00"], "with its zone")]:
+        assert why in vault.refusal("restore", "--data-dir", tmp_path / "refused", *target)
+    archived.stop()
+    assert "not empty" in vault.refusal("restore", "--data-dir", archived.folder / "node0")
+
+
+def test_any_missing_or_damaged_file_is_a_refusal(archived, vault, tmp_path):
+    archived.stop()
+    vault.run("prune", "--keep=1")
+    files = [file for file in sorted(vault.folder.glob("*/**/*"))
+             if file.is_file() and file.stat().st_size > 0]
+    assert len(files) >= 8
+    for file in [*files, vault.folder / "log"]:
+        file.rename(aside := tmp_path / "aside")
+        for _ in range(1 + aside.is_file()):
+            vault.refusal("verify")
+            vault.refusal("restore", "--data-dir", tmp_path / "new")
+            if aside.is_file():
+                data = aside.read_bytes()
+                file.write_bytes(data[:-20] + bytes([data[-20] ^ 1]) + data[-19:])
+        aside.replace(file)
+    vault.run("verify")
+
+
+def test_pruning_keeps_what_the_newest_backups_need(archived, vault, restore):
+    vault.run("take", "--dir", archived.folder)
+    mark(archived, 5)
+    vault.wait_for(archived)
+    newest = sorted(vault.folder.glob("backups/*/manifest"))[-1]
+    newest.rename(newest.with_name("aside"))
+    assert "missing" in vault.refusal("prune", "--keep=1")
+    newest.with_name("aside").rename(newest)
+    assert "removed 1 of 2" in vault.run("prune", "--keep=1")
+    assert len(vault.pieces()) == 1
+    assert restore().rows(MARKS) == [(n,) for n in range(1, 6)]
+
+
+def test_a_stalled_archive_is_broken_until_the_next_backup(standalone, vault, restore, tmp_path):
+    vault.receive_from(standalone, "slot_retention = '32MB'")
+    standalone.psql("CREATE TABLE marks (n int)")
+    vault.run("take", "--dir", standalone.folder)
+    standalone.stop()
+    (vault.folder / "log" / "head.new").mkdir()  # Its next head cannot be written.
+    standalone.start()
+    standalone.psql("CREATE TABLE filler AS SELECT repeat(md5(n::text), 30) "
+                    "FROM generate_series(1, 50000) n")
+    assert standalone.status()[0]["archive_backlog_bytes"] > 32 << 20
+    standalone.psql("CHECKPOINT")
+    assert standalone.status()[0]["archive_broken"]
+    (vault.folder / "log" / "head.new").rmdir()
+    wait_until(lambda: standalone.rows("SELECT wal_status FROM pg_replication_slots")
+               == [("reserved",)], "it has a new slot")
+    mark(standalone, 1)
+    vault.wait_for(standalone)
+    assert "the archive is broken" in standalone.status()[0]["detail"]
+    assert "lacks the log" in vault.refusal("verify")
+    assert "lacks the log" in vault.refusal("restore", "--data-dir", tmp_path / "new")
+
+    vault.run("take", "--dir", standalone.folder)
+    wait_until(lambda: not standalone.status()[0]["archive_broken"], "it is whole again")
+    mark(standalone, 2)
+    vault.wait_for(standalone)
+    vault.run("prune", "--keep=1")
+    assert restore().rows(MARKS) == [(1,), (2,)]
+
+
+def test_log_from_after_a_recovery_is_never_joined_to_log_that_it_gave_up(cluster, vault, restore,
+                                                                          baton):
+    vault.receive_from(cluster)
+    cluster.psql("CREATE TABLE marks (n int)")
+    cluster.wait_for_replicas()
+    vault.run("take", "--dir", cluster.folder, "--node=node2")
+    cluster.kill(2)
+    lost = mark(cluster, 1, 2)
+    vault.wait_for(cluster)
+    cluster.kill(0, 1)
+    for node in range(3):
+        if node != 2:
+            shutil.rmtree(cluster.folder / f"node{node}")
+        cluster.start_node(node)
+    wait_until(lambda: "recover" in cluster.status()[2]["detail"], "the cluster is shut")
+    assert baton("recover", "--dir", cluster.folder, "--trust", "node2").returncode == 0
+    cluster.wait_until_all_serve()
+    wait_until(lambda: cluster.rows("SELECT wal_status FROM pg_replication_slots")
+               == [("reserved",)], "it has a new slot")
+    mark(cluster, 11, 12, 13)
+    vault.wait_for(cluster)
+    assert any(node["archive_broken"] for node in cluster.status())
+    assert "lacks the log" in vault.refusal("verify")
+    vault.run("take", "--dir", cluster.folder)
+    mark(cluster, 14)
+    vault.wait_for(cluster)
+    assert restore().rows(MARKS) == [(11,), (12,), (13,), (14,)]
+    assert restore("--position", lost).rows(MARKS) == [(1,), (2,)]
+
+
+def test_a_restored_folder_cannot_join_the_old_cluster(cluster, vault, baton):
+    vault.run("take", "--dir", cluster.folder)
+    cluster.kill(2)
+    shutil.rmtree(cluster.folder / "node2")
+    vault.run("restore", "--data-dir", cluster.folder / "node2")
+    assert "new cluster" in baton("serve", "--config", cluster.folder / "node2.toml").stderr
+
+
+def test_backups_archivers_and_restores_can_be_killed_anywhere(cluster, vault, restore, baton,
+                                                               build, tmp_path):
+    chance = random.Random(1)
+
+    def cut_short(*arguments):
+        """Kills it later each time, until it gets to its end."""
+        for attempt in range(100):
+            with subprocess.Popen([build / "baton", "backup", *arguments, "-f", vault.folder],
+                                  stdout=subprocess.DEVNULL) as process:
+                time.sleep(0.01 * 1.6 ** attempt * chance.uniform(0.8, 1.2))
+                process.kill()
+            if process.returncode == 0:
+                return
+            assert process.returncode == -9
+            yield
+
+    cluster.load_night(ACCOUNTS)
+    vault.receive_from(cluster)
+    with Payers(cluster, ACCOUNTS) as payers:
+        vault.run("take", "--dir", cluster.folder)
+        for _ in cut_short("take", "--dir", cluster.folder):
+            vault.run("verify")
+        for node in range(3):
+            time.sleep(chance.uniform(0, 1))
+            cluster.kill(node)
+            cluster.start_node(node)
+            cluster.wait_until_all_serve()
+            payers.wait_for(100)
+    vault.wait_for(cluster)
+    vault.run("verify")
+
+    data = tmp_path / "restored0" / "node0"
+    settings = tmp_path / "unfinished.toml"
+    settings.touch(0o600)
+    settings.write_text((cluster.folder / "node0.toml").read_text()
+                        .replace("data_dir = 'node0'", f"data_dir = '{data}'")
+                        .replace("'etcd-keys", f"'{cluster.folder}/etcd-keys")
+                        .replace(f"port = {cluster.port}\n", f"port = {cluster.port + 5}\n"))
+    for _ in cut_short("restore", "--data-dir", data, "--memory=64MB"):
+        if (data / "restored").exists():
+            break
+        if data.exists() and any(data.iterdir()):
+            assert "unfinished restore" in baton("serve", "--config", settings).stderr
+    shutil.rmtree(data)
+    everything = "SELECT * FROM transfers ORDER BY id"
+    assert restore().rows(everything) == cluster.rows(everything)
