@@ -96,8 +96,10 @@ class Either final : public Operator {
   Either(const plan::Either& step, const plan::Node& node, State& state)
       : Operator(node, state),
         most_entries_(step.most_entries),
-        scan_(*node.input().as<plan::TableScan>()),
+        scan_(*plan::Either::range_of(node).as<plan::TableScan>()),
         ranges_(scan_, state) {}
+
+  void limit_total(std::size_t rows) override { chosen_->limit_total(rows); }
 
  private:
   void start() override {

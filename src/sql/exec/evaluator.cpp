@@ -127,7 +127,8 @@ bool is_fixed_for_run(const Expr& expr) {
 
 EvaluatorPtr make_call(const Expr& expr, const types::Function& function, const Scope& scope) {
   EvaluatorPtr call = std::make_unique<FunctionCall>(expr, function, scope);
-  if (scope.state.plan != nullptr && is_fixed_for_run(expr)) {
+  if (scope.state.plan != nullptr && !scope.state.plan->has_calls_in_order &&
+      is_fixed_for_run(expr)) {
     return std::make_unique<OncePerRun>(expr.type, scope.state, std::move(call));
   }
   return call;

@@ -3,13 +3,15 @@
 #include <algorithm>
 #include <utility>
 
+#include "txn/scan.h"
 #include "types/array.h"
 #include "types/ordering.h"
 
 namespace baton::sql::exec {
 
 KeyRanges::KeyRanges(const plan::TableScan& scan, State& state)
-    : scan_(scan),
+    : state_(state),
+      scan_(scan),
       low_source_(make_evaluator(scan.low.value, {state})),
       high_source_(make_evaluator(scan.high.value, {state})),
       prefix_(scan.prefix.size()) {
@@ -34,7 +36,7 @@ void KeyRanges::evaluate(Part& part, const catalog::IndexPart& shape) {
       part.values.push_back(value);
     }
   }
-  if (part.kind == kNull) {
+  if (part.kind == kNull || part.kind == kAnything) {
     part.values.emplace_back();
   } else if (part.values.size() > 1) {
     const auto compare = types::ordering_of(shape.type.id).compare;
@@ -67,6 +69,32 @@ void KeyRanges::start() {
   }
   low_ = evaluate(low_source_, scan_.low.inclusive);
   high_ = evaluate(high_source_, scan_.high.inclusive);
+  exhausted_ = exhausted_ || (scan_.skips() && !find_first_part(true));
+}
+
+// Moves the first part on to the next value that the index has. Returns false if there is none.
+bool KeyRanges::find_first_part(bool from_start) {
+  Value& value = parts_.front().values.front();
+  txn::KeyRange rest;
+  if (!from_start) {
+    const txn::KeyRange done = builder_.build(*scan_.index, {&value, 1}, {}, {});
+    if (scan_.direction == txn::Direction::kBackward) {
+      rest.upper = done.lower;
+    } else if (done.upper) {
+      rest.lower = *done.upper;
+    } else {
+      return false;
+    }
+  }
+  txn::Scan scan(state_.view(), scan_.tree(), rest, scan_.direction);
+  const std::span<const txn::Entry> next = scan.next(1);
+  if (next.empty()) {
+    return false;
+  }
+  first_part_ = std::make_unique<Arena>();
+  std::string_view key = first_part_->copy(next.front().key);
+  value = catalog::key_column(scan_.index->parts.front()).take(key, *first_part_);
+  return true;
 }
 
 bool KeyRanges::advance() {
@@ -76,6 +104,7 @@ bool KeyRanges::advance() {
       exhausted_ = ++part->current == part->values.size();
       part->current = exhausted_ ? 0 : part->current;
     }
+    exhausted_ = exhausted_ && !(scan_.skips() && find_first_part(false));
   }
   for (std::size_t i = 0; i < parts_.size() && !exhausted_; ++i) {
     prefix_[i] = parts_[i].values[parts_[i].current];

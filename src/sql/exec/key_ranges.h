@@ -38,6 +38,9 @@ class KeyRanges {
   void evaluate(Part& part, const catalog::IndexPart& shape);
   std::optional<catalog::Bound> evaluate(const EvaluatorPtr& edge, bool inclusive);
 
+  bool find_first_part(bool from_start);
+
+  const State& state_;
   const plan::TableScan& scan_;
   std::vector<Part> parts_;
   EvaluatorPtr low_source_;
@@ -49,6 +52,7 @@ class KeyRanges {
   bool at_start_ = false;
   bool exhausted_ = false;
   catalog::RangeBuilder builder_;
+  std::unique_ptr<Arena> first_part_;  // In a scan that skips: its current value.
 };
 
 }  // namespace baton::sql::exec

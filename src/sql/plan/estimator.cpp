@@ -58,8 +58,13 @@ std::optional<Comparison> as_bound(const Expr& condition, bool low) {
 
 }  // namespace
 
-double range_count(const TableScan& scan) {
+double Estimator::range_count(const TableScan& scan) {
   double ranges = 1;
+  if (scan.skips()) {
+    const ColumnId first = scan.table->columns[*scan.index->parts.front().column];
+    const double rows = table_rows(*scan.table->table);
+    ranges = 2 * distinct_values(*plan_.statement.reference(first)).value_or(rows);
+  }
   for (const KeyMatch& match : scan.prefix) {
     ranges *= match.kind == KeyMatch::Kind::kArrayElements
                   ? kDefaultArrayLength
@@ -306,12 +311,9 @@ double Estimator::scanned_entries(const TableScan& scan) {
   if (measured) {
     return *measured;
   }
-  const int edges = (scan.low.value ? 1 : 0) + (scan.high.value ? 1 : 0);
-  const bool edges_are_implied = edges != 0 && scan.key_conditions.size() == scan.prefix.size();
-  return entries * selectivity(scan.key_conditions) *
-         (!edges_are_implied ? 1
-          : edges == 1       ? kOpenRangeFraction
-                             : kClosedRangeFraction);
+  const double implied =
+      scan.low.value && scan.high.value ? kClosedRangeFraction : kOpenRangeFraction;
+  return entries * selectivity(scan.key_conditions) * (scan.has_implied_bounds() ? implied : 1);
 }
 
 }  // namespace baton::sql::plan

@@ -36,6 +36,9 @@ class Estimator {
 
   std::optional<double> measure_range(const TableScan& scan);
 
+  // How many times a scan searches its tree.
+  double range_count(const TableScan& scan);
+
   // The fraction of rows that pass.
   double selectivity(const Expr& condition);
   double selectivity(const Conditions& conditions);
@@ -67,8 +70,5 @@ class Estimator {
   absl::flat_hash_map<ColumnId, Facts> facts_;
   Arena previews_;
 };
-
-// How many separate key ranges a scan reads.
-double range_count(const TableScan& scan);
 
 }  // namespace baton::sql::plan

@@ -197,7 +197,7 @@ bool KeyMatcher::covers(const Conditions& conditions) const {
       predicate_, [&](const ExprPtr& required) { return implies(conditions, *required); });
 }
 
-std::optional<TableScan> KeyMatcher::match(Conditions& conditions) const {
+std::optional<TableScan> KeyMatcher::match(Conditions& conditions, bool skips) const {
   if (!covers(conditions)) {
     return std::nullopt;
   }
@@ -214,6 +214,15 @@ std::optional<TableScan> KeyMatcher::match(Conditions& conditions) const {
     }
     if (!best) {
       match_bounds(conditions, scan);
+    }
+    if (skips && part <= 1 && (part == 0) == (best || scan.low.value || scan.high.value)) {
+      return std::nullopt;
+    }
+    if (skips && part == 0) {
+      scan.prefix.push_back({KeyMatch::Kind::kAnything});
+      continue;
+    }
+    if (!best) {
       break;
     }
     scan.prefix.push_back(std::move(*best));
@@ -258,7 +267,7 @@ std::optional<txn::Direction> KeyMatcher::direction_for(const TableScan& scan,
   };
   const auto has_nulls = [&](std::size_t part) {
     const std::optional<catalog::ColumnPosition> position = parts[part]->column;
-    return part >= scan.prefix.size() &&
+    return (part >= scan.prefix.size() || scan.prefix[part].kind == KeyMatch::Kind::kAnything) &&
            (!position || (!table_.table->columns[*position].not_null &&
                           !rejects_nulls(conditions, ColumnSet({&table_.columns[*position], 1}))));
   };

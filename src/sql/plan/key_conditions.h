@@ -16,7 +16,8 @@ class KeyMatcher {
 
   // A scan that uses as many of `conditions` for its key as it can, and removes those. Nothing if
   // the index is partial and may lack rows that they select.
-  std::optional<TableScan> match(Conditions& conditions) const;
+  // With `skips`, they must say nothing of the first part, and something of the second.
+  std::optional<TableScan> match(Conditions& conditions, bool skips) const;
 
   // The direction in which the scan gives rows in this order, if either does.
   std::optional<txn::Direction> direction_for(const TableScan& scan, const Conditions& conditions,

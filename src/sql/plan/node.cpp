@@ -69,10 +69,16 @@ void find_subqueries(const Expr& expr, absl::FunctionRef<void(const Expr&)> visi
 
 }  // namespace
 
+const Node& Either::range_of(const Node& either) {
+  const Node& first = either.input();
+  return first.as<Sort>() != nullptr ? first.input() : first;
+}
+
 bool TableScan::is_lookup() const {
   return index != nullptr && index->unique && prefix.size() == index->parts.size() &&
-         std::ranges::none_of(
-             prefix, [](const KeyMatch& match) { return match.kind == KeyMatch::Kind::kNull; });
+         std::ranges::none_of(prefix, [](const KeyMatch& match) {
+           return match.kind == KeyMatch::Kind::kNull || match.kind == KeyMatch::Kind::kAnything;
+         });
 }
 
 void for_each_expression(const Node& node, absl::FunctionRef<void(const Expr&)> visit) {

@@ -17,9 +17,12 @@ namespace baton::sql::plan {
 
 // What one part of an index's key may be.
 struct KeyMatch {
-  enum class Kind : std::uint8_t { kValues, kArrayElements, kNull };
+  // kAnything is only for the first part, whose values are then found one by one in the index.
+  enum class Kind : std::uint8_t { kValues, kArrayElements, kNull, kAnything };
 
-  bool is_single() const { return kind != Kind::kArrayElements && values.size() <= 1; }
+  bool is_single() const {
+    return kind == Kind::kNull || (kind == Kind::kValues && values.size() == 1);
+  }
 
   Kind kind;
   std::vector<ExprPtr> values;
@@ -39,6 +42,11 @@ struct TableScan {
   // Whether the prefix names whole keys, each of which has one row at most.
   bool is_lookup() const;
   TreeId tree() const { return index != nullptr ? index->tree : table->table->tree; }
+  bool skips() const { return !prefix.empty() && prefix.front().kind == KeyMatch::Kind::kAnything; }
+  // Whether the bounds stand for no condition, and only follow from the filter.
+  bool has_implied_bounds() const {
+    return (low.value || high.value) && key_conditions.size() == prefix.size() - (skips() ? 1 : 0);
+  }
   bool has_key_range() const { return !prefix.empty() || low.value || high.value; }
 
   const bound::Scan* table;
@@ -89,8 +97,10 @@ struct Append {};
 struct MergeAppend {};
 
 // For a key range whose size only a run can know. Its first input is the TableScan of that range,
-// and the second gives the same rows another way, which is better if the range is large.
+// or a Sort of it, and the second gives the same rows another way, for when the range is large.
 struct Either {
+  static const Node& range_of(const Node& either);
+
   double most_entries;  // For the first.
 };
 

@@ -210,7 +210,7 @@ class Splitter {
   }
 
   Forms split(const Either& either, const NodePtr& node, const Need& need) {
-    const Node& range = node->input();
+    const Node& range = Either::range_of(*node);
     if (has_subquery(range)) {
       return {over(*node, {node->inputs[0], visit(node->inputs[1], need).whole})};
     }

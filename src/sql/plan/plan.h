@@ -50,7 +50,8 @@ struct Plan {
   std::vector<bound::RelPtr> rewritten;  // Operators that nodes point into, like the statement's.
   std::vector<Arena> constants;          // Of stored expressions that nodes use.
   std::vector<TableSize> assumed_sizes;
-  bool is_large = false;  // It may be worth running in parallel.
+  bool has_calls_in_order = false;  // So even a stable call may change from row to row.
+  bool is_large = false;            // It may be worth running in parallel.
 };
 
 using PlanPtr = std::shared_ptr<const Plan>;

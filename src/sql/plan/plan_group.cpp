@@ -197,6 +197,28 @@ NodePtr group_finely(NodePtr input, Aggregate& aggregate, double groups) {
   return make_node(std::move(node));
 }
 
+// Whether the rows are one table's, and the columns hold its primary key.
+bool are_distinct_already(const bound::Rel& rel, ColumnSet columns) {
+  if (const auto* filter = rel.as<bound::Filter>()) {
+    return are_distinct_already(*filter->input, std::move(columns));
+  }
+  if (const auto* compute = rel.as<bound::Compute>()) {
+    for (const NamedExpr& column : compute->columns) {
+      const auto* source = column.expr->as<bound::ColumnRef>();
+      if (source != nullptr && columns.contains(column.id) &&
+          column.expr->type.id != TypeId::kBpchar) {
+        columns.add(source->id);
+      }
+    }
+    return are_distinct_already(*compute->input, std::move(columns));
+  }
+  const auto* scan = rel.as<bound::Scan>();
+  const catalog::Index* key = scan != nullptr ? scan->table->primary_key() : nullptr;
+  return key != nullptr && std::ranges::all_of(key->parts, [&](const catalog::IndexPart& part) {
+           return columns.contains(scan->columns[*part.column]);
+         });
+}
+
 // Filters on the keys alone select whole groups, so they can run first.
 Conditions take_key_filters(Conditions& filters, const bound::Aggregate& aggregate) {
   if (aggregate.keys.empty() || !aggregate.grouping_sets.empty()) {
@@ -335,6 +357,9 @@ NodePtr Planner::plan_op(const bound::Window& window, Request request) {
 
 NodePtr Planner::plan_op(const bound::Distinct& distinct, Request request) {
   const ColumnSet keys(distinct.keys);
+  if (are_distinct_already(*distinct.input, keys)) {
+    return plan(distinct.input, std::move(request));
+  }
   const auto* sorted = distinct.input->as<bound::Sort>();
   if (sorted != nullptr && keys.contains(columns_of(sorted->keys))) {
     const RelPtr unsorted = make_rel(bound::Distinct{sorted->input, distinct.keys});

@@ -1,7 +1,9 @@
 // Chooses how to read one table.
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
+#include "catalog/keys.h"
 #include "sql/plan/cost.h"
 #include "sql/plan/implications.h"
 #include "sql/plan/key_conditions.h"
@@ -43,6 +45,11 @@ class ScanPlanner {
         consider(index);
       }
     }
+    for (const catalog::Index& index : table_.indexes) {
+      if (index.readable && !request_.filters.empty() && can_skip_through(index)) {
+        consider(index, true);
+      }
+    }
     for (std::size_t i = 0; may_split_or && i < request_.filters.size(); ++i) {
       consider_alternatives(i);
     }
@@ -56,7 +63,7 @@ class ScanPlanner {
     }
     const NodePtr best = make_node(*std::ranges::min_element(
         paths_, {}, [&](const Node& path) { return cost_of(path, request_); }));
-    return may_split_or ? unless_range_is_narrow(best) : best;
+    return may_split_or ? with_second_choice(best) : best;
   }
 
  private:
@@ -66,32 +73,76 @@ class ScanPlanner {
     return cost::kScanRow + (visits_table ? cost::kBatchedLookup : 0);
   }
 
-  // A range whose size was only guessed, as from a parameter, may turn out far better than `best`.
-  NodePtr unless_range_is_narrow(const NodePtr& best) const {
+  bool is_guessed(const Node& path) const {
+    const auto* scan = path.as<TableScan>();
+    return scan != nullptr && scan->has_key_range() &&
+           std::ranges::all_of(scan->prefix, &KeyMatch::is_single) &&
+           !planner_.estimator().measure_range(*scan);
+  }
+
+  // The size of a range that depends on a parameter was only guessed. So one that lost may be far
+  // better than `best`, and one that won by its bounds far worse than the next.
+  NodePtr with_second_choice(const NodePtr& best) const {
     const auto* chosen = best->as<TableScan>();
-    const double cost = cost_of(*best, request_);
-    if (chosen == nullptr || !best->order.empty() || cost < cost::kWorthASecondLook) {
+    if (chosen == nullptr || cost_of(*best, request_) < cost::kWorthASecondLook) {
       return best;
     }
+    const bool is_doubted = (chosen->low.value || chosen->high.value) && best->order.empty() &&
+                            !chosen->index->is_primary() && is_guessed(*best);
+    const Node* rival = nullptr;
     for (const Node& path : paths_) {
       const auto* scan = path.as<TableScan>();
-      if (scan != nullptr && scan->index != chosen->index && scan->has_key_range() &&
-          std::ranges::all_of(scan->prefix, &KeyMatch::is_single) &&
-          !planner_.estimator().measure_range(*scan)) {
-        return make_node({Either{best->estimate.total / entry_cost(*scan)},
-                          {make_node(path), best},
-                          columns_,
-                          best->estimate});
+      if (scan != nullptr && scan->index != chosen->index && is_guessed(path) != is_doubted &&
+          (rival == nullptr || cost_of(path, request_) < cost_of(*rival, request_))) {
+        rival = &path;
       }
     }
-    return best;
+    if (rival == nullptr) {
+      return best;
+    }
+    const NodePtr other = make_node(*rival);
+    const NodePtr either = is_doubted ? either_of(best, other) : either_of(other, best);
+    if (!either) {
+      return best;
+    }
+    Node node = *either;
+    node.estimate = (is_doubted ? node.input(0) : node.input(1)).estimate;
+    return make_node(std::move(node));
+  }
+
+  NodePtr either_of(const NodePtr& range, const NodePtr& other) const {
+    const ColumnSet columns(columns_);
+    if (!columns.contains(columns_of(other->order))) {
+      return nullptr;
+    }
+    const TableScan& scan = *range->as<TableScan>();
+    const double each = entry_cost(scan);
+    double most = other->estimate.total / each;
+    if (!other->order.empty()) {
+      // The more rows the range has, the sooner a scan in order finds enough of them.
+      const double passing = scan.filter ? planner_.estimator().selectivity(*scan.filter) : 1;
+      most = std::min(most,
+                      other->estimate.startup / each + std::sqrt(most * request_.goal / passing));
+    }
+    return make_node({Either{most},
+                      {sort(range, other->order, columns, request_.goal), other},
+                      columns_,
+                      {},
+                      other->order});
+  }
+
+  bool can_skip_through(const catalog::Index& index) const {
+    return index.parts.size() > 1 && index.parts[0].column && index.parts[1].column &&
+           columns_of(request_.filters).contains(scan_.columns[*index.parts[1].column]) &&
+           catalog::key_column(index.parts[0]).reversible() &&
+           paths_.front().estimate.total > cost::kWorthASecondLook;
   }
 
   // Returns true if nothing can beat this index.
-  bool consider(const catalog::Index& index) {
+  bool consider(const catalog::Index& index, bool skips = false) {
     const KeyMatcher matcher(planner_, scan_, index);
     Conditions rest = request_.filters;
-    std::optional<TableScan> scan = matcher.match(rest);
+    std::optional<TableScan> scan = matcher.match(rest, skips);
     if (!scan) {
       return false;
     }
@@ -103,7 +154,7 @@ class ScanPlanner {
     scan->direction = direction.value_or(txn::Direction::kForward);
     scan->index_only = !index.is_primary() && !scan->is_lookup() && matcher.holds(columns_) &&
                        matcher.holds(keep_needed(scan_.columns, columns_of(rest)));
-    const bool single_row = scan->is_lookup() && range_count(*scan) == 1;
+    const bool single_row = scan->is_lookup() && planner_.estimator().range_count(*scan) == 1;
     add_path(std::move(*scan), std::move(rest), gives_order);
     return single_row;
   }
@@ -141,7 +192,7 @@ class ScanPlanner {
     const double fraction = entries > 1 ? planner_.estimator().selectivity(rest) : 1;
     const double passed_over = gives_order ? entries * (1 - fraction) * kClusteringRisk : 0;
     const Estimate estimate{entries * fraction, start + passed_over * row_cost,
-                            start * range_count(scan) + entries * row_cost};
+                            start * planner_.estimator().range_count(scan) + entries * row_cost};
     scan.filter = all_of(std::move(rest));
     paths_.push_back({std::move(scan),
                       {},

@@ -16,6 +16,29 @@ constexpr double kDefaultLimitRows = 100;
 // Each order that is tried plans its input once more, so nested ones multiply.
 constexpr int kMostOrdersOnTrial = 3;
 
+// A rank depends only on the rows up to its own. So if the first `count` in the window's order are
+// all that is wanted, it needs only those and their ties. `rel` is what a Sort by `keys` reads.
+RelPtr rank_only_first(const RelPtr& rel, std::span<const SortKey> keys, const ExprPtr& count) {
+  if (rel->as<bound::Compute>() != nullptr) {
+    return map_inputs(rel,
+                      [&](const RelPtr& input) { return rank_only_first(input, keys, count); });
+  }
+  const auto is_rank = [](const bound::WindowCall& call) {
+    using enum bound::WindowFunction;
+    return call.function == kRowNumber || call.function == kRank || call.function == kDenseRank;
+  };
+  const auto* window = rel->as<bound::Window>();
+  if (window == nullptr || !window->partition.empty() || window->order.empty() ||
+      std::ranges::mismatch(window->order, keys).in1 != window->order.end() ||
+      !std::ranges::all_of(window->calls, is_rank) || usage_of(*window->input).is_volatile) {
+    return rel;
+  }
+  return map_inputs(rel, [&](const RelPtr& input) {
+    return make_rel(bound::Limit{make_rel(bound::Sort{input, window->order}), count, nullptr,
+                                 columns_of(window->order).list()});
+  });
+}
+
 }  // namespace
 
 bool is_sorted_by(const Node& node, std::span<const SortKey> keys) {
@@ -384,7 +407,14 @@ NodePtr Planner::plan_op(const bound::Limit& limit, Request request) {
                 .goal = std::max(1.0, offset + count)};
   below.needed.add(limit.ties);
   const double goal = below.goal;
-  NodePtr input = plan(limit.input, below);
+  RelPtr rows = limit.input;
+  if (const auto* sorted = rows->as<bound::Sort>();
+      sorted != nullptr && limit.count && !limit.offset && !usage_of(*limit.count).is_volatile) {
+    rows = map_inputs(limit.input, [&](const RelPtr& unsorted) {
+      return rank_only_first(unsorted, sorted->keys, limit.count);
+    });
+  }
+  NodePtr input = plan(rows, below);
   if (input->estimate.startup > cost::kWorthASecondLook) {
     input = cheaper(input, plan_partly_sorted(limit, below), below);
   }
