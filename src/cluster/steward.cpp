@@ -113,7 +113,7 @@ void Steward::obey(const Orders& orders, const Record& record, const std::string
 void Steward::describe(NodeStatus& status) {
   const std::scoped_lock keeps_store(describing_);
   std::unique_lock lock(mutex_);
-  status.trusted = trusted_;
+  status.trusted = trusted_ && store_;  // One that is reopening its data can take no part yet.
   status.upstream = upstream_name_;
   // The protocol leads before this thread has heard of it, let alone promoted the store.
   const bool promoting = (duty_.lead || status.role == "primary") && !open_;

@@ -58,7 +58,8 @@ void add_store(Families& to, const cluster::NodeStatus& node) {
   to.gauge("log_published_bytes", "Where a new snapshot reads.", raw(node.published));
   to.counter("write_transactions", "The cluster's, as far as a new snapshot here sees.",
              node.transactions);
-  to.gauge("retained_bytes", "Old versions that are kept.", node.retained_bytes);
+  to.gauge("retained_bytes", "Old versions that are kept for snapshots.", node.retained_bytes);
+  to.gauge("cleanup_bytes", "Old versions that only wait for cleanup.", node.cleanup_bytes);
   to.gauge("horizon_holders", "Snapshots and leases that hold cleanup back.", node.holders.size());
   to.gauge("horizon_age_seconds", "The age of the oldest of them.",
            node.holders.empty() ? 0 : static_cast<double>(node.holders.front().age_ms) / 1e3);
