@@ -13,11 +13,12 @@ constexpr std::string_view kSystemSchemaName = "pg_catalog";
 }  // namespace
 
 Catalog::Catalog(std::vector<Schema> schemas, std::vector<TablePtr> tables,
-                 std::vector<Publication> publications, std::unique_ptr<const Rights> rights,
-                 const types::Registry* functions)
+                 std::vector<Publication> publications, std::vector<types::EnumType> enums,
+                 std::unique_ptr<const Rights> rights, const types::Registry* functions)
     : schemas_(std::move(schemas)),
       tables_(std::move(tables)),
       publications_(std::move(publications)),
+      enums_(std::move(enums)),
       rights_(std::move(rights)),
       functions_(functions) {
   std::ranges::sort(schemas_, {}, &Schema::oid);
@@ -61,6 +62,29 @@ const Publication& Catalog::resolve_publication(std::string_view name) const {
     throw SqlError(sqlstate::kUndefinedObject, "publication \"{}\" does not exist", name);
   }
   return *publication;
+}
+
+const types::EnumType* Catalog::find_enum(Oid oid) const {
+  const auto found = std::ranges::lower_bound(enums_, oid, {}, &types::EnumType::oid);
+  return found != enums_.end() && found->oid == oid ? &*found : nullptr;
+}
+
+const types::EnumType* Catalog::find_enum(Oid schema, std::string_view name) const {
+  const auto found = std::ranges::find_if(enums_, [&](const types::EnumType& type) {
+    return type.schema == schema && type.name == name;
+  });
+  return found != enums_.end() ? &*found : nullptr;
+}
+
+const types::EnumType* Catalog::find_enum(std::string_view schema, std::string_view name,
+                                          SearchPath path) const {
+  for (const Schema* searched :
+       schema.empty() ? searched_schemas(path, true) : std::vector{find_schema(schema)}) {
+    if (const types::EnumType* type = searched ? find_enum(searched->oid, name) : nullptr) {
+      return type;
+    }
+  }
+  return nullptr;
 }
 
 const Table* Catalog::find_table(Oid oid) const {

@@ -12,6 +12,7 @@
 
 #include "catalog/rights.h"
 #include "catalog/shape.h"
+#include "types/enum.h"
 
 namespace baton::types {
 class Registry;
@@ -37,10 +38,10 @@ using TablePtr = std::shared_ptr<const Table>;
 
 class Catalog {
  public:
-  // The tables are in OID order.
+  // The tables and enums are in OID order.
   Catalog(std::vector<Schema> schemas, std::vector<TablePtr> tables,
-          std::vector<Publication> publications, std::unique_ptr<const Rights> rights,
-          const types::Registry* functions = nullptr);
+          std::vector<Publication> publications, std::vector<types::EnumType> enums,
+          std::unique_ptr<const Rights> rights, const types::Registry* functions = nullptr);
 
   const Rights& rights() const { return *rights_; }
   // Every function, operator and aggregate that SQL can name.
@@ -50,11 +51,16 @@ class Catalog {
   std::span<const Schema> schemas() const { return schemas_; }
   std::span<const TablePtr> tables() const { return tables_; }
   std::span<const Publication> publications() const { return publications_; }
+  std::span<const types::EnumType> enums() const { return enums_; }
 
   // These give null, or an empty Relation, if there is none.
   const Schema* find_schema(Oid oid) const;
   const Schema* find_schema(std::string_view name) const;
   const Publication* find_publication(std::string_view name) const;
+  const types::EnumType* find_enum(Oid oid) const;
+  const types::EnumType* find_enum(Oid schema, std::string_view name) const;
+  const types::EnumType* find_enum(std::string_view schema, std::string_view name,
+                                   SearchPath path) const;
   const Table* find_table(Oid oid) const;
   Relation find_relation(Oid oid) const;
   Relation find_relation(Oid schema, std::string_view name) const;
@@ -78,6 +84,7 @@ class Catalog {
   std::vector<Schema> schemas_;
   std::vector<TablePtr> tables_;
   std::vector<Publication> publications_;
+  std::vector<types::EnumType> enums_;
   std::unique_ptr<const Rights> rights_;
   const types::Registry* functions_;
   absl::flat_hash_map<Oid, Relation> by_oid_;

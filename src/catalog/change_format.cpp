@@ -11,6 +11,30 @@ namespace {
 
 constexpr std::uint64_t kFormatVersion = 1;
 
+// These follow a column of such a type, which no earlier release had.
+void describe_enum(const Catalog& catalog, types::TypeId id, ByteWriter& out) {
+  if (types::enum_of(id) == types::TypeId::kInvalid) {
+    return;
+  }
+  const types::EnumType& type = *catalog.find_enum(raw(types::enum_of(id)));
+  out.sized(catalog.schema_name(type.schema)).sized(type.name).varint(type.labels.size());
+  for (const types::EnumLabel& label : type.labels) {
+    out.sized(label.text).sized(label.rank);
+  }
+}
+
+void decode_enum(ByteReader& in, StreamShape::Column& column) {
+  column.enum_type.oid = raw(types::enum_of(column.type.id));
+  if (column.enum_type.oid == kNoOid) {
+    return;
+  }
+  column.enum_schema = in.sized();
+  column.enum_type.name = in.sized();
+  for (std::uint64_t left = in.varint(); left > 0; --left) {
+    column.enum_type.labels.push_back({kNoOid, std::string(in.sized()), std::string(in.sized())});
+  }
+}
+
 }  // namespace
 
 txn::ChangeShapePtr StreamShape::describe(const Catalog& catalog, const Table& table) {
@@ -26,6 +50,7 @@ txn::ChangeShapePtr StreamShape::describe(const Catalog& catalog, const Table& t
     const catalog::Column& column = table.columns[position];
     out.sized(column.name).varint(column.type.id).fixed(column.type.typmod);
     out.varint(contains(identity, position));
+    describe_enum(catalog, column.type.id, out);
   }
   for (const Listing& listing : table.listings) {
     out.sized(listing.publication.name).varint(listing.publication.kinds);
@@ -44,6 +69,7 @@ StreamShape StreamShape::decode(std::string_view bytes) {
     shape.columns.push_back({std::string(in.sized()),
                              {in.varint<types::TypeId>(), in.fixed<std::int32_t>()},
                              in.varint<bool>()});
+    decode_enum(in, shape.columns.back());
   }
   while (!in.done()) {
     shape.publications.push_back({std::string(in.sized()), in.varint<ChangeKinds>()});

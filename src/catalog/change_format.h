@@ -35,6 +35,9 @@ struct StreamShape {
     std::string name;
     types::Type type;
     bool identifies = false;
+    // If it holds an enum. The labels have no OIDs.
+    types::EnumType enum_type;
+    std::string enum_schema;
   };
   struct Publication {
     std::string name;

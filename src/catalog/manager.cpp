@@ -52,7 +52,7 @@ CatalogPtr Manager::load(const txn::View& view) {
                                                superuser_);
   CatalogPtr loaded = std::make_shared<const Catalog>(
       std::move(shapes.schemas), std::move(shapes.tables), std::move(shapes.publications),
-      std::move(rights), functions_);
+      std::move(shapes.enums), std::move(rights), functions_);
   CatalogPtr replaced;  // Freed after the spin lock is released.
   const std::scoped_lock lock(lock_);
   replaced = std::exchange(last_loaded_, loaded);

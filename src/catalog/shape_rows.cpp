@@ -20,7 +20,7 @@ namespace {
 constexpr std::uint64_t kFormatVersion = 2;
 constexpr std::size_t kScanBatch = 256;
 
-enum class ShapeKind : std::uint8_t { kSchema, kTable, kRole, kAccess, kPublication };
+enum class ShapeKind : std::uint8_t { kSchema, kTable, kRole, kAccess, kPublication, kEnum };
 
 // Each shape's stored fields, listed once for both writing and reading.
 auto fields(types::Type& t) { return std::tie(t.id, t.typmod); }
@@ -56,6 +56,8 @@ auto fields(Table& t) {
                   t.foreign_keys, t.referenced_by, t.listings, t.replica_identity, t.identity_index,
                   t.view_sql, t.view_uses, t.sequence);
 }
+auto fields(types::EnumLabel& l) { return std::tie(l.oid, l.text, l.rank); }
+auto fields(types::EnumType& e) { return std::tie(e.oid, e.schema, e.name, e.labels, e.comment); }
 auto fields(Grant& g) { return std::tie(g.grantee, g.grantor, g.privileges, g.grantable); }
 auto fields(Access& a) { return std::tie(a.object, a.owner, a.acl, a.columns, a.dropped_by); }
 auto fields(Membership& m) { return std::tie(m.role, m.grantor, m.admin); }
@@ -161,6 +163,8 @@ void decode(std::string_view bytes, StoredShapes& shapes) {
     get(in, shapes.schemas.emplace_back());
   } else if (kind == ShapeKind::kPublication) {
     get(in, shapes.publications.emplace_back());
+  } else if (kind == ShapeKind::kEnum) {
+    get(in, shapes.enums.emplace_back());
   } else if (kind == ShapeKind::kRole) {
     get(in, shapes.roles.emplace_back());
   } else if (kind == ShapeKind::kAccess) {
@@ -257,6 +261,10 @@ void write_shape(txn::Transaction& transaction, const Role& role) {
 
 void write_shape(txn::Transaction& transaction, const Publication& publication) {
   replace_pieces(transaction, publication.oid, encode(ShapeKind::kPublication, publication));
+}
+
+void write_shape(txn::Transaction& transaction, const types::EnumType& type) {
+  replace_pieces(transaction, type.oid, encode(ShapeKind::kEnum, type));
 }
 
 void write_access(txn::Transaction& transaction, const Access& access) {

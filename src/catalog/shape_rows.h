@@ -21,6 +21,7 @@ struct StoredShapes {
   std::vector<Schema> schemas;
   std::vector<TablePtr> tables;  // In OID order.
   std::vector<Publication> publications;
+  std::vector<types::EnumType> enums;  // In OID order.
   std::vector<Role> roles;
   std::vector<Access> accesses;
 };
@@ -33,6 +34,7 @@ void write_shape(txn::Transaction& transaction, const Schema& schema);
 void write_shape(txn::Transaction& transaction, const Table& table);
 void write_shape(txn::Transaction& transaction, const Publication& publication);
 void write_shape(txn::Transaction& transaction, const Role& role);
+void write_shape(txn::Transaction& transaction, const types::EnumType& type);
 void erase_shape(txn::Transaction& transaction, Oid oid);
 
 // Names an object's Access, as a key and as a lock. The caller of the two below holds that lock.

@@ -105,7 +105,11 @@ OutputOptions OutputOptions::parse(const NamedOptions& given) {
 
 Pgoutput::Pgoutput(const CommitReader& reader, OutputOptions options,
                    const types::Context& printing, MessageSink& sink)
-    : reader_(reader), options_(std::move(options)), printing_(printing), sink_(sink) {
+    : reader_(reader),
+      options_(std::move(options)),
+      printing_(printing),
+      session_(printing.host),
+      sink_(sink) {
   printing_.arena = &arena_;
 }
 
@@ -180,6 +184,9 @@ Pgoutput::Relation Pgoutput::plan(std::uint64_t shape_id, const StreamShape& sha
     relation.columns.push_back({types::Storage(column.type),
                                 options_.binary ? codec.write_binary : codec.write_text,
                                 column.identifies});
+    if (column.enum_type.oid != catalog::kNoOid) {
+      relation.columns.back().labels = std::make_shared<types::OneEnum>(column.enum_type, session_);
+    }
   }
   return relation;
 }
@@ -199,6 +206,15 @@ void Pgoutput::send_begin(const Commit& commit) {
 }
 
 void Pgoutput::send_relation(const Commit& commit, const StreamShape& shape) {
+  for (const StreamShape::Column& column : shape.columns) {
+    if (column.enum_type.oid != catalog::kNoOid) {
+      std::string& out = start(commit, 'Y');
+      put_integer(raw(column.type.id), out);
+      put_string(column.enum_schema, out);
+      put_string((types::is_enum(column.type.id) ? "" : "_") + column.enum_type.name, out);
+      sink_.end_message();
+    }
+  }
   std::string& out = start(commit, 'R');
   put_integer(shape.oid, out);
   put_string(shape.schema, out);
@@ -247,6 +263,7 @@ void Pgoutput::write_row(const Relation& relation, Row row, ByteReader& in, std:
     }
     out.push_back(options_.binary ? 'b' : 't');
     const types::Value value = read_value(column.storage, in.bytes(tag - catalog::kBytesCell));
+    printing_.host = column.labels ? column.labels.get() : session_;
     types::append_sized(value, column.write, printing_, out);
   }
 }

@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -57,6 +58,7 @@ class Pgoutput final : public ChangeSink {
     types::Storage storage;
     types::Writer write;
     bool identifies;
+    std::shared_ptr<types::OneEnum> labels;  // As they were at the change, for an enum.
   };
   // A table as the consumer was last told of it.
   struct Relation {
@@ -81,6 +83,7 @@ class Pgoutput final : public ChangeSink {
   const OutputOptions options_;
   Arena arena_;
   types::Context printing_;
+  types::Host* const session_;
   MessageSink& sink_;
   absl::flat_hash_map<catalog::Oid, Relation> relations_;
   bool begun_ = false;

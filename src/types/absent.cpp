@@ -22,8 +22,8 @@ constexpr std::string_view kFunctions =
     "atand bit_count bound_box brin_* broadcast btequalimage btvarstrequalimage cash_words center "
     "convert cosd cot cotd current_query currtid2 cursor_to_xml cursor_to_xmlschema "
     "database_to_xml database_to_xml_and_xmlschema database_to_xmlschema datemultirange daterange "
-    "daterange_subdiff dexp diagonal diameter dlog1 dlog10 dround dtrunc enum_first enum_last "
-    "enum_range factorial family get_bit get_current_ts_config getdatabaseencoding getpgusername "
+    "daterange_subdiff dexp diagonal diameter dlog1 dlog10 dround dtrunc "
+    "factorial family get_bit get_current_ts_config getdatabaseencoding getpgusername "
     "gin_* has_foreign_data_wrapper_privilege has_function_privilege has_language_privilege "
     "has_parameter_privilege has_server_privilege has_tablespace_privilege has_type_privilege "
     "height host hostmask inet_client_addr inet_client_port inet_merge inet_same_family "
@@ -95,7 +95,7 @@ constexpr std::string_view kOverloads =
 constexpr std::string_view kSystemTables =
     "pg_aggregate pg_available_extension_versions pg_available_extensions "
     "pg_backend_memory_contexts pg_config pg_file_settings pg_group pg_hba_file_rules "
-    "pg_ident_file_mappings pg_largeobject pg_matviews pg_policies pg_prepared_xacts "
+    "pg_ident_file_mappings pg_largeobject pg_prepared_xacts "
     "pg_replication_origin pg_replication_origin_status pg_rules pg_shdepend pg_shmem_allocations "
     "pg_stat* pg_timezone_abbrevs pg_timezone_names pg_user_mappings";
 
@@ -121,7 +121,7 @@ constexpr std::string_view kSettings =
     "restrict_nonsystem_relation_kind segment_size seq_page_cost session_preload_libraries "
     "shared_buffers shared_memory_size shared_memory_size_in_huge_pages shared_memory_type "
     "shared_preload_libraries ssl* stats_fetch_consistency superuser_reserved_connections "
-    "synchronous_standby_names syslog_* tcp_* temp_buffers temp_file_limit temp_tablespaces "
+    "synchronous_standby_names syslog_* temp_buffers temp_file_limit temp_tablespaces "
     "timezone_abbreviations trace_* track_* unix_socket_* update_process_title vacuum_* wal_* "
     "xmlbinary zero_damaged_pages";
 

@@ -78,10 +78,19 @@ constexpr auto kWidenForComparison = [](const Call& call, std::int64_t value) {
   }
 };
 
+constexpr auto kWidenElements = [](const Call& call, Array array) {
+  const TypeId from = std::exchange(array.element_type, element_of(call.result_type.id));
+  const CastPlan plan = {{find_comparison_cast(from, array.element_type), array.element_type}};
+  for (Value& element : array.elements) {
+    element = run_steps(plan, element, from, call.context);
+  }
+  return array;
+};
+
 // Whether the type's text depends on the session's settings, the clock or the catalog.
 bool has_stable_text(TypeId id) {
   const TypeInfo& info = type_info(id);
-  return info.category == Category::kDateTime || info.category == Category::kArray ||
+  return info.category == Category::kDateTime || info.category == Category::kArray || is_enum(id) ||
          id == kRecord || (is_object_id(id) && id != kOid);
 }
 
@@ -144,6 +153,12 @@ bool can_cast(TypeId from, TypeId to, CastContext context) {
 
 const Function* find_comparison_cast(TypeId from, TypeId to) {
   static const Conversion widen(strict_kernel(kWidenForComparison));
+  static const Conversion widen_elements(strict_kernel(kWidenElements));
+  if (is_array(from) && is_array(to)) {
+    return find_comparison_cast(element_of(from), element_of(to)) != nullptr
+               ? widen_elements.choose(element_of(to) == kTimestampTz)
+               : nullptr;
+  }
   const bool widens = (from == kDate && to == kTimestamp) ||
                       ((from == kDate || from == kTimestamp) && to == kTimestampTz);
   return widens ? widen.choose(to == kTimestampTz) : nullptr;

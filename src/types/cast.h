@@ -28,8 +28,9 @@ std::optional<CastPlan> find_cast(Type from, Type to, CastContext context);
 
 bool can_cast(TypeId from, TypeId to, CastContext context);
 
-// For a date or timestamp that is compared with a wider type: the implicit cast, except that what
-// lies beyond that type's range sorts between its finite values and infinity. Null for other types.
+// For a date or timestamp, or an array of them, that is compared with a wider type: the implicit
+// cast, except that what lies beyond that type's range sorts between its finite values and
+// infinity. Null for other types.
 const Function* find_comparison_cast(TypeId from, TypeId to);
 
 // Converts one value. Throws 42846 if `how` does not allow it.

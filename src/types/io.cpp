@@ -66,7 +66,7 @@ const Codec& codec_of(TypeId id) {
       return *codec;
     }
   }
-  return is_array(id) ? codecs::kArray : kPseudo;
+  return is_enum(id) ? codecs::kEnum : (is_array(id) ? codecs::kArray : kPseudo);
 }
 
 void append_sized(Value value, Writer write, const Context& context, std::string& out) {

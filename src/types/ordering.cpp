@@ -168,6 +168,9 @@ const Ordering* find_ordering(TypeId id) {
     case kRecord:
       return &kRecordOrdering;
     default:
+      if (is_enum(id)) {
+        return &kBytesOrdering;
+      }
       if (is_array(id)) {
         return find_ordering(element_of(id)) != nullptr ? &kArrayOrdering : nullptr;
       }

@@ -26,7 +26,7 @@ bool takes(const Function& function, std::size_t count) {
 
 // What a call's polymorphic parameters stand for.
 struct Binding {
-  TypeId element = kUnknown;     // anyelement and anynonarray.
+  TypeId element = kUnknown;     // anyelement, anyenum and anynonarray.
   TypeId array = kUnknown;       // anyarray.
   TypeId compatible = kUnknown;  // anycompatible.
 
@@ -74,6 +74,8 @@ std::optional<Binding> bind_types(const Function& function, Args args) {
     }
     if (param == kAnyArray) {
       fits = is_array(arg) && unify(binding.array, arg) && unify(binding.element, element_of(arg));
+    } else if (param == kAnyEnum) {
+      fits = is_enum(arg) && unify(binding.element, arg);
     } else if (param == kAnyElement || param == kAnyNonArray) {
       fits = unify(binding.element, arg) && (param == kAnyElement || !is_array(arg));
     } else if (param == kAnyCompatible || param == kAnyCompatibleArray) {

@@ -69,6 +69,7 @@ constexpr TypeInfo kBaseTypes[] = {
     pseudo(kVoid, "void", 4),
     pseudo(kAnyArray, "anyarray", -1),
     pseudo(kAnyElement, "anyelement", 4),
+    pseudo(kAnyEnum, "anyenum", 4),
     pseudo(kAnyNonArray, "anynonarray", 4),
     pseudo(kAnyCompatible, "anycompatible", 4),
     pseudo(kAnyCompatibleArray, "anycompatiblearray", -1),
@@ -113,7 +114,13 @@ const TypeInfo* find_type(std::string_view name) {
   return found == table().types.end() ? nullptr : &*found;
 }
 
-const TypeInfo& type_info(TypeId id) {
+TypeInfo type_info(TypeId id) {
+  if (is_enum(id)) {
+    return scalar(id, raw(id) + kEnumArrayOffset, "enum", "USER-DEFINED", 4, Category::kEnum);
+  }
+  if (enum_of(id) != kInvalid) {
+    return {id, "_enum", "", -1, Category::kArray, false, enum_of(id)};
+  }
   const TypeInfo* info = find_type(id);
   if (info == nullptr) {
     throw SqlError(sqlstate::kUndefinedObject, "type with OID {} does not exist", raw(id));
@@ -131,8 +138,8 @@ TypeId array_of(TypeId element) {
 }
 
 bool is_polymorphic(TypeId id) {
-  return id == kAnyArray || id == kAnyElement || id == kAnyNonArray || id == kAnyCompatible ||
-         id == kAnyCompatibleArray;
+  return id == kAnyEnum || id == kAnyArray || id == kAnyElement || id == kAnyNonArray ||
+         id == kAnyCompatible || id == kAnyCompatibleArray;
 }
 
 bool is_collatable(TypeId id) {

@@ -63,6 +63,7 @@ enum class TypeId : Oid {
   kAnyNonArray = 2776,
   kUuid = 2950,
   kLsn = 3220,
+  kAnyEnum = 3500,
   kJsonb = 3802,
   kRegNamespace = 4089,
   kRegRole = 4096,
@@ -84,6 +85,7 @@ enum class Category : char {
   kArray = 'A',
   kBoolean = 'B',
   kDateTime = 'D',
+  kEnum = 'E',
   kNumeric = 'N',
   kPseudo = 'P',
   kString = 'S',
@@ -104,10 +106,27 @@ struct TypeInfo {
   TypeId array = TypeId::kInvalid;
 };
 
+// These know only the built-in types.
 std::span<const TypeInfo> all_types();
 const TypeInfo* find_type(TypeId id);
 const TypeInfo* find_type(std::string_view name);  // By its name in pg_type.
-const TypeInfo& type_info(TypeId id);              // Throws 42704 for an unknown OID.
+
+// Throws 42704 for an unknown OID. An enum's has no name, which only the catalog knows.
+TypeInfo type_info(TypeId id);
+
+// A user's type is an enum (enum.h), and the OID of its array type is this much higher.
+inline constexpr Oid kFirstEnumOid = 16384;
+inline constexpr Oid kEnumArrayOffset = Oid{1} << 30;
+inline constexpr std::string_view kEnumNamePrefix = "enum#";  // Then its OID, in format_type().
+
+constexpr bool is_enum(TypeId id) {
+  return id >= TypeId{kFirstEnumOid} && id < TypeId{kEnumArrayOffset};
+}
+// The enum that this is, or is an array of. Otherwise kInvalid.
+constexpr TypeId enum_of(TypeId id) {
+  const TypeId element{static_cast<Oid>(id) & ~kEnumArrayOffset};
+  return is_enum(element) ? element : TypeId::kInvalid;
+}
 
 inline TypeId element_of(TypeId id) { return type_info(id).element; }
 inline bool is_array(TypeId id) { return element_of(id) != TypeId::kInvalid; }

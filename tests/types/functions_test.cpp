@@ -24,6 +24,9 @@ std::optional<TypeId> sample_type(TypeId param) {
   if (param == kAnyArray || param == kAnyCompatibleArray) {
     return kInt4Array;
   }
+  if (param == kAnyEnum) {  // Needs a catalog: see tests/differential/test_enums.py.
+    return std::nullopt;
+  }
   if (is_polymorphic(param) || param == kAny) {
     return kInt4;
   }

@@ -80,7 +80,9 @@ class SchemaReader {
       : connection_(connection), selection_(selection), skipped_(skipped) {}
 
   Schema read() && {
-    read_relations(read_namespaces());
+    const std::map<Oid, std::string> namespaces = read_namespaces();
+    read_enums(namespaces);
+    read_relations(namespaces);
     read_columns();
     read_sequences();
     read_indexes(read_constraints());
@@ -129,6 +131,23 @@ class SchemaReader {
       tables[row[0]] = row[1];
     }
     return tables;
+  }
+
+  void read_enums(const std::map<Oid, std::string>& namespaces) {
+    std::map<Oid, std::vector<std::string>> labels;
+    for (const Row& row : connection_.query(
+             "SELECT enumtypid, enumlabel FROM pg_catalog.pg_enum ORDER BY enumsortorder")) {
+      labels[to_oid(row[0])].push_back(quote_literal(row[1]));
+    }
+    for (const Row& row : connection_.query(
+             "SELECT oid, typnamespace, typname FROM pg_catalog.pg_type WHERE typtype = 'e'")) {
+      if (const auto space = namespaces.find(to_oid(row[1])); space != namespaces.end()) {
+        definitions().before_rows.push_back(
+            {fmt::format("CREATE TYPE {}.{} AS ENUM ({})", quote_identifier(space->second),
+                         quote_identifier(row[2]), fmt::join(labels[to_oid(row[0])], ", ")),
+             {{space->second}}});
+      }
+    }
   }
 
   void read_relations(const std::map<Oid, std::string>& namespaces) {

@@ -38,13 +38,17 @@ class ExtrasReader {
   }
 
   void read_comments() {
-    for (const Row& row : query("SELECT n.nspname, d.description "
-                                "FROM pg_catalog.pg_namespace n JOIN pg_catalog.pg_description d "
-                                "ON d.objoid = n.oid AND d.classoid = 2615 WHERE {schemas}")) {
+    for (const Row& row :
+         query("SELECT n.nspname, d.description, 'SCHEMA ' || pg_catalog.quote_ident(n.nspname) "
+               "FROM pg_catalog.pg_namespace n JOIN pg_catalog.pg_description d "
+               "ON d.objoid = n.oid AND d.classoid = 2615 WHERE {schemas} "
+               "UNION ALL SELECT n.nspname, d.description, "
+               "'TYPE ' || pg_catalog.format_type(t.oid, -1) FROM pg_catalog.pg_type t "
+               "JOIN pg_catalog.pg_namespace n ON n.oid = t.typnamespace "
+               "JOIN pg_catalog.pg_description d ON d.objoid = t.oid AND d.classoid = 1247 "
+               "WHERE {schemas} AND t.typtype = 'e'")) {
       schema_.definitions.after_views.push_back(
-          {fmt::format("COMMENT ON SCHEMA {} IS {}", quote_identifier(row[0]),
-                       quote_literal(row[1])),
-           {{row[0]}}});
+          {fmt::format("COMMENT ON {} IS {}", row[2], quote_literal(row[1])), {{row[0]}}});
     }
     for (const Row& row :
          query("SELECT CASE WHEN d.objsubid = 0 THEN {kind} || ' ' || {name} "

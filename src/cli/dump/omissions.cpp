@@ -58,7 +58,8 @@ constexpr std::array kQueries{
          SELECT pg_identify_object(tableoid, oid, 0) AS i, home FROM (
            SELECT tableoid, oid, pronamespace AS home FROM pg_proc
            UNION ALL SELECT tableoid, oid, typnamespace FROM pg_type t
-             WHERE typtype <> 'm' AND NOT EXISTS (SELECT FROM pg_type WHERE typarray = t.oid) AND
+             WHERE typtype NOT IN ('m', 'e') AND
+               NOT EXISTS (SELECT FROM pg_type WHERE typarray = t.oid) AND
                NOT EXISTS (SELECT FROM pg_class c WHERE c.oid = typrelid AND relkind <> 'c')
            UNION ALL SELECT tableoid, oid, oprnamespace FROM pg_operator
            UNION ALL SELECT tableoid, oid, opcnamespace FROM pg_opclass

@@ -59,6 +59,7 @@ class PrivilegeReader {
     read_role_settings();
     read_database();
     read_schemas();
+    read_enums();
     read_relations();
     read_columns();
     read_defaults();
@@ -182,6 +183,22 @@ class PrivilegeReader {
         add(fmt::format("ALTER {} OWNER TO {}", schema, names_.at(row[1])));
       }
       replace_grants(schema, names_.at(row[1]), row[2]);
+    }
+  }
+
+  // Baton lets anyone use a type, so a restore there refuses an enum whose grants were changed.
+  void read_enums() {
+    for (const Row& row : connection_.query(
+             fmt::format("SELECT nspname, typname, typowner, typacl FROM pg_catalog.pg_type t "
+                         "JOIN pg_catalog.pg_namespace n ON n.oid = typnamespace "
+                         "WHERE {} AND typtype = 'e' ORDER BY t.oid",
+                         kUserSchema))) {
+      subject_ = {{row[0]}};
+      const std::string type = "TYPE " + quote_identifier(row[0]) + "." + quote_identifier(row[1]);
+      if (row[2] != kBootstrapRole) {
+        add(fmt::format("ALTER {} OWNER TO {}", type, names_.at(row[2])));
+      }
+      replace_grants(type, names_.at(row[2]), row[3]);
     }
   }
 

@@ -1,6 +1,8 @@
 // Statements that change the schema.
 #pragma once
 
+#include "base/sql_state.h"
+#include "sql/ast/enums.h"
 #include "sql/ast/option.h"
 #include "sql/ast/publication.h"
 #include "sql/ast/query.h"
@@ -249,8 +251,20 @@ struct Truncate {
   bool cascade = false;
 };
 
+// After an error with one of the `ignored` codes, none of the changes has happened.
+struct DoBlock {
+  struct Change;
+  std::vector<std::shared_ptr<const Change>> changes;
+  std::vector<SqlState> ignored;
+};
+
 using Ddl = std::variant<CreateTable, CreateTableAs, CreateIndex, CreateSequence, AlterSequence,
                          CreateSchema, CreateView, AlterTable, Rename, SetSchema, Comment, Drop,
-                         Truncate, CreatePublication, AlterPublication, DropPublication>;
+                         Truncate, CreatePublication, AlterPublication, DropPublication, CreateEnum,
+                         AlterEnum, DropEnum, DoBlock>;
+
+struct DoBlock::Change {
+  Ddl statement;
+};
 
 }  // namespace baton::sql::ast

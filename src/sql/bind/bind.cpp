@@ -2,6 +2,7 @@
 
 #include "sql/bind/assignment.h"
 #include "sql/bind/coerce.h"
+#include "sql/bind/enum_names.h"
 #include "sql/bind/expression.h"
 #include "sql/bind/modify.h"
 #include "sql/bind/query.h"
@@ -20,7 +21,7 @@ bound::Command command_of(const ast::Query& query) {
 
 }  // namespace
 
-bound::Statement binding::bind_statement(Binder& binder, const ast::Query& query) {
+bound::Statement binding::bind_statement(Binder& binder, const ast::Query& query) try {
   const BoundQuery result =
       settle_columns(binder, bind_query(binder, nullptr, query, {.outermost = true}));
   binder.check_parameters_settled();
@@ -35,6 +36,9 @@ bound::Statement binding::bind_statement(Binder& binder, const ast::Query& query
         {expr->as<bound::ColumnRef>()->id, std::string(name), type, origin.table, origin.number});
   }
   return std::move(statement);
+} catch (SqlError& error) {
+  name_enums(error, binder.catalog, binder.search_path);
+  throw;
 }
 
 bound::Statement bind_query(const ast::Query& query, const BindContext& context) {

@@ -41,10 +41,15 @@ bound::RowExpr bind_argument(const ast::Expr& argument, int number, types::Type 
 
 // Throws 42704 for an unknown type. `serial` and its kin are not types.
 types::Type resolve_type(const ast::TypeName& name);
+// The same, for a name that may also mean an enum.
+types::Type resolve_type(const ast::TypeName& name, const catalog::Catalog& catalog,
+                         catalog::SearchPath search_path);
 
 // Reads the text of a regclass: an OID, or a name with an optional schema. Throws 42P01.
 catalog::Oid resolve_regclass(std::string_view text, const catalog::Catalog& catalog,
                               catalog::SearchPath search_path);
+// The same text without the database's name in front of the schema's.
+std::string without_database(std::string_view text, std::string_view database);
 // Whether such a text gives the OID itself, and so names nothing.
 bool is_oid_text(std::string_view text);
 

@@ -32,6 +32,9 @@ Binder::Binder(const BindContext& bind_context)
 void Binder::allow_parameters(std::span<const TypeId> declared) {
   has_parameters_ = true;
   for (const TypeId id : declared) {
+    if (types::enum_of(id) != TypeId::kInvalid && !catalog.find_enum(raw(types::enum_of(id)))) {
+      throw SqlError(sqlstate::kUndefinedObject, "type with OID {} does not exist", raw(id));
+    }
     statement.parameters.emplace_back(id == TypeId::kInvalid ? TypeId::kUnknown
                                                              : types::type_info(id).id);
   }

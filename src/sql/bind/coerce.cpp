@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sql/bind/enum_names.h"
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/syntax_functions.h"
 #include "types/io.h"
@@ -61,6 +62,15 @@ ExprPtr read_regclass(Binder& binder, const ExprPtr& literal, std::string_view t
   return int_constant(oid, TypeId::kRegClass);
 }
 
+ExprPtr read_enum(Binder& binder, const ExprPtr& literal, std::string_view text, Type type) {
+  const Value value = read_enum_literal(text, type.id, binder.catalog, binder.statement.arena);
+  if (Recording* recording = binder.recording; recording && recording->literals.contains(literal)) {
+    recording->substitutions[recording->literals[literal]] =
+        stored_enum_literal(value, type.id, binder.catalog);
+  }
+  return make_expr(bound::Constant{value}, type);
+}
+
 ExprPtr read_literal(Binder& binder, const ExprPtr& literal, Type type) {
   const Value written = literal->as<bound::Constant>()->value;
   if (written.is_null()) {
@@ -69,6 +79,9 @@ ExprPtr read_literal(Binder& binder, const ExprPtr& literal, Type type) {
   const std::string_view text = written.as_bytes();
   if (type.id == TypeId::kRegClass) {
     return read_regclass(binder, literal, text);
+  }
+  if (types::enum_of(type.id) != TypeId::kInvalid) {
+    return read_enum(binder, literal, text, type);
   }
   const Value value = types::from_text(text, type, binder.session);
   if (depends_on_session(text, type.id)) {
@@ -128,8 +141,12 @@ void show_cast(Recording& recording, const ExprPtr& expr, TypeId to) {
     return;
   }
   const bool is_array = types::is_array(to);
+  const TypeId user = types::enum_of(to);
   const ast::TypeName type{
-      .name = {.name = std::string(types::type_info(is_array ? types::element_of(to) : to).name)},
+      .name = {.name =
+                   user != TypeId::kInvalid
+                       ? fmt::format("{}{}", types::kEnumNamePrefix, raw(user))
+                       : std::string(types::type_info(is_array ? types::element_of(to) : to).name)},
       .is_array = is_array};
   const ast::ExprPtr unowned(ast::ExprPtr(), source.mapped());
   std::string text = to_sql(*ast::make_expr(ast::Cast{unowned, type}), recording.substitutions);
@@ -227,6 +244,14 @@ void require_equality(Type type) {
   }
 }
 
+Type bind_type(Binder& binder, const ast::TypeName& name) {
+  const Type type = resolve_type(name, binder.catalog, binder.search_path);
+  if (binder.recording != nullptr && types::enum_of(type.id) != TypeId::kInvalid) {
+    binder.recording->substitutions[&name] = type_name(type);
+  }
+  return type;
+}
+
 std::string type_name(Type type) { return types::format_type(type.id); }
 
 std::vector<TypeId> types_of(const ExprList& exprs) {
@@ -238,17 +263,21 @@ std::vector<TypeId> types_of(const ExprList& exprs) {
   return result;
 }
 
+ExprPtr coerce_operand(Binder& binder, const ExprPtr& expr, TypeId to,
+                       const types::Function& function) {
+  const types::Function* widen = function.comparison != types::Comparison::kNone
+                                     ? types::find_comparison_cast(expr->type.id, to)
+                                     : nullptr;
+  return widen != nullptr ? make_expr(bound::Call{widen}, to, {expr}) : coerce(binder, expr, to);
+}
+
 void coerce_arguments(Binder& binder, const types::Resolution& resolution, ExprList& args) {
   const std::vector<TypeId>& declared = resolution.function->params;
   for (std::size_t i = 0; i < args.size(); ++i) {
     const bool takes_anything = declared[std::min(i, declared.size() - 1)] == TypeId::kAny;
-    if (const types::Function* widen =
-            types::find_comparison_cast(args[i]->type.id, resolution.args[i]);
-        widen != nullptr && resolution.function->comparison != types::Comparison::kNone) {
-      args[i] = make_expr(bound::Call{widen}, resolution.args[i], {args[i]});
-    }
-    args[i] = takes_anything ? settle_literal(binder, args[i])
-                             : coerce(binder, args[i], resolution.args[i]);
+    args[i] = takes_anything
+                  ? settle_literal(binder, args[i])
+                  : coerce_operand(binder, args[i], resolution.args[i], *resolution.function);
   }
 }
 

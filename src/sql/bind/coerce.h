@@ -34,9 +34,13 @@ Type coerce_to_common_type(Binder& binder, ExprList& exprs, std::string_view con
 void require_ordering(Type type);
 void require_equality(Type type);
 
+// Also records an enum for stored text.
+Type bind_type(Binder& binder, const ast::TypeName& name);
 std::string type_name(Type type);  // Without its modifier, as messages give it.
 std::vector<TypeId> types_of(const ExprList& exprs);
 
+ExprPtr coerce_operand(Binder& binder, const ExprPtr& expr, TypeId to,
+                       const types::Function& function);
 void coerce_arguments(Binder& binder, const types::Resolution& resolution, ExprList& args);
 ExprPtr call_operator(Binder& binder, std::string_view name, ExprList args);
 ExprPtr call_scalar(Binder& binder, std::string_view name, ExprList args);

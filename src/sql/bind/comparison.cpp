@@ -262,10 +262,10 @@ ExprPtr bind_node(Scope& scope, const ast::ArrayComparison& comparison) {
                    "op ANY/ALL (array) requires operator to yield boolean");
   }
   if (op.args[1] != element) {
-    array = coerce(binder, array, types::array_of(op.args[1]));
+    array = coerce_operand(binder, array, types::array_of(op.args[1]), *op.function);
   }
   return make_expr(bound::ArrayCompare{op.function, comparison.all}, TypeId::kBool,
-                   {coerce(binder, left, op.args[0]), std::move(array)});
+                   {coerce_operand(binder, left, op.args[0], *op.function), std::move(array)});
 }
 
 ExprPtr bind_node(Scope& scope, const ast::IsDistinct& test) {

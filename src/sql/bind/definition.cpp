@@ -1,6 +1,7 @@
 #include "sql/bind/definition.h"
 
 #include "sql/bind/coerce.h"
+#include "sql/bind/enum_names.h"
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/expression.h"
 #include "sql/bind/query.h"
@@ -143,12 +144,14 @@ std::string show_casts(std::string_view sql, const catalog::Table& table, types:
 
 std::string display_expression(std::string_view sql, const catalog::Catalog& catalog,
                                catalog::SearchPath search_path) {
-  return to_sql_with_relation_names(*parse_expression(sql), relation_namer(catalog, search_path));
+  return to_sql_with_relation_names(*parse_expression(sql), relation_namer(catalog, search_path),
+                                    enum_names(catalog, search_path));
 }
 
 std::string display_view(std::string_view sql, const catalog::Catalog& catalog,
                          catalog::SearchPath search_path) {
-  return to_sql_with_relation_names(*parse_query(sql), relation_namer(catalog, search_path));
+  return to_sql_with_relation_names(*parse_query(sql), relation_namer(catalog, search_path),
+                                    enum_names(catalog, search_path));
 }
 
 ViewDefinition define_view(const ast::Query& query, const BindContext& context) {

@@ -6,6 +6,7 @@
 #include "sql/bind/coerce.h"
 #include "sql/bind/comparison.h"
 #include "sql/bind/containers.h"
+#include "sql/bind/enum_names.h"
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/grouping.h"
 #include "sql/bind/names.h"
@@ -148,7 +149,14 @@ ExprPtr bind_node(Scope& scope, const ast::SessionValue& value) {
 
 ExprPtr bind_cast(Scope& scope, const ast::Expr& expr) {
   const ast::Cast& cast = *expr.as<ast::Cast>();
-  const Type type = resolve_type(cast.type);
+  Binder& binder = scope.binder;
+  if (const auto labels = labels_of_stored_literal(cast, binder.catalog)) {
+    const Type type = resolve_type(cast.type, binder.catalog, {});
+    return make_expr(bound::Constant{read_enum_literal(*labels, type.id, binder.catalog,
+                                                       binder.statement.arena)},
+                     type);
+  }
+  const Type type = bind_type(binder, cast.type);
   if (const auto* array = cast.argument->as<ast::ArrayConstructor>();
       array && types::is_array(type.id)) {
     return bind_array_as(scope, *array, type);

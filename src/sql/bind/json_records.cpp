@@ -27,6 +27,16 @@ const ast::FunctionCall& only_call(const ast::FromFunctions& functions) {
   return *call;
 }
 
+// As in PostgreSQL, a string that is a whole field loses the escapes that it does not need.
+ExprPtr respelled(Binder& binder, const ExprPtr& field, const ExprPtr& text) {
+  if (field->type.id == TypeId::kJsonb) {
+    return field;
+  }
+  const ExprPtr kind = call_scalar(binder, "json_typeof", {field});
+  return if_else(call_operator(binder, "=", {kind, binder.text_constant("string")}),
+                 call_scalar(binder, "to_json", {text}), field);
+}
+
 // A JSON null, like a missing key, is NULL. Other values go through the type's text input.
 ExprPtr read_field(Binder& binder, const ExprPtr& object, const std::string& key, Type type) {
   if (types::is_array(type.id) || type.id == TypeId::kRecord) {
@@ -35,9 +45,10 @@ ExprPtr read_field(Binder& binder, const ExprPtr& object, const std::string& key
   const ExprPtr name = binder.text_constant(key);
   const ExprPtr text = call_operator(binder, "->>", {object, name});
   const bool stays_json = type.id == TypeId::kJson || type.id == TypeId::kJsonb;
-  const ExprPtr source = stays_json ? if_else(is_null(text), null_constant(object->type),
-                                              call_operator(binder, "->", {object, name}))
-                                    : text;
+  const ExprPtr source =
+      stays_json ? if_else(is_null(text), null_constant(object->type),
+                           respelled(binder, call_operator(binder, "->", {object, name}), text))
+                 : text;
   return coerce(binder, coerce(binder, source, type.id, CastContext::kExplicit), type,
                 CastContext::kAssignment);
 }
@@ -73,7 +84,7 @@ BoundQuery bind_json_records(Scope& scope, const ast::FromFunctions& functions,
                      name);
     }
     rows.columns.push_back({name, read_field(binder, binder.reference(item), name,
-                                             resolve_type(alias.column_types[i]))});
+                                             bind_type(binder, alias.column_types[i]))});
   }
   return settle_columns(binder, std::move(rows));
 }

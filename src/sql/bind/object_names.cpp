@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "sql/bind/bind.h"
+#include "sql/bind/enum_names.h"
 #include "types/io.h"
 
 namespace baton::sql {
@@ -115,6 +116,23 @@ types::Type resolve_type(const ast::TypeName& name) {
   }
   const types::Type type = types::with_modifiers(info->id, name.modifiers);
   return name.is_array ? types::Type(types::array_of(type.id), type.typmod) : type;
+}
+
+types::Type resolve_type(const ast::TypeName& name, const catalog::Catalog& catalog,
+                         catalog::SearchPath search_path) {
+  const bool built_in = name.name.schema.empty() && types::find_type(name.name.name) != nullptr;
+  const types::TypeId user =
+      built_in ? types::TypeId::kInvalid : find_enum_type(name.name, catalog, search_path);
+  return user == types::TypeId::kInvalid
+             ? resolve_type(name)
+             : types::with_modifiers(name.is_array ? types::array_of(user) : user, name.modifiers);
+}
+
+std::string without_database(std::string_view text, std::string_view database) {
+  const std::vector<std::string> parts = split_name(text);
+  return parts.size() == 3 && parts[0] == database
+             ? types::quote_identifier(parts[1]) + "." + types::quote_identifier(parts[2])
+             : std::string(text);
 }
 
 bool is_oid_text(std::string_view text) {

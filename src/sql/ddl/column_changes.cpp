@@ -2,6 +2,7 @@
 
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
+#include "sql/ddl/enums.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/views.h"
@@ -56,7 +57,7 @@ void require_unused_by_views(const catalog::Catalog& catalog, const Table& table
 void ColumnChanges::prepare(const ast::alter::SetType& action) {
   const ColumnPosition position = require_column(original_, action.column);
   const Type from = original_.columns[position].type;
-  const Column column{.name = action.column, .type = resolve_type(action.type)};
+  const Column column{.name = action.column, .type = resolve_type(edit_, action.type)};
   require_storable(column.name, column.type);
   if (!action.conversion &&
       !types::can_cast(from.id, column.type.id, types::CastContext::kAssignment)) {
@@ -108,7 +109,7 @@ void ColumnChanges::set_type(Table& table, const ast::alter::SetType& action) {
                    column.name);
   }
   require_unused_by_views(*edit_.catalog(), table, position);
-  const Type type = resolve_type(action.type);
+  const Type type = resolve_type(edit_, action.type);
   if (type.id != column.type.id) {
     keep_types_in_expressions(table, position);
     retyped_.push_back(position);

@@ -5,6 +5,7 @@
 
 #include "catalog/change_format.h"
 #include "catalog/column_set.h"
+#include "sql/ddl/enums.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/table_data.h"
 #include "sql/parse/parse.h"
@@ -75,7 +76,7 @@ ColumnPosition append_column(Table& table, const std::string& name, Type type) {
 ColumnPosition define_column(Edit& edit, Table& table, const ast::ColumnDefinition& definition) {
   const std::optional<TypeId> serial = serial_type(definition.type);
   const ColumnPosition position =
-      append_column(table, definition.name, serial ? *serial : resolve_type(definition.type));
+      append_column(table, definition.name, serial ? *serial : resolve_type(edit, definition.type));
   if (int{serial.has_value()} + int{definition.identity.has_value()} +
           int{definition.default_value != nullptr} >
       1) {

@@ -2,11 +2,14 @@
 
 #include <absl/strings/ascii.h>
 
+#include <algorithm>
 #include <variant>
 
+#include "sql/bind/enum_names.h"
 #include "sql/bound/walk.h"
 #include "sql/ddl/concurrent_index.h"
 #include "sql/ddl/create_table.h"
+#include "sql/ddl/enums.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/ownership.h"
 #include "sql/ddl/publications.h"
@@ -34,13 +37,35 @@ void create_schema(Edit& edit, const ast::CreateSchema& statement) {
   }
 }
 
+void run_block(const ast::DoBlock& block, const Context& context) {
+  txn::Transaction& transaction = context.session.transaction();
+  const txn::Savepoint start = transaction.savepoint();
+  try {
+    for (const auto& change : block.changes) {
+      if (runs_own_transactions(change->statement)) {
+        throw SqlError(sqlstate::kActiveSqlTransaction, "{} CONCURRENTLY cannot run inside DO",
+                       command_name(change->statement));
+      }
+      execute(change->statement, context);
+    }
+    return;
+  } catch (SqlError& error) {
+    if (std::ranges::count(block.ignored, error.state) == 0) {
+      error.offset = -1;
+      throw;
+    }
+  }
+  transaction.rollback_to(start);
+  context.session.rolled_back_to_savepoint();
+}
+
 std::string tag(std::string_view verb, ast::ObjectKind kind) {
   return fmt::format("{} {}", verb, absl::AsciiStrToUpper(std::string(kind_name(kind))));
 }
 
 }  // namespace
 
-std::string execute(const ast::Ddl& statement, const Context& context) {
+std::string execute(const ast::Ddl& statement, const Context& context) try {
   Edit edit(context);
   std::optional<std::uint64_t> rows;
   std::visit(Overloaded{
@@ -62,12 +87,22 @@ std::string execute(const ast::Ddl& statement, const Context& context) {
                  [&](const ast::CreatePublication& each) { create_publication(edit, each); },
                  [&](const ast::AlterPublication& each) { alter_publication(edit, each); },
                  [&](const ast::DropPublication& each) { drop_publications(edit, each); },
+                 [&](const ast::CreateEnum& each) { create_enum(edit, each); },
+                 [&](const ast::AlterEnum& each) { alter_enum(edit, each); },
+                 [&](const ast::DropEnum& each) { drop_enums(edit, each); },
+                 [&](const ast::DoBlock& each) { run_block(each, context); },
              },
              statement);
   if (rows) {
     return fmt::format("SELECT {}", *rows);
   }
   return command_name(statement);
+} catch (SqlError& error) {
+  if (error.message.find(types::kEnumNamePrefix) != std::string::npos ||
+      error.detail.find(types::kEnumNamePrefix) != std::string::npos) {
+    name_enums(error, *context.session.newest_catalog(), context.facts.search_path());
+  }
+  throw;
 }
 
 std::string command_name(const ast::Ddl& statement) {
@@ -90,6 +125,13 @@ std::string command_name(const ast::Ddl& statement) {
           [](const ast::CreatePublication&) { return std::string("CREATE PUBLICATION"); },
           [](const ast::AlterPublication&) { return std::string("ALTER PUBLICATION"); },
           [](const ast::DropPublication&) { return std::string("DROP PUBLICATION"); },
+          [](const ast::CreateEnum&) { return std::string("CREATE TYPE"); },
+          [](const ast::AlterEnum& each) {
+            return std::string(each.kind == ast::AlterEnum::Kind::kComment ? "COMMENT"
+                                                                           : "ALTER TYPE");
+          },
+          [](const ast::DropEnum&) { return std::string("DROP TYPE"); },
+          [](const ast::DoBlock&) { return std::string("DO"); },
       },
       statement);
 }

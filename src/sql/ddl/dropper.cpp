@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "catalog/column_set.h"
+#include "sql/bind/enum_names.h"
 #include "sql/ddl/columns.h"
+#include "sql/ddl/enums.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/table_data.h"
@@ -51,7 +53,68 @@ void Dropper::drop_schema(const catalog::Schema& schema) {
   for (const Oid member : members) {
     drop_relation(member);
   }
+  for (const types::EnumType& type : newest->enums()) {
+    if (type.schema == schema.oid) {
+      cascade_to(type.oid, "type " + type.name, "schema " + schema.name);
+      drop_enum(type.oid);
+    }
+  }
   edit_.erase(schema.oid);
+}
+
+void Dropper::drop_enum(Oid oid) {
+  if (!lock_enum(edit_, oid)) {
+    return;
+  }
+  const CatalogPtr newest = edit_.catalog();
+  const std::string subject =
+      "type " + type_display_name(types::TypeId{oid}, *newest, edit_.context().facts.search_path());
+  for (const catalog::TablePtr& table : newest->tables()) {
+    if (std::ranges::count(enums_used_by(*table), oid) == 0) {
+      continue;
+    }
+    if (table->kind == TableKind::kView) {
+      drop_views({table->oid}, subject);
+    } else {
+      drop_uses_of_enum(table->oid, oid, subject);
+    }
+  }
+  edit_.erase(oid);
+}
+
+void Dropper::drop_uses_of_enum(Oid table, Oid type, const std::string& subject) {
+  const std::optional<Table> before = edit_.lock(table);
+  if (!before) {
+    return;
+  }
+  const auto depends = [&](const std::vector<Oid>& uses, const std::string& part) {
+    const bool found = std::ranges::count(uses, type) != 0;
+    if (found) {
+      cascade_to(table, fmt::format("{} of {}", part, describe(*before)), subject);
+    }
+    return found;
+  };
+  for (const ColumnPosition position : before->live_columns()) {
+    const Column& column = before->columns[position];
+    if (depends({raw(types::enum_of(column.type.id))}, "column " + column.name)) {
+      drop_column(table, position);
+    }
+  }
+  for (const Table left = *edit_.lock(table); const Index& index : left.indexes) {
+    if (depends(enums_used_by(index), "index " + index.name)) {
+      remove_index(table, index.oid, subject);
+    }
+  }
+  Table shape = *edit_.lock(table);
+  std::erase_if(shape.checks, [&](const catalog::Check& check) {
+    return depends(enums_in(check.sql), "constraint " + check.name);
+  });
+  for (Column& column : shape.columns) {
+    if (depends(enums_in(column.default_sql), "default value for column " + column.name)) {
+      clear_default(column);
+    }
+  }
+  edit_.save(shape);
 }
 
 void Dropper::drop_relation(Oid oid) {

@@ -23,6 +23,7 @@ class Dropper {
   void drop_schema(const catalog::Schema& schema);
   // A table, view or sequence. Does nothing if it is gone already.
   void drop_relation(Oid oid);
+  void drop_enum(Oid oid);
   void drop_index(Oid table, Oid index);
   void drop_column(Oid table, ColumnPosition position);
   void drop_foreign_key(Oid table, Oid key);
@@ -32,6 +33,7 @@ class Dropper {
   void cascade_to(Oid owner, const std::string& dependent, const std::string& subject);
   std::string describe(const Table& table) const;
 
+  void drop_uses_of_enum(Oid table, Oid type, const std::string& subject);
   void drop_views(const std::vector<Oid>& views, const std::string& subject);
   void drop_defaults_using(Oid relation, const std::string& subject);
   // With an index, only those that rely on it.

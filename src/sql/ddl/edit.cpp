@@ -7,6 +7,7 @@
 #include "base/schedule_point.h"
 #include "catalog/shape_rows.h"
 #include "runtime/task.h"
+#include "sql/ddl/enums.h"
 #include "sql/ddl/ownership.h"
 
 namespace baton::sql::ddl {
@@ -300,6 +301,7 @@ catalog::CounterId Edit::new_counter() {
 }
 
 void Edit::save(Table& table) {
+  rely_on_enums(*this, table);
   if (table.revision == 0) {
     create_access(*this, table);
   }
@@ -340,7 +342,7 @@ void Edit::skip_or_throw(bool allowed, SqlError error) const {
   }
   // As in PostgreSQL, only a notice of something that exists keeps its code.
   if (error.state != sqlstate::kDuplicateTable && error.state != sqlstate::kDuplicateColumn &&
-      error.state != sqlstate::kDuplicateSchema) {
+      error.state != sqlstate::kDuplicateSchema && error.state != sqlstate::kDuplicateObject) {
     error.state = sqlstate::kSuccessfulCompletion;
   }
   error.message += ", skipping";

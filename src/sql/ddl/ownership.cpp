@@ -58,6 +58,14 @@ void erase_unreachable_accesses(Edit& edit) {
   }
 }
 
+void require_may_give(const Edit& edit, Oid schema, Oid owner) {
+  const CatalogPtr newest = edit.catalog();
+  if (!edit.authority(*newest).is_superuser()) {
+    require_membership(edit, owner);
+    newest->rights().acting(owner).require(*newest->find_schema(schema), catalog::kCreate);
+  }
+}
+
 void hand_over(Edit& edit, Oid object, Oid owner) {
   Access access = lock_access(edit, object);
   if (access.acl) {
@@ -133,6 +141,13 @@ void create_access(Edit& edit, const catalog::Schema& schema, Oid owner) {
   create_access(edit, schema.oid, Securable::kSchema, catalog::kNoOid, owner);
 }
 
+// Anyone may use a type, so it has an owner and no privileges.
+void create_access(Edit& edit, const types::EnumType& type) {
+  if (const Oid owner = edit.context().facts.current_role(); owner != catalog::kBootstrapRole) {
+    hand_over(edit, type.oid, owner);
+  }
+}
+
 void retire_access(Edit& edit, Oid object) {
   Access access = lock_access(edit, object);
   if (access.owner != catalog::kBootstrapRole || access.acl || !access.columns.empty()) {
@@ -155,13 +170,17 @@ void change_owner(Edit& edit, const Table& table, Oid owner) {
         .with_detail(
             fmt::format(R"(Sequence "{}" is linked to table "{}".)", table.name, parent->name));
   }
-  if (!edit.authority(*newest).is_superuser()) {
-    require_membership(edit, owner);
-    newest->rights().acting(owner).require(*newest->find_schema(table.schema), catalog::kCreate);
-  }
+  require_may_give(edit, table.schema, owner);
   hand_over(edit, table.oid, owner);
   for (const Oid sequence : owned_sequences(*newest, table.oid)) {
     hand_over(edit, sequence, owner);
+  }
+}
+
+void change_owner(Edit& edit, const types::EnumType& type, Oid owner) {
+  if (edit.catalog()->rights().access(type.oid).owner != owner) {
+    require_may_give(edit, type.schema, owner);
+    hand_over(edit, type.oid, owner);
   }
 }
 

@@ -25,10 +25,12 @@ void save_access(Edit& edit, const catalog::Access& access);
 // Gives a new object its owner, and that role's default privileges.
 void create_access(Edit& edit, const Table& table);
 void create_access(Edit& edit, const catalog::Schema& schema, Oid owner);
+void create_access(Edit& edit, const types::EnumType& type);
 void retire_access(Edit& edit, Oid object);
 
 // The caller has checked that the current role owns the object. A table takes its sequences along.
 void change_owner(Edit& edit, const Table& table, Oid owner);
+void change_owner(Edit& edit, const types::EnumType& type, Oid owner);
 void change_owner(Edit& edit, const catalog::Schema& schema, Oid owner);
 
 }  // namespace baton::sql::ddl

@@ -46,6 +46,9 @@ ast::QueryPtr convert_query(const void* node, Depth depth);
 ast::QueryPtr convert_select_ignoring_into(const SelectStmt& select, Depth depth);
 std::vector<ast::IndexKey> convert_index_keys(const List* list, Depth depth);
 
+// convert_enums.cpp. Nothing for any other statement.
+std::optional<ast::Ddl> convert_enum(const Node& node);
+
 // convert_table.cpp
 ast::CreateTable convert_create_table(const CreateStmt& statement);
 ast::AlterTable convert_alter_table(const AlterTableStmt& statement);

@@ -1,4 +1,5 @@
 #include "sql/parse/convert.h"
+#include "types/type.h"
 
 namespace baton::sql::raw_tree {
 namespace {
@@ -7,6 +8,17 @@ namespace {
 constexpr int kLimitWithTies = 2;
 
 ast::FromPtr convert_from_item(const Node& node, Depth depth);
+
+// Text sorts by its bytes, so the classes for patterns order it as the default ones do.
+void check_operator_class(const ast::QualifiedName& name) {
+  std::string_view type = name.name;
+  const bool built_in =
+      (name.schema.empty() || name.schema == "pg_catalog") && type.ends_with("_ops");
+  type = type.substr(0, type.rfind(type.ends_with("_pattern_ops") ? "_pattern" : "_ops"));
+  if (!built_in || (types::find_type(type) == nullptr && type != "array" && type != "enum")) {
+    throw unsupported(fmt::format("operator class \"{}\"", name.name));
+  }
+}
 
 ast::Alias convert_alias(const Alias* alias) {
   return alias ? ast::Alias{alias->aliasname, names(alias->colnames)} : ast::Alias{};
@@ -279,7 +291,10 @@ ast::QueryPtr convert_query(const void* node, Depth depth) {
 
 std::vector<ast::IndexKey> convert_index_keys(const List* list, Depth depth) {
   return map<IndexElem>(list, [&](const IndexElem& key) {
-    refuse_if(key.opclass, "an operator class");
+    refuse_if(key.opclassopts, "options of an operator class");
+    if (key.opclass != nullptr) {
+      check_operator_class(convert_name(key.opclass, -1));
+    }
     if (key.collation != nullptr) {
       convert_collation(key.collation, -1);
     }

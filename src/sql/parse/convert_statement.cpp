@@ -1,4 +1,6 @@
 // Whole statements, and those that act on the session.
+#include "types/datetime/interval.h"
+// After it, since PostgreSQL's macros break Abseil's headers.
 #include "sql/parse/convert.h"
 
 namespace baton::sql::raw_tree {
@@ -52,6 +54,14 @@ Statement convert_transaction(const TransactionStmt& statement) {
   return {ast::Transaction{convert_transaction_kind(statement.kind),
                            convert_modes(statement.options), text(statement.savepoint_name),
                            statement.chain}};
+}
+
+std::string interval_text(const TypeCast& cast) {
+  const types::Type type =
+      types::with_modifiers(types::TypeId::kInterval, convert_type(*cast.typeName).modifiers);
+  std::string text = "INTERVAL '";
+  types::append_interval(types::parse_interval(value_text(*cast.arg), type.typmod), text);
+  return text + "'";
 }
 
 Statement convert_set(const VariableSetStmt& set) {
@@ -172,6 +182,8 @@ std::string value_text(const Node& value) {
       return as<Boolean>(&value).boolval ? "true" : "false";
     case T_String:
       return as<String>(&value).sval;
+    case T_TypeCast:  // Only SET TIME ZONE INTERVAL has one.
+      return interval_text(as<TypeCast>(&value));
     case T_A_Star:
       return "*";
     case T_TypeName:  // A bare word in WITH (name = word).

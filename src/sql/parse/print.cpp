@@ -38,8 +38,11 @@ std::string type_text(const ast::TypeName& type) {
 class Printer {
  public:
   explicit Printer(const Substitutions& substitutions, const Rename* column_name = nullptr,
-                   const Rename* relation_name = nullptr)
-      : substitutions_(substitutions), column_name_(column_name), relation_name_(relation_name) {}
+                   const Rename* relation_name = nullptr, const EnumNames* enums = nullptr)
+      : substitutions_(substitutions),
+        column_name_(column_name),
+        relation_name_(relation_name),
+        enums_(enums) {}
 
   template <typename... Parts>
   std::string print(const Parts&... parts) && {
@@ -180,12 +183,21 @@ class Printer {
     if (is_string && relation_name_ != nullptr && cast.type.name.name == "regclass" &&
         !cast.type.is_array) {
       put(types::quote_literal((*relation_name_)(literal->text)));
+    } else if (const auto labels = enums_ != nullptr ? enums_->labels(cast) : std::nullopt) {
+      put(types::quote_literal(*labels));
     } else if (is_string) {
       put(cast.argument);
     } else {
       put("(", cast.argument, ")");
     }
-    put("::", type_text(cast.type));
+    put("::", cast.type);
+  }
+  void add(const ast::TypeName& type) {
+    if (const auto name = enums_ != nullptr ? enums_->type(type.name.name) : std::nullopt) {
+      put(*name, type.is_array ? "[]" : "");
+    } else if (!put_substitute(&type)) {
+      put(type_text(type));
+    }
   }
   void add(const ast::Collate& collate) {
     put("(", collate.argument, " COLLATE ", quote_identifier(collate.collation), ")");
@@ -283,8 +295,7 @@ class Printer {
       return;
     }
     for (std::size_t i = 0; i < alias.columns.size(); ++i) {
-      put(i == 0 ? "(" : ", ", quote_identifier(alias.columns[i]), " ",
-          type_text(alias.column_types[i]));
+      put(i == 0 ? "(" : ", ", quote_identifier(alias.columns[i]), " ", alias.column_types[i]);
     }
     put(")");
   }
@@ -352,6 +363,7 @@ class Printer {
   const Substitutions& substitutions_;
   const Rename* column_name_;
   const Rename* relation_name_;
+  const EnumNames* enums_;
   std::string out_;
 };
 
@@ -369,12 +381,14 @@ std::string to_sql(const ast::Expr& expr, const Rename& column_name) {
   return Printer({}, &column_name).print(expr);
 }
 
-std::string to_sql_with_relation_names(const ast::Expr& expr, const Rename& relation_name) {
-  return Printer({}, nullptr, &relation_name).print(expr);
+std::string to_sql_with_relation_names(const ast::Expr& expr, const Rename& relation_name,
+                                       const EnumNames& enums) {
+  return Printer({}, nullptr, &relation_name, &enums).print(expr);
 }
 
-std::string to_sql_with_relation_names(const ast::Query& query, const Rename& relation_name) {
-  return Printer({}, nullptr, &relation_name).print(query);
+std::string to_sql_with_relation_names(const ast::Query& query, const Rename& relation_name,
+                                       const EnumNames& enums) {
+  return Printer({}, nullptr, &relation_name, &enums).print(query);
 }
 
 }  // namespace baton::sql

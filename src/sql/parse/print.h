@@ -5,14 +5,15 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "sql/ast/query.h"
 
 namespace baton::sql {
 
-// Text to print in place of some parts of a tree, by the address of: an Expr, a Target's alias, a
-// FromTable's name, or a NATURAL Join's `natural` (for its USING list).
+// Text to print in place of some parts of a tree, by the address of: an Expr, a TypeName, a
+// Target's alias, a FromTable's name, or a NATURAL Join's `natural` (for its USING list).
 using Substitutions = absl::flat_hash_map<const void*, std::string>;
 using Rename = std::function<std::string(const std::string&)>;
 
@@ -24,8 +25,16 @@ std::string to_sql(const ast::Query& query, const Substitutions& substitutions =
 // `column_name` gives for it. That serves to rename a column, or to list the columns used.
 std::string to_sql(const ast::Expr& expr, const Rename& column_name);
 
+// What a user calls an enum of stored text, and the labels in a literal that is cast to one.
+struct EnumNames {
+  std::function<std::optional<std::string>(const std::string&)> type;
+  std::function<std::optional<std::string>(const ast::Cast&)> labels;
+};
+
 // These print each literal that is cast to regclass as `relation_name` gives it.
-std::string to_sql_with_relation_names(const ast::Expr& expr, const Rename& relation_name);
-std::string to_sql_with_relation_names(const ast::Query& query, const Rename& relation_name);
+std::string to_sql_with_relation_names(const ast::Expr& expr, const Rename& relation_name,
+                                       const EnumNames& enums);
+std::string to_sql_with_relation_names(const ast::Query& query, const Rename& relation_name,
+                                       const EnumNames& enums);
 
 }  // namespace baton::sql

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "types/enum.h"
 #include "types/io.h"
 
 namespace baton::sql::plan {
@@ -283,7 +284,8 @@ std::string Describer::print_list(std::span<const ExprPtr> exprs,
 
 std::string Describer::print_call(const types::Function& function, const Expr& expr) const {
   if (function.kind == types::FunctionKind::kCast) {
-    return fmt::format("{}::{}", print_list(expr.args, ""), types::format_type(expr.type));
+    return fmt::format("{}::{}", print_list(expr.args, ""),
+                       types::format_type(expr.type, context_));
   }
   if (function.kind != types::FunctionKind::kOperator) {
     return function.name + print_list(expr.args, ", ");
@@ -314,7 +316,8 @@ std::string Describer::print(const Expr& expr) const {
             const std::string text = types::to_text(constant.value, expr.type.id, context_);
             return types::is_integer(expr.type.id) || expr.type.id == types::TypeId::kNumeric
                        ? text
-                       : types::quote_literal(text) + "::" + types::format_type(expr.type.id);
+                       : types::quote_literal(text) +
+                             "::" + types::format_type(expr.type.id, context_);
           },
           [&](const Parameter& parameter) { return fmt::format("${}", parameter.index + 1); },
           [&](const ColumnRef& column) { return name(column.id); },

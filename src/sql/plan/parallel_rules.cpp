@@ -15,6 +15,25 @@ bool may_name_objects(types::Type type) {
   return id == types::TypeId::kRecord || types::is_object_id(id);
 }
 
+bool has_enum(types::Type type) { return types::enum_of(type.id) != types::TypeId::kInvalid; }
+
+// So does reading or printing an enum, which a comparison never does.
+bool may_need_labels(const Expr& expr, const types::Function& function) {
+  return function.comparison == types::Comparison::kNone &&
+         (has_enum(expr.type) ||
+          std::ranges::any_of(expr.args, [](const ExprPtr& arg) { return has_enum(arg->type); }));
+}
+
+bool may_print_enum(const Node& node, const Plan& plan) {
+  const auto is_json = [&](ColumnId id) {
+    const types::TypeId type = plan.statement.type_of(id).id;
+    return type == types::TypeId::kJson || type == types::TypeId::kJsonb;
+  };
+  return std::ranges::any_of(node.input().columns,
+                             [&](ColumnId id) { return has_enum(plan.statement.type_of(id)); }) &&
+         std::ranges::any_of(node.columns, is_json);
+}
+
 bool is_portable(const types::Function& function) {
   return function.volatility != types::Volatility::kVolatile && !function.needs_session;
 }
@@ -22,7 +41,9 @@ bool is_portable(const types::Function& function) {
 bool is_portable(const Expr& expr, const Plan& plan) {
   const auto* call = expr.as<bound::Call>();
   const auto* compare = expr.as<bound::ArrayCompare>();
-  if (may_name_objects(expr.type) || (call != nullptr && !is_portable(*call->function)) ||
+  if (may_name_objects(expr.type) ||
+      (call != nullptr &&
+       (!is_portable(*call->function) || may_need_labels(expr, *call->function))) ||
       (compare != nullptr && !is_portable(*compare->op))) {
     return false;
   }
@@ -48,9 +69,10 @@ bool merges(const AggregateCall& call) {
 bool is_portable(const Node& node, const Plan& plan) {
   bool portable = true;
   if (node.as<Aggregate>() != nullptr || node.as<Window>() != nullptr) {
-    portable = std::ranges::none_of(node.input().columns, [&](ColumnId id) {
-      return may_name_objects(plan.statement.type_of(id));
-    });
+    portable =
+        !may_print_enum(node, plan) && std::ranges::none_of(node.input().columns, [&](ColumnId id) {
+          return may_name_objects(plan.statement.type_of(id));
+        });
   }
   for_each_expression(node,
                       [&](const Expr& expr) { portable = portable && is_portable(expr, plan); });

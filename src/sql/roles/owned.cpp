@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "sql/ddl/dropper.h"
+#include "sql/ddl/enums.h"
 #include "sql/roles/role_rows.h"
 
 namespace baton::sql::roles {
@@ -40,6 +41,9 @@ std::string describe(const Edit& edit, const Catalog& catalog, Oid object) {
     return fmt::format("{} {}", catalog::kind_name(*table),
                        regclass_name({table}, catalog, edit.context().facts.search_path()));
   }
+  if (const types::EnumType* type = catalog.find_enum(object)) {
+    return "type " + type->name;
+  }
   return object == catalog::kDatabase
              ? fmt::format("database {}", edit.context().facts.database_name())
              : "schema " + catalog.schema_name(object);
@@ -75,6 +79,7 @@ void drop_objects(Edit& edit, const std::vector<Oid>& roles, bool cascade) {
   const CatalogPtr newest = edit.catalog();
   ddl::Dropper dropper(edit, cascade);
   std::vector<Oid> tables;
+  std::vector<Oid> enums;
   std::vector<std::string> schemas;
   for (const Access* access : live_accesses(*newest)) {
     if (std::ranges::count(roles, access->owner) == 0) {
@@ -82,12 +87,17 @@ void drop_objects(Edit& edit, const std::vector<Oid>& roles, bool cascade) {
     }
     if (const catalog::Schema* schema = newest->find_schema(access->object)) {
       schemas.push_back(schema->name);
+    } else if (newest->find_enum(access->object) != nullptr) {
+      enums.push_back(access->object);
     } else {
       dropper.doom(tables.emplace_back(access->object));
     }
   }
   for (const Oid table : tables) {
     dropper.drop_relation(table);
+  }
+  for (const Oid type : enums) {
+    dropper.drop_enum(type);
   }
   for (const std::string& name : schemas) {
     if (const std::optional<catalog::Schema> schema = edit.lock_schema(name)) {
@@ -141,6 +151,8 @@ void reassign(Edit& edit, const Catalog& catalog, Oid object, Oid owner) {
     if (const std::optional<catalog::Schema> schema = edit.lock_schema(found->name)) {
       ddl::change_owner(edit, *schema, owner);
     }
+  } else if (const std::optional<types::EnumType> type = ddl::lock_enum(edit, object)) {
+    ddl::change_owner(edit, *type, owner);
   } else if (const std::optional<Table> table = edit.lock(object);
              table && table->sequence.owner_table == catalog::kNoOid) {
     ddl::change_owner(edit, *table, owner);

@@ -274,6 +274,10 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"row_security", "on", any_boolean},
     {"synchronize_seqscans", "on", any_boolean},
     {"synchronous_commit", "on", synchronous_commit},
+    {"tcp_keepalives_count", "0", any_text},
+    {"tcp_keepalives_idle", "0", any_text},
+    {"tcp_keepalives_interval", "0", any_text},
+    {"tcp_user_timeout", "0", any_text},
     {"work_mem", "4MB", any_text},
     {"xmloption", "content", any_text},
 

@@ -39,6 +39,11 @@ void for_each_comment(const catalog::Catalog& catalog, Visit visit) {
       visit({kNamespaceTable, schema.oid, 0, schema.comment});
     }
   }
+  for (const types::EnumType& type : catalog.enums()) {
+    if (!type.comment.empty()) {
+      visit({kTypeTable, type.oid, 0, type.comment});
+    }
+  }
   for (const catalog::TablePtr& table : catalog.tables()) {
     visit_table(*table, visit);
   }

@@ -34,28 +34,53 @@ void pg_description_rows(const VirtualContext& context, RowSink& sink) {
 
 void pg_type_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
-  for (const types::TypeInfo& type : types::all_types()) {
+  const auto start = [&](const types::TypeInfo& type) -> RowBuilder& {
     const bool array = type.element != types::TypeId::kInvalid && type.name.starts_with('_');
     const bool pseudo =
         type.category == types::Category::kPseudo || type.category == types::Category::kUnknown;
-    rows.add({{"oid", type.id},
-              {"typname", type.name},
-              {"typnamespace", kSystemSchema},
-              {"typowner", catalog::kBootstrapRole},
-              {"typlen", type.length},
-              {"typbyval", is_passed_by_value(type)},
-              {"typtype", pseudo ? 'p' : 'b'},
-              {"typcategory", type.category},
-              {"typispreferred", type.preferred},
-              {"typisdefined", true},
-              {"typdelim", ','},
-              {"typelem", type.element},
-              {"typarray", type.array},
-              {"typinput", array ? kArrayInFunction : 0},
-              {"typalign", 'c'},
-              {"typstorage", storage_letter(type)},
-              {"typtypmod", -1},
-              {"typcollation", collation_of(type.id)}});
+    return rows.start({{"oid", type.id},
+                       {"typname", type.name},
+                       {"typnamespace", kSystemSchema},
+                       {"typowner", catalog::kBootstrapRole},
+                       {"typlen", type.length},
+                       {"typbyval", is_passed_by_value(type)},
+                       {"typtype", pseudo ? 'p' : (types::is_enum(type.id) ? 'e' : 'b')},
+                       {"typcategory", type.category},
+                       {"typispreferred", type.preferred},
+                       {"typisdefined", true},
+                       {"typdelim", ','},
+                       {"typelem", type.element},
+                       {"typarray", type.array},
+                       {"typinput", array ? kArrayInFunction : 0},
+                       {"typalign", 'c'},
+                       {"typstorage", storage_letter(type)},
+                       {"typtypmod", -1},
+                       {"typcollation", collation_of(type.id)}});
+  };
+  for (const types::TypeInfo& type : types::all_types()) {
+    start(type).finish();
+  }
+  for (const types::EnumType& type : context.catalog.enums()) {
+    for (const types::TypeId id : {type.id(), types::array_of(type.id())}) {
+      start(types::type_info(id))
+          .set({{"typname", (id == type.id() ? "" : "_") + type.name},
+                {"typnamespace", type.schema},
+                {"typowner", context.catalog.rights().access(type.oid).owner}})
+          .finish();
+    }
+  }
+}
+
+void pg_enum_rows(const VirtualContext& context, RowSink& sink) {
+  RowBuilder rows(context, sink);
+  for (const types::EnumType& type : context.catalog.enums()) {
+    int place = 0;
+    for (const types::EnumLabel& label : type.labels) {
+      rows.add({{"oid", label.oid},
+                {"enumtypid", type.oid},
+                {"enumsortorder", types::Value::of_double(++place)},
+                {"enumlabel", label.text}});
+    }
   }
 }
 

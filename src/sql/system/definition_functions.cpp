@@ -27,7 +27,9 @@ Text type_name(Row row) {
   }
   const auto type = static_cast<types::TypeId>(row[0].as_int());
   if (types::find_type(type) == nullptr) {
-    return type == kInvalid ? "-" : "???";
+    return host_of(row.call)
+        .object_name(kRegType, raw(type))
+        .value_or(type == kInvalid ? "-" : "???");
   }
   if (row[1].is_null()) {
     return types::format_type(type);

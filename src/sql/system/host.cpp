@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "sql/bind/bind.h"
+#include "sql/bind/enum_names.h"
 #include "sql/parse/parse.h"
 #include "sql/system/functions.h"
 #include "sql/system/well_known.h"
@@ -22,7 +23,28 @@ std::string identifier(std::string_view text) {
   return name->path.front();
 }
 
+ast::TypeName type_named(std::string_view text) {
+  const ast::ExprPtr expr = parse_expression(fmt::format("NULL::{}", text));
+  const auto* cast = expr->as<ast::Cast>();
+  if (cast == nullptr || cast->argument->as<ast::Literal>() == nullptr) {
+    throw SqlError(sqlstate::kSyntaxError, "invalid type name \"{}\"", text);
+  }
+  ast::TypeName type = cast->type;
+  type.name.offset = -1;
+  return type;
+}
+
 }  // namespace
+
+// A parameter is read before its statement has a catalog, and the last one may be long out of date.
+const types::EnumType* Host::find_enum(TypeId id, types::EnumUse use) {
+  const txn::Transaction& transaction = catalog_session().transaction();
+  const bool keeps_catalog =
+      transaction.isolation() == txn::Isolation::kRepeatableRead && transaction.has_snapshot();
+  const bool newest =
+      use == types::EnumUse::kPrintNewest || (use == types::EnumUse::kRead && !keeps_catalog);
+  return (newest ? *catalog_session().newest_catalog() : statement_catalog()).find_enum(raw(id));
+}
 
 std::optional<std::string> Host::object_name(TypeId kind, types::Oid oid) {
   const catalog::Catalog& catalog = statement_catalog();
@@ -33,6 +55,10 @@ std::optional<std::string> Host::object_name(TypeId kind, types::Oid oid) {
   } else if (kind == TypeId::kRegNamespace) {
     if (const catalog::Schema* schema = catalog.find_schema(oid)) {
       return types::quote_identifier(schema->name);
+    }
+  } else if (kind == TypeId::kRegType) {
+    if (catalog.find_enum(raw(types::enum_of(TypeId{oid}))) != nullptr) {
+      return type_display_name(TypeId{oid}, catalog, facts().search_path());
     }
   } else if (kind == TypeId::kRegRole) {
     if (const catalog::Authority* found = catalog.rights().find(oid)) {
@@ -47,7 +73,8 @@ std::optional<std::string> Host::object_name(TypeId kind, types::Oid oid) {
 types::Oid Host::object_oid(TypeId kind, std::string_view name) {
   if (kind == TypeId::kRegClass) {
     const catalog::Catalog& catalog = statement_catalog();
-    const types::Oid oid = resolve_regclass(name, catalog, facts().search_path());
+    const types::Oid oid = resolve_regclass(without_database(name, facts().database_name()),
+                                            catalog, facts().search_path());
     if (!is_oid_text(name)) {
       const types::Oid schema = catalog.find_relation(oid).table->schema;
       facts().authority().require(*catalog.find_schema(schema), catalog::kUsage);
@@ -61,6 +88,9 @@ types::Oid Host::object_oid(TypeId kind, std::string_view name) {
                      identifier(name));
     }
     return schema->oid;
+  }
+  if (kind == TypeId::kRegType) {
+    return raw(resolve_type(type_named(name), statement_catalog(), facts().search_path()).id);
   }
   if (kind == TypeId::kRegRole) {
     return statement_catalog().rights().get(identifier(name)).role().oid;

@@ -8,12 +8,12 @@
 #include "catalog/catalog.h"
 #include "catalog/session.h"
 #include "catalog/virtual_table.h"
-#include "types/context.h"
+#include "types/enum.h"
 #include "types/registry.h"
 
 namespace baton::sql::system {
 
-class Host : public types::Host {
+class Host : public types::EnumHost {
  public:
   // The running statement's. During DDL, the session's newest_catalog().
   virtual const catalog::Catalog& statement_catalog() = 0;
@@ -24,6 +24,7 @@ class Host : public types::Host {
 
   std::optional<std::string> object_name(types::TypeId kind, types::Oid oid) final;
   types::Oid object_oid(types::TypeId kind, std::string_view name) final;
+  const types::EnumType* find_enum(types::TypeId id, types::EnumUse use) final;
 };
 
 // nextval and its kin, format_type, pg_get_* and the others that describe objects.

@@ -59,10 +59,20 @@ void add_lookups(Registry& registry) {
       .function("pg_table_is_visible", {kOid}, kBool,
                 [](const Call& call, Oid oid) { return is_visible(call, oid); })
       .stable();
+  registry
+      .function("pg_type_is_visible", {kOid}, kBool,
+                [](const Call& call, Oid oid) {
+                  Host& host = host_of(call);
+                  const catalog::Catalog& catalog = host.statement_catalog();
+                  const auto* type = catalog.find_enum(raw(types::enum_of(TypeId{oid})));
+                  return type == nullptr ||
+                         catalog.find_enum("", type->name, host.facts().search_path()) == type;
+                })
+      .stable();
   // Every object of these kinds is in pg_catalog, which is always searched.
   for (const char* name :
-       {"pg_type_is_visible", "pg_collation_is_visible", "pg_function_is_visible",
-        "pg_operator_is_visible", "pg_opclass_is_visible", "pg_opfamily_is_visible"}) {
+       {"pg_collation_is_visible", "pg_function_is_visible", "pg_operator_is_visible",
+        "pg_opclass_is_visible", "pg_opfamily_is_visible"}) {
     registry.function(name, {kOid}, kBool, [](Oid /*oid*/) { return true; }).stable();
   }
   const auto by_name = [](const Call& call, std::string_view name) {
@@ -71,10 +81,13 @@ void add_lookups(Registry& registry) {
   registry.function("to_regclass", {kText}, kRegClass, by_name).stable();
   registry.function("to_regnamespace", {kText}, kRegNamespace, by_name).stable();
   registry.function("to_regrole", {kText}, kRegRole, by_name).stable();
-  registry.function("to_regtype", {kText}, kRegType, [](std::string_view name) {
-    const std::optional<types::Type> type = types::parse_type_name(name);
-    return type ? std::optional(raw(type->id)) : std::nullopt;
-  });
+  registry
+      .function("to_regtype", {kText}, kRegType,
+                [](const Call& call, std::string_view name) {
+                  const std::optional<types::Type> type = types::parse_type_name(name);
+                  return type ? raw(type->id) : find_object(call, kRegType, name);
+                })
+      .stable();
   registry
       .function("pg_get_userbyid", {kOid}, kName,
                 [](const Call& call, Oid oid) {

@@ -4,9 +4,11 @@
 #include <cmath>
 
 #include "sql/bind/definition.h"
+#include "sql/ddl/enums.h"
 #include "sql/system/acl_text.h"
 #include "sql/system/constraint_list.h"
 #include "sql/system/definitions.h"
+#include "sql/system/operator_classes.h"
 #include "sql/system/row_builder.h"
 #include "sql/system/table_rows.h"
 #include "sql/system/tree_size.h"
@@ -111,6 +113,9 @@ class Dependencies {
 
   void add_table(const catalog::Catalog& catalog, const Table& table) {
     add(kClassTable, table.oid, 'n', kNamespaceTable, table.schema);
+    for (const Oid type : ddl::enums_used_by(table)) {
+      add(kClassTable, table.oid, 'n', kTypeTable, type);
+    }
     if (const Table* owner = catalog.find_table(table.sequence.owner_table)) {
       const ColumnPosition column = table.sequence.owner_column;
       add(kClassTable, table.oid, owner->columns[column].identity_sequence == table.oid ? 'i' : 'a',
@@ -254,7 +259,7 @@ void pg_index_rows(const VirtualContext& context, RowSink& sink) {
            {"indkey", rows.numbers(TypeId::kInt2, 0, listed_parts({table.get(), &index}),
                                    [](Part p) { return p.column ? number_of(*p.column) : 0; })},
            {"indcollation", vector(TypeId::kOid, [](Part p) { return collation_of(p.type.id); })},
-           {"indclass", vector(TypeId::kOid, [](Part /*part*/) { return 0; })},
+           {"indclass", vector(TypeId::kOid, [](Part p) { return operator_class_of(p.type.id); })},
            {"indoption",
             vector(TypeId::kInt2,
                    [](Part p) { return (p.descending ? 1 : 0) | (p.nulls_first ? 2 : 0); })},
@@ -332,6 +337,9 @@ void pg_sequence_rows(const VirtualContext& context, RowSink& sink) {
 
 void pg_depend_rows(const VirtualContext& context, RowSink& sink) {
   Dependencies dependencies(context, sink);
+  for (const types::EnumType& type : context.catalog.enums()) {
+    dependencies.add(kTypeTable, type.oid, 'n', kNamespaceTable, type.schema);
+  }
   for (const TablePtr& table : context.catalog.tables()) {
     if (table->kind != TableKind::kSystem) {
       dependencies.add_table(context.catalog, *table);

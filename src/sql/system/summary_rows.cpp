@@ -5,6 +5,7 @@
 #include "sql/system/definitions.h"
 #include "sql/system/row_builder.h"
 #include "sql/system/table_rows.h"
+#include "types/datetime/interval.h"
 
 namespace baton::sql::system {
 namespace {
@@ -75,6 +76,62 @@ void set_limits(RowBuilder& rows, types::Type type) {
   rows.set({{"character_maximum_length", length},
             {"numeric_precision", precision},
             {"numeric_scale", scale}});
+  const bool is_string =
+      type.id == TypeId::kText || type.id == TypeId::kVarchar || type.id == TypeId::kBpchar;
+  const bool is_decimal = type.id == TypeId::kNumeric;
+  rows.set({{"character_octet_length",
+             is_string ? Value::of_int(length.is_null() ? 1 << 30 : 4 * length.as_int()) : Value()},
+            {"numeric_precision_radix",
+             is_decimal || !precision.is_null() ? Value::of_int(is_decimal ? 10 : 2) : Value()},
+            {"maximum_cardinality", Value()}});
+}
+
+void set_time_limits(RowBuilder& rows, types::Type type) {
+  const bool is_interval = type.id == TypeId::kInterval;
+  const int digits = type.typmod & 0xFFFF;
+  Value precision;
+  if (is_interval || types::type_info(type.id).category == types::Category::kDateTime) {
+    precision = Value::of_int(type.id == TypeId::kDate ? 0 : std::min(digits, 6));
+  }
+  rows.set({{"datetime_precision", precision}, {"interval_precision", Value()}});
+  if (is_interval && !types::interval_fields_text(type.typmod >> 16).empty()) {
+    rows.set(
+        {{"interval_type", types::to_upper(types::format_type(type).substr(sizeof "interval"))}});
+  }
+}
+
+void set_type(RowBuilder& rows, const VirtualContext& context, types::Type type) {
+  const types::TypeInfo info = types::type_info(type.id);
+  const types::EnumType* user = context.catalog.find_enum(raw(types::enum_of(type.id)));
+  rows.set(
+      {{"data_type", types::is_array(type.id) ? "ARRAY" : info.sql_name},
+       {"udt_catalog", context.facts.database_name()},
+       {"udt_schema", context.catalog.schema_name(user ? user->schema : catalog::kSystemSchema)},
+       {"udt_name",
+        user ? (types::is_enum(type.id) ? "" : "_") + user->name : std::string(info.name)}});
+  set_limits(rows, type);
+  set_time_limits(rows, type);
+}
+
+void set_identity(RowBuilder& rows, const catalog::Sequence& sequence) {
+  rows.set({{"identity_start", std::to_string(sequence.start)},
+            {"identity_increment", std::to_string(sequence.increment)},
+            {"identity_maximum", std::to_string(sequence.max)},
+            {"identity_minimum", std::to_string(sequence.min)},
+            {"identity_cycle", sequence.cycle ? "YES" : "NO"}});
+}
+
+// Where the column that a foreign key's column refers to stands in the parent's key.
+Value position_in_parent(const VirtualContext& context, const Constraint& constraint,
+                         std::size_t i) {
+  const catalog::ForeignKey* key = constraint.foreign_key;
+  if (key == nullptr) {
+    return Value::null();
+  }
+  const auto& parts = context.catalog.find_relation(key->parent_index).index->parts;
+  return Value::of_int(
+      std::ranges::find(parts, std::optional(key->parent_columns[i]), &catalog::IndexPart::column) -
+      parts.begin() + 1);
 }
 
 }  // namespace
@@ -86,6 +143,22 @@ void pg_tables_rows(const VirtualContext& context, RowSink& sink) {
               {"tablename", table->name},
               {"tableowner", owner_of(context, table->oid)},
               {"hasindexes", !table->indexes.empty()}});
+  }
+}
+
+// Tools use it to find a table by name. Reads are not counted for each table, so those are NULL.
+void pg_statio_all_tables_rows(const VirtualContext& context, RowSink& sink) {
+  RowBuilder rows(context, sink);
+  for (const Table* table : tables_of(context, {TableKind::kTable})) {
+    rows.start({{"relid", table->oid},
+                {"schemaname", context.catalog.schema_name(table->schema)},
+                {"relname", table->name}});
+    for (const catalog::Column& column : context.table.columns) {
+      if (column.type.id == TypeId::kInt8) {
+        rows.set({{column.name, Value::null()}});
+      }
+    }
+    rows.finish();
   }
 }
 
@@ -151,7 +224,9 @@ void tables_rows(const VirtualContext& context, RowSink& sink) {
       continue;
     }
     start_with_table(rows, context, *table)
-        .set({{"table_type", table->kind == TableKind::kView ? "VIEW" : "BASE TABLE"}})
+        .set({{"table_type", table->kind == TableKind::kView ? "VIEW" : "BASE TABLE"},
+              {"is_insertable_into", table->kind == TableKind::kView ? "NO" : "YES"},
+              {"is_typed", "NO"}})
         .finish();
   }
 }
@@ -166,23 +241,25 @@ void columns_rows(const VirtualContext& context, RowSink& sink) {
         continue;
       }
       const catalog::Column& column = table->columns[position];
-      const TypeId type = column.type.id;
       const bool identity = column.identity != catalog::Identity::kNone;
       start_with_table(rows, context, *table)
           .set({{"column_name", column.name},
                 {"ordinal_position", position + 1},
                 {"is_nullable", column.not_null ? "NO" : "YES"},
-                {"data_type", types::is_array(type) ? "ARRAY" : types::type_info(type).sql_name},
-                {"udt_schema", "pg_catalog"},
-                {"udt_name", types::type_info(type).name},
+                {"dtd_identifier", std::to_string(position + 1)},
+                {"is_self_referencing", "NO"},
+                {"is_updatable", table->kind == TableKind::kView ? "NO" : "YES"},
+                {"identity_cycle", "NO"},
+                {"is_generated", "NEVER"},
                 {"is_identity", identity ? "YES" : "NO"}});
       if (identity) {
+        set_identity(rows, context.catalog.table(column.identity_sequence).sequence);
         rows.set({{"identity_generation",
                    column.identity == catalog::Identity::kAlways ? "ALWAYS" : "BY DEFAULT"}});
       } else if (!column.default_sql.empty()) {
         rows.set({{"column_default", definitions(context).expression(column.default_sql)}});
       }
-      set_limits(rows, column.type);
+      set_type(rows, context, column.type);
       rows.finish();
     }
   }
@@ -195,9 +272,14 @@ void table_constraints_rows(const VirtualContext& context, RowSink& sink) {
       continue;
     }
     start_with_constraint(rows, context, constraint)
-        .set({{"constraint_type", constraint_keyword(constraint)},
-              {"is_deferrable", constraint.is_deferrable() ? "YES" : "NO"},
-              {"initially_deferred", constraint.is_deferred() ? "YES" : "NO"}})
+        .set(
+            {{"constraint_type", constraint_keyword(constraint)},
+             {"enforced", "YES"},
+             {"nulls_distinct",
+              RowBuilder::text_or_null(
+                  constraint.type != 'u' ? "" : (constraint.index->nulls_distinct ? "YES" : "NO"))},
+             {"is_deferrable", constraint.is_deferrable() ? "YES" : "NO"},
+             {"initially_deferred", constraint.is_deferred() ? "YES" : "NO"}})
         .finish();
   }
 }
@@ -211,7 +293,8 @@ void key_column_usage_rows(const VirtualContext& context, RowSink& sink) {
     for (std::size_t i = 0; i < constraint.columns.size(); ++i) {
       start_with_constraint(rows, context, constraint)
           .set({{"column_name", constraint.table->columns[constraint.columns[i]].name},
-                {"ordinal_position", i + 1}})
+                {"ordinal_position", i + 1},
+                {"position_in_unique_constraint", position_in_parent(context, constraint, i)}})
           .finish();
     }
   }

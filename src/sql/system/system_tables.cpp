@@ -78,7 +78,7 @@ constexpr auto kSystemTables = std::to_array<Definition>({
      "deptype:char"},
     {2609, "pg_description", pg_description_rows,
      "objoid:oid classoid:oid objsubid:int4 description:text"},
-    {3501, "pg_enum", no_rows, "oid:oid enumtypid:oid enumsortorder:float4 enumlabel:name"},
+    {3501, "pg_enum", pg_enum_rows, "oid:oid enumtypid:oid enumsortorder:float4 enumlabel:name"},
     {3466, "pg_event_trigger", no_rows,
      "oid:oid evtname:name evtevent:name evtowner:oid evtfoid:oid evtenabled:char evttags:_text"},
     {3079, "pg_extension", no_rows,
@@ -107,8 +107,11 @@ constexpr auto kSystemTables = std::to_array<Definition>({
      "oid:oid lanname:name lanowner:oid lanispl:bool lanpltrusted:bool lanplcallfoid:oid "
      "laninline:oid lanvalidator:oid lanacl:_aclitem"},
     {2995, "pg_largeobject_metadata", no_rows, "oid:oid lomowner:oid lomacl:_aclitem"},
+    {12038, "pg_matviews", no_rows,
+     "schemaname:name matviewname:name matviewowner:name tablespace:name hasindexes:bool "
+     "ispopulated:bool definition:text"},
     {2615, "pg_namespace", pg_namespace_rows, "oid:oid nspname:name nspowner:oid nspacl:_aclitem"},
-    {2616, "pg_opclass", no_rows,
+    {2616, "pg_opclass", pg_opclass_rows,
      "oid:oid opcmethod:oid opcname:name opcnamespace:oid opcowner:oid opcfamily:oid "
      "opcintype:oid opcdefault:bool opckeytype:oid"},
     {2617, "pg_operator", no_rows,
@@ -121,6 +124,9 @@ constexpr auto kSystemTables = std::to_array<Definition>({
     {3350, "pg_partitioned_table", no_rows,
      "partrelid:oid partstrat:char partnatts:int2 partdefid:oid partattrs:int2vector "
      "partclass:oidvector partcollation:oidvector partexprs:pg_node_tree"},
+    {12018, "pg_policies", no_rows,
+     "schemaname:name tablename:name policyname:name permissive:text roles:_name cmd:text "
+     "qual:text with_check:text"},
     {3256, "pg_policy", no_rows,
      "oid:oid polname:name polrelid:oid polcmd:char polpermissive:bool polroles:_oid "
      "polqual:pg_node_tree polwithcheck:pg_node_tree"},
@@ -168,6 +174,10 @@ constexpr auto kSystemTables = std::to_array<Definition>({
     {catalog::kShadowTable, "pg_shadow", pg_shadow_rows, kUserColumns},
     {2396, "pg_shdescription", no_rows, "objoid:oid classoid:oid description:text"},
     {3592, "pg_shseclabel", no_rows, "objoid:oid classoid:oid provider:text label:text"},
+    {12170, "pg_statio_all_tables", pg_statio_all_tables_rows,
+     "relid:oid schemaname:name relname:name heap_blks_read:int8 heap_blks_hit:int8 "
+     "idx_blks_read:int8 idx_blks_hit:int8 toast_blks_read:int8 toast_blks_hit:int8 "
+     "tidx_blks_read:int8 tidx_blks_hit:int8"},
     {3381, "pg_statistic_ext", no_rows,
      "oid:oid stxrelid:oid stxname:name stxnamespace:oid stxowner:oid stxstattarget:int4 "
      "stxkeys:int2vector stxkind:_char stxexprs:pg_node_tree"},
@@ -215,19 +225,51 @@ constexpr auto kSystemTables = std::to_array<Definition>({
 constexpr auto kInformationTables = std::to_array<Definition>({
     {13001, "schemata", schemata_rows, "catalog_name:name schema_name:name schema_owner:name"},
     {13002, "tables", tables_rows,
-     "table_catalog:name table_schema:name table_name:name table_type:varchar"},
+     "table_catalog:name table_schema:name table_name:name table_type:varchar "
+     "self_referencing_column_name:name reference_generation:varchar "
+     "user_defined_type_catalog:name user_defined_type_schema:name user_defined_type_name:name "
+     "is_insertable_into:varchar is_typed:varchar commit_action:varchar"},
     {13003, "columns", columns_rows,
      "table_catalog:name table_schema:name table_name:name column_name:name "
      "ordinal_position:int4 column_default:varchar is_nullable:varchar data_type:varchar "
-     "character_maximum_length:int4 numeric_precision:int4 numeric_scale:int4 udt_schema:name "
-     "udt_name:name is_identity:varchar identity_generation:varchar"},
+     "character_maximum_length:int4 character_octet_length:int4 numeric_precision:int4 "
+     "numeric_precision_radix:int4 numeric_scale:int4 datetime_precision:int4 "
+     "interval_type:varchar interval_precision:int4 character_set_catalog:name "
+     "character_set_schema:name character_set_name:name collation_catalog:name "
+     "collation_schema:name collation_name:name domain_catalog:name domain_schema:name "
+     "domain_name:name udt_catalog:name udt_schema:name udt_name:name scope_catalog:name "
+     "scope_schema:name scope_name:name maximum_cardinality:int4 dtd_identifier:name "
+     "is_self_referencing:varchar is_identity:varchar identity_generation:varchar "
+     "identity_start:varchar identity_increment:varchar identity_maximum:varchar "
+     "identity_minimum:varchar identity_cycle:varchar is_generated:varchar "
+     "generation_expression:varchar is_updatable:varchar"},
     {13004, "table_constraints", table_constraints_rows,
      "constraint_catalog:name constraint_schema:name constraint_name:name table_catalog:name "
      "table_schema:name table_name:name constraint_type:varchar is_deferrable:varchar "
-     "initially_deferred:varchar"},
+     "initially_deferred:varchar enforced:varchar nulls_distinct:varchar"},
     {13005, "key_column_usage", key_column_usage_rows,
      "constraint_catalog:name constraint_schema:name constraint_name:name table_catalog:name "
-     "table_schema:name table_name:name column_name:name ordinal_position:int4"},
+     "table_schema:name table_name:name column_name:name ordinal_position:int4 "
+     "position_in_unique_constraint:int4"},
+    {13008, "check_constraints", check_constraints_rows,
+     "constraint_catalog:name constraint_schema:name constraint_name:name check_clause:varchar"},
+    {13009, "constraint_column_usage", constraint_column_usage_rows,
+     "table_catalog:name table_schema:name table_name:name column_name:name "
+     "constraint_catalog:name constraint_schema:name constraint_name:name"},
+    {13010, "referential_constraints", referential_constraints_rows,
+     "constraint_catalog:name constraint_schema:name constraint_name:name "
+     "unique_constraint_catalog:name unique_constraint_schema:name unique_constraint_name:name "
+     "match_option:varchar update_rule:varchar delete_rule:varchar"},
+    {13011, "sequences", sequences_rows,
+     "sequence_catalog:name sequence_schema:name sequence_name:name data_type:varchar "
+     "numeric_precision:int4 numeric_precision_radix:int4 numeric_scale:int4 "
+     "start_value:varchar minimum_value:varchar maximum_value:varchar increment:varchar "
+     "cycle_option:varchar"},
+    {13012, "views", views_rows,
+     "table_catalog:name table_schema:name table_name:name view_definition:varchar "
+     "check_option:varchar is_updatable:varchar is_insertable_into:varchar "
+     "is_trigger_updatable:varchar is_trigger_deletable:varchar "
+     "is_trigger_insertable_into:varchar"},
     {13006, "table_privileges", table_privileges_rows, kGrantColumns},
     {13007, "role_table_grants", role_table_grants_rows, kGrantColumns},
 });

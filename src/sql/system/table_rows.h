@@ -22,6 +22,7 @@ RowsOf pg_am_rows;
 RowsOf pg_collation_rows;
 RowsOf pg_database_rows;
 RowsOf pg_description_rows;
+RowsOf pg_enum_rows;
 RowsOf pg_namespace_rows;
 RowsOf pg_settings_rows;
 RowsOf pg_tablespace_rows;
@@ -39,6 +40,16 @@ RowsOf pg_user_rows;
 RowsOf role_table_grants_rows;
 RowsOf table_privileges_rows;
 
+// operator_classes.cpp
+RowsOf pg_opclass_rows;
+
+// information_rows.cpp
+RowsOf check_constraints_rows;
+RowsOf constraint_column_usage_rows;
+RowsOf referential_constraints_rows;
+RowsOf sequences_rows;
+RowsOf views_rows;
+
 // publication_rows.cpp
 RowsOf pg_publication_rows;
 RowsOf pg_publication_rel_rows;
@@ -47,6 +58,7 @@ RowsOf pg_publication_tables_rows;
 // summary_rows.cpp
 RowsOf pg_indexes_rows;
 RowsOf pg_sequences_rows;
+RowsOf pg_statio_all_tables_rows;
 RowsOf pg_tables_rows;
 RowsOf pg_views_rows;
 RowsOf schemata_rows;

@@ -13,6 +13,7 @@ inline constexpr types::Oid kCCollation = 950;
 inline constexpr types::Oid kArrayInFunction = 750;
 inline constexpr int kUtf8Encoding = 6;
 
+inline constexpr types::Oid kTypeTable = 1247;
 inline constexpr types::Oid kClassTable = 1259;
 inline constexpr types::Oid kDefaultTable = 2604;
 inline constexpr types::Oid kConstraintTable = 2606;

@@ -11,7 +11,7 @@ extern const Codec kText, kName, kChar, kBytea, kUuid, kVoid, kJson, kJsonb;
 extern const Codec kDate, kTime, kTimestamp, kTimestampTz, kInterval;
 extern const Codec kRegProc, kRegProcedure, kRegOper, kRegOperator, kRegClass, kRegType,
     kRegNamespace, kRegRole;
-extern const Codec kArray, kVector, kRecord;
+extern const Codec kArray, kVector, kRecord, kEnum;
 
 template <typename T>
 Value read_big_endian(std::string_view bytes, Type /*type*/, Context& /*context*/) {

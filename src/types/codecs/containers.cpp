@@ -208,6 +208,9 @@ Value read_binary_array(std::string_view bytes, Type type, Context& context) {
   if (dimensions < 0 || flags > 1) {
     throw_invalid_binary("invalid array header");
   }
+  if (raw(array.element_type) >= kFirstEnumOid && is_enum(element_of(type.id))) {
+    array.element_type = element_of(type.id);  // The data may come from another database.
+  }
   if (array.element_type != element_of(type.id)) {
     throw SqlError(sqlstate::kDatatypeMismatch,
                    "binary data has array element type {} ({}) instead of expected {} ({})",

@@ -18,7 +18,6 @@ Value read_name(std::string_view input, Type type, Context& context) {
     if (const auto named = parse_type_name(input)) {
       return Value::of_int(raw(named->id));
     }
-    throw SqlError(sqlstate::kUndefinedObject, "type \"{}\" does not exist", input);
   }
   if (context.host == nullptr) {
     throw unsupported(fmt::format("a {} name in this place", format_type(type)));

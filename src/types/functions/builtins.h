@@ -14,6 +14,7 @@ void add_byte_functions(Registry& registry);
 void add_hashes(Registry& registry);
 void add_datetime_operators(Registry& registry);
 void add_array_functions(Registry& registry);
+void add_enum_functions(Registry& registry);
 void add_series(Registry& registry);
 void add_aggregates(Registry& registry);
 void add_regex_functions(Registry& registry);

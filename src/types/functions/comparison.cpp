@@ -92,12 +92,13 @@ void add_comparisons(Registry& registry) {
   for (const TypeId type : {kBool, kChar, kOid, kXid, kDate, kTime, kTimestamp, kTimestampTz}) {
     add_family<IntegerOrder>(registry, {type});
   }
-  for (const TypeId type : {kBytea, kUuid, kAclItem}) {
+  for (const TypeId type : {kBytea, kUuid, kAclItem, kAnyEnum}) {
     add_family<BytesOrder>(registry, {type});
   }
   for (const TypeId type : {kLsn, kBpchar, kInterval, kJsonb, kAnyArray, kRecord}) {
     add_family<AnyOrder>(registry, {type});
   }
+  add_enum_functions(registry);
   registry.function("num_nulls", {kAny}, kInt4, kCountArguments<true>).repeat_last();
   registry.function("num_nonnulls", {kAny}, kInt4, kCountArguments<false>).repeat_last();
 }

@@ -1,0 +1,254 @@
+#include "sql/ddl/enums.h"
+
+#include <algorithm>
+
+#include "catalog/shape_rows.h"
+#include "sql/bind/enum_names.h"
+#include "sql/ddl/dropper.h"
+#include "sql/ddl/ownership.h"
+
+namespace baton::sql::ddl {
+namespace {
+
+using types::EnumLabel;
+using types::EnumType;
+using Kind = ast::AlterEnum::Kind;
+
+constexpr std::size_t kMaxLabels = 5000;
+
+SqlError duplicate_type(std::string_view name) {
+  return {sqlstate::kDuplicateObject, "type \"{}\" already exists", name};
+}
+
+SqlError no_such_type(const ast::QualifiedName& name) {
+  return {sqlstate::kUndefinedObject, "type \"{}\" does not exist", display_name(name)};
+}
+
+void save(Edit& edit, const EnumType& type) {
+  edit.context().session.catalog_written();
+  catalog::write_shape(edit.transaction(), type);
+}
+
+// The transaction will go on to use what it saves, together with its snapshot's other shapes.
+void require_in_snapshot(Edit& edit, const EnumType& type) {
+  if (!edit.has_fixed_snapshot()) {
+    return;
+  }
+  const txn::View view = edit.transaction().begin_statement(txn::Transaction::Intent::kRead);
+  const EnumType* seen = edit.context().session.catalog(view)->find_enum(type.oid);
+  if (seen == nullptr || seen->schema != type.schema) {
+    throw catalog::outdated_shape(type.name);
+  }
+}
+
+// In PostgreSQL each table and view is a type as well, so they share their names with enums.
+void claim_name(Edit& edit, Oid schema, const std::string& name) {
+  if (name.starts_with(types::kEnumNamePrefix)) {
+    throw SqlError(sqlstate::kReservedName, "type name \"{}\" is reserved", name);
+  }
+  edit.lock_name(schema, name);
+  const CatalogPtr newest = edit.catalog();
+  const catalog::Relation relation = newest->find_relation(schema, name);
+  if (newest->find_enum(schema, name) != nullptr ||
+      (relation && relation.index == nullptr && relation.table->kind != TableKind::kSequence)) {
+    throw duplicate_type(name);
+  }
+}
+
+// Locks what the name means once the lock is granted. Throws 42501 unless the role owns it.
+std::optional<EnumType> try_lock(Edit& edit, const ast::QualifiedName& name, Demand demand) {
+  for (;;) {
+    const CatalogPtr newest = edit.catalog();
+    const EnumType* type =
+        newest->find_enum(name.schema, name.name, edit.context().facts.search_path());
+    if (type == nullptr) {
+      return std::nullopt;
+    }
+    const catalog::Authority& actor = edit.authority(*newest);
+    actor.require(*newest->find_schema(type->schema), catalog::kUsage);
+    if (!actor.owns(type->oid) && (demand == Demand::kOwnership || !actor.owns(type->schema))) {
+      throw catalog::not_the_owner("type", name.name);
+    }
+    std::optional<EnumType> locked = lock_enum(edit, type->oid);
+    if (locked && locked->name == type->name && locked->schema == type->schema) {
+      return locked;
+    }
+  }
+}
+
+std::vector<EnumLabel>::iterator find_label(EnumType& type, const std::string& text) {
+  const auto found = std::ranges::find(type.labels, text, &EnumLabel::text);
+  if (found == type.labels.end()) {
+    throw SqlError(sqlstate::kInvalidParameterValue, "\"{}\" is not an existing enum label", text);
+  }
+  return found;
+}
+
+// Nothing if the label can be added.
+std::optional<SqlError> clash_of(const EnumType& type, const std::string& text) {
+  if (text.size() > catalog::kMaxNameBytes) {
+    throw SqlError(sqlstate::kInvalidName, "invalid enum label \"{}\"", text)
+        .with_detail(fmt::format("Labels must be {} bytes or less.", catalog::kMaxNameBytes));
+  }
+  if (std::ranges::count(type.labels, text, &EnumLabel::text) == 0) {
+    return std::nullopt;
+  }
+  return SqlError(sqlstate::kDuplicateObject, "enum label \"{}\" already exists", text);
+}
+
+void insert_label(Edit& edit, EnumType& type, std::vector<EnumLabel>::iterator next,
+                  const std::string& text) {
+  if (type.labels.size() == kMaxLabels) {
+    throw SqlError(sqlstate::kProgramLimitExceeded, "an enum can have at most {} labels",
+                   kMaxLabels);
+  }
+  std::string rank = types::rank_between(next == type.labels.begin() ? "" : (next - 1)->rank,
+                                         next == type.labels.end() ? "" : next->rank);
+  type.labels.insert(next, {edit.new_oid(), text, std::move(rank)});
+}
+
+void add_label(Edit& edit, EnumType& type, const ast::AlterEnum& statement) {
+  if (std::optional<SqlError> clash = clash_of(type, statement.text)) {
+    edit.skip_or_throw(statement.if_not_exists, *std::move(clash));
+    return;
+  }
+  insert_label(edit, type,
+               statement.label ? find_label(type, *statement.label) + (statement.before ? 0 : 1)
+                               : type.labels.end(),
+               statement.text);
+}
+
+void rename_label(EnumType& type, const ast::AlterEnum& statement) {
+  EnumLabel& label = *find_label(type, *statement.label);
+  if (std::optional<SqlError> clash = clash_of(type, statement.text)) {
+    throw *std::move(clash);
+  }
+  label.text = statement.text;
+}
+
+void add_uses(std::vector<Oid>& uses, std::string_view sql, types::Type type = {}) {
+  std::ranges::copy(enums_in(sql), std::back_inserter(uses));
+  if (types::enum_of(type.id) != types::TypeId::kInvalid) {
+    uses.push_back(raw(types::enum_of(type.id)));
+  }
+}
+
+}  // namespace
+
+void create_enum(Edit& edit, const ast::CreateEnum& statement) {
+  EnumType type{.schema = edit.schema_for(statement.name), .name = statement.name.name};
+  claim_name(edit, type.schema, type.name);
+  type.oid = edit.new_oid();
+  if (!types::is_enum(type.id())) {
+    throw SqlError(sqlstate::kProgramLimitExceeded, "no OIDs are left for types");
+  }
+  for (const std::string& text : statement.labels) {
+    if (std::optional<SqlError> clash = clash_of(type, text)) {
+      clash->state = sqlstate::kUniqueViolation;
+      throw *std::move(clash);
+    }
+    insert_label(edit, type, type.labels.end(), text);
+  }
+  save(edit, type);
+  create_access(edit, type);
+}
+
+void alter_enum(Edit& edit, const ast::AlterEnum& statement) {
+  std::optional<EnumType> type = try_lock(edit, statement.name, Demand::kOwnership);
+  if (!type) {
+    throw no_such_type(statement.name);
+  }
+  if (statement.kind == Kind::kAddLabel) {
+    add_label(edit, *type, statement);
+  } else if (statement.kind == Kind::kRenameLabel) {
+    rename_label(*type, statement);
+  } else if (statement.kind == Kind::kRename) {
+    edit.require_create_in(type->schema);
+    claim_name(edit, type->schema, statement.text);
+    type->name = statement.text;
+  } else if (statement.kind == Kind::kSetSchema) {
+    const Oid schema = edit.schema_for({statement.text, type->name});
+    if (std::exchange(type->schema, schema) != schema) {
+      claim_name(edit, schema, type->name);
+    }
+  } else if (statement.kind == Kind::kSetOwner) {
+    change_owner(edit, *type, find_role(edit, statement.owner));
+  } else {
+    type->comment = statement.text;
+  }
+  save(edit, *type);
+}
+
+void drop_enums(Edit& edit, const ast::DropEnum& statement) {
+  Dropper dropper(edit, statement.cascade);
+  for (const ast::QualifiedName& name : statement.names) {
+    if (const auto type = try_lock(edit, name, Demand::kOwnershipOfItOrSchema)) {
+      dropper.drop_enum(type->oid);
+    } else {
+      edit.skip_or_throw(statement.if_exists, no_such_type(name));
+    }
+  }
+}
+
+std::optional<EnumType> lock_enum(Edit& edit, Oid oid) {
+  edit.transaction().lock_table(oid, txn::TableLock::kExclusive);
+  const CatalogPtr newest = edit.catalog();
+  const EnumType* type = newest->find_enum(oid);
+  if (type != nullptr) {
+    require_in_snapshot(edit, *type);
+  }
+  return type != nullptr ? std::optional(*type) : std::nullopt;
+}
+
+void rely_on_enums(Edit& edit, const Table& table) {
+  const CatalogPtr before = edit.catalog();
+  if (table.kind != TableKind::kSequence && before->find_enum(table.schema, table.name)) {
+    throw duplicate_type(table.name);
+  }
+  const Table* saved = before->find_table(table.oid);
+  const std::vector<Oid> known = saved != nullptr ? enums_used_by(*saved) : std::vector<Oid>();
+  for (const Oid oid : enums_used_by(table)) {
+    edit.transaction().lock_table(oid, txn::TableLock::kWrite);
+    const CatalogPtr newest = edit.catalog();
+    const EnumType* type = newest->find_enum(oid);
+    if (type == nullptr && std::ranges::count(known, oid) == 0) {
+      throw SqlError(sqlstate::kUndefinedObject, "type {} was concurrently dropped", oid);
+    }
+    if (type != nullptr) {
+      require_in_snapshot(edit, *type);
+    }
+  }
+}
+
+std::vector<Oid> enums_used_by(const Index& index) {
+  std::vector<Oid> uses = enums_in(index.predicate_sql);
+  for (const catalog::IndexPart& part : index.parts) {
+    add_uses(uses, part.expression_sql, part.type);
+  }
+  return uses;
+}
+
+std::vector<Oid> enums_used_by(const Table& table) {
+  std::vector<Oid> uses = enums_in(table.view_sql);
+  for (const ColumnPosition position : table.live_columns()) {
+    add_uses(uses, table.columns[position].default_sql, table.columns[position].type);
+  }
+  for (const catalog::Check& check : table.checks) {
+    add_uses(uses, check.sql);
+  }
+  for (const Index& index : table.indexes) {
+    std::ranges::copy(enums_used_by(index), std::back_inserter(uses));
+  }
+  return uses;
+}
+
+types::Type resolve_type(const Edit& edit, const ast::TypeName& name) {
+  const CatalogPtr newest = edit.catalog();
+  const types::Type type = sql::resolve_type(name, *newest, edit.context().facts.search_path());
+  if (const EnumType* found = newest->find_enum(raw(types::enum_of(type.id)))) {
+    edit.authority(*newest).require(*newest->find_schema(found->schema), catalog::kUsage);
+  }
+  return type;
+}
+
+}  // namespace baton::sql::ddl
