@@ -35,6 +35,30 @@ the whole row.
 In that night, the disk's reads at 120 s fell from 63,947 to 35,581 a second, while the dump rose from 91
 to 120 MB/s.
 
+## Bases by key range
+
+With data ten times the memory, the bases do not fit either. After ten minutes over a third of 42 million
+accounts have changed, and their bases fill 0.9 GB in order of time, so a dump reads a page for each. By
+arithmetic that is 65,000 reads a second on each of twelve replicas.
+
+| Option | |
+|---|---|
+| A scan gathers many leaves' addresses, and reads them sorted | To meet a page twice it must gather a hundredth of the table, for each worker. Not built |
+| Cleanup rewrites bases in key order | A second write of every changed leaf, to point at the copy. Not built |
+| A tree of bases, by key | A payment would read a cold leaf of that tree. Not built |
+| **The lane follows from the key's place in its tree** | No format changes, and no page is read. Built |
+
+A lane covers one stretch of the tree, so a worker needs that lane's pages alone: about 3.5 MB of the 0.9 GB
+with the 267 lanes of a 1 GB node. In the test's 12,000 rows, changed in no order, a twelfth of the keys had
+their bases on about 300 of 316 pages, and now has them on under a quarter.
+
+- The first try gave each leaf of a small tree a lane of its own, which put 300 bases on 8 pages for 2. A place
+  now has at least 16 leaves.
+- Addresses no longer rise within a transaction, so it lists its placed versions, up to 1,024. Later ones go to
+  its own lane as before.
+- A lane's open page can be old, and a rollback after a crash starts from a writer's oldest page. So a placed
+  page closes once the store has grown by 128 MB, and that rollback passes over pages by their summaries.
+
 ## Rows added since
 
 The last range of a dumped table is open-ended, so its worker read every page that the night had appended,

@@ -1,5 +1,7 @@
 #include "tree/chain.h"
 
+#include <utility>
+
 #include "tree/delta.h"
 #include "tree/node.h"
 
@@ -8,6 +10,10 @@ namespace {
 
 // Half of what a stamp can span, which leaves room for the pages that open meanwhile.
 constexpr VersionPageNumber kFarthestBasePages = Stamp::kFarthestBase / pages::kPageBytes / 2;
+
+// A transaction must list each of its placed versions. One that changes more rows than this mostly
+// goes in key order, so its versions lie together anyway.
+constexpr unsigned kMostPlacedVersions = 1024;
 
 // Links the new anchor to the chain's last one, if that can be reached without the disk.
 Anchor make_anchor(const VersionStore& versions, Stamp stamp, TxnId floor) {
@@ -82,11 +88,20 @@ void extend_chain(const VersionStore& versions, const Replacement& change, Write
   version.delta = context.delta;
 }
 
-VersionStore::Shelf shelf_for(const Version& version, const WriteContext& context) {
-  return (version.is_base || version.may_leave_tombstone) && context.floor_is_old &&
-                 version.replaced->writer != version.writer
-             ? VersionStore::Shelf::kLasting
-             : VersionStore::Shelf::kRecent;
+VersionStore::Shelf choose_shelf(const Version& version, WriteContext& context) {
+  using Shelf = VersionStore::Shelf;
+  if (!context.floor_is_old || !(version.is_base || version.may_leave_tombstone) ||
+      version.replaced->writer == version.writer) {
+    return Shelf::kRecent;
+  }
+  if (std::exchange(context.placer, version.writer) != version.writer) {
+    context.placed = 0;
+  }
+  if (context.placed == kMostPlacedVersions) {
+    return Shelf::kLasting;
+  }
+  ++context.placed;
+  return Shelf::kPlaced;
 }
 
 }  // namespace baton::tree

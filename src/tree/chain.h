@@ -19,6 +19,9 @@ struct WriteContext {
   TxnId floor{};
   // An old snapshot is holding the floor back, so every changed row should have a base.
   bool floor_is_old = false;
+  // How many versions that writer has put on the placed shelf.
+  TxnId placer{};
+  unsigned placed = 0;
   std::string delta, version, change, record;
 };
 
@@ -33,8 +36,8 @@ struct Replacement {
 void extend_chain(const VersionStore& versions, const Replacement& change, WriteContext& context,
                   Stamp& stamp, Version& version);
 
-// Only a transaction's first change to an entry can go on the lasting shelf, so that undoing one
-// shelf and then the other undoes each entry's changes in order.
-VersionStore::Shelf shelf_for(const Version& version, const WriteContext& context);
+// All but a transaction's first change to an entry go on the recent shelf, so that undoing that
+// shelf before the others undoes each entry's changes in order.
+VersionStore::Shelf choose_shelf(const Version& version, WriteContext& context);
 
 }  // namespace baton::tree

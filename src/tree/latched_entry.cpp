@@ -3,6 +3,7 @@
 #include "tree/chain.h"
 #include "tree/delta.h"
 #include "tree/descent.h"
+#include "tree/place.h"
 #include "tree/structure.h"
 #include "tree/write_record.h"
 
@@ -115,9 +116,14 @@ pages::WriteGuard LatchedEntry::log_write(Stamp stamp, std::string_view new_valu
   version.encode(context.version);
   record.encoded_version = context.version;
 
-  const VersionStore::Shelf shelf = shelf_for(version, context);
-  VersionStore::Reservation room =
-      forest_->versions.reserve(shelf, context.lane, version, context.version.size());
+  VersionStore& versions = forest_->versions;
+  const VersionStore::Shelf shelf = choose_shelf(version, context);
+  unsigned lane = context.lane;
+  if (shelf == VersionStore::Shelf::kPlaced) {
+    const bool is_root = leaf.id() == root_of(version.tree);
+    lane = is_root ? 0 : place_of(*forest_, version.tree, key_, versions.places());
+  }
+  VersionStore::Reservation room = versions.reserve(shelf, lane, version, context.version.size());
   on_address(shelf, room.address);
   stamp.base.address = version.is_base ? room.address : VersionAddress{};
   stamp.previous = exists_ ? room.address : VersionAddress{};

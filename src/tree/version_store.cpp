@@ -17,6 +17,16 @@ using Length = std::uint16_t;
 constexpr std::size_t kSummaryOffset = pages::kPageHeaderBytes;
 constexpr std::size_t kFirstOffset = kSummaryOffset + sizeof(VersionPageSummary);
 
+constexpr std::size_t kLanesForThreads = 32;
+
+// A scan of one place needs all of that lane's pages in memory, and each lane keeps one page open.
+constexpr std::size_t kMemoryForEachPlace = 160 * kPageBytes;
+constexpr std::size_t kMostPlaces = 1024;
+// Pages that close before they are full may waste this share of the store, and no more.
+constexpr std::size_t kPagesInSpanForEachPlace = 8;
+// A rollback after a crash looks at every page since the oldest that its transaction wrote to.
+constexpr std::uint64_t kLongestPlacedSpan = kMostPlaces * kPagesInSpanForEachPlace * kPageBytes;
+
 std::size_t offset_of(VersionAddress address) { return raw(address) % kPageBytes; }
 
 VersionPageSummary summary_of(const char* page) {
@@ -44,13 +54,23 @@ void VersionPageSummary::add(const Version& version, std::size_t end_offset) {
   tombstones += version.may_leave_tombstone ? 1 : 0;
 }
 
+void VersionStore::open_lanes(std::uint64_t longest_span, std::size_t memory_bytes) {
+  const std::uint64_t placed_span = std::min(longest_span, kLongestPlacedSpan);
+  const std::size_t places = std::min(memory_bytes / kMemoryForEachPlace,
+                                      placed_span / kPageBytes / kPagesInSpanForEachPlace);
+  shelves_ = {Lanes{std::vector<Lane>(kLanesForThreads), longest_span},
+              Lanes{std::vector<Lane>(kLanesForThreads), longest_span},
+              Lanes{std::vector<Lane>(std::max<std::size_t>(places, 1)), placed_span}};
+}
+
 VersionStore::Reservation VersionStore::reserve(Shelf shelf, unsigned lane_number,
                                                 const Version& version, std::size_t version_bytes) {
-  Lane& lane = lanes_[raw(shelf) * kLanes + lane_number % kLanes];
+  auto& [lanes, longest_span] = shelves_[raw(shelf)];
+  Lane& lane = lanes[shelf == Shelf::kPlaced ? lane_number : lane_number % kLanesForThreads];
   std::unique_lock lock(lane.mutex);
   const std::size_t bytes = sizeof(Length) + version_bytes;
   const bool opens = !lane.page || lane.summary.used_bytes + bytes > kPageBytes ||
-                     growth() - lane.growth_at_opening > longest_span_;
+                     growth() - lane.growth_at_opening > longest_span;
   if (opens) {
     close_page(lane);
     lane.page = end_++;
@@ -180,7 +200,7 @@ VersionPage VersionStore::read_page(VersionPageNumber number) const {
 void VersionStore::prefetch_for_cleanup(VersionPageNumber number) const {
   if (const auto remembered = remembered_summary(number);
       !remembered || remembered->tombstones > 0) {
-    pool_.expect(version_page_id(number));
+    prefetch_page(number);
   }
 }
 
@@ -192,12 +212,14 @@ void VersionStore::prefetch(VersionAddress address) const {
 
 VersionPageNumber VersionStore::close_pages(TxnId floor) {
   VersionPageNumber first_open = end_;
-  for (Lane& lane : lanes_) {
-    const std::scoped_lock lock(lane.mutex);
-    if (lane.summary.newest_writer < floor) {
-      close_page(lane);
+  for (Lanes& shelf : shelves_) {
+    for (Lane& lane : shelf.lanes) {
+      const std::scoped_lock lock(lane.mutex);
+      if (lane.summary.newest_writer < floor) {
+        close_page(lane);
+      }
+      first_open = std::min(first_open, lane.page.value_or(first_open));
     }
-    first_open = std::min(first_open, lane.page.value_or(first_open));
   }
   return first_open;
 }

@@ -55,10 +55,11 @@ struct VersionPage {
 class VersionStore {
  public:
   // What will be read long after it is written is kept apart, so that it takes few pages: the bases
-  // of an old snapshot, and the deletes that cleanup must find after it.
-  enum class Shelf : std::uint8_t { kRecent, kLasting };
-  static constexpr unsigned kShelves = 2;
-  static constexpr unsigned kLanes = 32;  // On each shelf.
+  // of an old snapshot, and the deletes that cleanup must find after it. Those go on the last two
+  // shelves. A placed version's lane follows from its key, so that a scan of a key range comes back
+  // to the same few pages. On the other shelves each transaction keeps to one lane.
+  enum class Shelf : std::uint8_t { kRecent, kLasting, kPlaced };
+  static constexpr unsigned kShelves = 3;
 
   // Room for one version. The lane stays locked and its page latched until this is destroyed.
   struct Reservation {
@@ -77,9 +78,12 @@ class VersionStore {
     return pages::is_version_page(page) && page < version_page_id(begin_);
   }
 
-  // A page takes no more versions once the store has grown by this much since it was opened. It is
-  // kept until its newest version can go, and so are all later pages.
-  void set_longest_span(std::uint64_t bytes) { longest_span_ = bytes; }
+  // Call before the first reserve(). A page takes no more versions once the store has grown by
+  // `longest_span` since it was opened, because it is kept until its newest version can go, and so
+  // are all later pages.
+  void open_lanes(std::uint64_t longest_span, std::size_t memory_bytes);
+  // How many lanes the placed shelf has.
+  unsigned places() const { return shelves_[raw(Shelf::kPlaced)].lanes.size(); }
 
   // A lane's addresses only rise.
   Reservation reserve(Shelf shelf, unsigned lane, const Version& version,
@@ -100,6 +104,7 @@ class VersionStore {
   VersionPage read_page(VersionPageNumber number) const;
   // Starts bringing a page into memory, unless it is known to name no tombstone.
   void prefetch_for_cleanup(VersionPageNumber number) const;
+  void prefetch_page(VersionPageNumber number) const { pool_.expect(version_page_id(number)); }
   // Starts bringing a version into the CPU's cache.
   void prefetch(VersionAddress address) const;
 
@@ -121,6 +126,11 @@ class VersionStore {
     std::uint64_t growth_at_opening = 0;
   };
 
+  struct Lanes {
+    std::vector<Lane> lanes;
+    std::uint64_t longest_span = 0;
+  };
+
   std::uint64_t growth() const { return end_ * pages::kPageBytes + deletions_.total(); }
   void extend_to(VersionPageNumber end);
   void close_page(Lane& lane);
@@ -129,8 +139,7 @@ class VersionStore {
   pages::BufferPool& pool_;
   std::atomic<VersionPageNumber> begin_;
   std::atomic<VersionPageNumber> end_;
-  std::atomic<std::uint64_t> longest_span_ = ~std::uint64_t{0};
-  std::array<Lane, std::size_t{kShelves} * kLanes> lanes_;
+  std::array<Lanes, kShelves> shelves_;
 
   DeletionTally deletions_;
 

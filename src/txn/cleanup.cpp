@@ -26,8 +26,9 @@ constexpr std::uint64_t kLeastSpanBytes = 1 << 20;
 }  // namespace
 
 Cleanup::Cleanup(Core& core) : core_(core), cleaned_(core.forest.versions.begin()) {
-  core.forest.versions.set_longest_span(
-      std::max(core.options.retention_bytes / kSpansInRetention, kLeastSpanBytes));
+  core.forest.versions.open_lanes(
+      std::max(core.options.retention_bytes / kSpansInRetention, kLeastSpanBytes),
+      core.options.storage.memory_bytes);
 }
 
 bool Cleanup::step() {

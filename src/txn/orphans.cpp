@@ -31,8 +31,25 @@ void Orphans::adopt(Participant& writer, VersionSpan span) {
   orphan.participant.owner = "rollback in the background";
   orphan.participant.id = writer.id;
   orphan.participant.first_version_page = orphan.first = span.first;
-  orphan.end = span.last + 1;
+  orphan.end = std::max(span.last + 1, core_.forest.versions.end());
   core_.participants.hand_over(writer, orphan.participant, wakes);
+}
+
+// Most pages of a span that starts on the placed shelf were filled before its writer began.
+void Orphans::undo_next_page(Orphan& orphan) {
+  constexpr tree::VersionPageNumber kReadAheadPages = 64;
+  const tree::VersionStore& versions = core_.forest.versions;
+  const tree::VersionPageNumber stop =
+      orphan.end - std::min(orphan.end - orphan.first, kReadAheadPages);
+  for (orphan.asked = std::min(orphan.asked, orphan.end); orphan.asked > stop;) {
+    versions.prefetch_page(--orphan.asked);
+  }
+  for (bool undid = false; orphan.end > stop && !undid; --orphan.end) {
+    undid = versions.summary(orphan.end - 1).newest_writer >= orphan.participant.id;
+    if (undid) {
+      undo_page(core_.forest, orphan.participant.id, orphan.end - 1);
+    }
+  }
 }
 
 bool Orphans::step() {
@@ -46,8 +63,7 @@ bool Orphans::step() {
   Orphan& orphan = orphans_.front();
   if (orphan.end > orphan.first) {
     orphans_.splice(orphans_.end(), orphans_, orphans_.begin());  // Even if its page is away.
-    undo_page(core_.forest, orphan.participant.id, orphan.end - 1);
-    --orphan.end;
+    undo_next_page(orphan);
     return true;
   }
   core_.order.append_abort(orphan.participant.id);

@@ -25,8 +25,11 @@ class Orphans {
   struct Orphan {
     Participant participant;
     tree::VersionPageNumber first = 0;
-    tree::VersionPageNumber end = 0;  // Of the pages that have yet to be undone.
+    tree::VersionPageNumber end = 0;             // Of the pages that have yet to be undone.
+    tree::VersionPageNumber asked = UINT64_MAX;  // The pages from here on have been prefetched.
   };
+
+  void undo_next_page(Orphan& orphan);
 
   Core& core_;
   std::list<Orphan> orphans_;  // Used by step() alone.

@@ -84,12 +84,16 @@ void undo_each(tree::Forest& forest, TxnId writer, tree::VersionPageNumber page,
 }  // namespace
 
 void UndoList::add(Shelf shelf, tree::VersionAddress address) {
+  last_[raw(shelf)] = address;
+  if (shelf == Shelf::kPlaced) {
+    placed_.push_back(address);
+    return;
+  }
   std::vector<tree::VersionPageNumber>& pages = pages_[raw(shelf)];
   if (const tree::VersionPageNumber page = tree::page_number_of(address);
       pages.empty() || pages.back() != page) {
     pages.push_back(page);
   }
-  last_[raw(shelf)] = address;
 }
 
 void UndoList::undo_after(tree::Forest& forest, TxnId writer, const Mark& kept,
@@ -109,6 +113,12 @@ void UndoList::undo_after(tree::Forest& forest, TxnId writer, const Mark& kept,
       }
     }
   }
+  for (std::string buffer; !placed_.empty() && placed_.back() != kept[raw(Shelf::kPlaced)];
+       placed_.pop_back()) {
+    undo_change(forest, forest.versions.read(placed_.back(), buffer).value(), placed_.back());
+    schedule_point("undo.after_change");
+    runtime::yield_if_due();
+  }
   last_ = kept;
 }
 
@@ -116,6 +126,7 @@ void UndoList::clear() {
   for (std::vector<tree::VersionPageNumber>& pages : pages_) {
     pages.clear();
   }
+  placed_.clear();
   last_ = {};
 }
 

@@ -25,7 +25,9 @@ class UndoList {
   void clear();
 
  private:
-  std::array<std::vector<tree::VersionPageNumber>, tree::VersionStore::kShelves> pages_;
+  // On the recent and the lasting shelf, a transaction's addresses rise.
+  std::array<std::vector<tree::VersionPageNumber>, raw(Shelf::kPlaced)> pages_;
+  std::vector<tree::VersionAddress> placed_;
   Mark last_{};
 };
 

@@ -16,6 +16,19 @@ class OldSnapshotTest : public StoreTest {
     return visits;
   }
 
+  // The version pages that the oldest snapshot reads for these rows.
+  std::set<tree::VersionPageNumber> base_pages(std::uint64_t first, std::uint64_t end,
+                                               std::size_t padding = 0) {
+    std::set<tree::VersionPageNumber> pages;
+    for (std::uint64_t number = first; number < end; ++number) {
+      tree::Stamp stamp;
+      std::string value;
+      tree::read_entry(primary().core().forest, tree_, key_of(number, padding), stamp, value);
+      pages.insert(tree::page_number_of(stamp.base.address));
+    }
+    return pages;
+  }
+
   std::string first_key(Store& store, Direction direction = Direction::kForward) const {
     Client client(store, tree_);
     const View view = client.begin_statement(Intent::kRead);
@@ -78,14 +91,72 @@ TEST_F(OldSnapshotTest, TheOldestSnapshotReadsOneVersionOfEachRowFromFewPages) {
     EXPECT_EQ(count_visits("view.before_version", [&] { EXPECT_TRUE(old->rows() == before); }),
               kRows);
   }
-  std::set<tree::VersionPageNumber> pages;
-  for (const auto& [key, old_value] : before) {
-    tree::Stamp stamp;
-    std::string value;
-    tree::read_entry(primary().core().forest, tree_, key, stamp, value);
-    pages.insert(tree::page_number_of(stamp.base.address));
+  EXPECT_LE(base_pages(0, kRows).size(), 2U);
+}
+
+TEST_F(OldSnapshotTest, AKeyRangesOldVersionsLieTogetherInWhateverOrderItsRowsChanged) {
+  constexpr std::uint64_t kRows = 12'000;
+  constexpr std::size_t kPadding = 400;
+  constexpr std::uint64_t kRanges = 12;
+  options_.old_snapshot_transactions = 0;
+  restart_primary();
+  fill(0, kRows, kPadding);
+  primary().clean_up();
+  Client old(primary(), tree_, Isolation::kRepeatableRead);
+  const Rows before = old.rows();
+  Client writer(primary(), tree_);
+  for (std::uint64_t step = 0; step < kRows; ++step) {
+    writer.set(key_of(step * 7919 % kRows, kPadding), "changed");
+    if (step % 100 == 99) {
+      writer.commit();
+    }
   }
-  EXPECT_LE(pages.size(), 2U);
+  EXPECT_TRUE(old.rows() == before);
+  const std::size_t all = base_pages(0, kRows, kPadding).size();
+  for (std::uint64_t first = 0; first < kRows; first += kRows / kRanges) {
+    EXPECT_LT(base_pages(first, first + kRows / kRanges, kPadding).size(), all / 4);
+  }
+}
+
+// The transaction fills the placed shelf, in no order, and goes on to the lasting one.
+TEST_F(OldSnapshotTest, ChangesOnEveryShelfAreUndoneToASavepointAndAfterACrash) {
+  constexpr std::uint64_t kRows = 3000;
+  constexpr std::size_t kPadding = 400;
+  options_.old_snapshot_transactions = 0;
+  restart_primary();
+  fill(0, kRows, kPadding);
+  primary().clean_up();
+  const Rows before = Client(primary(), tree_).rows();
+  {
+    Client writer(primary(), tree_);
+    const auto change = [&](std::uint64_t first, std::uint64_t end) {
+      for (std::uint64_t step = first; step < end; ++step) {
+        const std::string key = key_of(step * 7919 % kRows, kPadding);
+        writer.set(key, fmt::format("changed up to {}", end));
+        step % 3 == 0 ? writer.remove(key) : writer.set(key, "and again");
+      }
+    };
+    change(0, 300);
+    const Rows at_savepoint = writer.rows();
+    const Savepoint savepoint = writer.savepoint();
+    for (const std::uint64_t end : {std::uint64_t{600}, kRows}) {
+      change(200, end);
+      writer.rollback_to(savepoint);
+      EXPECT_TRUE(writer.rows() == at_savepoint);
+    }
+    writer.rollback();
+    EXPECT_TRUE(writer.rows() == before);
+    change(0, kRows);
+    primary().log().wait_saved(primary().log().appended(), kNever, runtime::Interruptible::kNo);
+    catch_up();
+  }
+  log::Log& log = replica().log();
+  log.wait_saved(log.lead(successor(log.last_epoch()), log::Log::Replicas::kNone), kNever,
+                 runtime::Interruptible::kNo);
+  replica().promote();
+  Client heir(replica(), tree_);
+  heir.lock_row(key_of(0, kPadding), LockMode::kUpdate);  // Waits for the whole rollback.
+  EXPECT_TRUE(heir.rows() == before);
 }
 
 TEST_F(OldSnapshotTest, RowsAddedSinceAreReadOnceAndNeverHideOthersRows) {
