@@ -151,7 +151,7 @@ void LatchedEntry::remove(PageChange& change) && {
   change.remove(change.add(std::move(leaf_)), slot_, 1);
 }
 
-void LatchedEntry::purge_leaf(TxnId floor) && {
+bool LatchedEntry::purge_leaf(TxnId floor) && {
   PageChange change(*forest_);
   const PageChange::Page page = change.add(std::move(leaf_));
   const NodeView leaf = change.node(page);
@@ -170,9 +170,11 @@ void LatchedEntry::purge_leaf(TxnId floor) && {
     }
     end = first - 1;
   }
-  if (leaf.count() != count_before) {
-    change.commit();
+  if (leaf.count() == count_before) {
+    return false;
   }
+  change.commit();
+  return true;
 }
 
 }  // namespace baton::tree

@@ -4,6 +4,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <optional>
 #include <span>
 #include <string>
@@ -28,6 +29,14 @@ class [[nodiscard]] LatchedEntry {
   Stamp stamp() const { return Stamp::of(node().payload(slot_)); }
   std::string_view value() const { return value_of(node().payload(slot_)); }
 
+  // How many of the first of these rising keys belong in the same leaf. The first is this entry's.
+  template <typename Items, typename KeyOf>
+  std::size_t count_in_leaf(const Items& rising, KeyOf key_of) const {
+    const std::optional<std::string_view> upper = node().fences().upper;
+    return upper ? std::ranges::lower_bound(rising, *upper, {}, key_of) - rising.begin()
+                 : rising.size();
+  }
+
   // Makes a new version and keeps the old one. The stamp's chain fields are filled in here.
   // `on_address` learns where the old one goes before the record is appended.
   using OnAddress = absl::FunctionRef<void(VersionStore::Shelf, VersionAddress)>;
@@ -41,9 +50,10 @@ class [[nodiscard]] LatchedEntry {
   // These keep no version. The caller may add to the change, and commits it.
   void put(PageChange& change, const Stamp& stamp, std::string_view value) &&;
   void remove(PageChange& change) &&;
+  PageChange::Page add_leaf_to(PageChange& change) && { return change.add(std::move(leaf_)); }
 
-  // Removes every tombstone in the leaf whose writer is below the floor.
-  void purge_leaf(TxnId floor) &&;
+  // Removes every tombstone in the leaf whose writer is below the floor. Returns whether any was.
+  bool purge_leaf(TxnId floor) &&;
 
  private:
   LatchedEntry(Forest& forest, pages::WriteGuard leaf, std::string_view key);

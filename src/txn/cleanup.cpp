@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "base/schedule_point.h"
-#include "tree/descent.h"
 #include "tree/latched_entry.h"
 #include "tree/structure.h"
 #include "txn/graveyard.h"
@@ -13,6 +12,8 @@ namespace baton::txn {
 namespace {
 
 constexpr tree::VersionPageNumber kPagesPerStep = 1024;
+constexpr std::size_t kBatchesInMemory = 64;
+constexpr int kFetchesPerStep = 16;
 constexpr tree::VersionPageNumber kReadAheadPages = 256;
 
 // Every snapshot taken while a writer was open has that writer as its xmin, however new it is. So
@@ -25,39 +26,87 @@ constexpr std::uint64_t kLeastSpanBytes = 1 << 20;
 
 }  // namespace
 
-Cleanup::Cleanup(Core& core) : core_(core), cleaned_(core.forest.versions.begin()) {
+Cleanup::Cleanup(Core& core)
+    : core_(core), cleaned_(core.forest.versions.begin()), gathered_(cleaned_) {
   core.forest.versions.open_lanes(
       std::max(core.options.retention_bytes / kSpansInRetention, kLeastSpanBytes),
       core.options.storage.memory_bytes);
 }
 
 bool Cleanup::step() {
-  tree::VersionStore& versions = core_.forest.versions;
   raise_floor();
   const TxnId floor = core_.order.logged_floor();
   schedule_point("cleanup.floor_logged");
 
-  const tree::VersionPageNumber limit = cleaned_ + kPagesPerStep;
-  const tree::VersionPageNumber end = std::min(versions.close_pages(floor), limit);
-  for (tree::VersionPageNumber asked = cleaned_; cleaned_ < end; ++cleaned_) {
-    const tree::VersionPageSummary summary = versions.summary(cleaned_);
-    if (summary.newest_writer >= floor) {
-      break;
-    }
-    for (; asked < std::min(cleaned_ + kReadAheadPages, end); ++asked) {
-      versions.prefetch_for_cleanup(asked);
-    }
-    if (summary.tombstones > 0) {
-      remove_tombstones(cleaned_, floor);
-    }
+  const bool more_pages = is_purging_ || gather_tombstones(floor);
+  is_purging_ = is_purging_ || !more_pages || has_gathered_enough();
+  for (int fetch = 0; is_purging_ && fetch < kFetchesPerStep && !tombstones_.empty(); ++fetch) {
+    tombstones_.visit_some(core_.forest,
+                           [&](TreeId tree, auto items) { return purge_leaf(tree, items, floor); });
+  }
+  if (tombstones_.empty()) {
+    cleaned_ = gathered_;
+    is_purging_ = false;
   }
   free_dead_trees(core_.forest, floor);
   drop_cleaned_pages();
-  if (cleaned_ == limit) {
+  if (more_pages || !tombstones_.empty()) {
     return true;
   }
   enforce_retention_limit();
   return false;
+}
+
+bool Cleanup::has_gathered_enough() const {
+  return tombstones_.bytes() > core_.options.storage.memory_bytes / kBatchesInMemory;
+}
+
+// Returns whether it stopped short of the floor.
+bool Cleanup::gather_tombstones(TxnId floor) {
+  tree::VersionStore& versions = core_.forest.versions;
+  const tree::VersionPageNumber limit = gathered_ + kPagesPerStep;
+  const tree::VersionPageNumber end = std::min(versions.close_pages(floor), limit);
+  for (tree::VersionPageNumber asked = gathered_; gathered_ < end; ++gathered_) {
+    const tree::VersionPageSummary summary = versions.summary(gathered_);
+    if (summary.newest_writer >= floor) {
+      break;
+    }
+    if (has_gathered_enough()) {
+      return true;
+    }
+    for (; asked < std::min(gathered_ + kReadAheadPages, end); ++asked) {
+      versions.prefetch_for_cleanup(asked);
+    }
+    if (summary.tombstones > 0) {
+      gather_from(gathered_);
+    }
+  }
+  return gathered_ == limit;
+}
+
+void Cleanup::gather_from(tree::VersionPageNumber page) {
+  schedule_point("cleanup.before_page");
+  const tree::VersionPage versions = core_.forest.versions.read_page(page);
+  for (const tree::VersionPage::Item& item : versions.items) {
+    if (const auto version = tree::Version::decode(item.bytes); version.may_leave_tombstone) {
+      tombstones_.add(version.tree, version.key);
+    }
+  }
+}
+
+// Returns how many of the keys the leaf covers.
+std::size_t Cleanup::purge_leaf(TreeId tree, std::span<const KeyBatch::Item> items, TxnId floor) {
+  schedule_point("cleanup.before_leaf");
+  const std::string_view key = items.front().key;
+  std::optional<tree::LatchedEntry> entry = tree::LatchedEntry::find(core_.forest, tree, key);
+  if (!entry) {
+    return items.size();
+  }
+  const std::size_t covered = entry->count_in_leaf(items, &KeyBatch::Item::key);
+  if (std::move(*entry).purge_leaf(floor)) {
+    tree::merge_if_thin(core_.forest, tree, key);
+  }
+  return covered;
 }
 
 void Cleanup::raise_floor() {
@@ -115,24 +164,6 @@ void Cleanup::enforce_retention_limit() {
   if (floor > core_.order.logged_floor()) {
     core_.pins.force_floor(floor, Revocation::kRetentionLimit);
     core_.order.append_floor({floor, true});
-  }
-}
-
-void Cleanup::remove_tombstones(tree::VersionPageNumber page, TxnId floor) {
-  tree::Forest& forest = core_.forest;
-  schedule_point("cleanup.before_page");
-  const tree::VersionPage versions = forest.versions.read_page(page);
-  std::string value;
-  for (const tree::VersionPage::Item& item : versions.items) {
-    const tree::Version version = tree::Version::decode(item.bytes);
-    tree::Stamp stamp;
-    if (!version.may_leave_tombstone ||
-        !tree::read_entry(forest, version.tree, version.key, stamp, value) || !stamp.deleted() ||
-        stamp.writer >= floor) {
-      continue;
-    }
-    tree::LatchedEntry::find(forest, version.tree, version.key).value().purge_leaf(floor);
-    tree::merge_if_thin(forest, version.tree, version.key);
   }
 }
 

@@ -1,12 +1,13 @@
 // The primary's background work on old versions. It raises the floor, logs it, and then follows
-// the version store under it: it removes the tombstones that the versions name, merges pages that
-// this leaves thin, frees dropped trees, and drops the version pages. It never scans a table, so
-// its cost follows churn alone.
+// the version store under it: it removes the tombstones that the versions name, in leaf order,
+// merges pages that this leaves thin, frees dropped trees, and drops the version pages. It never
+// scans a table, so its cost follows churn alone.
 #pragma once
 
 #include <optional>
 
 #include "txn/core.h"
+#include "txn/key_batch.h"
 
 namespace baton::txn {
 
@@ -28,11 +29,17 @@ class Cleanup {
   void raise_floor();
   TxnId floor_for_limit() const;
   void enforce_retention_limit();
-  void remove_tombstones(tree::VersionPageNumber page, TxnId floor);
+  bool has_gathered_enough() const;
+  bool gather_tombstones(TxnId floor);
+  void gather_from(tree::VersionPageNumber page);
+  std::size_t purge_leaf(TreeId tree, std::span<const KeyBatch::Item> items, TxnId floor);
   void drop_cleaned_pages();
 
   Core& core_;
   tree::VersionPageNumber cleaned_;
+  tree::VersionPageNumber gathered_;  // The pages from cleaned_ to here name tombstones_.
+  KeyBatch tombstones_;
+  bool is_purging_ = false;  // Then no more are gathered until they have all gone.
   std::optional<PendingDrop> pending_drop_;
   Deadline grace_ends_;
 };
