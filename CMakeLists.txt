@@ -34,7 +34,7 @@ include(cmake/layers.cmake)
 
 # Each layer uses only those before it.
 set(BATON_LAYERS
-    base runtime log pages tree txn types catalog stream sql replication paging cluster pgwire server cli)
+    base runtime io log pages tree txn types catalog stream sql replication paging cluster pgwire server cli)
 foreach(layer IN LISTS BATON_LAYERS)
   add_subdirectory(src/${layer})
 endforeach()

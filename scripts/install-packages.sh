@@ -6,9 +6,9 @@ set -euo pipefail
 build=(
   cmake dpkg-dev file g++ make mold ninja-build pkg-config
   etcd-server tzdata
-  libabsl-dev libboost-context-dev libcli11-dev libfmt-dev libgmock-dev
+  libabsl-dev libaio-dev libboost-context-dev libcli11-dev libfmt-dev libgmock-dev
   libgmp-dev libgtest-dev libidn-dev liblz4-dev libmimalloc-dev libmpfr-dev libpg-query-dev libpq-dev
-  libre2-dev libspdlog-dev libssl-dev libtomlplusplus-dev libzstd-dev
+  libre2-dev libspdlog-dev libssl-dev libtomlplusplus-dev liburing-dev libzstd-dev
   libxxhash-dev nlohmann-json3-dev postgresql-server-dev-15 prometheus-cpp-dev rapidjson-dev
 )
 # Debian ships pgbench with the server.

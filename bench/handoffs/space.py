@@ -137,7 +137,7 @@ class Space:
 
     def bytes_read(self) -> int:
         """By the primary, from its files."""
-        return int(self.primary.io_counters().read_chars)
+        return int(self.primary.io_counters().read_bytes)
 
     def update_hot_row(self, times: int, wide: bool) -> None:
         """Each update is a transaction of its own, and so leaves a version."""

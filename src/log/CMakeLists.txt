@@ -1,1 +1,1 @@
-baton_layer(log baton_runtime)
+baton_layer(log baton_io)

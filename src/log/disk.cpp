@@ -69,6 +69,7 @@ class SystemFile final : public File {
   // A file system with no direct I/O, such as an old tmpfs, refuses this and stays cached.
   void bypass_cache() const { fcntl(descriptor_, F_SETFL, O_DIRECT); }
 
+  int descriptor() const override { return descriptor_; }
   void read(std::uint64_t offset, std::span<char> blocks) override {
     while (!blocks.empty()) {
       const auto count = checked(

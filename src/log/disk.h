@@ -13,16 +13,13 @@
 #include <string>
 #include <vector>
 
+#include "io/target.h"
+
 namespace baton::log {
 
 // Bypasses the kernel's cache. Buffers, offsets and lengths are multiples of kBlockBytes.
-class File {
+class File : public io::Target {
  public:
-  virtual ~File() = default;
-
-  // Whatever lies past the end of the file reads as zeros.
-  virtual void read(std::uint64_t offset, std::span<char> blocks) = 0;
-  virtual void write(std::uint64_t offset, std::span<const char> blocks) = 0;
   virtual void write_and_sync(std::uint64_t offset, std::span<const char> blocks) = 0;
   virtual void sync() = 0;
 

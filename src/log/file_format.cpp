@@ -45,7 +45,7 @@ std::string FileFormat::read(File& file, const std::filesystem::path& path) cons
   if (std::string_view(envelope.magic.data(), envelope.magic.size()) != magic) {
     throw_damaged(path);
   }
-  if (envelope.version != version) {
+  if (envelope.version > version || envelope.version < oldest_version) {
     throw SqlError(sqlstate::kFeatureNotSupported,
                    "file \"{}\" has format version {}, and this build reads version {}",
                    path.string(), envelope.version, version)
@@ -80,6 +80,15 @@ void FileFormat::replace(Disk& disk, const std::filesystem::path& path,
 
 std::string FileFormat::read(Disk& disk, const std::filesystem::path& path) const {
   return read(*disk.open(path, Disk::Create::kNo), path);
+}
+
+std::pair<std::uint32_t, std::string> FileFormat::read_with_version(
+    Disk& disk, const std::filesystem::path& path) const {
+  const auto file = disk.open(path, Disk::Create::kNo);
+  std::string body = read(*file, path);
+  alignas(kBlockBytes) std::array<char, kBlockBytes> first;
+  file->read(0, first);
+  return {load<Envelope>(first.data()).version, std::move(body)};
 }
 
 std::string numbered_name(std::uint64_t number) {

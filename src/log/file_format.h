@@ -16,6 +16,7 @@ namespace baton::log {
 struct FileFormat {
   std::string_view magic;  // Exactly 8 bytes.
   std::uint32_t version;
+  std::uint32_t oldest_version = version;  // That can still be read.
 
   // Does not sync.
   void write(File& file, std::string_view body) const;
@@ -25,6 +26,8 @@ struct FileFormat {
   // For a small file that is only an envelope. A crash leaves the old file or the new one.
   void replace(Disk& disk, const std::filesystem::path& path, std::string_view body) const;
   std::string read(Disk& disk, const std::filesystem::path& path) const;
+  std::pair<std::uint32_t, std::string> read_with_version(Disk& disk,
+                                                          const std::filesystem::path& path) const;
 };
 
 // Whether it says that a file is missing, cannot be read back, or is not what was written.

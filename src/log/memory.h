@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <span>
 
+#include "io/target.h"
+
 #ifdef __SANITIZE_THREAD__
 extern "C" void AnnotateIgnoreReadsBegin(const char* file, int line);
 extern "C" void AnnotateIgnoreReadsEnd(const char* file, int line);
@@ -13,15 +15,9 @@ extern "C" void AnnotateIgnoreReadsEnd(const char* file, int line);
 
 namespace baton::log {
 
-// Direct I/O needs addresses, offsets and lengths that are multiples of this.
-inline constexpr std::size_t kBlockBytes = 4096;
-
-constexpr std::uint64_t round_down_to_block(std::uint64_t bytes) {
-  return bytes / kBlockBytes * kBlockBytes;
-}
-constexpr std::uint64_t round_up_to_block(std::uint64_t bytes) {
-  return round_down_to_block(bytes + kBlockBytes - 1);
-}
+using io::kBlockBytes;
+using io::round_down_to_block;
+using io::round_up_to_block;
 
 // Zeroed, block-aligned memory that costs nothing until it is touched.
 class Mapping {

@@ -62,6 +62,7 @@ class WaitingDisk::WaitingFile final : public File {
   WaitingFile(WaitingDisk& disk, std::unique_ptr<File> file)
       : disk_(disk), file_(std::move(file)) {}
 
+  int descriptor() const override { return file_->descriptor(); }
   void read(std::uint64_t offset, std::span<char> blocks) override { file_->read(offset, blocks); }
   void write(std::uint64_t offset, std::span<const char> blocks) override {
     disk_.when_room([&] { file_->write(offset, blocks); });

@@ -6,7 +6,7 @@
 namespace baton::pages {
 namespace {
 
-constexpr Extent kFileHeader{.first_block = 0, .blocks = 1};
+constexpr Extent kFileHeader{.first_sector = 0, .sectors = kSectorsInBlock};
 
 // A file grows until this share of it is free, since a full one has only scattered holes.
 constexpr std::uint32_t kSlackDivisor = 16;
@@ -16,13 +16,10 @@ constexpr std::uint32_t kMostGrowthBlocks = 2048;
 
 BlockAllocator::BlockAllocator() { mark_live(kFileHeader); }
 
-void BlockAllocator::assign(Bits& bits, Extent extent, bool value) {
-  for (std::uint32_t each = 0; each < extent.blocks; ++each) {
-    const std::uint32_t block = extent.first_block + each;
-    const std::uint64_t bit = std::uint64_t{1} << block % kWordBits;
-    std::uint64_t& word = bits[block / kWordBits];
-    word = value ? word | bit : word & ~bit;
-  }
+void BlockAllocator::assign(Bits& bits, std::uint32_t block, bool value) {
+  const std::uint64_t bit = std::uint64_t{1} << block % kWordBits;
+  std::uint64_t& word = bits[block / kWordBits];
+  word = value ? word | bit : word & ~bit;
 }
 
 std::uint32_t BlockAllocator::size() const {
@@ -39,6 +36,7 @@ void BlockAllocator::raise_limit(std::uint32_t blocks) {
   for (Bits* bits : {&live_, &pinned_, &newest_checkpoint_}) {
     bits->resize(std::max(bits->size(), words));
   }
+  pages_.resize(live_.size() * kWordBits);
 }
 
 void BlockAllocator::lower_limit() {
@@ -68,30 +66,40 @@ std::uint32_t BlockAllocator::count_free() const {
   return count;
 }
 
-std::uint32_t BlockAllocator::allocate(std::uint32_t blocks) {
-  bool found = seek_free_run(blocks);
+BlockAllocator::Run BlockAllocator::find_run(std::uint32_t least, std::uint32_t most) {
+  bool found = seek_free_run(least);
   if (!found && count_free() > limit_ / kSlackDivisor) {
     cursor_ = 0;
-    found = seek_free_run(blocks);
+    found = seek_free_run(least);
   }
-  for (; !found; found = seek_free_run(blocks)) {
+  for (; !found; found = seek_free_run(least)) {
     raise_limit(limit_ + std::clamp(limit_ / kSlackDivisor, kWordBits, kMostGrowthBlocks));
   }
-  const Extent extent{.first_block = cursor_, .blocks = blocks};
-  mark_live(extent);
-  cursor_ += blocks;
-  return extent.first_block;
+  Run run{cursor_, least};
+  while (run.blocks < most && run.first + run.blocks < limit_ &&
+         !is_taken(run.first + run.blocks)) {
+    ++run.blocks;
+  }
+  return run;
 }
 
 void BlockAllocator::mark_live(Extent extent) {
-  raise_limit(extent.end_block());
-  assign(live_, extent, true);
-  live_count_ += extent.blocks;
+  if (extent.end_block() > limit_) {
+    raise_limit(extent.end_block());
+  }
+  for (std::uint32_t block = extent.first_block(); block < extent.end_block(); ++block) {
+    live_count_ += pages_[block]++ == 0 ? 1 : 0;
+    assign(live_, block, true);
+  }
 }
 
 void BlockAllocator::free(Extent extent) {
-  assign(live_, extent, false);
-  live_count_ -= extent.blocks;
+  for (std::uint32_t block = extent.first_block(); block < extent.end_block(); ++block) {
+    if (--pages_[block] == 0) {
+      assign(live_, block, false);
+      --live_count_;
+    }
+  }
 }
 
 void BlockAllocator::begin_checkpoint() {
@@ -103,8 +111,10 @@ void BlockAllocator::pin(Extent extent) {
   if (extent.end_block() > live_.size() * kWordBits) {
     raise_limit(extent.end_block());
   }
-  assign(pinned_, extent, true);
-  assign(newest_checkpoint_, extent, true);
+  for (std::uint32_t block = extent.first_block(); block < extent.end_block(); ++block) {
+    assign(pinned_, block, true);
+    assign(newest_checkpoint_, block, true);
+  }
 }
 
 void BlockAllocator::end_checkpoint() { pinned_ = newest_checkpoint_; }

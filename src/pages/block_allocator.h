@@ -1,7 +1,8 @@
 // Which blocks of one slice's file are free. Not thread-safe.
 //
 // Invariant: a block that the last checkpoint names, or the one being committed, is never handed
-// out. So no write can tear anything that recovery needs.
+// out. So no write can tear anything that recovery needs. Pages that are written together share
+// blocks, and a block is free only once all of its pages are gone.
 #pragma once
 
 #include <cstdint>
@@ -15,7 +16,7 @@ class BlockAllocator {
  public:
   BlockAllocator();
 
-  // The file must have this many blocks before anything is written to what allocate() returned.
+  // The file must have this many blocks before anything is written to what find_run() returned.
   std::uint32_t size() const;
   std::uint32_t count_live() const { return live_count_; }
 
@@ -24,8 +25,13 @@ class BlockAllocator {
   std::uint32_t limit() const { return limit_; }
   void lower_limit();
 
-  // Goes on from the last allocation where it can, so that a batch becomes one write.
-  std::uint32_t allocate(std::uint32_t blocks);
+  // Free blocks in a row, from `least` to `most` of them. It goes on from the last run where it
+  // can. Mark what is put there as live before the next call.
+  struct Run {
+    std::uint32_t first;
+    std::uint32_t blocks;
+  };
+  Run find_run(std::uint32_t least, std::uint32_t most);
   void mark_live(Extent extent);
   void free(Extent extent);
 
@@ -39,12 +45,16 @@ class BlockAllocator {
   using Bits = std::vector<std::uint64_t>;
   static constexpr std::uint32_t kWordBits = 64;
 
-  static void assign(Bits& bits, Extent extent, bool value);
+  static void assign(Bits& bits, std::uint32_t block, bool value);
   std::uint64_t taken(std::size_t word) const { return live_[word] | pinned_[word]; }
+  bool is_taken(std::uint32_t block) const {
+    return (taken(block / kWordBits) >> block % kWordBits & 1) != 0;
+  }
   bool seek_free_run(std::uint32_t blocks);
   std::uint32_t count_free() const;
   void raise_limit(std::uint32_t blocks);
 
+  std::vector<std::uint8_t> pages_;  // How many live ones touch each block.
   Bits live_;
   Bits pinned_;
   Bits newest_checkpoint_;

@@ -45,8 +45,13 @@ struct Borrower::Arrival {
 };
 
 Borrower::Borrower(Frames& frames, Evictor& evictor, Holdings& holdings, log::Log& log,
-                   PageSource* peers)
-    : frames_(frames), evictor_(evictor), holdings_(holdings), log_(log), peers_(peers) {}
+                   PageSource* peers, Tally& tally)
+    : frames_(frames),
+      evictor_(evictor),
+      holdings_(holdings),
+      log_(log),
+      peers_(peers),
+      tally_(tally) {}
 
 // Pages that nobody has come for are given up. Younger ones are not, or many scans at once would
 // each undo the others' work.
@@ -102,14 +107,14 @@ void Borrower::cancel(Arrival& arrival) {
 
 void Borrower::expect(PageId page) { request(page, Need::kSoon); }
 
-Frame* Borrower::borrow(PageId page) {
+Frame* Borrower::borrow(PageId page, runtime::Interruptible interruptible) {
   const std::shared_ptr<Arrival> arrival = request(page, Need::kNow);
   if (!arrival) {
     return nullptr;
   }
   Loan& loan = *arrival->loan;
   try {
-    await(loan);
+    await(loan, interruptible);
     return install(*arrival);
   } catch (const SqlError&) {
     const std::scoped_lock lock(mutex_);
@@ -118,8 +123,12 @@ Frame* Borrower::borrow(PageId page) {
   }
 }
 
-void Borrower::await(Loan& loan) {
+void Borrower::await(Loan& loan, runtime::Interruptible interruptible) {
+  const runtime::Waiting waiting(kPageRead);
   const auto check_running = [&] {
+    if (interruptible == runtime::Interruptible::kYes) {
+      runtime::Task::current().check_interrupt();
+    }
     if (stopped_) {
       throw SqlError(sqlstate::kAdminShutdown, "this node is closing its data");
     }
@@ -146,7 +155,7 @@ void Borrower::await(Loan& loan) {
 Frame* Borrower::install(Arrival& arrival) {
   const PageId page = arrival.loan->page;
   Frame& frame = evictor_.take_frame();
-  if (!unpack_from_peer(page, arrival.loan->packed, frame.bytes.data())) {
+  if (!unpack_from_peer(holdings_.format(), page, arrival.loan->packed, frame.bytes.data())) {
     frames_.give_back(frame);
     throw unusable(page, "it was damaged on the way");
   }
@@ -154,14 +163,15 @@ Frame* Borrower::install(Arrival& arrival) {
     frames_.give_back(frame);
     return nullptr;
   }
-  Evictor::welcome(frame, Evictor::Origin::kStored);
+  evictor_.welcome(frame);
   WriteGuard guard(frame);
   for (const QueuedRecord& record : arrival.queue) {
     replayer_.redo({record.type, record.end, record.payload}, guard);
   }
   ++borrowed_;
+  ++tally_.misses;
   if (holdings_.regain(page)) {
-    guard.mark_changed(guard.lsn());
+    guard.mark_for_writing();
     ++repaired_;
     spdlog::info("page {} is repaired from another node", raw(page));
   }

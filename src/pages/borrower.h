@@ -27,8 +27,11 @@
 #include "pages/evictor.h"
 #include "pages/guards.h"
 #include "pages/holdings.h"
+#include "runtime/wait_event.h"
 
 namespace baton::pages {
+
+inline constexpr runtime::WaitEvent kPageRead{"IO", "DataFileRead"};
 
 class Borrower {
  public:
@@ -42,7 +45,8 @@ class Borrower {
   struct Arrival;
 
   // Without `peers`, nothing is ever lacking.
-  Borrower(Frames& frames, Evictor& evictor, Holdings& holdings, log::Log& log, PageSource* peers);
+  Borrower(Frames& frames, Evictor& evictor, Holdings& holdings, log::Log& log, PageSource* peers,
+           Tally& tally);
 
   // Call before any page is borrowed.
   void set_replayer(Replayer replayer) { replayer_ = std::move(replayer); }
@@ -53,7 +57,7 @@ class Borrower {
 
   // Returns the page's frame, latched, or null if the caller should look in the pool again. Throws
   // SqlError if no peer can give it.
-  Frame* borrow(PageId page);
+  Frame* borrow(PageId page, runtime::Interruptible interruptible);
   // Asks for the page without waiting. It enters the pool only if borrow() follows soon.
   void expect(PageId page);
 
@@ -79,7 +83,7 @@ class Borrower {
   enum class Need : bool { kSoon, kNow };
 
   std::shared_ptr<Arrival> request(PageId page, Need need);
-  void await(Loan& loan);
+  void await(Loan& loan, runtime::Interruptible interruptible);
   Frame* install(Arrival& arrival);
   bool enter_pool(Arrival& arrival, Frame& frame);
   // These two need mutex_.
@@ -91,6 +95,7 @@ class Borrower {
   Holdings& holdings_;
   log::Log& log_;
   PageSource* const peers_;
+  Tally& tally_;
   Replayer replayer_;
   std::atomic<bool> stopped_ = false;
   std::atomic<std::uint64_t> borrowed_ = 0;

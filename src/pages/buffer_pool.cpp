@@ -1,120 +1,41 @@
 #include "pages/buffer_pool.h"
 
-#include <absl/cleanup/cleanup.h>
-#include <spdlog/spdlog.h>
-
-#include <algorithm>
+#include <chrono>
 #include <cstring>
 
-#include "runtime/fiber.h"
+#include "pages/changes.h"
 #include "runtime/task.h"
 
 namespace baton::pages {
-namespace {
 
-constexpr std::size_t kMostPrefetches = 4096;
+using runtime::Interruptible;
 
-}  // namespace
-
-BufferPool::BufferPool(Frames& frames, Evictor& evictor, PageStore& store, Borrower& borrower)
+BufferPool::BufferPool(Frames& frames, Evictor& evictor, LocalStore& local, ChunkPool& chunks,
+                       Borrower& borrower, Tally& tally)
     : frames_(frames),
       evictor_(evictor),
-      store_(store),
+      store_(borrower.holdings()),
+      chunks_(chunks),
       borrower_(borrower),
-      // Pages that were fetched further ahead than this would be evicted before they were used.
-      prefetcher_(std::min(frames.capacity() / 4, kMostPrefetches),
-                  [this](PageId page) { load_in_background(page); }),
-      query_prefetcher_(prefetcher_.capacity(), [this](PageId page) {
-        if (frames_.find(page) == nullptr) {
-          const ReadGate::Pass pass = gate_.enter();
-          load_in_background(page);
-        }
-      }) {}
-
-// Puts the page in a free frame, which stays latched. If another task got there first, or the page
-// is not on this disk, the frame is free again.
-bool BufferPool::admit(Frame& frame, PageId page, Contents contents) {
-  if (!frames_.insert(frame, page)) {
-    frames_.give_back(frame);
-    return false;
-  }
-  Evictor::welcome(
-      frame, contents == Contents::kAny ? Evictor::Origin::kCreated : Evictor::Origin::kStored);
-  absl::Cleanup gives_back = [&] {
-    frames_.remove(frame);
-    frames_.give_back(frame);
-  };
-  if (contents != Contents::kAny && !fill(frame, page)) {
-    return false;
-  }
-  std::move(gives_back).Cancel();
-  borrower_.note_admitted(page);
-  return true;
-}
-
-// Returns false if this node lacks the page. It can come to at any moment, even during the read.
-bool BufferPool::fill(Frame& frame, PageId page) {
-  try {
-    if (lacks(page)) {
-      return false;
-    }
-    if (store_.has(page)) {
-      load(frame, page);
-    } else {
-      std::memset(frame.bytes.data(), 0, kPageBytes);
-    }
-  } catch (const SqlError& error) {
-    if (!borrower_.take_over(page, error)) {
-      throw;
-    }
-    return false;
-  }
-  return !lacks(page);
-}
-
-void BufferPool::load(Frame& frame, PageId page) {
-  frame.loading.store(true);
-  const absl::Cleanup wake_waiters = [&] {
-    LoadSignal& signal = load_signals_[raw(page) % load_signals_.size()];
-    const std::scoped_lock lock(signal.mutex);
-    frame.loading.store(false);
-    signal.loaded.notify_all();
-  };
-  runtime::run_blocking([&] {
-    const Deadline start = Clock::now();
-    store_.read(page, frame.bytes.data());
-    gate_.observe(Clock::now() - start);
-  });
-}
-
-// For a latched frame. A change is over in a moment, but a read is worth sleeping through.
-void BufferPool::wait_for(const Frame& frame, PageId page, runtime::Backoff& backoff) {
-  if (!frame.loading.load()) {
-    backoff.pause();
-    return;
-  }
-  LoadSignal& signal = load_signals_[raw(page) % load_signals_.size()];
-  std::unique_lock lock(signal.mutex);
-  while (frame.loading.load() && frame.page.load() == page) {
-    signal.loaded.wait_until(lock, kNever);
-  }
-}
+      tally_(tally),
+      loader_(frames, evictor, local, borrower, tally) {}
 
 // Returns the page's frame, latched, or null if another task has brought the page in.
-//
-// The gate comes before the frame. Replay would otherwise wait for a page that is only in the
-// queue.
-Frame* BufferPool::bring_in(PageId page, Contents contents) {
+Frame* BufferPool::bring_in(PageId page, Contents contents, Interruptible interruptible) {
   if (contents == Contents::kStored && lacks(page)) {
-    return borrower_.borrow(page);
+    return borrower_.borrow(page, interruptible);
   }
-  const bool is_query = contents == Contents::kStored && runtime::Fiber::running() != nullptr;
-  const ReadGate::Pass pass = is_query ? gate_.enter() : nullptr;
-  if (frames_.find_quickly(page) != nullptr) {
-    return nullptr;
+  if (contents != Contents::kAny) {
+    return loader_.load(page, interruptible);
   }
   Frame& frame = evictor_.take_frame();
-  return admit(frame, page, contents) ? &frame : nullptr;
+  if (!frames_.insert(frame, page)) {
+    frames_.give_back(frame);
+    return nullptr;
+  }
+  evictor_.welcome(frame);
+  borrower_.note_admitted(page);
+  return &frame;
 }
 
 std::optional<ReadGuard> BufferPool::read_slowly(PageId page, Contents contents) {
@@ -123,10 +44,10 @@ std::optional<ReadGuard> BufferPool::read_slowly(PageId page, Contents contents)
       if (const auto guard = ReadGuard::try_begin(cached, page)) {
         return guard;
       }
-      wait_for(*cached, page, backoff);
+      backoff.pause();
     } else if (contents == Contents::kKept && lacks(page)) {
       return std::nullopt;
-    } else if (Frame* frame = bring_in(page, contents)) {
+    } else if (Frame* frame = bring_in(page, contents, Interruptible::kYes)) {
       const std::uint64_t version = frame->version.load() + 1;
       frame->unlatch();
       return ReadGuard(*frame, page, version);
@@ -141,10 +62,10 @@ std::optional<WriteGuard> BufferPool::write_slowly(PageId page, Contents content
       if (guard && cached->try_latch(guard->version_)) {
         return WriteGuard(*cached);
       }
-      wait_for(*cached, page, backoff);
+      backoff.pause();
     } else if (contents == Contents::kKept && lacks(page)) {
       return std::nullopt;
-    } else if (Frame* frame = bring_in(page, contents)) {
+    } else if (Frame* frame = bring_in(page, contents, Interruptible::kNo)) {
       return WriteGuard(*frame);
     }
   }
@@ -162,33 +83,25 @@ void BufferPool::clear(WriteGuard& page) {
   frames_.note_cleared(*page.frame_);
 }
 
-void BufferPool::expect(PageId page) {
-  if (frames_.find_quickly(page) != nullptr) {
-    return;
-  }
-  if (lacks(page)) {
-    borrower_.expect(page);
-  } else if (store_.has(page)) {
-    query_prefetcher_.add(page);
+bool BufferPool::defer(PageId page, Lsn position, std::string_view change) {
+  thread_local std::string list;
+  list.clear();
+  add_change(position, change, list);
+  return frames_.if_absent(page, [&] { return store_.queue_if_kept(page, list); });
+}
+
+void BufferPool::await_room_to_defer() const {
+  using namespace std::chrono_literals;
+  constexpr double kNearlyFull = 0.97;
+  constexpr int kMostPauses = 200;
+  for (int pauses = 0; chunks_.fullness() > kNearlyFull && pauses < kMostPauses; ++pauses) {
+    runtime::sleep_for(200us);
   }
 }
 
-void BufferPool::prefetch(PageId page) {
-  if (frames_.find_quickly(page) == nullptr && !lacks(page) && store_.has(page)) {
-    prefetcher_.add(page);
-  }
-}
-
-void BufferPool::load_in_background(PageId page) {
-  Frame* frame = frames_.find(page) == nullptr ? evictor_.try_take_frame() : nullptr;
-  try {
-    if (frame != nullptr && admit(*frame, page, Contents::kStored)) {
-      frame->unlatch();
-    }
-  } catch (const SqlError& error) {
-    // Whoever needs the page will read it again, and get the error.
-    spdlog::warn("prefetch failed: {}", error.message);
-  }
+void BufferPool::fetch(std::span<const PageId> pages) {
+  io::Reads reads = loader_.start(pages, io::Need::kNow);
+  wait(reads);
 }
 
 void BufferPool::forget(PageId page) {

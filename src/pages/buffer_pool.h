@@ -1,38 +1,42 @@
 // The page cache. Thread-safe. Pages are reachable only through guards, and a page that was never
 // written, or was dropped, reads as zeros.
 //
-// Invariant: a page reaches the page store only when its log position is saved.
+// Invariant: a page, or a change to one, reaches the page store only when its log position is
+// saved.
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <cstddef>
 #include <optional>
+#include <span>
+#include <string_view>
 
 #include "base/ids.h"
-#include "log/log.h"
+#include "io/batch.h"
 #include "pages/borrower.h"
+#include "pages/chunk_pool.h"
 #include "pages/evictor.h"
 #include "pages/frames.h"
 #include "pages/guards.h"
+#include "pages/loader.h"
 #include "pages/page.h"
-#include "pages/page_store.h"
-#include "pages/prefetcher.h"
-#include "pages/read_gate.h"
-#include "runtime/sync.h"
 
 namespace baton::pages {
 
 class BufferPool {
  public:
-  BufferPool(Frames& frames, Evictor& evictor, PageStore& store, Borrower& borrower);
+  BufferPool(Frames& frames, Evictor& evictor, LocalStore& local, ChunkPool& chunks,
+             Borrower& borrower, Tally& tally);
 
   Borrower& borrower() const { return borrower_; }
+  std::size_t capacity() const { return frames_.capacity(); }
 
-  // These wait, uninterruptibly, for the disk, for a peer if this node lacks the page, and for
-  // another holder of the latch. They throw SqlError if the page is not to be had.
+  // These wait for the disk, for a peer if this node lacks the page, and for another holder of the
+  // latch. They throw SqlError if the page is not to be had. Only a read can be interrupted, and
+  // only once it has waited unusually long.
   ReadGuard read(PageId page) {
     if (const auto guard = ReadGuard::try_begin(frames_.find_quickly(page), page)) [[likely]] {
+      tally_.note_hit();
       return *guard;
     }
     return *read_slowly(page, Contents::kStored);
@@ -47,7 +51,14 @@ class BufferPool {
   // Zeroes a page that is no longer used, so that its disk space is soon given back.
   void clear(WriteGuard& page);
 
-  // Never waits for the disk. Empty too if the page stays latched for more than a moment.
+  // Queues a saved change for a page that is not in the pool, without reading it. Returns false if
+  // the page is in the pool after all, or there is no room, and then the caller applies the change.
+  bool defer(PageId page, Lsn position, std::string_view change);
+  // Gives merging a moment to catch up, if queues are nearly out of room. Hold no latch.
+  void await_room_to_defer() const;
+
+  // These never wait for the disk. A page that stays latched for more than a moment gives no guard.
+  bool is_cached(PageId page) const { return frames_.find_quickly(page) != nullptr; }
   std::optional<ReadGuard> read_if_cached(PageId page) {
     constexpr int kTries = 64;
     Frame* frame = frames_.find_quickly(page);
@@ -59,13 +70,16 @@ class BufferPool {
     return std::nullopt;
   }
 
-  // These start loading the page in the background, if it is absent and their queue has room. The
-  // first is for replay. The second, like a fiber's own read, takes its turn at the ReadGate, and
-  // asks a peer for a page that this node lacks.
-  void prefetch(PageId page);
-  void expect(PageId page);
-  // How many pages may usefully be on their way at once.
-  std::size_t prefetch_depth() const { return prefetcher_.capacity(); }
+  // Brings many pages in at once, as far as that is easily done: read() must still follow. Peers
+  // are asked for those that this node lacks, but not waited for. Interruptible as read() is.
+  void fetch(std::span<const PageId> pages);
+  // The same in two steps, for a reader that has other work meanwhile. Both are for one thread.
+  io::Reads start_fetching(std::span<const PageId> pages) {
+    return loader_.start(pages, io::Need::kSoon);
+  }
+  void wait(io::Reads& reads) { loader_.wait(reads, runtime::Interruptible::kYes); }
+  // Pages that readers have fetched and not yet reached. Too many would push each other out.
+  std::atomic<std::size_t>& pages_ahead() { return pages_ahead_; }
 
   // These give addresses for prefetching into the CPU's cache, and for nothing else. The guess
   // waits for no frame's memory, and starts fetching the latch.
@@ -85,10 +99,6 @@ class BufferPool {
 
  private:
   enum class Contents { kKept, kStored, kAny };
-  struct LoadSignal {
-    runtime::Mutex mutex;
-    runtime::ConditionVariable loaded;
-  };
 
   std::optional<WriteGuard> latch(PageId page, Contents contents) {
     const auto guard = ReadGuard::try_begin(frames_.find_quickly(page), page);
@@ -99,24 +109,19 @@ class BufferPool {
   }
   std::optional<ReadGuard> read_slowly(PageId page, Contents contents);
   std::optional<WriteGuard> write_slowly(PageId page, Contents contents);
-  bool lacks(PageId page) const { return borrower_.holdings().lacks(page); }
-  bool fill(Frame& frame, PageId page);
-  Frame* bring_in(PageId page, Contents contents);
-  bool admit(Frame& frame, PageId page, Contents contents);
-  void load(Frame& frame, PageId page);
-  void wait_for(const Frame& frame, PageId page, runtime::Backoff& backoff);
-  void load_in_background(PageId page);
+  bool lacks(PageId page) const { return store_.lacks(page); }
+  Frame* bring_in(PageId page, Contents contents, runtime::Interruptible interruptible);
   void forget(PageId page);
 
   Frames& frames_;
   Evictor& evictor_;
-  PageStore& store_;
+  Holdings& store_;
+  ChunkPool& chunks_;
   Borrower& borrower_;
+  Tally& tally_;
+  Loader loader_;
   std::atomic<PageId> versions_start_ = kFirstVersionPage;
-  std::array<LoadSignal, 64> load_signals_;
-  ReadGate gate_;
-  Prefetcher prefetcher_;
-  Prefetcher query_prefetcher_;
+  alignas(kCacheLineBytes) std::atomic<std::size_t> pages_ahead_ = 0;
 };
 
 }  // namespace baton::pages

@@ -66,7 +66,7 @@ void Checkpointer::stop() {
 
 void Checkpointer::run() {
   const GiveUp stopped = [this] { return stopping_.load(); };
-  WriteBatch batch(store_, kGroupFrames);
+  WriteBatch batch(store_, log_, kGroupFrames);
   std::deque<Checkpoint> noted;
   for (std::size_t step = 0; !stopped(); ++step) {
     noted.push_back(capture_());
@@ -103,7 +103,7 @@ bool Checkpointer::checkpoint_now(Deadline deadline) {
   if (!wait_saved(checkpoint.redo, too_late)) {
     return false;
   }
-  WriteBatch batch(store_, kGroupFrames);
+  WriteBatch batch(store_, log_, kGroupFrames);
   for (std::size_t group = 0, groups = count_groups(); group < groups; ++group) {
     if (!write_group(group, batch, too_late)) {
       return false;
@@ -119,7 +119,7 @@ std::size_t Checkpointer::count_groups() const {
 bool Checkpointer::has_dirty_page(std::size_t group) const {
   const std::size_t end = std::min((group + 1) * kGroupFrames, frames_.used());
   for (std::size_t index = group * kGroupFrames; index < end; ++index) {
-    if (frames_[index].dirty.load(std::memory_order_relaxed)) {
+    if (frames_[index].has_unstored_changes()) {
       return true;
     }
   }

@@ -15,9 +15,11 @@ constexpr std::size_t kForegroundBatchPages = 2;
 constexpr std::size_t kFramesPerSweeper = 8192;
 constexpr std::size_t kMostSweepers = 4;
 
+constexpr int kNewcomer = -1;
 constexpr int kCreditForChange = 8;
 constexpr int kMostCreditForChanges = 16;
-constexpr int kMostCreditForReads = 3;
+constexpr int kCreditForRead = 2;
+constexpr int kMostCreditForReads = 8;
 
 enum class Visit { kUsed, kSpentCredit, kUnwanted };
 
@@ -28,10 +30,13 @@ Visit visit(Frame& frame) {
   if (frame.page.load() == kNoPage) {
     return Visit::kUnwanted;
   }
-  if (frame.changed.load(kRelaxed)) {
+  frame.lists_changes.store(true, kRelaxed);
+  if (credit == kNewcomer) {
+    set_credit(0);
+  } else if (frame.changed.load(kRelaxed)) {
     set_credit(std::min(credit + kCreditForChange, kMostCreditForChanges));
   } else if (frame.referenced.load(kRelaxed)) {
-    set_credit(credit < kMostCreditForReads ? credit + 1 : credit);
+    set_credit(credit < kMostCreditForReads ? credit + kCreditForRead : credit);
   } else if (credit > 0) {
     set_credit(credit - 1);
     return Visit::kSpentCredit;
@@ -45,10 +50,11 @@ Visit visit(Frame& frame) {
 
 }  // namespace
 
-Evictor::Evictor(Frames& frames, PageStore& store, log::Log& log)
+Evictor::Evictor(Frames& frames, PageStore& store, log::Log& log, Tally& tally)
     : frames_(frames),
       store_(store),
       log_(log),
+      tally_(tally),
       reserve_(std::clamp<std::size_t>(frames.capacity() / 16, 2, 1024)),
       sweepers_(std::min(1 + frames.capacity() / kFramesPerSweeper, kMostSweepers)) {
   for (Sweeper& sweeper : sweepers_) {
@@ -64,46 +70,49 @@ Evictor::~Evictor() {
 }
 
 void Evictor::run(log::Doorbell& doorbell) {
-  const std::size_t wanted = std::min(reserve_, kBackgroundBatchPages);
-  WriteBatch batch(store_, wanted);
+  WriteBatch batch(store_, log_, std::min(reserve_, kBackgroundBatchPages));
   while (!stopping_.load()) {
     if (&doorbell == &sweepers_.front().doorbell) {
       frames_.warm();
     }
-    if (frames_.free_count() >= reserve_ || evict(batch, wanted, log_.saved()) == 0) {
+    const std::size_t free = frames_.free_count();
+    if (free >= reserve_ || evict(batch, reserve_ - free) == 0) {
       doorbell.wait_until(kNever);
     }
   }
 }
 
+// One sweeper is enough unless most pages have to be written.
 Frame* Evictor::take_if_free() {
   Frame* frame = frames_.try_take_free();
-  if (frames_.free_count() < reserve_ * 3 / 4) {
+  const std::size_t free = frames_.free_count();
+  if (free < reserve_ / 2) {
     for (Sweeper& sweeper : sweepers_) {
       sweeper.doorbell.ring();
     }
-  } else if (frames_.needs_warming()) {
+  } else if (free < reserve_ * 3 / 4 || frames_.needs_warming()) {
     sweepers_.front().doorbell.ring();
   }
   return frame;
 }
 
-// Writes, not reads, limit a pool that is mostly dirty, so whoever loads pages helps with them.
+// Looks only so far, since the caller may be a worker's loop.
 Frame* Evictor::try_take_frame() {
-  while (true) {
-    if (Frame* frame = take_if_free()) {
-      return frame;
-    }
-    WriteBatch batch(store_, kForegroundBatchPages);
-    if (evict(batch, kForegroundBatchPages, log_.saved()) == 0) {
-      return nullptr;
+  constexpr int kMostVisits = 64;
+  Frame* taken = take_if_free();
+  for (int visits = 0; taken == nullptr && visits < kMostVisits; ++visits) {
+    Frame& frame = frames_[hand_.fetch_add(1, std::memory_order_relaxed) % frames_.used()];
+    if (visit(frame) == Visit::kUnwanted && try_free(frame)) {
+      taken = take_if_free();
     }
   }
+  return taken;
 }
 
+// Writes, not reads, limit a pool that is mostly dirty, so whoever loads pages helps with them.
 Frame& Evictor::take_frame() {
   for (runtime::Backoff backoff;; backoff.pause()) {
-    if (Frame* frame = take_if_free()) {
+    if (Frame* frame = try_take_frame()) {
       return *frame;
     }
     runtime::run_blocking([this] { evict_or_wait(); });
@@ -111,27 +120,19 @@ Frame& Evictor::take_frame() {
 }
 
 void Evictor::evict_or_wait() {
-  WriteBatch batch(store_, kForegroundBatchPages);
-  if (evict(batch, kForegroundBatchPages, log_.saved()) > 0) {
-    return;
-  }
+  WriteBatch batch(store_, log_, kForegroundBatchPages);
   constexpr auto kPatience = std::chrono::milliseconds(10);
-  if (!spilled_.load() &&
+  if (evict(batch, kForegroundBatchPages) == 0 && !spilled_.load() &&
       !log_.wait_saved(log_.appended(), after(kPatience), runtime::Interruptible::kNo) &&
       may_spill_.load()) {
     spilled_.store(true);
   }
-  if (spilled_.load()) {
-    evict(batch, kForegroundBatchPages, kAnyPosition);
-  }
 }
 
-// The use that brought the page in earns nothing, and nor does the filling of a new page.
-void Evictor::welcome(Frame& frame, Origin origin) {
-  frame.touch();
-  frame.changed.store(false, std::memory_order_relaxed);
-  frame.credit.store(origin == Origin::kCreated ? -kCreditForChange : -1,
-                     std::memory_order_relaxed);
+// The use that brought the page in earns nothing, whether it reads, changes or fills it.
+void Evictor::welcome(Frame& frame) const {
+  frame.lists_changes.store(has_evicted(), std::memory_order_relaxed);
+  frame.credit.store(kNewcomer, std::memory_order_relaxed);
 }
 
 bool Evictor::try_free(Frame& frame) {
@@ -140,13 +141,14 @@ bool Evictor::try_free(Frame& frame) {
   }
   // A page is marked dirty under its latch, so one that is clean at this version stays so.
   const std::uint64_t version = frame.version.load();
-  const bool unwanted = frame.page.load() == kNoPage || !frame.dirty.load();
+  const bool unwanted = frame.page.load() == kNoPage || !frame.has_unstored_changes();
   const bool freed = unwanted && frame.try_latch(version);
   if (freed) {
     frames_.remove(frame);
   }
   frame.unclaim();
   if (freed) {
+    ++tally_.evictions;
     frames_.give_back(frame);
   }
   return freed;
@@ -154,21 +156,23 @@ bool Evictor::try_free(Frame& frame) {
 
 // Returns how many frames it freed. It gives up two turns after the last credit was spent, since
 // those reach every page that is not in use.
-std::size_t Evictor::evict(WriteBatch& batch, std::size_t wanted, Lsn limit) {
+std::size_t Evictor::evict(WriteBatch& batch, std::size_t wanted) {
+  if (!has_evicted()) {
+    has_evicted_.store(true);
+  }
   const std::size_t count = frames_.used();
   std::size_t freed = 0;
   const std::size_t most_steps = (kMostCreditForChanges + 2) * count;
   for (std::size_t steps = 0, end = 2 * count;
-       steps < end && freed + batch.frames().size() < wanted; ++steps) {
+       steps < end && freed + batch.frames().size() < wanted && !batch.is_full(); ++steps) {
     Frame& frame = frames_[hand_.fetch_add(1, std::memory_order_relaxed) % count];
     if (const Visit outcome = visit(frame); outcome != Visit::kUnwanted) {
       end = outcome == Visit::kSpentCredit ? std::min(steps + 2 * count, most_steps) : end;
       continue;
     }
-    if (try_free(frame)) {
+    if (try_free(frame) ||
+        (batch.add(frame, limit()) == WriteBatch::Outcome::kClean && try_free(frame))) {
       ++freed;
-    } else {
-      batch.add(frame, limit);
     }
   }
   const std::vector<Frame*> written(batch.frames().begin(), batch.frames().end());

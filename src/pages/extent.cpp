@@ -9,11 +9,13 @@
 namespace baton::pages {
 namespace {
 
-using CompressedLength = std::uint16_t;
-constexpr int kMostCompressedBytes = kPageBytes - log::kBlockBytes - sizeof(CompressedLength);
+// A page that is not stored as it is starts with its length, and this bit if the format packed it.
+using Length = std::uint16_t;
+constexpr Length kByFormat = 0x8000;
+constexpr std::size_t kMostPackedBytes = kPageBytes - kSectorBytes - sizeof(Length);
 
-std::uint32_t checksum(PageId id, const char* packed, std::size_t bytes) {
-  return static_cast<std::uint32_t>(XXH3_64bits_withSeed(packed, bytes, raw(id)));
+std::uint32_t checksum(PageId id, std::string_view packed) {
+  return static_cast<std::uint32_t>(XXH3_64bits_withSeed(packed.data(), packed.size(), raw(id)));
 }
 
 bool is_blank(PageId id, const char* page) {
@@ -22,48 +24,70 @@ bool is_blank(PageId id, const char* page) {
          std::memcmp(page + kPageHeaderBytes, kZeros.data(), kZeros.size()) == 0;
 }
 
+// Zero if the page does not shrink.
+Length shrink(const PageFormat* format, const char* page, char* out) {
+  const std::size_t packed = format != nullptr ? format->pack(page, {out, kMostPackedBytes}) : 0;
+  return packed > 0 ? kByFormat | packed
+                    : LZ4_compress_default(page, out, kPageBytes, kMostPackedBytes);
+}
+
 }  // namespace
 
-Extent pack_page(PageId id, const char* page, char* out) {
+Extent Extent::from_version_1(std::uint64_t stored) {
+  const std::uint32_t first = stored & ((1U << 29) - 1);
+  const std::uint32_t blocks = static_cast<std::uint32_t>(stored) >> 29;
+  return {.first_sector = blocks == 0 ? first : first * kSectorsInBlock,
+          .sectors = blocks * kSectorsInBlock,
+          .checksum = static_cast<std::uint32_t>(stored >> 32)};
+}
+
+Extent pack_page(const PageFormat* format, PageId id, const char* page, char* out) {
   if (is_blank(id, page)) {
     const std::uint64_t position = raw(page_lsn(page));
-    return {.first_block = static_cast<std::uint32_t>(position >> 32),
+    return {.first_sector = static_cast<std::uint32_t>(position >> 32),
             .checksum = static_cast<std::uint32_t>(position)};
   }
-  Extent extent{.blocks = kBlocksPerPage};
-  const int length =
-      LZ4_compress_default(page, out + sizeof(CompressedLength), kPageBytes, kMostCompressedBytes);
-  if (length > 0) {
-    store(out, static_cast<CompressedLength>(length));
-    const std::size_t used = sizeof(CompressedLength) + length;
-    extent.blocks = log::round_up_to_block(used) / log::kBlockBytes;
+  Extent extent{.sectors = kPageBytes / kSectorBytes};
+  if (const Length length = shrink(format, page, out + sizeof(Length)); length > 0) {
+    store(out, length);
+    const std::size_t used = sizeof(Length) + (length & ~kByFormat);
+    extent.sectors = (used + kSectorBytes - 1) / kSectorBytes;
     std::memset(out + used, 0, extent.bytes() - used);
   } else {
     std::memcpy(out, page, kPageBytes);
   }
-  extent.checksum = checksum(id, out, extent.bytes());
+  extent.checksum = checksum(id, {out, extent.bytes()});
   return extent;
 }
 
-bool unpack_page(PageId id, Extent extent, const char* packed, char* out) {
-  if (extent.blocks == 0) {
+bool is_intact(PageId id, Extent extent, std::string_view packed) {
+  return packed.size() == extent.bytes() &&
+         (packed.empty() || checksum(id, packed) == extent.checksum);
+}
+
+bool unpack_page(const PageFormat* format, PageId id, Extent extent, std::string_view packed,
+                 char* out) {
+  if (!is_intact(id, extent, packed)) {
+    return false;
+  }
+  if (packed.empty()) {
     std::memset(out, 0, kPageBytes);
     if (!extent.is_absent()) {
-      store(out, std::uint64_t{extent.first_block} << 32 | extent.checksum);
+      store(out, std::uint64_t{extent.first_sector} << 32 | extent.checksum);
       store(out + sizeof(Lsn), id);
     }
     return true;
   }
-  if (checksum(id, packed, extent.bytes()) != extent.checksum) {
-    return false;
-  }
-  if (extent.blocks == kBlocksPerPage) {
-    std::memcpy(out, packed, kPageBytes);
+  if (packed.size() == kPageBytes) {
+    std::memcpy(out, packed.data(), kPageBytes);
     return true;
   }
-  const auto length = load<CompressedLength>(packed);
-  return length <= kMostCompressedBytes &&
-         LZ4_decompress_safe(packed + sizeof length, out, length, kPageBytes) == kPageBytes;
+  const auto length = load<Length>(packed.data());
+  packed = packed.substr(sizeof length, length & ~kByFormat);
+  if ((length & kByFormat) != 0) {
+    return format != nullptr && format->unpack(packed, out);
+  }
+  return LZ4_decompress_safe(packed.data(), out, packed.size(), kPageBytes) == kPageBytes;
 }
 
 }  // namespace baton::pages

@@ -28,6 +28,7 @@ struct StorageOptions {
   std::size_t log_segment_bytes = 16 << 20;
   log::Disk* disk = &log::system_disk();
   log::OnDamage on_damage;
+  const PageFormat* format = nullptr;  // Without one, no page is packed and no change is queued.
   Keeping keeping = Keeping::kEverything;
   PageSource* peers = nullptr;  // Needed unless it keeps everything. Damaged pages come from here.
 };
@@ -46,6 +47,7 @@ class Folder {
   Folder(const StorageOptions& options, Purpose purpose);
 
   log::Disk& disk() const { return *options_.disk; }
+  const PageFormat* format() const { return options_.format; }
   Keeping keeping() const { return options_.keeping; }
   PageSource* peers() const { return options_.peers; }
   log::LogOptions log_options() const;

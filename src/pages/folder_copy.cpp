@@ -3,7 +3,6 @@
 #include <lz4.h>
 #include <xxhash.h>
 
-#include <array>
 #include <vector>
 
 #include "base/error.h"
@@ -15,12 +14,12 @@ namespace baton::pages {
 namespace {
 
 // A chunk is the format version, a kind, a body, and a checksum seeded with the chunk's number.
-constexpr std::uint8_t kCopyVersion = 1;
+constexpr std::uint8_t kCopyVersion = 2;
 enum class Kind : std::uint8_t {
   kState = 1,  // The next part of the checkpoint's state.
   kStart = 2,  // Whether all pages follow, the redo position, where the log starts, and the epochs
                // and losses before that.
-  kPages = 3,  // Page numbers, each with its page, compressed.
+  kPages = 3,  // Page numbers, each with its extent and its page as it is stored.
   kLog = 4,    // A position, and the log from there, compressed.
   kEnd = 5,    // Where the log ends.
 };
@@ -123,7 +122,7 @@ void FolderSource::write_pages(ByteWriter& out) {
   while (reading_.size() < kChunksReadAtOnce && start_reading()) {
   }
   const bool done = reading_.empty();
-  out.fixed(Kind::kPages).bytes(done ? compress({}) : reading_.front().get());
+  out.fixed(Kind::kPages).bytes(done ? std::string() : reading_.front().get());
   if (done) {
     stage_ = Stage::kLog;
     end_ = storage_.log().saved();
@@ -148,29 +147,30 @@ bool FolderSource::start_reading() {
   reading_.push_back(std::async(std::launch::async, [this, pages] {
     runtime::describe_thread("folder copy");
     std::string body;
-    std::array<char, kPageBytes> data;
     for (const PageId page : pages) {
-      read_page(page, data.data());
-      ByteWriter(body).varint(page).bytes({data.data(), data.size()});
+      const PackedPages one = read_page(page);
+      ByteWriter(body).varint(page).fixed(one.extents.front()).bytes(one.bytes);
     }
-    return compress(body);
+    return body;
   }));
   return true;
 }
 
 // The pool repairs a damaged page, and a checkpoint then stores it.
-void FolderSource::read_page(PageId page, char* out) {
+PackedPages FolderSource::read_page(PageId page) {
+  PackedPages one;
   try {
-    storage_.store_.read(page, out);
+    storage_.local_.read(page, one);
   } catch (const SqlError&) {
     schedule_point("copy.repairing");
     {
       WriteGuard good = storage_.pool().write(page);
-      good.mark_changed(good.lsn());
+      good.mark_for_writing();
     }
     storage_.checkpoint_now(after(kRepairLimit));
-    storage_.store_.read(page, out);
+    storage_.local_.read(page, one);
   }
+  return one;
 }
 
 void FolderSource::write_log(std::string& chunk) {
@@ -187,7 +187,7 @@ void FolderSource::write_log(std::string& chunk) {
 }
 
 FolderSink::FolderSink(const StorageOptions& options)
-    : folder_(options, Folder::Purpose::kReplace), store_(folder_) {
+    : folder_(options, Folder::Purpose::kReplace), store_(folder_, no_chunks_, tally_) {
   write_shard_list(folder_, ShardSet::kNone);
   store_.prepare();
 }
@@ -250,13 +250,14 @@ void FolderSink::start(ByteReader& in) {
 
 void FolderSink::add_pages(ByteReader& in) {
   await_writes(kChunksWrittenAtOnce - 1);
-  writing_.push_back(std::async(std::launch::async, [this, packed = std::string(in.rest())] {
-    const std::string body = decompress(packed);
-    std::vector<PageImage> pages;
+  writing_.push_back(std::async(std::launch::async, [this, body = std::string(in.rest())] {
+    PackedPages pages;
     for (ByteReader from(body); !from.done();) {
-      pages.push_back({from.varint<PageId>(), from.bytes(kPageBytes).data()});
+      const auto page = from.varint<PageId>();
+      const auto extent = from.fixed<Extent>();
+      pages.add(page, extent, from.bytes(extent.bytes()));
     }
-    store_.write(pages);
+    store_.write(std::move(pages));
   }));
 }
 

@@ -35,7 +35,7 @@ class FolderSource {
   void write_state(ByteWriter& out);
   void write_start(ByteWriter& out);
   void write_pages(ByteWriter& out);
-  void read_page(PageId page, char* out);
+  PackedPages read_page(PageId page);
   bool start_reading();
   void write_log(std::string& chunk);
 
@@ -68,6 +68,8 @@ class FolderSink {
   log::Log& log();
 
   Folder folder_;
+  ChunkPool no_chunks_{nullptr};
+  Tally tally_;
   LocalStore store_;
   std::optional<log::Log> log_;
   Checkpoint checkpoint_;

@@ -103,6 +103,7 @@ void Frames::warm() {
 
 void Frames::give_back(Frame& frame) {
   frame.dirty.store(false);
+  frame.listed_bytes.store(0, std::memory_order_relaxed);
   const std::scoped_lock lock(free_lock_);
   free_.push_back(&frame);
   free_count_.store(free_count() + 1, std::memory_order_relaxed);

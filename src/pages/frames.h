@@ -8,6 +8,7 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <mutex>
 #include <vector>
 
 #include "base/ids.h"
@@ -35,6 +36,13 @@ struct alignas(kCacheLineBytes) Frame {
   void unlatch() {
     version.store(version.load(std::memory_order_relaxed) + 1, std::memory_order_release);
   }
+  // For a holder that left the page as it was, so that its readers need not start again.
+  void unlatch_unchanged() {
+    version.store(version.load(std::memory_order_relaxed) - 1, std::memory_order_release);
+  }
+  bool has_unstored_changes() const {
+    return dirty.load() || listed_bytes.load(std::memory_order_relaxed) > 0;
+  }
   bool is_unchanged_since(std::uint64_t seen) const {
     log::optimistic_fence(std::memory_order_acquire);
     return version.load(std::memory_order_relaxed) == seen;
@@ -51,18 +59,21 @@ struct alignas(kCacheLineBytes) Frame {
 
   std::atomic<std::uint64_t> version = 1;  // Odd while latched.
   std::atomic<PageId> page = kNoPage;
-  std::atomic<Frame*> next = nullptr;    // In its bucket.
-  std::atomic<bool> referenced = false;  // Since the clock last passed.
-  std::atomic<bool> changed = false;     // The same.
-  std::atomic<std::int16_t> credit = 0;  // Turns of the clock that it may yet go unused.
-  std::atomic<bool> loading = false;     // Latched for a read from the store.
-  std::atomic<bool> cleared = false;     // Emptied since the checkpointer last looked.
-  std::atomic<bool> dirty = false;       // Changed since the last copy for the store was begun.
+  std::atomic<Frame*> next = nullptr;       // In its bucket.
+  std::atomic<bool> referenced = false;     // Since the clock last passed.
+  std::atomic<bool> changed = false;        // The same.
+  std::atomic<std::int16_t> credit = 0;     // Turns of the clock that it may yet go unused.
+  std::atomic<bool> lists_changes = false;  // Only once it is likely to be evicted.
+  std::atomic<bool> cleared = false;        // Emptied since the checkpointer last looked.
+  std::atomic<bool> dirty = false;          // To be written whole.
   std::atomic<bool> claimed = false;
   std::atomic<bool> held_still = false;  // No new latches, so that a checkpoint gets its copy.
+  std::atomic<std::uint16_t> listed_bytes = 0;  // Of `changes`. Set under the latch.
   alignas(kCacheLineBytes) std::array<char, kPageBytes> bytes;
+  // Unless the page is dirty, this list (changes.h) is all that the store lacks of it.
+  std::array<char, 6 * kCacheLineBytes> changes;
 };
-static_assert(sizeof(Frame) == kCacheLineBytes + kPageBytes);
+static_assert(sizeof(Frame) / kCacheLineBytes % 2 == 1);
 
 class Frames {
  public:
@@ -92,6 +103,12 @@ class Frames {
   Frame* guess(PageId page) const { return bucket(page).load(std::memory_order_relaxed); }
   // Never misses.
   Frame* find(PageId page);
+  // Returns what `act` does, or false if the page has a frame. It gets none while that runs.
+  template <typename Act>
+  bool if_absent(PageId page, const Act& act) {
+    const std::scoped_lock lock(bucket_lock(page));
+    return link_to(page).load() == nullptr && act();
+  }
 
   // These need the frame's latch. insert() fails if the page is already in another frame.
   bool insert(Frame& frame, PageId page);

@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "log/memory.h"
+#include "pages/changes.h"
 #include "pages/frames.h"
 #include "pages/page.h"
 
@@ -22,8 +23,26 @@ class [[nodiscard]] WriteGuard {
   // Says that the page now reflects the record at `position`.
   void mark_changed(Lsn position) {
     store(data(), position);
-    frame_->dirty.store(true, std::memory_order_relaxed);
+    mark_for_writing();
     frame_->changed.store(true, std::memory_order_relaxed);
+  }
+  // The same, where the page's format can make that change again from what `describe` appends to a
+  // string, if it appends anything. A page with only a few such changes is evicted without being
+  // written.
+  template <typename Describe>
+  void mark_changed(Lsn position, const Describe& describe) {
+    if (!frame_->lists_changes.load(std::memory_order_relaxed) || frame_->dirty.load()) {
+      return mark_changed(position);
+    }
+    thread_local std::string change;
+    change.clear();
+    describe(change);
+    list_change(position, change);
+  }
+  // Has the page stored whole, though it has not changed.
+  void mark_for_writing() {
+    frame_->dirty.store(true, std::memory_order_relaxed);
+    frame_->listed_bytes.store(0, std::memory_order_relaxed);
   }
 
  private:
@@ -35,6 +54,20 @@ class [[nodiscard]] WriteGuard {
   };
 
   explicit WriteGuard(Frame& latched) : frame_(&latched) {}
+
+  void list_change(Lsn position, std::string_view change) {
+    thread_local std::string entry;
+    entry.clear();
+    add_change(position, change, entry);
+    const std::size_t listed = frame_->listed_bytes.load(std::memory_order_relaxed);
+    if (change.empty() || listed + entry.size() > frame_->changes.size()) {
+      return mark_changed(position);
+    }
+    store(data(), position);
+    frame_->changed.store(true, std::memory_order_relaxed);
+    entry.copy(&frame_->changes[listed], entry.size());
+    frame_->listed_bytes.store(listed + entry.size(), std::memory_order_relaxed);
+  }
 
   std::unique_ptr<Frame, Unlatch> frame_;
 };

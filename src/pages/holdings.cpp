@@ -7,7 +7,7 @@
 #include "base/error.h"
 #include "log/background.h"
 #include "log/file_format.h"
-#include "pages/page.h"
+#include "pages/changes.h"
 
 namespace baton::pages {
 namespace {
@@ -193,6 +193,20 @@ void Holdings::write(std::span<const PageImage> pages) {
       arrived_.insert(page.id);
     }
   }
+}
+
+bool Holdings::queue(PageId page, std::string_view list) {
+  if (keeping() != Keeping::kNothing) {
+    return queue_if_kept(page, list);
+  }
+  note_change(page, last_position(list));
+  return true;
+}
+
+bool Holdings::queue_if_kept(PageId page, std::string_view list) {
+  std::shared_lock writing(writing_, std::defer_lock);
+  return (keeping() == Keeping::kEverything || writing.try_lock()) && !lacks(page) &&
+         local_.queue(page, list);
 }
 
 bool Holdings::commit(const Checkpoint& checkpoint, const std::function<bool()>& approve) {

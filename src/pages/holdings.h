@@ -38,6 +38,7 @@ class Holdings final : public PageStore {
   void prepare();
 
   Keeping keeping() const { return folder_.keeping(); }
+  const PageFormat* format() const { return local_.format(); }
   bool lacks(PageId page) const;
   // Whether replay should make this page when the log gives it new contents.
   bool wants_fresh(PageId page) const {
@@ -70,6 +71,9 @@ class Holdings final : public PageStore {
   bool give_back_space() override { return local_.give_back_space(); }
   void read(PageId page, char* out) override { local_.read(page, out); }
   void write(std::span<const PageImage> pages) override;
+  bool queue(PageId page, std::string_view list) override;
+  // The same, but it refuses a page that is lacking.
+  bool queue_if_kept(PageId page, std::string_view list);
   // A node that keeps nothing commits a checkpoint only once every page server has the log up to
   // it, which is what keeps their log. Until then it commits an earlier one, or none.
   bool commit(const Checkpoint& checkpoint, const std::function<bool()>& approve) override;

@@ -1,19 +1,34 @@
 #include "pages/local_store.h"
 
 #include <algorithm>
+#include <array>
 #include <vector>
 
 #include "base/bytes.h"
 #include "base/error.h"
 #include "base/schedule_point.h"
 #include "log/file_format.h"
+#include "pages/changes.h"
 
 namespace baton::pages {
 namespace {
 
 // The body: the redo position, the state, the first version page that is kept, and then for each
-// slice its first page and its root.
-constexpr log::FileFormat kCheckpointFormat{"BATONCKP", 1};
+// slice its first page, its map's extents and, since version 2, its journal's.
+constexpr log::FileFormat kCheckpointFormat{.magic = "BATONCKP", .version = 2, .oldest_version = 1};
+
+std::vector<Extent> read_extents(ByteReader& in, std::uint32_t version) {
+  std::vector<Extent> extents(in.varint());
+  std::ranges::generate(extents, [&] {
+    return version == 1 ? Extent::from_version_1(in.fixed<std::uint64_t>()) : in.fixed<Extent>();
+  });
+  return extents;
+}
+
+void write_extents(ByteWriter& out, const std::vector<Extent>& extents) {
+  out.varint(extents.size());
+  std::ranges::for_each(extents, [&](Extent extent) { out.fixed(extent); });
+}
 
 }  // namespace
 
@@ -27,24 +42,36 @@ void require_known_format(const std::filesystem::path& dir) {
   }
 }
 
-LocalStore::LocalStore(const Folder& folder)
+LocalStore::LocalStore(const Folder& folder, ChunkPool& chunks, Tally& tally)
     : disk_(folder.disk()),
       checkpoint_file_(folder.checkpoint_file()),
       dir_(folder.pages_dir()),
+      format_(folder.format()),
+      chunks_(chunks),
+      tally_(tally),
       remover_(disk_) {
   if (!disk_.exists(checkpoint_file_)) {
     return;
   }
-  const std::string body = kCheckpointFormat.read(disk_, checkpoint_file_);
+  const auto [version, body] = kCheckpointFormat.read_with_version(disk_, checkpoint_file_);
+  is_of_earlier_format_ = version < kCheckpointFormat.version;
   ByteReader in(body);
   checkpoint_ = {.redo = in.varint<Lsn>(), .state = std::string(in.sized())};
   versions_start_ = in.varint<PageId>();
   while (!in.done()) {
     const auto first = in.varint<PageId>();
-    Slice::Root root(in.varint());
-    std::ranges::generate(root, [&] { return in.fixed<Extent>(); });
-    slices_[first] = std::make_shared<Slice>(disk_, path_of(first), first, std::move(root));
+    Slice::Root root{.map = read_extents(in, version), .has_version_1_map = version == 1};
+    root.journal = version == 1 ? std::vector<Extent>() : read_extents(in, version);
+    add(first, std::move(root));
   }
+}
+
+std::shared_ptr<Slice> LocalStore::add(PageId first, Slice::Root root) {
+  auto slice = std::make_shared<Slice>(disk_, path_of(first), first, std::move(root), chunks_);
+  if (const std::size_t number = raw(first) / pages_in_slice(first); number < kQuickSlices) {
+    quick_slices_[number] = slice.get();
+  }
+  return slices_[first] = slice;
 }
 
 void LocalStore::prepare() {
@@ -58,8 +85,9 @@ void LocalStore::prepare() {
       disk_.remove(dir_ / name);
     }
   }
-  if (!disk_.exists(checkpoint_file_)) {
-    commit({}, [] { return true; });
+  // An earlier release must refuse the folder from before anything that it cannot read is in it.
+  if (!disk_.exists(checkpoint_file_) || is_of_earlier_format_) {
+    commit(last_checkpoint(), [] { return true; });
   }
 }
 
@@ -72,6 +100,9 @@ bool LocalStore::is_slice_dropped(PageId first) const {
 }
 
 std::shared_ptr<Slice> LocalStore::find(PageId page) const {
+  if (const std::size_t number = raw(page) / pages_in_slice(PageId{}); number < kQuickSlices) {
+    return {std::shared_ptr<Slice>(), quick_slices_[number].load()};
+  }
   const std::scoped_lock lock(mutex_);
   const auto found = slices_.find(slice_start(page));
   return found == slices_.end() || is_dropped(page) ? nullptr : found->second;
@@ -83,11 +114,8 @@ std::shared_ptr<Slice> LocalStore::find_or_add(PageId page) {
   if (is_slice_dropped(first)) {
     return nullptr;
   }
-  auto& slice = slices_[first];
-  if (!slice) {
-    slice = std::make_shared<Slice>(disk_, path_of(first), first, Slice::Root{});
-  }
-  return slice;
+  const auto found = slices_.find(first);
+  return found != slices_.end() ? found->second : add(first, {});
 }
 
 void LocalStore::erase(PageId page) {
@@ -102,10 +130,13 @@ void LocalStore::spoil(PageId page) {
   }
 }
 
-bool LocalStore::has(PageId page) const {
-  const auto slice = find(page);
-  return slice && slice->has(page);
+LocalStore::Place LocalStore::locate(PageId page) const {
+  std::shared_ptr<Slice> slice = find(page);
+  const Extent extent = slice ? slice->find(page) : Extent{};
+  return {std::move(slice), extent};
 }
+
+bool LocalStore::has(PageId page) const { return !locate(page).extent.is_absent(); }
 
 std::optional<PageId> LocalStore::first_stored_from(PageId page) const {
   const std::scoped_lock lock(mutex_);
@@ -149,31 +180,95 @@ bool LocalStore::has_dropped_files() const {
   return oldest != slices_.end() && is_slice_dropped(oldest->first);
 }
 
-void LocalStore::read(PageId page, char* out) {
+bool LocalStore::apply_queue(PageId page, Extent extent, char* bytes) const {
   const auto slice = find(page);
-  if (slice && slice->read(page, out)) {
-    return;
+  thread_local std::string list;
+  list.clear();
+  if (slice ? !slice->copy_queue(page, extent, list) : !extent.is_absent()) {
+    return false;
   }
-  // The page may have been dropped, and its file cut short, during the read.
-  if (slice && find(page)) {
-    throw SqlError(sqlstate::kDataCorrupted, "page {} in file \"{}\" is damaged", raw(page),
-                   path_of(slice_start(page)).string());
+  apply_changes(format_, list, bytes);
+  return true;
+}
+
+// During a read the page may be moved, written or dropped, and its blocks reused or cut off.
+void LocalStore::read(PageId page, char* out) {
+  while (true) {
+    const auto [slice, extent] = locate(page);
+    schedule_point("pages.read.located");
+    if (unpack_page(format_, page, extent, slice ? slice->file().read(extent) : "", out)) {
+      if (apply_queue(page, extent, out)) {
+        return;
+      }
+    } else if (locate(page).extent == extent) {
+      throw SqlError(sqlstate::kDataCorrupted, "page {} in file \"{}\" is damaged", raw(page),
+                     slice->file().path().string());
+    }
   }
-  std::fill_n(out, kPageBytes, 0);
+}
+
+void LocalStore::read(PageId page, PackedPages& to) {
+  const auto [slice, extent] = locate(page);
+  schedule_point("pages.read.located");
+  const std::string packed = slice ? slice->file().read(extent) : "";
+  if (std::string list; slice && is_intact(page, extent, packed) &&
+                        slice->copy_queue(page, extent, list) && list.empty()) {
+    return to.add(page, extent, packed);
+  }
+  std::array<char, kPageBytes> bytes;
+  read(page, bytes.data());
+  to.add(format_, page, bytes.data());
 }
 
 void LocalStore::write(std::span<const PageImage> pages) {
   std::vector<PageImage> sorted(pages.begin(), pages.end());
   std::ranges::sort(sorted, {}, &PageImage::id);
-  for (auto run = sorted.begin(); run != sorted.end();) {
-    const auto end = std::find_if(run, sorted.end(), [&](const PageImage& page) {
-      return slice_start(page.id) != slice_start(run->id);
-    });
-    if (const auto slice = find_or_add(run->id)) {
-      slice->write({run, end});
-    }
-    run = end;
+  PackedPages packed;
+  packed.bytes.reserve(pages.size() * kPageBytes);
+  for (const PageImage& page : sorted) {
+    packed.add(format_, page.id, page.data);
   }
+  write(std::move(packed));
+}
+
+void LocalStore::write(PackedPages pages) {
+  tally_.pages_written += pages.ids.size();
+  tally_.bytes_written += pages.bytes.size();
+  const char* bytes = pages.bytes.data();
+  for (std::size_t first = 0, end = 0; first < pages.ids.size(); first = end) {
+    const char* first_bytes = bytes;
+    for (; end < pages.ids.size() && slice_start(pages.ids[end]) == slice_start(pages.ids[first]);
+         ++end) {
+      bytes += pages.extents[end].bytes();
+    }
+    if (const auto slice = find_or_add(pages.ids[first])) {
+      slice->write(std::span(pages.ids).subspan(first, end - first),
+                   std::span(pages.extents).subspan(first, end - first), first_bytes);
+    }
+  }
+}
+
+bool LocalStore::queue(PageId page, std::string_view list) {
+  const auto slice = format_ != nullptr && !is_version_page(page) ? find(page) : nullptr;
+  const std::optional<std::size_t> bytes = slice ? slice->queue(page, list) : std::nullopt;
+  if (bytes.value_or(0) == 0) {
+    return bytes.has_value();
+  }
+  tally_.bytes_queued += list.size();
+  if (*bytes / ChangeQueues::kLongBytes != (*bytes - list.size()) / ChangeQueues::kLongBytes) {
+    const std::scoped_lock lock(long_queues_lock_);
+    long_queues_.push_back(page);
+    chunks_.doorbell.ring();
+  }
+  return true;
+}
+
+std::vector<PageId> LocalStore::take_long_queues(std::size_t most) {
+  const std::scoped_lock lock(long_queues_lock_);
+  const auto first = long_queues_.end() - std::min(most, long_queues_.size());
+  std::vector<PageId> taken(first, long_queues_.end());
+  long_queues_.erase(first, long_queues_.end());
+  return taken;
 }
 
 bool LocalStore::commit(const Checkpoint& checkpoint, const std::function<bool()>& approve) {
@@ -192,12 +287,19 @@ bool LocalStore::commit(const Checkpoint& checkpoint, const std::function<bool()
       }
     }
   }
+  // Every file is written before any is synced, so the first sync does most of the others' work.
+  std::vector<log::File*> written;
   for (const auto& [first, slice] : kept) {
-    if (const Slice::Root root = slice->begin_checkpoint(); !root.empty()) {
-      out.varint(first).varint(root.size());
-      std::ranges::for_each(root, [&](Extent extent) { out.fixed(extent); });
+    if (slice->begin_checkpoint()) {
+      written.push_back(&slice->file().file());
+    }
+    if (const Slice::Root& root = slice->root(); !root.map.empty()) {
+      out.varint(first);
+      write_extents(out, root.map);
+      write_extents(out, root.journal);
     }
   }
+  std::ranges::for_each(written, &log::File::sync);
   disk_.sync_folder(dir_);
   if (!approve()) {
     return false;

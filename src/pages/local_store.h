@@ -13,6 +13,7 @@
 #include "pages/folder.h"
 #include "pages/page_store.h"
 #include "pages/slice.h"
+#include "pages/tally.h"
 
 namespace baton::pages {
 
@@ -20,12 +21,31 @@ namespace baton::pages {
 // Changes nothing, and leaves damage for whoever opens the folder to find.
 void require_known_format(const std::filesystem::path& dir);
 
-class LocalStore final : public PageStore {
+class LocalStore : public PageStore {
  public:
   // Changes nothing on disk, so that a folder that is refused stays untouched.
-  explicit LocalStore(const Folder& folder);
+  LocalStore(const Folder& folder, ChunkPool& chunks, Tally& tally);
   // Call before writing. Creates a new store, or removes files that the checkpoint does not name.
+  // One of an earlier format is given today's.
   void prepare();
+
+  const PageFormat* format() const { return format_; }
+
+  // For reading a page elsewhere. The slice is null only if the page is absent.
+  struct Place {
+    std::shared_ptr<Slice> slice;
+    Extent extent;
+  };
+  Place locate(PageId page) const;
+  // For what was read at that extent. Returns false if the page is no longer there.
+  bool apply_queue(PageId page, Extent extent, char* bytes) const;
+  // For copying a folder. Adds what read() gives, and packs it again only if it has a queue.
+  void read(PageId page, PackedPages& to);
+  void write(PackedPages pages);
+
+  // For merging. A page is listed as long when its queue becomes so.
+  std::vector<std::shared_ptr<Slice>> tree_slices() const;
+  std::vector<PageId> take_long_queues(std::size_t most);
 
   // As in Slice.
   void erase(PageId page);
@@ -39,6 +59,7 @@ class LocalStore final : public PageStore {
   bool give_back_space() override;
   void read(PageId page, char* out) override;
   void write(std::span<const PageImage> pages) override;
+  bool queue(PageId page, std::string_view list) override;
   bool commit(const Checkpoint& checkpoint, const std::function<bool()>& approve) override;
 
  private:
@@ -47,15 +68,26 @@ class LocalStore final : public PageStore {
   std::filesystem::path path_of(PageId first) const;
   std::shared_ptr<Slice> find(PageId page) const;
   std::shared_ptr<Slice> find_or_add(PageId page);
-  std::vector<std::shared_ptr<Slice>> tree_slices() const;
-  // These two need mutex_.
+  // These three need mutex_.
+  std::shared_ptr<Slice> add(PageId first, Slice::Root root);
   bool is_dropped(PageId page) const { return is_version_page(page) && page < versions_start_; }
   bool is_slice_dropped(PageId first) const;
 
   log::Disk& disk_;
   const std::filesystem::path checkpoint_file_;
   const std::filesystem::path dir_;
+  const PageFormat* const format_;
+  ChunkPool& chunks_;
+  Tally& tally_;
   log::Remover remover_;
+  bool is_of_earlier_format_ = false;
+
+  // The first tree slices again, by number. They are never removed, so finding one takes no lock.
+  static constexpr std::size_t kQuickSlices = 4096;
+  std::vector<std::atomic<Slice*>> quick_slices_{kQuickSlices};
+
+  SpinLock long_queues_lock_;
+  std::vector<PageId> long_queues_;  // Guarded by long_queues_lock_.
 
   // Never held across I/O, so a fiber may take it.
   mutable std::mutex mutex_;

@@ -1,21 +1,9 @@
 #include "pages/page_source.h"
 
-#include <lz4.h>
-#include <xxhash.h>
-
 #include "base/bytes.h"
-#include "pages/page.h"
+#include "pages/extent.h"
 
 namespace baton::pages {
-namespace {
-
-using Checksum = XXH64_hash_t;
-
-Checksum checksum(PageId page, std::string_view compressed) {
-  return XXH3_64bits_withSeed(compressed.data(), compressed.size(), raw(page));
-}
-
-}  // namespace
 
 LogPoint point_at(const log::Log& log, Lsn position) {
   LogPoint point{.position = position};
@@ -25,24 +13,17 @@ LogPoint point_at(const log::Log& log, Lsn position) {
   return point;
 }
 
-std::string pack_for_peer(PageId page, const char* bytes) {
-  constexpr int kRoom = LZ4_COMPRESSBOUND(kPageBytes);
-  std::string packed(sizeof(Checksum) + kRoom, '\0');
-  char* compressed = packed.data() + sizeof(Checksum);
-  const std::size_t length = LZ4_compress_default(bytes, compressed, kPageBytes, kRoom);
-  store(packed.data(), checksum(page, {compressed, length}));
-  packed.resize(sizeof(Checksum) + length);
+std::string pack_for_peer(const PageFormat* format, PageId page, const char* bytes) {
+  std::string packed(sizeof(Extent) + kPageBytes, '\0');
+  const Extent extent = pack_page(format, page, bytes, &packed[sizeof(Extent)]);
+  store(packed.data(), extent);
+  packed.resize(sizeof extent + extent.bytes());
   return packed;
 }
 
-bool unpack_from_peer(PageId page, std::string_view packed, char* out) {
-  if (packed.size() < sizeof(Checksum)) {
-    return false;
-  }
-  const std::string_view compressed = packed.substr(sizeof(Checksum));
-  return load<Checksum>(packed.data()) == checksum(page, compressed) &&
-         LZ4_decompress_safe(compressed.data(), out, static_cast<int>(compressed.size()),
-                             kPageBytes) == kPageBytes;
+bool unpack_from_peer(const PageFormat* format, PageId page, std::string_view packed, char* out) {
+  return packed.size() >= sizeof(Extent) &&
+         unpack_page(format, page, load<Extent>(packed.data()), packed.substr(sizeof(Extent)), out);
 }
 
 }  // namespace baton::pages

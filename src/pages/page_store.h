@@ -42,9 +42,13 @@ class PageStore {
   // any. For the thread that commits, or under the same lock.
   virtual bool give_back_space() = 0;
 
-  // An absent page reads as zeros. Throws SqlError (XX001) if the page is damaged.
+  // An absent page reads as zeros, and any other with its queued changes. Throws SqlError (XX001)
+  // if the page is damaged.
   virtual void read(PageId page, char* out) = 0;
   virtual void write(std::span<const PageImage> pages) = 0;
+  // Stands for writing the page, given the list (changes.h) of what the store lacks of it. Never
+  // waits. Returns false if the page has to be written after all.
+  virtual bool queue(PageId page, std::string_view list) = 0;
 
   // Makes the pages written so far durable, with `checkpoint`. One thread at a time. `approve` runs
   // once those pages are fixed and before any could survive a crash. If it says no, the last

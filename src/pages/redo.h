@@ -33,6 +33,18 @@ class Redo {
       }
     }
   }
+  // Whether the page's part, as `describe` gives it (guards.h), was queued beside an absent page.
+  // Every other page of the record that must change with it has to be latched by now.
+  template <typename Describe>
+  bool defer(PageId page, const Describe& describe) {
+    if (pool_.is_cached(page)) [[likely]] {
+      return false;
+    }
+    thread_local std::string change;
+    change.clear();
+    describe(change);
+    return !change.empty() && pool_.defer(page, record_.end, change);
+  }
   std::optional<WriteGuard> create(PageId page) {
     if (!pool_.borrower().holdings().wants_fresh(page) && skip(page, Borrower::Part::kFresh)) {
       return std::nullopt;

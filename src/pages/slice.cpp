@@ -2,88 +2,149 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <utility>
 
+#include "base/bytes.h"
 #include "base/error.h"
 #include "base/schedule_point.h"
-#include "log/file_format.h"
+#include "pages/changes.h"
+
+// The journal's pages make one stream of items. An item is a page's index plus one, the checksum of
+// the stored page, how many bytes of its queue came before, and the sized bytes that follow those.
+// A zero pads the stream to the end of a page.
 
 namespace baton::pages {
 namespace {
-
-using log::kBlockBytes;
-
-constexpr log::FileFormat kSliceFormat{"BATONPGS", 1};
-constexpr std::size_t kMostPagesInOneWrite = 32;
 
 // A file shrinks once it has lost this share of its pages, and at least so many blocks.
 constexpr std::uint32_t kLostShareDivisor = 8;
 constexpr std::uint32_t kLeastLostBlocks = 256;
 constexpr std::size_t kPagesMovedInOneStep = 128;
-constexpr std::uint64_t kBytesCutInOneStep = 8 << 20;
 
-// Map pages are checksummed under numbers that no real page has.
-constexpr std::uint64_t kMapPageBit = std::uint64_t{1} << 63;
+// So many pages are looked at before the lock is let go.
+constexpr std::size_t kPagesInOneLook = 512;
+constexpr std::size_t kJournalBytesInOneWrite = 32 * kPageBytes;
 
-// Writes extents that lie one after another in `packed`, neighbours in the file together.
-void write_runs(log::File& file, std::span<const Extent> extents, const char* packed) {
-  while (!extents.empty()) {
-    const std::uint64_t offset = extents.front().offset();
-    std::size_t bytes = 0;
-    for (; !extents.empty() && extents.front().offset() == offset + bytes;
-         extents = extents.subspan(1)) {
-      bytes += extents.front().bytes();
-    }
-    if (bytes > 0) {
-      file.write(offset, {packed, bytes});
-    }
-    packed += bytes;
-  }
+// The slice's own pages are checksummed under numbers that no real page has.
+constexpr std::uint64_t kMapPage = std::uint64_t{2} << 62;
+constexpr std::uint64_t kJournalPage = std::uint64_t{3} << 62;
+
+std::uint32_t count_live(const SliceFile& file) {
+  return file.with_blocks([](const BlockAllocator& blocks) { return blocks.count_live(); });
 }
 
 }  // namespace
 
-Slice::Slice(log::Disk& disk, std::filesystem::path path, PageId first, Root root)
-    : disk_(disk), path_(std::move(path)), first_(first), root_(std::move(root)) {
-  if (!root_.empty()) {
-    file_ = disk_.open(path_, log::Disk::Create::kNo);
-    kSliceFormat.read(*file_, path_);
-    file_bytes_ = file_->size();
-    load_map();
+void PackedPages::add(PageId id, Extent extent, std::string_view packed) {
+  ids.push_back(id);
+  extents.push_back(extent);
+  bytes += packed;
+}
+
+void PackedPages::add(const PageFormat* format, PageId id, const char* page) {
+  std::array<char, kPageBytes> packed;
+  const Extent extent = pack_page(format, id, page, packed.data());
+  add(id, extent, {packed.data(), extent.bytes()});
+}
+
+Slice::Slice(log::Disk& disk, std::filesystem::path path, PageId first, Root root,
+             ChunkPool& chunks)
+    : first_(first),
+      file_(disk, std::move(path),
+            root.map.empty() ? SliceFile::Age::kNew : SliceFile::Age::kStored),
+      root_(std::move(root)),
+      map_(pages_in_slice(first)),
+      queues_(chunks, pages_in_slice(first)) {
+  load_map();
+  load_journal();
+  file_.with_blocks([this](BlockAllocator& blocks) {
+    const auto mark_live = [&](Extent extent) { blocks.mark_live(extent); };
+    std::ranges::for_each(map_, mark_live);
+    std::ranges::for_each(root_.journal, mark_live);
+    blocks.begin_checkpoint();
+    std::ranges::for_each(root_.map, [&](Extent extent) { blocks.pin(extent); });
+  });
+  // Rewriting every page between two checkpoints doubles a file. Any more is from pages lost.
+  most_live_blocks_ = file_.bytes() / io::kBlockBytes / 2;
+}
+
+PageId Slice::own_page_id(std::uint64_t kind, std::size_t index) const {
+  return PageId{kind | (raw(first_) + index)};
+}
+
+void Slice::read_own_page(PageId id, Extent extent, char* out) {
+  if (!unpack_page(nullptr, id, extent, file_.read(extent), out)) {
+    throw SqlError(sqlstate::kDataCorrupted, "the page map in file \"{}\" is damaged",
+                   file_.path().string());
   }
 }
 
+// A map of version 1 is converted in memory, and the next checkpoint stores all of it anew.
 void Slice::load_map() {
-  map_.resize(root_.size() * kEntriesPerMapPage);
-  map_page_changed_.resize(root_.size());
-  for (std::size_t index = 0; index < root_.size(); ++index) {
-    auto* map_page = reinterpret_cast<char*>(&map_[index * kEntriesPerMapPage]);
-    if (!read_extent(map_page_id(index), root_[index], map_page)) {
-      throw SqlError(sqlstate::kDataCorrupted, "the page map in file \"{}\" is damaged",
-                     path_.string());
+  map_.grow_to(root_.map.size() * kEntriesPerMapPage);
+  for (std::size_t index = 0; index < root_.map.size(); ++index) {
+    read_own_page(own_page_id(kMapPage, index), root_.map[index],
+                  reinterpret_cast<char*>(&map_[index * kEntriesPerMapPage]));
+  }
+  const bool converts = std::exchange(root_.has_version_1_map, false);
+  map_page_changed_.assign(root_.map.size(), converts);
+  for (Extent& extent : std::span(map_.begin(), converts ? map_.size() : 0)) {
+    extent = Extent::from_version_1(std::bit_cast<std::uint64_t>(extent));
+  }
+}
+
+void Slice::load_journal() {
+  std::string stream(root_.journal.size() * kPageBytes, '\0');
+  for (std::size_t index = 0; index < root_.journal.size(); ++index) {
+    read_own_page(own_page_id(kJournalPage, index), root_.journal[index],
+                  &stream[index * kPageBytes]);
+  }
+  for (ByteReader from(stream); !from.done();) {
+    const std::size_t number = from.varint();
+    if (number == 0) {
+      from.bytes(from.remaining() % kPageBytes);
+      continue;
+    }
+    const std::size_t index = number - 1;
+    const auto checksum = from.fixed<std::uint32_t>();
+    const std::size_t before = from.varint();
+    const std::string_view list = from.sized();
+    if (index >= map_.size() || map_[index].sectors == 0 || map_[index].checksum != checksum) {
+      continue;  // The page has been written since.
+    }
+    if (before == 0) {
+      queues_.clear(index);
+    }
+    if (before == queues_.bytes(index)) {
+      queues_.add(index, list, ChunkPool::Force::kYes);
+      queues_.mark_stored(index);
+      if (!recovered_ends_) {
+        recovered_ends_.emplace(map_.size()).grow_to(map_.size());
+      }
+      last_recovered_ = std::max(last_recovered_, (*recovered_ends_)[index] = last_position(list));
     }
   }
-  std::ranges::for_each(map_, [this](Extent extent) { blocks_.mark_live(extent); });
-  blocks_.begin_checkpoint();
-  std::ranges::for_each(root_, [this](Extent extent) { blocks_.pin(extent); });
-  // Rewriting every page between two checkpoints doubles a file. Any more is from pages lost.
-  most_live_blocks_ = file_bytes_ / kBlockBytes / 2;
 }
 
-PageId Slice::map_page_id(std::size_t index) const {
-  return PageId{kMapPageBit | (raw(first_) + index)};
+// Recovery starts a whole turn before the journal was written, so most of what it would queue is
+// there already. Queueing that again would be right, but would make it wait for merging.
+bool Slice::was_recovered(std::size_t index, Lsn position) {
+  if (position > last_recovered_) {
+    recovered_ends_.reset();
+  }
+  return recovered_ends_ && index < recovered_ends_->size() &&
+         position <= (*recovered_ends_)[index];
 }
 
 Extent Slice::find(PageId page) const {
-  const std::size_t index = raw(page) - raw(first_);
   const std::scoped_lock lock(mutex_);
-  return index < map_.size() ? map_[index] : Extent{};
+  return index_of(page) < map_.size() ? map_[index_of(page)] : Extent{};
 }
 
 std::optional<PageId> Slice::first_stored_from(PageId page) const {
   const std::scoped_lock lock(mutex_);
-  for (std::size_t index = raw(std::max(page, first_)) - raw(first_); index < map_.size();
-       ++index) {
+  for (std::size_t index = index_of(std::max(page, first_)); index < map_.size(); ++index) {
     if (!map_[index].is_absent()) {
       return PageId{raw(first_) + index};
     }
@@ -91,152 +152,187 @@ std::optional<PageId> Slice::first_stored_from(PageId page) const {
   return std::nullopt;
 }
 
-bool Slice::read_extent(PageId page, Extent extent, char* out) {
-  alignas(kBlockBytes) std::array<char, kPageBytes> packed;
-  if (extent.blocks > 0) {
-    file_->read(extent.offset(), std::span(packed).first(extent.bytes()));
-  }
-  return unpack_page(page, extent, packed.data(), out);
+bool Slice::copy_queue(PageId page, Extent extent, std::string& list) const {
+  const std::size_t index = index_of(page);
+  const std::scoped_lock lock(mutex_);
+  queues_.copy(index, 0, list);
+  return extent == (index < map_.size() ? map_[index] : Extent{});
 }
 
-bool Slice::read(PageId page, char* out) {
-  while (true) {
-    const Extent extent = find(page);
-    schedule_point("pages.read.located");
-    if (read_extent(page, extent, out)) {
-      return true;
-    }
-    // The page may have been moved, or written beside a folder copy, and its blocks reused.
-    if (find(page) == extent) {
-      return false;
-    }
+std::optional<std::size_t> Slice::queue(PageId page, std::string_view list) {
+  const std::size_t index = index_of(page);
+  const std::scoped_lock lock(mutex_);
+  if (recovered_ends_ && was_recovered(index, last_position(list))) {
+    return 0;
   }
+  if (index >= map_.size() || map_[index].sectors == 0 ||
+      !queues_.add(index, list, ChunkPool::Force::kNo)) {
+    return std::nullopt;
+  }
+  has_new_changes_ = true;
+  return queues_.bytes(index);
 }
 
-void Slice::ensure_file_has(std::uint32_t blocks) {
-  const std::scoped_lock lock(growth_mutex_);
-  if (!file_) {
-    file_ = disk_.open(path_, log::Disk::Create::kIfMissing);
-    kSliceFormat.write(*file_, {});
-  }
-  if (const std::uint64_t bytes = std::uint64_t{blocks} * kBlockBytes; bytes > file_bytes_) {
-    file_->resize(bytes);
-    file_bytes_ = bytes;
-  }
+Slice::Queued Slice::queued() const {
+  const std::scoped_lock lock(mutex_);
+  return {queues_.total_bytes(), queues_.count()};
 }
 
-std::vector<Extent> Slice::write_to_free_blocks(std::span<const PageImage> pages) {
-  thread_local const log::Mapping packed(kMostPagesInOneWrite * kPageBytes);
-  std::vector<Extent> extents;
-  while (extents.size() < pages.size()) {
-    const std::size_t done = extents.size();
-    char* end = packed.data();
-    for (const PageImage& page :
-         pages.subspan(done, std::min(pages.size() - done, kMostPagesInOneWrite))) {
-      end += extents.emplace_back(pack_page(page.id, page.data, end)).bytes();
+std::size_t Slice::list_queued(std::size_t index, std::size_t end, std::size_t least_bytes,
+                               std::size_t most, std::vector<PageId>& found) const {
+  const std::scoped_lock lock(mutex_);
+  for (index = queues_.count() > 0 ? index : end; index < end && found.size() < most; ++index) {
+    if (queues_.bytes(index) >= least_bytes) {
+      found.push_back(PageId{raw(first_) + index});
     }
-    write_packed(std::span(extents).subspan(done), packed.data());
   }
-  return extents;
+  return index;
 }
 
-// Chooses each extent's first block.
-void Slice::write_packed(std::span<Extent> extents, const char* packed) {
-  std::unique_lock lock(mutex_);
-  for (Extent& extent : extents) {
-    if (extent.blocks > 0) {
-      extent.first_block = blocks_.allocate(extent.blocks);
-    }
+void Slice::clear_queue(std::size_t index) {
+  queues_.clear(index);
+  if (recovered_ends_ && index < recovered_ends_->size()) {
+    (*recovered_ends_)[index] = {};
   }
-  const std::uint32_t file_blocks = blocks_.limit();
-  lock.unlock();
-
-  ensure_file_has(file_blocks);
-  write_runs(*file_, extents, packed);
 }
 
 void Slice::remap(std::size_t index, Extent extent) {
   const std::size_t map_page = index / kEntriesPerMapPage;
   if (index >= map_.size()) {
-    map_.resize((map_page + 1) * kEntriesPerMapPage);
+    map_.grow_to((map_page + 1) * kEntriesPerMapPage);
     map_page_changed_.resize(map_page + 1);
   }
-  blocks_.free(std::exchange(map_[index], extent));
+  file_.with_blocks(
+      [&](BlockAllocator& blocks) { blocks.free(std::exchange(map_[index], extent)); });
   map_page_changed_[map_page] = true;
 }
 
-void Slice::write(std::span<const PageImage> pages) {
-  const std::vector<Extent> extents = write_to_free_blocks(pages);
+void Slice::write(std::span<const PageId> pages, std::span<Extent> extents, const char* packed) {
+  file_.write(extents, packed);
   const std::scoped_lock lock(mutex_);
   for (std::size_t each = 0; each < pages.size(); ++each) {
-    remap(raw(pages[each].id) - raw(first_), extents[each]);
+    remap(index_of(pages[each]), extents[each]);
+    clear_queue(index_of(pages[each]));
   }
-  most_live_blocks_ = std::max(most_live_blocks_, blocks_.count_live());
+  most_live_blocks_ = std::max(most_live_blocks_, count_live(file_));
 }
 
 void Slice::erase(PageId page) {
   const std::scoped_lock lock(mutex_);
-  remap(raw(page) - raw(first_), {});
+  remap(index_of(page), {});
+  clear_queue(index_of(page));
 }
 
 void Slice::spoil(PageId page) {
-  const std::size_t index = raw(page) - raw(first_);
   const std::scoped_lock lock(mutex_);
-  ++map_[index].checksum;
-  map_page_changed_[index / kEntriesPerMapPage] = true;
+  ++map_[index_of(page)].checksum;
+  map_page_changed_[index_of(page) / kEntriesPerMapPage] = true;
+  clear_queue(index_of(page));
 }
 
-Slice::Root Slice::begin_checkpoint() {
+// Adds what has been queued since the last call, or starts again once most of the journal is about
+// pages that have been written since. So a change is written less than twice.
+bool Slice::write_journal() {
+  std::unique_lock lock(mutex_);
+  const bool renews = std::exchange(renews_journal_, false) ||
+                      root_.journal.size() * kPageBytes >
+                          3 * queues_.total_bytes() + (queues_.count() > 0 ? 8 * kPageBytes : 0);
+  if (!std::exchange(has_new_changes_, false) && !renews) {
+    return false;
+  }
+  if (renews) {
+    file_.with_blocks([this](BlockAllocator& blocks) {
+      for (const Extent extent : std::exchange(root_.journal, {})) {
+        most_live_blocks_ -= std::min(most_live_blocks_, extent.sectors / kSectorsInBlock);
+        blocks.free(extent);
+      }
+    });
+  }
+  std::string stream;
+  std::string list;
+  for (std::size_t index = 0; index < queues_.end() || !stream.empty(); lock.lock()) {
+    for (const std::size_t end = std::min(index + kPagesInOneLook, queues_.end()); index < end;
+         ++index) {
+      const std::size_t before = renews ? 0 : queues_.stored_bytes(index);
+      if (queues_.bytes(index) > before) {
+        list.clear();
+        queues_.copy(index, before, list);
+        queues_.mark_stored(index);
+        ByteWriter(stream).varint(index + 1).fixed(map_[index].checksum).varint(before).sized(list);
+      }
+    }
+    const bool is_last = index >= queues_.end();
+    lock.unlock();
+    if (is_last || stream.size() >= kJournalBytesInOneWrite) {
+      stream.resize((stream.size() + kPageBytes - 1) / kPageBytes * kPageBytes);
+      PackedPages pages;
+      for (std::size_t at = 0; at < stream.size(); at += kPageBytes) {
+        pages.add(nullptr, own_page_id(kJournalPage, root_.journal.size() + at / kPageBytes),
+                  &stream[at]);
+      }
+      file_.write(pages.extents, pages.bytes.data());
+      root_.journal.insert(root_.journal.end(), pages.extents.begin(), pages.extents.end());
+      stream.clear();
+    }
+  }
+  return true;
+}
+
+// The journal comes before the map is fixed. A page that is written in between then only leaves
+// items that no longer apply. The other way round, its queue would be gone and its new self missed.
+bool Slice::begin_checkpoint() {
+  const bool journal_changed = write_journal();
+  schedule_point("pages.commit.journal_written");
   std::unique_lock lock(mutex_);
   std::vector<std::size_t> changed;
+  std::vector<Extent> contents;
   for (std::size_t index = 0; index < map_page_changed_.size(); ++index) {
     if (map_page_changed_[index]) {
       changed.push_back(index);
+      const Extent* first = map_.begin() + index * kEntriesPerMapPage;
+      contents.insert(contents.end(), first, first + kEntriesPerMapPage);
     }
   }
-  if (changed.empty()) {
-    return root_;
+  if (changed.empty() && !journal_changed) {
+    return false;
   }
-  const std::vector<Extent> map = map_;
+  root_.map.resize(map_page_changed_.size());
   map_page_changed_.assign(map_page_changed_.size(), false);
-  blocks_.begin_checkpoint();
+  file_.with_blocks([](BlockAllocator& blocks) { blocks.begin_checkpoint(); });
   lock.unlock();
 
-  std::vector<PageImage> images;
-  images.reserve(changed.size());
-  for (const std::size_t index : changed) {
-    images.push_back(
-        {map_page_id(index), reinterpret_cast<const char*>(&map[index * kEntriesPerMapPage])});
-  }
-  const std::vector<Extent> extents = write_to_free_blocks(images);
-  file_->sync();
-
-  lock.lock();
-  root_.resize(map.size() / kEntriesPerMapPage);
+  PackedPages pages;
   for (std::size_t each = 0; each < changed.size(); ++each) {
-    root_[changed[each]] = extents[each];
-    blocks_.free(extents[each]);  // Only checkpoints name a map page, so only pins keep it.
+    pages.add(nullptr, own_page_id(kMapPage, changed[each]),
+              reinterpret_cast<const char*>(&contents[each * kEntriesPerMapPage]));
   }
-  std::ranges::for_each(root_, [this](Extent extent) { blocks_.pin(extent); });
-  return root_;
+  file_.write(pages.extents, pages.bytes.data());
+  file_.with_blocks([&](BlockAllocator& blocks) {
+    for (std::size_t each = 0; each < changed.size(); ++each) {
+      root_.map[changed[each]] = pages.extents[each];
+      blocks.free(pages.extents[each]);  // Only checkpoints name a map page, so only pins keep it.
+    }
+    std::ranges::for_each(root_.map, [&](Extent extent) { blocks.pin(extent); });
+  });
+  return true;
 }
 
 void Slice::end_checkpoint() {
   const std::scoped_lock lock(mutex_);
-  blocks_.end_checkpoint();
+  file_.with_blocks([](BlockAllocator& blocks) { blocks.end_checkpoint(); });
   if (shrinking_ == Shrinking::kMoved) {
     shrinking_ = Shrinking::kNo;
   }
   if (has_lost_many_pages()) {
-    blocks_.lower_limit();
-    most_live_blocks_ = blocks_.count_live();
+    file_.with_blocks([](BlockAllocator& blocks) { blocks.lower_limit(); });
+    most_live_blocks_ = count_live(file_);
     shrinking_ = Shrinking::kMoving;
   }
 }
 
 bool Slice::has_lost_many_pages() const {
   return most_live_blocks_ >=
-         blocks_.count_live() + std::max(kLeastLostBlocks, most_live_blocks_ / kLostShareDivisor);
+         count_live(file_) + std::max(kLeastLostBlocks, most_live_blocks_ / kLostShareDivisor);
 }
 
 bool Slice::awaits_checkpoint() const {
@@ -244,57 +340,47 @@ bool Slice::awaits_checkpoint() const {
   return shrinking_ == Shrinking::kMoved || has_lost_many_pages();
 }
 
-bool Slice::shrink_a_little() { return cut_file() || move_pages_down(); }
+bool Slice::shrink_a_little() { return file_.cut() || move_pages_down(); }
 
 bool Slice::move_pages_down() {
   std::unique_lock lock(mutex_);
   if (shrinking_ != Shrinking::kMoving) {
     return false;
   }
+  const std::uint32_t limit =
+      file_.with_blocks([](const BlockAllocator& blocks) { return blocks.limit(); });
   std::vector<std::pair<std::size_t, Extent>> movers;
   for (std::size_t index = 0; index < map_.size() && movers.size() < kPagesMovedInOneStep;
        ++index) {
-    if (const Extent extent = map_[index]; extent.end_block() > blocks_.limit()) {
+    if (const Extent extent = map_[index]; extent.end_block() > limit) {
       movers.emplace_back(index, extent);
     }
   }
   if (movers.empty()) {
-    map_page_changed_.assign(map_page_changed_.size(), true);  // The map moves too.
+    map_page_changed_.assign(map_page_changed_.size(), true);  // The map and the journal move too.
+    renews_journal_ = true;
     shrinking_ = Shrinking::kMoved;
     return true;
   }
   lock.unlock();
 
-  const log::Mapping packed(movers.size() * kPageBytes);
+  std::string packed;
   std::vector<Extent> moved;
-  char* end = packed.data();
   for (const auto& [index, extent] : movers) {
-    file_->read(extent.offset(), {end, extent.bytes()});
-    end += moved.emplace_back(extent).bytes();
+    packed += file_.read(moved.emplace_back(extent));
   }
   schedule_point("pages.move.copied");
-  write_packed(moved, packed.data());
+  file_.write(moved, packed.data());
 
   lock.lock();
   for (std::size_t each = 0; each < movers.size(); ++each) {
     const auto& [index, extent] = movers[each];
-    // A page that was written meanwhile has no use for the copy.
-    map_[index] == extent ? remap(index, moved[each]) : blocks_.free(moved[each]);
+    if (map_[index] == extent) {
+      remap(index, moved[each]);
+    } else {  // A page that was written meanwhile has no use for the copy.
+      file_.with_blocks([&](BlockAllocator& blocks) { blocks.free(moved[each]); });
+    }
   }
-  return true;
-}
-
-bool Slice::cut_file() {
-  const std::scoped_lock growth_lock(growth_mutex_);
-  std::unique_lock lock(mutex_);
-  const std::uint64_t needed = std::uint64_t{blocks_.size()} * kBlockBytes;
-  lock.unlock();
-  if (file_bytes_ <= needed) {
-    return false;
-  }
-  file_bytes_ -= std::min(file_bytes_ - needed, kBytesCutInOneStep);
-  file_->resize(file_bytes_);
-  file_->sync();  // As in log::Remover.
   return true;
 }
 

@@ -1,7 +1,12 @@
-// A fixed range of page numbers and the one file that stores them. Thread-safe.
+// A fixed range of page numbers: where each is in the slice's file, and the changes that are queued
+// beside it. Thread-safe.
 //
 // A page is never overwritten: each write takes free blocks and changes the map in memory. A
-// checkpoint stores the map's changed pages in the same way, and its file names them all.
+// checkpoint stores the map's changed pages in the same way, and with them what has been queued
+// since the last one, as pages of a journal. Its file names them all.
+//
+// Invariant: a page's queue follows exactly the stored page that the map names. Writing the page
+// empties the queue in the same step, and the journal names each queue's page by its checksum.
 //
 // A file that has lost many pages shrinks: a checkpoint frees their blocks, the pages at the file's
 // end move into those, another checkpoint frees the end, and that is cut off.
@@ -9,16 +14,15 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <memory>
 #include <mutex>
 #include <optional>
 #include <span>
+#include <string>
 #include <vector>
 
-#include "log/disk.h"
-#include "pages/block_allocator.h"
+#include "pages/change_queues.h"
 #include "pages/extent.h"
-#include "pages/page_store.h"
+#include "pages/slice_file.h"
 
 namespace baton::pages {
 
@@ -30,26 +34,56 @@ constexpr PageId slice_start(PageId page) {
   return PageId{raw(page) / pages_in_slice(page) * pages_in_slice(page)};
 }
 
+// Pages as they are stored. Their bytes lie one after another.
+struct PackedPages {
+  std::vector<PageId> ids;
+  std::vector<Extent> extents;
+  std::string bytes;
+
+  void add(PageId id, Extent extent, std::string_view packed);
+  void add(const PageFormat* format, PageId id, const char* page);
+};
+
 class Slice {
  public:
-  // Where each page of the map is stored.
-  using Root = std::vector<Extent>;
+  // Where the pages of the map and of the journal are stored.
+  struct Root {
+    std::vector<Extent> map;
+    std::vector<Extent> journal;
+    bool has_version_1_map = false;
+  };
 
-  // With an empty root, the slice is new and has no file until it is written to.
-  Slice(log::Disk& disk, std::filesystem::path path, PageId first, Root root);
+  // With an empty root, the slice is new.
+  Slice(log::Disk& disk, std::filesystem::path path, PageId first, Root root, ChunkPool& chunks);
 
-  bool has(PageId page) const { return !find(page).is_absent(); }
+  SliceFile& file() { return file_; }
+
+  Extent find(PageId page) const;
   std::optional<PageId> first_stored_from(PageId page) const;
-  // Returns false if the page is damaged.
-  bool read(PageId page, char* out);
-  void write(std::span<const PageImage> pages);
+  // Appends the page's queue. Returns false if the page is no longer at that extent.
+  bool copy_queue(PageId page, Extent extent, std::string& list) const;
+  // Returns the queue's new length, or zero if it had those changes already. Gives nothing if the
+  // page is not stored or there is no room.
+  std::optional<std::size_t> queue(PageId page, std::string_view list);
+  void write(std::span<const PageId> pages, std::span<Extent> extents, const char* packed);
   // These are for a stored page. It becomes absent, or fails every read, until it is written again.
   void erase(PageId page);
   void spoil(PageId page);
 
-  // One thread at a time. Makes the pages written so far durable, and keeps both them and those of
-  // the checkpoint before until end_checkpoint().
-  Root begin_checkpoint();
+  struct Queued {
+    std::uint64_t bytes = 0;
+    std::uint64_t pages = 0;
+  };
+  Queued queued() const;
+  // Adds pages with so many bytes queued, from one index up to another, until there are `most`.
+  // Returns the index that it reached.
+  std::size_t list_queued(std::size_t index, std::size_t end, std::size_t least_bytes,
+                          std::size_t most, std::vector<PageId>& found) const;
+
+  // One thread at a time. Writes what the root names, which must then be synced, and keeps both
+  // those pages and the last checkpoint's until end_checkpoint(). Returns whether anything changed.
+  bool begin_checkpoint();
+  const Root& root() const { return root_; }
   void end_checkpoint();
 
   // Whether shrinking is waiting for a checkpoint.
@@ -61,35 +95,36 @@ class Slice {
  private:
   static constexpr std::size_t kEntriesPerMapPage = kPageBytes / sizeof(Extent);
 
-  Extent find(PageId page) const;
-  PageId map_page_id(std::size_t index) const;
-  bool read_extent(PageId page, Extent extent, char* out);
+  std::size_t index_of(PageId page) const { return raw(page) - raw(first_); }
+  PageId own_page_id(std::uint64_t kind, std::size_t index) const;
+  void read_own_page(PageId id, Extent extent, char* out);
   void load_map();
-  std::vector<Extent> write_to_free_blocks(std::span<const PageImage> pages);
-  void write_packed(std::span<Extent> extents, const char* packed);
-  void ensure_file_has(std::uint32_t blocks);
+  void load_journal();
+  bool write_journal();
   bool move_pages_down();
-  bool cut_file();
-  // These two need mutex_.
+  // These need mutex_.
+  void clear_queue(std::size_t index);
+  bool was_recovered(std::size_t index, Lsn position);
   void remap(std::size_t index, Extent extent);
   bool has_lost_many_pages() const;
 
-  log::Disk& disk_;
-  const std::filesystem::path path_;
   const PageId first_;
-  Root root_;  // Used only by the checkpointing thread.
+  SliceFile file_;
+  // These are used only by the checkpointing thread.
+  Root root_;
+  bool renews_journal_ = false;
 
   // Never held across I/O, so a fiber may take it.
   mutable std::mutex mutex_;
-  std::vector<Extent> map_;             // Guarded by mutex_. Whole map pages.
+  PageArray<Extent> map_;               // Guarded by mutex_. Whole map pages.
   std::vector<bool> map_page_changed_;  // Guarded by mutex_.
-  BlockAllocator blocks_;               // Guarded by mutex_.
+  ChangeQueues queues_;                 // Guarded by mutex_.
+  bool has_new_changes_ = false;        // Guarded by mutex_. Since the journal was last written.
+  // Guarded by mutex_. Where each queue ended in the journal, until recovery has passed them all.
+  std::optional<PageArray<Lsn>> recovered_ends_;
+  Lsn last_recovered_{};                // Guarded by mutex_.
   std::uint32_t most_live_blocks_ = 0;  // Guarded by mutex_. Since it last began to shrink.
   enum class Shrinking { kNo, kMoving, kMoved } shrinking_ = Shrinking::kNo;  // Guarded by mutex_.
-
-  std::mutex growth_mutex_;
-  std::unique_ptr<log::File> file_;  // Set before any extent is in the map.
-  std::uint64_t file_bytes_ = 0;     // Guarded by growth_mutex_.
 };
 
 }  // namespace baton::pages

@@ -17,25 +17,32 @@ Checkpointer::Pace pace_of(const StorageOptions& options) {
             .evictions = UINT32_MAX,
             .writes_pages = false};
   }
-  return {.log_bytes = options.checkpoint_log_bytes,
-          .time = options.checkpoint_time,
-          .evictions = options.checkpoint_evictions};
+  // A turn costs a write of the pool's dirty pages, so a small pool can afford short ones.
+  constexpr std::uint64_t kShortestTurnBytes = 256 << 20;
+  return {
+      .log_bytes = std::min(options.checkpoint_log_bytes,
+                            std::max<std::uint64_t>(options.memory_bytes / 2, kShortestTurnBytes)),
+      .time = options.checkpoint_time,
+      .evictions = options.checkpoint_evictions};
 }
 
 }  // namespace
 
 Storage::Storage(const StorageOptions& options)
     : folder_(options, Folder::Purpose::kOpen),
-      local_(folder_),
+      frames_(std::max(folder_.pool_bytes() / Frames::kBytesEach, kFewestFrames)),
+      chunks_(&frames_),
+      local_(folder_, chunks_, tally_),
       store_(folder_, local_),
       log_(folder_.log_options(), store_.last_checkpoint().redo),
-      frames_(std::max(folder_.pool_bytes() / Frames::kBytesEach, kFewestFrames)),
-      evictor_(frames_, store_, log_),
-      borrower_(frames_, evictor_, store_, log_, options.peers),
-      pool_(frames_, evictor_, store_, borrower_),
+      evictor_(frames_, store_, log_, tally_),
+      borrower_(frames_, evictor_, store_, log_, options.peers, tally_),
+      pool_(frames_, evictor_, local_, chunks_, borrower_, tally_),
+      merger_(frames_, pool_, local_, store_, chunks_, log_, tally_),
       checkpointer_(frames_, evictor_, store_, log_, pace_of(options)) {
   store_.prepare();
   local_.prepare();
+  merger_.start();
 }
 
 void Storage::start_checkpoints(std::function<Checkpoint()> capture) {

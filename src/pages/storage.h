@@ -9,6 +9,7 @@
 #include "pages/folder.h"
 #include "pages/holdings.h"
 #include "pages/local_store.h"
+#include "pages/merger.h"
 
 namespace baton::pages {
 
@@ -19,11 +20,14 @@ class Storage {
   // Opens or creates the folder and replays nothing. Throws SqlError if it is in use, damaged, a
   // partial copy, or of a newer format. No stored page is newer than log().saved().
   explicit Storage(const StorageOptions& options);
+  ~Storage() { begin_shutdown(); }  // The merger may be waiting for a frame.
 
   log::Log& log() { return log_; }
   BufferPool& pool() { return pool_; }
   Holdings& holdings() { return store_; }
   Borrower& borrower() { return borrower_; }
+  const Tally& tally() const { return tally_; }
+  std::uint64_t queued_change_bytes() const { return chunks_.used_bytes(); }
   Checkpoint last_checkpoint() const { return store_.last_checkpoint(); }
 
   // Starts continuous checkpoints. `capture` names a position whose records have all been applied
@@ -43,13 +47,16 @@ class Storage {
   friend class FolderSource;
 
   Folder folder_;
+  Tally tally_;
+  Frames frames_;
+  ChunkPool chunks_;
   LocalStore local_;
   Holdings store_;
   log::Log log_;
-  Frames frames_;
   Evictor evictor_;
   Borrower borrower_;
   BufferPool pool_;
+  Merger merger_;
   Checkpointer checkpointer_;
 };
 

@@ -26,8 +26,9 @@ Lsn peek_lsn(const Frame& frame) {
 
 }  // namespace
 
-WriteBatch::WriteBatch(PageStore& store, std::size_t capacity)
+WriteBatch::WriteBatch(PageStore& store, const log::Log& log, std::size_t capacity)
     : store_(store),
+      log_(log),
       capacity_(capacity),
       copies_(std::make_unique_for_overwrite<char[]>(capacity * kPageBytes)) {}
 
@@ -52,10 +53,36 @@ WriteBatch::Outcome WriteBatch::add(Frame& frame, Lsn limit) {
   return outcome;
 }
 
+// Leaves the page clean, or dirty if it has to be written whole, and then gives kClean.
+WriteBatch::Outcome WriteBatch::queue_changes(Frame& frame, Lsn limit) {
+  if (!frame.try_latch(frame.version.load())) {
+    if (!frame.held_still.load()) {
+      return Outcome::kBusy;
+    }
+    frame.dirty.store(true);  // Nobody gets the latch now, and a copy needs none.
+    return Outcome::kClean;
+  }
+  const Lsn position = page_lsn(frame.bytes.data());
+  const PageId page = frame.page.load();
+  if (position <= limit && page != kNoPage) {
+    const std::string_view list(frame.changes.data(), frame.listed_bytes.exchange(0));
+    if (!list.empty() && (position > log_.saved() || !store_.queue(page, list))) {
+      frame.dirty.store(true);
+    }
+  }
+  frame.unlatch_unchanged();
+  return position <= limit ? Outcome::kClean : Outcome::kTooNew;
+}
+
 WriteBatch::Outcome WriteBatch::copy_claimed(Frame& frame, Lsn limit, char* copy) {
   // A latched page may be about to take a record that is already in the log, though it looks clean.
   if (Frame::is_latched(frame.version.load())) {
     return Outcome::kBusy;
+  }
+  if (!frame.dirty.load() && frame.has_unstored_changes()) {
+    if (const Outcome outcome = queue_changes(frame, limit); outcome != Outcome::kClean) {
+      return outcome;
+    }
   }
   const PageId page = frame.page.load();
   if (page == kNoPage || !frame.dirty.load()) {
@@ -79,6 +106,9 @@ WriteBatch::Outcome WriteBatch::copy_claimed(Frame& frame, Lsn limit, char* copy
 }
 
 void WriteBatch::write() {
+  if (frames_.empty()) {
+    return;
+  }
   log::stop_node_on_failure([this] { store_.write(images_); });
   std::ranges::for_each(frames_, &Frame::unclaim);
   frames_.clear();

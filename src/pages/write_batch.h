@@ -3,6 +3,8 @@
 // A hot page always holds unsaved changes, so it is the copy that waits for the log while the page
 // goes on changing. Each frame stays claimed until its copy is written, which keeps the page from
 // being evicted and read back stale, and keeps two copies of it from passing each other.
+//
+// A page with only a few changes, all saved, needs no copy. They go to the store's queue at once.
 #pragma once
 
 #include <cstddef>
@@ -11,6 +13,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "log/log.h"
 #include "pages/frames.h"
 #include "pages/page_store.h"
 
@@ -20,7 +23,7 @@ inline constexpr Lsn kAnyPosition{~std::uint64_t{0}};
 
 class WriteBatch {
  public:
-  WriteBatch(PageStore& store, std::size_t capacity);
+  WriteBatch(PageStore& store, const log::Log& log, std::size_t capacity);
   WriteBatch(const WriteBatch&) = delete;
   WriteBatch& operator=(const WriteBatch&) = delete;
   // Pages that were not written are dirty again.
@@ -28,7 +31,7 @@ class WriteBatch {
 
   enum class Outcome {
     kAdded,
-    kClean,
+    kClean,   // Perhaps only now.
     kBusy,    // Latched or claimed by another.
     kTooNew,  // Changed after `limit`.
   };
@@ -44,9 +47,11 @@ class WriteBatch {
   void write();
 
  private:
+  Outcome queue_changes(Frame& frame, Lsn limit);
   Outcome copy_claimed(Frame& frame, Lsn limit, char* copy);
 
   PageStore& store_;
+  const log::Log& log_;
   const std::size_t capacity_;
   std::unique_ptr<char[]> copies_;
   std::vector<Frame*> frames_;

@@ -227,7 +227,7 @@ bool Lender::try_answer(const Job& job, Source source) {
     return refuse();
   }
   job.outbox->put({ticket, Answer::Kind::kPage, pages::point_at(store_.log(), reflects),
-                   pages::pack_for_peer(page, copy.data())});
+                   pages::pack_for_peer(storage.holdings().format(), page, copy.data())});
   return true;
 }
 

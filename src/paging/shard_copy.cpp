@@ -51,7 +51,7 @@ class Copier {
  private:
   pages::WriteGuard keep(PageId page) {
     pages::WriteGuard guard = forest_.pool.write(page);
-    guard.mark_changed(guard.lsn());
+    guard.mark_for_writing();
     return guard;
   }
 
@@ -59,7 +59,7 @@ class Copier {
     if (!covers(shards_, page) || !holdings_.lacks(page)) {
       return true;
     }
-    forest_.pool.expect(page);
+    forest_.pool.borrower().expect(page);
     expected_.push_back(page);
     if (expected_.size() < kPagesInFlight) {
       return true;

@@ -77,6 +77,9 @@ void Worker::run() {
   while (!stopping_.load() || fiber_count_.load() != 0) {
     take_inbox();
     fire_timers();
+    if (poller_ != nullptr && !ready_.has_urgent() && poller_->poll(now_, ready_.empty())) {
+      now_ = Clock::now();
+    }
     if (ready_.empty()) {
       sleep();
     } else if (!ready_.has_urgent() && now_ - last_poll_ >= kPollInterval) {
@@ -196,6 +199,16 @@ bool Worker::watch(int fd, Watch& watch) {
 }
 
 void Worker::unwatch(int fd) { epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, fd, nullptr); }
+
+int Worker::attach(Poller& poller) {
+  CHECK(poller_ == nullptr, "a worker has two pollers");
+  poller_ = &poller;
+  return doorbell_.get();
+}
+
+int attach_to_worker(Poller& poller) {
+  return Worker::current() != nullptr ? Worker::current()->attach(poller) : -1;
+}
 
 void Worker::sleep() {
   if (alarm_at_ <= now_) {

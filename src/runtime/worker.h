@@ -16,6 +16,7 @@
 #include "base/spin_lock.h"
 #include "runtime/descriptor.h"
 #include "runtime/fiber.h"
+#include "runtime/poller.h"
 #include "runtime/rhythm.h"
 #include "runtime/run_queue.h"
 
@@ -64,6 +65,8 @@ class Worker {
   // Returns success.
   bool watch(int fd, Watch& watch);
   void unwatch(int fd);
+  // Returns the doorbell.
+  int attach(Poller& poller);
 
   Rhythm& rhythm() { return rhythm_; }
 
@@ -89,6 +92,7 @@ class Worker {
   const Descriptor alarm_;
   RunQueue ready_;
   Rhythm rhythm_;
+  Poller* poller_ = nullptr;
   boost::intrusive::multiset<Fiber, boost::intrusive::compare<EarlierTimer>> timers_;
   Deadline now_;              // When the running fiber was resumed.
   Deadline counted_until_;    // Its last yield point.

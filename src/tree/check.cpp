@@ -117,8 +117,13 @@ class Walk {
   Expected child_of(const Copy& parent) const {
     const NodeView node(parent.page.bytes);
     const int slot = Target{*next_key_}.slot_in(node);
-    if (node.level() == 1) {
-      read_ahead(forest_, {*parent.source, parent.source, slot}, 1);
+    if (node.level() == 1 && !forest_.pool.is_cached(node.child(slot))) {
+      constexpr int kLeavesAtOnce = 32;
+      std::vector<PageId> leaves;
+      for (int next = slot; next < std::min(slot + kLeavesAtOnce, node.count()); ++next) {
+        leaves.push_back(node.child(next));
+      }
+      forest_.pool.fetch(leaves);
     }
     return {node.child(slot),
             node.level() - 1,

@@ -4,14 +4,12 @@
 
 #include <algorithm>
 #include <memory>
+#include <ranges>
 
 #include "base/schedule_point.h"
 
 namespace baton::tree {
 namespace {
-
-constexpr std::uint64_t kReadAheadLeaves = 16;
-constexpr std::uint64_t kMostReadAheadLeaves = 192;
 
 // What one look at a node says about a target.
 struct Step {
@@ -134,6 +132,15 @@ std::optional<Path> descend(Forest& forest, TreeId tree, const Target& target, i
   }
 }
 
+std::optional<PageId> guess_leaf(Forest& forest, TreeId tree, std::string_view key) {
+  const std::optional<Path> path = descend(forest, tree, {key}, 1);
+  if (!path) {
+    return std::nullopt;
+  }
+  const PageId leaf = look(path->node, {key}, 0).child;
+  return path->node.valid() ? std::optional(leaf) : std::nullopt;
+}
+
 void find_leaves(Forest& forest, TreeId tree, std::span<const std::string_view> keys,
                  std::span<std::optional<pages::ReadGuard>> leaves) {
   std::ranges::fill(leaves, forest.pool.read(root_of(tree)));
@@ -161,11 +168,15 @@ void find_leaves(Forest& forest, TreeId tree, std::span<const std::string_view> 
         leaves[i].reset();
       }
     });
+    absl::InlinedVector<PageId, kLookupsInFlight> absent;
     for_each_search([&](std::size_t i) {
-      if (const char* child = approach(forest.pool, children[i])) {
+      if (const char* child = forest.pool.address_if_cached(children[i])) {
         NodeView(child).prefetch_slot(0);
+      } else {
+        absent.push_back(children[i]);
       }
     });
+    forest.pool.fetch(absent);
     for_each_search([&](std::size_t i) {
       const pages::ReadGuard child = forest.pool.read(children[i]);
       leaves[i] = leaves[i]->valid() ? std::optional(child) : std::nullopt;
@@ -232,41 +243,6 @@ std::optional<SlotRange> copy_short_range(Forest& forest, TreeId tree, std::stri
   return path->node.valid() ? std::optional(SlotRange{first, end}) : std::nullopt;
 }
 
-// A message to a page server costs far more than a page in it, and its answer takes longer than a
-// disk's. So a node that borrows its pages asks in batches, and further ahead as a scan goes on.
-void read_ahead(Forest& forest, const Path& path, int step, std::uint64_t leaves_read,
-                std::optional<std::string_view> end) {
-  if (!path.parent) {
-    return;
-  }
-  const bool borrows = forest.pool.borrower().holdings().keeping() == pages::Keeping::kNothing;
-  const std::size_t wanted =
-      std::min(kReadAheadLeaves + (borrows ? 4 * leaves_read : 0), kMostReadAheadLeaves);
-  const int batch = kReadAheadLeaves * (leaves_read < 2 * kReadAheadLeaves ? 1 : 4);
-  absl::InlinedVector<PageId, kMostReadAheadLeaves> leaves;
-  {
-    const pages::RacyReads racy;
-    const NodeView parent(path.parent->data());
-    const auto [first, edge] =
-        step > 0 ? std::pair(0, parent.count() - 1) : std::pair(parent.count() - 1, 0);
-    if (borrows && leaves_read > 2 && std::abs(path.slot_in_parent - first) % batch != 0) {
-      return;
-    }
-    const int last = borrows && end ? Target{*end}.slot_in(parent) : edge;
-    for (int slot = path.slot_in_parent + step; (last - slot) * step >= 0 && leaves.size() < wanted;
-         slot += step) {
-      leaves.push_back(parent.child(slot));
-    }
-  }
-  if (leaves.empty() || !path.parent->valid() ||
-      (!borrows && forest.pool.read_if_cached(leaves[leaves.size() / 2]))) {
-    return;
-  }
-  for (const PageId leaf : leaves) {
-    forest.pool.expect(leaf);
-  }
-}
-
 // Goes down a level at a time, until the nodes in the range have enough keys between them.
 std::vector<std::string> cut_range(Forest& forest, TreeId tree, std::string_view lower,
                                    std::optional<std::string_view> upper, std::size_t pieces) {
@@ -323,9 +299,9 @@ void fetch_near(Forest& forest, TreeId tree, std::span<const double> fractions) 
         level.emplace_back(child, std::clamp(fraction * count - slot, 0.0, 1.0));
       }
     }
-    for (const auto& [child, fraction] : level) {
-      forest.pool.expect(child);
-    }
+    std::vector<PageId> children(level.size());
+    std::ranges::copy(std::views::keys(level), children.begin());
+    forest.pool.fetch(children);
   }
 }
 

@@ -36,10 +36,14 @@ struct Path {
 // The node at `level` that covers the target. None if the tree has been freed or is not that high.
 std::optional<Path> descend(Forest& forest, TreeId tree, const Target& target, int level = 0);
 
-inline constexpr std::size_t kLookupsInFlight = 32;
+// The leaf that covered the key a moment ago, without reading it. None if the root is a leaf.
+std::optional<PageId> guess_leaf(Forest& forest, TreeId tree, std::string_view key);
+
+inline constexpr std::size_t kLookupsInFlight = 64;
 
 // Finds each key's leaf and brings the entry towards the CPU, a step for all keys at a time so that
-// their cache misses overlap. A leaf that it would have had to try again for is left as none.
+// their cache misses and disk reads overlap. A leaf that it would have had to try again for is left
+// as none.
 void find_leaves(Forest& forest, TreeId tree, std::span<const std::string_view> keys,
                  std::span<std::optional<pages::ReadGuard>> leaves);
 
@@ -63,11 +67,6 @@ struct SlotRange {
 // If the range has only a few entries, all in one leaf, copies just those, as copy_entry_to() does.
 std::optional<SlotRange> copy_short_range(Forest& forest, TreeId tree, std::string_view lower,
                                           std::string_view upper, PageBuffer& copy);
-
-// Starts loading the leaves that follow (`step` 1) or precede (-1) the path's, if they are not in
-// memory. `end` is the key that the reader stops at, if it has one.
-void read_ahead(Forest& forest, const Path& path, int step, std::uint64_t leaves_read = 0,
-                std::optional<std::string_view> end = std::nullopt);
 
 // About how many entries lie between two targets, tombstones included.
 double estimate_between(Forest& forest, TreeId tree, const Target& lower, const Target& upper);

@@ -21,8 +21,9 @@ struct Forest {
   VersionStore versions;
   DeadRanges dead_ranges;
   UnseenRanges unseen_ranges;
-  // Where the search for a free page starts. Only a hint.
+  // Where the search for a free page starts, and that for a run of them. Only hints.
   std::atomic<std::uint64_t> lowest_free_page = 0;
+  std::atomic<std::uint64_t> lowest_free_run = 0;
   // Splits, merges and root changes made or replayed since the node started.
   std::atomic<std::uint64_t> structure_changes = 0;
   // Descents that met a change to a parent and began again.
@@ -30,16 +31,6 @@ struct Forest {
   // Times that a scan's last fence had moved by the time it went on.
   std::atomic<std::uint64_t> moved_fences = 0;
 };
-
-// The page's bytes, for prefetching only. If it is not in memory, starts loading it and returns
-// null.
-inline const char* approach(pages::BufferPool& pool, PageId page) {
-  if (const std::optional<pages::ReadGuard> cached = pool.read_if_cached(page)) [[likely]] {
-    return cached->data();
-  }
-  pool.expect(page);
-  return nullptr;
-}
 
 constexpr PageId root_of(TreeId tree) { return PageId{raw(tree)}; }
 

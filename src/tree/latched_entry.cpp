@@ -135,8 +135,7 @@ pages::WriteGuard LatchedEntry::log_write(Stamp stamp, std::string_view new_valu
 
   VersionStore::put(room.page, room.address, version, context.version);
   room.page.mark_changed(position);
-  record.apply_to_leaf(*forest_, leaf);
-  leaf.mark_changed(position);
+  record.apply_to_leaf(*forest_, position, leaf);
   return leaf;
 }
 

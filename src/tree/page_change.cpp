@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "base/schedule_point.h"
 #include "pages/redo.h"
+#include "tree/leaf_change.h"
 #include "tree/stamp.h"
 
 // A record is the number of pages, each page's ID and whether it is fresh, then the edits. An edit
@@ -49,13 +50,8 @@ void insert_entries(ByteReader& arguments, Node& node) {
   }
 }
 
-template <typename Visit>
-void read_page_list(ByteReader& record, const Visit& visit) {
-  for (auto left = record.varint(); left > 0; --left) {
-    const auto id = record.varint<PageId>();
-    visit(id, record.fixed<bool>());
-  }
-}
+// A larger part, as of a merge, is not worth keeping in place of its page.
+constexpr std::size_t kLongestPartBytes = 1024;
 
 // Splits, merges and root changes are the records that touch a parent, a child and a page map.
 constexpr std::size_t kPagesInStructureChange = 3;
@@ -132,15 +128,23 @@ void PageChange::clear(Page page) {
 
 void PageChange::apply(Forest& forest, pages::WriteGuard& page, Edit kind,
                        std::string_view arguments) {
+  if (kind == Edit::kClear) {
+    return forest.pool.clear(page);
+  }
+  apply_in_place(page.data(), kind, arguments);
+  // The page may have been another tree's root.
+  if (const TreeId tree = NodeView(page.data()).tree();
+      kind == Edit::kSetNode && root_of(tree) == page.id()) {
+    forest.dead_ranges.forget(tree);
+  }
+}
+
+void PageChange::apply_in_place(char* page, Edit kind, std::string_view arguments) {
   ByteReader from(arguments);
-  Node node(page.data());
+  Node node(page);
   switch (kind) {
     case Edit::kSetNode:
-      restore_node(from, page.data());
-      if (root_of(node.tree()) == page.id()) {  // The page may have been another tree's root.
-        forest.dead_ranges.forget(node.tree());
-      }
-      return;
+      return restore_node(from, page);
     case Edit::kRefence: {
       Fences fences{.lower = from.sized()};
       if (from.fixed<bool>()) {
@@ -164,14 +168,44 @@ void PageChange::apply(Forest& forest, pages::WriteGuard& page, Edit kind,
       return node.remove(first, from.varint<int>());
     }
     case Edit::kSetBytes: {
-      char* to = page.data() + from.varint();
+      char* to = page + from.varint();
       copy_bytes(from.rest(), to);
       return;
     }
     case Edit::kClear:
-      return forest.pool.clear(page);
+      break;
   }
   FATAL("unknown page edit {}", raw(kind));
+}
+
+// Gives nothing for a part that is long, or has effects outside its page.
+void PageChange::describe_part(std::string_view edits, std::size_t index, std::string& part) {
+  ByteWriter(part).fixed(ChangeKind::kEdits);
+  for (ByteReader from(edits); !from.done();) {
+    const bool is_own = from.fixed<std::uint8_t>() == index;
+    const auto kind = from.fixed<Edit>();
+    const std::string_view arguments = from.sized();
+    if (is_own && (kind == Edit::kSetNode || kind == Edit::kClear ||
+                   part.size() + arguments.size() > kLongestPartBytes)) {
+      return part.clear();
+    }
+    if (is_own) {
+      ByteWriter(part).fixed(kind).sized(arguments);
+    }
+  }
+}
+
+void PageChange::apply_part(std::string_view part, char* page) {
+  for (ByteReader from(part.substr(sizeof(ChangeKind))); !from.done();) {
+    const auto kind = from.fixed<Edit>();
+    apply_in_place(page, kind, from.sized());
+  }
+}
+
+// A fresh page's part sets or clears it, so such a page is always written whole.
+void PageChange::mark_changed(pages::WriteGuard& page, Lsn position, std::string_view edits,
+                              std::size_t index) {
+  page.mark_changed(position, [&](std::string& part) { describe_part(edits, index, part); });
 }
 
 Lsn PageChange::commit() {
@@ -183,8 +217,8 @@ Lsn PageChange::commit() {
   }
   to.bytes(edits_);
   const Lsn position = forest_.log.append(log::RecordType::kPages, payload);
-  for (Latched& page : pages_) {
-    page.guard.mark_changed(position);
+  for (std::size_t index = 0; index < pages_.size(); ++index) {
+    mark_changed(pages_[index].guard, position, edits_, index);
   }
   forest_.structure_changes += pages_.size() >= kPagesInStructureChange ? 1 : 0;
   pages_.clear();
@@ -192,56 +226,97 @@ Lsn PageChange::commit() {
   return position;
 }
 
-void PageChange::redo_edits(Forest& forest, ByteReader& edits, Lsn position,
+PageChange::NamedPages PageChange::read_page_list(ByteReader& record) {
+  NamedPages named(record.varint());
+  std::ranges::generate(named,
+                        [&] { return Named{record.varint<PageId>(), record.fixed<bool>()}; });
+  return named;
+}
+
+void PageChange::redo_edits(Forest& forest, std::string_view edits, Lsn position,
                             std::span<pages::WriteGuard* const> pages) {
-  while (!edits.done()) {
-    const auto index = edits.fixed<std::uint8_t>();
+  for (ByteReader from(edits); !from.done();) {
+    const auto index = from.fixed<std::uint8_t>();
     CHECK(index < pages.size(), "an edit names a page that its record does not");
-    const auto kind = edits.fixed<Edit>();
-    const std::string_view arguments = edits.sized();
+    const auto kind = from.fixed<Edit>();
+    const std::string_view arguments = from.sized();
     if (pages::WriteGuard* page = pages[index]; page != nullptr && page->lsn() < position) {
       apply(forest, *page, kind, arguments);
     }
     schedule_point("replay.after_page_edit");
   }
-  for (pages::WriteGuard* page : pages) {
-    if (page != nullptr && page->lsn() < position) {
-      page->mark_changed(position);
+  for (std::size_t index = 0; index < pages.size(); ++index) {
+    if (pages[index] != nullptr && pages[index]->lsn() < position) {
+      mark_changed(*pages[index], position, edits, index);
     }
   }
 }
 
+// The first absent page whose part can wait. A split names its child before the parent.
+std::optional<std::size_t> PageChange::find_deferrable(Forest& forest, std::span<const Named> named,
+                                                       std::string_view edits) {
+  for (std::size_t index = 0; index < named.size(); ++index) {
+    std::string part;
+    if (!named[index].fresh && !forest.pool.is_cached(named[index].id)) {
+      describe_part(edits, index, part);
+    }
+    if (!part.empty()) {
+      return index;
+    }
+  }
+  return std::nullopt;
+}
+
 void PageChange::replay(Forest& forest, const log::Record& record) {
   ByteReader from(record.payload);
+  const NamedPages named = read_page_list(from);
+  const std::string_view edits = from.rest();
+  const std::optional<std::size_t> last = find_deferrable(forest, named, edits);
   pages::Redo redo(forest.pool, record);
-  absl::InlinedVector<std::optional<pages::WriteGuard>, 4> latched;
-  read_page_list(from, [&](PageId id, bool fresh) {
-    latched.push_back(fresh ? redo.create(id) : redo.latch(id));
+  absl::InlinedVector<std::optional<pages::WriteGuard>, 4> latched(named.size());
+  const auto latch = [&](std::size_t index) {
+    latched[index] =
+        named[index].fresh ? redo.create(named[index].id) : redo.latch(named[index].id);
     schedule_point("replay.after_page_latch");
-  });
+  };
+  for (std::size_t index = 0; index < named.size(); ++index) {
+    if (index != last) {
+      latch(index);
+    }
+  }
+  if (last &&
+      !redo.defer(named[*last].id, [&](std::string& part) { describe_part(edits, *last, part); })) {
+    latch(*last);
+  }
   absl::InlinedVector<pages::WriteGuard*, 4> pages;
   for (std::optional<pages::WriteGuard>& page : latched) {
     pages.push_back(page ? &*page : nullptr);
   }
-  redo_edits(forest, from, record.end, pages);
+  redo_edits(forest, edits, record.end, pages);
   forest.structure_changes += pages.size() >= kPagesInStructureChange ? 1 : 0;
 }
 
 void PageChange::replay_on(Forest& forest, const log::Record& record, pages::WriteGuard& page) {
   ByteReader from(record.payload);
   absl::InlinedVector<pages::WriteGuard*, 4> pages;
-  read_page_list(from,
-                 [&](PageId id, bool) { pages.push_back(id == page.id() ? &page : nullptr); });
-  redo_edits(forest, from, record.end, pages);
+  for (const Named& named : read_page_list(from)) {
+    pages.push_back(named.id == page.id() ? &page : nullptr);
+  }
+  redo_edits(forest, from.rest(), record.end, pages);
 }
 
-void PageChange::prefetch(Forest& forest, const log::Record& record) {
+void PageChange::list_needed(Forest& forest, const log::Record& record,
+                             std::vector<PageId>& needed) {
   ByteReader from(record.payload);
-  read_page_list(from, [&](PageId id, bool fresh) {
-    if (!fresh) {
-      forest.pool.prefetch(id);
+  const NamedPages named = read_page_list(from);
+  const std::optional<std::size_t> deferred = find_deferrable(forest, named, from.rest());
+  for (std::size_t index = 0; index < named.size(); ++index) {
+    const auto& [id, fresh] = named[index];
+    if (index != deferred && !fresh && !forest.pool.is_cached(id) &&
+        !forest.pool.borrower().holdings().lacks(id)) {
+      needed.push_back(id);
     }
-  });
+  }
 }
 
 }  // namespace baton::tree

@@ -3,13 +3,19 @@
 // Invariant: every page of the record is latched before the first is released, on the primary and
 // in replay alike, and one function applies each edit in both. If replay latched one page at a
 // time, a scan could follow a parent to a child that had already given its keys away.
+//
+// Replay may leave one absent page unread, and queue its part while the others are latched. Whoever
+// loads that page gets it wholly before the record or wholly after, as from a latch. With two, a
+// reader could load one changed and the other not.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
 
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/bytes.h"
 #include "log/record.h"
@@ -61,7 +67,10 @@ class PageChange {
   static void replay(Forest& forest, const log::Record& record);
   // The part for one page, which is not fresh in this record.
   static void replay_on(Forest& forest, const log::Record& record, pages::WriteGuard& page);
-  static void prefetch(Forest& forest, const log::Record& record);
+  // Adds the absent pages that replay() would have to read.
+  static void list_needed(Forest& forest, const log::Record& record, std::vector<PageId>& needed);
+  // Applies a part that waited beside its page.
+  static void apply_part(std::string_view part, char* page);
 
  private:
   enum class Edit : std::uint8_t {
@@ -78,12 +87,25 @@ class PageChange {
     pages::WriteGuard guard;
     bool fresh;
   };
+  struct Named {
+    PageId id;
+    bool fresh;
+  };
+  using NamedPages = absl::InlinedVector<Named, 4>;
+
+  static NamedPages read_page_list(ByteReader& record);
 
   template <typename WriteArguments>
   void edit(Page page, Edit kind, const WriteArguments& write_arguments);
   // `pages` has the record's pages in its order, with null for those to pass over.
-  static void redo_edits(Forest& forest, ByteReader& edits, Lsn position,
+  static void redo_edits(Forest& forest, std::string_view edits, Lsn position,
                          std::span<pages::WriteGuard* const> pages);
+  static void describe_part(std::string_view edits, std::size_t index, std::string& part);
+  static void mark_changed(pages::WriteGuard& page, Lsn position, std::string_view edits,
+                           std::size_t index);
+  static std::optional<std::size_t> find_deferrable(Forest& forest, std::span<const Named> named,
+                                                    std::string_view edits);
+  static void apply_in_place(char* page, Edit kind, std::string_view arguments);
   static void apply(Forest& forest, pages::WriteGuard& page, Edit kind, std::string_view arguments);
 
   Forest& forest_;

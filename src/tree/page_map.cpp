@@ -42,26 +42,74 @@ std::optional<std::uint64_t> find_free(const pages::WriteGuard& map, std::uint64
          std::countr_one(static_cast<std::uint8_t>(bytes[found]));
 }
 
+// A run of pages is one word of its map.
+using RunBits = std::uint64_t;
+constexpr std::uint64_t kRunPages = 8 * sizeof(RunBits);
+
+RunBits run_around(const pages::WriteGuard& map, std::uint64_t page) {
+  const std::uint64_t first = page - page % kRunPages;
+  return load<RunBits>(map.data() + byte_of(first)) |
+         (first % kGroupPages == 0 ? (RunBits{1} << kReservedPages) - 1 : 0);
+}
+
+std::optional<std::uint64_t> find_free_run(const pages::WriteGuard& map, std::uint64_t from) {
+  for (from -= from % kRunPages; map_of(from) == map.id(); from += kRunPages) {
+    if (run_around(map, from) == 0) {
+      return from;
+    }
+  }
+  return std::nullopt;
+}
+
+PageChange::Page take(PageChange& change, pages::WriteGuard map, std::uint64_t page) {
+  set_bit(change, change.add(std::move(map)), page, true);
+  return change.add_fresh(PageId{page});
+}
+
+template <typename Find>
+PageChange::Page take_lowest(Forest& forest, PageChange& change, std::atomic<std::uint64_t>& lowest,
+                             const Find& find) {
+  std::uint64_t hint = lowest;
+  for (std::uint64_t from = hint;; from = raw(map_of(from)) + kGroupPages) {
+    pages::WriteGuard map = forest.pool.write(map_of(from));
+    if (const std::optional<std::uint64_t> page = find(map, from)) {
+      lowest.compare_exchange_strong(hint, *page);
+      return take(change, std::move(map), *page);
+    }
+  }
+}
+
+void lower_to(std::atomic<std::uint64_t>& lowest, std::uint64_t page) {
+  for (std::uint64_t hint = lowest; page < hint && !lowest.compare_exchange_weak(hint, page);) {
+  }
+}
+
 }  // namespace
 
 PageChange::Page allocate_page(Forest& forest, PageChange& change) {
-  std::uint64_t hint = forest.lowest_free_page;
-  for (std::uint64_t from = hint;; from = raw(map_of(from)) + kGroupPages) {
-    pages::WriteGuard map = forest.pool.write(map_of(from));
-    if (const std::optional<std::uint64_t> page = find_free(map, from)) {
-      forest.lowest_free_page.compare_exchange_strong(hint, *page);
-      set_bit(change, change.add(std::move(map)), *page, true);
-      return change.add_fresh(PageId{*page});
+  return take_lowest(forest, change, forest.lowest_free_page, find_free);
+}
+
+PageChange::Page allocate_after(Forest& forest, PageChange& change, PageId before) {
+  {
+    pages::WriteGuard map = forest.pool.write(map_of(raw(before)));
+    const std::uint64_t next =
+        raw(before) + std::countr_one(run_around(map, raw(before)) >> raw(before) % kRunPages);
+    if (next / kRunPages == raw(before) / kRunPages) {
+      return take(change, std::move(map), next);
     }
   }
+  return take_lowest(forest, change, forest.lowest_free_run, find_free_run);
 }
 
 void prepare_to_free(PageChange& change, PageId page) { change.latch(map_of(raw(page))); }
 
 void free_page(Forest& forest, PageChange& change, PageId page) {
-  set_bit(change, change.latch(map_of(raw(page))), raw(page), false);
-  std::uint64_t hint = forest.lowest_free_page;
-  while (raw(page) < hint && !forest.lowest_free_page.compare_exchange_weak(hint, raw(page))) {
+  const PageChange::Page map = change.latch(map_of(raw(page)));
+  set_bit(change, map, raw(page), false);
+  lower_to(forest.lowest_free_page, raw(page));
+  if (load<RunBits>(change.data(map) + byte_of(raw(page) - raw(page) % kRunPages)) == 0) {
+    lower_to(forest.lowest_free_run, raw(page));
   }
 }
 
@@ -77,6 +125,8 @@ bool is_allocated(Forest& forest, PageId page) {
     }
   }
 }
+
+bool is_map(PageId page) { return map_of(raw(page)) == page; }
 
 PageId next_map(PageId map) { return PageId{raw(map) + kGroupPages}; }
 

@@ -11,6 +11,9 @@ namespace baton::tree {
 
 // Adds the lowest free page to the change, fresh.
 PageChange::Page allocate_page(Forest& forest, PageChange& change);
+// The same, but the next free page in a run of 64, or the first of an unused run. Leaves that are
+// made in key order then stay together, also on disk, though other trees grow at the same time.
+PageChange::Page allocate_after(Forest& forest, PageChange& change, PageId before);
 
 // Reading the map can fail, so latch it before the change's first edit. One change may free pages
 // of one group only.
@@ -20,6 +23,7 @@ bool in_same_group(PageId a, PageId b);
 
 bool is_allocated(Forest& forest, PageId page);
 
+bool is_map(PageId page);
 // The first map is page zero. One that has never been changed ends the maps that are in use.
 PageId next_map(PageId map);
 // Those of the map's group, with the map itself and the fixed roots.

@@ -19,6 +19,8 @@ constexpr std::size_t kThinBytes = kPageBytes / 4;
 constexpr std::size_t kMostMergedBytes = kPageBytes * 3 / 4;
 // Each takes a frame until its record is written, and the smallest pool has 64.
 constexpr int kMostFreedAtOnce = 16;
+// These are not given a run of page numbers.
+constexpr int kLeavesInSmallTree = 4;
 
 std::string_view as_payload(const PageId& child) {
   return {reinterpret_cast<const char*>(&child), sizeof child};
@@ -108,7 +110,10 @@ void add_neighbour(Forest& forest, TreeId tree, std::string_view key, int level,
       const std::string_view separator = right->fences().lower;
       parent_needs = NodeView::entry_bytes(separator.size(), sizeof(PageId));
       if (parent_needs <= change.node(*parent).free_bytes()) {
-        const Page added = allocate_page(forest, change);
+        const bool is_rising = level == 0 && path->slot_in_parent >= kLeavesInSmallTree &&
+                               4 * right->count() < change.node(*node).count();
+        const Page added = is_rising ? allocate_after(forest, change, change.id(*node))
+                                     : allocate_page(forest, change);
         change.set_node(added, *right);
         change.refence(*node, {change.node(*node).fences().lower, separator});
         change.insert(*parent, path->slot_in_parent + 1, separator, as_payload(change.id(added)));

@@ -197,15 +197,24 @@ VersionPage VersionStore::read_page(VersionPageNumber number) const {
   return copy;
 }
 
-void VersionStore::prefetch_for_cleanup(VersionPageNumber number) const {
-  if (const auto remembered = remembered_summary(number);
-      !remembered || remembered->tombstones > 0) {
-    prefetch_page(number);
+void VersionStore::fetch(std::span<const VersionPageNumber> numbers) const {
+  std::vector<PageId> pages(numbers.size());
+  std::ranges::transform(numbers, pages.begin(), version_page_id);
+  pool_.fetch(pages);
+}
+
+void VersionStore::fetch_for_cleanup(VersionPageNumber first, VersionPageNumber end) const {
+  std::vector<VersionPageNumber> numbers;
+  for (VersionPageNumber number = first; number < end; ++number) {
+    if (const auto known = remembered_summary(number); !known || known->tombstones > 0) {
+      numbers.push_back(number);
+    }
   }
+  fetch(numbers);
 }
 
 void VersionStore::prefetch(VersionAddress address) const {
-  if (const char* page = approach(pool_, version_page_id(page_number_of(address)))) {
+  if (const char* page = pool_.address_if_cached(version_page_id(page_number_of(address)))) {
     prefetch_bytes(page + offset_of(address), 2 * kCacheLineBytes);
   }
 }

@@ -102,9 +102,10 @@ class VersionStore {
   // roughly rise with pages. It may be too early if it would need the disk.
   VersionPageNumber first_page_since(TxnId writer, Source source) const;
   VersionPage read_page(VersionPageNumber number) const;
-  // Starts bringing a page into memory, unless it is known to name no tombstone.
-  void prefetch_for_cleanup(VersionPageNumber number) const;
-  void prefetch_page(VersionPageNumber number) const { pool_.expect(version_page_id(number)); }
+  // These bring pages into memory together: those listed, or those of a range that may name a
+  // tombstone.
+  void fetch(std::span<const VersionPageNumber> numbers) const;
+  void fetch_for_cleanup(VersionPageNumber first, VersionPageNumber end) const;
   // Starts bringing a version into the CPU's cache.
   void prefetch(VersionAddress address) const;
 

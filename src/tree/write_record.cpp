@@ -1,10 +1,7 @@
 #include "tree/write_record.h"
 
 #include "base/bytes.h"
-#include "base/check.h"
 #include "pages/redo.h"
-#include "tree/delta.h"
-#include "tree/node.h"
 
 namespace baton::tree {
 
@@ -40,10 +37,6 @@ WriteRecord WriteRecord::decode(std::string_view payload) {
   return record;
 }
 
-PageId WriteRecord::leaf_of(std::string_view payload) {
-  return ByteReader(payload).varint<PageId>();
-}
-
 void WriteRecord::cut_dead_range(Forest& forest) const {
   if (!version.replaced || version.replaced->deleted()) {
     forest.dead_ranges.cut(version.tree, version.key);
@@ -51,31 +44,22 @@ void WriteRecord::cut_dead_range(Forest& forest) const {
   }
 }
 
-void WriteRecord::apply_to_leaf(Forest& forest, pages::WriteGuard& page) const {
-  thread_local std::string payload;
-  Node node(page.data());
-  cut_dead_range(forest);
+LeafChange WriteRecord::leaf_change() const {
   if (!version.replaced) {
-    make_payload(stamp, change, payload);
-    node.insert(slot, version.key, payload);
-    return;
+    return {ChangeKind::kInsert, slot, stamp, version.key, change};
   }
-  CHECK(node.holds(slot, version.key), "page {} lacks the entry that a record changes", raw(leaf));
-  const std::string_view delta = change.empty() ? version.delta : change;
-  const std::string_view old_value = value_of(node.payload(slot));
-  Stamp newest = stamp;
-  if (!version.is_base && version.replaced->previous != VersionAddress{}) {
-    newest.base = Stamp::of(node.payload(slot)).base;
-  }
-  if (is_reversible(delta)) {
-    newest.write(node.payload_data(slot), old_value.size());
-    apply_reversible_delta(delta, node.payload_data(slot) + Stamp::kLongBytes, old_value.size());
-    return;
-  }
-  std::string value(old_value);
-  apply_delta(delta, value);
-  make_payload(newest, value, payload);
-  node.replace(slot, payload);
+  const ChangeKind kind = version.is_base ? ChangeKind::kUpdateMakingBase
+                          : version.replaced->previous != VersionAddress{}
+                              ? ChangeKind::kUpdateKeepingBase
+                              : ChangeKind::kUpdate;
+  return {kind, slot, stamp, version.key, change.empty() ? version.delta : change};
+}
+
+void WriteRecord::apply_to_leaf(Forest& forest, Lsn position, pages::WriteGuard& page) const {
+  cut_dead_range(forest);
+  const LeafChange applied = leaf_change();
+  applied.apply(page.data());
+  page.mark_changed(position, [&](std::string& out) { applied.encode(out); });
 }
 
 void WriteRecord::replay_on(Forest& forest, Lsn position, pages::WriteGuard& page) const {
@@ -83,10 +67,9 @@ void WriteRecord::replay_on(Forest& forest, Lsn position, pages::WriteGuard& pag
     return;
   }
   if (page.id() == leaf) {
-    apply_to_leaf(forest, page);
-  } else {
-    VersionStore::put(page, address, version, encoded_version);
+    return apply_to_leaf(forest, position, page);
   }
+  VersionStore::put(page, address, version, encoded_version);
   page.mark_changed(position);
 }
 
@@ -96,10 +79,13 @@ void WriteRecord::replay(Forest& forest, const log::Record& record) const {
     replay_on(forest, record.end, *page);
   }
   forest.versions.deletions().add(version.deleted_bytes);
-  if (auto page = redo.latch(leaf)) {
+  const bool deferred = redo.defer(leaf, [this](std::string& out) { leaf_change().encode(out); });
+  if (auto page = deferred ? std::nullopt : redo.latch(leaf)) {
     replay_on(forest, record.end, *page);
   } else {
-    cut_dead_range(forest);  // A range outlives its leaves' stay in the pool.
+    // A range outlives its leaves' stay in the pool. A scan that notes one from now on has loaded
+    // the leaf with this change.
+    cut_dead_range(forest);
   }
 }
 

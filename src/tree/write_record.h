@@ -7,6 +7,7 @@
 
 #include "log/record.h"
 #include "tree/forest.h"
+#include "tree/leaf_change.h"
 #include "tree/version.h"
 
 namespace baton::tree {
@@ -26,16 +27,15 @@ struct WriteRecord {
   void encode(std::string& out) const;
   static WriteRecord decode(std::string_view payload);
 
-  void apply_to_leaf(Forest& forest, pages::WriteGuard& page) const;
+  void apply_to_leaf(Forest& forest, Lsn position, pages::WriteGuard& page) const;
 
   // The version is in place before the leaf that points to it.
   void replay(Forest& forest, const log::Record& record) const;
   // The part for one of its two pages.
   void replay_on(Forest& forest, Lsn position, pages::WriteGuard& page) const;
 
-  static PageId leaf_of(std::string_view payload);
-
  private:
+  LeafChange leaf_change() const;
   void cut_dead_range(Forest& forest) const;
 };
 

@@ -14,7 +14,7 @@ namespace {
 constexpr tree::VersionPageNumber kPagesPerStep = 1024;
 constexpr std::size_t kBatchesInMemory = 64;
 constexpr int kFetchesPerStep = 16;
-constexpr tree::VersionPageNumber kReadAheadPages = 256;
+constexpr tree::VersionPageNumber kReadAheadPages = 64;
 
 // Every snapshot taken while a writer was open has that writer as its xmin, however new it is. So
 // once the writer has been ended, they get time to finish before they too count as old.
@@ -74,8 +74,9 @@ bool Cleanup::gather_tombstones(TxnId floor) {
     if (has_gathered_enough()) {
       return true;
     }
-    for (; asked < std::min(gathered_ + kReadAheadPages, end); ++asked) {
-      versions.prefetch_for_cleanup(asked);
+    if (asked == gathered_) {
+      asked = std::min(gathered_ + kReadAheadPages, end);
+      versions.fetch_for_cleanup(gathered_, asked);
     }
     if (summary.tombstones > 0) {
       gather_from(gathered_);

@@ -41,7 +41,7 @@ void KeyBatch::add(TreeId tree, std::string_view key) {
 std::size_t KeyBatch::fetch_leaves(tree::Forest& forest, TreeId tree,
                                    std::span<const Item> items) const {
   const std::size_t stride = 1 + items_in_leaf_ / kSamplesInLeaf;
-  const std::size_t most = std::min(kMostLeavesAtOnce, forest.pool.prefetch_depth());
+  const std::size_t most = std::min(kMostLeavesAtOnce, forest.pool.capacity() / 4);
   std::vector<std::string_view> keys;
   for (std::size_t index = 0; index < items.size() && keys.size() < most; index += stride) {
     keys.push_back(items[index].key);

@@ -11,11 +11,6 @@ namespace {
 
 using log::RecordType;
 
-// How much log after a missing page is read ahead for more.
-constexpr std::uint64_t kColdLogBytes = 8 << 20;
-// Pages are requested for this many records at a time, so that their cache misses overlap.
-constexpr std::size_t kRequestRecords = 64;
-
 // The slots that will move, and the room for a cell.
 void prefetch_for_insert(const tree::NodeView& node, const tree::WriteRecord& write) {
   constexpr int kSlotsInLine = 8;
@@ -31,7 +26,7 @@ void prefetch_for_insert(const tree::NodeView& node, const tree::WriteRecord& wr
 
 void Lookahead::start(std::span<const log::Record> records) {
   records_ = records;
-  requested_ = 0;
+  fetch_pages();
   for (std::size_t index = 0; index < 2 * kStageRecords; ++index) {
     decode(index);
   }
@@ -43,9 +38,6 @@ void Lookahead::start(std::span<const log::Record> records) {
 const tree::WriteRecord& Lookahead::advance_to(std::size_t index) {
   decode(index + 2 * kStageRecords);
   fetch_entry(index + kStageRecords);
-  if (records_[index].end < request_until_) {
-    request_pages_from(index);
-  }
   return decoded(index);
 }
 
@@ -61,8 +53,6 @@ void Lookahead::decode(std::size_t index) {
     if (const char* page = forest_.pool.guess_address(write.leaf)) {
       tree::NodeView(page).prefetch_slot(write.slot);
     }
-  } else if (record.type == RecordType::kPages) {
-    tree::PageChange::prefetch(forest_, record);
   }
 }
 
@@ -73,7 +63,6 @@ void Lookahead::fetch_entry(std::size_t index) {
   const tree::WriteRecord& write = decoded(index);
   const char* page = forest_.pool.address_if_cached(write.leaf);
   if (page == nullptr) {
-    request_until_ = records_[index].end + kColdLogBytes;
     return;
   }
   const pages::RacyReads racy;
@@ -81,26 +70,14 @@ void Lookahead::fetch_entry(std::size_t index) {
   write.version.replaced ? node.prefetch_entry(write.slot) : prefetch_for_insert(node, write);
 }
 
-void Lookahead::request_pages_from(std::size_t index) {
-  const std::size_t end = std::min(index + forest_.pool.prefetch_depth(), records_.size());
-  requested_ = std::max(requested_, index);
-  if (end < records_.size() && end - requested_ < kRequestRecords && requested_ > index) {
-    return;
-  }
-  const auto wanted = records_.subspan(requested_, end - requested_);
-  for (const log::Record& record : wanted) {
-    if (record.type == RecordType::kWrite) {
-      forest_.pool.guess_address(tree::WriteRecord::leaf_of(record.payload));  // For its latch.
+void Lookahead::fetch_pages() {
+  std::vector<PageId> needed;
+  for (const log::Record& record : records_) {
+    if (record.type == RecordType::kPages) {
+      tree::PageChange::list_needed(forest_, record, needed);
     }
   }
-  for (const log::Record& record : wanted) {
-    if (record.type == RecordType::kWrite) {
-      forest_.pool.prefetch(tree::WriteRecord::leaf_of(record.payload));
-    } else if (record.type == RecordType::kPages) {
-      tree::PageChange::prefetch(forest_, record);
-    }
-  }
-  requested_ = end;
+  forest_.pool.fetch(needed);
 }
 
 }  // namespace baton::txn

@@ -2,8 +2,8 @@
 //
 // Replay's time goes to cache misses. A leaf's entry is three dependent loads away (the pool's
 // table, the page's slots, the cell), so each load is started several records before the next needs
-// it. When a page turns out to be on disk, pages are requested thousands of records ahead too. That
-// costs a cache miss for each record, so it stops again once pages have been found for a while.
+// it. Most records for a page that is on disk are queued beside it. The pages that the others need
+// are read together, first.
 #pragma once
 
 #include <array>
@@ -33,13 +33,11 @@ class Lookahead {
   tree::WriteRecord& decoded(std::size_t index) { return decoded_[index % kDecodedRecords]; }
   void decode(std::size_t index);
   void fetch_entry(std::size_t index);
-  void request_pages_from(std::size_t index);
+  void fetch_pages();
 
   tree::Forest& forest_;
   std::span<const log::Record> records_;
   std::array<tree::WriteRecord, kDecodedRecords> decoded_{};
-  std::size_t requested_ = 0;  // The pages of the records before this have been asked for.
-  Lsn request_until_{};        // Records before this are likely to need the disk.
 };
 
 }  // namespace baton::txn

@@ -1,5 +1,7 @@
 #include "txn/orphans.h"
 
+#include <numeric>
+
 #include "txn/undo.h"
 
 namespace baton::txn {
@@ -41,8 +43,10 @@ void Orphans::undo_next_page(Orphan& orphan) {
   const tree::VersionStore& versions = core_.forest.versions;
   const tree::VersionPageNumber stop =
       orphan.end - std::min(orphan.end - orphan.first, kReadAheadPages);
-  for (orphan.asked = std::min(orphan.asked, orphan.end); orphan.asked > stop;) {
-    versions.prefetch_page(--orphan.asked);
+  if (orphan.asked >= orphan.end) {
+    std::vector<tree::VersionPageNumber> numbers(orphan.end - stop);
+    std::iota(numbers.begin(), numbers.end(), orphan.asked = stop);
+    versions.fetch(numbers);
   }
   for (bool undid = false; orphan.end > stop && !undid; --orphan.end) {
     undid = versions.summary(orphan.end - 1).newest_writer >= orphan.participant.id;

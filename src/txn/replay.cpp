@@ -46,21 +46,22 @@ void Replay::run(const std::stop_token& stop) {
         return;
       }
     }
-    lookahead_.start(records);
     for (std::size_t first = 0; first < records.size(); first += kBatchRecords) {
-      apply_batch(records, first, std::min(first + kBatchRecords, records.size()));
+      apply_batch(records.subspan(first, std::min(kBatchRecords, records.size() - first)));
     }
   }
 }
 
-void Replay::apply_batch(std::span<const log::Record> records, std::size_t first, std::size_t end) {
+void Replay::apply_batch(std::span<const log::Record> records) {
+  core_.forest.pool.await_room_to_defer();
+  lookahead_.start(records);
   const std::scoped_lock lock(mutex_);
-  for (std::size_t index = first; index < end; ++index) {
+  for (std::size_t index = 0; index < records.size(); ++index) {
     schedule_point("replay.before_record");
     apply(records[index], lookahead_.advance_to(index));
   }
   core_.order.publish(snapshot_);
-  position_.advance(raw(records[end - 1].end));
+  position_.advance(raw(records.back().end));
 }
 
 void Replay::apply(const log::Record& record, const tree::WriteRecord& write) {

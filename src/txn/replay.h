@@ -31,7 +31,7 @@ class Replay {
 
  private:
   void run(const std::stop_token& stop);
-  void apply_batch(std::span<const log::Record> records, std::size_t first, std::size_t end);
+  void apply_batch(std::span<const log::Record> records);
   void apply(const log::Record& record, const tree::WriteRecord& write);
   void apply_write(const tree::WriteRecord& write, const log::Record& record);
 

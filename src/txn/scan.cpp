@@ -1,6 +1,7 @@
 #include "txn/scan.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 #include "base/schedule_point.h"
@@ -21,7 +22,7 @@ using tree::Stamp;
 using tree::Target;
 
 Scan::Scan(const View& view, TreeId tree, const KeyRange& range, Direction direction)
-    : view_(&view), tree_(tree), direction_(direction) {
+    : view_(&view), tree_(tree), direction_(direction), read_ahead_(view.core_->forest.pool) {
   restart(range);
 }
 
@@ -29,7 +30,9 @@ void Scan::restart(const KeyRange& range) {
   lower_ = range.lower;
   upper_ = range.upper;
   more_leaves_ = true;
-  leaves_read_ = 0;
+  if (std::exchange(leaves_read_, 0) > 1) {
+    read_ahead_.reset();
+  }
   notes_dead_leaves_ = true;
   slots_left_ = 0;
   empty_leaves_ = 0;
@@ -80,6 +83,10 @@ bool Scan::load_next_leaf() {
   if (leaves_read_ == 0 && upper_ && load_short_range()) {
     return true;
   }
+  if (leaves_read_ > 1) {
+    read_ahead_.advance(*path_, forward() ? 1 : -1,
+                        forward() ? std::optional<std::string_view>(upper_) : lower_);
+  }
   const Target end =
       upper_ ? Target{*upper_, Target::Side::kJustBefore} : Target{.side = Target::Side::kPastAll};
   path_ = tree::copy_leaf(forest, tree_, forward() ? Target{lower_} : end, *leaf_);
@@ -101,10 +108,7 @@ bool Scan::load_next_leaf() {
   more_leaves_ = !(forward() ? has_last_key : has_first_key);
   if (more_leaves_) {
     forward() ? void(lower_ = *fences.upper) : void(upper_ = fences.lower);
-    if (++leaves_read_ > 1) {
-      tree::read_ahead(forest, *path_, forward() ? 1 : -1, leaves_read_,
-                       forward() ? std::optional<std::string_view>(upper_) : lower_);
-    }
+    ++leaves_read_;
   }
   return true;
 }
@@ -147,13 +151,24 @@ void Scan::collect(std::size_t limit) {
   }
 }
 
+void Scan::fetch_versions() const {
+  tree::Forest& forest = view_->core_->forest;
+  std::vector<PageId> absent;
+  for (const Walk& walk : walks_) {
+    const tree::VersionAddress address = view_->first_read(walk.stamp);
+    forest.versions.prefetch(address);
+    if (const PageId page = tree::version_page_id(tree::page_number_of(address));
+        !forest.pool.is_cached(page)) {
+      absent.push_back(page);
+    }
+  }
+  forest.pool.fetch(absent);
+}
+
 // Takes one step along every chain at a time, so that their cache misses and disk reads overlap.
 void Scan::find_old_versions() {
-  const tree::VersionStore& versions = view_->core_->forest.versions;
   while (!walks_.empty()) {
-    for (const Walk& walk : walks_) {
-      versions.prefetch(view_->first_read(walk.stamp));
-    }
+    fetch_versions();
     auto kept = walks_.begin();
     for (Walk& walk : walks_) {
       value_ = walk.entry->value;

@@ -9,6 +9,7 @@
 
 #include "base/arena.h"
 #include "tree/descent.h"
+#include "tree/read_ahead.h"
 #include "txn/types.h"
 #include "txn/view.h"
 
@@ -40,6 +41,7 @@ class Scan {
   bool load_short_range();
   void collect(std::size_t limit);
   void find_old_versions();
+  void fetch_versions() const;
   void note_if_dead();
   void pass_empty_leaf();
 
@@ -59,6 +61,7 @@ class Scan {
 
   std::unique_ptr<tree::PageBuffer> leaf_ = std::make_unique_for_overwrite<tree::PageBuffer>();
   std::optional<tree::Path> path_;
+  tree::ReadAhead read_ahead_;
   int slot_ = 0;  // The next to look at.
   int slots_left_ = 0;
 

@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "runtime/thread.h"
 #include "tree/descent.h"
+#include "tree/page_format.h"
 #include "tree/page_map.h"
 #include "tree/structure.h"
 #include "tree/write_record.h"
@@ -60,6 +61,11 @@ void plant_fixed_trees(tree::Forest& forest) {
   change.commit();
 }
 
+pages::StorageOptions with_tree_format(pages::StorageOptions options) {
+  options.format = &tree::page_format();
+  return options;
+}
+
 void replay_on(tree::Forest& forest, const log::Record& record, pages::WriteGuard& page) {
   if (record.type == log::RecordType::kPages) {
     tree::PageChange::replay_on(forest, record, page);
@@ -70,7 +76,7 @@ void replay_on(tree::Forest& forest, const log::Record& record, pages::WriteGuar
 
 }  // namespace
 
-Store::Store(const StoreOptions& options) : storage_(options.storage) {
+Store::Store(const StoreOptions& options) : storage_(with_tree_format(options.storage)) {
   const pages::Checkpoint checkpoint = storage_.last_checkpoint();
   const ReplayState state = ReplayState::decode(checkpoint.state);
   core_ = std::make_unique<Core>(options, storage_, state);
@@ -176,9 +182,19 @@ void Store::clean_up() {
   }
 }
 
-void Store::fetch_leaves(TreeId tree, std::span<const std::string_view> keys) {
-  std::vector<std::optional<pages::ReadGuard>> leaves(keys.size());
-  tree::find_leaves(core_->forest, tree, keys, leaves);
+void Store::fetch_leaves(std::span<const KeyInTree> keys) {
+  pages::BufferPool& pool = core_->forest.pool;
+  absl::InlinedVector<PageId, 8> absent;
+  for (const auto& [tree, key] : keys) {
+    if (const auto leaf = tree::guess_leaf(core_->forest, tree, key);
+        leaf && !pool.is_cached(*leaf)) {
+      absent.push_back(*leaf);
+    }
+  }
+  pool.fetch(absent);
+  for (const PageId leaf : absent) {
+    pool.read(leaf);  // One that is borrowed has only been asked for.
+  }
 }
 
 Lsn Store::published() {
@@ -251,12 +267,14 @@ std::uint64_t Store::stored_bytes() const {
 std::map<std::string_view, std::uint64_t> Store::counters() const {
   const tree::Forest& forest = core_->forest;
   const PinRegistry::Counters& pins = core_->pins.counters();
-  return {{"structure_changes", forest.structure_changes},
-          {"descent_restarts", forest.descent_restarts},
-          {"moved_fences", forest.moved_fences},
-          {"imports_during_floor_raise", pins.imports_during_raise},
-          {"imports_below_floor", pins.imports_below_floor},
-          {"snapshots_revoked", pins.revocations}};
+  std::map<std::string_view, std::uint64_t> counters = storage_.tally().by_name();
+  counters.insert({{"structure_changes", forest.structure_changes},
+                   {"descent_restarts", forest.descent_restarts},
+                   {"moved_fences", forest.moved_fences},
+                   {"imports_during_floor_raise", pins.imports_during_raise},
+                   {"imports_below_floor", pins.imports_below_floor},
+                   {"snapshots_revoked", pins.revocations}});
+  return counters;
 }
 
 }  // namespace baton::txn

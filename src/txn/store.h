@@ -40,6 +40,11 @@ struct HorizonHolder {
   std::uint64_t retained_bytes;
 };
 
+struct KeyInTree {
+  TreeId tree;
+  std::string key;
+};
+
 struct Core;
 class Cleanup;
 class Orphans;
@@ -109,10 +114,12 @@ class Store {
   // On the primary: reclaims now all that background cleanup could.
   void clean_up();
 
-  // Whether its pages come from page servers.
-  bool borrows_pages() { return storage_.holdings().keeping() == pages::Keeping::kNothing; }
+  // How many pages it has had to read or borrow.
+  std::uint64_t page_misses() const {
+    return storage_.tally().misses.load(std::memory_order_relaxed);
+  }
   // Brings the leaves of these keys into memory together. Needs no snapshot, as it reads no entry.
-  void fetch_leaves(TreeId tree, std::span<const std::string_view> keys);
+  void fetch_leaves(std::span<const KeyInTree> keys);
 
   // For the rest of this layer.
   Core& core() const { return *core_; }

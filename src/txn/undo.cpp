@@ -66,8 +66,8 @@ void UndoList::undo_after(tree::Forest& forest, TxnId writer, const Mark& kept,
     std::vector<tree::VersionPageNumber>& pages = pages_[raw(shelf)];
     const tree::VersionAddress last_kept = kept[raw(shelf)];
     for (; last_[raw(shelf)] > last_kept && !pages.empty(); pages.pop_back()) {
-      if (pages.size() > kReadAheadPages) {
-        forest.versions.prefetch_page(pages[pages.size() - 1 - kReadAheadPages]);
+      if (pages.size() % kReadAheadPages == 0) {
+        forest.versions.fetch(std::span(pages).last(kReadAheadPages));
       }
       add_page(forest, writer, pages.back(), last_kept, batch);
       undo_if_due();

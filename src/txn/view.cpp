@@ -117,9 +117,7 @@ void View::read_many(TreeId tree, std::span<const std::string_view> keys, Arena&
 }
 
 void View::fetch_near(TreeId tree, std::span<const double> fractions) const {
-  if (core_->options.storage.keeping == pages::Keeping::kNothing) {
-    tree::fetch_near(core_->forest, tree, fractions);
-  }
+  tree::fetch_near(core_->forest, tree, fractions);
 }
 
 std::string View::key_near(TreeId tree, double fraction) const {

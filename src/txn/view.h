@@ -41,7 +41,7 @@ class [[nodiscard]] View {
   double estimate_entries(TreeId tree, const KeyRange& range) const;
   // A key about that far through the tree, from 0 to 1, to scan from. For sampling.
   std::string key_near(TreeId tree, double fraction) const;
-  // Call before many of those. With page servers each would otherwise wait for its own round trips.
+  // Call before many of those. Each would otherwise wait for its own reads.
   void fetch_near(TreeId tree, std::span<const double> fractions) const;
   // Rising keys, strictly inside the range, that cut it into at most `pieces` of about equal size.
   std::vector<std::string> cut_range(TreeId tree, const KeyRange& range, std::size_t pieces) const;

@@ -17,10 +17,10 @@ INSERT INTO "T 1" SELECT n, repeat(md5(random()::text), 9)
 
 
 def damage_stored_pages(cluster, node):
-    """Changes a bit in every block of tree pages."""
+    """Changes a bit in every sector of tree pages."""
     cluster.psql("CHECKPOINT", node=node)
     with min((cluster.folder / f"node{node}/pages").iterdir()).open("r+b") as file:
-        for offset in range(4096 + 100, file.seek(0, 2), 4096):
+        for offset in range(4096 + 100, file.seek(0, 2), 512):
             file.seek(offset)
             changed = bytes([file.read(1)[0] ^ 1])
             file.seek(offset)

@@ -60,15 +60,13 @@ TEST_F(Pool, CreateGivesZerosWhetherThePageIsCachedOrStored) {
   }
 }
 
-TEST_F(Pool, PrefetchLoadsAStoredPage) {
+TEST_F(Pool, FetchLoadsStoredPages) {
   counters.lead();
   add_to_pages(0, 2 * kMoreThanThePool);
   ASSERT_TRUE(counters.storage.checkpoint_now(kNever));
   ASSERT_FALSE(pool.read_if_cached(PageId{0}));
-  EXPECT_TRUE(eventually([&] {
-    pool.prefetch(PageId{0});
-    return pool.read_if_cached(PageId{0}).has_value();
-  }));
+  pool.fetch(std::array{PageId{0}, PageId{7}, PageId{0}});
+  EXPECT_TRUE(pool.read_if_cached(PageId{0}) && pool.read_if_cached(PageId{7}));
   EXPECT_EQ(counters.count(PageId{0}), 1U);
 }
 
@@ -94,48 +92,28 @@ TEST_F(Pool, DroppedVersionPagesReadAsZerosAndGiveBackTheirFiles) {
   EXPECT_EQ(reopened.count(PageId{0}), 3U);
 }
 
-TEST_F(Pool, PagesThatKeepChangingOutlastAScan) {
+TEST_F(Pool, PagesThatKeepChangingOutlastAScanAndThoseChangedOnceDoNot) {
   constexpr std::uint64_t kHotPages = 16;
+  constexpr std::uint64_t kChangedOnce = 1000;
   counters.lead();
   add_to_pages(kHotPages, kMoreThanThePool);
   ASSERT_TRUE(counters.storage.checkpoint_now(kNever));
-  for (int round = 0; round < 3; ++round) {
-    add_to_pages(0, kHotPages);
+  auto scan = [&, next = std::uint64_t{0}](std::uint64_t pages) mutable {
     counters.storage.log().wait_saved(counters.storage.log().appended(), kNever, kUninterrupted);
-    for (std::uint64_t page = kHotPages; page < kHotPages + kMoreThanThePool / 2; ++page) {
-      counters.count(PageId{page});
+    for (; pages > 0; --pages) {
+      counters.count(PageId{kHotPages + next++ % kMoreThanThePool});
     }
+  };
+  for (int round = 0; round < 30; ++round) {
+    add_to_pages(0, kHotPages);
+    scan(8);
   }
+  add_to_pages(kChangedOnce, 2);
+  scan(kMoreThanThePool / 2);
   for (std::uint64_t page = 0; page < kHotPages; ++page) {
-    EXPECT_TRUE(pool.read_if_cached(PageId{page})) << page;
+    EXPECT_TRUE(pool.is_cached(PageId{page})) << page;
   }
-}
-
-TEST(ReadGate, OpensWhileReadsAreQuickAndNarrowsWhenTheyQueue) {
-  using namespace std::chrono_literals;
-  ReadGate gate;
-  for (int read = 0; read < 5000; ++read) {
-    gate.observe(2ms);
-  }
-  EXPECT_EQ(gate.limit(), ReadGate::kMostReads);
-  for (int read = 0; read < 500; ++read) {
-    gate.observe(20ms);
-  }
-  EXPECT_EQ(gate.limit(), ReadGate::kLeastReads);
-
-  std::atomic<unsigned> inside = 0;
-  std::vector<std::jthread> readers;
-  readers.reserve(16);
-  for (int reader = 0; reader < 16; ++reader) {
-    readers.emplace_back([&] {
-      for (int read = 0; read < 100; ++read) {
-        const ReadGate::Pass pass = gate.enter();
-        EXPECT_LE(++inside, ReadGate::kLeastReads);
-        std::this_thread::yield();
-        --inside;
-      }
-    });
-  }
+  EXPECT_FALSE(pool.is_cached(PageId{kChangedOnce}));
 }
 
 TEST_F(Pool, UnsavedPagesStayOffTheDiskUntilTheyAreSaved) {
@@ -175,6 +153,7 @@ TEST_F(Pool, ShutdownFreesAWriterWhenNothingIsSavedAndLeavesNoTrace) {
 TEST(TinyPool, ThreadsAndFibersLoseNoUpdateBesideCheckpoints) {
   constexpr int kTasks = 16;
   SimDisk disk;
+  disk.disturb_reads(1, 50);
   StorageOptions options = tiny_storage(disk);
   options.checkpoint_log_bytes = 128 << 10;
   Counters counters(options);
@@ -186,7 +165,7 @@ TEST(TinyPool, ThreadsAndFibersLoseNoUpdateBesideCheckpoints) {
     for (std::uint64_t count = 0; count < 300; ++count) {
       workload.add(counters);
       counters.count(version_page(count % Workload::kPagesInEachSpace * 100));
-      counters.storage.pool().prefetch(PageId{count % Workload::kPagesInEachSpace * 1500});
+      counters.storage.pool().fetch(std::array{PageId{count % Workload::kPagesInEachSpace * 1500}});
     }
     finished.count_down();
   };

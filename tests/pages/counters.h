@@ -13,9 +13,15 @@
 
 namespace baton::test {
 
-inline pages::StorageOptions tiny_storage(SimDisk& disk) {
-  return {.dir = "/node", .memory_bytes = 0, .log_segment_bytes = 64 << 10, .disk = &disk};
-}
+// A page store with no pool.
+struct StoreParts {
+  pages::Frames frames{1024};
+  pages::ChunkPool chunks{&frames};
+  pages::Tally tally;
+};
+struct BareStore : StoreParts, pages::LocalStore {
+  explicit BareStore(const pages::Folder& folder) : LocalStore(folder, chunks, tally) {}
+};
 
 inline PageId version_page(std::uint64_t number) {
   return PageId{raw(pages::kFirstVersionPage) + number};
@@ -32,6 +38,28 @@ inline std::string page_body(PageId page, std::uint64_t count) {
   }
   store(body.data(), count);
   return body;
+}
+
+// A change that waits beside a page is the page's number and, unless replay queued it, its count
+// before. So one that comes twice or after a gap stops the test.
+inline void add_one(std::string_view change, char* page) {
+  ByteReader in(change);
+  const auto id = in.fixed<PageId>();
+  char* body = page + pages::kPageHeaderBytes;
+  const auto count = load<std::uint64_t>(body);
+  CHECK(in.done() || in.varint() == count, "page {} misses or repeats a change", raw(id));
+  page_body(id, count + 1).copy(body, pages::kPageBytes);
+}
+
+inline constexpr pages::PageFormat kCounterFormat{
+    .pack = [](const char*, std::span<char>) { return std::size_t{0}; }, .apply = add_one};
+
+inline pages::StorageOptions tiny_storage(SimDisk& disk) {
+  return {.dir = "/node",
+          .memory_bytes = 0,
+          .log_segment_bytes = 64 << 10,
+          .disk = &disk,
+          .format = &kCounterFormat};
 }
 
 class Counters {
@@ -86,9 +114,11 @@ class Counters {
  private:
   static void apply(pages::WriteGuard& page, Lsn position) {
     if (page.lsn() < position) {
-      char* body = page.data() + pages::kPageHeaderBytes;
-      page_body(page.id(), load<std::uint64_t>(body) + 1).copy(body, pages::kPageBytes);
-      page.mark_changed(position);
+      std::string change;
+      ByteWriter(change).fixed(page.id()).varint(
+          load<std::uint64_t>(page.data() + pages::kPageHeaderBytes));
+      add_one(change, page.data());
+      page.mark_changed(position, [&](std::string& out) { out = change; });
     }
   }
 
@@ -99,8 +129,11 @@ class Counters {
       for (const log::Record& record : records) {
         ByteReader in(record.payload);
         for (int each = 0; each < 2 && record.type == log::RecordType::kPages; ++each) {
-          pages::WriteGuard page = storage.pool().write(in.fixed<PageId>());
-          apply(page, record.end);
+          const std::string_view id = in.bytes(sizeof(PageId));
+          if (!storage.pool().defer(load<PageId>(id.data()), record.end, id)) {
+            pages::WriteGuard page = storage.pool().write(load<PageId>(id.data()));
+            apply(page, record.end);
+          }
         }
         replayed_ = record.end;
       }

@@ -34,7 +34,7 @@ TEST(Folder, WorksOnARealDiskAndHasOneOwner) {
 TEST(LocalStore, APageThatIsDroppedWhileItIsReadIsNotDamage) {
   SimDisk disk;
   const Folder folder(tiny_storage(disk), Folder::Purpose::kOpen);
-  LocalStore store(folder);
+  BareStore store(folder);
   store.prepare();
   const PageId page = version_page(0);
   std::string bytes(kPageBytes, 'x');
@@ -67,7 +67,7 @@ class StoredPages : public testing::Test {
 TEST_F(StoredPages, ADamagedPageIsAnErrorEachTimeAndHarmsNoOther) {
   disk.tamper(slice, [](std::string& bytes) { bytes[log::kBlockBytes + 100] ^= 1; });
   Counters counters(tiny_storage(disk));
-  counters.storage.pool().prefetch(PageId{1});
+  counters.storage.pool().fetch(std::array{PageId{1}});
   for (int tries = 0; tries < 100; ++tries) {
     ASSERT_THAT([&] { counters.count(PageId{1}); }, throws_state(sqlstate::kDataCorrupted));
   }

@@ -30,7 +30,7 @@ class Shrink : public testing::Test {
     std::string& image = expected_[page];
     image.clear();
     ByteWriter(image).fixed(++position_).fixed(page).bytes(page_body(PageId{page}, count));
-    store_.write({{PageImage{PageId{page}, image.data()}}});
+    store_.write(std::array{PageImage{PageId{page}, image.data()}});
   }
 
   void commit() {
@@ -58,7 +58,7 @@ class Shrink : public testing::Test {
   SimDisk disk_;
   Folder folder_{tiny_storage(disk_), Folder::Purpose::kOpen};
   log::Log log_{folder_.log_options(), log::kLogStart};
-  LocalStore store_{folder_};
+  BareStore store_{folder_};
   std::map<std::uint64_t, std::string> expected_;
   std::uint64_t position_ = std::uint64_t{5} << 32;
   std::uint64_t full_bytes_ = 0;
@@ -68,7 +68,7 @@ TEST_F(Shrink, TheFileFallsToItsLivePagesAndSurvivesAPowerCutAtEveryStep) {
   std::uint64_t seed = 0;
   shrink([&] {
     const auto after_cut = disk_.after_power_cut(++seed);
-    LocalStore reopened(Folder(tiny_storage(*after_cut), Folder::Purpose::kOpen));
+    BareStore reopened(Folder(tiny_storage(*after_cut), Folder::Purpose::kOpen));
     expect_pages(reopened);
   });
   expect_pages(store_);

@@ -9,6 +9,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <random>
 #include <set>
 #include <string>
@@ -44,6 +45,14 @@ class SimDisk final : public log::Disk {
   }
 
   void fail_writes() { failing_.store(true); }
+  // From now on a batch's reads end late and in any order, and one in so many fails there.
+  void disturb_reads(std::uint64_t seed, unsigned one_fails_in) {
+    const std::scoped_lock lock(mutex_);
+    disturbance_.emplace(seed);
+    one_read_fails_in_ = one_fails_in;
+  }
+  // A batch's reads do not end at all while this is set.
+  void set_hung(bool hung) { hung_.store(hung); }
   void set_full(bool full) { full_.store(full); }
 
   // Changes a file behind its users' backs.
@@ -162,7 +171,17 @@ class SimDisk final : public log::Disk {
       check_aligned(offset, blocks);
       const std::scoped_lock lock(disk_.mutex_);
       std::ranges::fill(blocks, 0);
+      if (std::exchange(next_read_fails, false)) {
+        throw SqlError(sqlstate::kIoError, "simulated read failure");
+      }
       inode_->bytes.copy(blocks.data(), blocks.size(), std::min(offset, inode_->bytes.size()));
+    }
+    bool is_ready_to_read() override {
+      const std::scoped_lock lock(disk_.mutex_);
+      auto& random = disk_.disturbance_;
+      const bool ready = !disk_.hung_.load() && (!random || (*random)() % 4 == 0);
+      next_read_fails = ready && random && (*random)() % disk_.one_read_fails_in_ == 0;
+      return ready;
     }
     void write(std::uint64_t offset, std::span<const char> blocks) override {
       check_aligned(offset, blocks);
@@ -219,6 +238,8 @@ class SimDisk final : public log::Disk {
       CHECK((offset | address | blocks.size()) % log::kBlockBytes == 0, "unaligned direct I/O");
     }
 
+    static inline thread_local bool next_read_fails = false;
+
     SimDisk& disk_;
     std::shared_ptr<Inode> inode_;
     bool has_lock_ = false;
@@ -274,6 +295,9 @@ class SimDisk final : public log::Disk {
   std::atomic<bool> power_was_cut_ = false;
   std::atomic<bool> failing_ = false;
   std::atomic<bool> full_ = false;
+  std::atomic<bool> hung_ = false;
+  std::optional<std::mt19937_64> disturbance_;
+  unsigned one_read_fails_in_ = 0;
 };
 
 }  // namespace baton::test

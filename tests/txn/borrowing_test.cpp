@@ -23,7 +23,8 @@ class Lender final : public pages::PageSource {
     const std::scoped_lock lock(mutex_);
     if (Store* store = store_) {
       const pages::WriteGuard page = store->storage().pool().write(loan->page);
-      loan->packed = pages::pack_for_peer(loan->page, page.data());
+      loan->packed =
+          pages::pack_for_peer(store->storage().holdings().format(), loan->page, page.data());
       loan->reflects = pages::point_at(store->log(), page.lsn());
     } else {
       loan->error = SqlError(sqlstate::kIoError, "away");

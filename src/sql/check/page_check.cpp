@@ -30,7 +30,7 @@ std::vector<PageId> damaged_in_run(pages::PageStore& disk, std::uint64_t run) {
 bool write_again(pages::BufferPool& pool, PageId page) {
   try {
     pages::WriteGuard good = pool.write(page);
-    good.mark_changed(good.lsn());
+    good.mark_for_writing();
     return true;
   } catch (const SqlError&) {
     return false;

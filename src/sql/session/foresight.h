@@ -1,13 +1,11 @@
 // Fetches the rows that a pipeline is about to change, before its first statement runs.
 //
-// On a node that borrows its pages, a miss is a round trip. A payment that met one after locking a
-// hot account would hold up every other payment to that account for that long. This only fills the
+// A miss takes a read, or a round trip to a page server. A payment that met one after locking a hot
+// account would hold up every other payment to that account for that long. This only fills the
 // cache: it takes no snapshot and no lock, and a wrong guess changes no answer.
 #pragma once
 
-#include <map>
 #include <span>
-#include <string>
 #include <vector>
 
 #include "sql/plan/node.h"
@@ -17,14 +15,19 @@ namespace baton::sql {
 
 class Foresight {
  public:
-  // Notes each key that the plan looks up by these parameters, up to a limit.
+  // Call once for each request. It is worth its cost only on a primary that is missing pages.
+  bool is_wanted(const txn::Store& store);
+  // Notes each key that the plan looks up or inserts by these parameters, up to a limit.
   void add(const plan::Node& node, std::span<const types::Value> parameters);
   // Waits for their leaves, and forgets them. Throws SqlError if one is not to be had.
   void fetch(txn::Store& store);
 
  private:
-  std::map<TreeId, std::vector<std::string>> keys_;
-  std::size_t count_ = 0;
+  void add_key(const catalog::Index& index, std::span<const types::Value> parts);
+
+  std::vector<txn::KeyInTree> keys_;
+  std::uint64_t misses_seen_ = 0;
+  int requests_left_ = 0;  // Before it stops, if there is no further miss.
 };
 
 }  // namespace baton::sql

@@ -51,9 +51,7 @@ class Session {
   void close_portal(std::string_view name);
 
   // For statements that have arrived but not yet run (foresight.h). These need no fail().
-  bool wants_foresight() const {
-    return env_.engine.store.borrows_pages() && env_.engine.store.is_primary();
-  }
+  bool wants_foresight() { return foresight_.is_wanted(env_.engine.store); }
   void foresee(std::string_view statement, std::span<const Parameter> parameters);
   void fetch_foreseen() { foresight_.fetch(env_.engine.store); }
 

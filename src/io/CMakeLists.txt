@@ -1,0 +1,2 @@
+pkg_check_modules(uring REQUIRED IMPORTED_TARGET liburing)
+baton_layer(io baton_runtime PkgConfig::uring aio)

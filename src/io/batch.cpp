@@ -1,0 +1,85 @@
+#include "io/batch.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <mutex>
+
+#include "io/queue.h"
+#include "runtime/fiber.h"
+
+namespace baton::io {
+namespace {
+
+// Work that has to finish, such as a rollback, is then disturbed only by a disk that has failed.
+constexpr Duration kLongestOrdinaryWait = std::chrono::milliseconds(100);
+
+// Making a thread's queue is not worth it for fewer.
+constexpr std::size_t kFewestQueuedWrites = 3;
+
+}  // namespace
+
+Reads::Reads(std::vector<Request> requests, Need need, OnRead on_read) {
+  if (!requests.empty()) {
+    Queue& queue = Queue::of_this_thread();
+    state_ = std::make_shared<BatchState>();
+    state_->queue = &queue;
+    state_->requests = std::move(requests);
+    state_->on_done = std::move(on_read);
+    queue.add(state_, need);
+  }
+}
+
+Reads& Reads::operator=(Reads&& other) noexcept {
+  state_.swap(other.state_);
+  return *this;
+}
+
+Reads::~Reads() {
+  if (state_) {
+    const std::scoped_lock lock(state_->lock);
+    state_->abandoned = true;
+    state_->on_done = nullptr;
+  }
+}
+
+void Reads::wait(runtime::Interruptible interruptible) {
+  if (!state_ || state_->queue != &Queue::of_this_thread()) {
+    return;
+  }
+  runtime::Fiber* fiber = runtime::Fiber::running();
+  if (fiber == nullptr) {
+    while (!state_->is_done()) {
+      Queue::of_this_thread().block();
+    }
+    return;
+  }
+  state_->waiter = fiber;
+  const absl::Cleanup leaves = [this] { state_->waiter = nullptr; };
+  const Deadline deaf_until =
+      interruptible == runtime::Interruptible::kYes ? after(kLongestOrdinaryWait) : kNever;
+  for (bool listens = false; !state_->is_done();) {
+    if (listens) {
+      fiber->check_interrupt();
+    }
+    fiber->park_until(listens ? kNever : deaf_until);
+    listens = !state_->is_done() && Clock::now() >= deaf_until;
+  }
+}
+
+// What the kernel's queue could not write is written again directly, which waits for room on a full
+// disk and names any other cause.
+void write_all(std::span<const Request> requests) {
+  std::vector<bool> written(requests.size());
+  if (requests.size() >= kFewestQueuedWrites) {
+    Reads({requests.begin(), requests.end()}, Need::kNow,
+          [&](std::size_t index, std::string_view bytes) { written[index] = !bytes.empty(); })
+        .wait(runtime::Interruptible::kNo);
+  }
+  for (std::size_t index = 0; index < requests.size(); ++index) {
+    if (const Request& request = requests[index]; !written[index]) {
+      request.file->write(request.offset, {request.to_write, request.bytes});
+    }
+  }
+}
+
+}  // namespace baton::io

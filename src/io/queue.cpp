@@ -1,0 +1,210 @@
+#include "io/queue.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <mutex>
+#include <thread>
+
+#include "base/error.h"
+#include "base/ids.h"
+
+namespace baton::io {
+namespace {
+
+constexpr std::size_t kSmallBytes = kMostReadBytes + kBlockBytes;
+constexpr std::size_t kLargeBytes = 64 << 10;
+// Reading this much that nobody wants costs less than another request.
+constexpr std::uint64_t kLongestGap = 2 * kBlockBytes;
+// A busy worker lets requests and results gather for this long, to share the system call.
+constexpr Duration kGathering = std::chrono::microseconds(40);
+
+std::atomic<Queue::Interface> chosen_interface = Queue::Interface::kBest;
+
+std::unique_ptr<Device> open_device(unsigned depth, int doorbell) {
+  using enum Queue::Interface;
+  const Queue::Interface chosen = chosen_interface;
+  std::unique_ptr<Device> device = chosen == kBest ? open_uring(depth, doorbell) : nullptr;
+  if (!device && chosen != kBlocking && !(device = open_aio(depth, doorbell))) {
+    static std::once_flag warned;
+    std::call_once(warned, [] {
+      spdlog::warn("reads from disk will be slow: allow io_uring, or raise fs.aio-max-nr");
+    });
+  }
+  return device;
+}
+
+// Whether one read, from `start` on and with room for so many bytes, can serve both.
+bool joins(const Request& before, const Request& next, std::uint64_t start, std::size_t room) {
+  return next.to_write == nullptr && next.file == before.file && next.offset >= before.offset &&
+         next.offset <= before.offset + before.bytes + kLongestGap &&
+         next.offset + next.bytes <= start + room;
+}
+
+}  // namespace
+
+Queue& Queue::of_this_thread() {
+  thread_local Queue queue;
+  return queue;
+}
+
+void Queue::use(Interface interface) { chosen_interface = interface; }
+
+Queue::Queue()
+    : doorbell_(runtime::attach_to_worker(*this)),
+      memory_(static_cast<char*>(std::aligned_alloc(
+          kBlockBytes, kLargeSlots * kLargeBytes + (kDepth - kLargeSlots) * kSmallBytes))),
+      device_(open_device(kDepth, doorbell_)) {
+  char* next = memory_.get();
+  for (unsigned index = 0; index < kDepth; ++index) {
+    const bool large = index < kLargeSlots;
+    slots_[index].buffer = {next, large ? kLargeBytes : kSmallBytes};
+    next += slots_[index].buffer.size();
+    (large ? free_large_ : free_small_).push_back(index);
+  }
+}
+
+// The kernel may still be filling buffers for batches that were given up.
+Queue::~Queue() {
+  while (in_flight() > without_device_.size()) {
+    exchange(true);
+  }
+}
+
+void Queue::add(std::shared_ptr<BatchState> batch, Need need) {
+  waiting_[raw(need)].push_back(std::move(batch));
+  if (doorbell_ < 0) {
+    start_what_fits();
+    exchange(false);
+  }
+}
+
+bool Queue::poll(Deadline now, bool idle) {
+  if ((in_flight() == 0 && !has_waiting()) || (!idle && now - last_exchange_ < kGathering)) {
+    return false;
+  }
+  if (device_) {
+    device_->set_ringing(idle);
+  }
+  start_what_fits();
+  exchange(false);
+  // Results have made room. They do not get a second round, or fibers might never run.
+  if (idle && (!without_device_.empty() || (has_waiting() && in_flight() < kDepth))) {
+    eventfd_write(doorbell_, 1);
+  }
+  last_exchange_ = Clock::now();
+  return true;
+}
+
+void Queue::block() {
+  start_what_fits();
+  exchange(in_flight() > 0 && without_device_.empty());
+  if (!without_device_.empty()) {
+    std::this_thread::yield();
+  }
+}
+
+void Queue::start_what_fits() {
+  while (in_flight() < kDepth && has_waiting()) {
+    auto& [now, soon] = waiting_;
+    auto& line = now.empty() || (!soon.empty() && ++turns_ % 4 == 0) ? soon : now;
+    const std::shared_ptr<BatchState> batch = line.front();
+    const std::scoped_lock lock(batch->lock);
+    if (!batch->abandoned) {
+      start_next(batch);
+    }
+    if (batch->abandoned || batch->started == batch->requests.size()) {
+      line.pop_front();
+    }
+  }
+}
+
+unsigned Queue::take_slot(bool wants_large) {
+  auto& from =
+      free_small_.empty() || (wants_large && !free_large_.empty()) ? free_large_ : free_small_;
+  const unsigned index = from.back();
+  from.pop_back();
+  return index;
+}
+
+void Queue::start_next(const std::shared_ptr<BatchState>& batch) {
+  const std::vector<Request>& requests = batch->requests;
+  const std::size_t first = batch->started;
+  const Request& request = requests[first];
+  const std::uint64_t start = round_down_to_block(request.offset);
+  const auto joins_next = [&](std::size_t next, std::size_t room) {
+    return next < requests.size() && joins(requests[next - 1], requests[next], start, room);
+  };
+  const unsigned index = take_slot(joins_next(first + 1, kLargeBytes));
+  Slot& slot = slots_[index];
+  std::uint64_t end = request.offset + request.bytes;
+  for (++batch->started; joins_next(batch->started, slot.buffer.size()); ++batch->started) {
+    end = std::max(end, requests[batch->started].offset + requests[batch->started].bytes);
+  }
+  slot = {slot.buffer, batch, first, batch->started, start, round_up_to_block(end) - start};
+
+  const int descriptor = request.file->descriptor();
+  if (!device_ || descriptor < 0) {
+    without_device_.push_back(index);
+    return;
+  }
+  const bool writes = request.to_write != nullptr;
+  char* memory = writes ? const_cast<char*>(request.to_write) : slot.buffer.data();
+  device_->add({index, descriptor, start, {memory, slot.bytes}, writes});
+}
+
+void Queue::exchange(bool wait) {
+  if (device_) {
+    device_->exchange(wait, [this](unsigned index, std::int64_t result) {
+      finish(index, result == static_cast<std::int64_t>(slots_[index].bytes));
+    });
+  }
+  read_without_device();
+}
+
+// A write is reported as failed, and its caller then makes it.
+void Queue::read_without_device() {
+  for (const unsigned index : std::exchange(without_device_, {})) {
+    Slot& slot = slots_[index];
+    const Request& request = slot.batch->requests[slot.first];
+    std::unique_lock lock(slot.batch->lock);
+    bool succeeded = !slot.batch->abandoned && request.to_write == nullptr;
+    if (succeeded && !request.file->is_ready_to_read()) {
+      without_device_.push_back(index);
+      continue;
+    }
+    try {
+      if (succeeded) {
+        request.file->read(slot.offset, slot.buffer.first(slot.bytes));
+      }
+    } catch (const SqlError&) {
+      succeeded = false;
+    }
+    lock.unlock();
+    finish(index, succeeded);
+  }
+}
+
+void Queue::finish(unsigned index, bool succeeded) {
+  Slot& slot = slots_[index];
+  const std::shared_ptr<BatchState> batch = std::move(slot.batch);
+  {
+    const std::scoped_lock lock(batch->lock);
+    for (std::size_t each = slot.first; each < slot.end && !batch->abandoned; ++each) {
+      const Request& request = batch->requests[each];
+      const char* bytes = request.to_write != nullptr
+                              ? request.to_write
+                              : slot.buffer.data() + (request.offset - slot.offset);
+      batch->on_done(each, {bytes, succeeded ? request.bytes : 0});
+    }
+  }
+  batch->finished += slot.end - slot.first;
+  if (batch->is_done() && batch->waiter != nullptr) {
+    batch->waiter->unpark();
+  }
+  (index < kLargeSlots ? free_large_ : free_small_).push_back(index);
+}
+
+}  // namespace baton::io

@@ -1,0 +1,92 @@
+// One thread's requests: those at the disk, and the batches that wait for room there. Private to
+// this layer.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "base/spin_lock.h"
+#include "io/batch.h"
+#include "io/device.h"
+#include "runtime/poller.h"
+
+namespace baton::io {
+
+class Queue;
+
+// All but the last two fields belong to the queue's thread.
+struct BatchState {
+  const Queue* queue;
+  std::vector<Request> requests;
+  Reads::OnRead on_done;  // For a write too.
+  std::size_t started = 0;
+  std::size_t finished = 0;
+  runtime::Task* waiter = nullptr;
+
+  SpinLock lock;           // Held while the files or on_done are in use.
+  bool abandoned = false;  // Guarded by lock.
+
+  bool is_done() const { return finished == requests.size(); }
+};
+
+class Queue final : public runtime::Poller {
+ public:
+  enum class Interface { kBest, kAio, kBlocking };
+
+  static Queue& of_this_thread();
+  // For tests, which must reach every interface. It binds the queues made from then on.
+  static void use(Interface interface);
+
+  Queue();
+  Queue(const Queue&) = delete;
+  Queue& operator=(const Queue&) = delete;
+  ~Queue() override;
+
+  void add(std::shared_ptr<BatchState> batch, Need need);
+  bool poll(Deadline now, bool idle) override;
+  // For a plain thread. Returns once something may have finished.
+  void block();
+
+ private:
+  // Deep enough to fill a disk from four workers, and no deeper, since the log's syncs queue
+  // behind.
+  static constexpr unsigned kDepth = 32;
+  static constexpr unsigned kLargeSlots = 8;
+
+  struct Slot {
+    std::span<char> buffer;
+    std::shared_ptr<BatchState> batch;
+    std::size_t first = 0;  // Its requests in the batch.
+    std::size_t end = 0;
+    std::uint64_t offset = 0;
+    std::size_t bytes = 0;
+  };
+  struct Free {
+    void operator()(char* memory) const { std::free(memory); }
+  };
+
+  bool has_waiting() const { return !waiting_[0].empty() || !waiting_[1].empty(); }
+  unsigned in_flight() const { return kDepth - free_small_.size() - free_large_.size(); }
+  void start_what_fits();
+  void start_next(const std::shared_ptr<BatchState>& batch);
+  unsigned take_slot(bool wants_large);
+  void exchange(bool wait);
+  void read_without_device();
+  void finish(unsigned index, bool succeeded);
+
+  const int doorbell_;
+  const std::unique_ptr<char, Free> memory_;
+  std::array<Slot, kDepth> slots_;
+  std::vector<unsigned> free_small_;
+  std::vector<unsigned> free_large_;
+  const std::unique_ptr<Device> device_;
+  std::vector<unsigned> without_device_;  // Slots whose reads this thread makes itself.
+
+  std::array<std::deque<std::shared_ptr<BatchState>>, 2> waiting_;  // By Need.
+  unsigned turns_ = 0;
+  Deadline last_exchange_;
+};
+
+}  // namespace baton::io

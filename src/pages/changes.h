@@ -1,0 +1,40 @@
+// A list of changes to one page, oldest first: each is its log position, then its sized bytes. A
+// frame keeps such a list, and so does the page store, so that a few changes need no page written.
+//
+// Invariant: a list has every change that follows the page it is kept beside, with no gap. It may
+// also have older ones, and the same one twice, as after recovery. Their positions tell.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "pages/page.h"
+#include "pages/page_format.h"
+
+namespace baton::pages {
+
+inline void add_change(Lsn position, std::string_view change, std::string& list) {
+  ByteWriter(list).varint(position).sized(change);
+}
+
+inline Lsn last_position(std::string_view list) {
+  Lsn last{};
+  for (ByteReader from(list); !from.done(); from.sized()) {
+    last = std::max(last, from.varint<Lsn>());
+  }
+  return last;
+}
+
+inline void apply_changes(const PageFormat* format, std::string_view list, char* page) {
+  for (ByteReader from(list); !from.done();) {
+    const auto position = from.varint<Lsn>();
+    const std::string_view change = from.sized();
+    if (page_lsn(page) < position) {
+      format->apply(change, page);
+      store(page, position);
+    }
+  }
+}
+
+}  // namespace baton::pages

@@ -1,0 +1,88 @@
+#include "pages/chunk_pool.h"
+
+#include <algorithm>
+#include <mutex>
+#include <utility>
+
+namespace baton::pages {
+namespace {
+
+// More would gather more changes for each page written, and leave less to cache.
+constexpr std::size_t kShareOfPoolDivisor = 4;
+// A start reads all queues, and these take it a few seconds.
+constexpr std::size_t kMostSlabs = (std::size_t{4} << 30) / kPageBytes;
+
+}  // namespace
+
+ChunkPool::ChunkPool(Frames* frames)
+    : frames_(frames),
+      most_slabs_(
+          frames == nullptr ? 0 : std::min(frames->capacity() / kShareOfPoolDivisor, kMostSlabs)),
+      slab_memory_(2 * kMostSlabs * sizeof(Chunk*)),
+      slabs_(reinterpret_cast<Chunk**>(slab_memory_.data())) {}
+
+double ChunkPool::fullness() const {
+  return static_cast<double>(used_bytes()) /
+         static_cast<double>(std::max<std::size_t>(most_slabs_, 1) * kPageBytes);
+}
+
+bool ChunkPool::add_slab(Force force) {
+  const std::size_t slab = borrowed_.size() + forced_.size();
+  if (Frame* frame = borrowed_.size() < most_slabs_ ? frames_->try_take_free() : nullptr) {
+    slabs_[slab] = reinterpret_cast<Chunk*>(borrowed_.emplace_back(frame)->bytes.data());
+  } else if (force == Force::kYes) {
+    slabs_[slab] = forced_.emplace_back().data();
+  } else {
+    return false;
+  }
+  for (std::uint32_t index = kChunksInSlab; index-- > 0;) {
+    slabs_[slab][index].older = std::exchange(free_, ChunkId(slab * kChunksInSlab + index + 1));
+  }
+  return true;
+}
+
+bool ChunkPool::grow(ChunkId& newest, std::size_t count, Force force) {
+  std::unique_lock lock(lock_);
+  const std::size_t before = used_.load(std::memory_order_relaxed);
+  bool fits = force == Force::kYes || before + count <= most_slabs_ * kChunksInSlab;
+  while (fits && before + count > (borrowed_.size() + forced_.size()) * kChunksInSlab) {
+    fits = add_slab(force);
+  }
+  for (std::size_t each = 0; fits && each < count; ++each) {
+    const ChunkId taken = free_;
+    free_ = std::exchange((*this)[taken].older, std::exchange(newest, taken));
+  }
+  used_.store(before + (fits ? count : 0), std::memory_order_relaxed);
+  lock.unlock();
+  if (before == 0 || fullness() > kMergingDue) {
+    doorbell.ring();
+  }
+  return fits;
+}
+
+void ChunkPool::free(ChunkId newest) {
+  if (newest == ChunkId::kNone) {
+    return;
+  }
+  std::size_t count = 1;
+  Chunk* oldest = &(*this)[newest];
+  for (; oldest->older != ChunkId::kNone; ++count) {
+    oldest = &(*this)[oldest->older];
+  }
+  const std::scoped_lock lock(lock_);
+  oldest->older = std::exchange(free_, newest);
+  used_.store(used_.load(std::memory_order_relaxed) - count, std::memory_order_relaxed);
+}
+
+void ChunkPool::shrink() {
+  const std::scoped_lock lock(lock_);
+  if (used_bytes() == 0) {
+    for (Frame* frame : std::exchange(borrowed_, {})) {
+      frames_->give_back(*frame);
+    }
+    forced_.clear();
+    free_ = ChunkId::kNone;
+  }
+}
+
+}  // namespace baton::pages

@@ -1,0 +1,70 @@
+// The memory of a node's queued changes, in small chunks. Thread-safe.
+//
+// It is borrowed from the buffer pool a frame at a time, so queues count against the node's memory,
+// and a node that queues nothing has all of it for pages.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <deque>
+#include <vector>
+
+#include "base/spin_lock.h"
+#include "log/background.h"
+#include "pages/frames.h"
+
+namespace baton::pages {
+
+enum class ChunkId : std::uint32_t { kNone = 0 };
+
+struct Chunk {
+  ChunkId older;
+  std::array<char, kCacheLineBytes - sizeof(ChunkId)> bytes;
+};
+
+class ChunkPool {
+ public:
+  // With no frames, as for a folder that is being filled, every chunk has to be forced.
+  explicit ChunkPool(Frames* frames);
+
+  Chunk& operator[](ChunkId id) const {
+    const std::uint32_t index = raw(id) - 1;
+    return slabs_[index / kChunksInSlab][index % kChunksInSlab];
+  }
+
+  // Puts `count` chunks in front of `newest`, all or none. Never waits. Queues that were stored are
+  // forced in, even if this node now has less memory than it had then.
+  enum class Force : bool { kNo, kYes };
+  bool grow(ChunkId& newest, std::size_t count, Force force);
+  void free(ChunkId newest);
+
+  std::size_t used_bytes() const { return used_.load(std::memory_order_relaxed) * sizeof(Chunk); }
+  // The share of the limit that is in use.
+  double fullness() const;
+  // Gives the frames back if no chunk is in use.
+  void shrink();
+
+  // Rung when the first chunk is taken, and whenever one is while merging is due.
+  log::Doorbell doorbell;
+  static constexpr double kMergingDue = 0.85;
+
+ private:
+  static constexpr std::uint32_t kChunksInSlab = kPageBytes / sizeof(Chunk);
+  using Slab = std::array<Chunk, kChunksInSlab>;
+
+  bool add_slab(Force force);
+
+  Frames* const frames_;
+  const std::size_t most_slabs_;
+  const log::Mapping slab_memory_;
+  Chunk** const slabs_;  // An entry is set before any of its chunks is handed out.
+
+  SpinLock lock_;  // Guards the rest.
+  std::vector<Frame*> borrowed_;
+  std::deque<Slab> forced_;
+  ChunkId free_ = ChunkId::kNone;
+  std::atomic<std::size_t> used_ = 0;
+};
+
+}  // namespace baton::pages

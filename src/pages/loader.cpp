@@ -1,0 +1,125 @@
+#include "pages/loader.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <chrono>
+#include <vector>
+
+#include "base/schedule_point.h"
+
+namespace baton::pages {
+namespace {
+
+struct Wanted {
+  PageId page;
+  LocalStore::Place place;
+
+  std::pair<const Slice*, std::uint64_t> on_disk() const {
+    return {place.slice.get(), place.extent.offset()};
+  }
+};
+
+io::Request request_for(const LocalStore::Place& place) {
+  return {&place.slice->file().file(), place.extent.offset(), place.extent.bytes()};
+}
+
+}  // namespace
+
+io::Reads Loader::start(std::span<const PageId> pages, io::Need need) {
+  std::vector<Wanted> wanted;
+  for (const PageId page : pages) {
+    if (frames_.find_quickly(page) != nullptr) [[likely]] {
+      continue;
+    }
+    if (lacks(page)) {
+      borrower_.expect(page);
+    } else if (LocalStore::Place place = store_.locate(page);
+               place.extent.sectors > 0 && wanted.size() < frames_.capacity() / 4) {
+      wanted.push_back({page, std::move(place)});
+    }
+  }
+  if (wanted.empty()) {
+    return {};
+  }
+  std::ranges::sort(wanted, {}, &Wanted::on_disk);
+  wanted.erase(std::ranges::unique(wanted, {}, &Wanted::page).begin(), wanted.end());
+  std::vector<io::Request> requests(wanted.size());
+  std::ranges::transform(wanted, requests.begin(), request_for, &Wanted::place);
+  return {
+      std::move(requests), need,
+      [this, wanted = std::move(wanted)](std::size_t index, std::string_view packed) {
+        const auto& [page, place] = wanted[index];
+        Frame* frame = frames_.find_quickly(page) == nullptr ? evictor_.try_take_frame() : nullptr;
+        if (frame != nullptr && install(*frame, page, place.extent, packed, OnDamage::kGiveUp)) {
+          frame->unlatch();
+        }
+      }};
+}
+
+void Loader::wait(io::Reads& reads, runtime::Interruptible interruptible) {
+  if (reads) {
+    const Deadline start = Clock::now();
+    const runtime::Waiting waiting(kPageRead);
+    reads.wait(interruptible);
+    tally_.wait_microseconds += (Clock::now() - start) / std::chrono::microseconds(1);
+  }
+}
+
+Frame* Loader::load(PageId page, runtime::Interruptible interruptible) {
+  const LocalStore::Place place = store_.locate(page);
+  schedule_point("pages.load.located");
+  std::string packed;
+  if (place.extent.sectors > 0) {
+    packed.reserve(place.extent.bytes());
+    io::Reads read({request_for(place)}, io::Need::kNow,
+                   [&](std::size_t, std::string_view bytes) { packed = bytes; });
+    wait(read, interruptible);
+  }
+  schedule_point("pages.load.read");
+  if (frames_.find_quickly(page) != nullptr) {
+    return nullptr;
+  }
+  Frame& frame = evictor_.take_frame();
+  return install(frame, page, place.extent, packed, OnDamage::kFindOut) ? &frame : nullptr;
+}
+
+// The frame stays latched, with the page, or else is free again. This node can come to lack the
+// page at any moment, even during the read.
+bool Loader::install(Frame& frame, PageId page, Extent extent, std::string_view packed,
+                     OnDamage on_damage) {
+  absl::Cleanup gives_back = [&] {
+    frames_.remove(frame);
+    frames_.give_back(frame);
+  };
+  tally_.misses += packed.empty() ? 0 : 1;
+  tally_.bytes_read += packed.size();
+  const bool is_whole = unpack_page(store_.format(), page, extent, packed, frame.bytes.data());
+  if ((!is_whole && on_damage == OnDamage::kGiveUp) || !frames_.insert(frame, page)) {
+    return false;
+  }
+  evictor_.welcome(frame);
+  const bool is_current =
+      is_whole ? store_.apply_queue(page, extent, frame.bytes.data()) : read_again(frame, page);
+  if (!is_current || lacks(page)) {
+    return false;
+  }
+  std::move(gives_back).Cancel();
+  borrower_.note_admitted(page);
+  return true;
+}
+
+// The page may only have moved. With its frame latched it is written no more, so this read tells.
+bool Loader::read_again(Frame& frame, PageId page) {
+  try {
+    runtime::run_blocking([&] { store_.read(page, frame.bytes.data()); });
+    return true;
+  } catch (const SqlError& error) {
+    if (!borrower_.take_over(page, error)) {
+      throw;
+    }
+    return false;
+  }
+}
+
+}  // namespace baton::pages

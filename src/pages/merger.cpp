@@ -1,0 +1,142 @@
+#include "pages/merger.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+namespace baton::pages {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kBatchPages = 32;
+// A file keeps a page's old blocks until the next checkpoint. So that none grows by much, the hand
+// takes one stripe from each slice in turn.
+constexpr std::size_t kStripePages = 512;
+constexpr std::size_t kStripesInSlice = pages_in_slice(PageId{}) / kStripePages;
+// A node that has queued so little in this time merges the rest, gently, to get its cache back.
+constexpr std::uint64_t kQuietBytes = 32 << 10;
+constexpr Duration kQuietTime = 5s;
+constexpr Duration kQuietPause = 5ms;
+
+}  // namespace
+
+Merger::Merger(Frames& frames, BufferPool& pool, LocalStore& local, PageStore& store,
+               ChunkPool& chunks, log::Log& log, Tally& tally)
+    : frames_(frames),
+      pool_(pool),
+      local_(local),
+      store_(store),
+      chunks_(chunks),
+      log_(log),
+      tally_(tally),
+      period_end_(after(kQuietTime)) {}
+
+Merger::~Merger() {
+  stopping_.store(true);
+  chunks_.doorbell.ring();
+}
+
+void Merger::start() {
+  thread_ = log::start_thread("merger", [this] { run(); });
+}
+
+// One batch is read while the one before it is written.
+void Merger::run() {
+  const std::size_t most = std::min(kBatchPages, frames_.capacity() / 16);
+  WriteBatch batch(store_, log_, most);
+  std::vector<PageId> pages;
+  io::Reads reads;
+  while (!stopping_.load()) {
+    pool_.wait(reads);
+    const std::vector<PageId> arrived = std::exchange(pages, choose(most));
+    reads = pool_.start_fetching(pages);
+    const std::size_t used_before = chunks_.used_bytes();
+    write(arrived, batch);
+    if (pages.empty()) {
+      chunks_.shrink();
+      chunks_.doorbell.wait_until(chunks_.used_bytes() == 0 ? kNever : after(kQuietTime / 4));
+    } else if (is_quiet() && chunks_.fullness() <= ChunkPool::kMergingDue) {
+      // Pages that cannot be read keep their queues, and are tried again only now and then.
+      const bool is_stuck = !arrived.empty() && chunks_.used_bytes() == used_before;
+      chunks_.doorbell.wait_until(after(is_stuck ? kQuietTime : kQuietPause));
+    }
+  }
+}
+
+bool Merger::is_quiet() {
+  const std::uint64_t queued = tally_.bytes_queued;
+  const bool is_busy = queued - queued_before_ > kQuietBytes;
+  if (is_busy || Clock::now() >= period_end_) {
+    is_quiet_ = !is_busy;
+    queued_before_ = queued;
+    period_end_ = after(kQuietTime);
+  }
+  return is_quiet_;
+}
+
+std::vector<PageId> Merger::choose(std::size_t most) {
+  std::vector<PageId> pages = local_.take_long_queues(most);
+  const bool is_due = chunks_.fullness() > ChunkPool::kMergingDue;
+  if (!is_due && (chunks_.used_bytes() == 0 || !is_quiet())) {
+    return pages;
+  }
+  for (std::size_t stripes = 0; pages.size() < most && stripes <= kStripesInSlice;) {
+    if (slice_ == slices_.size()) {
+      begin_stripe();
+      ++stripes;
+      continue;
+    }
+    const std::size_t end = (stripe_ + 1) * kStripePages;
+    index_ = slices_[slice_]->list_queued(index_, end, is_due ? mean_bytes_ : 1, most, pages);
+    if (index_ == end) {
+      index_ -= kStripePages;
+      ++slice_;
+    }
+  }
+  return pages;
+}
+
+void Merger::begin_stripe() {
+  stripe_ = (stripe_ + 1) % kStripesInSlice;
+  index_ = stripe_ * kStripePages;
+  slice_ = 0;
+  slices_ = local_.tree_slices();
+  Slice::Queued total;
+  for (const auto& slice : slices_) {
+    const Slice::Queued queued = slice->queued();
+    total = {total.bytes + queued.bytes, total.pages + queued.pages};
+  }
+  mean_bytes_ = total.pages == 0 ? 1 : total.bytes / total.pages;
+}
+
+// Replay reads no page that it can queue for, so this may be the first to find one damaged. It is
+// then repaired like any other, or on a standalone node keeps its queue.
+void Merger::mark_for_writing(PageId page) {
+  try {
+    if (std::optional<WriteGuard> latched = pool_.write_if_kept(page)) {
+      latched->mark_for_writing();
+    }
+  } catch (const SqlError& error) {
+    spdlog::debug("changes cannot be merged: {}", error.message);
+  }
+}
+
+// Every wait comes before the first claim. A page that is passed over comes round again.
+void Merger::write(std::span<const PageId> pages, WriteBatch& batch) {
+  std::ranges::for_each(pages, [this](PageId page) { mark_for_writing(page); });
+  for (const PageId page : pages) {
+    if (Frame* frame = frames_.find(page)) {
+      batch.add(*frame, log_.saved());
+    }
+  }
+  tally_.merges += batch.frames().size();
+  if (!pages.empty() && batch.frames().empty()) {
+    runtime::sleep_for(1ms);
+  }
+  batch.write();
+}
+
+}  // namespace baton::pages

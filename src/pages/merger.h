@@ -1,0 +1,57 @@
+// Makes room for queued changes, by writing pages that have many. One background thread.
+//
+// It goes round the pages in order, and takes those whose queues are longer than the mean. So under
+// even traffic a page is written once it has about twice its share of the queues' memory. It only
+// loads pages and has them written whole, as any task may, and so adds no rule of its own.
+#pragma once
+
+#include <atomic>
+#include <thread>
+#include <vector>
+
+#include "pages/buffer_pool.h"
+#include "pages/local_store.h"
+#include "pages/write_batch.h"
+
+namespace baton::pages {
+
+class Merger {
+ public:
+  Merger(Frames& frames, BufferPool& pool, LocalStore& local, PageStore& store, ChunkPool& chunks,
+         log::Log& log, Tally& tally);
+  ~Merger();
+
+  // Call once the store may be written to.
+  void start();
+
+ private:
+  void run();
+  bool is_quiet();
+  std::vector<PageId> choose(std::size_t most);
+  void begin_stripe();
+  void mark_for_writing(PageId page);
+  void write(std::span<const PageId> pages, WriteBatch& batch);
+
+  Frames& frames_;
+  BufferPool& pool_;
+  LocalStore& local_;
+  PageStore& store_;
+  ChunkPool& chunks_;
+  log::Log& log_;
+  Tally& tally_;
+
+  // The thread's own.
+  std::vector<std::shared_ptr<Slice>> slices_;
+  std::size_t stripe_ = 0;  // The hand is at this stripe of that slice, at that page.
+  std::size_t slice_ = 0;
+  std::size_t index_ = 0;
+  std::size_t mean_bytes_ = 1;
+  std::uint64_t queued_before_ = 0;
+  Deadline period_end_;
+  bool is_quiet_ = false;
+
+  std::atomic<bool> stopping_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace baton::pages

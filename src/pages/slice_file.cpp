@@ -1,0 +1,137 @@
+#include "pages/slice_file.h"
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <numeric>
+
+#include "io/batch.h"
+#include "log/file_format.h"
+#include "log/memory.h"
+
+namespace baton::pages {
+namespace {
+
+using io::kBlockBytes;
+
+constexpr log::FileFormat kSliceFormat{"BATONPGS", 1};
+constexpr std::size_t kMostPagesInOneWrite = 32;
+constexpr std::uint64_t kBytesCutInOneStep = 8 << 20;
+
+std::uint32_t blocks_for(std::uint32_t sectors) {
+  return (sectors + kSectorsInBlock - 1) / kSectorsInBlock;
+}
+
+// Puts the extents side by side in runs of free blocks, and returns those runs.
+std::vector<BlockAllocator::Run> place(std::span<Extent> extents, BlockAllocator& blocks) {
+  std::uint32_t left = 0;
+  std::ranges::for_each(extents, [&](Extent extent) { left += extent.sectors; });
+  std::vector<BlockAllocator::Run> runs;
+  std::uint32_t next = 0;
+  std::uint32_t end = 0;
+  for (Extent& extent : extents) {
+    if (extent.sectors == 0) {
+      continue;
+    }
+    if (next + extent.sectors > end) {
+      const auto& run =
+          runs.emplace_back(blocks.find_run(blocks_for(extent.sectors), blocks_for(left)));
+      next = run.first * kSectorsInBlock;
+      end = next + run.blocks * kSectorsInBlock;
+    }
+    extent.first_sector = next;
+    blocks.mark_live(extent);
+    runs.back().blocks = extent.end_block() - runs.back().first;
+    next += extent.sectors;
+    left -= extent.sectors;
+  }
+  return runs;
+}
+
+}  // namespace
+
+SliceFile::SliceFile(log::Disk& disk, std::filesystem::path path, Age age)
+    : disk_(disk), path_(std::move(path)) {
+  if (age == Age::kStored) {
+    file_ = disk_.open(path_, log::Disk::Create::kNo);
+    kSliceFormat.read(*file_, path_);
+    bytes_ = file_->size();
+  }
+}
+
+std::uint64_t SliceFile::bytes() const {
+  const std::scoped_lock lock(growth_mutex_);
+  return bytes_;
+}
+
+std::string SliceFile::read(Extent extent) const {
+  if (extent.sectors == 0) {
+    return {};
+  }
+  alignas(kBlockBytes) std::array<char, kPageBytes + kBlockBytes> blocks;
+  const std::uint64_t start = io::round_down_to_block(extent.offset());
+  file_->read(start,
+              std::span(blocks).first(std::uint64_t{extent.end_block()} * kBlockBytes - start));
+  return {&blocks[extent.offset() - start], extent.bytes()};
+}
+
+void SliceFile::grow_to(std::uint32_t blocks) {
+  const std::scoped_lock lock(growth_mutex_);
+  if (!file_) {
+    file_ = disk_.open(path_, log::Disk::Create::kIfMissing);
+    kSliceFormat.write(*file_, {});
+  }
+  if (const std::uint64_t bytes = std::uint64_t{blocks} * kBlockBytes; bytes > bytes_) {
+    file_->resize(bytes);
+    bytes_ = bytes;
+  }
+}
+
+void SliceFile::write(std::span<Extent> extents, const char* packed) {
+  thread_local const log::Mapping aligned(kMostPagesInOneWrite * kPageBytes);
+  while (!extents.empty()) {
+    const std::span<Extent> part = extents.first(std::min(extents.size(), kMostPagesInOneWrite));
+    extents = extents.subspan(part.size());
+    const auto [runs, limit] = with_blocks([&](BlockAllocator& blocks) {
+      auto placed = place(part, blocks);
+      return std::pair(std::move(placed), blocks.limit());
+    });
+    grow_to(limit);
+
+    std::vector<io::Request> writes;
+    char* to = aligned.data();
+    auto next = part.begin();
+    for (const BlockAllocator::Run& run : runs) {
+      const std::uint32_t bytes = run.blocks * kBlockBytes;
+      const std::uint64_t offset = std::uint64_t{run.first} * kBlockBytes;
+      std::uint32_t used = 0;
+      for (; next != part.end() && (next->sectors == 0 || next->offset() == offset + used) &&
+             used + next->bytes() <= bytes;
+           ++next) {
+        used += next->bytes();
+      }
+      std::memcpy(to, packed, used);
+      std::memset(to + used, 0, bytes - used);
+      writes.push_back({file_.get(), offset, bytes, to});
+      packed += used;
+      to += bytes;
+    }
+    io::write_all(writes);
+  }
+}
+
+bool SliceFile::cut() {
+  const std::scoped_lock lock(growth_mutex_);
+  const std::uint64_t needed =
+      std::uint64_t{with_blocks([](const BlockAllocator& blocks) { return blocks.size(); })} *
+      kBlockBytes;
+  if (bytes_ <= needed) {
+    return false;
+  }
+  bytes_ -= std::min(bytes_ - needed, kBytesCutInOneStep);
+  file_->resize(bytes_);
+  file_->sync();  // As in log::Remover.
+  return true;
+}
+
+}  // namespace baton::pages

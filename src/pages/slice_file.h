@@ -1,0 +1,56 @@
+// One slice's file: room for packed pages, which are never overwritten. Thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "log/disk.h"
+#include "pages/block_allocator.h"
+#include "pages/extent.h"
+
+namespace baton::pages {
+
+class SliceFile {
+ public:
+  // A new one has no file until it is written to.
+  enum class Age : bool { kNew, kStored };
+  SliceFile(log::Disk& disk, std::filesystem::path path, Age age);
+
+  const std::filesystem::path& path() const { return path_; }
+  // Only once something has been written.
+  log::File& file() const { return *file_; }
+  std::uint64_t bytes() const;
+
+  std::string read(Extent extent) const;
+  // Chooses each extent's first sector and marks it live. They lie one after another in `packed`.
+  void write(std::span<Extent> extents, const char* packed);
+  // Cuts a few megabytes of free blocks off the end. Returns false if there are none.
+  bool cut();
+
+  // The lock is never held across I/O. A slice takes it inside its own.
+  template <typename Use>
+  auto with_blocks(const Use& use) const {
+    const std::scoped_lock lock(blocks_mutex_);
+    return use(blocks_);
+  }
+
+ private:
+  void grow_to(std::uint32_t blocks);
+
+  log::Disk& disk_;
+  const std::filesystem::path path_;
+
+  mutable std::mutex blocks_mutex_;
+  mutable BlockAllocator blocks_;  // Guarded by blocks_mutex_.
+
+  mutable std::mutex growth_mutex_;
+  std::unique_ptr<log::File> file_;  // Set before any extent is handed out.
+  std::uint64_t bytes_ = 0;          // Guarded by growth_mutex_.
+};
+
+}  // namespace baton::pages

@@ -1,0 +1,47 @@
+// What a node's pages have cost since it started, for operators. Thread-safe.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <map>
+#include <string_view>
+
+namespace baton::pages {
+
+struct Tally {
+  using Count = std::atomic<std::uint64_t>;
+
+  // Each thread adds its hits in lumps, so that a hit writes nothing shared.
+  void note_hit() {
+    constexpr std::uint32_t kLump = 1024;
+    thread_local constinit std::uint32_t unreported = 0;
+    if (++unreported == kLump) [[unlikely]] {
+      unreported = 0;
+      hits += kLump;
+    }
+  }
+
+  std::map<std::string_view, std::uint64_t> by_name() const {
+    return {{"page_hits", hits},
+            {"page_misses", misses},
+            {"page_bytes_read", bytes_read},
+            {"page_wait_microseconds", wait_microseconds},
+            {"page_evictions", evictions},
+            {"pages_written", pages_written},
+            {"page_bytes_written", bytes_written},
+            {"pages_merged", merges},
+            {"change_bytes_queued", bytes_queued}};
+  }
+
+  Count hits = 0;
+  Count misses = 0;
+  Count bytes_read = 0;
+  Count wait_microseconds = 0;  // Of tasks that waited for reads.
+  Count evictions = 0;
+  Count pages_written = 0;
+  Count bytes_written = 0;
+  Count merges = 0;
+  Count bytes_queued = 0;
+};
+
+}  // namespace baton::pages

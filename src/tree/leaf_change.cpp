@@ -1,0 +1,69 @@
+#include "tree/leaf_change.h"
+
+#include "base/bytes.h"
+#include "base/check.h"
+#include "tree/delta.h"
+#include "tree/node.h"
+
+namespace baton::tree {
+
+void LeafChange::apply(char* leaf) const {
+  thread_local std::string payload;
+  Node node(leaf);
+  if (kind == ChangeKind::kInsert) {
+    make_payload(stamp, bytes, payload);
+    node.insert(slot, key, payload);
+    return;
+  }
+  CHECK(slot < node.count() && node.key(slot).ends_with(key),
+        "a page of tree {} lacks the entry that a record changes", raw(node.tree()));
+  const std::string_view old_value = value_of(node.payload(slot));
+  Stamp newest = stamp;
+  if (kind == ChangeKind::kUpdateKeepingBase) {
+    newest.base = Stamp::of(node.payload(slot)).base;
+  }
+  if (is_reversible(bytes)) {
+    newest.write(node.payload_data(slot), old_value.size());
+    apply_reversible_delta(bytes, node.payload_data(slot) + Stamp::kLongBytes, old_value.size());
+    return;
+  }
+  std::string value(old_value);
+  apply_delta(bytes, value);
+  make_payload(newest, value, payload);
+  node.replace(slot, payload);
+}
+
+void LeafChange::encode(std::string& out) const {
+  ByteWriter to(out);
+  to.fixed(kind).varint(slot).varint(stamp.writer).varint(stamp.statement);
+  to.fixed(stamp.packed_flags());
+  if (kind == ChangeKind::kInsert) {
+    to.sized(key);
+  } else {
+    to.varint(stamp.previous).sized(key.substr(key.empty() ? 0 : key.size() - 1));
+  }
+  if (kind == ChangeKind::kUpdateMakingBase) {
+    to.fixed(stamp.base.margins.packed());
+  }
+  to.bytes(bytes);
+}
+
+LeafChange LeafChange::decode(std::string_view change) {
+  ByteReader from(change);
+  LeafChange decoded{.kind = from.fixed<ChangeKind>(),
+                     .slot = from.varint<int>(),
+                     .stamp = {from.varint<TxnId>(), from.varint<std::uint32_t>()}};
+  Stamp& stamp = decoded.stamp;
+  stamp.unpack_flags(from.fixed<std::uint8_t>());
+  if (decoded.kind != ChangeKind::kInsert) {
+    stamp.previous = from.varint<VersionAddress>();
+  }
+  decoded.key = from.sized();
+  if (decoded.kind == ChangeKind::kUpdateMakingBase) {
+    stamp.base = {stamp.previous, Margins::unpack(from.fixed<std::uint16_t>())};
+  }
+  decoded.bytes = from.rest();
+  return decoded;
+}
+
+}  // namespace baton::tree

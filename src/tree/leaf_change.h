@@ -1,0 +1,35 @@
+// What one write does to its leaf, and nothing of the version that it keeps. The primary and replay
+// both change leaves through this, and it is what waits beside a leaf that is not in memory.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "tree/stamp.h"
+
+namespace baton::tree {
+
+// The first byte of a change that waits beside a page.
+enum class ChangeKind : std::uint8_t {
+  kEdits,  // A PageChange's part for the page.
+  kInsert,
+  kUpdate,  // These three differ in the base that the entry has afterwards.
+  kUpdateKeepingBase,
+  kUpdateMakingBase,
+};
+
+struct LeafChange {
+  ChangeKind kind;
+  int slot;
+  Stamp stamp;
+  std::string_view key;    // For an update, any end of the key, as a check.
+  std::string_view bytes;  // The new entry's value, or the delta to the new value.
+
+  void apply(char* leaf) const;
+
+  void encode(std::string& out) const;
+  static LeafChange decode(std::string_view change);
+};
+
+}  // namespace baton::tree

@@ -1,0 +1,137 @@
+#include "io/batch.h"
+
+#include <fcntl.h>
+#include <gtest/gtest.h>
+
+#include <latch>
+#include <random>
+#include <thread>
+
+#include "io/queue.h"
+#include "runtime/descriptor.h"
+#include "runtime/scheduler.h"
+#include "support/sql_state.h"
+#include "support/temp_dir.h"
+
+namespace baton::io {
+namespace {
+
+using runtime::Interruptible;
+
+constexpr std::size_t kFileBytes = 2 << 20;
+
+class PlainFile final : public Target {
+ public:
+  explicit PlainFile(const std::filesystem::path& path)
+      : descriptor_(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRWXU)) {}
+
+  int descriptor() const override { return hung ? -1 : descriptor_.get(); }
+  bool is_ready_to_read() override { return !hung; }
+  void read(std::uint64_t offset, std::span<char> blocks) override {
+    if (pread(descriptor(), blocks.data(), blocks.size(), offset) != std::ssize(blocks)) {
+      throw SqlError(sqlstate::kIoError, "short read");
+    }
+  }
+  void write(std::uint64_t offset, std::span<const char> blocks) override {
+    EXPECT_EQ(pwrite(descriptor(), blocks.data(), blocks.size(), offset), std::ssize(blocks));
+  }
+
+  std::atomic<bool> hung = false;
+
+ private:
+  runtime::Descriptor descriptor_;
+};
+
+// Each test has threads of its own, since a thread keeps its queue.
+class Batch : public testing::TestWithParam<Queue::Interface> {
+ protected:
+  Batch() {
+    Queue::use(GetParam());
+    std::ranges::generate(contents_, std::mt19937(1));
+    std::vector<Request> writes;
+    for (std::size_t at = 0; at < kFileBytes; at += 2 * kBlockBytes) {
+      writes.push_back({&file_, at, 2 * kBlockBytes, &contents_[at]});
+    }
+    std::jthread([&] { write_all(writes); }).join();
+  }
+  ~Batch() override { Queue::use(Queue::Interface::kBest); }
+
+  // Some are neighbours, some overlap, and there are more than a queue holds.
+  std::vector<Request> some_reads(std::uint64_t seed) {
+    std::mt19937_64 random(seed);
+    std::vector<Request> reads;
+    for (std::uint64_t offset = 0; reads.size() < 150; offset += random() % 9000) {
+      offset = (random() % 4 == 0 ? random() : offset) % (kFileBytes - kMostReadBytes);
+      reads.push_back({&file_, offset, static_cast<std::uint32_t>(1 + random() % kMostReadBytes)});
+    }
+    return reads;
+  }
+
+  void expect_right_bytes(std::uint64_t seed) {
+    const std::vector<Request> requests = some_reads(seed);
+    std::vector<std::string> found(requests.size());
+    const Reads given_up(some_reads(~seed), Need::kSoon, [](std::size_t, std::string_view) {});
+    Reads(requests, Need{seed % 2 == 0}, [&](std::size_t index, std::string_view bytes) {
+      found[index] += bytes;
+    }).wait(Interruptible::kNo);
+    for (std::size_t index = 0; index < requests.size(); ++index) {
+      ASSERT_TRUE(found[index] == contents_.substr(requests[index].offset, requests[index].bytes));
+    }
+  }
+
+  test::TempDir dir_;
+  PlainFile file_{dir_.path() / "file"};
+  std::string contents_ = std::string(kFileBytes, '\0');
+};
+
+TEST_P(Batch, FibersAndThreadsGetEachReadOnceAndRight) {
+  constexpr int kFibers = 40;
+  std::latch finished(kFibers);
+  runtime::Scheduler scheduler(2);
+  for (int fiber = 0; fiber < kFibers; ++fiber) {
+    scheduler.spawn([&, fiber] {
+      expect_right_bytes(fiber);
+      finished.count_down();
+    });
+  }
+  std::jthread([&] { expect_right_bytes(kFibers); }).join();
+  finished.wait();
+}
+
+TEST_P(Batch, AReadPastTheEndFailsAlone) {
+  std::jthread([&] {
+    std::array<std::size_t, 2> sizes{1, 1};
+    Reads({{&file_, 2 * kFileBytes, 100}, {&file_, 5, 100}}, Need::kNow,
+          [&](std::size_t index, std::string_view bytes) { sizes.at(index) = bytes.size(); })
+        .wait(Interruptible::kNo);
+    EXPECT_EQ(sizes, (std::array<std::size_t, 2>{0, 100}));
+  }).join();
+}
+
+TEST_P(Batch, AWaitForAHungDiskCanBeCancelledAndItsReadIsThenDropped) {
+  std::latch finished(1);
+  runtime::Scheduler scheduler(1);
+  scheduler.spawn([&] {
+    file_.hung = true;
+    runtime::Task::current().interrupt(SqlError(sqlstate::kQueryCanceled, "cancelled"));
+    const auto read = [&] {
+      Reads({{&file_, 0, 100}}, Need::kNow, [](std::size_t, std::string_view) {
+        ADD_FAILURE();
+      }).wait(Interruptible::kYes);
+    };
+    EXPECT_EQ(test::state_of(read), "57014");
+    file_.hung = false;
+    expect_right_bytes(1);
+    finished.count_down();
+  });
+  finished.wait();
+}
+
+constexpr std::array kNames{"best", "aio", "blocking"};
+INSTANTIATE_TEST_SUITE_P(EachInterface, Batch,
+                         testing::Values(Queue::Interface::kBest, Queue::Interface::kAio,
+                                         Queue::Interface::kBlocking),
+                         [](const auto& each) { return kNames.at(each.index); });
+
+}  // namespace
+}  // namespace baton::io

@@ -1,0 +1,194 @@
+// Changes that wait beside their pages, against loading, merging, checkpoints and crashes.
+#include "pages/changes.h"
+#include "pages/counters.h"
+
+namespace baton::pages {
+namespace {
+
+using namespace test;
+
+class Queues : public testing::Test {
+ protected:
+  static constexpr std::uint64_t kPages = 400;
+
+  // Every page is stored with a count of one, and the pool has had to evict.
+  Queues() {
+    counters_.emplace(tiny_storage(*disk_));
+    counters_->lead();
+    add_to_all();
+    EXPECT_TRUE(counters_->storage.checkpoint_now(kNever));
+  }
+
+  void add_to_all() {
+    for (std::uint64_t page = 0; page < kPages; page += 2) {
+      add(page);
+    }
+  }
+  void add(std::uint64_t page) {
+    const Lsn position = counters_->add(PageId{page}, PageId{page + 1});
+    counters_->storage.log().wait_saved(position, kNever, kUninterrupted);
+  }
+  void evict(std::uint64_t page) {
+    for (std::uint64_t other = 0; pool().is_cached(PageId{page}); ++other) {
+      counters_->count(PageId{kPages + other % 1000});
+    }
+  }
+  void expect_all(std::uint64_t count) {
+    for (std::uint64_t page = 0; page < kPages; ++page) {
+      ASSERT_EQ(counters_->count(PageId{page}), count) << "page " << page;
+    }
+  }
+  void cut_power(std::uint64_t seed) {
+    auto after_cut = disk_->after_power_cut(seed);
+    counters_.reset();
+    disk_ = std::move(after_cut);
+    counters_.emplace(tiny_storage(*disk_));
+  }
+  BufferPool& pool() { return counters_->storage.pool(); }
+  const Tally& tally() { return counters_->storage.tally(); }
+
+  std::unique_ptr<SimDisk> disk_ = std::make_unique<SimDisk>();
+  std::optional<Counters> counters_;
+};
+
+TEST_F(Queues, LightlyChangedPagesAreEvictedWithoutBeingWritten) {
+  const std::uint64_t written = tally().pages_written;
+  for (int round = 0; round < 3; ++round) {
+    add_to_all();
+  }
+  expect_all(4);
+  EXPECT_LT(tally().pages_written - written, kPages / 4);
+}
+
+TEST_F(Queues, ACheckpointKeepsThemSoRecoveryNeedsNeitherLogNorPages) {
+  add_to_all();
+  add_to_all();
+  ASSERT_TRUE(counters_->storage.checkpoint_now(kNever));
+  add_to_all();
+  cut_power(1);
+  counters_->lead();
+  EXPECT_EQ(tally().misses, 0U);
+  EXPECT_GT(counters_->storage.queued_change_bytes(), 0U);
+  expect_all(4);
+}
+
+TEST_F(Queues, TheyStayWithinTheirShareOfMemoryAndAreMergedAsItFills) {
+  constexpr int kRounds = 70;
+  for (int round = 0; round < kRounds; ++round) {
+    add_to_all();
+    ASSERT_LE(counters_->storage.queued_change_bytes(), pool().capacity() / 4 * kPageBytes);
+  }
+  EXPECT_TRUE(eventually([&] { return tally().merges > 0; }));
+  expect_all(1 + kRounds);
+}
+
+// The page takes one change, which is queued, or so many that it is written whole.
+TEST_F(Queues, APageThatChangesWhileItIsReadComesInWithTheChange) {
+  std::uint64_t expected = 1;
+  for (const char* point : {"pages.load.located", "pages.load.read"}) {
+    for (const int changes : {1, 100}) {
+      evict(0);
+      bool first = true;
+      const ScheduleHook hook(point, [&, self = std::this_thread::get_id()] {
+        if (std::this_thread::get_id() == self && std::exchange(first, false)) {
+          for (int change = 0; change < changes; ++change) {
+            add(0);
+          }
+          evict(0);
+        }
+      });
+      EXPECT_EQ(counters_->count(PageId{0}), expected += changes) << point;
+    }
+  }
+}
+
+TEST_F(Queues, ReplayCannotQueueForAPageThatIsInThePool) {
+  counters_->count(PageId{0});
+  EXPECT_FALSE(pool().defer(PageId{0}, counters_->storage.log().saved(), "change"));
+}
+
+// With no pool, so that the order of queueing, writing and committing is the test's own.
+class StoredQueues : public testing::Test {
+ protected:
+  static constexpr PageId kPage{7};
+
+  StoredQueues() {
+    store_.prepare();
+    write(1);
+  }
+
+  void write(std::uint64_t count) {
+    std::string image;
+    ByteWriter(image).fixed(count).fixed(kPage).bytes(page_body(kPage, count));
+    store_.write(std::array{PageImage{kPage, image.data()}});
+  }
+  void queue(std::uint64_t count) { queue(store_, count); }
+  static void queue(LocalStore& store, std::uint64_t count) {
+    std::string change;
+    std::string list;
+    ByteWriter(change).fixed(kPage).varint(count - 1);
+    add_change(Lsn{count}, change, list);
+    ASSERT_TRUE(store.queue(kPage, list));
+  }
+  void commit() {
+    ASSERT_TRUE(store_.commit({}, [] { return true; }));
+  }
+  std::uint64_t count_after_crash() {
+    const auto after_cut = disk_.after_power_cut(0);
+    BareStore reopened(Folder(tiny_storage(*after_cut), Folder::Purpose::kOpen));
+    std::string page(kPageBytes, 'x');
+    reopened.read(kPage, page.data());
+    return load<std::uint64_t>(&page[kPageHeaderBytes]);
+  }
+
+  SimDisk disk_;
+  Folder folder_{tiny_storage(disk_), Folder::Purpose::kOpen};
+  log::Log log_{folder_.log_options(), log::kLogStart};
+  BareStore store_{folder_};
+};
+
+TEST_F(StoredQueues, APageThatIsMergedDuringACommitLosesNothing) {
+  queue(2);
+  const ScheduleHook hook("pages.commit.journal_written", [&] { write(2); });
+  commit();
+  EXPECT_EQ(count_after_crash(), 2U);
+}
+
+TEST_F(StoredQueues, RecoveryDoesNotQueueAgainWhatTheJournalHas) {
+  queue(2);
+  queue(3);
+  commit();
+  const auto after_cut = disk_.after_power_cut(0);
+  BareStore reopened(Folder(tiny_storage(*after_cut), Folder::Purpose::kOpen));
+  const std::uint64_t bytes = reopened.tree_slices()[0]->queued().bytes;
+  for (const std::uint64_t count : {2, 3, 4}) {
+    queue(reopened, count);
+  }
+  EXPECT_EQ(reopened.tree_slices()[0]->queued().bytes, bytes / 2 * 3);
+}
+
+// Recovery makes a page afresh where the log does, and so can write an older one than was stored.
+TEST_F(StoredQueues, AQueueIsNotAppliedToAnEarlierPageThanItsOwn) {
+  write(5);
+  queue(6);
+  commit();
+  write(2);
+  commit();
+  EXPECT_EQ(count_after_crash(), 2U);
+}
+
+TEST_F(StoredQueues, TheJournalDoesNotGrowWithTheChangesThatHaveBeenMerged) {
+  std::uint64_t count = 1;
+  for (int round = 0; round < 300; ++round) {
+    write(count);
+    for (int change = 0; change < 100; ++change) {
+      queue(++count);
+    }
+    commit();
+    ASSERT_EQ(count_after_crash(), count);
+  }
+  EXPECT_LT(disk_.bytes_in("/node/pages"), 600U << 10);
+}
+
+}  // namespace
+}  // namespace baton::pages
