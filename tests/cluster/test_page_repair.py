@@ -51,7 +51,7 @@ def test_the_primary_and_a_replica_repair_pages_under_readers_writers_and_replay
 
     cluster.psql("CHECKPOINT", 1)
     # An inner node that has stayed in memory all along has not been read, nor found damaged.
-    unread = sessions[1].execute("SELECT * FROM baton_check_pages(0, 1)").fetchall()
+    [(unread,)] = sessions[1].execute("SELECT baton_check_pages(0, 1)")
     assert len(unread) < 10, "the repaired pages are stored"
     cluster.psql("CHECKPOINT", 1)
     cluster.kill(0, 2)
