@@ -91,6 +91,72 @@ TEST_F(UnnotedLog, ALongHoleIsNotItsEnd) {
   EXPECT_THAT([&] { reopen(); }, throws_state(sqlstate::kDataCorrupted));
 }
 
+// Reads that touch one place fail as the system's disk reports EIO.
+class BadSectors final : public Disk {
+ public:
+  explicit BadSectors(Disk& disk) : disk_(disk) {}
+
+  std::unique_ptr<File> open(const Path& path, Create create) override {
+    return std::make_unique<BadFile>(disk_.open(path, create),
+                                     path == bad_file ? std::optional(bad_offset) : std::nullopt);
+  }
+  bool exists(const Path& path) override { return disk_.exists(path); }
+  std::vector<std::string> list(const Path& folder) override { return disk_.list(folder); }
+  void rename(const Path& from, const Path& to) override { disk_.rename(from, to); }
+  void remove(const Path& path) override { disk_.remove(path); }
+  void create_folder(const Path& folder) override { disk_.create_folder(folder); }
+  void sync_folder(const Path& folder) override { disk_.sync_folder(folder); }
+
+  Path bad_file;
+  std::uint64_t bad_offset = 0;
+
+ private:
+  struct BadFile final : File {
+    BadFile(std::unique_ptr<File> inner, std::optional<std::uint64_t> offset)
+        : file(std::move(inner)), bad(offset) {}
+
+    void read(std::uint64_t offset, std::span<char> blocks) override {
+      if (bad && offset <= *bad && *bad < offset + blocks.size()) {
+        throw SqlError(sqlstate::kDataCorrupted, "Input/output error");
+      }
+      file->read(offset, blocks);
+    }
+    void write(std::uint64_t at, std::span<const char> blocks) override { file->write(at, blocks); }
+    void write_and_sync(std::uint64_t at, std::span<const char> blocks) override {
+      file->write_and_sync(at, blocks);
+    }
+    void sync() override { file->sync(); }
+    std::uint64_t size() override { return file->size(); }
+    void resize(std::uint64_t bytes) override { file->resize(bytes); }
+    bool try_lock() override { return file->try_lock(); }
+
+    std::unique_ptr<File> file;
+    std::optional<std::uint64_t> bad;
+  };
+
+  Disk& disk_;
+};
+
+TEST_F(UnnotedLog, ABlockThatCannotBeReadIsDamageEvenIfItIsTheLast) {
+  const Lsn first = write(100);
+  primary.reset();
+  for (const Lsn victim : {first, end}) {
+    BadSectors bad(disk);
+    bad.bad_file = segment_with(victim);
+    bad.bad_offset = kBlockBytes + raw(victim) % kSegmentBytes;
+    LogOptions options = small_log(disk);
+    options.disk = &bad;
+    bool reported = false;
+    options.on_damage = [&](Lsn, const History&) {
+      reported = true;
+      return std::string();
+    };
+    EXPECT_THAT([&] { Log(options, kLogStart); }, throws_state(sqlstate::kDataCorrupted));
+    EXPECT_TRUE(reported);
+  }
+  EXPECT_EQ(reopen(), end);
+}
+
 // Two nodes with the same 3 MB of saved log, of which the first is no longer in memory.
 class TwoCopies : public testing::Test {
  protected:
