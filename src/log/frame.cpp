@@ -69,6 +69,11 @@ Parsed parse_records(std::string_view bytes, Lsn start, std::vector<Record>& rec
 }
 
 std::optional<Lsn> find_record(std::string_view bytes, Lsn start, std::size_t run) {
+  // Unused log is mostly zeros, which one comparison with itself shows.
+  const std::string_view starts = bytes.substr(0, kMaxRecordBytes + sizeof(Frame));
+  if (starts.empty() || (starts.front() == 0 && starts.starts_with(starts.substr(1)))) {
+    return std::nullopt;
+  }
   std::vector<Record> records;
   for (std::size_t skipped = 0; skipped < std::min(bytes.size(), kMaxRecordBytes); ++skipped) {
     const std::size_t length = measure_run(bytes.substr(skipped), run);
