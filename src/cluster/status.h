@@ -48,6 +48,13 @@ struct NodeStatus {
   std::uint64_t damaged_pages = 0;  // That are yet to be repaired.
   std::vector<unsigned> shards;     // That a page server holds.
   unsigned shards_to_copy = 0;
+
+  // Adds to `detail`.
+  void mention(bool applies, std::string_view what) {
+    if (applies) {
+      detail.append(detail.empty() ? "" : "; ").append(what);
+    }
+  }
   std::uint64_t archive_backlog_bytes = 0;  // Saved log that is yet to be archived.
   bool archive_broken = false;
 };

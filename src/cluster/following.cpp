@@ -1,11 +1,10 @@
-// The steward's work as a replica: asking the primary for a place, and taking log there.
+#include "cluster/following.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
 #include "cluster/pace.h"
-#include "cluster/steward.h"
 
 namespace baton::cluster {
 namespace {
@@ -20,18 +19,18 @@ constexpr std::uint64_t kMostLogInsteadOfCopy = 128 << 20;
 
 }  // namespace
 
-void Steward::follow(const Duty& duty) {
-  update([&] { duty_ = duty; });
-  const absl::Cleanup stops_relaying = [this] { stop_relaying(); };
+void Following::follow(const Duty& duty) {
+  desk_.update([&] { desk_.duty = duty; });
+  const absl::Cleanup stops_relaying = [this] { keeper_.stop_relaying(); };
   const auto turn = [this] {
-    const std::scoped_lock lock(mutex_);
-    return contains(voters_, peers_.self().name)
+    const std::scoped_lock lock(desk_.mutex);
+    return contains(desk_.voters, peers_.self().name)
                ? Duration::zero()
                : pause_for_rate(peers_.member_count(), kCallsPerSecond);
   };
   Duration retry = kFirstRetry;
   std::string last_problem;
-  for (Duration pause = turn(); !wait_for_change(duty, pause);) {
+  for (Duration pause = turn(); !desk_.wait_for_change(duty, pause);) {
     pause = {};
     const Deadline began = Clock::now();
     try {
@@ -53,31 +52,32 @@ void Steward::follow(const Duty& duty) {
     retry = std::min(lasted ? kFirstRetry : retry * 3 / 2, kLongestRetry);
     const bool in_turn = !connected_ || retry == kLongestRetry;
     pause = std::max({pause, retry, in_turn ? turn() : Duration::zero()});
-    update([&] { connected_ = false; });
+    desk_.update([&] { connected_ = false; });
   }
 }
 
 // A node that keeps no pages copies only a checkpoint and the little log after it. A voter keeps
 // its log for its vote, and a replica that is answering keeps its sessions.
-bool Steward::copying_is_quicker(const Answer& place) {
-  const std::scoped_lock lock(mutex_);
-  return options_.storage.keeping == pages::Keeping::kNothing && store_ && !place.copy &&
-         !readable_ && !contains(voters_, peers_.self().name) &&
-         place.appended > store_->log().appended() + kMostLogInsteadOfCopy;
+bool Following::copying_is_quicker(const Answer& place) {
+  const std::scoped_lock lock(desk_.mutex);
+  return keeper_.storage_options().keeping == pages::Keeping::kNothing && keeper_.store() &&
+         !place.copy && !keeper_.readable() && !contains(desk_.voters, peers_.self().name) &&
+         place.appended > keeper_.store()->log().appended() + kMostLogInsteadOfCopy;
 }
 
-Duration Steward::follow_once(const Duty& duty) {
+Duration Following::follow_once(const Duty& duty) {
   if (keeps_only_copy_) {
-    open_store();  // A voter may be there by now to mend its log.
+    keeper_.open();  // A voter may be there by now to mend its log.
   }
   const auto request = [this](Channel& channel, const Answer& place) {
-    return store_ && !place.copy ? follower_->request(channel, place.guest, folder_.damaged())
-                                 : replication::request_copy(channel, place.guest);
+    return keeper_.store() && !place.copy
+               ? keeper_.follower().request(channel, place.guest, folder_.damaged())
+               : replication::request_copy(channel, place.guest);
   };
   Answer place;
   call(duty, peers_.find(duty.follow), [&](Channel& channel) {
     place = request(channel, {.copy = std::exchange(asks_for_copy_, false)});
-    update([&] { connected_ = true; });
+    desk_.update([&] { connected_ = true; });
     if (copying_is_quicker(place)) {
       asks_for_copy_ = true;
       place = {};
@@ -94,18 +94,18 @@ Duration Steward::follow_once(const Duty& duty) {
   return roughly(place.wait);
 }
 
-void Steward::call(const Duty& duty, const Member& peer,
-                   const std::function<void(Channel&)>& converse) {
+void Following::call(const Duty& duty, const Member& peer,
+                     const std::function<void(Channel&)>& converse) {
   Channel channel = Peers::connect(peer);
   const absl::Cleanup forgets_channel = [this] {
-    update([&] {
+    desk_.update([&] {
       upstream_ = nullptr;
       upstream_name_.clear();
     });
   };
-  update([&] {
+  desk_.update([&] {
     upstream_ = &channel;
-    if (superseded(duty)) {
+    if (desk_.supersedes(duty)) {
       channel.shutdown();
     }
   });
@@ -115,47 +115,42 @@ void Steward::call(const Duty& duty, const Member& peer,
 
 // `answer` is from the node at the other end of `channel`, and `place` from the primary. So what it
 // takes to catch up is the primary's word, however stale a relay may be.
-void Steward::take_log(Channel& channel, const std::string& from, Answer answer, Answer place) {
-  update([&] { upstream_name_ = from; });
+void Following::take_log(Channel& channel, const std::string& from, Answer answer, Answer place) {
+  desk_.update([&] { upstream_name_ = from; });
   while (answer.copy) {
-    update([&] { trusted_ = false; });
-    if (pages::inspect_folder(options_.storage) == pages::FolderState::kWhole &&
-        !pages_.may_discard(store_.get())) {
-      update([&] { keeps_only_copy_ = true; });
-      wait_for_change(duty_, 1s);
-      update([&] { connected_ = false; });
+    desk_.update([&] { desk_.trusted = false; });
+    if (pages::inspect_folder(keeper_.storage_options()) == pages::FolderState::kWhole &&
+        !pages_.may_discard(keeper_.store())) {
+      desk_.update([&] { keeps_only_copy_ = true; });
+      desk_.wait_for_change(desk_.duty, 1s);
+      desk_.update([&] { connected_ = false; });
       throw runtime::NetworkError(
           "this node cannot go on from its own log, and keeps its pages until other page servers "
           "that have them are up");
     }
     spdlog::info("replacing this node's data with a copy from {}", from);
-    close_store();
-    replication::receive_copy(channel, options_.storage);
+    keeper_.close();
+    replication::receive_copy(channel, keeper_.storage_options());
     folder_.set_damaged(false);
-    open_store();
-    answer = store_ ? follower_->request(channel, place.guest, folder_.damaged())
-                    : replication::request_copy(channel, place.guest);
+    keeper_.open();
+    answer = keeper_.store() ? keeper_.follower().request(channel, place.guest, folder_.damaged())
+                             : replication::request_copy(channel, place.guest);
     place.appended = std::max(place.appended, answer.appended);
   }
-  update([&] { keeps_only_copy_ = false; });
-  if (!relay_) {
-    auto relay = std::make_shared<replication::Relay>(*store_, [this] { follower_->hurry(); });
-    update([&] { relay_ = std::move(relay); });
-  }
-  spdlog::info("following {} in epoch {}", from, raw(duty_.epoch));
-  follower_->follow(channel, place, *relay_, kSilenceLimit, [&] {
-    update([&] {
-      trusted_ = true;
-      readable_at_ = place.appended;
+  desk_.update([&] { keeps_only_copy_ = false; });
+  replication::Relay& relay = keeper_.relay();
+  spdlog::info("following {} in epoch {}", from, raw(desk_.duty.epoch));
+  keeper_.follower().follow(channel, place, relay, kSilenceLimit, [&] {
+    desk_.update([&] {
+      desk_.trusted = true;
+      keeper_.set_readable_at(place.appended);
     });
   });
 }
 
-void Steward::stop_relaying() {
-  std::shared_ptr<replication::Relay> relay;
-  update([&] { relay = std::move(relay_); });
-  if (relay) {
-    relay->close();
+void Following::hang_up() {
+  if (upstream_ != nullptr) {
+    upstream_->shutdown();
   }
 }
 

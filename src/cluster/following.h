@@ -1,0 +1,55 @@
+// The steward's work as a replica: asking the primary for a place, and taking log or a copy there.
+// A page server gives its folder up only while it can see its shards on other servers.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "cluster/desk.h"
+#include "cluster/folder.h"
+#include "cluster/page_service.h"
+#include "cluster/peers.h"
+#include "cluster/store_keeper.h"
+
+namespace baton::cluster {
+
+class Following {
+ public:
+  Following(Desk& desk, StoreKeeper& keeper, Folder& folder, Peers& peers, PageService& pages)
+      : desk_(desk), keeper_(keeper), folder_(folder), peers_(peers), pages_(pages) {}
+
+  // On the steward's thread, until the duty ends.
+  void follow(const Duty& duty);
+
+  // These require the desk's lock. After hang_up(), it asks for a place again if the duty stands.
+  void hang_up();
+  bool connected() const { return connected_; }
+  // Empty unless it is taking log.
+  const std::string& upstream() const { return upstream_name_; }
+  // It has been told to copy, and may not.
+  bool keeps_only_copy() const { return keeps_only_copy_; }
+
+ private:
+  bool copying_is_quicker(const replication::Answer& place);
+  // Returns how long to wait before asking the primary again.
+  Duration follow_once(const Duty& duty);
+  void call(const Duty& duty, const Member& peer,
+            const std::function<void(replication::Channel&)>& converse);
+  void take_log(replication::Channel& channel, const std::string& from, replication::Answer answer,
+                replication::Answer place);
+
+  Desk& desk_;
+  StoreKeeper& keeper_;
+  Folder& folder_;
+  Peers& peers_;
+  PageService& pages_;
+  bool asks_for_copy_ = false;
+
+  // Guarded by the desk's lock.
+  replication::Channel* upstream_ = nullptr;
+  std::string upstream_name_;
+  bool connected_ = false;
+  bool keeps_only_copy_ = false;
+};
+
+}  // namespace baton::cluster

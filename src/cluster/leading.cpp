@@ -1,0 +1,55 @@
+#include "cluster/leading.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/error.h"
+
+namespace baton::cluster {
+
+using namespace std::chrono_literals;
+
+void Leading::note_record(const Record& record) {
+  vouched_epoch_ = record.vouched.empty() ? vouched_epoch_ : record.epoch;
+}
+
+void Leading::lead(const Duty& duty) {
+  if (!keeper_.store()) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   "this node was elected, but its folder is damaged or half copied");
+  }
+  log::Log& log = keeper_.store()->log();
+  log.flush();
+  auto past = log::Log::Past::kWhole;
+  desk_.update([&] { past = vouched_epoch_ == duty.epoch ? log::Log::Past::kInDoubt : past; });
+  const Lsn first = log.lead(duty.epoch, log::Log::Replicas::kSynchronous, past);
+  Names expected = peers_.other_members();
+  desk_.update([&] {
+    lapsed_ = desk_.orders->lapsed;
+    std::erase_if(expected, [this](const std::string& name) { return contains(lapsed_, name); });
+  });
+  auto feed = std::make_shared<replication::Feed>(*keeper_.store(), expected);
+  desk_.update([&] {
+    feed->set_voters(desk_.orders->counted, desk_.orders->fed, desk_.voters);
+    keeper_.set_feed(feed);
+    desk_.duty = duty;
+    desk_.trusted = true;
+  });
+  // promote() would wait for this too, but could not be called off.
+  while (!keeper_.store()->wait_published(first, after(20ms))) {
+    if (desk_.wait_for_change(duty, {})) {
+      return;
+    }
+  }
+  keeper_.store()->promote();
+  keeper_.follower().stop_confirming();
+  desk_.update([&] { keeper_.set_writable(); });
+  spdlog::info("open for writes in epoch {}", raw(duty.epoch));
+  while (!desk_.wait_for_change(duty, 1s)) {
+    feed->expire_leases(Clock::now());
+    Names lapsed = peers_.other_members();
+    std::erase_if(lapsed, [&](const std::string& name) { return feed->has_lease(name); });
+    desk_.update([&] { lapsed_ = std::move(lapsed); });
+  }
+}
+
+}  // namespace baton::cluster
