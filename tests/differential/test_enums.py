@@ -66,6 +66,15 @@ def test_statements_give_what_postgresql_gives(standalone: Any, parallel: str) -
         assert len(contents(baton)[0]) > 30
 
 
+def test_a_prepared_statement_reads_the_newest_labels(standalone: Any) -> None:
+    standalone.psql("CREATE TYPE mood AS ENUM ('a', 'b')")
+    with standalone.connect() as session:
+        session.pgconn.prepare(b"last", b"SELECT $1::mood = enum_last(NULL::mood)")
+        for change, label in (("ADD VALUE 'c'", b"c"), ("RENAME VALUE 'c' TO 'd'", b"d")):
+            standalone.psql(f"ALTER TYPE mood {change}")
+            assert session.pgconn.exec_prepared(b"last", [label]).get_value(0, 0) == b"t"
+
+
 def test_dumps_carry_them_there_and_back(start_cluster: Any, build: Path, tmp_path: Path) -> None:
     source = start_cluster(replicas=0)
     source.psql(f"""{SCHEMA}; CREATE ROLE keeper; ALTER TYPE {MOOD} OWNER TO keeper;

@@ -84,6 +84,10 @@ ExprPtr read_literal(Binder& binder, const ExprPtr& literal, Type type) {
     return read_enum(binder, literal, text, type);
   }
   const Value value = types::from_text(text, type, binder.session);
+  if (binder.recording != nullptr && type.id == TypeId::kRegType &&
+      types::enum_of(static_cast<TypeId>(value.as_int())) != TypeId::kInvalid) {
+    throw unsupported("an enum as a regtype in a view or stored expression");
+  }
   if (depends_on_session(text, type.id)) {
     if (binder.recording == nullptr) {
       return apply_cast(*types::find_cast(TypeId::kText, type, CastContext::kExplicit),

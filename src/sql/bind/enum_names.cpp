@@ -26,7 +26,11 @@ Oid stored_oid(std::string_view name) {
 }
 
 types::OneEnum with_labels(TypeId type, const Catalog& catalog, bool as_oids) {
-  types::EnumType found = *catalog.find_enum(raw(types::enum_of(type)));
+  const types::EnumType* stored = catalog.find_enum(raw(types::enum_of(type)));
+  if (stored == nullptr) {
+    throw SqlError(sqlstate::kUndefinedObject, "type with OID {} does not exist", raw(type));
+  }
+  types::EnumType found = *stored;
   for (types::EnumLabel& label : found.labels) {
     label.text = as_oids ? std::to_string(label.oid) : label.text;
   }

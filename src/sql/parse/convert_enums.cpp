@@ -6,8 +6,12 @@ namespace {
 using Kind = ast::AlterEnum::Kind;
 
 ast::QualifiedName type_name(const Node& object) {
-  return object.type == T_TypeName ? convert_type(as<TypeName>(&object)).name
-                                   : convert_name(&as<List>(&object), -1);
+  if (object.type != T_TypeName) {
+    return convert_name(&as<List>(&object), -1);
+  }
+  ast::TypeName type = convert_type(as<TypeName>(&object));
+  refuse_if(type.is_array, "dropping or commenting on an array type");
+  return std::move(type.name);
 }
 
 ast::AlterEnum convert_labels(const AlterEnumStmt& alter) {

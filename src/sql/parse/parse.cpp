@@ -52,7 +52,8 @@ SqlError unsupported_statement(const std::string& statement, int offset) {
     }
   }
   const bool partly_supported = name == "ALTER TABLE" || name == "ALTER INDEX" ||
-                                name == "ALTER VIEW" || name == "ALTER SEQUENCE";
+                                name == "ALTER VIEW" || name == "ALTER SEQUENCE" ||
+                                name == "CREATE TYPE" || name == "ALTER TYPE";
   return unsupported(partly_supported ? "this form of " + name : name).at(offset);
 }
 
