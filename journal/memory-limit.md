@@ -34,6 +34,9 @@ machine was busy, so no times are given.
 - Returning every free page always also kept the peak down, but adds system calls to ordinary reports.
 - The first queue granted only what fitted. Joins that had all begun together filled the heap, none could finish,
   and half were refused over 200 s. One statement at a time may now go 8 MB past the limit.
+- Taking turns is for overload. 2,000 sessions running the night's prepared reports on one node with 1 GB used 70 MB of
+  heap, and none waited. Unprepared they want 317 MB, and with `memory = "512MB"` they all queued: none failed, but each
+  took nearly twice the CPU. Handing a turn straight to the next in line changed nothing, and was taken out.
 - Throwing from any allocation was ruled out without trying: the tree and the lock table allocate half-way
   through changes. So was waiting in one, since those hold latches.
 - A cache that shrinks when queries grow would give it the last 5%. It would have to write dirty pages before a

@@ -10,5 +10,5 @@ microseconds, so a lock, a shared cache line or two more readings of the clock f
 | Its time | The readings that `pg_stat_activity` already takes, at a statement's start and when the session goes idle | Two readings of its own would leave out planning and the commit, as PostgreSQL does |
 | Lag as a time | A thread on the primary notes the saved position every 20 ms | Comparing the two nodes' last commit times reports a whole quiet hour as lag, after the first commit that ends it |
 
-None of the alternatives was built. The price of going by the text is that `a.x` and `x` are different statements, and
+In a profile of pipelined two-statement transactions, timing statements took 0.9% of the samples. None of the alternatives was built. The price of going by the text is that `a.x` and `x` are different statements, and
 that one text is the same statement under any search path.

@@ -18,6 +18,7 @@
 #include "runtime/descriptor_budget.h"
 #include "runtime/scheduler.h"
 #include "runtime/sync.h"
+#include "txn/slots.h"
 
 namespace baton::pgwire {
 namespace {
@@ -86,6 +87,11 @@ class Server::Service {
     return sessions_;
   }
 
+  std::vector<txn::Slot> slots() {
+    const std::scoped_lock lock(mutex_);
+    return engine_ ? engine_->store.slots().table().list() : std::vector<txn::Slot>();
+  }
+
   void set_nodes(std::vector<sql::NodeRow> nodes) {
     const std::scoped_lock lock(mutex_);
     nodes_ = std::move(nodes);
@@ -99,9 +105,10 @@ class Server::Service {
   void attach(txn::Store& store) {
     const std::scoped_lock lock(mutex_);
     if (!engine_) {
-      engine_.emplace(store, sql::EngineOptions{options_.user, options_.database,
-                                                options_.workspace, [this] { return nodes(); },
-                                                options_.list_replicas, options_.settings});
+      engine_.emplace(store,
+                      sql::EngineOptions{options_.user, options_.database, options_.workspace,
+                                         [this] { return nodes(); }, options_.list_replicas,
+                                         options_.settings, options_.find_upstream});
     }
     CHECK(&engine_->store == &store, "another store is still attached");
     store.pause_chores(false);
@@ -348,6 +355,7 @@ Server::~Server() = default;
 std::uint16_t Server::port() const { return service_->port(); }
 std::size_t Server::connection_count() const { return service_->connection_count(); }
 Traffic::Totals Server::traffic() const { return service_->traffic(); }
+std::vector<txn::Slot> Server::slots() const { return service_->slots(); }
 void Server::set_nodes(std::vector<sql::NodeRow> nodes) { service_->set_nodes(std::move(nodes)); }
 void Server::attach(txn::Store& store) { service_->attach(store); }
 void Server::refuse(const std::string& reason) { service_->refuse(reason); }

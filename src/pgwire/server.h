@@ -17,6 +17,7 @@
 #include "sql/exec/workspace.h"
 #include "sql/session/node_row.h"
 #include "sql/session/settings.h"
+#include "txn/slot_table.h"
 #include "txn/store.h"
 
 namespace baton::pgwire {
@@ -40,6 +41,7 @@ struct ServerOptions {
   std::function<std::vector<sql::ReplicaRow>()> list_replicas = [] {
     return std::vector<sql::ReplicaRow>();
   };
+  std::function<sql::Upstream()> find_upstream = [] { return sql::Upstream(); };
 };
 
 class Server {
@@ -52,6 +54,8 @@ class Server {
   std::uint16_t port() const;
   std::size_t connection_count() const;
   Traffic::Totals traffic() const;
+  // The attached store's, if there is one.
+  std::vector<txn::Slot> slots() const;
 
   // What baton_nodes shows from now on, whichever store is attached.
   void set_nodes(std::vector<sql::NodeRow> nodes);

@@ -34,7 +34,9 @@ class Families {
 
  private:
   ClientMetric& add(const std::string& name, std::string help, MetricType type) {
-    families_.push_back({"baton_" + name, std::move(help), type});
+    if (families_.empty() || families_.back().name != "baton_" + name) {
+      families_.push_back({"baton_" + name, std::move(help), type});
+    }
     return families_.back().metric.emplace_back();
   }
 
@@ -71,6 +73,23 @@ void add_store(Families& to, const cluster::NodeStatus& node) {
   for (const auto& [name, count] : node.counters) {
     to.counter(name, "As in the baton_counters view.", count);
   }
+}
+
+void add_slots(Families& to, const Readings& readings) {
+  const auto add = [&](const std::string& name, const std::string& help, const auto& value_of) {
+    for (const txn::Slot& slot : readings.slots) {
+      to.gauge(name, help, value_of(slot)).label = {{"slot", slot.name}};
+    }
+  };
+  const auto bytes_after = [&](Lsn position) {
+    return raw(std::max(readings.status.saved, position)) - raw(position);
+  };
+  add("slot_lag_bytes", "Saved log past what the slot's consumer has confirmed.",
+      [&](const txn::Slot& slot) { return bytes_after(std::max(slot.confirmed, slot.restart)); });
+  add("slot_retained_bytes", "Log that the slot keeps.",
+      [&](const txn::Slot& slot) { return slot.lost ? 0 : bytes_after(slot.restart); });
+  add("slot_lost", "1 if the slot has passed its limit.",
+      [](const txn::Slot& slot) { return slot.lost; });
 }
 
 void add_clients(Families& to, const cluster::NodeStatus& node, const Traffic::Totals& traffic) {
@@ -126,6 +145,7 @@ std::string format_metrics(const Readings& readings) {
   Families families;
   add_role(families, readings.status);
   add_store(families, readings.status);
+  add_slots(families, readings);
   add_clients(families, readings.status, readings.traffic);
   add_machine(families, readings);
   return families.text();

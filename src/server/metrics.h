@@ -5,9 +5,11 @@
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "cluster/status.h"
 #include "pgwire/traffic.h"
+#include "txn/slot_table.h"
 
 namespace baton::server {
 
@@ -16,6 +18,7 @@ struct Readings {
   pgwire::Traffic::Totals traffic;
   std::filesystem::path data_dir;
   std::optional<std::time_t> certificate_expiry;
+  std::vector<txn::Slot> slots;
 };
 
 std::string format_metrics(const Readings& readings);

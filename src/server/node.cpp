@@ -91,7 +91,8 @@ class SqlDoor : public cluster::Door {
                  .settings = sql::Settings::defaults()->with("log_min_duration_statement",
                                                              config.log_min_duration_statement),
                  .tls = tls,
-                 .list_replicas = [this] { return replica_rows(list_replicas_()); }}) {}
+                 .list_replicas = [this] { return replica_rows(list_replicas_()); },
+                 .find_upstream = [this] { return find_upstream(); }}) {}
 
   void list_nodes(const std::vector<cluster::NodeStatus>& nodes) override {
     std::vector<sql::NodeRow> rows;
@@ -112,6 +113,9 @@ class SqlDoor : public cluster::Door {
     }
   }
   pgwire::Traffic::Totals traffic() const { return server_.traffic(); }
+  std::vector<txn::Slot> slots() const { return server_.slots(); }
+  // The node ends every session before it is gone.
+  void belong_to(cluster::Node& node) { node_ = &node; }
   void attach(txn::Store& store) override {
     server_.attach(store);
     const std::scoped_lock lock(mutex_);
@@ -131,6 +135,15 @@ class SqlDoor : public cluster::Door {
   const std::filesystem::path archive_dir_;
   std::mutex mutex_;
   std::unique_ptr<Archiver> archiver_;  // Guarded by mutex_.
+  sql::Upstream find_upstream() {
+    std::string name;
+    if (cluster::Node* node = node_) {
+      runtime::run_blocking([&] { name = node->status().upstream; });
+    }
+    return name.empty() ? std::nullopt : sql::Upstream(name);
+  }
+
+  std::atomic<cluster::Node*> node_ = nullptr;
   std::function<Replicas()> list_replicas_ = [] { return Replicas(); };
   pgwire::Server server_;
 };
@@ -237,7 +250,7 @@ void run_node(const Config& config) {
     const absl::Cleanup lets_the_node_end = [&] { disk.stop_waiting(); };
     Monitor monitor(config.metrics_token, [&] {
       return Readings{status(), door.traffic(), config.data_dir,
-                      tls ? std::optional(tls->expiry()) : std::nullopt};
+                      tls ? std::optional(tls->expiry()) : std::nullopt, door.slots()};
     });
     std::optional<HttpServer> http;
     if (config.http_port != 0) {
@@ -256,6 +269,7 @@ void run_node(const Config& config) {
                         .store = store_options(config, disk),
                         .page_server = config.page_server},
                        door, [&](const std::string& why) { ending.fail(why); });
+    door.belong_to(node);
     watch_until_the_end([&] { return node.status(); });
   } else {
     Standalone node(config, store_options(config, disk), door);

@@ -11,6 +11,7 @@ import psycopg
 import pytest
 from driver.processes import free_ports
 from harness import paused, wait_until
+from test_monitoring import metrics
 
 WORK = """
     CREATE TABLE t (id int PRIMARY KEY, kind int, note text); CREATE INDEX by_kind ON t (kind);
@@ -93,6 +94,25 @@ def test_lag_as_a_time(cluster):
     assert before <= cluster.rows("SELECT pg_last_xact_replay_timestamp()", 2)[0][0] <= after
 
 
+def test_a_replica_names_its_sender(cluster):
+    query = "SELECT status, sender_port, flushed_lsn <= written_lsn FROM pg_stat_wal_receiver"
+    assert cluster.rows(query, 0) == []
+    wait_until(lambda: cluster.rows(query, 1) == [("streaming", cluster.port, True)], "it is fed")
+
+
+def test_metrics_for_each_slot(start_cluster):
+    port = free_ports(1)
+    node = start_cluster(replicas=0, options=[f"--http-port={port}"])
+    node.psql("""SELECT pg_create_logical_replication_slot('behind', 'pgoutput');
+                 CREATE TABLE t AS SELECT md5(i::text) FROM generate_series(1, 50000) i;
+                 SELECT pg_create_logical_replication_slot('level', 'pgoutput')""")
+    found = metrics(port)
+    assert found['baton_slot_lag_bytes{slot="behind"}'] > 1e6
+    assert found['baton_slot_lag_bytes{slot="level"}'] < 1e5
+    assert found['baton_slot_retained_bytes{slot="behind"}'] > 1e6
+    assert found['baton_slot_lost{slot="behind"}'] == 0
+
+
 def test_waits_are_named(standalone):
     def wait_of(session, query):
         session.pgconn.send_query(query.encode())
@@ -138,12 +158,12 @@ def test_the_prometheus_exporter(cluster, node):
         cluster.psql("SELECT pg_create_logical_replication_slot('s', 'pgoutput')")
     cluster.wait_for_replicas()
     with exporter(cluster, node) as scrape:
-        metrics = scrape()
-    assert (metrics["pg_up"], metrics["pg_exporter_last_scrape_error"]) == (1, 0)
-    assert metrics["pg_stat_database_tup_inserted"] == (1001 if node == 0 else 0)
-    assert metrics["pg_database_size_bytes"] > 0
-    assert "pg_stat_bgwriter_checkpoints_timed_total" in metrics
+        found = scrape()
+    assert (found["pg_up"], found["pg_exporter_last_scrape_error"]) == (1, 0)
+    assert found["pg_stat_database_tup_inserted"] == (1001 if node == 0 else 0)
+    assert found["pg_database_size_bytes"] > 0
+    assert "pg_stat_bgwriter_checkpoints_timed_total" in found
     if node == 0:
-        assert metrics["pg_replication_slots_active"] == 0
-        assert metrics["pg_replication_slots_pg_wal_lsn_diff"] >= 0
-        assert metrics["pg_stat_replication_pg_wal_lsn_diff"] >= 0
+        assert found["pg_replication_slots_active"] == 0
+        assert found["pg_replication_slots_pg_wal_lsn_diff"] >= 0
+        assert found["pg_stat_replication_pg_wal_lsn_diff"] >= 0

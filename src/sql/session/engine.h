@@ -31,6 +31,7 @@ struct EngineOptions {
   std::function<std::vector<ReplicaRow>()> list_replicas = [] { return std::vector<ReplicaRow>(); };
   // What sessions start with, unless their role or client says otherwise.
   SettingsPtr settings = Settings::defaults();
+  std::function<Upstream()> find_upstream = [] { return Upstream(); };
 };
 
 class Engine {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "base/ids.h"
@@ -14,6 +15,9 @@ struct NodeRow {
   std::string host;
   std::uint16_t port = 0;
 };
+
+// The node that a replica is taking log from.
+using Upstream = std::optional<std::string>;
 
 // A row of pg_stat_replication: a replica that is reporting to this primary, through any relays.
 struct ReplicaRow {

@@ -39,9 +39,9 @@ class StatementLog {
     void add(std::uint64_t rows, std::int64_t microseconds);
 
     Key key;
-    std::string text;
-    Figures<std::atomic<double>> figures;
     std::atomic<bool> is_forgotten = false;  // Then find another.
+    Figures<std::atomic<double>> figures;
+    std::string text;
   };
   using EntryPtr = std::shared_ptr<Entry>;
 

@@ -98,6 +98,28 @@ void archiver_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder(context, sink).add({{"stats_reset", engine_of(context).started}});
 }
 
+void receiver_rows(const VirtualContext& context, RowSink& sink) {
+  Engine& engine = engine_of(context);
+  const Upstream upstream = engine.store.is_primary() ? Upstream() : engine.options.find_upstream();
+  if (!upstream) {
+    return;
+  }
+  log::Log& log = engine.store.log();
+  RowBuilder rows(context, sink);
+  start_with_nulls(rows, context)
+      .set({{"status", "streaming"},
+            {"written_lsn", log.numbering().number_of(log.appended())},
+            {"flushed_lsn", log.numbering().number_of(log.durable())},
+            {"latest_end_lsn", log.numbering().number_of(log.saved())},
+            {"upstream", *upstream}});
+  for (const NodeRow& node : engine.options.list_nodes()) {
+    if (node.name == *upstream) {
+      rows.set({{"sender_host", node.host}, {"sender_port", node.port}});
+    }
+  }
+  rows.finish();
+}
+
 template <typename Visit>
 void for_each_table(const VirtualContext& context, RowSink& sink, Visit visit) {
   Usage::Totals usage = engine_of(context).usage.totals();
@@ -221,6 +243,11 @@ constexpr auto kDefinitions = std::to_array<system::Definition>({
     {12804, "pg_stat_archiver", archiver_rows,
      "archived_count:int8 last_archived_wal:text last_archived_time:timestamptz failed_count:int8 "
      "last_failed_wal:text last_failed_time:timestamptz stats_reset:timestamptz"},
+    {12811, "pg_stat_wal_receiver", receiver_rows,
+     "pid:int4 status:text receive_start_lsn:pg_lsn receive_start_tli:int4 written_lsn:pg_lsn "
+     "flushed_lsn:pg_lsn received_tli:int4 last_msg_send_time:timestamptz "
+     "last_msg_receipt_time:timestamptz latest_end_lsn:pg_lsn latest_end_time:timestamptz "
+     "slot_name:text sender_host:text sender_port:int4 conninfo:text upstream:text"},
     {12805, "pg_stat_all_tables", table_rows, kTableColumns},
     {12806, "pg_stat_user_tables", table_rows, kTableColumns},
     {12807, "pg_stat_all_indexes", index_rows, kIndexColumns},
