@@ -2,7 +2,6 @@
 #include <absl/strings/numbers.h>
 
 #include "sql/parse/convert.h"
-#include "sql/parse/do_block.h"
 
 namespace baton::sql::raw_tree {
 namespace {
@@ -168,15 +167,6 @@ std::optional<ast::Ddl> convert_owner(const AlterOwnerStmt& statement) {
                          .actions = {ast::alter::SetOwner{convert_role(*statement.newowner)}}};
 }
 
-ast::DoBlock convert_do(const DoStmt& statement) {
-  std::string body;
-  for (const ast::Option& option : convert_options(statement.args)) {
-    refuse_if(option.name == "language" && option.value != "plpgsql", "DO in this language");
-    body = option.name == "as" ? option.value.value_or("") : body;
-  }
-  return parse_do_block(body);
-}
-
 ast::Truncate convert_truncate(const TruncateStmt& truncate) {
   return {
       map<RangeVar>(truncate.relations, [](const RangeVar& name) { return convert_name(name); }),
@@ -298,8 +288,8 @@ std::optional<ast::Ddl> convert_ddl(const Node& node) {
       return convert_comment(as<CommentStmt>(&node));
     case T_DropStmt:
       return convert_drop(as<DropStmt>(&node));
-    case T_DoStmt:
-      return convert_do(as<DoStmt>(&node));
+    case T_DoStmt:  // parse.cpp fills it in.
+      return ast::DoBlock{};
     case T_TruncateStmt:
       return convert_truncate(as<TruncateStmt>(&node));
     default:

@@ -11,6 +11,7 @@
 #include "sql/parse/wait_for.h"
 // Last, for its macros.
 #include "sql/parse/convert.h"
+#include "sql/parse/do_block.h"
 
 namespace baton::sql {
 namespace {
@@ -57,7 +58,20 @@ SqlError unsupported_statement(const std::string& statement, int offset) {
   return unsupported(partly_supported ? "this form of " + name : name).at(offset);
 }
 
+std::string body_of(const DoStmt& statement) {
+  std::string body;
+  for (const ast::Option& option : raw_tree::convert_options(statement.args)) {
+    if (option.name == "language" && option.value != "plpgsql") {
+      throw unsupported("DO in this language");
+    }
+    body = option.name == "as" ? option.value.value_or("") : body;
+  }
+  return body;
+}
+
 std::vector<ast::Statement> parse_with_grammar(const std::string& text) {
+  std::vector<std::pair<std::size_t, std::string>> blocks;  // Each DO's place and body.
+  bool complete = false;
   std::vector<ast::Statement> statements;
   std::size_t offset = 0;
   std::size_t length = 0;
@@ -77,14 +91,21 @@ std::vector<ast::Statement> parse_with_grammar(const std::string& text) {
       if (!statement) {
         break;
       }
+      if (raw.stmt->type == T_DoStmt) {
+        blocks.emplace_back(statements.size(), body_of(raw_tree::as<DoStmt>(raw.stmt)));
+      }
       statements.push_back({std::move(statement->node), offset, length});
     }
-    if (std::ssize(statements) == list_length(parsed.tree)) {
-      return statements;
-    }
+    complete = std::ssize(statements) == list_length(parsed.tree);
   }
   // The scanner opens its own memory scope, and they do not nest.
-  throw unsupported_statement(text.substr(offset, length), offset);
+  if (!complete) {
+    throw unsupported_statement(text.substr(offset, length), offset);
+  }
+  for (const auto& [place, body] : blocks) {
+    statements[place].node = ast::Ddl(parse_do_block(body));
+  }
+  return statements;
 }
 
 bool mentions_wait(const std::string& text) {
