@@ -263,6 +263,7 @@ void Log::set_allowance(std::optional<Lsn> end) {
 }
 
 void Log::await_allowance() {
+  brake_.apply(batched());  // Unlike appended(), it seldom changes, so it is cheap to read.
   while (allowance_.load() != Lsn{}) {
     const std::uint64_t seen = allowances_.value();
     if (const Lsn end = allowance_.load(); end == Lsn{} || appended() <= end) {

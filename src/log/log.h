@@ -20,6 +20,7 @@
 
 #include "base/clock.h"
 #include "base/ids.h"
+#include "log/brake.h"
 #include "log/control.h"
 #include "log/disk.h"
 #include "log/history.h"
@@ -104,6 +105,8 @@ class Log {
   // itself never does, since its callers hold latches. One thread sets it.
   void set_allowance(std::optional<Lsn> end);
   void await_allowance();
+  // That also slows its callers once the log has grown by this much since the last such call.
+  void give_room(std::uint64_t bytes) { brake_.give_room(appended(), bytes); }
 
   // ---- On a follower, from one thread at a time ----
 
@@ -183,6 +186,7 @@ class Log {
   std::atomic<bool> replicas_full_ = false;
   std::atomic<Lsn> allowance_{};  // Zero for no limit.
   runtime::Watermark allowances_;
+  Brake brake_;
   ControlFile control_;
   Numbering numbering_;
   Segments segments_;

@@ -148,7 +148,10 @@ bool Store::is_primary() const { return core_->order.leading(); }
 
 void Store::pause_chores(bool paused) { core_->chores_paused = paused && is_primary(); }
 
+// The checkpointer means to call this at least for each eighth of that log. Writers that get four
+// times that far ahead of it are slowed, which bounds the log that recovery replays.
 pages::Checkpoint Store::capture_checkpoint() {
+  log().give_room(core_->options.storage.checkpoint_log_bytes / 2);
   ++checkpoints_begun_;
   core_->slots.enforce_limit();
   const std::scoped_lock lock(role_mutex_);
