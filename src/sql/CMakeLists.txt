@@ -1,7 +1,9 @@
 # libpg_query's raw trees are PostgreSQL's own structs, so their headers must be of its version.
 find_library(PG_QUERY_LIBRARY libpg_query.a REQUIRED)
 
-baton_layer(sql baton_stream absl::cleanup absl::strings absl::flat_hash_map absl::flat_hash_set
+find_package(nlohmann_json REQUIRED)
+
+baton_layer(sql baton_stream nlohmann_json::nlohmann_json absl::cleanup absl::strings absl::flat_hash_map absl::flat_hash_set
             absl::inlined_vector ${PG_QUERY_LIBRARY})
 
 file(GLOB parser_sources CONFIGURE_DEPENDS parse/*.cpp)

@@ -83,9 +83,10 @@ struct ExplainOptions {
   bool analyze = false;  // Runs the plan, with its changes.
   bool costs = true;
   bool timing = true;
+  bool json = false;
 };
 
-// The lines of EXPLAIN's text format.
+// The lines of EXPLAIN's text format, or one value in JSON.
 std::vector<std::string> explain(const plan::PlanPtr& plan, const Context& context,
                                  const ExplainOptions& options);
 

@@ -48,15 +48,22 @@ class StepDescriber {
     const bool backward = scan.direction == txn::Direction::kBackward;
     if (scan.index == nullptr || (scan.index->is_primary() && whole && !backward)) {
       out_.title = "Seq Scan on " + table_name(*scan.table);
+      field("Node Type", "Seq Scan");
     } else {
       out_.title = fmt::format("Index {}Scan{} {}", scan.index_only ? "Only " : "",
                                backward ? " Backward" : "", access(scan));
+      field("Node Type", scan.index_only ? "Index Only Scan" : "Index Scan");
+      field("Scan Direction", backward ? "Backward" : "Forward");
+      field("Index Name", scan.index->name);
     }
+    relation(*scan.table);
     out_.title.insert(0, scan.source != PieceSource::kNone ? "Parallel " : "");
     conditions(scan);
   }
   void operator()(const VirtualScan& scan) {
     out_.title = "System Scan on " + table_name(*scan.table);
+    field("Node Type", "System Scan");
+    relation(*scan.table);
   }
   void operator()(const Values& values) {
     out_.title = values.rows.size() == 1 ? "Result" : "Values Scan";
@@ -86,21 +93,28 @@ class StepDescriber {
     out_.title = join.kind == bound::JoinKind::kInner
                      ? "Nested Loop"
                      : fmt::format("Nested Loop{} Join", join_word(join.kind));
+    join_fields("Nested Loop", join_word(join.kind));
   }
   void operator()(const LookupJoin& join) {
     out_.title = fmt::format("Lookup{} Join {}", join_word(join.kind), access(join.lookup));
+    join_fields("Lookup Join", join_word(join.kind));
+    field("Index Name", join.lookup.index->name);
+    relation(*join.lookup.table);
     conditions(join.lookup);
   }
   void operator()(const HashJoin& join) {
     out_.title =
         fmt::format("{}{} Join", join.probe_keys.empty() ? "Block" : "Hash", join_word(join));
+    join_fields(join.probe_keys.empty() ? "Block Join" : "Hash Join", join_word(join));
     std::vector<std::string> keys;
     keys.reserve(join.probe_keys.size());
     for (std::size_t i = 0; i < join.probe_keys.size(); ++i) {
       keys.push_back(fmt::format("({} = {})", names_.name(join.probe_keys[i]),
                                  names_.name(join.build_keys[i])));
     }
-    detail("Hash Cond", keys, " AND ");
+    if (!keys.empty()) {
+      out_.details.push_back({"Hash Cond", {fmt::to_string(fmt::join(keys, " AND "))}});
+    }
     detail("Join Filter", join.condition);
   }
   void operator()(const Aggregate& aggregate) {
@@ -109,6 +123,10 @@ class StepDescriber {
                              aggregate.keys.empty() ? ""
                              : aggregate.sorted     ? "Group"
                                                     : "Hash");
+    constexpr std::string_view kModes[] = {"Simple", "Partial", "Finalize"};
+    field("Node Type", "Aggregate");
+    field("Strategy", aggregate.keys.empty() ? "Plain" : aggregate.sorted ? "Sorted" : "Hashed");
+    field("Partial Mode", kModes[raw(aggregate.stage)]);
     detail("Group Key", aggregate.keys);
   }
   void operator()(const Distinct& distinct) {
@@ -119,6 +137,9 @@ class StepDescriber {
     out_.title = fmt::format("HashSetOp {}{}",
                              compare.kind == bound::SetKind::kIntersect ? "Intersect" : "Except",
                              compare.all ? " All" : "");
+    field("Node Type", "SetOp");
+    field("Strategy", "Hashed");
+    field("Command", out_.title.substr(out_.title.find(' ') + 1));
   }
   void operator()(const Window& /*window*/) { out_.title = "WindowAgg"; }
   void operator()(const Sort& sort) {
@@ -130,7 +151,7 @@ class StepDescriber {
       keys.push_back(fmt::format("{}{}{}", names_.name(key.column), key.descending ? " DESC" : "",
                                  key.nulls_first != key.descending ? nulls : ""));
     }
-    detail("Sort Key", keys, ", ");
+    list("Sort Key", std::move(keys));
   }
   void operator()(const Limit& /*limit*/) { out_.title = "Limit"; }
   void operator()(const Materialize& /*materialize*/) { out_.title = "Materialize"; }
@@ -138,6 +159,10 @@ class StepDescriber {
   void operator()(const CteScan& scan) {
     out_.title =
         scan.name.empty() ? "WorkTable Scan" : "CTE Scan on " + types::quote_identifier(scan.name);
+    if (!scan.name.empty()) {
+      field("Node Type", "CTE Scan");
+      field("CTE Name", scan.name);
+    }
   }
   void operator()(const Recursive& /*recursive*/) { out_.title = "Recursive Union"; }
   void operator()(const Exchange& exchange) {
@@ -148,14 +173,16 @@ class StepDescriber {
   }
   void operator()(const Lock& /*lock*/) { out_.title = "LockRows"; }
   void operator()(const Modify& modify) {
-    constexpr std::string_view kVerbs[] = {"Insert", "Update", "Delete"};
+    constexpr std::string_view kVerbs[] = {"Insert", "Update", "Delete", "Merge"};
     const bound::Modify& change = *modify.change;
     out_.title = fmt::format("{} on {}", kVerbs[static_cast<int>(change.kind)],
                              types::quote_identifier(change.table->name));
+    field("Node Type", "ModifyTable");
+    field("Operation", kVerbs[static_cast<int>(change.kind)]);
+    field("Relation Name", change.table->name);
     if (change.on_conflict) {
-      out_.details.push_back(
-          fmt::format("Conflict Resolution: {}",
-                      change.on_conflict->assignments.empty() ? "NOTHING" : "UPDATE"));
+      out_.details.push_back({"Conflict Resolution",
+                              {change.on_conflict->assignments.empty() ? "NOTHING" : "UPDATE"}});
     }
   }
 
@@ -164,10 +191,26 @@ class StepDescriber {
     return fmt::format("using {} on {}", types::quote_identifier(scan.index->name),
                        table_name(*scan.table));
   }
+  void field(std::string_view label, std::string_view value) {
+    out_.fields.emplace_back(label, value);
+  }
+
+  void relation(const bound::Scan& scan) {
+    field("Relation Name", scan.table->name);
+    field("Alias", scan.alias.empty() ? scan.table->name : scan.alias);
+  }
+
+  void join_fields(std::string_view type, std::string_view word) {
+    field("Node Type", type);
+    field("Join Type", word.empty() ? "Inner" : word.substr(1));
+  }
+
   void conditions(const TableScan& scan) {
     detail("Index Cond", all_of(scan.key_conditions));
-    if (scan.key_conditions.size() ==
-        scan.prefix.size()) {  // Any bounds are implied by the filter.
+    if (scan.index != nullptr && scan.skips()) {
+      list("Skip Key", {names_.name(scan.table->columns[*scan.index->parts.front().column])});
+    }
+    if (scan.has_implied_bounds()) {
       detail("Index From", scan.low.value);
       detail("Index To", scan.high.value);
     }
@@ -175,18 +218,17 @@ class StepDescriber {
   }
   void detail(std::string_view label, const ExprPtr& expr) {
     if (expr) {
-      out_.details.push_back(fmt::format("{}: {}", label, names_.print(*expr)));
+      out_.details.push_back({label, {names_.print(*expr)}});
     }
   }
   void detail(std::string_view label, const std::vector<ColumnId>& columns) {
     std::vector<std::string> names(columns.size());
     std::ranges::transform(columns, names.begin(), [&](ColumnId id) { return names_.name(id); });
-    detail(label, names, ", ");
+    list(label, std::move(names));
   }
-  void detail(std::string_view label, const std::vector<std::string>& items,
-              std::string_view separator) {
+  void list(std::string_view label, std::vector<std::string> items) {
     if (!items.empty()) {
-      out_.details.push_back(fmt::format("{}: {}", label, fmt::join(items, separator)));
+      out_.details.push_back({label, std::move(items), true});
     }
   }
 

@@ -10,8 +10,17 @@
 namespace baton::sql::plan {
 
 struct Description {
+  struct Detail {
+    std::string_view label;
+    std::vector<std::string> items;
+    bool is_list = false;  // Otherwise it has one item.
+  };
+
   std::string title;
-  std::vector<std::string> details;
+  // The title in parts, for a program to read. The first is the "Node Type", if it is not the
+  // title.
+  std::vector<std::pair<std::string_view, std::string>> fields;
+  std::vector<Detail> details;
 };
 
 class Describer {

@@ -74,8 +74,10 @@ ColumnsPtr result_columns(Environment& env, const Prepared& statement) {
   if (const auto* show = tree->as<ast::Show>()) {
     return columns_of(*show);
   }
-  if (tree->as<ast::Explain>() != nullptr) {
-    return text_columns({"QUERY PLAN"});
+  if (const auto* explain = tree->as<ast::Explain>()) {
+    return std::make_shared<Columns>(Columns{
+        {.name = "QUERY PLAN",
+         .type = asks_for_json(explain->options) ? types::TypeId::kJson : types::TypeId::kText}});
   }
   if (tree->as<ast::WaitForLsn>() != nullptr) {
     return text_columns({"status"});

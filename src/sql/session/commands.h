@@ -33,6 +33,7 @@ void start(Environment& env, Portal& portal, const ast::Prepare& prepare);
 void start(Environment& env, Portal& portal, const ast::Execute& execute);
 void start(Environment& env, Portal& portal, const ast::Deallocate& deallocate);
 void start(Environment& env, Portal& portal, const ast::Explain& explain);
+bool asks_for_json(const ast::Options& explain_options);
 
 // cursor_commands.cpp
 void start(Environment& env, Portal& portal, const ast::DeclareCursor& declare);

@@ -44,9 +44,16 @@ exec::ExplainOptions read_options(const ast::Options& options) {
     } else if (option.name == "timing") {
       chosen.timing = option.as_boolean();
     } else if (option.name == "format") {
-      if (absl::AsciiStrToLower(option.value.value_or("")) != "text") {
-        throw unsupported("an EXPLAIN format other than TEXT").at(option.offset);
+      const std::string format = absl::AsciiStrToLower(option.value.value_or(""));
+      if (format == "xml" || format == "yaml") {
+        throw unsupported("an EXPLAIN format other than TEXT or JSON").at(option.offset);
       }
+      if (format != "text" && format != "json") {
+        throw SqlError(sqlstate::kInvalidParameterValue,
+                       "unrecognized value for EXPLAIN option \"format\": \"{}\"", format)
+            .at(option.offset);
+      }
+      chosen.json = format == "json";
     } else if (option.name == "verbose" || option.name == "buffers" || option.name == "wal" ||
                option.name == "settings" || option.name == "summary") {
       option.as_boolean();  // These ask for more detail, and there is none.
@@ -95,6 +102,10 @@ void start(Environment& env, Portal& portal, const ast::Deallocate& deallocate) 
     env.statements.remove(deallocate.name);
   }
   portal.start_command(deallocate.name.empty() ? "DEALLOCATE ALL" : "DEALLOCATE");
+}
+
+bool asks_for_json(const ast::Options& explain_options) {
+  return read_options(explain_options).json;
 }
 
 void start(Environment& env, Portal& portal, const ast::Explain& explain) {
