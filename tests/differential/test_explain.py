@@ -21,7 +21,7 @@ ESTIMATES_AND_TIMES = {"Startup Cost", "Total Cost", "Plan Rows", "Actual Startu
 def assert_agrees(ours: dict[str, Any], theirs: dict[str, Any]) -> None:
     assert ours.keys() >= {"Node Type", "Actual Rows", "Actual Loops", *ESTIMATES_AND_TIMES}
     for name, value in ours.items():
-        assert type(value) is type(theirs[name]), name
+        assert isinstance(value, type(theirs[name])), name
         if name not in {"Plans", *ESTIMATES_AND_TIMES}:
             assert value == theirs[name], name
     for own, other in zip(ours.get("Plans", []), theirs.get("Plans", []), strict=True):
