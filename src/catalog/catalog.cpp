@@ -22,6 +22,20 @@ Catalog::Catalog(std::vector<Schema> schemas, std::vector<TablePtr> tables,
       rights_(std::move(rights)),
       functions_(functions) {
   std::ranges::sort(schemas_, {}, &Schema::oid);
+  index_relations();
+}
+
+CatalogPtr Catalog::with(const TablePtr& shape) const {
+  auto copy = std::make_shared<Catalog>(*this);
+  std::ranges::replace_if(
+      copy->tables_, [&](const TablePtr& table) { return table->oid == shape->oid; }, shape);
+  copy->index_relations();
+  return copy;
+}
+
+void Catalog::index_relations() {
+  by_oid_.clear();
+  by_name_.clear();
   by_oid_.reserve(2 * tables_.size());
   by_name_.reserve(2 * tables_.size());
   const auto add = [this](Relation relation) {

@@ -43,6 +43,9 @@ class Catalog {
           std::vector<Publication> publications, std::vector<types::EnumType> enums,
           std::unique_ptr<const Rights> rights, const types::Registry* functions = nullptr);
 
+  // A copy with another shape for one of its tables.
+  std::shared_ptr<const Catalog> with(const TablePtr& shape) const;
+
   const Rights& rights() const { return *rights_; }
   // Every function, operator and aggregate that SQL can name.
   const types::Registry& functions() const;
@@ -81,11 +84,13 @@ class Catalog {
   std::vector<const Schema*> searched_schemas(SearchPath path, bool include_implicit) const;
 
  private:
+  void index_relations();
+
   std::vector<Schema> schemas_;
   std::vector<TablePtr> tables_;
   std::vector<Publication> publications_;
   std::vector<types::EnumType> enums_;
-  std::unique_ptr<const Rights> rights_;
+  std::shared_ptr<const Rights> rights_;
   const types::Registry* functions_;
   absl::flat_hash_map<Oid, Relation> by_oid_;
   absl::flat_hash_map<std::pair<Oid, std::string_view>, Relation> by_name_;

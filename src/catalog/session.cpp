@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "catalog/newer_shape.h"
+
 namespace baton::catalog {
 namespace {
 
@@ -52,6 +54,9 @@ SqlError outdated_shape(std::string_view relation) {
 
 void Session::refresh(const txn::View& view) {
   catalog_ = wrote_catalog_ ? manager_.load(view) : manager_.committed(view);
+  for (const auto& [oid, adopted] : adopted_) {
+    catalog_ = catalog_->with(adopted.shape);
+  }
   version_ = view.schema_version();
   transaction_.depend_on(version_);
   if (newest_version_ < version_) {
@@ -78,20 +83,39 @@ bool Session::lock_for_write(const Catalog& catalog, std::span<const Oid> tables
     return true;
   }
   const Catalog& newest = *newest_catalog();
-  const auto outdated = std::ranges::find_if(shapes, [&](const Table* table) {
-    const Table* now = newest.find_table(table->oid);
-    return now == nullptr || now->revision != table->revision;
-  });
+  const auto outdated =
+      std::ranges::find_if(shapes, [&](const Table* table) { return !is_newest(*table, newest); });
   if (outdated != shapes.end() && transaction_.isolation() == txn::Isolation::kRepeatableRead) {
-    throw outdated_shape((*outdated)->name);
+    adopt(catalog, **outdated, newest);
   }
   return outdated == shapes.end();
+}
+
+bool Session::is_newest(const Table& table, const Catalog& newest) const {
+  const auto adopted = adopted_.find(table.oid);
+  const Table* now = newest.find_table(table.oid);
+  return now != nullptr &&
+         now->revision == (adopted != adopted_.end() ? adopted->second.revision : table.revision);
+}
+
+void Session::adopt(const Catalog& catalog, const Table& outdated, const Catalog& newest) {
+  const Table* now = newest.find_table(outdated.oid);
+  TablePtr shape = now != nullptr ? adapt_newer_shape(catalog, *now) : nullptr;
+  if (!shape) {
+    throw outdated_shape(outdated.name);
+  }
+  adopted_[outdated.oid] = {std::move(shape), now->revision};
+  catalog_ = nullptr;
 }
 
 void Session::end_transaction() {
   deferred_.clear();
   rolled_back_to_savepoint();
   wrote_catalog_ = false;
+  if (!adopted_.empty()) {
+    adopted_.clear();
+    catalog_ = nullptr;
+  }
 }
 
 void Session::rolled_back_to_savepoint() {

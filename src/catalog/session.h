@@ -45,7 +45,7 @@ class Session {
   // Takes the writers' lock on tables that a statement writes or locks rows of, and on those that
   // their foreign keys reach. `catalog` is what catalog() last gave. Returns false if one of them
   // has a newer shape, and the statement must start again with a new view. Under REPEATABLE READ
-  // that is 40001 instead.
+  // the transaction's catalog then takes in that shape, or else this throws 40001 (newer_shape.h).
   [[nodiscard]] bool lock_for_write(const Catalog& catalog, std::span<const Oid> tables);
 
   // The newest committed shapes, with this transaction's own DDL.
@@ -74,7 +74,14 @@ class Session {
     std::optional<std::int64_t> current;
   };
 
+  struct Adopted {
+    TablePtr shape;
+    std::uint64_t revision;  // Of the newest shape that it was made from.
+  };
+
   void refresh(const txn::View& view);
+  bool is_newest(const Table& table, const Catalog& newest) const;
+  void adopt(const Catalog& catalog, const Table& outdated, const Catalog& newest);
   void forget_catalogs();
   const Table& lock_sequence(const Table* sequence);
   SequenceUse& use_of(const Table& sequence);
@@ -87,6 +94,7 @@ class Session {
   CatalogPtr catalog_;
   Lsn newest_version_{};
   CatalogPtr newest_;
+  absl::flat_hash_map<Oid, Adopted> adopted_;
   absl::flat_hash_map<Oid, SequenceUse> sequences_;
   Oid last_sequence_ = kNoOid;
 };

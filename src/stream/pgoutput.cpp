@@ -7,6 +7,7 @@
 #include <array>
 
 #include "base/error.h"
+#include "stream/logical_message.h"
 
 namespace baton::stream {
 namespace {
@@ -89,9 +90,10 @@ OutputOptions OutputOptions::parse(const NamedOptions& given) {
       options.publications = split_names(value.value_or(""));
     } else if (name == "binary") {
       options.binary = is_on(option);
-    } else if (name != "streaming" && name != "messages" && name != "origin" &&
-               name != "two_phase") {
-      // Those four only permit kinds of message that never arise here.
+    } else if (name == "messages") {
+      options.messages = is_on(option);
+    } else if (name != "streaming" && name != "origin" && name != "two_phase") {
+      // Those three only permit kinds of message that never arise here.
       throw SqlError(sqlstate::kInvalidParameterValue, "unrecognized pgoutput option: {}", name);
     }
   }
@@ -116,6 +118,9 @@ Pgoutput::Pgoutput(const CommitReader& reader, OutputOptions options,
 void Pgoutput::change(const Commit& commit, std::string_view change) {
   ByteReader in(change);
   const auto kind = in.fixed<ChangeKind>();
+  if (kind == LogicalMessage::kKind) [[unlikely]] {
+    return send_message(commit, in);
+  }
   if (kind == catalog::kTruncateChange) [[unlikely]] {
     return send_truncate(commit, in);
   }
@@ -139,7 +144,7 @@ void Pgoutput::change(const Commit& commit, std::string_view change) {
 
 bool Pgoutput::end(const Commit& commit) {
   if (!std::exchange(begun_, false)) {
-    return true;
+    return last_sent_ != commit.position || sink_.wants_more();
   }
   std::string& out = sink_.begin_message(commit.position, commit.id);
   put_string("C", out);  // The zero is the flags.
@@ -227,6 +232,27 @@ void Pgoutput::send_relation(const Commit& commit, const StreamShape& shape) {
     put_integer(raw(column.type.id), out);
     put_integer(column.type.typmod, out);
   }
+  sink_.end_message();
+}
+
+void Pgoutput::send_message(const Commit& commit, ByteReader& in) {
+  if (!options_.messages) {
+    return;
+  }
+  const auto [transactional, position, prefix, content] = LogicalMessage::decode(in);
+  if (!transactional) {
+    last_sent_ = commit.position;
+  } else if (!std::exchange(begun_, true)) {
+    send_begin(commit);
+  }
+  std::string& out = transactional ? sink_.begin_message(before_end(commit), commit.id)
+                                   : sink_.begin_message(commit.position, TxnId{});
+  out.push_back('M');
+  put_integer<std::uint8_t>(transactional ? 1 : 0, out);
+  put_integer(raw(transactional ? position : commit.position), out);
+  put_string(prefix, out);
+  put_integer<std::uint32_t>(content.size(), out);
+  out += content;
   sink_.end_message();
 }
 

@@ -27,6 +27,7 @@ struct OutputOptions {
 
   std::vector<std::string> publications;
   bool binary = false;
+  bool messages = false;
 };
 
 // Throws 42601 unless the value is a boolean. An option without a value is true.
@@ -75,6 +76,7 @@ class Pgoutput final : public ChangeSink {
   Relation plan(std::uint64_t shape_id, const catalog::StreamShape& shape) const;
   void send_begin(const Commit& commit);
   void send_relation(const Commit& commit, const catalog::StreamShape& shape);
+  void send_message(const Commit& commit, ByteReader& in);
   void send_truncate(const Commit& commit, ByteReader& in);
   void write_row(const Relation& relation, Row row, ByteReader& in, std::string& out);
   std::string& start(const Commit& commit, char type);

@@ -78,7 +78,7 @@ class ChangeBuffer {
   std::uint64_t size() const { return logged_bytes_ + pending_.size(); }
   void cut_to(std::uint64_t size);
 
-  bool is_used() const { return !shapes_.empty(); }
+  bool is_used() const { return !shapes_.empty() || !pending_.empty() || first_piece_ != Lsn{}; }
   // Call just before appending the commit record.
   void log_rest(TxnId writer, LoggedShapes& logged);
   void clear();

@@ -2,7 +2,11 @@
 
 namespace baton::txn {
 
-CommitOrder::CommitOrder(log::Log& log, const Snapshot& start) : log_(log) { publish(start); }
+CommitOrder::CommitOrder(log::Log& log, const Snapshot& start,
+                         std::function<void(TxnId)> before_abort)
+    : log_(log), before_abort_(std::move(before_abort)) {
+  publish(start);
+}
 
 void CommitOrder::publish(const Snapshot& replayed) {
   auto next = std::make_shared<const Snapshot>(replayed);
@@ -79,7 +83,18 @@ Lsn CommitOrder::append_commit(TxnId id, bool changed_schema) {
                        {id, {}, changed_schema, now / std::chrono::microseconds(1)});
 }
 
-Lsn CommitOrder::append_abort(TxnId id) { return append_ending(log::RecordType::kAbort, {id}); }
+void CommitOrder::secure(TxnId id) {
+  std::unique_lock lock(mutex_);
+  if (appended_.xmax <= id) {
+    lock.unlock();
+    append_commit(assign_id(), false);
+  }
+}
+
+Lsn CommitOrder::append_abort(TxnId id) {
+  before_abort_(id);
+  return append_ending(log::RecordType::kAbort, {id});
+}
 
 void CommitOrder::append_floor(const FloorRecord& record) {
   const std::scoped_lock lock(mutex_);

@@ -6,6 +6,7 @@
 
 #include <atomic>
 #include <deque>
+#include <functional>
 #include <memory>
 #include <mutex>
 
@@ -19,7 +20,8 @@ namespace baton::txn {
 
 class CommitOrder {
  public:
-  CommitOrder(log::Log& log, const Snapshot& start);
+  // `before_abort` runs before each abort record is appended, and may throw instead.
+  CommitOrder(log::Log& log, const Snapshot& start, std::function<void(TxnId)> before_abort);
 
   // Replaces `copy` with a private copy of the published snapshot, unless it is that already.
   void refresh(std::shared_ptr<const Snapshot>& copy);
@@ -37,6 +39,10 @@ class CommitOrder {
   bool leading() const { return leading_; }
 
   TxnId assign_id() { return TxnId{next_id_++}; }
+  bool is_assigned(TxnId id) const { return raw(id) < next_id_; }
+  // A next primary goes on from the highest ID in the log. This keeps it from giving `id` again,
+  // once all that has been appended is saved, though `id` may have no record yet.
+  void secure(TxnId id);
   Lsn append_commit(TxnId id, bool changed_schema);
   Lsn append_abort(TxnId id);
   void append_floor(const FloorRecord& record);
@@ -60,6 +66,7 @@ class CommitOrder {
   Lsn append_ending(log::RecordType type, Ending ending);
 
   log::Log& log_;
+  const std::function<void(TxnId)> before_abort_;
   std::atomic<bool> leading_ = false;
   std::atomic<Lsn> newest_schema_version_;
   std::atomic<TxnId> logged_floor_{};

@@ -9,6 +9,7 @@
 #include "txn/bulk_locks.h"
 #include "txn/change_log.h"
 #include "txn/commit_order.h"
+#include "txn/outcomes.h"
 #include "txn/participants.h"
 #include "txn/pins.h"
 #include "txn/read_lease.h"
@@ -27,7 +28,7 @@ struct Core {
         forest{storage.pool(),
                log,
                {storage.pool(), start.versions_begin, start.versions_end, start.deletions}},
-        order(log, start.snapshot),
+        order(log, start.snapshot, [this](TxnId id) { mark_as_aborted(*this, id); }),
         pins(order, start.floor),
         slots(*this, start.slots) {}
 
@@ -41,7 +42,8 @@ struct Core {
   BulkLocks bulk_locks{locks, lock_budget};
   Participants participants{locks};
   ReadLease read_lease;
-  Orphans* orphans = nullptr;  // Set before the first write.
+  Orphans* orphans = nullptr;                                // Set before the first write.
+  std::atomic<TxnId> marks_vouched_from{TxnId{UINT64_MAX}};  // At the latest. See outcomes.h.
   std::atomic<bool> chores_paused = false;
   LoggedShapes logged_shapes{log};
   Slots slots;

@@ -256,7 +256,7 @@ bool RowAccess::insert(std::string_view value) {
   if (unseen && is_repeatable() && !is_absent_from_view_) {
     entry_.reset();
     if (std::string unused; view_.read(row_.tree, row_.key, unused)) {
-      refuse_if_repeatable("delete");  // It would have to show two rows under one key.
+      throw concurrent_change("reuse of a key");  // The view would have to show two rows under it.
     }
     is_absent_from_view_ = true;
     return insert(value);

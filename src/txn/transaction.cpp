@@ -129,7 +129,7 @@ bool Transaction::is_saved(Reveals reveals) const {
 }
 
 std::string Transaction::export_snapshot(const View& view) {
-  if (id() != TxnId{}) {
+  if (has_written()) {
     throw SqlError(sqlstate::kActiveSqlTransaction,
                    "cannot export a snapshot from a transaction that has written")
         .with_detail("Importers could not see exactly its rows.")
@@ -183,6 +183,36 @@ TxnId Transaction::writer_id() {
     core_.participants.add_writer(self_);
   }
   return self_.id;
+}
+
+void Transaction::secure_id() {
+  if (!has_written()) {
+    core_.order.secure(writer_id());
+  }
+}
+
+TxnId Transaction::show_id() {
+  if (!id_is_shown_) {
+    require_primary();
+    secure_id();
+    vouch_for_marks(core_, id());
+    depend_on(core_.log.appended());
+    id_is_shown_ = true;
+  }
+  return id();
+}
+
+const Snapshot& Transaction::show_snapshot(const View& view) {
+  depend_on(view.position());
+  return view.snapshot();
+}
+
+Fate Transaction::fate_of(TxnId id) {
+  if (core_.order.leading() && !core_.order.is_assigned(id)) {
+    throw SqlError(sqlstate::kInvalidParameterValue, "transaction ID {} is in the future", raw(id));
+  }
+  const View view = newest_view();
+  return txn::fate_of(core_, show_snapshot(view), id);
 }
 
 void Transaction::note_version(TreeId tree, UndoList::Shelf shelf, tree::VersionAddress address) {
@@ -262,10 +292,14 @@ Savepoint Transaction::savepoint() {
 }
 
 // Returns false if a page is not to be had or chores are paused, now or in an earlier call.
-bool Transaction::undo_after(const UndoList::Mark& kept) {
+bool Transaction::undo_after(const UndoList::Mark& kept, Undo undo) {
   try {
     if (!failed_undo_) {
       undo_.undo_after(core_.forest, id(), kept, core_.chores_paused);
+    }
+    if (!failed_undo_ && undo == Undo::kAll) {
+      secure_id();
+      core_.order.append_abort(id());
     }
   } catch (const SqlError& error) {
     failed_undo_ = std::make_unique<SqlError>(
@@ -275,7 +309,7 @@ bool Transaction::undo_after(const UndoList::Mark& kept) {
 }
 
 void Transaction::rollback_to(const Savepoint& savepoint) {
-  if (!undo_after(savepoint.last_versions)) {
+  if (!undo_after(savepoint.last_versions, Undo::kPart)) {
     return;
   }
   changes_.cut_to(savepoint.change_bytes);
@@ -295,7 +329,7 @@ void Transaction::finish() {
 
   self_.id = TxnId{};
   self_.first_version_page = Participant::kNoVersions;
-  has_snapshot_ = reads_appended_ = changed_schema_ = false;
+  has_snapshot_ = reads_appended_ = changed_schema_ = id_is_shown_ = false;
   statements_ = 0;
   snapshot_pin_.reset();
   exported_pins_.clear();
@@ -307,9 +341,7 @@ void Transaction::finish() {
 }
 
 void Transaction::rollback() {
-  if (id() != TxnId{} && undo_after({})) {
-    core_.order.append_abort(id());
-  } else if (id() != TxnId{}) {
+  if (id() != TxnId{} && !undo_after({}, Undo::kAll)) {
     core_.orphans->adopt(
         self_, {self_.first_version_page, tree::page_number_of(std::ranges::max(undo_.mark()))});
     self_.id = TxnId{};

@@ -17,6 +17,7 @@
 #include "txn/advisory_locks.h"
 #include "txn/bulk_locks.h"
 #include "txn/change_log.h"
+#include "txn/outcomes.h"
 #include "txn/participants.h"
 #include "txn/types.h"
 #include "txn/undo.h"
@@ -90,6 +91,13 @@ class Transaction {
   // Makes replies that reveal contents, and the transaction's end, wait for `position` too.
   void depend_on(Lsn position) { dependencies_.add(Reveals::kContents, position); }
 
+  // For clients. An ID that one has seen never names another transaction, after any failover. The
+  // first assigns one if need be.
+  TxnId show_id();
+  const Snapshot& show_snapshot(const View& view);
+  // Throws 22023 for an ID that the primary has not given.
+  Fate fate_of(TxnId id);
+
   // Keeps the snapshot until the transaction ends, and returns a token that any node can import.
   std::string export_snapshot(const View& view);
   void import_snapshot(std::string_view token);
@@ -125,6 +133,8 @@ class Transaction {
 
   // Tells change streams of a change that this transaction has made, and of each shape it names.
   void log_change(std::string_view change) { changes_.add(id(), change); }
+  // The same for something that changes no entry.
+  void log_message(std::string_view message);
   void name_shape(const ChangeShapePtr& shape) { changes_.name_shape(shape); }
 
   // Counters lie outside transactions: a write takes effect at once and is never undone. The
@@ -142,6 +152,8 @@ class Transaction {
   Pin pin_published();
   void require_primary() const;
   TxnId writer_id();
+  bool has_written() const { return self_.first_version_page != Participant::kNoVersions; }
+  void secure_id();
   std::string next_grave_key();
   Deadline lock_deadline() const { return lock_timeout_ ? after(*lock_timeout_) : kNever; }
   void note_version(TreeId tree, UndoList::Shelf shelf, tree::VersionAddress address);
@@ -150,7 +162,8 @@ class Transaction {
   void hold_in_bulk(const LockName& row, LockMode mode);
   void release_row_locks(std::size_t kept, runtime::WakeBatch& wakes);
   void release_locks_after(const Savepoint& kept, runtime::WakeBatch& wakes);
-  bool undo_after(const UndoList::Mark& kept);
+  enum class Undo : bool { kPart, kAll };  // The second also appends the abort record.
+  bool undo_after(const UndoList::Mark& kept, Undo undo);
   void finish();
   void await_commit(Lsn position);
 
@@ -164,6 +177,7 @@ class Transaction {
   bool has_snapshot_ = false;
   bool reads_appended_ = false;
   bool changed_schema_ = false;
+  bool id_is_shown_ = false;
   std::uint32_t statements_ = 0;
   std::optional<Pin> snapshot_pin_;  // Under REPEATABLE READ.
   std::vector<Pin> exported_pins_;

@@ -97,6 +97,13 @@ void Transaction::drop_tree(TreeId tree) {
   insert(newest_view(), kGraveyardTree, next_grave_key(), grave_value(tree, bytes));
 }
 
+void Transaction::log_message(std::string_view message) {
+  require_primary();
+  require_room(core_, TreeId{tree::kFixedTrees + 1});
+  secure_id();  // Or else, after a crash, another transaction could commit its pieces.
+  log_change(message);
+}
+
 Lsn Transaction::write_counter(std::string_view key, std::string_view value) {
   require_primary();
   RowAccess::check_sizes(key, value.size());

@@ -56,7 +56,6 @@ enum class Outcome {
   kBusy,          // Locked by another, under kNoWait or kSkipLocked.
 };
 
-// `change` is "update" or "delete".
 inline SqlError concurrent_change(std::string_view change) {
   return {sqlstate::kSerializationFailure, "could not serialize access due to concurrent {}",
           change};

@@ -107,6 +107,7 @@ class CastTable {
       relabel(info.id, kOid, kImplicit);
       relabel(kOid, info.id, kImplicit);
     }
+    add(kXid8, kXid, kExplicit, [](Int id) { return id & UINT32_MAX; });
     for (const TypeId string : {kText, kVarchar}) {
       add(string, kRegClass, kImplicit, kParse).stable();
     }

@@ -138,6 +138,7 @@ const Ordering* find_ordering(TypeId id) {
     case kInt4:
     case kInt8:
     case kXid:
+    case kXid8:
     case kDate:
     case kTime:
     case kTimestamp:

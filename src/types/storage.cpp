@@ -37,6 +37,7 @@ Storage::Storage(Type type) {
     case kTimestamp:
     case kTimestampTz:
     case kLsn:
+    case kXid8:
       fixed(StorageKind::kWord, 8);
       break;
     case kNumeric: {

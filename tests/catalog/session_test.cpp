@@ -108,6 +108,8 @@ TEST_F(Catalogs, AWriterStartsAgainOnlyIfItsOwnTableChanged) {
   EXPECT_TRUE(lock_after_change_to(other, Isolation::kReadCommitted));
   EXPECT_TRUE(lock_after_change_to(other, Isolation::kRepeatableRead));
   EXPECT_FALSE(lock_after_change_to(mine, Isolation::kReadCommitted));
+  EXPECT_FALSE(lock_after_change_to(mine, Isolation::kRepeatableRead));
+  mine.name = "renamed";
   EXPECT_EQ(state_of([&] { lock_after_change_to(mine, Isolation::kRepeatableRead); }), "40001");
 }
 

@@ -156,5 +156,46 @@ TEST_F(RecoveryTest, CommitTimesDoNotFallWhenTheClockDoes) {
   EXPECT_EQ(primary().last_commit_time(), tomorrow);
 }
 
+TEST_F(RecoveryTest, AnIdThatWasShownKeepsItsMeaningAfterAFailover) {
+  fill(0, 1);
+  const TxnId never_shown = primary().core().order.published()->xmin();
+  fill(1, 2);
+  Client kept(primary(), tree_);
+  Client undone(primary(), tree_);
+  Client open(primary(), tree_);
+  Client idle(primary(), tree_);
+  const std::array ids{kept.show_id(), undone.show_id(), open.show_id(), idle.show_id()};
+  kept.commit();
+  undone.rollback();
+  open.set(key_of(0), "lost");
+  idle.await_saved(Reveals::kContents);
+  save();
+  catch_up();
+  Client asker(replica(), tree_);
+  EXPECT_EQ(asker.fate_of(ids[2]), Fate::kInProgress);
+
+  promote_replica();
+  EXPECT_GT(asker.show_id(), ids[3]);
+  while (asker.fate_of(ids[2]) == Fate::kInProgress || asker.fate_of(ids[3]) == Fate::kInProgress) {
+    std::this_thread::yield();
+  }
+  EXPECT_EQ(asker.fate_of(ids[0]), Fate::kCommitted);
+  EXPECT_EQ(asker.fate_of(ids[1]), Fate::kAborted);
+  EXPECT_EQ(asker.fate_of(ids[2]), Fate::kAborted);
+  EXPECT_EQ(asker.fate_of(ids[3]), Fate::kAborted);
+  EXPECT_EQ(asker.fate_of(never_shown), Fate::kUnknown);
+}
+
+TEST_F(RecoveryTest, AFateThatHasBeenOverwrittenIsUnknown) {
+  Client client(primary(), tree_);
+  const TxnId kept = client.show_id();
+  client.commit();
+  const TxnId undone = client.show_id();
+  client.rollback();
+  mark_as_aborted(primary().core(), TxnId{raw(kept) + (1 << 26)});
+  EXPECT_EQ(client.fate_of(kept), Fate::kUnknown);
+  EXPECT_EQ(client.fate_of(undone), Fate::kUnknown);
+}
+
 }  // namespace
 }  // namespace baton::txn

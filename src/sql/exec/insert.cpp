@@ -95,10 +95,15 @@ class Upsert final : public Modify {
                                      basis, entry_);
   }
 
-  // Under REPEATABLE READ a row that the snapshot cannot see must not decide the outcome.
+  bool is_as_in_view() {
+    std::string newest;
+    return state_.view().read(table_.tree, key_, entry_) &&
+           state_.transaction().newest_view().read(table_.tree, key_, newest) && newest == entry_;
+  }
+
+  // Under REPEATABLE READ a version that the snapshot cannot see must not decide the outcome.
   bool skip_conflict() {
-    if (state_.transaction().isolation() == txn::Isolation::kRepeatableRead &&
-        !state_.view().read(table_.tree, key_, entry_) &&
+    if (state_.transaction().isolation() == txn::Isolation::kRepeatableRead && !is_as_in_view() &&
         lock(txn::LockMode::kKeyShare) == Outcome::kChanged) {
       throw txn::concurrent_change("update");
     }

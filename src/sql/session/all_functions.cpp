@@ -14,6 +14,7 @@ struct AllFunctions {
     add_session_functions(registry);
     add_activity_functions(registry);
     add_range_functions(registry);
+    add_transaction_functions(registry);
     check::add_functions(registry);
     system::add_functions(registry);
   }

@@ -162,6 +162,16 @@ const Codec kInt2 = integer_codec<std::int16_t>();
 const Codec kInt4 = integer_codec<std::int32_t>();
 const Codec kInt8 = integer_codec<std::int64_t>();
 const Codec kOid = integer_codec<Oid>();
+const Codec kXid8 = {
+    [](std::string_view input, Type type, Context&) {
+      return Value::of_int(parse_integer(input, type.id, 0, INT64_MAX));
+    },
+    write_integer,
+    [](std::string_view bytes, Type, Context&) {
+      const auto id = BinaryInput(bytes).read_last<std::int64_t>();
+      return Value::of_int(id >= 0 ? id : (throw_invalid_binary("xid8 out of range"), id));
+    },
+    write_big_endian<std::int64_t>};
 const Codec kLsn = {read_lsn, write_lsn, read_big_endian<std::int64_t>,
                     write_big_endian<std::int64_t>};
 const Codec kFloat4 = float_codec<float, std::uint32_t>();

@@ -167,7 +167,8 @@ void add_aggregates(Registry& registry) {
   add_sum_and_avg<FloatTotal<kFloat4>, FloatTotal<kFloat8>>(registry, kFloat4, kFloat4, kFloat8);
   add_sum_and_avg<FloatTotal<kFloat8>>(registry, kFloat8, kFloat8, kFloat8);
   add_sum_and_avg<IntervalTotal>(registry, kInterval, kInterval, kInterval);
-  for (const TypeId type : {kInt2, kInt4, kInt8, kOid, kDate, kTime, kTimestamp, kTimestampTz}) {
+  for (const TypeId type :
+       {kInt2, kInt4, kInt8, kOid, kXid8, kDate, kTime, kTimestamp, kTimestampTz}) {
     registry.aggregate("min", {type}, type, accumulate<MergedByResult<Fold<Least>>>());
     registry.aggregate("max", {type}, type, accumulate<MergedByResult<Fold<Greatest>>>());
   }

@@ -89,7 +89,8 @@ void add_comparisons(Registry& registry) {
   add_family<BytesOrder>(registry, {kText, kName});
   add_family<NumericOrder>(registry, {kNumeric});
   add_family<AnyOrder>(registry, {kFloat4, kFloat8});
-  for (const TypeId type : {kBool, kChar, kOid, kXid, kDate, kTime, kTimestamp, kTimestampTz}) {
+  for (const TypeId type :
+       {kBool, kChar, kOid, kXid, kXid8, kDate, kTime, kTimestamp, kTimestampTz}) {
     add_family<IntegerOrder>(registry, {type});
   }
   for (const TypeId type : {kBytea, kUuid, kAclItem, kAnyEnum}) {

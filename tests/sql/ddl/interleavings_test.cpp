@@ -180,7 +180,9 @@ TEST_F(Interleavings, ACounterLeavesNoRowOnceNothingCanReachIt) {
     server_.store->clean_up();
     txn::Transaction reader(*server_.store);
     const txn::View view = reader.begin_statement(txn::Transaction::Intent::kRead);
-    return txn::Scan(view, txn::kCounterTree, {}, txn::Direction::kForward).next(100).size();
+    return txn::Scan(view, txn::kCounterTree, {"", "\xff"}, txn::Direction::kForward)
+        .next(100)
+        .size();
   };
   const std::string create = "CREATE TABLE u (n serial); INSERT INTO u DEFAULT VALUES;";
   const std::size_t before = count_counters();

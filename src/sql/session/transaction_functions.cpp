@@ -1,0 +1,104 @@
+// The functions that tell of transactions by their IDs, under their names with xid8 and the older
+// ones with bigint. And messages from a transaction to change streams.
+#include <array>
+
+#include "sql/session/environment.h"
+#include "sql/session/functions.h"
+#include "stream/logical_message.h"
+#include "types/id_snapshot.h"
+
+namespace baton::sql {
+namespace {
+
+using types::Call;
+using enum types::TypeId;
+
+std::uint64_t current_id(const Call& call) {
+  Environment& env = env_of(call);
+  if (!env.engine.store.is_primary()) {
+    throw SqlError(sqlstate::kReadOnlySqlTransaction,
+                   "cannot execute pg_current_xact_id() during recovery");
+  }
+  return raw(env.transaction.show_id());
+}
+
+std::optional<std::uint64_t> id_if_assigned(const Call& call) {
+  return env_of(call).transaction.id() == TxnId{} ? std::nullopt : std::optional(current_id(call));
+}
+
+std::string current_snapshot(const Call& call) {
+  Environment& env = env_of(call);
+  if (env.running_view() == nullptr) {
+    throw unsupported("pg_current_snapshot() outside a query");
+  }
+  const txn::Snapshot& snapshot = env.transaction.show_snapshot(*env.running_view());
+  types::IdSnapshot shown{static_cast<std::int64_t>(raw(snapshot.xmin())),
+                          static_cast<std::int64_t>(raw(snapshot.xmax))};
+  for (const TxnId id : snapshot.unfinished) {
+    if (id != env.transaction.id()) {
+      shown.in_progress.push_back(static_cast<std::int64_t>(raw(id)));
+    }
+  }
+  return shown.text();
+}
+
+std::optional<std::string_view> status(const Call& call, std::int64_t id) {
+  constexpr std::array<std::optional<std::string_view>, 4> kNames{"in progress", "committed",
+                                                                  "aborted", std::nullopt};
+  return kNames.at(raw(env_of(call).transaction.fate_of(static_cast<TxnId>(id))));
+}
+
+std::uint64_t emit_message(const Call& call, bool transactional, std::string_view prefix,
+                           std::string_view content) {
+  Environment& env = env_of(call);
+  txn::Store& store = env.engine.store;
+  const stream::LogicalMessage message{transactional, store.log().appended(), prefix, content};
+  if (transactional) {
+    env.transaction.log_message(message.encode());
+    env.transaction.depend_on(message.position);
+    return raw(message.position);
+  }
+  txn::Transaction own(store, holder_name(env.activity.report().pid));
+  own.log_message(message.encode());
+  return raw(own.commit());
+}
+
+struct Names {
+  std::string current;
+  std::string_view snapshot;
+  std::string_view status;
+};
+
+void add(types::Registry& registry, const Names& names, types::TypeId id, types::TypeId snapshot) {
+  registry.function(names.current, {}, id, [](const Call& call) { return current_id(call); })
+      .stable();
+  registry
+      .function(names.current + "_if_assigned", {}, id,
+                [](const Call& call) { return id_if_assigned(call); })
+      .varying();
+  registry
+      .function(names.snapshot, {}, snapshot,
+                [](const Call& call) { return current_snapshot(call); })
+      .stable();
+  registry
+      .function(names.status, {id}, kText,
+                [](const Call& call, std::int64_t asked) { return status(call, asked); })
+      .varying();
+}
+
+}  // namespace
+
+void add_transaction_functions(types::Registry& registry) {
+  add(registry, {"pg_current_xact_id", "pg_current_snapshot", "pg_xact_status"}, kXid8, kSnapshot);
+  add(registry, {"txid_current", "txid_current_snapshot", "txid_status"}, kInt8, kTxidSnapshot);
+  for (const types::TypeId content : {kText, kBytea}) {
+    registry
+        .function(
+            "pg_logical_emit_message", {kBool, kText, content}, kLsn,
+            [](const Call& call, bool transactional, std::string_view prefix,
+               std::string_view bytes) { return emit_message(call, transactional, prefix, bytes); })
+        .varying();
+  }
+}
+
+}  // namespace baton::sql

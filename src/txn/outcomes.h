@@ -1,0 +1,27 @@
+// Which of the recent transactions were rolled back. Snapshots never need this: it is for a client
+// whose commit got no reply.
+//
+// It is a ring of bitmaps among the counters, so it is logged, and the same on every node. A commit
+// costs it nothing.
+//
+// Invariant: a transaction is marked before its abort record is appended, and only once the log
+// rules out that its ID is given again.
+#pragma once
+
+#include "txn/snapshot.h"
+
+namespace baton::txn {
+
+struct Core;
+
+enum class Fate { kInProgress, kCommitted, kAborted, kUnknown };
+
+// On the primary. Throws if a page is not to be had.
+void mark_as_aborted(Core& core, TxnId id);
+// On the primary: the marks are complete from `id` on, which is unfinished. Earlier transactions
+// may have been rolled back by a release that made none.
+void vouch_for_marks(Core& core, TxnId id);
+
+Fate fate_of(Core& core, const Snapshot& snapshot, TxnId id);
+
+}  // namespace baton::txn
