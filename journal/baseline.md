@@ -55,7 +55,7 @@ machine as on the first, so compare only alternating runs.
 - Loading is one descent and one record a row, under twice PostgreSQL's speed. Append runs to a leaf.
 
 `cache-pressure.md`, `old-snapshot-reads.md`, `short-and-long-work.md` and `commit-latency.md` say how those
-went. `docs/performance.md` has `e1713d0` in turn with this baseline.
+went. [runs-for-0.1.0.md](runs-for-0.1.0.md) has `e1713d0` in turn with this baseline.
 
 ## Still open
 
