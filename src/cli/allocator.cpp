@@ -1,5 +1,6 @@
 // Replaces the program's operator new and delete, to measure the heap (runtime/heap.h).
 #include <malloc.h>
+#include <pthread.h>
 #include <sys/mman.h>
 #include <unistd.h>
 #ifdef BATON_MIMALLOC
@@ -52,11 +53,35 @@ thread_local constinit std::size_t kept_bytes = 0;
   }
 }
 
+// A thread that ended with part of its tally untold would leave the total wrong for good. A key's
+// destructor runs after those of thread-local objects, and again if the key is set again.
+thread_local constinit bool tells_at_exit = false;
+
+[[gnu::noinline]] void tell_at_exit() {
+  static const pthread_key_t key = [] {
+    pthread_key_t made{};
+    pthread_key_create(&made, [](void*) {
+      tells_at_exit = false;
+      heap::detail::tell();
+    });
+    return made;
+  }();
+  tells_at_exit = true;
+  pthread_setspecific(key, &key);
+}
+
+void count(std::int64_t bytes) {
+  if (!tells_at_exit) [[unlikely]] {
+    tell_at_exit();
+  }
+  heap::count(bytes);
+}
+
 void* try_allocate(std::size_t bytes, std::align_val_t alignment) noexcept {
   const auto unit = static_cast<std::size_t>(alignment);
   void* block = unit == 0 ? std::malloc(bytes) : memalign(unit, bytes);
   bytes = malloc_usable_size(block);
-  heap::count(static_cast<std::int64_t>(bytes));
+  count(static_cast<std::int64_t>(bytes));
   if (bytes >= kBigBytes) [[unlikely]] {
     kept_bytes -= bytes <= kept_bytes ? bytes : 0;
   }
@@ -76,7 +101,7 @@ void* allocate(std::size_t bytes, std::align_val_t alignment) {
 
 void release(void* block) noexcept {
   const std::size_t bytes = malloc_usable_size(block);
-  heap::count(-static_cast<std::int64_t>(bytes));
+  count(-static_cast<std::int64_t>(bytes));
   if (bytes >= kBigBytes) [[unlikely]] {
     keep_or_return(block, bytes);
   }

@@ -1,0 +1,26 @@
+#include <gtest/gtest.h>
+
+#include <string>
+#include <thread>
+
+#include "runtime/heap.h"
+
+namespace baton::cli {
+namespace {
+
+// As when a folder is copied: one thread receives each chunk, and another stores and frees it.
+TEST(Allocator, WhatShortThreadsFreeNoLongerCounts) {
+  constexpr std::int64_t kBytes = 30'000;
+  const std::int64_t before = runtime::heap::usage().used;
+  {
+    const std::string large(100 * kBytes, 'x');
+    ASSERT_GT(runtime::heap::usage().used, before + 90 * kBytes) << "nothing is measured";
+  }
+  for (int count = 0; count < 300; ++count) {
+    std::jthread([chunk = std::string(kBytes, 'x')] { EXPECT_EQ(chunk.back(), 'x'); }).join();
+  }
+  EXPECT_LT(runtime::heap::usage().used, before + 10 * kBytes);
+}
+
+}  // namespace
+}  // namespace baton::cli
