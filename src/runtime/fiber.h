@@ -19,10 +19,11 @@ class Worker;
 
 inline constexpr Duration kTimeSlice = std::chrono::microseconds(200);
 
-// A request passes through these as it works.
-enum class Work { kFresh, kMiddle, kLong };
+// A request passes through the first three as it works. The last is for one that says so.
+enum class Work { kFresh, kMiddle, kLong, kBulk };
 inline constexpr Duration kMiddleWork = std::chrono::microseconds(300);
 inline constexpr Duration kLongWork = std::chrono::milliseconds(5);
+inline constexpr Duration kBulkWork = Duration::max() / 2;
 
 class Fiber final : public Task,
                     public boost::intrusive::list_base_hook<>,  // In a run queue.
@@ -41,7 +42,7 @@ class Fiber final : public Task,
 
   Work kind() const {
     if (worked >= kLongWork) {
-      return Work::kLong;
+      return worked >= kBulkWork ? Work::kBulk : Work::kLong;
     }
     return worked >= kMiddleWork || costliness_ > kCostlyRequest ? Work::kMiddle : Work::kFresh;
   }

@@ -15,12 +15,14 @@ namespace baton::runtime {
 
 class RunQueue {
  public:
-  bool empty() const { return next_.empty() && fresh_.empty() && middle_.empty() && long_.empty(); }
+  bool empty() const { return next_.empty() && bulk_.empty() && !has_queries(); }
   bool has_urgent() const { return !next_.empty(); }
 
   void push(Fiber& fiber) {
     if (fiber.turn == Turn::kNext) {
       next_.push_back(fiber);
+    } else if (fiber.kind() == Work::kBulk) {
+      bulk_.push_back(fiber);
     } else if (fiber.kind() != Work::kMiddle) {
       (fiber.kind() == Work::kFresh ? fresh_ : long_).push_back(fiber);
     } else if (fiber.worked < fiber.keeps_place_until) {
@@ -41,8 +43,11 @@ class RunQueue {
 
   // Counts the time that a fiber of this kind has just run for.
   void charge(Work kind, Duration used) {
-    long_share_.charge(kind == Work::kLong, used);
-    if (kind != Work::kLong) {
+    bulk_share_.charge(kind == Work::kBulk, used);
+    if (kind < Work::kBulk) {
+      long_share_.charge(kind == Work::kLong, used);
+    }
+    if (kind < Work::kLong) {
       middle_share_.charge(kind == Work::kMiddle, used);
     }
   }
@@ -53,19 +58,26 @@ class RunQueue {
   // On a saturated worker most sessions wait here, so few requests should have to queue twice.
   static constexpr Duration kMiddleTurn = std::chrono::milliseconds(2);
 
-  // A quarter of some time. Neither side saves up while the other has it all.
-  class Quarter {
+  // One part in so many of some time. Neither side saves up while the other has it all.
+  template <int kParts>
+  class Share {
    public:
     bool is_due() const { return credit_ >= Duration::zero(); }
     void charge(bool own, Duration used) {
-      credit_ = std::clamp(credit_ + (own ? -3 * used : used), -6 * kTimeSlice, kTimeSlice);
+      credit_ =
+          std::clamp(credit_ + (own ? (1 - kParts) * used : used), -6 * kTimeSlice, kTimeSlice);
     }
 
    private:
     Duration credit_{};
   };
 
+  bool has_queries() const { return !fresh_.empty() || !middle_.empty() || !long_.empty(); }
+
   Queue& due_queue() {
+    if (!bulk_.empty() && (bulk_share_.is_due() || !has_queries())) {
+      return bulk_;
+    }
     if (!long_.empty() && (long_share_.is_due() || (fresh_.empty() && middle_.empty()))) {
       return long_;
     }
@@ -76,8 +88,10 @@ class RunQueue {
   Queue fresh_;
   Queue middle_;
   Queue long_;
-  Quarter long_share_;
-  Quarter middle_share_;  // Of what long work leaves.
+  Queue bulk_;
+  Share<3> bulk_share_;
+  Share<4> long_share_;  // Each of these two is of what those above leave.
+  Share<4> middle_share_;
 };
 
 }  // namespace baton::runtime

@@ -133,7 +133,7 @@ void begin_short_work() {
 
 void begin_long_work() {
   if (Fiber* fiber = Fiber::running()) {
-    fiber->worked = kLongWork;
+    fiber->worked = kBulkWork;
   }
 }
 

@@ -57,6 +57,20 @@ TEST_F(RunQueueTest, EachKindKeepsItsShareHoweverManyOthersThereAre) {
   EXPECT_NEAR(slices[Work::kLong], 400, 5);
 }
 
+TEST_F(RunQueueTest, ADumpKeepsItsShareBesideManyLongReports) {
+  for (int count = 0; count < 100; ++count) {
+    add(kLongWork);
+    add(0us);
+  }
+  add(kBulkWork);
+  std::map<Work, int> slices;
+  for (int count = 0; count < 1200; ++count) {
+    ++slices[run_slice(0us).kind()];
+  }
+  EXPECT_NEAR(slices[Work::kBulk], 400, 5);
+  EXPECT_NEAR(slices[Work::kLong], 200, 5);
+}
+
 TEST_F(RunQueueTest, OnlyRepeatedCostlyRequestsSendASessionsCheapOnesToTheMiddle) {
   Fiber session(nullptr, [] {});
   const auto after_requests = [&](int count, Duration each) {
