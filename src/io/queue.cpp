@@ -27,7 +27,11 @@ std::unique_ptr<Device> open_device(unsigned depth, int doorbell) {
   using enum Queue::Interface;
   const Queue::Interface chosen = chosen_interface;
   std::unique_ptr<Device> device = chosen == kBest ? open_uring(depth, doorbell) : nullptr;
-  if (!device && chosen != kBlocking && !(device = open_aio(depth, doorbell))) {
+  if (device || chosen == kBlocking) {
+    return device;
+  }
+  device = open_aio(depth, doorbell);
+  if (!device) {
     static std::once_flag warned;
     std::call_once(warned, [] {
       spdlog::warn("reads from disk will be slow: allow io_uring, or raise fs.aio-max-nr");

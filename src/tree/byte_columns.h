@@ -34,13 +34,11 @@ struct ByteColumn {
   void spread(std::size_t rows, const Put& put) const {
     const char* next = bytes.data();
     if (form == Form::kBytes) {
-#pragma GCC unroll 4
       for (std::size_t row = 0; row < rows; ++row) {
         put(row, next[row]);
       }
     } else if (form == Form::kNibbles) {
       const char least = usual;
-#pragma GCC unroll 2
       for (std::size_t pair = 0; pair < rows / 2; ++pair) {
         const auto both = static_cast<std::uint8_t>(next[pair]);
         put(2 * pair, static_cast<char>(least + (both & 0xF)));
