@@ -153,9 +153,7 @@ def exporter(cluster, node):
 
 @pytest.mark.parametrize("node", [0, 1], ids=["primary", "replica"])
 def test_the_prometheus_exporter(cluster, node):
-    cluster.psql(WORK)
-    if node == 0:  # Its query about slots calls a function that no replica has, in PostgreSQL too.
-        cluster.psql("SELECT pg_create_logical_replication_slot('s', 'pgoutput')")
+    cluster.psql(WORK + "; SELECT pg_create_logical_replication_slot('s', 'pgoutput')")
     cluster.wait_for_replicas()
     with exporter(cluster, node) as scrape:
         found = scrape()
@@ -163,7 +161,12 @@ def test_the_prometheus_exporter(cluster, node):
     assert found["pg_stat_database_tup_inserted"] == (1001 if node == 0 else 0)
     assert found["pg_database_size_bytes"] > 0
     assert "pg_stat_bgwriter_checkpoints_timed_total" in found
+    assert found["pg_stat_database_blks_hit"] >= 0
+    assert found["pg_settings_max_connections"] == 10_000
+    assert found["pg_replication_slots_active"] == 0
+    assert found["pg_replication_slots_pg_wal_lsn_diff"] >= 0
     if node == 0:
-        assert found["pg_replication_slots_active"] == 0
-        assert found["pg_replication_slots_pg_wal_lsn_diff"] >= 0
         assert found["pg_stat_replication_pg_wal_lsn_diff"] >= 0
+    else:
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+            cluster.rows("SELECT pg_current_wal_lsn()", node)

@@ -32,6 +32,7 @@ struct EngineOptions {
   // What sessions start with, unless their role or client says otherwise.
   SettingsPtr settings = Settings::defaults();
   std::function<Upstream()> find_upstream = [] { return Upstream(); };
+  std::size_t max_connections = 0;  // Only shown.
 };
 
 class Engine {

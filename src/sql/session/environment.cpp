@@ -162,6 +162,9 @@ std::optional<std::string> Environment::show(std::string_view name) const {
   if (name == "transaction_deferrable") {
     return on_or_off(block.is_deferrable());
   }
+  if (name == "max_connections") {
+    return std::to_string(engine.options.max_connections);
+  }
   if (name == "in_hot_standby") {
     return on_or_off(!engine.store.is_primary());
   }

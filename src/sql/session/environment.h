@@ -124,6 +124,7 @@ class Environment final : public system::Host, public catalog::SessionFacts {
   const bool takes_replication_commands;
   stream::SlotUser slots;
   std::unique_ptr<txn::Transaction> slot_snapshot;  // Pins a new slot's, until the next command.
+  mutable std::int64_t read_slots_at = 0;  // The start of the last statement that listed them.
   // The most that any reply since the last ReadyForQuery tells the client.
   txn::Reveals reveals = txn::Reveals::kExistence;
 

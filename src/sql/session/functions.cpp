@@ -97,8 +97,9 @@ Value sleep_seconds(const Call& /*call*/, double seconds) {
 
 bool is_replica(const Call& call) { return !env_of(call).engine.store.is_primary(); }
 
+// A replica shows the primary's slots, so a statement that reads them may measure their lag too.
 std::uint64_t current_position(const Call& call) {
-  if (is_replica(call)) {
+  if (is_replica(call) && env_of(call).read_slots_at != call.context.statement_start) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "recovery is in progress")
         .with_hint("Use pg_last_wal_replay_lsn() on a replica.");
   }

@@ -299,6 +299,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"baton.commit_lsn", "", nullptr},
     {"in_hot_standby", "", nullptr, kReported},
     {"is_superuser", "", nullptr, kReported},
+    {"max_connections", "", nullptr},
     {"role", "", nullptr},
     {"session_authorization", "", nullptr, kReported},
     {"transaction_deferrable", "", nullptr},

@@ -174,6 +174,8 @@ void add_slot_functions(types::Registry& registry) {
 
 void slot_rows(const catalog::VirtualContext& context, catalog::RowSink& sink) {
   system::RowBuilder rows(context, sink);
+  const auto& env = dynamic_cast<const Environment&>(context.facts);
+  env.read_slots_at = env.functions.statement_start;
   txn::Store& store = context.session.transaction().store();
   const log::Numbering& numbering = store.log().numbering();
   for (const auto& [slot, user, bytes_to_limit] : store.slots().list()) {

@@ -93,9 +93,10 @@ void writer_rows(const VirtualContext& context, RowSink& sink) {
             {"stats_reset", engine.started}});
 }
 
-// Nothing is ever archived.
+// The archive is not made of segments. Its own metrics say how it is doing.
 void archiver_rows(const VirtualContext& context, RowSink& sink) {
-  RowBuilder(context, sink).add({{"stats_reset", engine_of(context).started}});
+  RowBuilder rows(context, sink);
+  start_with_nulls(rows, context).finish();
 }
 
 void receiver_rows(const VirtualContext& context, RowSink& sink) {

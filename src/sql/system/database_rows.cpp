@@ -4,6 +4,7 @@
 #include "sql/system/row_builder.h"
 #include "sql/system/table_rows.h"
 #include "sql/system/well_known.h"
+#include "types/scan.h"
 
 namespace baton::sql::system {
 
@@ -131,8 +132,17 @@ void pg_tablespace_rows(const VirtualContext& context, RowSink& sink) {
 void pg_settings_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
   for (const catalog::SettingRow& setting : context.facts.all_settings()) {
-    rows.add(
-        {{"name", setting.name}, {"setting", setting.value}, {"sourceline", types::Value::null()}});
+    // Monitors read the values of these two types. One with a unit, such as 5s, is given as text.
+    const std::string_view value = setting.value;
+    std::int64_t number = 0;
+    const bool is_integer = types::parse_whole(value, &number) && std::to_string(number) == value;
+    rows.add({{"name", setting.name},
+              {"setting", value},
+              {"short_desc", ""},
+              {"vartype", value == "on" || value == "off" ? "bool"
+                          : is_integer                    ? "integer"
+                                                          : "string"},
+              {"sourceline", types::Value::null()}});
   }
 }
 
