@@ -34,6 +34,11 @@ machine was busy, so no times are given.
 - Returning every free page always also kept the peak down, but adds system calls to ordinary reports.
 - The first queue granted only what fitted. Joins that had all begun together filled the heap, none could finish,
   and half were refused over 200 s. One statement at a time may now go 8 MB past the limit.
+- Any waiter of 20 s was refused the moment that the heap was full, though the queue was moving, and so was one whose
+  turn had lapsed on a slow machine. Now only a queue that has stopped, or a large request that others keep passing, gives up.
+- Those two were wrong guesses at why a few of 200 joins failed. A parallel query's helper joined the back of the queue,
+  so its session waited out its turn, another began, and the heap filled with half-done joins. Helpers now go first.
+  Queries that began together also overshoot before they next ask, so a small one may lead however much those hold.
 - Taking turns is for overload. 2,000 sessions running the night's prepared reports on one node with 1 GB used 70 MB of
   heap, and none waited. Unprepared they want 317 MB, and with `memory = "512MB"` they all queued: none failed, but each
   took nearly twice the CPU. Handing a turn straight to the next in line changed nothing, and was taken out.

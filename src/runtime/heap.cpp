@@ -2,6 +2,8 @@
 // only as many run as leave each other room to grow. journal/memory-limit.md has the reasons.
 #include "runtime/heap.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <boost/intrusive/list.hpp>
 #include <limits>
@@ -23,6 +25,8 @@ struct Claim : boost::intrusive::list_base_hook<> {
   std::int64_t wanted = 0;
   bool is_favoured = false;
   bool has_turn = false;
+  bool is_admitted = false;  // Such tasks cannot keep coming while the heap is tight.
+  bool had_turn = false;     // In this request.
   Deadline asked;
   Answer answer = Answer::kGranted;
 };
@@ -37,6 +41,8 @@ constexpr WaitEvent kQueryMemory{"IPC", "QueryMemory"};
 constexpr std::int64_t kConnectionBytes = 16 << 10;
 // A task that holds no more is never held up.
 constexpr std::int64_t kAllowanceBytes = 32 << 10;
+// One that holds no more has little besides its plan, and is the last to be turned away.
+constexpr std::int64_t kBarelyBegunBytes = 256 << 10;
 // A task is expected to grow by twice what it has, and by this much at least.
 constexpr std::int64_t kLeastGrowthBytes = 3 << 20;
 // Beyond the limit, for one task to finish when waiters hold the rest, and again for the favoured.
@@ -47,7 +53,7 @@ constexpr Duration kTurn = 2s;
 constexpr Duration kTurnWhileWaiting = 100ms;
 // Memory is freed without notice, so the first waiter looks this often.
 constexpr Duration kLookInterval = 2ms;
-// How long a request waits that does not fit, while nobody is running and while somebody is.
+// How long a request that does not fit waits: while nobody is running, and if it is large.
 constexpr Duration kPatienceWhenStuck = 3s;
 constexpr Duration kPatience = 20s;
 
@@ -87,17 +93,21 @@ SqlError out_of_memory(std::int64_t held, std::int64_t wanted) {
 class Queue {
  public:
   // Returns whether the bytes were granted, and then they count as used.
-  bool ask(Claim& claim, std::int64_t held, std::int64_t wanted, bool is_favoured) {
+  bool ask(Claim& claim, std::int64_t held, std::int64_t wanted, const Account& account) {
     const Deadline now = Clock::now();
     std::unique_lock lock(lock_);
     if (!claim.is_linked()) {
-      claims_.push_back(claim);
+      claims_.insert(account.is_helper ? claims_.begin() : claims_.end(), claim);
     }
+    claim.is_admitted = account.is_admitted;
+    claim.has_turn |= account.is_helper;
+    claim.had_turn |= account.is_helper;
     claim.held = std::max<std::int64_t>(held, 0);
     claim.wanted = wanted;
-    claim.is_favoured = is_favoured;
+    claim.is_favoured = account.is_favoured;
     claim.asked = now;
-    if (claim.has_turn && wanted <= room() + (&claim == leader_ ? kReserveBytes : 0)) {
+    if (claim.has_turn &&
+        (wanted <= room() || (&claim == leader_ && may_lead(claim, last_load_)))) {
       add_used(wanted);
       return true;
     }
@@ -115,7 +125,7 @@ class Queue {
 
   void end_turn(Claim& claim, Keeps keeps) {
     const std::scoped_lock lock(lock_);
-    claim.has_turn = false;
+    claim.has_turn = claim.had_turn = false;
     leader_ = leader_ == &claim ? nullptr : leader_;
     if (keeps == Keeps::kNothing && claim.is_linked()) {
       claims_.erase(claims_.iterator_to(claim));
@@ -150,9 +160,11 @@ class Queue {
   static bool is_worth_waiting(const Claim& claim, const Load& load) {
     const std::int64_t all = budget.load();
     const bool is_crowded =
-        room() < -all / 8 || (room() < all / 8 && load.held_by_waiters > all / 4);
+        claim.is_admitted || claim.held <= kBarelyBegunBytes
+            ? room() < -all / 4
+            : room() < -all / 8 || (room() < 0 && load.held_by_waiters > all / 4);
     return claim.held + claim.wanted <= all &&
-           (claim.has_turn || claim.held <= kAllowanceBytes || !is_crowded);
+           (claim.had_turn || claim.held <= kAllowanceBytes || !is_crowded);
   }
 
   static bool may_go(const Claim& claim, const Load& load) {
@@ -162,16 +174,20 @@ class Queue {
     return claim.wanted + (claim.has_turn ? 0 : load.growth + growth_of(claim)) <= room();
   }
 
-  // Small queries still run if the heap is full of something else, such as locks.
+  // Small queries still run if the heap is full of waiters, or of something else such as locks.
   static bool may_lead(const Claim& claim, const Load& load) {
-    return claim.wanted <= room() + kReserveBytes || claim.wanted + load.held <= kReserveBytes;
+    const bool is_small = claim.held + claim.wanted <= kReserveBytes;
+    const std::int64_t excused = is_small ? std::min(load.held_by_waiters, budget.load() / 4) : 0;
+    return claim.wanted <= room() + kReserveBytes + excused ||
+           claim.wanted + load.held <= kReserveBytes;
   }
 
   Load measure(Deadline now) {
     Load load;
     for (Claim& claim : claims_) {
       const WaitEvent* event = claim.wait_slot.load(std::memory_order_relaxed);
-      const bool is_busy = event == nullptr || event == &kQueryMemory || event->type == "IO";
+      const bool is_busy = event == nullptr || event == &kQueryMemory || event->type == "IO" ||
+                           event->name == "ParallelFinish";
       claim.has_turn &=
           claim.is_waiting() || now < claim.asked + (is_busy ? kTurn : kTurnWhileWaiting);
       const std::int64_t held = claim.held + (claim.is_waiting() ? 0 : claim.wanted);
@@ -179,7 +195,7 @@ class Queue {
       load.held_by_favoured += claim.is_favoured ? held : 0;
       load.held_by_waiters += claim.is_waiting() ? held : 0;
       load.growth += claim.has_turn ? growth_of(claim) : 0;
-      load.somebody_runs |= claim.has_turn && !claim.is_waiting();
+      load.somebody_runs |= claim.has_turn && !claim.is_favoured && !claim.is_waiting();
     }
     leader_ = leader_ != nullptr && leader_->has_turn ? leader_ : nullptr;
     return load;
@@ -200,15 +216,19 @@ class Queue {
         load.growth += std::exchange(claim.has_turn, true) ? 0 : growth_of(claim);
         load.held += claim.wanted;
         load.held_by_favoured += claim.is_favoured ? claim.wanted : 0;
-        load.somebody_runs = true;
+        load.somebody_runs |= !claim.is_favoured;
+        claim.had_turn = true;
         claim.asked = now;
         add_used(claim.wanted);
         answer(claim, Claim::Answer::kGranted);
       }
     }
-    const Deadline too_early = now - (load.somebody_runs ? kPatience : kPatienceWhenStuck);
+    last_load_ = load;
+    last_ran_ = load.somebody_runs ? now : last_ran_;
     const auto hopeless = std::find_if(claims_.rbegin(), claims_.rend(), [&](const Claim& claim) {
-      return claim.is_waiting() && claim.wanted > room() && claim.asked < too_early;
+      const bool is_stuck = now > std::max(claim.asked, last_ran_) + kPatienceWhenStuck;
+      const bool is_starved = claim.wanted > kReserveBytes && now > claim.asked + kPatience;
+      return claim.is_waiting() && claim.wanted > room() && (is_stuck || is_starved);
     });
     if (hopeless != claims_.rend()) {
       answer(*hopeless, Claim::Answer::kRefused);
@@ -273,6 +293,8 @@ class Queue {
   std::size_t waiting_ = 0;
   std::uint64_t refusals_ = 0;
   Deadline last_refusal_;
+  Deadline last_ran_;
+  Load last_load_;
 };
 
 Queue queue;
@@ -287,7 +309,14 @@ Account::~Account() {
   }
 }
 
-void detail::tell() { add_used(tally.net - std::exchange(tally.told, tally.net)); }
+void detail::tell() {
+  if (!std::exchange(tally.is_known, true)) {
+    tally.told = 0;
+    // Or every thread that ends would leave an error behind.
+    static thread_local const absl::Cleanup at_the_end = [] { tell(); };
+  }
+  add_used(tally.net - std::exchange(tally.told, tally.net));
+}
 
 void before_large_allocation(std::size_t bytes) {
   if (tally.account != nullptr && tally.account->is_refusable) {
@@ -316,14 +345,27 @@ void make_room(std::size_t bytes) {
       (bytes < kLargeBytes && wanted <= spare_room())) {
     return;
   }
+  if (account->is_helper && held_by(*account) + wanted <= kLeastGrowthBytes &&
+      room() > -budget.load() / 4) {
+    return;
+  }
   if (!account->claim) {
     account->claim = std::make_unique<Claim>();
   }
   detail::tell();
-  if (!queue.ask(*account->claim, held_by(*account), wanted, account->is_favoured)) {
+  if (!queue.ask(*account->claim, held_by(*account), wanted, *account)) {
     throw out_of_memory(held_by(*account), wanted);
   }
   tally.told += wanted;  // The allocation that follows has been counted already.
+}
+
+void begin_costly_work() {
+  if (is_tight()) {
+    make_room(kBarelyBegunBytes);
+  }
+  if (tally.account != nullptr) {
+    tally.account->is_admitted = true;
+  }
 }
 
 void require_ease() {
@@ -338,6 +380,8 @@ void favour() {
   }
 }
 
+void begin_helping() { tally.account->is_helper = true; }
+
 bool is_in_the_way() {
   return tally.account != nullptr && held_by(*tally.account) > kLeastGrowthBytes &&
          queue.is_short();
@@ -348,7 +392,7 @@ void settle(Keeps keeps) {
   if (account == nullptr) {
     return;
   }
-  account->is_favoured = false;
+  account->is_favoured = account->is_admitted = false;
   if (account->claim) [[unlikely]] {
     queue.end_turn(*account->claim, keeps);
     detail::tell();

@@ -26,6 +26,8 @@ struct Account {
   std::int64_t held = 0;  // Since settle(). While the fiber runs, less its thread's `net`.
   bool is_favoured = false;
   bool is_refusable = false;
+  bool is_helper = false;
+  bool is_admitted = false;
   std::unique_ptr<Claim> claim;  // Once it has had to ask for room.
 };
 
@@ -35,8 +37,9 @@ namespace detail {
 inline constexpr std::int64_t kStepBytes = 64 << 10;
 
 struct Tally {
-  std::int64_t net = 0;  // Allocated less freed.
-  std::int64_t told = 0;
+  std::int64_t net = 0;                 // Allocated less freed.
+  std::int64_t told = -2 * kStepBytes;  // So that a new thread calls tell() at once.
+  bool is_known = false;
   Account* account = nullptr;
 };
 inline thread_local constinit Tally tally;
@@ -91,6 +94,8 @@ inline void make_room() {
     make_room(0);
   }
 }
+// Waits for a turn if they are being taken, while the statement still holds next to nothing.
+void begin_costly_work();
 // For what would outlast its statement. Throws 53200 at once if the heap is tight.
 void require_ease();
 
@@ -130,6 +135,9 @@ class [[nodiscard]] Unmeasured {
 
 // Lets this request use a reserve, so that an operator can still see what fills the memory.
 void favour();
+
+// For a task that does part of another's statement. It goes first, since that one waits for it.
+void begin_helping();
 
 // Whether the calling task holds much, while others are short of room.
 bool is_in_the_way();

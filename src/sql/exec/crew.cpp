@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "runtime/heap.h"
 #include "runtime/idle_workers.h"
 #include "runtime/sync.h"
 #include "runtime/wait_event.h"
@@ -57,6 +58,7 @@ class Crew::Board : public std::enable_shared_from_this<Board> {
 
  private:
   void help() {
+    runtime::heap::begin_helping();
     Lock lock(mutex_);
     for (bool is_welcome = true; is_welcome && !is_dismissed_;) {
       if (next_ == end_) {
@@ -66,8 +68,8 @@ class Crew::Board : public std::enable_shared_from_this<Board> {
       const Deadline began = Clock::now();
       const Duration others_before = runtime::time_given_to_others();
       do_piece(lock);
-      is_welcome =
-          runtime::time_given_to_others() - others_before <= kBusyShare * (Clock::now() - began);
+      is_welcome = !runtime::heap::is_tight() && runtime::time_given_to_others() - others_before <=
+                                                     kBusyShare * (Clock::now() - began);
     }
     helpers_[runtime::worker_number()].reset();
     ++vacancies_;
@@ -92,6 +94,9 @@ class Crew::Board : public std::enable_shared_from_this<Board> {
   }
 
   void recruit() {
+    if (runtime::heap::is_tight()) {
+      return;
+    }
     for (std::size_t worker = 0, wanted = end_ - next_;
          worker < helpers_.size() && wanted != 0 && vacancies_ != 0; ++worker) {
       if (worker == leader_ || helpers_[worker] || !runtime::is_idle(worker)) {

@@ -9,11 +9,9 @@
 namespace baton::sql::exec {
 
 Run::Run(const plan::Plan& plan, const Context& context, Activity* activity) {
-  // A statement that waits here holds next to nothing meanwhile.
   constexpr double kCostOfShortStatement = 200'000;
-  constexpr std::size_t kStartingBytes = 256 << 10;
-  if (runtime::heap::is_tight() && plan.root->estimate.total > kCostOfShortStatement) {
-    runtime::heap::make_room(kStartingBytes);
+  if (plan.root->estimate.total > kCostOfShortStatement) {
+    runtime::heap::begin_costly_work();
   }
   state_.plan = &plan;
   state_.activity = activity;
