@@ -5,6 +5,7 @@
 #include "base/bytes.h"
 #include "base/error.h"
 #include "catalog/column_set.h"
+#include "catalog/generated_columns.h"
 
 namespace baton::catalog {
 namespace {
@@ -43,7 +44,7 @@ txn::ChangeShapePtr StreamShape::describe(const Catalog& catalog, const Table& t
   std::string bytes;
   ByteWriter out(bytes);
   out.varint(kFormatVersion).varint(table.oid).sized(catalog.schema_name(table.schema)).sized(name);
-  const std::vector<ColumnPosition> live = table.live_columns();
+  const std::vector<ColumnPosition> live = published_columns(table);
   const std::vector<ColumnPosition> identity = identity_columns(table);
   out.varint(table.replica_identity).varint(live.size());
   for (const ColumnPosition position : live) {
@@ -86,7 +87,7 @@ const Index* identity_index(const Table& table) {
 
 std::vector<ColumnPosition> identity_columns(const Table& table) {
   if (table.replica_identity == ReplicaIdentity::kFull) {
-    return table.live_columns();
+    return published_columns(table);
   }
   const Index* index = identity_index(table);
   std::vector<ColumnPosition> columns = index ? index->uses : std::vector<ColumnPosition>();

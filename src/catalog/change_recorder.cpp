@@ -1,5 +1,7 @@
 #include "catalog/change_recorder.h"
 
+#include "catalog/generated_columns.h"
+
 #include <algorithm>
 #include <array>
 
@@ -25,7 +27,7 @@ ChangeRecorder::ChangeRecorder(const Catalog& catalog, const Table& table)
     : table_(table),
       shape_(StreamShape::describe(catalog, table)),
       kinds_(published_kinds(table)),
-      columns_(table.live_columns()),
+      columns_(published_columns(table)),
       identity_(identity_columns(table)),
       layouts_(table) {}
 

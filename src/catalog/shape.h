@@ -51,6 +51,9 @@ struct Column {
   std::string default_sql;  // Empty if there is none, and for an identity column.
   Oid default_oid = kNoOid;
   std::vector<Oid> default_uses;  // The sequences that the default names.
+  // What a generated column is computed by, and from. Its OID is the default's.
+  std::string generated_sql;
+  std::vector<ColumnPosition> generated_uses;
   Identity identity = Identity::kNone;
   Oid identity_sequence = kNoOid;
   // Rows written under layout versions [added_in, dropped_in) store the column.
@@ -59,6 +62,8 @@ struct Column {
   // What older rows hold instead, as types::pack_value wrote it. Nothing means NULL.
   std::optional<std::string> missing_value;
   std::string comment;
+
+  bool is_generated() const { return !generated_sql.empty(); }
 };
 
 struct IndexPart {

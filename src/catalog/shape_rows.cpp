@@ -70,6 +70,7 @@ auto fields(Role& r) {
 
 // Format 2 stores these after the others. A shape of format 1 leaves them at their defaults.
 auto later_fields(auto& /*shape*/) { return std::tie(); }
+auto later_fields(Column& c) { return std::tie(c.generated_sql, c.generated_uses); }
 auto later_fields(Index& i) { return std::tie(i.timing, i.named_primary); }
 auto later_fields(ForeignKey& k) { return std::tie(k.timing); }
 auto later_fields(Check& c) { return std::tie(c.immutable); }

@@ -58,6 +58,11 @@ TableWriter::Impl::Duties TableWriter::Impl::plan_update() {
       duties.children.push_back(&child);
     }
   }
+  for (const ColumnPosition column : assigned_) {
+    if (table_.columns[column].is_generated()) {
+      touched(table_.columns[column].generated_uses, true);
+    }
+  }
   if (any) {
     duties.reader.emplace(table_, read);
   }
@@ -84,6 +89,17 @@ void TableWriter::Impl::assign(Row values) {
   for (std::size_t i = 0; i < assigned_.size(); ++i) {
     after_[assigned_[i]] = values[i];
   }
+}
+
+// The caller gives only the first of the assigned columns, if others are computed from those.
+Row TableWriter::Impl::add_generated_values(const WriteContext& context, Row values) {
+  completed_.assign(values.begin(), values.end());
+  completed_.resize(assigned_.size());
+  assign(completed_);
+  generated_.compute(assigned_, after_, context.arena);
+  std::ranges::transform(assigned_, completed_.begin(),
+                         [&](ColumnPosition column) { return after_[column]; });
+  return completed_;
 }
 
 void TableWriter::Impl::check_update(const WriteContext& context, const txn::Entry& old, Row values,
@@ -129,6 +145,10 @@ Outcome TableWriter::Impl::update(const WriteContext& context, const txn::Entry&
   }
   if (update_->reader) {
     update_->reader->read_row(old, source_for(context, basis), context.arena, before_);
+  }
+  if (!generated_.empty()) {
+    values = add_generated_values(context, values);
+  } else if (update_->reader) {
     assign(values);
   }
   check_update(context, old, values, basis);
@@ -204,6 +224,7 @@ Outcome TableWriter::Impl::erase(const WriteContext& context, const txn::Entry& 
   if (!erase_) [[unlikely]] {
     erase_.emplace(plan_erase());
   }
+  generated_.compute({}, before_, context.arena);
   if (erase_->reader) {
     erase_->reader->read_row(old, source_for(context, basis), context.arena, before_);
   }

@@ -16,7 +16,12 @@ SqlError stale_entry(const Index& index) {
 
 }  // namespace
 
-void TableWriter::Impl::check_new_row(const WriteContext& context, Row row) {
+TableWriter::Impl::Row TableWriter::Impl::prepare_new_row(const WriteContext& context, Row row) {
+  if (!generated_.empty()) {
+    completed_.assign(row.begin(), row.end());
+    generated_.compute(generated_.positions(), completed_, context.arena);
+    row = completed_;
+  }
   for (const ColumnPosition column : required_) {
     if (row[column].is_null()) [[unlikely]] {
       throw violations(context).null_in(column, row);
@@ -27,6 +32,7 @@ void TableWriter::Impl::check_new_row(const WriteContext& context, Row row) {
       throw violations(context).failed_check(*check.check, row);
     }
   }
+  return row;
 }
 
 void TableWriter::Impl::insert_row(const WriteContext& context, Row row, const txn::Entry& entry) {
@@ -74,7 +80,7 @@ void TableWriter::Impl::finish_insert(const WriteContext& context, Row row,
 }
 
 void TableWriter::Impl::insert(const WriteContext& context, Row row) {
-  check_new_row(context, row);
+  row = prepare_new_row(context, row);
   const txn::Entry stored{encoder_.key(context, row), encoder_.encode(context, row)};
   write_row(context, row, stored);
 }
@@ -88,7 +94,7 @@ void TableWriter::Impl::write_row(const WriteContext& context, Row row, const tx
 }
 
 void TableWriter::Impl::insert_later(const WriteContext& context, Row row, EntrySink& later) {
-  check_new_row(context, row);
+  row = prepare_new_row(context, row);
   const txn::Entry stored{encoder_.key(context, row), encoder_.encode(context, row)};
   if (!can_hold_back_ || !encoder_.added().empty()) [[unlikely]] {
     return write_row(context, row, stored);
@@ -166,7 +172,7 @@ std::optional<std::string_view> TableWriter::Impl::claim(const WriteContext& con
 bool TableWriter::Impl::try_insert(const WriteContext& context, Row row,
                                    std::span<const Index* const> arbiters,
                                    std::string& conflicting_row_key) {
-  check_new_row(context, row);
+  row = prepare_new_row(context, row);
   const txn::Entry stored{encoder_.key(context, row), encoder_.encode(context, row)};
   const txn::Savepoint start = context.transaction().savepoint();
   for (const Index* arbiter : arbiters) {

@@ -26,10 +26,11 @@ TableWriter::Impl::Impl(const Catalog& catalog, const Table& table, ExpressionCo
     : catalog_(catalog),
       table_(table),
       compiler_(compiler),
-      assigned_(assigned.begin(), assigned.end()),
+      assigned_(with_generated(table, assigned)),
       primary_key_(table.primary_key()),
       can_hold_back_(can_hold_back(table)),
       encoder_(table),
+      generated_(table, compiler),
       recorder_(table.listings.empty() ? nullptr
                                        : std::make_unique<ChangeRecorder>(catalog, table)),
       before_(table.columns.size()),
@@ -139,10 +140,14 @@ void TableWriter::write_entries(const WriteContext& context, std::size_t tree,
   impl_->write_entries(context, tree, entries, written);
 }
 
-bool TableWriter::try_insert(const WriteContext& context, std::span<const Value> row,
+bool TableWriter::try_insert(const WriteContext& context, std::span<Value> row,
                              std::span<const Index* const> arbiters,
                              std::string& conflicting_row_key) {
-  return impl_->try_insert(context, row, arbiters, conflicting_row_key);
+  if (impl_->try_insert(context, row, arbiters, conflicting_row_key)) {
+    return true;
+  }
+  impl_->generated().copy_last_values(row);
+  return false;
 }
 
 Outcome TableWriter::update(const WriteContext& context, const txn::Entry& old,
@@ -153,6 +158,10 @@ Outcome TableWriter::update(const WriteContext& context, const txn::Entry& old,
 Outcome TableWriter::erase(const WriteContext& context, const txn::Entry& old, Basis basis,
                            std::string& newest) {
   return impl_->erase(context, old, basis, newest);
+}
+
+const Value* TableWriter::generated_value(ColumnPosition column) const {
+  return impl_->generated().last_value(column);
 }
 
 void TableWriter::expect_erasures() { impl_->expect_erasures(); }

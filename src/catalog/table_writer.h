@@ -34,7 +34,7 @@ class TableWriter {
   ~TableWriter();
 
   // `row` has a value for each column position, already cast to the column's type and modifier.
-  // Dropped columns' values are ignored.
+  // Dropped and generated columns' values are ignored.
   void insert(const WriteContext& context, std::span<const types::Value> row);
 
   // The same, but it may leave the row's entries to `later`, to be given to write_entries() before
@@ -47,8 +47,8 @@ class TableWriter {
 
   // For ON CONFLICT. If the row collides in one of the `arbiters` (its readable unique indexes),
   // this writes nothing, sets `conflicting_row_key` and returns false. That row is committed or our
-  // own, and may be newer than the view.
-  bool try_insert(const WriteContext& context, std::span<const types::Value> row,
+  // own, and may be newer than the view. `row` then has its generated columns, until the next call.
+  bool try_insert(const WriteContext& context, std::span<types::Value> row,
                   std::span<const Index* const> arbiters, std::string& conflicting_row_key);
 
   // `old` is the entry that the caller read, and `values` are for the assigned columns, in order.
@@ -58,6 +58,10 @@ class TableWriter {
                       std::span<const types::Value> values, txn::Basis basis, std::string& newest);
   txn::Outcome erase(const WriteContext& context, const txn::Entry& old, txn::Basis basis,
                      std::string& newest);
+
+  // What the last write, or attempt, computed for a generated column, in its context's arena. Null
+  // if the column keeps the value that it had.
+  const types::Value* generated_value(ColumnPosition column) const;
 
   // Call if the statement will erase(), and then for each other writer that it has. They must
   // finish() in the order in which they made their changes.

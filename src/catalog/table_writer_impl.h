@@ -7,6 +7,7 @@
 #include "catalog/change_recorder.h"
 #include "catalog/child_action.h"
 #include "catalog/column_set.h"
+#include "catalog/generated_columns.h"
 #include "catalog/index_entries.h"
 #include "catalog/parent_check.h"
 #include "catalog/row_encoder.h"
@@ -32,6 +33,7 @@ class TableWriter::Impl {
                       txn::Basis basis, std::string& newest);
   txn::Outcome erase(const WriteContext& context, const txn::Entry& old, txn::Basis basis,
                      std::string& newest);
+  GeneratedColumns& generated() { return generated_; }
   void expect_erasures() { erases_ = true; }
   void contest_keys_taken_by(const Impl& writer);
   void finish(const WriteContext& context, int depth);
@@ -60,7 +62,9 @@ class TableWriter::Impl {
   Duties plan_update();
   Duties plan_erase();
 
-  void check_new_row(const WriteContext& context, Row row);
+  // Gives the row with its generated columns.
+  Row prepare_new_row(const WriteContext& context, Row row);
+  Row add_generated_values(const WriteContext& context, Row values);
   bool passes(CompiledCheck& check, Row row, Arena& arena);
   void check_update(const WriteContext& context, const txn::Entry& old, Row values,
                     txn::Basis basis);
@@ -89,6 +93,7 @@ class TableWriter::Impl {
   const Index* primary_key_;
   const bool can_hold_back_;
   RowEncoder encoder_;
+  GeneratedColumns generated_;
   std::unique_ptr<ChangeRecorder> recorder_;  // Null unless the table is published.
   std::vector<ColumnPosition> required_;
   std::vector<IndexEntries> indexes_;  // The secondary ones.
@@ -104,6 +109,7 @@ class TableWriter::Impl {
 
   std::vector<types::Value> before_;
   std::vector<types::Value> after_;
+  std::vector<types::Value> completed_;
   std::string old_entry_;
   std::string new_entry_;
   std::string found_;

@@ -54,7 +54,10 @@ class Alterations:
             f"{retype} USING {self.expression(column)}",
             f"ADD IF NOT EXISTS {self.definition(new)}{self.maybe(' NOT NULL')}"
             f"{self.maybe(' ' + self.check(new))}",
-            f"DROP IF EXISTS {self.pick((new, new, column))}",
+            f"ADD IF NOT EXISTS {column[0]}_made {FAMILIES[column[0]][0][0]} "
+            f"GENERATED ALWAYS AS ({self.pick(('{}', 'coalesce({0}, {0})')).format(column)}) STORED"
+            if column[0] != "t" else "ALTER n_made DROP EXPRESSION",
+            f"DROP IF EXISTS {self.pick((new, new, column))}{self.maybe(' CASCADE')}",
             f"ALTER {column} SET DEFAULT {self.value(column)}",
             f"ALTER {column} {self.pick(('DROP DEFAULT', 'SET NOT NULL', 'DROP NOT NULL'))}",
             f"ADD CONSTRAINT {constraint} {self.check(column)}{self.maybe(' NOT VALID', 0.6)}",
@@ -78,5 +81,7 @@ class Alterations:
             yield f"ALTER TABLE a {', '.join(clauses)}"
             yield f"SET TimeZone = '{self.pick(('UTC', 'Asia/Tokyo', 'America/Chicago'))}'"
             yield self.insert(key)
-            yield f"UPDATE a SET id = id WHERE id = {self.random.randint(0, key)}"
+            column = self.pick(self.columns)
+            yield (f"UPDATE a SET {column} = {self.value(column)} "
+                   f"WHERE id = {self.random.randint(0, key)} RETURNING *")
             yield "SELECT * FROM a"

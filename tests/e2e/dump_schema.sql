@@ -54,7 +54,8 @@ CREATE OR REPLACE VIEW older AS SELECT id FROM newer;
 CREATE TABLE seat (
     id     int PRIMARY KEY DEFERRABLE,
     place  int UNIQUE INITIALLY DEFERRED,
-    parent bigint REFERENCES parent DEFERRABLE INITIALLY DEFERRED
+    parent bigint REFERENCES parent DEFERRABLE INITIALLY DEFERRED,
+    label  text GENERATED ALWAYS AS ('seat ' || place::text) STORED
 );
 INSERT INTO seat SELECT n, n, 10 FROM generate_series(1, 20) AS n;
 UPDATE seat SET id = id + 1, place = 21 - place;

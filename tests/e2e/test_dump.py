@@ -67,7 +67,8 @@ def test_definitions_and_awkward_values_survive(start_cluster, folder):
     source.psql(Path(__file__).with_name("dump_schema.sql").read_text())
     run(source, "dump", folder, "--part-rows", "7")
     run(target, "restore", folder)
-    for relation in (ODD_TABLE, "parent", "child", "keyless", "extremes", "empty", "older"):
+    for relation in (ODD_TABLE, "parent", "child", "keyless", "extremes", "empty", "older",
+                     "seat"):
         assert contents(target, relation) == contents(source, relation), relation
     assert sum("Täble" in part["table"] for part in manifest(folder)["parts"]) == 8
 

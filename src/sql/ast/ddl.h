@@ -63,6 +63,7 @@ struct ColumnDefinition {
   TypeName type;
   bool not_null = false;  // As written: keys and identities imply it without setting it.
   ExprPtr default_value;
+  ExprPtr generated;
   std::optional<Identity> identity;
   std::vector<Constraint> constraints;
   int offset = -1;
@@ -73,6 +74,7 @@ struct Like {
   std::size_t position = 0;  // How many column definitions come before it.
   bool defaults = false;
   bool identity = false;
+  bool generated = false;
   bool checks = false;
   bool indexes = false;
   bool comments = false;
@@ -172,6 +174,10 @@ struct DropIdentity {
   std::string column;
   bool if_exists = false;
 };
+struct DropExpression {
+  std::string column;
+  bool if_exists = false;
+};
 struct AddConstraint {
   Constraint constraint;
 };
@@ -199,9 +205,10 @@ struct SetOwner {
   RoleSpec role;
 };
 
-using Action = std::variant<AddColumn, DropColumn, SetType, SetDefault, SetNotNull, AddIdentity,
-                            SetIdentity, DropIdentity, AddConstraint, DropConstraint, SetTiming,
-                            ValidateConstraint, SetStorage, SetReplicaIdentity, SetOwner>;
+using Action =
+    std::variant<AddColumn, DropColumn, SetType, SetDefault, SetNotNull, AddIdentity, SetIdentity,
+                 DropIdentity, DropExpression, AddConstraint, DropConstraint, SetTiming,
+                 ValidateConstraint, SetStorage, SetReplicaIdentity, SetOwner>;
 
 }  // namespace alter
 

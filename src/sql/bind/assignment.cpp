@@ -29,6 +29,11 @@ ExprList bind_row_source(Scope& scope, const ast::Assignment& assignment, RelPtr
 }
 
 void check_updatable(const catalog::Column& column, const ast::Expr& value) {
+  if (column.is_generated() && !value.as<ast::Default>()) {
+    throw SqlError(sqlstate::kGeneratedAlways, "column \"{}\" can only be updated to DEFAULT",
+                   column.name)
+        .with_detail(fmt::format("Column \"{}\" is a generated column.", column.name));
+  }
   if (column.identity == catalog::Identity::kAlways && !value.as<ast::Default>()) {
     throw SqlError(sqlstate::kGeneratedAlways, "column \"{}\" can only be updated to DEFAULT",
                    column.name)

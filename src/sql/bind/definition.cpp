@@ -25,6 +25,8 @@ std::string_view clause_name(ExpressionUse use) {
       return "index expressions";
     case ExpressionUse::kIndexPredicate:
       return "index predicates";
+    case ExpressionUse::kGeneration:
+      return "column generation expressions";
     case ExpressionUse::kConversion:
       break;
   }
@@ -48,7 +50,7 @@ ExprPtr cast_for_use(Binder& binder, const ExprPtr& value, ExpressionUse use,
   if (target == nullptr) {
     return settle_type(binder, value);
   }
-  if (use == ExpressionUse::kDefault) {
+  if (use == ExpressionUse::kDefault || use == ExpressionUse::kGeneration) {
     return coerce_to_column(binder, value, *target, "default expression");
   }
   if (ExprPtr cast = try_coerce(binder, value, target->type, types::CastContext::kAssignment)) {
@@ -65,6 +67,9 @@ void check_definition(const ExpressionDefinition& definition, ExpressionUse use,
     throw SqlError(sqlstate::kFeatureNotSupported,
                    "cannot use column reference in DEFAULT expression")
         .at(offset);
+  }
+  if (use == ExpressionUse::kGeneration && definition.volatility != types::Volatility::kImmutable) {
+    throw SqlError(sqlstate::kInvalidObjectDefinition, "generation expression is not immutable");
   }
   if ((use == ExpressionUse::kIndexKey || use == ExpressionUse::kIndexPredicate) &&
       definition.volatility != types::Volatility::kImmutable) {

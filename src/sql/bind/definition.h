@@ -13,7 +13,7 @@
 
 namespace baton::sql {
 
-enum class ExpressionUse { kDefault, kCheck, kIndexKey, kIndexPredicate, kConversion };
+enum class ExpressionUse { kDefault, kCheck, kIndexKey, kIndexPredicate, kGeneration, kConversion };
 
 struct ExpressionDefinition {
   std::string sql;                               // To store.

@@ -70,6 +70,11 @@ class RowBinder {
 
   // Whether a value that is given for the column goes in, and not the identity's.
   bool takes_value(const catalog::Column& column) const {
+    if (column.is_generated()) {
+      throw SqlError(sqlstate::kGeneratedAlways,
+                     "cannot insert a non-DEFAULT value into column \"{}\"", column.name)
+          .with_detail(fmt::format("Column \"{}\" is a generated column.", column.name));
+    }
     if (column.identity == catalog::Identity::kAlways && insert_.overriding == Overriding::kNone) {
       throw SqlError(sqlstate::kGeneratedAlways,
                      "cannot insert a non-DEFAULT value into column \"{}\"", column.name)

@@ -20,7 +20,10 @@ Target resolve_target(const ast::Copy& copy, const catalog::Catalog& catalog,
         .with_hint(copy.from ? "" : "Try the COPY (SELECT ...) TO variant.");
   }
   if (copy.columns.empty()) {
-    return {&table, table.live_columns()};
+    Target target{&table, table.live_columns()};
+    std::erase_if(target.columns,
+                  [&](auto column) { return table.columns[column].is_generated(); });
+    return target;
   }
   Target target{&table};
   for (const std::string& name : copy.columns) {
@@ -28,6 +31,10 @@ Target resolve_target(const ast::Copy& copy, const catalog::Catalog& catalog,
     if (!position) {
       throw SqlError(sqlstate::kUndefinedColumn, "column \"{}\" of relation \"{}\" does not exist",
                      name, table.name);
+    }
+    if (table.columns[*position].is_generated()) {
+      throw SqlError(sqlstate::kInvalidColumnReference, "column \"{}\" is a generated column", name)
+          .with_detail("Generated columns cannot be used in COPY.");
     }
     if (std::ranges::count(target.columns, *position) != 0) {
       throw SqlError(sqlstate::kDuplicateColumn, "column \"{}\" specified more than once", name);
@@ -37,19 +44,17 @@ Target resolve_target(const ast::Copy& copy, const catalog::Catalog& catalog,
   return target;
 }
 
-ast::QueryPtr query_of(const ast::Copy& copy) {
-  if (copy.query) {
-    return copy.query;
-  }
+ast::QueryPtr query_of(const ast::Copy& copy, const Target& target) {
   ast::Select select;
   const auto add_target = [&](ast::ColumnRef column) {
     select.targets.push_back({std::make_shared<ast::Expr>(ast::Expr{std::move(column)})});
   };
-  for (const std::string& name : copy.columns) {
-    add_target({.path = {name}});
-  }
-  if (copy.columns.empty()) {
+  if (copy.columns.empty() && target.columns == target.table->live_columns()) {
     add_target({.star = true});
+  } else {
+    for (const catalog::ColumnPosition column : target.columns) {
+      add_target({.path = {target.table->columns[column].name}});
+    }
   }
   select.from.push_back(std::make_shared<ast::FromItem>(ast::FromItem{ast::FromTable{copy.table}}));
   return std::make_shared<ast::Query>(ast::Query{.body = std::move(select)});

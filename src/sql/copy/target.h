@@ -17,6 +17,6 @@ Target resolve_target(const ast::Copy& copy, const catalog::Catalog& catalog,
                       catalog::SearchPath search_path);
 
 // The query whose rows a COPY TO sends.
-ast::QueryPtr query_of(const ast::Copy& copy);
+ast::QueryPtr query_of(const ast::Copy& copy, const Target& target);
 
 }  // namespace baton::sql::copy

@@ -7,6 +7,7 @@
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/dropper.h"
+#include "sql/ddl/generated.h"
 #include "sql/ddl/ownership.h"
 #include "sql/ddl/publications.h"
 #include "sql/ddl/sequences.h"
@@ -46,6 +47,7 @@ Pass pass_of(const alter::Action& action) {
           [](const alter::DropColumn&) { return Pass::kDrop; },
           [](const alter::DropConstraint&) { return Pass::kDrop; },
           [](const alter::DropIdentity&) { return Pass::kDrop; },
+          [](const alter::DropExpression&) { return Pass::kDrop; },
           [](const alter::SetType&) { return Pass::kType; },
           [](const alter::AddColumn&) { return Pass::kColumn; },
           [](const alter::SetNotNull& set) { return set.not_null ? Pass::kNotNull : Pass::kDrop; },
@@ -145,6 +147,11 @@ class Alteration {
     const Oid sequence = std::exchange(column.identity_sequence, catalog::kNoOid);
     save();
     Dropper(edit_, false).drop_relation(sequence);
+  }
+
+  void apply(const alter::DropExpression& action) {
+    drop_generation(edit_, table_, action);
+    save();
   }
 
   void apply(const alter::AddConstraint& action) {

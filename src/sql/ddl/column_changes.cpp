@@ -3,6 +3,7 @@
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/enums.h"
+#include "sql/ddl/generated.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/views.h"
@@ -56,6 +57,10 @@ void require_unused_by_views(const catalog::Catalog& catalog, const Table& table
 
 void ColumnChanges::prepare(const ast::alter::SetType& action) {
   const ColumnPosition position = require_column(original_, action.column);
+  if (action.conversion && original_.columns[position].is_generated()) {
+    throw SqlError(sqlstate::kInvalidColumnDefinition,
+                   "cannot specify USING when altering type of generated column");
+  }
   const Type from = original_.columns[position].type;
   const Column column{.name = action.column, .type = resolve_type(edit_, action.type)};
   require_storable(column.name, column.type);
@@ -109,6 +114,11 @@ void ColumnChanges::set_type(Table& table, const ast::alter::SetType& action) {
                    column.name);
   }
   require_unused_by_views(*edit_.catalog(), table, position);
+  if (const auto generated = generated_from(table, position); !generated.empty()) {
+    throw unsupported("altering the type of a column used by a generated column")
+        .with_detail(fmt::format(R"(Column "{}" is used by generated column "{}".)", column.name,
+                                 table.columns[generated.front()].name));
+  }
   const Type type = resolve_type(edit_, action.type);
   if (type.id != column.type.id) {
     keep_types_in_expressions(table, position);
@@ -117,6 +127,8 @@ void ColumnChanges::set_type(Table& table, const ast::alter::SetType& action) {
   column.type = type;
   if (column.identity != catalog::Identity::kNone) {
     change_sequence(edit_, column.identity_sequence, {}, column.type);
+  } else if (column.is_generated()) {
+    set_generation(edit_, table, position, *parse_expression(column.generated_sql));
   } else if (!column.default_sql.empty()) {
     recast_default(edit_, table, position);
   }
@@ -127,6 +139,12 @@ void ColumnChanges::add_column(Table& table, const ast::ColumnDefinition& defini
   Column& column = table.columns[position];
   column.added_in = ++table.layout_version;
   std::string& value = values_[position];
+  if (definition.generated) {
+    set_generation(edit_, table, position, *definition.generated);
+    value = column.generated_sql;
+    rewrites_ = true;
+    return;
+  }
   value = column.identity != catalog::Identity::kNone ? next_value_sql(column.identity_sequence)
           : column.default_sql.empty()                ? "NULL"
                                                       : column.default_sql;
@@ -171,8 +189,10 @@ void ColumnChanges::finish() {
   RowSource source{original_};
   std::vector<ColumnPosition> changed;
   for (const auto& [position, sql] : values_) {
+    const Column& column = table.columns[position];
+    const bool is_derived = column.is_generated() && position >= original_.columns.size();
     source.changes.push_back(
-        {position, compiler.compile(original_, sql, table.columns[position].type)});
+        {position, compiler.compile(is_derived ? table : original_, sql, column.type), is_derived});
     changed.push_back(position);
   }
   rewrite_table(edit_, Table(table), table, source);

@@ -78,7 +78,7 @@ ColumnPosition define_column(Edit& edit, Table& table, const ast::ColumnDefiniti
   const ColumnPosition position =
       append_column(table, definition.name, serial ? *serial : resolve_type(edit, definition.type));
   if (int{serial.has_value()} + int{definition.identity.has_value()} +
-          int{definition.default_value != nullptr} >
+          int{definition.default_value || definition.generated} >
       1) {
     throw SqlError(sqlstate::kSyntaxError, R"({} specified for column "{}" of table "{}")",
                    definition.identity ? "both default and identity" : "multiple default values",
@@ -107,6 +107,10 @@ void set_default(Edit& edit, Table& table, ColumnPosition position, const ast::E
   Column& column = table.columns[position];
   if (column.identity != Identity::kNone) {
     throw is_identity_error(table, column);
+  }
+  if (column.is_generated()) {
+    throw SqlError(sqlstate::kSyntaxError, R"(column "{}" of relation "{}" is a generated column)",
+                   column.name, table.name);
   }
   clear_default(column);
   const ast::Literal* literal = expr != nullptr ? expr->as<ast::Literal>() : nullptr;
@@ -153,7 +157,7 @@ void add_identity(Edit& edit, Table& table, ColumnPosition position,
   if (column.identity != Identity::kNone) {
     throw refuse("is already an identity column");
   }
-  if (!column.default_sql.empty()) {
+  if (!column.default_sql.empty() || column.is_generated()) {
     throw refuse("already has a default value");
   }
   column.identity_sequence = create_owned_sequence(edit, table, position, identity.sequence);

@@ -13,7 +13,7 @@ std::string next_value_sql(Oid sequence);
 // Throws 42701 if the name is taken.
 ColumnPosition append_column(Table& table, const std::string& name, types::Type type);
 
-// With its default or identity, but without its constraints.
+// With its default or identity, but without its constraints or generation.
 ColumnPosition define_column(Edit& edit, Table& table, const ast::ColumnDefinition& definition);
 
 // A null expression drops the default.

@@ -6,6 +6,7 @@
 
 #include "catalog/column_set.h"
 #include "sql/ddl/columns.h"
+#include "sql/ddl/generated.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/storage_options.h"
 #include "sql/ddl/table_data.h"
@@ -284,6 +285,7 @@ void add_foreign_key(Edit& edit, Table& table, const ast::Constraint& constraint
                  .match_full = constraint.match_full,
                  .timing = timing_of(constraint.timing),
                  .validated = !constraint.not_valid};
+  require_settable(table, key);
   resolve_parent(key, parent, constraint.referenced_columns);
   edit.authority(*edit.catalog())
       .require(

@@ -6,6 +6,7 @@
 
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
+#include "sql/ddl/generated.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/like.h"
 #include "sql/ddl/publications.h"
@@ -91,6 +92,11 @@ void create_table(Edit& edit, const ast::CreateTable& statement) {
   ExpandedTable expanded = expand_likes(edit, statement);
   for (const ast::ColumnDefinition& column : expanded.table.columns) {
     define_column(edit, *table, column);
+  }
+  for (const ast::ColumnDefinition& column : expanded.table.columns) {
+    if (column.generated) {
+      set_generation(edit, *table, require_column(*table, column.name), *column.generated);
+    }
   }
   const std::vector<const ast::Constraint*> constraints = constraints_as_written(expanded.table);
   for (const Kind kind : {Kind::kCheck, Kind::kPrimaryKey, Kind::kUnique}) {

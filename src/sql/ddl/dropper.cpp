@@ -6,6 +6,7 @@
 #include "sql/bind/enum_names.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/enums.h"
+#include "sql/ddl/generated.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/table_data.h"
@@ -95,8 +96,10 @@ void Dropper::drop_uses_of_enum(Oid table, Oid type, const std::string& subject)
     return found;
   };
   for (const ColumnPosition position : before->live_columns()) {
-    const Column& column = before->columns[position];
-    if (depends({raw(types::enum_of(column.type.id))}, "column " + column.name)) {
+    const Column column = edit_.catalog()->table(table).columns[position];
+    std::vector<Oid> uses = enums_in(column.generated_sql);
+    uses.push_back(raw(types::enum_of(column.type.id)));
+    if (!column.dropped && depends(uses, "column " + column.name)) {
       drop_column(table, position);
     }
   }
@@ -234,9 +237,16 @@ void Dropper::remove_index(Oid table, Oid index, const std::string& subject) {
 }
 
 void Dropper::drop_column(Oid table, ColumnPosition position) {
-  const Table before = *edit_.lock(table);
+  Table before = *edit_.lock(table);
   const std::string subject =
       fmt::format("column {} of {}", before.columns[position].name, describe(before));
+  for (const ColumnPosition generated : generated_from(before, position)) {
+    cascade_to(table,
+               fmt::format("column {} of {}", before.columns[generated].name, describe(before)),
+               subject);
+    drop_column(table, generated);
+    before = *edit_.lock(table);
+  }
   drop_views(views_using(*edit_.catalog(), table, position), subject);
   for (const ForeignKey& key : before.foreign_keys) {
     if (catalog::contains(key.columns, position)) {

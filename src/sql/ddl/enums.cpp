@@ -232,6 +232,7 @@ std::vector<Oid> enums_used_by(const Table& table) {
   std::vector<Oid> uses = enums_in(table.view_sql);
   for (const ColumnPosition position : table.live_columns()) {
     add_uses(uses, table.columns[position].default_sql, table.columns[position].type);
+    add_uses(uses, table.columns[position].generated_sql);
   }
   for (const catalog::Check& check : table.checks) {
     add_uses(uses, check.sql);

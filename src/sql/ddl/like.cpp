@@ -28,6 +28,9 @@ ast::ColumnDefinition copy_column(const catalog::Catalog& catalog, const Column&
   if (like.defaults) {
     copy.default_value = expression_of(column.default_sql);
   }
+  if (like.generated) {
+    copy.generated = expression_of(column.generated_sql);
+  }
   if (like.identity && column.identity != catalog::Identity::kNone) {
     const catalog::Sequence& sequence = catalog.table(column.identity_sequence).sequence;
     copy.identity = {column.identity == catalog::Identity::kAlways,

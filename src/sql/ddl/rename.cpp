@@ -98,6 +98,9 @@ void rename_column(Edit& edit, Table& table, const std::string& from, const std:
                    [&](const std::string& name) { return name == from ? to : name; });
     }
   };
+  for (Column& column : table.columns) {
+    update(column.generated_sql);
+  }
   for (catalog::Check& check : table.checks) {
     update(check.sql);
   }

@@ -191,7 +191,7 @@ class NewRows {
     const std::span<Value> row = row_;
     std::ranges::copy(old, row.begin());
     for (const ColumnChange& change : changes_) {
-      row[change.column] = change.value->evaluate(old, rows_.arena());
+      row[change.column] = change.value->evaluate(change.reads_new_row ? row : old, rows_.arena());
     }
     for (std::size_t position = 0; position < row.size(); ++position) {
       if (row[position].is_null() && table_.columns[position].not_null) {

@@ -25,6 +25,7 @@ void build_index(Edit& edit, const txn::View& view, const Table& table, Index& i
 struct ColumnChange {
   ColumnPosition column;
   std::unique_ptr<catalog::RowExpression> value;  // Over a row of the source.
+  bool reads_new_row = false;                     // Instead, after the changes before it.
 };
 
 // Where a rewrite gets its rows: a shape that the table has had in this statement, and the columns

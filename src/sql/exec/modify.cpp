@@ -103,7 +103,9 @@ void Modify::changed(std::span<const Value> table_row, const Batch& source,
     output_[column++][count_] = source.columns[position][source_row].copy_to(arena_);
   }
   for (const catalog::ColumnPosition position : returned_) {
-    output_[column++][count_] = table_row[position].copy_to(arena_);
+    const Value* generated = writer_.generated_value(position);
+    output_[column++][count_] =
+        (generated != nullptr ? *generated : table_row[position]).copy_to(arena_);
   }
   ++count_;
 }

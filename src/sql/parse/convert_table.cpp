@@ -109,6 +109,7 @@ ast::Like convert_like(const TableLikeClause& like, std::size_t position) {
           .position = position,
           .defaults = has(CREATE_TABLE_LIKE_DEFAULTS),
           .identity = has(CREATE_TABLE_LIKE_IDENTITY),
+          .generated = has(CREATE_TABLE_LIKE_GENERATED),
           .checks = has(CREATE_TABLE_LIKE_CONSTRAINTS),
           .indexes = has(CREATE_TABLE_LIKE_INDEXES),
           .comments = has(CREATE_TABLE_LIKE_COMMENTS)};
@@ -156,7 +157,9 @@ ast::ColumnDefinition convert_column(const ColumnDef& column, std::string_view t
         result.identity = convert_identity(constraint);
         break;
       case CONSTR_GENERATED:
-        throw unsupported("a generated column").at(constraint.location);
+        conflict_if(result.generated != nullptr, "multiple generation clauses specified");
+        result.generated = convert_expr(constraint.raw_expr, {});
+        break;
       case CONSTR_ATTR_DEFERRABLE:
       case CONSTR_ATTR_DEFERRED:
       case CONSTR_ATTR_NOT_DEFERRABLE:
@@ -171,6 +174,8 @@ ast::ColumnDefinition convert_column(const ColumnDef& column, std::string_view t
     timing.start(is_key ? &result.constraints.back() : nullptr);
     conflict_if(nullable && (result.not_null || result.identity),
                 "conflicting NULL/NOT NULL declarations");
+    conflict_if(result.generated && (result.default_value || result.identity),
+                "both a default or identity and a generation expression specified");
     conflict_if(result.default_value && result.identity, "both default and identity specified");
   });
   return result;
@@ -178,8 +183,6 @@ ast::ColumnDefinition convert_column(const ColumnDef& column, std::string_view t
 
 std::string_view action_name(AlterTableType type) {
   switch (type) {
-    case AT_DropExpression:
-      return "DROP EXPRESSION";
     case AT_SetStatistics:
       return "SET STATISTICS";
     case AT_SetOptions:
@@ -245,6 +248,8 @@ ast::alter::Action convert_command(const AlterTableCmd& command, std::string_vie
       return convert_set_identity(name, as<List>(command.def));
     case AT_DropIdentity:
       return alter::DropIdentity{name, command.missing_ok};
+    case AT_DropExpression:
+      return alter::DropExpression{name, command.missing_ok};
     case AT_AddConstraint:
       return alter::AddConstraint{convert_constraint(as<Constraint>(command.def))};
     case AT_DropConstraint:

@@ -100,11 +100,13 @@ std::uint64_t copy_range(Environment& env, Prepared& whole, const ast::Copy& sta
 
 std::uint64_t copy_to(Environment& env, const SqlText& text, const ast::Copy& statement,
                       const copy::Options& options) {
-  if (!statement.query) {
+  ast::QueryPtr tree = statement.query;
+  if (!tree) {
     const txn::View view = env.open_view(txn::Transaction::Intent::kRead);
-    copy::resolve_target(statement, *env.catalogs.catalog(view), env.search_path());
+    tree = copy::query_of(
+        statement, copy::resolve_target(statement, *env.catalogs.catalog(view), env.search_path()));
   }
-  const PreparedPtr query = Prepared::of_query(text, copy::query_of(statement));
+  const PreparedPtr query = Prepared::of_query(text, tree);
   if (options.key_from || options.key_below) {
     return copy_range(env, *query, statement, options);
   }

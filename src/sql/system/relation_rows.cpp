@@ -202,7 +202,8 @@ void pg_attribute_rows(const VirtualContext& context, RowSink& sink) {
       start_attribute(rows, table->oid, column.name, number + 1, column.type)
           .set({{"atttypid", column.dropped ? TypeId::kInvalid : column.type.id},
                 {"attnotnull", column.not_null},
-                {"atthasdef", !column.default_sql.empty()},
+                {"atthasdef", !column.default_sql.empty() || column.is_generated()},
+                {"attgenerated", column.is_generated() ? 's' : '\0'},
                 {"attidentity", "\0da"[raw(column.identity)]},
                 {"attisdropped", column.dropped},
                 {"attacl", column_acl(context, *table, number)}})
@@ -225,11 +226,11 @@ void pg_attrdef_rows(const VirtualContext& context, RowSink& sink) {
   for (const TablePtr& table : context.catalog.tables()) {
     for (const ColumnPosition position : table->live_columns()) {
       const Column& column = table->columns[position];
-      if (!column.default_sql.empty()) {
+      if (!column.default_sql.empty() || column.is_generated()) {
         rows.add({{"oid", column.default_oid},
                   {"adrelid", table->oid},
                   {"adnum", number_of(position)},
-                  {"adbin", column.default_sql}});
+                  {"adbin", column.is_generated() ? column.generated_sql : column.default_sql}});
       }
     }
   }

@@ -250,9 +250,12 @@ void columns_rows(const VirtualContext& context, RowSink& sink) {
                 {"is_self_referencing", "NO"},
                 {"is_updatable", table->kind == TableKind::kView ? "NO" : "YES"},
                 {"identity_cycle", "NO"},
-                {"is_generated", "NEVER"},
                 {"is_identity", identity ? "YES" : "NO"}});
-      if (identity) {
+      rows.set({{"is_generated", column.is_generated() ? "ALWAYS" : "NEVER"}});
+      if (column.is_generated()) {
+        rows.set(
+            {{"generation_expression", definitions(context).expression(column.generated_sql)}});
+      } else if (identity) {
         set_identity(rows, context.catalog.table(column.identity_sequence).sequence);
         rows.set({{"identity_generation",
                    column.identity == catalog::Identity::kAlways ? "ALWAYS" : "BY DEFAULT"}});

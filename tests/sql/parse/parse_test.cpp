@@ -61,7 +61,6 @@ TEST(Parse, NamesWhatItCannotCarry) {
       {"MERGE INTO a USING b ON true WHEN MATCHED THEN DELETE", "MERGE"},
       {"CREATE TEMP TABLE t (a int)", "TEMPORARY"},
       {"CREATE TABLE t (a int) PARTITION BY HASH (a)", "partitioning"},
-      {"CREATE TABLE t (a int, b int GENERATED ALWAYS AS (a) STORED)", "generated column"},
       {"CREATE INDEX ON t USING gin (a)", "gin"},
       {"ALTER TABLE t SET TABLESPACE fast", "TABLESPACE"},
       {"SELECT * FROM t TABLESAMPLE system (1)", "TABLESAMPLE"},

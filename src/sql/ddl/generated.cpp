@@ -1,0 +1,61 @@
+#include "sql/ddl/generated.h"
+
+#include "catalog/column_set.h"
+#include "catalog/parent_check.h"
+
+namespace baton::sql::ddl {
+
+void set_generation(Edit& edit, Table& table, ColumnPosition position, const ast::Expr& expr) {
+  Column& column = table.columns[position];
+  ExpressionDefinition definition = edit.define(expr, ExpressionUse::kGeneration, table, &column);
+  column.generated_sql = std::move(definition.sql);
+  column.generated_uses = std::move(definition.columns);
+  column.default_oid = edit.new_oid();
+  for (const Column& each : table.columns) {
+    for (const ColumnPosition used : each.generated_uses) {
+      if (table.columns[used].is_generated()) {
+        throw SqlError(sqlstate::kInvalidObjectDefinition,
+                       "cannot use generated column \"{}\" in column generation expression",
+                       table.columns[used].name)
+            .with_detail("A generated column cannot reference another generated column.");
+      }
+    }
+  }
+}
+
+void drop_generation(Edit& edit, Table& table, const ast::alter::DropExpression& action) {
+  Column& column = table.columns[require_column(table, action.column)];
+  if (!column.is_generated()) {
+    edit.skip_or_throw(action.if_exists,
+                       {sqlstate::kObjectNotInPrerequisiteState,
+                        R"(column "{}" of relation "{}" is not a stored generated column)",
+                        column.name, table.name});
+    return;
+  }
+  column.generated_sql.clear();
+  column.generated_uses.clear();
+  column.default_oid = catalog::kNoOid;
+}
+
+std::vector<ColumnPosition> generated_from(const Table& table, ColumnPosition position) {
+  std::vector<ColumnPosition> columns = table.live_columns();
+  std::erase_if(columns, [&](ColumnPosition column) {
+    return !catalog::contains(table.columns[column].generated_uses, position);
+  });
+  return columns;
+}
+
+void require_settable(const Table& table, const catalog::ForeignKey& key) {
+  const bool sets_on_update = !catalog::refuses(key.on_update);
+  const bool sets_on_delete =
+      !catalog::refuses(key.on_delete) && key.on_delete != catalog::KeyAction::kCascade;
+  for (const ColumnPosition column : key.columns) {
+    if (table.columns[column].is_generated() && (sets_on_update || sets_on_delete)) {
+      throw SqlError(sqlstate::kSyntaxError,
+                     "invalid ON {} action for foreign key constraint containing generated column",
+                     sets_on_update ? "UPDATE" : "DELETE");
+    }
+  }
+}
+
+}  // namespace baton::sql::ddl
