@@ -26,7 +26,7 @@ struct Config {
   std::uint16_t http_port = 0;  // For metrics and health checks. Zero is none.
   std::optional<std::uint64_t> memory_bytes;
   double memory_percent = kDefaultMemoryPercent;  // Of the machine's, if there are no bytes.
-  std::uint64_t retention_bytes = 32ULL << 30;
+  std::uint64_t retention_bytes = kAsTheDiskAllows;
   std::uint64_t slot_retention_bytes = kAsTheDiskAllows;
   unsigned workers = 0;  // Zero is one for each core that the process may run on.
   unsigned max_connections = 10'000;

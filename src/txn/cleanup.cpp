@@ -1,5 +1,7 @@
 #include "txn/cleanup.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -7,6 +9,7 @@
 #include "tree/latched_entry.h"
 #include "tree/structure.h"
 #include "txn/graveyard.h"
+#include "txn/retention.h"
 
 namespace baton::txn {
 namespace {
@@ -23,13 +26,14 @@ constexpr Duration kGraceAfterEndingWriter = std::chrono::seconds(5);
 // The limit may end a snapshot that keeps this share less than it, because versions go by the page.
 constexpr std::uint64_t kSpansInRetention = 16;
 constexpr std::uint64_t kLeastSpanBytes = 1 << 20;
+constexpr std::uint64_t kMostSpanBytes = 2ULL << 30;
 
 }  // namespace
 
 Cleanup::Cleanup(Core& core)
     : core_(core), cleaned_(core.forest.versions.begin()), gathered_(cleaned_) {
   core.forest.versions.open_lanes(
-      std::max(core.options.retention_bytes / kSpansInRetention, kLeastSpanBytes),
+      std::max(std::min(version_limit(core) / kSpansInRetention, kMostSpanBytes), kLeastSpanBytes),
       core.options.storage.memory_bytes);
 }
 
@@ -53,6 +57,7 @@ bool Cleanup::step() {
   if (more_pages || !tombstones_.empty()) {
     return true;
   }
+  warn_of_limits();
   enforce_retention_limit();
   return false;
 }
@@ -120,7 +125,7 @@ void Cleanup::raise_floor() {
 // The least floor under which what is kept fits the limit, or zero if it fits already.
 TxnId Cleanup::floor_for_limit() const {
   const tree::VersionStore& versions = core_.forest.versions;
-  const std::uint64_t limit = core_.options.retention_bytes;
+  const std::uint64_t limit = version_limit(core_);
   TxnId needed{};
   tree::VersionPageNumber page = cleaned_;
   for (; page < cleaned_ + kPagesPerStep && versions.bytes_kept_from(page) > limit; ++page) {
@@ -143,6 +148,17 @@ TxnId Cleanup::floor_for_limit() const {
   return {};
 }
 
+void Cleanup::warn_of_limits() {
+  if (Clock::now() < next_warning_) {
+    return;
+  }
+  const std::vector<std::string> warnings = retention_warnings(core_);
+  for (const std::string& warning : warnings) {
+    spdlog::warn("{}", warning);
+  }
+  next_warning_ = after(std::chrono::seconds(warnings.empty() ? 1 : 60));
+}
+
 // Ends just the snapshots that keep what is beyond the limit.
 void Cleanup::enforce_retention_limit() {
   const TxnId needed = floor_for_limit();
@@ -163,6 +179,10 @@ void Cleanup::enforce_retention_limit() {
   }
   const TxnId floor = std::min(needed, oldest_writer);
   if (floor > core_.order.logged_floor()) {
+    spdlog::warn(
+        "old row versions have reached the retention limit of {} MB, so snapshots from before "
+        "transaction {} are ended",
+        version_limit(core_) >> 20, raw(floor));
     core_.pins.force_floor(floor, Revocation::kRetentionLimit);
     core_.order.append_floor({floor, true});
   }

@@ -28,6 +28,7 @@ class Cleanup {
 
   void raise_floor();
   TxnId floor_for_limit() const;
+  void warn_of_limits();
   void enforce_retention_limit();
   bool has_gathered_enough() const;
   bool gather_tombstones(TxnId floor);
@@ -41,6 +42,7 @@ class Cleanup {
   KeyBatch tombstones_;
   bool is_purging_ = false;  // Then no more are gathered until they have all gone.
   std::optional<PendingDrop> pending_drop_;
+  Deadline next_warning_{};
   Deadline grace_ends_;
 };
 

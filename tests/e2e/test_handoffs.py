@@ -172,6 +172,10 @@ def test_the_retention_limit_ends_only_the_snapshot_that_reaches_it(cluster, nod
         token, expected = export(forgotten), value_of(forgotten, ROWS)
         space.churn(20, deletes)
         assert value_of(forgotten, ROWS) == expected
+        log = cluster.folder / "node0.log"
+        warning = "at 32 MB the oldest snapshot will be ended"
+        assert warning in cluster.run(cluster.program, "status", "--dir", cluster.folder)
+        wait_until(lambda: warning in log.read_text(), "the log warns")
         recent.execute(BEGIN)
         expected = value_of(recent, ROWS)
         space.churn(20, deletes)
@@ -180,6 +184,7 @@ def test_the_retention_limit_ends_only_the_snapshot_that_reaches_it(cluster, nod
         with pytest.raises(errors.SerializationFailure) as ended:
             forgotten.execute(ROWS)
         assert "retention limit" in ended.value.diag.message_detail
+        assert "have reached the retention limit of 32 MB" in log.read_text()
         assert value_of(recent, ROWS) == expected
         assert refusal(forgotten, token)[0] == "42704"
 
