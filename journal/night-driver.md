@@ -2,7 +2,7 @@
 
 The machine was shared with builds for every figure here.
 
-**Dump workers are C++.** The dump's floor is 500 MB/s of checksummed `COPY` text, and the clients have
+**Dump workers are C++.** The dump's target is 500 MB/s of checksummed `COPY` text, and the clients have
 10 cores for everything. Against PostgreSQL 15, a psycopg loop that checksummed each row of
 `transfers` managed 22 MB for each second of CPU. The libpq client copied all three tables at
 787 MB/s on 2.0 cores. The writers and reports stay stock `pgbench`, and the rest is Python.

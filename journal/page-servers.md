@@ -3,7 +3,7 @@
 Three needs looked separate: repairing a damaged page, filling the cache of a node that stores
 nothing, and rebuilding a lost server's share. Each is a page that must come from a peer while this
 node's replay goes on, so there is one mechanism (`pages/borrower.h`), and the three differ only in
-why the page is *lacking*. Current figures are in [docs/page-servers.md](../docs/page-servers.md).
+why the page is *lacking*. Current figures are in [docs/performance.md](../docs/performance.md#page-servers).
 
 ## Choices made on paper
 

@@ -18,7 +18,7 @@ the new parent's is counted. We set it aside on paper, for three reasons.
 So each replica's report goes up whole, about three times a second, and only the primary keeps leases.
 Nothing is handed over. The one hazard left is a report that overtakes another by a different path,
 which stamps settle. The price is work on the primary that grows with the cluster; 1,000
-idle replicas cost it 4% of a core, and under load no more than 12 did ([figures](../docs/relay-tree.md)).
+idle replicas cost it 4% of a core, and under load no more than 12 did ([figures](a-thousand-replicas.md)).
 
 ## Who chooses the parents
 

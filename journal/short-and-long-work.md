@@ -38,7 +38,7 @@ Scans of whole tables still leave the round after 5 ms.
 
 ## That round was the night's replica lag
 
-The lag probe is a query, so it waited a round too: p99 was 105 to 240 ms against a floor of 50, with replay
+The lag probe is a query, so it waited a round too: p99 was 105 to 240 ms against a target of 50, with replay
 only a few milliseconds behind. Rows marked *small* are 4 replicas on 5 cores with 668 sessions; the others
 are the full night at 40,000 a second. One run each, of 15 to 40 s, with compilers paused but other work
 on the machine.
@@ -59,7 +59,7 @@ at the median with nothing to wait for.
 **Kept: three kinds by the request's own work**, with no memory of earlier requests. The sessions now collect
 among the reports that cost over 300 us, which is the first try's pile-up again, but apart from the dump. By
 Little's law those wait 2,000 sessions over a tenth of the report rate whatever the order, so they take long
-turns, which keeps their waits alike. The price is the reports' p99, and it is nearer its floor of 500 ms on a
+turns, which keeps their waits alike. The price is the reports' p99, and it is nearer its target of 500 ms on a
 slow machine.
 
 Work is counted between yield points, at most 100 us for each step. Otherwise a cheap query that the system

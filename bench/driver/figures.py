@@ -11,7 +11,7 @@ MICRO = 1_000_000
 
 
 def percentile(values: ArrayLike, share: float) -> float:
-    """The least value that `share` percent do not exceed. With no values, it misses any floor."""
+    """The least value that `share` percent do not exceed. With no values, it misses any target."""
     array = np.asarray(values)
     return float(np.percentile(array, share, method="inverted_cdf")) if array.size else float("inf")
 

@@ -23,7 +23,7 @@ from .postgres import local_postgres
 from .processes import RunError, format_cores
 from .spread import night_for
 
-WRONG_ANSWER, COULD_NOT_RUN, MISSED_FLOOR = 1, 2, 3
+WRONG_ANSWER, COULD_NOT_RUN, MISSED_TARGET = 1, 2, 3
 
 
 @contextlib.contextmanager
@@ -75,18 +75,18 @@ def run_nights(cluster: Cluster, options: Options) -> int:
             outcome = night_for(cluster, options, rate, Path(logs)).run()
         if options.part is not None:
             continue  # The writers' driver has its figures.
-        floors, departures = summary.floors(outcome), summary.departures(options, rate)
+        targets, departures = summary.targets(outcome), summary.departures(options, rate)
         print()
         summary.show_figures(outcome)
         summary.show_verdict(outcome, departures)
-        record["runs"].append({**dataclasses.asdict(outcome), "floors": floors,
+        record["runs"].append({**dataclasses.asdict(outcome), "floors": targets,
                                "less_than_full": departures})
         if options.json:
             options.json.write_text(json.dumps(record, indent=1, default=str) + "\n")
         if any(answer.problems for answer in outcome.answers):
             return WRONG_ANSWER
-        missed |= not all(floors.values())
-    return MISSED_FLOOR if missed and options.require_floors else 0
+        missed |= not all(targets.values())
+    return MISSED_TARGET if missed and options.require_targets else 0
 
 
 def main() -> int:

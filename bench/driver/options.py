@@ -56,7 +56,7 @@ class Options:
     part: int | None
     window: int
     json: Path | None
-    require_floors: bool
+    require_targets: bool
 
 
 def node(text: str) -> Node:
@@ -141,7 +141,8 @@ def add_load_options(parser: argparse.ArgumentParser) -> None:
     add("--window", type=positive, default=60, help="also show the writes in steps of this many "
         "seconds")
     add("--json", type=Path, metavar="FILE", help="write the figures there too")
-    add("--require-floors", action="store_true", help="exit with 3 if any floor is missed")
+    add("--require-targets", "--require-floors", action="store_true",
+        help="exit with 3 if any target is missed")
 
 
 def parse_options(arguments: list[str] | None = None) -> Options:

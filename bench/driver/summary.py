@@ -1,4 +1,4 @@
-"""Judging a run against the floors in night/README.md, and printing it."""
+"""Judging a run against the targets in bench/README.md, and printing it."""
 
 import platform
 import re
@@ -12,8 +12,8 @@ from .options import FULL, Options
 from .processes import format_cores
 
 
-def floors(outcome: Outcome) -> dict[str, bool]:
-    """Whether each floor held, for the parts that ran."""
+def targets(outcome: Outcome) -> dict[str, bool]:
+    """Whether each target held, for the parts that ran."""
     held = {}
     if (writes := outcome.writes) and writes.offered:
         held["99% of the offered transactions commit"] = writes.per_second >= 0.99 * writes.offered
@@ -123,13 +123,13 @@ def show_verdict(outcome: Outcome, less: list[str]) -> None:
         show("WRONG" if answer.problems else "right", answer.claim)
         for problem in answer.problems[:5]:
             show("", problem[:2000])
-    held = floors(outcome)
-    for floor, holds in held.items():
-        show("held" if holds else "missed", floor)
+    held = targets(outcome)
+    for target, holds in held.items():
+        show("held" if holds else "missed", target)
     if any(answer.problems for answer in outcome.answers):
         show("Result", "WRONG ANSWERS")
     elif less:
         show("Result", f"every answer is right; less than the full night ({', '.join(less)})")
     else:
         show("Result", "the night counts" if all(held.values()) else
-             "every answer is right, but a floor is missed")
+             "every answer is right, but a target is missed")

@@ -19,7 +19,7 @@ def log_of(tmp_path, transactions):
     return read_logs([file])
 
 
-def test_one_bad_minute_misses_the_floor_though_the_whole_run_would_not(tmp_path):
+def test_one_bad_minute_misses_the_target_though_the_whole_run_would_not(tmp_path):
     steady = [(0.001 + tenth / 10, 1000, 0) for tenth in range(1800) if not 700 <= tenth < 720]
     delayed = [(72.001, 50_000, 1)] * 10
     writes = figures.write_figures(log_of(tmp_path, steady + delayed), 10, 180, 90)
@@ -27,12 +27,12 @@ def test_one_bad_minute_misses_the_floor_though_the_whole_run_would_not(tmp_path
     assert [minute.p99_ms for minute in writes.minutes] == [1.0, 50.0, 1.0]
     assert writes.longest_stall_ms == 2100
     assert [round(window.per_second, 1) for window in writes.windows] == [9.9, 10.0]
-    assert list(summary.floors(Outcome(writes=writes)).values()) == [True, False]
+    assert list(summary.targets(Outcome(writes=writes)).values()) == [True, False]
 
 
-def test_a_rate_that_is_not_kept_up_misses_the_floor(tmp_path):
+def test_a_rate_that_is_not_kept_up_misses_the_target(tmp_path):
     log = log_of(tmp_path, [(1 + second, 1000, 0) for second in range(60)])
-    assert list(summary.floors(Outcome(figures.write_figures(log, 2, 60, 60))).values()) == [
+    assert list(summary.targets(Outcome(figures.write_figures(log, 2, 60, 60))).values()) == [
         False, True]
 
 
