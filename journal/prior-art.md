@@ -3,7 +3,7 @@
 The study is the project's prior-art survey of PostgreSQL (its commits and reports), InnoDB, SQL Server,
 Aurora, Neon, OrioleDB, LeanStore, CockroachDB and others. Nothing here was measured on those engines
 except where another entry says so. This lists where it moved us away from the obvious design, which is
-the one the brief sketches: PostgreSQL's.
+PostgreSQL's.
 
 | The obvious design | What went wrong with it elsewhere | What we built |
 |---|---|---|

@@ -15,8 +15,10 @@ struct Settings {
   std::vector<std::string> etcd;  // Such as "http://127.0.0.1:2379".
   // Two or three node names, the first primary first. Only read when the cluster is created.
   std::vector<std::string> first_voters;
-  unsigned page_copies =
-      0;  // Of each shard, on page servers. Zero if every node stores every page.
+  // Of each shard, on page servers, which let the data outgrow a machine. Zero has every node store
+  // every page, since a miss to a local disk costs less than a round trip. Set it, before the first
+  // start, if the data will not fit on one machine's disks (journal/page-servers.md).
+  unsigned page_copies = 0;
   runtime::TlsFiles etcd_tls;  // For https endpoints. Unlike the rest, these are each node's own.
 };
 

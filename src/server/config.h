@@ -18,27 +18,39 @@ inline constexpr std::uint64_t kAsTheDiskAllows = std::uint64_t{1} << 62;
 
 struct Config {
   std::string name = "node0";
-  std::filesystem::path data_dir;     // In a file, relative to that file's folder.
-  std::filesystem::path archive_dir;  // The same. Empty if this node archives no log.
-  std::string host = "127.0.0.1";     // Listened on, and given to peers.
+  std::filesystem::path data_dir;  // In a file, relative to that file's folder.
+  // The same. An archive of the log allows recovery to any point since a backup. It is off because
+  // only an operator knows of a folder on other disks, and it grows until it is pruned. Set it
+  // wherever a mistake must be undone (journal/point-in-time.md).
+  std::filesystem::path archive_dir;
+  std::string host = "127.0.0.1";  // Listened on, and given to peers.
   std::uint16_t port = 5432;
   std::uint16_t peer_port = 0;  // For peers and operators' commands. Zero picks a free one.
-  std::uint16_t http_port = 0;  // For metrics and health checks. Zero is none.
+  // Gives metrics and health checks. Zero is none, so that no port opens unasked. Set it for
+  // Prometheus or a load balancer, as `baton init` does (journal/off-by-default.md).
+  std::uint16_t http_port = 0;
   std::optional<std::uint64_t> memory_bytes;
   double memory_percent = kDefaultMemoryPercent;  // Of the machine's, if there are no bytes.
+  // These two cap what snapshots and slots keep. They are unset because no constant suits every
+  // disk. Set them if some node has less room than the primary (journal/retention-limit.md).
   std::uint64_t retention_bytes = kAsTheDiskAllows;
   std::uint64_t slot_retention_bytes = kAsTheDiskAllows;
   unsigned workers = 0;  // Zero is one for each core that the process may run on.
   unsigned max_connections = 10'000;
-  std::optional<std::uint64_t> temp_file_bytes;  // By default it follows the disk.
-  std::string log_min_duration_statement = "-1";
+  std::optional<std::uint64_t> temp_file_bytes;   // By default it follows the disk.
+  std::string log_min_duration_statement = "-1";  // Off: sql/session/setting_definitions.cpp.
   std::string user = "baton";
   std::string database = "baton";
   std::string password_verifier;  // "SCRAM-SHA-256$...", never the password itself.
   std::string metrics_token;
-  std::optional<runtime::TlsFiles> tls;  // In a file, relative to that file's folder.
-  bool trusts_network = false;           // `tls = false`: go beyond loopback without it.
-  bool page_server = false;
+  // Encrypts every connection. It is off because it needs certificates and costs CPU, and loopback
+  // has no use for it. Any other address requires it (journal/tls.md). In a file, its paths are
+  // relative to that file's folder.
+  std::optional<runtime::TlsFiles> tls;
+  // `tls = false`: go beyond loopback without it, and save that CPU. It is off because the network
+  // can then read and change everything. Only for a private one (journal/off-by-default.md).
+  bool trusts_network = false;
+  bool page_server = false;  // A role, in a cluster that has cluster::Settings::page_copies.
   std::optional<cluster::Settings> cluster;  // Without it the node is standalone.
 };
 

@@ -17,6 +17,8 @@ struct DumpOptions {
   std::uint64_t part_rows = 100'000;
   bool discover = true;  // Ask the cluster for its replicas, unless `conninfo` names only those.
   std::string snapshot;  // A token to read from, in place of a new snapshot.
+  // Makes the parts smaller. It is off because it costs the workers CPU, and plain parts can be fed
+  // straight to COPY. Use it when the disk is the limit (journal/off-by-default.md).
   bool compress = false;
   Selection selection;
   std::vector<std::string> leave_out;  // As omissions.h names them.

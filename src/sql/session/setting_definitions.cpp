@@ -221,19 +221,28 @@ constexpr bool kForSuperusers = true;
 constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     // Honoured.
     {"application_name", "", application_name, kReported},
+    // Saves the round trip of SHOW baton.commit_lsn. It is off because it adds a message to every
+    // commit's reply. Turn it on to read one's own writes on a replica (journal/off-by-default.md).
     {"baton.report_commit_lsn", "off", boolean<&SettingValues::report_commit_position>},
     {"client_encoding", "UTF8", client_encoding, kReported},
     {"client_min_messages", "notice", client_min_messages},
+    // Lets small tables exercise split plans. It is off because splitting slows a short query. Only
+    // for tests (journal/parallel-queries.md).
     {"debug_parallel_query", "off", forced_parallelism},
     {"default_transaction_deferrable", "off", boolean<&SettingValues::deferrable>},
     {"default_transaction_isolation", "read committed", isolation},
     {"default_transaction_read_only", "off", boolean<&SettingValues::read_only>, kReported},
     {"extra_float_digits", "1", extra_float_digits},
+    // The five timeouts free the locks and snapshots of stuck work. They are off as in PostgreSQL,
+    // since any value would end somebody's dump or migration. Set them for each application's role
+    // (journal/off-by-default.md).
     {"idle_in_transaction_session_timeout", "0",
      timeout<&SettingValues::idle_in_transaction_timeout>},
     {"idle_session_timeout", "0", timeout<&SettingValues::idle_session_timeout>},
     {"lock_timeout", "0", timeout<&SettingValues::lock_timeout>},
     {"max_parallel_workers_per_gather", "1024", parallel_helpers},
+    // Names slow statements. It is off because it puts their text, literals included, in the node's
+    // messages. Set it while looking for one (journal/off-by-default.md).
     {"log_min_duration_statement", "-1", slow_statement, !kReported, kForSuperusers},
     {"search_path", "\"$user\", public", search_path},
     {"statement_timeout", "0", timeout<&SettingValues::statement_timeout>},

@@ -1,0 +1,108 @@
+# Journal
+
+Why Baton is as it is: each entry has a problem, the options, their numbers and the wrong guesses. An entry tells of its
+own time, and "the design" in one is the plan from before any measurement. [The manual](../README.md#manual) describes today's product.
+
+## Versions and snapshots
+
+| Entry | Decided |
+|---|---|
+| [version-store](version-store.md) | Old versions are the replaced bytes, in an append-only store, and not rows in the table |
+| [snapshot-representation](snapshot-representation.md) | A snapshot is an upper ID and a list of open writers |
+| [old-snapshot-reads](old-snapshot-reads.md) | The oldest snapshot reads one version a row, and those are kept together by key range |
+| [queue-head](queue-head.md) | Each node remembers runs of deleted rows in memory, and scans jump over them |
+| [retention-limit](retention-limit.md) | Old versions and slots may keep as much as the disk has room for |
+| [transaction-outcomes](transaction-outcomes.md) | Only rollbacks are recorded, in a ring of bits, so that a client can ask how its commit ended |
+| [prior-art](prior-art.md) | Where other engines' failures led away from PostgreSQL's design |
+
+## Locks and commits
+
+| Entry | Decided |
+|---|---|
+| [early-lock-release](early-lock-release.md) | Locks pass on when a commit is appended, before it is saved |
+| [holding-back-replies](holding-back-replies.md) | Replies wait for unsaved commits at one place, where bytes leave the node |
+| [lock-handoff](lock-handoff.md) | A lock hands on the commits that its last holder depended on |
+| [hot-locks](hot-locks.md) | A hot row goes first to waiters on the releasing thread, at the price of strict order |
+| [bulk-row-locks](bulk-row-locks.md) | Past a budget, a transaction's row locks go into Bloom filters |
+| [commit-latency](commit-latency.md) | Batches of log are spaced by the time that one takes to save, and the log's threads get priority |
+
+## Storage
+
+| Entry | Decided |
+|---|---|
+| [log-writes](log-writes.md) | One direct, synchronous write at a time, into segments that were written before |
+| [damaged-log](damaged-log.md) | A seal in each write tells damage from a torn end, and a voter's copy mends it |
+| [page-store](page-store.md) | Pages are never overwritten, in place of a double-write buffer, and checkpoints are a rolling sweep |
+| [giving-space-back](giving-space-back.md) | A freed page is only its log position, and files shrink by moving pages |
+| [cache-pressure](cache-pressure.md) | Pages that keep changing stay cached longest, and queries' reads yield to replay's |
+| [memory-limit](memory-limit.md) | The whole heap is measured, and large statements take turns near the limit |
+| [row-format](row-format.md) | Fixed-width columns have fixed offsets, so an update changes few bytes |
+| [online-check](online-check.md) | Trees are checked without locks, and indexes by sums of hashes |
+
+## The cluster
+
+| Entry | Decided |
+|---|---|
+| [failover-protocol](failover-protocol.md) | The voter with the best log takes the epoch, so nobody fetches log in an election |
+| [leases-and-firewalls](leases-and-firewalls.md) | A new primary always waits out the old one's lease, which is short |
+| [positions-after-a-loss](positions-after-a-loss.md) | After `baton recover`, the positions that clients see jump ahead |
+| [replication-stream](replication-stream.md) | Senders to the synchronous replicas woke at every event, until batches were spaced |
+| [replay](replay.md) | Replay is one thread that is fed ahead, since a parallel one was no faster |
+| [relay-tree](relay-tree.md) | The primary chooses every replica's parent, and alone keeps their leases |
+| [page-servers](page-servers.md) | Repair, cache misses and rebuilding a shard all borrow a page in the same way |
+| [tls](tls.md) | TLS lies beneath the sockets, and peers key it by the cluster's secret |
+
+## SQL
+
+| Entry | Decided |
+|---|---|
+| [parsing](parsing.md) | Statements come from libpg_query's raw structs, and their size is checked first |
+| [values](values.md) | A value is two words, with no type tag |
+| [executor](executor.md) | One batch executor serves both payments and reports |
+| [order-of-evaluation](order-of-evaluation.md) | The planner adds one-row steps only where volatile calls can affect each other |
+| [parallel-queries](parallel-queries.md) | Parallel stages store their rows, so no operator needed a concurrent form |
+| [report-cpu](report-cpu.md) | Nodes are searched by interpolation, and lookups descend in batches |
+| [planner-statistics](planner-statistics.md) | A column is sampled when a plan asks, so there is no ANALYZE |
+| [plans-against-postgresql](plans-against-postgresql.md) | Generated queries find slow plans, and a range on a parameter keeps two plans |
+| [shared-plans](shared-plans.md) | Each worker has one cache of plans for all its sessions |
+| [regex-preferences](regex-preferences.md) | RE2 finds a match's possible ends, and Baton chooses among them as PostgreSQL does |
+| [enums](enums.md) | An enum's value is its type and a rank of any length |
+| [deferred-constraints](deferred-constraints.md) | A deferred foreign key queues key values, and a clashing unique entry is set aside |
+| [concurrent-index-build](concurrent-index-build.md) | An index is built from a snapshot, and then repaired |
+| [privileges](privileges.md) | Privileges are checked against the newest catalog, on every run |
+
+## Sessions and operation
+
+| Entry | Decided |
+|---|---|
+| [epoll-or-io-uring](epoll-or-io-uring.md) | Sockets use epoll, since io_uring showed no clear gain |
+| [short-and-long-work](short-and-long-work.md) | A worker ranks requests by the work that each has done, and long work keeps a quarter |
+| [statistics](statistics.md) | Each worker counts for itself, with the clock readings that it already takes |
+| [off-by-default](off-by-default.md) | Which settings are off, why, and when to turn them on |
+
+## Moving data
+
+| Entry | Decided |
+|---|---|
+| [bulk-loads](bulk-loads.md) | A load sorts its rows, and writes all those for one leaf at once |
+| [copy-printing](copy-printing.md) | Values are printed straight into the output buffer |
+| [dump-by-key-range](dump-by-key-range.md) | A dump cuts tables at keys from their trees' inner pages |
+| [dump-on-several-machines](dump-on-several-machines.md) | Further machines call one leader, and take parts as they come free |
+| [restoring](restoring.md) | A dump stops unless all that it leaves out is named, and a restore records each step so that it can carry on |
+| [point-in-time](point-in-time.md) | A slot keeps the log for the archive |
+| [change-stream](change-stream.md) | Published changes get log records of their own, which name their shape by its hash |
+
+## Tests and runs
+
+| Entry | Showed |
+|---|---|
+| [fault-campaigns](fault-campaigns.md) | The history checker's runs, and the bugs that they found |
+| [protections-removed](protections-removed.md) | The tests of races fail when each protection is taken out |
+| [handoff-stress](handoff-stress.md) | Imports and scans stay right under stress, and what had made scans slow |
+| [schedules](schedules.md) | Where several sessions behaved otherwise than on PostgreSQL |
+| [night-driver](night-driver.md) | How the night's clients measure without disturbing it |
+| [baseline](baseline.md) | The first full night, and what limited it |
+| [held-snapshot-runs](held-snapshot-runs.md) | Throughput holds under an old snapshot, and p99 does not always |
+| [a-thousand-replicas](a-thousand-replicas.md) | The primary's cost stays level from 12 replicas to 1,000 |
+| [page-servers-at-100-gb](page-servers-at-100-gb.md) | Loads grow in step with the data, and the page servers' CPU limits the night |
+| [runs-for-0.1.0](runs-for-0.1.0.md) | Comparisons with older builds, and figures that no longer hold |
