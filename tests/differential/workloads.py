@@ -168,6 +168,33 @@ def update_or_delete(queries: Queries, table: Table) -> str:
     return f"UPDATE {target.sql} SET {changes} {other and 'FROM ' + other} WHERE {where}"
 
 
+def merge(queries: Queries, table: Table) -> str:
+    """New rows get keys that no row had, so the order of the source's rows does not matter."""
+    random, maker = queries.random, queries.expressions
+    target, source = table_source(table, "r"), table_source(random.choice(queries.tables), "j")
+    both = [*target.values, *source.values]
+    join = f"r.id = j.id + {random.randrange(3)}"
+    if queries.chance(0.2):
+        join = f"r.{table.columns[1].name} = j.id"
+    key, clauses = f"j.id + {random.randrange(10**4, 10**7)}", []
+    for matched in random.sample((True, True, True, False, False), random.randint(1, 4)):
+        values = ", ".join(new_value(queries, column, source.values)
+                           for column in table.columns[1:])
+        actions = (["DELETE", *[f"UPDATE SET {set_list(queries, table, both)}"] * 3] if matched
+                   else [f"INSERT VALUES ({key}, {values})"] * 4)
+        test = f" AND {maker.condition(both if matched else source.values, 1)}"
+        clauses.append(f"WHEN {'' if matched else 'NOT '}MATCHED{test * queries.chance(0.7)} "
+                       f"THEN {random.choice([*actions, 'DO NOTHING'])}")
+    return f"MERGE INTO {target.sql} USING {source.sql} ON {join} {' '.join(clauses)}"
+
+
+def merges(queries: Queries) -> Iterator[Statement]:
+    queries.start_statement()
+    table = queries.random.choice(queries.tables)
+    yield Statement.of(merge(queries, table))
+    yield Statement.of(f"SELECT * FROM {table.name}", exact=True)
+
+
 def changes(queries: Queries) -> Iterator[Statement]:
     """A change, then the whole table, then a part of it that an index may give."""
     queries.start_statement()
@@ -193,6 +220,7 @@ WORKLOADS = {
     "first_rows": Workload(first_rows, rounds=60, row_counts=(300, 1300)),
     "views": Workload(views, rounds=40),
     "changes": Workload(changes, rounds=60),
+    "merges": Workload(merges, rounds=30, row_counts=(5, 12, 30, 300)),
     "upserts": Workload(upserts, rounds=10, row_counts=(0,)),
     "volatile_calls": Workload(volatile_calls, rounds=8, row_counts=(0,)),
     "set_returning": Workload(set_returning, rounds=40),

@@ -129,6 +129,21 @@ struct Delete {
   std::vector<Target> returning;
 };
 
+// Of a change, only the columns and values are set.
+struct MergeAction {
+  bool matched = false;
+  ExprPtr condition;
+  std::variant<std::monostate, Insert, Update, Delete> change;  // The first is DO NOTHING.
+};
+
+struct Merge {
+  QualifiedName table;
+  std::string alias;
+  FromPtr source;
+  ExprPtr condition;
+  std::vector<MergeAction> actions;
+};
+
 struct CommonTable {
   enum class Materialize { kDefault, kAlways, kNever };
   std::string name;
@@ -150,7 +165,7 @@ struct RowLocking {
 struct Query {
   bool recursive = false;
   std::vector<CommonTable> with;
-  std::variant<Select, Values, SetOperation, Insert, Update, Delete> body;
+  std::variant<Select, Values, SetOperation, Insert, Update, Delete, Merge> body;
   std::vector<SortKey> order_by;
   ExprPtr limit;
   ExprPtr offset;
@@ -161,7 +176,7 @@ struct Query {
   const Body* as() const {
     return std::get_if<Body>(&body);
   }
-  bool is_write() const { return as<Insert>() || as<Update>() || as<Delete>(); }
+  bool is_write() const { return as<Insert>() || as<Update>() || as<Delete>() || as<Merge>(); }
 };
 
 }  // namespace baton::sql::ast

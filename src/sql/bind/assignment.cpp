@@ -14,7 +14,7 @@ namespace {
 
 ExprList bind_row_source(Scope& scope, const ast::Assignment& assignment, RelPtr* input) {
   if (input == nullptr) {
-    throw unsupported("SET (...) = (SELECT ...) in ON CONFLICT");
+    throw unsupported("SET (...) = (SELECT ...) in ON CONFLICT or MERGE");
   }
   ColumnMaker maker(scope.binder);
   const ExprPtr row =

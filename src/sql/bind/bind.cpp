@@ -16,6 +16,7 @@ bound::Command command_of(const ast::Query& query) {
   return query.as<ast::Insert>()   ? bound::Command::kInsert
          : query.as<ast::Update>() ? bound::Command::kUpdate
          : query.as<ast::Delete>() ? bound::Command::kDelete
+         : query.as<ast::Merge>()  ? bound::Command::kMerge
                                    : bound::Command::kSelect;
 }
 

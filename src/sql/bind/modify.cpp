@@ -5,6 +5,7 @@
 #include "sql/bind/expression.h"
 #include "sql/bind/from.h"
 #include "sql/bind/insert.h"
+#include "sql/bind/merge.h"
 #include "sql/bind/targets.h"
 
 namespace baton::sql::binding {
@@ -81,6 +82,10 @@ BoundQuery bind_modify(Scope& scope, const ast::Query& query) {
     bound::Modify modify = bind_affected_rows(scope, *update, bound::ModifyKind::kUpdate, "update");
     modify.assignments = bind_set_list(scope, *modify.table, update->assignments, &modify.input);
     return bind_returning(scope, std::move(modify), update->alias, update->returning);
+  }
+  if (const auto* merge = query.as<ast::Merge>()) {
+    return {make_rel(
+        bind_merge(scope, *merge, resolve_target(scope.binder, merge->table, "merge into")))};
   }
   const ast::Delete& deletion = *query.as<ast::Delete>();
   return bind_returning(

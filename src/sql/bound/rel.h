@@ -264,19 +264,29 @@ struct OnConflict {
   ExprPtr condition;
 };
 
-enum class ModifyKind : std::uint8_t { kInsert, kUpdate, kDelete };
+enum class ModifyKind : std::uint8_t { kInsert, kUpdate, kDelete, kMerge };
+
+// One WHEN of a MERGE, over the input's columns.
+struct MergeAction {
+  bool matched;
+  ExprPtr condition;
+  std::optional<ModifyKind> kind;  // None for DO NOTHING.
+  std::vector<Assignment> assignments;
+};
 
 // Its columns are `result` and, except for an insert, the input's. RETURNING is a Compute above it.
 struct Modify {
   ModifyKind kind;
   const catalog::Table* table;
   // For UPDATE and DELETE, the table's Scan, joined with FROM or USING and filtered by WHERE.
+  // For MERGE, an inner or left Join of the source with that Scan.
   RelPtr input;
   ColumnId row{};  // That Scan's.
   // Over the input's columns. An insert has one for every live column, defaults included.
   std::vector<Assignment> assignments;
   std::vector<ColumnId> result;  // New, one for each position: the row as written, or as deleted.
   std::optional<OnConflict> on_conflict;
+  std::vector<MergeAction> actions;
 };
 
 // Rows from outside, as for COPY FROM (exec::RowSource).

@@ -13,7 +13,7 @@
 
 namespace baton::sql::bound {
 
-enum class Command : std::uint8_t { kSelect, kInsert, kUpdate, kDelete };
+enum class Command : std::uint8_t { kSelect, kInsert, kUpdate, kDelete, kMerge };
 
 struct ColumnInfo {
   types::Type type;

@@ -108,6 +108,10 @@ class OperatorUsage {
     usage_.is_volatile = usage_.modifies = true;
     define(op.result);
     read(op.assignments);
+    for (const MergeAction& action : op.actions) {
+      read(action.condition);
+      read(action.assignments);
+    }
     if (op.on_conflict) {
       define(op.on_conflict->existing);
       read(op.on_conflict->assignments);

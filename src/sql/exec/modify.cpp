@@ -60,13 +60,19 @@ Modify::Modify(const plan::Modify& step, const plan::Node& node, State& state,
       passed_.push_back(position_of(input().layout(), id));
     }
   }
-  if (step.change->kind == bound::ModifyKind::kDelete) {
+  if (step.change->kind == bound::ModifyKind::kDelete ||
+      std::ranges::count(step.change->actions, std::optional(bound::ModifyKind::kDelete),
+                         &bound::MergeAction::kind) != 0) {
     writer_.expect_erasures();
   }
-  for (catalog::TableWriter* other : state.writers) {
-    writer_.share_statement(*other);
+  add_writer(writer_);
+}
+
+void Modify::add_writer(catalog::TableWriter& writer) {
+  for (catalog::TableWriter* other : state_.writers) {
+    writer.share_statement(*other);
   }
-  state.writers.push_back(&writer_);
+  state_.writers.push_back(&writer);
 }
 
 Batch Modify::produce(std::size_t /*wanted*/) {
@@ -125,6 +131,9 @@ bool Modify::release() {
 }
 
 OperatorPtr make_step(const plan::Modify& step, const plan::Node& node, State& state) {
+  if (step.change->kind == bound::ModifyKind::kMerge) {
+    return make_merge(step, node, state);
+  }
   return step.change->kind == bound::ModifyKind::kInsert ? make_insert(step, node, state)
                                                          : make_update_or_delete(step, node, state);
 }

@@ -1,4 +1,4 @@
-// What INSERT, UPDATE and DELETE share.
+// What INSERT, UPDATE, DELETE and MERGE share.
 #pragma once
 
 #include <span>
@@ -39,6 +39,9 @@ class Modify : public Operator {
   virtual void end_changes() {}
   bool release() override;
 
+  // Makes it one of the statement's, to be finished with the others.
+  void add_writer(catalog::TableWriter& writer);
+
   // Counts a changed row and, if it is wanted, gives it beside the input's columns.
   void changed(std::span<const Value> table_row, const Batch& source, std::size_t source_row);
 
@@ -66,6 +69,7 @@ class Modify : public Operator {
 };
 
 OperatorPtr make_insert(const plan::Modify& step, const plan::Node& node, State& state);
+OperatorPtr make_merge(const plan::Modify& step, const plan::Node& node, State& state);
 OperatorPtr make_update_or_delete(const plan::Modify& step, const plan::Node& node, State& state);
 
 }  // namespace baton::sql::exec

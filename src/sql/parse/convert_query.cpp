@@ -206,16 +206,20 @@ ast::OnConflict convert_on_conflict(const OnConflictClause& clause, Depth depth)
   return result;
 }
 
-ast::QueryPtr convert_insert(const InsertStmt& insert, Depth depth) {
+ast::Insert::Overriding convert_overriding(OverridingKind kind) {
   using Overriding = ast::Insert::Overriding;
+  return kind == OVERRIDING_USER_VALUE     ? Overriding::kUserValue
+         : kind == OVERRIDING_SYSTEM_VALUE ? Overriding::kSystemValue
+                                           : Overriding::kNone;
+}
+
+ast::QueryPtr convert_insert(const InsertStmt& insert, Depth depth) {
   ast::Query query = start_query(insert.withClause, depth);
   auto& result = query.body.emplace<ast::Insert>();
   result.table = convert_name(*insert.relation);
   result.alias = convert_alias(insert.relation->alias).name;
   result.columns = map<ResTarget>(insert.cols, convert_assigned_column);
-  result.overriding = insert.override == OVERRIDING_USER_VALUE     ? Overriding::kUserValue
-                      : insert.override == OVERRIDING_SYSTEM_VALUE ? Overriding::kSystemValue
-                                                                   : Overriding::kNone;
+  result.overriding = convert_overriding(insert.override);
   if (insert.selectStmt != nullptr) {
     result.source = convert_query(insert.selectStmt, depth);
   }
@@ -244,6 +248,37 @@ ast::QueryPtr convert_delete(const DeleteStmt& deletion, Depth depth) {
                            .from = convert_from(deletion.usingClause, depth),
                            .where = convert_expr(deletion.whereClause, depth),
                            .returning = convert_targets(deletion.returningList, depth)};
+  return std::make_shared<ast::Query>(std::move(query));
+}
+
+ast::MergeAction convert_merge_action(const MergeWhenClause& clause, Depth depth) {
+  ast::MergeAction action{clause.matched, convert_expr(clause.condition, depth)};
+  if (clause.commandType == CMD_INSERT) {
+    auto& insert = action.change.emplace<ast::Insert>();
+    insert.columns = map<ResTarget>(clause.targetList, convert_assigned_column);
+    insert.overriding = convert_overriding(clause.override);
+    if (clause.values != nullptr) {
+      insert.source = std::make_shared<ast::Query>(
+          ast::Query{.body = ast::Values{{convert_exprs(clause.values, depth)}}});
+    }
+  } else if (clause.commandType == CMD_UPDATE) {
+    action.change = ast::Update{.assignments = convert_assignments(clause.targetList, depth)};
+  } else if (clause.commandType == CMD_DELETE) {
+    action.change = ast::Delete{};
+  }
+  return action;
+}
+
+ast::QueryPtr convert_merge(const MergeStmt& merge, Depth depth) {
+  ast::Query query = start_query(merge.withClause, depth);
+  query.body = ast::Merge{
+      .table = convert_name(*merge.relation),
+      .alias = convert_alias(merge.relation->alias).name,
+      .source = convert_from_item(*merge.sourceRelation, depth),
+      .condition = convert_expr(merge.joinCondition, depth),
+      .actions = map<MergeWhenClause>(merge.mergeWhenClauses, [&](const MergeWhenClause& clause) {
+        return convert_merge_action(clause, depth);
+      })};
   return std::make_shared<ast::Query>(std::move(query));
 }
 
@@ -283,7 +318,7 @@ ast::QueryPtr convert_query(const void* node, Depth depth) {
     case T_DeleteStmt:
       return convert_delete(as<DeleteStmt>(node), depth);
     case T_MergeStmt:
-      throw unsupported("MERGE");
+      return convert_merge(as<MergeStmt>(node), depth);
     default:
       throw unsupported("a utility statement in place of a query");
   }

@@ -165,6 +165,7 @@ Statement convert_prepare(const PrepareStmt& prepare) {
 
 bool is_query(const Node& node) {
   return node.type == T_InsertStmt || node.type == T_UpdateStmt || node.type == T_DeleteStmt ||
+         node.type == T_MergeStmt ||
          (node.type == T_SelectStmt && as<SelectStmt>(&node).intoClause == nullptr);
 }
 

@@ -19,6 +19,9 @@ class ExpressionVisitor {
   void operator()(const Lock& lock) { each(lock.recheck.steps); }
   void operator()(const Modify& modify) {
     each(modify.change->assignments, modify.recheck.steps);
+    for (const bound::MergeAction& action : modify.change->actions) {
+      each(action.condition, action.assignments);
+    }
     if (const auto& conflict = modify.change->on_conflict) {
       each(conflict->assignments, conflict->condition);
     }

@@ -8,6 +8,13 @@
 namespace baton::sql::plan {
 namespace {
 
+// A MERGE checks a row again to find out whether it still matches.
+RelPtr matches_of(const bound::Rel& merge_input) {
+  bound::Join join = *merge_input.as<bound::Join>();
+  join.kind = bound::JoinKind::kInner;
+  return make_rel(std::move(join));
+}
+
 bool is_list_of_values(const Node& node) {
   return !has_subquery(node) && (node.as<Values>() != nullptr || (node.as<Project>() != nullptr &&
                                                                   is_list_of_values(node.input())));
@@ -79,9 +86,16 @@ NodePtr Planner::plan_op(const bound::Modify& change, Request request) {
     read.add(free_columns(*assignment.value));
   }
   RelPtr input = change.input;
+  for (const bound::MergeAction& action : change.actions) {
+    read.add(action.condition ? free_columns(*action.condition) : ColumnSet());
+    for (const bound::Assignment& assignment : action.assignments) {
+      read.add(free_columns(*assignment.value));
+    }
+  }
   if (!inserts) {
-    RecheckBuilder builder(statement(), input, {&change.row, 1});
-    input = plan_.rewritten.emplace_back(builder.input());
+    const bool merges = change.kind == bound::ModifyKind::kMerge;
+    RecheckBuilder builder(statement(), merges ? matches_of(*input) : input, {&change.row, 1});
+    input = merges ? input : plan_.rewritten.emplace_back(builder.input());
     read.add(builder.carried());
     read.add(change.row);
     step.recheck = builder.take();

@@ -10,14 +10,13 @@
 namespace baton::sql {
 
 bool changes_rows(const ast::Query& query) {
-  return query.as<ast::Insert>() != nullptr || query.as<ast::Update>() != nullptr ||
-         query.as<ast::Delete>() != nullptr ||
-         std::ranges::any_of(
-             query.with, [](const ast::CommonTable& table) { return changes_rows(*table.query); });
+  return query.is_write() || std::ranges::any_of(query.with, [](const ast::CommonTable& table) {
+           return changes_rows(*table.query);
+         });
 }
 
 std::string_view command_name(bound::Command command) {
-  constexpr std::array<std::string_view, 4> kNames{"SELECT", "INSERT", "UPDATE", "DELETE"};
+  constexpr std::array<std::string_view, 5> kNames{"SELECT", "INSERT", "UPDATE", "DELETE", "MERGE"};
   return kNames[raw(command)];
 }
 

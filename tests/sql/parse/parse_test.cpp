@@ -58,7 +58,6 @@ TEST(Parse, NamesWhatItCannotCarry) {
        "CREATE OR REPLACE FUNCTION"},
       {"DROP TRIGGER t ON a", "DROP TRIGGER"},
       {"LISTEN a", "LISTEN"},
-      {"MERGE INTO a USING b ON true WHEN MATCHED THEN DELETE", "MERGE"},
       {"CREATE TEMP TABLE t (a int)", "TEMPORARY"},
       {"CREATE TABLE t (a int) PARTITION BY HASH (a)", "partitioning"},
       {"CREATE INDEX ON t USING gin (a)", "gin"},

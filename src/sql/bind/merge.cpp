@@ -1,0 +1,78 @@
+#include "sql/bind/merge.h"
+
+#include <algorithm>
+
+#include "sql/bind/assignment.h"
+#include "sql/bind/expression.h"
+#include "sql/bind/from.h"
+#include "sql/bind/insert.h"
+
+namespace baton::sql::binding {
+namespace {
+
+using bound::ModifyKind;
+
+void check_reachable(std::span<const ast::MergeAction> actions) {
+  for (auto action = actions.begin(); action != actions.end(); ++action) {
+    if (std::any_of(actions.begin(), action, [&](const ast::MergeAction& earlier) {
+          return earlier.matched == action->matched && !earlier.condition;
+        })) {
+      throw SqlError(sqlstate::kSyntaxError,
+                     "unreachable WHEN clause specified after unconditional WHEN clause");
+    }
+  }
+}
+
+// The table is the scope's last entry.
+bound::MergeAction bind_action(Scope& scope, const ast::MergeAction& syntax,
+                               const catalog::Table& table) {
+  scope.entries.back().name_visible = scope.entries.back().columns_visible = syntax.matched;
+  bound::MergeAction action{
+      syntax.matched,
+      bind_condition(scope, syntax.condition, {.name = "MERGE WHEN conditions"}, "WHEN")};
+  if (const auto* insert = std::get_if<ast::Insert>(&syntax.change)) {
+    action.kind = ModifyKind::kInsert;
+    action.assignments = bind_insert(scope, *insert, table).assignments;
+    if (!scope.sets.empty()) {
+      throw SqlError(sqlstate::kFeatureNotSupported,
+                     "set-returning functions are not allowed in MERGE");
+    }
+  } else if (const auto* update = std::get_if<ast::Update>(&syntax.change)) {
+    action.kind = ModifyKind::kUpdate;
+    action.assignments = bind_set_list(scope, table, update->assignments, nullptr);
+  } else if (std::holds_alternative<ast::Delete>(syntax.change)) {
+    action.kind = ModifyKind::kDelete;
+    scope.binder.need(table, catalog::kDelete);
+  } else {
+    scope.binder.need(table, catalog::kSelect);
+  }
+  return action;
+}
+
+}  // namespace
+
+bound::Modify bind_merge(Scope& scope, const ast::Merge& merge, const catalog::Table& table) {
+  if (scope.recursive) {
+    throw SqlError(sqlstate::kSyntaxError, "WITH RECURSIVE is not supported for MERGE statement");
+  }
+  if (scope.parent != nullptr) {
+    throw SqlError(sqlstate::kFeatureNotSupported, "MERGE not supported in WITH query");
+  }
+  check_reachable(merge.actions);
+  const RelPtr source = bind_from(scope, nullptr, {merge.source});
+  bound::Scan scan = make_scan(scope.binder, table, merge.alias);
+  scope.add_table(table, merge.alias, scan.columns);
+  const ExprPtr condition =
+      bind_condition(scope, merge.condition, {.name = "JOIN conditions"}, "JOIN/ON");
+  bound::Modify modify{.kind = ModifyKind::kMerge, .table = &table, .row = scan.row};
+  for (const ast::MergeAction& action : merge.actions) {
+    modify.actions.push_back(bind_action(scope, action, table));
+  }
+  const bool only_matches = std::ranges::all_of(merge.actions, &ast::MergeAction::matched);
+  modify.input =
+      make_rel(bound::Join{only_matches ? bound::JoinKind::kInner : bound::JoinKind::kLeft, source,
+                           make_rel(std::move(scan)), condition});
+  return modify;
+}
+
+}  // namespace baton::sql::binding
