@@ -25,6 +25,10 @@ constexpr double kMostDirtyPages = 250'000;
 constexpr std::size_t kSampleStride = 61;
 constexpr double kMostFirstTurnSpeed = 4;
 
+// The log does not grow while a node recovers, so turns go by the clock until it has. A node that
+// is killed again and again then starts further on each time.
+constexpr Duration kTurnInRecovery = 2s;
+
 // How often the pace is checked, while the log grows and at the slowest.
 constexpr Duration kBusyPoll = 5ms;
 constexpr Duration kIdlePoll = 500ms;
@@ -68,9 +72,14 @@ void Checkpointer::run() {
   const GiveUp stopped = [this] { return stopping_.load(); };
   WriteBatch batch(store_, log_, kGroupFrames);
   std::deque<Checkpoint> noted;
+  const Lsn recovered_at = log_.saved();
   for (std::size_t step = 0; !stopped(); ++step) {
     noted.push_back(capture_());
-    if (!write_stripe(step % kStepsInTurn, choose_speed(step), batch, stopped)) {
+    const Duration turn =
+        noted.back().redo < recovered_at ? std::min(pace_.time, kTurnInRecovery) : pace_.time;
+    const StepStart start{log_.appended(), Clock::now(), evictor_.tree_pages_written(),
+                          choose_speed(step), turn};
+    if (!write_stripe(step % kStepsInTurn, start, batch, stopped)) {
       return;
     }
     if (noted.size() == kStepsInTurn) {
@@ -126,9 +135,8 @@ bool Checkpointer::has_dirty_page(std::size_t group) const {
   return false;
 }
 
-bool Checkpointer::write_stripe(std::size_t stripe, double speed, WriteBatch& batch,
+bool Checkpointer::write_stripe(std::size_t stripe, const StepStart& start, WriteBatch& batch,
                                 const GiveUp& give_up) {
-  const StepStart start{log_.appended(), Clock::now(), evictor_.tree_pages_written(), speed};
   for (std::size_t group = stripe, groups = count_groups(); group < groups; group += kStepsInTurn) {
     if (has_dirty_page(group)) {
       wait_for_progress(start, static_cast<double>(group) / static_cast<double>(groups), batch);
@@ -144,7 +152,7 @@ bool Checkpointer::write_stripe(std::size_t stripe, double speed, WriteBatch& ba
 void Checkpointer::wait_for_progress(const StepStart& start, double fraction, WriteBatch& batch) {
   const double share = fraction / kStepsInTurn / start.speed;
   const Lsn position = start.position + static_cast<std::uint64_t>(share * pace_.log_bytes);
-  const Deadline time = start.time + std::chrono::duration_cast<Duration>(share * pace_.time);
+  const Deadline time = start.time + std::chrono::duration_cast<Duration>(share * start.turn);
   const auto evictions = start.evictions + static_cast<std::uint64_t>(share * pace_.evictions);
   const auto is_ahead = [&] {
     return log_.appended() < position && Clock::now() < time &&

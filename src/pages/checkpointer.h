@@ -54,10 +54,12 @@ class Checkpointer {
     Deadline time;
     std::uint64_t evictions;
     double speed;  // As a multiple of the pace.
+    Duration turn;
   };
 
   void run();
-  bool write_stripe(std::size_t stripe, double speed, WriteBatch& batch, const GiveUp& give_up);
+  bool write_stripe(std::size_t stripe, const StepStart& start, WriteBatch& batch,
+                    const GiveUp& give_up);
   void wait_for_progress(const StepStart& start, double fraction, WriteBatch& batch);
   double choose_speed(std::size_t step) const;
   bool give_back_space(WriteBatch& batch);

@@ -129,6 +129,22 @@ TEST(Checkpoint, GetsPastTheLogOfALongRecoveryWithinATurn) {
   EXPECT_LT(storage.log().appended() - opened, options.checkpoint_log_bytes);
 }
 
+TEST(Checkpoint, KeepsWhatAnUnfinishedRecoveryHasReplayed) {
+  SimDisk disk;
+  StorageOptions options = tiny_storage(disk);
+  options.checkpoint_time = std::chrono::hours(1);
+  Counters counters(options);
+  counters.lead();
+  Storage& storage = counters.storage;
+  storage.stop_checkpoints();
+  const Lsn half_way = counters.add(PageId{1}, PageId{2});
+  const Lsn end = counters.add(PageId{1}, PageId{2});
+  ASSERT_TRUE(storage.log().wait_saved(end, kNever, runtime::Interruptible::kNo));
+  storage.start_checkpoints([&] { return Checkpoint{half_way, "state"}; });
+  EXPECT_TRUE(eventually([&] { return storage.last_checkpoint().redo == half_way; }));
+  storage.stop_checkpoints();
+}
+
 TEST(Checkpoint, ComesToAnIdleNodeToo) {
   SimDisk disk;
   StorageOptions options = tiny_storage(disk);
