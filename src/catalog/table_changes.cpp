@@ -4,6 +4,8 @@
 #include "catalog/deferrable_key.h"
 #include "catalog/table_writer_impl.h"
 #include "catalog/unfinished_index.h"
+#include "runtime/task.h"
+#include "txn/store.h"
 
 namespace baton::catalog {
 namespace {
@@ -220,7 +222,7 @@ void TableWriter::Impl::follow_update(const WriteContext& context, std::string_v
 }
 
 Outcome TableWriter::Impl::erase(const WriteContext& context, const txn::Entry& old, Basis basis,
-                                 std::string& newest) {
+                                 std::string& newest, EntrySink* later) {
   if (!erase_) [[unlikely]] {
     erase_.emplace(plan_erase());
   }
@@ -238,9 +240,10 @@ Outcome TableWriter::Impl::erase(const WriteContext& context, const txn::Entry& 
   }
   encoder_.discard(old.value);
   encoder_.write_large_values(context);
-  for (IndexEntries& index : indexes_) {
-    if (const auto entry = index.entry_of(before_, old.key, context.arena, old_entry_)) {
-      erase_entry(context, index, *entry);
+  const bool holds_back = later != nullptr && can_hold_back_ && !shares_indexes_;
+  for (std::size_t i = 0; i < indexes_.size(); ++i) {
+    if (const auto entry = indexes_[i].entry_of(before_, old.key, context.arena, old_entry_)) {
+      holds_back ? later->add(i + 1, *entry) : erase_entry(context, indexes_[i], *entry);
     }
   }
   ++changed_rows_;
@@ -248,6 +251,19 @@ Outcome TableWriter::Impl::erase(const WriteContext& context, const txn::Entry& 
     child.note(context, changed_rows_, before_, {});
   }
   return outcome;
+}
+
+void TableWriter::Impl::erase_entries(const WriteContext& context, std::size_t tree,
+                                      std::span<const std::string_view> keys) {
+  constexpr std::size_t kKeysBetweenYields = 32;
+  IndexEntries& index = indexes_[tree - 1];
+  context.transaction().store().fetch_leaves(index.index().tree, keys);
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    if (i % kKeysBetweenYields == 0) {
+      runtime::yield_point();
+    }
+    erase_entry(context, index, {keys[i], {}});
+  }
 }
 
 }  // namespace baton::catalog

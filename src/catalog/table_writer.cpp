@@ -66,6 +66,12 @@ TableWriter::Impl::Impl(const Catalog& catalog, const Table& table, ExpressionCo
   }
 }
 
+void TableWriter::Impl::share_statement(const Impl& other) {
+  contest_keys_taken_by(other);
+  shares_indexes_ |= other.table_.oid == table_.oid ||
+                     std::ranges::count(table_.referenced_by, other.table_.oid) != 0;
+}
+
 void TableWriter::Impl::contest_keys_taken_by(const Impl& writer) {
   for (ParentCheck& parent : parents_) {
     const ForeignKey& key = parent.key();
@@ -156,8 +162,13 @@ Outcome TableWriter::update(const WriteContext& context, const txn::Entry& old,
 }
 
 Outcome TableWriter::erase(const WriteContext& context, const txn::Entry& old, Basis basis,
-                           std::string& newest) {
-  return impl_->erase(context, old, basis, newest);
+                           std::string& newest, EntrySink* later) {
+  return impl_->erase(context, old, basis, newest, later);
+}
+
+void TableWriter::erase_entries(const WriteContext& context, std::size_t tree,
+                                std::span<const std::string_view> keys) {
+  impl_->erase_entries(context, tree, keys);
 }
 
 const Value* TableWriter::generated_value(ColumnPosition column) const {
@@ -167,8 +178,8 @@ const Value* TableWriter::generated_value(ColumnPosition column) const {
 void TableWriter::expect_erasures() { impl_->expect_erasures(); }
 
 void TableWriter::share_statement(TableWriter& other) {
-  impl_->contest_keys_taken_by(*other.impl_);
-  other.impl_->contest_keys_taken_by(*impl_);
+  impl_->share_statement(*other.impl_);
+  other.impl_->share_statement(*impl_);
 }
 
 void TableWriter::finish(const WriteContext& context, int depth) { impl_->finish(context, depth); }

@@ -56,8 +56,12 @@ class TableWriter {
   // was written. `old` must not point into `newest`.
   txn::Outcome update(const WriteContext& context, const txn::Entry& old,
                       std::span<const types::Value> values, txn::Basis basis, std::string& newest);
+  // It may leave the row's index entries to `later`, for erase_entries() before finish().
   txn::Outcome erase(const WriteContext& context, const txn::Entry& old, txn::Basis basis,
-                     std::string& newest);
+                     std::string& newest, EntrySink* later = nullptr);
+  // Fastest with rising keys, whose leaves it fetches together.
+  void erase_entries(const WriteContext& context, std::size_t tree,
+                     std::span<const std::string_view> keys);
 
   // What the last write, or attempt, computed for a generated column, in its context's arena. Null
   // if the column keeps the value that it had.

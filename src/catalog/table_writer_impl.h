@@ -32,10 +32,12 @@ class TableWriter::Impl {
   txn::Outcome update(const WriteContext& context, const txn::Entry& old, Row values,
                       txn::Basis basis, std::string& newest);
   txn::Outcome erase(const WriteContext& context, const txn::Entry& old, txn::Basis basis,
-                     std::string& newest);
+                     std::string& newest, EntrySink* later);
+  void erase_entries(const WriteContext& context, std::size_t tree,
+                     std::span<const std::string_view> keys);
+  void share_statement(const Impl& other);
   GeneratedColumns& generated() { return generated_; }
   void expect_erasures() { erases_ = true; }
-  void contest_keys_taken_by(const Impl& writer);
   void finish(const WriteContext& context, int depth);
   void abandon();
 
@@ -59,6 +61,7 @@ class TableWriter::Impl {
   Violations violations(const WriteContext& context) const {
     return {catalog_, table_, context.printing};
   }
+  void contest_keys_taken_by(const Impl& writer);
   Duties plan_update();
   Duties plan_erase();
 
@@ -102,6 +105,7 @@ class TableWriter::Impl {
   std::vector<ChildAction> children_;
   bool children_interfere_ = false;
   bool erases_ = false;
+  bool shares_indexes_ = false;  // With another writer of the statement, which looks in them.
   bool has_deferrable_key_ = false;
   std::uint64_t changed_rows_ = 0;  // By this statement.
   std::optional<Duties> update_;

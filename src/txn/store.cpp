@@ -200,6 +200,11 @@ void Store::fetch_leaves(std::span<const KeyInTree> keys) {
   }
 }
 
+void Store::fetch_leaves(TreeId tree, std::span<const std::string_view> keys) {
+  std::vector<std::optional<pages::ReadGuard>> leaves(keys.size());
+  tree::find_leaves(core_->forest, tree, keys, leaves);
+}
+
 Lsn Store::published() {
   const Lsn replayed{replay_->position().value()};
   return is_primary() ? log().saved() : replayed;

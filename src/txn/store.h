@@ -120,6 +120,8 @@ class Store {
   }
   // Brings the leaves of these keys into memory together. Needs no snapshot, as it reads no entry.
   void fetch_leaves(std::span<const KeyInTree> keys);
+  // The same for many keys of one tree, which are likely to share leaves.
+  void fetch_leaves(TreeId tree, std::span<const std::string_view> keys);
 
   // For the rest of this layer.
   Core& core() const { return *core_; }

@@ -9,6 +9,7 @@
 #include "support/test_server.h"
 #include "tree/check.h"
 #include "tree/descent.h"
+#include "tree/write_record.h"
 #include "txn/core.h"
 #include "txn/scan.h"
 #include "txn/transaction.h"
@@ -214,6 +215,27 @@ TEST_F(Check, IsNotMisledByASplitOrMergeBetweenAParentAndItsChild) {
   tree::check_tree(forest, tree, [](const std::string& damage) { ADD_FAILURE() << damage; });
   EXPECT_GT(steps, 9);
   EXPECT_GT(forest.structure_changes, before + 20);
+}
+
+TEST_F(Check, ALargeDeleteGoesThroughEachIndexInKeyOrderAndLeavesItSound) {
+  log::Log& log = node.store->log();
+  log::Reader reader(log, log.appended());
+  EXPECT_EQ(ask(node, "DELETE FROM t WHERE id > 10"), "");
+  std::map<TreeId, std::vector<std::string>> erased;
+  for (auto records = reader.next(log.saved()); !records.empty();
+       records = reader.next(log.saved())) {
+    for (const log::Record& record : records) {
+      if (record.type == log::RecordType::kWrite) {
+        const tree::Version version = tree::WriteRecord::decode(record.payload).version;
+        erased[version.tree].emplace_back(version.key);
+      }
+    }
+  }
+  EXPECT_EQ(erased.size(), 3U);
+  for (const auto& [tree, keys] : erased) {
+    EXPECT_TRUE(std::ranges::is_sorted(keys));
+  }
+  EXPECT_EQ(findings(), "");
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "sql/exec/bulk_erase.h"
 #include "sql/exec/modify.h"
 #include "sql/exec/recheck.h"
 #include "sql/exec/table_access.h"
@@ -16,6 +17,8 @@ namespace baton::sql::exec {
 namespace {
 
 using txn::Outcome;
+
+constexpr std::size_t kBulkRows = 64;
 
 class UpdateOrDelete final : public Modify {
  public:
@@ -45,9 +48,14 @@ class UpdateOrDelete final : public Modify {
   void start() override {
     input().open();
     moved_rows_.clear();
+    rows_seen_ = 0;
   }
 
   void change(const Batch& batch) override {
+    rows_seen_ += batch.rows;
+    if (deletes_ && !bulk_ && rows_seen_ >= kBulkRows) {
+      bulk_ = std::make_unique<BulkErase>(writer_, state_.context->workspace);
+    }
     assignments_.evaluate(batch, arena_);
     for (std::size_t row = 0; row < batch.rows; ++row) {
       const txn::Entry old = unpack_entry(batch.columns[row_position_][row]);
@@ -58,6 +66,20 @@ class UpdateOrDelete final : public Modify {
         try_newest(batch, row, old.key, outcome);
       }
     }
+    if (bulk_) {
+      bulk_->write_if_due(next_write());
+    }
+  }
+
+  void end_changes() override {
+    if (bulk_) {
+      bulk_->finish(next_write());
+    }
+  }
+
+  bool release() override {
+    bulk_.reset();
+    return Modify::release();
   }
 
   Outcome write(const txn::Entry& old, Assignments& assignments, std::size_t row,
@@ -70,8 +92,9 @@ class UpdateOrDelete final : public Modify {
                         arena_, table_row_);
       assignments.apply(row, table_row_);
     }
-    return deletes_ ? writer_.erase(next_write(), old, basis, newest_)
-                    : writer_.update(next_write(), old, assignments.values(row), basis, newest_);
+    return deletes_
+               ? writer_.erase(next_write(), old, basis, newest_, bulk_ ? bulk_->sink() : nullptr)
+               : writer_.update(next_write(), old, assignments.values(row), basis, newest_);
   }
 
   void try_newest(const Batch& batch, std::size_t row, std::string_view key, Outcome first) {
@@ -109,6 +132,8 @@ class UpdateOrDelete final : public Modify {
   Assignments assignments_;
   std::optional<catalog::RowReader> reader_;  // For RETURNING.
   std::string newest_;
+  std::size_t rows_seen_ = 0;
+  std::unique_ptr<BulkErase> bulk_;
   std::optional<SecondTry> second_;
   // Old keys of rows that were followed to a new key and changed there. A join can name a row
   // twice, and at its old key nothing shows that this statement has already changed it.
