@@ -1,0 +1,47 @@
+# Deleting, cleaning up and rolling back in leaf order
+
+## Problem
+
+Old transfers must go faster than 32,000 payments a second bring new ones. With three secondary indexes and data
+somewhat larger than the cache, a `DELETE` by key range made 15,000 to 18,000 rows a second, and cleanup after it
+5,300. Rolling back an insert of 5 million rows took 20 s, after 4 s for the insert. All three went one key at a
+time, so each index entry cost a descent, a wait for a cold leaf, and in a rollback a log record and a try at a merge.
+
+## Options
+
+| Option | |
+|---|---|
+| Drop whole leaves of the table, with a tombstone for the range | Every version must keep its deleter, and the indexes are the cost anyway. Not built |
+| Leave index entries, and let readers check the row | Every index scan would pay for it. Not built |
+| Sort a `DELETE`'s index entries through temporary files | Any size gets one pass, but a `DELETE` could then fail for lack of disk. Not built |
+| **Sort them in the queries' memory, as a bulk insert does** | One pass over each index for each memory-full. Built |
+| Cleanup remembers leaves in place of keys | Less memory, but a split in between would hide tombstones for good. Not built |
+| **Cleanup and rollback sort a batch of keys, and change a leaf once** | Built, as `KeyBatch` |
+
+A `DELETE`'s versions are then in leaf order already, so cleanup and rollback need no large batch to do as well as
+it did. A rollback takes 256 KB at a time, since any number may run at once. Cleanup takes a sixty-fourth of the pool,
+which pays after a long snapshot, when many small deletes are waiting.
+
+## What it gave
+
+The counts are in `bulk_change_test.cpp`: a rollback of 30,000 scattered changes logs under 2,000 records, where it
+logged one for each, and cleanup visits a leaf about once. These times are from a machine that was busy with other
+work, so only their proportions mean anything. The table has one index in random order, and `memory` is 128 MB.
+
+| Seconds | The work | Its rollback before | And now |
+|---|---|---|---|
+| Insert 3 million rows | 63 | 148 | 26 |
+| Update 1 million | 2.1 to 2.4 | 2.7 | 1.5 |
+| Delete 1 million | 334 before, 18 now | | 16 |
+
+Cleanup after that delete took 14 s. With 64 MB and two replicas, beside 3,000 payments a second, a purge made only
+7,000 rows a second there: so little query memory gives a leaf about four entries in each pass. With 128 MB, 5 million
+accounts and batched reads it made 27,000, beside 4,000 payments.
+
+## A node that stops serving
+
+A deposed primary used to roll back its open transactions before it reopened, in pages that could never be written.
+Under a delete of 500,000 rows with 64 MB that took 105 s, and a SIGTERM 93 s. Making the rollback quicker would only
+have moved the limit. Now a node that refuses clients pauses large rollbacks and cleanup, and the same steps take
+1.5 s and 0.1 s. The first thought was to do this when the store closes, but sessions are ended before that, and a
+switchover that fails must be able to go on.
