@@ -33,6 +33,10 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [log-writes](log-writes.md) | One direct, synchronous write at a time, into segments that were written before |
 | [damaged-log](damaged-log.md) | A seal in each write tells damage from a torn end, and a voter's copy mends it |
 | [page-store](page-store.md) | Pages are never overwritten, in place of a double-write buffer, and checkpoints are a rolling sweep |
+| [queued-changes](queued-changes.md) | A page's few changes wait in memory and in a journal, so that the page is not written for each |
+| [asynchronous-reads](asynchronous-reads.md) | Workers read pages in batches from their own loops, through io_uring or AIO, with no threads for it |
+| [packed-pages](packed-pages.md) | Pages stay 16 KiB, and are stored as columns of bytes with LZ4, in 512-byte sectors |
+| [purging](purging.md) | Large deletes, cleanup and rollback sort their keys, and change each leaf once |
 | [giving-space-back](giving-space-back.md) | A freed page is only its log position, and files shrink by moving pages |
 | [cache-pressure](cache-pressure.md) | Pages that keep changing stay cached longest, and queries' reads yield to replay's |
 | [memory-limit](memory-limit.md) | The whole heap is measured, and large statements take turns near the limit |
