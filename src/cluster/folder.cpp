@@ -8,7 +8,7 @@
 
 #include "base/error.h"
 #include "cluster/private_file.h"
-#include "log/waiting_disk.h"
+#include "io/waiting_disk.h"
 #include "pages/storage.h"
 
 namespace baton::cluster {
@@ -28,10 +28,10 @@ constexpr std::uint64_t kReserveBytes = 1 << 20;
 
 // A start writes a few small files. On a full disk, they get the room that an earlier one kept.
 void keep_or_spend_reserve(const fs::path& dir) {
-  log::Disk& disk = log::system_disk();
+  io::Disk& disk = io::system_disk();
   try {
-    if (log::free_bytes_at(dir) >= 2 * kReserveBytes) {
-      return disk.open(dir / kReserveFile, log::Disk::Create::kIfMissing)->resize(kReserveBytes);
+    if (io::free_bytes_at(dir) >= 2 * kReserveBytes) {
+      return disk.open(dir / kReserveFile, io::Disk::Create::kIfMissing)->resize(kReserveBytes);
     }
   } catch (const SqlError& error) {
     if (error.state != sqlstate::kDiskFull) {
@@ -50,7 +50,7 @@ std::string owner(const std::string& cluster_name) {
 }
 
 runtime::Descriptor create_and_lock(const fs::path& dir) {
-  log::system_disk().create_folder(dir);
+  io::system_disk().create_folder(dir);
   runtime::Descriptor lock(::open(dir.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!lock.is_open()) {
     throw refusal(dir, "cannot be opened");
@@ -143,7 +143,7 @@ std::optional<std::uint16_t> Folder::read_peer_port(const fs::path& dir) {
 }
 
 RestoredFolder::RestoredFolder(fs::path dir) : dir_(std::move(dir)), lock_(create_and_lock(dir_)) {
-  log::Disk& disk = log::system_disk();
+  io::Disk& disk = io::system_disk();
   std::vector<std::string> names = disk.list(dir_);
   std::erase(names, "lost+found");
   if (std::erase(names, kRestoringFile) == 0 && !names.empty()) {
@@ -152,13 +152,13 @@ RestoredFolder::RestoredFolder(fs::path dir) : dir_(std::move(dir)), lock_(creat
   for (const std::string& name : names) {
     disk.remove(dir_ / name);
   }
-  disk.open(dir_ / kRestoringFile, log::Disk::Create::kIfMissing)->sync();
+  disk.open(dir_ / kRestoringFile, io::Disk::Create::kIfMissing)->sync();
   disk.sync_folder(dir_);
 }
 
 void RestoredFolder::finish() const {
-  log::system_disk().rename(dir_ / kRestoringFile, dir_ / kRestoredFile);
-  log::system_disk().sync_folder(dir_);
+  io::system_disk().rename(dir_ / kRestoringFile, dir_ / kRestoredFile);
+  io::system_disk().sync_folder(dir_);
 }
 
 }  // namespace baton::cluster

@@ -32,7 +32,7 @@ Control decode(std::string_view body) {
 
 }  // namespace
 
-ControlFile::ControlFile(Disk& disk, const std::filesystem::path& dir, const Control& initial)
+ControlFile::ControlFile(io::Disk& disk, const std::filesystem::path& dir, const Control& initial)
     : disk_(disk), path_(dir / "control"), control_(initial) {
   if (disk_.exists(path_)) {
     control_ = decode(kControlFormat.read(disk_, path_));

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/ids.h"
-#include "log/disk.h"
+#include "io/disk.h"
 #include "log/history.h"
 
 namespace baton::log {
@@ -30,13 +30,13 @@ struct Control {
 class ControlFile {
  public:
   // Reads the file, or creates it from `initial` if the folder is new.
-  ControlFile(Disk& disk, const std::filesystem::path& dir, const Control& initial);
+  ControlFile(io::Disk& disk, const std::filesystem::path& dir, const Control& initial);
 
   Control get() const;
   void change(const std::function<void(Control&)>& edit);
 
  private:
-  Disk& disk_;
+  io::Disk& disk_;
   const std::filesystem::path path_;
   std::mutex change_mutex_;
   mutable std::mutex mutex_;

@@ -7,7 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
-#include "log/memory.h"
+#include "io/memory.h"
 
 namespace baton::log {
 namespace {
@@ -27,19 +27,19 @@ constexpr std::size_t kNameDigits = 16;
 
 }  // namespace
 
-void FileFormat::write(File& file, std::string_view body) const {
+void FileFormat::write(io::File& file, std::string_view body) const {
   Envelope envelope{.version = version,
                     .body_bytes = static_cast<std::uint32_t>(body.size()),
                     .checksum = XXH3_64bits(body.data(), body.size())};
   magic.copy(envelope.magic.data(), envelope.magic.size());
-  const Mapping blocks(round_up_to_block(sizeof envelope + body.size()));
+  const io::Mapping blocks(io::round_up_to_block(sizeof envelope + body.size()));
   store(blocks.data(), envelope);
   body.copy(blocks.data() + sizeof envelope, body.size());
   file.write(0, blocks.first(blocks.size()));
 }
 
-std::string FileFormat::read(File& file, const std::filesystem::path& path) const {
-  alignas(kBlockBytes) std::array<char, kBlockBytes> first;
+std::string FileFormat::read(io::File& file, const std::filesystem::path& path) const {
+  alignas(io::kBlockBytes) std::array<char, io::kBlockBytes> first;
   file.read(0, first);
   const auto envelope = load<Envelope>(first.data());
   if (std::string_view(envelope.magic.data(), envelope.magic.size()) != magic) {
@@ -52,12 +52,12 @@ std::string FileFormat::read(File& file, const std::filesystem::path& path) cons
         .with_hint("Run the release of Baton that wrote it, or a later one.");
   }
 
-  const std::uint64_t bytes = round_up_to_block(sizeof envelope + envelope.body_bytes);
+  const std::uint64_t bytes = io::round_up_to_block(sizeof envelope + envelope.body_bytes);
   std::string body;
-  if (bytes == kBlockBytes) {
+  if (bytes == io::kBlockBytes) {
     body.assign(first.data() + sizeof envelope, envelope.body_bytes);
   } else if (bytes <= file.size()) {
-    const Mapping blocks(bytes);
+    const io::Mapping blocks(bytes);
     file.read(0, blocks.first(bytes));
     body.assign(blocks.data() + sizeof envelope, envelope.body_bytes);
   }
@@ -67,26 +67,26 @@ std::string FileFormat::read(File& file, const std::filesystem::path& path) cons
   return body;
 }
 
-void FileFormat::replace(Disk& disk, const std::filesystem::path& path,
+void FileFormat::replace(io::Disk& disk, const std::filesystem::path& path,
                          std::string_view body) const {
   const std::filesystem::path draft = path.string() + ".new";
   disk.remove(draft);
-  const auto file = disk.open(draft, Disk::Create::kIfMissing);
+  const auto file = disk.open(draft, io::Disk::Create::kIfMissing);
   write(*file, body);
   file->sync();
   disk.rename(draft, path);
   disk.sync_folder(path.parent_path());
 }
 
-std::string FileFormat::read(Disk& disk, const std::filesystem::path& path) const {
-  return read(*disk.open(path, Disk::Create::kNo), path);
+std::string FileFormat::read(io::Disk& disk, const std::filesystem::path& path) const {
+  return read(*disk.open(path, io::Disk::Create::kNo), path);
 }
 
 std::pair<std::uint32_t, std::string> FileFormat::read_with_version(
-    Disk& disk, const std::filesystem::path& path) const {
-  const auto file = disk.open(path, Disk::Create::kNo);
+    io::Disk& disk, const std::filesystem::path& path) const {
+  const auto file = disk.open(path, io::Disk::Create::kNo);
   std::string body = read(*file, path);
-  alignas(kBlockBytes) std::array<char, kBlockBytes> first;
+  alignas(io::kBlockBytes) std::array<char, io::kBlockBytes> first;
   file->read(0, first);
   return {load<Envelope>(first.data()).version, std::move(body)};
 }

@@ -9,7 +9,7 @@
 #include <string_view>
 
 #include "base/error.h"
-#include "log/disk.h"
+#include "io/disk.h"
 
 namespace baton::log {
 
@@ -19,14 +19,14 @@ struct FileFormat {
   std::uint32_t oldest_version = version;  // That can still be read.
 
   // Does not sync.
-  void write(File& file, std::string_view body) const;
+  void write(io::File& file, std::string_view body) const;
   // Returns the body. Throws SqlError if the file is of another kind or version, or is damaged.
-  std::string read(File& file, const std::filesystem::path& path) const;
+  std::string read(io::File& file, const std::filesystem::path& path) const;
 
   // For a small file that is only an envelope. A crash leaves the old file or the new one.
-  void replace(Disk& disk, const std::filesystem::path& path, std::string_view body) const;
-  std::string read(Disk& disk, const std::filesystem::path& path) const;
-  std::pair<std::uint32_t, std::string> read_with_version(Disk& disk,
+  void replace(io::Disk& disk, const std::filesystem::path& path, std::string_view body) const;
+  std::string read(io::Disk& disk, const std::filesystem::path& path) const;
+  std::pair<std::uint32_t, std::string> read_with_version(io::Disk& disk,
                                                           const std::filesystem::path& path) const;
 };
 

@@ -24,7 +24,7 @@ void Housekeeper::start(Lsn recovery_start, std::function<Positions()> positions
   positions_ = std::move(positions);
   recovery_start_.store(recovery_start);
   last_segment_.store(segments_.segment_start(positions_().durable));
-  thread_ = start_thread("log housekeeper", [this] { run(); });
+  thread_ = io::start_thread("log housekeeper", [this] { run(); });
 }
 
 void Housekeeper::stop() {
@@ -43,7 +43,7 @@ void Housekeeper::note_saved() {
 }
 
 void Housekeeper::release_before(Lsn recovery_start) {
-  raise(recovery_start_, recovery_start);
+  io::raise(recovery_start_, recovery_start);
   doorbell_.ring();
 }
 

@@ -9,7 +9,7 @@
 #include <thread>
 
 #include "base/ids.h"
-#include "log/background.h"
+#include "io/background.h"
 #include "log/control.h"
 #include "log/holds.h"
 #include "log/segments.h"
@@ -65,7 +65,7 @@ class Housekeeper {
   std::atomic<bool> syncs_are_awaited_ = false;
   std::atomic<bool> overgrown_ = false;
   std::atomic<bool> stopping_ = false;
-  Doorbell doorbell_;
+  io::Doorbell doorbell_;
   std::jthread thread_;
 };
 

@@ -23,7 +23,7 @@ constexpr Duration kPrimaryDelay = 5ms;
 constexpr Duration kFollowerDelay = 100ms;
 
 Control new_control(const LogOptions& options, const History& history) {
-  CHECK(options.segment_bytes >= kBlockBytes && options.segment_bytes % kBlockBytes == 0,
+  CHECK(options.segment_bytes >= io::kBlockBytes && options.segment_bytes % io::kBlockBytes == 0,
         "a log segment must be a whole number of blocks");
   return {.segment_bytes = options.segment_bytes,
           .oldest = history.end,
@@ -113,7 +113,7 @@ History Log::history() const {
 Epoch Log::last_epoch() const { return history().last_epoch(); }
 
 void Log::add_epoch(EpochStart epoch, Past past) {
-  stop_node_on_failure([&] {
+  io::stop_node_on_failure([&] {
     control_.change([&](Control& control) {
       control.epochs.push_back(epoch);
       if (past == Past::kInDoubt) {
@@ -216,7 +216,7 @@ void Log::cut(Lsn end) {
     return;
   }
   writer_.flush();
-  stop_node_on_failure([&] {
+  io::stop_node_on_failure([&] {
     const std::scoped_lock lock(cut_mutex_);
     writer_.restart_at(end, appended());
     forget_epochs_from(end);
@@ -282,7 +282,7 @@ void Log::follow_saved(Lsn position) {
 }
 
 void Log::learn_from_peer(Lsn position) {
-  raise(elsewhere_, position);
+  io::raise(elsewhere_, position);
   update_saved();
 }
 

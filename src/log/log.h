@@ -20,9 +20,9 @@
 
 #include "base/clock.h"
 #include "base/ids.h"
+#include "io/disk.h"
 #include "log/brake.h"
 #include "log/control.h"
-#include "log/disk.h"
 #include "log/history.h"
 #include "log/holds.h"
 #include "log/housekeeper.h"
@@ -46,7 +46,7 @@ struct LogOptions {
   std::size_t segment_bytes = 16 << 20;  // For a new log. An existing one keeps its own.
   std::uint64_t keep_bytes = 0;          // The newest log that is always kept, for absent replicas.
   Housekeeper::Limits limits;
-  Disk* disk = &system_disk();
+  io::Disk* disk = &io::system_disk();
   OnDamage on_damage;  // May be empty.
 };
 
@@ -232,7 +232,7 @@ class Reader {
   Log& log_;
   Hold hold_;
   Lsn position_;
-  Mapping buffer_;
+  io::Mapping buffer_;
   std::optional<ReadAhead> ahead_;  // While far behind.
   std::vector<Record> records_;
 };

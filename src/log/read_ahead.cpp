@@ -7,18 +7,18 @@ namespace {
 
 constexpr std::size_t kParts = 4;
 constexpr std::size_t kStrideBytes = 2 << 20;
-constexpr std::size_t kPartBytes = kStrideBytes + round_up_to_block(kMaxRecordBytes);
+constexpr std::size_t kPartBytes = kStrideBytes + io::round_up_to_block(kMaxRecordBytes);
 
 }  // namespace
 
 ReadAhead::ReadAhead(const Segments& segments, Lsn from, Lsn end)
-    : segments_(segments), end_(end), next_{round_down_to_block(raw(from))} {
+    : segments_(segments), end_(end), next_{io::round_down_to_block(raw(from))} {
   for (std::size_t part = 0; part < kParts; ++part) {
-    start_reading(std::make_unique<Mapping>(kPartBytes));
+    start_reading(std::make_unique<io::Mapping>(kPartBytes));
   }
 }
 
-void ReadAhead::start_reading(std::unique_ptr<Mapping> bytes) {
+void ReadAhead::start_reading(std::unique_ptr<io::Mapping> bytes) {
   if (next_ + kPartBytes > end_) {
     return;
   }

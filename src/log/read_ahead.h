@@ -9,7 +9,7 @@
 #include <string_view>
 
 #include "base/ids.h"
-#include "log/memory.h"
+#include "io/memory.h"
 #include "log/segments.h"
 
 namespace baton::log {
@@ -30,11 +30,11 @@ class ReadAhead {
   // Parts overlap by the longest record, so every record lies whole in the part where it starts.
   struct Part {
     Lsn start;
-    std::unique_ptr<Mapping> bytes;
+    std::unique_ptr<io::Mapping> bytes;
     std::future<void> reading;  // Last, so that it ends before the bytes go.
   };
 
-  void start_reading(std::unique_ptr<Mapping> bytes);
+  void start_reading(std::unique_ptr<io::Mapping> bytes);
 
   const Segments& segments_;
   const Lsn end_;

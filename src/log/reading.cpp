@@ -36,9 +36,9 @@ bool Log::copy(Lsn from, std::span<char> out) {
   while (!out.empty() && !ring_.copy(from, out)) {
     // The ring lets go only of whole blocks that are durable, so these are not being written.
     const Hold hold = hold_or_throw(*this, from);
-    const Lsn first{round_down_to_block(raw(from))};
-    const Lsn end = std::min(from + out.size(), Lsn{round_down_to_block(raw(durable()))});
-    const Mapping blocks(round_up_to_block(end - first));
+    const Lsn first{io::round_down_to_block(raw(from))};
+    const Lsn end = std::min(from + out.size(), Lsn{io::round_down_to_block(raw(durable()))});
+    const io::Mapping blocks(io::round_up_to_block(end - first));
     segments_.read(first, blocks.first(blocks.size()));
     std::memcpy(out.data(), blocks.data() + (from - first), end - from);
     out = out.subspan(end - from);
@@ -95,8 +95,8 @@ std::string Log::mend(Lsn from, const History& history, Lsn writable_end) {
   if (const Lsn end = std::min(from + bytes.size(), writable_end); end > from) {
     const std::scoped_lock lock(mending_);
     const std::shared_lock no_cut(cut_mutex_);
-    const Lsn first{round_down_to_block(raw(from))};
-    const Mapping blocks(round_up_to_block(end - first));
+    const Lsn first{io::round_down_to_block(raw(from))};
+    const io::Mapping blocks(io::round_up_to_block(end - first));
     segments_.read(first, blocks.first(blocks.size()));
     bytes.copy(blocks.data() + (from - first), end - from);
     segments_.overwrite(first, blocks.first(blocks.size()));
@@ -107,11 +107,11 @@ std::string Log::mend(Lsn from, const History& history, Lsn writable_end) {
 
 std::string Log::mend_or_throw(Lsn from, std::size_t max_bytes) {
   const Hold hold = hold_or_throw(*this, from);  // Or it was recycled, and is not damaged.
-  std::string bytes = mend(from, history(), Lsn{round_down_to_block(raw(durable()))});
+  std::string bytes = mend(from, history(), Lsn{io::round_down_to_block(raw(durable()))});
   std::vector<Record> records;
   bytes.resize(parse_records(std::string_view(bytes).substr(0, max_bytes), from, records).bytes);
   if (bytes.empty()) {
-    raise(sound_from_, from + 1);
+    io::raise(sound_from_, from + 1);
     throw_damaged_log(from);
   }
   return bytes;

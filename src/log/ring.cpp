@@ -12,7 +12,7 @@ namespace baton::log {
 namespace {
 
 constexpr std::size_t kMinBytes = 1 << 20;
-static_assert(kMinBytes >= 2 * kMaxRecordBytes + kBlockBytes);
+static_assert(kMinBytes >= 2 * kMaxRecordBytes + io::kBlockBytes);
 
 }  // namespace
 
@@ -46,7 +46,7 @@ std::optional<Lsn> Ring::reserve_and(std::size_t bytes, Fill fill) {
     }
     slot.copying_from.store(start, std::memory_order_release);
   } while (!reserved_.compare_exchange_weak(start, start + bytes));
-  optimistic_fence(std::memory_order_release);
+  io::optimistic_fence(std::memory_order_release);
   schedule_point("log.append.reserved");
   fill(start);
   slot.copying_from.store(kIdle, std::memory_order_release);
@@ -88,11 +88,11 @@ bool Ring::copy(Lsn from, std::span<char> out) const {
   const std::size_t offset = raw(from) & (capacity() - 1);
   const std::size_t before_wrap = std::min(out.size(), capacity() - offset);
   {
-    const RacyReads racy;
+    const io::RacyReads racy;
     std::memcpy(out.data(), memory_.data() + offset, before_wrap);
     std::memcpy(out.data() + before_wrap, memory_.data(), out.size() - before_wrap);
   }
-  optimistic_fence(std::memory_order_acquire);
+  io::optimistic_fence(std::memory_order_acquire);
   return holds(from);
 }
 

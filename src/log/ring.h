@@ -15,7 +15,7 @@
 
 #include "base/ids.h"
 #include "base/spin_lock.h"
-#include "log/memory.h"
+#include "io/memory.h"
 #include "log/record.h"
 
 namespace baton::log {
@@ -57,7 +57,7 @@ class Ring {
   Slot& claim_slot(std::uint64_t start);
   void put(std::uint64_t position, std::string_view bytes);
 
-  Mapping memory_;
+  io::Mapping memory_;
   Lsn first_{};  // Nothing before this was ever here.
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> limit_ = 0;
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> reserved_ = 0;

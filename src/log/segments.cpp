@@ -5,8 +5,8 @@
 #include <thread>
 
 #include "base/error.h"
+#include "io/memory.h"
 #include "log/file_format.h"
-#include "log/memory.h"
 
 namespace baton::log {
 namespace {
@@ -37,7 +37,7 @@ bool is_undamaged(Read read) {
 
 }  // namespace
 
-Segments::Segments(Disk& disk, Path dir, std::uint64_t segment_bytes)
+Segments::Segments(io::Disk& disk, Path dir, std::uint64_t segment_bytes)
     : disk_(disk), dir_(std::move(dir)), bytes_(segment_bytes), remover_(disk) {
   disk_.sync_folder(dir_);
   for (const std::string& name : disk_.list(dir_)) {
@@ -63,17 +63,17 @@ std::optional<Lsn> Segments::first_after(Lsn position) const {
 }
 
 // The header holds nothing but the version, and each record has a checksum of its own.
-std::unique_ptr<File> Segments::open(Lsn start) const {
+std::unique_ptr<io::File> Segments::open(Lsn start) const {
   const Path path = path_of(start);
-  auto file = disk_.open(path, Disk::Create::kNo);
+  auto file = disk_.open(path, io::Disk::Create::kNo);
   is_undamaged([&] { kSegmentFormat.read(*file, path); });
   return file;
 }
 
-std::unique_ptr<File> Segments::create_draft(const Path& path) const {
+std::unique_ptr<io::File> Segments::create_draft(const Path& path) const {
   disk_.remove(path);
-  auto file = disk_.open(path, Disk::Create::kIfMissing);
-  file->resize(kBlockBytes + bytes_);
+  auto file = disk_.open(path, io::Disk::Create::kIfMissing);
+  file->resize(io::kBlockBytes + bytes_);
   kSegmentFormat.write(*file, {});
   return file;
 }
@@ -83,7 +83,7 @@ void Segments::for_each_part(Lsn from, std::span<Bytes> blocks, Visit visit) con
   while (!blocks.empty()) {
     const Lsn start = segment_start(from);
     const auto part = blocks.first(std::min(blocks.size(), (start + bytes_) - from));
-    visit(start, kBlockBytes + (from - start), part);
+    visit(start, io::kBlockBytes + (from - start), part);
     from = from + part.size();
     blocks = blocks.subspan(part.size());
   }
@@ -92,15 +92,15 @@ void Segments::for_each_part(Lsn from, std::span<Bytes> blocks, Visit visit) con
 std::optional<Lsn> Segments::read(Lsn from, std::span<char> blocks) const {
   std::optional<Lsn> unreadable;
   for_each_part(from, blocks, [&](Lsn start, std::uint64_t offset, std::span<char> part) {
-    std::unique_ptr<File> file;
+    std::unique_ptr<io::File> file;
     if (!has(start) || !disk_.exists(path_of(start)) ||
         !is_undamaged([&] { file = open(start); })) {
       std::ranges::fill(part, 0);
     } else if (!is_undamaged([&] { file->read(offset, part); })) {
-      for (; !part.empty(); part = part.subspan(kBlockBytes), offset += kBlockBytes) {
-        if (!is_undamaged([&] { file->read(offset, part.first(kBlockBytes)); })) {
-          std::ranges::fill(part.first(kBlockBytes), 0);
-          unreadable = start + (offset - kBlockBytes);
+      for (; !part.empty(); part = part.subspan(io::kBlockBytes), offset += io::kBlockBytes) {
+        if (!is_undamaged([&] { file->read(offset, part.first(io::kBlockBytes)); })) {
+          std::ranges::fill(part.first(io::kBlockBytes), 0);
+          unreadable = start + (offset - io::kBlockBytes);
         }
       }
     }
@@ -124,7 +124,7 @@ void Segments::overwrite(Lsn from, std::span<const char> blocks) {
   });
 }
 
-std::unique_ptr<File> Segments::open_or_create(Lsn start) {
+std::unique_ptr<io::File> Segments::open_or_create(Lsn start) {
   std::unique_lock lock(mutex_);
   const bool missing = !present_.contains(start) || !disk_.exists(path_of(start));
   if (missing) {
@@ -198,9 +198,9 @@ bool Segments::prepare_ahead(Lsn end) {
   }
   const Path draft = dir_ / "prepared.new";
   const auto file = create_draft(draft);
-  const Mapping zeros(kFillStepBytes);
+  const io::Mapping zeros(kFillStepBytes);
   for (std::uint64_t done = 0; done < bytes_; done += kFillStepBytes) {
-    file->write(kBlockBytes + done, zeros.first(std::min(kFillStepBytes, bytes_ - done)));
+    file->write(io::kBlockBytes + done, zeros.first(std::min(kFillStepBytes, bytes_ - done)));
     std::this_thread::sleep_for(kFillPause);
   }
   file->sync();

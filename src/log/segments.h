@@ -18,14 +18,14 @@
 #include <string_view>
 
 #include "base/ids.h"
-#include "log/disk.h"
-#include "log/remover.h"
+#include "io/disk.h"
+#include "io/remover.h"
 
 namespace baton::log {
 
 class Segments {
  public:
-  Segments(Disk& disk, std::filesystem::path dir, std::uint64_t segment_bytes);
+  Segments(io::Disk& disk, std::filesystem::path dir, std::uint64_t segment_bytes);
 
   Lsn segment_start(Lsn position) const { return Lsn{raw(position) / bytes_ * bytes_}; }
   Lsn segment_end(Lsn position) const { return segment_start(position) + bytes_; }
@@ -53,15 +53,15 @@ class Segments {
   using Path = std::filesystem::path;
 
   Path path_of(Lsn start) const;
-  std::unique_ptr<File> open(Lsn start) const;
-  std::unique_ptr<File> create_draft(const Path& path) const;
-  std::unique_ptr<File> open_or_create(Lsn start);
+  std::unique_ptr<io::File> open(Lsn start) const;
+  std::unique_ptr<io::File> create_draft(const Path& path) const;
+  std::unique_ptr<io::File> open_or_create(Lsn start);
   template <typename Bytes, typename Visit>
   void for_each_part(Lsn from, std::span<Bytes> blocks, Visit visit) const;
   std::size_t count_ahead(Lsn end) const;
   void install_ahead(const Path& file, Lsn end);
 
-  Disk& disk_;
+  io::Disk& disk_;
   const Path dir_;
   const std::uint64_t bytes_;
 
@@ -69,10 +69,10 @@ class Segments {
   std::set<Lsn> present_;         // Guarded by mutex_.
   std::set<Lsn> unsynced_names_;  // Guarded by mutex_. Present, but perhaps not after a power cut.
 
-  std::unique_ptr<File> writing_;
+  std::unique_ptr<io::File> writing_;
   Lsn writing_start_{};
 
-  Remover remover_;
+  io::Remover remover_;
 };
 
 }  // namespace baton::log

@@ -14,8 +14,8 @@
 #include <string>
 
 #include "base/ids.h"
+#include "io/memory.h"
 #include "log/frame.h"
-#include "log/memory.h"
 #include "log/segments.h"
 
 namespace baton::log {
@@ -23,9 +23,9 @@ namespace baton::log {
 // The most that is ever written but not yet synced.
 inline constexpr std::size_t kMaxWriteBytes = 1 << 20;
 // A write may start inside a record.
-inline constexpr std::size_t kTornBytes = kMaxWriteBytes + round_up_to_block(kMaxRecordBytes);
+inline constexpr std::size_t kTornBytes = kMaxWriteBytes + io::round_up_to_block(kMaxRecordBytes);
 // A seal lies within this much after the end of the log.
-inline constexpr std::size_t kSealReachBytes = 2 * kBlockBytes;
+inline constexpr std::size_t kSealReachBytes = 2 * io::kBlockBytes;
 
 // `buffer` holds the log from the block boundary `first` up to `end`, and has room for another
 // block. Pads it and adds the seal, and returns the blocks to write.

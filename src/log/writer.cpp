@@ -32,7 +32,7 @@ void Writer::restart_at(Lsn end, Lsn erase_to) {
   batched_.store(end);
   durable_.store(end);
   if (!thread_.joinable()) {
-    thread_ = start_thread("log writer", [this] { run(); }, runtime::Priority::kCommits);
+    thread_ = io::start_thread("log writer", [this] { run(); }, runtime::Priority::kCommits);
   }
 }
 
@@ -69,7 +69,7 @@ void Writer::sleep() {
   {
     const std::scoped_lock lock(write_mutex_);
     if (sealed_ != durable()) {
-      write(Lsn{round_down_to_block(raw(durable()))}, durable(), Segments::Sync::kNo);
+      write(Lsn{io::round_down_to_block(raw(durable()))}, durable(), Segments::Sync::kNo);
     }
   }
   doorbell_.wait_until(kNever);
@@ -89,12 +89,12 @@ void Writer::flush() {
     batched_.store(end);
     pace_.note_started(end, Clock::now());
     events_.batch_started();
-    stop_node_on_failure([this, end] { write_batch(end); });
+    io::stop_node_on_failure([this, end] { write_batch(end); });
     {
       const std::scoped_lock waiters(durable_mutex_);
       durable_.store(end);
     }
-    ring_.release_before(Lsn{round_down_to_block(raw(end))});
+    ring_.release_before(Lsn{io::round_down_to_block(raw(end))});
     events_.durable_moved();
     durable_moved_.notify_all();
   }
@@ -104,8 +104,8 @@ void Writer::flush() {
 // the bytes that were durable are the same in both.
 void Writer::write_batch(Lsn end) {
   schedule_point("log.before_write");
-  constexpr std::size_t kStepBytes = kMaxWriteBytes - kBlockBytes;  // Leaves room for the seal.
-  for (Lsn from{round_down_to_block(raw(durable()))}; from < end; from = from + kStepBytes) {
+  constexpr std::size_t kStepBytes = kMaxWriteBytes - io::kBlockBytes;  // Leaves room for the seal.
+  for (Lsn from{io::round_down_to_block(raw(durable()))}; from < end; from = from + kStepBytes) {
     write(from, std::min(end, from + kStepBytes), Segments::Sync::kYes);
   }
 }

@@ -11,8 +11,8 @@
 
 #include "base/clock.h"
 #include "base/ids.h"
-#include "log/background.h"
-#include "log/memory.h"
+#include "io/background.h"
+#include "io/memory.h"
 #include "log/pace.h"
 #include "log/ring.h"
 #include "log/segments.h"
@@ -79,8 +79,8 @@ class Writer {
 
   Pace pace_;
   std::mutex write_mutex_;
-  Mapping staging_;  // Guarded by write_mutex_.
-  Lsn sealed_{};     // Guarded by write_mutex_. The seal on disk vouches for the log up to here.
+  io::Mapping staging_;  // Guarded by write_mutex_.
+  Lsn sealed_{};  // Guarded by write_mutex_. The seal on disk vouches for the log up to here.
 
   // Not a Watermark, because a cut lowers it.
   std::atomic<Lsn> durable_{};
@@ -93,7 +93,7 @@ class Writer {
   std::atomic<bool> stopping_ = false;
   std::atomic<Duration> delay_{};
   alignas(kCacheLineBytes) std::atomic<bool> urgent_ = false;
-  Doorbell doorbell_;
+  io::Doorbell doorbell_;
   std::jthread thread_;
 };
 

@@ -118,7 +118,7 @@ void BufferPool::forget(PageId page) {
 }
 
 void BufferPool::drop_versions_before(PageId end) {
-  const PageId from = log::raise(versions_start_, end);
+  const PageId from = io::raise(versions_start_, end);
   if (from >= end) {
     return;
   }

@@ -57,7 +57,7 @@ void Checkpointer::start(std::function<Checkpoint()> capture) {
   opened_at_ = log_.appended();
   first_turn_speed_ = 1 / std::max(room, 1 / kMostFirstTurnSpeed);
   stopping_.store(false);
-  thread_ = log::start_thread("checkpointer", [this] { run(); });
+  thread_ = io::start_thread("checkpointer", [this] { run(); });
 }
 
 void Checkpointer::stop() {

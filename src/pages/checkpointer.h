@@ -16,7 +16,7 @@
 #include <thread>
 
 #include "base/clock.h"
-#include "log/background.h"
+#include "io/background.h"
 #include "log/log.h"
 #include "pages/evictor.h"
 #include "pages/frames.h"
@@ -87,7 +87,7 @@ class Checkpointer {
   std::mutex commit_mutex_;
   std::atomic<bool> abandoned_ = false;
   std::atomic<bool> stopping_ = false;
-  log::Doorbell doorbell_;
+  io::Doorbell doorbell_;
   std::jthread thread_;
 };
 

@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "base/spin_lock.h"
-#include "log/background.h"
+#include "io/background.h"
 #include "pages/frames.h"
 
 namespace baton::pages {
@@ -46,7 +46,7 @@ class ChunkPool {
   void shrink();
 
   // Rung when the first chunk is taken, and whenever one is while merging is due.
-  log::Doorbell doorbell;
+  io::Doorbell doorbell;
   static constexpr double kMergingDue = 0.85;
 
  private:
@@ -57,7 +57,7 @@ class ChunkPool {
 
   Frames* const frames_;
   const std::size_t most_slabs_;
-  const log::Mapping slab_memory_;
+  const io::Mapping slab_memory_;
   Chunk** const slabs_;  // An entry is set before any of its chunks is handed out.
 
   SpinLock lock_;  // Guards the rest.

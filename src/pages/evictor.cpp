@@ -58,7 +58,7 @@ Evictor::Evictor(Frames& frames, PageStore& store, log::Log& log, Tally& tally)
       reserve_(std::clamp<std::size_t>(frames.capacity() / 16, 2, 1024)),
       sweepers_(std::min(1 + frames.capacity() / kFramesPerSweeper, kMostSweepers)) {
   for (Sweeper& sweeper : sweepers_) {
-    sweeper.thread = log::start_thread("evictor", [this, &sweeper] { run(sweeper.doorbell); });
+    sweeper.thread = io::start_thread("evictor", [this, &sweeper] { run(sweeper.doorbell); });
   }
 }
 
@@ -69,7 +69,7 @@ Evictor::~Evictor() {
   }
 }
 
-void Evictor::run(log::Doorbell& doorbell) {
+void Evictor::run(io::Doorbell& doorbell) {
   WriteBatch batch(store_, log_, std::min(reserve_, kBackgroundBatchPages));
   while (!stopping_.load()) {
     if (&doorbell == &sweepers_.front().doorbell) {

@@ -11,7 +11,7 @@
 #include <deque>
 #include <thread>
 
-#include "log/background.h"
+#include "io/background.h"
 #include "log/log.h"
 #include "pages/frames.h"
 #include "pages/page_store.h"
@@ -46,11 +46,11 @@ class Evictor {
 
  private:
   struct Sweeper {
-    log::Doorbell doorbell;
+    io::Doorbell doorbell;
     std::jthread thread;
   };
 
-  void run(log::Doorbell& doorbell);
+  void run(io::Doorbell& doorbell);
   Frame* take_if_free();
   void evict_or_wait();
   bool has_evicted() const { return has_evicted_.load(std::memory_order_relaxed); }

@@ -32,7 +32,7 @@ FolderState inspect_folder(const StorageOptions& options) {
 
 Folder::Folder(const StorageOptions& options, Purpose purpose) : options_(options) {
   disk().create_folder(options_.dir);
-  lock_ = disk().open(options_.dir / kLockFile, log::Disk::Create::kIfMissing);
+  lock_ = disk().open(options_.dir / kLockFile, io::Disk::Create::kIfMissing);
   if (!lock_->try_lock()) {
     throw SqlError(sqlstate::kObjectInUse, "data folder \"{}\" is in use by a running node",
                    options_.dir.string());

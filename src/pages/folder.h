@@ -9,7 +9,7 @@
 #include <memory>
 
 #include "base/clock.h"
-#include "log/disk.h"
+#include "io/disk.h"
 #include "log/log.h"
 #include "pages/page_source.h"
 #include "pages/shards.h"
@@ -26,7 +26,7 @@ struct StorageOptions {
   std::uint64_t checkpoint_evictions = 250'000;  // The same, in changed pages that were evicted.
   std::uint64_t keep_log_bytes = 0;              // Newest log kept for absent replicas.
   std::size_t log_segment_bytes = 16 << 20;
-  log::Disk* disk = &log::system_disk();
+  io::Disk* disk = &io::system_disk();
   log::OnDamage on_damage;
   const PageFormat* format = nullptr;  // Without one, no page is packed and no change is queued.
   Keeping keeping = Keeping::kEverything;
@@ -46,7 +46,7 @@ class Folder {
   // Creates the folder if it is missing. Throws SqlError if another process has it.
   Folder(const StorageOptions& options, Purpose purpose);
 
-  log::Disk& disk() const { return *options_.disk; }
+  io::Disk& disk() const { return *options_.disk; }
   const PageFormat* format() const { return options_.format; }
   Keeping keeping() const { return options_.keeping; }
   PageSource* peers() const { return options_.peers; }
@@ -63,7 +63,7 @@ class Folder {
   void empty() const;
 
   StorageOptions options_;
-  std::unique_ptr<log::File> lock_;
+  std::unique_ptr<io::File> lock_;
 };
 
 }  // namespace baton::pages

@@ -19,9 +19,9 @@ constexpr std::size_t kMostWarmAheadBytes = 16 << 20;
 Frames::Frames(std::size_t capacity)
     : capacity_(capacity),
       bucket_mask_(std::bit_ceil(capacity) - 1),
-      frame_memory_(capacity * sizeof(Frame) + kOverrunBytes, log::Mapping::HugePages::kYes),
+      frame_memory_(capacity * sizeof(Frame) + kOverrunBytes, io::Mapping::HugePages::kYes),
       bucket_memory_((bucket_mask_ + 1) * sizeof(std::atomic<Frame*>),
-                     log::Mapping::HugePages::kYes),
+                     io::Mapping::HugePages::kYes),
       frames_(reinterpret_cast<Frame*>(frame_memory_.data())),
       buckets_(reinterpret_cast<std::atomic<Frame*>*>(bucket_memory_.data())),
       free_count_(capacity) {
@@ -70,7 +70,7 @@ Frame* Frames::try_take_free() {
   // A first touch under the lock would keep every other taker spinning for as long.
   if (const std::size_t next = used() * sizeof(Frame);
       used() < capacity_ && next >= warm_.load(std::memory_order_relaxed)) {
-    frame_memory_.populate(next / log::kBlockBytes * log::kBlockBytes, log::kBlockBytes);
+    frame_memory_.populate(next / io::kBlockBytes * io::kBlockBytes, io::kBlockBytes);
   }
   const std::scoped_lock lock(free_lock_);
   if (free_count() == 0) {

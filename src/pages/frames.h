@@ -13,7 +13,7 @@
 
 #include "base/ids.h"
 #include "base/spin_lock.h"
-#include "log/memory.h"
+#include "io/memory.h"
 #include "pages/page.h"
 
 namespace baton::pages {
@@ -30,7 +30,7 @@ struct alignas(kCacheLineBytes) Frame {
         !version.compare_exchange_strong(seen, seen + 1)) {
       return false;
     }
-    log::optimistic_fence(std::memory_order_release);
+    io::optimistic_fence(std::memory_order_release);
     return true;
   }
   void unlatch() {
@@ -44,7 +44,7 @@ struct alignas(kCacheLineBytes) Frame {
     return dirty.load() || listed_bytes.load(std::memory_order_relaxed) > 0;
   }
   bool is_unchanged_since(std::uint64_t seen) const {
-    log::optimistic_fence(std::memory_order_acquire);
+    io::optimistic_fence(std::memory_order_acquire);
     return version.load(std::memory_order_relaxed) == seen;
   }
   void touch() {
@@ -144,8 +144,8 @@ class Frames {
 
   const std::size_t capacity_;
   const std::size_t bucket_mask_;
-  log::Mapping frame_memory_;
-  log::Mapping bucket_memory_;
+  io::Mapping frame_memory_;
+  io::Mapping bucket_memory_;
   Frame* const frames_;
   std::atomic<Frame*>* const buckets_;
 

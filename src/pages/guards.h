@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "base/ids.h"
-#include "log/memory.h"
+#include "io/memory.h"
 #include "pages/changes.h"
 #include "pages/frames.h"
 #include "pages/page.h"
@@ -111,6 +111,6 @@ class ReadGuard {
   std::uint64_t version_;
 };
 
-using log::RacyReads;
+using io::RacyReads;
 
 }  // namespace baton::pages

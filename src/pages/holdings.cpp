@@ -5,7 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
-#include "log/background.h"
+#include "io/background.h"
 #include "log/file_format.h"
 #include "pages/changes.h"
 
@@ -102,7 +102,7 @@ Lsn Holdings::needed_for(PageId page) const {
   return std::max(any_change_.load(), last_change(page).load());
 }
 
-void Holdings::note_change(PageId page, Lsn position) { log::raise(last_change(page), position); }
+void Holdings::note_change(PageId page, Lsn position) { io::raise(last_change(page), position); }
 
 void Holdings::lose(PageId page, Lsn saved) {
   local_.spoil(page);
@@ -150,7 +150,7 @@ void Holdings::release(ShardSet shards, const log::Log& log) {
   write_shard_list(folder_, held_);
   {
     const std::scoped_lock lock(writing_, mutex_);
-    log::raise(any_change_, log.saved());
+    io::raise(any_change_, log.saved());
     filled_ = filled_ - shards;
     kept_ = kept_ - shards;
     for (auto* set : {&arrived_, &lost_}) {

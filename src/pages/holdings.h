@@ -92,7 +92,7 @@ class Holdings final : public PageStore {
 
   // Pages share entries, so a position here may be later than a page needs, but never earlier.
   const std::size_t change_mask_;
-  log::Mapping changes_;
+  io::Mapping changes_;
   std::atomic<Lsn> any_change_;  // Stands for every change before it, to any page.
 
   mutable std::mutex mutex_;

@@ -34,7 +34,7 @@ void write_extents(ByteWriter& out, const std::vector<Extent>& extents) {
 
 void require_known_format(const std::filesystem::path& dir) {
   try {
-    kCheckpointFormat.read(log::system_disk(), dir / kCheckpointFile);
+    kCheckpointFormat.read(io::system_disk(), dir / kCheckpointFile);
   } catch (const SqlError& error) {
     if (error.state == sqlstate::kFeatureNotSupported) {
       throw;
@@ -288,7 +288,7 @@ bool LocalStore::commit(const Checkpoint& checkpoint, const std::function<bool()
     }
   }
   // Every file is written before any is synced, so the first sync does most of the others' work.
-  std::vector<log::File*> written;
+  std::vector<io::File*> written;
   for (const auto& [first, slice] : kept) {
     if (slice->begin_checkpoint()) {
       written.push_back(&slice->file().file());
@@ -299,7 +299,7 @@ bool LocalStore::commit(const Checkpoint& checkpoint, const std::function<bool()
       write_extents(out, root.journal);
     }
   }
-  std::ranges::for_each(written, &log::File::sync);
+  std::ranges::for_each(written, &io::File::sync);
   disk_.sync_folder(dir_);
   if (!approve()) {
     return false;

@@ -8,8 +8,8 @@
 #include <mutex>
 #include <vector>
 
-#include "log/disk.h"
-#include "log/remover.h"
+#include "io/disk.h"
+#include "io/remover.h"
 #include "pages/folder.h"
 #include "pages/page_store.h"
 #include "pages/slice.h"
@@ -73,13 +73,13 @@ class LocalStore : public PageStore {
   bool is_dropped(PageId page) const { return is_version_page(page) && page < versions_start_; }
   bool is_slice_dropped(PageId first) const;
 
-  log::Disk& disk_;
+  io::Disk& disk_;
   const std::filesystem::path checkpoint_file_;
   const std::filesystem::path dir_;
   const PageFormat* const format_;
   ChunkPool& chunks_;
   Tally& tally_;
-  log::Remover remover_;
+  io::Remover remover_;
   bool is_of_earlier_format_ = false;
 
   // The first tree slices again, by number. They are never removed, so finding one takes no lock.

@@ -40,7 +40,7 @@ Merger::~Merger() {
 }
 
 void Merger::start() {
-  thread_ = log::start_thread("merger", [this] { run(); });
+  thread_ = io::start_thread("merger", [this] { run(); });
 }
 
 // One batch is read while the one before it is written.

@@ -6,7 +6,7 @@
 #include <cstddef>
 
 #include "base/check.h"
-#include "log/memory.h"
+#include "io/memory.h"
 
 namespace baton::pages {
 
@@ -26,7 +26,7 @@ class PageArray {
   }
 
  private:
-  const log::Mapping memory_;
+  const io::Mapping memory_;
   std::size_t size_ = 0;
 };
 

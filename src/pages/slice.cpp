@@ -48,8 +48,7 @@ void PackedPages::add(const PageFormat* format, PageId id, const char* page) {
   add(id, extent, {packed.data(), extent.bytes()});
 }
 
-Slice::Slice(log::Disk& disk, std::filesystem::path path, PageId first, Root root,
-             ChunkPool& chunks)
+Slice::Slice(io::Disk& disk, std::filesystem::path path, PageId first, Root root, ChunkPool& chunks)
     : first_(first),
       file_(disk, std::move(path),
             root.map.empty() ? SliceFile::Age::kNew : SliceFile::Age::kStored),

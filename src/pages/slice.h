@@ -54,7 +54,7 @@ class Slice {
   };
 
   // With an empty root, the slice is new.
-  Slice(log::Disk& disk, std::filesystem::path path, PageId first, Root root, ChunkPool& chunks);
+  Slice(io::Disk& disk, std::filesystem::path path, PageId first, Root root, ChunkPool& chunks);
 
   SliceFile& file() { return file_; }
 

@@ -6,8 +6,8 @@
 #include <numeric>
 
 #include "io/batch.h"
+#include "io/memory.h"
 #include "log/file_format.h"
-#include "log/memory.h"
 
 namespace baton::pages {
 namespace {
@@ -50,10 +50,10 @@ std::vector<BlockAllocator::Run> place(std::span<Extent> extents, BlockAllocator
 
 }  // namespace
 
-SliceFile::SliceFile(log::Disk& disk, std::filesystem::path path, Age age)
+SliceFile::SliceFile(io::Disk& disk, std::filesystem::path path, Age age)
     : disk_(disk), path_(std::move(path)) {
   if (age == Age::kStored) {
-    file_ = disk_.open(path_, log::Disk::Create::kNo);
+    file_ = disk_.open(path_, io::Disk::Create::kNo);
     kSliceFormat.read(*file_, path_);
     bytes_ = file_->size();
   }
@@ -78,7 +78,7 @@ std::string SliceFile::read(Extent extent) const {
 void SliceFile::grow_to(std::uint32_t blocks) {
   const std::scoped_lock lock(growth_mutex_);
   if (!file_) {
-    file_ = disk_.open(path_, log::Disk::Create::kIfMissing);
+    file_ = disk_.open(path_, io::Disk::Create::kIfMissing);
     kSliceFormat.write(*file_, {});
   }
   if (const std::uint64_t bytes = std::uint64_t{blocks} * kBlockBytes; bytes > bytes_) {
@@ -88,7 +88,7 @@ void SliceFile::grow_to(std::uint32_t blocks) {
 }
 
 void SliceFile::write(std::span<Extent> extents, const char* packed) {
-  thread_local const log::Mapping aligned(kMostPagesInOneWrite * kPageBytes);
+  thread_local const io::Mapping aligned(kMostPagesInOneWrite * kPageBytes);
   while (!extents.empty()) {
     const std::span<Extent> part = extents.first(std::min(extents.size(), kMostPagesInOneWrite));
     extents = extents.subspan(part.size());
@@ -130,7 +130,7 @@ bool SliceFile::cut() {
   }
   bytes_ -= std::min(bytes_ - needed, kBytesCutInOneStep);
   file_->resize(bytes_);
-  file_->sync();  // As in log::Remover.
+  file_->sync();  // As in io::Remover.
   return true;
 }
 

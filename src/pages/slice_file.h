@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "log/disk.h"
+#include "io/disk.h"
 #include "pages/block_allocator.h"
 #include "pages/extent.h"
 
@@ -19,11 +19,11 @@ class SliceFile {
  public:
   // A new one has no file until it is written to.
   enum class Age : bool { kNew, kStored };
-  SliceFile(log::Disk& disk, std::filesystem::path path, Age age);
+  SliceFile(io::Disk& disk, std::filesystem::path path, Age age);
 
   const std::filesystem::path& path() const { return path_; }
   // Only once something has been written.
-  log::File& file() const { return *file_; }
+  io::File& file() const { return *file_; }
   std::uint64_t bytes() const;
 
   std::string read(Extent extent) const;
@@ -42,15 +42,15 @@ class SliceFile {
  private:
   void grow_to(std::uint32_t blocks);
 
-  log::Disk& disk_;
+  io::Disk& disk_;
   const std::filesystem::path path_;
 
   mutable std::mutex blocks_mutex_;
   mutable BlockAllocator blocks_;  // Guarded by blocks_mutex_.
 
   mutable std::mutex growth_mutex_;
-  std::unique_ptr<log::File> file_;  // Set before any extent is handed out.
-  std::uint64_t bytes_ = 0;          // Guarded by growth_mutex_.
+  std::unique_ptr<io::File> file_;  // Set before any extent is handed out.
+  std::uint64_t bytes_ = 0;         // Guarded by growth_mutex_.
 };
 
 }  // namespace baton::pages

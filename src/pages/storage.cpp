@@ -54,7 +54,7 @@ void Storage::stop_checkpoints() { checkpointer_.stop(); }
 bool Storage::checkpoint_now(Deadline deadline) {
   bool done = false;
   runtime::run_blocking(
-      [&] { log::stop_node_on_failure([&] { done = checkpointer_.checkpoint_now(deadline); }); });
+      [&] { io::stop_node_on_failure([&] { done = checkpointer_.checkpoint_now(deadline); }); });
   return done;
 }
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "log/background.h"
+#include "io/background.h"
 
 namespace baton::pages {
 namespace {
@@ -14,13 +14,13 @@ bool try_copy(const Frame& frame, char* copy) {
   if (Frame::is_latched(version)) {
     return false;
   }
-  const log::RacyReads racy;
+  const io::RacyReads racy;
   std::memcpy(copy, frame.bytes.data(), kPageBytes);
   return frame.is_unchanged_since(version);
 }
 
 Lsn peek_lsn(const Frame& frame) {
-  const log::RacyReads racy;
+  const io::RacyReads racy;
   return page_lsn(frame.bytes.data());
 }
 
@@ -109,7 +109,7 @@ void WriteBatch::write() {
   if (frames_.empty()) {
     return;
   }
-  log::stop_node_on_failure([this] { store_.write(images_); });
+  io::stop_node_on_failure([this] { store_.write(images_); });
   std::ranges::for_each(frames_, &Frame::unclaim);
   frames_.clear();
   images_.clear();

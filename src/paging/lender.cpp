@@ -6,7 +6,7 @@
 #include <array>
 #include <cstring>
 
-#include "log/background.h"
+#include "io/background.h"
 #include "txn/core.h"
 
 namespace baton::paging {
@@ -244,7 +244,7 @@ void Lender::defer(Job job) {
   waiting_.emplace(position, std::move(job));
   waiting_changed_.notify_one();
   if (!waiter_.joinable()) {
-    waiter_ = log::start_thread("page waiter", [this] { run_waiter(); });
+    waiter_ = io::start_thread("page waiter", [this] { run_waiter(); });
   }
 }
 
@@ -252,7 +252,7 @@ void Lender::queue_for_reader(Job job) {
   (job.question.urgent ? urgent_ : to_read_).push_back(std::move(job));
   if (urgent_.size() + to_read_.size() > idle_readers_ && readers_.size() < kMostReaders &&
       !closed_) {
-    readers_.push_back(log::start_thread("page reader", [this] { run_reader(); }));
+    readers_.push_back(io::start_thread("page reader", [this] { run_reader(); }));
   }
   to_read_changed_.notify_one();
 }

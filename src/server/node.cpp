@@ -11,7 +11,7 @@
 
 #include "cluster/node.h"
 #include "cluster/private_file.h"
-#include "log/waiting_disk.h"
+#include "io/waiting_disk.h"
 #include "pgwire/server.h"
 #include "runtime/heap.h"
 #include "runtime/thread.h"
@@ -205,9 +205,9 @@ void reload_certificate(std::optional<runtime::TlsIdentity>& tls) {
 
 // The node must never count as full because of what a query has spilled.
 std::uint64_t room_for_data(const Config& config) {
-  std::uint64_t room = log::free_bytes_at(config.data_dir);
-  while (room < 2 * log::WaitingDisk::kMarginBytes && sql::exec::SpillFile::sacrifice_largest()) {
-    room = log::free_bytes_at(config.data_dir);
+  std::uint64_t room = io::free_bytes_at(config.data_dir);
+  while (room < 2 * io::WaitingDisk::kMarginBytes && sql::exec::SpillFile::sacrifice_largest()) {
+    room = io::free_bytes_at(config.data_dir);
   }
   return room;
 }
@@ -221,7 +221,7 @@ void take_memory(const Config& config) {
   }
 }
 
-txn::StoreOptions store_options(const Config& config, log::Disk& disk) {
+txn::StoreOptions store_options(const Config& config, io::Disk& disk) {
   return {.storage = {.dir = config.data_dir,
                       .memory_bytes = storage_memory(config),
                       .keep_log_bytes = config.cluster ? kKeptLogBytes : 0,
@@ -245,7 +245,7 @@ void run_node(const Config& config) {
   const runtime::TlsIdentity* identity = tls ? &*tls : nullptr;
   take_memory(config);
   SqlDoor door(config, identity);
-  log::WaitingDisk disk(log::system_disk(), [&] { return room_for_data(config); });
+  io::WaitingDisk disk(io::system_disk(), [&] { return room_for_data(config); });
   const auto watch_until_the_end = [&](const std::function<cluster::NodeStatus()>& status) {
     const absl::Cleanup lets_the_node_end = [&] { disk.stop_waiting(); };
     Monitor monitor(config.metrics_token, [&] {

@@ -8,7 +8,7 @@
 namespace baton::txn {
 namespace {
 
-using log::Mapping;
+using io::Mapping;
 
 constexpr std::size_t kFirstFilterBytes = 64 << 10;
 constexpr std::size_t kBytesForEachKey = 4;

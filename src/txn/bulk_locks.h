@@ -15,7 +15,7 @@
 #include <vector>
 
 #include "base/spin_lock.h"
-#include "log/memory.h"
+#include "io/memory.h"
 #include "txn/lock_budget.h"
 #include "txn/lock_table.h"
 
@@ -28,9 +28,9 @@ class BulkLocks {
     Locker& holder;
     const TreeId tree;
     const LockMode mode;
-    std::size_t room = 0;             // For keys in the last filter.
-    std::list<log::Mapping> filters;  // The list is changed under lock_, and the bits without it.
-    std::vector<Grant> entered;       // Guarded by lock_.
+    std::size_t room = 0;            // For keys in the last filter.
+    std::list<io::Mapping> filters;  // The list is changed under lock_, and the bits without it.
+    std::vector<Grant> entered;      // Guarded by lock_.
   };
 
   BulkLocks(LockTable& locks, LockBudget& budget) : locks_(locks), budget_(budget) {}

@@ -4,7 +4,7 @@
 
 #include "base/check.h"
 #include "base/schedule_point.h"
-#include "log/background.h"
+#include "io/background.h"
 #include "runtime/thread.h"
 #include "tree/page_change.h"
 #include "tree/write_record.h"
@@ -27,7 +27,7 @@ Replay::Replay(Core& core, Lsn position, const ReplayState& state)
       next_id_(state.next_id),
       writers_(state.writers),
       thread_(
-          [this](const std::stop_token& stop) { log::stop_node_on_failure([&] { run(stop); }); }) {}
+          [this](const std::stop_token& stop) { io::stop_node_on_failure([&] { run(stop); }); }) {}
 
 void Replay::stop() { thread_ = {}; }
 

@@ -16,8 +16,9 @@ std::string segment_with(Lsn position) {
 }
 
 void flip(SimDisk& disk, Lsn position) {
-  disk.tamper(segment_with(position),
-              [&](std::string& bytes) { bytes[kBlockBytes + raw(position) % kSegmentBytes] ^= 1; });
+  disk.tamper(segment_with(position), [&](std::string& bytes) {
+    bytes[io::kBlockBytes + raw(position) % kSegmentBytes] ^= 1;
+  });
 }
 
 // No replica acknowledges, so the control file notes no saved position.
@@ -92,11 +93,11 @@ TEST_F(UnnotedLog, ALongHoleIsNotItsEnd) {
 }
 
 // Reads that touch one place fail as the system's disk reports EIO.
-class BadSectors final : public Disk {
+class BadSectors final : public io::Disk {
  public:
-  explicit BadSectors(Disk& disk) : disk_(disk) {}
+  explicit BadSectors(io::Disk& disk) : disk_(disk) {}
 
-  std::unique_ptr<File> open(const Path& path, Create create) override {
+  std::unique_ptr<io::File> open(const Path& path, Create create) override {
     return std::make_unique<BadFile>(disk_.open(path, create),
                                      path == bad_file ? std::optional(bad_offset) : std::nullopt);
   }
@@ -111,8 +112,8 @@ class BadSectors final : public Disk {
   std::uint64_t bad_offset = 0;
 
  private:
-  struct BadFile final : File {
-    BadFile(std::unique_ptr<File> inner, std::optional<std::uint64_t> offset)
+  struct BadFile final : io::File {
+    BadFile(std::unique_ptr<io::File> inner, std::optional<std::uint64_t> offset)
         : file(std::move(inner)), bad(offset) {}
 
     void read(std::uint64_t offset, std::span<char> blocks) override {
@@ -130,11 +131,11 @@ class BadSectors final : public Disk {
     void resize(std::uint64_t bytes) override { file->resize(bytes); }
     bool try_lock() override { return file->try_lock(); }
 
-    std::unique_ptr<File> file;
+    std::unique_ptr<io::File> file;
     std::optional<std::uint64_t> bad;
   };
 
-  Disk& disk_;
+  io::Disk& disk_;
 };
 
 TEST_F(UnnotedLog, ABlockThatCannotBeReadIsDamageEvenIfItIsTheLast) {
@@ -143,7 +144,7 @@ TEST_F(UnnotedLog, ABlockThatCannotBeReadIsDamageEvenIfItIsTheLast) {
   for (const Lsn victim : {first, end}) {
     BadSectors bad(disk);
     bad.bad_file = segment_with(victim);
-    bad.bad_offset = kBlockBytes + raw(victim) % kSegmentBytes;
+    bad.bad_offset = io::kBlockBytes + raw(victim) % kSegmentBytes;
     LogOptions options = small_log(disk);
     options.disk = &bad;
     bool reported = false;

@@ -95,7 +95,7 @@ TEST_P(PowerCut, DuringACutLeavesAPrefixAndNothingBeyondIt) {
     const auto start = parse_numbered_name(name);
     if (start && Lsn{*start} >= log.appended()) {
       disk->tamper("/log/" + name, [&](const std::string& bytes) {
-        EXPECT_EQ(bytes.find_first_not_of('\0', kBlockBytes), std::string::npos) << name;
+        EXPECT_EQ(bytes.find_first_not_of('\0', io::kBlockBytes), std::string::npos) << name;
       });
     }
   }

@@ -1,4 +1,4 @@
-#include "log/remover.h"
+#include "io/remover.h"
 
 #include "log/log_helpers.h"
 
@@ -10,10 +10,10 @@ using namespace test;
 TEST(Remover, RemovesFilesOfAnySizeAndPassesOverMissingOnes) {
   SimDisk disk;
   disk.create_folder("/files");
-  disk.open("/files/large", Disk::Create::kIfMissing)->resize(9 << 20);
-  disk.open("/files/empty", Disk::Create::kIfMissing);
-  disk.open("/files/kept", Disk::Create::kIfMissing);
-  Remover remover(disk);
+  disk.open("/files/large", io::Disk::Create::kIfMissing)->resize(9 << 20);
+  disk.open("/files/empty", io::Disk::Create::kIfMissing);
+  disk.open("/files/kept", io::Disk::Create::kIfMissing);
+  io::Remover remover(disk);
   for (const char* file : {"/files/missing", "/files/large", "/files/empty"}) {
     remover.add(file);
   }
@@ -22,9 +22,9 @@ TEST(Remover, RemovesFilesOfAnySizeAndPassesOverMissingOnes) {
 
 TEST(Remover, ALogFinishesRemovingWhatACrashLeft) {
   SimDisk disk;
-  const Disk::Path leftover = "/log/0000000000000000.old";
+  const io::Disk::Path leftover = "/log/0000000000000000.old";
   disk.create_folder("/log");
-  disk.open(leftover, Disk::Create::kIfMissing)->resize(kBlockBytes);
+  disk.open(leftover, io::Disk::Create::kIfMissing)->resize(io::kBlockBytes);
   const Log log(small_log(disk), kLogStart);
   EXPECT_TRUE(eventually([&] { return !disk.exists(leftover); }));
 }

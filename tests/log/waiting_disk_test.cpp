@@ -1,4 +1,4 @@
-#include "log/waiting_disk.h"
+#include "io/waiting_disk.h"
 
 #include <future>
 
@@ -9,7 +9,7 @@ namespace {
 
 using namespace test;
 
-constexpr std::uint64_t kMargin = WaitingDisk::kMarginBytes;
+constexpr std::uint64_t kMargin = io::WaitingDisk::kMarginBytes;
 
 class WaitingDiskTest : public testing::Test {
  protected:
@@ -21,15 +21,15 @@ class WaitingDiskTest : public testing::Test {
 
   SimDisk simulated;
   std::atomic<std::uint64_t> room = 100 * kMargin;
-  WaitingDisk disk{simulated, [this] { return room.load(); }};
+  io::WaitingDisk disk{simulated, [this] { return room.load(); }};
 };
 
 TEST_F(WaitingDiskTest, IsFullWithinTheMarginAndUntilThereIsTwiceThat) {
   disk.create_folder("/folder");
-  const auto file = disk.open("/folder/file", Disk::Create::kIfMissing);
+  const auto file = disk.open("/folder/file", io::Disk::Create::kIfMissing);
   EXPECT_FALSE(disk.is_full());
   room = kMargin - 1;
-  file->resize(kBlockBytes);
+  file->resize(io::kBlockBytes);
   EXPECT_TRUE(disk.is_full());
   room = kMargin + 1;
   EXPECT_TRUE(disk.is_full());
@@ -53,10 +53,11 @@ TEST_F(WaitingDiskTest, ALogSavesNothingWithoutRoomAndEverythingAfterwards) {
 
 TEST_F(WaitingDiskTest, AWaitEndsWithTheErrorWhenTheNodeStops) {
   disk.create_folder("/folder");
-  const auto file = disk.open("/folder/file", Disk::Create::kIfMissing);
+  const auto file = disk.open("/folder/file", io::Disk::Create::kIfMissing);
   simulated.set_full(true);
-  const Mapping block(kBlockBytes);
-  auto writing = std::async(std::launch::async, [&] { file->write(0, block.first(kBlockBytes)); });
+  const io::Mapping block(io::kBlockBytes);
+  auto writing =
+      std::async(std::launch::async, [&] { file->write(0, block.first(io::kBlockBytes)); });
   ASSERT_TRUE(eventually([&] { return disk.is_full(); }));
   disk.stop_waiting();
   EXPECT_THAT([&] { std::move(writing).share().get(); }, throws_state(sqlstate::kDiskFull));

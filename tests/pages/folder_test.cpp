@@ -42,8 +42,7 @@ TEST(LocalStore, APageThatIsDroppedWhileItIsReadIsNotDamage) {
 
   const ScheduleHook hook("pages.read.located", [&] {
     store.drop_versions_before(version_page(pages_in_slice(page)));
-    disk.open(folder.pages_dir() / log::numbered_name(raw(page)), log::Disk::Create::kNo)
-        ->resize(0);
+    disk.open(folder.pages_dir() / log::numbered_name(raw(page)), io::Disk::Create::kNo)->resize(0);
   });
   store.read(page, bytes.data());
   EXPECT_EQ(bytes, std::string(kPageBytes, '\0'));
@@ -65,7 +64,7 @@ class StoredPages : public testing::Test {
 };
 
 TEST_F(StoredPages, ADamagedPageIsAnErrorEachTimeAndHarmsNoOther) {
-  disk.tamper(slice, [](std::string& bytes) { bytes[log::kBlockBytes + 100] ^= 1; });
+  disk.tamper(slice, [](std::string& bytes) { bytes[io::kBlockBytes + 100] ^= 1; });
   Counters counters(tiny_storage(disk));
   counters.storage.pool().fetch(std::array{PageId{1}});
   for (int tries = 0; tries < 100; ++tries) {
@@ -91,7 +90,7 @@ TEST_F(StoredPages, AWriteThatTheDiskLostIsAnErrorAndNotAnOldPage) {
 }
 
 TEST_F(StoredPages, ADamagedMapIsRefused) {
-  disk.tamper(slice, [](std::string& bytes) { bytes.resize(2 * log::kBlockBytes); });
+  disk.tamper(slice, [](std::string& bytes) { bytes.resize(2 * io::kBlockBytes); });
   EXPECT_THAT([&] { open(); }, throws_state(sqlstate::kDataCorrupted));
 }
 

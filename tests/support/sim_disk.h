@@ -18,12 +18,12 @@
 
 #include "base/check.h"
 #include "base/error.h"
-#include "log/disk.h"
-#include "log/memory.h"
+#include "io/disk.h"
+#include "io/memory.h"
 
 namespace baton::test {
 
-class SimDisk final : public log::Disk {
+class SimDisk final : public io::Disk {
  public:
   // Each unsynced sector and each unsynced change of a name survives or not, by the seed.
   std::unique_ptr<SimDisk> after_power_cut(std::uint64_t seed) {
@@ -72,7 +72,7 @@ class SimDisk final : public log::Disk {
     return bytes;
   }
 
-  std::unique_ptr<log::File> open(const Path& path, Create create) override {
+  std::unique_ptr<io::File> open(const Path& path, Create create) override {
     const std::scoped_lock lock(mutex_);
     if (!names_.contains(path)) {
       if (create == Create::kNo || !folders_.contains(path.parent_path())) {
@@ -157,7 +157,7 @@ class SimDisk final : public log::Disk {
     }
   };
 
-  class SimFile final : public log::File {
+  class SimFile final : public io::File {
    public:
     SimFile(SimDisk& disk, std::shared_ptr<Inode> inode) : disk_(disk), inode_(std::move(inode)) {}
     SimFile(const SimFile&) = delete;
@@ -235,7 +235,7 @@ class SimDisk final : public log::Disk {
    private:
     static void check_aligned(std::uint64_t offset, std::span<const char> blocks) {
       const auto address = reinterpret_cast<std::uintptr_t>(blocks.data());
-      CHECK((offset | address | blocks.size()) % log::kBlockBytes == 0, "unaligned direct I/O");
+      CHECK((offset | address | blocks.size()) % io::kBlockBytes == 0, "unaligned direct I/O");
     }
 
     static inline thread_local bool next_read_fails = false;

@@ -6,27 +6,27 @@
 
 #include "base/error.h"
 #include "cli/client/parallel.h"
-#include "log/memory.h"
+#include "io/memory.h"
 
 namespace baton::cli {
 namespace {
 
 namespace fs = std::filesystem;
-using log::system_disk;
+using io::system_disk;
 using server::BackupFile;
 
 constexpr std::size_t kFilesAtOnce = 8;
 constexpr std::size_t kStepBytes = 4 << 20;
 
-BackupFile read_file(const fs::path& folder, const std::string& name, log::File* copy) {
+BackupFile read_file(const fs::path& folder, const std::string& name, io::File* copy) {
   std::ifstream in(folder / name, std::ios::binary);
-  const log::Mapping buffer(kStepBytes);
+  const io::Mapping buffer(kStepBytes);
   BackupFile file{name};
   while (in.read(buffer.data(), kStepBytes).gcount() > 0) {
     const auto bytes = static_cast<std::size_t>(in.gcount());
     file.checksum = XXH3_64bits_withSeed(buffer.data(), bytes, file.checksum);
     if (copy != nullptr) {
-      copy->write(file.bytes, buffer.first(log::round_up_to_block(bytes)));
+      copy->write(file.bytes, buffer.first(io::round_up_to_block(bytes)));
     }
     file.bytes += bytes;
   }
@@ -62,10 +62,10 @@ void check_backup_files(const fs::path& folder, const std::vector<BackupFile>& f
       throw SqlError(sqlstate::kDataCorrupted, "a backup lists {}, which is outside it",
                      listed.name);
     }
-    std::unique_ptr<log::File> copy;
+    std::unique_ptr<io::File> copy;
     if (!target.empty()) {
       system_disk().create_folder(path.parent_path());
-      copy = system_disk().open(path, log::Disk::Create::kIfMissing);
+      copy = system_disk().open(path, io::Disk::Create::kIfMissing);
       copy->resize(listed.bytes);
     }
     const BackupFile found = read_file(folder, listed.name, copy.get());

@@ -16,7 +16,7 @@ namespace baton::server {
 namespace {
 
 namespace fs = std::filesystem;
-using log::system_disk;
+using io::system_disk;
 
 // Each file of ours is this, a body, and an XXH3 of both.
 constexpr std::string_view kFormat = "baton-backup-1\n";
@@ -202,9 +202,9 @@ void Vault::remove_backup(Lsn backup) const {
   system_disk().remove(dir_ / kDraftDir);
 }
 
-std::unique_ptr<log::File> Vault::begin_change() const {
+std::unique_ptr<io::File> Vault::begin_change() const {
   system_disk().create_folder(dir_);
-  auto lock = system_disk().open(dir_ / "lock", log::Disk::Create::kIfMissing);
+  auto lock = system_disk().open(dir_ / "lock", io::Disk::Create::kIfMissing);
   if (!lock->try_lock()) {
     throw SqlError(sqlstate::kObjectInUse, "another backup or prune is running in {}",
                    dir_.string());

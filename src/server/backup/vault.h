@@ -74,7 +74,7 @@ class Vault {
 
   // Keeps a second backup or prune out for as long as the result lives, and clears away what one
   // that was cut short has left.
-  std::unique_ptr<log::File> begin_change() const;
+  std::unique_ptr<io::File> begin_change() const;
   // Where to put the data folder of the next backup, which finish_backup() makes whole.
   Path draft_data() const;
   void finish_backup(const BackupManifest& manifest) const;

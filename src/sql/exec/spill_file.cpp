@@ -14,7 +14,7 @@
 #include <system_error>
 
 #include "base/error.h"
-#include "log/waiting_disk.h"
+#include "io/waiting_disk.h"
 #include "runtime/sync.h"
 #include "runtime/task.h"
 #include "runtime/wait_event.h"
@@ -140,7 +140,7 @@ void SpillFile::require_room(std::size_t bytes) const {
   if (::fstatvfs(file_.get(), &disk) != 0 || disk.f_blocks == 0) {
     return;
   }
-  const std::uint64_t kept = 2 * log::WaitingDisk::kMarginBytes +
+  const std::uint64_t kept = 2 * io::WaitingDisk::kMarginBytes +
                              std::min(disk.f_blocks * disk.f_frsize / 32, kMostForGrowth);
   if (disk.f_bavail * disk.f_frsize < kept + bytes) {
     log_and_throw({sqlstate::kDiskFull,

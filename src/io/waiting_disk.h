@@ -9,9 +9,9 @@
 #include <cstdint>
 #include <functional>
 
-#include "log/disk.h"
+#include "io/disk.h"
 
-namespace baton::log {
+namespace baton::io {
 
 // For the file system that holds `path`.
 std::uint64_t free_bytes_at(const std::filesystem::path& path);
@@ -50,4 +50,4 @@ class WaitingDisk final : public Disk {
       false;  // When last measured, as it is whenever a file is made or grows.
 };
 
-}  // namespace baton::log
+}  // namespace baton::io

@@ -1,9 +1,9 @@
-#include "log/remover.h"
+#include "io/remover.h"
 
 #include <algorithm>
 #include <chrono>
 
-namespace baton::log {
+namespace baton::io {
 namespace {
 
 // About 200 MB a second, and faster in proportion while more than so many files wait.
@@ -67,4 +67,4 @@ void Remover::remove(const std::filesystem::path& path) {
   disk_.remove(path);
 }
 
-}  // namespace baton::log
+}  // namespace baton::io

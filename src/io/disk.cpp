@@ -1,4 +1,4 @@
-#include "log/disk.h"
+#include "io/disk.h"
 
 #include <fcntl.h>
 #include <sys/file.h>
@@ -12,7 +12,7 @@
 
 #include "base/error.h"
 
-namespace baton::log {
+namespace baton::io {
 namespace {
 
 using Path = Disk::Path;
@@ -179,4 +179,4 @@ Disk& system_disk() {
   return disk;
 }
 
-}  // namespace baton::log
+}  // namespace baton::io

@@ -15,10 +15,10 @@
 
 #include "io/target.h"
 
-namespace baton::log {
+namespace baton::io {
 
 // Bypasses the kernel's cache. Buffers, offsets and lengths are multiples of kBlockBytes.
-class File : public io::Target {
+class File : public Target {
  public:
   virtual void write_and_sync(std::uint64_t offset, std::span<const char> blocks) = 0;
   virtual void sync() = 0;
@@ -54,4 +54,4 @@ class Disk {
 
 Disk& system_disk();
 
-}  // namespace baton::log
+}  // namespace baton::io

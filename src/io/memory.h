@@ -13,11 +13,7 @@ extern "C" void AnnotateIgnoreReadsBegin(const char* file, int line);
 extern "C" void AnnotateIgnoreReadsEnd(const char* file, int line);
 #endif
 
-namespace baton::log {
-
-using io::kBlockBytes;
-using io::round_down_to_block;
-using io::round_up_to_block;
+namespace baton::io {
 
 // Zeroed, block-aligned memory that costs nothing until it is touched.
 class Mapping {
@@ -60,4 +56,4 @@ inline void optimistic_fence(std::memory_order order) {
 #endif
 }
 
-}  // namespace baton::log
+}  // namespace baton::io

@@ -1,4 +1,4 @@
-#include "log/waiting_disk.h"
+#include "io/waiting_disk.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
@@ -8,9 +8,9 @@
 #include <thread>
 
 #include "base/error.h"
-#include "log/background.h"
+#include "io/background.h"
 
-namespace baton::log {
+namespace baton::io {
 namespace {
 
 constexpr auto kRetryInterval = std::chrono::milliseconds(100);
@@ -111,4 +111,4 @@ void WaitingDisk::create_folder(const Path& folder) {
   when_room([&] { disk_.create_folder(folder); });
 }
 
-}  // namespace baton::log
+}  // namespace baton::io

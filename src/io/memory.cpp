@@ -1,10 +1,10 @@
-#include "log/memory.h"
+#include "io/memory.h"
 
 #include <sys/mman.h>
 
 #include "base/error.h"
 
-namespace baton::log {
+namespace baton::io {
 
 Mapping::Mapping(std::size_t bytes, HugePages huge) : size_(bytes) {
   void* mapped = mmap(nullptr, bytes, PROT_READ | PROT_WRITE,
@@ -23,4 +23,4 @@ void Mapping::populate(std::size_t offset, std::size_t bytes) const {
 
 Mapping::~Mapping() { munmap(data_, size_); }
 
-}  // namespace baton::log
+}  // namespace baton::io

@@ -11,10 +11,10 @@
 #include <optional>
 #include <thread>
 
-#include "log/background.h"
-#include "log/disk.h"
+#include "io/background.h"
+#include "io/disk.h"
 
-namespace baton::log {
+namespace baton::io {
 
 class Remover {
  public:
@@ -39,4 +39,4 @@ class Remover {
   std::jthread thread_;
 };
 
-}  // namespace baton::log
+}  // namespace baton::io

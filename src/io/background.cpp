@@ -1,4 +1,4 @@
-#include "log/background.h"
+#include "io/background.h"
 
 #include <spdlog/spdlog.h>
 
@@ -6,7 +6,7 @@
 
 #include "base/check.h"
 
-namespace baton::log {
+namespace baton::io {
 
 void Doorbell::wake() {
   // The waiter is either before its check of rung_ or inside its wait, never between the two.
@@ -40,4 +40,4 @@ std::jthread start_thread(const char* name, std::function<void()> work,
   });
 }
 
-}  // namespace baton::log
+}  // namespace baton::io

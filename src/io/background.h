@@ -11,7 +11,7 @@
 #include "base/error.h"
 #include "runtime/thread.h"
 
-namespace baton::log {
+namespace baton::io {
 
 // Wakes one thread. Rings that come while it is awake count as one, and cost one load each.
 class Doorbell {
@@ -56,4 +56,4 @@ void stop_node_on_failure(const std::function<void()>& work);
 std::jthread start_thread(const char* name, std::function<void()> work,
                           runtime::Priority priority = runtime::Priority::kOrdinary);
 
-}  // namespace baton::log
+}  // namespace baton::io
