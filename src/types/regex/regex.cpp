@@ -234,7 +234,8 @@ Regex::Regex(Text pattern, Text flags) {
   options_.set_max_mem(kMaxPatternMemory);
   options_.set_dot_nl(true);
   options_.set_longest_match(true);
-  for (const char flag : std::string(flags).append(take_embedded_flags(pattern))) {
+  const std::string all_flags = std::string(flags).append(take_embedded_flags(pattern));
+  for (const char flag : all_flags) {
     if (flag == 'i' || flag == 'c') {
       options_.set_case_sensitive(flag == 'c');
     } else if (flag == 'n' || flag == 'm' || flag == 's') {
