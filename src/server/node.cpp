@@ -42,9 +42,6 @@ std::size_t storage_memory(const Config& config) {
   return working / 100 * 95 - std::min(kSessionsBytes, working / 100 * 25);
 }
 
-// One operator takes at most half of this.
-std::size_t query_memory(const Config& config) { return working_memory(config) / 100 * 10; }
-
 // A node may go a tenth and 64 MB past `memory`. Some of that is kept for what is not measured:
 // stacks, and memory that the allocator has yet to give back.
 std::size_t heap_limit(const Config& config) {
@@ -52,6 +49,11 @@ std::size_t heap_limit(const Config& config) {
   return (working_memory(config) - storage_memory(config) + memory_of(config) / 10 +
           kOverrunBytes) /
          100 * 70;
+}
+
+// One operator takes at most half of this. On a small node, most of the heap is the overrun.
+std::size_t query_memory(const Config& config) {
+  return std::max(working_memory(config) / 10, heap_limit(config) / 4);
 }
 
 unsigned worker_count(const Config& config) {
