@@ -52,12 +52,16 @@ class Queues : public testing::Test {
 };
 
 TEST_F(Queues, LightlyChangedPagesAreEvictedWithoutBeingWritten) {
-  const std::uint64_t written = tally().pages_written;
+  // On a slow machine this load counts as quiet, and the merger uses the time.
+  const auto count_evictions_written = [&] {
+    return static_cast<std::int64_t>(tally().pages_written - tally().merges);
+  };
+  const std::int64_t written = count_evictions_written();
   for (int round = 0; round < 3; ++round) {
     add_to_all();
   }
   expect_all(4);
-  EXPECT_LT(tally().pages_written - written, kPages / 4);
+  EXPECT_LT(count_evictions_written() - written, std::int64_t{kPages / 4});
 }
 
 TEST_F(Queues, ACheckpointKeepsThemSoRecoveryNeedsNeitherLogNorPages) {
