@@ -31,11 +31,22 @@ INSERT INTO kinds VALUES
 INSERT INTO kinds DEFAULT VALUES;
 CREATE INDEX ON kinds (a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p);
 
+CREATE TYPE mood AS ENUM ('low', 'high');
+ALTER TYPE mood ADD VALUE 'even' BEFORE 'high';
+CREATE TABLE books.notes (
+  id int PRIMARY KEY DEFERRABLE, mood mood, twice int GENERATED ALWAYS AS (2 * id) STORED,
+  account bigint REFERENCES books.accounts DEFERRABLE INITIALLY DEFERRED);
+INSERT INTO books.notes (id, mood, account) VALUES (1, 'high', 1), (2, 'even', 2), (3, 'low', NULL);
+
 CREATE ROLE reporter LOGIN PASSWORD 'sample' CONNECTION LIMIT 5;
 GRANT USAGE ON SCHEMA books TO reporter;
 GRANT SELECT ON books.accounts TO reporter;
 CREATE PUBLICATION ledger FOR TABLE books.accounts;
 SELECT FROM pg_create_logical_replication_slot('consumer', 'pgoutput');
+
+-- These changes are stored in a slice's journal, beside their pages.
+CHECKPOINT;
+UPDATE books.accounts SET balance = balance + 2 WHERE id IN (3, 300);
 
 -- What follows is in the log alone.
 CHECKPOINT;
