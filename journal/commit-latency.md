@@ -50,8 +50,6 @@ pgbench threads, not four, so the gain in p99 is not all the server's.
 - Pinning each worker to a core, and workers at nice 0, once batches were spaced: 8 to 12 ms either way.
 - Four workers in place of eight used the same 2.4 cores.
 - Eight pgbench threads on the primary's machine, in place of three, took 3.1 cores and not 1.9.
-- Every run has a stall of 50 to 100 ms in its first second. It is probably pgbench, which prepares each
-  client's statements one round trip at a time while its schedule is already running.
 
 ## With twelve replica machines
 
@@ -98,3 +96,45 @@ and then pgbench's logs. The driver now syncs before a run and writes its logs o
 (`95b75af`). At 60,000 a second, p99 went from 526 ms to 8.3 in the next run.
 
 So any program that writes in bulk through the cache, on the log's disk, will stall commits.
+
+## The first second is pgbench's
+
+Every night starts with latencies of 140 to 190 ms. pgbench prepares each client's statements one round trip at
+a time, while its schedule is already running and the thread's other 127 clients wait. In six nights on one
+32-core machine, a preloaded library timed its 3,584 calls of `PQprepare`, at about 170 us each. Meanwhile a
+session of its own committed an insert every few milliseconds.
+
+| From the first transaction, ms | 0-100 | 100-200 | 200-300 | 300-400 | 400-500 |
+|---|---|---|---|---|---|
+| A pgbench thread's time in `PQprepare`, ms | 92-93 | 68-79 | 30-41 | 14-25 | 2-13 |
+
+In that half second the other session's slowest commit took 4 to 8 ms. So the server does not stall, and a night
+may be judged without its first two seconds.
+
+## The later stalls
+
+After `bddbf4f`, two nights of three had a p99 near 180 ms between 20 and 40 s, and those of `0a899cc` did not.
+The first checkpoints are committed then, so we suspected their batched writes and their syncs. We sampled the disk's
+counters, stolen time, each node's checkpoint file and where its threads waited, 40 times a second.
+
+| p99 without the first 2 s, ms, in turn on one host | | | |
+|---|---|---|---|
+| `0a899cc` | 12.5 | 9.0 | 15.4 |
+| `07c31d5` | 10.2 | 283 | 13.7 |
+
+Both commit checkpoints at about 27, 39 and 51 s, and the new code writes 255 MB/s where the old wrote 285. We looked
+at the four or five worst stalls of these nights, and of two on another host. Those with latencies over 50 ms were of
+three kinds:
+
+| Kind | Signs | Worst on `0a899cc` | Worst since |
+|---|---|---|---|
+| A slow disk | Writes take 1.5 to 2.7 ms, not 0.16, at 180 to 360 MB/s. All came in the first 16 s, before the night's first checkpoint | 85 ms | 373 ms |
+| The host takes the cores | 10 to 23% of the time is stolen. Only on the other host, where the old code did not run | | 104 ms |
+| Not explained | The disk's waits and rate of syncs are as usual, and no time is stolen | 70 ms | 115 ms |
+
+One node committed a checkpoint during the stall of 115 ms, and none during the others, so nothing was changed. Three
+nights each cannot show whether the new code suffers more from a slow disk.
+
+Two guesses are untested. The slow disk's lesser stalls came 1.6 s apart, with the
+synchronous replicas filling new log files, which all 13 nodes do at the same moment on their one disk. And the
+third kind may be one pgbench thread waiting for a core, since the log keeps its pace throughout.
