@@ -278,6 +278,24 @@ def lose_a_slot(story):
     story.visits[1].sqlstate = "42704"
 
 
+@breaks()
+def lose_a_slot_in_a_recovery(story):
+    story.visits[1].sqlstate = "55000"
+    story.history.faults.append(Fault("recover", 50, 51))
+
+
+@breaks("errors_are_the_documented_ones")
+def lose_a_slot_before_a_recovery(story):
+    story.visits[1].sqlstate = "55000"
+    story.history.faults.append(Fault("recover", 70, 71))
+
+
+@breaks("errors_are_the_documented_ones")
+def lose_a_slot_that_was_made_after_a_recovery(story):
+    story.visits[1].sqlstate = "55000"
+    story.history.faults.append(Fault("recover", 1, 2))
+
+
 @breaks("whole_tables_add_up")
 def skip_a_row_in_a_large_table(story):
     story.report.views[0].totals["entries"] = [3, 2]

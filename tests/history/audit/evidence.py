@@ -1,5 +1,7 @@
 """A history, arranged for the checks."""
 
+import math
+
 from .ledger import Ledger
 from .records import History, Operation
 
@@ -9,6 +11,8 @@ class Evidence:
         self.history = history
         self.operations = history.operations
         self.writes = {op.txn: op for op in self.operations if op.kind == "write"}
+        self.subscribed_at = {op.subscription: op.start for op in self.operations
+                              if op.form == "first_snapshot" and op.subscription}
         self.ledgers = {final.node: Ledger(final, self.writes) for final in history.finals}
         self.ledger = self.ledgers[history.finals[0].node]
         self.all_sightings = [(op, view) for op in self.operations for view in op.views]
@@ -26,7 +30,9 @@ class Evidence:
 
     def errors_from_faults(self, op: Operation) -> set[str]:
         lost_slot = op.kind == "stream" and any(
-            fault.name == "recover" and fault.start <= op.end for fault in self.history.faults)
+            fault.name == "recover" and fault.start <= op.end
+            and self.subscribed_at.get(op.subscription, math.inf) <= fault.end
+            for fault in self.history.faults)
         return ({"55000"} if lost_slot else set()) | {
             sqlstate for fault in self.history.faults for sqlstate in fault.may_cause
             if fault.start <= op.end and op.start <= fault.end}
