@@ -31,9 +31,11 @@ constexpr const char* kManifestFile = "manifest";
   throw SqlError(sqlstate::kDataCorrupted, "{} is damaged", file.string());
 }
 
-void write_checked(const fs::path& file, std::string_view body) {
-  std::string bytes(kFormat);
-  bytes += body;
+// The body is `start` and then `rest`, which may be megabytes of the heap that statements share.
+void write_checked(const fs::path& file, std::string_view start, std::string_view rest = {}) {
+  std::string bytes;
+  bytes.reserve(kFormat.size() + start.size() + rest.size() + sizeof(XXH64_hash_t));
+  bytes.append(kFormat).append(start).append(rest);
   ByteWriter(bytes).fixed(XXH3_64bits(bytes.data(), bytes.size()));
   system_disk().create_folder(file.parent_path());
   cluster::write_private_file(file, bytes);
@@ -127,9 +129,9 @@ Piece Vault::read_piece(std::uint64_t cluster, PieceName name) const {
 }
 
 void Vault::write_piece(std::uint64_t cluster, Lsn from, const Piece& piece) const {
-  std::string body;
-  ByteWriter(body).varint(cluster).varint(from).varint(piece.position).bytes(piece.records);
-  write_checked(piece_file({from, from + piece.records.size()}), body);
+  std::string start;
+  ByteWriter(start).varint(cluster).varint(from).varint(piece.position);
+  write_checked(piece_file({from, from + piece.records.size()}), start, piece.records);
 }
 
 // By the stem, so that what a killed archiver was writing goes too.
