@@ -5,6 +5,7 @@ import fcntl
 import os
 import struct
 import subprocess
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -17,6 +18,7 @@ FITHAW = 0xC0045878
 EXT4_IOC_SHUTDOWN = 0x8004587D
 WITHOUT_FLUSHING = 2
 DISK_BYTES = 8 << 30  # Sparse.
+RELEASE_SECONDS = 10
 
 
 class Folders:
@@ -59,7 +61,11 @@ class LoopDisks(Folders):
                         self.folder / node], check=True)
 
     def unmount(self, node: str) -> None:
-        subprocess.run(["umount", self.folder / node], check=True)
+        """With io_uring, the kernel lets go of a killed node's files a little after it has gone."""
+        deadline = time.monotonic() + RELEASE_SECONDS
+        while subprocess.run(["umount", self.folder / node],
+                             check=time.monotonic() > deadline).returncode:
+            time.sleep(0.05)
 
     def flush(self, node: str) -> None:
         subprocess.run(["sync", "--file-system", self.folder / node], check=True)
