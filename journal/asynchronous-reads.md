@@ -69,5 +69,8 @@ the page.
 
 - With 2,000 reports beside it, the dump fell to 24 to 39 MB/s a replica. Reports that miss count as long work, and the dump
   shared that class's quarter with all of them. COPY now has a third of its own.
+- A write through io_uring outlives a killed process, while the folder's lock is freed at once. The fault audit showed that with
+  a hung disk. A restarted node could have reused the blocks and had the old write land on them, so each slice's file now has a
+  lock of its own, which the kernel holds until the write ends.
 - Five of twelve replicas refused every query with 53200 in the first full night. Each had copied a folder, on threads that
   freed their buffers after the heap's count for that thread had been closed. The count drifted up to the limit.

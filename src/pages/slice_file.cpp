@@ -4,6 +4,7 @@
 #include <array>
 #include <cstring>
 #include <numeric>
+#include <thread>
 
 #include "io/batch.h"
 #include "io/memory.h"
@@ -48,12 +49,23 @@ std::vector<BlockAllocator::Run> place(std::span<Extent> extents, BlockAllocator
   return runs;
 }
 
+// A queued write outlives a process that is killed, and the folder's lock does not. This lock does,
+// so no old write can land on blocks that have been given out again.
+std::unique_ptr<io::File> open_alone(io::Disk& disk, const std::filesystem::path& path,
+                                     io::Disk::Create create) {
+  std::unique_ptr<io::File> file = disk.open(path, create);
+  while (!file->try_lock()) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  return file;
+}
+
 }  // namespace
 
 SliceFile::SliceFile(io::Disk& disk, std::filesystem::path path, Age age)
     : disk_(disk), path_(std::move(path)) {
   if (age == Age::kStored) {
-    file_ = disk_.open(path_, io::Disk::Create::kNo);
+    file_ = open_alone(disk_, path_, io::Disk::Create::kNo);
     kSliceFormat.read(*file_, path_);
     bytes_ = file_->size();
   }
@@ -78,7 +90,7 @@ std::string SliceFile::read(Extent extent) const {
 void SliceFile::grow_to(std::uint32_t blocks) {
   const std::scoped_lock lock(growth_mutex_);
   if (!file_) {
-    file_ = disk_.open(path_, io::Disk::Create::kIfMissing);
+    file_ = open_alone(disk_, path_, io::Disk::Create::kIfMissing);
     kSliceFormat.write(*file_, {});
   }
   if (const std::uint64_t bytes = std::uint64_t{blocks} * kBlockBytes; bytes > bytes_) {

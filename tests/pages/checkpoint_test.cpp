@@ -1,3 +1,4 @@
+#include <future>
 #include <latch>
 
 #include "pages/counters.h"
@@ -143,6 +144,23 @@ TEST(Checkpoint, KeepsWhatAnUnfinishedRecoveryHasReplayed) {
   storage.start_checkpoints([&] { return Checkpoint{half_way, "state"}; });
   EXPECT_TRUE(eventually([&] { return storage.last_checkpoint().redo == half_way; }));
   storage.stop_checkpoints();
+}
+
+TEST(Checkpoint, IsNotOpenedWhileAKilledProcessStillWritesToItsPages) {
+  SimDisk disk;
+  {
+    Counters counters(tiny_storage(disk));
+    counters.lead();
+    counters.add(PageId{1}, PageId{2});
+    ASSERT_TRUE(counters.storage.checkpoint_now(kNever));
+  }
+  auto written = disk.open("/node/pages/" + disk.list("/node/pages").at(0), io::Disk::Create::kNo);
+  ASSERT_TRUE(written->try_lock());
+  auto count =
+      std::async(std::launch::async, [&] { return Counters(tiny_storage(disk)).count(PageId{1}); });
+  EXPECT_EQ(count.wait_for(std::chrono::milliseconds(300)), std::future_status::timeout);
+  written.reset();
+  EXPECT_EQ(count.get(), 1U);
 }
 
 TEST(Checkpoint, ComesToAnIdleNodeToo) {
