@@ -1,6 +1,7 @@
 """A damaged page is replaced from a peer, alone, while its node keeps running."""
 
 import os
+import re
 
 import psycopg
 import pytest
@@ -49,10 +50,12 @@ def test_the_primary_and_a_replica_repair_pages_under_readers_writers_and_replay
     assert [session.execute(DIGEST).fetchall() for session in sessions] == [right] * 3
     assert cluster.primary() == 0
 
+    mended = re.findall(r"page (\d+) is repaired", (cluster.folder / "node1.log").read_text())
+    assert len(mended) > 100
     cluster.psql("CHECKPOINT", 1)
-    # An inner node that has stayed in memory all along has not been read, nor found damaged.
+    # A page that has stayed in memory all along has not been read, nor found damaged.
     [(unread,)] = sessions[1].execute("SELECT baton_check_pages(0, 1)")
-    assert len(unread) < 10, "the repaired pages are stored"
+    assert not {finding.split()[1] for finding in unread} & set(mended), "each repair is stored"
     cluster.psql("CHECKPOINT", 1)
     cluster.kill(0, 2)
     assert sessions[1].execute(DIGEST).fetchall() == right, "the repairs are on its own disk"
