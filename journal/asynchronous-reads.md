@@ -65,6 +65,16 @@ So the next gains are in taking fewer misses. Index inserts that read nothing wo
 and a cache of rows another 0.14. Neither is built: a queued change names a slot, and an insert cannot know its slot without
 the page.
 
+## The night
+
+At 20,000 offered, every transaction of ten minutes committed, but a minute's p99 was 55 to 143 ms. Samples of the sessions' waits
+put about 190 of 512 in the wait for a replica and 60 in a page read. With no reports running, those were 92 and 31. So the tail
+is mostly the voters', whose four cores the reports saturate. The packaged service lets a node raise its log threads' priority.
+These machines refused that limit to a process that is not root, so what it gains here is not known.
+
+One more machine, for a few minutes, ran a standalone node at 75,000 a second, and at 48,500 once merging had begun. Ten minutes
+later it was half as fast. The night was not run on it.
+
 ## What went wrong
 
 - With 2,000 reports beside it, the dump fell to 24 to 39 MB/s a replica. Reports that miss count as long work, and the dump

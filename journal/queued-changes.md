@@ -64,7 +64,8 @@ The last four rows include packing. A run of under a minute flatters the second,
 ## Recovery
 
 Recovery loads the journals and queues the log's records, and reads almost no page. At first it queued records again that the
-journal already had, which filled the queues and made it wait for the merger: 14 s. Skipping them brought it to 3 to 6.5 s.
+journal already had, which filled the queues and made it wait for the merger: 14 s. Skipping them brought it to 3 to 6.5 s. A standalone
+node killed after 100 s at full speed took 7.8 to 11.8 s, which misses the target of 10 and was not profiled.
 
 Checkpoint turns were paced by the log's growth, and the log stands still during recovery. So a node that was killed before it
 opened gained nothing. A turn now lasts 2 s until replay reaches the end. Shorter turns would write the same dirty pages over
