@@ -1,5 +1,7 @@
 #include "pages/slice_file.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <array>
 #include <cstring>
@@ -54,7 +56,10 @@ std::vector<BlockAllocator::Run> place(std::span<Extent> extents, BlockAllocator
 std::unique_ptr<io::File> open_alone(io::Disk& disk, const std::filesystem::path& path,
                                      io::Disk::Create create) {
   std::unique_ptr<io::File> file = disk.open(path, create);
-  while (!file->try_lock()) {
+  for (bool has_said = false; !file->try_lock(); has_said = true) {
+    if (!has_said) {
+      spdlog::info("waiting for an earlier process's writes to \"{}\"", path.string());
+    }
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }
   return file;
