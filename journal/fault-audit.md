@@ -78,7 +78,8 @@ The checker reported 696 locks that missed their last holder's commit, all befor
 The last led to a test with a small program and a hung disk. A write through io_uring outlived its killed process, and
 landed after that process's lock on another file was free. A lock on the written file itself was held until then. At
 `37dbc3a` slices had no such lock, so a disk that delayed a write across a whole restart could have damaged a newer page.
-No run showed that, and `b319aa8` adds the lock.
+No run showed that, and `b319aa8` adds the lock. The checker then ran once more, without the cold table: seed 641
+with partitions and disks kept every promise, through 32 faults and 68,365 writes.
 
 ## What the checker does not cover
 

@@ -50,12 +50,15 @@ def test_the_primary_and_a_replica_repair_pages_under_readers_writers_and_replay
     assert [session.execute(DIGEST).fetchall() for session in sessions] == [right] * 3
     assert cluster.primary() == 0
 
-    mended = re.findall(r"page (\d+) is repaired", (cluster.folder / "node1.log").read_text())
-    assert len(mended) > 100
+    log = (cluster.folder / "node1.log").read_text()
+    met = set(re.findall(r"page (\d+) (?:is|in file .* will be) repaired", log))
+    assert len(met) > 100
+    wait_until(lambda: cluster.status()[1]["damaged_pages"] == 0, "none is left")
     cluster.psql("CHECKPOINT", 1)
     # A page that has stayed in memory all along has not been read, nor found damaged.
     [(unread,)] = sessions[1].execute("SELECT baton_check_pages(0, 1)")
-    assert not {finding.split()[1] for finding in unread} & set(mended), "each repair is stored"
+    assert len(unread) <= 100, "the list is whole"
+    assert not met & {finding.split()[1] for finding in unread}, "each repair is stored"
     cluster.psql("CHECKPOINT", 1)
     cluster.kill(0, 2)
     assert sessions[1].execute(DIGEST).fetchall() == right, "the repairs are on its own disk"

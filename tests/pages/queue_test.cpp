@@ -47,21 +47,22 @@ class Queues : public testing::Test {
   BufferPool& pool() { return counters_->storage.pool(); }
   const Tally& tally() { return counters_->storage.tally(); }
 
+  const Deadline made_ = Clock::now();
   std::unique_ptr<SimDisk> disk_ = std::make_unique<SimDisk>();
   std::optional<Counters> counters_;
 };
 
 TEST_F(Queues, LightlyChangedPagesAreEvictedWithoutBeingWritten) {
-  // On a slow machine this load counts as quiet, and the merger uses the time.
-  const auto count_evictions_written = [&] {
-    return static_cast<std::int64_t>(tally().pages_written - tally().merges);
-  };
-  const std::int64_t written = count_evictions_written();
+  const std::uint64_t written = tally().pages_written;
+  const std::uint64_t merged = tally().merges;
   for (int round = 0; round < 3; ++round) {
     add_to_all();
   }
   expect_all(4);
-  EXPECT_LT(count_evictions_written() - written, std::int64_t{kPages / 4});
+  const std::uint64_t written_since = tally().pages_written - written;
+  // On a slow machine this load counts as quiet after five seconds, and the merger uses the time.
+  const bool was_quiet = Clock::now() >= made_ + std::chrono::seconds(5);
+  EXPECT_LT(written_since, kPages / 4 + (was_quiet ? tally().merges - merged : 0));
 }
 
 TEST_F(Queues, ACheckpointKeepsThemSoRecoveryNeedsNeitherLogNorPages) {
