@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "base/ids.h"
+#include "runtime/worker.h"  // LAB
 
 namespace baton::io {
 namespace {
@@ -25,7 +26,7 @@ std::atomic<Queue::Interface> chosen_interface = Queue::Interface::kBest;
 
 std::unique_ptr<Device> open_device(unsigned depth, int doorbell) {
   using enum Queue::Interface;
-  const Queue::Interface chosen = chosen_interface;
+  const Queue::Interface chosen = getenv("LAB_AIO") ? kAio : chosen_interface.load();
   std::unique_ptr<Device> device = chosen == kBest ? open_uring(depth, doorbell) : nullptr;
   if (!device && chosen != kBlocking && !(device = open_aio(depth, doorbell))) {
     static std::once_flag warned;
@@ -86,6 +87,7 @@ bool Queue::poll(Deadline now, bool idle) {
     return false;
   }
   if (device_) {
+    static const bool patient = getenv("LAB_PATIENT"); if (patient && runtime::Worker::current()->rhythm().is_kept()) { device_->set_ringing(false); } else  // LAB
     device_->set_ringing(idle);
   }
   start_what_fits();

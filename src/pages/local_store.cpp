@@ -249,6 +249,7 @@ void LocalStore::write(PackedPages pages) {
 }
 
 bool LocalStore::queue(PageId page, std::string_view list) {
+  static const bool off = getenv("LAB_NO_QUEUE"); if (off) { return false; }  // LAB
   const auto slice = format_ != nullptr && !is_version_page(page) ? find(page) : nullptr;
   const std::optional<std::size_t> bytes = slice ? slice->queue(page, list) : std::nullopt;
   if (bytes.value_or(0) == 0) {

@@ -8,11 +8,12 @@
 #include "tree/structure.h"
 
 namespace baton::tree {
+static const std::size_t cut = getenv("LAB_LEAF") ? pages::kPageBytes - atoi(getenv("LAB_LEAF")) : 0;
 namespace {
 
 // What is left holds the upper fence, and later inserts.
 std::size_t room_in_leaf(std::string_view lower) {
-  return pages::kPageBytes - NodeView::empty_bytes({lower}) - kMaxKeyBytes;
+  return pages::kPageBytes - NodeView::empty_bytes({lower}) - cut - kMaxKeyBytes * (pages::kPageBytes - cut) / pages::kPageBytes;
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include "tree/write_record.h"
 
 namespace baton::tree {
+static const std::size_t cut = getenv("LAB_LEAF") ? pages::kPageBytes - atoi(getenv("LAB_LEAF")) : 0;
 
 LatchedEntry::LatchedEntry(Forest& forest, pages::WriteGuard leaf, std::string_view key)
     : forest_(&forest),
@@ -23,6 +24,7 @@ std::optional<LatchedEntry> LatchedEntry::find(Forest& forest, TreeId tree, std:
     if (std::optional<pages::WriteGuard> leaf = path->node.try_upgrade()) {
       LatchedEntry entry(forest, std::move(*leaf), key);
       needed = value_bytes ? entry.bytes_needed(*value_bytes) : 0;
+      if (needed > 0 && entry.node().count() > 8) { needed += cut; }
       if (needed <= entry.node().free_bytes()) {
         return entry;
       }
@@ -68,6 +70,7 @@ std::size_t LatchedEntry::pack_run(std::span<const Entry> rising, std::string& k
   const NodeView leaf = node();
   const std::optional<std::string_view> upper = leaf.fences().upper;
   std::size_t room = leaf.free_bytes() - bytes_needed(rising.front().value.size());
+  room -= std::min(room, cut);
   int count = 1;
   for (int slot = slot_; count < std::ssize(rising); ++count) {
     const auto& [key, value] = rising[count];

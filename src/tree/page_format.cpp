@@ -9,6 +9,7 @@ namespace baton::tree {
 namespace {
 
 std::size_t pack(const char* page, std::span<char> out) {
+  static const bool off = getenv("LAB_NO_PACK"); if (off) { return 0; }  // LAB
   const auto id = load<PageId>(page + sizeof(Lsn));
   const bool is_node =
       !pages::is_version_page(id) && !is_map(id) && NodeView(page).tree() != TreeId{};

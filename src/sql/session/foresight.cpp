@@ -44,6 +44,7 @@ const bound::Expr* inserted_in(const bound::Modify& insert, catalog::ColumnPosit
 }  // namespace
 
 bool Foresight::is_wanted(const txn::Store& store) {
+  static const bool off = getenv("LAB_NO_FORESIGHT"); if (off) { return false; }  // LAB
   constexpr int kRequestsAfterMiss = 4;
   const std::uint64_t misses = store.page_misses();
   const bool missed = std::exchange(misses_seen_, misses) != misses;
