@@ -102,6 +102,7 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 |---|---|
 | [fault-campaigns](fault-campaigns.md) | The history checker's runs, and the bugs that they found |
 | [fault-audit](fault-audit.md) | With tiny caches, through faults and an upgrade, nothing was lost or wrong |
+| [cost-of-fixes](cost-of-fixes.md) | The fixes of 0.2.0 add a few loads and 7 bytes of log to a payment, and half a second to a failover |
 | [protections-removed](protections-removed.md) | The tests of races fail when each protection is taken out |
 | [handoff-stress](handoff-stress.md) | Imports and scans stay right under stress, and what had made scans slow |
 | [schedules](schedules.md) | Where several sessions behaved otherwise than on PostgreSQL |
