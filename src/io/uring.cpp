@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cerrno>
+#include <mutex>
 
 #include "base/check.h"
 #include "io/device.h"
@@ -14,16 +15,26 @@ namespace {
 constexpr unsigned kSetup =
     IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN | IORING_SETUP_TASKRUN_FLAG;
 
+// liburing maps rings by raw system calls, so ThreadSanitizer cannot see that a new ring's address
+// was an ended thread's. This orders the two for it.
+std::mutex mapping_mutex;
+
+bool map_ring(unsigned depth, io_uring& ring) {
+  const std::scoped_lock lock(mapping_mutex);
+  return io_uring_queue_init(depth, &ring, kSetup) == 0;
+}
+
 class Uring final : public Device {
  public:
   Uring(unsigned depth, int doorbell)
-      : is_open_(io_uring_queue_init(depth, &ring_, kSetup) == 0),
+      : is_open_(map_ring(depth, ring_)),
         is_usable_(is_open_ && (doorbell < 0 || io_uring_register_eventfd(&ring_, doorbell) == 0)) {
   }
   Uring(const Uring&) = delete;
   Uring& operator=(const Uring&) = delete;
   ~Uring() override {
     if (is_open_) {
+      const std::scoped_lock lock(mapping_mutex);
       io_uring_queue_exit(&ring_);
     }
   }
