@@ -30,6 +30,7 @@ struct Stamp {
   enum Flag : std::uint8_t {
     kDeleted = 1,
     kMoved = 2,       // A tombstone whose value is the row's new key.
+    kOnNewRow = 2,    // No tombstone: an update of another's row whose insert may be unsaved.
     kOnSavedRow = 4,  // An update of a row whose insert was already saved.
     kReborn = 8,      // The chain may pass through a tombstone.
   };

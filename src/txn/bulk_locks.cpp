@@ -111,13 +111,16 @@ void BulkLocks::close(Set& set, runtime::WakeBatch& wakes) {
   }
 }
 
-bool BulkLocks::search(const Locker& asker, const LockName& row, LockMode mode) {
+bool BulkLocks::search(const Locker& asker, const LockName& row, LockMode mode, bool enters) {
   const Bits bits(row.key);
   bool found = false;
   const std::scoped_lock guard(lock_);
   for (Set& set : sets_) {
     if (set.tree == row.tree && &set.holder != &asker && conflict(set.mode, mode) &&
         bits.are_in(set)) {
+      if (!enters) {
+        return true;
+      }
       found = true;
       if (const std::optional<Grant> grant = locks_.enter_holder(set.holder, row, set.mode)) {
         set.entered.push_back(*grant);

@@ -39,20 +39,20 @@ class BulkLocks {
   void add(Set& set, std::string_view key);
   void close(Set& set, runtime::WakeBatch& wakes);
 
-  // Enters those who may hold the row against `mode`. Returns whether there are any.
-  bool enter_holders(const Locker& asker, const LockName& row, LockMode mode) {
+  // Whether any may hold the row against `mode`. With `enters`, it enters them in the lock table.
+  bool find_holders(const Locker& asker, const LockName& row, LockMode mode, bool enters) {
     if (strongest_of(row.tree).load(std::memory_order_acquire) + raw(mode) <
         raw(LockMode::kUpdate) + 1) [[likely]] {
       return false;
     }
-    return search(asker, row, mode);
+    return search(asker, row, mode, enters);
   }
 
  private:
   std::atomic<int>& strongest_of(TreeId tree) { return strongest_[raw(tree) % strongest_.size()]; }
   void update_strongest(TreeId tree);
   void grow(Set& set);
-  bool search(const Locker& asker, const LockName& row, LockMode mode);
+  bool search(const Locker& asker, const LockName& row, LockMode mode, bool enters);
 
   LockTable& locks_;
   LockBudget& budget_;

@@ -18,13 +18,6 @@ using namespace std::chrono_literals;
 constexpr Duration kFirstDeadlockCheck = 200ms;
 constexpr Duration kLaterDeadlockChecks = 1s;
 
-// A row is hot if it has this many waiters, and was last released this recently.
-constexpr std::size_t kHotQueue = 3;
-constexpr Duration kHotInterval = 5ms;
-// For how long one thread's waiters may pass the others, and how far back they are looked for.
-constexpr Duration kLongestLocalRun = 500us;
-constexpr int kMostSearched = 128;
-
 enum class Blockers : bool { kHolders, kHoldersAndQueue };
 
 }  // namespace
@@ -42,6 +35,7 @@ bool BriefSpin::pause() {
 
 // Guarded by its shard's lock.
 struct Lock {
+  using Queue = boost::intrusive::list<Locker>;
   struct Holder {
     Locker* locker;
     LockMode mode;
@@ -52,27 +46,35 @@ struct Lock {
   LockTable::Shard& shard;
   TreeId tree;
   std::string key;
+  TxnId writer;
   absl::InlinedVector<Holder, 2> holders;
-  boost::intrusive::list<Locker> waiters;
+  Queue waiters;
   std::uint64_t next_serial = 0;
-  Deadline last_release{};
-  Deadline local_run_ends = kNever;  // Never, between runs.
-  bool key_share_awaited = false;    // At any time in this lock's life.
+  bool key_share_awaited = false;  // At any time in this lock's life.
 
+  LockName name() const { return {tree, key, writer}; }
   void add_holder(Locker& locker, LockMode mode, bool offered = false) {
     holders.push_back({&locker, mode, next_serial++, offered});
   }
+  // An offer comes before a hold of the same mode.
   Holder* find_holder(const Locker& locker, LockMode mode) {
-    Holder* found = std::ranges::find_if(holders, [&](const Holder& holder) {
-      return holder.locker == &locker && holder.mode == mode;
-    });
-    CHECK(found != holders.end(), "a lock is not held by its owner");
+    Holder* found = nullptr;
+    for (Holder& holder : holders) {
+      if (holder.locker == &locker && holder.mode == mode && (found == nullptr || holder.offered)) {
+        found = &holder;
+      }
+    }
+    CHECK(found != nullptr, "a lock is not held by its owner");
     return found;
   }
-  bool is_held_by(const Locker& locker, LockMode at_least) const {
-    return std::ranges::any_of(holders, [&](const Holder& holder) {
-      return holder.locker == &locker && !holder.offered && holder.mode >= at_least;
-    });
+  std::optional<LockMode> mode_held_by(const Locker& locker) const {
+    std::optional<LockMode> strongest;
+    for (const Holder& holder : holders) {
+      if (holder.locker == &locker && !holder.offered) {
+        strongest = std::max(strongest, std::optional(holder.mode));
+      }
+    }
+    return strongest;
   }
   bool is_held_against(const Locker& locker, LockMode mode) const {
     return std::ranges::any_of(holders, [&](const Holder& holder) {
@@ -84,11 +86,29 @@ struct Lock {
       return holder.locker != &locker && !holder.offered && conflict(holder.mode, mode);
     });
   }
-  bool is_on_offer() const { return std::ranges::any_of(holders, &Holder::offered); }
-  bool is_awaited_against(LockMode mode) const {
-    return std::ranges::any_of(waiters, [&](const Locker& waiter) {
+  bool is_awaited_against(LockMode mode, const Queue::const_iterator& place) const {
+    return std::any_of(waiters.cbegin(), place, [&](const Locker& waiter) {
       return !waiter.standing_aside && conflict(waiter.awaited_mode, mode);
     });
+  }
+
+  static bool blocks(std::optional<LockMode> held, const Locker& waiter) {
+    return held && conflict(*held, waiter.awaited_mode);
+  }
+  Queue::iterator place_of_newcomer(std::optional<LockMode> held) {
+    return held ? std::ranges::find_if(waiters,
+                                       [&](const Locker& waiter) { return blocks(held, waiter); })
+                : waiters.end();
+  }
+  // The only way into the queue. Whoever is in the locker's way ends up before it.
+  void enqueue(Locker& locker, Queue::iterator place) {
+    locker.awaited = this;
+    const auto position = waiters.insert(place, locker);
+    while (place != waiters.end()) {
+      if (const auto behind = place++; blocks(behind->held_mode, locker)) {
+        waiters.splice(position, waiters, behind);
+      }
+    }
   }
 
   void grant(Locker& waiter, runtime::WakeBatch& wakes) {
@@ -96,29 +116,6 @@ struct Lock {
     add_holder(waiter, waiter.awaited_mode, !waiter.insists);
     wakes.unpark(*waiter.task, runtime::Turn::kNext);
     waiter.awaited = nullptr;
-  }
-
-  void offer_to_local_waiter(runtime::WakeBatch& wakes) {
-    if (waiters.size() < kHotQueue || tree == TreeId{}) {
-      return;
-    }
-    const Deadline now = Clock::now();
-    const bool hot = now - std::exchange(last_release, now) < kHotInterval;
-    const Deadline run_ends = std::exchange(local_run_ends, kNever);
-    if (!hot || now >= run_ends) {
-      return;
-    }
-    int searched = 0;
-    for (Locker& waiter : waiters) {
-      if (waiter.thread == runtime::thread_index() &&
-          !is_used_against(waiter, waiter.awaited_mode)) {
-        local_run_ends = std::min(run_ends, now + kLongestLocalRun);
-        return grant(waiter, wakes);
-      }
-      if (++searched == kMostSearched) {
-        return;
-      }
-    }
   }
 
   // Calls `visit` with those that `waiter` waits for. Nearer waiters stand for farther ones.
@@ -130,7 +127,7 @@ struct Lock {
         visit(*holder.locker);
       }
     }
-    if (which == Blockers::kHolders || waiter.is_holder) {
+    if (which == Blockers::kHolders) {
       return;
     }
     for (auto ahead = waiters.iterator_to(waiter); ahead != waiters.begin();) {
@@ -146,7 +143,8 @@ struct Lock {
 };
 
 // A request for a whole table holds up every new writer. So it waits in turns: when holders outlast
-// a turn, it stands aside until those have gone, and then takes a longer turn.
+// a turn, it stands aside until those have gone, and then takes a longer turn. If it has had to do
+// so twice, slow holders are the rule, and its turns become long enough for them.
 class LockTable::Courtesy {
  public:
   Deadline next_step() const { return next_step_; }
@@ -159,20 +157,26 @@ class LockTable::Courtesy {
     }
     if (!locker.standing_aside) {
       slow_before_ = lock.next_serial;
-      turn_ = std::min<Duration>(turn_ * 2, kLongestTurn);
+      ++turns_;
     }
     locker.standing_aside = std::ranges::any_of(lock.holders, [&](const Lock::Holder& holder) {
       return holder.locker != &locker && holder.serial < slow_before_;
     });
-    next_step_ = after(locker.standing_aside ? kFirstTurn : turn_);
+    if (locker.standing_aside) {
+      next_step_ = after(kFirstTurn);
+    } else {
+      const Deadline now = Clock::now();
+      const Duration slowest = now - std::exchange(turn_began_, now);
+      next_step_ = now + 2 * (turns_ < 2 ? kFirstTurn : slowest);
+    }
     settle(lock, wakes);
   }
 
  private:
   static constexpr Duration kFirstTurn = 3ms;
-  static constexpr Duration kLongestTurn = 1s;
 
-  Duration turn_ = kFirstTurn;
+  int turns_ = 0;  // That holders have outlasted.
+  Deadline turn_began_ = Clock::now();
   Deadline next_step_ = after(kFirstTurn);
   std::uint64_t slow_before_ = 0;
 };
@@ -189,9 +193,9 @@ Lock& LockTable::find_or_add(Shard& shard, const LockName& name) {
   if (const auto found = shard.locks.find(name); found != shard.locks.end()) {
     return *found->second;
   }
-  std::unique_ptr<Lock> added(new Lock{shard, name.tree, std::string(name.key)});
+  std::unique_ptr<Lock> added(new Lock{shard, name.tree, std::string(name.key), name.writer});
   Lock& lock = *added;
-  shard.locks.emplace(LockName{lock.tree, lock.key}, std::move(added));
+  shard.locks.emplace(lock.name(), std::move(added));
   shard.count.store(shard.locks.size(), std::memory_order_release);
   return lock;
 }
@@ -202,20 +206,23 @@ LockTable::Result LockTable::request(Locker& locker, const Request& request, Gra
     shard.pass_legacy_to(locker, request.mode);
     return Result::kNotNeeded;
   }
+  runtime::WakeBatch wakes;
   const std::scoped_lock guard(shard.lock);
   if (request.will_stamp && !shard.locks.contains(request.name)) {
     shard.pass_legacy_to(locker, request.mode);
     return Result::kNotNeeded;
   }
   Lock& lock = find_or_add(shard, request.name);
-  if (!request.outlasts_others && lock.is_held_by(locker, request.mode)) {
+  const std::optional<LockMode> held = lock.mode_held_by(locker);
+  const bool is_used = lock.is_used_against(locker, request.mode);
+  if (!request.outlasts_others && held >= request.mode && !is_used) {
     return Result::kNotNeeded;
   }
   grant = {&lock, request.mode};
-  // A holder goes before the queue, which may be waiting for it.
-  const bool upgrading = lock.is_held_by(locker, LockMode::kKeyShare);
-  if (!lock.is_used_against(locker, request.mode) &&
-      (upgrading || lock.is_on_offer() || !lock.is_awaited_against(request.mode))) {
+  const auto place = request.had_turn ? lock.waiters.begin() : lock.place_of_newcomer(held);
+  // If it is held against the locker and not used, it is on offer.
+  if (!is_used && (held >= request.mode || lock.is_held_against(locker, request.mode) ||
+                   !lock.is_awaited_against(request.mode, place))) {
     lock.add_holder(locker, request.mode);
     shard.pass_legacy_to(locker, request.mode);
     return Result::kGranted;
@@ -224,14 +231,17 @@ LockTable::Result LockTable::request(Locker& locker, const Request& request, Gra
     return Result::kBusy;
   }
   lock.key_share_awaited = lock.key_share_awaited || request.mode == LockMode::kKeyShare;
-  locker.awaited = &lock;
   locker.awaited_mode = request.mode;
+  locker.held_mode = held;
   locker.standing_aside = false;
-  locker.is_holder = upgrading;
-  locker.insists = request.name.tree == TreeId{};  // Tables are not held briefly.
+  locker.insists =
+      request.had_turn || request.name.tree == TreeId{};  // Tables are not held briefly.
   locker.task = &runtime::Task::current();
-  locker.thread = runtime::thread_index();
-  lock.waiters.insert(upgrading ? lock.waiters.begin() : lock.waiters.end(), locker);
+  const bool is_last = place == lock.waiters.end();
+  lock.enqueue(locker, place);
+  if (!is_last) {
+    settle(lock, wakes);
+  }
   return Result::kQueued;
 }
 
@@ -239,7 +249,7 @@ std::optional<Grant> LockTable::enter_holder(Locker& holder, const LockName& nam
   Shard& shard = shard_of(name);
   const std::scoped_lock guard(shard.lock);
   Lock& lock = find_or_add(shard, name);
-  if (lock.is_held_by(holder, mode)) {
+  if (lock.mode_held_by(holder) >= mode) {
     return std::nullopt;
   }
   lock.add_holder(holder, mode);
@@ -252,20 +262,19 @@ void LockTable::settle(Lock& lock, runtime::WakeBatch& wakes) {
   for (auto next = lock.waiters.begin(); next != lock.waiters.end();) {
     Locker& waiter = *next++;
     const LockMode mode = waiter.awaited_mode;
-    if ((waiter.is_holder || !(strongest_ahead && conflict(*strongest_ahead, mode))) &&
+    if (!(strongest_ahead && conflict(*strongest_ahead, mode)) &&
         !lock.is_held_against(waiter, mode)) {
       lock.grant(waiter, wakes);
     } else if (!waiter.standing_aside) {
       strongest_ahead = std::max(mode, strongest_ahead.value_or(mode));
     }
-    if (strongest_ahead >= LockMode::kNoKeyUpdate && !lock.key_share_awaited &&
-        (next == lock.waiters.end() || !next->is_holder)) {
+    if (strongest_ahead >= LockMode::kNoKeyUpdate && !lock.key_share_awaited) {
       break;  // Everyone further back conflicts, and a hot row's queue is long.
     }
   }
   if (lock.holders.empty()) {
     Shard& shard = lock.shard;
-    shard.locks.erase(shard.locks.find(LockName{lock.tree, lock.key}));
+    shard.locks.erase(shard.locks.find(lock.name()));
     shard.count.store(shard.locks.size(), std::memory_order_release);
   }
 }
@@ -275,7 +284,6 @@ void LockTable::release(Locker& locker, const Grant& grant, runtime::WakeBatch& 
   const std::scoped_lock guard(lock.shard.lock);
   lock.holders.erase(lock.find_holder(locker, grant.mode));
   lock.shard.legacy_of(grant.mode).leave(locker.dependencies);
-  lock.offer_to_local_waiter(wakes);
   settle(lock, wakes);
 }
 
@@ -306,9 +314,8 @@ bool LockTable::claim(Locker& locker, const Grant& grant) {
   runtime::WakeBatch wakes;
   const std::scoped_lock guard(lock.shard.lock);
   lock.holders.erase(lock.find_holder(locker, grant.mode));
-  locker.awaited = &lock;
   locker.insists = true;
-  lock.waiters.push_front(locker);
+  lock.enqueue(locker, lock.waiters.begin());
   settle(lock, wakes);
   return false;
 }

@@ -2,15 +2,13 @@
 //
 // Most row locks never appear here: a writer's stamp on the row is its lock until somebody has to
 // wait, and then the waiter enters the writer as a holder. Waiters are served in order, but pass
-// those whose modes do not conflict with theirs.
+// those whose modes do not conflict with theirs. One that already holds the lock in a weaker mode
+// stands just before the first waiter that it is in the way of, as that one could never go first.
 //
 // A waiter takes far longer to wake than a short transaction holds a row. If the row stood idle for
 // it meanwhile, every newcomer would queue too, and a hot row would run at the pace of wake-ups. So
 // a waiter is first *offered* the lock, and newcomers may use it until the waiter arrives. One that
 // arrives to find it taken goes back to the head of the queue, and next time nobody may pass.
-//
-// A waiter on the releasing thread needs no wake-up. So when a row changes hands quickly, such
-// waiters go first for a moment, and the longer its queue grows the faster it drains.
 //
 // Invariant: whoever is granted a lock depends on all that its earlier holders in conflicting modes
 // depended on (README.md). A lock's entry goes with its last holder, so its shard remembers that.
@@ -43,11 +41,13 @@ constexpr bool conflict(LockMode a, LockMode b) {
 struct LockName {
   TreeId tree;
   std::string_view key;
+  // If set, it is not the row but this writer's stamp on it, which nobody else can ever hold.
+  TxnId writer{};
 
   friend bool operator==(const LockName&, const LockName&) = default;
   template <typename Hash>
   friend Hash AbslHashValue(Hash hash, const LockName& name) {  // NOLINT: Abseil's name.
-    return Hash::combine(std::move(hash), name.tree, name.key);
+    return Hash::combine(std::move(hash), name.tree, name.key, name.writer);
   }
 };
 
@@ -70,11 +70,10 @@ struct Locker : boost::intrusive::list_base_hook<> {
   // The rest is guarded by the shard of `awaited`.
   std::atomic<Lock*> awaited = nullptr;
   LockMode awaited_mode{};
-  bool standing_aside = false;  // Later requests may pass this one.
-  bool is_holder = false;       // In a weaker mode. The queue may wait for it, so it goes first.
-  bool insists = false;         // It gets the lock itself, not an offer.
+  std::optional<LockMode> held_mode;  // The strongest in which it has that lock already.
+  bool standing_aside = false;        // Later requests may pass this one.
+  bool insists = false;               // It gets the lock itself, not an offer.
   runtime::Task* task = nullptr;
-  unsigned thread = 0;
 };
 
 // A lock that has been granted, or queued for. It keeps the Lock alive.
@@ -104,6 +103,8 @@ class LockTable {
     bool will_stamp = false;
     // It may be released after the caller's stronger lock of that name, so it needs its own entry.
     bool outlasts_others = false;
+    // The caller had its turn and found the row still taken, so it goes back to the head.
+    bool had_turn = false;
   };
   struct Limits {
     Deadline deadline = kNever;

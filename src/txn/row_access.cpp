@@ -10,9 +10,12 @@ namespace {
 
 using tree::Stamp;
 
-// The lock that a stamp stands for while its writer is unfinished.
+// The lock that a stamp stands for while its writer is unfinished: the strongest that any of that
+// writer's changes to the row has waited for.
 LockMode mode_of(const Stamp& stamp) {
-  return stamp.has(Stamp::kOnSavedRow) ? LockMode::kNoKeyUpdate : LockMode::kUpdate;
+  const bool is_update =
+      !stamp.deleted() && (stamp.has(Stamp::kOnSavedRow) || stamp.has(Stamp::kOnNewRow));
+  return is_update ? LockMode::kNoKeyUpdate : LockMode::kUpdate;
 }
 
 void check_size(std::string_view what, std::size_t bytes, std::size_t limit) {
@@ -50,6 +53,11 @@ bool RowAccess::may_be_locked_by(const Stamp& stamp) const {
   return !view_.is_own(stamp) && !view_.snapshot().finished(stamp.writer);
 }
 
+bool RowAccess::has_open_writer() const {
+  return entry_->exists() && may_be_locked_by(entry_->stamp()) &&
+         core_.participants.is_writing(entry_->stamp().writer);
+}
+
 void RowAccess::give_back_lock() {
   runtime::WakeBatch wakes;
   transaction_.release_row_locks(locks_before_, wakes);
@@ -57,8 +65,14 @@ void RowAccess::give_back_lock() {
 
 LockTable::Result RowAccess::request(LockMode mode, Hold hold, bool may_queue, Grant& grant) {
   const bool in_bulk = hold == Hold::kExplicitly && transaction_.locks_in_bulk();
-  const LockTable::Result result = core_.locks.request(
-      transaction_.self_.locker, {row_, mode, may_queue, hold == Hold::kByStamp || in_bulk}, grant);
+  const LockTable::Result result =
+      core_.locks.request(transaction_.self_.locker,
+                          {.name = row_,
+                           .mode = mode,
+                           .may_wait = may_queue,
+                           .will_stamp = hold == Hold::kByStamp || in_bulk,
+                           .had_turn = had_turn_},
+                          grant);
   if (result == LockTable::Result::kGranted) {
     transaction_.hold_row_lock(grant);
   } else if (result == LockTable::Result::kNotNeeded && in_bulk) {
@@ -80,30 +94,43 @@ bool RowAccess::is_lost(LockMode mode, Basis basis) {
   return outcome == Outcome::kGone || outcome == Outcome::kMoved;
 }
 
+bool RowAccess::is_held_elsewhere(LockMode mode, bool will_queue) {
+  bool is_stamped = false;
+  if (entry_->exists()) {
+    const Stamp stamp = entry_->stamp();
+    if (may_be_locked_by(stamp) && conflict(mode_of(stamp), mode)) {
+      is_stamped = will_queue
+                       ? core_.participants.enter_row_lock(stamp.writer, row_, mode_of(stamp))
+                       : core_.participants.is_writing(stamp.writer);
+    }
+  }
+  return core_.bulk_locks.find_holders(transaction_.self_.locker, row_, mode, will_queue) ||
+         is_stamped;
+}
+
 Outcome RowAccess::acquire(LockMode mode, Hold hold, WaitPolicy policy, Basis basis,
                            std::optional<std::size_t> value_bytes) {
   Locker& locker = transaction_.self_.locker;
   BriefSpin spin;
   for (bool may_queue = false;;) {
     latch(value_bytes);
-    if (entry_->exists()) {
-      const Stamp stamp = entry_->stamp();
-      if (view_.is_own(stamp) && mode_of(stamp) >= mode) {
-        return Outcome::kDone;
-      }
-      if (may_be_locked_by(stamp) && conflict(mode_of(stamp), mode) &&
-          core_.participants.enter_row_lock(stamp.writer, row_, mode_of(stamp))) {
-        // We may have been woken by a rollback to a savepoint that kept this row.
-        give_back_lock();
-      }
+    if (entry_->exists() && view_.is_own(entry_->stamp()) && mode_of(entry_->stamp()) >= mode) {
+      return Outcome::kDone;
     }
-    if (core_.bulk_locks.enter_holders(locker, row_, mode)) {
-      give_back_lock();
+    const bool is_held = is_held_elsewhere(mode, may_queue);
+    if (is_held) {
+      give_back_lock();  // We may have been woken by a rollback to a savepoint that kept this row.
+      schedule_point(may_queue ? "row.holder_entered" : "row.holder_seen");
     }
     Grant grant;
-    const LockTable::Result result = request(mode, hold, may_queue, grant);
+    const LockTable::Result result =
+        is_held && !may_queue ? LockTable::Result::kBusy : request(mode, hold, may_queue, grant);
     if (result == LockTable::Result::kNotNeeded || result == LockTable::Result::kGranted) {
-      return Outcome::kDone;
+      if (!is_held) {
+        return Outcome::kDone;
+      }
+      entry_.reset();  // The holder's entry went. Only another look shows whether its lock did.
+      continue;
     }
     if (result == LockTable::Result::kBusy && is_lost(mode, basis)) {
       return Outcome::kGone;
@@ -119,6 +146,28 @@ Outcome RowAccess::acquire(LockMode mode, Hold hold, WaitPolicy policy, Basis ba
     schedule_point("row.before_wait");
     core_.locks.wait(locker, grant, {transaction_.lock_deadline()});
     transaction_.hold_row_lock(grant);
+    had_turn_ = true;
+  }
+}
+
+// This is no wait for the row's lock, so those who hold or want only that are not in the way.
+void RowAccess::outwait_writers(std::size_t value_bytes) {
+  Locker& locker = transaction_.self_.locker;
+  while (has_open_writer()) {
+    const LockName stamp{row_.tree, row_.key, entry_->stamp().writer};
+    const bool is_open = core_.participants.enter_row_lock(stamp.writer, stamp, LockMode::kUpdate);
+    entry_.reset();
+    if (is_open) {
+      Grant grant;
+      if (core_.locks.request(locker, {stamp, LockMode::kShare}, grant) ==
+          LockTable::Result::kQueued) {
+        schedule_point("row.before_wait");
+        core_.locks.wait(locker, grant, {transaction_.lock_deadline()});
+      }
+      runtime::WakeBatch wakes;
+      core_.locks.release(locker, grant, wakes);
+    }
+    latch(value_bytes);
   }
 }
 
@@ -224,6 +273,7 @@ Stamp RowAccess::begin_write(std::uint8_t flags) {
 }
 
 void RowAccess::write(std::uint8_t flags, std::string_view value) {
+  CHECK(!has_open_writer(), "a write would replace the version of an open transaction");
   std::move(*entry_).write(begin_write(flags), value, transaction_.writes_,
                            [&](auto shelf, tree::VersionAddress address) {
                              transaction_.note_version(row_.tree, shelf, address);
@@ -232,15 +282,8 @@ void RowAccess::write(std::uint8_t flags, std::string_view value) {
 
 bool RowAccess::insert(std::string_view value) {
   latch(value.size());
-  const auto is_taken = [&] { return entry_->exists() && !entry_->stamp().deleted(); };
   // An absent key has no lock, and a committed row is a duplicate whoever has locked it.
-  if (entry_->exists() &&
-      (!is_taken() || (may_be_locked_by(entry_->stamp()) &&
-                       core_.participants.is_writing(entry_->stamp().writer)))) {
-    entry_.reset();
-    acquire(LockMode::kShare, Hold::kByStamp, WaitPolicy::kWait, Basis::kNewest, value.size());
-    give_back_lock();
-  }
+  outwait_writers(value.size());
   if (!entry_->exists()) {
     write(0, value);
     return true;
@@ -250,7 +293,7 @@ bool RowAccess::insert(std::string_view value) {
   if (unseen) {
     view_.dependencies_->add(Reveals::kExistence, core_.order.last_ending());
   }
-  if (is_taken()) {
+  if (!stamp.deleted()) {
     return false;
   }
   if (unseen && is_repeatable() && !is_absent_from_view_) {
@@ -284,7 +327,9 @@ Outcome RowAccess::update(std::string_view value, Basis basis, std::string& newe
     const Stamp old = entry_->stamp();
     const bool saved_row =
         old.has(Stamp::kOnSavedRow) || view_.pin().snapshot().finished(old.writer);
-    write(inherited_flags() | (saved_row ? Stamp::kOnSavedRow : 0), value);
+    const bool keeps_stronger_lock = view_.is_own(old) && mode_of(old) == LockMode::kUpdate;
+    const std::uint8_t kind = saved_row ? Stamp::kOnSavedRow : Stamp::kOnNewRow;
+    write(inherited_flags() | (keeps_stronger_lock ? 0 : kind), value);
   }
   return outcome;
 }

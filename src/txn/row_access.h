@@ -2,6 +2,10 @@
 // the newest version against the one that the statement's view saw.
 //
 // Locks are requested and stamps are made under the leaf's latch, so each sees the other.
+//
+// Invariant: nobody gets a row against the stamp of another open writer. The lock table only orders
+// the waiters: a rollback may drop a writer's entry there at any moment, and its stamp still
+// counts.
 #pragma once
 
 #include <optional>
@@ -35,6 +39,12 @@ class RowAccess {
                   std::optional<std::size_t> value_bytes);
   // Under the latch. Keeps the lock if it gets it at once.
   LockTable::Result request(LockMode mode, Hold hold, bool may_queue, Grant& grant);
+  // Under the latch. Whether another has the row against `mode` by a stamp or in bulk. For a caller
+  // that will queue, it enters those in the lock table.
+  bool is_held_elsewhere(LockMode mode, bool will_queue);
+  // Under the latch. Returns with it too, once no other open writer's stamp is on the entry.
+  void outwait_writers(std::size_t value_bytes);
+  bool has_open_writer() const;
   bool may_be_locked_by(const tree::Stamp& stamp) const;
   // May release the latch. Returns true, or throws, if no wait could make the row ours.
   bool is_lost(LockMode mode, Basis basis);
@@ -57,6 +67,7 @@ class RowAccess {
   const View& view_;
   const LockName row_;
   const std::size_t locks_before_;
+  bool had_turn_ = false;
   bool is_absent_from_view_ = false;
   std::optional<tree::LatchedEntry> entry_;
 };
