@@ -5,12 +5,11 @@ import os
 import random
 import re
 import shutil
-import signal
 import tomllib
 
 import psycopg
 import pytest
-from harness import wait_until
+from harness import paused, wait_until
 from payers import Payers
 from psycopg.pq import ExecStatus
 
@@ -107,12 +106,8 @@ def test_shards_move_under_load_as_servers_are_wiped_rolled_back_added_and_lost(
 def test_a_paused_server_is_read_around_and_a_new_replica_copies_no_pages(cluster):
     right = cluster.rows(DIGEST)
     pass_first_log(cluster)
-    pid = cluster.status()[3]["pid"]
-    os.kill(pid, signal.SIGSTOP)
-    try:
+    with paused(cluster.status()[3]["pid"]):
         assert cluster.rows(DIGEST, 1) == right
-    finally:
-        os.kill(pid, signal.SIGCONT)
     assert cluster.status()[1]["counters"]["hedged_page_reads"] > 0
 
     added = add_node(cluster, like=2)
@@ -209,10 +204,8 @@ def test_random_faults(cluster):
             server = chance.choice(SERVERS)
             fault = chance.choice(["kill", "pause", "wipe", "old", "save", "voter"])
             if fault == "pause":
-                pid = cluster.status()[server]["pid"]
-                os.kill(pid, signal.SIGSTOP)
-                payers.wait_for(chance.choice([100, 3000]))
-                os.kill(pid, signal.SIGCONT)
+                with paused(cluster.status()[server]["pid"]):
+                    payers.wait_for(chance.choice([100, 3000]))
             elif fault == "save":
                 old_disks[server] = save_disk(cluster, server)
             else:

@@ -41,8 +41,10 @@ def is_running(pid):
 
 @contextlib.contextmanager
 def paused(pid):
+    """The signal goes to the main thread, and the others work on until that has had a core."""
     os.kill(pid, signal.SIGSTOP)
     try:
+        wait_until(lambda: psutil.Process(pid).status() == psutil.STATUS_STOPPED, "it has stopped")
         yield
     finally:
         os.kill(pid, signal.SIGCONT)

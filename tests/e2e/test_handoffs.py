@@ -1,10 +1,7 @@
 """The handoffs as clients meet them. bench/handoffs has the same stress runs at full size."""
 
-import contextlib
 import itertools
-import os
 import re
-import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -13,7 +10,7 @@ from driver.cluster import value_of
 from handoffs.space import CHURNED_ROWS as ROWS
 from handoffs.space import MB, Space
 from handoffs.stress import Load, stress
-from harness import wait_until
+from harness import paused, wait_until
 from psycopg import errors
 
 BEGIN = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
@@ -32,15 +29,6 @@ def refusal(session, token):
     with pytest.raises(errors.DatabaseError) as refused:
         import_snapshot(session, token)
     return refused.value.sqlstate, refused.value.diag.message_detail
-
-
-@contextlib.contextmanager
-def paused(node):
-    os.kill(node.pid, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        os.kill(node.pid, signal.SIGCONT)
 
 
 def test_a_snapshot_goes_from_any_node_to_any_other_and_outlives_its_exporter(start_cluster):
@@ -194,7 +182,7 @@ def test_a_replica_that_is_cut_off_answers_but_refuses_an_import(start_cluster):
     voters = Space(cluster).cluster.nodes[:3]
     with cluster.connect(3) as exporter, cluster.connect(3) as importer:
         token, expected = export(exporter), value_of(exporter, ROWS)
-        with paused(voters[0]), paused(voters[1]), paused(voters[2]):
+        with paused(voters[0].pid), paused(voters[1].pid), paused(voters[2].pid):
             assert cluster.rows(ROWS, node=3) == [(expected,)]
             state, detail = refusal(importer, token)
             assert state == "55000" and "cannot reach the primary" in detail
@@ -211,13 +199,13 @@ def test_a_paused_replica_keeps_its_snapshots_until_its_lease_lapses(start_clust
     holders = "SELECT holder FROM baton_horizon"
     with space.snapshot_on(replica) as old:
         expected = value_of(old, ROWS)
-        with paused(replica):
+        with paused(replica.pid):
             cluster.psql(replace_rows)
             wait_until(lambda: cluster.rows(f"{holders} WHERE age_seconds > 5"), "it is missed")
         cluster.wait_for_replicas()
         assert value_of(old, ROWS) == expected
 
-        with paused(replica):
+        with paused(replica.pid):
             wait_until(lambda: ("replica node3",) not in cluster.rows(holders), "its lease lapses")
             cluster.psql(replace_rows)
             wait_until(lambda: (node := cluster.status()[0])["retained_bytes"]
