@@ -216,7 +216,11 @@ void StoreKeeper::answer_about_log(replication::Channel& channel) {
   std::unique_lock lock(desk_.mutex);
   txn::Store* store = store_.get();
   lock.unlock();
-  channel.send(store != nullptr ? lend_log(store->log(), request) : "", after(kSilenceLimit));
+  const std::string records = store != nullptr ? lend_log(store->log(), request) : "";
+  if (store != nullptr && store->log().has_failed_to_lend()) {
+    note_damage();
+  }
+  channel.send(records, after(kSilenceLimit));
 }
 
 std::string StoreKeeper::ask_primary_about_slot(const std::string& request) {

@@ -133,6 +133,8 @@ class Log {
   // For a peer whose own copy is damaged: some saved records from `from` on, if both logs hold the
   // same there and this one's are sound.
   std::string lend(Lsn from, const History& theirs);
+  // Whether lend() has met damage. It cannot run `on_damage`, which would ask a peer in turn.
+  bool has_failed_to_lend() const { return failed_to_lend_.load(); }
 
   // `listener` runs when a batch starts, and when saved() moves, though on a primary only once it
   // has reached batched(): until then the next batch brings the news. It runs on any thread, and
@@ -183,6 +185,7 @@ class Log {
   const OnDamage on_damage_;
   std::mutex mending_;
   std::atomic<Lsn> sound_from_{};
+  std::atomic<bool> failed_to_lend_ = false;
   std::atomic<bool> replicas_full_ = false;
   std::atomic<Lsn> allowance_{};  // Zero for no limit.
   runtime::Watermark allowances_;

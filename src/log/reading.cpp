@@ -75,7 +75,11 @@ std::string Log::lend(Lsn from, const History& theirs) {
   std::string records;
   if (const std::optional<Hold> held = hold(from)) {
     const Lsn limit = saved();  // First, since only what is saved cannot change its history.
-    append_sound(from, std::min(limit, shared_prefix(history(), theirs)), kReadBytes, records);
+    const Lsn shared = std::min(limit, shared_prefix(history(), theirs));
+    if (append_sound(from, shared, kReadBytes, records) != 0 && records.empty()) {
+      spdlog::error("the log is damaged at position {}", format_position(from));
+      failed_to_lend_ = true;
+    }
   }
   return records;
 }

@@ -230,6 +230,16 @@ TEST_F(TwoCopies, OpeningMendsIt) {
   EXPECT_TRUE(read_payloads(*bad) == read_payloads(good));
 }
 
+TEST_F(TwoCopies, ALenderThatHasTheSameDamageLearnsOfIt) {
+  flip(bad_disk, victim);
+  const Lsn damaged_record = kLogStart + bad->lend(kLogStart, good.history()).size();
+  EXPECT_EQ(bad->lend(good.saved(), good.history()), "");
+  EXPECT_FALSE(bad->has_failed_to_lend());
+  EXPECT_EQ(bad->lend(damaged_record, good.history()), "");
+  EXPECT_TRUE(bad->has_failed_to_lend());
+  EXPECT_EQ(reports, 0) << "it asked a peer in turn";
+}
+
 TEST_F(TwoCopies, NothingIsLentFromAnotherHistory) {
   History other = good.history();
   other.epochs.front().epoch = Epoch{2};
