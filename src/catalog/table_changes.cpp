@@ -142,6 +142,9 @@ void TableWriter::Impl::erase_entry(const WriteContext& context, IndexEntries& i
 
 Outcome TableWriter::Impl::update(const WriteContext& context, const txn::Entry& old, Row values,
                                   Basis basis, std::string& newest) {
+  if (basis == Basis::kNewest && is_overtaken(context.view, old.key)) {
+    return Outcome::kSelfModified;
+  }
   if (!update_) [[unlikely]] {
     update_.emplace(plan_update());
   }
@@ -223,6 +226,9 @@ void TableWriter::Impl::follow_update(const WriteContext& context, std::string_v
 
 Outcome TableWriter::Impl::erase(const WriteContext& context, const txn::Entry& old, Basis basis,
                                  std::string& newest, EntrySink* later) {
+  if (basis == Basis::kNewest && is_overtaken(context.view, old.key)) {
+    return Outcome::kSelfModified;
+  }
   if (!erase_) [[unlikely]] {
     erase_.emplace(plan_erase());
   }

@@ -166,6 +166,10 @@ Outcome TableWriter::erase(const WriteContext& context, const txn::Entry& old, B
   return impl_->erase(context, old, basis, newest, later);
 }
 
+bool TableWriter::is_overtaken(const txn::View& view, std::string_view key) const {
+  return impl_->is_overtaken(view, key);
+}
+
 void TableWriter::erase_entries(const WriteContext& context, std::size_t tree,
                                 std::span<const std::string_view> keys) {
   impl_->erase_entries(context, tree, keys);

@@ -53,12 +53,16 @@ class TableWriter {
 
   // `old` is the entry that the caller read, and `values` are for the assigned columns, in order.
   // Outcomes, `basis` and `newest` are Transaction::update's. Unless the outcome is kDone nothing
-  // was written. `old` must not point into `newest`.
-  txn::Outcome update(const WriteContext& context, const txn::Entry& old,
+  // was written. `old` must not point into `newest`. With either basis, a row that the statement
+  // has changed already gives kSelfModified.
+  [[nodiscard]] txn::Outcome update(const WriteContext& context, const txn::Entry& old,
                       std::span<const types::Value> values, txn::Basis basis, std::string& newest);
   // It may leave the row's index entries to `later`, for erase_entries() before finish().
-  txn::Outcome erase(const WriteContext& context, const txn::Entry& old, txn::Basis basis,
+  [[nodiscard]] txn::Outcome erase(const WriteContext& context, const txn::Entry& old, txn::Basis basis,
                      std::string& newest, EntrySink* later = nullptr);
+  // Whether another of the statement's writers has changed the row since the caller locked it. Any
+  // expression can do that, by reading a data-changing WITH. The row's large values may be gone.
+  bool is_overtaken(const txn::View& view, std::string_view key) const;
   // Fastest with rising keys, whose leaves it fetches together.
   void erase_entries(const WriteContext& context, std::size_t tree,
                      std::span<const std::string_view> keys);

@@ -35,6 +35,9 @@ class TableWriter::Impl {
                      std::string& newest, EntrySink* later);
   void erase_entries(const WriteContext& context, std::size_t tree,
                      std::span<const std::string_view> keys);
+  bool is_overtaken(const txn::View& view, std::string_view key) const {
+    return shares_indexes_ && view.has_changed(table_.tree, key);
+  }
   void share_statement(const Impl& other);
   GeneratedColumns& generated() { return generated_; }
   void expect_erasures() { erases_ = true; }

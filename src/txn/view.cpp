@@ -96,6 +96,12 @@ bool View::read(TreeId tree, std::string_view key, std::string& value) const {
   return found && resolve(stamp, value);
 }
 
+bool View::has_changed(TreeId tree, std::string_view key) const {
+  Stamp stamp;
+  std::string unused;
+  return tree::read_entry(core_->forest, tree, key, stamp, unused) && is_own(stamp) && !sees(stamp);
+}
+
 void View::read_many(TreeId tree, std::span<const std::string_view> keys, Arena& arena,
                      std::span<std::optional<std::string_view>> values) const {
   std::string value;

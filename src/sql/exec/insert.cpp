@@ -137,7 +137,10 @@ class Upsert final : public Modify {
     }
     updates_.evaluate(conflict, arena_);
     const std::span<const Value> values = updates_.values(0);
-    writer_.update(next_write(), entry, values, txn::Basis::kNewest, newest_);
+    if (writer_.update(next_write(), entry, values, txn::Basis::kNewest, newest_) !=
+        Outcome::kDone) {
+      return true;
+    }
     for (std::size_t i = 0; i < values.size(); ++i) {
       existing_[updates_.positions()[i]] = values[i];
     }

@@ -8,7 +8,6 @@
 #include <deque>
 #include <utility>
 
-#include "base/check.h"
 #include "base/error.h"
 #include "sql/exec/modify.h"
 #include "sql/exec/recheck.h"
@@ -127,8 +126,9 @@ class Merge final : public Modify {
       return false;
     }
     action = choose(true, recheck_->batch());
-    const Outcome outcome = write(action, {key, value}, txn::Basis::kNewest);
-    CHECK(outcome == Outcome::kDone, "a locked row of {} was changed", table_.name);
+    if (write(action, {key, value}, txn::Basis::kNewest) != Outcome::kDone) {
+      throw second_change();
+    }
     if (first == Outcome::kMoved && action != nullptr) {
       moved_rows_.emplace(old.key);
     }

@@ -7,7 +7,6 @@
 #include <optional>
 #include <utility>
 
-#include "base/check.h"
 #include "sql/exec/bulk_erase.h"
 #include "sql/exec/modify.h"
 #include "sql/exec/recheck.h"
@@ -85,6 +84,9 @@ class UpdateOrDelete final : public Modify {
   Outcome write(const txn::Entry& old, Assignments& assignments, std::size_t row,
                 txn::Basis basis) {
     if (reader_) {
+      if (basis == txn::Basis::kNewest && writer_.is_overtaken(state_.view(), old.key)) {
+        return Outcome::kSelfModified;
+      }
       reader_->read_row(old,
                         basis == txn::Basis::kView
                             ? catalog::LargeValueSource(state_.view())
@@ -119,8 +121,9 @@ class UpdateOrDelete final : public Modify {
       return;
     }
     second_->assignments.evaluate(recheck.batch(), arena_);
-    const Outcome outcome = write(entry, second_->assignments, 0, txn::Basis::kNewest);
-    CHECK(outcome == Outcome::kDone, "a locked row of {} was changed", table_.name);
+    if (write(entry, second_->assignments, 0, txn::Basis::kNewest) != Outcome::kDone) {
+      return;
+    }
     changed(table_row_, recheck.batch(), 0);
     if (first == Outcome::kMoved) {
       moved_rows_.emplace(key);
