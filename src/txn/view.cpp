@@ -66,7 +66,8 @@ void View::step_back(Stamp& stamp, std::string& value, bool may_skip) const {
   if (!version || !is_unseen(version->writer)) {
     version = read(stamp.previous, true);
   }
-  while (may_skip && version->anchor) {
+  // That is not so of the transaction's own, which it may see though it misses those before them.
+  while (may_skip && version->anchor && !is_own(*version->replaced)) {
     const auto farthest_first = version->anchor->links | std::views::reverse;
     const auto link = std::ranges::find_if(farthest_first, is_unseen, &tree::Anchor::Link::creator);
     if (link == farthest_first.end()) {
