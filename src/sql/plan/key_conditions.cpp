@@ -232,10 +232,11 @@ std::optional<TableScan> KeyMatcher::match(Conditions& conditions, bool skips) c
   return scan;
 }
 
-// Rows that tie on a secondary index's own parts lie in the order of the primary key.
+// Rows that tie on a secondary index's own parts lie in the order of the primary key. Under a
+// deferrable key, the one that came first lies before the others.
 std::vector<const catalog::IndexPart*> KeyMatcher::sorting_parts() const {
   std::vector<const catalog::IndexPart*> parts;
-  const catalog::Index* primary = table_.table->primary_key();
+  const catalog::Index* primary = index_.is_deferrable() ? nullptr : table_.table->primary_key();
   for (const catalog::Index* index : {&index_, index_.is_primary() ? nullptr : primary}) {
     for (std::size_t i = 0; index != nullptr && i < index->parts.size(); ++i) {
       const catalog::IndexPart& part = index->parts[i];
@@ -271,7 +272,7 @@ std::optional<txn::Direction> KeyMatcher::direction_for(const TableScan& scan,
            (!position || (!table_.table->columns[*position].not_null &&
                           !rejects_nulls(conditions, ColumnSet({&table_.columns[*position], 1}))));
   };
-  const bool ends_with_row = table_.table->primary_key() != nullptr;
+  const bool ends_with_row = table_.table->primary_key() != nullptr && !index_.is_deferrable();
   std::optional<bool> backward;
   std::size_t part = 0;
   bool is_unique = index_.unique;
