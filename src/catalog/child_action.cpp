@@ -8,14 +8,11 @@
 #include "catalog/violations.h"
 #include "runtime/task.h"
 #include "types/cast.h"
-#include "types/ordering.h"
 
 namespace baton::catalog {
 namespace {
 
 using types::Value;
-
-constexpr int kMaxActionDepth = 500;
 
 // Whether two children could clash if they were given their new keys in another order.
 bool order_matters(const Table& child, const ForeignKey& key) {
@@ -37,11 +34,8 @@ ChildAction::ChildAction(const Catalog& catalog, const Table& child, const Forei
       defaults_(key.columns.size()) {}
 
 bool ChildAction::takes_key(std::span<const Value> before, std::span<const Value> after) const {
-  const Table& parent = catalog_.table(key_.parent);
   return std::ranges::any_of(key_.parent_columns, [&](ColumnPosition column) {
-    const types::Ordering& ordering = types::ordering_of(parent.columns[column].type.id);
-    return !before[column].is_null() &&
-           (after[column].is_null() || ordering.compare(before[column], after[column]) != 0);
+    return !before[column].is_null() && !before[column].identical(after[column]);
   });
 }
 
@@ -74,28 +68,15 @@ void ChildAction::note(const WriteContext& context, std::uint64_t row_number,
   check_pending_size(key_.name, noted.size());
 }
 
-void ChildAction::finish(const WriteContext& context, int depth) {
-  if (noted_.empty()) {
-    return;
-  }
-  if (depth > kMaxActionDepth) {
-    throw SqlError(sqlstate::kStatementTooComplex,
-                   "foreign key actions are nested more than {} levels deep", kMaxActionDepth);
-  }
-  act_through(context, UINT64_MAX);
-  noted_ = std::string();
-  done_bytes_ = 0;
-  if (writer_) {
-    Arena scratch;
-    const txn::View view = context.transaction().newest_view();
-    writer_->finish({context.session, view, scratch, context.printing}, depth + 1);
-  }
-}
-
-void ChildAction::act_through(const WriteContext& context, std::uint64_t last_row) {
+TableWriter* ChildAction::act_through(const WriteContext& context, std::uint64_t last_row) {
   ByteReader noted(std::string_view(noted_).substr(done_bytes_));
   act(context, noted, last_row);
   done_bytes_ = noted_.size() - noted.remaining();
+  if (noted.done()) {
+    noted_ = std::string();
+    done_bytes_ = 0;
+  }
+  return std::exchange(changed_child_, false) ? writer_.get() : nullptr;
 }
 
 void ChildAction::verify(const WriteContext& context, std::string_view queued) {
@@ -106,6 +87,7 @@ void ChildAction::verify(const WriteContext& context, std::string_view queued) {
 void ChildAction::abandon() {
   noted_.clear();
   done_bytes_ = 0;
+  changed_child_ = false;
   writer_ = nullptr;
 }
 
@@ -208,6 +190,7 @@ void ChildAction::apply(const Round& round, const txn::Entry& child, const Chang
     outcome = writer_->update(context, child, values_, txn::Basis::kNewest, unused);
   }
   CHECK(outcome == txn::Outcome::kDone, "a locked row of table {} changed", child_.oid);
+  changed_child_ = true;
 }
 
 Value ChildAction::new_value(const WriteContext& context, const Change& change, std::size_t i) {

@@ -36,10 +36,9 @@ class ChildAction {
   // `row_number` counts the statement's parent rows. `after` is empty if the row was deleted.
   void note(const WriteContext& context, std::uint64_t row_number,
             std::span<const types::Value> before, std::span<const types::Value> after);
-  // Deals with the keys of the rows up to this one. finish() deals with the rest, and with whatever
-  // the changes to the children call for in turn.
-  void act_through(const WriteContext& context, std::uint64_t last_row);
-  void finish(const WriteContext& context, int depth);
+  // Deals with the keys of the rows up to this one. If that changes any child, it gives the writer,
+  // whose own checks and actions are then due.
+  TableWriter* act_through(const WriteContext& context, std::uint64_t last_row);
   void abandon();
   // Runs checks that note() deferred.
   void verify(const WriteContext& context, std::string_view queued);
@@ -76,6 +75,7 @@ class ChildAction {
   std::vector<types::Value> values_;
   std::string noted_;  // For each change: its row, whether it is a deletion, then packed values.
   std::size_t done_bytes_ = 0;
+  bool changed_child_ = false;
 };
 
 }  // namespace baton::catalog

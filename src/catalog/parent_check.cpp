@@ -123,28 +123,28 @@ void ParentCheck::note(std::string& noted) const {
   check_pending_size(key_.name, noted.size());
 }
 
-void ParentCheck::check_through(const WriteContext& context, std::uint64_t last_row) {
+void ParentCheck::check_through(const WriteContext& context, std::uint64_t last_row,
+                                bool follows_action) {
+  if (noted_.empty()) {
+    return;
+  }
   ByteReader noted(std::string_view(noted_).substr(done_bytes_));
-  run(context, noted, last_row);
+  run(context, noted, last_row, contested_ || follows_action);
   done_bytes_ = noted_.size() - noted.remaining();
-}
-
-void ParentCheck::finish(const WriteContext& context) {
-  if (!noted_.empty()) {
-    check_through(context, UINT64_MAX);
+  if (noted.done()) {
     noted_ = std::string();
     done_bytes_ = 0;
   }
 }
 
 void ParentCheck::verify(const WriteContext& context, std::string_view queued) {
-  contested_ = true;
   ByteReader noted(queued);
-  run(context, noted, UINT64_MAX);
+  run(context, noted, UINT64_MAX, true);
 }
 
-// A contested key without a parent is no fault if its child has been deleted or changed since.
-void ParentCheck::run(const WriteContext& context, ByteReader& noted, std::uint64_t last_row) {
+// A key without a parent is no fault if its child has been deleted or changed since.
+void ParentCheck::run(const WriteContext& context, ByteReader& noted, std::uint64_t last_row,
+                      bool may_be_outdated) {
   Arena keys;
   std::optional<ChildFinder> orphans;
   values_.resize(key_.columns.size());
@@ -154,7 +154,7 @@ void ParentCheck::run(const WriteContext& context, ByteReader& noted, std::uint6
     if (passes(context)) {
       continue;
     }
-    if (!contested_) {
+    if (!may_be_outdated) {
       throw failure(context, values_);
     }
     const std::span<Value> key = keys.allocate_array<Value>(values_.size());

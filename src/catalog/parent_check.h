@@ -64,10 +64,10 @@ class ParentCheck {
   void contest() { contested_ = true; }
   bool is_contested() const { return contested_ && !noted_.empty(); }
 
-  // A missing parent is looked for again by finish(), since the statement may yet insert it.
+  // A missing parent is looked for again by check_through(), since the statement may yet insert it.
   void check(const WriteContext& context, std::span<const types::Value> row);
-  void check_through(const WriteContext& context, std::uint64_t last_row);
-  void finish(const WriteContext& context);
+  // `follows_action` says that other actions may have changed these rows again meanwhile.
+  void check_through(const WriteContext& context, std::uint64_t last_row, bool follows_action);
   void abandon() {
     noted_.clear();
     done_bytes_ = 0;
@@ -78,7 +78,8 @@ class ParentCheck {
  private:
   bool passes(const WriteContext& context);
   void note(std::string& noted) const;
-  void run(const WriteContext& context, ByteReader& noted, std::uint64_t last_row);
+  void run(const WriteContext& context, ByteReader& noted, std::uint64_t last_row,
+           bool may_be_outdated);
   SqlError failure(const WriteContext& context, std::span<const types::Value> values) const;
 
   const Catalog& catalog_;

@@ -1,6 +1,7 @@
 #include "catalog/table_writer.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "catalog/table_writer_impl.h"
 
@@ -11,12 +12,45 @@ using txn::Basis;
 using txn::Outcome;
 using types::Value;
 
+constexpr int kMaxActionDepth = 500;
+
 // Not while an index is being built, nor if keys may clash for now, nor if a row may be the parent
 // of a later one.
 bool can_hold_back(const Table& table) {
   return std::ranges::all_of(table.indexes, &Index::readable) &&
          std::ranges::none_of(table.indexes, &Index::is_deferrable) &&
          std::ranges::count(table.foreign_keys, table.oid, &ForeignKey::parent) == 0;
+}
+
+// The keys that may change their children because this table's rows are erased, or have these
+// columns assigned, and those that may do so in turn. Each comes with whether it acts on a delete.
+using Actions = std::vector<std::pair<Oid, bool>>;
+Actions actions_set_off(const Catalog& catalog, const Table& first, bool erases, Columns assigned) {
+  struct Change {
+    const Table* table;
+    bool erases;
+    std::vector<ColumnPosition> assigned;
+  };
+  Actions actions;
+  std::vector<Change> changes{{&first, erases, {assigned.begin(), assigned.end()}}};
+  while (!changes.empty()) {
+    const Change change = std::move(changes.back());
+    changes.pop_back();
+    for (const Oid oid : change.table->referenced_by) {
+      const Table& child = catalog.table(oid);
+      for (const ForeignKey& key : child.foreign_keys) {
+        const KeyAction action = change.erases ? key.on_delete : key.on_update;
+        if (key.parent == change.table->oid && !refuses(action) &&
+            (change.erases || overlap(key.parent_columns, change.assigned)) &&
+            std::ranges::count(actions, std::pair(key.oid, change.erases)) == 0) {
+          actions.emplace_back(key.oid, change.erases);
+          changes.push_back({&child, change.erases && action == KeyAction::kCascade,
+                             with_generated(child, key.columns)});
+        }
+      }
+    }
+  }
+  return actions;
 }
 
 }  // namespace
@@ -73,12 +107,13 @@ void TableWriter::Impl::share_statement(const Impl& other) {
 }
 
 void TableWriter::Impl::contest_keys_taken_by(const Impl& writer) {
+  if (parents_.empty() || (!writer.erases_ && writer.assigned_.empty())) {
+    return;
+  }
+  const Actions actions =
+      actions_set_off(catalog_, writer.table_, writer.erases_, writer.assigned_);
   for (ParentCheck& parent : parents_) {
-    const ForeignKey& key = parent.key();
-    if (key.parent == writer.table_.oid &&
-        (writer.erases_
-             ? !refuses(key.on_delete)
-             : !refuses(key.on_update) && overlap(key.parent_columns, writer.assigned_))) {
+    if (std::ranges::count(actions, parent.key().oid, &Actions::value_type::first) != 0) {
       parent.contest();
     }
   }
@@ -92,36 +127,40 @@ bool TableWriter::Impl::passes(CompiledCheck& check, std::span<const Value> row,
   return result.is_null() || result.as_bool();
 }
 
-void TableWriter::Impl::finish(const WriteContext& context, int depth) {
+void TableWriter::Impl::queue_turn(Turns& turns) {
+  if (!turns.empty() && turns.back().writer == this) {
+    turns.pop_back();
+  }
+  turns.push_back({this, changed_rows_});
+}
+
+void TableWriter::Impl::take_turn(const WriteContext& context, std::uint64_t last_row, int depth,
+                                  Turns& later) {
+  if (depth > kMaxActionDepth && !children_.empty()) {
+    throw SqlError(sqlstate::kStatementTooComplex,
+                   "foreign key actions are nested more than {} levels deep", kMaxActionDepth);
+  }
   // Each key takes all the rows at once, unless the outcome could tell that from PostgreSQL's
   // order.
-  const std::uint64_t rows = std::exchange(changed_rows_, 0);
   const bool row_by_row =
       children_interfere_ || std::ranges::any_of(parents_, &ParentCheck::is_contested);
-  for (std::uint64_t row = 0; row_by_row && row <= rows; ++row) {
+  for (std::uint64_t row = row_by_row ? finished_rows_ : last_row; row <= last_row; ++row) {
     for (ChildAction& child : children_) {
-      child.act_through(context, row);
+      if (TableWriter* changed = child.act_through(context, row)) {
+        changed->impl_->queue_turn(later);
+      }
     }
     for (ParentCheck& parent : parents_) {
-      if (parent.is_contested()) {
-        parent.check_through(context, row);
+      if (row == last_row || parent.is_contested()) {
+        parent.check_through(context, row, depth > 0);
       }
     }
   }
-  for (ChildAction& child : children_) {
-    child.finish(context, depth);
-  }
-  for (ParentCheck& parent : parents_) {
-    parent.finish(context);
-  }
-  if (has_deferrable_key_) {
-    context.session.deferred().run(DeferredChecks::Which::kImmediate, context.session, compiler_,
-                                   context.printing);
-  }
+  finished_rows_ = last_row;
 }
 
 void TableWriter::Impl::abandon() {
-  changed_rows_ = 0;
+  finished_rows_ = changed_rows_;
   std::ranges::for_each(children_, &ChildAction::abandon);
   std::ranges::for_each(parents_, &ParentCheck::abandon);
 }
@@ -186,7 +225,25 @@ void TableWriter::share_statement(TableWriter& other) {
   other.impl_->share_statement(*impl_);
 }
 
-void TableWriter::finish(const WriteContext& context, int depth) { impl_->finish(context, depth); }
+void TableWriter::finish(std::span<TableWriter* const> writers, const WriteContext& context) {
+  Impl::Turns due;
+  for (TableWriter* writer : writers) {
+    writer->impl_->queue_turn(due);
+  }
+  ExpressionCompiler* for_deferrable_keys = nullptr;
+  for (int depth = 0; !due.empty(); ++depth) {
+    for (const auto& [writer, last_row] : std::exchange(due, {})) {
+      writer->take_turn(context, last_row, depth, due);
+      if (writer->has_deferrable_key()) {
+        for_deferrable_keys = &writer->compiler();
+      }
+    }
+  }
+  if (for_deferrable_keys != nullptr) {
+    context.session.deferred().run(DeferredChecks::Which::kImmediate, context.session,
+                                   *for_deferrable_keys, context.printing);
+  }
+}
 
 void TableWriter::abandon() { impl_->abandon(); }
 

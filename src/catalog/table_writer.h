@@ -56,10 +56,12 @@ class TableWriter {
   // was written. `old` must not point into `newest`. With either basis, a row that the statement
   // has changed already gives kSelfModified.
   [[nodiscard]] txn::Outcome update(const WriteContext& context, const txn::Entry& old,
-                      std::span<const types::Value> values, txn::Basis basis, std::string& newest);
+                                    std::span<const types::Value> values, txn::Basis basis,
+                                    std::string& newest);
   // It may leave the row's index entries to `later`, for erase_entries() before finish().
-  [[nodiscard]] txn::Outcome erase(const WriteContext& context, const txn::Entry& old, txn::Basis basis,
-                     std::string& newest, EntrySink* later = nullptr);
+  [[nodiscard]] txn::Outcome erase(const WriteContext& context, const txn::Entry& old,
+                                   txn::Basis basis, std::string& newest,
+                                   EntrySink* later = nullptr);
   // Whether another of the statement's writers has changed the row since the caller locked it. Any
   // expression can do that, by reading a data-changing WITH. The row's large values may be gone.
   bool is_overtaken(const txn::View& view, std::string_view key) const;
@@ -71,14 +73,14 @@ class TableWriter {
   // if the column keeps the value that it had.
   const types::Value* generated_value(ColumnPosition column) const;
 
-  // Call if the statement will erase(), and then for each other writer that it has. They must
-  // finish() in the order in which they made their changes.
+  // Call if the statement will erase(), and then for each other writer that it has.
   void expect_erasures();
   void share_statement(TableWriter& other);
 
-  // Call at the end of every statement. Checks foreign keys and runs their actions, which call it
-  // again with a greater `depth`.
-  void finish(const WriteContext& context, int depth = 0);
+  // Call at the end of every statement, with its writers in the order in which they made their
+  // changes. Checks foreign keys and runs their actions. What an action's changes call for in turn
+  // waits behind all that was due before it, as in PostgreSQL.
+  static void finish(std::span<TableWriter* const> writers, const WriteContext& context);
 
   // Call before reusing a writer whose statement failed.
   void abandon();

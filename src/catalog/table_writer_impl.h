@@ -1,6 +1,8 @@
 // The inside of TableWriter, which table_writer.cpp, table_inserts.cpp and table_changes.cpp share.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <optional>
 #include <vector>
 
@@ -20,6 +22,13 @@ namespace baton::catalog {
 class TableWriter::Impl {
  public:
   using Row = std::span<const types::Value>;
+
+  // The checks and actions that a writer's changes call for, up to one of its rows.
+  struct Turn {
+    Impl* writer;
+    std::uint64_t last_row;
+  };
+  using Turns = absl::InlinedVector<Turn, 4>;
 
   Impl(const Catalog& catalog, const Table& table, ExpressionCompiler& compiler, Columns assigned);
 
@@ -41,7 +50,11 @@ class TableWriter::Impl {
   void share_statement(const Impl& other);
   GeneratedColumns& generated() { return generated_; }
   void expect_erasures() { erases_ = true; }
-  void finish(const WriteContext& context, int depth);
+  void queue_turn(Turns& turns);
+  // `depth` counts the actions that led to it.
+  void take_turn(const WriteContext& context, std::uint64_t last_row, int depth, Turns& later);
+  ExpressionCompiler& compiler() const { return compiler_; }
+  bool has_deferrable_key() const { return has_deferrable_key_; }
   void abandon();
 
  private:
@@ -110,7 +123,8 @@ class TableWriter::Impl {
   bool erases_ = false;
   bool shares_indexes_ = false;  // With another writer of the statement, which looks in them.
   bool has_deferrable_key_ = false;
-  std::uint64_t changed_rows_ = 0;  // By this statement.
+  std::uint64_t changed_rows_ = 0;
+  std::uint64_t finished_rows_ = 0;  // Of those, the ones that have had their turn.
   std::optional<Duties> update_;
   std::optional<Duties> erase_;
 

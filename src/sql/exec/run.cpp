@@ -79,8 +79,9 @@ Batch Run::next(std::size_t limit) {
 
 void Run::finish_writes() {
   Arena scratch;
-  for (catalog::TableWriter* writer : state_.writers) {
-    writer->finish({state_.context->session, state_.view(), scratch, state_.functions});
+  if (!state_.writers.empty()) {
+    catalog::TableWriter::finish(
+        state_.writers, {state_.context->session, state_.view(), scratch, state_.functions});
   }
 }
 
