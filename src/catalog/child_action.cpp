@@ -165,6 +165,7 @@ void ChildAction::apply(const Round& round, const txn::Entry& child, const Chang
   if (refuses(change.action)) {
     throw still_referenced();
   }
+  const Session::AsOwner as_owner(context.session, child_);  // Who wrote its defaults and checks.
   if (!writer_) {
     writer_ = std::make_unique<TableWriter>(catalog_, child_, compiler_, key_.columns);
   }

@@ -15,6 +15,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <utility>
 
 #include "base/error.h"
 #include "catalog/catalog.h"
@@ -26,12 +27,27 @@ namespace baton::catalog {
 
 class Session {
  public:
+  // While it lives, expressions run with the rights of the table's owner.
+  class [[nodiscard]] AsOwner {
+   public:
+    AsOwner(Session& session, const Table& table)
+        : session_(session), before_(std::exchange(session.acting_for_, table.oid)) {}
+    AsOwner(const AsOwner&) = delete;
+    AsOwner& operator=(const AsOwner&) = delete;
+    ~AsOwner() { session_.acting_for_ = before_; }
+
+   private:
+    Session& session_;
+    const Oid before_;
+  };
+
   Session(Manager& manager, txn::Transaction& transaction)
       : manager_(manager), transaction_(transaction) {}
 
   Manager& manager() const { return manager_; }
   txn::Transaction& transaction() const { return transaction_; }
   DeferredChecks& deferred() { return deferred_; }
+  Oid acting_for() const { return acting_for_; }  // The table of an AsOwner, or kNoOid.
 
   // The view's catalog, with this transaction's own DDL. While nothing changes this is two
   // comparisons and touches no shared memory. The reference is valid until the next call.
@@ -89,6 +105,7 @@ class Session {
   Manager& manager_;
   txn::Transaction& transaction_;
   DeferredChecks deferred_;
+  Oid acting_for_ = kNoOid;
   bool wrote_catalog_ = false;
   Lsn version_{};
   CatalogPtr catalog_;

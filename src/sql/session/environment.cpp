@@ -200,6 +200,9 @@ void Environment::set(std::string_view name, std::optional<std::string_view> tex
 }
 
 void Environment::assume(std::string_view name, std::optional<std::string_view> text, bool local) {
+  if (identity.acts_as_owner()) {
+    throw may_not_set(name);
+  }
   AssumedRoles chosen = settings.at_login().values().assumed;
   const bool keeps_session = name == "role";
   if (text) {

@@ -113,8 +113,8 @@ void Identity::require(std::span<const catalog::Need> needs, const catalog::Cata
 }
 
 std::vector<std::string> Identity::usable_path(std::vector<std::string> path) const {
-  std::ranges::replace(path, std::string("$user"), rights().name_of(current_role()));
-  const Authority* current = rights().find(current_role());
+  std::ranges::replace(path, std::string("$user"), rights().name_of(role_under(assumed_)));
+  const Authority* current = rights().find(role_under(assumed_));
   std::erase_if(path, [&](const std::string& name) {
     const catalog::Schema* schema = catalog_->find_schema(name);
     return schema != nullptr && current != nullptr &&

@@ -1,7 +1,8 @@
 // Who a session is, and whether it may do what it asks.
 //
 // A session logs in as one role. SET SESSION AUTHORIZATION and SET ROLE make it act as another,
-// for only as long as the newest catalog entitles it to.
+// for only as long as the newest catalog entitles it to. During a foreign key's action, the current
+// role is the owner of the table that it changes.
 #pragma once
 
 #include <cstdint>
@@ -38,11 +39,16 @@ class Identity {
   void assume(AssumedRoles assumed) { assumed_ = assumed; }
   AssumedRoles assumed() const { return assumed_; }
   catalog::Oid session_role() const { return assumed_.session != 0 ? assumed_.session : login_; }
-  catalog::Oid current_role() const { return role_under(assumed_); }
+  bool acts_as_owner() const { return catalogs_.acting_for() != catalog::kNoOid; }
+  catalog::Oid current_role() const {
+    return acts_as_owner() ? rights().access(catalogs_.acting_for()).owner : role_under(assumed_);
+  }
   bool is_superuser() const;
 
   // These throw 42501 if the session is no longer entitled to the role.
-  const catalog::Authority& authority() const { return authority_under(assumed_); }
+  const catalog::Authority& authority() const {
+    return acts_as_owner() ? rights().acting(current_role()) : authority_under(assumed_);
+  }
   const catalog::Authority& authority_under(AssumedRoles assumed) const;
 
   // The roles to assume, for SET ROLE and SET SESSION AUTHORIZATION. Zero for "none".
