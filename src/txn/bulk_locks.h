@@ -1,9 +1,6 @@
 // The row locks of transactions that have too many for an entry each. Thread-safe.
 //
-// They are kept as Bloom filters of their keys, at four bytes a lock. As with a stamp, whoever
-// wants such a row enters its holder in the lock table, and waits there. A filter may name a row
-// that was never locked, about one in 50,000, and more often once there is no memory for it to
-// grow. That costs a wait, and never lets a lock go.
+// As with a stamp, whoever wants such a row enters its holder in the lock table, and waits there.
 //
 // A key is added and looked for under its leaf's latch, so each sees the other.
 #pragma once
@@ -15,9 +12,9 @@
 #include <vector>
 
 #include "base/spin_lock.h"
-#include "io/memory.h"
 #include "txn/lock_budget.h"
 #include "txn/lock_table.h"
+#include "txn/locked_keys.h"
 
 namespace baton::txn {
 
@@ -25,21 +22,30 @@ class BulkLocks {
  public:
   // One transaction's locks of one mode in one tree.
   struct Set {
+    Set(BulkLocks& all, Locker& holder, TreeId tree, LockMode mode, std::uint64_t first_number)
+        : holder(holder),
+          tree(tree),
+          mode(mode),
+          first_number(first_number),
+          keys(all.budget_, all.folder_) {}
+
     Locker& holder;
     const TreeId tree;
     const LockMode mode;
-    std::size_t room = 0;            // For keys in the last filter.
-    std::list<io::Mapping> filters;  // The list is changed under lock_, and the bits without it.
-    std::vector<Grant> entered;      // Guarded by lock_.
+    const std::uint64_t first_number;
+    LockedKeys keys;
+    std::vector<Grant> entered;  // Guarded by lock_.
   };
 
-  BulkLocks(LockTable& locks, LockBudget& budget) : locks_(locks), budget_(budget) {}
+  BulkLocks(LockTable& locks, LockBudget& budget, std::filesystem::path folder)
+      : locks_(locks), budget_(budget), folder_(std::move(folder)) {}
 
-  Set& open(Locker& holder, TreeId tree, LockMode mode);
-  void add(Set& set, std::string_view key);
+  Set& open(Locker& holder, TreeId tree, LockMode mode, std::uint64_t first_number);
+  // Releases the locks from `number` on. The holder's next lock has the number `next`.
+  void release_from(Set& set, std::uint64_t number, std::uint64_t next, runtime::WakeBatch& wakes);
   void close(Set& set, runtime::WakeBatch& wakes);
 
-  // Whether any may hold the row against `mode`. With `enters`, it enters them in the lock table.
+  // Whether any hold the row against `mode`. With `enters`, it enters them in the lock table.
   bool find_holders(const Locker& asker, const LockName& row, LockMode mode, bool enters) {
     if (strongest_of(row.tree).load(std::memory_order_acquire) + raw(mode) <
         raw(LockMode::kUpdate) + 1) [[likely]] {
@@ -51,11 +57,11 @@ class BulkLocks {
  private:
   std::atomic<int>& strongest_of(TreeId tree) { return strongest_[raw(tree) % strongest_.size()]; }
   void update_strongest(TreeId tree);
-  void grow(Set& set);
   bool search(const Locker& asker, const LockName& row, LockMode mode, bool enters);
 
   LockTable& locks_;
   LockBudget& budget_;
+  const std::filesystem::path folder_;  // For temporary files.
   // One more than the strongest mode of any set in some trees, or zero if they have none.
   std::array<std::atomic<int>, 61> strongest_{};
   alignas(kCacheLineBytes) SpinLock lock_;

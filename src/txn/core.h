@@ -39,7 +39,7 @@ struct Core {
   PinRegistry pins;
   LockTable locks;
   LockBudget lock_budget{options.storage.memory_bytes};
-  BulkLocks bulk_locks{locks, lock_budget};
+  BulkLocks bulk_locks{locks, lock_budget, options.storage.dir};
   Participants participants{locks};
   ReadLease read_lease;
   Orphans* orphans = nullptr;                                // Set before the first write.

@@ -32,8 +32,10 @@ RowAccess::RowAccess(Transaction& transaction, const View& view, TreeId tree, st
       core_(transaction.core_),
       view_(view),
       row_{tree, key},
-      locks_before_(transaction.row_locks_.size()) {
+      locks_before_(transaction.row_locks_.size()),
+      bulk_locks_before_(transaction.next_bulk_lock_) {
   transaction.require_primary();
+  transaction.make_room_in_bulk();
   transaction.reads_appended_ = true;
 }
 
@@ -60,7 +62,7 @@ bool RowAccess::has_open_writer() const {
 
 void RowAccess::give_back_lock() {
   runtime::WakeBatch wakes;
-  transaction_.release_row_locks(locks_before_, wakes);
+  transaction_.release_row_locks(locks_before_, bulk_locks_before_, wakes);
 }
 
 LockTable::Result RowAccess::request(LockMode mode, Hold hold, bool may_queue, Grant& grant) {
@@ -73,9 +75,14 @@ LockTable::Result RowAccess::request(LockMode mode, Hold hold, bool may_queue, G
                            .will_stamp = hold == Hold::kByStamp || in_bulk,
                            .had_turn = had_turn_},
                           grant);
-  if (result == LockTable::Result::kGranted) {
+  const bool is_granted = result == LockTable::Result::kGranted;
+  if (is_granted && !in_bulk) {
     transaction_.hold_row_lock(grant);
-  } else if (result == LockTable::Result::kNotNeeded && in_bulk) {
+  } else if (in_bulk && (is_granted || result == LockTable::Result::kNotNeeded)) {
+    if (is_granted) {
+      runtime::WakeBatch wakes;
+      core_.locks.release(transaction_.self_.locker, grant, wakes);
+    }
     transaction_.hold_in_bulk(row_, mode);
   }
   return result;

@@ -67,6 +67,7 @@ class RowAccess {
   const View& view_;
   const LockName row_;
   const std::size_t locks_before_;
+  const std::uint64_t bulk_locks_before_;
   bool had_turn_ = false;
   bool is_absent_from_view_ = false;
   std::optional<tree::LatchedEntry> entry_;

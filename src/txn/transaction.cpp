@@ -223,14 +223,14 @@ void Transaction::note_version(TreeId tree, UndoList::Shelf shelf, tree::Version
   changed_schema_ = changed_schema_ || tree == kCatalogTree;
 }
 
+// Long before the budget is used up, only a lock that was waited for keeps an entry.
 void Transaction::hold_row_lock(const Grant& grant) {
   row_locks_.push_back(grant);
-  if (row_locks_.size() > kUncountedRowLocks && !core_.lock_budget.take(LockBudget::kEntryBytes)) {
-    throw core_.lock_budget.exhausted();
+  if (row_locks_.size() > kUncountedRowLocks) {
+    core_.lock_budget.take(LockBudget::kEntryBytes);
   }
 }
 
-// From then on, only a lock that already has an entry gets one of its own.
 bool Transaction::locks_in_bulk() const {
   const LockBudget& budget = core_.lock_budget;
   return row_locks_.size() >= kUncountedRowLocks &&
@@ -244,13 +244,27 @@ void Transaction::hold_in_bulk(const LockName& row, LockMode mode) {
   });
   if (set == bulk_locks_.end()) {
     bulk_locks_.reserve(bulk_locks_.size() + 1);
-    set =
-        bulk_locks_.insert(bulk_locks_.end(), &core_.bulk_locks.open(self_.locker, row.tree, mode));
+    set = bulk_locks_.insert(bulk_locks_.end(),
+                             &core_.bulk_locks.open(self_.locker, row.tree, mode, next_bulk_lock_));
   }
-  core_.bulk_locks.add(**set, row.key);
+  (*set)->keys.add(LockedKeys::hash_of(row.key), next_bulk_lock_++);
 }
 
-void Transaction::release_row_locks(std::size_t kept, runtime::WakeBatch& wakes) {
+void Transaction::make_room_in_bulk() {
+  for (BulkLocks::Set* set : bulk_locks_) {
+    set->keys.make_room();
+  }
+}
+
+void Transaction::release_row_locks(std::size_t kept, std::uint64_t kept_in_bulk,
+                                    runtime::WakeBatch& wakes) {
+  for (; !bulk_locks_.empty() && bulk_locks_.back()->first_number >= kept_in_bulk;
+       bulk_locks_.pop_back()) {
+    core_.bulk_locks.close(*bulk_locks_.back(), wakes);
+  }
+  for (BulkLocks::Set* set : bulk_locks_) {
+    core_.bulk_locks.release_from(*set, kept_in_bulk, next_bulk_lock_, wakes);
+  }
   for (; row_locks_.size() > kept; row_locks_.pop_back()) {
     core_.locks.release(self_.locker, row_locks_.back(), wakes);
     if (row_locks_.size() > kUncountedRowLocks) {
@@ -259,12 +273,8 @@ void Transaction::release_row_locks(std::size_t kept, runtime::WakeBatch& wakes)
   }
 }
 
-// A set from before the savepoint keeps the rows that were added to it later.
 void Transaction::release_locks_after(const Savepoint& kept, runtime::WakeBatch& wakes) {
-  for (; bulk_locks_.size() > kept.bulk_locks; bulk_locks_.pop_back()) {
-    core_.bulk_locks.close(*bulk_locks_.back(), wakes);
-  }
-  release_row_locks(kept.locks, wakes);
+  release_row_locks(kept.locks, kept.bulk_locks, wakes);
   core_.participants.release_tables(self_, kept.table_locks, wakes);
   advisory_.release_after(kept.advisory_locks, wakes);
 }
@@ -287,8 +297,8 @@ bool Transaction::lock_table(std::uint64_t table, TableLock mode, WaitPolicy pol
 
 Savepoint Transaction::savepoint() {
   const std::scoped_lock guard(self_.tables_lock);
-  return {undo_.mark(),    row_locks_.size(),  self_.tables.size(),
-          changes_.size(), bulk_locks_.size(), advisory_.count_for_transaction()};
+  return {undo_.mark(),    row_locks_.size(), self_.tables.size(),
+          changes_.size(), next_bulk_lock_,   advisory_.count_for_transaction()};
 }
 
 // Returns false if a page is not to be had or chores are paused, now or in an earlier call.

@@ -32,7 +32,7 @@ struct Savepoint {
   std::size_t locks = 0;
   std::size_t table_locks = 0;
   std::uint64_t change_bytes = 0;
-  std::size_t bulk_locks = 0;
+  std::uint64_t bulk_locks = 0;
   std::size_t advisory_locks = 0;
 };
 
@@ -160,7 +160,8 @@ class Transaction {
   void hold_row_lock(const Grant& grant);
   bool locks_in_bulk() const;
   void hold_in_bulk(const LockName& row, LockMode mode);
-  void release_row_locks(std::size_t kept, runtime::WakeBatch& wakes);
+  void make_room_in_bulk();
+  void release_row_locks(std::size_t kept, std::uint64_t kept_in_bulk, runtime::WakeBatch& wakes);
   void release_locks_after(const Savepoint& kept, runtime::WakeBatch& wakes);
   enum class Undo : bool { kPart, kAll };  // The second also appends the abort record.
   bool undo_after(const UndoList::Mark& kept, Undo undo);
@@ -183,6 +184,7 @@ class Transaction {
   std::vector<Pin> exported_pins_;
   std::vector<Grant> row_locks_;
   std::vector<BulkLocks::Set*> bulk_locks_;
+  std::uint64_t next_bulk_lock_ = 0;  // Numbers them. It only rises.
   AdvisoryLocks advisory_;
 
   tree::WriteContext writes_;

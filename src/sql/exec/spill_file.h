@@ -6,8 +6,7 @@
 #include <string>
 #include <string_view>
 
-#include "runtime/descriptor.h"
-#include "runtime/descriptor_budget.h"
+#include "io/temporary_file.h"
 #include "sql/exec/workspace.h"
 
 namespace baton::sql::exec {
@@ -40,8 +39,7 @@ class SpillFile {
   void require_whole() const;
 
   Workspace& workspace_;
-  runtime::ClientDescriptor counted_;
-  runtime::Descriptor file_;
+  io::TemporaryFile file_;
   std::atomic<std::uint64_t> size_ = 0;
   std::atomic<bool> is_sacrificed_ = false;
 };
