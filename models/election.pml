@@ -7,17 +7,21 @@
  * the next bit. So the better of two logs is the greater number, and what they share is their
  * intersection.
  *
+ * In a third scenario node 3 is a new machine, which takes node 2's name while that goes on running.
+ *
  * BROKEN_EPOCH_AFTER_FENCING  A candidate fences first and takes its epoch in etcd last. A fenced
  *                             voter restarts, reads the old epoch, and serves the old primary.
  * BROKEN_CAUGHT_UP_AT_SAVED   A restarted voter is trusted once it holds the saved log. An
  *                             acknowledgement from before its restart then saves more.
  * BROKEN_SWAP_BEFORE_CATCH_UP A new voter enters the record without what the old one held.
+ * BROKEN_VOTER_IS_A_NAME      A node that has heard of the new machine still listens to the old.
+ * BROKEN_RECORD_WITHOUT_HOLDERS  A candidate takes its epoch without learning of the new machine.
  */
 
 #define NODES 4
-/* Two scenarios are searched, since both at once have too many states. */
+/* The scenarios are searched apart, since together they have too many states. */
 #define LAST_EPOCH (with_spare -> 2 : 3)
-#define MOST_RESTARTS (with_spare -> 1 : 2)
+#define MOST_RESTARTS (with_spare -> 1 : (with_twin -> 0 : 2))
 
 #define BIT(n) (1 << (n))
 #define HAS(set, part) (((set) & (part)) == (part))
@@ -38,6 +42,7 @@ typedef Node {
   byte fenced;         /* Of a candidate: who reported a log no better than its own, */
   byte vouchers;       /* and which of those were trusted. */
   byte acknowledged;   /* Of a leader: the most that a counted follower has reported. */
+  bool knows_twin;     /* That node 3 holds node 2's name. */
 }
 
 Node node[NODES];
@@ -46,6 +51,8 @@ byte etcd_voters = 7;
 byte saved = 1;
 
 bool with_spare;
+bool with_twin;
+bool twin_enrolled;
 byte restarts;
 byte damaged = NODES;  /* The one node whose disk has gone back, until it is trusted again. */
 
@@ -57,8 +64,14 @@ bool joiner_ready;
 #define me node[n]
 #define peer node[p]
 #define FOLLOWS (me.role == FOLLOWER && peer.role == LEADER && me.epoch == peer.epoch)
-#define COUNTED (HAS(peer.voters, BIT(n)) && !(replacing && p == 0 && n == 2))
-#define QUORUM (COUNT(me.vouchers) >= 2 || me.fenced == me.voters)
+#define NAME(i) BIT((with_twin && (i) == 3 -> 2 : (i)))
+#ifdef BROKEN_VOTER_IS_A_NAME
+#define HEARS(i, caller) true
+#else
+#define HEARS(i, caller) !((caller) == 2 && node[i].knows_twin)
+#endif
+#define COUNTED (HAS(peer.voters, NAME(n)) && !(replacing && p == 0 && n == 2))
+#define QUORUM (HEARS(n, n) && (COUNT(me.vouchers) >= 2 || me.fenced == me.voters))
 
 inline enter_epoch(i, newer) {
   if
@@ -87,16 +100,20 @@ inline stand() {
 #endif
   me.role = CANDIDATE;
   me.voters = etcd_voters;
-  me.fenced = BIT(n);
-  me.vouchers = (me.trusted -> BIT(n) : 0)
+#ifndef BROKEN_RECORD_WITHOUT_HOLDERS
+  me.knows_twin = twin_enrolled;
+#endif
+  me.fenced = (HEARS(n, n) -> NAME(n) : 0);
+  me.vouchers = (me.trusted -> me.fenced : 0)
 }
 
 inline fence() {
   enter_epoch(p, me.epoch);
+  me.knows_twin = me.knows_twin || (with_twin && p == 3);
   if
   :: peer.log <= me.log ->
-     me.fenced = me.fenced | BIT(p);
-     me.vouchers = me.vouchers | (peer.trusted -> BIT(p) : 0)
+     me.fenced = me.fenced | NAME(p);
+     me.vouchers = me.vouchers | (peer.trusted -> NAME(p) : 0)
   :: else
   fi
 }
@@ -128,7 +145,7 @@ inline restart() {
 
 inline act_alone() {
   if
-  :: HAS(etcd_voters, BIT(n)) && etcd_epoch < LAST_EPOCH && me.epoch <= etcd_epoch -> stand()
+  :: HAS(etcd_voters, NAME(n)) && etcd_epoch < LAST_EPOCH && me.epoch <= etcd_epoch -> stand()
 #ifdef BROKEN_EPOCH_AFTER_FENCING
   :: me.role == CANDIDATE && QUORUM && me.epoch == etcd_epoch + 1 -> lead()
 #else
@@ -157,15 +174,16 @@ inline act_alone() {
 
 inline act_with_peer() {
   if
-  :: me.role == CANDIDATE && HAS(me.voters, BIT(p)) &&
+  :: me.role == CANDIDATE && HAS(me.voters, NAME(p)) && HEARS(n, p) &&
      (peer.epoch < me.epoch || (peer.epoch == me.epoch && peer.role == FOLLOWER)) -> fence()
   :: FOLLOWS && !me.trusted && me.target == 0 ->
+     peer.knows_twin = peer.knows_twin || (with_twin && n == 3);
 #ifdef BROKEN_CAUGHT_UP_AT_SAVED
      me.target = saved
 #else
      me.target = peer.log
 #endif
-  :: FOLLOWS && (me.trusted || me.target != 0) -> replicate()
+  :: FOLLOWS && HEARS(p, n) && (me.trusted || me.target != 0) -> replicate()
   :: else
   fi
 }
@@ -185,12 +203,19 @@ inline replace_voter() {
   fi
 }
 
+inline replace_machine() {
+  twin_enrolled = true;
+  node[3].epoch = etcd_epoch;
+  node[3].log = 0;
+  node[3].trusted = false
+}
+
 inline pick(i) {
   if
   :: i = 0
   :: i = 1
   :: i = 2
-  :: with_spare -> i = 3
+  :: with_spare || twin_enrolled -> i = 3
   fi
 }
 
@@ -200,12 +225,14 @@ init {
   node[0].voters = 7;
   if
   :: with_spare = true
-  :: with_spare = false
+  :: with_twin = true
+  :: skip
   fi;
 end:
   do
   :: atomic { pick(n); act_alone(); n = 0 }
-  :: atomic { pick(n); pick(p); if :: n != p -> act_with_peer() :: else fi; n = 0; p = 0 }
+  :: atomic { pick(n); pick(p); if :: NAME(n) != NAME(p) -> act_with_peer() :: else fi; n = 0; p = 0 }
   :: atomic { replace_voter() }
+  :: atomic { with_twin && !twin_enrolled -> replace_machine() }
   od
 }

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <cstdint>
+#include <future>
 #include <nlohmann/json.hpp>
 #include <string>
+#include <vector>
 
 #include "cluster/protocol/types.h"
 #include "cluster/registry.h"
@@ -13,15 +15,18 @@ namespace baton::cluster {
 
 enum class Purpose : std::uint8_t {
   kBeacons,  // The caller's beacons follow.
-  kFollow,   // The conversation of replication/messages.h follows.
-  kPages,    // That of paging/messages.h.
+  kFollow,   // A primary's log::History follows, or a null, then replication/messages.h.
+  kPages,    // The conversation of paging/messages.h.
   kSlot,     // One request of txn/slots.h follows, and gets one answer.
   kLog,      // The same, of log_calls.h.
+  kRescue,   // The conversation of rescue.h.
   // An operator's requests, which get one answer.
   kStatus,
   kSwitchover,
   kVouch,
-  kBackup,  // The answer is that of replication/backup.h.
+  kTestify,  // Voters ask this too.
+  kFetch,    // Starts a rescue.
+  kBackup,   // The answer is that of replication/backup.h.
 };
 
 struct Call {
@@ -30,8 +35,10 @@ struct Call {
   std::string generation;
   Member from;
   Epoch epoch{};
-  // A switchover's target, or the disks that are vouched for.
+  bool votes = false;  // As far as it knows.
+  // A switchover's target, the disks that are vouched for, or the node to fetch from.
   Names names;
+  bool may_copy = false;  // In that fetch.
 };
 
 // Proves the secret on a new connection and sends the call.
@@ -44,5 +51,22 @@ void answer_call(replication::Channel& channel, const std::function<nlohmann::js
 // The operator's end of that. Throws runtime::NetworkError, or SqlError if the node refused.
 nlohmann::json ask(const runtime::Address& node, const replication::Secret& secret,
                    const Call& call, Deadline deadline);
+
+// Runs `ask_one` for each member, many at once, and returns the answers in the same order.
+template <typename Ask>
+auto ask_each(const std::vector<Member>& members, const Ask& ask_one) {
+  constexpr std::size_t kAtOnce = 64;
+  using Answer = decltype(ask_one(members.front()));
+  std::vector<std::future<Answer>> pending;
+  for (const Member& member : members) {
+    if (pending.size() >= kAtOnce) {
+      pending[pending.size() - kAtOnce].wait();
+    }
+    pending.push_back(std::async(std::launch::async, [&] { return ask_one(member); }));
+  }
+  std::vector<Answer> answers(pending.size());
+  std::ranges::transform(pending, answers.begin(), [](auto& each) { return each.get(); });
+  return answers;
+}
 
 }  // namespace baton::cluster

@@ -73,6 +73,7 @@ Folder::Folder(fs::path dir, std::string cluster_name)
   }
   damaged_ = fs::exists(dir_ / kDamageFile);
   cluster_id_ = read_cluster_id(dir_, cluster_name_);
+  bound_ = !cluster_id_.empty();
   if (cluster_id_.empty() && !restored_ &&
       pages::inspect_folder({.dir = dir_}) != pages::FolderState::kEmpty) {
     throw refusal(dir_, "holds data, but has lost the file that says whose it is");
@@ -80,6 +81,8 @@ Folder::Folder(fs::path dir, std::string cluster_name)
   pages::require_known_format(dir_);
   keep_or_spend_reserve(dir_);
 }
+
+std::string Folder::cluster_id() const { return bound_ ? cluster_id_ : ""; }
 
 std::string Folder::read_cluster_id(const fs::path& dir, const std::string& cluster_name) {
   if (!fs::exists(dir / kIdentityFile)) {
@@ -104,6 +107,7 @@ void Folder::bind(const std::string& cluster_id) {
     const json identity = {{"format", kFormat}, {"cluster", cluster_name_}, {"id", cluster_id}};
     write_private_file(dir_ / kIdentityFile, identity.dump());
     cluster_id_ = cluster_id;
+    bound_ = true;
     fs::remove(dir_ / kRestoredFile);
   } else if (cluster_id != cluster_id_) {
     throw refusal(dir_, "belongs to another cluster of the same name");

@@ -17,8 +17,8 @@ class Folder {
   // Creates the folder if need be. `cluster_name` is empty for a standalone node.
   Folder(std::filesystem::path dir, std::string cluster_name);
 
-  // Empty until the folder has been bound.
-  const std::string& cluster_id() const { return cluster_id_; }
+  // Empty until the folder has been bound. Thread-safe.
+  std::string cluster_id() const;
   static std::string read_cluster_id(const std::filesystem::path& dir,
                                      const std::string& cluster_name);
   // Whether it is unbound and holds data all the same, which only a new cluster may take.
@@ -37,7 +37,8 @@ class Folder {
  private:
   std::filesystem::path dir_;
   std::string cluster_name_;
-  std::string cluster_id_;
+  std::string cluster_id_;  // Set once, before bound_.
+  std::atomic<bool> bound_ = false;
   runtime::Descriptor lock_;
   bool restored_ = false;
   std::atomic<bool> damaged_ = false;

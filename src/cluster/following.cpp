@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "cluster/pace.h"
+#include "cluster/rescue.h"
 
 namespace baton::cluster {
 namespace {
@@ -21,7 +22,10 @@ constexpr std::uint64_t kMostLogInsteadOfCopy = 128 << 20;
 
 void Following::follow(const Duty& duty) {
   desk_.update([&] { desk_.duty = duty; });
-  const absl::Cleanup stops_relaying = [this] { keeper_.stop_relaying(); };
+  const absl::Cleanup ends = [this] {
+    keeper_.stop_relaying();
+    desk_.update([&] { errand_.reset(); });
+  };
   const auto turn = [this] {
     const std::scoped_lock lock(desk_.mutex);
     return contains(desk_.voters, peers_.self().name)
@@ -32,6 +36,7 @@ void Following::follow(const Duty& duty) {
   std::string last_problem;
   for (Duration pause = turn(); !desk_.wait_for_change(duty, pause);) {
     pause = {};
+    run_errand();
     const Deadline began = Clock::now();
     try {
       pause = duty.follow.empty() ? kLongestRetry : follow_once(duty);
@@ -56,6 +61,54 @@ void Following::follow(const Duty& duty) {
   }
 }
 
+Testimony Following::testify() const {
+  Testimony testimony{.fetching = errand_.has_value()};
+  if (txn::Store* store = keeper_.store()) {
+    testimony.saved = store->log().saved();
+    testimony.history = store->log().history();
+  }
+  return testimony;
+}
+
+void Following::run_errand() {
+  std::unique_lock lock(desk_.mutex);
+  const std::optional<Errand> errand = errand_;
+  lock.unlock();
+  if (!errand) {
+    return;
+  }
+  spdlog::warn("taking the saved log that {} has", errand->donor);
+  try {
+    call(desk_.duty, peers_.find(errand->donor), Purpose::kRescue, [&](Channel& channel) {
+      receive_donation(keeper_, errand->may_copy, channel, [&] {
+        desk_.update([&] {
+          desk_.trusted = false;
+          desk_.rescued = true;
+        });
+      });
+    });
+  } catch (const std::exception& error) {
+    spdlog::error("cannot take log from {}: {}", errand->donor, error.what());
+  }
+  keeper_.open();
+  desk_.update([&] { errand_.reset(); });
+}
+
+void Following::require_all_saved_log_in(const std::string& primary,
+                                         const nlohmann::json& history) {
+  if (history.is_null()) {
+    throw runtime::NetworkError("it does not lead yet");
+  }
+  const std::scoped_lock lock(desk_.mutex);
+  const bool was_stranded = std::exchange(stranded_, testify().goes_beyond(history));
+  if (stranded_ && !was_stranded) {
+    spdlog::error("this node has saved commits that {} lacks, and keeps them", primary);
+  }
+  if (stranded_) {
+    throw runtime::NetworkError("it lacks saved commits");
+  }
+}
+
 // A node that keeps no pages copies only a checkpoint and the little log after it. A voter keeps
 // its log for its vote, and a replica that is answering keeps its sessions.
 bool Following::copying_is_quicker(const Answer& place) {
@@ -74,8 +127,12 @@ Duration Following::follow_once(const Duty& duty) {
                ? keeper_.follower().request(channel, place.guest, folder_.damaged())
                : replication::request_copy(channel, place.guest);
   };
+  const auto greeting = [](Channel& channel) {
+    return nlohmann::json::parse(channel.receive(after(replication::kPatience)));
+  };
   Answer place;
-  call(duty, peers_.find(duty.follow), [&](Channel& channel) {
+  call(duty, peers_.find(duty.follow), Purpose::kFollow, [&](Channel& channel) {
+    require_all_saved_log_in(duty.follow, greeting(channel));
     place = request(channel, {.copy = std::exchange(asks_for_copy_, false)});
     desk_.update([&] { connected_ = true; });
     if (copying_is_quicker(place)) {
@@ -88,13 +145,16 @@ Duration Following::follow_once(const Duty& duty) {
     }
   });
   if (const replication::Peer& relay = place.relay; !relay.name.empty()) {
-    call(duty, {.host = relay.address.host, .peer_port = relay.address.port},
-         [&](Channel& channel) { take_log(channel, relay.name, request(channel, place), place); });
+    call(duty, {.host = relay.address.host, .peer_port = relay.address.port}, Purpose::kFollow,
+         [&](Channel& channel) {
+           greeting(channel);
+           take_log(channel, relay.name, request(channel, place), place);
+         });
   }
   return roughly(place.wait);
 }
 
-void Following::call(const Duty& duty, const Member& peer,
+void Following::call(const Duty& duty, const Member& peer, Purpose purpose,
                      const std::function<void(Channel&)>& converse) {
   Channel channel = Peers::connect(peer);
   const absl::Cleanup forgets_channel = [this] {
@@ -103,13 +163,15 @@ void Following::call(const Duty& duty, const Member& peer,
       upstream_name_.clear();
     });
   };
+  bool votes = false;
   desk_.update([&] {
+    votes = contains(desk_.voters, peers_.self().name);
     upstream_ = &channel;
     if (desk_.supersedes(duty)) {
       channel.shutdown();
     }
   });
-  peers_.introduce(channel, Purpose::kFollow, duty.epoch);
+  peers_.introduce(channel, purpose, duty.epoch, votes);
   converse(channel);
 }
 
@@ -143,6 +205,7 @@ void Following::take_log(Channel& channel, const std::string& from, Answer answe
   keeper_.follower().follow(channel, place, relay, kSilenceLimit, [&] {
     desk_.update([&] {
       desk_.trusted = true;
+      desk_.rescued = false;
       keeper_.set_readable_at(place.appended);
     });
   });

@@ -1,8 +1,10 @@
 // The steward's work as a replica: asking the primary for a place, and taking log or a copy there.
+// A node never gives up saved log that the primary lacks, unless `baton recover` has done so.
 // A page server gives its folder up only while it can see its shards on other servers.
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "cluster/desk.h"
@@ -10,6 +12,7 @@
 #include "cluster/page_service.h"
 #include "cluster/peers.h"
 #include "cluster/store_keeper.h"
+#include "cluster/testimony.h"
 
 namespace baton::cluster {
 
@@ -28,12 +31,25 @@ class Following {
   const std::string& upstream() const { return upstream_name_; }
   // It has been told to copy, and may not.
   bool keeps_only_copy() const { return keeps_only_copy_; }
+  // It has saved log that the primary lacks.
+  bool stranded() const { return stranded_; }
+  // Has it take that node's saved log, between two tries at following.
+  void fetch_from(const std::string& donor, bool may_copy) { errand_ = {donor, may_copy}; }
+  // All that concerns the log.
+  Testimony testify() const;
 
  private:
+  struct Errand {
+    std::string donor;
+    bool may_copy = false;
+  };
+
+  void run_errand();
+  void require_all_saved_log_in(const std::string& primary, const nlohmann::json& history);
   bool copying_is_quicker(const replication::Answer& place);
   // Returns how long to wait before asking the primary again.
   Duration follow_once(const Duty& duty);
-  void call(const Duty& duty, const Member& peer,
+  void call(const Duty& duty, const Member& peer, Purpose purpose,
             const std::function<void(replication::Channel&)>& converse);
   void take_log(replication::Channel& channel, const std::string& from, replication::Answer answer,
                 replication::Answer place);
@@ -50,6 +66,8 @@ class Following {
   std::string upstream_name_;
   bool connected_ = false;
   bool keeps_only_copy_ = false;
+  bool stranded_ = false;
+  std::optional<Errand> errand_;
 };
 
 }  // namespace baton::cluster

@@ -5,15 +5,26 @@
 
 #include "cluster/protocol/types.h"
 #include "cluster/registry.h"
+#include "log/history.h"
+
+namespace baton::log {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochStart, epoch, start)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, epochs, end, losses)
+
+}  // namespace baton::log
 
 namespace baton::cluster {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tip, epoch, end)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Record, revision, epoch, primary, incarnation, voters, vouched)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, name, incarnation, host, port, peer_port, page_server)
+// etcd may hold these two as an earlier release wrote them, with fewer fields.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Record, revision, epoch, primary, incarnation,
+                                                voters, vouched, generation, spent)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Member, name, incarnation, host, port, peer_port,
+                                                page_server, serial, folder)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Beacon, from, incarnation, sequence, record, note, stance,
                                    fenced, trusted, promised, tip, replayed, full, lapsed,
-                                   lease_asked, lease_granted)
+                                   lease_asked, lease_granted, serial, holders)
 
 // Users' text, such as a session's name in a status, need not be UTF-8.
 inline std::string to_text(const nlohmann::json& value) {

@@ -20,7 +20,9 @@ void Leading::lead(const Duty& duty) {
   log::Log& log = keeper_.store()->log();
   log.flush();
   auto past = log::Log::Past::kWhole;
-  desk_.update([&] { past = vouched_epoch_ == duty.epoch ? log::Log::Past::kInDoubt : past; });
+  desk_.update([&] {
+    past = vouched_epoch_ == duty.epoch || desk_.rescued ? log::Log::Past::kInDoubt : past;
+  });
   const Lsn first = log.lead(duty.epoch, log::Log::Replicas::kSynchronous, past);
   Names expected = peers_.other_members();
   desk_.update([&] {
@@ -33,6 +35,7 @@ void Leading::lead(const Duty& duty) {
     keeper_.set_feed(feed);
     desk_.duty = duty;
     desk_.trusted = true;
+    desk_.rescued = false;
   });
   // promote() would wait for this too, but could not be called off.
   while (!keeper_.store()->wait_published(first, after(20ms))) {

@@ -2,22 +2,53 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <utility>
+
 #include "base/error.h"
 
 namespace baton::cluster {
 
-Membership::Membership(const Settings& settings, Folder& folder, Peers& peers)
-    : first_voters_(settings.first_voters), folder_(folder), peers_(peers), registry_(settings) {
+namespace {
+
+// Running nodes ask etcd every second, and a call to an endpoint that is gone can take two.
+constexpr Duration kFoundingDelay = std::chrono::seconds(3);
+
+// Serials need no clock while etcd or the folder remembers the last. If neither does, running peers
+// still might, and the time of day is then the best guess at a higher one.
+Serial serial_after(Serial last) {
+  const auto now = std::chrono::system_clock::now().time_since_epoch();
+  return std::max<std::int64_t>(static_cast<std::int64_t>(last) + 1,
+                                now / std::chrono::milliseconds(1));
+}
+
+std::uint64_t revision_of_entry(const RegistryContents& contents, const std::string& name) {
+  return contents.enrolled_at.contains(name) ? contents.enrolled_at.at(name) : 0;
+}
+
+Member entry_of(const RegistryContents& contents, const std::string& name) {
+  return contents.members.contains(name) ? contents.members.at(name) : Member{};
+}
+
+}  // namespace
+
+Membership::Membership(const Settings& settings, Folder& folder, Memory& memory, Peers& peers)
+    : first_voters_(settings.first_voters),
+      folder_(folder),
+      memory_(memory),
+      peers_(peers),
+      registry_(settings) {
   registry_.narrow(peers.self().name);
 }
 
 RegistryState Membership::consult(const RegistryRequest& request, bool hurry) {
   registry_.set_hurry(hurry);
-  if (enrolled_at_ == 0) {
-    require_same_cluster(registry_.read());
-    enrol();
+  while (serial_ == 0) {
+    const RegistryContents contents = registry_.read();
+    require_same_cluster(contents);
+    take_name(contents);
   }
-  RegistryContents contents = registry_.perform(request);
+  RegistryContents contents = registry_.perform(request, generation_);
   if (contents.cluster_id.empty()) {
     stay_enrolled(contents);
     contents = found_if_agreed(std::move(contents));
@@ -32,17 +63,40 @@ RegistryState Membership::consult(const RegistryRequest& request, bool hurry) {
   }
   require_same_cluster(contents);
   stay_enrolled(contents);
+  RegistryState& state = contents.state;
+  if (!contents.objector.empty() || is_behind(state.record, request.known)) {
+    return object_to(contents);
+  }
+  if (!generation_.empty() && generation_ != state.record.generation) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   "the cluster's record in etcd was made anew; start this node again");
+  }
+  generation_ = state.record.generation;
+  memory_.keep(state.record);
   peers_.learn(contents);
-  return contents.state;
+  state.serial = serial_;
+  for (const std::string& name : state.record.voters) {
+    state.holders[name] = entry_of(contents, name).serial;
+  }
+  return state;
+}
+
+// The objection stops nodes that know no better from joining or electing by that record.
+RegistryState Membership::object_to(const RegistryContents& contents) {
+  roster_ = {};  // Its members were not learnt.
+  if (contents.objector.empty()) {
+    registry_.set_objector(peers_.self().name, contents.state.record.revision);
+  }
+  return {.went_back = true};
 }
 
 void Membership::require_same_cluster(const RegistryContents& contents) {
   if (contents.cluster_id.empty()) {
     return;
   }
-  if (contents.generation != registry_.generation()) {
-    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
-                   "the cluster's record in etcd was made anew; start this node again");
+  if (!generation_.empty() && contents.cluster_id != folder_.cluster_id()) {
+    roster_ = {};
+    throw RegistryError("etcd has lost this cluster, and holds another of the same name");
   }
   // Any election that it took no part in has made another history.
   if (folder_.is_restored() &&
@@ -55,26 +109,51 @@ void Membership::require_same_cluster(const RegistryContents& contents) {
   folder_.bind(contents.cluster_id);
 }
 
-void Membership::enrol() {
-  enrolled_at_ = registry_.enrol(peers_.self()).enrolled_at.at(peers_.self().name);
+// A new folder takes the name, and so does any on the holder's own address. One that has been
+// succeeded elsewhere is that of a machine which was replaced.
+void Membership::take_name(const RegistryContents& contents) {
+  Member self = peers_.self();
+  const Recollection& past = memory_.at_start();
+  Member holder = entry_of(contents, self.name);
+  if (holder.incarnation != self.incarnation) {
+    const bool elsewhere = holder.host != self.host || holder.port != self.port;
+    if (past.serial != 0 && holder.serial > past.serial && holder.folder != past.folder &&
+        elsewhere) {
+      yield_to(holder);
+    }
+    self.serial = serial_after(std::max(holder.serial, past.serial));
+    memory_.keep(self.serial);
+    holder = entry_of(registry_.enrol(self, revision_of_entry(contents, self.name)), self.name);
+  }
+  if (holder.incarnation == self.incarnation) {
+    serial_ = holder.serial;
+    peers_.set_serial(serial_);
+  }
 }
 
-// An entry from before ours is what an etcd that was restored remembers of an earlier process.
+// An entry with a lower serial is what an etcd that was restored remembers of an earlier process.
 void Membership::stay_enrolled(const RegistryContents& contents) {
-  const Member& self = peers_.self();
-  const auto entry = contents.members.find(self.name);
-  if (entry != contents.members.end() && entry->second.incarnation == self.incarnation) {
+  Member self = peers_.self();
+  const Member holder = entry_of(contents, self.name);
+  if (holder.incarnation == self.incarnation) {
     return;
   }
-  if (entry != contents.members.end() && contents.enrolled_at.at(self.name) > enrolled_at_) {
-    throw SqlError(sqlstate::kObjectInUse, "a newer node, at {}:{}, has taken the name \"{}\"",
-                   entry->second.host, entry->second.port, self.name);
+  if (holder.serial >= serial_) {
+    yield_to(holder);
   }
-  enrol();
+  self.serial = serial_;
+  registry_.enrol(self, revision_of_entry(contents, self.name));
+}
+
+void Membership::yield_to(const Member& holder) {
+  memory_.give_up_name(holder.serial,
+                       fmt::format("a newer node, at {}:{}, has taken the name \"{}\"", holder.host,
+                                   holder.port, holder.name));
 }
 
 RegistryContents Membership::found_if_agreed(RegistryContents contents) {
   const std::string& name = peers_.self().name;
+  const Deadline due = std::exchange(founding_at_, std::nullopt).value_or(after(kFoundingDelay));
   const bool has_data = !folder_.cluster_id().empty();
   if (has_data && contents.objector.empty()) {
     contents = registry_.set_objector(name);
@@ -98,6 +177,10 @@ RegistryContents Membership::found_if_agreed(RegistryContents contents) {
     throw RegistryError(
         fmt::format("etcd does not know this cluster, and a new one is waiting for {}",
                     fmt::join(awaited, " and ")));
+  }
+  if (Clock::now() < due) {
+    founding_at_ = due;
+    throw RegistryError("etcd does not know this cluster, and a new one is about to be founded");
   }
   return registry_.create();
 }

@@ -3,12 +3,14 @@
 //
 // Invariant: an empty etcd is no sign of a new cluster, since it may have lost an old one. A
 // cluster is founded only once every first voter has come with a new folder, and no node has come
-// with data.
+// with data, though those that are running have had time to.
 #pragma once
 
-#include <cstdint>
+#include <optional>
+#include <string>
 
 #include "cluster/folder.h"
+#include "cluster/memory.h"
 #include "cluster/peers.h"
 #include "cluster/registry.h"
 #include "cluster/roster.h"
@@ -18,23 +20,28 @@ namespace baton::cluster {
 
 class Membership {
  public:
-  Membership(const Settings& settings, Folder& folder, Peers& peers);
+  Membership(const Settings& settings, Folder& folder, Memory& memory, Peers& peers);
 
   // Throws RegistryError if a later call may work, and SqlError if the node must stop.
   RegistryState consult(const RegistryRequest& request, bool hurry);
 
  private:
   void require_same_cluster(const RegistryContents& contents);
-  void enrol();
+  void take_name(const RegistryContents& contents);
+  [[noreturn]] void yield_to(const Member& holder);
+  RegistryState object_to(const RegistryContents& contents);
   void stay_enrolled(const RegistryContents& contents);
   RegistryContents found_if_agreed(RegistryContents contents);
 
   const Names first_voters_;
   Folder& folder_;
+  Memory& memory_;
   Peers& peers_;
   Registry registry_;
   Roster roster_;
-  std::uint64_t enrolled_at_ = 0;  // A revision.
+  Serial serial_ = 0;       // Once this process has held its name.
+  std::string generation_;  // Once it has joined.
+  std::optional<Deadline> founding_at_;
 };
 
 }  // namespace baton::cluster

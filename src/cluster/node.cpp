@@ -58,17 +58,20 @@ Node::Node(const NodeOptions& options, Door& door, std::function<void(const std:
     : failed_(std::move(failed)),
       door_(door),
       folder_(options.store.storage.dir, options.cluster.name),
+      memory_(options.store.storage.dir, !folder_.cluster_id().empty()),
       peers_({.name = options.name,
               .incarnation = new_incarnation(),
               .host = options.peer_address.host,
               .port = options.sql_port,
               .peer_port = listener.port(),
-              .page_server = options.page_server},
+              .page_server = options.page_server,
+              .folder = memory_.at_start().folder},
              options.cluster.secret),
-      protocol_(options.name, peers_.self().incarnation, ReadLease::now()),
-      membership_(options.cluster, folder_, peers_),
+      protocol_(options.name, peers_.self().incarnation, ReadLease::now(),
+                memory_.at_start().record),
+      membership_(options.cluster, folder_, memory_, peers_),
       pages_(options.cluster, peers_),
-      steward_(options.store, folder_, door, peers_, pages_,
+      steward_(options.store, folder_, memory_, door, peers_, pages_,
                {.facts_changed = [this] { tell([] {}); }, .failed = failed_}) {
   door.show_replicas([this] { return steward_.replicas(); });
   folder_.publish_peer_port(listener.port());
@@ -84,6 +87,7 @@ Node::Node(const NodeOptions& options, Door& door, std::function<void(const std:
 Node::~Node() {
   registrar_.request_stop();
   driver_ = {};
+  canvasser_ = {};
   steward_.stop();
   acceptor_.reset();
 }
@@ -120,6 +124,7 @@ void Node::drive(const std::stop_token& stop) {
     const Facts facts = steward_.facts();
     Orders orders = protocol_.step(facts, ReadLease::now());
     const bool joined = protocol_.record().revision != 0;
+    peers_.learn(protocol_.holders());
     steward_.obey(orders, protocol_.record(), joined ? protocol_.obstacle() : registry_problem_);
     if (joined) {
       log_changes(protocol_.record(), protocol_.stance(), protocol_.obstacle());
@@ -127,6 +132,9 @@ void Node::drive(const std::stop_token& stop) {
     if (orders.request) {
       request_ = std::move(orders.request);
       requested_.notify_all();
+    }
+    if (orders.canvass) {
+      canvasser_ = std::jthread(&Node::canvass_others, this, protocol_.record().voters);
     }
     const Haste as_replica = facts.connected ? Haste::kFollowing : Haste::kCutOff;
     if (const Haste haste = is_voter() ? Haste::kVoter : as_replica; haste != haste_) {
@@ -140,6 +148,24 @@ void Node::drive(const std::stop_token& stop) {
     }
     changed_.wait_for(lock, stop, orders.longest_pause, [this] { return step_due_; });
   }
+}
+
+void Node::canvass_others(const Names& voters) {
+  runtime::describe_thread("canvasser");
+  std::vector<Member> others = peers_.find_others(peers_.other_members());
+  std::erase_if(others, [&](const Member& member) { return contains(voters, member.name); });
+  const Findings findings =
+      findings_of(canvass(others, folder_.cluster_id(), peers_.secret()), others.size());
+  tell([&] { protocol_.on_findings(findings); });
+}
+
+Testimony Node::testify() {
+  Testimony testimony = steward_.testify();
+  testimony.name = peers_.self().name;
+  testimony.cluster_id = folder_.cluster_id();
+  const std::scoped_lock lock(mutex_);
+  testimony.record = protocol_.known();
+  return testimony;
 }
 
 void Node::send(const Beacon& beacon) {
@@ -211,7 +237,7 @@ void Node::wait_for_turn(std::unique_lock<std::mutex>& lock, const std::stop_tok
 
 RegistryState Node::consult_registry(const RegistryRequest& request, bool hurry) {
   RegistryState state = membership_.consult(request, hurry);
-  if (state.record.revision >= request.revision) {  // Or else etcd has gone back.
+  if (!state.went_back) {
     pages_.set_voters(state.record.voters);
     door_.list_nodes(nodes_in(peers_.members(), state.record));
   }
@@ -222,9 +248,11 @@ RegistryState Node::consult_registry(const RegistryRequest& request, bool hurry)
 void Node::answer(replication::Channel& channel) {
   const Call call = receive_call(channel);
   const bool from_operator = call.purpose >= Purpose::kStatus;
-  if (!from_operator && !peers_.learn(call)) {
-    return;
-  }
+  from_operator ? converse(call, channel)
+                : peers_.admit(call, channel, [&] { converse(call, channel); });
+}
+
+void Node::converse(const Call& call, replication::Channel& channel) {
   switch (call.purpose) {
     case Purpose::kBeacons:
       return hear_beacons(channel);
@@ -236,6 +264,15 @@ void Node::answer(replication::Channel& channel) {
       return request_threads_.converse(channel, [&] { steward_.answer_about_slot(channel); });
     case Purpose::kLog:
       return request_threads_.converse(channel, [&] { steward_.answer_about_log(channel); });
+    case Purpose::kRescue:
+      return request_threads_.converse(channel, [&] { steward_.donate(channel); });
+    case Purpose::kTestify:
+      return answer_call(channel, [&] { return json(testify()); });
+    case Purpose::kFetch:
+      return answer_call(channel, [&] {
+        steward_.fetch_from(call.names.at(0), call.may_copy);
+        return json();
+      });
     case Purpose::kBackup:
       return replication::converse_on_thread(channel, [&] { steward_.send_backup(channel); });
     case Purpose::kStatus:
@@ -256,11 +293,15 @@ void Node::answer(replication::Channel& channel) {
   }
 }
 
-// Commits wait for a voter, so it waits for no other follower.
+// Commits wait for a voter, so it waits for no other follower. A node that wrongly takes itself for
+// one gets nothing, or it would become trusted and could help to elect a second primary.
 void Node::feed(const Call& call, replication::Channel& channel) {
   std::unique_lock lock(mutex_);
   const bool votes = contains(protocol_.record().voters, call.from.name);
   lock.unlock();
+  if (call.votes && !votes) {
+    return;
+  }
   const auto work = [&] { steward_.feed(call.from, call.epoch, channel); };
   votes ? replication::converse_on_thread(channel, work)
         : follower_threads_.converse(channel, work);

@@ -14,6 +14,7 @@
 #include "cluster/folder.h"
 #include "cluster/link.h"
 #include "cluster/membership.h"
+#include "cluster/memory.h"
 #include "cluster/page_service.h"
 #include "cluster/peers.h"
 #include "cluster/protocol/protocol.h"
@@ -57,13 +58,18 @@ class Node {
   void wait_for_turn(std::unique_lock<std::mutex>& lock, const std::stop_token& stop);
   RegistryState consult_registry(const RegistryRequest& request, bool hurry);
 
+  void canvass_others(const Names& voters);
+  Testimony testify();
+
   void answer(replication::Channel& channel);
+  void converse(const Call& call, replication::Channel& channel);
   void feed(const Call& call, replication::Channel& channel);
   void hear_beacons(replication::Channel& channel);
 
   const std::function<void(const std::string&)> failed_;
   Door& door_;
   Folder folder_;
+  Memory memory_;
   Peers peers_;
 
   std::mutex mutex_;  // Guards the next seven, and is taken before the steward's.
@@ -91,6 +97,7 @@ class Node {
   replication::ThreadQuota status_threads_{2};
   std::optional<replication::Acceptor> acceptor_;
   std::jthread registrar_;
+  std::jthread canvasser_;  // Started by driver_.
   std::jthread driver_;
 };
 

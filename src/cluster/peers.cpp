@@ -1,5 +1,7 @@
 #include "cluster/peers.h"
 
+#include <absl/cleanup/cleanup.h>
+
 namespace baton::cluster {
 
 using namespace std::chrono_literals;
@@ -9,23 +11,59 @@ constexpr Duration kConnectLimit = 400ms;
 
 void Peers::learn(const RegistryContents& contents) {
   const std::scoped_lock lock(mutex_);
-  generation_ = contents.generation;
+  generation_ = contents.state.record.generation;
   member_count_ = contents.member_count;
   if (contents.members.size() == contents.member_count) {
-    members_.clear();
+    const auto forgotten = [&](const auto& each) { return !contents.members.contains(each.first); };
+    std::erase_if(members_, forgotten);
+    std::erase_if(holders_, forgotten);
   }
   for (const auto& [name, member] : contents.members) {
-    members_[name] = member;
+    note_member(member);
   }
 }
 
-bool Peers::learn(const Call& call) {
+void Peers::learn(const Holders& holders) {
   const std::scoped_lock lock(mutex_);
-  if (call.generation != generation_) {
-    return false;
+  for (const auto& [name, serial] : holders) {
+    note_holder(name, serial);
   }
-  members_[call.from.name] = call.from;
-  return true;
+}
+
+void Peers::admit(const Call& call, replication::Channel& channel,
+                  const std::function<void()>& converse) {
+  std::unique_lock lock(mutex_);
+  if (call.generation != generation_ || !note_member(call.from)) {
+    return;
+  }
+  const auto caller = callers_.insert(callers_.end(), {call.from, channel});
+  lock.unlock();
+  const absl::Cleanup leaves = [&] {
+    lock.lock();
+    callers_.erase(caller);
+  };
+  converse();
+}
+
+bool Peers::note_holder(const std::string& name, Serial serial) {
+  Serial& holder = holders_[name];
+  if (serial > holder) {
+    holder = serial;
+    for (const Caller& caller : callers_) {
+      if (caller.member.name == name) {
+        caller.channel.shutdown();
+      }
+    }
+  }
+  return serial == holder;
+}
+
+bool Peers::note_member(const Member& member) {
+  const bool holds_name = note_holder(member.name, member.serial);
+  if (holds_name) {
+    members_[member.name] = member;
+  }
+  return holds_name;
 }
 
 Names Peers::other_members() {
@@ -75,10 +113,12 @@ replication::Channel Peers::connect(const Member& peer) {
       {peer.host, peer.peer_port}, after(kConnectLimit), runtime::Congestion::kLossBased));
 }
 
-void Peers::introduce(replication::Channel& channel, Purpose purpose, Epoch epoch) {
+void Peers::introduce(replication::Channel& channel, Purpose purpose, Epoch epoch, bool votes) {
   std::unique_lock lock(mutex_);
-  const Call call{.purpose = purpose, .generation = generation_, .from = self_, .epoch = epoch};
+  Call call{
+      .purpose = purpose, .generation = generation_, .from = self_, .epoch = epoch, .votes = votes};
   lock.unlock();
+  call.from.serial = serial_;
   place_call(channel, secret_, call, after(kSilenceLimit));
 }
 

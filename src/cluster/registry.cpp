@@ -33,9 +33,10 @@ void parse_range(const json& range, std::size_t prefix_length, RegistryContents&
     if (key == "id") {
       contents.cluster_id = value;
     } else if (key == "generation") {
-      contents.generation = value;
+      contents.state.record.generation = value;
     } else if (key == "record") {
       value["revision"] = revision;
+      value["generation"] = contents.state.record.generation;  // Its key sorts earlier.
       contents.state.record = value;
     } else if (key == "enrolment") {
       contents.last_enrolment = value;
@@ -82,9 +83,11 @@ json has_revision(const std::string& key, std::uint64_t revision) {
           {"mod_revision", std::to_string(revision)}};
 }
 
-json without_revision(const Record& record) {
+// The revision is etcd's own, and the generation has a key to itself.
+json as_stored(const Record& record) {
   json value = record;
   value.erase("revision");
+  value.erase("generation");
   return value;
 }
 
@@ -95,7 +98,7 @@ Registry::Registry(const Settings& settings)
       prefix_(fmt::format("/baton/{}/", settings.name)),
       client_(settings.etcd, settings.etcd_tls) {}
 
-RegistryContents Registry::read() { return transact({}, std::nullopt); }
+RegistryContents Registry::read() { return transact({}, {}); }
 
 RegistryContents Registry::read_all_members() {
   const absl::Cleanup narrows = [this, name = std::exchange(narrowed_to_, {})] { narrow(name); };
@@ -103,66 +106,71 @@ RegistryContents Registry::read_all_members() {
 }
 
 RegistryContents Registry::add_founder(const std::string& name) {
-  return transact({{std::string(kFounders) + name, true}}, 0);
+  return transact({{std::string(kFounders) + name, true}}, {{"record", 0}});
 }
 
-RegistryContents Registry::set_objector(const std::string& name) {
-  return transact({{"objector", name.empty() ? json() : json(name)}}, 0);
+RegistryContents Registry::set_objector(const std::string& name, std::uint64_t revision) {
+  return transact({{"objector", name.empty() ? json() : json(name)}}, {{"record", revision}});
 }
 
-RegistryContents Registry::create() { return found(random_hex(16), settings_.first_voters, {}, 0); }
+RegistryContents Registry::create() {
+  const Names& voters = settings_.first_voters;
+  return found(random_hex(16), {.primary = voters.front(), .voters = voters}, {},
+               {{"record", 0}, {"objector", 0}});
+}
 
 // The note says only that the cluster has opened before, so that an empty disk counts as one.
-RegistryContents Registry::recreate(const std::string& cluster_id, const Names& voters,
+RegistryContents Registry::recreate(const std::string& cluster_id, const Names& voters, Epoch spent,
                                     std::uint64_t revision) {
-  return found(cluster_id, voters, {.epoch = Epoch{1}}, revision);
+  return found(cluster_id, {.primary = voters.front(), .voters = voters, .spent = spent},
+               {.epoch = Epoch{1}}, {{"record", revision}});
 }
 
-RegistryContents Registry::found(const std::string& cluster_id, const Names& voters, Tip note,
-                                 std::uint64_t revision) {
-  Writes writes = {{"id", cluster_id},
-                   {"generation", random_hex(16)},
-                   {"record", without_revision({.primary = voters.front(), .voters = voters})},
-                   {"note", note},
-                   {"placement", nullptr},
-                   {"objector", nullptr}};
+RegistryContents Registry::found(const std::string& cluster_id, const Record& record, Tip note,
+                                 const Revisions& expected) {
+  Writes writes = {
+      {"id", cluster_id}, {"generation", random_hex(16)}, {"record", as_stored(record)},
+      {"note", note},     {"placement", nullptr},         {"objector", nullptr}};
   for (const std::string& founder : settings_.first_voters) {
     writes[std::string(kFounders) + founder] = nullptr;
   }
-  return transact(writes, revision);
+  return transact(writes, expected);
 }
 
-RegistryContents Registry::enrol(const Member& member) {
-  return transact({{std::string(kMembers) + member.name, member}, {"enrolment", random_hex(8)}},
-                  std::nullopt);
+RegistryContents Registry::enrol(const Member& member, std::uint64_t revision) {
+  const std::string key = std::string(kMembers) + member.name;
+  return transact({{key, member}, {"enrolment", random_hex(8)}}, {{key, revision}});
 }
 
 RegistryContents Registry::strike_off(const std::string& name) {
-  return transact({{std::string(kMembers) + name, nullptr}}, std::nullopt);
+  return transact({{std::string(kMembers) + name, nullptr}}, {});
 }
 
-RegistryContents Registry::perform(const RegistryRequest& request) {
+RegistryContents Registry::perform(const RegistryRequest& request, const std::string& generation) {
   Writes writes;
+  Revisions expected = {{"record", request.revision}};
   if (request.record) {
-    writes["record"] = without_revision(*request.record);
+    writes["record"] = as_stored(*request.record);
+    expected["objector"] = 0;
   }
   if (request.note) {
     writes["note"] = *request.note;
   }
-  return transact(writes, request.revision);
+  return transact(writes, expected, generation);
 }
 
-RegistryContents Registry::transact(const Writes& writes, std::optional<std::uint64_t> revision) {
+RegistryContents Registry::transact(const Writes& writes, const Revisions& expected,
+                                    const std::string& generation) {
   const auto key = [&](const std::string& name) { return absl::Base64Escape(prefix_ + name); };
   json body = {{"failure", reads()}};
-  if (revision) {
-    body["compare"].push_back(has_revision(key("record"), *revision));
+  for (const auto& [name, revision] : expected) {
+    body["compare"].push_back(has_revision(key(name), revision));
   }
-  if (revision.value_or(0) != 0) {
+  if (!generation.empty()) {
     body["compare"].push_back({{"key", key("generation")},
                                {"target", "VALUE"},
                                {"result", "EQUAL"},
-                               {"value", absl::Base64Escape(json(generation_).dump())}});
+                               {"value", absl::Base64Escape(json(generation).dump())}});
   }
   for (const auto& [name, value] : writes) {
     const json put = {{"key", key(name)}, {"value", absl::Base64Escape(value.dump())}};
@@ -175,7 +183,6 @@ RegistryContents Registry::transact(const Writes& writes, std::optional<std::uin
   try {
     RegistryContents contents =
         parse_responses(client_.transact(body).at("responses"), prefix_.size());
-    generation_ = generation_.empty() ? contents.generation : generation_;
     const Names& voters = contents.state.record.voters;
     const bool other_voters = std::exchange(voters_, voters) != voters;
     return other_voters && !narrowed_to_.empty() ? read() : contents;

@@ -6,12 +6,9 @@
 //   note             a position that was saved
 //   placement        which page server keeps which shards, if there are any
 //   enrolment        random, and new whenever a node enrols
-//   members/<name>   where a node's newest process listens
-//
-// and while there is no record:
-//
-//   founders/<name>  a first voter that has come with a new folder
-//   objector         a node that has come with data
+//   members/<name>   the process that holds the name, and where it listens
+//   objector         a node that knows of a record, or of a newer one, which etcd lacks
+//   founders/<name>  while there is no record: a first voter that has come with a new folder
 #pragma once
 
 #include <cstdint>
@@ -33,11 +30,12 @@ struct Member {
   std::uint16_t port = 0;
   std::uint16_t peer_port = 0;
   bool page_server = false;
+  Serial serial = 0;
+  std::string folder;  // Tells its data folder from any other but a copy.
 };
 
 struct RegistryContents {
   std::string cluster_id;  // Empty if the cluster has not been created.
-  std::string generation;
   RegistryState state;
   std::map<std::string, Member> members;  // Only some, after Registry::narrow().
   std::size_t member_count = 0;
@@ -52,26 +50,25 @@ class Registry {
  public:
   explicit Registry(const Settings& settings);
 
-  // The first that this object saw.
-  const std::string& generation() const { return generation_; }
-
   // From now on, of the members only `name` and the voters are read.
   void narrow(std::string name) { narrowed_to_ = std::move(name); }
   void set_hurry(bool hurry) { client_.set_hurry(hurry); }
 
   RegistryContents read();
   RegistryContents read_all_members();
-  // These three do nothing if the cluster exists. An empty name is no objector.
+  // These two do nothing if the cluster exists, nor does the second while there is an objector.
   RegistryContents add_founder(const std::string& name);
-  RegistryContents set_objector(const std::string& name);
   RegistryContents create();
+  // Objects to the record of that revision, or to there being none. An empty name is no objector.
+  RegistryContents set_objector(const std::string& name, std::uint64_t revision = 0);
   // For a cluster that has disks already. Replaces the record of that revision, or none for zero.
-  RegistryContents recreate(const std::string& cluster_id, const Names& voters,
+  RegistryContents recreate(const std::string& cluster_id, const Names& voters, Epoch spent,
                             std::uint64_t revision);
-  RegistryContents enrol(const Member& member);
+  // Replaces the name's entry of that revision, or none for zero.
+  RegistryContents enrol(const Member& member, std::uint64_t revision);
   RegistryContents strike_off(const std::string& name);
-  // Changes nothing in a generation other than the first that this object saw.
-  RegistryContents perform(const RegistryRequest& request);
+  // Changes nothing in another generation, and swaps no record while there is an objector.
+  RegistryContents perform(const RegistryRequest& request, const std::string& generation);
 
   // One key on its own. A missing one has revision zero. The swap writes only if the key still has
   // that revision. Both throw if the key has gone back since this object last saw it.
@@ -83,17 +80,18 @@ class Registry {
   Entry swap_key(const std::string& name, const std::optional<Entry>& change);
 
  private:
-  using Writes = std::map<std::string, nlohmann::json>;  // A null deletes its key.
+  using Writes = std::map<std::string, nlohmann::json>;    // A null deletes its key.
+  using Revisions = std::map<std::string, std::uint64_t>;  // Zero for a key that is missing.
 
-  RegistryContents found(const std::string& cluster_id, const Names& voters, Tip note,
-                         std::uint64_t revision);
-  // With a `revision`, writes only if the record has it.
-  RegistryContents transact(const Writes& writes, std::optional<std::uint64_t> revision);
+  RegistryContents found(const std::string& cluster_id, const Record& record, Tip note,
+                         const Revisions& expected);
+  // Writes only if those keys have those revisions, and only in `generation` if there is one.
+  RegistryContents transact(const Writes& writes, const Revisions& expected,
+                            const std::string& generation = "");
   nlohmann::json reads() const;
 
   Settings settings_;
   std::string prefix_;
-  std::string generation_;
   std::string narrowed_to_;
   Names voters_;                                    // As last read.
   std::map<std::string, std::uint64_t> revisions_;  // Of single keys, as last read.

@@ -2,12 +2,17 @@
 
 #include <pthread.h>
 
+#include "base/error.h"
+#include "cluster/rescue.h"
+
 namespace baton::cluster {
 
-Steward::Steward(txn::StoreOptions options, Folder& folder, Door& door, Peers& peers,
-                 PageService& pages, Callbacks callbacks)
+Steward::Steward(txn::StoreOptions options, Folder& folder, Memory& memory, Door& door,
+                 Peers& peers, PageService& pages, Callbacks callbacks)
     : name_(peers.self().name),
+      page_server_(peers.self().page_server),
       folder_was_new_(folder.cluster_id().empty()),
+      memory_(memory),
       failed_(std::move(callbacks.failed)),
       desk_(name_, {.under_lock = [&pages](bool trusted) { pages.set_caught_up(trusted); },
                     .after = std::move(callbacks.facts_changed)}),
@@ -53,6 +58,7 @@ void Steward::obey(const Orders& orders, const Record& record, const std::string
     following_.hang_up();
   }
   desk_.voters = record.voters;
+  record_ = record;
   if (!desk_.orders || desk_.orders->duty != orders.duty) {
     following_.hang_up();
     desk_.changed.notify_all();
@@ -65,7 +71,40 @@ void Steward::describe(NodeStatus& status) {
     status.upstream = following_.upstream();
     status.mention(following_.keeps_only_copy(),
                    "it keeps its folder, which may have the only copy of some shards");
+    status.mention(following_.stranded(),
+                   "it has saved commits that the primary lacks, and keeps them; see the runbook");
   });
+}
+
+Testimony Steward::testify() {
+  const std::scoped_lock lock(desk_.mutex);
+  Testimony testimony = following_.testify();
+  testimony.opening = !folder_was_new_ && desk_.duty.follow == name_;
+  return testimony;
+}
+
+void Steward::feed(const Member& follower, Epoch epoch, replication::Channel& channel) {
+  std::unique_lock lock(desk_.mutex);
+  std::optional<log::History> history;
+  if (desk_.duty.lead && desk_.duty.epoch == epoch && keeper_.store() != nullptr) {
+    history = keeper_.store()->log().history();
+  }
+  lock.unlock();
+  channel.send(history ? to_text(*history) : "null", after(replication::kPatience));
+  keeper_.feed(follower, epoch, channel);
+}
+
+void Steward::donate(replication::Channel& channel) {
+  keeper_.with_store([&](txn::Store& store) { cluster::donate(store, !page_server_, channel); });
+}
+
+void Steward::fetch_from(const std::string& donor, bool may_copy) {
+  const std::scoped_lock lock(desk_.mutex);
+  if (desk_.duty.lead) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   "{} is the primary, and cannot take the commits that {} has", name_, donor);
+  }
+  following_.fetch_from(donor, may_copy);
 }
 
 void Steward::run() {
@@ -78,7 +117,11 @@ void Steward::run() {
         break;
       }
       const Duty duty = desk_.orders->duty;
+      const Record record = record_;
       lock.unlock();
+      if (record.revision != 0) {
+        memory_.keep(record);  // Before this node counts as fenced.
+      }
       if (keeper_.has_led()) {
         keeper_.close();  // A store cannot go back to being a follower.
       }

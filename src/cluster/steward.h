@@ -12,6 +12,7 @@
 #include "cluster/desk.h"
 #include "cluster/following.h"
 #include "cluster/leading.h"
+#include "cluster/memory.h"
 #include "cluster/store_keeper.h"
 
 namespace baton::cluster {
@@ -24,8 +25,8 @@ class Steward {
   };
 
   // Touches the data folder only once it has orders.
-  Steward(txn::StoreOptions options, Folder& folder, Door& door, Peers& peers, PageService& pages,
-          Callbacks callbacks);
+  Steward(txn::StoreOptions options, Folder& folder, Memory& memory, Door& door, Peers& peers,
+          PageService& pages, Callbacks callbacks);
   ~Steward();
 
   // Ends every session and stream, and closes the store.
@@ -37,13 +38,17 @@ class Steward {
   // Fills in whatever concerns the store, given the role.
   void describe(NodeStatus& status);
 
+  // All that concerns the log.
+  Testimony testify();
+
   // Empty unless this node leads.
   Door::Replicas replicas() { return keeper_.replicas(); }
 
   // Serves a follower for as long as this node leads or relays in `epoch`, which may be not at all.
-  void feed(const Member& follower, Epoch epoch, replication::Channel& channel) {
-    keeper_.feed(follower, epoch, channel);
-  }
+  void feed(const Member& follower, Epoch epoch, replication::Channel& channel);
+  void donate(replication::Channel& channel);
+  // Returns at once. Throws SqlError if this node leads.
+  void fetch_from(const std::string& donor, bool may_copy);
   void send_backup(replication::Channel& channel) { keeper_.send_backup(channel); }
   void answer_about_slot(replication::Channel& channel) { keeper_.answer_about_slot(channel); }
   void answer_about_log(replication::Channel& channel) { keeper_.answer_about_log(channel); }
@@ -52,9 +57,12 @@ class Steward {
   void run();
 
   const std::string name_;
+  const bool page_server_;
   const bool folder_was_new_;
+  Memory& memory_;
   const std::function<void(const std::string&)> failed_;
   Desk desk_;
+  Record record_;  // Guarded by the desk's lock.
   StoreKeeper keeper_;
   Following following_;
   Leading leading_;

@@ -59,6 +59,16 @@ class StoreKeeper {
   void send_backup(replication::Channel& channel);
   void answer_about_slot(replication::Channel& channel);
   void answer_about_log(replication::Channel& channel);
+  // Runs `work` if the store is open, and keeps it so meanwhile.
+  void with_store(const std::function<void(txn::Store&)>& work) {
+    const std::scoped_lock keeps_store(describing_);
+    std::unique_lock lock(desk_.mutex);
+    txn::Store* store = store_.get();
+    lock.unlock();
+    if (store != nullptr) {
+      work(*store);
+    }
+  }
 
  private:
   void note_damage();

@@ -23,10 +23,14 @@ std::vector<cluster::NodeStatus> query_cluster(const Config& config);
 std::string switchover(const Config& config, const std::string& target);
 
 // Opens a cluster that cannot prove that it has every saved commit, from a log at least as good as
-// the named voters'. They and a majority of voters must be running, if only on empty disks. Commits
-// that none of them holds are lost. If etcd has lost the record or gone back to an old one,
-// `vouched` must name all of its last voters. Returns the new primary's name.
+// the named voters'. They and a majority of voters must be running, if only on empty disks. They
+// first take whatever saved log any other running node has, and commits that none holds are lost.
+// If etcd has lost the record or gone back to an old one, `vouched` must name all of its last
+// voters. Returns the new primary's name.
 std::string recover(const Config& config, const std::vector<std::string>& vouched);
+
+// Founds the cluster at once. Only for an etcd that is new, and that no running node can have used.
+void found_cluster(const Config& config);
 
 // Copies the named node's data into an empty folder. Throws runtime::NetworkError too.
 replication::BackupFacts fetch_backup(const Config& config, const std::string& node,

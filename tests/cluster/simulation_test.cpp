@@ -1,5 +1,6 @@
 // Seeded runs of random faults. BATON_SEEDS sets how many.
 #include <fmt/core.h>
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -18,7 +19,10 @@ using Counts = std::map<std::string, std::uint64_t>;
 // Does harm at random, but never has two disks gone back at once, which nothing could survive.
 class Storm {
  public:
-  Storm(World& world, Counts& counts) : world_(world), counts_(counts) {}
+  enum class Machines : bool { kStay, kAreReplaced };
+
+  Storm(World& world, Counts& counts, Machines machines)
+      : world_(world), counts_(counts), machines_(machines) {}
 
   // Faults come in bursts, so that most of them hit a cluster that was working a moment ago.
   void rage_for(Duration duration) {
@@ -73,6 +77,9 @@ class Storm {
   void strike(Machine& machine) {
     if (!machine.process) {
       return restart(machine);
+    }
+    if (machines_ == Machines::kAreReplaced && world_.chance(0.3)) {
+      return replace(machine);
     }
     switch (world_.random() % 19) {
       case 0:
@@ -139,6 +146,16 @@ class Storm {
       world_.replace_disk(machine, std::move(contents));
     }
     world_.start(machine);
+  }
+
+  // The old machine was only frozen, and has lost its way to etcd.
+  void replace(Machine& machine) {
+    if (machine.process->serial != 0 && std::ranges::none_of(world_.machines, &Machine::damaged)) {
+      ++counts_["machines replaced while running"];
+      Machine& old = world_.replace_machine(machine);
+      old.paused_until = world_.now + world_.up_to(world_.chance(0.5) ? 100ms : 5s);
+      world_.cuts.emplace(old.address, "etcd");
+    }
   }
 
   void pause(Machine& machine) {
@@ -212,6 +229,7 @@ class Storm {
 
   World& world_;
   Counts& counts_;
+  Machines machines_;
 };
 
 bool healthy(World& world) {
@@ -233,10 +251,11 @@ std::string describe(const World& world) {
 }
 
 // Returns what went wrong, or nothing.
-std::string run_seed(std::uint64_t seed, Counts& counts, bool catch_up_only_to_saved = false) {
+std::string run_seed(std::uint64_t seed, Counts& counts, Storm::Machines machines,
+                     World::Bug bug = World::Bug::kNone) {
   World world(seed, 3 + seed % 3);
-  world.catch_up_only_to_saved = catch_up_only_to_saved;
-  Storm storm(world, counts);
+  world.bug = bug;
+  Storm storm(world, counts, machines);
   world.run_for(world.up_to(2s));
   storm.rage_for(60s);
   storm.pass();
@@ -263,15 +282,15 @@ std::uint64_t seed_count() {
 #endif
 }
 
-TEST(Simulation, NoFaultLosesSavedLogOrAllowsAStaleReadAndTheClusterHeals) {
+void run_seeds(std::uint64_t seeds, Storm::Machines machines) {
   const unsigned threads = std::clamp(std::thread::hardware_concurrency(), 1U, 8U);
   std::vector<std::future<Counts>> shares;
   shares.reserve(threads);
   for (unsigned first = 0; first < threads; ++first) {
     shares.push_back(std::async(std::launch::async, [=] {
       Counts counts;
-      for (std::uint64_t seed = first; seed < seed_count(); seed += threads) {
-        EXPECT_EQ(run_seed(seed, counts), "") << "seed " << seed;
+      for (std::uint64_t seed = first; seed < seeds; seed += threads) {
+        EXPECT_EQ(run_seed(seed, counts, machines), "") << "seed " << seed;
       }
       return counts;
     }));
@@ -290,13 +309,31 @@ TEST(Simulation, NoFaultLosesSavedLogOrAllowsAStaleReadAndTheClusterHeals) {
   }
 }
 
-TEST(Simulation, CatchesAVoterThatIsTrustedAtTheSavedPosition) {
+std::string first_violation(Storm::Machines machines, World::Bug bug) {
   Counts counts;
   std::string violation;
   for (std::uint64_t seed = 0; violation.empty() && seed < 2000; ++seed) {
-    violation = run_seed(seed, counts, true);
+    violation = run_seed(seed, counts, machines, bug);
   }
-  EXPECT_NE(violation.find("saved"), std::string::npos) << violation;
+  return violation;
+}
+
+TEST(Simulation, NoFaultLosesSavedLogOrAllowsAStaleReadAndTheClusterHeals) {
+  run_seeds(seed_count(), Storm::Machines::kStay);
+}
+
+TEST(Simulation, NorDoesAReplacedMachineThatGoesOnRunning) {
+  run_seeds(seed_count() / 2, Storm::Machines::kAreReplaced);
+}
+
+TEST(Simulation, CatchesAVoterThatIsTrustedAtTheSavedPosition) {
+  EXPECT_THAT(first_violation(Storm::Machines::kStay, World::Bug::kCatchUpOnlyToSaved),
+              testing::HasSubstr("saved"));
+}
+
+TEST(Simulation, CatchesAVoterThatIsKnownByItsNameAlone) {
+  EXPECT_THAT(first_violation(Storm::Machines::kAreReplaced, World::Bug::kKnowVotersByNameAlone),
+              testing::HasSubstr("saved"));
 }
 
 }  // namespace

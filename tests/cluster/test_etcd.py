@@ -11,6 +11,7 @@ import urllib.request
 
 import pytest
 from driver.processes import free_ports
+from etcd_faults import Etcd, says
 from harness import is_running, wait_until
 
 EVERY_KEY = {"key": "AA==", "range_end": "AA=="}
@@ -27,10 +28,6 @@ def call_etcd(cluster, path, request):
     with urllib.request.urlopen(f"{etcd_url(cluster)}/v3/{path}", json.dumps(request).encode(),
                                 context=context) as answer:
         return json.load(answer)
-
-
-def says(cluster, node, field, words):
-    wait_until(lambda: words in cluster.status()[node][field], f"node {node} says {words}")
 
 
 def test_only_its_owner_can_call_the_etcd_of_baton_up(cluster):
@@ -96,23 +93,14 @@ def test_a_replica_with_data_keeps_three_empty_voters_from_founding(start_cluste
 
 
 def test_an_etcd_that_is_restored_under_running_nodes_is_noticed_and_mended(cluster, baton):
-    etcd = cluster.etcd()
-    command, data, backup = etcd.cmdline(), cluster.folder / "etcd", cluster.folder / "backup"
-
-    def restart_etcd(old, meanwhile):
-        old.kill()
-        wait_until(lambda: not is_running(old.pid), "etcd has ended")
-        meanwhile()
-        cluster.restarted.append(subprocess.Popen(command, stderr=subprocess.DEVNULL))
-        return cluster.restarted[-1]
-
-    etcd = restart_etcd(etcd, lambda: shutil.copytree(data, backup))
+    etcd = Etcd(cluster)
+    etcd.back_up()
     cluster.kill(0)
     cluster.psql("CREATE TABLE marks AS SELECT 1 AS n")
     cluster.start_node(0)
     cluster.wait_until_all_serve()
     pids = [node["pid"] for node in cluster.status()]
-    restart_etcd(etcd, lambda: (shutil.rmtree(data), backup.rename(data)))
+    etcd.restore()
     for node in range(3):
         says(cluster, node, "unprotected", "as after a restore")
     cluster.psql("INSERT INTO marks VALUES (2)")

@@ -71,7 +71,7 @@ def test_old_tokens_positions_and_slots_are_refused(cluster, baton):
         assert wait_until(consumer.poll, "a commit arrives").end == parse_position(newest)
 
 
-def test_recover_says_first_that_page_servers_could_not_rejoin(start_cluster, baton):
+def test_recover_takes_the_commits_that_only_page_servers_have_left(start_cluster, baton):
     cluster = start_cluster(memory="32MB", options=["--page-servers=2"])
     cluster.psql("CREATE TABLE t (id int)")
     cluster.kill(2)
@@ -79,7 +79,6 @@ def test_recover_says_first_that_page_servers_could_not_rejoin(start_cluster, ba
     saved = cluster.status()[0]["saved"]
     wait_until(lambda: cluster.status()[3]["saved"] >= saved, "a page server has the commits")
     lose_two_disks(cluster)
-    refused = baton("recover", "--dir", cluster.folder, "--trust", "node2")
-    assert refused.returncode == 1
-    assert "could not rejoin: node3" in refused.stderr and "restore" in refused.stderr
-    assert cluster.with_role("primary") == []
+    assert baton("recover", "--dir", cluster.folder, "--trust", "node2").returncode == 0
+    cluster.wait_until_all_serve()
+    assert cluster.rows("SELECT count(*) FROM t") == [(10,)]

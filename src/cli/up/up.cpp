@@ -21,6 +21,8 @@
 #include "cli/up/cluster_folder.h"
 #include "cli/up/cores.h"
 #include "cli/up/node_plan.h"
+#include "cluster/etcd_client.h"
+#include "server/admin.h"
 
 namespace baton::cli {
 namespace {
@@ -104,7 +106,8 @@ class LocalCluster {
   }
 
   // Returns the primary once every node answers SQL, or null if we are told to stop first.
-  const server::Config* wait_until_ready() {
+  // With `is_new`, the nodes are spared their wait for others that might have data.
+  const server::Config* wait_until_ready(bool is_new) {
     Deadline reminder = after(kReminderInterval);
     while (!asks_to_stop(sigtimedwait(&signals_, nullptr, &kPollInterval))) {
       for (Child& child : children_) {
@@ -112,6 +115,7 @@ class LocalCluster {
           throw std::runtime_error(fmt::format("{} while starting. {}", *ending, child.log_tail()));
         }
       }
+      is_new = is_new && configs_.front().cluster && !founds_cluster();
       const std::vector<cluster::NodeStatus> nodes = query_nodes(configs_);
       const auto waiting = std::ranges::find(nodes, false, &cluster::NodeStatus::serving);
       const auto primary = std::ranges::find(nodes, "primary", &cluster::NodeStatus::role);
@@ -139,6 +143,15 @@ class LocalCluster {
 
  private:
   static bool asks_to_stop(int signal) { return signal > 0 && signal != SIGCHLD; }
+
+  bool founds_cluster() const {
+    try {
+      server::found_cluster(configs_.front());
+      return true;
+    } catch (const cluster::RegistryError&) {
+      return false;  // etcd is still starting.
+    }
+  }
 
   // Every user of this machine can reach its ports, so it asks for the certificate that is
   // returned.
@@ -196,7 +209,7 @@ void up(const UpOptions& options) {
 
   LocalCluster cluster(folder, configs);
   cluster.start(primary_cores, replica_cores);
-  if (const server::Config* primary = cluster.wait_until_ready()) {
+  if (const server::Config* primary = cluster.wait_until_ready(!reused)) {
     folder.write_env(*primary, password);
     fmt::print("ready\n");
     std::fflush(stdout);

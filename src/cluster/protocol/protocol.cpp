@@ -44,9 +44,10 @@ bool shows_end_of(const Record& record, const Beacon& beacon) {
 }  // namespace
 
 // An earlier run of this node may have promised a lease, to a primary that we cannot name.
-Protocol::Protocol(std::string name, Incarnation incarnation, Deadline now)
+Protocol::Protocol(std::string name, Incarnation incarnation, Deadline now, Record remembered)
     : name_(std::move(name)),
       incarnation_(incarnation),
+      remembered_(std::move(remembered)),
       last_step_(now),
       promise_(promise_from(now)) {}
 
@@ -59,9 +60,15 @@ void Protocol::on_beacon(const Beacon& beacon, Deadline now) {
   if (record_.revision == 0) {
     return;  // A peer's record may be older than one that we acted on before a restart.
   }
-  adopt(beacon.record);
+  if (beacon.record.epoch == record_.epoch && beacon.record.incarnation != record_.incarnation) {
+    return;  // An etcd that went back has given the epoch out twice.
+  }
+  if (beacon.record.revision > record_.revision) {
+    last_answer_ = {};  // The folder remembers a record once etcd has been asked about it.
+  }
+  adopt(beacon.record, beacon.holders);
   note_ = std::max(note_, beacon.note);
-  if (!contains(record_.voters, beacon.from)) {
+  if (!contains(record_.voters, beacon.from) || !holds_name(beacon.from, beacon.serial)) {
     return;
   }
   Heard& heard = voters_[beacon.from];
@@ -100,13 +107,23 @@ void Protocol::on_gone(Incarnation incarnation) {
 void Protocol::on_registry(const std::optional<RegistryState>& state, Deadline now) {
   request_in_flight_ = false;
   last_answer_ = now;
-  if (state) {
-    // Every revision that we knew had been in etcd before we asked.
-    registry_went_back_ = state->record.revision < revision_asked_;
-    note_ = std::max(note_, state->note);
-    adopt(state->record);
-  }
+  registry_went_back_ = state ? state->went_back : registry_went_back_;
   last_request_failed_ = !state || registry_went_back_;
+  if (!last_request_failed_) {
+    serial_ = state->serial;
+    note_ = std::max(note_, state->note);
+    adopt(state->record, state->holders);
+  }
+}
+
+void Protocol::on_findings(const Findings& findings) {
+  inquiry_.on_findings(findings, awake_);
+  for (const Witness& witness : findings.witnesses) {
+    witnessed_ = std::max(witnessed_, witness.saved.value_or(Tip{}));
+    if (is_behind(known(), witness.record) && !is_behind(witness.record, known())) {
+      remembered_ = witness.record;
+    }
+  }
 }
 
 std::string Protocol::weakness() const {
@@ -126,13 +143,28 @@ std::string Protocol::weakness() const {
   return unfit.empty() ? "" : fmt::format("an election would need {}", fmt::join(unfit, " and "));
 }
 
-void Protocol::adopt(const Record& record) {
-  if (record.revision <= record_.revision) {
-    return;
+bool Protocol::holds_name(const std::string& name, Serial serial) const {
+  const auto holder = holders_.find(name);
+  return holder == holders_.end() || serial >= holder->second;
+}
+
+void Protocol::adopt(const Record& record, const Holders& holders) {
+  if (record.revision != record_.revision && !is_behind(record, record_)) {
+    enter(record);
   }
+  for (const auto& [voter, serial] : holders) {
+    holders_[voter] = std::max(holders_[voter], serial);
+  }
+  std::erase_if(holders_, [&](const auto& each) { return !contains(record_.voters, each.first); });
+  std::erase_if(voters_, [&](const auto& each) {
+    return !contains(record_.voters, each.first) ||
+           !holds_name(each.first, each.second.beacon.serial);
+  });
+}
+
+void Protocol::enter(const Record& record) {
   const bool same_epoch = record_.revision != 0 && record.epoch == record_.epoch;
   record_ = record;
-  std::erase_if(voters_, [&](const auto& voter) { return !contains(record.voters, voter.first); });
   if (same_epoch) {
     primary_heard_ = awake_;  // We may have just become a voter.
     if (tenure_) {
@@ -230,8 +262,8 @@ Orders Protocol::step(const Facts& facts, Deadline now) {
   }
   Orders orders;
   std::optional<Record> proposal;
+  obstacle_.clear();
   if (record_.revision != 0) {
-    obstacle_.clear();
     decide_stance(facts, now);
     const Beacon own = describe(facts, now);
     if (tenure_) {
@@ -254,7 +286,10 @@ Orders Protocol::step(const Facts& facts, Deadline now) {
       orders.longest_pause =
           interval == kQuietBeaconInterval ? quiet_pause : std::min(interval, kBeaconInterval / 2);
     }
+  } else if (registry_went_back_) {
+    obstacle_ = kRecordWentBack;
   }
+  orders.canvass = inquiry_.step(awake_);
   orders.request = request_if_due(std::move(proposal), facts, now);
   return orders;
 }
@@ -328,11 +363,23 @@ std::optional<Record> Protocol::nominate(const Beacon& own) {
     return std::nullopt;
   }
   obstacle_ = registry_went_back_ ? kRecordWentBack : "an election is waiting for etcd";
-  return Record{.epoch = successor(std::max(record_.epoch, best.tip.epoch)),
+  if (is_behind(record_, remembered_)) {
+    return std::nullopt;
+  }
+  if (note_.epoch != Epoch{} && rests_on_restarted_disks(votes, record_, vouched_)) {
+    // Any other witness would make a voter that only lagged look like a lost disk.
+    note_ = best.tip < witnessed_ ? witnessed_ : note_;
+    if (!inquiry_.pursue(awake_) || best.tip < note_) {
+      obstacle_ = "an election is asking the other nodes what they have";
+      return std::nullopt;
+    }
+  }
+  return Record{.epoch = successor(std::max({last_used(record_), best.tip.epoch, note_.epoch})),
                 .primary = best.name,
                 .incarnation = best.incarnation,
                 .voters = record_.voters,
-                .vouched = vouched_};
+                .vouched = vouched_,
+                .generation = record_.generation};
 }
 
 Beacon Protocol::describe(const Facts& facts, Deadline now) const {
@@ -342,7 +389,7 @@ Beacon Protocol::describe(const Facts& facts, Deadline now) const {
           .record = record_,
           .note = note_,
           .stance = stance_,
-          .fenced = facts.duty == duty() && awake_ >= abstain_until_,
+          .fenced = facts.duty == duty() && awake_ >= abstain_until_ && holds_name(name_, serial_),
           .trusted = facts.trusted,
           .promised = now < promise_.until || steady_ < promise_.until_steady,
           .tip = facts.tip,
@@ -350,7 +397,9 @@ Beacon Protocol::describe(const Facts& facts, Deadline now) const {
           .full = facts.full,
           .lapsed = tenure_ ? lapsed_ : Names{},
           .lease_asked = asks ? now.time_since_epoch().count() : 0,
-          .lease_granted = promise_.holder.epoch == record_.epoch ? promise_.asked : 0};
+          .lease_granted = promise_.holder.epoch == record_.epoch ? promise_.asked : 0,
+          .serial = serial_,
+          .holders = holders_};
 }
 
 // A beacon is also how a voter finds that the primary's port is closed.
@@ -403,7 +452,7 @@ std::optional<RegistryRequest> Protocol::request_if_due(std::optional<Record> pr
     return std::nullopt;
   }
   request_in_flight_ = true;
-  revision_asked_ = request.revision;
+  request.known = known();
   last_noted_ = request.note ? now : last_noted_;
   return request;
 }

@@ -12,6 +12,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/protocol/inquiry.h"
 #include "cluster/protocol/quorum.h"
 #include "cluster/protocol/tenure.h"
 #include "cluster/protocol/types.h"
@@ -24,13 +25,16 @@ inline constexpr const char* kRecordWentBack =
 
 class Protocol {
  public:
-  Protocol(std::string name, Incarnation incarnation, Deadline now);
+  // `remembered` is the newest record that the node's folder has seen.
+  Protocol(std::string name, Incarnation incarnation, Deadline now, Record remembered = {});
 
   void on_beacon(const Beacon& beacon, Deadline now);
   // That process's port refuses connections. It has probably ended, but a firewall can do the same.
   void on_gone(Incarnation incarnation);
   // The answer to the last Orders::request. No other request is made until it comes.
   void on_registry(const std::optional<RegistryState>& state, Deadline now);
+  // The answer to the last Orders::canvass.
+  void on_findings(const Findings& findings);
 
   // On a primary: starts handing over to `target`, or to either voter if that is empty, and
   // returns its name. Throws SqlError if it cannot.
@@ -43,6 +47,10 @@ class Protocol {
 
   // Its revision is zero until etcd has answered.
   const Record& record() const { return record_; }
+  // The newest that this node has heard of, which may be one that etcd has lost.
+  const Record& known() const { return is_behind(record_, remembered_) ? remembered_ : record_; }
+  // From this step's orders on, no older process of these names may be listened to.
+  const Holders& holders() const { return holders_; }
   Stance stance() const { return stance_; }
   // Why there is no primary, if this node knows.
   const std::string& obstacle() const { return obstacle_; }
@@ -65,7 +73,9 @@ class Protocol {
 
   bool is_voter() const { return contains(record_.voters, name_); }
   Promise promise_from(Deadline now) const;
-  void adopt(const Record& record);
+  void adopt(const Record& record, const Holders& holders);
+  void enter(const Record& record);
+  bool holds_name(const std::string& name, Serial serial) const;
   void hear_primary(const Beacon& beacon, Deadline now);
   bool can_vote(const Heard& voter) const;
   bool are_all_full(const Names& voters) const;
@@ -84,7 +94,10 @@ class Protocol {
 
   std::string name_;
   Incarnation incarnation_;
+  Serial serial_ = 0;
   Record record_;
+  Record remembered_;  // By this node's folder, or by a witness.
+  Holders holders_;
   Tip note_;
   Stance stance_ = Stance::kFollowing;
   std::string obstacle_;
@@ -103,6 +116,8 @@ class Protocol {
   Duration abstain_until_{};
   Names vouched_;
   Duration vouched_at_{};
+  Inquiry inquiry_;
+  Tip witnessed_;  // The furthest saved log on a member that is not a voter.
 
   std::optional<Tenure> tenure_;
   Epoch led_{};  // The last epoch that this process won.
@@ -113,7 +128,6 @@ class Protocol {
   bool was_connected_ = false;
   Deadline hurry_until_{};
   bool request_in_flight_ = false;
-  std::uint64_t revision_asked_ = 0;  // Known when the last request was made.
   bool registry_went_back_ = false;
   Deadline last_noted_{};
   Deadline last_answer_{};

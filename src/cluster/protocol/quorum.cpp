@@ -15,25 +15,34 @@ Names absent(Names expected, const std::vector<Vote>& votes) {
   return expected;
 }
 
+std::ptrdiff_t majority_of(const Record& record) { return std::ssize(record.voters) / 2 + 1; }
+
+bool are_vouched(const std::vector<Vote>& votes, const Names& vouched) {
+  return !vouched.empty() && absent(vouched, votes).empty();
+}
+
 }  // namespace
+
+bool rests_on_restarted_disks(const std::vector<Vote>& votes, const Record& record,
+                              const Names& vouched) {
+  return std::ranges::count_if(votes, &Vote::trusted) < majority_of(record) &&
+         !are_vouched(votes, vouched);
+}
 
 std::optional<std::string> why_no_quorum(const std::vector<Vote>& votes, const Record& record,
                                          Tip note, const Names& vouched) {
-  const auto majority = std::ssize(record.voters) / 2 + 1;
   const Names missing = absent(record.voters, votes);
-  if (std::ssize(votes) < majority) {
+  if (std::ssize(votes) < majority_of(record)) {
     return fmt::format("an election is waiting for {}", fmt::join(missing, " or "));
   }
-  if (!vouched.empty() && absent(vouched, votes).empty()) {
+  if (are_vouched(votes, vouched)) {
     return std::nullopt;
   }
   if (best_vote(votes, record).tip < note && missing.empty()) {
-    return "every voter's log ends before a position that was saved; restore a newer disk, or "
-           "accept the loss with baton recover";
+    return kSavedLogMissing;
   }
   // Saved log is on two voters, so a majority whose disks have not gone back must hold it.
-  if (std::ranges::count_if(votes, &Vote::trusted) >= majority &&
-      best_vote(votes, record).tip >= note) {
+  if (!rests_on_restarted_disks(votes, record, vouched) && best_vote(votes, record).tip >= note) {
     return std::nullopt;
   }
   if (!missing.empty()) {

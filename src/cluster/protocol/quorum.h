@@ -12,6 +12,9 @@ namespace baton::cluster {
 inline constexpr const char* kTwoDisksLost =
     "two voters' disks are empty or old, so commits may be missing; restore one, or vouch for the "
     "third with baton recover";
+inline constexpr const char* kSavedLogMissing =
+    "every voter's log ends before a position that was saved; restore a newer disk, or open from "
+    "the best that is left with baton recover";
 
 struct Vote {
   std::string name;
@@ -25,6 +28,10 @@ struct Vote {
 // `vouched` names the disks that an operator has told us to accept without proof.
 std::optional<std::string> why_no_quorum(const std::vector<Vote>& votes, const Record& record,
                                          Tip note, const Names& vouched);
+
+// Whether a quorum of these votes rests on disks that nobody has proved or vouched for.
+bool rests_on_restarted_disks(const std::vector<Vote>& votes, const Record& record,
+                              const Names& vouched);
 
 // The best log. Among equals it prefers a running replica with the least left to replay, then the
 // last primary, then the record's order. There must be a vote.

@@ -57,7 +57,8 @@ bool Tenure::begin_switchover(const std::string& target, Incarnation incarnation
              .record = {.epoch = successor(record_.epoch),
                         .primary = target,
                         .incarnation = incarnation,
-                        .voters = record_.voters},
+                        .voters = record_.voters,
+                        .generation = record_.generation},
              .began = awake};
   return true;
 }

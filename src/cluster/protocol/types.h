@@ -35,6 +35,10 @@ inline bool contains(const Names& names, const std::string& name) {
 // One run of a node's process. Random, and never zero.
 enum class Incarnation : std::uint64_t {};
 
+// Orders the processes that have run under one name. Only the one with the highest holds it.
+using Serial = std::uint64_t;
+using Holders = std::map<std::string, Serial>;
+
 // The end of a log. The greater tip is the better log.
 struct Tip {
   Epoch epoch{};
@@ -53,13 +57,30 @@ struct Record {
   Incarnation incarnation{};
   Names voters;
   Names vouched;  // Disks that an operator accepted without proof, for this epoch's election.
+  // New whenever an operator makes the record again. Revisions compare only within one.
+  std::string generation;
+  Epoch spent{};  // In a record that is made again: epochs up to this may have been used.
 
   bool operator==(const Record&) const = default;
 };
 
+inline Epoch last_used(const Record& record) { return std::max(record.epoch, record.spent); }
+
+// Whether `record` is neither `known` nor a successor of it.
+inline bool is_behind(const Record& record, const Record& known) {
+  if (record.generation != known.generation) {
+    return last_used(record) < last_used(known);
+  }
+  return record.revision < known.revision || record.epoch < known.epoch ||
+         (record.epoch == known.epoch && record.incarnation != known.incarnation);
+}
+
 struct RegistryState {
   Record record;
-  Tip note;  // A position that was saved. Its epoch is zero until the cluster first opens.
+  Tip note;           // A position that was saved. Its epoch is zero until the cluster first opens.
+  Holders holders;    // Of the voters' names.
+  Serial serial = 0;  // Of the process that asked.
+  bool went_back = false;  // Some node knows a newer record, so no swap works.
 };
 
 // Every request is answered with etcd's state after it, or with nothing if the outcome is unknown.
@@ -68,6 +89,7 @@ struct RegistryRequest {
   std::uint64_t revision = 0;
   std::optional<Record> record;
   std::optional<Tip> note;
+  Record known;  // Once in etcd. If etcd is behind it now, it is marked as having gone back.
 };
 
 enum class Stance : std::uint8_t {
@@ -96,6 +118,8 @@ struct Beacon {
   // Times on the primary's clock, or zero. A primary sends the first, and a voter returns it.
   Duration::rep lease_asked = 0;
   Duration::rep lease_granted = 0;
+  Serial serial = 0;
+  Holders holders;  // Of the voters' names, at least as new as `record`.
 };
 
 // What the node's log is used for.
@@ -138,6 +162,7 @@ struct Orders {
   std::optional<Lsn> allowance;  // Writers wait while the log is longer than this.
   std::optional<Beacon> beacon;  // For the other voters in its record.
   std::optional<RegistryRequest> request;
+  bool canvass = false;  // Ask the members that are not voters what they hold.
   Duration longest_pause = kQuietBeaconInterval;  // Before the next step, if nothing happens.
 };
 

@@ -48,8 +48,20 @@ Facts World::facts(const Machine& machine) const {
   return facts;
 }
 
+Witness World::testimony_of(const Machine& machine) {
+  const std::size_t saved = machine.process->saved;
+  return {machine.process->protocol.known(),
+          Tip{saved == 0 ? Epoch{} : machine.log[saved - 1], position(saved)}};
+}
+
 // Waiting for an election to lose something would take far more luck.
 void World::check_voters() {
+  const auto knows_better = [this](const Machine& each) {
+    return is_behind(etcd.record, each.memory);
+  };
+  if (std::ranges::any_of(machines, knows_better)) {
+    return;  // Those are not the voters.
+  }
   int trusted_without_saved = 0;
   for (const std::string& name : etcd.record.voters) {
     const Machine& voter = find(name);
@@ -75,7 +87,8 @@ void World::do_duty(Machine& machine) {
   } else if (!process.duty.follow.empty() &&
              now - process.heard >
                  (process.catch_up_to ? kSilenceLimit : weather.longest_delay * 2)) {
-    connect(machine, find(process.duty.follow));
+    const std::vector<Machine*> primaries = all_named(process.duty.follow);
+    connect(machine, *primaries[primaries.size() == 1 ? 0 : random() % primaries.size()]);
   }
 }
 
@@ -113,7 +126,7 @@ void World::lead(Machine& primary) {
   std::erase_if(process.streams, [&](const auto& entry) { return now - entry.second.heard > 3s; });
   for (const auto& [name, stream] : process.streams) {
     if (chance(0.8)) {
-      send_batch(primary, find(name), stream);
+      send_batch(primary, *stream.follower, stream);
     }
   }
 }
@@ -142,15 +155,24 @@ void World::connect(Machine& follower, Machine& primary) {
   follower.process->heard = now;
   send(follower, primary,
        [this, &follower, &primary, session, epoch = follower.process->duty.epoch,
+        serial = follower.process->serial,
+        votes = contains(follower.process->protocol.record().voters, follower.name),
         history = history_of(follower.log)] {
          Process& leader = *primary.process;
-         if (!leader.duty.lead || leader.duty.epoch != epoch) {
+         if (!leader.duty.lead || leader.duty.epoch != epoch ||
+             !leader.admits(follower.name, serial) ||
+             (votes && !contains(leader.protocol.record().voters, follower.name))) {
            return;
          }
          const std::size_t from =
              log::shared_prefix(history, history_of(primary.log)) - log::kLogStart;
-         const std::size_t end = catch_up_only_to_saved ? leader.saved : primary.log.size();
-         leader.streams[follower.name] = {.session = session, .from = from, .heard = now};
+         const std::size_t end =
+             bug == Bug::kCatchUpOnlyToSaved ? leader.saved : primary.log.size();
+         leader.streams[follower.name] = {.follower = &follower,
+                                          .serial = serial,
+                                          .session = session,
+                                          .from = from,
+                                          .heard = now};
          send(primary, follower, [this, &follower, session, from, end] {
            Process& process = *follower.process;
            if (process.session == session) {

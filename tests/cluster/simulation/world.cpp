@@ -7,9 +7,16 @@
 
 namespace baton::cluster::simulation {
 
+bool Process::admits(const std::string& name, Serial of_caller) {
+  holders[name] = std::max(holders[name], of_caller);
+  std::erase_if(streams,
+                [this](const auto& each) { return each.second.serial < holders[each.first]; });
+  return of_caller == holders[name];
+}
+
 World::World(std::uint64_t seed, std::size_t count) : random(seed), machines(count) {
   for (std::size_t i = 0; i < count; ++i) {
-    machines[i].name = fmt::format("n{}", i);
+    machines[i].name = machines[i].address = fmt::format("n{}", i);
     machines[i].clock_rate = std::uniform_real_distribution(0.95, 1.05)(random);
   }
   etcd.record = {.revision = 1, .primary = "n0", .voters = {"n0", "n1", "n2"}};
@@ -42,7 +49,7 @@ void World::start(Machine& machine) {
   machine.powered = true;
   machine.last_incarnation = incarnation;
   machine.process = std::make_unique<Process>(
-      Process{incarnation, Protocol(machine.name, incarnation, clock(machine))});
+      Process{incarnation, Protocol(machine.name, incarnation, clock(machine), machine.memory)});
   tick(machine);
 }
 
@@ -56,7 +63,19 @@ void World::kill(Machine& machine) {
 void World::replace_disk(Machine& machine, Records contents) {
   machine.log = std::move(contents);
   machine.durable = machine.log.size();
+  machine.memory = {};
   machine.damaged = true;
+}
+
+// Whatever was on its way to the old process is lost.
+Machine& World::replace_machine(Machine& machine) {
+  Machine& old = replaced.emplace_back(
+      std::exchange(machine, {.name = machine.name, .address = machine.address, .damaged = true}));
+  old.address = fmt::format("{}-{}", old.name, replaced.size());
+  old.process->protocol.on_registry(std::nullopt, clock(old));
+  at(now, [this, &old] { when_awake(old, old.last_incarnation, [this, &old] { tick(old); }); });
+  start(machine);
+  return old;
 }
 
 Machine* World::primary() {
@@ -75,7 +94,7 @@ void World::transmit(const std::string& from, const std::string& to, Action arri
 }
 
 void World::send(Machine& from, Machine& to, Action arrive) {
-  transmit(from.name, to.name,
+  transmit(from.address, to.address,
            [this, &to, incarnation = to.last_incarnation, arrive = std::move(arrive)]() mutable {
              when_awake(to, incarnation, std::move(arrive));
            });
@@ -95,6 +114,16 @@ void World::when_awake(Machine& machine, Incarnation incarnation, Action action)
 
 Machine& World::find(const std::string& name) {
   return *std::ranges::find(machines, name, &Machine::name);
+}
+
+std::vector<Machine*> World::all_named(const std::string& name) {
+  std::vector<Machine*> found = {&find(name)};
+  for (Machine& old : replaced) {
+    if (old.name == name && old.process) {
+      found.push_back(&old);
+    }
+  }
+  return found;
 }
 
 Deadline World::clock(const Machine& machine) const {
@@ -121,6 +150,12 @@ void World::tick(Machine& machine) {
 void World::step(Machine& machine) {
   Process& process = *machine.process;
   process.orders = process.protocol.step(facts(machine), clock(machine));
+  for (const auto& [voter, serial] : process.protocol.holders()) {
+    process.admits(voter, serial);
+  }
+  if (process.orders.canvass) {
+    canvass(machine);
+  }
   if (process.orders.request) {
     call_etcd(machine, *process.orders.request);
   }
@@ -128,27 +163,52 @@ void World::step(Machine& machine) {
     ++beacons;
     const auto beacon = std::make_shared<const Beacon>(std::move(*process.orders.beacon));
     for (const std::string& voter : beacon->record.voters) {
-      if (voter != machine.name) {
-        send_beacon(machine, find(voter), beacon);
+      for (Machine* to : voter == machine.name ? std::vector<Machine*>() : all_named(voter)) {
+        send_beacon(machine, *to, beacon);
       }
     }
   }
-  for (const Machine& reader : machines) {
-    const Process* other = reader.process.get();
-    if (other && other->open() && other->orders.serve && clock(reader) < other->orders.lease) {
-      require(other->saved >= saved.size(), reader, "could answer a stale read as the primary");
+  std::ranges::for_each(machines, [this](Machine& reader) { check_reads(reader); });
+}
+
+void World::check_reads(Machine& reader) {
+  const Process* process = reader.process.get();
+  if (process && process->open() && process->orders.serve &&
+      clock(reader) < process->orders.lease) {
+    require(process->saved >= saved.size(), reader, "could answer a stale read as the primary");
+  }
+}
+
+void World::canvass(Machine& voter) {
+  Findings findings;
+  for (const Machine& other : machines) {
+    if (contains(voter.process->protocol.record().voters, other.name)) {
+      continue;
+    }
+    if (other.process && now >= other.paused_until &&
+        !cuts.contains({voter.address, other.address})) {
+      findings.witnesses.push_back(testimony_of(other));
+    } else {
+      findings.all_answered = false;
     }
   }
+  at(now + up_to(weather.longest_delay), [=, this, &voter, caller = voter.last_incarnation] {
+    when_awake(voter, caller, [=, &voter] { voter.process->protocol.on_findings(findings); });
+  });
 }
 
 void World::send_beacon(Machine& from, Machine& to, const std::shared_ptr<const Beacon>& beacon) {
   const auto refused = [&from, gone = to.last_incarnation] {
     from.process->protocol.on_gone(gone);
   };
-  if (cuts_reject && cuts.contains({from.name, to.name})) {
+  if (cuts_reject && cuts.contains({from.address, to.address})) {
     send(from, from, refused);
   } else if (to.process) {
-    send(from, to, [this, &to, beacon] { to.process->protocol.on_beacon(*beacon, clock(to)); });
+    send(from, to, [this, &to, beacon] {
+      if (to.process->admits(beacon->from, beacon->serial)) {
+        to.process->protocol.on_beacon(*beacon, clock(to));
+      }
+    });
   } else if (to.powered) {
     send(to, from, refused);
   }
@@ -160,22 +220,51 @@ void World::call_etcd(Machine& machine, const RegistryRequest& request) {
                        answered = std::make_shared<bool>()](std::optional<RegistryState> state) {
     if (!std::exchange(*answered, true)) {
       when_awake(machine, incarnation, [this, &machine, state = std::move(state)] {
-        machine.process->protocol.on_registry(state, clock(machine));
+        Process& process = *machine.process;
+        if (state && state->holders.at(machine.name) > state->serial) {
+          return kill(machine);
+        }
+        if (state && !state->went_back) {
+          machine.memory = state->record;
+          for (const auto& [name, serial] : state->holders) {
+            process.admits(name, serial);
+          }
+        }
+        process.protocol.on_registry(state, clock(machine));
         step(machine);
       });
     }
   };
   at(now + 500ms, [answer] { answer(std::nullopt); });
-  transmit(machine.name, "etcd", [this, &machine, request, answer] {
-    if (request.revision == etcd.record.revision) {
-      etcd.note = request.note.value_or(etcd.note);
-      if (request.record) {
-        etcd.record = *request.record;
-        etcd.record.revision = request.revision + 1;
-      }
+  transmit(machine.address, "etcd",
+           [this, &machine, request, answer, caller = machine.last_incarnation] {
+             transmit("etcd", machine.address,
+                      [answer, state = transact(machine, caller, request)] { answer(state); });
+           });
+}
+
+// What cluster::Membership and etcd do together.
+RegistryState World::transact(Machine& machine, Incarnation caller,
+                              const RegistryRequest& request) {
+  Serial serial = 0;
+  if (Process* process = machine.process.get(); process && process->incarnation == caller) {
+    if (process->serial == 0) {
+      process->serial = bug == Bug::kKnowVotersByNameAlone ? 1 : ++serial_;
     }
-    transmit("etcd", machine.name, [answer, state = etcd] { answer(state); });
-  });
+    serial = process->serial;
+    etcd.holders[machine.name] = std::max(etcd.holders[machine.name], serial);
+  }
+  if (request.revision == etcd.record.revision && !(request.record && etcd.went_back)) {
+    etcd.note = request.note.value_or(etcd.note);
+    if (request.record) {
+      etcd.record = *request.record;
+      etcd.record.revision = request.revision + 1;
+    }
+  }
+  etcd.went_back |= is_behind(etcd.record, request.known);
+  RegistryState state = etcd;
+  state.serial = serial;
+  return state;
 }
 
 }  // namespace baton::cluster::simulation

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -29,9 +30,13 @@ struct Weather {
   double stragglers = 0;  // The share of messages that take up to three seconds.
 };
 
+struct Machine;
+
 // What a node loses when it is killed.
 struct Process {
   struct Stream {
+    Machine* follower = nullptr;
+    Serial serial = 0;
     std::uint64_t session = 0;
     std::size_t from = 0;
     std::optional<std::size_t> durable;
@@ -42,6 +47,8 @@ struct Process {
   Protocol protocol;
   Orders orders;
   Duty duty;
+  Serial serial = 0;
+  Holders holders;  // As cluster::Peers knows them.
   std::size_t saved = 0;
   std::size_t replayed = 0;
   bool trusted = false;
@@ -58,17 +65,21 @@ struct Process {
   std::map<std::string, Stream> streams;
   Names lapsed;
 
+  // Whether a process with that serial may still be listened to.
+  bool admits(const std::string& name, Serial of_caller);
   bool open() const { return duty.lead && replayed >= first_record; }
 };
 
 struct Machine {
   std::string name;
+  std::string address;  // The same, unless it has been replaced.
   double clock_rate = 1;
   Duration clock_jumps{};
   Duration last_jump{};
   std::size_t replayed_per_tick = 1000;
   Records log;
   std::size_t durable = 0;
+  Record memory;         // The newest that its disk has seen.
   Records backup;        // An earlier state of the disk.
   bool damaged = false;  // Its disk went back, and it has not caught up since.
   bool powered = true;   // If so, its port refuses connections while there is no process.
@@ -94,6 +105,10 @@ class World {
   // Of a machine with no process.
   void replace_disk(Machine& machine, Records contents);
 
+  // Gives the name to a new machine with an empty disk. Returns the old one, whose process goes on
+  // until it reads etcd.
+  Machine& replace_machine(Machine& machine);
+
   // The machine that is taking writes in the newest epoch, if any.
   Machine* primary();
   bool chance(double probability) { return std::bernoulli_distribution(probability)(random); }
@@ -102,15 +117,17 @@ class World {
   std::mt19937_64 random;
   Duration now{};
   std::vector<Machine> machines;
+  std::deque<Machine> replaced;
   Weather weather;
-  std::set<std::pair<std::string, std::string>> cuts;  // From and to: a machine's name, or "etcd".
+  std::set<std::pair<std::string, std::string>> cuts;  // From and to: an address, or "etcd".
   bool cuts_reject = false;  // As a firewall may, so that a live node's port seems closed.
   RegistryState etcd;
   bool writing = true;
   std::uint64_t beacons = 0;
 
-  // A deliberate bug, to show that the checks can fail.
-  bool catch_up_only_to_saved = false;
+  // Deliberate bugs, to show that the checks can fail.
+  enum class Bug : std::uint8_t { kNone, kCatchUpOnlyToSaved, kKnowVotersByNameAlone };
+  Bug bug = Bug::kNone;
 
   Records saved;          // Everything that any primary has reported saved.
   std::string violation;  // The first broken promise. It stops the run.
@@ -123,6 +140,7 @@ class World {
   void send(Machine& from, Machine& to, Action arrive);
   void when_awake(Machine& machine, Incarnation incarnation, Action action);
   Machine& find(const std::string& name);
+  std::vector<Machine*> all_named(const std::string& name);
   Deadline clock(const Machine& machine) const;
   void require(bool holds, const Machine& machine, std::string_view promise);
 
@@ -130,9 +148,13 @@ class World {
   void step(Machine& machine);
   void send_beacon(Machine& from, Machine& to, const std::shared_ptr<const Beacon>& beacon);
   void call_etcd(Machine& machine, const RegistryRequest& request);
+  RegistryState transact(Machine& machine, Incarnation caller, const RegistryRequest& request);
+  void canvass(Machine& voter);
+  void check_reads(Machine& reader);
 
   // The model of the steward and of replication, in streams.cpp.
   Facts facts(const Machine& machine) const;
+  static Witness testimony_of(const Machine& machine);
   void check_voters();
   void do_duty(Machine& machine);
   void take_up_duty(Machine& machine);

@@ -1,0 +1,86 @@
+#include "cluster/memory.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/crypto.h"
+#include "base/error.h"
+#include "cluster/json.h"
+#include "cluster/private_file.h"
+
+namespace baton::cluster {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Recollection, folder, serial, record)
+
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+
+constexpr int kFormat = 1;
+constexpr const char* kMemoryFile = "membership";
+constexpr const char* kReplacedFile = "replaced";
+
+SqlError replaced(const fs::path& dir, const std::string& why) {
+  return {sqlstate::kObjectInUse, "{}. To use this folder again, stop that node and remove {}", why,
+          (dir / kReplacedFile).string()};
+}
+
+Recollection recollect(const fs::path& file, bool bound) {
+  try {
+    if (bound && fs::exists(file)) {
+      return json::parse(read_private_file(file));
+    }
+  } catch (const json::exception&) {
+    spdlog::warn("{} is damaged, and is made again", file.string());
+  } catch (const SqlError& error) {
+    spdlog::warn("{} is made again: {}", file.string(), error.message);
+  }
+  return {.folder = random_hex(8)};
+}
+
+void write_if_possible(const fs::path& file, json contents) {
+  contents["format"] = kFormat;
+  try {
+    write_private_file(file, contents.dump());
+  } catch (const SqlError& error) {
+    spdlog::warn("a restart will forget what this node has learnt: {}", error.message);
+  }
+}
+
+}  // namespace
+
+Memory::Memory(fs::path dir, bool bound)
+    : dir_(std::move(dir)), at_start_(recollect(dir_ / kMemoryFile, bound)), kept_(at_start_) {
+  if (fs::exists(dir_ / kReplacedFile)) {
+    throw replaced(dir_, "another node has taken this one's name");
+  }
+}
+
+void Memory::keep(Serial serial) {
+  const std::scoped_lock lock(mutex_);
+  if (serial > kept_.serial) {
+    kept_.serial = serial;
+    write();
+  }
+}
+
+void Memory::keep(const Record& record) {
+  const std::scoped_lock lock(mutex_);
+  if (record != kept_.record && !is_behind(record, kept_.record)) {
+    kept_.record = record;
+    write();
+  }
+}
+
+// With the successor's serial, the folder can take the name back once the mark is gone.
+void Memory::give_up_name(Serial successor, const std::string& why) {
+  write_if_possible(dir_ / kReplacedFile, json::object());
+  if (fs::exists(dir_ / kReplacedFile)) {
+    keep(successor);
+  }
+  throw replaced(dir_, why);
+}
+
+void Memory::write() const { write_if_possible(dir_ / kMemoryFile, kept_); }
+
+}  // namespace baton::cluster

@@ -1,0 +1,44 @@
+// What a data folder remembers of its cluster, so that a later process notices an etcd that has
+// gone back, or that its name has passed to another machine. Thread-safe.
+//
+// It is a second guard, so a node goes on if the file is damaged or the disk has no room for it.
+#pragma once
+
+#include <filesystem>
+#include <mutex>
+#include <string>
+
+#include "cluster/protocol/types.h"
+
+namespace baton::cluster {
+
+struct Recollection {
+  std::string folder;  // Random.
+  Serial serial = 0;   // Of the last process that ran on it.
+  Record record;       // The newest that it saw.
+};
+
+class Memory {
+ public:
+  // Throws SqlError if the folder is marked as replaced. One that is not `bound` remembers nothing.
+  Memory(std::filesystem::path dir, bool bound);
+
+  const Recollection& at_start() const { return at_start_; }
+
+  // These wait for the disk, if there is anything new.
+  void keep(Serial serial);
+  void keep(const Record& record);
+  // Marks the folder as replaced by the process `successor`, until an operator removes the mark.
+  // Throws SqlError, to say so.
+  [[noreturn]] void give_up_name(Serial successor, const std::string& why);
+
+ private:
+  void write() const;
+
+  const std::filesystem::path dir_;
+  const Recollection at_start_;
+  std::mutex mutex_;
+  Recollection kept_;  // Guarded by mutex_.
+};
+
+}  // namespace baton::cluster

@@ -1,0 +1,38 @@
+// What the operators' commands share: reading etcd, and calling the nodes that it lists.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "cluster/call.h"
+#include "cluster/registry.h"
+#include "cluster/status.h"
+#include "server/config.h"
+
+namespace baton::server {
+
+inline constexpr Duration kAnswerLimit = std::chrono::seconds(1);
+inline constexpr Duration kOpeningLimit = std::chrono::seconds(30);
+
+template <typename... Args>
+SqlError refusal(fmt::format_string<Args...> format, Args&&... args) {
+  return {sqlstate::kObjectNotInPrerequisiteState, format, std::forward<Args>(args)...};
+}
+
+nlohmann::json ask(const Config& config, const cluster::Member& node, const cluster::Call& call);
+cluster::NodeStatus status_of(const Config& config, const cluster::Member& node);
+
+cluster::Registry registry_of(const Config& config);
+// Nodes enrol even in an etcd that has no record, and can then say what they are waiting for.
+enum class Need : bool { kMembers, kRecord };
+cluster::RegistryContents read_registry(const Config& config, Need need = Need::kRecord);
+std::vector<cluster::Member> members_of(const cluster::RegistryContents& contents);
+
+cluster::NodeStatus status_of_primary(const Config& config,
+                                      const cluster::RegistryContents& contents);
+bool takes_writes(const cluster::NodeStatus& status);
+// Returns its name.
+std::string await_primary_after(const Config& config, Epoch epoch, Duration election_limit);
+
+}  // namespace baton::server

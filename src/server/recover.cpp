@@ -1,0 +1,242 @@
+// `baton recover`, as admin.h describes it.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <random>
+#include <set>
+#include <thread>
+
+#include "cluster/folder.h"
+#include "cluster/protocol/quorum.h"
+#include "cluster/testimony.h"
+#include "server/admin.h"
+#include "server/admin_calls.h"
+
+namespace baton::server {
+namespace {
+
+using cluster::contains;
+using cluster::Names;
+using cluster::Purpose;
+using cluster::RegistryContents;
+using cluster::Testimony;
+using namespace std::chrono_literals;
+
+constexpr Duration kPollInterval = 50ms;
+constexpr Duration kEnrolmentLimit = 5s;
+
+// Of every running node, once each has opened its log.
+std::vector<Testimony> hear_all(const Config& config, const std::string& cluster_id) {
+  for (const Deadline end = after(kOpeningLimit);; std::this_thread::sleep_for(kPollInterval)) {
+    std::vector<Testimony> nodes =
+        cluster::canvass(members_of(registry_of(config).read()), cluster_id, peer_secret(config));
+    const auto opening = std::ranges::find_if(nodes, &Testimony::opening);
+    if (opening == nodes.end()) {
+      return nodes;
+    }
+    if (Clock::now() > end) {
+      throw refusal("{} has yet to open its log; try again, or stop it", opening->name);
+    }
+  }
+}
+
+const Testimony* find(const std::vector<Testimony>& nodes, const std::string& name) {
+  const auto found = std::ranges::find(nodes, name, &Testimony::name);
+  return found == nodes.end() ? nullptr : &*found;
+}
+
+// ---- Making the record again ----
+
+// A node that is down may have known later epochs. The step is random, since it may also have known
+// the result of an earlier try.
+Epoch epochs_to_skip(const cluster::Record& in_etcd, const std::vector<Testimony>& nodes) {
+  Epoch last = last_used(in_etcd);
+  for (const Testimony& node : nodes) {
+    last = std::max({last, last_used(node.record), node.tip().epoch});
+  }
+  std::random_device random;
+  return Epoch{raw(last) + std::uniform_int_distribution(1000U, 3000U)(random)};
+}
+
+void require_last_voters(const Config& config, const Names& named,
+                         const std::vector<Testimony>& nodes) {
+  const Testimony* newest = nullptr;
+  for (const Testimony& node : nodes) {
+    if (node.record.revision != 0 &&
+        (newest == nullptr || is_behind(newest->record, node.record))) {
+      newest = &node;
+    }
+  }
+  const std::string remembered =
+      newest == nullptr
+          ? ""
+          : fmt::format("; {} remembers {}", newest->name, fmt::join(newest->record.voters, ","));
+  const std::size_t wanted = config.cluster->first_voters.size();
+  if (std::set(named.begin(), named.end()).size() != wanted || named.size() != wanted) {
+    throw refusal("etcd has lost the record of cluster \"{}\": name all {} of its last voters{}",
+                  config.cluster->name, wanted, remembered);
+  }
+  for (const std::string& voter : newest == nullptr ? Names{} : newest->record.voters) {
+    if (!contains(named, voter)) {
+      throw refusal("{} was one of the last voters, so it must be among those named{}", voter,
+                    remembered);
+    }
+  }
+}
+
+void recreate_record(const Config& config, const Names& voters, const cluster::Record& in_etcd) {
+  const std::string id = cluster::Folder::read_cluster_id(config.data_dir, config.cluster->name);
+  if (id.empty()) {
+    throw refusal(
+        "etcd has lost the record of cluster \"{}\", and {} is new: use a node that has data",
+        config.cluster->name, config.data_dir.string());
+  }
+  std::vector<Testimony> nodes = hear_all(config, id);
+  const auto has_enrolled = [&](const std::string& name) { return find(nodes, name) != nullptr; };
+  for (const Deadline end = after(kEnrolmentLimit);
+       !std::ranges::all_of(voters, has_enrolled) && Clock::now() < end;) {
+    std::this_thread::sleep_for(kPollInterval);
+    nodes = hear_all(config, id);
+  }
+  require_last_voters(config, voters, nodes);
+  registry_of(config).recreate(id, voters, epochs_to_skip(in_etcd, nodes), in_etcd.revision);
+}
+
+// To say who the voters were is not to vouch for their disks.
+void await_election_or_doubt(const Config& config) {
+  for (const Deadline end = after(kOpeningLimit); Clock::now() < end;) {
+    const RegistryContents contents = read_registry(config);
+    if (contents.state.record.epoch != Epoch{}) {
+      return;
+    }
+    const std::string why = status_of_primary(config, contents).detail;
+    if (why == cluster::kTwoDisksLost || why == cluster::kSavedLogMissing) {
+      throw refusal("the record is made again, but {}", why);
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+// ---- Vouching for disks ----
+
+class Recovery {
+ public:
+  Recovery(const Config& config, RegistryContents contents)
+      : config_(config), contents_(std::move(contents)) {
+    hear();
+  }
+
+  void require_enough(const Names& vouched) const {
+    const auto voters = fmt::format("{}", fmt::join(contents_.state.record.voters, ", "));
+    const auto runs = [&](const std::string& name) { return find(voters_, name) != nullptr; };
+    if (vouched.empty() || !std::ranges::all_of(vouched, runs)) {
+      throw refusal("name one or more running voters; the voters are {}", voters);
+    }
+    if (voters_.size() < 2) {
+      throw refusal("a commit needs two voters: start another of {}, if only on an empty disk",
+                    voters);
+    }
+  }
+
+  // A copy replaces a voter's folder, so it is the last resort, and goes to the worst.
+  void gather_saved_log() {
+    if (const Names donors = ahead(); !donors.empty()) {
+      fetch(voters_.front().name, donors.front(), false);
+    }
+    for (const std::string& donor : ahead()) {
+      if (contains(ahead(), donor) && !contents_.members.at(donor).page_server) {
+        fetch(voters_.back().name, donor, true);
+      }
+    }
+    if (const Names donors = ahead(); !donors.empty()) {
+      throw refusal("these nodes have saved commits that no voter could take from them: {}",
+                    fmt::join(donors, ", "))
+          .with_detail(
+              fmt::format("Their logs part from {}'s at position {}, and are saved up to {}.",
+                          voters_.front().name,
+                          raw(shared_prefix(voters_.front().history, first_of(donors).history)),
+                          raw(first_of(donors).saved)))
+          .with_hint(
+              "Bring back a voter's disk that has them. To give them up, stop those nodes first: a "
+              "replica then replaces its data, and a page server cannot rejoin.");
+    }
+  }
+
+  // The best log must take part in the election, whoever is named.
+  void vouch(Names disks) const {
+    if (!contains(disks, voters_.front().name)) {
+      disks.push_back(voters_.front().name);
+    }
+    for (const Testimony& voter : voters_) {
+      ask(config_, contents_.members.at(voter.name), {.purpose = Purpose::kVouch, .names = disks});
+    }
+  }
+
+ private:
+  void hear() {
+    nodes_ = hear_all(config_, contents_.cluster_id);
+    std::ranges::stable_sort(nodes_, std::greater(), &Testimony::saved_tip);
+    voters_ = nodes_;
+    std::erase_if(voters_, [&](const Testimony& node) {
+      return !contains(contents_.state.record.voters, node.name);
+    });
+    std::ranges::stable_sort(voters_, std::greater(), &Testimony::tip);
+  }
+
+  const Testimony& first_of(const Names& donors) const { return *find(nodes_, donors.front()); }
+
+  // Those with saved log that the best voter lacks, the furthest first.
+  Names ahead() const {
+    Names names;
+    for (const Testimony& node : nodes_) {
+      if (node.goes_beyond(voters_.front().history)) {
+        names.push_back(node.name);
+      }
+    }
+    return names;
+  }
+
+  // By value, since hear() replaces the testimonies.
+  void fetch(std::string voter, std::string donor, bool may_copy) {
+    fmt::print(stderr, "{} has saved commits that the voters lack; {} is taking {}\n", donor, voter,
+               may_copy ? "a copy of its data" : "its log");
+    ask(config_, contents_.members.at(voter),
+        {.purpose = Purpose::kFetch, .names = {donor}, .may_copy = may_copy});
+    do {
+      std::this_thread::sleep_for(kPollInterval);
+      hear();
+      if (find(voters_, voter) == nullptr || find(nodes_, donor) == nullptr) {
+        throw refusal("{} or {} has stopped answering; try again", voter, donor);
+      }
+    } while (find(voters_, voter)->fetching);
+  }
+
+  const Config& config_;
+  const RegistryContents contents_;
+  std::vector<Testimony> nodes_;   // The furthest saved log first.
+  std::vector<Testimony> voters_;  // Those of them that vote, the best log first.
+};
+
+}  // namespace
+
+std::string recover(const Config& config, const std::vector<std::string>& vouched) {
+  const RegistryContents found = registry_of(config).read();
+  const cluster::Record& record = found.state.record;
+  if (record.revision == 0 || !found.objector.empty() ||
+      std::ranges::any_of(query_cluster(config), &cluster::NodeStatus::record_went_back)) {
+    recreate_record(config, vouched, record);
+    await_election_or_doubt(config);
+    return await_primary_after(config, Epoch{}, kAnswerLimit);
+  }
+  const RegistryContents contents = read_registry(config);
+  if (const auto primary = status_of_primary(config, contents); takes_writes(primary)) {
+    throw refusal("there is nothing to recover: {} is a working primary", primary.name);
+  }
+  Recovery recovery(config, contents);
+  recovery.require_enough(vouched);
+  recovery.gather_saved_log();
+  recovery.vouch(vouched);
+  return await_primary_after(config, record.epoch, 10s);
+}
+
+}  // namespace baton::server
