@@ -111,7 +111,7 @@ SlotReply Slots::forward(const SlotRequest& request) {
   if (!in.varint<bool>()) {
     throw decode_error(in);
   }
-  return {Slot::decode(in), in.varint<TxnId>()};
+  return {Slot::decode(in), in.varint<TxnId>(), in.varint<Lsn>()};
 }
 
 std::string Slots::answer(std::string_view request) {
@@ -127,7 +127,7 @@ std::string Slots::answer(std::string_view request) {
     }
     const SlotReply reply = serve(decoded, {node, decoded.pid}, after(kForwardedWait));
     reply.slot.encode(out.varint(true));
-    out.varint(reply.mark);
+    out.varint(reply.mark).varint(reply.saved);
   } catch (const SqlError& error) {
     encode_error(error, out.varint(false));
   }
@@ -195,7 +195,7 @@ SlotReply Slots::decide(const SlotRequest& request, User user) {
   } else if (request.kind == Kind::kRelease && !slot.temporary) {
     claims_.erase(name);
   }
-  return {slot};
+  return {.slot = slot, .saved = core_.log.saved()};
 }
 
 void Slots::check_can_add(const std::string& name) {

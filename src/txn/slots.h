@@ -45,6 +45,7 @@ struct SlotReply {
   Slot slot;
   // For kCreate. Any snapshot in which this ID and all below it have finished can start the slot.
   TxnId mark{};
+  Lsn saved{};  // On the node that answered.
 };
 
 struct SlotStatus {
