@@ -165,7 +165,7 @@ bool Channel::flush_until(Deadline deadline) {
 }
 
 void Channel::settle_output() {
-  out_.resize(released_);
+  withdraw();
   gate_ = nullptr;
   on_stall_ = nullptr;
 }

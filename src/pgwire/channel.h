@@ -52,14 +52,17 @@ class Channel {
   // Returns whether everything has gone.
   bool flush_until(Deadline deadline);
   bool is_flushed() const { return out_.empty(); }
+  bool is_full() const { return out_.size() >= kFullBytes; }
   void flush_if_full() {
-    if (out_.size() >= kFullBytes) [[unlikely]] {
+    if (is_full()) [[unlikely]] {
       flush();
     }
   }
 
   // What has been written so far need not pass the gate.
   void release() { released_ = out_.size(); }
+  // Drops what has not been released.
+  void withdraw() { out_.resize(released_); }
 
   // For a connection's end: drops whatever has not been released, and removes both hooks.
   void settle_output();

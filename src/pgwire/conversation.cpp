@@ -122,7 +122,19 @@ void Conversation::handle(Message message) {
   }
 }
 
+// An error just after a commit would be taken for its outcome.
+void Conversation::flush_between_steps() {
+  if (session_.has_just_committed()) {
+    ignoring_cancel([&] { channel_.flush(); });
+  } else {
+    channel_.flush();
+  }
+}
+
 void Conversation::dispatch(char type, MessageReader body) {
+  if (channel_.is_full() && type != 'S') [[unlikely]] {
+    flush_between_steps();
+  }
   switch (type) {
     case 'Q': {
       const std::string_view text = body.string();
@@ -145,7 +157,7 @@ void Conversation::dispatch(char type, MessageReader body) {
     case 'H':
       body.expect_end();
       session_.pause();
-      return channel_.flush();
+      return flush_between_steps();
     case 'F':
       throw unsupported("the function call message");
     case 'd':  // The rest of a COPY that has failed.
@@ -241,7 +253,6 @@ void Conversation::parse(MessageReader body) {
   body.expect_end();
   session_.prepare(name, text, types);
   channel_.write('1').finish();
-  channel_.flush_if_full();
 }
 
 void Conversation::read_parameters(MessageReader& body) {
@@ -267,7 +278,6 @@ void Conversation::bind(MessageReader body) {
   body.expect_end();
   session_.bind(portal, statement, parameters_, formats_);
   channel_.write('2').finish();
-  channel_.flush_if_full();
 }
 
 void Conversation::describe(MessageReader body) {
@@ -293,7 +303,6 @@ void Conversation::describe(MessageReader body) {
   } else {
     channel_.write('n').finish();
   }
-  channel_.flush_if_full();
 }
 
 void Conversation::execute(MessageReader body) {
@@ -303,7 +312,6 @@ void Conversation::execute(MessageReader body) {
   if (!session_.execute(portal, std::max(max_rows, 0))) {
     channel_.write('s').finish();
   }
-  channel_.flush_if_full();
 }
 
 void Conversation::close(MessageReader body) {
@@ -314,7 +322,6 @@ void Conversation::close(MessageReader body) {
     session_.close_portal(target.name);
   }
   channel_.write('3').finish();
-  channel_.flush_if_full();
 }
 
 }  // namespace baton::pgwire

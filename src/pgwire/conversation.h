@@ -27,6 +27,7 @@ class Conversation {
   void dispatch(char type, MessageReader body);
   void report(const SqlError& error);
   void judge_stall(Duration stalled) const;
+  void flush_between_steps();
   void become_ready();
   void look_ahead();
   template <typename Wait>

@@ -78,10 +78,7 @@ void WireClient::send_rows(const sql::exec::Batch& batch, std::span<const types:
   }
 }
 
-void WireClient::complete(std::string_view tag) {
-  channel_.write('C').string(tag).finish();
-  channel_.flush_if_full();
-}
+void WireClient::complete(std::string_view tag) { channel_.write('C').string(tag).finish(); }
 
 void WireClient::complete_empty() { channel_.write('I').finish(); }
 

@@ -21,6 +21,8 @@ class WireClient final : public sql::Client {
   void complete(std::string_view tag) override;
   void complete_empty() override;
   void release_replies() override { channel_.release(); }
+  void withdraw_replies() override { channel_.withdraw(); }
+  void make_room() override { channel_.flush_if_full(); }
   void notify(sql::Severity severity, const SqlError& notice) override;
 
   void begin_copy_in(sql::Format format, std::size_t columns) override;

@@ -57,7 +57,7 @@ class Unsaved : public testing::Test {
   // Runs a statement to its end, then stops the node. Returns all that the client was sent.
   std::string replies_before_stop(const std::string& sql) {
     next->send(query(sql));
-    await_activity(*observer, *next, "state LIKE 'idle%' AND query = $$" + sql + "$$");
+    await_activity(*observer, *next, "wait_event = 'SyncRep' AND query = $$" + sql + "$$");
     server.refuse("stopping");
     return next->receive('\0');
   }
@@ -96,6 +96,35 @@ TEST_F(Unsaved, CopiedRowsAreWithheld) {
   EXPECT_EQ(replies_before_stop("COPY a TO STDOUT"), "E(57P01) (closed)");
 }
 
+TEST_F(Unsaved, AValueInAReportedSettingIsWithheld) {
+  const std::string sql =
+      "UPDATE a SET balance = length(set_config('application_name', balance::text, true)) "
+      "WHERE id = 1";
+  next->send(query(sql));
+  await_activity(*observer, *next, "(wait_event = 'SyncRep' OR application_name = '78')");
+  server.refuse("stopping");
+  EXPECT_EQ(next->receive('\0'), "E(57P01) (closed)");
+}
+
+TEST_F(Unsaved, ACancelTakesThePlaceOfWithheldRows) {
+  next->send(pipelined("SELECT balance FROM a") + sync());
+  await_activity(*observer, *next, "wait_event = 'SyncRep'");
+  observer->exchange(
+      query(fmt::format("SELECT pg_cancel_backend({})", PQbackendPID(next->libpq()))));
+  await_activity(*observer, *next, "state = 'idle in transaction (aborted)'");
+  EXPECT_EQ(next->receive(), "1 2 E(57014) Z(E)");
+}
+
+TEST_F(Unsaved, TimeoutsEndTheWaitOfWithheldRows) {
+  next->send(query("ROLLBACK"));
+  for (const auto& [setting, error] : {std::pair{"statement_timeout", "E(57014) Z(E)"},
+                                       std::pair{"lock_timeout", "E(55P03) Z(E)"}}) {
+    RawClient reader(fmt::format("{} options=-c{}=300", TestServer::conninfo_of(server), setting));
+    reader.exchange(query("BEGIN"));
+    EXPECT_EQ(reader.exchange(query("SELECT balance FROM a FOR UPDATE")), error);
+  }
+}
+
 TEST_F(Unsaved, AnUnknownOutcomeIsNeitherSuccessNorFailure) {
   server.refuse("stopping");
   EXPECT_EQ(payer->receive(), "(closed)");
@@ -112,9 +141,9 @@ TEST_F(Unsaved, ASavedCommitKeepsItsTagWhenLaterRepliesAreWithheld) {
   await_activity(*observer, pipeline, "wait_event_type = 'Lock'");
   replica.pause();
   next->send(query("COMMIT"));
-  await_activity(*observer, pipeline, "state LIKE 'idle%'");
+  await_activity(*observer, pipeline, "wait_event = 'SyncRep'");
   server.refuse("stopping");
-  EXPECT_EQ(pipeline.receive('\0'), "C(BEGIN) C(INSERT 0 1) C(COMMIT) E(57P01) (closed)");
+  EXPECT_EQ(pipeline.receive('\0'), "C(BEGIN) C(INSERT 0 1) C(COMMIT) C(BEGIN) E(57P01) (closed)");
 }
 
 TEST_F(Unsaved, ASavedCommitKeepsItsTagWhenALaterOutcomeIsUnknown) {

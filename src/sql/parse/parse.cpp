@@ -69,12 +69,12 @@ std::string body_of(const DoStmt& statement) {
   return body;
 }
 
-std::vector<ast::Statement> parse_with_grammar(const std::string& text) {
+// A refused statement stays as the last, with only its place.
+Script parse_with_grammar(const std::string& text) {
   std::vector<std::pair<std::size_t, std::string>> blocks;  // Each DO's place and body.
-  bool complete = false;
-  std::vector<ast::Statement> statements;
-  std::size_t offset = 0;
-  std::size_t length = 0;
+  Script script;
+  std::vector<ast::Statement>& statements = script.statements;
+  bool is_known = true;
   {
     const raw_tree::MemoryScope memory;
     const PgQueryInternalParsetreeAndError parsed = pg_query_raw_parse(text.c_str());
@@ -83,29 +83,40 @@ std::vector<ast::Statement> parse_with_grammar(const std::string& text) {
       const absl::Cleanup free_error = [&] { pg_query_free_error(parsed.error); };
       throw grammar_error(*parsed.error, text);
     }
-    for (int i = 0; i < list_length(parsed.tree); ++i) {
+    for (int i = 0; i < list_length(parsed.tree) && is_known && !script.refusal; ++i) {
       const RawStmt& raw = *raw_tree::nth<RawStmt>(parsed.tree, i);
-      offset = raw.stmt_location;
-      length = raw.stmt_len > 0 ? raw.stmt_len : text.size() - offset;
-      std::optional<ast::Statement> statement = raw_tree::convert_statement(*raw.stmt);
-      if (!statement) {
-        break;
+      ast::Statement& statement = statements.emplace_back();
+      statement.offset = raw.stmt_location;
+      statement.length = raw.stmt_len > 0 ? raw.stmt_len : text.size() - statement.offset;
+      try {
+        std::optional<ast::Statement> converted = raw_tree::convert_statement(*raw.stmt);
+        is_known = converted.has_value();
+        if (converted) {
+          statement.node = std::move(converted->node);
+        }
+        if (raw.stmt->type == T_DoStmt) {
+          blocks.emplace_back(i, body_of(raw_tree::as<DoStmt>(raw.stmt)));
+        }
+      } catch (const SqlError& error) {
+        script.refusal = error;
       }
-      if (raw.stmt->type == T_DoStmt) {
-        blocks.emplace_back(statements.size(), body_of(raw_tree::as<DoStmt>(raw.stmt)));
-      }
-      statements.push_back({std::move(statement->node), offset, length});
     }
-    complete = std::ssize(statements) == list_length(parsed.tree);
   }
   // The scanner opens its own memory scope, and they do not nest.
-  if (!complete) {
-    throw unsupported_statement(text.substr(offset, length), offset);
+  if (!is_known) {
+    const ast::Statement& last = statements.back();
+    script.refusal = unsupported_statement(text.substr(last.offset, last.length), last.offset);
   }
   for (const auto& [place, body] : blocks) {
-    statements[place].node = ast::Ddl(parse_do_block(body));
+    try {
+      statements[place].node = ast::Ddl(parse_do_block(body));
+    } catch (const SqlError& error) {
+      script.refusal = error;
+      statements.resize(place + 1);
+      break;
+    }
   }
-  return statements;
+  return script;
 }
 
 bool mentions_wait(const std::string& text) {
@@ -130,16 +141,20 @@ SqlError nested_too_deeply() {
 }
 
 std::vector<ast::Statement> parse(std::string_view text) {
-  return parse(text, [](std::size_t /*tokens*/) {});
+  Script script = parse_script(text, [](std::size_t /*tokens*/) {});
+  if (script.refusal) {
+    throw *std::move(script.refusal);
+  }
+  return std::move(script.statements);
 }
 
-std::vector<ast::Statement> parse(std::string_view text,
-                                  absl::FunctionRef<void(std::size_t)> admit) {
+Script parse_script(std::string_view text, absl::FunctionRef<void(std::size_t)> admit) {
   std::string terminated(text);
   admit(check_size(terminated));
   std::vector<ast::Statement> waits;
+  Script script;
   try {
-    return parse_with_grammar(terminated);
+    script = parse_with_grammar(terminated);
   } catch (const SqlError& error) {
     if (error.state == sqlstate::kSyntaxError && mentions_wait(terminated)) {
       waits = take_wait_statements(terminated);
@@ -148,10 +163,17 @@ std::vector<ast::Statement> parse(std::string_view text,
       throw;
     }
   }
-  std::vector<ast::Statement> statements = parse_with_grammar(terminated);
-  statements.insert(statements.end(), waits.begin(), waits.end());
-  std::ranges::sort(statements, {}, &ast::Statement::offset);
-  return statements;
+  if (!waits.empty()) {
+    script = parse_with_grammar(terminated);
+    const std::size_t end = script.refusal ? script.statements.back().offset : text.size();
+    std::ranges::copy_if(waits, std::back_inserter(script.statements),
+                         [&](const ast::Statement& wait) { return wait.offset < end; });
+    std::ranges::sort(script.statements, {}, &ast::Statement::offset);
+  }
+  if (script.refusal) {
+    script.statements.pop_back();
+  }
+  return script;
 }
 
 ast::QueryPtr parse_query(std::string_view text) {

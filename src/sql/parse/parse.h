@@ -7,6 +7,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -25,9 +26,15 @@ inline constexpr std::size_t kMaxTokens = 2'000'000;
 
 // The text is valid UTF-8. Empty statements are left out.
 std::vector<ast::Statement> parse(std::string_view text);
+
+// As in PostgreSQL, only the grammar refuses a whole text. Any other error is that of one
+// statement, and those before it run first.
+struct Script {
+  std::vector<ast::Statement> statements;
+  std::optional<SqlError> refusal;  // Of the statement after them.
+};
 // Tells `admit`, which may throw, how many tokens there are before it builds anything.
-std::vector<ast::Statement> parse(std::string_view text,
-                                  absl::FunctionRef<void(std::size_t)> admit);
+Script parse_script(std::string_view text, absl::FunctionRef<void(std::size_t)> admit);
 
 // These read back what to_sql (print.h) printed.
 ast::ExprPtr parse_expression(std::string_view text);

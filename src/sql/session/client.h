@@ -45,11 +45,16 @@ class Client {
   // There is one writer for each column.
   virtual void send_rows(const exec::Batch& batch, std::span<const types::Writer> writers,
                          const types::Context& context) = 0;
+  // Never waits, since the statement may have committed.
   virtual void complete(std::string_view tag) = 0;
   virtual void complete_empty() = 0;
   // All that it has been given so far is saved. It must reach the client even if the session ends
   // with later replies held back, since an error in its place would deny a commit.
   virtual void release_replies() = 0;
+  // Forgets what it has been given since then. An error takes its place.
+  virtual void withdraw_replies() = 0;
+  // Waits for the client to take some replies, if many have gathered.
+  virtual void make_room() = 0;
   virtual void notify(Severity severity, const SqlError& notice) = 0;
 
   virtual void begin_copy_in(Format format, std::size_t columns) = 0;

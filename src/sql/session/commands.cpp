@@ -54,6 +54,9 @@ void start(Environment& env, Portal& portal, const ast::Discard& discard) {
   }
   constexpr std::array kTags{"DISCARD ALL", "DISCARD PLANS", "DISCARD SEQUENCES", "DISCARD TEMP"};
   portal.start_command(kTags.at(raw(discard.kind)));
+  if (discard.kind == Kind::kAll) {
+    env.block.commit_if_implicit();  // Or a later error would bring the last user's role back.
+  }
 }
 
 }  // namespace

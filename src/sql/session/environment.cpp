@@ -21,9 +21,11 @@ SqlError may_not_set(std::string_view name) {
 }
 
 // The client's overrule the role's, and those the node's.
-SettingsPtr login_settings(const Engine& engine, const Identity& identity, const Login& login) {
+SettingsPtr login_settings(const Engine& engine, const Identity& identity, const Login& login,
+                           Client& client) {
   SettingsPtr settings = engine.options.settings;
   std::string role = "none";
+  bool client_chose_role = false;
   const auto add = [&](std::string_view name, std::string_view text) {
     if (canonical_setting_name(name) == "role") {
       role = text;
@@ -40,8 +42,17 @@ SettingsPtr login_settings(const Engine& engine, const Identity& identity, const
       throw may_not_set(name);
     }
     add(name, text);
+    client_chose_role = client_chose_role || canonical_setting_name(name) == "role";
   }
-  return role == "none" ? settings : settings->with({.role = identity.role_to_set(role)});
+  try {
+    return role == "none" ? settings : settings->with({.role = identity.role_to_set(role)});
+  } catch (const SqlError& error) {
+    if (client_chose_role) {
+      throw;
+    }
+    client.notify(Severity::kWarning, error);  // The role has gone since the setting was stored.
+    return settings;
+  }
 }
 
 void require_room(Activities& activities, const catalog::Role& role) {
@@ -70,7 +81,7 @@ Environment::Environment(Engine& shared, Client& own_client, const Login& login)
                 .client = login.client,
                 .session_start = types::current_timestamp()}),
       functions{.host = this},
-      settings(login_settings(engine, identity, login), [this] { apply_settings(); }),
+      settings(login_settings(engine, identity, login, client), [this] { apply_settings(); }),
       portals(*this),
       block(*this),
       statement_timeout(statement_timed_out),
@@ -88,6 +99,7 @@ void Environment::apply_settings() {
   functions.zone = values.zone;
   functions.extra_float_digits = values.extra_float_digits;
   transaction.set_lock_timeout(values.lock_timeout);
+  block.follow_settings();
   identity.assume(values.assumed);
   follow_identity();
   activity.update([&](ActivityReport& report) { report.settings = settings.current(); });

@@ -76,6 +76,8 @@ std::string set_config(types::Row row) {
     throw SqlError(sqlstate::kNullValueNotAllowed, "SET requires parameter name");
   }
   const auto text = row[1].is_null() ? std::nullopt : std::optional(row[1].as_bytes());
+  // The value may come from an unsaved commit, and a setting is shown in many ways.
+  env_of(row.call).transaction.await_saved(txn::Reveals::kContents);
   env_of(row.call).set(row[0].as_bytes(), text, row[2].is_true());
   return value_of(row.call, row[0].as_bytes());
 }

@@ -67,6 +67,21 @@ exec::Batch Portal::next(std::size_t limit) {
   return batch;
 }
 
+exec::Batch Portal::next_for_client(std::size_t limit) {
+  if (!scrollable_rows) [[likely]] {
+    return next(limit);
+  }
+  const auto size = static_cast<std::int64_t>(scrollable_rows->size());
+  if (scroll_position >= size) {
+    scroll_position = size + 1;
+    return {};
+  }
+  const exec::Batch batch =
+      scrollable_rows->slice(scroll_position, std::min<std::size_t>(limit, size - scroll_position));
+  scroll_position += static_cast<std::int64_t>(batch.rows);
+  return batch;
+}
+
 void Portal::store_rest(Environment& env) {
   if (state_ != State::kStarted || stored_) {
     return;

@@ -44,6 +44,8 @@ class Portal final : public exec::RowSource {
 
   // Any error closes the portal.
   exec::Batch next(std::size_t limit) override;
+  // The same for Execute, which moves a SCROLL cursor as FETCH does.
+  exec::Batch next_for_client(std::size_t limit);
   // Runs it to its end, and keeps the rows that are left.
   void store_rest(Environment& env);
   // `rows` is how many the client has just been sent.
@@ -67,7 +69,7 @@ class Portal final : public exec::RowSource {
   void end_rows();
 
   State state_ = State::kClosed;
-  std::uint64_t number_ = 0;  // In order of opening.
+  std::uint64_t number_ = 0;  // In order of opening, or of starting if it has started.
   PreparedPtr statement_;
   std::optional<QueryRun> query_;
   PlannedQueryPtr planned_;  // Outlasts `query_`, as its stored rows do.
@@ -96,6 +98,8 @@ class Portals {
   const auto& named() const { return named_; }
 
   std::uint64_t opened() const { return opened_; }
+  // Its view and locks date from now, so it goes with any savepoint that is older.
+  void note_start(Portal& portal) { portal.number_ = ++opened_; }
   void close_opened_after(std::uint64_t opened);
   void close_uncommitted() { close_opened_after(opened_before_transaction_); }
   void prepare_to_commit();

@@ -14,20 +14,47 @@ constexpr std::size_t kBytesPerToken = 400;
 // The scanner and the grammar copy a long literal this often.
 constexpr std::size_t kCopiesOfText = 5;
 
-}  // namespace
-
-ParsedText parse_within(exec::Workspace& workspace, std::string_view text) {
+ParsedText parse_whole(exec::Workspace& workspace, std::string_view text) {
   if (text.size() <= kLongestShortText) {
-    return {parse(text)};
+    Script script = parse_script(text, [](std::size_t /*tokens*/) {});
+    return {std::move(script.statements), nullptr, std::move(script.refusal)};
   }
   const runtime::heap::Unmeasured copies(kCopiesOfText * text.size());
-  ParsedText parsed{.memory = std::make_shared<exec::Reservation>(workspace)};
+  const auto memory = std::make_shared<exec::Reservation>(workspace);
+  Script script;
   runtime::run_blocking([&] {
-    parsed.statements = parse(text, [&](std::size_t tokens) {
-      parsed.memory->require(text.size() + tokens * kBytesPerToken);
-    });
+    script = parse_script(
+        text, [&](std::size_t tokens) { memory->require(text.size() + tokens * kBytesPerToken); });
   });
-  return parsed;
+  return {std::move(script.statements), memory, std::move(script.refusal)};
+}
+
+// The BEGIN that a text starts with, if any.
+std::vector<ast::Statement> leading_begin(std::string_view text) try {
+  const std::size_t end = text.substr(0, kLongestShortText).find(';');
+  std::vector<ast::Statement> first = parse(text.substr(0, end == text.npos ? 0 : end));
+  std::erase_if(first, [](const ast::Statement& statement) {
+    using Kind = ast::Transaction::Kind;
+    const auto* control = statement.as<ast::Transaction>();
+    return control == nullptr || (control->kind != Kind::kBegin && control->kind != Kind::kStart);
+  });
+  return first;
+} catch (const SqlError&) {
+  return {};
+}
+
+}  // namespace
+
+// A text beyond a limit may be valid SQL, and its client must not find itself in autocommit.
+ParsedText parse_within(exec::Workspace& workspace, std::string_view text) {
+  try {
+    return parse_whole(workspace, text);
+  } catch (const SqlError& error) {
+    if (error.state == sqlstate::kSyntaxError || error.ends_session) {
+      throw;
+    }
+    return {leading_begin(text), nullptr, error};
+  }
 }
 
 }  // namespace baton::sql

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string_view>
 #include <vector>
 
+#include "base/error.h"
 #include "sql/ast/statement.h"
 #include "sql/exec/workspace.h"
 
@@ -14,6 +16,7 @@ struct ParsedText {
   std::vector<ast::Statement> statements;
   // Pays for their trees and plans, so keep it as long as those. Null for a short text.
   std::shared_ptr<exec::Reservation> memory;
+  std::optional<SqlError> refusal;  // To be raised once those statements have run.
 };
 
 // A long text is paid for first, and parsed on another thread, since the grammar cannot yield.

@@ -25,7 +25,9 @@ void change_settings(Environment& env, const ast::AlterRoleSetting& statement,
   if (!value) {
     return;
   }
-  if (name == "role") {
+  if (name == "role" && *value != "none" && env.identity.rights().find(*value) == nullptr) {
+    env.notice(catalog::no_such_role(*value));  // A dump can hold a role that has since gone.
+  } else if (name == "role") {
     env.identity.role_to_set(*value);
   } else {
     Settings::defaults()->with(name, *value);

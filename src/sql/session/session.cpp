@@ -27,6 +27,11 @@ SqlError idle_in_transaction_timed_out() {
       .fatal();
 }
 
+SqlError lock_timed_out() {
+  return SqlError(sqlstate::kLockNotAvailable, "canceling statement due to lock timeout")
+      .with_detail("The lock's last holder has committed, and that commit is not yet saved.");
+}
+
 SqlError in_failed_transaction() {
   return {sqlstate::kInFailedSqlTransaction,
           "current transaction is aborted, commands ignored until end of transaction block"};
@@ -97,6 +102,10 @@ void Session::begin_step(const SqlText& text, Step step) {
   } else {
     pause();
   }
+  if (replies_are_saved()) {
+    env_.client.release_replies();
+    held_ = Held::kWithdrawable;
+  }
   env_.use_newest_catalog();
   env_.block.ensure_started();
   env_.refresh_identity();
@@ -126,20 +135,24 @@ void Session::run(std::string_view text) {
   if (env_.takes_replication_commands && run_if_replication_command(text)) {
     return;
   }
-  auto [statements, memory] = parse_within(env_.engine.workspace, *shared_text);
-  if (statements.empty()) {
+  auto [statements, memory, refusal] = parse_within(env_.engine.workspace, *shared_text);
+  if (statements.empty() && !refusal) {
     sync();
     env_.client.complete_empty();
   }
   for (ast::Statement& statement : statements) {
     begin_step(shared_text, Step::kFollowing);
-    if (statements.size() > 1) {
+    env_.client.make_room();
+    if (statements.size() > 1 || refusal) {
       env_.block.mark_as_script();
     }
-    const bool is_last = &statement == &statements.back();
+    const bool is_last = &statement == &statements.back() && !refusal;
     run_statement(
         std::make_shared<Prepared>(shared_text, std::move(statement), std::nullopt, memory),
         is_last);
+  }
+  if (refusal) {
+    throw *std::move(refusal);
   }
   log_if_slow(env_);
 }
@@ -156,17 +169,26 @@ bool Session::run_if_replication_command(std::string_view text) {
   if (command->kind == ast::ReplicationCommand::Kind::kStart) {
     env_.statement_timeout.stop();  // A stream has no end.
   }
+  held_ = Held::kFinal;
   const std::string_view tag = run_replication_command(env_, *command);
   sync();
   env_.client.complete(tag);
   return true;
 }
 
+void Session::start(Portal& portal) {
+  if (!portal.statement()->is_query()) {
+    held_ = Held::kFinal;
+  }
+  env_.portals.note_start(portal);
+  start_statement(env_, portal);
+}
+
 // The last statement's tag waits for the commit, so that it never reports work that is then lost.
 void Session::run_statement(const PreparedPtr& statement, bool is_last) {
   refuse_if_failed(*statement);
   const PortalPtr portal = env_.portals.open("", statement);
-  start_statement(env_, *portal);
+  start(*portal);
   portal->columns = result_columns(env_, *statement);
   if (portal->columns) {
     env_.reveals = txn::Reveals::kContents;
@@ -221,7 +243,10 @@ PreparedPtr Session::read_statement(std::string_view text, std::span<const types
   }
   types::check_utf8(text);
   begin_step(keep_text(text));
-  auto [statements, memory] = parse_within(env_.engine.workspace, *text_);
+  auto [statements, memory, refusal] = parse_within(env_.engine.workspace, *text_);
+  if (refusal) {
+    throw *std::move(refusal);
+  }
   if (statements.size() > 1) {
     throw SqlError(sqlstate::kSyntaxError,
                    "cannot insert multiple commands into a prepared statement");
@@ -241,6 +266,9 @@ void Session::prepare(std::string_view name, std::string_view text,
   prepared->share_plans();
   prepared->analyze(env_);
   env_.statements.add(name, std::move(prepared));
+  if (!name.empty()) {
+    held_ = Held::kFinal;
+  }
 }
 
 void Session::bind(std::string_view portal_name, std::string_view statement_name,
@@ -269,9 +297,8 @@ void Session::bind(std::string_view portal_name, std::string_view statement_name
     portal.parameters.push_back(read_parameter(parameters[position], types[position], context));
   }
   // A named portal may be run much later, and must not see what is done meanwhile.
-  if (!portal_name.empty() && statement->is_query() &&
-      statement->planned()->plan->written_tables.empty()) {
-    start_statement(env_, portal);
+  if (!portal_name.empty() && can_pause(*statement)) {
+    start(portal);
   }
 }
 
@@ -305,7 +332,7 @@ bool Session::execute(std::string_view portal_name, std::uint64_t max_rows) {
   refuse_if_failed(statement);
   if (portal->state() == Portal::State::kReady) {
     require_same_columns(portal->columns, result_columns(env_, statement));
-    start_statement(env_, *portal);
+    start(*portal);
     if (max_rows != 0 && !can_pause(statement)) {
       portal->store_rest(env_);
     }
@@ -333,7 +360,7 @@ std::optional<std::string> Session::send_result(Portal& portal, std::uint64_t ma
     const auto writers = writers_of(portal);
     env_.reveals = txn::Reveals::kContents;
     while (sent < limit) {
-      const exec::Batch batch = portal.next(std::min(limit - sent, exec::kBatchRows));
+      const exec::Batch batch = portal.next_for_client(std::min(limit - sent, exec::kBatchRows));
       if (!batch) {
         break;
       }
@@ -365,11 +392,26 @@ const Portal& Session::describe_portal(std::string_view name) {
   return portal;
 }
 
-void Session::close_statement(std::string_view name) { env_.statements.remove(name); }
+void Session::close_statement(std::string_view name) {
+  held_ = Held::kFinal;
+  env_.statements.remove(name);
+}
 
 void Session::close_portal(std::string_view name) { env_.portals.close(name); }
 
+// Held replies wait here, where the statement can still fail. Changes that are about to commit do
+// not, since they hold locks and their commit waits anyway.
 void Session::sync() {
+  if (held_ == Held::kWithdrawable && !replies_are_saved() &&
+      (status() != TransactionStatus::kIdle || env_.transaction.id() == TxnId{})) {
+    if (const std::optional<Duration> limit = env_.settings.values().statement_timeout) {
+      env_.statement_timeout.start(
+          *limit -
+          std::chrono::microseconds(types::current_timestamp() - env_.functions.statement_start));
+    }
+    await_saved();
+  }
+  finalize_replies();
   env_.block.commit_if_implicit();
   env_.statement_timeout.stop();
 }
@@ -377,11 +419,37 @@ void Session::sync() {
 void Session::fail() {
   log_if_slow(env_);
   env_.reveals = txn::Reveals::kContents;
+  finalize_replies();
   env_.statement_timeout.stop();
   env_.block.fail();
 }
 
-void Session::await_saved() { env_.transaction.await_saved(env_.reveals); }
+void Session::finalize_replies() {
+  if (held_ == Held::kWithdrawable) {
+    held_ = Held::kFinal;
+  }
+}
+
+// The commit has passed its locks on, but to the client this is still the wait for them.
+void Session::await_saved() {
+  if (replies_are_saved()) [[likely]] {
+    return;
+  }
+  if (held_ == Held::kFinal) {
+    return env_.transaction.await_saved(env_.reveals);
+  }
+  runtime::Timeout timeout(lock_timed_out);
+  timeout.start(env_.settings.values().lock_timeout);
+  try {
+    env_.transaction.await_saved(env_.reveals);
+  } catch (const SqlError& error) {
+    if (!error.ends_session) {
+      env_.client.withdraw_replies();
+      held_ = Held::kWithdrawn;
+    }
+    throw;
+  }
+}
 
 void Session::report_settings(absl::FunctionRef<void(std::string_view, std::string_view)> report) {
   const SettingsPtr& current = env_.settings.current();
@@ -439,6 +507,7 @@ void Session::end_idle() {
   idle_in_transaction_timeout_.stop();
   env_.reveals = txn::Reveals::kExistence;
   completed_commit_ = env_.block.last_commit();
+  held_ = Held::kFinal;
   runtime::Task::current().discard_interrupt();
 }
 

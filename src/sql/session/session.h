@@ -74,9 +74,14 @@ class Session {
   // The text that an error's offset refers to.
   std::string_view query_text() const { return text_ ? *text_ : std::string_view(); }
 
-  // Waits until every commit that the client's unsent replies depend on is saved.
+  bool has_just_committed() const { return env_.block.has_just_committed(); }
+
+  // Waits until every commit that the client's unsent replies depend on is saved. If they only
+  // answer queries of the open transaction, a cancel or a timeout withdraws them.
   void await_saved();
-  bool replies_are_saved() const { return env_.transaction.is_saved(env_.reveals); }
+  bool replies_are_saved() const {
+    return held_ == Held::kWithdrawn || env_.transaction.is_saved(env_.reveals);
+  }
 
   // Lists the settings that the client must be told of, which at first is all that are reported.
   void report_settings(absl::FunctionRef<void(std::string_view, std::string_view)> report);
@@ -88,15 +93,23 @@ class Session {
  private:
   // A following step shares its start time with the one before, if their text is the same.
   enum class Step : bool { kNew, kFollowing };
+  // What may become of the replies that wait for another session's commit.
+  enum class Held : std::uint8_t {
+    kFinal,         // They tell of something that failing would not undo.
+    kWithdrawable,  // An error may take their place.
+    kWithdrawn,     // It has, and shows nothing of that commit.
+  };
 
   void begin_step(const SqlText& text, Step step = Step::kNew);
   PreparedPtr read_statement(std::string_view text, std::span<const types::TypeId> types);
   void refuse_if_failed(const Prepared& statement) const;
   bool run_if_replication_command(std::string_view text);
+  void start(Portal& portal);
   void run_statement(const PreparedPtr& statement, bool is_last);
   // Returns the command tag, or nothing if rows are left.
   std::optional<std::string> send_result(Portal& portal, std::uint64_t max_rows);
   void complete(std::string_view tag);
+  void finalize_replies();
   void count(const Portal& portal, Prepared& statement);
 
   Environment env_;
@@ -111,6 +124,7 @@ class Session {
   bool reported_standby_ = false;
   Lsn reported_commit_{};
   Lsn completed_commit_{};
+  Held held_ = Held::kFinal;
 };
 
 }  // namespace baton::sql

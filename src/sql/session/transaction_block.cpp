@@ -43,11 +43,21 @@ TransactionBlock::Modes TransactionBlock::default_modes() const {
 void TransactionBlock::start(Modes modes) {
   env_.transaction.begin(engine_isolation(modes.isolation));
   env_.functions.transaction_start = env_.functions.statement_start;
-  timeout_.start(env_.settings.values().transaction_timeout);
+  time_limit_ = env_.settings.values().transaction_timeout;
+  timeout_.start(time_limit_);
   modes_ = modes;
   active_ = true;
   in_script_ = queried_ = false;
   statements_ = 0;
+}
+
+void TransactionBlock::follow_settings() {
+  if (const auto limit = env_.settings.values().transaction_timeout;
+      active_ && limit != time_limit_) {
+    time_limit_ = limit;
+    timeout_.stop();
+    timeout_.start(limit);
+  }
 }
 
 void TransactionBlock::commit() {
@@ -63,6 +73,7 @@ void TransactionBlock::commit() {
   timeout_.stop();
   const Lsn position = env_.transaction.commit();
   last_commit_ = std::max(last_commit_, env_.engine.store.log().numbering().number_of(position));
+  just_committed_ = true;
   ended(true);
 }
 

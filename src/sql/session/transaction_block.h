@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -32,8 +33,12 @@ class TransactionBlock {
   // Of this session's last commit that wrote anything.
   Lsn last_commit() const { return last_commit_; }
 
-  // Starts an implicit transaction if none is open.
+  // Whether the last step ended with a commit.
+  bool has_just_committed() const { return just_committed_; }
+
+  // Call as each step begins. Starts an implicit transaction if none is open.
   void ensure_started() {
+    just_committed_ = false;
     if (!active_ && status_ == TransactionStatus::kIdle) {
       start(default_modes());
     }
@@ -49,6 +54,8 @@ class TransactionBlock {
   void set_modes(const ast::TransactionModes& modes);
   void commit_if_implicit();
   void fail();
+  // A new transaction_timeout counts from now.
+  void follow_settings();
 
   void import_snapshot(std::string_view token);
   std::string export_snapshot(const txn::View& view);
@@ -93,11 +100,13 @@ class TransactionBlock {
   bool active_ = false;  // A failed block with no savepoint has already been rolled back.
   bool in_script_ = false;
   bool queried_ = false;
+  bool just_committed_ = false;
   std::uint64_t statements_ = 0;
   Modes modes_;
   std::vector<Savepoint> savepoints_;
   Lsn last_commit_{};
   runtime::Timeout timeout_;
+  std::optional<Duration> time_limit_;
 };
 
 }  // namespace baton::sql
