@@ -27,13 +27,15 @@ void check_size(std::string_view what, std::size_t bytes, std::size_t limit) {
 
 }  // namespace
 
-RowAccess::RowAccess(Transaction& transaction, const View& view, TreeId tree, std::string_view key)
+RowAccess::RowAccess(Transaction& transaction, const View& view, TreeId tree, std::string_view key,
+                     const std::optional<Stamp>& move)
     : transaction_(transaction),
       core_(transaction.core_),
       view_(view),
       row_{tree, key},
       locks_before_(transaction.row_locks_.size()),
-      bulk_locks_before_(transaction.next_bulk_lock_) {
+      bulk_locks_before_(transaction.next_bulk_lock_),
+      move_(move) {
   transaction.require_primary();
   transaction.make_room_in_bulk();
   transaction.reads_appended_ = true;
@@ -88,17 +90,20 @@ LockTable::Result RowAccess::request(LockMode mode, Hold hold, bool may_queue, G
   return result;
 }
 
-// REPEATABLE READ cannot have a row that a later commit changed, and a foreign key cannot rest on
-// one that no commit has made.
-bool RowAccess::is_lost(LockMode mode, Basis basis) {
-  const bool may_be_lost = basis == Basis::kView ? is_repeatable() : mode == LockMode::kKeyShare;
-  if (!may_be_lost || !entry_->exists() || !may_be_locked_by(entry_->stamp())) {
-    return false;
+// REPEATABLE READ cannot have a row that a later commit changed, a foreign key cannot rest on one
+// that no commit has made, and whoever holds a key may hold it for another row.
+std::optional<Outcome> RowAccess::find_loss(LockMode mode, Basis basis, std::string& newest) {
+  if (!entry_->exists() || !may_be_locked_by(entry_->stamp())) {
+    return std::nullopt;
   }
-  std::string value;
-  const Stamp committed = newest_committed(value, true);
-  const Outcome outcome = follow_newer_versions(committed, mode, basis, value);
-  return outcome == Outcome::kGone || outcome == Outcome::kMoved;
+  const bool may_have_left = entry_->stamp().has(Stamp::kReborn) || entry_->stamp().deleted();
+  if (basis == Basis::kView ? !is_repeatable() && !may_have_left : mode != LockMode::kKeyShare) {
+    return std::nullopt;
+  }
+  const Stamp committed = newest_committed(newest, true);
+  const Outcome outcome = follow_newer_versions(committed, mode, basis, newest);
+  return outcome == Outcome::kGone || outcome == Outcome::kMoved ? std::optional(outcome)
+                                                                 : std::nullopt;
 }
 
 bool RowAccess::is_held_elsewhere(LockMode mode, bool will_queue) {
@@ -116,7 +121,7 @@ bool RowAccess::is_held_elsewhere(LockMode mode, bool will_queue) {
 }
 
 Outcome RowAccess::acquire(LockMode mode, Hold hold, WaitPolicy policy, Basis basis,
-                           std::optional<std::size_t> value_bytes) {
+                           std::optional<std::size_t> value_bytes, std::string& newest) {
   Locker& locker = transaction_.self_.locker;
   BriefSpin spin;
   for (bool may_queue = false;;) {
@@ -139,8 +144,10 @@ Outcome RowAccess::acquire(LockMode mode, Hold hold, WaitPolicy policy, Basis ba
       entry_.reset();  // The holder's entry went. Only another look shows whether its lock did.
       continue;
     }
-    if (result == LockTable::Result::kBusy && is_lost(mode, basis)) {
-      return Outcome::kGone;
+    if (result == LockTable::Result::kBusy) {
+      if (const std::optional<Outcome> loss = find_loss(mode, basis, newest)) {
+        return *loss;
+      }
     }
     entry_.reset();
     if (result == LockTable::Result::kBusy) {
@@ -204,8 +211,7 @@ Outcome RowAccess::judge(LockMode mode, Basis basis, std::string& newest) {
       return follow_newer_versions(committed, mode, basis, newest);
     }
     if (own && basis == Basis::kView && !view_.sees(stamp)) {
-      entry_.reset();
-      return Outcome::kSelfModified;
+      return follow_newer_versions(newest_committed(newest, false), mode, basis, newest);
     }
     if (!stamp.deleted()) {
       return Outcome::kDone;
@@ -231,30 +237,51 @@ Stamp RowAccess::newest_committed(std::string& value, bool may_be_unfinished) {
   return stamp;
 }
 
-// `stamp` and `newest` are the row's newest committed version. If the row that the view saw was
-// deleted on the way there, a later row with the same key is another row.
+// If the row that the caller means was deleted on the way to the key's last version, a later row
+// with that key is another row. Gives its tombstone then, with its value, and otherwise `last`.
+// A row that moved here is known by its mover's stamp, as a statement puts one row under a key.
+Stamp RowAccess::find_fate(const Stamp& last, std::string& value) const {
+  if (!last.has(Stamp::kReborn)) {
+    return last;
+  }
+  const auto is_arrival = [&](const Stamp& stamp) {
+    return move_ && !stamp.deleted() && stamp.writer == move_->writer &&
+           stamp.statement == move_->statement;
+  };
+  Stamp stamp = last;
+  std::string older = value;
+  Stamp fate = last;
+  std::string value_of_fate = value;
+  while (!is_arrival(stamp) && !view_.sees(stamp)) {
+    if (stamp.previous == tree::VersionAddress{}) {
+      return last;
+    }
+    if (stamp.deleted()) {
+      fate = stamp;
+      value_of_fate = older;
+    }
+    view_.step_back(stamp, older, false);
+  }
+  if (stamp.deleted()) {
+    return last;  // The view has no row here, so the caller means whichever has come since.
+  }
+  value = std::move(value_of_fate);
+  return fate;
+}
+
+// `stamp` and `newest` are the key's newest version that is committed, or our own.
 Outcome RowAccess::follow_newer_versions(Stamp stamp, LockMode mode, Basis basis,
                                          std::string& newest) {
   if (!stamp.deleted() && view_.sees(stamp)) {
     return Outcome::kDone;
   }
+  const Stamp fate = basis == Basis::kView ? find_fate(stamp, newest) : stamp;
+  if (view_.is_own(fate)) {
+    return Outcome::kSelfModified;
+  }
   const bool same_row = stamp.has(Stamp::kOnSavedRow) && !stamp.has(Stamp::kReborn);
   view_.dependencies_->add(same_row ? Reveals::kContents : Reveals::kExistence,
                            core_.order.last_ending());
-  Stamp fate = stamp;
-  if (basis == Basis::kView && stamp.has(Stamp::kReborn)) {
-    std::string value = newest;
-    while (!view_.sees(stamp)) {
-      if (stamp.deleted()) {
-        fate = stamp;
-        newest = value;
-      }
-      if (stamp.previous == tree::VersionAddress{}) {
-        break;
-      }
-      view_.step_back(stamp, value, false);
-    }
-  }
   if (fate.deleted() || mode != LockMode::kKeyShare) {
     refuse_if_repeatable(fate.deleted() && !fate.has(Stamp::kMoved) ? "delete" : "update");
   }
@@ -262,7 +289,15 @@ Outcome RowAccess::follow_newer_versions(Stamp stamp, LockMode mode, Basis basis
     return basis == Basis::kView ? Outcome::kChanged : Outcome::kDone;
   }
   give_back_lock();
+  move_ = fate;
   return fate.has(Stamp::kMoved) ? Outcome::kMoved : Outcome::kGone;
+}
+
+Outcome RowAccess::take(LockMode mode, Basis basis, std::optional<std::size_t> value_bytes,
+                        std::string& newest) {
+  const Outcome acquired =
+      acquire(mode, Hold::kByStamp, WaitPolicy::kWait, basis, value_bytes, newest);
+  return acquired == Outcome::kDone ? judge(mode, basis, newest) : acquired;
 }
 
 std::uint8_t RowAccess::inherited_flags() const {
@@ -328,8 +363,7 @@ std::size_t RowAccess::insert_run(std::span<const Entry> rising) {
 }
 
 Outcome RowAccess::update(std::string_view value, Basis basis, std::string& newest) {
-  acquire(LockMode::kNoKeyUpdate, Hold::kByStamp, WaitPolicy::kWait, basis, value.size());
-  const Outcome outcome = judge(LockMode::kNoKeyUpdate, basis, newest);
+  const Outcome outcome = take(LockMode::kNoKeyUpdate, basis, value.size(), newest);
   if (outcome == Outcome::kDone) {
     const Stamp old = entry_->stamp();
     const bool saved_row =
@@ -343,9 +377,8 @@ Outcome RowAccess::update(std::string_view value, Basis basis, std::string& newe
 
 Outcome RowAccess::erase(std::optional<std::string_view> moved_to, Basis basis,
                          std::string& newest) {
-  acquire(LockMode::kUpdate, Hold::kByStamp, WaitPolicy::kWait, basis,
-          moved_to ? std::optional(moved_to->size()) : std::nullopt);
-  const Outcome outcome = judge(LockMode::kUpdate, basis, newest);
+  const Outcome outcome = take(LockMode::kUpdate, basis,
+                               moved_to ? std::optional(moved_to->size()) : std::nullopt, newest);
   if (outcome == Outcome::kDone) {
     // A tombstone keeps the value, so that deleting and undoing it move no bytes.
     write(inherited_flags() | Stamp::kDeleted | (moved_to ? Stamp::kMoved : 0),
@@ -355,7 +388,7 @@ Outcome RowAccess::erase(std::optional<std::string_view> moved_to, Basis basis,
 }
 
 Outcome RowAccess::lock(LockMode mode, WaitPolicy policy, Basis basis, std::string& newest) {
-  const Outcome acquired = acquire(mode, Hold::kExplicitly, policy, basis, std::nullopt);
+  const Outcome acquired = acquire(mode, Hold::kExplicitly, policy, basis, std::nullopt, newest);
   if (acquired != Outcome::kDone) {
     return acquired;
   }

@@ -19,7 +19,9 @@ namespace baton::txn {
 
 class RowAccess {
  public:
-  RowAccess(Transaction& transaction, const View& view, TreeId tree, std::string_view key);
+  // With `move`, the tombstone that a row left under another key, Basis::kView means that row.
+  RowAccess(Transaction& transaction, const View& view, TreeId tree, std::string_view key,
+            const std::optional<tree::Stamp>& move = std::nullopt);
 
   // Throws 54000 for an entry that a tree cannot hold.
   static void check_sizes(std::string_view key, std::size_t value_bytes);
@@ -29,14 +31,19 @@ class RowAccess {
   Outcome update(std::string_view value, Basis basis, std::string& newest);
   Outcome erase(std::optional<std::string_view> moved_to, Basis basis, std::string& newest);
   Outcome lock(LockMode mode, WaitPolicy policy, Basis basis, std::string& newest);
+  // After kMoved.
+  const std::optional<tree::Stamp>& move() const { return move_; }
 
  private:
   enum class Hold : bool { kByStamp, kExplicitly };
 
   void latch(std::optional<std::size_t> value_bytes);
-  // Leaves the leaf latched and the lock ours. Otherwise it gives kBusy or kGone.
+  // Leaves the leaf latched and the lock ours. Otherwise it gives kBusy, kGone or kMoved.
   Outcome acquire(LockMode mode, Hold hold, WaitPolicy policy, Basis basis,
-                  std::optional<std::size_t> value_bytes);
+                  std::optional<std::size_t> value_bytes, std::string& newest);
+  // As that, for a change, and then judges the row.
+  Outcome take(LockMode mode, Basis basis, std::optional<std::size_t> value_bytes,
+               std::string& newest);
   // Under the latch. Keeps the lock if it gets it at once.
   LockTable::Result request(LockMode mode, Hold hold, bool may_queue, Grant& grant);
   // Under the latch. Whether another has the row against `mode` by a stamp or in bulk. For a caller
@@ -46,14 +53,15 @@ class RowAccess {
   void outwait_writers(std::size_t value_bytes);
   bool has_open_writer() const;
   bool may_be_locked_by(const tree::Stamp& stamp) const;
-  // May release the latch. Returns true, or throws, if no wait could make the row ours.
-  bool is_lost(LockMode mode, Basis basis);
+  // May release the latch. Gives kGone or kMoved, or throws, if no wait here can get us the row.
+  std::optional<Outcome> find_loss(LockMode mode, Basis basis, std::string& newest);
   void give_back_lock();
 
   // Anything but kDone releases the latch.
   Outcome judge(LockMode mode, Basis basis, std::string& newest);
   // Releases the latch. Sets `value` too. A row that no commit has made comes as deleted.
   tree::Stamp newest_committed(std::string& value, bool may_be_unfinished);
+  tree::Stamp find_fate(const tree::Stamp& last, std::string& value) const;
   Outcome follow_newer_versions(tree::Stamp stamp, LockMode mode, Basis basis, std::string& newest);
   bool is_repeatable() const { return view_.transaction_pin_ != nullptr; }
   void refuse_if_repeatable(std::string_view what) const;
@@ -68,6 +76,7 @@ class RowAccess {
   const LockName row_;
   const std::size_t locks_before_;
   const std::uint64_t bulk_locks_before_;
+  std::optional<tree::Stamp> move_;
   bool had_turn_ = false;
   bool is_absent_from_view_ = false;
   std::optional<tree::LatchedEntry> entry_;

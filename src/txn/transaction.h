@@ -116,6 +116,11 @@ class Transaction {
   Outcome lock(const View& view, TreeId tree, std::string_view key, LockMode mode,
                WaitPolicy policy, Basis basis, std::string& newest);
 
+  // Locks the row that the view sees under `key`, wherever it is now, and sets `key` and `newest` to
+  // its entry. Other rows may have had its keys meanwhile. Never gives kChanged or kMoved.
+  Outcome follow(const View& view, TreeId tree, std::string& key, LockMode mode, WaitPolicy policy,
+                 std::string& newest);
+
   // Held to the end. `table` is any number that names it. Returns false only for kNoWait.
   bool lock_table(std::uint64_t table, TableLock mode, WaitPolicy policy = WaitPolicy::kWait);
 

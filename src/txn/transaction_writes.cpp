@@ -63,6 +63,18 @@ Outcome Transaction::lock(const View& view, TreeId tree, std::string_view key, L
   return RowAccess(*this, view, tree, key).lock(mode, policy, basis, newest);
 }
 
+Outcome Transaction::follow(const View& view, TreeId tree, std::string& key, LockMode mode,
+                            WaitPolicy policy, std::string& newest) {
+  for (std::optional<tree::Stamp> move;; key = newest) {
+    RowAccess access(*this, view, tree, key, move);
+    const Outcome outcome = access.lock(mode, policy, Basis::kView, newest);
+    if (outcome != Outcome::kMoved) {
+      return outcome == Outcome::kChanged ? Outcome::kDone : outcome;
+    }
+    move = access.move();
+  }
+}
+
 // A grave is logged before its transaction's first version, so a crash between the two lets the ID
 // be assigned again. The log's end has risen since, which keeps the keys apart.
 std::string Transaction::next_grave_key() {

@@ -41,7 +41,7 @@ enum class TableLock : bool { kWrite, kExclusive };
 // Which version of an entry the caller based its change on.
 enum class Basis : bool {
   kView,    // The one that its view sees. A newer one is reported, not overwritten.
-  kNewest,  // Whichever is newest: after kChanged or kMoved, and for index entries of a locked row.
+  kNewest,  // Whichever is newest: for a row that the caller has locked, and its index entries.
 };
 
 // The outcome of locking or changing an entry. Under REPEATABLE READ, a newer version than the
@@ -50,7 +50,7 @@ enum class Basis : bool {
 enum class Outcome {
   kDone,
   kChanged,       // Locked but not written. `newest` has its value: re-check, then use kNewest.
-  kMoved,         // Its key was changed. `newest` has the new key: lock that with kNewest.
+  kMoved,         // Its key was changed, to `newest`. Transaction::follow finds it.
   kGone,          // Deleted, or never there.
   kSelfModified,  // Basis::kView only: this statement or a later one already changed it.
   kBusy,          // Locked by another, under kNoWait or kSkipLocked.

@@ -114,7 +114,8 @@ class Upsert final : public Modify {
   bool update_conflict(const Batch& batch, std::size_t row) {
     const bool was_locked = locked_key_ == key_;
     const Outcome outcome = was_locked ? Outcome::kDone : lock(txn::LockMode::kNoKeyUpdate);
-    if (outcome == Outcome::kSelfModified) {
+    if (outcome == Outcome::kSelfModified ||
+        (outcome != Outcome::kDone && state_.view().has_changed(table_.tree, key_))) {
       throw SqlError(sqlstate::kCardinalityViolation,
                      "ON CONFLICT DO UPDATE command cannot affect row a second time")
           .with_hint(

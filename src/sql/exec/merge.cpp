@@ -3,8 +3,6 @@
 // As in UPDATE, an action is chosen from the row that the view sees. If that has changed meanwhile,
 // the choice is made again under its lock, and a row that is gone or has moved out of the join
 // leaves its source row unmatched.
-#include <absl/container/flat_hash_set.h>
-
 #include <deque>
 #include <utility>
 
@@ -53,11 +51,6 @@ class Merge final : public Modify {
     std::optional<catalog::TableWriter> writer;  // Deletions share the operator's own.
   };
 
-  void start() override {
-    input().open();
-    moved_rows_.clear();
-  }
-
   void change(const Batch& batch) override {
     for (std::size_t i = 0; i < batch.rows; ++i) {
       const RowIndex row = i;
@@ -102,18 +95,18 @@ class Merge final : public Modify {
   bool change_match(const txn::Entry& old, const Batch& batch, RowIndex row) {
     Action* action = choose(true, {batch.columns, {&row, 1}});
     const Outcome first = write(action, old, txn::Basis::kView);
-    if (first == Outcome::kSelfModified ||
-        (first == Outcome::kMoved && moved_rows_.contains(std::string(old.key)))) {
-      throw second_change();
-    }
-    if (first != Outcome::kChanged && first != Outcome::kMoved) {
-      return first == Outcome::kDone;
+    if (first == Outcome::kDone) {
+      return true;
     }
     std::string key(old.key);
     const txn::LockMode mode =
         action->writer ? txn::LockMode::kNoKeyUpdate : txn::LockMode::kUpdate;
-    if (follow_row(state_, table_.tree, first, mode, txn::WaitPolicy::kWait, key, newest_) !=
-        Outcome::kDone) {
+    const Outcome locked =
+        follow_row(state_, table_.tree, first, mode, txn::WaitPolicy::kWait, key, newest_);
+    if (locked == Outcome::kSelfModified) {
+      throw second_change();
+    }
+    if (locked != Outcome::kDone) {
       return false;
     }
     const std::string value = std::exchange(newest_, {});
@@ -129,9 +122,6 @@ class Merge final : public Modify {
     if (write(action, {key, value}, txn::Basis::kNewest) != Outcome::kDone) {
       throw second_change();
     }
-    if (first == Outcome::kMoved && action != nullptr) {
-      moved_rows_.emplace(old.key);
-    }
     return true;
   }
 
@@ -139,7 +129,6 @@ class Merge final : public Modify {
   std::deque<Action> actions_;
   std::optional<RowRecheck> recheck_;
   std::string newest_;
-  absl::flat_hash_set<std::string> moved_rows_;  // As in UPDATE.
 };
 
 }  // namespace

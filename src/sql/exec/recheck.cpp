@@ -20,10 +20,8 @@ const ExprPtr& expression_of(const Recheck::Step& step) {
 
 txn::Outcome follow_row(const State& state, TreeId tree, txn::Outcome outcome, txn::LockMode mode,
                         txn::WaitPolicy policy, std::string& key, std::string& newest) {
-  while (outcome == txn::Outcome::kMoved) {
-    key = newest;
-    outcome = state.transaction().lock(state.view(), tree, key, mode, policy, txn::Basis::kNewest,
-                                       newest);
+  if (outcome == txn::Outcome::kMoved) {
+    return state.transaction().follow(state.view(), tree, key, mode, policy, newest);
   }
   return outcome == txn::Outcome::kChanged ? txn::Outcome::kDone : outcome;
 }

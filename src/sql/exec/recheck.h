@@ -10,8 +10,8 @@
 
 namespace baton::sql::exec {
 
-// Locks the newest version of a row whose lock or change gave `outcome`, following it to new keys.
-// Returns kDone, with `key` and `newest` its entry, or else kGone, kBusy or kSelfModified.
+// Locks the newest version of a row whose lock or change under `key` gave `outcome`. Returns kDone,
+// with `key` and `newest` its entry, or else kGone, kBusy or kSelfModified.
 txn::Outcome follow_row(const State& state, TreeId tree, txn::Outcome outcome, txn::LockMode mode,
                         txn::WaitPolicy policy, std::string& key, std::string& newest);
 

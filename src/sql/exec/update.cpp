@@ -2,8 +2,6 @@
 //
 // The new values are computed from the row that the view sees, before any lock is taken, and one
 // call both locks and writes. Only if the row has changed meanwhile is it evaluated under its lock.
-#include <absl/container/flat_hash_set.h>
-
 #include <optional>
 #include <utility>
 
@@ -46,7 +44,6 @@ class UpdateOrDelete final : public Modify {
 
   void start() override {
     input().open();
-    moved_rows_.clear();
     rows_seen_ = 0;
   }
 
@@ -100,9 +97,6 @@ class UpdateOrDelete final : public Modify {
   }
 
   void try_newest(const Batch& batch, std::size_t row, std::string_view key, Outcome first) {
-    if (first == Outcome::kMoved && moved_rows_.contains(std::string(key))) {
-      return;
-    }
     if (!second_) {
       second_.emplace(step_, input_scope());
     }
@@ -121,12 +115,8 @@ class UpdateOrDelete final : public Modify {
       return;
     }
     second_->assignments.evaluate(recheck.batch(), arena_);
-    if (write(entry, second_->assignments, 0, txn::Basis::kNewest) != Outcome::kDone) {
-      return;
-    }
-    changed(table_row_, recheck.batch(), 0);
-    if (first == Outcome::kMoved) {
-      moved_rows_.emplace(key);
+    if (write(entry, second_->assignments, 0, txn::Basis::kNewest) == Outcome::kDone) {
+      changed(table_row_, recheck.batch(), 0);
     }
   }
 
@@ -138,9 +128,6 @@ class UpdateOrDelete final : public Modify {
   std::size_t rows_seen_ = 0;
   std::unique_ptr<BulkErase> bulk_;
   std::optional<SecondTry> second_;
-  // Old keys of rows that were followed to a new key and changed there. A join can name a row
-  // twice, and at its old key nothing shows that this statement has already changed it.
-  absl::flat_hash_set<std::string> moved_rows_;
 };
 
 }  // namespace
