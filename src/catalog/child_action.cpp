@@ -97,20 +97,19 @@ void ChildAction::act(const WriteContext& context, ByteReader& noted, std::uint6
   }
   Arena keys;
   Arena scratch;
-  const txn::View view = context.transaction().newest_view();
-  const WriteContext newest{context.session, view, scratch, context.printing};
-  Round round{newest, {child_, key_}};
+  const txn::View searched = context.transaction().newest_view();
+  const txn::View view = context.transaction().begin_statement(txn::Transaction::Intent::kWrite);
+  const WriteContext changing{context.session, view, scratch, context.printing};
+  Round round{searched, changing, {child_, key_}};
   unpack(round, noted, last_row, keys);
+  if (round.changes.empty()) {
+    return;
+  }
   const bool in_order =
       order_matters(child_, key_) && !std::ranges::all_of(round.changes, &Change::deleted);
-  for (bool complete = round.changes.empty(); !complete;) {
-    complete = true;
-    const txn::View searched = context.transaction().newest_view();
-    round.children.for_each(searched, in_order,
-                            [&](std::size_t /*number*/, const std::string& row) {
-                              complete &= act_on(round, searched, row);
-                            });
-  }
+  round.children.for_each(searched, in_order, [&](std::size_t /*number*/, const std::string& row) {
+    act_on(round, row);
+  });
 }
 
 void ChildAction::unpack(Round& round, ByteReader& noted, std::uint64_t last_row, Arena& arena) {
@@ -125,36 +124,33 @@ void ChildAction::unpack(Round& round, ByteReader& noted, std::uint64_t last_row
     }
     // NO ACTION is content if another row has taken over the key.
     const bool is_content =
-        change.action == KeyAction::kNoAction && finder_.exists(round.context.view, change.before);
+        change.action == KeyAction::kNoAction && finder_.exists(round.searched, change.before);
     if (!is_content && round.children.add(change.before)) {
       round.changes.push_back(change);
     }
   }
 }
 
-bool ChildAction::act_on(Round& round, const txn::View& searched, const std::string& row_key) {
-  const txn::LockMode mode = refuses(key_.on_delete) && refuses(key_.on_update)
-                                 ? txn::LockMode::kKeyShare
-                                 : txn::LockMode::kNoKeyUpdate;
+void ChildAction::act_on(Round& round, std::string row_key) {
+  const bool only_refuses = refuses(key_.on_delete) && refuses(key_.on_update);
   txn::Transaction& transaction = round.context.transaction();
-  const auto lock = [&](const txn::View& view, std::string& value) {
-    return transaction.lock(view, child_.tree, row_key, mode, txn::WaitPolicy::kWait,
-                            txn::Basis::kView, value);
-  };
   std::string newest;
-  const txn::Outcome outcome = lock(searched, newest);
-  if (outcome == txn::Outcome::kGone || outcome == txn::Outcome::kMoved) {
-    return false;
+  if (transaction.follow(round.searched, child_.tree, row_key,
+                         only_refuses ? txn::LockMode::kKeyShare : txn::LockMode::kNoKeyUpdate,
+                         txn::WaitPolicy::kWait, newest) != txn::Outcome::kDone) {
+    return;
   }
-  // A child that has been given another noted key stays there.
-  if (std::string unused; lock(round.context.view, unused) != txn::Outcome::kSelfModified) {
-    const txn::Entry child{row_key, newest};
-    if (const std::optional<std::size_t> number = round.children.number_of(child, transaction)) {
-      apply(round, child, round.changes[*number]);
-    }
-    round.context.arena.reset();
+  std::optional<std::size_t> number;
+  if (only_refuses) {
+    const txn::View now = read_key_shared(transaction, child_, row_key, newest);
+    number = round.children.number_of({row_key, newest}, now);
+  } else {
+    number = round.children.number_of({row_key, newest}, transaction);
   }
-  return true;
+  if (number) {
+    apply(round, {row_key, newest}, round.changes[*number]);
+  }
+  round.context.arena.reset();
 }
 
 void ChildAction::apply(const Round& round, const txn::Entry& child, const Change& change) {
@@ -173,9 +169,8 @@ void ChildAction::apply(const Round& round, const txn::Entry& child, const Chang
   txn::Transaction& transaction = context.transaction();
   if (transaction.isolation() == txn::Isolation::kRepeatableRead) {
     // Throws 40001 if the child is newer than the snapshot, which changing it would reveal.
-    transaction.lock(transaction.begin_statement(txn::Transaction::Intent::kWrite), child_.tree,
-                     child.key, txn::LockMode::kNoKeyUpdate, txn::WaitPolicy::kWait,
-                     txn::Basis::kView, unused);
+    transaction.lock(context.view, child_.tree, child.key, txn::LockMode::kNoKeyUpdate,
+                     txn::WaitPolicy::kWait, txn::Basis::kView, unused);
   }
   txn::Outcome outcome{};
   if (change.action == KeyAction::kCascade && change.deleted) {

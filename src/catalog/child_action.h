@@ -4,8 +4,8 @@
 //
 // Children are read at the log's appended end. A transaction that adds a child holds kKeyShare on
 // the parent, so it has ended before the parent's change goes through, and its child is seen.
-// But a child can change its own primary key without that lock, and another row can then take its
-// place. So the search is repeated until it has locked every child that it saw.
+// A child can change its other columns and its own key without that lock, so each is followed to
+// its newest version. The search sees none of the action's changes, which could hide a child.
 #pragma once
 
 #include <memory>
@@ -53,15 +53,15 @@ class ChildAction {
 
   // One round of actions. Each change has the number that the finder gave its old key.
   struct Round {
-    const WriteContext& context;  // Every change to a child is made with its view.
+    const txn::View& searched;
+    const WriteContext& context;  // For changes, with a view of the transaction's isolation.
     ChildFinder children;
     std::vector<Change> changes;
   };
 
   void act(const WriteContext& context, ByteReader& noted, std::uint64_t last_row);
   void unpack(Round& round, ByteReader& noted, std::uint64_t last_row, Arena& arena);
-  // False if the child was deleted or moved before it could be locked.
-  bool act_on(Round& round, const txn::View& searched, const std::string& row_key);
+  void act_on(Round& round, std::string row_key);
   void apply(const Round& round, const txn::Entry& child, const Change& change);
   types::Value new_value(const WriteContext& context, const Change& change, std::size_t i);
 

@@ -1,5 +1,7 @@
 #include "catalog/row_reader.h"
 
+#include "base/check.h"
+
 namespace baton::catalog {
 
 using types::Value;
@@ -87,6 +89,14 @@ void RowReader::read_row(const txn::Entry& entry, LargeValueSource source, Arena
   for (const ColumnPosition position : columns_) {
     row[position] = read_value(layout.slots[position], entry, source, arena);
   }
+}
+
+txn::View read_key_shared(txn::Transaction& transaction, const Table& table, std::string_view key,
+                          std::string& value) {
+  txn::View view = transaction.newest_view();
+  const bool found = view.read(table.tree, key, value);
+  CHECK(found, "a locked row of table {} is gone", table.oid);
+  return view;
 }
 
 }  // namespace baton::catalog

@@ -27,12 +27,6 @@ class RowReader {
   // Writes the i-th chosen column to out[i].
   void read(const txn::Entry& entry, LargeValueSource source, Arena& arena, types::Value* out);
 
-  // The same for a row that the transaction has locked, which may be newer than its view.
-  void read_locked(const txn::Entry& entry, txn::Transaction& transaction, Arena& arena,
-                   types::Value* out) {
-    read(entry, transaction, arena, out);
-  }
-
   // Writes each chosen column to its position in `row`.
   void read_row(const txn::Entry& entry, LargeValueSource source, Arena& arena,
                 std::span<types::Value> row);
@@ -47,5 +41,10 @@ class RowReader {
   std::vector<ColumnPosition> columns_;
   RowLayouts layouts_;
 };
+
+// A key-share lock does not keep a row's large values from being replaced. This reads the row's
+// newest committed `value`, and gives the view to read those through.
+txn::View read_key_shared(txn::Transaction& transaction, const Table& table, std::string_view key,
+                          std::string& value);
 
 }  // namespace baton::catalog
