@@ -43,7 +43,11 @@ void DeferredChecks::run(Which which, Session& session, ExpressionCompiler& comp
       continue;
     }
     Arena arena;
-    const txn::View view = session.transaction().newest_view();
+    // A transaction that goes on must not take a key that its snapshot shows on another row.
+    txn::Transaction& transaction = session.transaction();
+    const txn::View view = which == Which::kAll
+                               ? transaction.newest_view()
+                               : transaction.begin_statement(txn::Transaction::Intent::kWrite);
     if (run(which, queue, *catalog, {session, view, arena, printing}, compiler)) {
       queue.items.resize(queue.marked);
       queue.done = queue.marked;

@@ -48,15 +48,30 @@ bool ParentFinder::exists(const txn::View& view, std::span<const Value> values) 
 
 bool ParentFinder::lock(const WriteContext& context, std::span<const Value> values) {
   txn::Transaction& transaction = context.transaction();
-  if (transaction.isolation() == txn::Isolation::kReadCommitted) {
-    make_key(values);
-    return key_.size() <= txn::kMaxKeyBytes && lock_newest(transaction, context.view);
-  }
-  // The snapshot must have the parent too, but a newer version of its other columns does no harm.
-  if (!exists(transaction.begin_statement(txn::Transaction::Intent::kWrite), values)) {
+  make_key(values);
+  return key_.size() <= txn::kMaxKeyBytes &&
+         (transaction.isolation() == txn::Isolation::kReadCommitted
+              ? lock_newest(transaction, context.view)
+              : lock_in_snapshot(transaction));
+}
+
+// A newer version of the parent's other columns does no harm.
+bool ParentFinder::lock_in_snapshot(txn::Transaction& transaction) {
+  const txn::View snapshot = transaction.begin_statement(txn::Transaction::Intent::kWrite);
+  std::string found;
+  if (!snapshot.read(index_.tree, key_, found)) {
     return false;
   }
-  if (!lock_newest(transaction, transaction.newest_view())) {
+  const bool is_primary = index_.is_primary();
+  const txn::Outcome outcome =
+      transaction.lock(snapshot, parent_.tree, is_primary ? key_ : found, txn::LockMode::kKeyShare,
+                       txn::WaitPolicy::kWait, txn::Basis::kView, unused_);
+  const auto has_kept_key = [&] {
+    std::string holder;
+    return is_primary ||
+           (transaction.newest_view().read(index_.tree, key_, holder) && holder == found);
+  };
+  if (outcome != txn::Outcome::kDone && (outcome != txn::Outcome::kChanged || !has_kept_key())) {
     throw txn::concurrent_change("update");
   }
   return true;

@@ -25,7 +25,8 @@ class ParentFinder {
  public:
   ParentFinder(const Catalog& catalog, const ForeignKey& key);
 
-  // Whether the newest version of the parent table has the row, which is then locked.
+  // Whether the newest version of the parent table has the row, which is then locked. Under
+  // REPEATABLE READ it is the snapshot's row, and if that no longer has the key this throws 40001.
   bool lock(const WriteContext& context, std::span<const types::Value> values);
   // Whether the view has the row.
   bool exists(const txn::View& view, std::span<const types::Value> values);
@@ -33,6 +34,7 @@ class ParentFinder {
  private:
   void make_key(std::span<const types::Value> values);
   bool lock_newest(txn::Transaction& transaction, const txn::View& view);
+  bool lock_in_snapshot(txn::Transaction& transaction);
 
   const Table& parent_;
   const Index& index_;
