@@ -28,4 +28,17 @@ inline void merge_columns(std::vector<ColumnPosition>& into, Columns columns) {
   }
 }
 
+// Those that a foreign key could name, or could if their key were not deferrable.
+inline std::vector<ColumnPosition> key_columns(const Table& table) {
+  std::vector<ColumnPosition> columns;
+  for (const Index& index : table.indexes) {
+    if (index.is_declared_unique() && !index.is_partial() &&
+        std::ranges::all_of(index.parts,
+                            [](const IndexPart& part) { return part.column.has_value(); })) {
+      merge_columns(columns, index.uses);
+    }
+  }
+  return columns;
+}
+
 }  // namespace baton::catalog

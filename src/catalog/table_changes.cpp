@@ -45,6 +45,11 @@ TableWriter::Impl::Duties TableWriter::Impl::plan_update() {
       duties.indexes.push_back(&index);
     }
   }
+  for (const ColumnPosition column : key_columns(table_)) {
+    if (contains(assigned_, column)) {
+      duties.keys.push_back(column);
+    }
+  }
   for (CompiledCheck& check : checks_) {
     if (touched(check.check->uses, !check.check->validated || !check.check->immutable)) {
       duties.checks.push_back(&check);
@@ -182,18 +187,10 @@ Outcome TableWriter::Impl::write_update(const WriteContext& context, const txn::
     }
     return outcome;
   }
-  // Changing a referenced key has to wait for the transactions that rely on it.
-  if (std::ranges::any_of(update_->children, [&](const ChildAction* child) {
-        return child->takes_key(before_, after_);
-      })) {
-    const Outcome outcome =
-        transaction.lock(context.view, table_.tree, old.key, txn::LockMode::kUpdate,
-                         txn::WaitPolicy::kWait, basis, newest);
-    if (outcome != Outcome::kDone) {
-      return outcome;
-    }
-  }
-  return transaction.update(context.view, table_.tree, old.key, changed.value, basis, newest);
+  // Changing a key has to wait for the transactions that rely on it.
+  return transaction.update(context.view, table_.tree, old.key, changed.value, basis, newest,
+                            differ(update_->keys, before_, after_) ? txn::LockMode::kUpdate
+                                                                   : txn::LockMode::kNoKeyUpdate);
 }
 
 void TableWriter::Impl::follow_update(const WriteContext& context, std::string_view old_key,

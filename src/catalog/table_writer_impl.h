@@ -70,8 +70,9 @@ class TableWriter::Impl {
     std::vector<CompiledCheck*> checks;
     std::vector<ParentCheck*> parents;
     std::vector<ChildAction*> children;
-    bool may_move = false;            // The primary key is assigned.
-    std::optional<RowReader> reader;  // Nothing if they read no column.
+    std::vector<ColumnPosition> keys;  // Assigned columns that a foreign key could name.
+    bool may_move = false;             // The primary key is assigned.
+    std::optional<RowReader> reader;   // Nothing if they read no column.
   };
 
   Violations violations(const WriteContext& context) const {

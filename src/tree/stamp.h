@@ -49,6 +49,9 @@ struct Stamp {
 
   bool has(Flag flag) const { return (flags & flag) != 0; }
   bool deleted() const { return has(kDeleted); }
+  // Whether it is an update that key-share locks need not mind. One whose writer held the row's
+  // strongest lock has neither of the flags, or for a saved row both.
+  bool keeps_keys() const { return !deleted() && has(kOnSavedRow) != has(kOnNewRow); }
 
   std::uint8_t packed_flags() const { return flags | depth << 4; }
   void unpack_flags(std::uint8_t packed) {

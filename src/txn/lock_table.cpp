@@ -256,6 +256,13 @@ std::optional<Grant> LockTable::enter_holder(Locker& holder, const LockName& nam
   return Grant{&lock, mode};
 }
 
+bool LockTable::holds(const Locker& locker, const LockName& name, LockMode mode) {
+  Shard& shard = shard_of(name);
+  const std::scoped_lock guard(shard.lock);
+  const auto found = shard.locks.find(name);
+  return found != shard.locks.end() && found->second->mode_held_by(locker) >= mode;
+}
+
 // Grants what can be granted, and removes a lock that nobody needs.
 void LockTable::settle(Lock& lock, runtime::WakeBatch& wakes) {
   std::optional<LockMode> strongest_ahead;

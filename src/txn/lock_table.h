@@ -123,6 +123,7 @@ class LockTable {
   // Enters a lock that `holder` has by other means. Returns none if it was entered before.
   std::optional<Grant> enter_holder(Locker& holder, const LockName& name, LockMode mode);
 
+  bool holds(const Locker& locker, const LockName& name, LockMode mode);
   // Whether anybody is queued behind one of its locks. It looks at every lock.
   bool is_in_the_way(const Locker& holder);
 

@@ -10,12 +10,10 @@ namespace {
 
 using tree::Stamp;
 
-// The lock that a stamp stands for while its writer is unfinished: the strongest that any of that
-// writer's changes to the row has waited for.
+// The lock that a stamp stands for while its writer is unfinished: the strongest that the writer
+// had when it made the change.
 LockMode mode_of(const Stamp& stamp) {
-  const bool is_update =
-      !stamp.deleted() && (stamp.has(Stamp::kOnSavedRow) || stamp.has(Stamp::kOnNewRow));
-  return is_update ? LockMode::kNoKeyUpdate : LockMode::kUpdate;
+  return stamp.keeps_keys() ? LockMode::kNoKeyUpdate : LockMode::kUpdate;
 }
 
 void check_size(std::string_view what, std::size_t bytes, std::size_t limit) {
@@ -101,6 +99,9 @@ std::optional<Outcome> RowAccess::find_loss(LockMode mode, Basis basis, std::str
     return std::nullopt;
   }
   const Stamp committed = newest_committed(newest, true);
+  if (basis == Basis::kView && !is_repeatable() && committed.deleted() && view_.sees(committed)) {
+    return std::nullopt;  // The view has no row here, so the caller means the one that is coming.
+  }
   const Outcome outcome = follow_newer_versions(committed, mode, basis, newest);
   return outcome == Outcome::kGone || outcome == Outcome::kMoved ? std::optional(outcome)
                                                                  : std::nullopt;
@@ -362,15 +363,17 @@ std::size_t RowAccess::insert_run(std::span<const Entry> rising) {
                                        });
 }
 
-Outcome RowAccess::update(std::string_view value, Basis basis, std::string& newest) {
-  const Outcome outcome = take(LockMode::kNoKeyUpdate, basis, value.size(), newest);
+Outcome RowAccess::update(std::string_view value, LockMode mode, Basis basis, std::string& newest) {
+  const Outcome outcome = take(mode, basis, value.size(), newest);
   if (outcome == Outcome::kDone) {
     const Stamp old = entry_->stamp();
     const bool saved_row =
         old.has(Stamp::kOnSavedRow) || view_.pin().snapshot().finished(old.writer);
-    const bool keeps_stronger_lock = view_.is_own(old) && mode_of(old) == LockMode::kUpdate;
-    const std::uint8_t kind = saved_row ? Stamp::kOnSavedRow : Stamp::kOnNewRow;
-    write(inherited_flags() | (keeps_stronger_lock ? 0 : kind), value);
+    const bool keeps_keys = mode != LockMode::kUpdate && (!view_.is_own(old) || old.keeps_keys()) &&
+                            !transaction_.holds_for_update(row_);
+    const std::uint8_t kind =
+        (saved_row ? Stamp::kOnSavedRow : 0) | (saved_row == keeps_keys ? 0 : Stamp::kOnNewRow);
+    write(inherited_flags() | kind, value);
   }
   return outcome;
 }

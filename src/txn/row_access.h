@@ -28,7 +28,7 @@ class RowAccess {
 
   bool insert(std::string_view value);
   std::size_t insert_run(std::span<const Entry> rising);
-  Outcome update(std::string_view value, Basis basis, std::string& newest);
+  Outcome update(std::string_view value, LockMode mode, Basis basis, std::string& newest);
   Outcome erase(std::optional<std::string_view> moved_to, Basis basis, std::string& newest);
   Outcome lock(LockMode mode, WaitPolicy policy, Basis basis, std::string& newest);
   // After kMoved.

@@ -238,6 +238,15 @@ bool Transaction::locks_in_bulk() const {
           budget.used() >= budget.limit() / 2);
 }
 
+bool Transaction::holds_for_update(const LockName& row) const {
+  const auto is_in = [&](BulkLocks::Set* set) {
+    return set->tree == row.tree && set->mode == LockMode::kUpdate &&
+           set->keys.contains(LockedKeys::hash_of(row.key));
+  };
+  return (!row_locks_.empty() && core_.locks.holds(self_.locker, row, LockMode::kUpdate)) ||
+         std::ranges::any_of(bulk_locks_, is_in);
+}
+
 void Transaction::hold_in_bulk(const LockName& row, LockMode mode) {
   auto set = std::ranges::find_if(bulk_locks_, [&](const BulkLocks::Set* each) {
     return each->tree == row.tree && each->mode == mode;

@@ -107,8 +107,9 @@ class Transaction {
   // Inserts the first entry, and as many of the next as rise and go in the same leaf, for little
   // more than the cost of one. Returns how many, or zero where insert() would return false.
   std::size_t insert_run(const View& view, TreeId tree, std::span<const Entry> rising);
+  // `mode` is kUpdate if the value holds keys that the update changes.
   Outcome update(const View& view, TreeId tree, std::string_view key, std::string_view value,
-                 Basis basis, std::string& newest);
+                 Basis basis, std::string& newest, LockMode mode = LockMode::kNoKeyUpdate);
   // `moved_to` is the row's new key when an update changes it. Waiting writers follow it.
   Outcome erase(const View& view, TreeId tree, std::string_view key, Basis basis,
                 std::string& newest, std::optional<std::string_view> moved_to = std::nullopt);
@@ -116,8 +117,8 @@ class Transaction {
   Outcome lock(const View& view, TreeId tree, std::string_view key, LockMode mode,
                WaitPolicy policy, Basis basis, std::string& newest);
 
-  // Locks the row that the view sees under `key`, wherever it is now, and sets `key` and `newest` to
-  // its entry. Other rows may have had its keys meanwhile. Never gives kChanged or kMoved.
+  // Locks the row that the view sees under `key`, wherever it is now, and sets `key` and `newest`
+  // to its entry. Other rows may have had its keys meanwhile. Never gives kChanged or kMoved.
   Outcome follow(const View& view, TreeId tree, std::string& key, LockMode mode, WaitPolicy policy,
                  std::string& newest);
 
@@ -163,6 +164,7 @@ class Transaction {
   Deadline lock_deadline() const { return lock_timeout_ ? after(*lock_timeout_) : kNever; }
   void note_version(TreeId tree, UndoList::Shelf shelf, tree::VersionAddress address);
   void hold_row_lock(const Grant& grant);
+  bool holds_for_update(const LockName& row) const;
   bool locks_in_bulk() const;
   void hold_in_bulk(const LockName& row, LockMode mode);
   void make_room_in_bulk();

@@ -47,9 +47,10 @@ std::size_t Transaction::insert_run(const View& view, TreeId tree, std::span<con
 }
 
 Outcome Transaction::update(const View& view, TreeId tree, std::string_view key,
-                            std::string_view value, Basis basis, std::string& newest) {
+                            std::string_view value, Basis basis, std::string& newest,
+                            LockMode mode) {
   require_room(core_, tree);
-  return RowAccess(*this, view, tree, key).update(value, basis, newest);
+  return RowAccess(*this, view, tree, key).update(value, mode, basis, newest);
 }
 
 Outcome Transaction::erase(const View& view, TreeId tree, std::string_view key, Basis basis,

@@ -45,8 +45,8 @@ enum class Basis : bool {
 };
 
 // The outcome of locking or changing an entry. Under REPEATABLE READ, a newer version than the
-// view's throws 40001 instead of kChanged, kMoved or kGone. But kKeyShare gets kChanged, since only
-// the caller knows which of a value's bytes are keys.
+// view's throws 40001 instead of kChanged, kMoved or kGone. But kKeyShare gets kChanged, and the
+// caller decides whether the change matters.
 enum class Outcome {
   kDone,
   kChanged,       // Locked but not written. `newest` has its value: re-check, then use kNewest.

@@ -103,6 +103,19 @@ bool View::has_changed(TreeId tree, std::string_view key) const {
   return tree::read_entry(core_->forest, tree, key, stamp, unused) && is_own(stamp) && !sees(stamp);
 }
 
+bool View::misses_key_change(TreeId tree, std::string_view key) const {
+  Stamp stamp;
+  std::string value;
+  const bool found = tree::read_entry(core_->forest, tree, key, stamp, value);
+  pin().check();
+  for (; found && !sees(stamp); step_back(stamp, value, false)) {
+    if (!stamp.keeps_keys()) {
+      return true;
+    }
+  }
+  return false;
+}
+
 void View::read_many(TreeId tree, std::span<const std::string_view> keys, Arena& arena,
                      std::span<std::optional<std::string_view>> values) const {
   std::string value;

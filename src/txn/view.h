@@ -36,6 +36,9 @@ class [[nodiscard]] View {
   // Whether the entry's newest version is by this view's own statement, or by a later one.
   bool has_changed(TreeId tree, std::string_view key) const;
 
+  // Whether a version that it does not see was written under the entry's strongest lock.
+  bool misses_key_change(TreeId tree, std::string_view key) const;
+
   // Looks up many keys, overlapping their cache misses. Values are copied into the arena.
   void read_many(TreeId tree, std::span<const std::string_view> keys, Arena& arena,
                  std::span<std::optional<std::string_view>> values) const;

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/error.h"
-#include "catalog/column_set.h"
 #include "catalog/row_reader.h"
 #include "sql/exec/operator.h"
 #include "sql/exec/recheck.h"
@@ -13,19 +12,6 @@
 
 namespace baton::sql::exec {
 namespace {
-
-// Those that a foreign key could name.
-std::vector<catalog::ColumnPosition> key_columns(const catalog::Table& table) {
-  std::vector<catalog::ColumnPosition> columns;
-  for (const catalog::Index& index : table.indexes) {
-    if (index.unique && !index.is_partial() &&
-        std::ranges::all_of(index.parts,
-                            [](const auto& part) { return part.column.has_value(); })) {
-      catalog::merge_columns(columns, index.uses);
-    }
-  }
-  return columns;
-}
 
 class Lock final : public Operator {
  public:
@@ -44,6 +30,7 @@ class Lock final : public Operator {
     std::size_t position;  // Of its row column.
     std::string key;
     std::string newest;
+    bool changed = false;
   };
 
   Batch produce(std::size_t wanted) override {
@@ -63,13 +50,12 @@ class Lock final : public Operator {
   }
 
   void lock_row(const Batch& batch, std::size_t row) {
-    bool changed = false;
     for (std::size_t target = 0; target < locked_.size(); ++target) {
-      if (!lock(target, batch.columns[locked_[target].position][row], changed)) {
+      if (!lock(target, batch.columns[locked_[target].position][row])) {
         return;
       }
     }
-    if (!changed) {
+    if (std::ranges::none_of(locked_, &Locked::changed)) {
       give(batch, row);
       return;
     }
@@ -78,9 +64,8 @@ class Lock final : public Operator {
     }
     recheck_->load(batch, row);
     for (std::size_t target = 0; target < locked_.size(); ++target) {
-      const Locked& locked = locked_[target];
-      if (!batch.columns[locked.position][row].is_null()) {
-        recheck_->replace(target, {arena_.copy(locked.key), arena_.copy(locked.newest)}, arena_);
+      if (const Value seen = batch.columns[locked_[target].position][row]; !seen.is_null()) {
+        read_again(target, unpack_entry(seen));
       }
     }
     if (recheck_->passes(arena_)) {
@@ -88,44 +73,49 @@ class Lock final : public Operator {
     }
   }
 
+  void read_again(std::size_t target, const txn::Entry& seen) {
+    Locked& locked = locked_[target];
+    const auto read_newest = [&](catalog::LargeValueSource source) {
+      recheck_->replace(target, {arena_.copy(locked.key), arena_.copy(locked.newest)}, source,
+                        arena_);
+    };
+    if (!locked.changed) {
+      recheck_->replace(target, seen, state_.view(), arena_);
+    } else if (step_.targets[target].mode == txn::LockMode::kKeyShare) {
+      read_newest(catalog::read_key_shared(
+          state_.transaction(), *step_.recheck.tables[target]->table, locked.key, locked.newest));
+    } else {
+      read_newest(state_.transaction());
+    }
+  }
+
   // Returns false if the row is to be skipped.
-  bool lock(std::size_t target, Value row, bool& changed) {
+  bool lock(std::size_t target, Value row) {
+    auto& [position, key, newest, changed] = locked_[target];
+    changed = false;
     if (row.is_null()) {
       return true;
     }
     const catalog::Table& table = *step_.recheck.tables[target]->table;
     const auto [column, mode, policy] = step_.targets[target];
-    auto& [position, key, newest] = locked_[target];
     key = unpack_entry(row).key;
     txn::Outcome outcome = state_.transaction().lock(state_.view(), table.tree, key, mode, policy,
                                                      txn::Basis::kView, newest);
     if (outcome == txn::Outcome::kChanged && mode == txn::LockMode::kKeyShare) {
-      if (has_same_keys(table, unpack_entry(row), {key, newest})) {
-        newest = unpack_entry(row).value;
+      if (!state_.view().misses_key_change(table.tree, key)) {
         return true;
       }
       if (state_.transaction().isolation() == txn::Isolation::kRepeatableRead) {
         throw txn::concurrent_change("update");
       }
     }
-    changed |= outcome != txn::Outcome::kDone;
+    changed = outcome != txn::Outcome::kDone;
     outcome = follow_row(state_, table.tree, outcome, mode, policy, key, newest);
     if (outcome == txn::Outcome::kBusy && policy == txn::WaitPolicy::kNoWait) {
       throw SqlError(sqlstate::kLockNotAvailable, "could not obtain lock on row in relation \"{}\"",
                      table.name);
     }
     return outcome == txn::Outcome::kDone;
-  }
-
-  bool has_same_keys(const catalog::Table& table, const txn::Entry& seen,
-                     const txn::Entry& locked) {
-    const std::vector<catalog::ColumnPosition> columns = key_columns(table);
-    catalog::RowReader reader(table, columns);
-    std::vector<Value> before(columns.size());
-    std::vector<Value> after(columns.size());
-    reader.read(seen, state_.view(), arena_, before.data());
-    reader.read_locked(locked, state_.transaction(), arena_, after.data());
-    return std::ranges::equal(before, after, [](Value a, Value b) { return a.identical(b); });
   }
 
   void give(const Batch& batch, std::size_t row) {

@@ -114,7 +114,7 @@ class Merge final : public Modify {
       recheck_.emplace(step_.recheck, state_, input().layout());
     }
     recheck_->load(batch, row);
-    recheck_->replace(0, {key, value}, arena_);
+    recheck_->replace(0, {key, value}, state_.transaction(), arena_);
     if (!recheck_->passes(arena_)) {
       return false;
     }

@@ -72,9 +72,10 @@ void RowRecheck::load(const Batch& batch, std::size_t row) {
   }
 }
 
-void RowRecheck::replace(std::size_t table, const txn::Entry& entry, Arena& arena) {
+void RowRecheck::replace(std::size_t table, const txn::Entry& entry,
+                         catalog::LargeValueSource source, Arena& arena) {
   const std::vector<std::size_t>& positions = tables_[table].positions;
-  tables_[table].reader.read_locked(entry, state_.transaction(), arena, decoded_.data());
+  tables_[table].reader.read(entry, source, arena, decoded_.data());
   for (std::size_t i = 0; i < positions.size(); ++i) {
     row_[positions[i]] = decoded_[i];
   }

@@ -22,7 +22,8 @@ class RowRecheck {
 
   void load(const Batch& batch, std::size_t row);
   // Takes one table's columns from a locked entry. They point into it, or into the arena.
-  void replace(std::size_t table, const txn::Entry& entry, Arena& arena);
+  void replace(std::size_t table, const txn::Entry& entry, catalog::LargeValueSource source,
+               Arena& arena);
   bool passes(Arena& arena);
 
   Batch batch() const { return {1, columns_.data()}; }

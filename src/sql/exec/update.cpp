@@ -110,7 +110,7 @@ class UpdateOrDelete final : public Modify {
     const txn::Entry entry{second_->key, second_->value};
     RowRecheck& recheck = second_->recheck;
     recheck.load(batch, row);
-    recheck.replace(0, entry, arena_);
+    recheck.replace(0, entry, state_.transaction(), arena_);
     if (!recheck.passes(arena_)) {
       return;
     }
