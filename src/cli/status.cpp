@@ -79,7 +79,7 @@ std::string warning_as_text(Nodes nodes) {
   std::ranges::stable_partition(nodes, [](const auto& node) { return node.role == "primary"; });
   for (const cluster::NodeStatus& node : nodes) {
     if (!node.unprotected.empty() && nodes.size() > 1) {
-      return fmt::format("\nUNPROTECTED: no failover, says {}: {}\n", node.name, node.unprotected);
+      return fmt::format("\nUNPROTECTED, says {}: {}\n", node.name, node.unprotected);
     }
   }
   return "";

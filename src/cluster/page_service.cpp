@@ -119,6 +119,7 @@ void PageService::serve(replication::Channel& channel) {
   const std::shared_ptr<paging::Lender> lender = lender_;
   lock.unlock();
   if (lender) {
+    channel.send(peers_.self().name, after(paging::kSilenceLimit));
     lender->serve(channel);
   }
 }
@@ -137,7 +138,13 @@ void PageService::describe(txn::Store& store, NodeStatus& status) const {
   }
   // A borrowed page can wait for a primary, and `baton recover` needs a status when there is none.
   describe_horizon(store, status, txn::Store::Count::kRough);
-  const unsigned away = count(ShardSet::kAll - held_beyond(fetcher_.sightings(), Lsn{}));
+  const paging::Sightings seen = fetcher_.sightings();
+  if (const unsigned few = count(short_of_copies(seen, settings_.page_copies, status.saved));
+      few != 0 && status.unprotected.empty()) {
+    status.unprotected = fmt::format("{} shards are on fewer than {} working page servers", few,
+                                     settings_.page_copies);
+  }
+  const unsigned away = count(ShardSet::kAll - held_beyond(seen, Lsn{}));
   if (away != 0 && status.detail.empty()) {
     status.detail = fmt::format("{} shards have no page server within reach", away);
   }
@@ -168,10 +175,15 @@ bool PageService::pause(const std::stop_token& stop, Duration longest) {
   return !stop.stop_requested();
 }
 
+// Another node may have taken over the address, and its copies must not count as this one's.
 paging::Dial PageService::dial(const Member& peer) {
   return [this, peer] {
     std::unique_ptr<replication::Channel> channel(new auto(Peers::connect(peer)));
     peers_.introduce(*channel, Purpose::kPages);
+    if (const std::string_view name = channel->receive(after(paging::kSilenceLimit));
+        name != peer.name) {
+      throw runtime::NetworkError(fmt::format("{} answers at the address of {}", name, peer.name));
+    }
     return channel;
   };
 }
@@ -235,8 +247,9 @@ Duration PageService::follow_placement(Registry& registry) {
   std::vector<paging::Contact> contacts;
   for (const paging::Server& server : next.servers) {
     if (server.name != peers_.self().name) {
-      contacts.push_back({server.name, server.process,
-                          dial({.host = server.host, .peer_port = server.peer_port})});
+      contacts.push_back(
+          {server.name, server.process,
+           dial({.name = server.name, .host = server.host, .peer_port = server.peer_port})});
     }
   }
   fetcher_.set_lenders(contacts);
@@ -293,6 +306,7 @@ void PageService::tend(txn::Store& store, const std::stop_token& stop) {
 void PageService::set_limits(txn::Store& store) {
   const paging::Sightings seen = fetcher_.sightings();
   fetcher_.set_oldest_needed_log(oldest_needed_log(placement(), seen));
+  fetcher_.set_saved(store.log().saved());
   fetcher_.set_urgent(store.is_primary());
   if (store.is_primary()) {
     fetcher_.set_pace_limit(pace_limit(seen, store.log().saved()));
@@ -318,10 +332,14 @@ bool PageService::obey_placement(txn::Store& store, const std::stop_token& stop)
     return self.wanted;
   };
   const ShardSet sources = held_beyond(fetcher_.sightings(), Lsn{});
-  const ShardSet shards = first_few((let_go() - holdings.held()) & sources);
-  if (shards == ShardSet::kNone || !caught_up_) {
+  const ShardSet lacking = (let_go() - holdings.held()) & sources;
+  if (lacking == ShardSet::kNone || !caught_up_ || !store.has_recovered()) {
     return false;
   }
+  // One that could not be copied waits until all the others have had their turn.
+  tried_ = lacking - tried_ == ShardSet::kNone ? ShardSet::kNone : tried_;
+  const ShardSet shards = first_few(lacking - tried_);
+  tried_ = tried_ | shards;
   paging::copy_shards(store, shards, [&] {
     return stop.stop_requested() || (shards & let_go()) == ShardSet::kNone;
   });

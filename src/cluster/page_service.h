@@ -67,6 +67,7 @@ class PageService {
   const pages::Keeping keeping_;
   std::atomic<bool> caught_up_ = false;
   std::atomic<std::uint64_t> obeyed_ = 0;
+  pages::ShardSet tried_{};  // The tender's own.
 
   mutable std::mutex mutex_;  // Guards the next six.
   txn::Store* store_ = nullptr;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "log/frame.h"
+
 namespace baton::log {
 
 Epoch History::epoch_at(Lsn position) const {
@@ -15,6 +17,11 @@ History History::before(Lsn position) const {
     std::erase_if(*starts, [&](const EpochStart& each) { return each.start >= position; });
   }
   return earlier;
+}
+
+// An epoch's record has one more byte after a loss.
+bool History::has_only_epochs() const {
+  return end - kLogStart == epochs.size() * (sizeof(Frame) + sizeof(Epoch)) + losses.size();
 }
 
 Lsn shared_prefix(const History& one, const History& other) {

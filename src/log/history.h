@@ -29,6 +29,8 @@ struct History {
   Epoch epoch_at(Lsn position) const;
   // That of a log which ends there.
   History before(Lsn position) const;
+  // Whether the log has never had any other record.
+  bool has_only_epochs() const;
 };
 
 // The end of the longest prefix that two logs of one cluster share.

@@ -56,8 +56,11 @@ struct Fetcher::Peer {
   bool connected = false;
   Deadline heard = Clock::now();
   Deadline moved = Clock::now();
-  Deadline owed_since;     // Of answers: when it last gave one, or had none to give.
-  Duration latency = 1ms;  // A moving average.
+  const Deadline began = Clock::now();
+  bool proven = false;                    // It has been level with the log, or has lasted.
+  std::optional<Deadline> failing_since;  // When the first of the unproven before it began.
+  Deadline owed_since;                    // Of answers: when it last gave one, or had none to give.
+  Duration latency = 1ms;                 // A moving average.
   absl::flat_hash_map<std::uint64_t, Asked> unanswered;
   std::optional<Line> line;  // Last, because its thread uses the rest.
 };
@@ -83,6 +86,11 @@ void Fetcher::set_lenders(const std::vector<Contact>& contacts) {
     Peer& peer = *peers_.emplace_back(std::make_unique<Peer>());
     peer.name = contact.name;
     peer.process = contact.process;
+    for (const auto& earlier : old) {
+      if (earlier && earlier->name == contact.name && !earlier->proven) {
+        peer.failing_since = earlier->failing_since.value_or(earlier->began);
+      }
+    }
     const auto heard = [this, &peer](const Report& report, std::span<const Answer> answers) {
       hear(peer, report, answers);
     };
@@ -95,7 +103,8 @@ Sightings Fetcher::sightings() const {
   const Deadline now = Clock::now();
   Sightings all;
   for (const auto& peer : peers_) {
-    all[peer->name] = {peer->report, peer->connected, now - peer->heard, now - peer->moved};
+    const Deadline moved = peer->proven ? peer->moved : peer->failing_since.value_or(peer->moved);
+    all[peer->name] = {peer->report, peer->connected, now - peer->heard, now - moved};
   }
   return all;
 }
@@ -222,7 +231,11 @@ void Fetcher::hear(Peer& peer, const Report& report, std::span<const Answer> ans
   {
     const std::scoped_lock lock(mutex_);
     const Deadline now = Clock::now();
-    peer.moved = !peer.report || peer.report->replayed != report.replayed ? now : peer.moved;
+    const bool level = report.replayed >= saved_.load();
+    if (level || !peer.report || peer.report->replayed != report.replayed) {
+      peer.moved = now;
+    }
+    peer.proven = peer.proven || level || now - peer.began > kAbsenceLimit;
     peer.report = report;
     peer.connected = true;
     peer.heard = now;

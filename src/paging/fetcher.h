@@ -42,6 +42,7 @@ class Fetcher final : public pages::PageSource {
   std::uint64_t hedges() const { return hedges_; }
 
   void set_oldest_needed_log(Lsn position) { oldest_needed_log_ = position; }
+  void set_saved(Lsn position) { saved_ = position; }
   void set_urgent(bool urgent) { urgent_ = urgent; }
   void set_pace_limit(Lsn position) { pace_limit_ = position; }
 
@@ -66,6 +67,7 @@ class Fetcher final : public pages::PageSource {
 
   const std::function<void()> needs_lenders_;
   std::atomic<Lsn> oldest_needed_log_{};
+  std::atomic<Lsn> saved_{};
   std::atomic<Lsn> pace_limit_{Lsn{UINT64_MAX}};
   std::atomic<bool> urgent_ = false;
   std::atomic<std::uint64_t> hedges_ = 0;

@@ -103,7 +103,7 @@ class Lender::Outbox {
 };
 
 Lender::Lender(txn::Store& store, std::function<void(Report&)> complete)
-    : store_(store), complete_(std::move(complete)), recovered_at_(store.log().saved()) {}
+    : store_(store), complete_(std::move(complete)) {}
 
 Lender::~Lender() { close(); }
 
@@ -182,8 +182,9 @@ void Lender::send_answers(Channel& channel, Outbox& outbox) {
   }
 }
 
+// Recovery can rebuild part of a version page that was dropped, until it has replayed the drop.
 Lsn Lender::position_for(const Question& question) const {
-  return std::max(question.needed.position, recovered_at_);
+  return std::max(question.needed.position, store_.recovered_at());
 }
 
 // Replay must have reached the question's position.

@@ -53,8 +53,6 @@ class Lender {
 
   txn::Store& store_;
   const std::function<void(Report&)> complete_;
-  // Recovery can rebuild part of a version page that was dropped, until it has replayed the drop.
-  const Lsn recovered_at_;
 
   std::mutex mutex_;
   bool closed_ = false;

@@ -12,8 +12,6 @@ using pages::kShards;
 using pages::only;
 using pages::ShardSet;
 
-// A server that is silent for this long has its shards rebuilt elsewhere.
-constexpr Duration kAbsenceLimit = 10s;
 constexpr Duration kFreshness = 1s;
 constexpr Duration kStallLimit = 5s;
 // The primary may be this far ahead of each shard's best copy, and of any copy that is working.
@@ -26,6 +24,12 @@ constexpr std::uint64_t kLongestAbsenceBytes = 4ULL << 30;
 const Report* current_report(const Sighting& sighting) {
   const bool current = sighting.connected && sighting.silent < kFreshness;
   return current && sighting.report->caught_up ? &*sighting.report : nullptr;
+}
+
+// As with a hung or full disk, or a process that keeps ending.
+bool is_stuck(const Sighting& sighting, Lsn saved) {
+  return sighting.stalled > kAbsenceLimit &&
+         (!sighting.report || sighting.report->replayed < saved);
 }
 
 class Planner {
@@ -59,10 +63,8 @@ class Planner {
 
   void take_in(Server& server, const Sighting& sighting) {
     const Report* report = current_report(sighting);
-    const bool stranded =
-        sighting.report && (sighting.report->durable < log_.oldest ||
-                            (sighting.stalled > kAbsenceLimit &&  // As with a hung disk.
-                             sighting.report->replayed + kMostLeadOverBest < log_.saved));
+    const bool stranded = is_stuck(sighting, log_.saved) ||
+                          (sighting.report && sighting.report->durable < log_.oldest);
     if (sighting.report) {
       server.durable = sighting.report->durable;
       server.held = server.held & sighting.report->held;
@@ -282,6 +284,19 @@ Lsn pace_limit(const Sightings& seen, Lsn saved) {
     limit = replayed == Lsn{} ? limit : std::min(limit, replayed + kMostLeadOverBest);
   }
   return limit;
+}
+
+ShardSet short_of_copies(const Sightings& seen, unsigned copies, Lsn saved) {
+  ShardSet few{};
+  for (unsigned shard = 0; shard < kShards; ++shard) {
+    const auto holds = [&](const auto& entry) {
+      const Sighting& sighting = entry.second;
+      return sighting.connected && sighting.report->caught_up && !is_stuck(sighting, saved) &&
+             has_shard(sighting.report->held, shard);
+    };
+    few = std::ranges::count_if(seen, holds) < copies ? few | only(shard) : few;
+  }
+  return few;
 }
 
 ShardSet held_beyond(const Sightings& seen, Lsn position) {

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <deque>
+#include <optional>
 
 #include "tree/page_map.h"
 #include "txn/core.h"
@@ -21,11 +22,21 @@ class Copier {
         shards_(shards),
         give_up_(give_up) {}
 
+  // Those that no page was missing from.
+  pages::ShardSet whole() const { return shards_; }
+  const std::optional<SqlError>& failure() const { return failure_; }
+
   // Returns false if it gave up.
   bool fill() {
     const tree::VersionStore& versions = forest_.versions;
     for (auto number = versions.begin(), end = versions.end(); number < end; ++number) {
       if (number >= versions.begin() && !add(tree::version_page_id(number))) {
+        return false;
+      }
+    }
+    // The first map names these only once some other page has been allocated.
+    for (std::uint64_t fixed = 1; fixed <= tree::kFixedTrees; ++fixed) {
+      if (!add(tree::root_of(TreeId{fixed}))) {
         return false;
       }
     }
@@ -70,15 +81,23 @@ class Copier {
 
   void drain(std::size_t left = 0) {
     for (; expected_.size() > left; expected_.pop_front()) {
-      const pages::WriteGuard kept = keep(expected_.front());
+      try {
+        if (covers(shards_, expected_.front())) {
+          const pages::WriteGuard kept = keep(expected_.front());
+        }
+      } catch (const SqlError& error) {
+        shards_ = shards_ - pages::only(pages::shard_of(expected_.front()));
+        failure_ = error;
+      }
     }
   }
 
   tree::Forest& forest_;
   pages::Holdings& holdings_;
-  const pages::ShardSet shards_;
+  pages::ShardSet shards_;
   const std::function<bool()>& give_up_;
   std::deque<PageId> expected_;
+  std::optional<SqlError> failure_;
 };
 
 }  // namespace
@@ -86,11 +105,17 @@ class Copier {
 void copy_shards(txn::Store& store, pages::ShardSet shards, const std::function<bool()>& give_up) {
   pages::Holdings& holdings = store.storage().holdings();
   holdings.begin_keeping(shards);
-  absl::Cleanup undoes = [&] { holdings.release(shards, store.log()); };
-  if (Copier(store, shards, give_up).fill() &&
-      store.storage().checkpoint_now(after(kLongestCheckpointWait))) {
-    holdings.mark_held(shards);
-    std::move(undoes).Cancel();
+  const absl::Cleanup undoes = [&] {
+    if (const pages::ShardSet left = shards - holdings.held(); left != pages::ShardSet::kNone) {
+      holdings.release(left, store.log());
+    }
+  };
+  Copier copier(store, shards, give_up);
+  if (copier.fill() && store.storage().checkpoint_now(after(kLongestCheckpointWait))) {
+    holdings.mark_held(copier.whole());
+  }
+  if (copier.failure()) {
+    throw SqlError(*copier.failure());
   }
 }
 

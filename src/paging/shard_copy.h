@@ -11,8 +11,9 @@
 
 namespace baton::paging {
 
-// Returns once the shards are held, or with none of them kept if `give_up` says so or it throws
-// SqlError because a page is not to be had. Blocks the thread.
+// Returns once the shards are held, or with none of them kept if `give_up` says so. Throws SqlError
+// if a page is not to be had, and then holds those that are whole. The store must have recovered.
+// Blocks the thread.
 void copy_shards(txn::Store& store, pages::ShardSet shards, const std::function<bool()>& give_up);
 
 }  // namespace baton::paging

@@ -32,6 +32,8 @@ class CommitOrder {
   // ---- On a follower ----
 
   void publish(const Snapshot& replayed);
+  // Never behind a snapshot that has been handed out.
+  Lsn published_position() const { return published_position_; }
 
   // ---- On a primary ----
 

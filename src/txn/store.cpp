@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/check.h"
 #include "runtime/thread.h"
@@ -26,6 +27,7 @@ using runtime::Interruptible;
 
 constexpr Duration kIdleInterval = 100ms;
 constexpr Duration kRetryInterval = 1s;
+constexpr std::array kFixedTreeIds{kCatalogTree, kCounterTree, kGraveyardTree, kTokenKeyTree};
 
 // `work` returns how long to pause before it runs again. It is retried if a page is not to be had.
 void repeat_until_stopped(const char* name, const std::stop_token& stop,
@@ -49,16 +51,25 @@ void repeat_until_stopped(const char* name, const std::stop_token& stop,
   }
 }
 
+// The log's first record, apart from epochs.
 void plant_fixed_trees(tree::Forest& forest) {
-  if (tree::descend(forest, kCatalogTree, {})) {
-    return;
-  }
   tree::PageChange change(forest);
-  for (const TreeId fixed : {kCatalogTree, kCounterTree, kGraveyardTree, kTokenKeyTree}) {
+  for (const TreeId fixed : kFixedTreeIds) {
     tree::plant(change, change.add_fresh(tree::root_of(fixed)));
   }
   make_token_key(change, change.latch(tree::root_of(kTokenKeyTree)));
   change.commit();
+}
+
+// Releases up to 0.2.0 could copy a shard without these pages. They must never read as blank.
+void give_up_missing_roots(pages::Holdings& holdings, Lsn saved) {
+  for (const TreeId fixed : kFixedTreeIds) {
+    if (const PageId root = tree::root_of(fixed);
+        covers(holdings.held(), root) && !holdings.has(root)) {
+      spdlog::error("page {} is missing, and will be repaired from another node", raw(root));
+      holdings.lose(root, saved);
+    }
+  }
 }
 
 pages::StorageOptions with_tree_format(pages::StorageOptions options) {
@@ -80,6 +91,10 @@ Store::Store(const StoreOptions& options) : storage_(with_tree_format(options.st
   const pages::Checkpoint checkpoint = storage_.last_checkpoint();
   const ReplayState state = ReplayState::decode(checkpoint.state);
   core_ = std::make_unique<Core>(options, storage_, state);
+  if (options.storage.keeping == pages::Keeping::kShards &&
+      !log().history().before(checkpoint.redo).has_only_epochs()) {
+    give_up_missing_roots(storage_.holdings(), recovered_at_);
+  }
   replay_ = std::make_unique<Replay>(*core_, checkpoint.redo, state);
   log().release_before(checkpoint.redo);  // Now that the slots hold theirs.
   storage_.borrower().set_replayer(
@@ -120,7 +135,7 @@ void Store::promote() {
   {
     const std::scoped_lock lock(role_mutex_, cleanup_mutex_);
     const ReplayState state = ReplayState::decode(replay_->checkpoint().state);
-    if (state.next_id == ReplayState{}.next_id) {  // A promotion must not need page servers.
+    if (log().history().has_only_epochs()) {  // No page tells, since page servers may be away.
       plant_fixed_trees(core_->forest);
     }
     orphans_ = std::make_unique<Orphans>(*core_, state);
@@ -207,7 +222,8 @@ void Store::fetch_leaves(TreeId tree, std::span<const std::string_view> keys) {
 
 Lsn Store::published() {
   const Lsn replayed{replay_->position().value()};
-  return is_primary() ? log().saved() : replayed;
+  // Replay shows a snapshot before it moves its position, which may be a whole batch later.
+  return is_primary() ? log().saved() : std::max(replayed, core_->order.published_position());
 }
 
 bool Store::wait_published(Lsn position, Deadline deadline) {

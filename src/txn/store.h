@@ -77,6 +77,10 @@ class Store {
   // The position that a new snapshot reads at. The wait is interruptible.
   Lsn published();
   bool wait_published(Lsn position, Deadline deadline);
+  // Whether replay has passed every stored page. Until then they are from different moments, as
+  // after a crash or a copy, and no snapshot can be read from them.
+  bool has_recovered() { return published() >= recovered_at_; }
+  Lsn recovered_at() const { return recovered_at_; }
   // The time of the last commit there, in microseconds since 1970. Zero if none has a time.
   std::int64_t last_commit_time();
 
@@ -131,6 +135,7 @@ class Store {
 
   std::atomic<std::uint64_t> checkpoints_begun_ = 0;
   pages::Storage storage_;
+  const Lsn recovered_at_ = storage_.log().saved();
   std::unique_ptr<Core> core_;
   runtime::Mutex role_mutex_;  // Keeps a checkpoint from being captured in mid-promotion.
   std::unique_ptr<Replay> replay_;

@@ -114,6 +114,25 @@ TEST_F(Fetching, OnlyHoldersAreAskedAndARefusalGoesOnToTheNext) {
   EXPECT_EQ(other.questions(), 0);
 }
 
+TEST_F(Fetching, ARestartEndsNoStallUntilTheServerIsLevel) {
+  const FakeLender lender("looping", Answer::Kind::kPage);
+  Contact contact = lender.contact();
+  fetcher_.set_saved(Lsn{1});
+  connect({contact});
+  const Deadline first_start = Clock::now();
+  for (int restart = 0; restart < 3; ++restart) {
+    ++contact.process;
+    connect({contact});
+    const Duration failing = Clock::now() - first_start;
+    EXPECT_GE(fetcher_.sightings().at("looping").stalled, failing);
+  }
+  fetcher_.set_saved(Lsn{});
+  for (Duration stalled = 1h; stalled >= Clock::now() - first_start - 100ms;) {
+    std::this_thread::sleep_for(1ms);
+    stalled = fetcher_.sightings().at("looping").stalled;
+  }
+}
+
 TEST_F(Fetching, APageThatNobodyCanGiveIsAnError) {
   const FakeLender damaged("damaged", Answer::Kind::kRefused);
   connect({damaged.contact()});

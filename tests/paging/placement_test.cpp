@@ -156,6 +156,20 @@ TEST_F(Placing, AServerThatAnswersButNoLongerReplaysIsReplaced) {
   EXPECT_EQ(oldest_needed_log(placement_, seen_), kNow);
 }
 
+TEST_F(Placing, AStuckServerIsReplacedHoweverLittleItLacks) {
+  for (const char* name : {"a", "b", "c"}) {
+    add(name, name, ShardSet::kAll);
+  }
+  settle();
+  EXPECT_EQ(short_of_copies(seen_, copies_, kNow), ShardSet::kNone);
+  seen_["c"].stalled = 11s;
+  report("c").replayed = Lsn{raw(kNow) - 100};
+  EXPECT_EQ(short_of_copies(seen_, copies_, kNow), report("c").held);
+  settle();
+  EXPECT_EQ(report("a").held & report("b").held, ShardSet::kAll);
+  EXPECT_EQ(short_of_copies(seen_, copies_, kNow), ShardSet::kNone);
+}
+
 TEST_F(Placing, LogIsKeptForEverForTheLastCopiesOfAShard) {
   for (const char* name : {"a", "b", "c"}) {
     add(name, name, ShardSet::kAll);
