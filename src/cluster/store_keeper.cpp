@@ -106,7 +106,8 @@ void StoreKeeper::add_facts(Facts& facts) {
     facts.saved = log.saved();
     facts.tip = {log.last_epoch(), log.appended()};
     facts.replayed = store_->published();
-    readable_ = readable_ || writable_ || (readable_at_ && facts.replayed >= *readable_at_);
+    readable_ = readable_ || writable_ ||
+                (readable_at_ && facts.replayed >= *readable_at_ && follower_->may_take_clients());
     facts.readable = readable_;
   }
   if (feed_) {

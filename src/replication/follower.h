@@ -33,6 +33,10 @@ class Follower {
   void follow(Channel& channel, const Answer& place, Relay& relay, Duration silence,
               const std::function<void()>& caught_up);
 
+  // Whether the store has recovered, and the primary has said that it keeps what a new snapshot
+  // needs. Ask only until the first yes: no client may be let in before it. From any thread.
+  bool may_take_clients();
+
   // Reports at once, if connected. From any thread.
   void hurry();
   // This node is the primary now, and its own pins hold the floor.
@@ -71,7 +75,7 @@ class Follower {
   std::uint64_t sequence_ = 0;
   std::uint64_t ticket_sent_ = 0;
 
-  std::atomic<std::uint64_t> tickets_ = 0;
+  std::atomic<std::uint64_t> tickets_ = 1;  // The first is for may_take_clients().
   runtime::Watermark answered_;
   std::atomic<TxnId> held_{};  // Stored before answered_ rises.
 };

@@ -82,6 +82,7 @@ class TestNode {
     take_log(place);
   }
   bool ready() const { return relay_->ready(); }
+  bool may_take_clients() { return follower_->may_take_clients(); }
   bool following() const { return following_now_; }
   void disconnect() {
     if (channel_) {
