@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from expressions import Value
 from order_of_rows import set_returning, upserts, volatile_calls
 from outcomes import Statement
+from pushed_conditions import limits_over_nothing, tests_over_branches
 from queries import Queries, column_names, table_source
 from schemas import Column, Table, random_cell
 from sqltypes import Kind
@@ -218,6 +219,8 @@ WORKLOADS = {
     "misplaced": Workload(misplaced),
     "large_selects": Workload(large_selects, rounds=30, row_counts=LARGE),
     "first_rows": Workload(first_rows, rounds=60, row_counts=(300, 1300)),
+    "tests_over_branches": Workload(tests_over_branches, rounds=60),
+    "limits_over_nothing": Workload(limits_over_nothing, rounds=40, row_counts=(300, 1300)),
     "views": Workload(views, rounds=40),
     "changes": Workload(changes, rounds=60),
     "merges": Workload(merges, rounds=30, row_counts=(5, 12, 30, 300)),

@@ -199,14 +199,21 @@ class SubqueryValue final : public Evaluator {
   bool runs_once_;
 };
 
+// What this use of the subquery looks up in its set. None if the set cannot answer its test.
+std::vector<ExprPtr> operands_for_set(const Expr& use, const plan::SubqueryPlan& plan,
+                                      Layout rows) {
+  plan::Equalities sides = plan::split_equalities(plan.test_for(use), bound::ColumnSet(rows));
+  return sides.keys == plan.keys ? std::move(sides.operands) : std::vector<ExprPtr>();
+}
+
 class AnyRow final : public Evaluator {
  public:
   AnyRow(const Expr& expr, const plan::SubqueryPlan& plan, SubqueryRun& run, const Scope& scope)
       : Evaluator(expr.type),
         run_(run),
         outer_(scope.state, scope.layout, free_columns(expr).list()),
-        test_(make_evaluator(plan.test, {scope.state, run.rows().layout()})),
-        operands_(plan.operands, scope),
+        test_(make_evaluator(plan.test_for(expr), {scope.state, run.rows().layout()})),
+        operands_(operands_for_set(expr, plan, run.rows().layout()), scope),
         is_exists_(expr.as<bound::Subquery>()->kind == SubqueryKind::kExists) {}
 
   Argument evaluate(const Rows& rows, Arena& arena) override {
@@ -276,7 +283,7 @@ EvaluatorPtr make_subquery(const Expr& expr, const Scope& scope) {
   }
   SubqueryRun& run = *state.subqueries.at(subquery.query.get());
   EvaluatorPtr evaluator;
-  if (plan.test) {
+  if (plan.test_for(expr)) {
     evaluator = std::make_unique<AnyRow>(expr, plan, run, scope);
   } else {
     evaluator = std::make_unique<SubqueryValue>(expr, plan, run, scope);

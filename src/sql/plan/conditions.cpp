@@ -309,4 +309,20 @@ std::optional<Comparison> as_equality(const Expr& expr, const ColumnSet& others,
   return std::nullopt;
 }
 
+Equalities split_equalities(const ExprPtr& test, const ColumnSet& columns) {
+  Conditions parts;
+  add_conditions(test, parts);
+  const ColumnSet others = free_columns(*test) - columns;
+  Equalities sides;
+  for (const ExprPtr& part : parts) {
+    const auto equality = as_equality(*part, others, columns);
+    if (!equality) {
+      return {};
+    }
+    sides.operands.push_back(equality->left);
+    sides.keys.push_back(equality->right);
+  }
+  return sides;
+}
+
 }  // namespace baton::sql::plan

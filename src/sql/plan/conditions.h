@@ -65,4 +65,11 @@ Conditions implied_equalities(const Conditions& links, const Conditions& known,
 std::optional<Comparison> as_equality(const Expr& expr, const ColumnSet& others,
                                       const ColumnSet& columns);
 
+// The two sides of a test that is all such equalities. Both are empty for any other test.
+struct Equalities {
+  std::vector<ExprPtr> operands;
+  std::vector<ExprPtr> keys;  // These read `columns`.
+};
+Equalities split_equalities(const ExprPtr& test, const ColumnSet& columns);
+
 }  // namespace baton::sql::plan

@@ -302,7 +302,7 @@ Description Describer::describe(const Node& node) const {
 std::string Describer::subquery_name(const Expr& subquery) const {
   const auto& node = *subquery.as<bound::Subquery>();
   const SubqueryPlan& plan = plan_.subqueries.at(node.query.get());
-  const bool runs_once = plan.outer_references.empty() && !plan.test;
+  const bool runs_once = plan.outer_references.empty() && !plan.test_for(subquery);
   return fmt::format("{} {}", runs_once ? "InitPlan" : "SubPlan", plan.number);
 }
 

@@ -51,8 +51,8 @@ bool is_portable(const Expr& expr, const Plan& plan) {
     // Cores share a subquery with no outer reference under a lock, which they cannot take twice.
     const bool nests = !expr.args.empty() && usage_of(*expr.args[0]).has_subquery;
     const SubqueryPlan& subquery = plan_of(expr, plan);
-    if (nests || (subquery.test && !is_portable(*subquery.test, plan)) || !subquery.repeatable ||
-        !is_portable_tree(*subquery.root, plan)) {
+    if (nests || (subquery.exists_test && !is_portable(*subquery.exists_test, plan)) ||
+        !subquery.repeatable || !is_portable_tree(*subquery.root, plan)) {
       return false;
     }
   }

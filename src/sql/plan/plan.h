@@ -22,18 +22,22 @@ struct TableSize {
   double rows;
 };
 
-// A subquery that stays inside an expression.
+// A subquery that stays inside an expression. Several expressions may share one, each with a test
+// of its own, since a condition is rewritten on its way down to each branch of a set operation.
 struct SubqueryPlan {
+  // For ANY, and an EXISTS that is run as one: what `use` tries each of the rows with. Else null.
+  const bound::ExprPtr& test_for(const bound::Expr& use) const {
+    return use.args.empty() ? exists_test : use.args.front();
+  }
+
   NodePtr root;
   std::size_t number = 0;  // For EXPLAIN.
   std::vector<bound::ColumnId> outer_references;
   // Its result holds for as long as the outer references keep their values.
   bool repeatable = true;
-  // For ANY, and an EXISTS that is run as one: what to try each of its rows with.
-  bound::ExprPtr test;
-  // If that is all equalities: the query's sides, which go into a hash table, and the other sides.
+  bound::ExprPtr exists_test;
+  // If the test is all equalities: the query's sides, which go into a hash table.
   std::vector<bound::ExprPtr> keys;
-  std::vector<bound::ExprPtr> operands;
 };
 
 struct Plan {

@@ -11,23 +11,6 @@ namespace {
 // of their number would make the query quadratic.
 constexpr double kLeastUses = 10;
 
-// Fills in the keys and operands, if the test is all equalities between the two sides.
-void find_hash_keys(SubqueryPlan& planned, const ColumnSet& own) {
-  Conditions tests;
-  add_conditions(planned.test, tests);
-  const ColumnSet outer = free_columns(*planned.test) - own;
-  for (const ExprPtr& test : tests) {
-    const auto equality = as_equality(*test, outer, own);
-    if (!equality) {
-      planned.keys.clear();
-      planned.operands.clear();
-      return;
-    }
-    planned.keys.push_back(equality->right);
-    planned.operands.push_back(equality->left);
-  }
-}
-
 }  // namespace
 
 // `share` is how much of the node's work will be done, which is less than all of it under a LIMIT.
@@ -53,14 +36,13 @@ std::optional<SubqueryPlan> Planner::hash_exists(const RelPtr& query, const Colu
   if (!rows || !free_columns(*rows).empty()) {
     return std::nullopt;
   }
-  SubqueryPlan planned{.test = conjunction(take_if(own, [&](const bound::Usage& usage) {
-                         return usage.read.overlaps(outer);
-                       }))};
-  if (!planned.test || usage_of(*planned.test).has_subquery) {
+  const ExprPtr test = conjunction(
+      take_if(own, [&](const bound::Usage& usage) { return usage.read.overlaps(outer); }));
+  if (!test || usage_of(*test).has_subquery) {
     return std::nullopt;
   }
-  const ColumnSet needed = free_columns(*planned.test) - outer;
-  find_hash_keys(planned, needed);
+  const ColumnSet needed = free_columns(*test) - outer;
+  SubqueryPlan planned{.exists_test = test, .keys = split_equalities(test, needed).keys};
   if (planned.keys.empty()) {
     return std::nullopt;
   }
@@ -87,12 +69,11 @@ void Planner::plan_subquery(const Expr& expr, double uses) {
   usage.read.add(needed);
   const double goal = subquery.kind == kExists ? 1 : kAllRows;
   SubqueryPlan planned{.root = plan_tree(subquery.query, needed, goal),
-                       .outer_references = usage.free().list(),
-                       .test = subquery.kind == kAny ? expr.args[0] : nullptr};
+                       .outer_references = usage.free().list()};
   usage.is_volatile &= !planned.outer_references.empty();
   planned.repeatable = !is_unrepeatable(usage);
   if (subquery.kind == kAny && planned.repeatable && planned.outer_references.empty()) {
-    find_hash_keys(planned, needed);
+    planned.keys = split_equalities(expr.args[0], needed).keys;
     planned.root = make_node(passing(Materialize{}, planned.root));
   } else if (subquery.kind == kExists && planned.repeatable && !planned.outer_references.empty()) {
     // A scan that finds no row reads them all.
