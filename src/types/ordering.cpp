@@ -193,7 +193,9 @@ KeyColumn::KeyColumn(TypeId type, Options options)
 
 void KeyColumn::append(Value value, std::string& out) const {
   if (value.is_null()) {
-    CHECK(options_.nullable, "NULL in a key column that cannot hold one");
+    if (!options_.nullable) {
+      throw SqlError(sqlstate::kInternalError, "NULL in a key column that cannot hold one");
+    }
     out.push_back(options_.nulls_first ? kNullFirst : kNullLast);
     return;
   }

@@ -1,6 +1,6 @@
 #include "types/storage.h"
 
-#include "base/check.h"
+#include "base/error.h"
 #include "types/numeric.h"
 #include "types/numeric/decimal.h"
 
@@ -59,8 +59,9 @@ void Storage::store_fixed(Value value, char* to) const {
   if (kind_ == StorageKind::kFloat) {
     word = std::bit_cast<std::uint32_t>(static_cast<float>(value.as_double()));
   } else if (kind_ == StorageKind::kScaled) {
-    CHECK(value.has_bytes() ? numeric::is_nan(value) : value.scale() == scale_,
-          "a numeric was stored without a cast to its column's type");
+    if (value.has_bytes() ? !numeric::is_nan(value) : value.scale() != scale_) {
+      throw SqlError(sqlstate::kInternalError, "a numeric was not cast to its column's type");
+    }
     word = value.has_bytes() ? kScaledNaN : word;
   }
   if (width_ == sizeof word) {

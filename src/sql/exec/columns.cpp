@@ -2,14 +2,17 @@
 
 #include <utility>
 
-#include "base/check.h"
+#include "base/error.h"
 #include "base/ids.h"
 
 namespace baton::sql::exec {
 
 std::size_t position_of(Layout layout, ColumnId id) {
   const auto found = std::ranges::find(layout, id);
-  CHECK(found != layout.end(), "a plan reads column {}, which its input lacks", raw(id));
+  if (found == layout.end()) {
+    throw SqlError(sqlstate::kInternalError, "a plan reads column {}, which its input lacks",
+                   raw(id));
+  }
   return found - layout.begin();
 }
 

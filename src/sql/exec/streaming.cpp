@@ -36,7 +36,11 @@ class Gate final : public Operator {
   Gate(const plan::Gate& step, const plan::Node& node, State& state)
       : Operator(node, state), condition_(make_evaluator(step.condition, {state})) {}
 
-  void limit_total(std::size_t rows) override { input().limit_total(rows); }
+  void limit_total(std::size_t rows) override {
+    if (is_open_) {
+      input().limit_total(rows);
+    }
+  }
 
  private:
   void start() override {
