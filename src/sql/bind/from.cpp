@@ -71,7 +71,9 @@ RelPtr hide_rows(const RelPtr& rel, bool is_covered = false) {
     return rel;  // Another view's.
   }
   const auto* operation = rel->as<bound::SetOperation>();
-  const bool selects = filter != nullptr || rel->as<bound::Join>() != nullptr;
+  const auto* sets = rel->as<bound::ExpandSets>();  // An empty set takes its row away.
+  const bool selects = filter != nullptr || rel->as<bound::Join>() != nullptr ||
+                       (sets != nullptr && !usage_of(*sets->input).defined.empty());
   RelPtr result = map_inputs(rel, [&](const RelPtr& input) { return hide_rows(input, selects); });
   if (selects ? is_covered : operation == nullptr || operation->kind == bound::SetKind::kUnion) {
     return result;

@@ -63,21 +63,51 @@ double calls_in(const Expr& expr) {
   return calls;
 }
 
-}  // namespace
-
-bool is_harmless(const Expr& expr, const ColumnSet& columns) {
-  const auto harmless = [&](const ExprPtr& arg) { return is_harmless(*arg, columns); };
+// Whether the node itself can fail, whatever its arguments do.
+bool may_fail(const Expr& expr) {
   const auto* call = expr.as<bound::Call>();
   const auto* list = expr.as<bound::InList>();
   const auto* compare = expr.as<bound::ArrayCompare>();
   const types::Function* test = list != nullptr      ? list->equals
                                 : compare != nullptr ? compare->op
                                                      : nullptr;
-  const bool may_fail = (call != nullptr && !takes_any_value(*call->function, expr)) ||
-                        (test != nullptr && test->comparison == types::Comparison::kNone) ||
-                        expr.as<bound::Subquery>() != nullptr || expr.as<bound::Let>() != nullptr;
-  return may_fail ? !free_columns(expr).overlaps(columns)
-                  : std::ranges::all_of(expr.args, harmless);
+  return (call != nullptr && !takes_any_value(*call->function, expr)) ||
+         (test != nullptr && test->comparison == types::Comparison::kNone) ||
+         expr.as<bound::Subquery>() != nullptr || expr.as<bound::Let>() != nullptr;
+}
+
+// Whether the values of `columns` can neither make a part of it fail nor appear in its error.
+bool is_harmless(const Expr& expr, const ColumnSet& columns) {
+  const auto harmless = [&](const ExprPtr& arg) { return is_harmless(*arg, columns); };
+  return may_fail(expr) ? !free_columns(expr).overlaps(columns)
+                        : std::ranges::all_of(expr.args, harmless);
+}
+
+bool add_fallible_parts(const ExprPtr& expr, const ColumnSet& columns, bool is_always_reached,
+                        std::vector<ExprPtr>& parts) {
+  if (may_fail(*expr)) {
+    parts.push_back(expr);
+    return is_always_reached && !free_columns(*expr).overlaps(columns);
+  }
+  const bool skips_arguments =
+      expr->as<bound::And>() != nullptr || expr->as<bound::Or>() != nullptr ||
+      expr->as<bound::Case>() != nullptr || expr->as<bound::Coalesce>() != nullptr;
+  for (const ExprPtr& arg : expr->args) {
+    if (!add_fallible_parts(arg, columns, is_always_reached, parts)) {
+      return false;
+    }
+    is_always_reached &= !skips_arguments;
+  }
+  return true;
+}
+
+}  // namespace
+
+std::optional<std::vector<ExprPtr>> parts_to_try_first(const ExprPtr& condition,
+                                                       const ColumnSet& columns) {
+  std::vector<ExprPtr> parts;
+  return add_fallible_parts(condition, columns, true, parts) ? std::optional(std::move(parts))
+                                                             : std::nullopt;
 }
 
 Conditions in_order_of_testing(Conditions conditions) {

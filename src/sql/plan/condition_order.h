@@ -9,8 +9,11 @@
 
 namespace baton::sql::plan {
 
-// Whether the values of `columns` can neither make it fail nor appear in its error.
-bool is_harmless(const Expr& expr, const ColumnSet& columns);
+// An error tells of a row even if it shows no value, since it may come only for rows that pass an
+// earlier test. So a condition may meet hidden rows of `columns` only after these parts of it,
+// which read none of them, have been evaluated without an error. Nothing if that is not enough.
+std::optional<std::vector<ExprPtr>> parts_to_try_first(const ExprPtr& condition,
+                                                       const ColumnSet& columns);
 
 Conditions in_order_of_testing(Conditions conditions);
 

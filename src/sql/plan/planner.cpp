@@ -39,6 +39,11 @@ RelPtr rank_only_first(const RelPtr& rel, std::span<const SortKey> keys, const E
   });
 }
 
+ExprPtr true_once_evaluated(const ExprPtr& value) {
+  constexpr types::TypeId kBool = types::TypeId::kBool;
+  return is_not_null(make_expr(bound::IsNull{}, kBool, {value}));
+}
+
 }  // namespace
 
 bool is_sorted_by(const Node& node, std::span<const SortKey> keys) {
@@ -282,7 +287,8 @@ NodePtr Planner::plan_op(const bound::ExpandSets& expand, Request request) {
   const ColumnSet defined(added);
   below.filters = take_if(request.filters,
                           [&](const bound::Usage& usage) { return !usage.read.overlaps(defined); });
-  if (!columns_of(request.order).overlaps(defined)) {
+  // A key that is computed further up may read the calls' columns, so only the input's will do.
+  if (usage_of(*expand.input).defined.contains(columns_of(request.order))) {
     below.order = request.order;
     below.goal = request.filters.empty() ? request.goal : kAllRows;
   }
@@ -295,30 +301,52 @@ NodePtr Planner::plan_op(const bound::ExpandSets& expand, Request request) {
 }
 
 // In one table's scan, it is enough to test the reader's conditions after the view's. So they can
-// still choose an index, which takes none of them to a hidden row.
-NodePtr Planner::plan_hiding(const bound::Filter& filter, Request request) {
-  const bound::Usage usage = usage_of(*filter.input);
-  const bound::Filter plain{filter.input, filter.condition};
-  const auto shows_values = [&](const ExprPtr& test) { return !is_harmless(*test, usage.defined); };
-  Conditions above;
-  std::ranges::copy_if(request.filters, std::back_inserter(above), shows_values);
-  if (!above.empty() && filter.input->as<bound::Scan>() != nullptr) {
-    Node node = *plan_op(plain, request);
-    if (auto* scan = std::get_if<TableScan>(&node.step)) {
-      const bool has_several = scan->filter && scan->filter->as<bound::And>() != nullptr;
-      Conditions tests = has_several ? scan->filter->args : Conditions();
-      std::ranges::stable_partition(tests, [&](const ExprPtr& test) {
-        return std::ranges::none_of(above, [&](const ExprPtr& own) { return own == test; });
-      });
-      scan->filter = has_several ? conjunction(std::move(tests)) : scan->filter;
-      return make_node(std::move(node));
-    }
+// still choose an index, which takes none of them to a hidden row. Null if it is no such scan.
+NodePtr Planner::plan_hiding_scan(const bound::Filter& plain, const Request& request) {
+  const auto* table = plain.input->as<bound::Scan>();
+  if (table == nullptr) {
+    return nullptr;
   }
-  std::erase_if(request.filters, shows_values);
+  Node node = *plan_op(plain, request);
+  auto* scan = std::get_if<TableScan>(&node.step);
+  if (scan == nullptr) {
+    return nullptr;
+  }
+  if (scan->filter && scan->filter->as<bound::And>() != nullptr) {
+    Conditions tests = scan->filter->args;
+    std::ranges::stable_partition(tests, [&](const ExprPtr& test) {
+      const auto parts = parts_to_try_first(test, ColumnSet(table->columns));
+      return (parts && parts->empty()) || std::ranges::count(request.filters, test) == 0;
+    });
+    scan->filter = conjunction(std::move(tests));
+  }
+  return make_node(std::move(node));
+}
+
+NodePtr Planner::plan_hiding(const bound::Filter& filter, Request request) {
+  const bound::Filter plain{filter.input, filter.condition};
+  if (NodePtr scan = plan_hiding_scan(plain, request)) {
+    return scan;
+  }
+  const ColumnSet hidden = usage_of(*filter.input).defined;
+  // These read no row of the view, and may guard what is tried after them.
+  Conditions first = in_order_of_testing(take_if(
+      request.filters, [&](const bound::Usage& usage) { return !usage.read.overlaps(hidden); }));
+  Conditions above;
+  std::erase_if(request.filters, [&](const ExprPtr& test) {
+    const auto parts = parts_to_try_first(test, hidden);
+    if (!parts) {
+      above.push_back(test);
+      return true;
+    }
+    std::ranges::transform(*parts, std::back_inserter(first), true_once_evaluated);
+    return false;
+  });
   const ColumnSet needed = request.needed;
   request.needed.add(columns_of(above));
   request.goal /= estimator_.selectivity(above);
-  return this->filter(plan_op(plain, std::move(request)), std::move(above), needed);
+  NodePtr node = this->filter(plan_op(plain, std::move(request)), std::move(above), needed);
+  return first.empty() ? node : make_node(passing(Gate{conjunction(std::move(first))}, node));
 }
 
 NodePtr Planner::plan_op(const bound::Filter& filter, Request request) {

@@ -87,6 +87,7 @@ class Planner {
   NodePtr plan_op(const bound::ExternalRows& rows, Request request);
   NodePtr plan_op(const bound::ExpandSets& expand, Request request);
   NodePtr plan_op(const bound::Filter& filter, Request request);
+  NodePtr plan_hiding_scan(const bound::Filter& plain, const Request& request);
   NodePtr plan_hiding(const bound::Filter& filter, Request request);
   NodePtr plan_op(const bound::Compute& compute, Request request);
   NodePtr plan_op(const bound::Sort& sort, Request request);
