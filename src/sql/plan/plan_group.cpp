@@ -22,7 +22,8 @@ class Operands {
 
   // An argument is evaluated only for the rows that pass its call's FILTER.
   ColumnId add(const ExprPtr& expr, std::optional<ColumnId> filter) {
-    if (!filter || expr->args.empty()) {
+    if (!filter || expr->as<bound::ColumnRef>() != nullptr ||
+        expr->as<bound::Constant>() != nullptr || expr->as<bound::Parameter>() != nullptr) {
       return add(expr);
     }
     return add(
