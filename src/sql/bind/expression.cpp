@@ -61,8 +61,13 @@ ExprPtr bind_node(Scope& scope, const ast::Logical& logical) {
 // A row IS NULL if every field is, and IS NOT NULL if none is.
 ExprPtr bind_null_test(Scope& scope, const ast::IsTest& test) {
   ExprPtr value = bind_expr(scope, *test.argument);
-  if (scope.binder.fields_of(value->type) == nullptr) {
+  if (value->type.id != TypeId::kRecord) {
     return negate_if(test.negated, is_null(std::move(value)));
+  }
+  if (scope.binder.fields_of(value->type) == nullptr) {
+    const SyntaxFunctions& syntax = syntax_functions();
+    return make_expr(bound::Call{test.negated ? &syntax.none_null : &syntax.all_null},
+                     TypeId::kBool, {std::move(value)});
   }
   SharedOperands operands(scope.binder);
   ExprList tests;

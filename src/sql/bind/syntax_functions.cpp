@@ -81,6 +81,13 @@ Value take_field(Row row) {
   return row[0].is_null() ? Value::null() : types::record_fields(row[0]).at(row[1].as_int()).value;
 }
 
+template <bool kNull>
+Value test_fields(Row row) {
+  const auto passes = [](const types::Field& field) { return field.value.is_null() == kNull; };
+  return Value::of_bool(
+      row[0].is_null() ? kNull : std::ranges::all_of(types::record_fields(row[0]), passes));
+}
+
 template <int kSign>
 void extreme(const types::Call& call, Value* out) {
   const auto compare = types::ordering_of(call.result_type.id).compare;
@@ -147,6 +154,8 @@ const SyntaxFunctions& syntax_functions() {
       .name_byte = of_row<take_name_byte>("element", true),
       .row = of_row<build_record>("row", false),
       .field = of_row<take_field>("field", true),
+      .all_null = of_row<test_fields<true>>("all_null", false),
+      .none_null = of_row<test_fields<false>>("none_null", false),
       .greatest = {.name = "greatest", .strict = false, .kernel = extreme<1>},
       .least = {.name = "least", .strict = false, .kernel = extreme<-1>},
       .frame_distance = of_row<check_frame_distance>("distance", false),

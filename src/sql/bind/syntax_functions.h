@@ -14,6 +14,8 @@ struct SyntaxFunctions {
   types::Function name_byte;     // (name, subscript from zero)
   types::Function row;           // (name, value, ...)
   types::Function field;         // (record, index)
+  types::Function all_null;      // (record): whether it is NULL, or each of its fields is.
+  types::Function none_null;     // (record): whether neither it nor any of its fields is NULL.
   types::Function greatest;
   types::Function least;
   types::Function frame_distance;  // (distance, zero): the distance, unless it is negative or NULL.

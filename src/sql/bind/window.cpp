@@ -71,8 +71,10 @@ Type apply_signature(Binder& binder, const Signature& signature, ExprList& args)
   if (!takes_value) {
     return signature.result;
   }
-  const TypeId type =
-      common_type(args.size() == 3 ? ExprList{args[0], args[2]} : ExprList{args[0]}, "argument").id;
+  const Type common =
+      common_type(args.size() == 3 ? ExprList{args[0], args[2]} : ExprList{args[0]}, "argument");
+  const Type type =
+      common.id == TypeId::kRecord ? common : Type(common.id);  // A row keeps its fields.
   for (std::size_t i = 0; i < args.size(); i += 2) {
     args[i] = coerce(binder, args[i], type);
   }
