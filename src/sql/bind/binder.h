@@ -61,6 +61,7 @@ class Binder {
   ColumnId new_column(Type type, std::string_view name = {});
   ExprPtr reference(ColumnId id) const { return statement.reference(id); }
   ExprPtr text_constant(std::string_view text, TypeId type = TypeId::kText);
+  std::uint32_t new_wording() { return ++wording_count_; }
   bound::CteId new_cte() { return bound::CteId{cte_count_++}; }
 
   // Lists a privilege that the statement takes, and returns its place in the list.
@@ -113,6 +114,7 @@ class Binder {
  private:
   bool has_parameters_ = false;
   std::uint32_t cte_count_ = 0;
+  std::uint32_t wording_count_ = 0;
   int depth_ = 0;
   int query_count_ = 0;
   int work_ = 0;

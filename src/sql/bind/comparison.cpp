@@ -6,6 +6,7 @@
 #include "sql/bind/containers.h"
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/expression.h"
+#include "sql/bind/grouping.h"
 #include "sql/bind/query.h"
 
 namespace baton::sql::binding {
@@ -94,11 +95,19 @@ ExprPtr compare_rows(Binder& binder, std::string_view op, const ExprList& left,
   return op == "=" ? all_of(std::move(tests)) : any_of(std::move(tests));
 }
 
-// The left operand of IN or BETWEEN, which meets several right operands.
+bool has_volatile_call(const ExprList& values) {
+  return std::ranges::any_of(values, [](const ExprPtr& value) {
+    return volatility_of(*value) == types::Volatility::kVolatile;
+  });
+}
+
+// The left operand of IN or BETWEEN, which meets several right operands. As in PostgreSQL, each
+// comparison makes its own volatile calls.
 class RepeatedOperand {
  public:
   RepeatedOperand(Scope& scope, const ast::Expr& expr)
       : scope_(scope),
+        syntax_(expr),
         is_row_(is_row(expr)),
         operands_(scope.binder),
         fields_(bind_fields(scope, expr)) {}
@@ -115,7 +124,10 @@ class RepeatedOperand {
   ExprList share(ExprList right) { return share_all(operands_, std::move(right)); }
 
   ExprPtr compare_with(std::string_view op, const ExprList& right) {
-    if (!std::exchange(shared_, true)) {
+    const bool is_first = !std::exchange(compared_, true);
+    if (has_volatile_call(fields_)) {
+      fields_ = is_first ? fields_ : bind_fields(scope_, syntax_);
+    } else if (is_first) {
       fields_ = share(std::move(fields_));
     }
     return compare_rows(scope_.binder, op, fields_, right);
@@ -124,8 +136,9 @@ class RepeatedOperand {
 
  private:
   Scope& scope_;
+  const ast::Expr& syntax_;
   bool is_row_;
-  bool shared_ = false;
+  bool compared_ = false;
   SharedOperands operands_;
   ExprList fields_;
 };
@@ -185,11 +198,12 @@ BoundQuery bind_nested_query(Scope& scope, const ast::Query& query) {
   return settle_columns(scope.binder, bind_query(scope.binder, &scope, query));
 }
 
-ExprPtr scalar_subquery(Binder& binder, RelPtr rel, const ExprPtr& value) {
+ExprPtr scalar_subquery(Binder& binder, RelPtr rel, const ExprPtr& value,
+                        std::uint32_t wording = 0) {
   ColumnMaker maker(binder);
   const ColumnId result = maker.column_for(value);
   return make_expr(
-      bound::Subquery{bound::SubqueryKind::kScalar, maker.compute(std::move(rel)), result},
+      bound::Subquery{bound::SubqueryKind::kScalar, maker.compute(std::move(rel)), result, wording},
       value->type);
 }
 
@@ -200,7 +214,7 @@ void check_subquery_width(std::size_t expected, std::size_t found) {
   }
 }
 
-ExprPtr bind_quantified(Scope& scope, const ast::Subquery& subquery) {
+ExprPtr bind_quantified(Scope& scope, const ast::Subquery& subquery, std::uint32_t wording) {
   ExprList left = bind_fields(scope, *subquery.left);
   const BoundQuery query = bind_nested_query(scope, *subquery.query);
   check_subquery_width(left.size(), query.columns.size());
@@ -213,8 +227,8 @@ ExprPtr bind_quantified(Scope& scope, const ast::Subquery& subquery) {
   const bool all = subquery.kind == ast::Subquery::Kind::kAll;
   ExprPtr test = compare_rows(scope.binder, subquery.comparison, left, exprs_of(query.columns));
   return operands.finish(
-      negate_if(all, make_expr(bound::Subquery{bound::SubqueryKind::kAny, query.rel}, TypeId::kBool,
-                               {negate_if(all, std::move(test))})));
+      negate_if(all, make_expr(bound::Subquery{bound::SubqueryKind::kAny, query.rel, {}, wording},
+                               TypeId::kBool, {negate_if(all, std::move(test))})));
 }
 
 ExprPtr compare_with_row_subquery(Scope& scope, const ast::Operator& op, const ast::Query& query) {
@@ -224,6 +238,31 @@ ExprPtr compare_with_row_subquery(Scope& scope, const ast::Operator& op, const a
       exprs_of(record_fields(scope.binder, operands.share(bind_row_subquery(scope, query))));
   check_subquery_width(left.size(), right.size());
   return operands.finish(compare_rows(scope.binder, op.name, left, right));
+}
+
+ExprPtr bind_subquery(Scope& scope, const ast::Subquery& subquery, std::uint32_t wording) {
+  using Kind = ast::Subquery::Kind;
+  if (subquery.left) {
+    return bind_quantified(scope, subquery, wording);
+  }
+  const BoundQuery query = bind_nested_query(scope, *subquery.query);
+  if (subquery.kind == Kind::kExists) {
+    return make_expr(bound::Subquery{bound::SubqueryKind::kExists, query.rel, {}, wording},
+                     TypeId::kBool);
+  }
+  if (query.columns.size() != 1) {
+    throw SqlError(sqlstate::kSyntaxError, "subquery must return only one column");
+  }
+  const ExprPtr& value = query.columns.front().expr;
+  if (subquery.kind == Kind::kScalar) {
+    return scalar_subquery(scope.binder, query.rel, value, wording);
+  }
+  if (types::is_array(value->type.id)) {
+    throw unsupported("ARRAY(subquery) over arrays");
+  }
+  return make_expr(bound::Subquery{bound::SubqueryKind::kArray, query.rel,
+                                   value->as<bound::ColumnRef>()->id, wording},
+                   array_type_of(value->type));
 }
 
 }  // namespace
@@ -312,33 +351,19 @@ ExprPtr bind_node(Scope& scope, const ast::Between& between) {
   if (!between.symmetric) {
     return negate_if(between.negated, value.finish(within(low, high)));
   }
-  low = value.share(std::move(low));
-  high = value.share(std::move(high));
-  return negate_if(between.negated, value.finish(any_of({within(low, high), within(high, low)})));
+  const auto again = [&](ExprList& edge, const ast::Expr& syntax) {
+    return has_volatile_call(edge) ? value.bind_right(syntax) : (edge = value.share(edge));
+  };
+  const ExprList second_low = again(low, *between.low);
+  const ExprList second_high = again(high, *between.high);
+  return negate_if(between.negated,
+                   value.finish(any_of({within(low, high), within(second_high, second_low)})));
 }
 
 ExprPtr bind_node(Scope& scope, const ast::Subquery& subquery) {
-  using Kind = ast::Subquery::Kind;
-  if (subquery.left) {
-    return bind_quantified(scope, subquery);
-  }
-  const BoundQuery query = bind_nested_query(scope, *subquery.query);
-  if (subquery.kind == Kind::kExists) {
-    return make_expr(bound::Subquery{bound::SubqueryKind::kExists, query.rel}, TypeId::kBool);
-  }
-  if (query.columns.size() != 1) {
-    throw SqlError(sqlstate::kSyntaxError, "subquery must return only one column");
-  }
-  const ExprPtr& value = query.columns.front().expr;
-  if (subquery.kind == Kind::kScalar) {
-    return scalar_subquery(scope.binder, query.rel, value);
-  }
-  if (types::is_array(value->type.id)) {
-    throw unsupported("ARRAY(subquery) over arrays");
-  }
-  return make_expr(
-      bound::Subquery{bound::SubqueryKind::kArray, query.rel, value->as<bound::ColumnRef>()->id},
-      array_type_of(value->type));
+  return bind_with_wording(scope, subquery, [&](std::uint32_t wording) {
+    return bind_subquery(scope, subquery, wording);
+  });
 }
 
 ExprPtr null_if_equal(Binder& binder, const ExprPtr& left, const ExprPtr& right) {

@@ -30,6 +30,9 @@ class Comparer {
         !same_node(*left, *right)) {
       return false;
     }
+    if (const auto* subquery = left->as<bound::Subquery>(); subquery && subquery->wording != 0) {
+      return true;  // The text includes its test.
+    }
     return std::ranges::equal(left->args, right->args,
                               [this](const ExprPtr& a, const ExprPtr& b) { return same(a, b); });
   }
@@ -47,7 +50,9 @@ class Comparer {
       return parameter->index == right.as<bound::Parameter>()->index;
     }
     if (const auto* subquery = left.as<bound::Subquery>()) {
-      return subquery->query == right.as<bound::Subquery>()->query;
+      const bound::Subquery& other = *right.as<bound::Subquery>();
+      return subquery->wording != 0 ? subquery->wording == other.wording
+                                    : subquery->query == other.query;
     }
     if (const auto* compare = left.as<bound::ArrayCompare>();
         compare && compare->all != right.as<bound::ArrayCompare>()->all) {

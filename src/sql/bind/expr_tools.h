@@ -22,7 +22,7 @@ ExprPtr if_else(ExprPtr condition, ExprPtr then, ExprPtr otherwise);
 RelPtr one_empty_row();
 RelPtr filtered(RelPtr input, ExprPtr condition);  // The condition may be null.
 
-// Whether they always give the same result. Subqueries are equal only to themselves.
+// Whether they always give the same result. Subqueries are equal only by their wording.
 bool equal(const ExprPtr& left, const ExprPtr& right);
 bool equal(const bound::OrderedExpr& left, const bound::OrderedExpr& right);
 template <typename Item>

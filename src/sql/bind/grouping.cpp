@@ -8,6 +8,7 @@
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/expression.h"
 #include "sql/bind/syntax_functions.h"
+#include "sql/bound/walk.h"
 
 namespace baton::sql::binding {
 namespace {
@@ -114,10 +115,25 @@ bool same_call(const bound::AggregateCall& a, const bound::AggregateCall& b) {
          equal(a.filter, b.filter) && equal(a.order, b.order);
 }
 
+bool is_volatile(const bound::AggregateCall& call) {
+  const auto varies = [](const ExprPtr& expr) {
+    return expr && any_node(*expr, [](const bound::Expr& node) {
+             const auto* function = node.as<bound::Call>();
+             const auto* subquery = node.as<bound::Subquery>();
+             return function ? function->function->volatility == types::Volatility::kVolatile
+                             : subquery && usage_of(*subquery->query).is_volatile;
+           });
+  };
+  return std::ranges::any_of(call.args, varies) || varies(call.filter) ||
+         std::ranges::any_of(call.order, varies, &bound::OrderedExpr::expr);
+}
+
 ExprPtr add_aggregate(Scope& scope, bound::AggregateCall call, Type type) {
   auto& calls = scope.aggregate.calls;
   auto found =
-      std::ranges::find_if(calls, [&](const auto& other) { return same_call(call, other); });
+      is_volatile(call)
+          ? calls.end()
+          : std::ranges::find_if(calls, [&](const auto& other) { return same_call(call, other); });
   if (found == calls.end()) {
     call.id = scope.binder.new_column(type, call.function->name);
     found = calls.insert(found, std::move(call));
@@ -200,6 +216,12 @@ ExprPtr regroup(Scope& scope, const ExprPtr& expr, const Ungrouped& report) {
   }
   if (expr->as<bound::ColumnRef>()) {
     return regroup_column(scope, expr, report);
+  }
+  if (const auto* subquery = expr->as<bound::Subquery>()) {
+    const auto wording = std::ranges::find(scope.wordings, subquery->wording, &Wording::number);
+    if (wording != scope.wordings.end() && wording->ungrouped_use) {
+      throw SqlError(*wording->ungrouped_use);
+    }
   }
   ExprList args;
   args.reserve(expr->args.size());
@@ -340,6 +362,28 @@ ExprPtr bind_grouping_call(Scope& scope, const ast::ExprList& arguments) {
     scope.note_outer_value(*result);
   }
   return result;
+}
+
+ExprPtr bind_with_wording(Scope& scope, const ast::Subquery& syntax,
+                          absl::FunctionRef<ExprPtr(std::uint32_t)> bind) {
+  if (!scope.has_group_by) {
+    return bind(0);
+  }
+  std::string text = to_sql(*ast::make_expr(syntax));
+  const std::size_t index =
+      std::ranges::find(scope.wordings, text, &Wording::text) - scope.wordings.begin();
+  if (index == scope.wordings.size()) {
+    if (scope.clause.aggregates) {  // GROUP BY came first, and had none like it.
+      return bind(0);
+    }
+    scope.wordings.push_back({std::move(text), scope.binder.new_wording()});
+  }
+  std::unique_ptr<SqlError> earlier = std::move(scope.ungrouped_use);
+  ExprPtr value = bind(scope.wordings[index].number);
+  if (auto own = std::exchange(scope.ungrouped_use, std::move(earlier))) {
+    scope.wordings[index].ungrouped_use = std::move(own);
+  }
+  return value;
 }
 
 ExprPtr find_key(const Scope& scope, const ExprPtr& expr, std::optional<std::size_t> target) {

@@ -5,6 +5,8 @@
 // cannot be rewritten once it is bound, so its references are mapped as they are made.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 
 #include "sql/bind/targets.h"
@@ -23,5 +25,10 @@ ExprPtr find_key(const Scope& scope, const ExprPtr& expr, std::optional<std::siz
 // Rewrites an expression to read the group's keys. Throws 42803 if it needs more than those.
 ExprPtr read_group(Scope& scope, const ExprPtr& expr);
 ExprPtr read_group_from_subquery(Scope& scope, const ExprPtr& column, int offset);
+
+// Binds a subquery so that it equals one of the same text in GROUP BY. `bind` gets
+// Subquery::wording.
+ExprPtr bind_with_wording(Scope& scope, const ast::Subquery& syntax,
+                          absl::FunctionRef<ExprPtr(std::uint32_t)> bind);
 
 }  // namespace baton::sql::binding

@@ -94,6 +94,14 @@ struct KeySource {
   bool is_repeat = false;  // An earlier target is the same, and so is what the expression means.
 };
 
+// How a grouped query's subqueries of one text are known again, so that they can match a key.
+struct Wording {
+  std::string text;
+  std::uint32_t number = 0;  // Subquery::wording.
+  // One of them read a column that is not grouped, which is wrong unless a key holds it.
+  std::shared_ptr<SqlError> ungrouped_use;
+};
+
 struct Scope {
   Scope(Binder& statement_binder, Scope* outer) : binder(statement_binder), parent(outer) {}
   Scope(const Scope&) = delete;
@@ -135,6 +143,7 @@ struct Scope {
   bool in_aggregate = false;
   // A subquery read a column that is not grouped, which is wrong only if this query aggregates.
   std::unique_ptr<SqlError> ungrouped_use;
+  std::vector<Wording> wordings;
 
   std::vector<ast::Window> named_windows;
   std::vector<PendingWindow> windows;

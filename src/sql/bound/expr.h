@@ -83,6 +83,8 @@ struct Subquery {
   SubqueryKind kind;
   RelPtr query;
   ColumnId result{};  // For kScalar and kArray.
+  // For the binder. If not zero, those with the same number were written alike in a grouped query.
+  std::uint32_t wording = 0;
 };
 
 using ExprNode = std::variant<Constant, Parameter, ColumnRef, Call, And, Or, Not, IsNull, Case,
