@@ -1,16 +1,19 @@
 #include "catalog/change_format.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 
 #include "base/bytes.h"
 #include "base/error.h"
 #include "catalog/column_set.h"
 #include "catalog/generated_columns.h"
+#include "types/array.h"
 
 namespace baton::catalog {
 namespace {
 
-constexpr std::uint64_t kFormatVersion = 1;
+constexpr std::uint64_t kFormatVersion = 2;
 
 // These follow a column of such a type, which no earlier release had.
 void describe_enum(const Catalog& catalog, types::TypeId id, ByteWriter& out) {
@@ -18,10 +21,7 @@ void describe_enum(const Catalog& catalog, types::TypeId id, ByteWriter& out) {
     return;
   }
   const types::EnumType& type = *catalog.find_enum(raw(types::enum_of(id)));
-  out.sized(catalog.schema_name(type.schema)).sized(type.name).varint(type.labels.size());
-  for (const types::EnumLabel& label : type.labels) {
-    out.sized(label.text).sized(label.rank);
-  }
+  out.sized(catalog.schema_name(type.schema)).sized(type.name).varint(0);
 }
 
 void decode_enum(ByteReader& in, StreamShape::Column& column) {
@@ -31,12 +31,48 @@ void decode_enum(ByteReader& in, StreamShape::Column& column) {
   }
   column.enum_schema = in.sized();
   column.enum_type.name = in.sized();
-  for (std::uint64_t left = in.varint(); left > 0; --left) {
-    column.enum_type.labels.push_back({kNoOid, std::string(in.sized()), std::string(in.sized())});
-  }
+  column.enum_type.labels = decode_labels(in);
 }
 
 }  // namespace
+
+void encode_labels(const types::EnumType& type, types::TypeId id, types::Value value,
+                   std::string& out) {
+  absl::InlinedVector<const types::EnumLabel*, 1> used;
+  const auto use = [&](types::Value each) {
+    const std::string_view rank = types::rank_of(each);
+    const auto label = std::ranges::lower_bound(type.labels, rank, {}, &types::EnumLabel::rank);
+    if (label == type.labels.end() || label->rank != rank) {
+      throw SqlError(sqlstate::kInvalidTextRepresentation, "enum {} no longer has this value",
+                     type.name);
+    }
+    used.push_back(&*label);
+  };
+  if (types::is_array(id)) {
+    for (const types::Value element : types::Array::unpack(value).elements) {
+      if (!element.is_null()) {
+        use(element);
+      }
+    }
+    std::ranges::sort(used);
+    used.erase(std::unique(used.begin(), used.end()), used.end());
+  } else {
+    use(value);
+  }
+  ByteWriter writer(out);
+  writer.varint(used.size());
+  for (const types::EnumLabel* label : used) {
+    writer.sized(label->text).sized(label->rank);
+  }
+}
+
+std::vector<types::EnumLabel> decode_labels(ByteReader& in) {
+  std::vector<types::EnumLabel> labels;
+  for (std::uint64_t left = in.varint(); left > 0; --left) {
+    labels.push_back({kNoOid, std::string(in.sized()), std::string(in.sized())});
+  }
+  return labels;
+}
 
 txn::ChangeShapePtr StreamShape::describe(const Catalog& catalog, const Table& table) {
   std::string_view name = table.name;
@@ -55,13 +91,20 @@ txn::ChangeShapePtr StreamShape::describe(const Catalog& catalog, const Table& t
   }
   for (const Listing& listing : table.listings) {
     out.sized(listing.publication.name).varint(listing.publication.kinds);
+    out.varint(listing.publication.oid);
+  }
+  if (bytes.size() > log::kMaxPayloadBytes) {
+    throw SqlError(sqlstate::kProgramLimitExceeded,
+                   "the names in published table \"{}\" take more than {} bytes", name,
+                   log::kMaxPayloadBytes);
   }
   return std::make_shared<const txn::ChangeShape>(std::move(bytes));
 }
 
 StreamShape StreamShape::decode(std::string_view bytes) {
   ByteReader in(bytes);
-  if (const std::uint64_t format = in.varint(); format != kFormatVersion) {
+  const std::uint64_t format = in.varint();
+  if (format == 0 || format > kFormatVersion) {
     throw unsupported(fmt::format("version {} of the change format", format));
   }
   StreamShape shape{in.varint<Oid>(), std::string(in.sized()), std::string(in.sized()),
@@ -73,8 +116,10 @@ StreamShape StreamShape::decode(std::string_view bytes) {
     decode_enum(in, shape.columns.back());
   }
   while (!in.done()) {
-    shape.publications.push_back({std::string(in.sized()), in.varint<ChangeKinds>()});
+    shape.publications.push_back({std::string(in.sized()), in.varint<ChangeKinds>(),
+                                  format == 1 ? kNoOid : in.varint<Oid>()});
   }
+  shape.cells_have_labels = format != 1;
   return shape;
 }
 

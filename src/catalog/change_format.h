@@ -8,7 +8,8 @@
 //
 // A new row has a cell for each column, and an old one for each column of the replica identity. A
 // cell is a varint tag, then the value as a row stores it, less the trailing zeros of a fixed
-// width.
+// width. After a value of an enum, or an array of one, comes the number of labels that it uses, and
+// each one's text and rank in order of rank. Version 1 had all the labels in the shape instead.
 #pragma once
 
 #include <cstdint>
@@ -16,6 +17,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/bytes.h"
 #include "catalog/catalog.h"
 #include "txn/change_log.h"
 
@@ -35,15 +37,17 @@ struct StreamShape {
     std::string name;
     types::Type type;
     bool identifies = false;
-    // If it holds an enum. The labels have no OIDs.
+    // If it holds an enum. It has labels, without OIDs, only if the cells have none.
     types::EnumType enum_type;
     std::string enum_schema;
   };
   struct Publication {
     std::string name;
     ChangeKinds kinds = 0;
+    Oid oid = kNoOid;  // Version 1 has none.
   };
 
+  // Throws 54000 if it does not fit in a log record.
   static txn::ChangeShapePtr describe(const Catalog& catalog, const Table& table);
   static StreamShape decode(std::string_view bytes);
 
@@ -53,7 +57,13 @@ struct StreamShape {
   ReplicaIdentity identity = ReplicaIdentity::kDefault;
   std::vector<Column> columns;  // Those that are not dropped.
   std::vector<Publication> publications;
+  bool cells_have_labels = true;
 };
+
+// The labels that follow a cell.
+void encode_labels(const types::EnumType& type, types::TypeId id, types::Value value,
+                   std::string& out);
+std::vector<types::EnumLabel> decode_labels(ByteReader& in);
 
 // The index whose columns tell a consumer which row is meant. Null if there is none.
 const Index* identity_index(const Table& table);

@@ -98,9 +98,11 @@ void ChangeRecorder::add_old_row(const WriteContext& context, const txn::Entry& 
                                  LargeValueSource source) {
   const RowLayout& layout = layouts_.of(old.value);
   for (const ColumnPosition position : identity_) {
+    const std::size_t start = change_.size();
     if (const auto pointer = add_unless_large(layout.slots[position], old, context.arena)) {
       add_bytes(source.read(table_.large_value_tree, *pointer, context.arena));
     }
+    add_labels(context, position, start);
   }
 }
 
@@ -108,11 +110,29 @@ void ChangeRecorder::add_new_row(const WriteContext& context, const txn::Entry& 
                                  std::span<const LargeValue> added) {
   const RowLayout& layout = layouts_.newest();
   for (const ColumnPosition position : columns_) {
+    const std::size_t start = change_.size();
     if (const auto pointer = add_unless_large(layout.slots[position], row, context.arena)) {
       const auto value = std::ranges::find(
           added, pointer->number, [](const LargeValue& each) { return each.pointer.number; });
       value != added.end() ? add_bytes(value->bytes) : change_.push_back(kUnchangedCell);
     }
+    add_labels(context, position, start);
+  }
+}
+
+// The newest catalog has every label that a locked row can hold, under the name that it keeps until
+// this transaction ends. The statement's own catalog need have neither.
+void ChangeRecorder::add_labels(const WriteContext& context, ColumnPosition position,
+                                std::size_t cell_start) {
+  const types::Type type = table_.columns[position].type;
+  if (types::enum_of(type.id) == types::TypeId::kInvalid) [[likely]] {
+    return;
+  }
+  ByteReader cell(std::string_view(change_).substr(cell_start));
+  if (cell.varint() >= kBytesCell) {
+    const Catalog& newest = *context.session.newest_catalog();
+    encode_labels(*newest.find_enum(raw(types::enum_of(type.id))), type.id,
+                  types::Storage(type).decode(cell.rest()), change_);
   }
 }
 

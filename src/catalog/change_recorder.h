@@ -35,6 +35,7 @@ class ChangeRecorder {
                    std::span<const LargeValue> added);
   std::optional<LargePointer> add_unless_large(const Slot& slot, const txn::Entry& entry,
                                                Arena& arena);
+  void add_labels(const WriteContext& context, ColumnPosition position, std::size_t cell_start);
   void add_value(types::Value value, const types::Storage& storage, Arena& arena);
   void add_fixed(std::string_view bytes);
   void add_bytes(std::string_view bytes);

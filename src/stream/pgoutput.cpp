@@ -181,7 +181,7 @@ Pgoutput::Relation Pgoutput::plan(std::uint64_t shape_id, const StreamShape& sha
       .shape_id = shape_id,
       .oid = shape.oid,
       .old_row_marker = shape.identity == catalog::ReplicaIdentity::kFull ? 'O' : 'K'};
-  for (const auto& [name, kinds] : shape.publications) {
+  for (const auto& [name, kinds, oid] : shape.publications) {
     relation.kinds |= std::ranges::count(options_.publications, name) != 0 ? kinds : 0;
   }
   for (const StreamShape::Column& column : shape.columns) {
@@ -189,7 +189,9 @@ Pgoutput::Relation Pgoutput::plan(std::uint64_t shape_id, const StreamShape& sha
     relation.columns.push_back({types::Storage(column.type),
                                 options_.binary ? codec.write_binary : codec.write_text,
                                 column.identifies});
-    if (column.enum_type.oid != catalog::kNoOid) {
+    if (shape.cells_have_labels) {
+      relation.columns.back().labelled_by_cells = column.enum_type.oid;
+    } else if (column.enum_type.oid != catalog::kNoOid) {
       relation.columns.back().labels = std::make_shared<types::OneEnum>(column.enum_type, session_);
     }
   }
@@ -290,6 +292,10 @@ void Pgoutput::write_row(const Relation& relation, Row row, ByteReader& in, std:
     out.push_back(options_.binary ? 'b' : 't');
     const types::Value value = read_value(column.storage, in.bytes(tag - catalog::kBytesCell));
     printing_.host = column.labels ? column.labels.get() : session_;
+    if (column.labelled_by_cells != catalog::kNoOid) {
+      printing_.host = &cell_labels_.emplace(
+          types::EnumType{.oid = column.labelled_by_cells, .labels = catalog::decode_labels(in)});
+    }
     types::append_sized(value, column.write, printing_, out);
   }
 }

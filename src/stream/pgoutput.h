@@ -59,7 +59,9 @@ class Pgoutput final : public ChangeSink {
     types::Storage storage;
     types::Writer write;
     bool identifies;
-    std::shared_ptr<types::OneEnum> labels;  // As they were at the change, for an enum.
+    // For an enum, its labels as they were at the change: from the shape, or from each cell.
+    std::shared_ptr<types::OneEnum> labels;
+    catalog::Oid labelled_by_cells = catalog::kNoOid;
   };
   // A table as the consumer was last told of it.
   struct Relation {
@@ -86,6 +88,7 @@ class Pgoutput final : public ChangeSink {
   Arena arena_;
   types::Context printing_;
   types::Host* const session_;
+  std::optional<types::OneEnum> cell_labels_;
   MessageSink& sink_;
   absl::flat_hash_map<catalog::Oid, Relation> relations_;
   bool begun_ = false;

@@ -208,9 +208,7 @@ Oid Edit::schema_for(const ast::QualifiedName& name) {
     }
     require_create_in(schema->oid);
     if (schema->oid == locked) {
-      if (has_fixed_snapshot() && snapshot_catalog()->find_schema(locked) == nullptr) {
-        throw catalog::outdated_shape(schema->name);
-      }
+      require_schema_in_snapshot(locked);
       return locked;
     }
     locked = schema->oid;
@@ -352,6 +350,17 @@ void Edit::skip_or_throw(bool allowed, SqlError error) const {
 bool Edit::has_fixed_snapshot() const {
   return transaction().isolation() == txn::Isolation::kRepeatableRead &&
          transaction().has_snapshot();
+}
+
+void Edit::require_schema_in_snapshot(Oid schema) {
+  if (!has_fixed_snapshot()) {
+    return;
+  }
+  const std::string name = catalog()->schema_name(schema);
+  const CatalogPtr snapshot = snapshot_catalog();
+  if (const catalog::Schema* seen = snapshot->find_schema(schema); !seen || seen->name != name) {
+    throw catalog::outdated_shape(name);
+  }
 }
 
 CatalogPtr Edit::snapshot_catalog() {

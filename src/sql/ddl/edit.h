@@ -117,6 +117,8 @@ class Edit {
 
   // Whether the transaction reads from a snapshot that was taken before this statement.
   bool has_fixed_snapshot() const;
+  // Throws 40001 unless that snapshot has the schema, under its newest name.
+  void require_schema_in_snapshot(Oid schema);
 
  private:
   CatalogPtr snapshot_catalog();

@@ -36,9 +36,10 @@ void require_in_snapshot(Edit& edit, const EnumType& type) {
   }
   const txn::View view = edit.transaction().begin_statement(txn::Transaction::Intent::kRead);
   const EnumType* seen = edit.context().session.catalog(view)->find_enum(type.oid);
-  if (seen == nullptr || seen->schema != type.schema) {
+  if (seen == nullptr || seen->schema != type.schema || seen->name != type.name) {
     throw catalog::outdated_shape(type.name);
   }
+  edit.require_schema_in_snapshot(type.schema);
 }
 
 // In PostgreSQL each table and view is a type as well, so they share their names with enums.
@@ -176,7 +177,27 @@ void alter_enum(Edit& edit, const ast::AlterEnum& statement) {
   } else {
     type->comment = statement.text;
   }
+  if (statement.kind == Kind::kRenameLabel || statement.kind == Kind::kRename ||
+      statement.kind == Kind::kSetSchema) {
+    revise_published_users(edit, type->oid);
+  }
   save(edit, *type);
+}
+
+void revise_published_users(Edit& edit, Oid type) {
+  const CatalogPtr newest = edit.catalog();
+  std::vector<Oid> users;
+  for (const catalog::TablePtr& table : newest->tables()) {
+    if (!table->listings.empty() && std::ranges::count(enums_used_by(*table), type) != 0) {
+      users.push_back(table->oid);
+    }
+  }
+  edit.lock_together(users);
+  for (const Oid oid : users) {
+    if (std::optional<Table> table = edit.lock(oid)) {
+      edit.save(*table);
+    }
+  }
 }
 
 void drop_enums(Edit& edit, const ast::DropEnum& statement) {

@@ -14,6 +14,9 @@ void drop_enums(Edit& edit, const ast::DropEnum& statement);
 
 // The newest shape, which nobody else can then change or begin to use. Nothing if it is gone.
 std::optional<types::EnumType> lock_enum(Edit& edit, Oid oid);
+// Call with the enum locked, before one of its names changes. Change streams carry those names, so
+// no writer of a published table that uses it may be open across that change.
+void revise_published_users(Edit& edit, Oid type);
 
 // Call before saving a table or view.
 void rely_on_enums(Edit& edit, const Table& table);

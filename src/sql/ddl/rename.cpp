@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/ddl/constraints.h"
+#include "sql/ddl/enums.h"
 #include "sql/ddl/ownership.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
@@ -46,6 +47,11 @@ void rename_schema(Edit& edit, const ast::Rename& statement) {
   for (const catalog::TablePtr& member : newest->tables()) {
     if (member->schema == schema->oid && edit.lock(member->oid)) {
       std::ranges::copy(views_using(*edit.catalog(), member->oid), std::back_inserter(views));
+    }
+  }
+  for (const types::EnumType& type : newest->enums()) {
+    if (type.schema == schema->oid && lock_enum(edit, type.oid)) {
+      revise_published_users(edit, type.oid);
     }
   }
   std::ranges::sort(views);

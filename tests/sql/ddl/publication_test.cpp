@@ -30,7 +30,7 @@ class Printer {
         lines.emplace_back("commit");
       } else if (kind == 'T') {
         lines.push_back(fmt::format("T {} tables", in.int32()));
-      } else if (kind != 'B') {
+      } else if (kind != 'B' && kind != 'Y') {
         lines.push_back(print_change(kind, in));
       }
     }
@@ -137,6 +137,50 @@ TEST_F(Publications, ALargeValueIsSentWhenItIsWrittenOrNamesTheRow) {
   EXPECT_EQ(changes(),
             (Lines{"I t id=1 n=1 story=(3000000 bytes)", "U t id=1 n=2 story=unchanged",
                    "U t id=1 n=2 story=(3000000 bytes) -> id=1 n=2 story=(5000 bytes)", "commit"}));
+}
+
+TEST_F(Publications, AnOlderWriterSendsAnEnumsNewestLabels) {
+  run("CREATE TYPE state AS ENUM ('new'); ALTER TABLE t ADD s state, ADD past state[];"
+      "ALTER TABLE t REPLICA IDENTITY FULL; INSERT INTO t VALUES (1, 1, 'new', '{new,NULL,new}')");
+  run(kCreateSlot);
+  writer_.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+  run("ALTER TYPE state RENAME VALUE 'new' TO 'open'");
+  writer_.run("DELETE FROM t; COMMIT");
+  EXPECT_EQ(changes(), (Lines{"D t id=1 n=1 s=open past={open,NULL,open}", "commit"}));
+}
+
+TEST_F(Publications, RenamingALabelWaitsForWritersThatHaveLoggedIt) {
+  run("CREATE TYPE state AS ENUM ('new'); ALTER TABLE t ADD s state");
+  writer_.run("BEGIN; INSERT INTO t VALUES (1, 1, 'new')");
+  run("ALTER TYPE state ADD VALUE 'paid'");
+  admin_.send("SET lock_timeout = 10; ALTER TYPE state RENAME VALUE 'new' TO 'open'");
+  EXPECT_EQ(state_in(await(admin_)), "55P03");
+}
+
+TEST_F(Publications, ALabelThatIsNewerThanItsWriterOutlastsItsType) {
+  run("CREATE TYPE state AS ENUM ('new'); ALTER TABLE t ADD s state;"
+      "INSERT INTO t VALUES (1, 1, 'new')");
+  run(kCreateSlot);
+  admin_.run("BEGIN; SELECT FROM t FOR UPDATE");
+  writer_.send("UPDATE t SET n = 2");
+  while (run(fmt::format("SELECT pg_blocking_pids({})", writer_.pid())) == Lines{"{}"}) {
+  }
+  run("ALTER TYPE state ADD VALUE 'held'");
+  admin_.run("UPDATE t SET s = 'held'; COMMIT");
+  EXPECT_EQ(await(writer_).error, "");
+  run("DROP TYPE state CASCADE");
+  EXPECT_EQ(changes(), (Lines{"U t id=1 n=1 s=held", "commit", "U t id=1 n=2 s=held", "commit"}));
+}
+
+TEST_F(Publications, EnumsOfTheLargestSizeCanBePublished) {
+  std::string labels = "'first'";
+  for (int number = 1; number < 5000; ++number) {
+    labels += fmt::format(",'{:060}'", number);
+  }
+  run("CREATE TYPE huge AS ENUM (" + labels + "); ALTER TABLE t ADD a huge, ADD b huge");
+  run(kCreateSlot);
+  run("INSERT INTO t VALUES (1, 1, 'first')");
+  EXPECT_EQ(changes(), (Lines{"I t id=1 n=1 a=first", "commit"}));
 }
 
 // PostgreSQL once dropped every change to the table after such a writer.
