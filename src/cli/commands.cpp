@@ -297,6 +297,12 @@ int run_command_line(std::vector<std::string> arguments) {
     add(app);
   }
   try {
+    // As from a variable that is not set. It must not pass for an option that was left out.
+    for (const std::string& word : arguments) {
+      if (word.empty() || (word.starts_with("--") && word.find('=') == word.size() - 1)) {
+        throw CLI::ValidationError(word.empty() ? "An argument is empty" : word + " has no value");
+      }
+    }
     std::ranges::reverse(arguments);  // CLI11 takes them from the back.
     app.parse(arguments);
     return 0;
