@@ -64,8 +64,9 @@ void CommitOrder::lead(const ReplayState& replayed) {
 
 Lsn CommitOrder::append_ending(log::RecordType type, Ending ending) {
   const std::scoped_lock lock(mutex_);
-  if (type == log::RecordType::kCommit) {  // A clock can step back, and so can a new primary's.
-    ending.commit_time = std::max(ending.commit_time, appended_.commit_time);
+  if (type == log::RecordType::kCommit) {  // Under the lock, so times fall only if the clock does.
+    ending.commit_time =
+        std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
   }
   ending.position = log_.append(type, encode_ending(ending));
   appended_.advance(ending);
@@ -78,9 +79,7 @@ Lsn CommitOrder::append_ending(log::RecordType type, Ending ending) {
 }
 
 Lsn CommitOrder::append_commit(TxnId id, bool changed_schema) {
-  const auto now = std::chrono::system_clock::now().time_since_epoch();
-  return append_ending(log::RecordType::kCommit,
-                       {id, {}, changed_schema, now / std::chrono::microseconds(1)});
+  return append_ending(log::RecordType::kCommit, {id, {}, changed_schema});
 }
 
 void CommitOrder::secure(TxnId id) {

@@ -147,13 +147,15 @@ TEST_F(RecoveryTest, ACommitsTimeIsInItsRecordAndOnEveryNode) {
   EXPECT_EQ(primary().last_commit_time(), time);
 }
 
-TEST_F(RecoveryTest, CommitTimesDoNotFallWhenTheClockDoes) {
+TEST_F(RecoveryTest, CommitTimesFollowAClockThatIsPutRight) {
   const std::int64_t tomorrow = absl::ToUnixMicros(absl::Now() + absl::Hours(24));
   const TxnId id = primary().core().order.assign_id();
   primary().log().append(log::RecordType::kCommit, encode_ending({id, {}, false, tomorrow}));
   restart_primary();
+  const std::int64_t before = absl::ToUnixMicros(absl::Now() - absl::Seconds(1));
   fill(0, 1);
-  EXPECT_EQ(primary().last_commit_time(), tomorrow);
+  EXPECT_GT(primary().last_commit_time(), before);
+  EXPECT_LT(primary().last_commit_time(), absl::ToUnixMicros(absl::Now() + absl::Seconds(1)));
 }
 
 TEST_F(RecoveryTest, AnIdThatWasShownKeepsItsMeaningAfterAFailover) {
