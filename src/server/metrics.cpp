@@ -67,7 +67,7 @@ void add_store(Families& to, const cluster::NodeStatus& node) {
            node.holders.empty() ? 0 : static_cast<double>(node.holders.front().age_ms) / 1e3);
   to.gauge("archive_backlog_bytes", "Saved log that is yet to be archived.",
            node.archive_backlog_bytes);
-  to.gauge("archive_broken", "1 if the archive has a gap, until the next backup.",
+  to.gauge("archive_broken", "1 if this node cannot archive, or from a gap until the next backup.",
            node.archive_broken);
   to.gauge("damaged_pages", "Pages that are yet to be repaired.", node.damaged_pages);
   for (const auto& [name, count] : node.counters) {

@@ -14,6 +14,10 @@ using replication::kArchiveSlot;
 using Kind = txn::SlotRequest::Kind;
 
 constexpr Duration kInterval = std::chrono::seconds(1);
+// After a failure, long enough for every other archiver to have asked for the work.
+constexpr Duration kStandBack = 5 * kInterval / 2;
+// A replica that takes longer to get what the primary has saved leaves the work to others.
+constexpr Duration kLagLimit = 3 * kInterval;
 constexpr std::size_t kPieceBytes = 8 << 20;
 // Moving the slot writes log, so doing it for every piece would keep an idle log moving.
 constexpr std::uint64_t kSlotStepBytes = 1 << 20;
@@ -31,16 +35,15 @@ void Archiver::describe(cluster::NodeStatus& status) {
   const std::optional<txn::Slot> slot = store_.slots().table().find(kArchiveSlot);
   const log::Numbering& numbering = log_.numbering();
   if (slot) {
-    const Lsn archived = std::max(archived_.load(), numbering.number_of(slot->restart));
+    const Lsn archived =
+        std::max(failing_ ? Lsn{} : archived_.load(), numbering.number_of(slot->restart));
     const Lsn saved = numbering.number_of(log_.saved());
     status.archive_backlog_bytes = std::max(saved, archived) - archived;
   }
-  status.archive_broken = awaits_backup_ || (slot && slot->lost);
-  if (status.archive_broken || failing_) {
-    status.detail += status.detail.empty() ? "" : "; ";
-    status.detail += status.archive_broken ? "the archive is broken until the next backup"
-                                           : "it cannot archive log";
-  }
+  const bool has_gap = awaits_backup_ || (slot && slot->lost);
+  status.archive_broken = has_gap || failing_;
+  status.mention(has_gap, "the archive is broken until the next backup");
+  status.mention(failing_, "it cannot archive log");
 }
 
 void Archiver::run(const std::stop_token& stop) {
@@ -48,6 +51,7 @@ void Archiver::run(const std::stop_token& stop) {
   const std::shared_ptr<runtime::Task> task = runtime::Task::current().shared_from_this();
   const std::stop_callback on_stop(
       stop, [&] { task->interrupt(SqlError(sqlstate::kAdminShutdown, "the node is stopping")); });
+  vault_.give_up_at(stop);
   for (std::string problem; !stop.stop_requested();) {
     bool has_more = false;
     try {
@@ -59,12 +63,12 @@ void Archiver::run(const std::stop_token& stop) {
           stop.stop_requested()) {
         problem.clear();
       } else if (std::exchange(problem, error.message) != error.message) {
-        spdlog::error("cannot archive log: {}", error.message);
+        spdlog::error("cannot archive log: {}. {}", error.message, error.hint);
       }
     }
     failing_ = !problem.empty();
     if (!has_more && !stop.stop_requested()) {
-      task->park_until(after(kInterval));
+      task->park_until(after(std::exchange(gave_way_, false) ? kStandBack : kInterval));
     }
   }
 }
@@ -72,11 +76,35 @@ void Archiver::run(const std::stop_token& stop) {
 // Returns whether a whole piece may be waiting.
 bool Archiver::step() {
   if (cluster_ == 0) {
-    vault_.require_owner(store_.identifier());
     cluster_ = store_.identifier();
   }
-  look_at(vault_.read_head());  // First, so that a node which cannot reach it takes no claim.
-  const txn::Slot slot = claim_slot();
+  try {
+    // First, so that a node which cannot reach the archive takes no claim.
+    const std::optional<txn::Slot> known = store_.slots().table().find(kArchiveSlot);
+    const std::optional<ArchiveHead> head = find_head(known, Search::kIfBehind);
+    look_at(head);
+    const txn::SlotReply claim = claim_slot(known.has_value(), head);
+    has_claim_ = true;
+    const bool has_more = archive(claim.slot);
+    if (!has_more && lags_behind(claim.saved)) {
+      give_way();
+    }
+    return has_more;
+  } catch (const SqlError&) {
+    give_way();
+    throw;
+  }
+}
+
+bool Archiver::lags_behind(Lsn saved_on_primary) {
+  if (log_.saved() >= awaited_) {
+    awaited_ = saved_on_primary;
+    awaited_until_ = after(kLagLimit);
+  }
+  return Clock::now() > awaited_until_;
+}
+
+bool Archiver::archive(const txn::Slot& slot) {
   const Lsn limit = log_.saved();
   const log::Numbering& numbering = log_.numbering();
   // This node's log may be from before a recovery, until it shows the same slot as the primary's.
@@ -84,34 +112,68 @@ bool Archiver::step() {
   if (!here || here->id != slot.id || slot.id <= numbering.last_loss() || limit < slot.restart) {
     return false;
   }
-  ArchiveHead head = find_head(numbering.number_of(slot.restart));
-  Piece piece{numbering.position_of(head.end)};
-  if (log_.read_bytes(piece.position, limit, kPieceBytes, piece.records) != 0) {
-    vault_.write_piece(cluster_, head.end, piece);
-    head.end = head.end + piece.records.size();
-    vault_.write_head(head);
+  ArchiveHead head = take_over(slot);
+  if (next_ < slot.restart || numbering.number_of(next_) > head.end) {
+    next_ = slot.restart;
+  }
+  const std::optional<log::Hold> hold = log_.hold(next_);
+  if (!hold) {
+    return false;
+  }
+  Piece piece{next_};
+  const std::size_t bytes = log_.read_bytes(next_, limit, kPieceBytes, piece.records);
+  const Lsn from = numbering.number_of(next_);
+  const std::size_t shared = std::min<std::uint64_t>(bytes, head.end - from);
+  if ((store_.is_primary() && head.end > numbering.number_of(log_.appended())) ||
+      (shared != 0 && vault_.call([cluster = cluster_, from, piece](const Vault& vault) {
+        return vault.contradicts(cluster, from, piece.records);
+      }))) {
+    vault_.vault().throw_other_history();
+  }
+  if (shared < bytes) {
+    piece.position = next_ + shared;
+    piece.records.erase(0, shared);
+    vault_.call([head, piece = std::move(piece)](const Vault& vault) {
+      vault.write_piece(head.cluster, head.end, piece);
+    });
+    head.end = from + bytes;
+    write_head(head);
     archived_ = head.end;
   }
-  if (const Lsn end = piece.position + piece.records.size();
-      slot.confirmed == Lsn{} || end >= slot.restart + kSlotStepBytes) {
-    ask(Kind::kRenew, end);
+  next_ = next_ + bytes;
+  if (from + bytes == head.end &&
+      (slot.confirmed == Lsn{} || next_ >= slot.restart + kSlotStepBytes)) {
+    ask(Kind::kRenew, next_);
   }
-  return piece.records.size() + log::kMaxRecordBytes > kPieceBytes;
+  return bytes + log::kMaxRecordBytes > kPieceBytes;
 }
 
-txn::Slot Archiver::ask(Kind kind, Lsn archived) {
+void Archiver::give_way() {
+  if (!std::exchange(has_claim_, false)) {
+    return;
+  }
+  gave_way_ = true;
+  try {
+    ask(Kind::kRelease);
+  } catch (const SqlError& error) {
+    spdlog::debug("the archiver's claim is left to run out: {}", error.message);
+  }
+}
+
+txn::SlotReply Archiver::ask(Kind kind, Lsn archived) {
   const txn::Slot told{.name = kArchiveSlot, .restart = archived, .confirmed = archived};
-  return store_.slots().perform({.kind = kind, .slot = told, .worth_logging = true}).slot;
+  return store_.slots().perform({.kind = kind, .slot = told, .worth_logging = true});
 }
 
-txn::Slot Archiver::claim_slot() {
+txn::SlotReply Archiver::claim_slot(bool knows_slot, const std::optional<ArchiveHead>& head) {
   try {
     return ask(Kind::kRenew);
   } catch (const SqlError& error) {
-    if (error.state == sqlstate::kObjectNotInPrerequisiteState) {
+    if (error.state == sqlstate::kObjectNotInPrerequisiteState && knows_slot) {
       // It stays lost, for every node to report, until the vault takes writes again.
-      const ArchiveHead head = vault_.read_head().value_or(ArchiveHead{cluster_});
-      vault_.write_head({cluster_, head.end, log_.numbering().number_of(log_.saved())});
+      if (head) {
+        write_head({cluster_, head->end, log_.numbering().number_of(log_.saved())});
+      }
       ask(Kind::kDrop);
     } else if (error.state != sqlstate::kUndefinedObject) {
       throw;
@@ -120,23 +182,56 @@ txn::Slot Archiver::claim_slot() {
   return ask(Kind::kCreate);
 }
 
-ArchiveHead Archiver::find_head(Lsn kept_from) {
-  const std::optional<ArchiveHead> found = vault_.read_head();
-  if (found && found->end >= kept_from) {
-    return *found;
+// A head can be lost, and an archiver that was paused can write an old one.
+std::optional<ArchiveHead> Archiver::find_head(const std::optional<txn::Slot>& slot,
+                                               Search search) {
+  const Lsn kept_from = slot ? log_.numbering().number_of(slot->restart) : Lsn{};
+  const Lsn next = log_.numbering().number_of(next_);
+  const std::optional<ArchiveHead> head =
+      vault_.call([cluster = cluster_, kept_from, next, search](const Vault& vault) {
+        const std::optional<ArchiveHead> stored = vault.sound_head();
+        if (!stored || stored->cluster != cluster) {
+          vault.require_owner(cluster);
+        }
+        const bool will_do = stored && stored->end >= kept_from &&
+                             (search == Search::kIfBehind || stored->end == next);
+        return will_do ? stored : vault.head_by_pieces(cluster);
+      });
+  if (slot && slot->confirmed != Lsn{} && (!head || head->end < kept_from)) {
+    throw SqlError(sqlstate::kUndefinedFile, "{} lacks the log that has been archived up to {}",
+                   vault_.vault().dir().string(), log::format_position(kept_from))
+        .with_hint(fmt::format("Is it mounted? To start a new archive there, drop the slot {}.",
+                               kArchiveSlot));
   }
-  // A backup that is older than the archive's start is cut off from it too.
-  const bool has_gap = found || !vault_.backups().empty();
-  const ArchiveHead head{cluster_, kept_from, has_gap ? kept_from : Lsn{}};
-  vault_.write_head(head);
-  look_at(head);
   return head;
+}
+
+// Returns a head that is stored, and at or past the slot.
+ArchiveHead Archiver::take_over(const txn::Slot& slot) {
+  std::optional<ArchiveHead> head = find_head(slot, Search::kIfMoved);
+  if (const Lsn kept_from = log_.numbering().number_of(slot.restart);
+      !head || head->end < kept_from) {
+    // A backup that is older than the archive's start is cut off from it too.
+    const bool has_gap = head || !vault_.call(&Vault::backups).empty();
+    head = {cluster_, kept_from, has_gap ? kept_from : Lsn{}};
+    vault_.call(&Vault::begin_log);
+  }
+  if (head != vault_.call(&Vault::sound_head)) {
+    write_head(*head);
+    look_at(head);
+  }
+  return *head;
+}
+
+void Archiver::write_head(const ArchiveHead& head) {
+  vault_.call([head](const Vault& vault) { vault.write_head(head); });
 }
 
 void Archiver::look_at(const std::optional<ArchiveHead>& head) {
   archived_ = head ? head->end : Lsn{};
   const Lsn gap_end = head ? head->gap_end : Lsn{};
-  const std::vector<Lsn> backups = gap_end != Lsn{} ? vault_.backups() : std::vector<Lsn>();
+  const std::vector<Lsn> backups =
+      gap_end != Lsn{} ? vault_.call(&Vault::backups) : std::vector<Lsn>();
   const bool broken = gap_end != Lsn{} && (backups.empty() || backups.back() < gap_end);
   if (awaits_backup_.exchange(broken) != broken) {
     broken ? spdlog::error("the archive lacks log before {}, and is broken until the next backup",

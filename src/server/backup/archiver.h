@@ -4,7 +4,8 @@
 // archiver has the slot's claim does the work, and the others stand by.
 //
 // Invariant: the slot is never ahead of the vault's head, nor the head ahead of its pieces, unless
-// the head records a gap.
+// the head records a gap. Log is added only to a folder that has all that the slot has let go, and
+// that agrees with this node's log wherever both reach.
 #pragma once
 
 #include <atomic>
@@ -12,7 +13,7 @@
 #include <thread>
 
 #include "cluster/status.h"
-#include "server/backup/vault.h"
+#include "server/backup/patient_vault.h"
 #include "txn/slots.h"
 #include "txn/store.h"
 
@@ -26,17 +27,31 @@ class Archiver {
   void describe(cluster::NodeStatus& status);
 
  private:
+  // When to list the pieces: if the head is behind the slot, or also if another has written it.
+  enum class Search : bool { kIfBehind, kIfMoved };
+
   void run(const std::stop_token& stop);
   bool step();
-  txn::Slot claim_slot();
-  txn::Slot ask(txn::SlotRequest::Kind kind, Lsn archived = {});
-  ArchiveHead find_head(Lsn kept_from);
+  bool archive(const txn::Slot& slot);
+  bool lags_behind(Lsn saved_on_primary);
+  void give_way();
+  txn::SlotReply claim_slot(bool knows_slot, const std::optional<ArchiveHead>& head);
+  txn::SlotReply ask(txn::SlotRequest::Kind kind, Lsn archived = {});
+  // Throws unless the vault is the one that the slot's log has gone to.
+  std::optional<ArchiveHead> find_head(const std::optional<txn::Slot>& slot, Search search);
+  ArchiveHead take_over(const txn::Slot& slot);
+  void write_head(const ArchiveHead& head);
   void look_at(const std::optional<ArchiveHead>& head);
 
   txn::Store& store_;
   log::Log& log_;
-  const Vault vault_;
-  std::uint64_t cluster_ = 0;  // Once the vault is known to be this cluster's.
+  PatientVault vault_;
+  std::uint64_t cluster_ = 0;
+  Lsn next_{};  // In this node's log. The vault was seen to agree with it up to here.
+  bool has_claim_ = false;
+  bool gave_way_ = false;
+  Lsn awaited_{};  // What the primary once said that it had saved.
+  Deadline awaited_until_{};
 
   std::atomic<Lsn> archived_{};  // The head's end, when last seen.
   std::atomic<bool> awaits_backup_ = false;

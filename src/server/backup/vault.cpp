@@ -37,7 +37,6 @@ void write_checked(const fs::path& file, std::string_view start, std::string_vie
   bytes.reserve(kFormat.size() + start.size() + rest.size() + sizeof(XXH64_hash_t));
   bytes.append(kFormat).append(start).append(rest);
   ByteWriter(bytes).fixed(XXH3_64bits(bytes.data(), bytes.size()));
-  system_disk().create_folder(file.parent_path());
   cluster::write_private_file(file, bytes);
 }
 
@@ -93,6 +92,24 @@ std::optional<ArchiveHead> Vault::read_head() const {
   return ArchiveHead{in.varint(), in.varint<Lsn>(), in.varint<Lsn>()};
 }
 
+std::optional<ArchiveHead> Vault::sound_head() const {
+  return unless_damaged([&] { return read_head(); }).value_or(std::nullopt);
+}
+
+std::optional<ArchiveHead> Vault::head_by_pieces(std::uint64_t cluster) const {
+  std::optional<ArchiveHead> head = sound_head();
+  for (const PieceName piece : pieces()) {
+    if (!head) {
+      head = {cluster, piece.from, backups().empty() ? Lsn{} : piece.from};
+    }
+    head->gap_end = std::max(head->gap_end, piece.from > head->end ? piece.from : Lsn{});
+    head->end = std::max(head->end, piece.to);
+  }
+  return head;
+}
+
+void Vault::begin_log() const { system_disk().create_folder(dir_ / kLogDir); }
+
 void Vault::write_head(const ArchiveHead& head) const {
   std::string body;
   ByteWriter(body).varint(head.cluster).varint(head.end).varint(head.gap_end);
@@ -134,8 +151,21 @@ void Vault::write_piece(std::uint64_t cluster, Lsn from, const Piece& piece) con
   write_checked(piece_file({from, from + piece.records.size()}), start, piece.records);
 }
 
+bool Vault::contradicts(std::uint64_t cluster, Lsn from, std::string_view records) const {
+  return std::ranges::any_of(pieces(), [&](PieceName name) {
+    const Lsn first = std::max(from, name.from);
+    const Lsn last = std::min(from + records.size(), name.to);
+    const std::optional<Piece> piece =
+        first < last ? unless_damaged([&] { return read_piece(cluster, name); }) : std::nullopt;
+    return piece && piece->records.compare(first - name.from, last - first,
+                                           records.substr(first - from, last - first)) != 0;
+  });
+}
+
 // By the stem, so that what a killed archiver was writing goes too.
 void Vault::remove_log_before(Lsn end) const {
+  const std::vector<PieceName> all = pieces();
+  end = all.empty() ? end : std::min(end, all.back().from);
   for (const std::string& name : names_in(dir_ / kLogDir)) {
     if (const auto piece = parse_piece_name(fs::path(name).stem().string());
         piece && piece->to <= end) {
@@ -215,13 +245,34 @@ std::unique_ptr<io::File> Vault::begin_change() const {
   return lock;
 }
 
+// Any one sound file says whose they all are.
 void Vault::require_owner(std::uint64_t cluster) const {
-  const std::optional<ArchiveHead> head = read_head();
-  const std::vector<Lsn> ends = head ? std::vector<Lsn>() : backups();
-  if (head ? head->cluster != cluster
-           : !ends.empty() && read_manifest(ends.back()).facts.cluster != cluster) {
-    throw_foreign(dir_);
+  if (const std::optional<ArchiveHead> head = sound_head()) {
+    if (head->cluster != cluster) {
+      throw_foreign(dir_);
+    }
+    return;
   }
+  for (const PieceName name : pieces()) {
+    if (unless_damaged([&] { return read_piece(cluster, name); })) {
+      return;
+    }
+  }
+  for (const Lsn backup : backups()) {
+    const auto manifest = unless_damaged([&] { return read_manifest(backup); });
+    if (manifest && manifest->facts.cluster != cluster) {
+      throw_foreign(dir_);
+    }
+  }
+}
+
+void Vault::throw_other_history() const {
+  throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                 "{} holds commits that this cluster does not have", dir_.string())
+      .with_hint(fmt::format(
+          "If its disks were put back to an earlier state, it needs a new folder for backups. "
+          "Change archive_dir, if that is set, and drop the slot {}.",
+          replication::kArchiveSlot));
 }
 
 }  // namespace baton::server

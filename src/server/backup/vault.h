@@ -13,15 +13,35 @@
 #include <string>
 #include <vector>
 
+#include "base/error.h"
 #include "replication/backup.h"
 
 namespace baton::server {
+
+// Whether it says that a file is missing or damaged, which costs only what is in that file.
+inline bool is_damage(const SqlError& error) {
+  return error.state == sqlstate::kDataCorrupted || error.state == sqlstate::kUndefinedFile;
+}
+
+template <typename Read>
+auto unless_damaged(Read read) -> std::optional<decltype(read())> {
+  try {
+    return read();
+  } catch (const SqlError& error) {
+    if (!is_damage(error)) {
+      throw;
+    }
+    return std::nullopt;
+  }
+}
 
 // How far the archive reaches. Without it, losing the newest pieces would go unnoticed.
 struct ArchiveHead {
   std::uint64_t cluster = 0;
   Lsn end{};
   Lsn gap_end{};  // Some log before this was never archived. Zero if that has not happened.
+
+  bool operator==(const ArchiveHead&) const = default;
 };
 
 struct PieceName {
@@ -58,12 +78,21 @@ class Vault {
 
   // Empty until something has been archived.
   std::optional<ArchiveHead> read_head() const;
+  // Empty too if it is missing or damaged.
+  std::optional<ArchiveHead> sound_head() const;
+  // The same, moved on past any later pieces, or else made from them. It lists them all.
+  std::optional<ArchiveHead> head_by_pieces(std::uint64_t cluster) const;
+  // Only this makes the log's folder, so a write fails while the folder's mount is away.
+  void begin_log() const;
   void write_head(const ArchiveHead& head) const;
 
   // In order. They overlap if one archiver repeated another's last.
   std::vector<PieceName> pieces() const;
   Piece read_piece(std::uint64_t cluster, PieceName name) const;
   void write_piece(std::uint64_t cluster, Lsn from, const Piece& piece) const;
+  // Whether a sound piece has other bytes at any of these positions.
+  bool contradicts(std::uint64_t cluster, Lsn from, std::string_view records) const;
+  // Keeps the newest piece, which shows what history the log is of.
   void remove_log_before(Lsn end) const;
 
   // Where each whole backup ends, in order.
@@ -81,6 +110,8 @@ class Vault {
 
   // Throws if anything here is another cluster's.
   void require_owner(std::uint64_t cluster) const;
+  // For one who has found that the cluster's log does not continue what is here.
+  [[noreturn]] void throw_other_history() const;
 
  private:
   Path backup_dir(Lsn backup) const;
