@@ -7,6 +7,11 @@
 #include "base/check.h"
 
 namespace baton::io {
+namespace {
+
+std::atomic<bool> exits_on_failure = false;
+
+}  // namespace
 
 void Doorbell::wake() {
   // The waiter is either before its check of rung_ or inside its wait, never between the two.
@@ -28,9 +33,15 @@ void stop_node_on_failure(const std::function<void()>& work) {
     spdlog::info("ending without waiting for room: {}", error.message);
     std::_Exit(EXIT_SUCCESS);
   } catch (const std::exception& error) {
+    if (exits_on_failure) {
+      fmt::print(stderr, "baton: {}\n", error.what());
+      std::_Exit(EXIT_FAILURE);
+    }
     FATAL("storage failed: {}", error.what());
   }
 }
+
+void exit_on_failure() { exits_on_failure = true; }
 
 std::jthread start_thread(const char* name, std::function<void()> work,
                           runtime::Priority priority) {

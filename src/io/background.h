@@ -51,6 +51,8 @@ struct GaveUpOnRoom : SqlError {
 // holds, and a retry can succeed without the data, so the only safe way on is recovery.
 // After GaveUpOnRoom that is no failure, since every start is a recovery.
 void stop_node_on_failure(const std::function<void()>& work);
+// For a command that opens a store: from now on such a stop is a message and exit status 1.
+void exit_on_failure();
 
 // Runs `work` under stop_node_on_failure(). The name has at most 15 characters.
 std::jthread start_thread(const char* name, std::function<void()> work,

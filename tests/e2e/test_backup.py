@@ -1,5 +1,6 @@
 """Physical backups, archived log, and recovery to a point in time."""
 
+import os
 import random
 import re
 import shutil
@@ -12,6 +13,7 @@ from harness import LocalCluster, wait_until
 from payers import Payers
 
 ACCOUNTS = 5_000
+IN_OWN_MOUNTS = ["unshare", "--map-root-user", "--mount"]
 MARKS = "SELECT n FROM marks ORDER BY n"
 
 
@@ -298,3 +300,222 @@ def test_backups_archivers_and_restores_can_be_killed_anywhere(cluster, vault, r
     shutil.rmtree(data)
     everything = "SELECT * FROM transfers ORDER BY id"
     assert restore().rows(everything) == cluster.rows(everything)
+
+
+def marks_up_to(last):
+    return [(number,) for number in range(1, last + 1)]
+
+
+def cannot_archive(node):
+    status = node.status()[0]
+    return status["archive_broken"] and "cannot archive" in status["detail"]
+
+
+def move_the_slot(node, vault):
+    """Writes enough for the archiver to let log go, and waits until it has."""
+    (position,), = node.rows("SELECT pg_current_wal_lsn()::text")
+    node.psql("CREATE TABLE filler AS SELECT repeat(md5(n::text), 30) "
+              "FROM generate_series(1, 3000) n; DROP TABLE filler")
+    if vault:
+        wait_until(lambda: node.rows(f"SELECT restart_lsn > '{position}' FROM pg_replication_slots")
+                   == [(True,)], "the slot has moved")
+
+
+@pytest.mark.parametrize("left_behind", ["nothing", "an old copy"])
+def test_log_is_kept_while_the_archives_mount_is_away(archived, vault, restore, tmp_path,
+                                                      left_behind):
+    shutil.copytree(vault.folder, tmp_path / "copy", ignore=shutil.ignore_patterns("*.new"))
+    move_the_slot(archived, vault)
+    archived.stop()
+    vault.folder.rename(tmp_path / "mount")
+    if left_behind != "nothing":
+        (tmp_path / "copy").rename(vault.folder)
+    before = vault.pieces()
+    archived.start()
+    move_the_slot(archived, None)
+    mark(archived, 5)
+    wait_until(lambda: cannot_archive(archived) or vault.pieces() != before, "it has tried")
+    assert vault.pieces() == before
+    assert archived.status()[0]["archive_backlog_bytes"] > 2 << 20
+
+    shutil.rmtree(vault.folder, ignore_errors=True)
+    (tmp_path / "mount").rename(vault.folder)
+    vault.wait_for(archived)
+    wait_until(lambda: not archived.status()[0]["archive_broken"], "the alarm is over")
+    assert restore().rows(MARKS) == marks_up_to(5)
+
+
+def test_dropping_the_slot_starts_an_archive_in_a_new_folder(archived, vault, restore):
+    archived.stop()
+    shutil.rmtree(vault.folder)
+    archived.start()
+    wait_until(lambda: cannot_archive(archived), "it misses its archive")
+    archived.psql("SELECT pg_drop_replication_slot('baton_archive')")
+    wait_until((vault.folder / "log" / "head").exists, "archiving has begun")
+    vault.run("take", "--dir", archived.folder)
+    mark(archived, 5)
+    vault.wait_for(archived)
+    assert restore().rows(MARKS) == marks_up_to(5)
+
+
+@pytest.mark.parametrize("outgrown", [False, True])
+def test_a_node_that_was_put_back_adds_nothing_to_its_old_history(archived, vault, restore,
+                                                                  tmp_path, outgrown):
+    data = archived.folder / "node0"
+    archived.stop()
+    shutil.copytree(data, tmp_path / "image")
+    archived.start()
+    mark(archived, *range(5, 100))
+    vault.run("take", "--dir", archived.folder)
+    vault.wait_for(archived)
+    archived.stop()
+    shutil.rmtree(data)
+    (tmp_path / "image").rename(data)
+    before = vault.pieces()
+
+    vault.folder.rename(tmp_path / "aside")  # So that it first looks once its log is as wanted.
+    archived.start()
+    mark(archived, -1)
+    if outgrown:
+        move_the_slot(archived, None)
+    archived.stop()
+    shutil.rmtree(vault.folder, ignore_errors=True)
+    (tmp_path / "aside").rename(vault.folder)
+    archived.start()
+    if not outgrown:
+        assert "does not have" in vault.refusal("take", "--dir", archived.folder)
+    wait_until(lambda: cannot_archive(archived) or vault.pieces() != before, "it has tried")
+    assert vault.pieces() == before
+    assert restore().rows(MARKS) == marks_up_to(99)
+
+
+def test_a_restored_node_that_keeps_the_old_folder_raises_the_alarm(archived, vault):
+    archived.stop()
+    shutil.rmtree(archived.folder / "node0")
+    vault.run("restore", "--data-dir", archived.folder / "node0", "--memory=64MB")
+    archived.start()
+    wait_until(lambda: "cannot archive" in archived.status()[0]["detail"], "it has tried")
+    assert archived.status()[0]["archive_broken"]
+
+
+@pytest.mark.parametrize("fate", ["damaged", "missing", "old"])
+def test_the_head_is_made_again_from_the_pieces(archived, vault, restore, fate):
+    head = vault.folder / "log" / "head"
+    old = head.read_bytes()
+    move_the_slot(archived, vault)
+    archived.stop()
+    head.unlink()
+    if fate != "missing":
+        head.write_bytes(old if fate == "old" else old[:-1] + bytes([old[-1] ^ 1]))
+    assert restore("--position", archived.positions[1]).rows(MARKS) == marks_up_to(2)
+    archived.start()
+    mark(archived, 5)
+    vault.wait_for(archived)
+    assert not archived.status()[0]["archive_broken"]
+    assert restore().rows(MARKS) == marks_up_to(5)
+
+
+def test_an_archiver_that_cannot_write_gives_the_work_up(archived, vault):
+    archived.stop()
+    (vault.folder / "log" / "head.new").unlink(missing_ok=True)
+    (vault.folder / "log" / "head.new").mkdir()
+    archived.start()
+    wait_until(lambda: "cannot archive" in archived.status()[0]["detail"], "it has tried")
+    wait_until(lambda: archived.rows("SELECT active FROM pg_replication_slots") == [(False,)],
+               "another could claim the slot")
+
+
+@pytest.mark.parametrize("file", ["manifest", "data"])
+def test_an_older_backup_stands_in_for_a_damaged_one(archived, vault, restore, file):
+    (moment,), = archived.rows("SELECT clock_timestamp()::text")
+    mark(archived, 5)
+    vault.run("take", "--dir", archived.folder)
+    mark(archived, 6)
+    vault.wait_for(archived)
+    lost = max(vault.folder.glob(f"backups/*/{file}"))
+    shutil.rmtree(lost) if lost.is_dir() else lost.write_text("spoilt")
+    assert restore("--time", moment).rows(MARKS) == marks_up_to(4)
+    assert restore().rows(MARKS) == marks_up_to(6)
+
+
+WRONG_CLOCK = """
+#include <dlfcn.h>
+#include <time.h>
+extern "C" int clock_gettime(clockid_t which, timespec* time) noexcept {
+  static auto real = reinterpret_cast<decltype(&clock_gettime)>(dlsym(RTLD_NEXT, "clock_gettime"));
+  const int status = real(which, time);
+  time->tv_sec += which == CLOCK_REALTIME ? HOURS * 3600 : 0;
+  return status;
+}"""
+
+
+@pytest.mark.parametrize("hours", [8, -8])
+def test_a_time_is_found_though_the_clock_was_once_wrong(archived, vault, restore, tmp_path, hours):
+    library = tmp_path / "clock.so"
+    subprocess.run(["c++", "-shared", "-fPIC", f"-DHOURS={hours}", "-xc++", "-", "-o", library],
+                   input=WRONG_CLOCK, text=True, check=True)
+    (early,), = archived.rows("SELECT clock_timestamp()::text")
+    mark(archived, 5)
+    archived.stop()
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(library))
+        archived.start()
+    mark(archived, 6)
+    vault.run("take", "--dir", archived.folder)
+    archived.stop()
+    archived.start()
+    mark(archived, 7)
+    (late,), = archived.rows("SELECT clock_timestamp()::text")
+    mark(archived, 8)
+    vault.wait_for(archived)
+    assert restore("--time", early).rows(MARKS) == marks_up_to(4)
+    assert restore("--time", late).rows(MARKS) == marks_up_to(7)
+
+
+def test_a_replica_that_gets_no_log_is_copied_only_by_name(start_cluster, vault):
+    cluster = start_cluster(replicas=3)
+    spare, = cluster.with_role("replica")
+    cluster.kill(*set(range(4)) - {spare})
+    assert "no primary is serving" in vault.refusal("take", "--dir", cluster.folder)
+    named = vault.attempt("take", "--dir", cluster.folder, f"--node=node{spare}")
+    assert named.returncode == 0 and "may lack commits" in named.stderr
+
+
+@pytest.mark.parametrize("option", [["--time", ""], ["--position", ""], ["--time=", "-f=x"]])
+def test_an_empty_target_is_a_mistake(vault, tmp_path, option):
+    assert vault.attempt("restore", "--data-dir", tmp_path / "new", *option).returncode == 2
+
+
+@pytest.mark.skipif(subprocess.run([*IN_OWN_MOUNTS, "true"], capture_output=True).returncode != 0,
+                    reason="needs a mount namespace")
+def test_a_restore_that_fills_its_disk_fails_without_a_crash(archived, vault, build, tmp_path):
+    archived.psql("CREATE TABLE filler AS SELECT repeat(md5(n::text), 30) "
+                  "FROM generate_series(1, 80000) n")
+    vault.wait_for(archived)
+    room = sum(file.stat().st_size for file in vault.folder.glob("backups/**/*")) + (40 << 20)
+    (disk := tmp_path / "disk").mkdir()
+    failed = subprocess.run(
+        [*IN_OWN_MOUNTS, "sh", "-c",
+         f'mount -t tmpfs -o size={room} none "$0" && exec "$@"', disk, build / "baton", "backup",
+         "restore", "-f", vault.folder, "--data-dir", disk / "new", "--memory=64MB"],
+        capture_output=True, text=True)
+    assert failed.returncode == 1 and "No space" in failed.stderr and "fatal" not in failed.stderr
+
+
+def test_an_archive_that_hangs_holds_up_no_change_of_primary(cluster, vault):
+    vault.receive_from(cluster)
+    head = vault.folder / "log" / "head"
+
+    def hangs():
+        """Opening a pipe that nobody writes to waits for ever."""
+        if not head.is_fifo():  # A write that was under way has replaced it.
+            os.mkfifo(vault.folder / "pipe")
+            (vault.folder / "pipe").replace(head)
+        return all("cannot archive" in node["detail"] for node in cluster.status())
+
+    wait_until(hangs, "every archiver has given up")
+    for _ in range(2):
+        wait_until(lambda: any(map(cluster.switch_over, cluster.with_role("sync"))),
+                   "another node is the primary")
+        cluster.wait_until_all_serve()
+    cluster.psql("CREATE TABLE marks (n int)")

@@ -14,13 +14,18 @@ using server::PieceName;
 
 // The head is read first, so every piece that it promises is in the list.
 Archive::Archive(const server::Vault& vault)
-    : vault_(vault), end_(vault.read_head().value_or(server::ArchiveHead()).end) {
+    : vault_(vault), end_(vault.sound_head().value_or(server::ArchiveHead()).end) {
   for (const PieceName piece : vault.pieces()) {
     if (pieces_.empty() || piece.to > pieces_.back().to) {
       pieces_.push_back(piece);
       end_ = std::max(end_, piece.to);
     }
   }
+}
+
+Lsn Archive::newest_position() const {
+  const std::vector<Lsn> backups = vault_.backups();
+  return std::max(end_, backups.empty() ? Lsn{} : backups.back());
 }
 
 PieceName Archive::piece_with(Lsn number) const {
@@ -38,6 +43,15 @@ PieceName Archive::piece_with(Lsn number) const {
 }
 
 void Archive::require_for(const replication::BackupFacts& backup) const {
+  try {
+    vault_.read_head();
+  } catch (SqlError& error) {
+    error.hint = fmt::format(
+        "Without it, newer log could be missing unnoticed. A running archiver writes it again. "
+        "To restore what is there, give its position, {}.",
+        log::format_position(std::max(end_, backup.end)));
+    throw;
+  }
   if (backup.has_archive && end_ == Lsn{}) {
     throw SqlError(sqlstate::kUndefinedFile, "the cluster was archiving log, but {} has none",
                    vault_.dir().string())

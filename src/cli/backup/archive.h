@@ -21,7 +21,10 @@ class Archive {
 
   // Zero if nothing was ever archived.
   Lsn end() const { return end_; }
-  // Throws SqlError (58P01) if the backup's cluster had an archive, and there is none here.
+  // That, or the end of a later backup.
+  Lsn newest_position() const;
+  // Throws SqlError unless end() is sure: if the head is lost, or if the backup's cluster had an
+  // archive and there is none here.
   void require_for(const replication::BackupFacts& backup) const;
   // Throws SqlError (58P01) unless the pieces for all of [from, to) are there.
   void require(Lsn from, Lsn to) const;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <span>
+#include <thread>
 
 #include "base/error.h"
 #include "cli/backup/archive.h"
@@ -19,16 +20,52 @@ using log::format_position;
 using server::BackupManifest;
 using server::Vault;
 
-std::string choose_source(const server::Config& any_node, const std::string& named) {
-  const std::vector<NodeStatus> nodes = server::query_cluster(any_node);
-  for (const std::string_view role : {"replica", "sync", "primary"}) {
-    for (const NodeStatus& node : nodes) {
-      if (node.role == role && node.serving && (named.empty() || node.name == named)) {
-        return node.name;
-      }
+// How long a node that commits depend on less is given to draw level.
+constexpr Duration kCatchUpLimit = std::chrono::seconds(3);
+constexpr Duration kPollInterval = std::chrono::milliseconds(100);
+
+// The primary's saved position. A node that is named may be the only one left.
+std::optional<Lsn> position_to_reach(const std::vector<NodeStatus>& nodes,
+                                     const std::string& named) {
+  std::optional<Lsn> saved;
+  for (const NodeStatus& node : nodes) {
+    if (node.role == "primary" && node.serving) {
+      saved = std::max(saved.value_or(Lsn{}), node.saved);
     }
   }
-  throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "no node{} is serving; see baton status",
+  if (!saved && named.empty()) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   "no primary is serving, so no node is known to have every commit")
+        .with_hint("See baton status. To copy a node as it is, name it with --node.");
+  }
+  if (!saved) {
+    fmt::print(stderr, "no primary is serving, so {} may lack commits\n", named);
+  }
+  return saved;
+}
+
+// One that has every commit from before this call.
+std::string choose_source(const server::Config& any_node, const std::string& named) {
+  std::vector<NodeStatus> nodes = server::query_cluster(any_node);
+  const std::optional<Lsn> wanted = position_to_reach(nodes, named);
+  for (const std::string_view role : {"replica", "sync", "primary"}) {
+    const auto may_do = [&](const NodeStatus& node) {
+      return node.role == role && node.serving && (named.empty() || node.name == named) &&
+             (!wanted || role == "primary" || !node.upstream.empty());
+    };
+    for (const Deadline end = after(kCatchUpLimit);
+         std::ranges::any_of(nodes, may_do) && Clock::now() < end;
+         nodes = server::query_cluster(any_node)) {
+      for (const NodeStatus& node : nodes) {
+        if (may_do(node) && node.saved >= wanted.value_or(Lsn{})) {
+          return node.name;
+        }
+      }
+      std::this_thread::sleep_for(kPollInterval);
+    }
+  }
+  throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                 "no node{} is serving and has every commit; see baton status",
                  named.empty() ? "" : " called " + named);
 }
 
@@ -53,7 +90,8 @@ void verify(const Vault& vault, std::span<const Lsn> backups) {
   }
   archive.read(cluster, backups.front(), archive.end(), [&](const Archive::Stretch& stretch) {
     for (const log::Record& record : stretch.records) {
-      last_commit = std::max(last_commit, commit_time_of(record));
+      const std::int64_t time = commit_time_of(record);
+      last_commit = time != 0 ? time : last_commit;
     }
     return true;
   });
@@ -70,6 +108,7 @@ void take_backup(const server::Config& any_node, const std::string& node,
   }
   const Vault vault(vault_dir);
   const auto lock = vault.begin_change();
+  const Lsn newest = Archive(vault).newest_position();
   const std::string source = choose_source(any_node, node);
   BackupManifest manifest;
   try {
@@ -79,6 +118,9 @@ void take_backup(const server::Config& any_node, const std::string& node,
     throw SqlError(sqlstate::kConnectionFailure, "the backup from {} was cut short: {}", source,
                    error.what())
         .with_hint("The earlier backups are unchanged. Run this again.");
+  }
+  if (manifest.facts.end < newest) {  // Backups are ordered by position.
+    vault.throw_other_history();
   }
   manifest.files = list_backup_files(vault.draft_data());
   vault.finish_backup(manifest);

@@ -7,14 +7,15 @@
 
 #include <optional>
 #include <random>
-#include <ranges>
 
 #include "base/check.h"
 #include "base/error.h"
 #include "cli/backup/archive.h"
 #include "cli/backup/backup.h"
 #include "cli/backup/files.h"
+#include "cli/backup/point_of_time.h"
 #include "cluster/folder.h"
+#include "io/background.h"
 #include "log/frame.h"
 #include "txn/core.h"
 #include "txn/token.h"
@@ -28,12 +29,6 @@ using server::Vault;
 
 constexpr std::uint64_t kMostUnreplayedBytes = 256 << 20;
 constexpr std::uint64_t kMostEpochsSkipped = 4096;
-
-// Commits are kept up to the first that is past either.
-struct Target {
-  Lsn number{UINT64_MAX};
-  std::int64_t time = INT64_MAX;
-};
 
 std::int64_t parse_time(const std::string& text) {
   absl::Time time;
@@ -58,25 +53,58 @@ Lsn parse_position(const std::string& text) {
   return Lsn{std::uint64_t{high} << 32 | low};
 }
 
-BackupManifest newest_backup_before(const Vault& vault, const Target& target) {
-  const std::vector<Lsn> backups = vault.backups();
-  for (const Lsn backup : backups | std::views::reverse) {
-    if (backup <= target.number) {
-      if (BackupManifest manifest = vault.read_manifest(backup);
-          manifest.facts.time <= target.time) {
-        return manifest;
+// Where the restored log is to end.
+Lsn find_target(const PointInTime& options, const Vault& vault, const Archive& archive) {
+  if (!options.position.empty()) {
+    return parse_position(options.position);
+  }
+  if (!options.time.empty()) {
+    return position_at(parse_time(options.time), vault, archive);
+  }
+  return archive.newest_position();
+}
+
+// Copies the newest sound backup from which the log leads to the target.
+BackupManifest copy_backup(const PointInTime& options, const Vault& vault, const Archive& archive,
+                           Lsn target, std::optional<cluster::RestoredFolder>& folder) {
+  std::vector<Lsn> backups = vault.backups();
+  std::erase_if(backups, [&](Lsn backup) { return backup > target; });
+  if (backups.empty()) {
+    throw no_backup_before(vault);
+  }
+  for (;; backups.pop_back()) {
+    archive.require(backups.back(), target);
+    const auto is_sound = [&](const auto& read) {
+      try {
+        read();
+        return true;
+      } catch (const SqlError& error) {
+        if (!server::is_damage(error) || backups.size() == 1) {
+          throw;
+        }
+        fmt::print(stderr, "{}, so an older backup is tried\n", error.message);
+        return false;
       }
+    };
+    BackupManifest backup;
+    if (!is_sound([&] { backup = vault.read_manifest(backups.back()); })) {
+      continue;
+    }
+    if (options.time.empty() && options.position.empty()) {
+      archive.require_for(backup.facts);
+    }
+    folder.emplace(options.data_dir);
+    const std::filesystem::path data = vault.data_of(backup.facts.end);
+    if (is_sound([&] { check_backup_files(data, backup.files, options.data_dir); })) {
+      return backup;
     }
   }
-  throw SqlError(sqlstate::kUndefinedFile, "{} holds no backup{}", vault.dir().string(),
-                 backups.empty() ? "" : " from before that point");
 }
 
 // Returns whether it came to a record that is past the target.
-bool append_up_to(const Target& target, const Archive::Stretch& stretch, txn::Store& store) {
+bool append_up_to(Lsn target, const Archive::Stretch& stretch, txn::Store& store) {
   const auto past = std::ranges::find_if(stretch.records, [&](const log::Record& record) {
-    return stretch.number + (record.end - stretch.position) > target.number ||
-           commit_time_of(record) > target.time;
+    return stretch.number + (record.end - stretch.position) > target;
   });
   const bool reached = past != stretch.records.end();
   log::Log& log = store.log();
@@ -107,44 +135,25 @@ void become_a_new_cluster(txn::Store& store) {
 }  // namespace
 
 void restore_backup(const PointInTime& options) {
+  io::exit_on_failure();
   const Vault vault(options.vault);
-  Target target;
-  target.time = options.time.empty() ? target.time : parse_time(options.time);
-  target.number = options.position.empty() ? target.number : parse_position(options.position);
-  const BackupManifest backup = newest_backup_before(vault, target);
   const Archive archive(vault);
-  const Lsn until = options.position.empty() ? archive.end() : target.number;
-  if (options.position.empty()) {
-    archive.require_for(backup.facts);
-  }
-  if (options.time.empty()) {  // A time does not say yet how much log it needs.
-    archive.require(backup.facts.end, until);
-  }
-
-  const cluster::RestoredFolder folder(options.data_dir);
-  check_backup_files(vault.data_of(backup.facts.end), backup.files, options.data_dir);
+  const Lsn target = find_target(options, vault, archive);
+  std::optional<cluster::RestoredFolder> folder;
+  const BackupManifest backup = copy_backup(options, vault, archive, target, folder);
   {
     txn::Store store({.storage = {.dir = options.data_dir, .memory_bytes = options.memory_bytes},
                       .background_cleanup = false});
-    bool reached = false;
-    archive.read(backup.facts.cluster, backup.facts.end, until, [&](const Archive::Stretch& each) {
-      reached = append_up_to(target, each, store);
-      return !reached;
-    });
+    archive.read(backup.facts.cluster, backup.facts.end, target,
+                 [&](const Archive::Stretch& each) { return !append_up_to(target, each, store); });
     store.wait_published(store.log().appended(), kNever);
     const txn::Snapshot last = *store.core().order.published();
-    if (!options.time.empty() && !reached) {
-      throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
-                     "the archive has no commit after that time, so it may lack some before it")
-          .with_detail(fmt::format("Its last is of {}.", format_commit_time(last.commit_time)))
-          .with_hint("Leave the time out to restore all that it has.");
-    }
     const Lsn end = store.log().numbering().number_of(store.log().appended());
     become_a_new_cluster(store);
     fmt::print("restored up to {}; the last commit is of {}\n", format_position(end),
                format_commit_time(last.commit_time));
   }
-  folder.finish();
+  folder->finish();
 }
 
 }  // namespace baton::cli

@@ -1,0 +1,20 @@
+// Which point in the log a time stands for.
+//
+// A commit has the time of its primary's clock, which may have been wrong for a while. The commits
+// can therefore pass one time more than once, and the first passing need not be the true one.
+#pragma once
+
+#include <cstdint>
+
+#include "base/error.h"
+#include "cli/backup/archive.h"
+
+namespace baton::cli {
+
+// The position just before the commit that follows `time`. It reads the archive from a backup
+// before that time to its end. Throws SqlError if the archive does not show one such point.
+Lsn position_at(std::int64_t time, const server::Vault& vault, const Archive& archive);
+
+SqlError no_backup_before(const server::Vault& vault);
+
+}  // namespace baton::cli
