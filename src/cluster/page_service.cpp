@@ -44,10 +44,15 @@ ShardSet first_few(ShardSet shards) {
   return few;
 }
 
-// Latching a lost page borrows it, and it is then written like any changed page.
-void repair_lost_pages(pages::Storage& storage, const std::stop_token& stop) {
-  for (const PageId page : storage.holdings().lost_pages()) {
+// Latching a lost page borrows it, and it is then written like any changed page. It starts after
+// the `last` one that it tried, so one that nobody has keeps no other waiting.
+void repair_lost_pages(pages::Storage& storage, PageId& last, const std::stop_token& stop) {
+  std::vector<PageId> lost = storage.holdings().lost_pages();
+  std::ranges::sort(lost);
+  std::ranges::rotate(lost, std::ranges::upper_bound(lost, last));
+  for (const PageId page : lost) {
     if (!stop.stop_requested()) {
+      last = page;
       const pages::WriteGuard repaired = storage.pool().write(page);
     }
   }
@@ -283,22 +288,29 @@ paging::Placement PageService::revise(const paging::Placement& placement) {
 void PageService::tend(txn::Store& store, const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "page tender");
   std::string last_problem;
+  PageId last_repair{};
   for (Duration step{}; pause(stop, step);) {
     step = keeping_ == Keeping::kShards || (keeping_ == Keeping::kNothing && store.is_primary())
                ? kBusyStep
                : kIdleStep;
-    try {
-      if (keeping_ == Keeping::kNothing) {
-        set_limits(store);
-      } else if (keeping_ == Keeping::kShards && obey_placement(store, stop)) {
-        step = {};
+    const auto attempt = [&](const auto& work) {
+      try {
+        work();
+      } catch (const SqlError& error) {
+        if (std::exchange(last_problem, error.message) != error.message && !stop.stop_requested()) {
+          spdlog::warn("cannot copy pages from other nodes yet: {}", error.message);
+        }
+        step = kIdleStep;
       }
-      repair_lost_pages(store.storage(), stop);
-    } catch (const SqlError& error) {
-      if (std::exchange(last_problem, error.message) != error.message && !stop.stop_requested()) {
-        spdlog::warn("cannot copy pages from other nodes yet: {}", error.message);
-      }
-      step = kIdleStep;
+    };
+    if (keeping_ == Keeping::kNothing) {
+      set_limits(store);
+    } else if (keeping_ == Keeping::kShards) {
+      attempt([&] { step = obey_placement(store, stop) ? Duration::zero() : step; });
+    }
+    attempt([&] { repair_lost_pages(store.storage(), last_repair, stop); });
+    for (const PageId page : store.storage().holdings().lost_pages()) {
+      store.storage().borrower().look_again(page);
     }
   }
 }

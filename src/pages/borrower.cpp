@@ -51,7 +51,8 @@ Borrower::Borrower(Frames& frames, Evictor& evictor, Holdings& holdings, log::Lo
       holdings_(holdings),
       log_(log),
       peers_(peers),
-      tally_(tally) {}
+      tally_(tally),
+      from_disk_(std::make_shared<Arrival>()) {}
 
 // Pages that nobody has come for are given up. Younger ones are not, or many scans at once would
 // each undo the others' work.
@@ -212,26 +213,47 @@ void Borrower::note_admitted(PageId page) {
   }
 }
 
+// A load that is under way may have copied the page's queue before the last change joined it.
+void Borrower::look_again(PageId page) {
+  if (!holdings_.reads_well(page)) {
+    return;
+  }
+  const std::scoped_lock lock(mutex_);
+  if (from_disk_->skips != 0 || frames_.find(page) != nullptr) {
+    return;
+  }
+  if (const auto found = arrivals_.find(page); found != arrivals_.end()) {
+    cancel(*std::shared_ptr(found->second));
+  }
+  if (holdings_.regain(page)) {
+    spdlog::info("page {} reads well again", raw(page));
+  }
+}
+
 bool Borrower::skip(PageId page, const log::Record& record, Part part,
-                    std::shared_ptr<Arrival>& held) {
+                    absl::FunctionRef<std::string()> list, Held& held) {
   const std::scoped_lock lock(mutex_);
   if (frames_.find(page) != nullptr ||
       (part == Part::kFresh ? holdings_.wants_fresh(page) : !holdings_.lacks(page))) {
     return false;
   }
   holdings_.note_change(page, record.end);
+  if (holdings_.is_lost(page)) {
+    ++held.emplace_back(from_disk_)->skips;
+    holdings_.keep_missed(page, list());
+  }
   const auto found = arrivals_.find(page);
   if (found == arrivals_.end()) {
     return true;
   }
-  held = found->second;
-  ++held->skips;
-  held->queued_bytes += sizeof(QueuedRecord) + record.payload.size();
+  Arrival& arrival = *held.emplace_back(found->second);
+  ++arrival.skips;
+  arrival.queued_bytes += sizeof(QueuedRecord) + record.payload.size();
   if (part == Part::kFresh ||
-      held->queued_bytes > (held->awaited ? kMostQueuedBytes : kMostQueuedBytesUnawaited)) {
-    cancel(*held);
+      arrival.queued_bytes > (arrival.awaited ? kMostQueuedBytes : kMostQueuedBytesUnawaited)) {
+    cancel(arrival);
   } else {
-    held->queue.push_back({record.type, record.end, std::string(record.payload)});
+    arrival.queue.push_back({record.type, record.end, std::string(record.payload)});
   }
   return true;
 }

@@ -14,6 +14,8 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include <atomic>
 #include <deque>
@@ -65,12 +67,16 @@ class Borrower {
   // counts as lacking. The second is for a page that enters the pool without being borrowed.
   bool take_over(PageId page, const SqlError& failed_read);
   void note_admitted(PageId page);
+  // Takes a lost page back if the disk gives it after all. Blocks on the disk.
+  void look_again(PageId page);
 
   // Replay passes over the record's part for a page that is lacking, or for a fresh one that is not
-  // wanted. Returns false if that is not so, or if the page is in the pool. If `held` is set, the
-  // page stays out of the pool until end_skip().
+  // wanted. Returns false if that is not so, or if the page is in the pool. The page stays out of
+  // the pool until end_skip() for whatever this adds to `held`. `list` is for keep_missed().
   enum class Part : bool { kChange, kFresh };
-  bool skip(PageId page, const log::Record& record, Part part, std::shared_ptr<Arrival>& held);
+  using Held = absl::InlinedVector<std::shared_ptr<Arrival>, 2>;
+  bool skip(PageId page, const log::Record& record, Part part,
+            absl::FunctionRef<std::string()> list, Held& held);
   static void end_skip(Arrival& held);
 
   // Holds up a primary's writer for a moment if the page servers are far behind.
@@ -104,6 +110,7 @@ class Borrower {
   std::mutex mutex_;  // Never held across a wait.
   absl::flat_hash_map<PageId, std::shared_ptr<Arrival>> arrivals_;
   std::deque<std::weak_ptr<Arrival>> expected_;  // Oldest first.
+  const std::shared_ptr<Arrival> from_disk_;     // Stands for every lost page's own copy.
   std::atomic<bool> ever_asked_ = false;
 };
 

@@ -14,6 +14,7 @@ BufferPool::BufferPool(Frames& frames, Evictor& evictor, LocalStore& local, Chun
                        Borrower& borrower, Tally& tally)
     : frames_(frames),
       evictor_(evictor),
+      local_(local),
       store_(borrower.holdings()),
       chunks_(chunks),
       borrower_(borrower),
@@ -88,6 +89,16 @@ bool BufferPool::defer(PageId page, Lsn position, std::string_view change) {
   list.clear();
   add_change(position, change, list);
   return frames_.if_absent(page, [&] { return store_.queue_if_kept(page, list); });
+}
+
+bool BufferPool::pass_over_damaged(PageId page, std::string_view list) {
+  if (frames_.if_absent(page, [&] { return local_.queue_anyway(page, list); })) {
+    return true;
+  }
+  return local_.has_wrong_bytes(page) && frames_.if_absent(page, [&] {
+    local_.spoil(page);
+    return true;
+  });
 }
 
 void BufferPool::await_room_to_defer() const {

@@ -1,6 +1,7 @@
 #include "pages/holdings.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 
 #include "base/bytes.h"
@@ -105,11 +106,34 @@ Lsn Holdings::needed_for(PageId page) const {
 void Holdings::note_change(PageId page, Lsn position) { io::raise(last_change(page), position); }
 
 void Holdings::lose(PageId page, Lsn saved) {
-  local_.spoil(page);
   note_change(page, saved);
   const std::scoped_lock lock(mutex_);
   lost_.insert(page);
   any_lost_ = true;
+}
+
+bool Holdings::is_lost(PageId page) const {
+  if (!any_lost_.load()) [[likely]] {
+    return false;
+  }
+  const std::scoped_lock lock(mutex_);
+  return lost_.contains(page);
+}
+
+void Holdings::keep_missed(PageId page, std::string_view list) {
+  if (!local_.queue_anyway(page, list)) {
+    local_.spoil(page);
+  }
+}
+
+bool Holdings::reads_well(PageId page) {
+  try {
+    std::array<char, kPageBytes> bytes;
+    local_.read(page, bytes.data());
+    return local_.has(page);
+  } catch (const SqlError&) {
+    return false;
+  }
 }
 
 bool Holdings::regain(PageId page) {

@@ -48,10 +48,15 @@ class Holdings final : public PageStore {
   Lsn needed_for(PageId page) const;
   void note_change(PageId page, Lsn position);
 
-  // The stored page is damaged, and reflects nothing after `saved`. It never reads well again, so
-  // that a fault which passes cannot bring it back without the records skipped meanwhile.
+  // The stored page cannot be read, and reflects nothing after `saved`.
   void lose(PageId page, Lsn saved);
-  // Call with the page latched in the pool. Returns whether it was lost, and so must be written.
+  bool is_lost(PageId page) const;
+  // Replay has passed over a change to a lost page. The fault may pass, so the list (changes.h)
+  // waits beside the stored copy. If it is empty or does not fit, that copy never reads well again.
+  void keep_missed(PageId page, std::string_view list);
+  // Blocks on the disk.
+  bool reads_well(PageId page);
+  // Call with the page latched in the pool, or once it reads well. Returns whether it was lost.
   bool regain(PageId page);
   std::vector<PageId> lost_pages() const;
 

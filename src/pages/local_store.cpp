@@ -130,6 +130,17 @@ void LocalStore::spoil(PageId page) {
   }
 }
 
+bool LocalStore::queue_anyway(PageId page, std::string_view list) {
+  const auto slice = is_version_page(page) || list.empty() ? nullptr : find(page);
+  return slice && slice->queue(page, list, ChunkPool::Force::kYes).has_value();
+}
+
+bool LocalStore::has_wrong_bytes(PageId page) const {
+  const auto [slice, extent] = locate(page);
+  return extent.sectors > 0 && !is_intact(page, extent, slice->file().read(extent)) &&
+         locate(page).extent == extent;
+}
+
 LocalStore::Place LocalStore::locate(PageId page) const {
   std::shared_ptr<Slice> slice = find(page);
   const Extent extent = slice ? slice->find(page) : Extent{};
@@ -250,7 +261,8 @@ void LocalStore::write(PackedPages pages) {
 
 bool LocalStore::queue(PageId page, std::string_view list) {
   const auto slice = format_ != nullptr && !is_version_page(page) ? find(page) : nullptr;
-  const std::optional<std::size_t> bytes = slice ? slice->queue(page, list) : std::nullopt;
+  const std::optional<std::size_t> bytes =
+      slice ? slice->queue(page, list, ChunkPool::Force::kNo) : std::nullopt;
   if (bytes.value_or(0) == 0) {
     return bytes.has_value();
   }

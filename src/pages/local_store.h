@@ -50,6 +50,10 @@ class LocalStore : public PageStore {
   // As in Slice.
   void erase(PageId page);
   void spoil(PageId page);
+  // For a page that cannot be read now. It may take more memory than queues are allowed.
+  bool queue_anyway(PageId page, std::string_view list);
+  // Whether the disk gives other bytes than were written. Throws SqlError if it gives none.
+  bool has_wrong_bytes(PageId page) const;
 
   bool has(PageId page) const override;
   std::optional<PageId> first_stored_from(PageId page) const override;

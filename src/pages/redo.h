@@ -2,11 +2,10 @@
 // part: whoever borrows the page gets it from the peer, or from a queue here (borrower.h).
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
-#include <memory>
 #include <optional>
+#include <string>
 
+#include "log/file_format.h"
 #include "log/record.h"
 #include "pages/buffer_pool.h"
 
@@ -25,11 +24,35 @@ class Redo {
   }
 
   // As BufferPool::write() and create(), but they never wait for a peer. Nothing means skip it.
+  // `describe` gives the page's part (guards.h) however long it is, in case the page is damaged.
   std::optional<WriteGuard> latch(PageId page) {
+    return latch(page, [](std::string&) {});
+  }
+  template <typename Describe>
+  std::optional<WriteGuard> latch(PageId page, const Describe& describe) {
+    const auto list = [&] {
+      std::string change;
+      std::string made;
+      describe(change);
+      if (!change.empty()) {
+        add_change(record_.end, change, made);
+      }
+      return made;
+    };
     while (true) {
-      std::optional<WriteGuard> guard = pool_.write_if_kept(page);
-      if (guard || skip(page, Borrower::Part::kChange)) [[likely]] {
-        return guard;
+      try {
+        std::optional<WriteGuard> guard = pool_.write_if_kept(page);
+        if (guard || pool_.borrower().skip(page, record_, Borrower::Part::kChange, list, held_))
+            [[likely]] {
+          return guard;
+        }
+      } catch (const SqlError& error) {
+        if (!log::is_damage(error)) {
+          throw;
+        }
+        if (pool_.pass_over_damaged(page, list())) {
+          return std::nullopt;
+        }
       }
     }
   }
@@ -46,25 +69,18 @@ class Redo {
     return !change.empty() && pool_.defer(page, record_.end, change);
   }
   std::optional<WriteGuard> create(PageId page) {
-    if (!pool_.borrower().holdings().wants_fresh(page) && skip(page, Borrower::Part::kFresh)) {
+    if (!pool_.borrower().holdings().wants_fresh(page) &&
+        pool_.borrower().skip(
+            page, record_, Borrower::Part::kFresh, [] { return std::string(); }, held_)) {
       return std::nullopt;
     }
     return pool_.create(page);
   }
 
  private:
-  bool skip(PageId page, Borrower::Part part) {
-    std::shared_ptr<Borrower::Arrival> arrival;
-    const bool skipped = pool_.borrower().skip(page, record_, part, arrival);
-    if (arrival) {
-      held_.push_back(std::move(arrival));
-    }
-    return skipped;
-  }
-
   BufferPool& pool_;
   const log::Record& record_;
-  absl::InlinedVector<std::shared_ptr<Borrower::Arrival>, 2> held_;
+  Borrower::Held held_;
 };
 
 }  // namespace baton::pages

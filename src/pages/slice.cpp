@@ -1,5 +1,7 @@
 #include "pages/slice.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -158,14 +160,14 @@ bool Slice::copy_queue(PageId page, Extent extent, std::string& list) const {
   return extent == (index < map_.size() ? map_[index] : Extent{});
 }
 
-std::optional<std::size_t> Slice::queue(PageId page, std::string_view list) {
+std::optional<std::size_t> Slice::queue(PageId page, std::string_view list,
+                                        ChunkPool::Force force) {
   const std::size_t index = index_of(page);
   const std::scoped_lock lock(mutex_);
   if (recovered_ends_ && was_recovered(index, last_position(list))) {
     return 0;
   }
-  if (index >= map_.size() || map_[index].sectors == 0 ||
-      !queues_.add(index, list, ChunkPool::Force::kNo)) {
+  if (index >= map_.size() || map_[index].sectors == 0 || !queues_.add(index, list, force)) {
     return std::nullopt;
   }
   has_new_changes_ = true;
@@ -224,6 +226,9 @@ void Slice::erase(PageId page) {
 
 void Slice::spoil(PageId page) {
   const std::scoped_lock lock(mutex_);
+  if (index_of(page) >= map_.size() || map_[index_of(page)].sectors == 0) {
+    return;
+  }
   ++map_[index_of(page)].checksum;
   map_page_changed_[index_of(page) / kEntriesPerMapPage] = true;
   clear_queue(index_of(page));
@@ -326,6 +331,7 @@ void Slice::end_checkpoint() {
     file_.with_blocks([](BlockAllocator& blocks) { blocks.lower_limit(); });
     most_live_blocks_ = count_live(file_);
     shrinking_ = Shrinking::kMoving;
+    unmovable_.clear();
   }
 }
 
@@ -351,7 +357,8 @@ bool Slice::move_pages_down() {
   std::vector<std::pair<std::size_t, Extent>> movers;
   for (std::size_t index = 0; index < map_.size() && movers.size() < kPagesMovedInOneStep;
        ++index) {
-    if (const Extent extent = map_[index]; extent.end_block() > limit) {
+    if (const Extent extent = map_[index];
+        extent.end_block() > limit && !unmovable_.contains(index)) {
       movers.emplace_back(index, extent);
     }
   }
@@ -366,8 +373,15 @@ bool Slice::move_pages_down() {
   std::string packed;
   std::vector<Extent> moved;
   for (const auto& [index, extent] : movers) {
-    packed += file_.read(moved.emplace_back(extent));
+    try {
+      packed += file_.read(extent);
+      moved.push_back(extent);
+    } catch (const SqlError& error) {
+      spdlog::error("page {} stays where it is: {}", raw(first_) + index, error.message);
+      unmovable_.insert(index);
+    }
   }
+  std::erase_if(movers, [this](const auto& mover) { return unmovable_.contains(mover.first); });
   schedule_point("pages.move.copied");
   file_.write(moved, packed.data());
 

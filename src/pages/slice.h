@@ -16,6 +16,7 @@
 #include <filesystem>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -64,7 +65,7 @@ class Slice {
   bool copy_queue(PageId page, Extent extent, std::string& list) const;
   // Returns the queue's new length, or zero if it had those changes already. Gives nothing if the
   // page is not stored or there is no room.
-  std::optional<std::size_t> queue(PageId page, std::string_view list);
+  std::optional<std::size_t> queue(PageId page, std::string_view list, ChunkPool::Force force);
   void write(std::span<const PageId> pages, std::span<Extent> extents, const char* packed);
   // These are for a stored page. It becomes absent, or fails every read, until it is written again.
   void erase(PageId page);
@@ -113,6 +114,7 @@ class Slice {
   // These are used only by the checkpointing thread.
   Root root_;
   bool renews_journal_ = false;
+  std::set<std::size_t> unmovable_;  // The pages that could not be read since it began to shrink.
 
   // Never held across I/O, so a fiber may take it.
   mutable std::mutex mutex_;

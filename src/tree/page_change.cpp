@@ -173,20 +173,23 @@ void PageChange::apply_in_place(char* page, Edit kind, std::string_view argument
       return;
     }
     case Edit::kClear:
-      break;
+      std::fill(page + pages::kPageHeaderBytes, page + kPageBytes, 0);
+      return;
   }
   FATAL("unknown page edit {}", raw(kind));
 }
 
-// Gives nothing for a part that is long, or has effects outside its page.
-void PageChange::describe_part(std::string_view edits, std::size_t index, std::string& part) {
+// With Parts::kShort, gives nothing for a part that is long, or has effects outside its page.
+void PageChange::describe_part(std::string_view edits, std::size_t index, std::string& part,
+                               Parts parts) {
   ByteWriter(part).fixed(ChangeKind::kEdits);
   for (ByteReader from(edits); !from.done();) {
     const bool is_own = from.fixed<std::uint8_t>() == index;
     const auto kind = from.fixed<Edit>();
     const std::string_view arguments = from.sized();
-    if (is_own && (kind == Edit::kSetNode || kind == Edit::kClear ||
-                   part.size() + arguments.size() > kLongestPartBytes)) {
+    if (is_own && parts == Parts::kShort &&
+        (kind == Edit::kSetNode || kind == Edit::kClear ||
+         part.size() + arguments.size() > kLongestPartBytes)) {
       return part.clear();
     }
     if (is_own) {
@@ -275,8 +278,11 @@ void PageChange::replay(Forest& forest, const log::Record& record) {
   pages::Redo redo(forest.pool, record);
   absl::InlinedVector<std::optional<pages::WriteGuard>, 4> latched(named.size());
   const auto latch = [&](std::size_t index) {
+    const auto describe = [&](std::string& part) {
+      describe_part(edits, index, part, Parts::kAny);
+    };
     latched[index] =
-        named[index].fresh ? redo.create(named[index].id) : redo.latch(named[index].id);
+        named[index].fresh ? redo.create(named[index].id) : redo.latch(named[index].id, describe);
     schedule_point("replay.after_page_latch");
   };
   for (std::size_t index = 0; index < named.size(); ++index) {

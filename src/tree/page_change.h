@@ -100,7 +100,9 @@ class PageChange {
   // `pages` has the record's pages in its order, with null for those to pass over.
   static void redo_edits(Forest& forest, std::string_view edits, Lsn position,
                          std::span<pages::WriteGuard* const> pages);
-  static void describe_part(std::string_view edits, std::size_t index, std::string& part);
+  enum class Parts : bool { kShort, kAny };
+  static void describe_part(std::string_view edits, std::size_t index, std::string& part,
+                            Parts parts = Parts::kShort);
   static void mark_changed(pages::WriteGuard& page, Lsn position, std::string_view edits,
                            std::size_t index);
   static std::optional<std::size_t> find_deferrable(Forest& forest, std::span<const Named> named,

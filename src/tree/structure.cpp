@@ -230,8 +230,23 @@ Merge merge_once(Forest& forest, TreeId tree, std::string_view key, int level) {
   return result == Merge::kNotNeeded ? merge_to_side(forest, tree, key, level, 1) : result;
 }
 
-// Frees the node's children, last first. Leaves are not read.
+bool is_damaged(Forest& forest, PageId id) {
+  try {
+    forest.pool.read(id);
+    return false;
+  } catch (const SqlError& error) {
+    if (error.state != sqlstate::kDataCorrupted) {
+      throw;
+    }
+    return true;
+  }
+}
+
+// Frees the node's children, last first. Leaves are not read. A damaged node's stay allocated.
 void free_children(Forest& forest, PageId id) {
+  if (is_damaged(forest, id)) {
+    return;
+  }
   while (true) {
     PageId last{};
     {
@@ -310,6 +325,11 @@ TreeId plant(PageChange& change, Page root) {
 
 void free_below_root(Forest& forest, TreeId tree) {
   PageChange change(forest);
+  if (is_damaged(forest, root_of(tree))) {
+    change.clear(change.add_fresh(root_of(tree)));
+    change.commit();
+    return;
+  }
   change.set_bytes(change.latch(root_of(tree)), NodeView::kTreeOffset,
                    std::string(sizeof(TreeId), '\0'));
   change.commit();

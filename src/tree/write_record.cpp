@@ -79,8 +79,8 @@ void WriteRecord::replay(Forest& forest, const log::Record& record) const {
     replay_on(forest, record.end, *page);
   }
   forest.versions.deletions().add(version.deleted_bytes);
-  const bool deferred = redo.defer(leaf, [this](std::string& out) { leaf_change().encode(out); });
-  if (auto page = deferred ? std::nullopt : redo.latch(leaf)) {
+  const auto describe = [this](std::string& out) { leaf_change().encode(out); };
+  if (auto page = redo.defer(leaf, describe) ? std::nullopt : redo.latch(leaf, describe)) {
     replay_on(forest, record.end, *page);
   } else {
     // A range outlives its leaves' stay in the pool. A scan that notes one from now on has loaded

@@ -45,14 +45,17 @@ bool Cleanup::step() {
   const bool more_pages = is_purging_ || gather_tombstones(floor);
   is_purging_ = is_purging_ || !more_pages || has_gathered_enough();
   for (int fetch = 0; is_purging_ && fetch < kFetchesPerStep && !tombstones_.empty(); ++fetch) {
-    tombstones_.visit_some(core_.forest,
-                           [&](TreeId tree, auto items) { return purge_leaf(tree, items, floor); });
+    tombstones_.visit_some(core_.forest, [&](TreeId tree, auto items) {
+      std::size_t covered = 1;
+      unless_damaged([&] { covered = purge_leaf(tree, items, floor); });
+      return covered;
+    });
   }
   if (tombstones_.empty()) {
     cleaned_ = gathered_;
     is_purging_ = false;
   }
-  free_dead_trees(core_.forest, floor);
+  unless_damaged([&] { free_dead_trees(core_.forest, floor); });
   drop_cleaned_pages();
   if (more_pages || !tombstones_.empty()) {
     return true;
@@ -72,7 +75,7 @@ bool Cleanup::gather_tombstones(TxnId floor) {
   const tree::VersionPageNumber limit = gathered_ + kPagesPerStep;
   const tree::VersionPageNumber end = std::min(versions.close_pages(floor), limit);
   for (tree::VersionPageNumber asked = gathered_; gathered_ < end; ++gathered_) {
-    const tree::VersionPageSummary summary = versions.summary(gathered_);
+    const tree::VersionPageSummary summary = summary_of(gathered_);
     if (summary.newest_writer >= floor) {
       break;
     }
@@ -84,10 +87,37 @@ bool Cleanup::gather_tombstones(TxnId floor) {
       versions.fetch_for_cleanup(gathered_, asked);
     }
     if (summary.tombstones > 0) {
-      gather_from(gathered_);
+      unless_damaged([&] { gather_from(gathered_); });
     }
   }
   return gathered_ == limit;
+}
+
+// A page that is only out of reach is not passed over: the step fails, and is tried again.
+void Cleanup::unless_damaged(const std::function<void()>& work) {
+  try {
+    work();
+  } catch (const SqlError& error) {
+    if (error.state != sqlstate::kDataCorrupted) {
+      throw;
+    }
+    if (std::exchange(last_damage_, error.message) != error.message) {
+      spdlog::error("cleanup passes over a page: {}", error.message);
+    }
+  }
+}
+
+// A damaged page must last as long as any snapshot could ask for it, to give that one its error.
+tree::VersionPageSummary Cleanup::summary_of(tree::VersionPageNumber page) {
+  damaged_.erase(damaged_.begin(), damaged_.lower_bound(cleaned_));
+  std::optional<tree::VersionPageSummary> summary;
+  if (!damaged_.contains(page)) {
+    unless_damaged([&] { summary = core_.forest.versions.summary(page); });
+  }
+  if (summary) {
+    return *summary;
+  }
+  return {.newest_writer = damaged_.try_emplace(page, core_.order.last_id()).first->second};
 }
 
 void Cleanup::gather_from(tree::VersionPageNumber page) {
@@ -123,13 +153,13 @@ void Cleanup::raise_floor() {
 }
 
 // The least floor under which what is kept fits the limit, or zero if it fits already.
-TxnId Cleanup::floor_for_limit() const {
+TxnId Cleanup::floor_for_limit() {
   const tree::VersionStore& versions = core_.forest.versions;
   const std::uint64_t limit = version_limit(core_);
   TxnId needed{};
   tree::VersionPageNumber page = cleaned_;
   for (; page < cleaned_ + kPagesPerStep && versions.bytes_kept_from(page) > limit; ++page) {
-    needed = std::max(needed, successor(versions.summary(page).newest_writer));
+    needed = std::max(needed, successor(summary_of(page).newest_writer));
   }
   if (needed != TxnId{}) {
     return needed;

@@ -1,10 +1,14 @@
 // The primary's background work on old versions. It raises the floor, logs it, and then follows
 // the version store under it: it removes the tombstones that the versions name, in leaf order,
 // merges pages that this leaves thin, frees dropped trees, and drops the version pages. It never
-// scans a table, so its cost follows churn alone.
+// scans a table, so its cost follows churn alone. What a damaged page holds or names is left
+// behind.
 #pragma once
 
+#include <functional>
+#include <map>
 #include <optional>
+#include <string>
 
 #include "txn/core.h"
 #include "txn/key_batch.h"
@@ -27,14 +31,16 @@ class Cleanup {
   };
 
   void raise_floor();
-  TxnId floor_for_limit() const;
+  TxnId floor_for_limit();
   void warn_of_limits();
   void enforce_retention_limit();
   bool has_gathered_enough() const;
   bool gather_tombstones(TxnId floor);
+  tree::VersionPageSummary summary_of(tree::VersionPageNumber page);
   void gather_from(tree::VersionPageNumber page);
   std::size_t purge_leaf(TreeId tree, std::span<const KeyBatch::Item> items, TxnId floor);
   void drop_cleaned_pages();
+  void unless_damaged(const std::function<void()>& work);
 
   Core& core_;
   tree::VersionPageNumber cleaned_;
@@ -42,6 +48,8 @@ class Cleanup {
   KeyBatch tombstones_;
   bool is_purging_ = false;  // Then no more are gathered until they have all gone.
   std::optional<PendingDrop> pending_drop_;
+  std::map<tree::VersionPageNumber, TxnId> damaged_;  // No writer in such a page is newer.
+  std::string last_damage_;
   Deadline next_warning_{};
   Deadline grace_ends_;
 };

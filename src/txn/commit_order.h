@@ -41,6 +41,7 @@ class CommitOrder {
   bool leading() const { return leading_; }
 
   TxnId assign_id() { return TxnId{next_id_++}; }
+  TxnId last_id() const { return TxnId{next_id_ - 1}; }
   bool is_assigned(TxnId id) const { return raw(id) < next_id_; }
   // A next primary goes on from the highest ID in the log. This keeps it from giving `id` again,
   // once all that has been appended is saved, though `id` may have no record yet.

@@ -47,7 +47,13 @@ std::size_t KeyBatch::fetch_leaves(tree::Forest& forest, TreeId tree,
     keys.push_back(items[index].key);
   }
   std::vector<std::optional<pages::ReadGuard>> leaves(keys.size());
-  tree::find_leaves(forest, tree, keys, leaves);
+  try {
+    tree::find_leaves(forest, tree, keys, leaves);
+  } catch (const SqlError& error) {
+    if (error.state != sqlstate::kDataCorrupted) {  // The visit to that leaf will meet it.
+      throw;
+    }
+  }
   return std::min(keys.size() * stride, items.size());
 }
 

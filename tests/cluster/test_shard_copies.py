@@ -42,6 +42,7 @@ def test_a_shard_that_is_copied_before_the_first_table_has_the_catalog(start_clu
     wait_until_placed(cluster, [second, copier])
     wait_until(lambda: not cluster.status()[0]["unprotected"], "every shard has its copies")
     cluster.psql("CREATE TABLE t AS SELECT 7 AS n")
+    pass_first_log(cluster)  # Or a new replica would make the first pages itself.
     cluster.kill(second)
     added = add_node(cluster, like=2)
     wait_until(lambda: cluster.status()[added]["serving"], "a replica with a cold cache is up")
@@ -60,7 +61,8 @@ def test_a_server_at_a_lost_one_s_address_is_not_counted_twice(start_cluster):
     cluster.start_node(4)
 
     def shares():
-        return {node["name"]: len(node["shards"]) for node in cluster.status() if node["shards"]}
+        return {node["name"]: len(node["shards"]) for node in cluster.status()
+                if node["shards"] and node["trusted"]}
     wait_until(lambda: shares() == {"node3": 64, "node9": 64}, "every shard has two copies again")
 
 

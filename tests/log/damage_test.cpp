@@ -92,61 +92,12 @@ TEST_F(UnnotedLog, ALongHoleIsNotItsEnd) {
   EXPECT_THAT([&] { reopen(); }, throws_state(sqlstate::kDataCorrupted));
 }
 
-// Reads that touch one place fail as the system's disk reports EIO.
-class BadSectors final : public io::Disk {
- public:
-  explicit BadSectors(io::Disk& disk) : disk_(disk) {}
-
-  std::unique_ptr<io::File> open(const Path& path, Create create) override {
-    return std::make_unique<BadFile>(disk_.open(path, create),
-                                     path == bad_file ? std::optional(bad_offset) : std::nullopt);
-  }
-  bool exists(const Path& path) override { return disk_.exists(path); }
-  std::vector<std::string> list(const Path& folder) override { return disk_.list(folder); }
-  void rename(const Path& from, const Path& to) override { disk_.rename(from, to); }
-  void remove(const Path& path) override { disk_.remove(path); }
-  void create_folder(const Path& folder) override { disk_.create_folder(folder); }
-  void sync_folder(const Path& folder) override { disk_.sync_folder(folder); }
-
-  Path bad_file;
-  std::uint64_t bad_offset = 0;
-
- private:
-  struct BadFile final : io::File {
-    BadFile(std::unique_ptr<io::File> inner, std::optional<std::uint64_t> offset)
-        : file(std::move(inner)), bad(offset) {}
-
-    void read(std::uint64_t offset, std::span<char> blocks) override {
-      if (bad && offset <= *bad && *bad < offset + blocks.size()) {
-        throw SqlError(sqlstate::kDataCorrupted, "Input/output error");
-      }
-      file->read(offset, blocks);
-    }
-    void write(std::uint64_t at, std::span<const char> blocks) override { file->write(at, blocks); }
-    void write_and_sync(std::uint64_t at, std::span<const char> blocks) override {
-      file->write_and_sync(at, blocks);
-    }
-    void sync() override { file->sync(); }
-    std::uint64_t size() override { return file->size(); }
-    void resize(std::uint64_t bytes) override { file->resize(bytes); }
-    bool try_lock() override { return file->try_lock(); }
-
-    std::unique_ptr<io::File> file;
-    std::optional<std::uint64_t> bad;
-  };
-
-  io::Disk& disk_;
-};
-
 TEST_F(UnnotedLog, ABlockThatCannotBeReadIsDamageEvenIfItIsTheLast) {
   const Lsn first = write(100);
   primary.reset();
   for (const Lsn victim : {first, end}) {
-    BadSectors bad(disk);
-    bad.bad_file = segment_with(victim);
-    bad.bad_offset = io::kBlockBytes + raw(victim) % kSegmentBytes;
+    disk.set_unreadable(segment_with(victim), io::kBlockBytes + raw(victim) % kSegmentBytes);
     LogOptions options = small_log(disk);
-    options.disk = &bad;
     bool reported = false;
     options.on_damage = [&](Lsn, const History&) {
       reported = true;
@@ -154,6 +105,7 @@ TEST_F(UnnotedLog, ABlockThatCannotBeReadIsDamageEvenIfItIsTheLast) {
     };
     EXPECT_THAT([&] { Log(options, kLogStart); }, throws_state(sqlstate::kDataCorrupted));
     EXPECT_TRUE(reported);
+    disk.set_unreadable(segment_with(victim), std::nullopt);
   }
   EXPECT_EQ(reopen(), end);
 }

@@ -81,5 +81,13 @@ TEST_F(Shrink, APageThatIsWrittenWhileItMovesKeepsTheWrite) {
   expect_pages(store_);
 }
 
+TEST_F(Shrink, APageThatCannotBeReadStaysWhereItIs) {
+  const auto [slice, extent] = store_.locate(PageId{kPages - 1});
+  disk_.set_unreadable(slice->file().path(), extent.offset());
+  shrink([] {});
+  disk_.set_unreadable(slice->file().path(), std::nullopt);
+  expect_pages(store_);
+}
+
 }  // namespace
 }  // namespace baton::pages

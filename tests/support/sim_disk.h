@@ -55,6 +55,12 @@ class SimDisk final : public io::Disk {
   void set_hung(bool hung) { hung_.store(hung); }
   void set_full(bool full) { full_.store(full); }
 
+  // Reads that touch this byte fail, as the system's disk reports EIO, until another is set.
+  void set_unreadable(const Path& path, std::optional<std::uint64_t> offset) {
+    const std::scoped_lock lock(mutex_);
+    names_.at(path)->unreadable = offset;
+  }
+
   // Changes a file behind its users' backs.
   void tamper(const Path& path, const std::function<void(std::string&)>& change) {
     const std::scoped_lock lock(mutex_);
@@ -135,6 +141,7 @@ class SimDisk final : public io::Disk {
     std::string synced;
     std::set<std::size_t> unsynced_sectors;
     bool locked = false;
+    std::optional<std::uint64_t> unreadable;
 
     void persist(std::size_t offset, std::size_t length, std::string& onto) const {
       onto.resize(std::max(onto.size(), offset + length));
@@ -173,6 +180,10 @@ class SimDisk final : public io::Disk {
       std::ranges::fill(blocks, 0);
       if (std::exchange(next_read_fails, false)) {
         throw SqlError(sqlstate::kIoError, "simulated read failure");
+      }
+      if (const auto bad = inode_->unreadable;
+          bad && *bad >= offset && *bad - offset < blocks.size()) {
+        throw SqlError(sqlstate::kDataCorrupted, "Input/output error");
       }
       inode_->bytes.copy(blocks.data(), blocks.size(), std::min(offset, inode_->bytes.size()));
     }

@@ -1,0 +1,16 @@
+# One damaged page kept a standalone node from opening
+
+**Found by** an independent tester (a model).
+
+**How it showed**: After a kill, the node ended at every start if its log had a long change to the damaged
+page.
+
+**Cause**: With no peer to take over, replay's read of the page threw.
+
+**Fix**: Replay queues the change beside the page, however long it is. If it does not fit and the page's bytes
+are wrong, the page is marked so that it never reads well. If the disk gives no bytes at all, the fault may
+pass, and the node still stops rather than destroy the page.
+
+**Test**: `test_the_node_opens_though_its_log_changes_the_page` and `LostPage.*`.
+
+**Cost**: None.
