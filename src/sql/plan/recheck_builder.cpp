@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "types/ordering.h"
 
 namespace baton::sql::plan {
 namespace {
@@ -26,13 +27,33 @@ const bound::Values* as_one_row(const bound::Rel& rel) {
   return values != nullptr && values->rows.size() == 1 ? values : nullptr;
 }
 
+bool is_union_all(const bound::Rel& rel) {
+  const auto* operation = rel.as<bound::SetOperation>();
+  return operation != nullptr && operation->kind == bound::SetKind::kUnion && operation->all;
+}
+
+// A value of the union's first row. The sort makes that the same row for each of its columns.
+ExprPtr first_value(const RelPtr& rel, ColumnId column, const bound::Statement& statement) {
+  bound::Sort sort{rel};
+  for (const ColumnId key : rel->as<bound::SetOperation>()->columns) {
+    if (types::find_ordering(statement.type_of(key).id) != nullptr) {
+      sort.keys.push_back({key});
+    }
+  }
+  const RelPtr first =
+      make_rel(bound::Limit{sort.keys.empty() ? rel : make_rel(std::move(sort)),
+                            constant(types::Value::of_int(1), types::TypeId::kInt8)});
+  return make_expr(bound::Subquery{bound::SubqueryKind::kScalar, first, column},
+                   statement.type_of(column));
+}
+
 bool works_row_by_row(const bound::Rel& rel) {
   return rel.as<bound::Filter>() != nullptr || rel.as<bound::Compute>() != nullptr ||
          as_one_row(rel) != nullptr;
 }
 
 bool has_only_expressions(const bound::Rel& rel) {
-  bool only = works_row_by_row(rel);
+  bool only = works_row_by_row(rel) || is_union_all(rel);
   for_each_input(rel, [&](const RelPtr& input) { only = only && has_only_expressions(*input); });
   return only;
 }
@@ -143,6 +164,69 @@ RelPtr RecheckBuilder::walk_join(const RelPtr& rel) {
   return result.left == join.left && result.right == join.right ? rel : make_rel(std::move(result));
 }
 
+ExprPtr RecheckBuilder::define(const ExprPtr& expr) {
+  const ColumnId column = statement_.add_column(expr->type);
+  recheck_.steps.emplace_back(NamedExpr{column, read_if_joined(expr)});
+  affected_.add(column);
+  fresh_.add(column);
+  return statement_.reference(column);
+}
+
+// Gives whether the row came from this branch, and still does. The union gains a column for each of
+// the branch's own that the steps need.
+ExprPtr RecheckBuilder::walk_branch(bound::SetOperation& operation, bool is_left) {
+  bound::Query& own = is_left ? operation.left : operation.right;
+  bound::Query& other = is_left ? operation.right : operation.left;
+  const ColumnId mark = statement_.add_column(kBool);
+  const ExprPtr outer_joined = joined_;
+  joined_ = read_if_joined(statement_.reference(mark));
+  const std::size_t first_step = recheck_.steps.size();
+  own.rel = make_rel(
+      bound::Compute{walk(own.rel), {{mark, constant(types::Value::of_bool(true), kBool)}}});
+  ExprPtr stays = std::exchange(joined_, outer_joined);
+
+  read_.add(own.columns);
+  bound::Compute nulls{other.rel};
+  for (const ColumnId column : (carried() & usage_of(*own.rel).defined).list()) {
+    const types::Type type = statement_.type_of(column);
+    nulls.columns.push_back({statement_.add_column(type), constant({}, type)});
+    own.columns.push_back(column);
+    other.columns.push_back(nulls.columns.back().id);
+    const ColumnId passed = operation.columns.emplace_back(statement_.add_column(type));
+    recheck_.steps.emplace(recheck_.steps.begin() + static_cast<std::ptrdiff_t>(first_step),
+                           NamedExpr{column, statement_.reference(passed)});
+    read_.add(passed);
+    fresh_.add(column);
+  }
+  other.rel = make_rel(std::move(nulls));
+  return stays;
+}
+
+// A row stays with its branch if it can. Otherwise any row that the union gives now takes its
+// place.
+RelPtr RecheckBuilder::walk_union(const RelPtr& rel) {
+  const bound::SetOperation& original = *rel->as<bound::SetOperation>();
+  bound::SetOperation result = original;
+  const ExprPtr in_left = walk_branch(result, true);
+  const ExprPtr in_right = walk_branch(result, false);
+  const auto by_branch = [&](const ExprPtr& left, const ExprPtr& right, const ExprPtr& neither) {
+    return make_expr(bound::Case{}, neither->type, {in_left, left, in_right, right, neither});
+  };
+  const ExprPtr yes = constant(types::Value::of_bool(true), kBool);
+  const ExprPtr any_row =
+      make_expr(bound::Subquery{bound::SubqueryKind::kExists, make_rel(original)}, kBool);
+  require(define(by_branch(yes, yes, any_row)));
+  for (std::size_t i = 0; i < original.columns.size(); ++i) {
+    const ColumnId column = original.columns[i];
+    const ExprPtr null = constant({}, statement_.type_of(column));
+    // A step of its own, as the subquery has columns with the same numbers as the branches'.
+    const ExprPtr other_row = define(by_branch(null, null, first_value(rel, column, statement_)));
+    compute(column, by_branch(statement_.reference(original.left.columns[i]),
+                              statement_.reference(original.right.columns[i]), other_row));
+  }
+  return make_rel(std::move(result));
+}
+
 RelPtr RecheckBuilder::walk(const RelPtr& rel) {
   const bound::Usage usage = usage_of(*rel);
   const bool has_target = usage.defined.overlaps(rows_);
@@ -151,6 +235,9 @@ RelPtr RecheckBuilder::walk(const RelPtr& rel) {
   }
   if (rel->as<bound::Join>() != nullptr) {
     return walk_join(rel);
+  }
+  if (is_union_all(*rel)) {
+    return walk_union(rel);
   }
   if (!has_target && !works_row_by_row(*rel)) {
     return rel;

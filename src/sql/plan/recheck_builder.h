@@ -1,8 +1,8 @@
 // Works out a Recheck: it lists, from the bottom up, whatever lies below the operator that locks
 // some tables and depends on their columns.
 //
-// That takes in a LATERAL item's conditions and computed columns. Its aggregates, limits and
-// function calls keep their rows, as other tables do, and as in PostgreSQL.
+// That takes in a LATERAL item's conditions, computed columns and UNION ALL. Its aggregates, limits
+// and function calls keep their rows, as other tables do, and as in PostgreSQL.
 #pragma once
 
 #include <span>
@@ -29,6 +29,9 @@ class RecheckBuilder {
   void require(const ExprPtr& condition);
   RelPtr walk_padded(const RelPtr& side, const ExprPtr& condition);
   RelPtr walk_join(const RelPtr& rel);
+  ExprPtr define(const ExprPtr& expr);
+  ExprPtr walk_branch(bound::SetOperation& operation, bool is_left);
+  RelPtr walk_union(const RelPtr& rel);
   RelPtr walk(const RelPtr& rel);
 
   bound::Statement& statement_;
