@@ -243,7 +243,7 @@ Outcome TableWriter::Impl::erase(const WriteContext& context, const txn::Entry& 
   }
   encoder_.discard(old.value);
   encoder_.write_large_values(context);
-  const bool holds_back = later != nullptr && can_hold_back_ && !shares_indexes_;
+  const bool holds_back = later != nullptr && may_hold_back();
   for (std::size_t i = 0; i < indexes_.size(); ++i) {
     if (const auto entry = indexes_[i].entry_of(before_, old.key, context.arena, old_entry_)) {
       holds_back ? later->add(i + 1, *entry) : erase_entry(context, indexes_[i], *entry);

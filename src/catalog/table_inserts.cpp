@@ -96,7 +96,7 @@ void TableWriter::Impl::write_row(const WriteContext& context, Row row, const tx
 void TableWriter::Impl::insert_later(const WriteContext& context, Row row, EntrySink& later) {
   row = prepare_new_row(context, row);
   const txn::Entry stored{encoder_.key(context, row), encoder_.encode(context, row)};
-  if (!can_hold_back_ || !encoder_.added().empty()) [[unlikely]] {
+  if (!may_hold_back() || !encoder_.added().empty()) [[unlikely]] {
     return write_row(context, row, stored);
   }
   later.add(0, stored);

@@ -78,6 +78,7 @@ class TableWriter::Impl {
   Violations violations(const WriteContext& context) const {
     return {catalog_, table_, context.printing};
   }
+  bool may_hold_back() const { return can_hold_back_ && !shares_indexes_; }
   void contest_keys_taken_by(const Impl& writer);
   Duties plan_update();
   Duties plan_erase();
