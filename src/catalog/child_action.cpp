@@ -191,9 +191,19 @@ void ChildAction::apply(const Round& round, const txn::Entry& child, const Chang
 
 Value ChildAction::new_value(const WriteContext& context, const Change& change, std::size_t i) {
   const Column& column = child_.columns[key_.columns[i]];
+  types::Context casting = context.printing;
+  casting.arena = &context.arena;
+  if (column.identity != Identity::kNone && change.action == KeyAction::kSetDefault) {
+    const Value next =
+        Value::of_int(context.session.next_value(catalog_.table(column.identity_sequence)));
+    return types::cast_value(next, types::TypeId::kInt8, column.type,
+                             types::CastContext::kAssignment, casting);
+  }
+  if (column.identity == Identity::kAlways) {
+    throw SqlError(sqlstate::kGeneratedAlways, "column \"{}\" can only be updated to DEFAULT",
+                   column.name);
+  }
   if (change.action == KeyAction::kCascade) {
-    types::Context casting = context.printing;
-    casting.arena = &context.arena;
     const types::Type from = catalog_.table(key_.parent).columns[key_.parent_columns[i]].type;
     return types::cast_value(change.after[i], from, column.type, types::CastContext::kAssignment,
                              casting);
