@@ -5,11 +5,11 @@ namespace baton::catalog {
 IndexEntries::IndexEntries(const Table& table, const Index& index, ExpressionCompiler& compiler)
     : index_(index), builder_(table, index), parts_(index.parts.size()) {
   if (index.is_partial()) {
-    predicate_ = compiler.compile(table, index.predicate_sql, types::TypeId::kBool);
+    predicate_ = compiler.compile_for_index(table, index.predicate_sql, types::TypeId::kBool);
   }
   for (const IndexPart& part : index.parts) {
-    expressions_.push_back(part.column ? nullptr
-                                       : compiler.compile(table, part.expression_sql, part.type));
+    expressions_.push_back(
+        part.column ? nullptr : compiler.compile_for_index(table, part.expression_sql, part.type));
   }
 }
 

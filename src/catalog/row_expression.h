@@ -25,6 +25,11 @@ class ExpressionCompiler {
   // Binds `sql` over the table's columns, with an assignment cast to `type`.
   virtual std::unique_ptr<RowExpression> compile(const Table& table, std::string_view sql,
                                                  types::Type type) = 0;
+  // The same, but no setting of the session changes the result.
+  virtual std::unique_ptr<RowExpression> compile_for_index(const Table& table, std::string_view sql,
+                                                           types::Type type) {
+    return compile(table, sql, type);
+  }
 };
 
 }  // namespace baton::catalog

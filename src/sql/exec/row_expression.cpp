@@ -11,15 +11,19 @@ namespace {
 
 class CompiledExpression final : public catalog::RowExpression {
  public:
-  CompiledExpression(bound::RowExpr source, const types::Context& context)
+  CompiledExpression(bound::RowExpr source, const types::Context& context, bool for_index)
       : source_(std::move(source)),
         context_(context),
+        for_index_(for_index),
         layout_(free_columns(*source_.expr).list()),
         columns_(layout_.size()),
         evaluator_(make_evaluator(source_.expr, {state_, layout_})) {}
 
   Value evaluate(std::span<const Value> row, Arena& arena) override {
     state_.functions = context_;
+    if (for_index_) {  // The one setting that a function can read and still count as immutable.
+      state_.functions.extra_float_digits = 1;
+    }
     for (std::size_t i = 0; i < layout_.size(); ++i) {
       columns_[i] = &row[raw(layout_[i])];
     }
@@ -29,6 +33,7 @@ class CompiledExpression final : public catalog::RowExpression {
  private:
   const bound::RowExpr source_;
   const types::Context& context_;
+  const bool for_index_;
   State state_;
   const std::vector<ColumnId> layout_;
   std::vector<const Value*> columns_;
@@ -39,13 +44,19 @@ class CompiledExpression final : public catalog::RowExpression {
 
 std::unique_ptr<catalog::RowExpression> compile(bound::RowExpr expression,
                                                 const types::Context& context) {
-  return std::make_unique<CompiledExpression>(std::move(expression), context);
+  return std::make_unique<CompiledExpression>(std::move(expression), context, false);
 }
 
 std::unique_ptr<catalog::RowExpression> ShapeCompiler::compile(const catalog::Table& table,
                                                                std::string_view sql,
                                                                types::Type type) {
   return exec::compile(bind_stored_expression(sql, table, type, catalog_), context_);
+}
+
+std::unique_ptr<catalog::RowExpression> ShapeCompiler::compile_for_index(
+    const catalog::Table& table, std::string_view sql, types::Type type) {
+  return std::make_unique<CompiledExpression>(bind_stored_expression(sql, table, type, catalog_),
+                                              context_, true);
 }
 
 }  // namespace baton::sql::exec

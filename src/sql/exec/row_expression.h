@@ -25,6 +25,9 @@ class ShapeCompiler final : public catalog::ExpressionCompiler {
 
   std::unique_ptr<catalog::RowExpression> compile(const catalog::Table& table, std::string_view sql,
                                                   types::Type type) override;
+  std::unique_ptr<catalog::RowExpression> compile_for_index(const catalog::Table& table,
+                                                            std::string_view sql,
+                                                            types::Type type) override;
 
  private:
   const catalog::Catalog& catalog_;
