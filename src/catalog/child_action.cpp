@@ -55,72 +55,68 @@ void ChildAction::note(const WriteContext& context, std::uint64_t row_number,
   DeferredChecks& deferred = context.session.deferred();
   const bool defers = (after.empty() ? key_.on_delete : key_.on_update) == KeyAction::kNoAction &&
                       deferred.defers(key_.oid, key_.timing);
-  std::string& noted =
-      defers
-          ? deferred.queue({DeferredChecks::Kind::kHasNoChild, child_.oid, key_.oid, key_.parent})
-          : noted_;
-  ByteWriter(noted).varint(row_number).fixed<char>(after.empty() ? 1 : 0);
+  packed_.assign(1, after.empty() ? 1 : 0);
   for (const std::span<const Value> row : {before, after}) {
     for (const ColumnPosition column : row.empty() ? Columns() : Columns(key_.parent_columns)) {
-      types::pack_value(row[column], noted);
+      types::pack_value(row[column], packed_);
     }
   }
-  check_pending_size(key_.name, noted.size());
+  if (defers) {
+    deferred.queue({DeferredChecks::Kind::kHasNoChild, child_.oid, key_.oid, key_.parent})
+        .add(0, packed_, deferred.make_overflow);
+  } else {
+    noted_.add(row_number, packed_, deferred.make_overflow);
+  }
 }
 
 TableWriter* ChildAction::act_through(const WriteContext& context, std::uint64_t last_row) {
-  ByteReader noted(std::string_view(noted_).substr(done_bytes_));
-  act(context, noted, last_row);
-  done_bytes_ = noted_.size() - noted.remaining();
-  if (noted.done()) {
-    noted_ = std::string();
-    done_bytes_ = 0;
-  }
+  act(context, noted_, last_row);
+  noted_.clear_if_empty();
   return std::exchange(changed_child_, false) ? writer_.get() : nullptr;
 }
 
-void ChildAction::verify(const WriteContext& context, std::string_view queued) {
-  ByteReader noted(queued);
-  act(context, noted, UINT64_MAX);
+void ChildAction::verify(const WriteContext& context, KeyQueue& queued) {
+  act(context, queued, UINT64_MAX);
 }
 
 void ChildAction::abandon() {
-  noted_.clear();
-  done_bytes_ = 0;
+  noted_.go_back({});
   changed_child_ = false;
   writer_ = nullptr;
 }
 
-void ChildAction::act(const WriteContext& context, ByteReader& noted, std::uint64_t last_row) {
-  if (!is_due(noted, last_row)) {
+// All rounds search one view, so a child that has been given another noted key stays there.
+void ChildAction::act(const WriteContext& context, KeyQueue& noted, std::uint64_t last_row) {
+  if (!noted.has_due(last_row)) {
     return;
   }
-  Arena keys;
   Arena scratch;
   const txn::View searched = context.transaction().newest_view();
   const txn::View view = context.transaction().begin_statement(txn::Transaction::Intent::kWrite);
   const WriteContext changing{context.session, view, scratch, context.printing};
-  Round round{searched, changing, {child_, key_}};
-  unpack(round, noted, last_row, keys);
-  if (round.changes.empty()) {
-    return;
+  while (noted.has_due(last_row)) {
+    Round round{searched, changing, {child_, key_, context.session.deferred().make_overflow}};
+    unpack(round, noted, last_row);
+    if (round.changes.empty()) {
+      continue;
+    }
+    const bool in_order =
+        order_matters(child_, key_) && !std::ranges::all_of(round.changes, &Change::deleted);
+    round.children.for_each(
+        searched, in_order,
+        [&](std::size_t /*number*/, const std::string& row) { act_on(round, row); });
   }
-  const bool in_order =
-      order_matters(child_, key_) && !std::ranges::all_of(round.changes, &Change::deleted);
-  round.children.for_each(searched, in_order, [&](std::size_t /*number*/, const std::string& row) {
-    act_on(round, row);
-  });
 }
 
-void ChildAction::unpack(Round& round, ByteReader& noted, std::uint64_t last_row, Arena& arena) {
+void ChildAction::unpack(Round& round, KeyQueue& noted, std::uint64_t last_row) {
   const std::size_t width = key_.columns.size();
-  for (; is_due(noted, last_row); runtime::yield_point()) {
-    noted.varint();
-    Change change{.deleted = noted.fixed<char>() != 0};
+  for (; noted.has_due(last_row) && !round.children.is_full(); runtime::yield_point()) {
+    ByteReader in(noted.take());
+    Change change{.deleted = in.fixed<char>() != 0};
     change.action = change.deleted ? key_.on_delete : key_.on_update;
-    change.before = unpack_key(noted, arena.allocate_array<Value>(width));
+    change.before = unpack_key(in, width, round.children.arena());
     if (!change.deleted) {
-      change.after = unpack_key(noted, arena.allocate_array<Value>(width));
+      change.after = unpack_key(in, width, round.children.arena());
     }
     // NO ACTION is content if another row has taken over the key.
     const bool is_content =

@@ -39,9 +39,10 @@ class ChildAction {
   // Deals with the keys of the rows up to this one. If that changes any child, it gives the writer,
   // whose own checks and actions are then due.
   TableWriter* act_through(const WriteContext& context, std::uint64_t last_row);
+  bool has_work() const { return !noted_.empty(); }
   void abandon();
   // Runs checks that note() deferred.
-  void verify(const WriteContext& context, std::string_view queued);
+  void verify(const WriteContext& context, KeyQueue& queued);
 
  private:
   struct Change {
@@ -51,7 +52,8 @@ class ChildAction {
     std::span<const types::Value> after;
   };
 
-  // One round of actions. Each change has the number that the finder gave its old key.
+  // The actions for as many keys as memory takes. Each change has the number that the finder gave
+  // its old key.
   struct Round {
     const txn::View& searched;
     const WriteContext& context;  // For changes, with a view of the transaction's isolation.
@@ -59,8 +61,8 @@ class ChildAction {
     std::vector<Change> changes;
   };
 
-  void act(const WriteContext& context, ByteReader& noted, std::uint64_t last_row);
-  void unpack(Round& round, ByteReader& noted, std::uint64_t last_row, Arena& arena);
+  void act(const WriteContext& context, KeyQueue& noted, std::uint64_t last_row);
+  void unpack(Round& round, KeyQueue& noted, std::uint64_t last_row);
   void act_on(Round& round, std::string row_key);
   void apply(const Round& round, const txn::Entry& child, const Change& change);
   types::Value new_value(const WriteContext& context, const Change& change, std::size_t i);
@@ -73,8 +75,8 @@ class ChildAction {
   std::unique_ptr<TableWriter> writer_;  // Made when first needed, as keys may form a cycle.
   std::vector<std::unique_ptr<RowExpression>> defaults_;
   std::vector<types::Value> values_;
-  std::string noted_;  // For each change: its row, whether it is a deletion, then packed values.
-  std::size_t done_bytes_ = 0;
+  std::string packed_;
+  KeyQueue noted_;  // For each change: whether it is a deletion, then packed values.
   bool changed_child_ = false;
 };
 

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "catalog/column_set.h"
-#include "catalog/deferred_checks.h"
 #include "catalog/keys.h"
 #include "runtime/task.h"
 #include "txn/scan.h"
@@ -13,6 +12,7 @@ namespace baton::catalog {
 namespace {
 
 constexpr std::size_t kScanBatch = 128;
+constexpr std::size_t kAlwaysSortedBytes = 1 << 20;
 
 // An index whose first parts are the key's columns, in any order.
 const Index* index_over(const Table& table, Columns columns) {
@@ -29,8 +29,28 @@ const Index* index_over(const Table& table, Columns columns) {
 
 }  // namespace
 
-ChildFinder::ChildFinder(const Table& child, const ForeignKey& key)
-    : child_(child), foreign_key_(key), reader_(child, key.columns), values_(key.columns.size()) {}
+ChildFinder::ChildFinder(const Table& child, const ForeignKey& key,
+                         const MakeOverflow& make_overflow)
+    : child_(child),
+      foreign_key_(key),
+      make_overflow_(make_overflow),
+      reader_(child, key.columns),
+      values_(key.columns.size()) {}
+
+// A key's bytes are held twice, and its places here and with the caller take room too.
+bool ChildFinder::may_hold(std::size_t more_bytes) {
+  constexpr std::size_t kBytesPerKey = 256;
+  const std::size_t bytes = 2 * arena_.reserved_bytes() + kBytesPerKey * keys_.size() + more_bytes;
+  if (bytes <= KeyQueue::kBlockBytes) {
+    return true;
+  }
+  if (!memory_) {
+    memory_ = make_overflow_();
+  }
+  return memory_->allows(bytes);
+}
+
+bool ChildFinder::is_full() { return !may_hold(0); }
 
 std::string ChildFinder::identity(Key key) const {
   std::string bytes;
@@ -60,21 +80,45 @@ void ChildFinder::for_each(const txn::View& view, bool in_order, Visit visit) {
   if (const Index* index = index_over(child_, foreign_key_.columns)) {
     return search_index(view, *index, visit);
   }
-  if (!in_order || keys_.size() == 1) {
+  if (!in_order) {
     return search_table(view, visit);
   }
-  std::vector<std::pair<std::size_t, std::string>> found;
+  for (std::size_t first = 0; first < keys_.size();) {
+    first = search_table_in_order(view, first, visit);
+  }
+}
+
+// Visits the children of the key `first`, and of as many after it as memory can sort. Gives the
+// number of the next.
+std::size_t ChildFinder::search_table_in_order(const txn::View& view, std::size_t first,
+                                               Visit visit) {
+  using Child = std::pair<std::size_t, std::string>;
+  const auto bytes_of = [](const Child& child) { return 2 * sizeof(Child) + child.second.size(); };
+  std::vector<Child> found;
   std::size_t bytes = 0;
+  std::size_t end = keys_.size();
   search_table(view, [&](std::size_t number, const std::string& row_key) {
-    found.emplace_back(number, row_key);
-    bytes += sizeof(number) + row_key.size();
-    check_pending_size(foreign_key_.name, bytes);
+    if (number == first) {
+      visit(number, row_key);
+    } else if (number > first && number < end) {
+      bytes += bytes_of(found.emplace_back(number, row_key));
+    }
+    while (bytes > kAlwaysSortedBytes && !may_hold(bytes)) {
+      end = first + (end - first + 1) / 2;
+      const auto dropped =
+          std::ranges::partition(found, [&](const Child& child) { return child.first < end; });
+      for (const Child& child : dropped) {
+        bytes -= bytes_of(child);
+      }
+      found.erase(dropped.begin(), dropped.end());
+    }
   });
   std::ranges::sort(found);
   for (const auto& [number, row_key] : found) {
     visit(number, row_key);
     runtime::yield_point();
   }
+  return end;
 }
 
 void ChildFinder::search_index(const txn::View& view, const Index& index, Visit visit) const {

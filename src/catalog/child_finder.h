@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "catalog/key_queue.h"
 #include "catalog/row_reader.h"
 
 namespace baton::catalog {
@@ -19,11 +20,14 @@ class ChildFinder {
   using Key = std::span<const types::Value>;  // In the order of the foreign key's columns.
   using Visit = absl::FunctionRef<void(std::size_t number, const std::string& row_key)>;
 
-  ChildFinder(const Table& child, const ForeignKey& key);
+  ChildFinder(const Table& child, const ForeignKey& key, const MakeOverflow& make_overflow);
 
   // Gives the key the next number, from zero, or returns false if it has one. The values must
-  // outlive the finder.
+  // lie in arena().
   bool add(Key key);
+  Arena& arena() { return arena_; }
+  // Whether memory is short, so that further keys should be left for another search.
+  bool is_full();
   bool empty() const { return keys_.empty(); }
   Key key(std::size_t number) const { return keys_[number]; }
 
@@ -39,9 +43,14 @@ class ChildFinder {
   std::string identity(Key key) const;
   void search_index(const txn::View& view, const Index& index, Visit visit) const;
   void search_table(const txn::View& view, Visit visit);
+  std::size_t search_table_in_order(const txn::View& view, std::size_t first, Visit visit);
+  bool may_hold(std::size_t more_bytes);
 
   const Table& child_;
   const ForeignKey& foreign_key_;
+  const MakeOverflow& make_overflow_;
+  std::unique_ptr<Overflow> memory_;
+  Arena arena_;
   RowReader reader_;
   std::vector<Key> keys_;
   absl::flat_hash_map<std::string, std::size_t> numbers_;

@@ -21,10 +21,11 @@ void DeferrableKey::set_aside(const txn::Entry& entry) const {
     throw SqlError(sqlstate::kIndexCorrupted, "index \"{}\" has two entries for a row",
                    index_.name);
   }
-  std::string& queue = context_.session.deferred().queue(
-      {DeferredChecks::Kind::kUnique, table_.oid, index_.constraint_oid, table_.oid});
-  ByteWriter(queue).sized(entry.key).sized(entry.value);
-  check_pending_size(index_.name, queue.size());
+  std::string item;
+  ByteWriter(item).sized(entry.key).sized(entry.value);
+  DeferredChecks& deferred = context_.session.deferred();
+  deferred.queue({DeferredChecks::Kind::kUnique, table_.oid, index_.constraint_oid, table_.oid})
+      .add(0, item, deferred.make_overflow);
 }
 
 bool DeferrableKey::erase_aside(const txn::Entry& entry) const {
@@ -35,9 +36,10 @@ bool DeferrableKey::erase_aside(const txn::Entry& entry) const {
                                       unused) == txn::Outcome::kDone;
 }
 
-void DeferrableKey::verify(const Catalog& catalog, std::string_view queued) const {
+void DeferrableKey::verify(const Catalog& catalog, KeyQueue& queued) const {
   txn::Transaction& transaction = context_.transaction();
-  for (ByteReader in(queued); !in.done(); runtime::yield_point()) {
+  for (; queued.has_due(); runtime::yield_point()) {
+    ByteReader in(queued.take());
     const txn::Entry entry{in.sized(), in.sized()};
     if (!erase_aside(entry) ||
         transaction.insert(context_.view, index_.tree, entry.key, entry.value)) {

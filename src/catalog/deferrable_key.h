@@ -5,8 +5,6 @@
 // proper key or fails, so no such entry is ever committed, and rows that never clash cost nothing.
 #pragma once
 
-#include <string_view>
-
 #include "catalog/catalog.h"
 #include "catalog/write_context.h"
 
@@ -22,7 +20,7 @@ class DeferrableKey {
   // False if the entry had not been set aside.
   bool erase_aside(const txn::Entry& entry) const;
   // Runs queued checks. Throws 23505.
-  void verify(const Catalog& catalog, std::string_view queued) const;
+  void verify(const Catalog& catalog, KeyQueue& queued) const;
 
  private:
   const WriteContext& context_;

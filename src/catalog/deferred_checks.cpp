@@ -8,30 +8,20 @@
 
 namespace baton::catalog {
 
-void check_pending_size(std::string_view constraint, std::size_t bytes) {
-  constexpr std::size_t kMaxPendingBytes = std::size_t{128} << 20;
-  if (bytes > kMaxPendingBytes) {
-    throw SqlError(sqlstate::kProgramLimitExceeded,
-                   "more than {} MB of keys are waiting to be checked for constraint \"{}\"",
-                   kMaxPendingBytes >> 20, constraint)
-        .with_hint("Change the rows in several statements, or transactions if it is deferred.");
-  }
-}
-
 bool DeferredChecks::is_deferred(Oid constraint, Timing timing) const {
   const auto named = modes_.named.find(constraint);
   return named != modes_.named.end() ? named->second
                                      : modes_.all.value_or(timing == Timing::kDeferred);
 }
 
-std::string& DeferredChecks::queue(const Subject& subject) {
+KeyQueue& DeferredChecks::queue(const Subject& subject) {
   const auto found = std::ranges::find(queues_, subject, &Queue::subject);
-  return (found != queues_.end() ? *found : queues_.emplace_back(Queue{subject})).items;
+  return (found != queues_.end() ? *found : queues_.emplace_back(Queue{subject})).keys;
 }
 
 bool DeferredChecks::awaits(Oid changed_table) const {
   return std::ranges::any_of(queues_, [&](const Queue& queue) {
-    return queue.subject.changed_table == changed_table && queue.done < queue.items.size();
+    return queue.subject.changed_table == changed_table && !queue.keys.empty();
   });
 }
 
@@ -39,7 +29,7 @@ void DeferredChecks::run(Which which, Session& session, ExpressionCompiler& comp
                          const types::Context& printing) {
   const CatalogPtr catalog = session.newest_catalog();
   for (Queue& queue : queues_) {
-    if (queue.done == queue.items.size()) {
+    if (queue.keys.empty()) {
       continue;
     }
     Arena arena;
@@ -49,14 +39,13 @@ void DeferredChecks::run(Which which, Session& session, ExpressionCompiler& comp
                                ? transaction.newest_view()
                                : transaction.begin_statement(txn::Transaction::Intent::kWrite);
     if (run(which, queue, *catalog, {session, view, arena, printing}, compiler)) {
-      queue.items.resize(queue.marked);
-      queue.done = queue.marked;
+      queue.keys.go_back({queue.marked, queue.marked});
     }
   }
 }
 
 // False if the checks stay queued. Those of a constraint that has been dropped just go.
-bool DeferredChecks::run(Which which, const Queue& queue, const Catalog& catalog,
+bool DeferredChecks::run(Which which, Queue& queue, const Catalog& catalog,
                          const WriteContext& context, ExpressionCompiler& compiler) const {
   const Subject& subject = queue.subject;
   const Table* table = catalog.find_table(subject.table);
@@ -73,14 +62,13 @@ bool DeferredChecks::run(Which which, const Queue& queue, const Catalog& catalog
       defers(subject.constraint, is_unique ? index->timing : key->timing)) {
     return false;
   }
-  const std::string_view items = std::string_view(queue.items).substr(queue.done);
   if (is_unique) {
-    DeferrableKey(context, *table, *index).verify(catalog, items);
+    DeferrableKey(context, *table, *index).verify(catalog, queue.keys);
   } else if (subject.kind == Kind::kHasParent) {
     const std::uint64_t no_rows = 0;
-    ParentCheck(catalog, *table, *key, no_rows).verify(context, items);
+    ParentCheck(catalog, *table, *key, no_rows).verify(context, queue.keys);
   } else {
-    ChildAction(catalog, *table, *key, compiler).verify(context, items);
+    ChildAction(catalog, *table, *key, compiler).verify(context, queue.keys);
   }
   return true;
 }
@@ -88,8 +76,7 @@ bool DeferredChecks::run(Which which, const Queue& queue, const Catalog& catalog
 DeferredChecks::Mark DeferredChecks::mark() {
   Mark mark{modes_};
   for (Queue& queue : queues_) {
-    queue.marked = queue.items.size();
-    mark.queues.push_back({queue.done, queue.marked});
+    queue.marked = mark.queues.emplace_back(queue.keys.place()).end;
   }
   return mark;
 }
@@ -98,9 +85,8 @@ void DeferredChecks::rollback_to(const Mark& mark) {
   modes_ = mark.modes;
   queues_.resize(mark.queues.size());
   for (std::size_t i = 0; i < queues_.size(); ++i) {
-    queues_[i].done = mark.queues[i].done;
     queues_[i].marked = mark.queues[i].end;
-    queues_[i].items.resize(mark.queues[i].end);
+    queues_[i].keys.go_back(mark.queues[i]);
   }
 }
 

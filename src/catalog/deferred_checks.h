@@ -13,6 +13,7 @@
 #include <string_view>
 #include <vector>
 
+#include "catalog/key_queue.h"
 #include "catalog/row_expression.h"
 #include "types/context.h"
 
@@ -21,9 +22,6 @@ namespace baton::catalog {
 class Catalog;
 class Session;
 struct WriteContext;
-
-// Throws 54000 if too much is waiting to be checked for one constraint.
-void check_pending_size(std::string_view constraint, std::size_t bytes);
 
 class DeferredChecks {
  public:
@@ -41,13 +39,11 @@ class DeferredChecks {
     std::map<Oid, bool> named;
   };
   struct Mark {
-    struct Place {
-      std::size_t done;
-      std::size_t end;
-    };
     Modes modes;
-    std::vector<Place> queues;
+    std::vector<KeyQueue::Place> queues;
   };
+
+  MakeOverflow make_overflow;  // For every queue of the session. Set it before any is used.
 
   bool defers(Oid constraint, Timing timing) const {
     return timing != Timing::kNotDeferrable && is_deferred(constraint, timing);
@@ -56,7 +52,7 @@ class DeferredChecks {
   void set(Oid constraint, bool deferred) { modes_.named[constraint] = deferred; }
 
   // To append to, in whatever form the check reads. Valid until the next call.
-  std::string& queue(const Subject& subject);
+  KeyQueue& queue(const Subject& subject);
   bool empty() const { return queues_.empty(); }
   bool awaits(Oid changed_table) const;
 
@@ -75,13 +71,12 @@ class DeferredChecks {
  private:
   struct Queue {
     Subject subject;
-    std::string items;
-    std::size_t done = 0;
-    std::size_t marked = 0;  // A savepoint may need this much again.
+    KeyQueue keys;
+    std::uint64_t marked = 0;  // A savepoint may need this much again.
   };
 
   bool is_deferred(Oid constraint, Timing timing) const;
-  bool run(Which which, const Queue& queue, const Catalog& catalog, const WriteContext& context,
+  bool run(Which which, Queue& queue, const Catalog& catalog, const WriteContext& context,
            ExpressionCompiler& compiler) const;
 
   Modes modes_;

@@ -17,6 +17,12 @@ std::span<const Value> unpack_key(ByteReader& in, std::span<Value> values) {
   return values;
 }
 
+std::span<const Value> unpack_key(ByteReader& in, std::size_t width, Arena& arena) {
+  const std::span<Value> values = arena.allocate_array<Value>(width);
+  std::ranges::generate(values, [&] { return types::unpack_value(in).copy_to(arena); });
+  return values;
+}
+
 std::size_t gather_key(std::span<const ColumnPosition> columns, std::span<const Value> row,
                        std::vector<Value>& values) {
   values.clear();
@@ -116,13 +122,13 @@ void ParentCheck::check(const WriteContext& context, std::span<const Value> row)
   }
   DeferredChecks& deferred = context.session.deferred();
   if (deferred.defers(key_.oid, key_.timing)) {
-    std::string& queue =
+    KeyQueue& queue =
         deferred.queue({DeferredChecks::Kind::kHasParent, child_.oid, key_.oid, child_.oid});
-    if (queue.size() < kMostUntriedBytes || !passes(context)) {
-      note(queue);
+    if (queue.place().end < kMostUntriedBytes || !passes(context)) {
+      note(context, queue, 0);
     }
   } else if (contested_ || !passes(context)) {
-    note(noted_);
+    note(context, noted_, changed_rows_);
   }
 }
 
@@ -130,51 +136,49 @@ bool ParentCheck::passes(const WriteContext& context) {
   return std::ranges::none_of(values_, &Value::is_null) && finder_.lock(context, values_);
 }
 
-void ParentCheck::note(std::string& noted) const {
-  ByteWriter(noted).varint(changed_rows_);
+void ParentCheck::note(const WriteContext& context, KeyQueue& queue, std::uint64_t row) {
+  packed_.clear();
   for (const Value value : values_) {
-    types::pack_value(value, noted);
+    types::pack_value(value, packed_);
   }
-  check_pending_size(key_.name, noted.size());
+  queue.add(row, packed_, context.session.deferred().make_overflow);
 }
 
 void ParentCheck::check_through(const WriteContext& context, std::uint64_t last_row,
                                 bool follows_action) {
-  if (noted_.empty()) {
-    return;
+  while (noted_.has_due(last_row)) {
+    run(context, noted_, last_row, contested_ || follows_action);
   }
-  ByteReader noted(std::string_view(noted_).substr(done_bytes_));
-  run(context, noted, last_row, contested_ || follows_action);
-  done_bytes_ = noted_.size() - noted.remaining();
-  if (noted.done()) {
-    noted_ = std::string();
-    done_bytes_ = 0;
+  noted_.clear_if_empty();
+}
+
+void ParentCheck::verify(const WriteContext& context, KeyQueue& queued) {
+  while (queued.has_due()) {
+    run(context, queued, UINT64_MAX, true);
   }
 }
 
-void ParentCheck::verify(const WriteContext& context, std::string_view queued) {
-  ByteReader noted(queued);
-  run(context, noted, UINT64_MAX, true);
-}
-
-// A key without a parent is no fault if its child has been deleted or changed since.
-void ParentCheck::run(const WriteContext& context, ByteReader& noted, std::uint64_t last_row,
+// A key without a parent is no fault if its child has been deleted or changed since. This stops
+// once it has as many of those as one search can take.
+void ParentCheck::run(const WriteContext& context, KeyQueue& noted, std::uint64_t last_row,
                       bool may_be_outdated) {
-  Arena keys;
   std::optional<ChildFinder> orphans;
   values_.resize(key_.columns.size());
-  for (; is_due(noted, last_row); runtime::yield_point()) {
-    noted.varint();
-    unpack_key(noted, values_);
+  for (; noted.has_due(last_row) && !(orphans && orphans->is_full()); runtime::yield_point()) {
+    const std::string_view packed = noted.take();
+    ByteReader in(packed);
+    unpack_key(in, values_);
     if (passes(context)) {
       continue;
     }
     if (!may_be_outdated) {
       throw failure(context, values_);
     }
-    const std::span<Value> key = keys.allocate_array<Value>(values_.size());
-    std::ranges::copy(values_, key.begin());
-    (orphans ? *orphans : orphans.emplace(child_, key_)).add(key);
+    if (!orphans) {
+      orphans.emplace(child_, key_, context.session.deferred().make_overflow);
+    }
+    in = ByteReader(packed);
+    orphans->add(unpack_key(in, values_.size(), orphans->arena()));
   }
   if (orphans) {
     orphans->for_each(context.transaction().begin_statement(txn::Transaction::Intent::kWrite),

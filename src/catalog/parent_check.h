@@ -47,11 +47,9 @@ class ParentFinder {
 std::size_t gather_key(std::span<const ColumnPosition> columns, std::span<const types::Value> row,
                        std::vector<types::Value>& values);
 
-// Both sides remember a key as the number of the changed row that it came from, then packed values.
-inline bool is_due(ByteReader noted, std::uint64_t last_row) {
-  return !noted.done() && noted.varint() <= last_row;
-}
+// Both sides remember a key as its packed values. The second copies them into the arena.
 std::span<const types::Value> unpack_key(ByteReader& in, std::span<types::Value> values);
+std::span<const types::Value> unpack_key(ByteReader& in, std::size_t width, Arena& arena);
 
 class ParentCheck {
  public:
@@ -64,23 +62,21 @@ class ParentCheck {
   // Says that the statement may take keys from the parent, with an action that changes children.
   // Then whether a child passes depends on whose turn comes first, so every key is kept for its.
   void contest() { contested_ = true; }
-  bool is_contested() const { return contested_ && !noted_.empty(); }
+  bool has_work() const { return !noted_.empty(); }
+  bool is_contested() const { return contested_ && has_work(); }
 
   // A missing parent is looked for again by check_through(), since the statement may yet insert it.
   void check(const WriteContext& context, std::span<const types::Value> row);
   // `follows_action` says that other actions may have changed these rows again meanwhile.
   void check_through(const WriteContext& context, std::uint64_t last_row, bool follows_action);
-  void abandon() {
-    noted_.clear();
-    done_bytes_ = 0;
-  }
+  void abandon() { noted_.go_back({}); }
   // Runs checks that check() deferred.
-  void verify(const WriteContext& context, std::string_view queued);
+  void verify(const WriteContext& context, KeyQueue& queued);
 
  private:
   bool passes(const WriteContext& context);
-  void note(std::string& noted) const;
-  void run(const WriteContext& context, ByteReader& noted, std::uint64_t last_row,
+  void note(const WriteContext& context, KeyQueue& queue, std::uint64_t row);
+  void run(const WriteContext& context, KeyQueue& noted, std::uint64_t last_row,
            bool may_be_outdated);
   SqlError failure(const WriteContext& context, std::span<const types::Value> values) const;
 
@@ -91,8 +87,8 @@ class ParentCheck {
   ParentFinder finder_;
   bool contested_ = false;
   std::vector<types::Value> values_;
-  std::string noted_;
-  std::size_t done_bytes_ = 0;
+  std::string packed_;
+  KeyQueue noted_;
 };
 
 }  // namespace baton::catalog

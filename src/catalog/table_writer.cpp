@@ -128,6 +128,11 @@ bool TableWriter::Impl::passes(CompiledCheck& check, std::span<const Value> row,
 }
 
 void TableWriter::Impl::queue_turn(Turns& turns) {
+  if (std::ranges::none_of(children_, &ChildAction::has_work) &&
+      std::ranges::none_of(parents_, &ParentCheck::has_work)) {
+    finished_rows_ = changed_rows_;
+    return;
+  }
   if (!turns.empty() && turns.back().writer == this) {
     turns.pop_back();
   }
@@ -136,7 +141,7 @@ void TableWriter::Impl::queue_turn(Turns& turns) {
 
 void TableWriter::Impl::take_turn(const WriteContext& context, std::uint64_t last_row, int depth,
                                   Turns& later) {
-  if (depth > kMaxActionDepth && !children_.empty()) {
+  if (depth > kMaxActionDepth) {
     throw SqlError(sqlstate::kStatementTooComplex,
                    "foreign key actions are nested more than {} levels deep", kMaxActionDepth);
   }
@@ -227,21 +232,20 @@ void TableWriter::share_statement(TableWriter& other) {
 
 void TableWriter::finish(std::span<TableWriter* const> writers, const WriteContext& context) {
   Impl::Turns due;
+  bool may_have_keys_aside = false;
   for (TableWriter* writer : writers) {
     writer->impl_->queue_turn(due);
+    may_have_keys_aside |= writer->impl_->may_set_keys_aside();
   }
-  ExpressionCompiler* for_deferrable_keys = nullptr;
   for (int depth = 0; !due.empty(); ++depth) {
     for (const auto& [writer, last_row] : std::exchange(due, {})) {
       writer->take_turn(context, last_row, depth, due);
-      if (writer->has_deferrable_key()) {
-        for_deferrable_keys = &writer->compiler();
-      }
     }
   }
-  if (for_deferrable_keys != nullptr) {
-    context.session.deferred().run(DeferredChecks::Which::kImmediate, context.session,
-                                   *for_deferrable_keys, context.printing);
+  if (DeferredChecks& deferred = context.session.deferred();
+      may_have_keys_aside && !deferred.empty()) {
+    deferred.run(DeferredChecks::Which::kImmediate, context.session,
+                 writers.front()->impl_->compiler(), context.printing);
   }
 }
 

@@ -54,7 +54,7 @@ class TableWriter::Impl {
   // `depth` counts the actions that led to it.
   void take_turn(const WriteContext& context, std::uint64_t last_row, int depth, Turns& later);
   ExpressionCompiler& compiler() const { return compiler_; }
-  bool has_deferrable_key() const { return has_deferrable_key_; }
+  bool may_set_keys_aside() const { return has_deferrable_key_ || !children_.empty(); }
   void abandon();
 
  private:

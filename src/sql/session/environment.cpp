@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "log/frame.h"
+#include "sql/exec/key_overflow.h"
 
 namespace baton::sql {
 namespace {
@@ -91,6 +92,7 @@ Environment::Environment(Engine& shared, Client& own_client, const Login& login)
     require_replication("start WAL sender");
   }
   require_room(engine.activities, identity.login().role());
+  catalogs.deferred().make_overflow = exec::overflow_into(engine.workspace);
   apply_settings();
 }
 
