@@ -66,8 +66,11 @@ void Session::refresh(const txn::View& view) {
 
 const CatalogPtr& Session::newest_catalog() {
   if (!newest_ || newest_version_ != transaction_.newest_schema_version()) {
-    const txn::View view = transaction_.newest_view();
-    newest_ = wrote_catalog_ ? manager_.load(view) : manager_.committed(view);
+    // A doomed transaction needs a catalog too, or its ROLLBACK would be refused.
+    const bool sees_own = wrote_catalog_ && !transaction_.is_doomed();
+    const txn::View view =
+        sees_own ? transaction_.newest_view() : transaction_.newest_committed_view();
+    newest_ = sees_own ? manager_.load(view) : manager_.committed(view);
     newest_version_ = view.schema_version();
     transaction_.depend_on(newest_version_);
   }

@@ -50,7 +50,7 @@ struct Lock {
   absl::InlinedVector<Holder, 2> holders;
   Queue waiters;
   std::uint64_t next_serial = 0;
-  bool key_share_awaited = false;  // At any time in this lock's life.
+  LockModes awaited_modes;  // At any time in this lock's life.
 
   LockName name() const { return {tree, key, writer}; }
   void add_holder(Locker& locker, LockMode mode, bool offered = false) {
@@ -67,14 +67,14 @@ struct Lock {
     CHECK(found != nullptr, "a lock is not held by its owner");
     return found;
   }
-  std::optional<LockMode> mode_held_by(const Locker& locker) const {
-    std::optional<LockMode> strongest;
+  LockModes barred_by_holds_of(const Locker& locker) const {
+    LockModes barred;
     for (const Holder& holder : holders) {
       if (holder.locker == &locker && !holder.offered) {
-        strongest = std::max(strongest, std::optional(holder.mode));
+        barred.add(barred_by(holder.mode));
       }
     }
-    return strongest;
+    return barred;
   }
   bool is_held_against(const Locker& locker, LockMode mode) const {
     return std::ranges::any_of(holders, [&](const Holder& holder) {
@@ -92,20 +92,16 @@ struct Lock {
     });
   }
 
-  static bool blocks(std::optional<LockMode> held, const Locker& waiter) {
-    return held && conflict(*held, waiter.awaited_mode);
-  }
-  Queue::iterator place_of_newcomer(std::optional<LockMode> held) {
-    return held ? std::ranges::find_if(waiters,
-                                       [&](const Locker& waiter) { return blocks(held, waiter); })
-                : waiters.end();
+  Queue::iterator place_of_newcomer(LockModes barred) {
+    const auto is_barred = [&](const Locker& waiter) { return barred.has(waiter.awaited_mode); };
+    return barred.empty() ? waiters.end() : std::ranges::find_if(waiters, is_barred);
   }
   // The only way into the queue. Whoever is in the locker's way ends up before it.
   void enqueue(Locker& locker, Queue::iterator place) {
     locker.awaited = this;
     const auto position = waiters.insert(place, locker);
     while (place != waiters.end()) {
-      if (const auto behind = place++; blocks(behind->held_mode, locker)) {
+      if (const auto behind = place++; behind->barred.has(locker.awaited_mode)) {
         waiters.splice(position, waiters, behind);
       }
     }
@@ -134,7 +130,7 @@ struct Lock {
       --ahead;
       if (!ahead->standing_aside && conflict(ahead->awaited_mode, mode)) {
         visit(*ahead);
-        if (ahead->awaited_mode >= mode) {
+        if (barred_by(ahead->awaited_mode).includes(barred_by(mode))) {
           return;
         }
       }
@@ -213,15 +209,16 @@ LockTable::Result LockTable::request(Locker& locker, const Request& request, Gra
     return Result::kNotNeeded;
   }
   Lock& lock = find_or_add(shard, request.name);
-  const std::optional<LockMode> held = lock.mode_held_by(locker);
+  const LockModes barred = lock.barred_by_holds_of(locker);
+  const bool has_it = barred.includes(barred_by(request.mode));
   const bool is_used = lock.is_used_against(locker, request.mode);
-  if (!request.outlasts_others && held >= request.mode && !is_used) {
+  if (!request.outlasts_others && has_it && !is_used) {
     return Result::kNotNeeded;
   }
   grant = {&lock, request.mode};
-  const auto place = request.had_turn ? lock.waiters.begin() : lock.place_of_newcomer(held);
+  const auto place = request.had_turn ? lock.waiters.begin() : lock.place_of_newcomer(barred);
   // If it is held against the locker and not used, it is on offer.
-  if (!is_used && (held >= request.mode || lock.is_held_against(locker, request.mode) ||
+  if (!is_used && (has_it || lock.is_held_against(locker, request.mode) ||
                    !lock.is_awaited_against(request.mode, place))) {
     lock.add_holder(locker, request.mode);
     shard.pass_legacy_to(locker, request.mode);
@@ -230,9 +227,9 @@ LockTable::Result LockTable::request(Locker& locker, const Request& request, Gra
   if (!request.may_wait) {
     return Result::kBusy;
   }
-  lock.key_share_awaited = lock.key_share_awaited || request.mode == LockMode::kKeyShare;
+  lock.awaited_modes.add({request.mode});
   locker.awaited_mode = request.mode;
-  locker.held_mode = held;
+  locker.barred = barred;
   locker.standing_aside = false;
   locker.insists =
       request.had_turn || request.name.tree == TreeId{};  // Tables are not held briefly.
@@ -249,7 +246,7 @@ std::optional<Grant> LockTable::enter_holder(Locker& holder, const LockName& nam
   Shard& shard = shard_of(name);
   const std::scoped_lock guard(shard.lock);
   Lock& lock = find_or_add(shard, name);
-  if (lock.mode_held_by(holder) >= mode) {
+  if (lock.barred_by_holds_of(holder).includes(barred_by(mode))) {
     return std::nullopt;
   }
   lock.add_holder(holder, mode);
@@ -260,22 +257,22 @@ bool LockTable::holds(const Locker& locker, const LockName& name, LockMode mode)
   Shard& shard = shard_of(name);
   const std::scoped_lock guard(shard.lock);
   const auto found = shard.locks.find(name);
-  return found != shard.locks.end() && found->second->mode_held_by(locker) >= mode;
+  return found != shard.locks.end() &&
+         found->second->barred_by_holds_of(locker).includes(barred_by(mode));
 }
 
 // Grants what can be granted, and removes a lock that nobody needs.
 void LockTable::settle(Lock& lock, runtime::WakeBatch& wakes) {
-  std::optional<LockMode> strongest_ahead;
+  LockModes barred_ahead;
   for (auto next = lock.waiters.begin(); next != lock.waiters.end();) {
     Locker& waiter = *next++;
     const LockMode mode = waiter.awaited_mode;
-    if (!(strongest_ahead && conflict(*strongest_ahead, mode)) &&
-        !lock.is_held_against(waiter, mode)) {
+    if (!barred_ahead.has(mode) && !lock.is_held_against(waiter, mode)) {
       lock.grant(waiter, wakes);
     } else if (!waiter.standing_aside) {
-      strongest_ahead = std::max(mode, strongest_ahead.value_or(mode));
+      barred_ahead.add(barred_by(mode));
     }
-    if (strongest_ahead >= LockMode::kNoKeyUpdate && !lock.key_share_awaited) {
+    if (barred_ahead.includes(lock.awaited_modes)) {
       break;  // Everyone further back conflicts, and a hot row's queue is long.
     }
   }

@@ -29,13 +29,9 @@
 #include "base/spin_lock.h"
 #include "runtime/task.h"
 #include "txn/dependencies.h"
-#include "txn/types.h"
+#include "txn/lock_modes.h"
 
 namespace baton::txn {
-
-constexpr bool conflict(LockMode a, LockMode b) {
-  return raw(a) + raw(b) >= raw(LockMode::kUpdate);
-}
 
 // A row, or with no tree, a table or an advisory lock.
 struct LockName {
@@ -70,9 +66,9 @@ struct Locker : boost::intrusive::list_base_hook<> {
   // The rest is guarded by the shard of `awaited`.
   std::atomic<Lock*> awaited = nullptr;
   LockMode awaited_mode{};
-  std::optional<LockMode> held_mode;  // The strongest in which it has that lock already.
-  bool standing_aside = false;        // Later requests may pass this one.
-  bool insists = false;               // It gets the lock itself, not an offer.
+  LockModes barred;             // By what it already holds of that lock.
+  bool standing_aside = false;  // Later requests may pass this one.
+  bool insists = false;         // It gets the lock itself, not an offer.
   runtime::Task* task = nullptr;
 };
 
@@ -138,17 +134,18 @@ class LockTable {
   struct alignas(kCacheLineBytes) Shard {
     SpinLock lock;
     std::atomic<std::size_t> count = 0;
-    Legacy of_key_shares;  // These are many, and conflict with little.
+    Legacy of_weak_modes;  // Of key shares and tables' writers: many, and in the way of few.
     Legacy of_others;
     absl::flat_hash_map<LockName, std::unique_ptr<Lock>> locks;
 
     Legacy& legacy_of(LockMode mode) {
-      return mode == LockMode::kKeyShare ? of_key_shares : of_others;
+      return mode == LockMode::kKeyShare || mode == LockMode::kTableWrite ? of_weak_modes
+                                                                          : of_others;
     }
     void pass_legacy_to(Locker& locker, LockMode mode) {
       of_others.pass_to(locker.dependencies);
-      if (conflict(mode, LockMode::kKeyShare)) {
-        of_key_shares.pass_to(locker.dependencies);
+      if (conflict(mode, LockMode::kKeyShare) || mode >= LockMode::kTableShare) {
+        of_weak_modes.pass_to(locker.dependencies);
       }
     }
   };

@@ -14,10 +14,6 @@ LockName name_of(const std::uint64_t& table) {
   return {TreeId{}, {reinterpret_cast<const char*>(&table), sizeof table}};
 }
 
-constexpr LockMode mode_of(TableLock mode) {
-  return mode == TableLock::kWrite ? LockMode::kKeyShare : LockMode::kUpdate;
-}
-
 }  // namespace
 
 void Participants::add(Participant& participant) {
@@ -124,31 +120,45 @@ void Participants::enter_table_locks(std::uint64_t table) {
   }
 }
 
+void Participants::count_request(std::uint64_t table, TableLock mode, int change) {
+  if (bars_writers(mode)) {
+    exclusives_of(table).requests += change;
+  }
+  if (mode == TableLock::kAccessExclusive) {
+    readers_barred_ += change;
+  }
+}
+
 bool Participants::lock_table(Participant& participant, std::uint64_t table, TableLock mode,
                               bool may_wait, Deadline deadline) {
-  const bool exclusive = mode == TableLock::kExclusive;
+  const bool exclusive = bars_writers(mode);
   Exclusives& exclusives = exclusives_of(table);
   {
     const std::scoped_lock guard(participant.tables_lock);
     if (std::ranges::any_of(participant.tables, [&](const Participant::Table& held) {
-          return held.table == table && held.mode >= mode;
+          return held.table == table &&
+                 barred_by(mode_of(held.mode)).includes(barred_by(mode_of(mode)));
         })) {
       return true;
     }
-    if (!exclusive && exclusives.requests == 0) {
+    if (mode == TableLock::kWrite && exclusives.requests == 0) {
       exclusives.legacy.pass_to(participant.locker.dependencies);
       participant.tables.push_back({table, mode});
       return true;
     }
   }
-  absl::Cleanup on_failure = [&] { exclusives.requests -= exclusive ? 1 : 0; };
+  absl::Cleanup on_failure = [&] { count_request(table, mode, -1); };
+  count_request(table, mode, 1);
   if (exclusive) {
-    ++exclusives.requests;
     enter_table_locks(table);
   }
   Grant grant;
-  const LockTable::Result result =
-      locks_.request(participant.locker, {name_of(table), mode_of(mode), may_wait}, grant);
+  const LockTable::Result result = locks_.request(participant.locker,
+                                                  {.name = name_of(table),
+                                                   .mode = mode_of(mode),
+                                                   .may_wait = may_wait,
+                                                   .outlasts_others = true},
+                                                  grant);
   if (result == LockTable::Result::kBusy) {
     return false;
   }
@@ -170,11 +180,10 @@ void Participants::release_tables(Participant& participant, std::size_t kept,
     if (held.grant) {
       locks_.release(participant.locker, *held.grant, wakes);
     }
-    if (held.mode == TableLock::kExclusive) {
-      Exclusives& exclusives = exclusives_of(held.table);
-      exclusives.legacy.leave(participant.locker.dependencies);
-      --exclusives.requests;
+    if (bars_writers(held.mode)) {
+      exclusives_of(held.table).legacy.leave(participant.locker.dependencies);
     }
+    count_request(held.table, held.mode, -1);
   }
 }
 

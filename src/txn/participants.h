@@ -70,6 +70,8 @@ class Participants {
 
   bool lock_table(Participant& participant, std::uint64_t table, TableLock mode, bool may_wait,
                   Deadline deadline);
+  // Whether anybody holds or awaits any table in kAccessExclusive.
+  bool are_readers_barred() const { return readers_barred_ != 0; }
   // Releases all but the first `kept` table locks.
   void release_tables(Participant& participant, std::size_t kept, runtime::WakeBatch& wakes);
 
@@ -79,7 +81,8 @@ class Participants {
     absl::flat_hash_map<TxnId, Participant*> writers;
   };
 
-  // What a writer must know of the exclusive locks on some tables, to stay out of the lock table.
+  // What a writer must know of the locks that bar it from some tables, to stay out of the lock
+  // table.
   struct Exclusives {
     std::atomic<int> requests = 0;  // Held or awaited.
     Legacy legacy;
@@ -89,10 +92,12 @@ class Participants {
   Exclusives& exclusives_of(std::uint64_t table) { return exclusives_[table % exclusives_.size()]; }
   void release_rows(Participant& writer, runtime::WakeBatch& wakes);
   void enter_table_locks(std::uint64_t table);
+  void count_request(std::uint64_t table, TableLock mode, int change);
 
   LockTable& locks_;
   std::array<Shard, 64> shards_;
   std::array<Exclusives, 251> exclusives_;
+  std::atomic<int> readers_barred_ = 0;
   runtime::Mutex all_mutex_;
   absl::flat_hash_set<Participant*> all_;  // Guarded by all_mutex_.
 };

@@ -104,8 +104,13 @@ View Transaction::begin_statement(Intent intent) {
   return view;
 }
 
-View Transaction::newest_view() {
-  View view = make_view();
+View Transaction::newest_view() { return at_appended_end(make_view()); }
+
+View Transaction::newest_committed_view() {
+  return at_appended_end({core_, self_.id, dependencies_, 0});
+}
+
+View Transaction::at_appended_end(View view) {
   const Snapshot& saved = view.own_pin_.emplace(pin_published()).snapshot();
   if (core_.order.leading() && core_.order.last_ending() > saved.position) {
     core_.order.copy_appended(view.appended_.emplace());
@@ -298,10 +303,29 @@ bool Transaction::lock_table(std::uint64_t table, TableLock mode, WaitPolicy pol
   reads_appended_ = true;
   const bool granted = core_.participants.lock_table(self_, table, mode,
                                                      policy == WaitPolicy::kWait, lock_deadline());
-  if (granted && mode == TableLock::kExclusive) {
+  if (granted && bars_writers(mode)) {
     depend_on(core_.order.last_ending());  // Writers leave no trace of the lock that they shared.
   }
   return granted;
+}
+
+bool Transaction::may_be_barred_from_reading() const {
+  return core_.participants.are_readers_barred();
+}
+
+bool Transaction::await_readable(std::uint64_t table) {
+  const std::size_t kept = savepoint().table_locks;
+  const auto lock = [&](bool may_wait) {
+    return core_.participants.lock_table(self_, table, TableLock::kAccessShare, may_wait,
+                                         lock_deadline());
+  };
+  const bool waits = !lock(false);
+  if (waits) {
+    lock(true);
+  }
+  runtime::WakeBatch wakes;
+  core_.participants.release_tables(self_, kept, wakes);
+  return waits;
 }
 
 Savepoint Transaction::savepoint() {

@@ -84,6 +84,10 @@ class Transaction {
   // either isolation level. For constraint checks, DDL and writers' shapes.
   View newest_view();
   Lsn newest_schema_version() const;
+  // After a partial rollback that could not be finished, it can only be rolled back. Its own
+  // changes are then in no state to be read, so the only view that it gives is one without them.
+  bool is_doomed() const { return failed_undo_ != nullptr; }
+  View newest_committed_view();
 
   // Call before bytes leave for the client. Waits until the commits that they depend on are saved.
   void await_saved(Reveals reveals);
@@ -124,6 +128,10 @@ class Transaction {
 
   // Held to the end. `table` is any number that names it. Returns false only for kNoWait.
   bool lock_table(std::uint64_t table, TableLock mode, WaitPolicy policy = WaitPolicy::kWait);
+  // A reader takes no lock, but waits for one in kAccessExclusive. The first is cheap, and false
+  // nearly always. The second returns whether it had to wait.
+  bool may_be_barred_from_reading() const;
+  bool await_readable(std::uint64_t table);
 
   // Works on a replica too. Returns false only for kNoWait.
   bool lock_advisory(const AdvisoryLock& lock, AdvisoryScope scope, WaitPolicy policy);
@@ -155,6 +163,7 @@ class Transaction {
   friend class RowAccess;
 
   View make_view();
+  View at_appended_end(View view);
   Pin pin_published();
   void require_primary() const;
   TxnId writer_id();

@@ -30,13 +30,33 @@ enum class Direction : bool { kForward, kBackward };
 
 enum class Isolation : bool { kReadCommitted, kRepeatableRead };
 
-// PostgreSQL's row lock modes, weakest first, with its conflicts.
-enum class LockMode { kKeyShare, kShare, kNoKeyUpdate, kUpdate };
+enum class LockMode {
+  // PostgreSQL's row lock modes, weakest first, with its conflicts.
+  kKeyShare,
+  kShare,
+  kNoKeyUpdate,
+  kUpdate,
+  // Only for tables, which use the first four too. These are in no order.
+  kTableWrite,
+  kTableShareUpdate,
+  kTableShare,
+  kTableShareWrite,
+};
 
 enum class WaitPolicy { kWait, kNoWait, kSkipLocked };
 
-// Writers share a table's lock and DDL takes it alone. Readers take none.
-enum class TableLock : bool { kWrite, kExclusive };
+// PostgreSQL's modes, in its order. Writers take kWrite, DDL takes kExclusive, and readers take
+// none. Only LOCK TABLE takes the others.
+enum class TableLock {
+  kAccessShare,
+  kRowShare,
+  kWrite,
+  kShareUpdate,
+  kShare,
+  kShareWrite,
+  kExclusive,
+  kAccessExclusive,
+};
 
 // Which version of an entry the caller based its change on.
 enum class Basis : bool {

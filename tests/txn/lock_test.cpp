@@ -44,6 +44,21 @@ TEST_F(LockTest, ModesConflictAsInPostgresql) {
   EXPECT_EQ(table, "...X ..XX .XXX XXXX ");
 }
 
+TEST_F(LockTest, TableModesConflictAsInPostgresql) {
+  std::string table;
+  for (int held = 0; held < 8; ++held) {
+    for (int wanted = 0; wanted < 8; ++wanted) {
+      Client first(primary(), tree_);
+      Client second(primary(), tree_);
+      first.lock_table(7, static_cast<TableLock>(held));
+      table +=
+          second.lock_table(7, static_cast<TableLock>(wanted), WaitPolicy::kNoWait) ? '.' : 'X';
+    }
+    table += ' ';
+  }
+  EXPECT_EQ(table, ".......X ......XX ....XXXX ...XXXXX ..XX.XXX ..XXXXXX .XXXXXXX XXXXXXXX ");
+}
+
 TEST_F(LockTest, AKeyShareLockPassesAnUpdateAndReadsTheCommittedRow) {
   Client updater(primary(), tree_);
   updater.set(a_, "uncommitted");

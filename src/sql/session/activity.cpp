@@ -31,9 +31,7 @@ std::vector<LockRow> Activities::list_locks(const txn::Transaction& asker) {
   for (const auto& [pid, activity] : by_pid_) {
     pids[activity->transaction_.locker()] = pid;
     for (const txn::Participant::Table& held : activity->transaction_.table_locks()) {
-      const bool is_shared = held.mode == txn::TableLock::kWrite;
-      rows.push_back(
-          {pid, {}, held.table, is_shared ? txn::LockMode::kKeyShare : txn::LockMode::kUpdate});
+      rows.push_back({pid, {}, held.table, txn::mode_of(held.mode)});
     }
     for (const txn::AdvisoryLock& held : activity->transaction_.advisory_locks().list()) {
       rows.push_back({.pid = pid, .object = held.number, .advisory = held});

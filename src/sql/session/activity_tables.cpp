@@ -55,15 +55,14 @@ std::string_view lock_type(const catalog::Catalog& catalog, const LockRow& lock)
 }
 
 std::string_view mode_name(const LockRow& lock) {
-  constexpr std::array kRowModes{"AccessShareLock", "RowShareLock", "ExclusiveLock",
-                                 "AccessExclusiveLock"};
-  if (lock.tree != TreeId{}) {
-    return kRowModes.at(raw(lock.mode));
-  }
+  constexpr std::array kModes{"AccessShareLock",  "RowShareLock",
+                              "ExclusiveLock",    "AccessExclusiveLock",
+                              "RowExclusiveLock", "ShareUpdateExclusiveLock",
+                              "ShareLock",        "ShareRowExclusiveLock"};
   if (lock.advisory) {
     return lock.advisory->shared ? "ShareLock" : "ExclusiveLock";
   }
-  return lock.mode == txn::LockMode::kKeyShare ? "RowExclusiveLock" : "ExclusiveLock";
+  return kModes.at(raw(lock.mode));
 }
 
 // A row has no address, so `page` only tells the listed rows apart.

@@ -8,6 +8,17 @@
 #include "sql/session/environment.h"
 
 namespace baton::sql {
+namespace {
+
+// Returns whether it had to wait for a LOCK TABLE in ACCESS EXCLUSIVE mode.
+bool await_readable(txn::Transaction& transaction, const plan::Plan& plan) {
+  return transaction.may_be_barred_from_reading() &&
+         std::ranges::any_of(plan.statement.needs, [&](const catalog::Need& need) {
+           return transaction.await_readable(need.table->oid);
+         });
+}
+
+}  // namespace
 
 bool changes_rows(const ast::Query& query) {
   return query.is_write() || std::ranges::any_of(query.with, [](const ast::CommonTable& table) {
@@ -38,8 +49,9 @@ txn::View open_statement(Environment& env, const plan::Plan* last_plan,
     txn::View view = env.open_view(writes ? Intent::kWrite : Intent::kRead);
     plan = &plan_for(view);
     env.authorize(*plan);
-    if (plan->written_tables.empty() ||
-        (writes && env.catalogs.lock_for_write(*plan->catalog, plan->written_tables))) {
+    if (!await_readable(env.transaction, *plan) &&
+        (plan->written_tables.empty() ||
+         (writes && env.catalogs.lock_for_write(*plan->catalog, plan->written_tables)))) {
       return view;
     }
     runtime::yield_point();

@@ -31,8 +31,8 @@ catalog::Oid find_table(Environment& env, const ast::QualifiedName& name, ast::L
 
 // The name may have passed to another table during the wait.
 void lock_table(Environment& env, const ast::QualifiedName& name, const ast::Lock& lock) {
-  const auto mode = lock.mode <= ast::Lock::Mode::kRowExclusive ? txn::TableLock::kWrite
-                                                                : txn::TableLock::kExclusive;
+  static_assert(raw(ast::Lock::Mode::kAccessExclusive) == raw(txn::TableLock::kAccessExclusive));
+  const auto mode = static_cast<txn::TableLock>(lock.mode);
   const auto policy = lock.nowait ? txn::WaitPolicy::kNoWait : txn::WaitPolicy::kWait;
   for (catalog::Oid locked = catalog::kNoOid, table = find_table(env, name, lock.mode);
        table != locked; locked = std::exchange(table, find_table(env, name, lock.mode))) {
@@ -86,8 +86,7 @@ void start(Environment& env, Portal& portal, const ast::Ddl& ddl) {
   }
 }
 
-// Readers need no lock, since schema changes never disturb them. Every mode that would keep any
-// other out takes the table's one exclusive lock.
+// On a replica nobody can hold a mode that conflicts with the weak ones.
 void start(Environment& env, Portal& portal, const ast::Lock& lock) {
   using Mode = ast::Lock::Mode;
   env.block.require_block("LOCK TABLE");
@@ -96,7 +95,7 @@ void start(Environment& env, Portal& portal, const ast::Lock& lock) {
     throw SqlError(sqlstate::kReadOnlySqlTransaction, "cannot execute LOCK TABLE during recovery");
   }
   for (const ast::QualifiedName& name : lock.tables) {
-    if (lock.mode == Mode::kAccessShare || !is_primary) {
+    if (!is_primary) {
       find_table(env, name, lock.mode);
     } else {
       lock_table(env, name, lock);
