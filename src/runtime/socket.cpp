@@ -15,6 +15,7 @@
 #include <limits>
 #include <system_error>
 
+#include "runtime/resolver.h"
 #include "runtime/tls.h"
 #include "runtime/worker.h"
 
@@ -41,23 +42,8 @@ std::size_t require_some(std::optional<std::size_t> received) {
 
 bool would_block() { return errno == EAGAIN || errno == EINTR; }
 
-using AddressList = std::unique_ptr<addrinfo, void (*)(addrinfo*)>;
-
-AddressList resolve(const Address& address) {
-  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
-  addrinfo* found = nullptr;
-  int code = 0;
-  run_blocking([&] {
-    code = getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &found);
-  });
-  if (code != 0) {
-    throw NetworkError(fmt::format("cannot resolve {}: {}", address.host, gai_strerror(code)));
-  }
-  return {found, &freeaddrinfo};
-}
-
-Descriptor open_socket(const addrinfo& target, Congestion congestion) {
-  Descriptor fd(socket(target.ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+Descriptor open_socket(const SocketAddress& target, Congestion congestion) {
+  Descriptor fd(socket(target.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!fd.is_open()) {
     throw failure("open a socket");
   }
@@ -72,12 +58,24 @@ void set_option(const Descriptor& fd, int level, int option, int value) {
   setsockopt(fd.get(), level, option, &value, sizeof value);
 }
 
+// Debian's /etc/hosts sends a machine's own name to 127.0.1.1, where no other machine could call
+// it.
+SocketAddress place_to_listen(const Address& address) {
+  constexpr std::uint32_t kOwnNameOnDebian = 0x7F000101;
+  SocketAddress place = resolve(address.host, address.port).front();
+  auto& internet = reinterpret_cast<sockaddr_in&>(place.storage);
+  if (!address.is_loopback() && internet.sin_family == AF_INET &&
+      ntohl(internet.sin_addr.s_addr) == kOwnNameOnDebian) {
+    internet.sin_addr.s_addr = htonl(INADDR_ANY);
+  }
+  return place;
+}
+
 Descriptor listen_on(const Address& address, Congestion congestion) {
-  const AddressList targets = resolve(address);
-  Descriptor fd = open_socket(*targets, congestion);
+  const SocketAddress place = place_to_listen(address);
+  Descriptor fd = open_socket(place, congestion);
   set_option(fd, SOL_SOCKET, SO_REUSEADDR, 1);
-  if (bind(fd.get(), targets->ai_addr, targets->ai_addrlen) != 0 ||
-      listen(fd.get(), SOMAXCONN) != 0) {
+  if (bind(fd.get(), place.get(), place.size) != 0 || listen(fd.get(), SOMAXCONN) != 0) {
     throw failure("listen on " + address.to_string());
   }
   return fd;
@@ -171,13 +169,12 @@ void Socket::leave_fiber() {
 }
 
 Socket Socket::connect(const Address& address, Deadline deadline, Congestion congestion) {
-  const AddressList targets = resolve(address);
   int code = 0;
-  for (const addrinfo* target = targets.get(); target != nullptr; target = target->ai_next) {
-    Socket socket(open_socket(*target, congestion));
+  for (const SocketAddress& target : resolve(address.host, address.port)) {
+    Socket socket(open_socket(target, congestion));
     // Asking again reports how the first attempt has ended.
     do {
-      code = ::connect(socket.fd_.get(), target->ai_addr, target->ai_addrlen) == 0 ? 0 : errno;
+      code = ::connect(socket.fd_.get(), target.get(), target.size) == 0 ? 0 : errno;
     } while ((code == EINPROGRESS || code == EALREADY) &&
              socket.wait(Direction::kOut, deadline, Interruptible::kNo));
     if (code == 0 || code == EISCONN) {
