@@ -7,6 +7,7 @@
 #include "base/schedule_point.h"
 #include "catalog/unfinished_index.h"
 #include "catalog/violations.h"
+#include "runtime/task.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/row_cursor.h"
 #include "sql/ddl/table_data.h"
@@ -17,6 +18,7 @@ namespace {
 
 // Writers may wait for a whole batch, so it is kept to about a millisecond.
 constexpr std::size_t kBatchRows = 256;
+constexpr Duration kWithdrawalPause = std::chrono::milliseconds(100);
 
 SqlError dropped_meanwhile() {
   return {sqlstate::kUndefinedObject, "the index was dropped while it was being built"};
@@ -174,7 +176,10 @@ void publish_for_writers(Edit& edit, const Table& built_from, const Index& index
     const Column& was = built_from.columns[position];
     return table->columns[position].name == was.name && table->columns[position].type == was.type;
   };
-  if (!table || table->tree != built_from.tree || !std::ranges::all_of(index.uses, unchanged)) {
+  edit.confirm_names();
+  if (!table || table->tree != built_from.tree || table->schema != built_from.schema ||
+      !std::ranges::all_of(index.uses, unchanged) ||
+      !std::ranges::all_of(index.included, unchanged)) {
     throw catalog::outdated_shape(built_from.name);
   }
   table->indexes.push_back(index);
@@ -190,9 +195,28 @@ void publish_for_readers(Edit& edit, Oid table, Oid index) {
   edit.save(*shape);
 }
 
+// The writer that made the build time out is likely still there. Each try obeys lock_timeout, so
+// that other writers are held up no longer than they would have been, but only the session's end
+// gives up.
+std::optional<Table> lock_to_withdraw(Edit& edit, Oid table) {
+  for (;;) {
+    next_transaction(edit, false);
+    try {
+      return edit.lock(table);
+    } catch (const SqlError& error) {
+      if (error.ends_session ||
+          (error.state != sqlstate::kLockNotAvailable && error.state != sqlstate::kQueryCanceled &&
+           error.state != sqlstate::kDeadlockDetected)) {
+        throw;
+      }
+    }
+    schedule_point("ddl.concurrent_index.withdrawal_waits");
+    runtime::sleep_for(kWithdrawalPause);
+  }
+}
+
 void withdraw(Edit& edit, Oid table, Oid index) {
-  next_transaction(edit, false);
-  std::optional<Table> shape = edit.lock(table);
+  std::optional<Table> shape = lock_to_withdraw(edit, table);
   if (shape && shape->find_index(index) != nullptr) {
     edit.transaction().drop_tree(shape->find_index(index)->tree);
     std::erase_if(shape->indexes, [&](const Index& each) { return each.oid == index; });
@@ -206,8 +230,7 @@ void withdraw(Edit& edit, Oid table, Oid index) {
 void create_index_concurrently(Edit& edit, const ast::CreateIndex& statement) {
   next_transaction(edit, true);
   const Snapshot first(edit);
-  const Table& table = first.catalog->resolve_table(statement.table.schema, statement.table.name,
-                                                    edit.context().facts.search_path());
+  const Table& table = edit.resolve_table(*first.catalog, statement.table);
   if (table.kind != TableKind::kTable) {
     throw SqlError(sqlstate::kWrongObjectType, "\"{}\" is not a table", table.name);
   }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/schedule_point.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/generated.h"
@@ -58,11 +59,24 @@ bound::Statement bind_with_parameters(const Edit& edit, const ast::Query& query,
                        : bind_query(query, edit.binding(catalog), types);
 }
 
-std::uint64_t run_insert(Edit& edit, const ast::Query& insert) {
+bool has_columns(const bound::Statement& query, std::span<const bound::OutputColumn> columns) {
+  return std::ranges::equal(query.output, columns, [](const auto& a, const auto& b) {
+    return a.name == b.name && a.type == b.type;
+  });
+}
+
+// The sources are not locked, so they may have changed since the table took its `columns` from
+// them.
+std::uint64_t fill(Edit& edit, const ast::QualifiedName& target, const ast::QueryPtr& source,
+                   std::span<const bound::OutputColumn> columns) {
+  const ast::Query insert{.body = ast::Insert{.table = target, .source = source}};
   const Context& context = edit.context();
   for (;;) {
     const txn::View view = edit.transaction().begin_statement(Intent::kWrite);
     const CatalogPtr catalog = context.session.catalog(view);
+    if (!has_columns(bind_with_parameters(edit, *source, *catalog), columns)) {
+      throw Outdated(target.name.substr(1));
+    }
     const plan::PlanPtr plan =
         plan::make_plan(bind_with_parameters(edit, insert, *catalog), catalog, view);
     context.authorize(*plan);
@@ -90,6 +104,7 @@ void create_table(Edit& edit, const ast::CreateTable& statement) {
     return;
   }
   ExpandedTable expanded = expand_likes(edit, statement);
+  edit.confirm_names();  // Before the new table can hide one of its sources.
   for (const ast::ColumnDefinition& column : expanded.table.columns) {
     define_column(edit, *table, column);
   }
@@ -142,6 +157,7 @@ std::optional<std::uint64_t> create_table_as(Edit& edit, const ast::CreateTableA
                   i < statement.columns.size() ? statement.columns[i] : query.output[i].name,
                   query.output[i].type);
   }
+  schedule_point("ddl.create_as.described");
   renew_storage(edit, *table);
   if (!statement.with_data) {
     edit.save(*table);
@@ -152,8 +168,7 @@ std::optional<std::uint64_t> create_table_as(Edit& edit, const ast::CreateTableA
   const std::string name = std::exchange(table->name, catalog::kHiddenNamePrefix + table->name);
   edit.save(*table);
   const ast::QualifiedName target{edit.catalog()->schema_name(table->schema), table->name};
-  const std::uint64_t rows =
-      run_insert(edit, {.body = ast::Insert{.table = target, .source = statement.query}});
+  const std::uint64_t rows = fill(edit, target, statement.query, query.output);
   table->name = name;
   edit.save(*table);
   return rows;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <variant>
 
+#include "runtime/task.h"
 #include "sql/bind/enum_names.h"
 #include "sql/bound/walk.h"
 #include "sql/ddl/concurrent_index.h"
@@ -63,10 +64,7 @@ std::string tag(std::string_view verb, ast::ObjectKind kind) {
   return fmt::format("{} {}", verb, absl::AsciiStrToUpper(std::string(kind_name(kind))));
 }
 
-}  // namespace
-
-std::string execute(const ast::Ddl& statement, const Context& context) try {
-  Edit edit(context);
+std::string run(Edit& edit, const ast::Ddl& statement) {
   std::optional<std::uint64_t> rows;
   std::visit(Overloaded{
                  [&](const ast::CreateTable& each) { create_table(edit, each); },
@@ -90,13 +88,31 @@ std::string execute(const ast::Ddl& statement, const Context& context) try {
                  [&](const ast::CreateEnum& each) { create_enum(edit, each); },
                  [&](const ast::AlterEnum& each) { alter_enum(edit, each); },
                  [&](const ast::DropEnum& each) { drop_enums(edit, each); },
-                 [&](const ast::DoBlock& each) { run_block(each, context); },
+                 [&](const ast::DoBlock& each) { run_block(each, edit.context()); },
              },
              statement);
-  if (rows) {
-    return fmt::format("SELECT {}", *rows);
+  return rows ? fmt::format("SELECT {}", *rows) : command_name(statement);
+}
+
+}  // namespace
+
+std::string execute(const ast::Ddl& statement, const Context& context) try {
+  txn::Transaction& transaction = context.session.transaction();
+  for (const txn::Savepoint start = transaction.savepoint();;) {
+    Edit edit(context);
+    try {
+      std::string completed = run(edit, statement);
+      edit.confirm_names();
+      return completed;
+    } catch (const Outdated&) {
+      if (edit.has_fixed_snapshot()) {
+        throw;
+      }
+    }
+    transaction.rollback_to(runs_own_transactions(statement) ? txn::Savepoint() : start);
+    context.session.rolled_back_to_savepoint();
+    runtime::yield_point();
   }
-  return command_name(statement);
 } catch (SqlError& error) {
   if (error.message.find(types::kEnumNamePrefix) != std::string::npos ||
       error.detail.find(types::kEnumNamePrefix) != std::string::npos) {

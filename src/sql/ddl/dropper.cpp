@@ -39,25 +39,24 @@ std::string Dropper::describe(const Table& table) const {
 }
 
 void Dropper::drop_schema(const catalog::Schema& schema) {
+  const std::vector<Oid> members = edit_.lock_listed([&](const catalog::Catalog& catalog) {
+    return relations_where(catalog, [&](const Table& table) { return table.schema == schema.oid; });
+  });
   const CatalogPtr newest = edit_.catalog();
-  std::vector<Oid> members;
-  for (const catalog::TablePtr& table : newest->tables()) {
-    if (table->schema != schema.oid) {
-      continue;
+  for (const Oid member : members) {
+    if (const Table& table = newest->table(member); table.sequence.owner_table == catalog::kNoOid) {
+      cascade_to(member, describe(table), "schema " + schema.name);
     }
-    if (table->sequence.owner_table == catalog::kNoOid) {
-      cascade_to(table->oid, describe(*table), "schema " + schema.name);
-    }
-    doom(table->oid);
-    members.push_back(table->oid);
+    doom(member);
   }
   for (const Oid member : members) {
     drop_relation(member);
   }
-  for (const types::EnumType& type : newest->enums()) {
-    if (type.schema == schema.oid) {
-      cascade_to(type.oid, "type " + type.name, "schema " + schema.name);
-      drop_enum(type.oid);
+  for (const types::EnumType& listed : newest->enums()) {
+    const auto type = listed.schema == schema.oid ? lock_enum(edit_, listed.oid) : std::nullopt;
+    if (type && type->schema == schema.oid) {
+      cascade_to(type->oid, "type " + type->name, "schema " + schema.name);
+      drop_enum(type->oid);
     }
   }
   edit_.erase(schema.oid);
@@ -75,7 +74,13 @@ void Dropper::drop_enum(Oid oid) {
       continue;
     }
     if (table->kind == TableKind::kView) {
-      drop_views({table->oid}, subject);
+      drop_views(
+          [&](const catalog::Catalog& catalog) {
+            const Table* view = catalog.find_table(table->oid);
+            const bool uses = view != nullptr && std::ranges::count(enums_used_by(*view), oid) != 0;
+            return std::vector<Oid>(uses ? 1 : 0, table->oid);
+          },
+          subject);
     } else {
       drop_uses_of_enum(table->oid, oid, subject);
     }
@@ -128,7 +133,7 @@ void Dropper::drop_relation(Oid oid) {
   edit_.require_no_deferred_checks(*table, "DROP TABLE");
   doom(oid);
   const std::string subject = describe(*table);
-  drop_views(views_using(*edit_.catalog(), oid), subject);
+  drop_views([&](const catalog::Catalog& newest) { return views_using(newest, oid); }, subject);
   drop_defaults_using(oid, subject);
   drop_keys_to(*table, catalog::kNoOid, subject);
   for (const ForeignKey& key : table->foreign_keys) {
@@ -141,13 +146,17 @@ void Dropper::drop_relation(Oid oid) {
                           is_sequence ? table->sequence.counter : table->row_counter);
   }
   edit_.erase(oid);
-  for (const Oid sequence : owned_sequences(*edit_.catalog(), oid)) {
+  drop_owned_sequences(oid, std::nullopt);
+}
+
+void Dropper::drop_owned_sequences(Oid table, std::optional<ColumnPosition> column) {
+  for (const Oid sequence : lock_owned_sequences(edit_, table, column)) {
     drop_relation(sequence);
   }
 }
 
-void Dropper::drop_views(const std::vector<Oid>& views, const std::string& subject) {
-  for (const Oid oid : views) {
+void Dropper::drop_views(Edit::Listing views, const std::string& subject) {
+  for (const Oid oid : edit_.lock_listed(views)) {
     if (const std::optional<Table> view = edit_.lock(oid)) {
       cascade_to(oid, describe(*view), subject);
       drop_relation(oid);
@@ -222,12 +231,14 @@ void Dropper::remove_index(Oid table, Oid index, const std::string& subject) {
   Table shape = old;
   std::erase_if(shape.indexes, [&](const Index& each) { return each.oid == index; });
   if (old.find_index(index)->is_primary()) {
-    const CatalogPtr newest = edit_.catalog();
-    std::vector<Oid> views = views_using(*newest, table);
-    std::erase_if(views, [&](Oid view) {
-      return !keys_grouped_by(newest->table(view), *newest).contains(table);
-    });
-    drop_views(views, subject);
+    const auto grouping_views = [&](const catalog::Catalog& newest) {
+      std::vector<Oid> views = views_using(newest, table);
+      std::erase_if(views, [&](Oid view) {
+        return !keys_grouped_by(newest.table(view), newest).contains(table);
+      });
+      return views;
+    };
+    drop_views(grouping_views, subject);
     refresh_index_parts(edit_, shape);
     rewrite_table(edit_, old, shape);
   } else {
@@ -247,7 +258,8 @@ void Dropper::drop_column(Oid table, ColumnPosition position) {
     drop_column(table, generated);
     before = *edit_.lock(table);
   }
-  drop_views(views_using(*edit_.catalog(), table, position), subject);
+  drop_views([&](const catalog::Catalog& newest) { return views_using(newest, table, position); },
+             subject);
   for (const ForeignKey& key : before.foreign_keys) {
     if (catalog::contains(key.columns, position)) {
       drop_foreign_key(table, key.oid);
@@ -270,9 +282,7 @@ void Dropper::drop_column(Oid table, ColumnPosition position) {
             .added_in = column.added_in,
             .dropped_in = ++shape.layout_version};
   edit_.save(shape);
-  for (const Oid sequence : owned_sequences(*edit_.catalog(), table, position)) {
-    drop_relation(sequence);
-  }
+  drop_owned_sequences(table, position);
 }
 
 }  // namespace baton::sql::ddl

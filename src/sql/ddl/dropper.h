@@ -34,7 +34,8 @@ class Dropper {
   std::string describe(const Table& table) const;
 
   void drop_uses_of_enum(Oid table, Oid type, const std::string& subject);
-  void drop_views(const std::vector<Oid>& views, const std::string& subject);
+  void drop_views(Edit::Listing views, const std::string& subject);
+  void drop_owned_sequences(Oid table, std::optional<ColumnPosition> column);
   void drop_defaults_using(Oid relation, const std::string& subject);
   // With an index, only those that rely on it.
   void drop_keys_to(const Table& parent, Oid index, const std::string& subject);

@@ -60,11 +60,22 @@ BindContext Edit::binding(const catalog::Catalog& catalog) const {
   return {catalog, context_.facts.search_path(), context_.functions};
 }
 
-const Table& Edit::resolve_table(const catalog::Catalog& catalog,
-                                 const ast::QualifiedName& name) const {
+const Table& Edit::resolve_table(const catalog::Catalog& catalog, const ast::QualifiedName& name) {
   const Table& table = catalog.resolve_table(name.schema, name.name, context_.facts.search_path());
   authority(catalog).require(*catalog.find_schema(table.schema), catalog::kUsage);
+  resolved_.emplace_back(name, table.oid);
   return table;
+}
+
+void Edit::confirm_names() {
+  for (const auto& [name, oid] : std::exchange(resolved_, {})) {
+    const CatalogPtr newest = catalog();
+    const catalog::Relation now =
+        newest->find_relation(name.schema, name.name, context_.facts.search_path());
+    if (!now || now.oid() != oid) {
+      throw Outdated(name.name);
+    }
+  }
 }
 
 void Edit::require(Demand demand, catalog::Relation relation,
@@ -144,6 +155,22 @@ std::optional<Table> Edit::lock(Oid table) {
   return *found;
 }
 
+std::vector<Oid> Edit::lock_listed(Listing list) {
+  absl::flat_hash_set<Oid> locked;
+  for (;;) {
+    std::vector<Oid> listed = list(*catalog());
+    const std::size_t before = locked.size();
+    for (const Oid relation : listed) {
+      if (locked.insert(relation).second) {
+        lock(relation);
+      }
+    }
+    if (locked.size() == before) {
+      return listed;
+    }
+  }
+}
+
 void Edit::lock_together(std::vector<Oid>& tables) {
   std::ranges::sort(tables);
   tables.erase(std::unique(tables.begin(), tables.end()), tables.end());
@@ -183,7 +210,7 @@ void Edit::rely_on(Oid relation, const catalog::Catalog& seen) {
   const CatalogPtr newest = catalog();
   const Table* now = newest->find_table(table->oid);
   if (now == nullptr || now->revision != table->revision) {
-    throw catalog::outdated_shape(table->name);
+    throw Outdated(table->name);
   }
   require_same_in_snapshot(*table);
 }
@@ -385,6 +412,17 @@ std::string make_name(std::string_view first, std::string_view second, std::stri
     name = join_name(first, second, fmt::format("{}{}", label, attempt));
   }
   return name;
+}
+
+std::vector<Oid> relations_where(const catalog::Catalog& catalog,
+                                 absl::FunctionRef<bool(const Table&)> condition) {
+  std::vector<Oid> found;
+  for (const catalog::TablePtr& table : catalog.tables()) {
+    if (condition(*table)) {
+      found.push_back(table->oid);
+    }
+  }
+  return found;
 }
 
 std::string display_name(const ast::QualifiedName& name) {

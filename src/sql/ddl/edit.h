@@ -15,6 +15,7 @@
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "catalog/catalog.h"
 #include "sql/bind/definition.h"
@@ -39,6 +40,12 @@ struct Locked {
 // What the current role must have on a relation that a statement names.
 enum class Demand { kOwnership, kOwnershipOfItOrSchema, kTruncate, kReferences };
 
+// Another transaction has changed what the statement read before it had its locks. The statement
+// starts again if it can, and otherwise this is its 40001.
+struct Outdated : SqlError {
+  explicit Outdated(std::string_view name) : SqlError(catalog::outdated_shape(name)) {}
+};
+
 class Edit {
  public:
   explicit Edit(const Context& context) : context_(context) {}
@@ -55,7 +62,9 @@ class Edit {
     return catalog.rights().acting(context_.facts.current_role());
   }
   // As Catalog::resolve_table, if the current role may look into the schema. Takes no lock.
-  const Table& resolve_table(const catalog::Catalog& catalog, const ast::QualifiedName& name) const;
+  const Table& resolve_table(const catalog::Catalog& catalog, const ast::QualifiedName& name);
+  // Throws Outdated if a name that it resolved has passed to another relation, as during a wait.
+  void confirm_names();
   // Throws 42501.
   void require(Demand demand, catalog::Relation relation, const catalog::Catalog& catalog) const;
   void require_create_in(Oid schema) const;
@@ -71,6 +80,12 @@ class Edit {
   // Nothing if it has been dropped.
   std::optional<Table> lock(Oid table);
 
+  // Locks the relations that `list` finds, and gives those that it still finds once they are
+  // locked. Whoever held one may have taken it off the list, which needs no lock on what it
+  // depended on.
+  using Listing = absl::FunctionRef<std::vector<Oid>(const catalog::Catalog&)>;
+  std::vector<Oid> lock_listed(Listing list);
+
   // Sorts and locks the tables. It never waits long for one while it holds another, so a writer
   // that takes them in a different order is neither held up nor deadlocked.
   void lock_together(std::vector<Oid>& tables);
@@ -78,7 +93,7 @@ class Edit {
   // Throws 55006 if this transaction has deferred checks of its changes to the table.
   void require_no_deferred_checks(const Table& table, std::string_view command) const;
 
-  // Keeps a relation from changing or being dropped, as it was in `seen`, or throws 40001.
+  // Keeps a relation from changing or being dropped, as it was in `seen`, or throws Outdated.
   void rely_on(Oid relation, const catalog::Catalog& seen);
 
   // Locks the schema that a new relation goes in against being dropped.
@@ -126,11 +141,16 @@ class Edit {
 
   const Context& context_;
   absl::flat_hash_set<std::pair<Oid, std::string>> claimed_;
+  std::vector<std::pair<ast::QualifiedName, Oid>> resolved_;
 };
 
 // PostgreSQL's way of naming what the user did not: the first name that `accept` takes.
 std::string make_name(std::string_view first, std::string_view second, std::string_view label,
                       absl::FunctionRef<bool(const std::string&)> accept);
+
+// In OID order.
+std::vector<Oid> relations_where(const catalog::Catalog& catalog,
+                                 absl::FunctionRef<bool(const Table&)> condition);
 
 std::string display_name(const ast::QualifiedName& name);
 

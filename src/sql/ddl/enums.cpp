@@ -185,13 +185,9 @@ void alter_enum(Edit& edit, const ast::AlterEnum& statement) {
 }
 
 void revise_published_users(Edit& edit, Oid type) {
-  const CatalogPtr newest = edit.catalog();
-  std::vector<Oid> users;
-  for (const catalog::TablePtr& table : newest->tables()) {
-    if (!table->listings.empty() && std::ranges::count(enums_used_by(*table), type) != 0) {
-      users.push_back(table->oid);
-    }
-  }
+  std::vector<Oid> users = relations_where(*edit.catalog(), [&](const Table& table) {
+    return !table.listings.empty() && std::ranges::count(enums_used_by(table), type) != 0;
+  });
   edit.lock_together(users);
   for (const Oid oid : users) {
     if (std::optional<Table> table = edit.lock(oid)) {

@@ -172,7 +172,7 @@ void change_owner(Edit& edit, const Table& table, Oid owner) {
   }
   require_may_give(edit, table.schema, owner);
   hand_over(edit, table.oid, owner);
-  for (const Oid sequence : owned_sequences(*newest, table.oid)) {
+  for (const Oid sequence : lock_owned_sequences(edit, table.oid)) {
     hand_over(edit, sequence, owner);
   }
 }

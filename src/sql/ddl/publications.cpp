@@ -75,15 +75,10 @@ bool is_listed(const Table& table, const Publication& publication) {
 }
 
 Oids members_of(Edit& edit, const Publication& publication) {
-  const CatalogPtr newest = edit.catalog();
-  Oids members;
-  for (const catalog::TablePtr& table : newest->tables()) {
-    if (table->kind == TableKind::kTable &&
-        (publication.all_tables || is_listed(*table, publication))) {
-      members.push_back(table->oid);
-    }
-  }
-  return members;
+  return relations_where(*edit.catalog(), [&](const Table& table) {
+    return table.kind == TableKind::kTable &&
+           (publication.all_tables || is_listed(table, publication));
+  });
 }
 
 // Each must be in the publication already, or else not yet, if `listed` is given.
@@ -92,8 +87,7 @@ Oids resolve_tables(Edit& edit, std::span<const ast::QualifiedName> names,
   const CatalogPtr newest = edit.catalog();
   Oids tables;
   for (const ast::QualifiedName& name : names) {
-    const Table& table =
-        newest->resolve_table(name.schema, name.name, edit.context().facts.search_path());
+    const Table& table = edit.resolve_table(*newest, name);
     if (table.kind != TableKind::kTable) {
       throw SqlError(sqlstate::kInvalidParameterValue, "cannot add relation \"{}\" to publication",
                      table.name)

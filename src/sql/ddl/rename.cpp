@@ -143,10 +143,8 @@ void move_to_schema(Edit& edit, Table table, Oid schema) {
   }
   table.schema = schema;
   edit.save(table);
-  for (const Oid sequence : owned_sequences(*edit.catalog(), table.oid)) {
-    if (std::optional<Table> shape = edit.lock(sequence)) {
-      move_to_schema(edit, *std::move(shape), schema);
-    }
+  for (const Oid sequence : lock_owned_sequences(edit, table.oid)) {
+    move_to_schema(edit, *edit.lock(sequence), schema);
   }
 }
 

@@ -183,11 +183,11 @@ void change_sequence(Edit& edit, Oid oid, const ast::SequenceOptions& options,
     set_type(sequence, type ? *type : resolve_type(*options.type));
   }
   apply_options(sequence, options, false);
-  catalog::drop_counter(edit.transaction(), sequence.counter);
-  if (options.restart) {
-    restart(edit, sequence, *options.restart);
-  } else {
-    carry_on(edit, sequence);
+  // Otherwise it keeps its counter, so that no rollback can take back a value.
+  if (type || options.type || options.increment || options.min_value || options.max_value ||
+      options.start || options.restart || options.cache || options.cycle) {
+    catalog::drop_counter(edit.transaction(), sequence.counter);
+    options.restart ? restart(edit, sequence, *options.restart) : carry_on(edit, sequence);
   }
   if (options.owned_by) {
     set_owner(edit, *shape, *options.owned_by);
@@ -229,6 +229,11 @@ std::vector<Oid> owned_sequences(const catalog::Catalog& catalog, Oid table,
     }
   }
   return owned;
+}
+
+std::vector<Oid> lock_owned_sequences(Edit& edit, Oid table, std::optional<ColumnPosition> column) {
+  return edit.lock_listed(
+      [&](const catalog::Catalog& newest) { return owned_sequences(newest, table, column); });
 }
 
 }  // namespace baton::sql::ddl

@@ -18,5 +18,8 @@ void change_sequence(Edit& edit, Oid oid, const ast::SequenceOptions& options,
 // With no column, those that any column of the table owns.
 std::vector<Oid> owned_sequences(const catalog::Catalog& catalog, Oid table,
                                  std::optional<ColumnPosition> column = std::nullopt);
+// The same, by the newest catalog once they are locked.
+std::vector<Oid> lock_owned_sequences(Edit& edit, Oid table,
+                                      std::optional<ColumnPosition> column = std::nullopt);
 
 }  // namespace baton::sql::ddl

@@ -41,7 +41,7 @@ void truncate(Edit& edit, const ast::Truncate& statement) {
     renew_storage(edit, table);
     edit.save(table);
     if (statement.restart_identity) {
-      for (const Oid sequence : owned_sequences(*edit.catalog(), table.oid)) {
+      for (const Oid sequence : lock_owned_sequences(edit, table.oid)) {
         const CatalogPtr newest = edit.catalog();
         edit.require(Demand::kOwnership, newest->find_relation(sequence), *newest);
         change_sequence(edit, sequence, {.restart = std::optional<std::int64_t>()});

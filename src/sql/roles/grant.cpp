@@ -45,7 +45,7 @@ const catalog::Schema& find_schema(const catalog::Catalog& catalog, std::string_
   return *schema;
 }
 
-std::vector<Target> find_targets(const Edit& edit, const catalog::Catalog& catalog,
+std::vector<Target> find_targets(Edit& edit, const catalog::Catalog& catalog,
                                  const ast::Grant& statement, const ast::QualifiedName& name) {
   const Securable kind = securable_of(statement);
   if (kind == Securable::kDatabase) {

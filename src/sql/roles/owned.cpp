@@ -75,8 +75,22 @@ void refuse_built_in(const Edit& edit, Oid role, std::string_view action) {
   }
 }
 
+// The newest catalog once all that the roles own is locked, so that none of it can change hands.
+CatalogPtr lock_owned(Edit& edit, std::span<const Oid> roles) {
+  edit.lock_listed([&](const Catalog& newest) {
+    std::vector<Oid> owned;
+    for (const Access* access : live_accesses(newest)) {
+      if (std::ranges::count(roles, access->owner) != 0) {
+        owned.push_back(access->object);
+      }
+    }
+    return owned;
+  });
+  return edit.catalog();
+}
+
 void drop_objects(Edit& edit, const std::vector<Oid>& roles, bool cascade) {
-  const CatalogPtr newest = edit.catalog();
+  const CatalogPtr newest = lock_owned(edit, roles);
   ddl::Dropper dropper(edit, cascade);
   std::vector<Oid> tables;
   std::vector<Oid> enums;
@@ -183,7 +197,7 @@ void run(Edit& edit, const ast::ReassignOwned& statement) {
   for (const ast::RoleSpec& spec : statement.roles) {
     const Oid role = find_owner(edit, spec, "reassign");
     refuse_built_in(edit, role, "reassign ownership of");
-    const CatalogPtr newest = edit.catalog();
+    const CatalogPtr newest = lock_owned(edit, {&role, 1});
     for (const Access* access : live_accesses(*newest)) {
       if (access->owner == role) {
         reassign(edit, *newest, access->object, owner);

@@ -58,8 +58,7 @@ class Environment final : public system::Host, public catalog::SessionFacts {
     block.mark_as_queried();
     return transaction.begin_statement(intent);
   }
-  // Null outside a query.
-  const txn::View* running_view() const { return running_view_; }
+  const txn::View* running_view() const override { return running_view_; }
   // Until a query says otherwise, functions see the newest catalog.
   void use_newest_catalog() { follows_newest_ = true; }
   // Catches up with changes to roles and grants.

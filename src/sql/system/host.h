@@ -17,6 +17,8 @@ class Host : public types::EnumHost {
  public:
   // The running statement's. During DDL, the session's newest_catalog().
   virtual const catalog::Catalog& statement_catalog() = 0;
+  // The view that goes with that catalog, and keeps its trees. Null outside a query.
+  virtual const txn::View* running_view() const = 0;
   virtual catalog::Session& catalog_session() = 0;
   virtual const catalog::SessionFacts& facts() = 0;
   // Throws 25006 if the transaction is read-only. `command` is such as "nextval()".

@@ -152,17 +152,23 @@ double bytes_of(const txn::View& view, Relation relation, unsigned parts) {
   return total;
 }
 
+// A tree may be read only through a view that is no newer than the catalog that names it.
+std::optional<std::int64_t> size_of(const Call& call, Oid oid, unsigned parts) {
+  const auto measure = [&](const txn::View& view) -> std::optional<std::int64_t> {
+    const Relation relation = relation_of(call, oid);
+    return relation ? std::optional(std::llround(bytes_of(view, relation, parts))) : std::nullopt;
+  };
+  Host& host = host_of(call);
+  return host.running_view() != nullptr
+             ? measure(*host.running_view())
+             : measure(host.catalog_session().transaction().newest_view());
+}
+
 template <unsigned kParts>
 void add_size(Registry& registry, std::string_view name) {
   registry
       .function(name, {kRegClass}, kInt8,
-                [](const Call& call, Oid oid) -> std::optional<std::int64_t> {
-                  const txn::View view =
-                      host_of(call).catalog_session().transaction().newest_view();
-                  const Relation relation = relation_of(call, oid);
-                  return relation ? std::optional(std::llround(bytes_of(view, relation, kParts)))
-                                  : std::nullopt;
-                })
+                [](const Call& call, Oid oid) { return size_of(call, oid, kParts); })
       .varying();
 }
 

@@ -60,6 +60,29 @@ class Interleavings : public testing::Test {
   std::optional<Stop> repairs_;
 };
 
+TEST_F(Interleavings, ACopyOfATableHasTheColumnsOfTheSnapshotThatFillsIt) {
+  Stop described("ddl.create_as.described");
+  ddl_.send("CREATE TABLE copy AS TABLE t");
+  described.await(ddl_);
+  run("ALTER TABLE t DROP COLUMN id, ADD COLUMN id int DEFAULT 0");
+  described.resume();
+  EXPECT_EQ(await(ddl_).error, "");
+  EXPECT_EQ(run("SELECT max(id), max(n) FROM copy"), Lines{"0|2000"});
+}
+
+TEST_F(Interleavings, AConcurrentBuildThatTimesOutWaitsToDropItsIndex) {
+  ddl_.run("SET lock_timeout = 50");
+  start_build(kBuild, "UPDATE t SET n = 0 WHERE id = 1");
+  run("BEGIN; UPDATE t SET n = 1 WHERE id = 1");
+  Stop withdrawing("ddl.concurrent_index.withdrawal_waits");
+  repairs_->resume();
+  withdrawing.await(ddl_);
+  run("COMMIT");
+  withdrawing.resume();
+  EXPECT_EQ(finish_build(), "55P03");
+  EXPECT_EQ(run("SELECT relname FROM pg_class WHERE relname = 'by_n'"), Lines{});
+}
+
 TEST_F(Interleavings, AConcurrentBuildRepairsWhatItMissedAndKeepsWhatFollows) {
   start_build(kBuild,
               "UPDATE t SET n = -n WHERE id BETWEEN 10 AND 900;"
