@@ -20,6 +20,7 @@ enum class Purpose : std::uint8_t {
   kSlot,     // One request of txn/slots.h follows, and gets one answer.
   kLog,      // The same, of log_calls.h.
   kRescue,   // The conversation of rescue.h.
+  kConfirm,  // That of confirmer.h.
   // An operator's requests, which get one answer.
   kStatus,
   kSwitchover,

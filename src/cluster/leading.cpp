@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
+#include "cluster/confirmer.h"
+#include "txn/core.h"
 
 namespace baton::cluster {
 
@@ -36,6 +38,10 @@ void Leading::lead(const Duty& duty) {
     desk_.duty = duty;
     desk_.trusted = true;
     desk_.rescued = false;
+  });
+  const Confirmer confirmer(keeper_.store()->core().read_lease, peers_, duty.epoch, [&] {
+    const std::scoped_lock lock(desk_.mutex);
+    return desk_.supersedes(duty) ? Names{} : desk_.orders->counted;
   });
   // promote() would wait for this too, but could not be called off.
   while (!keeper_.store()->wait_published(first, after(20ms))) {

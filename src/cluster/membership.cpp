@@ -133,7 +133,7 @@ void Membership::take_name(const RegistryContents& contents) {
 
 // An entry with a lower serial is what an etcd that was restored remembers of an earlier process.
 void Membership::stay_enrolled(const RegistryContents& contents) {
-  Member self = peers_.self();
+  const Member self = peers_.enrolled_self();
   const Member holder = entry_of(contents, self.name);
   if (holder.incarnation == self.incarnation) {
     return;
@@ -141,7 +141,6 @@ void Membership::stay_enrolled(const RegistryContents& contents) {
   if (holder.serial >= serial_) {
     yield_to(holder);
   }
-  self.serial = serial_;
   registry_.enrol(self, revision_of_entry(contents, self.name));
 }
 

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "base/error.h"
+#include "cluster/confirmer.h"
 #include "cluster/json.h"
 #include "cluster/pace.h"
 #include "runtime/thread.h"
@@ -124,6 +125,7 @@ void Node::drive(const std::stop_token& stop) {
     const Facts facts = steward_.facts();
     Orders orders = protocol_.step(facts, ReadLease::now());
     const bool joined = protocol_.record().revision != 0;
+    epoch_ = protocol_.record().epoch;
     peers_.learn(protocol_.holders());
     steward_.obey(orders, protocol_.record(), joined ? protocol_.obstacle() : registry_problem_);
     if (joined) {
@@ -256,6 +258,8 @@ void Node::converse(const Call& call, replication::Channel& channel) {
   switch (call.purpose) {
     case Purpose::kBeacons:
       return hear_beacons(channel);
+    case Purpose::kConfirm:
+      return confirm_primary(channel, peers_, [&] { return epoch_.load() == call.epoch; });
     case Purpose::kFollow:
       return feed(call, channel);
     case Purpose::kPages:

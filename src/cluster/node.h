@@ -1,6 +1,7 @@
 // One running member of a cluster: the protocol, joined to etcd, to its peers and to the store.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <cstdint>
 #include <deque>
@@ -80,6 +81,8 @@ class Node {
   enum class Haste : std::uint8_t { kFollowing, kCutOff, kVoter } haste_ = Haste::kCutOff;
   std::condition_variable_any changed_;
   std::condition_variable_any requested_;  // Or haste_ has changed.
+
+  std::atomic<Epoch> epoch_{};  // Stored before anything is done or said in it.
 
   // Used by registrar_ alone.
   Membership membership_;

@@ -45,6 +45,17 @@ void Peers::admit(const Call& call, replication::Channel& channel,
   converse();
 }
 
+Member Peers::enrolled_self() const {
+  Member self = self_;
+  self.serial = serial_;
+  return self;
+}
+
+bool Peers::holds_name(const Member& process) {
+  const std::scoped_lock lock(mutex_);
+  return note_holder(process.name, process.serial);
+}
+
 bool Peers::note_holder(const std::string& name, Serial serial) {
   Serial& holder = holders_[name];
   if (serial > holder) {
@@ -115,10 +126,9 @@ replication::Channel Peers::connect(const Member& peer) {
 
 void Peers::introduce(replication::Channel& channel, Purpose purpose, Epoch epoch, bool votes) {
   std::unique_lock lock(mutex_);
-  Call call{
-      .purpose = purpose, .generation = generation_, .from = self_, .epoch = epoch, .votes = votes};
+  const Call call{
+      .purpose = purpose, .generation = generation_, .from = enrolled_self(), .epoch = epoch, .votes = votes};
   lock.unlock();
-  call.from.serial = serial_;
   place_call(channel, secret_, call, after(kSilenceLimit));
 }
 

@@ -23,6 +23,7 @@ class Peers {
 
   // Without its serial, which it gets from etcd.
   const Member& self() const { return self_; }
+  Member enrolled_self() const;
   void set_serial(Serial serial) { serial_ = serial; }
 
   void learn(const RegistryContents& contents);
@@ -31,6 +32,7 @@ class Peers {
   // this one before etcd lost it. If it loses its name meanwhile, the channel is shut down.
   void admit(const Call& call, replication::Channel& channel,
              const std::function<void()>& converse);
+  bool holds_name(const Member& process);
   Names other_members();
   bool is_page_server(const std::string& name);
   // Leaves out this node, and those that have never started.

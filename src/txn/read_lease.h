@@ -1,9 +1,12 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
+#include <cstdint>
 #include <ctime>
 
 #include "base/clock.h"
+#include "base/ids.h"
 #include "runtime/sync.h"
 #include "runtime/wait_event.h"
 
@@ -32,15 +35,49 @@ class ReadLease {
       if (now() < until_.load()) {
         return;
       }
-      static constexpr runtime::WaitEvent kWait{"IPC", "ReadLease"};
       const runtime::Waiting waiting(kWait);
       renewals_.wait(seen + 1, kNever, runtime::Interruptible::kYes);
     }
   }
 
+  // ---- Confirmations ----
+  //
+  // A lease rests on a clock, which a hypervisor can stop. So a reply also waits until a voter has
+  // answered a question that was put after its request came. One round serves all who wait.
+
+  enum class Round : std::uint64_t {};
+  // The first that will begin after this moment.
+  Round next_round() const { return Round{begun_.load() + 1}; }
+  bool is_confirmed(Round round) const { return !in_use_ || confirmed_.value() >= raw(round); }
+  // Interruptible.
+  void await_confirmation(Round round) {
+    if (!is_confirmed(round)) {
+      wanted_.advance(raw(round));
+      const runtime::Waiting waiting(kWait);
+      confirmed_.wait(raw(round), kNever, runtime::Interruptible::kYes);
+    }
+  }
+
+  // For those who ask the voters. Until the first call, every round counts as confirmed.
+  void require_confirmations() { in_use_ = true; }
+  // Begins one once somebody waits for a round after `last`, or at the deadline.
+  Round begin_round(Round last, Deadline deadline) {
+    wanted_.wait(std::max(raw(last), confirmed_.value()) + 1, deadline, runtime::Interruptible::kNo);
+    return Round{++begun_};
+  }
+  void confirm(Round round) { confirmed_.advance(raw(round)); }
+  // Ends every wait in begin_round(), now and later.
+  void stop_asking() { wanted_.advance(UINT64_MAX); }
+
  private:
+  static constexpr runtime::WaitEvent kWait{"IPC", "ReadLease"};
+
   std::atomic<Deadline> until_ = kNever;
   runtime::Watermark renewals_;
+  std::atomic<bool> in_use_ = false;
+  std::atomic<std::uint64_t> begun_ = 0;
+  runtime::Watermark wanted_;
+  runtime::Watermark confirmed_;
 };
 
 }  // namespace baton::txn

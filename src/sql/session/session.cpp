@@ -9,6 +9,7 @@
 #include "sql/parse/replication_command.h"
 #include "sql/session/replication.h"
 #include "sql/session/slow_log.h"
+#include "txn/core.h"
 
 namespace baton::sql {
 namespace {
@@ -106,6 +107,7 @@ void Session::begin_step(const SqlText& text, Step step) {
     env_.client.release_replies();
     held_ = Held::kWithdrawable;
   }
+  note_request();
   env_.use_newest_catalog();
   env_.block.ensure_started();
   env_.refresh_identity();
@@ -210,6 +212,7 @@ void Session::count(const Portal& portal, Prepared& statement) {
   timer_.finished(statement.log_entry, env_.current_role(),
                   parsed.length == 0 ? text : text.substr(parsed.offset, parsed.length),
                   portal.rows_handled());
+  found_nothing_ = found_nothing_ || (statement.is_query() && portal.rows_handled() == 0);
 }
 
 void Session::pause() {
@@ -219,6 +222,9 @@ void Session::pause() {
 }
 
 void Session::count_error(const SqlError& error) {
+  if (error.state == sqlstate::kQueryCanceled && !needs_confirmation()) {
+    round_ = {};  // It says nothing about the data.
+  }
   if (error.state == sqlstate::kDeadlockDetected) {
     env_.engine.usage.count(exec::Usage::kDeadlock);
   } else if (error.state == sqlstate::kSerializationFailure && !env_.engine.store.is_primary()) {
@@ -380,6 +386,7 @@ std::optional<std::string> Session::send_result(Portal& portal, std::uint64_t ma
 
 Description Session::describe_statement(std::string_view name) {
   const Prepared& statement = *env_.statements.get(name);
+  note_request();
   env_.reveals = txn::Reveals::kContents;
   return {statement.parameter_types(), result_columns(env_, statement)};
 }
@@ -430,18 +437,41 @@ void Session::finalize_replies() {
   }
 }
 
+void Session::note_request() {
+  round_ = env_.engine.store.core().read_lease.next_round();
+  commit_before_round_ = env_.block.last_commit();
+}
+
+// Without contents, a reply only begins or ends a transaction, or counts changes that were made. A
+// deposed primary can never commit those, and a wait would hold their locks.
+bool Session::needs_confirmation() const {
+  return (env_.reveals == txn::Reveals::kContents || found_nothing_) &&
+         env_.block.last_commit() == commit_before_round_ &&
+         !env_.engine.store.core().read_lease.is_confirmed(round_);
+}
+
+void Session::await_confirmation() {
+  if (needs_confirmation()) {
+    env_.engine.store.core().read_lease.await_confirmation(round_);
+  }
+}
+
 // The commit has passed its locks on, but to the client this is still the wait for them.
 void Session::await_saved() {
   if (replies_are_saved()) [[likely]] {
     return;
   }
   if (held_ == Held::kFinal) {
-    return env_.transaction.await_saved(env_.reveals);
-  }
-  runtime::Timeout timeout(lock_timed_out);
-  timeout.start(env_.settings.values().lock_timeout);
-  try {
     env_.transaction.await_saved(env_.reveals);
+    return await_confirmation();
+  }
+  try {
+    if (!env_.transaction.is_saved(env_.reveals)) {
+      runtime::Timeout timeout(lock_timed_out);
+      timeout.start(env_.settings.values().lock_timeout);
+      env_.transaction.await_saved(env_.reveals);
+    }
+    await_confirmation();
   } catch (const SqlError& error) {
     if (!error.ends_session) {
       env_.client.withdraw_replies();
@@ -506,6 +536,7 @@ void Session::end_idle() {
   idle_timeout_.stop();
   idle_in_transaction_timeout_.stop();
   env_.reveals = txn::Reveals::kExistence;
+  found_nothing_ = false;
   completed_commit_ = env_.block.last_commit();
   held_ = Held::kFinal;
   runtime::Task::current().discard_interrupt();

@@ -18,6 +18,7 @@
 #include "sql/session/environment.h"
 #include "sql/session/foresight.h"
 #include "sql/session/portal.h"
+#include "txn/read_lease.h"
 
 namespace baton::sql {
 
@@ -76,11 +77,13 @@ class Session {
 
   bool has_just_committed() const { return env_.block.has_just_committed(); }
 
-  // Waits until every commit that the client's unsent replies depend on is saved. If they only
+  // Waits until every commit that the client's unsent replies depend on is saved, and until a voter
+  // has confirmed that this primary was not deposed before they were asked for. If they only
   // answer queries of the open transaction, a cancel or a timeout withdraws them.
   void await_saved();
   bool replies_are_saved() const {
-    return held_ == Held::kWithdrawn || env_.transaction.is_saved(env_.reveals);
+    return held_ == Held::kWithdrawn ||
+           (env_.transaction.is_saved(env_.reveals) && !needs_confirmation());
   }
 
   // Lists the settings that the client must be told of, which at first is all that are reported.
@@ -110,6 +113,9 @@ class Session {
   std::optional<std::string> send_result(Portal& portal, std::uint64_t max_rows);
   void complete(std::string_view tag);
   void finalize_replies();
+  void note_request();
+  bool needs_confirmation() const;
+  void await_confirmation();
   void count(const Portal& portal, Prepared& statement);
 
   Environment env_;
@@ -125,6 +131,11 @@ class Session {
   Lsn reported_commit_{};
   Lsn completed_commit_{};
   Held held_ = Held::kFinal;
+
+  // Of the newest request. A commit that is saved after it has come is as good as that round.
+  txn::ReadLease::Round round_{};
+  Lsn commit_before_round_{};
+  bool found_nothing_ = false;  // Since the session was idle, a change has had no row to make.
 };
 
 }  // namespace baton::sql
