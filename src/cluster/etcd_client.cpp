@@ -26,9 +26,9 @@ constexpr Duration kAnswerLimit = 2s;
 constexpr std::uint64_t kLongestAnswerBytes = 64 << 20;
 
 // It has no Accept header, with which etcd would log a warning about each request.
-std::string request_for(const runtime::Address& address, const std::string& body) {
+std::string request_for(const runtime::Address& address, const char* path, const std::string& body) {
   constexpr unsigned kHttp11 = 11;
-  http::request<http::string_body> request(http::verb::post, "/v3/kv/txn", kHttp11, body);
+  http::request<http::string_body> request(http::verb::post, path, kHttp11, body);
   request.set(http::field::host, address.to_string());
   request.set(http::field::content_type, "application/json");
   request.prepare_payload();
@@ -97,10 +97,13 @@ std::optional<Endpoint> Endpoint::parse(std::string_view url) {
 EtcdClient::EtcdClient(std::vector<std::string> urls, runtime::TlsFiles tls)
     : urls_(std::move(urls)), tls_(std::move(tls)), patience_(kLeastPatience) {}
 
+json EtcdClient::transact(const json& transaction) { return call("/v3/kv/txn", transaction.dump()); }
+
+json EtcdClient::list_members() { return call("/v3/cluster/member/list", "{}"); }
+
 // Stays with an endpoint for as long as it answers. Patience grows with each attempt that runs out,
 // so an etcd that is merely slow is heard in the end.
-json EtcdClient::transact(const json& transaction) {
-  const std::string body = transaction.dump();
+json EtcdClient::call(const char* path, const std::string& body) {
   const Deadline hurried_until = after(kAnswerLimit);
   std::string refusal;
   std::string silence;
@@ -109,7 +112,7 @@ json EtcdClient::transact(const json& transaction) {
     const Deadline began = Clock::now();
     const std::string& url = urls_[current_];
     try {
-      const Answer answer = post(body, began + (hurry_ ? patience_ : kAnswerLimit));
+      const Answer answer = post(path, body, began + (hurry_ ? patience_ : kAnswerLimit));
       if (answer.status == static_cast<unsigned>(http::status::ok)) {
         patience_ = std::clamp(3 * (Clock::now() - began), kLeastPatience, kAnswerLimit);
         return json::parse(answer.body);
@@ -130,7 +133,7 @@ json EtcdClient::transact(const json& transaction) {
   throw RegistryError(refusal.empty() ? silence : refusal);
 }
 
-EtcdClient::Answer EtcdClient::post(const std::string& body, Deadline deadline) {
+EtcdClient::Answer EtcdClient::post(const char* path, const std::string& body, Deadline deadline) {
   const Endpoint endpoint = Endpoint::parse(urls_[current_]).value();
   if (!socket_) {
     socket_ = runtime::Socket::connect(endpoint.address, std::min(deadline, after(kConnectLimit)));
@@ -138,7 +141,7 @@ EtcdClient::Answer EtcdClient::post(const std::string& body, Deadline deadline) 
       socket_->start_tls(runtime::TlsSession::with_server(endpoint.address.host, tls_), deadline);
     }
   }
-  socket_->write_all(request_for(endpoint.address, body), deadline);
+  socket_->write_all(request_for(endpoint.address, path, body), deadline);
   auto response = read_response(*socket_, deadline);
   if (!response.keep_alive()) {
     socket_.reset();

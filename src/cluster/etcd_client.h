@@ -41,6 +41,7 @@ class EtcdClient {
 
   // May send it more than once. Throws RegistryError, with etcd's own words if it gave any.
   nlohmann::json transact(const nlohmann::json& transaction);
+  nlohmann::json list_members();
 
  private:
   struct Answer {
@@ -48,7 +49,8 @@ class EtcdClient {
     std::string body;
   };
 
-  Answer post(const std::string& body, Deadline deadline);
+  nlohmann::json call(const char* path, const std::string& body);
+  Answer post(const char* path, const std::string& body, Deadline deadline);
 
   std::vector<std::string> urls_;
   runtime::TlsFiles tls_;

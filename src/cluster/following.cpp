@@ -128,7 +128,7 @@ Duration Following::follow_once(const Duty& duty) {
                : replication::request_copy(channel, place.guest);
   };
   const auto greeting = [](Channel& channel) {
-    return nlohmann::json::parse(channel.receive(after(replication::kPatience)));
+    return nlohmann::json::parse(channel.receive(after(kSilenceLimit)));
   };
   Answer place;
   call(duty, peers_.find(duty.follow), Purpose::kFollow, [&](Channel& channel) {

@@ -46,6 +46,7 @@ RegistryState Membership::consult(const RegistryRequest& request, bool hurry) {
   while (serial_ == 0) {
     const RegistryContents contents = registry_.read();
     require_same_cluster(contents);
+    require_fit_for_role(contents.state.record);
     take_name(contents);
   }
   RegistryContents contents = registry_.perform(request, generation_);
@@ -71,6 +72,7 @@ RegistryState Membership::consult(const RegistryRequest& request, bool hurry) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
                    "the cluster's record in etcd was made anew; start this node again");
   }
+  require_fit_for_role(state.record);
   generation_ = state.record.generation;
   memory_.keep(state.record);
   peers_.learn(contents);
@@ -107,6 +109,15 @@ void Membership::require_same_cluster(const RegistryContents& contents) {
         .with_hint("Give the cluster a new name, and start its other nodes on empty folders.");
   }
   folder_.bind(contents.cluster_id);
+}
+
+void Membership::require_fit_for_role(const Record& record) const {
+  if (peers_.self().page_server && contains(record.voters, peers_.self().name)) {
+    throw SqlError(sqlstate::kConfigFileError,
+                   "{} is a voter, which a page server cannot be; give it another name, or wait "
+                   "until a replica has taken its place",
+                   peers_.self().name);
+  }
 }
 
 // A new folder takes the name, and so does any on the holder's own address. One that has been

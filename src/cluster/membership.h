@@ -27,6 +27,7 @@ class Membership {
 
  private:
   void require_same_cluster(const RegistryContents& contents);
+  void require_fit_for_role(const Record& record) const;
   void take_name(const RegistryContents& contents);
   [[noreturn]] void yield_to(const Member& holder);
   RegistryState object_to(const RegistryContents& contents);

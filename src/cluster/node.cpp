@@ -71,6 +71,7 @@ Node::Node(const NodeOptions& options, Door& door, std::function<void(const std:
       protocol_(options.name, peers_.self().incarnation, ReadLease::now(),
                 memory_.at_start().record),
       membership_(options.cluster, folder_, memory_, peers_),
+      etcd_watch_(options.cluster),
       pages_(options.cluster, peers_),
       steward_(options.store, folder_, memory_, door, peers_, pages_,
                {.facts_changed = [this] { tell([] {}); }, .failed = failed_}) {
@@ -103,6 +104,7 @@ NodeStatus Node::status() {
     status.role =
         role_of(self, protocol_.record(), stance == Stance::kLeading || stance == Stance::kAiling);
     status.unprotected = registry_problem_.empty() ? protocol_.weakness() : registry_problem_;
+    status.unprotected = status.unprotected.empty() ? etcd_watch_.problem() : status.unprotected;
     status.record_went_back = protocol_.record_went_back();
   }
   steward_.describe(status);
@@ -135,6 +137,7 @@ void Node::drive(const std::stop_token& stop) {
       request_ = std::move(orders.request);
       requested_.notify_all();
     }
+    etcd_watch_.set_active(facts.open);
     if (orders.canvass) {
       canvasser_ = std::jthread(&Node::canvass_others, this, protocol_.record().voters);
     }

@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "cluster/door.h"
+#include "cluster/etcd_watch.h"
 #include "cluster/folder.h"
 #include "cluster/link.h"
 #include "cluster/membership.h"
@@ -92,6 +93,7 @@ class Node {
   std::deque<Link> links_;  // One for each other voter.
   std::string last_logged_;
 
+  EtcdWatch etcd_watch_;
   PageService pages_;
   Steward steward_;
   // The relay tree seats at most half as many here. The others only ask for a place, and leave.

@@ -30,6 +30,7 @@ struct NodeStatus {
   bool serving = false;  // It answers SQL, and as a primary takes writes; or it lends pages.
   std::string detail;    // Why it is down or not serving.
   std::string upstream;  // The node that it is taking log from, if any.
+  bool current = false;  // Log from a working primary is arriving, and is being replayed.
   // Why the primary's loss would not be followed by a failover, if this node knows of a reason.
   std::string unprotected;
   bool record_went_back = false;  // The one in etcd is older than what this node knows.
@@ -67,7 +68,7 @@ void describe_horizon(txn::Store& store, NodeStatus& status,
 // One key for each field, under the field's name. Positions are numbers.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HolderStatus, owner, xmin, age_ms, retained_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, name, role, host, port, pid, trusted, serving,
-                                   detail, upstream, unprotected, record_went_back, epoch, appended,
+                                   detail, upstream, current, unprotected, record_went_back, epoch, appended,
                                    durable, saved, published, holders, retained_bytes,
                                    cleanup_bytes, transactions, connections, requests, counters,
                                    damaged_pages, shards, shards_to_copy, archive_backlog_bytes,

@@ -158,7 +158,7 @@ void Feed::hear(std::vector<Standing> standings) {
 }
 
 Feed::Health Feed::health(Deadline now) {
-  return {static_cast<std::uint64_t>(now.time_since_epoch() / kHeartbeat), now, now};
+  return {static_cast<std::uint64_t>(now.time_since_epoch() / kHeartbeat), now, now, in_office_};
 }
 
 }  // namespace baton::replication

@@ -2,6 +2,7 @@
 // and the roots of the relay tree, and keeps every replica's lease. Thread-safe.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -38,6 +39,7 @@ class Feed : private Streams::Source {
   // Neither they nor the other `voters` are sent to a relay.
   void set_voters(const std::vector<std::string>& counted, const std::vector<std::string>& fed,
                   std::vector<std::string> voters = {});
+  void set_in_office(bool in_office) { in_office_ = in_office; }
   // How far each follower that takes log from this node holds it durably.
   std::map<std::string, Lsn> followers() { return streams_.followers(); }
   // Every replica that is reporting, through whichever relays.
@@ -61,6 +63,7 @@ class Feed : private Streams::Source {
   std::mutex mutex_;                     // Taken before that of streams_.
   RelayTree tree_;                       // Guarded by mutex_.
   std::set<std::string> awaiting_copy_;  // Guarded by mutex_. Damaged, but needed for now.
+  std::atomic<bool> in_office_ = true;
   Streams streams_;
 };
 

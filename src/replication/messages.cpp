@@ -42,7 +42,8 @@ Answer Answer::read(std::string_view message) {
 
 void Batch::write(std::string& out) const {
   ByteWriter writer(out);
-  writer.varint(synchronous).varint(saved).varint(pulse).varint(level).varint(confirmations.size());
+  writer.varint(synchronous).varint(saved).varint(pulse).varint(level).varint(in_office);
+  writer.varint(confirmations.size());
   for (const Confirmation& each : confirmations) {
     writer.sized(each.name).varint(each.placement).varint(each.ticket).varint(each.held);
   }
@@ -54,7 +55,8 @@ Batch Batch::read(std::string_view message) {
   Batch batch{.synchronous = in.varint<bool>(),
               .saved = in.varint<Lsn>(),
               .pulse = in.varint(),
-              .level = in.varint<bool>()};
+              .level = in.varint<bool>(),
+              .in_office = in.varint<bool>()};
   for (auto count = in.varint(); count > 0; --count) {
     batch.confirmations.push_back({.name = std::string(in.sized()),
                                    .placement = in.varint(),

@@ -52,6 +52,7 @@ void Relay::pass_on(const Batch& batch) {
   if (batch.pulse > pulse_) {
     pulse_ = batch.pulse;
     pulse_rose_ = Clock::now();
+    in_office_ = batch.in_office;
   }
   if (batch.level) {
     was_level_ = pulse_rose_.load();  // Not now, or a loop would keep itself level.
@@ -71,6 +72,8 @@ std::vector<Standing> Relay::take_standings() {
 
 bool Relay::ready() const { return Clock::now() < was_level_.load() + kLevelLifetime; }
 
+bool Relay::hears_primary() const { return in_office_ && Clock::now() < pulse_rose_.load() + kStaleLimit; }
+
 void Relay::hear(std::vector<Standing> standings) {
   bool urgent = false;
   std::unique_lock lock(mutex_);
@@ -86,6 +89,6 @@ void Relay::hear(std::vector<Standing> standings) {
   }
 }
 
-Relay::Health Relay::health(Deadline /*now*/) { return {pulse_, pulse_rose_, was_level_}; }
+Relay::Health Relay::health(Deadline /*now*/) { return {pulse_, pulse_rose_, was_level_, in_office_}; }
 
 }  // namespace baton::replication

@@ -42,6 +42,8 @@ class Relay : private Streams::Source {
   std::vector<Standing> take_standings();
   // It has lately been level with the primary.
   bool ready() const;
+  // It has lately heard from a primary that takes clients.
+  bool hears_primary() const;
   std::size_t guests() { return streams_.count(Seat::kGuest); }
 
  private:
@@ -54,6 +56,7 @@ class Relay : private Streams::Source {
   std::atomic<std::uint64_t> pulse_ = 0;
   std::atomic<Deadline> pulse_rose_{};
   std::atomic<Deadline> was_level_{};
+  std::atomic<bool> in_office_ = true;
   bool voting_ = false;  // Used by pass_on() alone.
   std::mutex mutex_;
   std::map<std::string, Standing> standings_;  // Guarded by mutex_.

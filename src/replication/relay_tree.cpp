@@ -24,7 +24,7 @@ std::optional<RelayTree::Place> RelayTree::place(const Peer& replica, std::optio
   take_out(node);
   node.peer = replica;
   node.host = hosts_.try_emplace(replica.address.host, hosts_.size()).first->second;
-  if (from && *from < primary.oldest && (is_voter(node) || !anyone_keeps(*from, now))) {
+  if (from && *from < primary.oldest && (is_voter(node) || !anyone_keeps(node, *from, now))) {
     from.reset();
   }
   const std::optional<Choice> choice =
@@ -228,7 +228,7 @@ RelayTree::Node* RelayTree::best_parent(const Node& node, Lsn from, Deadline now
   for (auto& [name, each] : nodes_) {
     const std::optional<Path> path = path_to(each, now);
     const std::size_t most = node.peer.whole && each.peer.whole ? kFanOut : kPageServerFanOut;
-    if (!path || each.children >= most || each.standing->oldest > from || is_voter(each)) {
+    if (!path || each.children >= most || each.standing->oldest > from || !may_feed(each, node)) {
       continue;
     }
     const bool remote = each.host != node.host;
@@ -252,10 +252,16 @@ bool RelayTree::neighbour_is_arriving(const Node& node, Deadline now) const {
   });
 }
 
-bool RelayTree::anyone_keeps(Lsn from, Deadline now) const {
+// Below a page server, a replica would never ask again when a root's place fell free, and so could
+// never take a voter's.
+bool RelayTree::may_feed(const Node& parent, const Node& child) const {
+  return !is_voter(parent) && (parent.peer.whole || !child.peer.whole);
+}
+
+bool RelayTree::anyone_keeps(const Node& node, Lsn from, Deadline now) const {
   return std::ranges::any_of(nodes_, [&](const auto& entry) {
     const Node& each = entry.second;
-    return path_to(each, now) && each.standing->oldest <= from && !is_voter(each);
+    return path_to(each, now) && each.standing->oldest <= from && may_feed(each, node);
   });
 }
 

@@ -119,7 +119,8 @@ class RelayTree {
   static std::optional<Path> path_to(const Node& node, Deadline now);
   Node* best_parent(const Node& node, Lsn from, Deadline now);
   bool neighbour_is_arriving(const Node& node, Deadline now) const;
-  bool anyone_keeps(Lsn from, Deadline now) const;
+  bool may_feed(const Node& parent, const Node& child) const;
+  bool anyone_keeps(const Node& node, Lsn from, Deadline now) const;
 
   const Deadline born_;
   std::vector<std::string> voters_;

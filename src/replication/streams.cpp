@@ -287,6 +287,7 @@ Batch Streams::next_batch(Stream& stream, Lsn from, Deadline started, Deadline n
           .saved = log_.saved(),
           .pulse = health.pulse,
           .level = now < health.was_level + kLevelLifetime,
+          .in_office = health.in_office,
           .confirmations = take_confirmations(stream),
           .from = from};
 }

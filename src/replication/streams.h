@@ -37,6 +37,7 @@ class Streams {
       std::uint64_t pulse = 0;
       Deadline pulse_rose;
       Deadline was_level;
+      bool in_office = true;
     };
 
     virtual ~Source() = default;

@@ -199,6 +199,40 @@ TEST_P(Failover, WithoutEtcdAVoterThatWasAwayCountsAgainWhenItReturns) {
   EXPECT_TRUE(keeps_saving_for(10s));
 }
 
+TEST_P(Failover, AReplacementThatBeginsAsEtcdGoesAwayIsCalledOff) {
+  n1.paused_until = world.now + kReplaceAfter + 2s;
+  ASSERT_TRUE(world.run_until([&] { return n0.process->orders.counted.size() == 1; }, 12s));
+  cut_off_etcd();
+  world.run_for(5s);
+  world.kill(n2);
+  EXPECT_TRUE(keeps_saving_for(10s));
+}
+
+TEST_P(Failover, WithoutEtcdADamagedPrimaryDoesNotKeepTryingToHandOver) {
+  cut_off_etcd();
+  world.run_for(2s);
+  n0.log_is_damaged = true;
+  EXPECT_TRUE(keeps_saving_for(10s));
+  world.cuts.clear();
+  EXPECT_TRUE(resumes_within(3s));
+}
+
+TEST_P(Failover, VotersKeepAsMuchLogAsThePrimaryUntilOneHasTakenOver) {
+  n0.oldest_log = Lsn{5000};
+  world.run_for(1s);
+  EXPECT_EQ(spare.process->orders.keep_log_from, std::nullopt);
+  world.kill(n0);
+  const auto lets_go_early = [&] {
+    return std::ranges::any_of(std::array{&n1, &n2}, [](const Machine* voter) {
+      const std::optional<Lsn> from = voter->process->orders.keep_log_from;
+      return !voter->process->duty.lead && (!from || *from > Lsn{5000});
+    });
+  };
+  EXPECT_FALSE(world.run_until(lets_go_early, 2s));
+  ASSERT_NE(world.primary(), nullptr);
+  EXPECT_EQ(world.primary()->process->orders.keep_log_from, std::nullopt);
+}
+
 TEST_P(Failover, TheBestLogIsElectedEvenIfItCannotReachEtcd) {
   world.cuts = {{"n0", "n1"}, {"n2", "etcd"}};
   world.run_for(1s);
@@ -288,6 +322,24 @@ TEST_P(Failover, ThePrimarySaysWhichVoterAnElectionWouldLack) {
   world.kill(n1);
   world.run_for(1s);
   EXPECT_THAT(n0.process->protocol.weakness(), HasSubstr("n1"));
+}
+
+TEST_P(Failover, ThePrimarySaysWhatElseWouldStopAnElection) {
+  const auto weakness_after = [&](Duration duration) {
+    world.run_for(duration);
+    return n0.process->protocol.weakness();
+  };
+  n1.disk_hung_until = world.now + kLagLimit + 1s;
+  EXPECT_THAT(weakness_after(kLagLimit + 500ms), HasSubstr("n1, whose disk"));
+  EXPECT_EQ(weakness_after(2s), "");
+  n2.disk_full_until = world.now + 1s;
+  EXPECT_THAT(weakness_after(500ms), HasSubstr("n2, whose disk"));
+  world.cuts = {{"n2", "n1"}};
+  EXPECT_EQ(weakness_after(3s), "n1 does not hear from n2");
+  world.cuts = {{"n1", "etcd"}, {"n2", "etcd"}};
+  EXPECT_THAT(weakness_after(3s), HasSubstr("can reach etcd"));
+  world.cuts.clear();
+  EXPECT_EQ(weakness_after(3s), "");
 }
 
 TEST_P(Failover, ADeadVoterIsReplacedAndItsSuccessorCanVote) {

@@ -199,6 +199,10 @@ TEST_F(Placing, NodesThatCannotVoteLeaveRootPlacesForThoseThatCan) {
     report(server);
   }
   EXPECT_EQ(join("spare").place->relay.name, "");
+  join_many(10, 3);
+  for (const auto& [name, replica] : replicas) {
+    EXPECT_FALSE(replica.peer.whole && replica.place->relay.name.starts_with("pages")) << name;
+  }
 }
 
 TEST_F(Placing, NewReplicasCopyFromOtherReplicasAFewAtATime) {

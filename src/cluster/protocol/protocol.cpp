@@ -91,6 +91,7 @@ void Protocol::hear_primary(const Beacon& beacon, Deadline now) {
   primary_heard_ = awake_;
   if (beacon.stance == Stance::kLeading) {
     lapsed_ = beacon.lapsed;
+    primarys_oldest_log_ = beacon.oldest_log;
   }
   if (beacon.lease_asked != 0) {
     promise_ = promise_from(now);
@@ -107,6 +108,7 @@ void Protocol::on_gone(Incarnation incarnation) {
 void Protocol::on_registry(const std::optional<RegistryState>& state, Deadline now) {
   request_in_flight_ = false;
   last_answer_ = now;
+  answer_is_fresh_ = true;
   registry_went_back_ = state ? state->went_back : registry_went_back_;
   last_request_failed_ = !state || registry_went_back_;
   if (!last_request_failed_) {
@@ -140,7 +142,28 @@ std::string Protocol::weakness() const {
   std::erase_if(unfit, [this](const std::string& voter) {
     return voter == name_ || (voters_.contains(voter) && can_vote(voters_.at(voter)));
   });
-  return unfit.empty() ? "" : fmt::format("an election would need {}", fmt::join(unfit, " and "));
+  if (!unfit.empty()) {
+    return fmt::format("an election would need {}", fmt::join(unfit, " and "));
+  }
+  for (const auto& [voter, heard] : voters_) {
+    if (heard.beacon.full || !heard.beacon.fenced || tenure_->lags(voter, awake_)) {
+      return fmt::format("an election would need {}, whose disk is full or is not keeping up", voter);
+    }
+    if (!heard.beacon.unheard.empty()) {
+      return fmt::format("{} does not hear from {}", voter, heard.beacon.unheard.front());
+    }
+  }
+  const auto lacks_etcd = [](const auto& voter) { return voter.second.beacon.lacks_etcd; };
+  return std::ranges::all_of(voters_, lacks_etcd) ? "neither synchronous replica can reach etcd" : "";
+}
+
+Names Protocol::unheard() const {
+  Names silent = record_.voters;
+  std::erase_if(silent, [this](const std::string& voter) {
+    return voter == name_ ||
+           (voters_.contains(voter) && awake_ - voters_.at(voter).awake < kSilenceLimit);
+  });
+  return silent;
 }
 
 bool Protocol::holds_name(const std::string& name, Serial serial) const {
@@ -277,6 +300,9 @@ Orders Protocol::step(const Facts& facts, Deadline now) {
     } else if (stance_ == Stance::kLeaderless) {
       proposal = nominate(own);
     }
+    if (is_voter() && !facts.duty.lead && !facts.full) {
+      orders.keep_log_from = primarys_oldest_log_;
+    }
     orders.duty = duty();
     orders.serve = may_serve(facts);
     const Duration interval = beacon_interval(facts, now);
@@ -302,7 +328,7 @@ void Protocol::decide_stance(const Facts& facts, Deadline now) {
     if (facts.open) {
       lapsed_ = facts.lapsed;
     }
-    if (facts.damaged || (facts.full && !last_request_failed_)) {
+    if ((facts.damaged || facts.full) && !last_request_failed_) {
       hand_over_if_others_can_elect();
     }
     tenure_->step(facts, !last_request_failed_, awake_);
@@ -399,7 +425,10 @@ Beacon Protocol::describe(const Facts& facts, Deadline now) const {
           .lease_asked = asks ? now.time_since_epoch().count() : 0,
           .lease_granted = promise_.holder.epoch == record_.epoch ? promise_.asked : 0,
           .serial = serial_,
-          .holders = holders_};
+          .holders = holders_,
+          .oldest_log = facts.oldest_log,
+          .unheard = unheard(),
+          .lacks_etcd = last_request_failed_};
 }
 
 // A beacon is also how a voter finds that the primary's port is closed.
@@ -415,7 +444,7 @@ Duration Protocol::beacon_interval(const Facts& facts, Deadline now) const {
 
 std::optional<Beacon> Protocol::beacon_if_due(Beacon beacon, Duration interval, Deadline now) {
   const auto news = [](const Beacon& b) {
-    return std::tuple(b.record.revision, b.stance, b.fenced, b.trusted, b.promised);
+    return std::tuple(b.record.revision, b.stance, b.fenced, b.trusted, b.promised, b.unheard.size(), b.lacks_etcd);
   };
   // A quiet voter keeps time with its primary, so that a lease is returned while it is fresh.
   if (interval == kQuietBeaconInterval && !tenure_) {
@@ -448,8 +477,13 @@ std::optional<RegistryRequest> Protocol::request_if_due(std::optional<Record> pr
              (!tenure_ && !facts.connected)) {
     pause = kRegistryRetry;  // We lack the record, or perhaps a peer's new address.
   }
+  const bool etcd_is_there = std::exchange(answer_is_fresh_, false) && !last_request_failed_;
   if (request_in_flight_ || now < last_answer_ + pause) {
     return std::nullopt;
+  }
+  // A change of voter whose outcome is unknown cannot be called off, so etcd is tried first.
+  if (request.record && tenure_ && !tenure_->switching_over()) {
+    etcd_is_there ? tenure_->on_proposal_sent() : request.record.reset();
   }
   request_in_flight_ = true;
   request.known = known();

@@ -78,6 +78,7 @@ class Protocol {
   bool holds_name(const std::string& name, Serial serial) const;
   void hear_primary(const Beacon& beacon, Deadline now);
   bool can_vote(const Heard& voter) const;
+  Names unheard() const;
   bool are_all_full(const Names& voters) const;
   const Beacon* find_heir(const std::string& target) const;
   void hand_over_if_others_can_elect();
@@ -112,6 +113,7 @@ class Protocol {
   Duration primary_heard_{};
   bool primary_lost_ = false;
   Names lapsed_;  // As the last primary said.
+  std::optional<Lsn> primarys_oldest_log_;
   Promise promise_;
   Duration abstain_until_{};
   Names vouched_;
@@ -131,6 +133,7 @@ class Protocol {
   bool registry_went_back_ = false;
   Deadline last_noted_{};
   Deadline last_answer_{};
+  bool answer_is_fresh_ = false;  // It has come since the last step.
   bool last_request_failed_ = false;
 };
 

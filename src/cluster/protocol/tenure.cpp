@@ -72,14 +72,19 @@ void Tenure::step(const Facts& facts, bool etcd_answers, Duration awake) {
     replayed_ = facts.replayed;
     last_progress_ = awake;
   }
-  // Log is sent before it is synced, so a voter with a working disk gets past a hung primary.
+  // Log is sent before it is synced, so a voter with a working disk gets past a hung primary. What is
+  // appended behind the hung write is never sent.
   if (awake - last_progress_ < kStallLimit / 2) {
-    stalled_at_ = facts.tip.end;
+    stalled_at_ = facts.sent;
   }
   const auto is_past = [&](const std::string& voter) { return holds(facts, voter, stalled_at_); };
   at_fault_ = !facts.open || std::ranges::any_of(counted(), is_past);
-  if (facts.duty.lead && etcd_answers && !change_) {
-    watch_voters(facts, awake);
+  if (change_ && !switching_over() && !change_->sent && !etcd_answers) {
+    change_.reset();
+    proposal_.reset();
+  }
+  if (facts.duty.lead) {
+    watch_voters(facts, etcd_answers, awake);
   }
   if (change_) {
     advance_change(facts, awake);
@@ -87,12 +92,12 @@ void Tenure::step(const Facts& facts, bool etcd_answers, Duration awake) {
   replay_.step(facts, counted(), awake);
 }
 
-void Tenure::watch_voters(const Facts& facts, Duration awake) {
+void Tenure::watch_voters(const Facts& facts, bool may_replace, Duration awake) {
   for (const std::string& voter : counted()) {
     Progress& progress = progress_.try_emplace(voter, Progress{.since = awake}).first->second;
     if (holds(facts, voter, progress.target)) {
       progress = {.target = facts.tip.end, .since = awake};
-    } else if (awake - progress.since > kReplaceAfter && !change_) {
+    } else if (awake - progress.since > kReplaceAfter && may_replace && !change_) {
       begin_replacement(voter, facts, awake);
     }
   }
@@ -112,6 +117,7 @@ void Tenure::begin_replacement(const std::string& leaving, const Facts& facts, D
   if (best != nullptr) {
     Change change{.leaving = leaving, .joining = best->first, .record = record_, .began = awake};
     std::ranges::replace(change.record.voters, leaving, best->first);
+    change.sent = change_ && change_->sent;
     change_ = std::move(change);
   }
 }
@@ -163,6 +169,11 @@ Deadline Tenure::lease(Duration awake) const {
     lease = contains(voters, voter) ? std::max(lease, grant) : lease;
   }
   return lease;
+}
+
+bool Tenure::lags(const std::string& voter, Duration awake) const {
+  const auto progress = progress_.find(voter);
+  return progress != progress_.end() && awake - progress->second.since > kLagLimit;
 }
 
 bool Tenure::ailing(Duration awake) const {

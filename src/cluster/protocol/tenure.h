@@ -20,6 +20,8 @@ inline constexpr Duration kStallLimit = std::chrono::seconds(5);
 // The same if its voters' disks have got no further than its own, when no successor would do
 // better.
 inline constexpr Duration kSharedStallLimit = std::chrono::seconds(20);
+// A voter that has not got to where the log ended this long ago may be unable to take over.
+inline constexpr Duration kLagLimit = std::chrono::seconds(5);
 // A voter is replaced when it has been away, or behind, for this long.
 inline constexpr Duration kReplaceAfter = std::chrono::seconds(10);
 inline constexpr Duration kSwitchoverLimit = std::chrono::seconds(3);
@@ -37,7 +39,8 @@ class Tenure {
   bool begin_switchover(const std::string& target, Incarnation incarnation, Duration awake);
   bool switching_over() const;
 
-  // No replacement begins while etcd is away: it would leave a voter uncounted until etcd is back.
+  // While etcd is away no replacement begins, and one that was never sent to it is called off. It
+  // would leave a voter uncounted until etcd is back.
   void step(const Facts& facts, bool etcd_answers, Duration awake);
 
   Lsn saved() const { return saved_; }
@@ -51,6 +54,9 @@ class Tenure {
   bool hears_voters(Duration awake) const;
   // The record to swap in, once a change is ready.
   const std::optional<Record>& proposal() const { return proposal_; }
+  // The proposal has gone to etcd, so it may take effect at any time.
+  void on_proposal_sent() { change_->sent = true; }
+  bool lags(const std::string& voter, Duration awake) const;
 
  private:
   struct Change {
@@ -60,13 +66,14 @@ class Tenure {
     Duration began;
     bool ordered = false;     // `leaving` has been left out of one step's orders.
     std::optional<Lsn> mark;  // Past anything that `leaving` was sent or counted for.
+    bool sent = false;        // It, or an earlier choice for the same place.
   };
   struct Progress {
     Lsn target{};
     Duration since;
   };
 
-  void watch_voters(const Facts& facts, Duration awake);
+  void watch_voters(const Facts& facts, bool may_replace, Duration awake);
   void begin_replacement(const std::string& leaving, const Facts& facts, Duration awake);
   void advance_change(const Facts& facts, Duration awake);
 

@@ -120,6 +120,9 @@ struct Beacon {
   Duration::rep lease_granted = 0;
   Serial serial = 0;
   Holders holders;  // Of the voters' names, at least as new as `record`.
+  Lsn oldest_log{};
+  Names unheard;  // Voters whose beacons do not reach it.
+  bool lacks_etcd = false;
 };
 
 // What the node's log is used for.
@@ -135,8 +138,10 @@ struct Duty {
 struct Facts {
   Duty duty;  // In effect: work for every earlier duty had ended before `tip` was read.
   Tip tip;
+  Lsn sent{};  // On a primary: the end of the log that its voters have been offered.
   Lsn saved{};
   Lsn replayed{};
+  Lsn oldest_log{};  // The first position that it keeps.
   bool damaged = false;  // It has met a page or a log record that fails its checksum.
   bool full = false;     // Its disk has too little room for more writes.
   // Since it started or last dropped its log, it has led, or has durably held a primary's log up
@@ -160,6 +165,8 @@ struct Orders {
   bool voters_full = false;      // No voter that could save a commit has room for it.
   Deadline lease{};              // A primary answers no read after this.
   std::optional<Lsn> allowance;  // Writers wait while the log is longer than this.
+  // A voter keeps as much log as its primary does, for replicas that are away when it takes over.
+  std::optional<Lsn> keep_log_from;
   std::optional<Beacon> beacon;  // For the other voters in its record.
   std::optional<RegistryRequest> request;
   bool canvass = false;  // Ask the members that are not voters what they hold.

@@ -32,8 +32,11 @@ Facts World::facts(const Machine& machine) const {
   Facts facts{
       .duty = process.duty,
       .tip = {machine.log.empty() ? Epoch{} : machine.log.back(), position(machine.log.size())},
+      .sent = position(process.sent),
       .saved = position(process.saved),
       .replayed = position(process.replayed),
+      .oldest_log = machine.oldest_log,
+      .damaged = machine.log_is_damaged,
       .full = now < machine.disk_full_until,
       .trusted = process.trusted,
       .readable = process.readable || process.open(),
@@ -81,7 +84,7 @@ void World::do_duty(Machine& machine) {
   }
   if (process.duty.lead) {
     if (disk_works && chance(0.8)) {
-      machine.durable = machine.log.size();
+      process.sent = machine.durable = machine.log.size();
     }
     lead(machine);
   } else if (!process.duty.follow.empty() &&
@@ -121,6 +124,9 @@ void World::lead(Machine& primary) {
   Process& process = *primary.process;
   if (process.open() && writing && chance(0.5)) {
     primary.log.insert(primary.log.end(), 1 + random() % 3, process.duty.epoch);
+  }
+  if (now >= primary.disk_hung_until || process.sent <= primary.durable) {
+    process.sent = primary.log.size();
   }
   advance_saved(primary);
   std::erase_if(process.streams, [&](const auto& entry) { return now - entry.second.heard > 3s; });
@@ -189,7 +195,7 @@ void World::send_batch(Machine& primary, Machine& follower, const Process::Strea
   const Process& leader = *primary.process;
   const std::size_t from = std::max(stream.from, stream.durable.value_or(0));
   const std::size_t limit =
-      contains(leader.orders.fed, follower.name) ? primary.log.size() : leader.saved;
+      contains(leader.orders.fed, follower.name) ? leader.sent : leader.saved;
   const std::size_t most = now < follower.slow_until ? 2 : chance(0.5) ? 5 : 100;
   const std::size_t end = std::clamp(limit, from, from + random() % most);
   send(primary, follower,

@@ -61,6 +61,7 @@ struct Process {
 
   // On a primary.
   std::size_t first_record = 0;
+  std::size_t sent = 0;  // A batch is sent as its sync begins, so a hung sync is the last.
   std::size_t acknowledged = 0;
   std::map<std::string, Stream> streams;
   Names lapsed;
@@ -78,6 +79,8 @@ struct Machine {
   Duration last_jump{};
   std::size_t replayed_per_tick = 1000;
   Records log;
+  Lsn oldest_log{};
+  bool log_is_damaged = false;
   std::size_t durable = 0;
   Record memory;         // The newest that its disk has seen.
   Records backup;        // An earlier state of the disk.
