@@ -32,6 +32,8 @@ enum class Purpose : std::uint8_t {
 
 struct Call {
   Purpose purpose = Purpose::kStatus;
+  // If not empty, no other node answers. An address may have passed to one.
+  std::string to;
   // From a node only.
   std::string generation;
   Member from;

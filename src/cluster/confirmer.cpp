@@ -65,7 +65,7 @@ void Confirmer::ask(std::size_t seat, const std::stop_token& stop) {
   }
   replication::Channel channel = Peers::connect(peers_.find(name));
   const std::stop_callback hangs_up(stop, [&] { channel.shutdown(); });
-  peers_.introduce(channel, Purpose::kConfirm, epoch_);
+  peers_.introduce(channel, Purpose::kConfirm, name, epoch_);
   const Member voter = nlohmann::json::parse(channel.receive(after(kSilenceLimit)));
   for (txn::ReadLease::Round round{}; !stop.stop_requested();) {
     round = lease_.begin_round(round, after(kIdleInterval));

@@ -145,7 +145,7 @@ Duration Following::follow_once(const Duty& duty) {
     }
   });
   if (const replication::Peer& relay = place.relay; !relay.name.empty()) {
-    call(duty, {.host = relay.address.host, .peer_port = relay.address.port}, Purpose::kFollow,
+    call(duty, {.name = relay.name, .host = relay.address.host, .peer_port = relay.address.port}, Purpose::kFollow,
          [&](Channel& channel) {
            greeting(channel);
            take_log(channel, relay.name, request(channel, place), place);
@@ -171,7 +171,7 @@ void Following::call(const Duty& duty, const Member& peer, Purpose purpose,
       channel.shutdown();
     }
   });
-  peers_.introduce(channel, purpose, duty.epoch, votes);
+  peers_.introduce(channel, purpose, peer.name, duty.epoch, votes);
   converse(channel);
 }
 

@@ -46,7 +46,7 @@ void Link::run(const std::stop_token& stop) {
 void Link::carry(const Member& peer, const std::stop_token& stop) {
   replication::Channel channel = Peers::connect(peer);
   const std::stop_callback hangs_up(stop, [&] { channel.shutdown(); });
-  peers_.introduce(channel, Purpose::kBeacons);
+  peers_.introduce(channel, Purpose::kBeacons, peer.name);
   while (true) {
     std::unique_lock lock(mutex_);
     if (!posted_.wait(lock, stop, [this] { return !newest_.empty(); }) || to_ != peer.name) {

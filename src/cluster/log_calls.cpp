@@ -11,7 +11,7 @@ std::string borrow_log(Peers& peers, const Names& lenders, Lsn from, const log::
   for (const Member& lender : peers.find_others(lenders)) {
     try {
       replication::Channel channel = Peers::connect(lender);
-      peers.introduce(channel, Purpose::kLog);
+      peers.introduce(channel, Purpose::kLog, lender.name);
       channel.send(request, after(kSilenceLimit));
       if (std::string records(channel.receive(after(kSilenceLimit))); !records.empty()) {
         return records;

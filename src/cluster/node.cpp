@@ -252,6 +252,12 @@ RegistryState Node::consult_registry(const RegistryRequest& request, bool hurry)
 // On a fiber, so whatever may wait for the store or the disk goes to a thread.
 void Node::answer(replication::Channel& channel) {
   const Call call = receive_call(channel);
+  if (!call.to.empty() && call.to != peers_.self().name) {
+    if (!misdialled_.exchange(true)) {
+      spdlog::warn("a call for {} has reached this node; check how its name resolves", call.to);
+    }
+    return;
+  }
   const bool from_operator = call.purpose >= Purpose::kStatus;
   from_operator ? converse(call, channel)
                 : peers_.admit(call, channel, [&] { converse(call, channel); });

@@ -83,6 +83,7 @@ class Node {
   std::condition_variable_any changed_;
   std::condition_variable_any requested_;  // Or haste_ has changed.
 
+  std::atomic<bool> misdialled_ = false;
   std::atomic<Epoch> epoch_{};  // Stored before anything is done or said in it.
 
   // Used by registrar_ alone.

@@ -124,10 +124,10 @@ replication::Channel Peers::connect(const Member& peer) {
       {peer.host, peer.peer_port}, after(kConnectLimit), runtime::Congestion::kLossBased));
 }
 
-void Peers::introduce(replication::Channel& channel, Purpose purpose, Epoch epoch, bool votes) {
+void Peers::introduce(replication::Channel& channel, Purpose purpose, const std::string& to, Epoch epoch, bool votes) {
   std::unique_lock lock(mutex_);
   const Call call{
-      .purpose = purpose, .generation = generation_, .from = enrolled_self(), .epoch = epoch, .votes = votes};
+      .purpose = purpose, .to = to, .generation = generation_, .from = enrolled_self(), .epoch = epoch, .votes = votes};
   lock.unlock();
   place_call(channel, secret_, call, after(kSilenceLimit));
 }

@@ -44,8 +44,8 @@ class Peers {
   // These throw runtime::NetworkError.
   Member find(const std::string& name);
   static replication::Channel connect(const Member& peer);
-  void introduce(replication::Channel& channel, Purpose purpose, Epoch epoch = {},
-                 bool votes = false);
+  void introduce(replication::Channel& channel, Purpose purpose, const std::string& to = "",
+                 Epoch epoch = {}, bool votes = false);
   const replication::Secret& secret() const { return secret_; }
 
  private:

@@ -9,7 +9,7 @@ constexpr Duration kAnswerLimit = std::chrono::seconds(2);
 std::string ask_about_slot(Peers& peers, const std::string& primary, const std::string& request) {
   try {
     replication::Channel channel = Peers::connect(peers.find(primary));
-    peers.introduce(channel, Purpose::kSlot);
+    peers.introduce(channel, Purpose::kSlot, primary);
     channel.send(request, after(kAnswerLimit));
     return std::string(channel.receive(after(kAnswerLimit)));
   } catch (const runtime::NetworkError& error) {

@@ -9,7 +9,8 @@ using cluster::NodeStatus;
 using cluster::Purpose;
 using namespace std::chrono_literals;
 
-nlohmann::json ask(const Config& config, const Member& node, const cluster::Call& call) {
+nlohmann::json ask(const Config& config, const Member& node, cluster::Call call) {
+  call.to = call.purpose == Purpose::kStatus ? "" : node.name;  // A status says who it is from.
   return cluster::ask({node.host, node.peer_port}, peer_secret(config), call, after(kAnswerLimit));
 }
 
