@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "cluster/log_calls.h"
+#include "cluster/protocol/tenure.h"
 #include "cluster/slot_calls.h"
 #include "log/file_format.h"
 #include "txn/slots.h"
@@ -59,6 +60,7 @@ void StoreKeeper::close() {
   std::unique_ptr<txn::Store> store;
   std::shared_ptr<replication::Feed> feed;
   desk_.update([&] {
+    kept_log_.reset();
     store = std::move(store_);
     feed = std::move(feed_);
     readable_at_.reset();
@@ -74,8 +76,9 @@ void StoreKeeper::close() {
   }
   pages_.detach();
   door_.detach();
-  describing_.lock();  // Not held any longer, since closing can wait for the disk.
-  describing_.unlock();
+  {
+    const std::scoped_lock others_have_left(describing_, lending_);
+  }  // Not held any longer, since closing can wait for the disk.
   store.reset();
   follower_.reset();
 }
@@ -105,7 +108,13 @@ void StoreKeeper::add_facts(Facts& facts) {
     const log::Log& log = store_->log();
     facts.saved = log.saved();
     facts.tip = {log.last_epoch(), log.appended()};
+    facts.sent = log.batched();
+    facts.oldest_log = log.oldest();
     facts.replayed = store_->published();
+    if (std::exchange(last_replayed_, facts.replayed) != facts.replayed ||
+        facts.replayed >= facts.saved) {
+      replay_moved_ = Clock::now();
+    }
     readable_ = readable_ || writable_ ||
                 (readable_at_ && facts.replayed >= *readable_at_ && follower_->may_take_clients());
     facts.readable = readable_;
@@ -137,11 +146,23 @@ void StoreKeeper::mind_door(bool serve, const std::string& obstacle) {
 void StoreKeeper::obey(const Orders& orders, const Names& voters) {
   if (feed_) {
     feed_->set_voters(orders.counted, orders.fed, voters);
+    feed_->set_in_office(orders.serve);
   }
+  keep_log_from(orders.keep_log_from);
   if (store_ && orders.duty.lead) {
     store_->set_read_lease(orders.lease);
     store_->log().set_replicas_full(orders.voters_full);
     store_->log().set_allowance(orders.allowance);
+  }
+}
+
+void StoreKeeper::keep_log_from(std::optional<Lsn> from) {
+  if (!from || !store_) {
+    kept_log_.reset();
+  } else if (kept_log_) {
+    kept_log_->advance(*from);
+  } else {
+    kept_log_ = store_->log().hold(std::max(*from, store_->log().oldest()));
   }
 }
 
@@ -152,6 +173,7 @@ void StoreKeeper::describe(NodeStatus& status, const std::function<void()>& add_
   // The protocol leads before the steward's thread has heard of it, let alone promoted the store.
   const bool promoting = (desk_.duty.lead || status.role == "primary") && !writable_;
   status.serving = !refusal_ && !promoting;
+  status.current = relay_ && relay_->hears_primary() && Clock::now() < replay_moved_ + kStallLimit;
   status.detail = refusal_.value_or(promoting ? "this node is being promoted" : "");
   status.mention(options_.storage.disk->is_full(), "its disk is full");
   status.mention(!open_failure_.empty(), open_failure_);
@@ -222,6 +244,16 @@ void StoreKeeper::answer_about_log(replication::Channel& channel) {
     note_damage();
   }
   channel.send(records, after(kSilenceLimit));
+}
+
+void StoreKeeper::with_store(const std::function<void(txn::Store&)>& work) {
+  const std::scoped_lock keeps_store(lending_);
+  std::unique_lock lock(desk_.mutex);
+  txn::Store* store = store_.get();
+  lock.unlock();
+  if (store != nullptr) {
+    work(*store);
+  }
 }
 
 std::string StoreKeeper::ask_primary_about_slot(const std::string& request) {

@@ -60,17 +60,10 @@ class StoreKeeper {
   void answer_about_slot(replication::Channel& channel);
   void answer_about_log(replication::Channel& channel);
   // Runs `work` if the store is open, and keeps it so meanwhile.
-  void with_store(const std::function<void(txn::Store&)>& work) {
-    const std::scoped_lock keeps_store(describing_);
-    std::unique_lock lock(desk_.mutex);
-    txn::Store* store = store_.get();
-    lock.unlock();
-    if (store != nullptr) {
-      work(*store);
-    }
-  }
+  void with_store(const std::function<void(txn::Store&)>& work);
 
  private:
+  void keep_log_from(std::optional<Lsn> from);
   void note_damage();
   std::string mend_log(Lsn from, const log::History& history);
   std::string ask_primary_about_slot(const std::string& request);
@@ -86,12 +79,16 @@ class StoreKeeper {
   // Held by calls that may wait for the store, and so must not hold the desk's lock. The store
   // outlives that.
   std::mutex describing_;
+  std::mutex lending_;  // The same for long work, which must not hold up a status.
 
   // Guarded by the desk's lock.
   std::unique_ptr<txn::Store> store_;
   std::unique_ptr<replication::Follower> follower_;
   std::shared_ptr<replication::Feed> feed_;
   std::shared_ptr<replication::Relay> relay_;  // Once the duty's primary has accepted the log.
+  std::optional<log::Hold> kept_log_;
+  Lsn last_replayed_{};
+  Deadline replay_moved_{};  // Or had nothing to do.
   std::string open_failure_;
   std::optional<Lsn> readable_at_;
   bool readable_ = false;

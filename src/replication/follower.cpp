@@ -19,11 +19,13 @@ constexpr Duration kReportInterval = 100ms;
 constexpr Duration kRelayedStandingInterval = 350ms;
 // Beyond this much unreplayed log, a replica leaves the rest with its source.
 constexpr std::uint64_t kMostBacklogBytes = 1 << 30;
+constexpr Duration kAnswerLimit = 2s;
 constexpr Duration kConfirmationLimit = 10s;  // Long enough for a failover.
 
+// With nothing to send meanwhile, this end would not learn that the other has been reset.
 Answer ask(Channel& channel, const Request& request) {
   send(channel, request);
-  return Answer::read(channel.receive(after(kPatience)));
+  return Answer::read(channel.receive(after(kAnswerLimit)));
 }
 
 }  // namespace

@@ -1,5 +1,5 @@
 // For LD_PRELOAD: the monotonic clock lags by the nanoseconds in the file MISSED, as it does after
-// a suspend.
+// a suspend. With HIDDEN, so does the clock that should count the time asleep.
 #include <fcntl.h>
 #include <stdint.h>
 #include <sys/mman.h>
@@ -16,7 +16,8 @@ __attribute__((constructor)) static void map_file(void) {
 int clock_gettime(clockid_t clock, struct timespec* time) {
   const int64_t second = 1000000000;
   const int result = syscall(SYS_clock_gettime, clock, time);
-  if (result == 0 && clock == CLOCK_MONOTONIC && missed != NULL) {
+  const int lags = clock == CLOCK_MONOTONIC || (HIDDEN && clock == CLOCK_BOOTTIME);
+  if (result == 0 && lags && missed != NULL) {
     const int64_t now = time->tv_sec * second + time->tv_nsec - *missed;
     *time = (struct timespec){now / second, now % second};
   }

@@ -1,5 +1,6 @@
 """What happens to a cluster, and what its operator sees, when etcd is in trouble."""
 
+import base64
 import json
 import shutil
 import socket
@@ -116,6 +117,21 @@ def test_an_etcd_that_is_restored_under_running_nodes_is_noticed_and_mended(clus
     assert cluster.rows("SELECT sum(n) FROM marks") == [(3,)]
 
 
+def test_a_replica_takes_no_other_node_for_the_primary(start_cluster):
+    cluster = start_cluster(replicas=3)
+    cluster.kill(3)
+    entry, = (entry for entry in call_etcd(cluster, "kv/range", EVERY_KEY)["kvs"]
+              if base64.b64decode(entry["key"]).endswith(b"/node0"))
+    primary = json.loads(base64.b64decode(entry["value"]))
+    primary["peer_port"] = json.loads((cluster.folder / "node1/contact").read_text())["peer_port"]
+    call_etcd(cluster, "kv/put", {"key": entry["key"],
+                                  "value": base64.b64encode(json.dumps(primary).encode()).decode()})
+    cluster.start_node(3)
+    wait_until(lambda: "a call for node0" in (cluster.folder / "node1.log").read_text()
+               or cluster.status()[3]["trusted"], "the replica has called")
+    assert not cluster.status()[3]["trusted"]
+
+
 @pytest.fixture
 def machines(deployment):
     deployment.init(1, 2, 3)
@@ -140,6 +156,16 @@ def test_the_runbook_replaces_one_machine_with_its_member_of_etcd(machines):
     wait_until(lambda: len(machines.serving()) == 3, "the voters serve")
     wait_until(lambda: machines.etcdctl("db1", "endpoint", "health").returncode == 0, "it joins")
     assert machines.psql("TABLE t") == "7\n"
+
+
+def test_an_etcd_that_cannot_spare_another_member_shows_as_unprotected(machines):
+    def problems():
+        return "".join(node["unprotected"] for node in machines.status())
+
+    machines.members["db3"].kill()
+    wait_until(lambda: "since it lacks db3" in problems(), "the primary says so")
+    machines.start_etcd("db3")
+    wait_until(lambda: not problems(), "all is well again")
 
 
 def test_the_runbook_recovers_from_two_lost_machines(machines, baton):

@@ -82,12 +82,14 @@ def test_a_paused_primary_wakes_to_answer_nothing_stale_and_rejoins(four_nodes):
     assert cluster.rows("SELECT value, pg_is_in_recovery() FROM flag", 0) == [(1, True)]
 
 
-def test_a_primary_whose_machine_was_suspended_answers_nothing_stale(cluster, tmp_path):
-    """It wakes alone, with a monotonic clock that has missed its sleep."""
+@pytest.mark.parametrize("hidden", [0, 1])
+def test_a_primary_whose_machine_was_suspended_answers_nothing_stale(cluster, tmp_path, hidden):
+    """It wakes alone. Its monotonic clock has missed its sleep, or every clock has."""
     missed = tmp_path / "missed"
     missed.write_bytes(bytes(8))
-    subprocess.run(["cc", "-shared", "-fPIC", f'-DMISSED="{missed}"', "-o", tmp_path / "clock.so",
-                    Path(__file__).with_name("suspended_clock.c")], check=True)
+    subprocess.run(["cc", "-shared", "-fPIC", f'-DMISSED="{missed}"', f"-DHIDDEN={hidden}",
+                    "-o", tmp_path / "clock.so", Path(__file__).with_name("suspended_clock.c")],
+                   check=True)
     cluster.psql("CREATE TABLE flag (value int); INSERT INTO flag VALUES (0)")
     cluster.kill(2)
     with pytest.MonkeyPatch.context() as patch:
@@ -108,6 +110,22 @@ def test_a_primary_whose_machine_was_suspended_answers_nothing_stale(cluster, tm
                 file.write((time.monotonic_ns() - began).to_bytes(8, sys.byteorder))
         with pytest.raises(psycopg.OperationalError):
             stale.execute("SELECT value FROM flag")
+
+
+def test_a_deposed_primary_does_not_answer_what_needs_no_snapshot(cluster):
+    in_snapshot, idle = cluster.connect(0), cluster.connect(0)
+    in_snapshot.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+    idle.execute("DROP ROLE IF EXISTS clerk")
+    old, *others = [node["pid"] for node in cluster.status()] + [cluster.etcd().pid]
+    with contextlib.ExitStack() as alone:
+        with paused(old):
+            cluster.psql("CREATE ROLE clerk", node=cluster.primary())
+            for pid in others:
+                alone.enter_context(paused(pid))
+            in_snapshot.pgconn.send_query(b"SELECT pg_current_wal_lsn()")
+            idle.pgconn.send_query(b"DROP ROLE IF EXISTS clerk")
+        for session in (in_snapshot, idle):
+            assert session.pgconn.get_result().status == psycopg.pq.ExecStatus.FATAL_ERROR
 
 
 @pytest.mark.sanitize

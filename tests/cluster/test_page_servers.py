@@ -217,3 +217,13 @@ def test_random_faults(cluster):
             wait_until_placed(cluster, SERVERS)
             cluster.check_night()
     payers.check()
+
+
+def test_a_voter_cannot_come_back_as_a_page_server(cluster, baton):
+    cluster.kill(2)
+    shutil.rmtree(cluster.folder / "node2")
+    settings = cluster.folder / "node2.toml"
+    others = re.sub(r"(first_voters = .*)node2", r"\1node7", settings.read_text())
+    settings.write_text("page_server = true\n" + others)
+    refused = baton("serve", "--config", settings)
+    assert refused.returncode == 1 and "is a voter" in refused.stderr

@@ -56,6 +56,10 @@ def test_old_tokens_positions_and_slots_are_refused(cluster, baton):
                 session.execute(f"SET TRANSACTION SNAPSHOT '{token}'")
             session.execute("ROLLBACK")
 
+    for call in ("pg_logical_emit_message(false, 'a', 'b')", "baton_snapshot_position()",
+                 "pg_logical_emit_message(true, 'a', 'b')"):
+        assert cluster.rows(f"SELECT {call} >= '{newest}'") == [(True,)]
+
     peek = ("SELECT max(lsn)::text FROM pg_logical_slot_peek_binary_changes("
             "'{}', NULL, NULL, 'proto_version', '1', 'publication_names', 'p')")
     assert cluster.rows(peek.format("fresh")) == [(newest,)]

@@ -64,7 +64,10 @@ void add_range_functions(types::Registry& registry) {
       .varying();
   registry
       .function("baton_snapshot_position", {}, kLsn,
-                [](const Call& call) { return raw(view_of(call).position()); })
+                [](const Call& call) {
+                  const log::Numbering& numbering = env_of(call).engine.store.log().numbering();
+                  return raw(numbering.number_of(view_of(call).position()));
+                })
       .varying();
 }
 

@@ -52,15 +52,17 @@ std::uint64_t emit_message(const Call& call, bool transactional, std::string_vie
                            std::string_view content) {
   Environment& env = env_of(call);
   txn::Store& store = env.engine.store;
-  const stream::LogicalMessage message{transactional, store.log().appended(), prefix, content};
+  const log::Numbering& numbering = store.log().numbering();
+  const Lsn end = store.log().appended();
+  const stream::LogicalMessage message{transactional, numbering.number_of(end), prefix, content};
   if (transactional) {
     env.transaction.log_message(message.encode());
-    env.transaction.depend_on(message.position);
+    env.transaction.depend_on(end);
     return raw(message.position);
   }
   txn::Transaction own(store, holder_name(env.activity.report().pid));
   own.log_message(message.encode());
-  return raw(own.commit());
+  return raw(numbering.number_of(own.commit()));
 }
 
 struct Names {

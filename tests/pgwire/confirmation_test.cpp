@@ -1,0 +1,70 @@
+// Which replies of a primary wait until a voter has confirmed it.
+#include <gtest/gtest.h>
+
+#include "pgwire/raw_client.h"
+#include "support/test_server.h"
+#include "txn/core.h"
+
+namespace baton::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The primary's lease never ends, as if its clock had stopped.
+class Confirmation : public testing::Test {
+ protected:
+  Confirmation() {
+    client.exchange(query("CREATE TABLE a (id int PRIMARY KEY, n int); INSERT INTO a VALUES (1, 0)"));
+    lease.require_confirmations();
+  }
+
+  // Returns all that the client is sent by a node that is then deposed.
+  std::string replies_without_voters(const std::string& request) {
+    client.send(request);
+    lease.begin_round(last, after(60s));
+    node.server.refuse("deposed");
+    return client.receive('\0');
+  }
+  std::string replies_after_one_round(const std::string& request) {
+    client.send(request);
+    lease.confirm(last = lease.begin_round(last, after(60s)));
+    return client.receive();
+  }
+
+  TestServer node;
+  txn::ReadLease& lease = node.store->core().read_lease;
+  txn::ReadLease::Round last{};
+  RawClient client{node.conninfo()};
+};
+
+class Unconfirmed : public Confirmation, public testing::WithParamInterface<const char*> {};
+
+INSTANTIATE_TEST_SUITE_P(
+    Statements, Unconfirmed,
+    testing::Values("SELECT n FROM a", "SELECT pg_current_wal_lsn()", "DROP TABLE IF EXISTS b",
+                    "DROP ROLE IF EXISTS r", "CREATE TABLE a ()", "INSERT INTO a VALUES (1, 1)",
+                    "UPDATE a SET n = 1 WHERE id = 2", "COPY a TO STDOUT"));
+
+TEST_P(Unconfirmed, IsNotAnswered) {
+  EXPECT_EQ(replies_without_voters(query(GetParam())), "E(57P01) (closed)");
+}
+
+TEST_F(Confirmation, ARoundServesOnlyTheRequestsThatCameBeforeIt) {
+  EXPECT_EQ(replies_after_one_round(query("SELECT n FROM a")), "T(n) D(0) C(SELECT 1) Z(I)");
+  EXPECT_EQ(replies_without_voters(query("SELECT n FROM a")), "E(57P01) (closed)");
+}
+
+TEST_F(Confirmation, APaymentNeedsNoneBesideItsCommit) {
+  EXPECT_EQ(client.exchange(query("BEGIN")), "C(BEGIN) Z(T)");
+  EXPECT_EQ(client.exchange(query("UPDATE a SET n = 1 WHERE id = 1")), "C(UPDATE 1) Z(T)");
+  EXPECT_EQ(client.exchange(query("COMMIT")), "C(COMMIT) Z(I)");
+  EXPECT_EQ(client.exchange(query("UPDATE a SET n = 2 RETURNING n")), "T(n) D(2) C(UPDATE 1) Z(I)");
+}
+
+TEST_F(Confirmation, ATimeoutEndsTheWait) {
+  replies_after_one_round(query("SET statement_timeout = 200"));
+  EXPECT_EQ(client.exchange(query("SELECT n FROM a")), "E(57014) Z(I)");
+}
+
+}  // namespace
+}  // namespace baton::test
