@@ -10,7 +10,8 @@ using nlohmann::json;
 using replication::Channel;
 using replication::kPatience;
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Call, purpose, to, generation, from, epoch, votes, names, may_copy)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Call, purpose, to, generation, from, epoch, votes, names,
+                                   may_copy)
 
 void place_call(Channel& channel, const replication::Secret& secret, const Call& call,
                 Deadline deadline) {

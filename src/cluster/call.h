@@ -10,6 +10,7 @@
 #include "cluster/protocol/types.h"
 #include "cluster/registry.h"
 #include "replication/channel.h"
+#include "runtime/resolver.h"
 
 namespace baton::cluster {
 
@@ -60,6 +61,10 @@ template <typename Ask>
 auto ask_each(const std::vector<Member>& members, const Ask& ask_one) {
   constexpr std::size_t kAtOnce = 64;
   using Answer = decltype(ask_one(members.front()));
+  for (const Member& member : members) {
+    runtime::resolve_ahead(member.host);
+  }
+  runtime::await_first_look_ups();  // Before any deadline starts.
   std::vector<std::future<Answer>> pending;
   for (const Member& member : members) {
     if (pending.size() >= kAtOnce) {

@@ -11,6 +11,7 @@
 #include <sstream>
 
 #include "base/error.h"
+#include "runtime/resolver.h"
 
 namespace baton::cluster {
 namespace {
@@ -26,7 +27,8 @@ constexpr Duration kAnswerLimit = 2s;
 constexpr std::uint64_t kLongestAnswerBytes = 64 << 20;
 
 // It has no Accept header, with which etcd would log a warning about each request.
-std::string request_for(const runtime::Address& address, const char* path, const std::string& body) {
+std::string request_for(const runtime::Address& address, const char* path,
+                        const std::string& body) {
   constexpr unsigned kHttp11 = 11;
   http::request<http::string_body> request(http::verb::post, path, kHttp11, body);
   request.set(http::field::host, address.to_string());
@@ -95,9 +97,16 @@ std::optional<Endpoint> Endpoint::parse(std::string_view url) {
 }
 
 EtcdClient::EtcdClient(std::vector<std::string> urls, runtime::TlsFiles tls)
-    : urls_(std::move(urls)), tls_(std::move(tls)), patience_(kLeastPatience) {}
+    : urls_(std::move(urls)), tls_(std::move(tls)), patience_(kLeastPatience) {
+  for (const std::string& url : urls_) {
+    runtime::resolve_ahead(Endpoint::parse(url).value().address.host);
+  }
+  runtime::await_first_look_ups();
+}
 
-json EtcdClient::transact(const json& transaction) { return call("/v3/kv/txn", transaction.dump()); }
+json EtcdClient::transact(const json& transaction) {
+  return call("/v3/kv/txn", transaction.dump());
+}
 
 json EtcdClient::list_members() { return call("/v3/cluster/member/list", "{}"); }
 

@@ -60,7 +60,8 @@ void EtcdWatch::run(const std::stop_token& stop) {
 // If no member answers at its own address, they can be reached only through the endpoints.
 std::string EtcdWatch::look() const {
   try {
-    const json members = EtcdClient(settings_.etcd, settings_.etcd_tls).list_members().at("members");
+    const json members =
+        EtcdClient(settings_.etcd, settings_.etcd_tls).list_members().at("members");
     Names lost;
     for (const json& member : members.size() > 1 ? members : json::array()) {
       if (!works(settings_, member)) {
@@ -71,7 +72,8 @@ std::string EtcdWatch::look() const {
     if (lost.empty() || left == 0 || left - 1 > members.size() / 2) {
       return "";
     }
-    return fmt::format("etcd cannot spare another member, since it lacks {}", fmt::join(lost, " and "));
+    return fmt::format("etcd cannot spare another member, since it lacks {}",
+                       fmt::join(lost, " and "));
   } catch (const RegistryError& error) {
     return error.what();
   } catch (const json::exception& error) {

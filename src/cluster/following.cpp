@@ -145,8 +145,8 @@ Duration Following::follow_once(const Duty& duty) {
     }
   });
   if (const replication::Peer& relay = place.relay; !relay.name.empty()) {
-    call(duty, {.name = relay.name, .host = relay.address.host, .peer_port = relay.address.port}, Purpose::kFollow,
-         [&](Channel& channel) {
+    call(duty, {.name = relay.name, .host = relay.address.host, .peer_port = relay.address.port},
+         Purpose::kFollow, [&](Channel& channel) {
            greeting(channel);
            take_log(channel, relay.name, request(channel, place), place);
          });

@@ -24,7 +24,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Member, name, incarnation, host,
                                                 page_server, serial, folder)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Beacon, from, incarnation, sequence, record, note, stance,
                                    fenced, trusted, promised, tip, replayed, full, lapsed,
-                                   lease_asked, lease_granted, serial, holders, oldest_log, unheard, lacks_etcd)
+                                   lease_asked, lease_granted, serial, holders, oldest_log, unheard,
+                                   lacks_etcd)
 
 // Users' text, such as a session's name in a status, need not be UTF-8.
 inline std::string to_text(const nlohmann::json& value) {

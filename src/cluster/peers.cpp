@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "runtime/resolver.h"
+
 namespace baton::cluster {
 
 using namespace std::chrono_literals;
@@ -10,6 +12,9 @@ using namespace std::chrono_literals;
 constexpr Duration kConnectLimit = 400ms;
 
 void Peers::learn(const RegistryContents& contents) {
+  for (const auto& [name, member] : contents.members) {
+    runtime::resolve_ahead(member.host);
+  }
   const std::scoped_lock lock(mutex_);
   generation_ = contents.state.record.generation;
   member_count_ = contents.member_count;
@@ -124,10 +129,15 @@ replication::Channel Peers::connect(const Member& peer) {
       {peer.host, peer.peer_port}, after(kConnectLimit), runtime::Congestion::kLossBased));
 }
 
-void Peers::introduce(replication::Channel& channel, Purpose purpose, const std::string& to, Epoch epoch, bool votes) {
+void Peers::introduce(replication::Channel& channel, Purpose purpose, const std::string& to,
+                      Epoch epoch, bool votes) {
   std::unique_lock lock(mutex_);
-  const Call call{
-      .purpose = purpose, .to = to, .generation = generation_, .from = enrolled_self(), .epoch = epoch, .votes = votes};
+  const Call call{.purpose = purpose,
+                  .to = to,
+                  .generation = generation_,
+                  .from = enrolled_self(),
+                  .epoch = epoch,
+                  .votes = votes};
   lock.unlock();
   place_call(channel, secret_, call, after(kSilenceLimit));
 }

@@ -68,8 +68,8 @@ void describe_horizon(txn::Store& store, NodeStatus& status,
 // One key for each field, under the field's name. Positions are numbers.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HolderStatus, owner, xmin, age_ms, retained_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, name, role, host, port, pid, trusted, serving,
-                                   detail, upstream, current, unprotected, record_went_back, epoch, appended,
-                                   durable, saved, published, holders, retained_bytes,
+                                   detail, upstream, current, unprotected, record_went_back, epoch,
+                                   appended, durable, saved, published, holders, retained_bytes,
                                    cleanup_bytes, transactions, connections, requests, counters,
                                    damaged_pages, shards, shards_to_copy, archive_backlog_bytes,
                                    archive_broken)

@@ -146,7 +146,7 @@ void StoreKeeper::mind_door(bool serve, const std::string& obstacle) {
 void StoreKeeper::obey(const Orders& orders, const Names& voters) {
   if (feed_) {
     feed_->set_voters(orders.counted, orders.fed, voters);
-    feed_->set_in_office(orders.serve);
+    feed_->set_in_office(!orders.ailing);
   }
   keep_log_from(orders.keep_log_from);
   if (store_ && orders.duty.lead) {

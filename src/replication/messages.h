@@ -96,7 +96,7 @@ struct Batch {
   Lsn saved{};
   std::uint64_t pulse = 0;  // Only the primary makes a higher one, so a rise shows a path to it.
   bool level = false;       // The sender keeps up with the primary, and has no more to send.
-  bool in_office = true;  // The primary that made that pulse has not stepped aside.
+  bool in_office = true;    // The primary that made that pulse has not stepped aside.
   std::vector<Confirmation> confirmations;
   Lsn from{};
   std::size_t unpacked_bytes = 0;  // Zero if `bytes` are not compressed.

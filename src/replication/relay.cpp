@@ -72,7 +72,9 @@ std::vector<Standing> Relay::take_standings() {
 
 bool Relay::ready() const { return Clock::now() < was_level_.load() + kLevelLifetime; }
 
-bool Relay::hears_primary() const { return in_office_ && Clock::now() < pulse_rose_.load() + kStaleLimit; }
+bool Relay::hears_primary() const {
+  return in_office_ && Clock::now() < pulse_rose_.load() + kStaleLimit;
+}
 
 void Relay::hear(std::vector<Standing> standings) {
   bool urgent = false;
@@ -89,6 +91,8 @@ void Relay::hear(std::vector<Standing> standings) {
   }
 }
 
-Relay::Health Relay::health(Deadline /*now*/) { return {pulse_, pulse_rose_, was_level_, in_office_}; }
+Relay::Health Relay::health(Deadline /*now*/) {
+  return {pulse_, pulse_rose_, was_level_, in_office_};
+}
 
 }  // namespace baton::replication

@@ -62,7 +62,8 @@ class ReadLease {
   void require_confirmations() { in_use_ = true; }
   // Begins one once somebody waits for a round after `last`, or at the deadline.
   Round begin_round(Round last, Deadline deadline) {
-    wanted_.wait(std::max(raw(last), confirmed_.value()) + 1, deadline, runtime::Interruptible::kNo);
+    wanted_.wait(std::max(raw(last), confirmed_.value()) + 1, deadline,
+                 runtime::Interruptible::kNo);
     return Round{++begun_};
   }
   void confirm(Round round) { confirmed_.advance(raw(round)); }

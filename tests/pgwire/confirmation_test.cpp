@@ -14,7 +14,8 @@ using namespace std::chrono_literals;
 class Confirmation : public testing::Test {
  protected:
   Confirmation() {
-    client.exchange(query("CREATE TABLE a (id int PRIMARY KEY, n int); INSERT INTO a VALUES (1, 0)"));
+    client.exchange(
+        query("CREATE TABLE a (id int PRIMARY KEY, n int); INSERT INTO a VALUES (1, 0)"));
     lease.require_confirmations();
   }
 
@@ -39,11 +40,11 @@ class Confirmation : public testing::Test {
 
 class Unconfirmed : public Confirmation, public testing::WithParamInterface<const char*> {};
 
-INSTANTIATE_TEST_SUITE_P(
-    Statements, Unconfirmed,
-    testing::Values("SELECT n FROM a", "SELECT pg_current_wal_lsn()", "DROP TABLE IF EXISTS b",
-                    "DROP ROLE IF EXISTS r", "CREATE TABLE a ()", "INSERT INTO a VALUES (1, 1)",
-                    "UPDATE a SET n = 1 WHERE id = 2", "COPY a TO STDOUT"));
+INSTANTIATE_TEST_SUITE_P(Statements, Unconfirmed,
+                         testing::Values("SELECT n FROM a", "SELECT pg_current_wal_lsn()",
+                                         "DROP TABLE IF EXISTS b", "DROP ROLE IF EXISTS r",
+                                         "CREATE TABLE a ()", "INSERT INTO a VALUES (1, 1)",
+                                         "UPDATE a SET n = 1 WHERE id = 2", "COPY a TO STDOUT"));
 
 TEST_P(Unconfirmed, IsNotAnswered) {
   EXPECT_EQ(replies_without_voters(query(GetParam())), "E(57P01) (closed)");

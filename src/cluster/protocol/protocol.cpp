@@ -147,14 +147,16 @@ std::string Protocol::weakness() const {
   }
   for (const auto& [voter, heard] : voters_) {
     if (heard.beacon.full || !heard.beacon.fenced || tenure_->lags(voter, awake_)) {
-      return fmt::format("an election would need {}, whose disk is full or is not keeping up", voter);
+      return fmt::format("an election would need {}, whose disk is full or is not keeping up",
+                         voter);
     }
     if (!heard.beacon.unheard.empty()) {
       return fmt::format("{} does not hear from {}", voter, heard.beacon.unheard.front());
     }
   }
   const auto lacks_etcd = [](const auto& voter) { return voter.second.beacon.lacks_etcd; };
-  return std::ranges::all_of(voters_, lacks_etcd) ? "neither synchronous replica can reach etcd" : "";
+  return std::ranges::all_of(voters_, lacks_etcd) ? "neither synchronous replica can reach etcd"
+                                                  : "";
 }
 
 Names Protocol::unheard() const {
@@ -297,6 +299,7 @@ Orders Protocol::step(const Facts& facts, Deadline now) {
       orders.allowance = tenure_->allowance();
       orders.voters_full = are_all_full(orders.counted);
       orders.lapsed = lapsed_;
+      orders.ailing = stance_ == Stance::kAiling;
     } else if (stance_ == Stance::kLeaderless) {
       proposal = nominate(own);
     }
@@ -444,7 +447,8 @@ Duration Protocol::beacon_interval(const Facts& facts, Deadline now) const {
 
 std::optional<Beacon> Protocol::beacon_if_due(Beacon beacon, Duration interval, Deadline now) {
   const auto news = [](const Beacon& b) {
-    return std::tuple(b.record.revision, b.stance, b.fenced, b.trusted, b.promised, b.unheard.size(), b.lacks_etcd);
+    return std::tuple(b.record.revision, b.stance, b.fenced, b.trusted, b.promised,
+                      b.unheard.size(), b.lacks_etcd);
   };
   // A quiet voter keeps time with its primary, so that a lease is returned while it is fresh.
   if (interval == kQuietBeaconInterval && !tenure_) {

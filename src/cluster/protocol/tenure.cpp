@@ -72,8 +72,8 @@ void Tenure::step(const Facts& facts, bool etcd_answers, Duration awake) {
     replayed_ = facts.replayed;
     last_progress_ = awake;
   }
-  // Log is sent before it is synced, so a voter with a working disk gets past a hung primary. What is
-  // appended behind the hung write is never sent.
+  // Log is sent before it is synced, so a voter with a working disk gets past a hung primary. What
+  // is appended behind the hung write is never sent.
   if (awake - last_progress_ < kStallLimit / 2) {
     stalled_at_ = facts.sent;
   }

@@ -141,7 +141,7 @@ struct Facts {
   Lsn sent{};  // On a primary: the end of the log that its voters have been offered.
   Lsn saved{};
   Lsn replayed{};
-  Lsn oldest_log{};  // The first position that it keeps.
+  Lsn oldest_log{};      // The first position that it keeps.
   bool damaged = false;  // It has met a page or a log record that fails its checksum.
   bool full = false;     // Its disk has too little room for more writes.
   // Since it started or last dropped its log, it has led, or has durably held a primary's log up
@@ -162,6 +162,7 @@ struct Orders {
   Names fed;      // Followers that get log before it is saved.
   Names lapsed;   // Replicas that the last primary had given up, so a new one keeps nothing for.
   bool serve = false;
+  bool ailing = false;
   bool voters_full = false;      // No voter that could save a commit has room for it.
   Deadline lease{};              // A primary answers no read after this.
   std::optional<Lsn> allowance;  // Writers wait while the log is longer than this.

@@ -194,8 +194,7 @@ void World::connect(Machine& follower, Machine& primary) {
 void World::send_batch(Machine& primary, Machine& follower, const Process::Stream& stream) {
   const Process& leader = *primary.process;
   const std::size_t from = std::max(stream.from, stream.durable.value_or(0));
-  const std::size_t limit =
-      contains(leader.orders.fed, follower.name) ? leader.sent : leader.saved;
+  const std::size_t limit = contains(leader.orders.fed, follower.name) ? leader.sent : leader.saved;
   const std::size_t most = now < follower.slow_until ? 2 : chance(0.5) ? 5 : 100;
   const std::size_t end = std::clamp(limit, from, from + random() % most);
   send(primary, follower,
