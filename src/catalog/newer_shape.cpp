@@ -1,5 +1,7 @@
 #include "catalog/newer_shape.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -23,6 +25,56 @@ bool has_what_it_names(const Catalog& snapshot, const Table& seen, const Table& 
          });
 }
 
+std::string expressions_of(const Table& table) {
+  std::string sql;
+  for (const Column& column : table.columns) {
+    sql += column.default_sql + " " + column.generated_sql + " ";
+  }
+  for (const Check& check : table.checks) {
+    sql += check.sql + " ";
+  }
+  for (const Index& index : table.indexes) {
+    sql += index.predicate_sql + " ";
+    for (const IndexPart& part : index.parts) {
+      sql += part.expression_sql + " ";
+    }
+  }
+  return sql;
+}
+
+// Stored text names enums and their labels by OID.
+bool has_its_labels(const Catalog& snapshot, const Catalog& newest, const Table& table) {
+  const std::string sql = expressions_of(table);
+  const auto mentions = [&](std::string_view prefix, Oid oid) {
+    return sql.find(fmt::format("{}{}", prefix, oid)) != std::string::npos;
+  };
+  return std::ranges::all_of(newest.enums(), [&](const types::EnumType& type) {
+    const types::EnumType* seen = snapshot.find_enum(type.oid);
+    const auto is_missing = [&](const types::EnumLabel& label) {
+      return mentions("", label.oid) &&
+             std::ranges::count(seen->labels, label.oid, &types::EnumLabel::oid) == 0;
+    };
+    return !mentions(types::kEnumNamePrefix, type.oid) ||
+           (seen != nullptr && std::ranges::none_of(type.labels, is_missing));
+  });
+}
+
+// A change stream is told the names of a table's types too.
+bool keeps_names(const Catalog& snapshot, const Catalog& newest, const Table& seen) {
+  const auto is_same = [&](const auto& was, const auto& now) {
+    return was.name == now.name && was.schema == now.schema &&
+           snapshot.schema_name(was.schema) == newest.schema_name(now.schema);
+  };
+  const auto keeps_type_name = [&](const Column& column) {
+    const Oid type = raw(types::enum_of(column.type.id));
+    const types::EnumType* was = snapshot.find_enum(type);
+    const types::EnumType* now = newest.find_enum(type);
+    return was == nullptr || now == nullptr || is_same(*was, *now);
+  };
+  return is_same(seen, newest.table(seen.oid)) &&
+         (seen.listings.empty() || std::ranges::all_of(seen.columns, keeps_type_name));
+}
+
 // Upserts and foreign keys look rows up by these, in the snapshot too.
 bool keeps_keys(const Table& seen, const Table& newest) {
   const auto unique_trees = [](const Table& table) {
@@ -37,23 +89,53 @@ bool keeps_keys(const Table& seen, const Table& newest) {
          seen.referenced_by == newest.referenced_by;
 }
 
-}  // namespace
-
-TablePtr adapt_newer_shape(const Catalog& snapshot, const Table& newest) {
-  const Table& seen = snapshot.table(newest.oid);
-  if (seen.kind != TableKind::kTable || seen.tree != newest.tree || seen.schema != newest.schema ||
-      seen.name != newest.name || !keeps_columns(seen, newest) || !keeps_keys(seen, newest) ||
-      !has_what_it_names(snapshot, seen, newest) ||
-      !std::ranges::equal(seen.listings, newest.listings, {}, &Listing::oid, &Listing::oid)) {
-    return nullptr;
-  }
-  auto adapted = std::make_shared<Table>(newest);
-  adapted->revision = seen.revision;
-  for (Index& index : adapted->indexes) {
+void hide_newer_rules(const Table& seen, Table& adapted) {
+  for (Index& index : adapted.indexes) {
     const auto known = std::ranges::find(seen.indexes, index.tree, &Index::tree);
     index.readable = index.readable && known != seen.indexes.end() && known->readable;
   }
+  for (Check& check : adapted.checks) {
+    const auto known = std::ranges::find(seen.checks, check.oid, &Check::oid);
+    check.validated = check.validated && known != seen.checks.end() && known->validated;
+  }
+}
+
+}  // namespace
+
+TablePtr adapt_newer_shape(const Catalog& snapshot, const Catalog& newest, Oid table) {
+  const Table& seen = snapshot.table(table);
+  const Table* now = newest.find_table(table);
+  if (now == nullptr || seen.kind != TableKind::kTable || seen.tree != now->tree ||
+      !keeps_names(snapshot, newest, seen) || !keeps_columns(seen, *now) ||
+      !keeps_keys(seen, *now) || !has_what_it_names(snapshot, seen, *now) ||
+      !has_its_labels(snapshot, newest, *now) ||
+      !std::ranges::equal(seen.listings, now->listings, {}, &Listing::oid, &Listing::oid)) {
+    return nullptr;
+  }
+  auto adapted = std::make_shared<Table>(*now);
+  adapted->revision = seen.revision;
+  hide_newer_rules(seen, *adapted);
   return adapted;
+}
+
+bool has_lost_its_name(const Catalog& snapshot, const Catalog& newest, const Table& seen,
+                       SearchPath path) {
+  const auto is_taken = [&](std::string_view schema) {
+    const Relation now = newest.find_relation(schema, seen.name, path);
+    return now && now.oid() != seen.oid &&
+           snapshot.find_relation(schema, seen.name, path).table == &seen;
+  };
+  return &snapshot != &newest && (is_taken(snapshot.schema_name(seen.schema)) || is_taken(""));
+}
+
+bool shows_no_more(const Table& seen, const Catalog& newest) {
+  const Table* now = newest.find_table(seen.oid);
+  const auto is_kept = [](const Column& was, const Column& is) {
+    return was.dropped || !is.dropped;
+  };
+  return now == &seen ||
+         (now != nullptr && now->view_sql == seen.view_sql && now->tree == seen.tree &&
+          std::ranges::mismatch(seen.columns, now->columns, is_kept).in1 == seen.columns.end());
 }
 
 }  // namespace baton::catalog

@@ -1,16 +1,25 @@
-// A writer must keep a table's newest indexes and constraints, but under REPEATABLE READ it reads
-// the rows of its snapshot. This says whether one shape can do both.
+// Where a snapshot's catalog meets the newest one. README.md lists which of the two gives what, and
+// these say whether the mixture is sound.
 #pragma once
 
 #include "catalog/catalog.h"
 
 namespace baton::catalog {
 
-// `newest`, fit to take the place of its table in `snapshot`. Null if the rows have moved, or a
-// name, a type or a key has changed.
+// The newest shape of a table, fit to take its place in `snapshot`. Null if it is gone, if the rows
+// have moved, if a name, a type or a key has changed, or if it names what the snapshot lacks.
 //
 // An index that the snapshot lacks is kept but not read, since it has no entries for old versions.
+// Nor are plans told of a newer CHECK or NOT NULL, which old versions need not obey.
 // The revision stays the snapshot's, so that the transaction's own DDL still finds it outdated.
-TablePtr adapt_newer_shape(const Catalog& snapshot, const Table& newest);
+TablePtr adapt_newer_shape(const Catalog& snapshot, const Catalog& newest, Oid table);
+
+// Whether a name that finds `seen` in the snapshot now finds another relation. A write to it would
+// then be lost to everyone who uses that name.
+bool has_lost_its_name(const Catalog& snapshot, const Catalog& newest, const Table& seen,
+                       SearchPath path);
+
+// Whether a grant on the relation as it is now gives away all that `seen` shows.
+bool shows_no_more(const Table& seen, const Catalog& newest);
 
 }  // namespace baton::catalog

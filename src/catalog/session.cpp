@@ -77,13 +77,16 @@ const CatalogPtr& Session::newest_catalog() {
   return newest_;
 }
 
-bool Session::lock_for_write(const Catalog& catalog, std::span<const Oid> tables) {
+bool Session::lock_for_write(const Catalog& catalog, std::span<const Oid> tables, SearchPath path) {
   const Shapes shapes = reached_by_writes(catalog, tables);
   for (const Table* table : shapes) {
     transaction_.lock_table(table->oid, txn::TableLock::kWrite);
   }
   if (transaction_.newest_schema_version() == version_) [[likely]] {
     return true;
+  }
+  for (const Oid table : tables) {
+    require_name(catalog, catalog.table(table), path);
   }
   const Catalog& newest = *newest_catalog();
   const auto outdated =
@@ -94,6 +97,13 @@ bool Session::lock_for_write(const Catalog& catalog, std::span<const Oid> tables
   return outdated == shapes.end();
 }
 
+void Session::require_name(const Catalog& catalog, const Table& table, SearchPath path) {
+  if (transaction_.isolation() == txn::Isolation::kRepeatableRead &&
+      has_lost_its_name(catalog, *newest_catalog(), table, path)) {
+    throw outdated_shape(table.name);
+  }
+}
+
 bool Session::is_newest(const Table& table, const Catalog& newest) const {
   const auto adopted = adopted_.find(table.oid);
   const Table* now = newest.find_table(table.oid);
@@ -102,12 +112,11 @@ bool Session::is_newest(const Table& table, const Catalog& newest) const {
 }
 
 void Session::adopt(const Catalog& catalog, const Table& outdated, const Catalog& newest) {
-  const Table* now = newest.find_table(outdated.oid);
-  TablePtr shape = now != nullptr ? adapt_newer_shape(catalog, *now) : nullptr;
+  TablePtr shape = adapt_newer_shape(catalog, newest, outdated.oid);
   if (!shape) {
     throw outdated_shape(outdated.name);
   }
-  adopted_[outdated.oid] = {std::move(shape), now->revision};
+  adopted_[outdated.oid] = {std::move(shape), newest.table(outdated.oid).revision};
   catalog_ = nullptr;
 }
 
@@ -142,9 +151,6 @@ void Session::forget_catalogs() {
 const Table& Session::lock_sequence(const Table* sequence) {
   require_sequence(*sequence);
   transaction_.lock_table(sequence->oid, txn::TableLock::kWrite);
-  if (transaction_.newest_schema_version() == version_) [[likely]] {
-    return *sequence;
-  }
   const Oid oid = sequence->oid;  // `sequence` may belong to the catalog that is replaced next.
   const Table* newest = newest_catalog()->find_table(oid);
   if (newest == nullptr) {

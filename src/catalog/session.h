@@ -62,7 +62,11 @@ class Session {
   // their foreign keys reach. `catalog` is what catalog() last gave. Returns false if one of them
   // has a newer shape, and the statement must start again with a new view. Under REPEATABLE READ
   // the transaction's catalog then takes in that shape, or else this throws 40001 (newer_shape.h).
-  [[nodiscard]] bool lock_for_write(const Catalog& catalog, std::span<const Oid> tables);
+  [[nodiscard]] bool lock_for_write(const Catalog& catalog, std::span<const Oid> tables,
+                                    SearchPath path = {});
+  // For a relation that is about to be changed. Under REPEATABLE READ, throws 40001 if its name has
+  // passed to another.
+  void require_name(const Catalog& catalog, const Table& table, SearchPath path);
 
   // The newest committed shapes, with this transaction's own DDL.
   const CatalogPtr& newest_catalog();

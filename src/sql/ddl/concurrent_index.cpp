@@ -251,6 +251,7 @@ void create_index_concurrently(Edit& edit, const ast::CreateIndex& statement) {
     repair(edit, first, table, *index);
     next_transaction(edit, true);
     publish_for_readers(edit, table.oid, index->oid);
+    edit.context().commit();
     return;
   } catch (const SqlError& error) {
     failure = error;

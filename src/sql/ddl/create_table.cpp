@@ -80,7 +80,8 @@ std::uint64_t fill(Edit& edit, const ast::QualifiedName& target, const ast::Quer
     const plan::PlanPtr plan =
         plan::make_plan(bind_with_parameters(edit, insert, *catalog), catalog, view);
     context.authorize(*plan);
-    if (!context.session.lock_for_write(*catalog, plan->written_tables)) {
+    if (!context.session.lock_for_write(*catalog, plan->written_tables,
+                                        context.facts.search_path())) {
       continue;
     }
     exec::Execution execution(plan);
@@ -88,9 +89,11 @@ std::uint64_t fill(Edit& edit, const ast::QualifiedName& target, const ast::Quer
     const exec::Context running{context.session,   view,
                                 context.facts,     context.functions,
                                 context.workspace, context.parameters};
-    execution.start(running);
-    while (execution.next()) {
-    }
+    context.run_in(catalog, view, [&] {
+      execution.start(running);
+      while (execution.next()) {
+      }
+    });
     return execution.rows_changed();
   }
 }

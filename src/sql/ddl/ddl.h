@@ -24,6 +24,11 @@ struct Context {
   std::function<void(const SqlError&)> warning;
   // Throws 42501 unless the session may run the plan.
   std::function<void(const plan::Plan&)> authorize;
+  // Commits the transaction as the session's own, for a statement that runs several.
+  std::function<void()> commit;
+  // Runs a query's execution, with that catalog and view as the ones that its functions see.
+  std::function<void(const catalog::CatalogPtr&, const txn::View&, const std::function<void()>&)>
+      run_in;
   // Only the query of CREATE TABLE AS can use these.
   std::span<const types::Value> parameters;
   std::vector<types::TypeId> parameter_types;
@@ -37,7 +42,7 @@ std::string execute(const ast::Ddl& statement, const Context& context);
 std::string command_name(const ast::Ddl& statement);
 
 // Whether it is one of the CONCURRENTLY forms, which the caller must refuse inside a transaction
-// block. They commit the open transaction, run several more, and leave the last for the caller.
+// block. They commit the open transaction, run several more, and may leave the last for the caller.
 bool runs_own_transactions(const ast::Ddl& statement);
 
 }  // namespace baton::sql::ddl

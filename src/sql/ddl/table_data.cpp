@@ -24,17 +24,41 @@ namespace {
 using catalog::Violations;
 using types::Value;
 
+SqlError rows_changed(const Table& table) {
+  return SqlError(sqlstate::kSerializationFailure,
+                  "could not serialize access due to concurrent update")
+      .with_detail(fmt::format("Rows of \"{}\" changed after this transaction took its snapshot.",
+                               table.name));
+}
+
 // `check` is called for each piece of the table, perhaps on another fiber.
-void check_rows(Edit& edit, const Table& table, catalog::Columns columns, bool shared,
-                absl::FunctionRef<void(RowCursor&, const txn::View&)> check) {
+void check_rows(Edit& edit, const txn::View& view, const Table& table, catalog::Columns columns,
+                bool shared, absl::FunctionRef<void(RowCursor&, const txn::View&)> check) {
   if (!has_storage(table)) {
     return;
   }
-  const txn::View view = edit.transaction().newest_view();
   SharedScan(edit, view, table, shared).run([&](std::size_t /*piece*/, const txn::KeyRange& range) {
     RowCursor rows(view, table, columns, range);
     check(rows, view);
   });
+}
+
+// Plans rely on these rules, so the transaction's own snapshot must obey them too.
+void check_rule(Edit& edit, const Table& table, catalog::Columns columns, bool shared,
+                absl::FunctionRef<void(RowCursor&, const txn::View&)> check) {
+  check_rows(edit, edit.transaction().newest_view(), table, columns, shared, check);
+  if (!edit.has_fixed_snapshot()) {
+    return;
+  }
+  try {
+    check_rows(edit, edit.transaction().begin_statement(txn::Transaction::Intent::kWrite), table,
+               columns, shared, check);
+  } catch (const SqlError& error) {
+    if (error.state != sqlstate::kNotNullViolation && error.state != sqlstate::kCheckViolation) {
+      throw;
+    }
+    throw rows_changed(table);
+  }
 }
 
 // Gives the entries of a few finished sorters in one order.
@@ -83,10 +107,7 @@ txn::View view_for_build(Edit& edit) {
 
 void require_newest_rows(Edit& edit, const txn::View& view, const Table& table) {
   if (edit.has_fixed_snapshot() && view.met_newer_version()) {
-    throw SqlError(sqlstate::kSerializationFailure,
-                   "could not serialize access due to concurrent update")
-        .with_detail(fmt::format("Rows of \"{}\" changed after this transaction took its snapshot.",
-                                 table.name));
+    throw rows_changed(table);
   }
 }
 
@@ -325,7 +346,7 @@ void rewrite_table(Edit& edit, const Table& old, Table& table, const RowSource& 
 
 void validate_not_null(Edit& edit, const Table& table, ColumnPosition column) {
   const CatalogPtr newest = edit.catalog();
-  check_rows(edit, table, {&column, 1}, true, [&](RowCursor& rows, const txn::View& /*view*/) {
+  check_rule(edit, table, {&column, 1}, true, [&](RowCursor& rows, const txn::View& /*view*/) {
     while (rows.next()) {
       if (rows.decode()[column].is_null()) {
         throw Violations(*newest, table, edit.context().functions).existing_null(column);
@@ -336,7 +357,7 @@ void validate_not_null(Edit& edit, const Table& table, ColumnPosition column) {
 
 void validate_check(Edit& edit, const Table& table, const catalog::Check& check) {
   const CatalogPtr newest = edit.catalog();
-  check_rows(
+  check_rule(
       edit, table, check.uses, check.immutable, [&](RowCursor& rows, const txn::View& /*view*/) {
         const auto expression = exec::ShapeCompiler(*newest, edit.context().functions)
                                     .compile(table, check.sql, types::TypeId::kBool);
@@ -356,19 +377,22 @@ void validate_foreign_key(Edit& edit, const Table& table, const catalog::Foreign
   };
   const CatalogPtr newest = edit.catalog();
   try {
-    check_rows(edit, table, key.columns, true, [&](RowCursor& rows, const txn::View& view) {
-      catalog::ParentFinder parents(*newest, key);
-      for (std::vector<Value> values; rows.next();) {
-        const std::size_t nulls = catalog::gather_key(key.columns, rows.decode(), values);
-        if (nulls == 0 ? !parents.exists(view, values) : key.match_full && nulls != values.size()) {
-          Orphan orphan;
-          for (const Value value : values) {
-            types::pack_value(value, orphan.packed);
-          }
-          throw std::move(orphan);
-        }
-      }
-    });
+    check_rows(edit, edit.transaction().newest_view(), table, key.columns, true,
+               [&](RowCursor& rows, const txn::View& view) {
+                 catalog::ParentFinder parents(*newest, key);
+                 for (std::vector<Value> values; rows.next();) {
+                   const std::size_t nulls =
+                       catalog::gather_key(key.columns, rows.decode(), values);
+                   if (nulls == 0 ? !parents.exists(view, values)
+                                  : key.match_full && nulls != values.size()) {
+                     Orphan orphan;
+                     for (const Value value : values) {
+                       types::pack_value(value, orphan.packed);
+                     }
+                     throw std::move(orphan);
+                   }
+                 }
+               });
   } catch (const Orphan& orphan) {
     ByteReader in(orphan.packed);
     std::vector<Value> values(key.columns.size());

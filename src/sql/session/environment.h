@@ -61,6 +61,18 @@ class Environment final : public system::Host, public catalog::SessionFacts {
   const txn::View* running_view() const override { return running_view_; }
   // Until a query says otherwise, functions see the newest catalog.
   void use_newest_catalog() { follows_newest_ = true; }
+  // For parameters, which are read before their statement has a view.
+  void use_transactions_catalog() {
+    if (transaction.isolation() == txn::Isolation::kRepeatableRead) {
+      use_catalog(catalogs.catalog(open_view(txn::Transaction::Intent::kRead)));
+    }
+  }
+  void use_catalog(const catalog::CatalogPtr& catalog) {
+    follows_newest_ = false;
+    if (catalog_ != catalog) {
+      catalog_ = catalog;
+    }
+  }
   // Catches up with changes to roles and grants.
   void refresh_identity() {
     if (identity.refresh()) [[unlikely]] {
@@ -128,12 +140,6 @@ class Environment final : public system::Host, public catalog::SessionFacts {
   txn::Reveals reveals = txn::Reveals::kExistence;
 
  private:
-  void use_catalog(const catalog::CatalogPtr& catalog) {
-    follows_newest_ = false;
-    if (catalog_ != catalog) {
-      catalog_ = catalog;
-    }
-  }
   void apply_settings();
   void follow_identity();
   void assume(std::string_view name, std::optional<std::string_view> text, bool local);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "catalog/newer_shape.h"
+
 namespace baton::sql {
 namespace {
 
@@ -15,6 +17,22 @@ const Authority& role_for_setting(const catalog::Rights& rights, std::string_vie
     throw SqlError(sqlstate::kInvalidParameterValue, "role \"{}\" does not exist", name);
   }
   return *found;
+}
+
+// The newest grants and owners were chosen for the newest definitions. Where the plan has an older
+// one, those of its own time must allow it too.
+void require_in_snapshot(const catalog::Need& need, Oid role, const catalog::Catalog& snapshot,
+                         const catalog::Catalog& newest) {
+  const catalog::Table* view = snapshot.find_table(need.through_view);
+  if (catalog::shows_no_more(*need.table, newest) &&
+      (view == nullptr || catalog::shows_no_more(*view, newest))) {
+    return;
+  }
+  const catalog::Rights& rights = snapshot.rights();
+  const Authority* actor = rights.find(view != nullptr ? rights.access(view->oid).owner : role);
+  if (!(actor != nullptr ? *actor : rights.everyone()).meets(need)) {
+    throw catalog::outdated_shape(view != nullptr ? view->name : need.table->name);
+  }
 }
 
 }  // namespace
@@ -108,6 +126,9 @@ void Identity::require(std::span<const catalog::Need> needs, const catalog::Cata
     }
     if (actor == nullptr || !actor->meets(need)) {
       throw catalog::permission_denied(catalog::kind_name(table), table.name);
+    }
+    if (&bound_in != catalog_.get()) [[unlikely]] {
+      require_in_snapshot(need, own.role().oid, bound_in, *catalog_);
     }
   }
 }

@@ -44,6 +44,7 @@ void Portal::start_counted(std::string_view tag, std::unique_ptr<exec::RowSource
 void Portal::reauthorize(Environment& env) const {
   if (planned_) {
     env.authorize(*planned_->plan, started_as_);
+    env.use_catalog(planned_->plan->catalog);  // Stored rows are printed by it too.
   }
 }
 

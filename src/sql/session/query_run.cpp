@@ -51,7 +51,8 @@ txn::View open_statement(Environment& env, const plan::Plan* last_plan,
     env.authorize(*plan);
     if (!await_readable(env.transaction, *plan) &&
         (plan->written_tables.empty() ||
-         (writes && env.catalogs.lock_for_write(*plan->catalog, plan->written_tables)))) {
+         (writes &&
+          env.catalogs.lock_for_write(*plan->catalog, plan->written_tables, env.search_path())))) {
       return view;
     }
     runtime::yield_point();

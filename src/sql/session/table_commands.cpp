@@ -1,4 +1,6 @@
 // Schema changes, LOCK TABLE, VACUUM and ANALYZE.
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <array>
 
@@ -63,7 +65,14 @@ ddl::Context ddl_context(Environment& env) {
           env.engine.workspace,
           [&env](const SqlError& message) { env.notice(message); },
           [&env](const SqlError& message) { env.warn(message); },
-          [&env](const plan::Plan& plan) { env.authorize(plan); }};
+          [&env](const plan::Plan& plan) { env.authorize(plan); },
+          [&env] { env.block.commit_if_implicit(); },
+          [&env](const catalog::CatalogPtr& catalog, const txn::View& view,
+                 const std::function<void()>& run) {
+            const absl::Cleanup back = [&] { env.use_newest_catalog(); };
+            const Environment::Running running(env, catalog, view);
+            run();
+          }};
 }
 
 void start(Environment& env, Portal& portal, const ast::Ddl& ddl) {

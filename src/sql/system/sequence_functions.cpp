@@ -29,8 +29,15 @@ const Table& permitted_sequence(Host& host, Oid oid, catalog::Privileges privile
   return sequence;
 }
 
+const Table& sequence_to_change(Host& host, Oid oid, catalog::Privileges privileges) {
+  const Table& sequence = permitted_sequence(host, oid, privileges);
+  host.catalog_session().require_name(host.statement_catalog(), sequence,
+                                      host.facts().search_path());
+  return sequence;
+}
+
 const Table& sequence_to_advance(Host& host, Oid oid) {
-  return permitted_sequence(host, oid, catalog::kUsage | catalog::kUpdate);
+  return sequence_to_change(host, oid, catalog::kUsage | catalog::kUpdate);
 }
 
 const Table& sequence_to_read(Host& host, Oid oid) {
@@ -53,7 +60,7 @@ void next_values(const Call& call, Value* out) {
 std::int64_t set_value(const Call& call, Oid oid, std::int64_t value, bool called) {
   Host& host = host_of(call);
   host.require_writable("setval()");
-  host.catalog_session().set_value(permitted_sequence(host, oid, catalog::kUpdate), value, called);
+  host.catalog_session().set_value(sequence_to_change(host, oid, catalog::kUpdate), value, called);
   return value;
 }
 
