@@ -31,6 +31,10 @@ inline constexpr Oid kPublicSchema = 2200;
 inline constexpr Oid kInformationSchema = 13000;
 inline constexpr Oid kFirstUserOid = 16384;
 
+// Rises when a stored shape gains a field, and with each release that adds to
+// sql/ddl/corrections.cpp.
+inline constexpr std::uint32_t kShapeFormat = 3;
+
 inline constexpr std::size_t kMaxColumns = 1600;
 inline constexpr std::size_t kMaxIndexParts = 32;
 inline constexpr std::size_t kMaxNameBytes = 63;
@@ -229,6 +233,7 @@ struct Table {
   // A hash of the stored form, by which catalogs share a shape. Two transactions can give one
   // revision different shapes, if one rolls back.
   std::uint64_t fingerprint = 0;
+  std::uint32_t format = kShapeFormat;  // Of the stored form.
 
   // Null if rows are keyed by a hidden row number.
   const Index* primary_key() const;

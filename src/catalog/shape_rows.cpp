@@ -17,7 +17,6 @@
 namespace baton::catalog {
 namespace {
 
-constexpr std::uint64_t kFormatVersion = 2;
 constexpr std::size_t kScanBatch = 256;
 
 enum class ShapeKind : std::uint8_t { kSchema, kTable, kRole, kAccess, kPublication, kEnum };
@@ -136,7 +135,7 @@ template <typename Shape>
 std::string encode(ShapeKind kind, Shape shape) {
   std::string bytes;
   ByteWriter out(bytes);
-  out.varint(kFormatVersion).varint(kind);
+  out.varint(kShapeFormat).varint(kind);
   put(out, shape);
   return bytes;
 }
@@ -154,10 +153,10 @@ std::uint64_t fingerprint_of(std::string_view bytes) {
 
 void decode(std::string_view bytes, StoredShapes& shapes) {
   ShapeReader in(bytes);
-  if (in.format == 0 || in.format > kFormatVersion) {
+  if (in.format == 0 || in.format > kShapeFormat) {
     throw SqlError(sqlstate::kDataCorrupted,
                    "the catalog has format version {}, and this server reads up to {}", in.format,
-                   kFormatVersion);
+                   kShapeFormat);
   }
   const auto kind = in.varint<ShapeKind>();
   if (kind == ShapeKind::kSchema) {
@@ -171,7 +170,8 @@ void decode(std::string_view bytes, StoredShapes& shapes) {
   } else if (kind == ShapeKind::kAccess) {
     get(in, shapes.accesses.emplace_back());
   } else {
-    Table table{.fingerprint = fingerprint_of(bytes)};
+    Table table{.fingerprint = fingerprint_of(bytes),
+                .format = static_cast<std::uint32_t>(in.format)};
     get(in, table);
     table.virtual_rows = table.kind == TableKind::kSequence ? sequence_row : nullptr;
     shapes.tables.push_back(std::make_shared<const Table>(std::move(table)));

@@ -15,6 +15,7 @@
 #include "base/crypto.h"
 #include "pgwire/conversation.h"
 #include "pgwire/startup.h"
+#include "pgwire/upgrade_gate.h"
 #include "runtime/descriptor_budget.h"
 #include "runtime/scheduler.h"
 #include "runtime/sync.h"
@@ -112,6 +113,7 @@ class Server::Service {
     }
     CHECK(&engine_->store == &store, "another store is still attached");
     store.pause_chores(false);
+    upgrade_.start(scheduler_, *engine_);
     refusal_.reset();
   }
 
@@ -126,6 +128,7 @@ class Server::Service {
     while (sessions_ != 0) {
       no_sessions_.wait_until(lock, kNever);
     }
+    upgrade_.close();
     engine_.reset();
   }
 
@@ -139,6 +142,7 @@ class Server::Service {
 
   void end_sessions(const std::string& reason) {
     refusal_ = reason;
+    upgrade_.stop(shutting_down(reason));
     if (engine_) {
       engine_->store.pause_chores(true);
     }
@@ -314,6 +318,7 @@ class Server::Service {
       strangers_.erase(connections_.at(key.pid).arrival);
     }
     const auto admission = admit(key.pid);
+    upgrade_.pass();
     Conversation conversation(channel, *engine_, login, options_, traffic_);
     channel.write('K').int32(key.pid).int32(key.secret).finish();
     conversation.run();
@@ -332,6 +337,7 @@ class Server::Service {
   const Verifier verifier_;
   Traffic traffic_;
   GuessBrake brake_;
+  UpgradeGate upgrade_;
 
   runtime::Mutex mutex_;  // Guards this group. Sessions use the engine without it.
   std::optional<sql::Engine> engine_;

@@ -24,6 +24,12 @@ def record(node: LocalCluster, name: str, sample: Path) -> None:
     (sample / f"{name}.out").write_text(node.psql(f"BEGIN;\n{sql}\nROLLBACK"))
 
 
+def pack_folder(folder: Path, target: Path) -> None:
+    with tarfile.open(target, "w:xz") as archive:
+        for name in ("node0", "node0.toml", "env"):
+            archive.add(folder / name, name)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("version", help="the release, which names the sample's folder")
@@ -47,9 +53,7 @@ def main() -> None:
         finally:
             node.stop()
         shutil.copytree(folder / "dump", sample / "dump")
-        with tarfile.open(sample / "folder.tar.xz", "w:xz") as archive:
-            for name in ("node0", "node0.toml", "env"):
-                archive.add(folder / name, name)
+        pack_folder(folder, sample / "folder.tar.xz")
 
 
 if __name__ == "__main__":

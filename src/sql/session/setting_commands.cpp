@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sql/ddl/upgrade.h"
 #include "sql/session/commands.h"
 #include "sql/session/stored_rows.h"
 
@@ -90,6 +91,11 @@ void start(Environment& env, Portal& portal, const ast::SetTransaction& set) {
 void start(Environment& env, Portal& portal, const ast::SetSnapshot& set) {
   env.block.warn_unless_block("SET TRANSACTION");
   env.block.import_snapshot(set.token);
+  const txn::View view = env.open_view(txn::Transaction::Intent::kRead);
+  if (!ddl::outdated_tables(*env.catalogs.catalog(view)).empty()) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   "the snapshot is from before an upgrade that rebuilt its indexes");
+  }
   portal.start_command("SET");
 }
 

@@ -1,0 +1,36 @@
+// Runs an engine's upgrade (sql/session/upgrade.h) in the background, and holds logins back until
+// it is done. So it needs no client to start it, and none that hangs up can undo it. Thread-safe.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "runtime/scheduler.h"
+#include "runtime/sync.h"
+#include "sql/session/engine.h"
+
+namespace baton::pgwire {
+
+class UpgradeGate {
+ public:
+  // Tries until it succeeds or is stopped. Does nothing if it has succeeded or is under way.
+  void start(runtime::Scheduler& scheduler, sql::Engine& engine);
+  void stop(const SqlError& reason);
+  // After stop(): waits until the engine is no longer in use, and closes the gate for the next one.
+  void close();
+
+  // Waits, interruptibly. Throws the last attempt's error, if there is one.
+  void pass();
+
+ private:
+  void run(sql::Engine& engine);
+
+  runtime::Mutex mutex_;  // Guards the rest.
+  runtime::ConditionVariable changed_;
+  bool is_open_ = false;
+  std::optional<SqlError> failure_;
+  std::shared_ptr<runtime::Task> task_;
+  std::size_t running_ = 0;  // Counts stopped tasks too, until they end.
+};
+
+}  // namespace baton::pgwire

@@ -1,0 +1,68 @@
+"""What an earlier release derived with a function or an order that has since been corrected is
+worked out again before anyone reads it. The folders come from make_outdated.py.
+"""
+
+import tarfile
+from pathlib import Path
+
+import psycopg
+import pytest
+
+OUTDATED = Path(__file__).parent / "outdated"
+LARGEST = "'FFFFFFFF/FFFFFFFF'"
+
+
+@pytest.fixture
+def open_folder(start_cluster, tmp_path):
+    def start(release):
+        with tarfile.open(OUTDATED / f"{release}.tar.xz") as archive:
+            archive.extractall(tmp_path / "cluster0")
+        return start_cluster(replicas=0)
+
+    return start
+
+
+def assert_refused(node, sql, error):
+    with pytest.raises(error), node.connect() as session:
+        session.execute(sql)
+
+
+def test_indexes_on_corrected_functions_are_rebuilt(open_folder):
+    node = open_folder("0.1.0")
+    assert node.rows("SELECT DISTINCT score FROM payment "
+                     "WHERE width_bucket(score, 0, 100, 100) = 30") == [(29,)]
+    assert_refused(node, "INSERT INTO payment VALUES (2001, 0, 'INV-7')",
+                   psycopg.errors.UniqueViolation)
+    node.psql("DELETE FROM payment WHERE id IN (7, 29)")
+    node.run(node.program, "check")
+
+
+def test_large_log_positions_take_their_places(open_folder):
+    node = open_folder("0.1.0")
+    assert node.rows("SELECT id FROM mark ORDER BY at DESC LIMIT 3") == [(0,), (-1,), (2000,)]
+    assert node.rows("SELECT note FROM spot ORDER BY at DESC LIMIT 2") == [("n0",), ("n-1",)]
+    assert node.rows(f"SELECT note FROM spot WHERE at = {LARGEST}") == [("n0",)]
+    assert node.rows("SELECT at::text FROM spot WHERE upper(note) = 'N5'") == [("0/5",)]
+    assert_refused(node, f"INSERT INTO spot VALUES ({LARGEST})", psycopg.errors.UniqueViolation)
+    assert_refused(node, "DELETE FROM spot", psycopg.errors.ForeignKeyViolation)
+    node.psql(f"INSERT INTO visit VALUES ({LARGEST})")
+
+
+def test_generated_columns_partial_indexes_and_checks_follow(open_folder):
+    node = open_folder("0.2.0")
+    assert node.rows("SELECT id FROM person WHERE letters = 'Müller'") == [(1,)]
+    assert node.rows(r"SELECT id FROM person WHERE name ~ '^\w+$' AND id < 3") == [(1,)]
+    assert node.rows("SELECT conname, convalidated FROM pg_constraint WHERE contype = 'c' "
+                     "ORDER BY 1") == [("has_letters", True), ("one_word", False)]
+    node.psql("DELETE FROM person WHERE id < 3")
+
+
+def test_rows_that_now_clash_are_all_kept(open_folder):
+    node = open_folder("0.2.0")
+    assert node.rows(r"SELECT count(*) FROM tag WHERE regexp_replace(name, '^\w*', '') = ''") == [
+        (2,)]
+    assert node.rows("SELECT indexrelid::regclass::text FROM pg_index WHERE NOT indisvalid") == [
+        ("one_ending",)]
+    assert_refused(node, "INSERT INTO tag VALUES (3, 'tea')", psycopg.errors.UniqueViolation)
+    node.psql("DELETE FROM tag")
+    assert node.rows("SELECT name FROM street JOIN town ON code = street.town") == [("Köln",)]
