@@ -2,11 +2,11 @@
 
 #include <fmt/format.h>
 
-#include <clocale>
 #include <cwctype>
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "runtime/pace.h"
 #include "types/io.h"
 
 namespace baton::types {
@@ -47,17 +47,23 @@ std::size_t valid_prefix(std::string_view text) {
   return at;
 }
 
-std::string change_case(std::string_view text, Case wanted) {
-  static const auto unicode = newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);
-  if (unicode == nullptr) {
+locale_t unicode() {
+  static const auto locale = newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);
+  if (locale == nullptr) {
     throw SqlError(sqlstate::kSystemError, "the system has no C.UTF-8 locale");
   }
+  return locale;
+}
+
+std::string change_case(std::string_view text, Case wanted) {
+  const auto locale = unicode();
   std::string result;
   result.reserve(text.size());
-  for (bool upper = wanted != Case::kLower; !text.empty();) {
+  runtime::Pace pace;
+  for (bool upper = wanted != Case::kLower; !text.empty(); pace.step()) {
     const char32_t code = decode(take_character(text));
-    append(upper ? towupper_l(code, unicode) : towlower_l(code, unicode), result);
-    upper = wanted == Case::kTitle ? iswalnum_l(code, unicode) == 0 : upper;
+    append(upper ? towupper_l(code, locale) : towlower_l(code, locale), result);
+    upper = wanted == Case::kTitle ? iswalnum_l(code, locale) == 0 : upper;
   }
   return result;
 }

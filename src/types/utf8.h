@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <clocale>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -50,6 +51,9 @@ constexpr std::string_view clip(std::string_view text, std::size_t bytes) {
 
 // The count of leading bytes that are whole, valid characters other than zero.
 std::size_t valid_prefix(std::string_view text);
+
+// The system's C.UTF-8, which has the cases and classes of characters.
+locale_t unicode();
 
 // By Unicode's simple mappings. Title case starts each run of letters and digits with a capital.
 enum class Case : std::uint8_t { kLower, kUpper, kTitle };

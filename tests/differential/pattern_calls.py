@@ -19,7 +19,10 @@ DATE_FIELDS = ("YYYY", "YYYY", "YYY", "YY", "Y", "Y,YYY", "MM", "MM", "DD", "DD"
                "FF2", "FF6", "AM", "p.m.", "BC", "A.D.", "TZH", "TZM", "TZ", "tz", "OF")
 DATE_LITERALS = ("", "", "-", "-", " ", " ", "  ", "/", ":", ".", '"T"', '"of "', "x", "é")
 NUDGES = ("", "", " ", "-", "+", "0", "1", "31", "x")
-ATOMS = ("a", "a", "b", "c", ".", "[ab]", r"\d", " ", "é")
+ATOMS = ("a", "a", "b", "c", ".", "[ab]", r"\d", " ", "é", r"\w")
+CLASSES = (r"\w", r"\W", r"\s", r"\S", r"\d", r"[\w-]", r"[^\s€]", r"[\Wé]", "[а-я_]", ".", "é",
+           "[^[:alpha:]^]", "[[:upper:]1]", *(f"[[:{name}:]]" for name in (
+               "alnum", "alpha", "ascii", "digit", "graph", "lower", "print", "punct", "space")))
 QUANTIFIERS = ("", "", "", "*", "+", "?", "*?", "+?", "??", "{2}", "{0,2}", "{1,2}?")
 ZONES = ("+05:30", "-0800", "+3", "5", "+16", "UTC+3", "EST", "Asia/Tokyo", "CET-1CEST",
          "EET-2EEST,M3.5.0/3,M10.5.0/4", "AEST-10AEDT,M10.1.0,M4.1.0/3", "<+03>-3", "nowhere")
@@ -101,6 +104,20 @@ def match(random: Random) -> str:
                           f"regexp_replace('{text}', '{pattern}', '<\\&|\\1>', 'g')"))
 
 
+def match_classes(random: Random) -> str:
+    def piece() -> str:
+        if random.random() < 0.25:
+            return random.choice((r"\y", r"\Y", "^", "$"))
+        return random.choice(("{}", "{}", "({})")).format(random.choice(CLASSES) + random.choice(
+            QUANTIFIERS))
+
+    pattern = "".join(piece() for _ in range(random.randint(1, 4)))
+    text = some(random, tuple("aZ1_ -\véÉжЖ中٣€\u2003\u00a0«"), 8)
+    flags = random.choice(("g", "g", "gi"))
+    return random.choice((f"'{text}' ~ '{pattern}'",
+                          f"regexp_replace('{text}', '{pattern}', '<\\&|\\1>', '{flags}')"))
+
+
 def use_zone(random: Random) -> str:
     zone, month = random.choice(ZONES), random.randint(1, 12)
     year = random.choice((1950, 2031, 2500))
@@ -115,4 +132,5 @@ def read_interval(random: Random) -> str:
 
 
 CALLS: tuple[Callable[[Random], str], ...] = (
-    print_number, read_number, print_date, read_date, match, use_zone, read_interval)
+    print_number, read_number, print_date, read_date, match, match_classes, use_zone,
+    read_interval)

@@ -41,10 +41,10 @@ RegexPtr compile(Text pattern, Text flags = "") {
 // Calls `visit` with the first match from byte `from` on, or with each one.
 template <typename Visit>
 void for_matches(Text text, const Regex& regex, bool all, Visit visit, std::size_t from = 0) {
-  const Text whole = text.empty() ? "" : text;
+  const Regex::Subject whole = regex.subject(text.empty() ? "" : text);
   Groups groups(regex.group_count() + 1);
   for (std::size_t at = from; at <= text.size() && regex.find(whole, at, groups);) {
-    const std::size_t start = groups[0].data() - whole.data();
+    const std::size_t start = groups[0].data() - whole.text.data();
     visit(groups, start);
     if (!all) {
       return;

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "runtime/task.h"
+#include "types/regex/stepper.h"
 #include "types/scan.h"
 #include "types/utf8.h"
 
@@ -13,7 +14,10 @@ namespace {
 using Text = std::string_view;
 
 constexpr std::int64_t kMaxPatternMemory = 1 << 20;
+constexpr std::size_t kMaxPatternBytes = 1 << 19;  // RE2 reads all of one that it then refuses.
 constexpr std::size_t kMaxSplitterBytes = 1 << 18;  // Of the sources of all its programs.
+// Bytes times instructions, of which RE2 at its slowest does this many in a few tenths of a second.
+constexpr std::size_t kMaxUnbrokenWork = 30'000'000;
 
 // Rewrites the escapes that RE2 spells differently, and refuses what only RE2 has.
 std::string to_re2_syntax(Text pattern) {
@@ -50,19 +54,6 @@ Text take_embedded_flags(Text& pattern) {
   return flags;
 }
 
-// Where a match that starts at `start` and ends by `limit` ends, at the latest.
-std::optional<std::size_t> longest_end(const RE2& program, Text text, std::size_t start,
-                                       std::size_t limit) {
-  re2::StringPiece match;
-  return program.Match(text, start, limit, RE2::ANCHOR_START, &match, 1)
-             ? std::optional(start + match.size())
-             : std::nullopt;
-}
-
-bool spans(const RE2& program, Text text, std::size_t start, std::size_t end) {
-  return longest_end(program, text, start, end) == end;
-}
-
 Text joined(std::span<const Piece> pieces) {
   return pieces.empty() ? Text()
                         : Text(pieces.front().source.data(),
@@ -96,19 +87,59 @@ std::string repeated(const Piece& piece, int least, int most) {
 
 }  // namespace
 
+// A pattern or a part of one, for either engine.
+class Regex::Program {
+ public:
+  Program(const std::string& modes, const std::string& source, const RE2::Options& options)
+      : re2_(modes + source, options), modes_size_(modes.size()) {}
+
+  const RE2& re2() const { return re2_; }
+
+  const Stepper& stepper() const {
+    const std::scoped_lock lock(mutex_);
+    if (!stepper_) {
+      stepper_.emplace(Text(re2_.pattern()).substr(modes_size_), re2_.options());
+    }
+    return *stepper_;
+  }
+
+  // Where a match that starts at `start` and ends by `limit` ends, at the latest.
+  std::optional<std::size_t> longest_end(const Subject& subject, std::size_t start,
+                                         std::size_t limit) const {
+    if (subject.by_steps) {
+      const auto match = stepper().find(subject.text, {start, limit, true});
+      return match ? std::optional(start + match->size()) : std::nullopt;
+    }
+    re2::StringPiece match;
+    return re2_.Match(subject.text, start, limit, RE2::ANCHOR_START, &match, 1)
+               ? std::optional(start + match.size())
+               : std::nullopt;
+  }
+
+  bool spans(const Subject& subject, std::size_t start, std::size_t end) const {
+    return longest_end(subject, start, end) == end;
+  }
+
+ private:
+  const RE2 re2_;
+  const std::size_t modes_size_;
+  mutable std::mutex mutex_;
+  mutable std::optional<Stepper> stepper_;  // Set once, under mutex_.
+};
+
 // Divides a match among the groups. Time is at worst quadratic in the match's length.
 class Regex::Splitter {
  public:
   explicit Splitter(const Regex& regex) : regex_(regex) { prepare(regex.syntax_); }
 
   struct Match {
-    Text text;
+    Subject subject;
     std::span<Text> groups;
   };
 
   void split(const Choice& choice, const Match& match, std::size_t start, std::size_t end) const {
     for (const auto& branch : choice.branches) {
-      if (choice.branches.size() == 1 || spans(program(joined(branch)), match.text, start, end)) {
+      if (choice.branches.size() == 1 || program(joined(branch)).spans(match.subject, start, end)) {
         split_branch(branch, match, start, end);
         return;
       }
@@ -121,13 +152,12 @@ class Regex::Splitter {
     if (program == nullptr) {
       bytes_ += source.size() + 100;
       if (bytes_ > kMaxSplitterBytes) {
-        throw SqlError(sqlstate::kInvalidRegularExpression,
-                       "invalid regular expression: regular expression is too complex");
+        throw too_complex();
       }
       program = regex_.compile(std::string(source));
     }
   }
-  const RE2& program(Text source) const { return *programs_.find(source)->second; }
+  const Program& program(Text source) const { return *programs_.find(source)->second; }
 
   void prepare(const Choice& choice) {
     for (std::span<const Piece> rest : choice.branches) {
@@ -158,19 +188,19 @@ class Regex::Splitter {
   }
 
   // The latest or earliest point, from `earliest` on, at which `left` can end and `right` start.
-  std::size_t boundary(Text left, Text right, Preference preference, Text text, std::size_t start,
-                       std::size_t earliest, std::size_t end) const {
-    const RE2& first = program(left);
-    const RE2& second = program(right);
-    const std::size_t latest = longest_end(first, text, start, end).value_or(end);
+  std::size_t boundary(Text left, Text right, Preference preference, const Subject& subject,
+                       std::size_t start, std::size_t earliest, std::size_t end) const {
+    const Program& first = program(left);
+    const Program& second = program(right);
+    const std::size_t latest = first.longest_end(subject, start, end).value_or(end);
     const bool rising = preference == Preference::kShortest;
     for (std::size_t step = 0; earliest + step <= latest; ++step) {
       const std::size_t at = rising ? earliest + step : latest - step;
-      if ((at == end || !utf8::is_continuation(text[at])) && spans(second, text, at, end) &&
-          spans(first, text, start, at)) {
+      runtime::yield_point();
+      if ((at == end || !utf8::is_continuation(subject.text[at])) &&
+          second.spans(subject, at, end) && first.spans(subject, start, at)) {
         return at;
       }
-      runtime::yield_point();
     }
     return end;
   }
@@ -183,7 +213,7 @@ class Regex::Splitter {
       const std::size_t middle = rest.empty()
                                      ? end
                                      : boundary(joined(run), joined(rest), preference_of(run),
-                                                match.text, start, start, end);
+                                                match.subject, start, start, end);
       if (run.front().captures) {
         split_piece(run.front(), match, start, middle);
       }
@@ -192,15 +222,16 @@ class Regex::Splitter {
   }
 
   // Where the last repetition starts, which is the one that is captured.
-  std::size_t last_start(const Piece& piece, Text text, std::size_t start, std::size_t end) const {
+  std::size_t last_start(const Piece& piece, const Subject& subject, std::size_t start,
+                         std::size_t end) const {
     if (piece.least > 0) {
       return piece.most == 1 ? start
                              : boundary(repeated(piece, piece.least - 1, piece.most - 1),
-                                        piece.atom, piece.preference, text, start, start, end);
+                                        piece.atom, piece.preference, subject, start, start, end);
     }
     for (int left = piece.most - 1; start < end; left -= left < 0 ? 0 : 1) {
       const std::size_t next = boundary(piece.atom, repeated(piece, 0, left),
-                                        piece.inner->preference, text, start, start + 1, end);
+                                        piece.inner->preference, subject, start, start + 1, end);
       if (next == end) {
         break;
       }
@@ -213,12 +244,12 @@ class Regex::Splitter {
                    std::size_t end) const {
     if (piece.least == 0 && start == end &&
         (piece.inner->preference == Preference::kShortest ||
-         !spans(program(piece.atom), match.text, start, end))) {
+         !program(piece.atom).spans(match.subject, start, end))) {
       return;
     }
-    start = last_start(piece, match.text, start, end);
+    start = last_start(piece, match.subject, start, end);
     if (piece.group != 0 && piece.group < std::ssize(match.groups)) {
-      match.groups[piece.group] = match.text.substr(start, end - start);
+      match.groups[piece.group] = match.subject.text.substr(start, end - start);
     }
     if (piece.inner->captures) {
       split(*piece.inner, match, start, end);
@@ -226,11 +257,14 @@ class Regex::Splitter {
   }
 
   const Regex& regex_;
-  std::map<std::string, std::unique_ptr<const RE2>, std::less<>> programs_;
+  std::map<std::string, std::unique_ptr<const Program>, std::less<>> programs_;
   std::size_t bytes_ = 0;
 };
 
 Regex::Regex(Text pattern, Text flags) {
+  if (pattern.size() > kMaxPatternBytes) {
+    throw too_complex();
+  }
   options_.set_max_mem(kMaxPatternMemory);
   options_.set_dot_nl(true);
   options_.set_longest_match(true);
@@ -249,6 +283,7 @@ Regex::Regex(Text pattern, Text flags) {
     }
   }
   source_ = to_re2_syntax(pattern);
+  names_classes_ = names_classes(source_);
   whole_ = compile(source_);
   syntax_ = parse(source_);
   if (syntax_.preference == Preference::kShortest) {
@@ -260,14 +295,15 @@ Regex::Regex(Text pattern, Text flags) {
 
 Regex::~Regex() = default;
 
-std::unique_ptr<const RE2> Regex::compile(const std::string& source) const {
-  auto program = std::make_unique<const RE2>(modes_ + source, options_);
-  if (program->error_code() == RE2::ErrorBadPerlOp) {
-    throw unsupported(fmt::format("{} in a regular expression", program->error_arg()));
+std::unique_ptr<const Regex::Program> Regex::compile(const std::string& source) const {
+  auto program = std::make_unique<const Program>(modes_, source, options_);
+  const RE2& re2 = program->re2();
+  if (re2.error_code() == RE2::ErrorBadPerlOp) {
+    throw unsupported(fmt::format("{} in a regular expression", re2.error_arg()));
   }
-  if (!program->ok()) {
+  if (!re2.ok()) {
     throw SqlError(sqlstate::kInvalidRegularExpression, "invalid regular expression: {}",
-                   program->error());
+                   re2.error());
   }
   return program;
 }
@@ -280,35 +316,56 @@ const Regex::Splitter& Regex::splitter() const {
   return *splitter_;
 }
 
-bool Regex::occurs_in(Text text) const { return RE2::PartialMatch(text, *whole_); }
+Regex::Subject Regex::subject(Text text) const {
+  return {text, text.size() * whole_->re2().ProgramSize() > kMaxUnbrokenWork ||
+                    (names_classes_ && !has_simple_classes(text))};
+}
+
+std::size_t Regex::group_count() const { return whole_->re2().NumberOfCapturingGroups(); }
+
+bool Regex::occurs_in(Text text) const {
+  return subject(text).by_steps
+             ? whole_->stepper().find(text, {.limit = text.size(), .shortest = true}).has_value()
+             : RE2::PartialMatch(text, whole_->re2());
+}
 
 // RE2 can only say whether some match ends by a limit, so this doubles the limit and then halves.
-std::size_t Regex::shortest_end(Text text, std::size_t start, std::size_t longest) const {
+std::size_t Regex::shortest_end(const Subject& subject, std::size_t start,
+                                std::size_t longest) const {
   std::size_t low = start;
   for (std::size_t reach = 1; low < longest; reach = std::min(2 * reach, longest)) {
     const std::size_t limit = low + std::min(reach, (longest - low) / 2);
-    const auto end = longest_end(*whole_, text, start, limit);
+    const auto end = whole_->longest_end(subject, start, limit);
     (end ? longest : low) = end.value_or(limit + 1);
   }
   return longest;
 }
 
-bool Regex::find(Text text, std::size_t from, std::span<Text> groups) const {
-  std::vector<re2::StringPiece> parts(syntax_.plain ? groups.size() : 1);
-  if (!(first_ ? first_ : whole_)
-           ->Match(text, from, text.size(), RE2::UNANCHORED, parts.data(),
-                   static_cast<int>(parts.size()))) {
+bool Regex::find(const Subject& subject, std::size_t from, std::span<Text> groups) const {
+  const Text text = subject.text;
+  const bool is_lazy = syntax_.preference == Preference::kShortest;
+  std::vector<re2::StringPiece> parts(syntax_.plain && !subject.by_steps ? groups.size() : 1);
+  if (subject.by_steps) {
+    const auto match = whole_->stepper().find(text, {from, text.size(), false, is_lazy});
+    if (!match) {
+      return false;
+    }
+    parts[0] = *match;
+  } else if (!(first_ ? first_ : whole_)
+                  ->re2()
+                  .Match(text, from, text.size(), RE2::UNANCHORED, parts.data(),
+                         static_cast<int>(parts.size()))) {
     return false;
   }
   for (std::size_t i = 0; i < groups.size(); ++i) {
     groups[i] = i < parts.size() ? Text(parts[i].data(), parts[i].size()) : Text();
   }
   const std::size_t start = groups[0].data() - text.data();
-  if (syntax_.preference == Preference::kShortest) {
-    groups[0] = text.substr(start, shortest_end(text, start, start + groups[0].size()) - start);
+  if (is_lazy && !subject.by_steps) {
+    groups[0] = text.substr(start, shortest_end(subject, start, start + groups[0].size()) - start);
   }
   if (parts.size() < groups.size()) {
-    splitter().split(syntax_, {text, groups}, start, start + groups[0].size());
+    splitter().split(syntax_, {subject, groups}, start, start + groups[0].size());
   }
   return true;
 }

@@ -6,6 +6,8 @@
 #include <string_view>
 #include <vector>
 
+#include "base/error.h"
+
 namespace baton::types::regex {
 
 enum class Preference : std::uint8_t { kNone, kLongest, kShortest };
@@ -35,6 +37,11 @@ struct Choice {
   // No alternatives, lazy quantifiers or repeated groups, so RE2 splits a match as PostgreSQL does.
   bool plain = true;
 };
+
+inline SqlError too_complex() {
+  return {sqlstate::kInvalidRegularExpression,
+          "invalid regular expression: regular expression is too complex"};
+}
 
 // Throws 2201B if parentheses nest too deeply.
 Choice parse(std::string_view source);
