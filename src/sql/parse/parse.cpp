@@ -70,7 +70,8 @@ std::string body_of(const DoStmt& statement) {
 }
 
 // A refused statement stays as the last, with only its place.
-Script parse_with_grammar(const std::string& text) {
+Script parse_with_grammar(const std::string& text,
+                          absl::FunctionRef<void(const std::string&)> admit) {
   std::vector<std::pair<std::size_t, std::string>> blocks;  // Each DO's place and body.
   Script script;
   std::vector<ast::Statement>& statements = script.statements;
@@ -109,6 +110,7 @@ Script parse_with_grammar(const std::string& text) {
   }
   for (const auto& [place, body] : blocks) {
     try {
+      admit(body);
       statements[place].node = ast::Ddl(parse_do_block(body));
     } catch (const SqlError& error) {
       script.refusal = error;
@@ -150,11 +152,13 @@ std::vector<ast::Statement> parse(std::string_view text) {
 
 Script parse_script(std::string_view text, absl::FunctionRef<void(std::size_t)> admit) {
   std::string terminated(text);
-  admit(check_size(terminated));
+  std::size_t tokens = 0;
+  const auto admit_text = [&](const std::string& more) { admit(tokens += check_size(more)); };
+  admit_text(terminated);
   std::vector<ast::Statement> waits;
   Script script;
   try {
-    script = parse_with_grammar(terminated);
+    script = parse_with_grammar(terminated, admit_text);
   } catch (const SqlError& error) {
     if (error.state == sqlstate::kSyntaxError && mentions_wait(terminated)) {
       waits = take_wait_statements(terminated);
@@ -164,7 +168,7 @@ Script parse_script(std::string_view text, absl::FunctionRef<void(std::size_t)> 
     }
   }
   if (!waits.empty()) {
-    script = parse_with_grammar(terminated);
+    script = parse_with_grammar(terminated, admit_text);
     const std::size_t end = script.refusal ? script.statements.back().offset : text.size();
     std::ranges::copy_if(waits, std::back_inserter(script.statements),
                          [&](const ast::Statement& wait) { return wait.offset < end; });

@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "sql/parse/operator_runs.h"
 #include "sql/parse/parse.h"
 #include "sql/parse/tokens.h"
 
@@ -64,6 +65,7 @@ class ChainMeter {
 }  // namespace
 
 std::size_t check_size(const std::string& text) {
+  check_operator_runs(text);
   if (text.size() <= kMaxChainTokens) {
     return text.size();
   }

@@ -7,8 +7,8 @@
 
 namespace baton::sql {
 
-// Throws 54000 for too many tokens and 54001 for too long a chain. Free for a short text.
-// Returns how many tokens there are at most.
+// Throws 54000 for too many tokens or operator_runs.h, and 54001 for too long a chain. Free for a
+// short text. Returns how many tokens there are at most.
 std::size_t check_size(const std::string& text);
 
 }  // namespace baton::sql
