@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "runtime/pace.h"
 
 namespace baton::types {
 namespace {
@@ -34,7 +35,8 @@ Value pack_array(TypeId element_type, std::span<const Dimension> dimensions,
     }
     out.varint(dimension.length).varint(static_cast<std::uint32_t>(dimension.lower));
   }
-  for (const Value element : elements) {
+  for (runtime::Pace pace; const Value element : elements) {
+    pace.step();
     pack_value(element, bytes);
     check_value_size(bytes.size());
   }
@@ -94,7 +96,7 @@ Array Array::unpack(Value value) {
   ByteReader in(value.as_bytes());
   read_shape(in, array);
   array.elements.reserve(array.dimensions.empty() ? 0 : array.dimensions[0].length);
-  while (!in.done()) {
+  for (runtime::Pace pace; !in.done(); pace.step()) {
     array.elements.push_back(unpack_value(in));
   }
   return array;

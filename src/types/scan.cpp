@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/pace.h"
 #include "types/array.h"
 
 namespace baton::types {
@@ -44,7 +45,9 @@ std::size_t find_bytes(std::string_view text, std::string_view wanted) {
 
 std::vector<std::string_view> split(std::string_view text, std::string_view separator) {
   std::vector<std::string_view> parts;
+  runtime::Pace pace;
   for (std::size_t at = 0; !separator.empty() && (at = find_bytes(text, separator)) != text.npos;) {
+    pace.step(4);
     parts.push_back(text.substr(0, at));
     check_array_size(parts.size());
     text.remove_prefix(at + separator.size());

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "catalog/column_set.h"
+#include "runtime/task.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/generated.h"
 #include "sql/ddl/indexes.h"
@@ -35,6 +36,7 @@ std::string constraint_name(Table& table, const ast::Constraint& constraint,
     return constraint.name;
   }
   return make_name(table.name, columns, label, [&](const std::string& name) {
+    runtime::yield_point();
     return find_constraint_name(table, name) == nullptr;
   });
 }

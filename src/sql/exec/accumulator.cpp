@@ -86,13 +86,14 @@ Accumulator::Accumulator(const plan::AggregateCall& call, Stage stage, State& st
       filter_(call_.filter ? std::optional(position_of(input, *call_.filter)) : std::nullopt),
       operands_(input, operands_of(call_, stage)),
       memory_(state.workspace()) {
+  const std::vector<ColumnId> kept = stage == Stage::kFinal ? std::vector{call_.id} : call_.args;
   if (call_.arrives_sorted) {
     in_order_.emplace(state.workspace(), call_.args.size());
   } else if (may_put_off(call_)) {
-    sorter_.emplace(state, operands_of(call_, stage), call_.order, call_.args);
+    sorter_.emplace(state, operands_of(call_, stage), call_.order, kept);
   }
   if (may_put_off(call_)) {
-    sorted_slice_.emplace(call_.args, call_.args);
+    sorted_slice_.emplace(kept, kept);
   }
   if (call_.distinct && call_.args.size() == 1) {
     recent_ = std::make_unique<RecentValues>(operands_of(call_, stage));
@@ -131,13 +132,19 @@ void Accumulator::add(const Batch& batch, Targets targets, bool memory_is_short,
   if (!operands) {
     return;
   }
-  if (stage_ == Stage::kFinal) {
-    function_.merge({operands.columns[0], operands.rows}, targets.states(offset_), scratch);
-  } else if (!call_.order.empty() || (sorter_ && memory_is_short)) {
+  if (!call_.order.empty() || (sorter_ && memory_is_short)) {
     function_.preview(operands, targets.states(offset_), scratch);
     put_off(operands, targets);
   } else {
-    function_.update(operands, targets.states(offset_), scratch);
+    accumulate(operands, targets.states(offset_), scratch);
+  }
+}
+
+void Accumulator::accumulate(const Batch& operands, const types::States& states, Arena& scratch) {
+  if (stage_ == Stage::kFinal) {
+    function_.merge({operands.columns[0], operands.rows}, states, scratch);
+  } else {
+    function_.update(operands, states, scratch);
   }
 }
 
@@ -190,8 +197,7 @@ Value Accumulator::result_with_rest(char* group, Arena& arena) {
     if (sorted_row_ == first) {
       break;
     }
-    function_.update(sorted_slice_->from(sorted_, first, sorted_row_ - first), state,
-                     sorted_bytes_);
+    accumulate(sorted_slice_->from(sorted_, first, sorted_row_ - first), state, sorted_bytes_);
     memory_.require(group_bytes_.reserved_bytes());
   }
   const Value value = plain_result(group, group_bytes_).copy_to(arena);

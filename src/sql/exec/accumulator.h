@@ -38,7 +38,11 @@ class Accumulator {
   ~Accumulator();
 
   static bool may_put_off(const plan::AggregateCall& call) {
-    return !call.order.empty() || call.function->aggregate.merge == nullptr;
+    using enum types::TypeId;
+    const types::TypeId result =
+        call.function->result;  // Of min and max, which merge and yet grow.
+    return !call.order.empty() || call.function->aggregate.merge == nullptr || result == kText ||
+           result == kBpchar || result == kAnyArray;
   }
 
   std::size_t end_offset() const { return offset_ + function_.state_bytes(); }
@@ -56,6 +60,7 @@ class Accumulator {
   class RecentValues;
 
   Batch apply_filter(const Batch& batch, Targets& targets);
+  void accumulate(const Batch& operands, const types::States& states, Arena& scratch);
   void put_off(const Batch& operands, const Targets& targets);
   Batch next_put_off();
   Value result_with_rest(char* group, Arena& arena);

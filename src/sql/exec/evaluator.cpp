@@ -10,6 +10,8 @@ namespace baton::sql::exec {
 namespace {
 
 constexpr std::size_t kLargeResultBytes = 256 << 10;
+constexpr std::size_t kBytesAtOnce = 32 << 10;
+constexpr std::size_t kEvaluatorsAtOnce = 64;
 
 // A constant or an outer reference.
 class Fixed final : public Evaluator {
@@ -75,7 +77,8 @@ class FunctionCall final : public Evaluator {
     const std::size_t count = constant ? 1 : rows.count;
     Value* out = results(count);
     const runtime::heap::Refusable refusable(!function_.needs_session);
-    function_.kernel({state_.functions_in(arena), values_, type(), count}, out);
+    call_kernel(state_, function_.kernel, {state_.functions_in(arena), values_, type(), count},
+                out);
     if (arena.reserved_bytes() > kLargeResultBytes) [[unlikely]] {
       runtime::heap::make_room();
     }
@@ -189,6 +192,36 @@ EvaluatorPtr make_column(ColumnId id, types::Type type, const Scope& scope) {
 
 }  // namespace
 
+void call_kernel(State& state, types::Kernel kernel, const types::Call& call, Value* out) {
+  const auto bytes_in = [&](std::size_t first, std::size_t end) {
+    std::size_t bytes = end - first;
+    for (const Argument& arg : call.args) {
+      for (std::size_t row = first; row < end && !types::is_integer(arg.type.id); ++row) {
+        bytes += arg[row].has_bytes() ? arg[row].as_bytes().size() : 0;
+      }
+    }
+    return bytes;
+  };
+  if (const std::size_t bytes = bytes_in(0, call.rows); bytes <= kBytesAtOnce || call.rows == 1)
+      [[likely]] {
+    kernel(call, out);
+    state.pace.step(bytes);
+    return;
+  }
+  std::vector<Argument> args(call.args.begin(), call.args.end());
+  for (std::size_t first = 0, end = 0; first < call.rows; first = end) {
+    std::size_t bytes = 0;
+    for (; end < call.rows && bytes < kBytesAtOnce; ++end) {
+      bytes += bytes_in(end, end + 1);
+    }
+    for (std::size_t i = 0; i < args.size(); ++i) {
+      args[i].values = call.args[i].values + (first & args[i].mask);
+    }
+    kernel({call.context, args, call.result_type, end - first}, out + first);
+    state.pace.step(bytes);
+  }
+}
+
 std::span<const RowIndex> Evaluator::select(const Rows& rows, Arena& arena) {
   const Argument tests = evaluate(rows, arena);
   RowIndex* out = selected_.reserve(rows.count);
@@ -244,6 +277,10 @@ std::vector<EvaluatorPtr> make_evaluators(std::span<const ExprPtr> exprs, const 
   evaluators.reserve(exprs.size());
   for (const ExprPtr& expr : exprs) {
     evaluators.push_back(make_evaluator(expr, scope));
+    if (evaluators.size() % kEvaluatorsAtOnce == 0) {
+      runtime::heap::make_room();
+      runtime::yield_point();
+    }
   }
   return evaluators;
 }

@@ -76,6 +76,9 @@ struct Scope {
 EvaluatorPtr make_evaluator(const ExprPtr& expr, const Scope& scope);
 std::vector<EvaluatorPtr> make_evaluators(std::span<const ExprPtr> exprs, const Scope& scope);
 
+// Runs a kernel with yield points between rows, the more often the larger their arguments are.
+void call_kernel(State& state, types::Kernel kernel, const types::Call& call, Value* out);
+
 // Parts of make_evaluator() that have their own files.
 EvaluatorPtr make_logic(const Expr& expr, const Scope& scope);
 EvaluatorPtr make_membership(const Expr& expr, const Scope& scope);

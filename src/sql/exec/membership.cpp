@@ -53,6 +53,7 @@ class Membership final : public Evaluator {
     for (std::size_t first = 0; first < values.size(); first += kBatchRows) {
       const Value* column = values.data() + first;
       set_->add({std::min(kBatchRows, values.size() - first), &column});
+      state_.pace.step(std::min(kBatchRows, values.size()) * 8);
     }
   }
 
@@ -85,7 +86,8 @@ class Membership final : public Evaluator {
   const Value* compare(Argument left, Argument right, std::size_t count, Arena& arena) {
     const Argument args[] = {left, right};
     Value* tests = tests_.reserve(count);
-    op_.kernel({state_.functions_in(arena), args, types::TypeId::kBool, count}, tests);
+    call_kernel(state_, op_.kernel, {state_.functions_in(arena), args, types::TypeId::kBool, count},
+                tests);
     return tests;
   }
 

@@ -198,6 +198,11 @@ class ExpandSets final : public Operator {
     output_.reserve(wanted);
     std::size_t count = 0;
     while (count < wanted) {
+      if (count == 0 && !row_started_) {
+        arena_.reset();  // It holds only the arguments of calls that gave nothing.
+      } else if (count != 0 && arena_.reserved_bytes() > kBatchBytes) {
+        break;
+      }
       if (row_ == batch_.rows) {
         if (count != 0) {
           break;

@@ -12,6 +12,7 @@
 
 #include "base/clock.h"
 #include "catalog/table_writer.h"
+#include "runtime/pace.h"
 #include "sql/exec/columns.h"
 #include "sql/exec/execution.h"
 #include "sql/exec/lane.h"
@@ -65,6 +66,7 @@ struct State {
   std::uint64_t rows_changed = 0;
   Activity* activity = nullptr;
   plan::StackLimit stack;
+  runtime::Pace pace;  // Of function calls.
 
   // The current value of each outer reference. Readers keep pointers to these.
   absl::node_hash_map<ColumnId, Value> outer;

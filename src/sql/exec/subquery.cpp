@@ -1,11 +1,13 @@
 // Subqueries inside expressions. One runs again only when its outer references have changed, so one
 // with none runs once for each statement.
+#include <numeric>
 #include <optional>
 #include <utility>
 
 #include "base/error.h"
 #include "sql/exec/operator.h"
 #include "sql/exec/row_set.h"
+#include "sql/exec/spilled_set.h"
 #include "types/array.h"
 
 namespace baton::sql::exec {
@@ -67,14 +69,22 @@ class SubqueryRun {
     return result_;
   }
 
-  // The values of a hashed ANY. Null if they do not fit in memory.
-  RowSet* set() {
+  // For a hashed ANY. As SpilledSet::test.
+  void look_up(const Batch& operands, Value* out, bool two_valued,
+               std::vector<RowIndex>& unanswered) {
+    if (set_) {
+      set_->test(operands, out, two_valued);
+    } else {
+      spilled_->test(operands, out, two_valued, unanswered);
+    }
+  }
+
+  void prepare_set() {
     if (!is_current()) {
       forget();
       fill_set();
       remember();
     }
-    return set_ ? &*set_ : nullptr;
   }
 
   bool rest() {
@@ -99,6 +109,7 @@ class SubqueryRun {
     computed_in_run_ = 0;
     arena_.reset();
     set_.reset();
+    spilled_.reset();
     memory_.release();
   }
 
@@ -147,15 +158,30 @@ class SubqueryRun {
     std::vector<types::Type> key_types(plan_.keys.size());
     std::ranges::transform(plan_.keys, key_types.begin(), &Expr::type);
     set_.emplace(key_types);
+    if (!read_keys([&](const Batch& keys) {
+          set_->add(keys);
+          return memory_.allows(set_->bytes());
+        })) {
+      forget();
+      spilled_.emplace(state_.workspace(), key_types);
+      read_keys([&](const Batch& keys) {
+        spilled_->add(keys);
+        return true;
+      });
+      spilled_->finish();
+    }
+  }
+
+  // Stops, and returns false, when `take` does.
+  bool read_keys(absl::FunctionRef<bool(const Batch&)> take) {
     root_->open();
     while (const Batch batch = root_->next(kBatchRows)) {
       arena_.reset();
-      set_->add(keys_.evaluate(batch, arena_));
-      if (!memory_.allows(set_->bytes())) {
-        forget();
-        return;
+      if (!take(keys_.evaluate(batch, arena_))) {
+        return false;
       }
     }
+    return true;
   }
 
   const bound::Subquery& subquery_;
@@ -170,6 +196,7 @@ class SubqueryRun {
   Arena arena_;
   Value result_;
   std::optional<RowSet> set_;
+  std::optional<SpilledSet> spilled_;  // In its place.
 };
 
 namespace {
@@ -218,11 +245,13 @@ class AnyRow final : public Evaluator {
 
   Argument evaluate(const Rows& rows, Arena& arena) override {
     Value* out = results(rows.count);
-    if (RowSet* set = operands_.empty() ? nullptr : run_.set()) {
-      set->test(operands_.evaluate(rows, arena), out, is_exists_);
-      return as_column();
+    unanswered_.resize(operands_.empty() ? rows.count : 0);
+    std::iota(unanswered_.begin(), unanswered_.end(), RowIndex{0});
+    if (!operands_.empty()) {
+      run_.prepare_set();
+      run_.look_up(operands_.evaluate(rows, arena), out, is_exists_, unanswered_);
     }
-    for (std::size_t i = 0; i < rows.count; ++i) {
+    for (const RowIndex i : unanswered_) {
       outer_.set(rows.columns, rows[i]);
       const Value found = search();
       out[i] = is_exists_ ? Value::of_bool(found.is_true()) : found;
@@ -231,6 +260,7 @@ class AnyRow final : public Evaluator {
   }
 
  private:
+  // After a look in the set has found no match, the first NULL decides.
   Value search() {
     Verdict verdict = Verdict::any();
     run_.rows().open();
@@ -238,7 +268,7 @@ class AnyRow final : public Evaluator {
       scratch_.reset();
       const Argument tests = test_->evaluate(batch, scratch_);
       for (std::size_t row = 0; row < batch.rows; ++row) {
-        if (verdict.add(tests[row])) {
+        if (verdict.add(tests[row]) || (!operands_.empty() && tests[row].is_null())) {
           return verdict.result();
         }
       }
@@ -251,6 +281,7 @@ class AnyRow final : public Evaluator {
   EvaluatorPtr test_;  // Over the subquery's rows.
   KeyColumns operands_;
   bool is_exists_;
+  std::vector<RowIndex> unanswered_;
   Arena scratch_;
 };
 

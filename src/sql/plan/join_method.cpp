@@ -164,8 +164,10 @@ bool JoinInput::is_invariant() const {
 
 const NodePtr& JoinInput::alone() { return given({}); }
 
-NodePtr JoinInput::in_order(const std::vector<SortKey>& order, double goal) const {
-  return planner_.plan(rel_, {request_.needed, request_.filters, order, goal});
+NodePtr JoinInput::in_order(const std::vector<SortKey>& order, double goal) {
+  const NodePtr plan =
+      planner_.try_another_plan(rel_, {request_.needed, request_.filters, order, goal});
+  return plan ? plan : alone();
 }
 
 const NodePtr& JoinInput::given(const Conditions& conditions) {

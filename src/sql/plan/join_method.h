@@ -20,7 +20,7 @@ class JoinInput {
   bool is_invariant() const;
 
   const NodePtr& alone();
-  NodePtr in_order(const std::vector<SortKey>& order, double goal) const;
+  NodePtr in_order(const std::vector<SortKey>& order, double goal);
   // With the join's conditions as more filters, to be run for each left row.
   const NodePtr& given(const Conditions& conditions);
   // Whether an index could make given() cheap.

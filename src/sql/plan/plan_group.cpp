@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "runtime/heap.h"
+#include "runtime/task.h"
 #include "sql/plan/cost.h"
 
 namespace baton::sql::plan {
@@ -145,9 +147,21 @@ NodePtr expand_grouping_sets(const Planner& planner, NodePtr input, const bound:
   }
   aggregate.keys.push_back(statement.add_column(TypeId::kInt4, "grouping set"));
 
+  // Every set repeats these, so they are made once.
+  std::vector<ExprPtr> present;
+  std::vector<ExprPtr> absent;
+  for (std::size_t key = 0; key < key_values.size(); ++key) {
+    present.push_back(statement.reference(key_values[key]));
+    absent.push_back(constant({}, statement.type_of(aggregate.keys[key])));
+  }
+  for (const ColumnId column : input->columns) {
+    present.push_back(statement.reference(column));
+  }
   Project project;
   for (const std::vector<std::size_t>& set : source.grouping_sets) {
-    const auto has = [&](std::size_t key) { return std::ranges::count(set, key) != 0; };
+    runtime::heap::make_room();
+    runtime::yield_point();
+    const auto has = [&](std::size_t key) { return std::ranges::binary_search(set, key); };
     std::vector<Value> fixed(source.keys.size());
     for (const bound::GroupingCall& grouping : source.groupings) {
       std::int64_t bits = 0;
@@ -159,13 +173,11 @@ NodePtr expand_grouping_sets(const Planner& planner, NodePtr input, const bound:
     fixed.push_back(Value::of_int(project.lists.size()));
     std::vector<ExprPtr>& list = project.lists.emplace_back();
     for (std::size_t key = 0; key < fixed.size(); ++key) {
-      list.push_back(key < key_values.size() && has(key)
-                         ? statement.reference(key_values[key])
+      list.push_back(key < key_values.size()
+                         ? (has(key) ? present : absent)[key]
                          : constant(fixed[key], statement.type_of(aggregate.keys[key])));
     }
-    for (const ColumnId column : input->columns) {
-      list.push_back(statement.reference(column));
-    }
+    list.insert(list.end(), present.begin() + key_values.size(), present.end());
     if (set.empty()) {
       aggregate.certain_groups.push_back(std::move(fixed));
     }

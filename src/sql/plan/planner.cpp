@@ -15,6 +15,7 @@ constexpr double kDefaultLimitRows = 100;
 
 // Each order that is tried plans its input once more, so nested ones multiply.
 constexpr int kMostOrdersOnTrial = 3;
+constexpr std::size_t kMostOperatorsOnTrial = 20000;
 
 // A rank depends only on the rows up to its own. So if the first `count` in the window's order are
 // all that is wanted, it needs only those and their ties. `rel` is what a Sort by `keys` reads.
@@ -160,15 +161,25 @@ bool Planner::reads_indexed_tables(const bound::Rel& rel, bool through_groups) c
   return does;
 }
 
-// Null unless the first rows come in that order without all being read.
-NodePtr Planner::plan_if_sorted(const RelPtr& rel, Request request) {
-  if (request.order.empty() || request.goal == kAllRows || orders_on_trial_ == kMostOrdersOnTrial) {
+NodePtr Planner::try_another_plan(const RelPtr& rel, Request request) {
+  if (orders_on_trial_ == kMostOrdersOnTrial || operators_on_trial_ > kMostOperatorsOnTrial) {
     return nullptr;
   }
-  const std::vector<SortKey> order = request.order;
   ++orders_on_trial_;
   NodePtr node = plan(rel, std::move(request));
   --orders_on_trial_;
+  return node;
+}
+
+// Null unless the first rows come in that order without all being read.
+NodePtr Planner::plan_if_sorted(const RelPtr& rel, Request request) {
+  const std::vector<SortKey> order = request.order;
+  NodePtr node = order.empty() || request.goal == kAllRows
+                     ? nullptr
+                     : try_another_plan(rel, std::move(request));
+  if (!node) {
+    return nullptr;
+  }
   const bool streams = 2 * node->estimate.startup < node->estimate.total;
   return streams && is_sorted_by(*node, order) ? node : nullptr;
 }
@@ -204,6 +215,7 @@ NodePtr Planner::plan_partly_sorted(const bound::Limit& limit, const Request& re
 NodePtr Planner::plan(const RelPtr& rel, Request request) {
   stack_.check();
   runtime::yield_point();
+  operators_on_trial_ += orders_on_trial_ != 0 ? 1 : 0;
   return std::visit([&](const auto& op) { return plan_op(op, std::move(request)); }, rel->node);
 }
 

@@ -37,6 +37,8 @@ class Planner {
 
   void plan_statement();
   NodePtr plan(const RelPtr& rel, Request request);
+  // For an input that has a plan already. Null once the statement has had enough such trials.
+  NodePtr try_another_plan(const RelPtr& rel, Request request);
   NodePtr plan_sorted(const RelPtr& rel, Request request, const std::vector<SortKey>& keys);
 
   bound::Statement& statement() const { return plan_.statement; }
@@ -120,6 +122,7 @@ class Planner {
   StackLimit stack_;
   double expected_runs_ = 1;
   int orders_on_trial_ = 0;
+  std::size_t operators_on_trial_ = 0;
   bool in_cte_ = false;
   bool in_union_ = false;
   bool modifies_ = false;

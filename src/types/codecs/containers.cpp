@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/ids.h"
+#include "runtime/pace.h"
 #include "types/array.h"
 #include "types/codecs/codecs.h"
 
@@ -103,6 +104,7 @@ class ArrayParser {
       } else if (depth + 1 != array_.dimensions.size()) {
         ragged();
       } else {
+        pace_.step(16);
         array_.elements.push_back(parse_element());
         check_array_size(array_.elements.size());
       }
@@ -145,6 +147,7 @@ class ArrayParser {
   Type element_;
   Context& context_;
   Array array_;
+  runtime::Pace pace_;
 };
 
 // In quotes if it is empty or has a space or one of `specials`. An array puts a backslash before
@@ -178,7 +181,9 @@ void write_list(TypeId type, std::span<const Value> elements, std::span<const Di
     return;
   }
   const std::size_t stride = elements.size() / dimensions[0].length;
+  runtime::Pace pace;
   for (std::size_t at = 0; at < elements.size(); at += stride) {
+    pace.step(16 * stride);
     out.push_back(at == 0 ? '{' : ',');
     write_list(type, elements.subspan(at, stride), dimensions.subspan(1), context, out);
   }

@@ -1,5 +1,6 @@
 #include <absl/container/flat_hash_set.h>
 
+#include "runtime/pace.h"
 #include "types/array.h"
 #include "types/functions/builtins.h"
 #include "types/io.h"
@@ -15,10 +16,12 @@ using enum TypeId;
 
 // IS NOT DISTINCT FROM.
 auto same_as(Value wanted, TypeId type) {
-  return [wanted, compare = ordering_of(type).compare](Value element) {
-    return wanted.is_null() || element.is_null() ? wanted.is_null() && element.is_null()
-                                                 : compare(wanted, element) == 0;
-  };
+  return
+      [wanted, compare = ordering_of(type).compare, pace = runtime::Pace()](Value element) mutable {
+        pace.step(1 + (wanted.has_bytes() ? wanted.as_bytes().size() : 0));
+        return wanted.is_null() || element.is_null() ? wanted.is_null() && element.is_null()
+                                                     : compare(wanted, element) == 0;
+      };
 }
 
 // A NULL argument counts as an empty array.
@@ -121,7 +124,7 @@ void add_building(Registry& registry) {
 // The subscripts of the elements that equal the second argument.
 std::vector<Value> positions(Row row) {
   const Array array = flat_argument(row, 0);
-  const auto matches = same_as(row[1], array.element_type);
+  auto matches = same_as(row[1], array.element_type);
   std::vector<Value> found;
   for (Int i = 0; i < std::ssize(array.elements); ++i) {
     if (matches(array.elements[i])) {
@@ -135,7 +138,11 @@ std::vector<Value> positions(Row row) {
 bool contains(const Array& array, const Array& wanted, bool all) {
   const Ordering& ordering = ordering_of(array.element_type);
   const auto equal = [&](Value a, Value b) { return ordering.compare(a, b) == 0; };
-  const auto hash = [&](Value value) { return ordering.hash(value); };
+  runtime::Pace pace;
+  const auto hash = [&](Value value) {
+    pace.step(8);
+    return ordering.hash(value);
+  };
   absl::flat_hash_set<Value, decltype(hash), decltype(equal)> present(0, hash, equal);
   for (const Value element : array.elements) {
     if (!element.is_null()) {
@@ -211,7 +218,8 @@ std::optional<std::string> array_to_string(Row row) {
   const Value null_text = row.size() > 2 ? row[2] : Value::null();
   std::string joined;
   Text before;
-  for (const Value element : array.elements) {
+  for (runtime::Pace pace; const Value element : array.elements) {
+    pace.step(16 + row[1].as_bytes().size());
     if (!element.is_null() || !null_text.is_null()) {
       joined += std::exchange(before, row[1].as_bytes());
       joined += element.is_null() ? null_text.as_bytes()
@@ -225,7 +233,9 @@ std::optional<std::string> array_to_string(Row row) {
 std::vector<Value> split_string(Row row) {
   Text text = row[0].as_bytes();
   std::vector<Value> elements;
+  runtime::Pace pace;
   const auto add = [&](Text part) {
+    pace.step();
     const Value value = Value::of_bytes(part);
     elements.push_back(row.size() > 2 && row[2].identical(value) ? Value::null() : value);
     check_array_size(elements.size());

@@ -1,4 +1,7 @@
 // Making json and jsonb values from SQL values, and changing jsonb ones.
+#include <unordered_set>
+
+#include "runtime/pace.h"
 #include "types/array.h"
 #include "types/functions/accumulator.h"
 #include "types/functions/builtins.h"
@@ -113,10 +116,18 @@ std::string concatenate(Text left_text, Text right_text) {
 
 std::string without_names(Text document, std::span<const Value> names) {
   Node root = parse_container(document, "delete from");
+  runtime::Pace pace;
+  std::unordered_set<Text> unwanted;
+  for (const Value name : names) {
+    pace.step(16);
+    if (!name.is_null()) {
+      unwanted.insert(name.as_bytes());
+    }
+  }
   std::erase_if(root.children, [&](const Node& child) {
-    const Value name = Value::of_bytes(root.kind == Kind::kObject ? child.key : child.text);
+    pace.step(16);
     return (root.kind == Kind::kObject || child.kind == Kind::kString) &&
-           std::ranges::any_of(names, [&](Value unwanted) { return unwanted.identical(name); });
+           unwanted.contains(root.kind == Kind::kObject ? child.key : child.text);
   });
   return json::canonical(root);
 }

@@ -1,5 +1,5 @@
 // Functions on text. Positions count characters from 1.
-#include "runtime/task.h"
+#include "runtime/pace.h"
 #include "types/cast.h"
 #include "types/functions/builtins.h"
 #include "types/io.h"
@@ -145,11 +145,9 @@ void add_parts(Registry& registry) {
   registry.op("^@", {kText, kText}, kBool, starts_with);
 }
 
-// Looking up each character of a long text in a long set takes long, so this yields.
-std::size_t find_in_set(Text set, Text character) {
-  if (set.size() > 1024) {
-    runtime::yield_point();
-  }
+// Looking up each character of a long text in a long set takes long.
+std::size_t find_in_set(Text set, Text character, runtime::Pace& pace) {
+  pace.step(1 + set.size());
   return set.find(character);
 }
 
@@ -157,12 +155,14 @@ template <bool kLeft, bool kRight>
 constexpr auto kTrim = [](Row row) {
   Text text = row[0].as_bytes();
   const Text unwanted = row.size() > 1 ? row[1].as_bytes() : " ";
-  while (kLeft && !text.empty() && find_in_set(unwanted, utf8::prefix(text, 1)) != Text::npos) {
+  runtime::Pace pace;
+  while (kLeft && !text.empty() &&
+         find_in_set(unwanted, utf8::prefix(text, 1), pace) != Text::npos) {
     utf8::take_character(text);
   }
   while (kRight && !text.empty()) {
     const Text shorter = utf8::clip(text, text.size() - 1);
-    if (find_in_set(unwanted, text.substr(shorter.size())) == Text::npos) {
+    if (find_in_set(unwanted, text.substr(shorter.size()), pace) == Text::npos) {
       break;
     }
     text = shorter;
@@ -178,7 +178,8 @@ constexpr auto kPad = [](Row row) {
   Int missing = fill.empty() ? 0 : std::max<Int>(row[1].as_int() - utf8::length(text), 0);
   check_value_size(missing);
   std::string padding;
-  for (; missing > 0; missing -= fill_length) {
+  for (runtime::Pace pace; missing > 0; missing -= fill_length) {
+    pace.step(fill.size());
     padding += utf8::prefix(fill, missing);
   }
   return padding.insert(kLeft ? padding.size() : 0, text);
@@ -187,7 +188,8 @@ constexpr auto kPad = [](Row row) {
 std::string replace(Text text, Text from, Text to) {
   std::string result;
   Text before;
-  for (const Text part : split(text, from)) {
+  for (runtime::Pace pace; const Text part : split(text, from)) {
+    pace.step();
     result.append(std::exchange(before, to)).append(part);
     check_value_size(result.size());
   }
@@ -196,9 +198,9 @@ std::string replace(Text text, Text from, Text to) {
 
 std::string translate(Text text, Text from, Text to) {
   std::string result;
-  while (!text.empty()) {
+  for (runtime::Pace pace; !text.empty();) {
     const Text character = utf8::take_character(text);
-    const std::size_t at = find_in_set(from, character);
+    const std::size_t at = find_in_set(from, character, pace);
     result += at == Text::npos ? character
                                : utf8::prefix(utf8::skip(to, utf8::length(from.substr(0, at))), 1);
   }
@@ -212,7 +214,7 @@ void add_rewrites(Registry& registry) {
   unary("initcap", [](Text text) { return utf8::change_case(text, utf8::Case::kTitle); });
   unary("reverse", [](Text text) {
     std::string result(text.size(), ' ');
-    while (!text.empty()) {
+    for (runtime::Pace pace; !text.empty(); pace.step()) {
       const Text character = utf8::take_character(text);
       character.copy(&result[text.size()], character.size());
     }
