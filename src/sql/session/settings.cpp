@@ -32,6 +32,9 @@ const SettingsPtr& Settings::defaults() {
 }
 
 SettingsPtr Settings::with(std::string_view name, std::string_view text) const {
+  if (name.find('=') != std::string_view::npos) {  // A role's settings are kept as name=value.
+    throw SqlError(sqlstate::kInvalidName, "invalid configuration parameter name \"{}\"", name);
+  }
   const SettingDefinition* definition = find_setting(name);
   if (definition == nullptr && !is_applications(name)) {
     throw unknown_setting(name);
