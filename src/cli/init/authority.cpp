@@ -91,10 +91,9 @@ void write_key(const Holder& holder, const fs::path& file) {
   });
 }
 
-// The certificate is written last, so one that exists has had its key.
 Holder open_authority(const fs::path& folder) {
   const fs::path certificate_file = folder / kIssuedFiles.authority;
-  if (!fs::exists(certificate_file)) {
+  if (!fs::exists(certificate_file) && !fs::exists(folder / kAuthorityKeyFile)) {
     Holder made = make_holder("Baton authority " + random_hex(4), kAuthorityDays,
                               {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
                                {NID_key_usage, "critical,keyCertSign,cRLSign"},
@@ -128,6 +127,16 @@ bool is_ip_address(const std::string& host) {
   in6_addr number{};
   return inet_pton(AF_INET, host.c_str(), &number) == 1 ||
          inet_pton(AF_INET6, host.c_str(), &number) == 1;
+}
+
+void require_authority(const fs::path& folder) {
+  for (const fs::path& file : {folder / kIssuedFiles.authority, folder / kAuthorityKeyFile}) {
+    if (!fs::exists(file)) {
+      throw std::runtime_error(fmt::format(
+          "{} is missing. Put it back: the nodes trust only that authority", file.string()));
+    }
+  }
+  open_authority(folder);
 }
 
 void issue_certificate(const fs::path& authority_folder, const std::string& host,

@@ -205,7 +205,9 @@ void init(const InitOptions& options) {
     configs.push_back(config_of(machine, like, options.folder));
   }
   make_private_folder(options.folder);
-  if (!known) {
+  if (known) {
+    require_authority(options.folder);
+  } else {
     write_shared_files(options, machines, configs.front(), password);
   }
   for (const server::Config& config : configs) {

@@ -103,7 +103,9 @@ std::vector<server::Config> plan_nodes(std::vector<server::Config> nodes,
   for (std::size_t i = 0; i < nodes.size(); ++i) {
     server::Config& node = nodes[i];
     node.name = ClusterFolder::node_name(i);
-    node.data_dir = node.name;
+    if (i >= existing || node.data_dir.empty()) {
+      node.data_dir = node.name;
+    }
     node.port = port + i;
     node.http_port = http_port == 0 ? 0 : http_port + i;
     if (options.tls) {

@@ -1,5 +1,6 @@
 #include "cli/up/up.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <netinet/in.h>
@@ -188,6 +189,16 @@ class LocalCluster {
   std::list<Child> children_;
 };
 
+// Paths inside the folder stay relative, so that it can be moved.
+std::vector<server::Config> read_nodes(const ClusterFolder& folder) {
+  std::vector<server::Config> nodes = folder.read_configs();
+  for (server::Config& node : nodes) {
+    const std::filesystem::path inside = node.data_dir.lexically_relative(folder.path());
+    node.data_dir = inside.empty() || *inside.begin() == ".." ? node.data_dir : inside;
+  }
+  return nodes;
+}
+
 }  // namespace
 
 void up(const UpOptions& options) {
@@ -198,9 +209,21 @@ void up(const UpOptions& options) {
   lock_folder(folder.path());
 
   const bool reused = folder.holds_cluster();
+  const std::filesystem::path env = folder.path() / "env";
+  if (!reused && std::filesystem::exists(env)) {
+    throw std::runtime_error(fmt::format(
+        "{} was not made by `baton up`, and may be the only copy of a password. Name another "
+        "folder",
+        env.string()));
+  }
+  const absl::Cleanup forget_if_unused = [&] {
+    if (std::error_code error; !std::filesystem::exists(folder.config_file(0), error) && !error) {
+      std::filesystem::remove(env, error);
+    }
+  };
   const std::string password = reused ? folder.read_password() : make_secret();
-  const std::vector<server::Config> configs = plan_nodes(
-      reused ? folder.read_configs() : std::vector{first_node(options, password)}, options);
+  const std::vector<server::Config> configs =
+      plan_nodes(reused ? read_nodes(folder) : std::vector{first_node(options, password)}, options);
   if (const auto& tls = configs.front().tls;
       tls && folder.path() / tls->key == folder.path() / kIssuedFiles.key) {
     issue_certificate(folder.path(), configs.front().host, folder.path());
