@@ -1,4 +1,6 @@
 #include "sql/ddl/column_changes.h"
+#include "catalog/large_values.h"
+#include "catalog/row_layout.h"
 
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
@@ -13,6 +15,12 @@
 
 namespace baton::sql::ddl {
 namespace {
+
+bool rows_always_fit(const Table& table) {
+  const catalog::RowLayout layout(table, table.layout_version);
+  return layout.head_bytes + layout.variable.size() * catalog::LargePointer::kBytes <=
+         txn::kMaxValueBytes;
+}
 
 using types::Type;
 using types::TypeId;
@@ -179,7 +187,8 @@ void ColumnChanges::finish() {
     refresh_index_parts(edit_, table);
     refresh_checks(edit_, table);
   }
-  if (!rewrites_) {
+  // A rewrite finds any row that has outgrown the limit, and could never be written again.
+  if (!rewrites_ && (table.columns.size() == original_.columns.size() || rows_always_fit(table))) {
     keep_old_rows(table);
     edit_.save(table);
     return;

@@ -108,7 +108,7 @@ class IntervalParser {
     const __int128_t micros =
         ((__int128_t{parts[0]} * 60 + parts[1]) * 60 + parts[2]) * kMicrosPerSecond +
         std::llrint(fraction * kMicrosPerSecond);
-    require_in_range(micros <= INT64_MAX);
+    require_in_range(negative ? -micros >= INT64_MIN : micros <= INT64_MAX);
     add({static_cast<std::int64_t>(negative ? -micros : micros)}, TimeUnit::kMicrosecond);
     claim(kSecondsBits | bit_of(TimeUnit::kMinute) | bit_of(TimeUnit::kHour));
     unit_ = TimeUnit::kDay;

@@ -14,6 +14,10 @@
 namespace baton::types::json {
 
 inline constexpr std::size_t kMaxDepth = 256;
+// A tree takes many times the memory of its text.
+inline constexpr std::size_t kMaxNodes = std::size_t{1} << 21;
+// Throws 54001 or 54000 beyond those.
+void check_limits(std::size_t depth, std::size_t nodes);
 
 // In the order that jsonb sorts them.
 enum class Kind : std::uint8_t { kNull, kString, kNumber, kBoolean, kArray, kObject };
@@ -37,9 +41,10 @@ struct Node {
 // Throws 22P02 for bad syntax, 22P05 for a string that text cannot hold, and 54001 beyond
 // kMaxDepth.
 Node parse(std::string_view text);
-// The same checks, but for the one on strings.
+// Checks only the syntax, since functions can build json of any depth and size.
 void validate(std::string_view text);
 
+// Throws if parse() would refuse the result.
 std::string canonical(const Node& node);
 std::string pretty(const Node& node);
 // Bytes that sort as jsonb values do.

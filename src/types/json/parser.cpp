@@ -13,25 +13,42 @@
 namespace baton::types::json {
 namespace {
 
-// A tree takes many times the memory of its text.
-constexpr std::size_t kMaxNodes = std::size_t{1} << 21;
 constexpr std::size_t kNodesBetweenYields = 2048;
+
+template <unsigned kFlags, typename Handler>
+void read(rapidjson::MemoryStream& stream, Handler& handler) {
+  const auto result = rapidjson::Reader().Parse < kFlags |
+                      rapidjson::kParseNumbersAsStringsFlag > (stream, handler);
+  if (result.IsError()) {
+    throw SqlError(sqlstate::kInvalidTextRepresentation, "invalid input syntax for type json")
+        .with_detail(fmt::format("At byte {}: {}", result.Offset() + 1,
+                                 rapidjson::GetParseError_En(result.Code())));
+  }
+}
+
+void count_node(std::size_t& nodes) {
+  if (++nodes % kNodesBetweenYields == 0) {
+    runtime::heap::make_room();
+    runtime::yield_point();
+  }
+}
+
+struct Validator : rapidjson::BaseReaderHandler<rapidjson::UTF8<>, Validator> {
+  bool Default() {
+    count_node(nodes);
+    return true;
+  }
+  std::size_t nodes = 0;
+};
 
 // RapidJSON's handler, hence the method names. The stream is always just past the token.
 class TreeBuilder : public rapidjson::BaseReaderHandler<rapidjson::UTF8<>, TreeBuilder> {
  public:
-  TreeBuilder(std::string_view text, bool check_strings)
-      : text_(text), stream_(text.data(), text.size()), check_strings_(check_strings) {}
+  explicit TreeBuilder(std::string_view text) : text_(text), stream_(text.data(), text.size()) {}
 
   Node build() {
     open_.emplace_back();
-    const auto result =
-        rapidjson::Reader().Parse<rapidjson::kParseNumbersAsStringsFlag>(stream_, *this);
-    if (result.IsError()) {
-      throw SqlError(sqlstate::kInvalidTextRepresentation, "invalid input syntax for type json")
-          .with_detail(fmt::format("At byte {}: {}", result.Offset() + 1,
-                                   rapidjson::GetParseError_En(result.Code())));
-    }
+    read<rapidjson::kParseNoFlags>(stream_, *this);
     return std::move(open_[0].children[0]);
   }
 
@@ -56,8 +73,8 @@ class TreeBuilder : public rapidjson::BaseReaderHandler<rapidjson::UTF8<>, TreeB
   bool EndArray(unsigned /*count*/) { return close(); }
 
  private:
-  std::string_view checked(std::string_view text) const {
-    if (check_strings_ && utf8::valid_prefix(text) != text.size()) {
+  static std::string_view checked(std::string_view text) {
+    if (utf8::valid_prefix(text) != text.size()) {
       throw SqlError(sqlstate::kUntranslatableCharacter, "unsupported Unicode escape sequence")
           .with_detail("\\u0000 and unpaired surrogates cannot be converted to text.");
     }
@@ -65,13 +82,8 @@ class TreeBuilder : public rapidjson::BaseReaderHandler<rapidjson::UTF8<>, TreeB
   }
 
   Node start(Kind kind) {
-    if (++nodes_ > kMaxNodes) {
-      throw SqlError(sqlstate::kProgramLimitExceeded, "JSON has more than {} values", kMaxNodes);
-    }
-    if (nodes_ % kNodesBetweenYields == 0) {
-      runtime::heap::make_room();
-      runtime::yield_point();
-    }
+    count_node(nodes_);
+    check_limits(0, nodes_);
     return {kind, text_.substr(text_.find_first_not_of(" \t\r\n,:", token_end_)),
             std::exchange(key_, {})};
   }
@@ -84,9 +96,7 @@ class TreeBuilder : public rapidjson::BaseReaderHandler<rapidjson::UTF8<>, TreeB
   }
 
   bool open(Kind kind) {
-    if (open_.size() > kMaxDepth) {
-      throw SqlError(sqlstate::kStatementTooComplex, "JSON is nested more than {} deep", kMaxDepth);
-    }
+    check_limits(open_.size(), 0);
     open_.push_back(start(kind));
     token_end_ = stream_.Tell();
     return true;
@@ -100,7 +110,6 @@ class TreeBuilder : public rapidjson::BaseReaderHandler<rapidjson::UTF8<>, TreeB
 
   std::string_view text_;
   rapidjson::MemoryStream stream_;
-  bool check_strings_;
   std::vector<Node> open_;  // The first only holds the root.
   std::string key_;
   std::size_t token_end_ = 0;
@@ -109,9 +118,22 @@ class TreeBuilder : public rapidjson::BaseReaderHandler<rapidjson::UTF8<>, TreeB
 
 }  // namespace
 
-Node parse(std::string_view text) { return TreeBuilder(text, true).build(); }
+void check_limits(std::size_t depth, std::size_t nodes) {
+  if (depth > kMaxDepth) {
+    throw SqlError(sqlstate::kStatementTooComplex, "JSON is nested more than {} deep", kMaxDepth);
+  }
+  if (nodes > kMaxNodes) {
+    throw SqlError(sqlstate::kProgramLimitExceeded, "JSON has more than {} values", kMaxNodes);
+  }
+}
 
-void validate(std::string_view text) { TreeBuilder(text, false).build(); }
+Node parse(std::string_view text) { return TreeBuilder(text).build(); }
+
+void validate(std::string_view text) {
+  rapidjson::MemoryStream stream(text.data(), text.size());
+  Validator validator;
+  read<rapidjson::kParseIterativeFlag>(stream, validator);
+}
 
 Node* Node::member(std::string_view name) {
   const auto found = std::ranges::find(children.rbegin(), children.rend(), name, &Node::key);

@@ -64,6 +64,13 @@ std::string print(const Node& node, bool indented) {
   return out;
 }
 
+void measure(const Node& node, std::size_t depth, std::size_t& nodes) {
+  check_limits(node.is_scalar() ? depth : depth + 1, ++nodes);
+  for (const Node& child : node.children) {
+    measure(child, depth + 1, nodes);
+  }
+}
+
 void append_sort_key(const Node& node, Arena& arena, std::string& out) {
   out.push_back(static_cast<char>(node.kind));
   if (node.kind == Kind::kString) {
@@ -125,7 +132,11 @@ std::string scalar_text(Value value, TypeId type, const Context& context) {
 
 }  // namespace
 
-std::string canonical(const Node& node) { return print(node, false); }
+std::string canonical(const Node& node) {
+  std::size_t nodes = 0;
+  measure(node, 0, nodes);
+  return print(node, false);
+}
 
 std::string pretty(const Node& node) { return print(node, true); }
 
