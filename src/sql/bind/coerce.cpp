@@ -6,6 +6,7 @@
 
 #include "sql/bind/enum_names.h"
 #include "sql/bind/expr_tools.h"
+#include "sql/bind/object_literals.h"
 #include "sql/bind/syntax_functions.h"
 #include "types/io.h"
 #include "types/ordering.h"
@@ -83,7 +84,13 @@ ExprPtr read_literal(Binder& binder, const ExprPtr& literal, Type type) {
   if (types::enum_of(type.id) != TypeId::kInvalid) {
     return read_enum(binder, literal, text, type);
   }
-  const Value value = types::from_text(text, type, binder.session);
+  const bool names_objects = is_object_literal(type.id);
+  const Value value = names_objects && binder.session.host == nullptr
+                          ? read_object_literal(text, type, binder.catalog, binder.statement.arena)
+                          : types::from_text(text, type, binder.session);
+  if (names_objects && binder.recording != nullptr) {
+    record_literal(binder, literal, types::to_text(value, type.id, types::Context{}), type);
+  }
   if (binder.recording != nullptr && type.id == TypeId::kRegType &&
       types::enum_of(static_cast<TypeId>(value.as_int())) != TypeId::kInvalid) {
     throw unsupported("an enum as a regtype in a view or stored expression");

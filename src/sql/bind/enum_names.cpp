@@ -4,6 +4,7 @@
 
 #include "base/ids.h"
 #include "sql/bind/bind.h"
+#include "sql/bind/object_literals.h"
 #include "types/io.h"
 #include "types/scan.h"
 
@@ -115,7 +116,10 @@ EnumNames enum_names(const Catalog& catalog, catalog::SearchPath search_path) {
             return type ? std::optional(type_display_name(type->id(), catalog, search_path))
                         : std::nullopt;
           },
-          [&catalog](const ast::Cast& cast) { return labels_of_stored_literal(cast, catalog); }};
+          [&catalog, search_path](const ast::Cast& cast) {
+            const auto labels = labels_of_stored_literal(cast, catalog);
+            return labels ? labels : show_object_literal(cast, catalog, search_path);
+          }};
 }
 
 std::vector<Oid> enums_in(std::string_view sql) {

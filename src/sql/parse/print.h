@@ -25,7 +25,7 @@ std::string to_sql(const ast::Query& query, const Substitutions& substitutions =
 // `column_name` gives for it. That serves to rename a column, or to list the columns used.
 std::string to_sql(const ast::Expr& expr, const Rename& column_name);
 
-// What a user calls an enum of stored text, and the labels in a literal that is cast to one.
+// What a user calls an enum of stored text, and what a literal holds that is stored by OIDs.
 struct EnumNames {
   std::function<std::optional<std::string>(const std::string&)> type;
   std::function<std::optional<std::string>(const ast::Cast&)> labels;

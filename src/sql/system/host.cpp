@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "sql/bind/bind.h"
 #include "sql/bind/enum_names.h"
+#include "sql/bind/object_literals.h"
 #include "sql/parse/parse.h"
 #include "sql/system/functions.h"
 #include "sql/system/well_known.h"
@@ -48,26 +49,13 @@ const types::EnumType* Host::find_enum(TypeId id, types::EnumUse use) {
 
 std::optional<std::string> Host::object_name(TypeId kind, types::Oid oid) {
   const catalog::Catalog& catalog = statement_catalog();
-  if (kind == TypeId::kRegClass) {
-    if (const catalog::Relation relation = catalog.find_relation(oid)) {
-      return regclass_name(relation, catalog, facts().search_path());
-    }
-  } else if (kind == TypeId::kRegNamespace) {
-    if (const catalog::Schema* schema = catalog.find_schema(oid)) {
-      return types::quote_identifier(schema->name);
-    }
-  } else if (kind == TypeId::kRegType) {
-    if (catalog.find_enum(raw(types::enum_of(TypeId{oid}))) != nullptr) {
-      return type_display_name(TypeId{oid}, catalog, facts().search_path());
-    }
-  } else if (kind == TypeId::kRegRole) {
-    if (const catalog::Authority* found = catalog.rights().find(oid)) {
-      return types::quote_identifier(found->role().name);
-    }
-  } else if (kind == TypeId::kRegProc && oid == kArrayInFunction) {
+  if (kind == TypeId::kRegType && catalog.find_enum(raw(types::enum_of(TypeId{oid}))) != nullptr) {
+    return type_display_name(TypeId{oid}, catalog, facts().search_path());
+  }
+  if (kind == TypeId::kRegProc && oid == kArrayInFunction) {
     return "array_in";
   }
-  return std::nullopt;
+  return name_of_object(kind, oid, catalog, facts().search_path());
 }
 
 types::Oid Host::object_oid(TypeId kind, std::string_view name) {
