@@ -17,7 +17,7 @@ SqlError stale_entry(const Index& index) {
 }  // namespace
 
 TableWriter::Impl::Row TableWriter::Impl::prepare_new_row(const WriteContext& context, Row row) {
-  if (!generated_.empty()) {
+  if (!generated_.empty() && !context.keeps_generated) {
     completed_.assign(row.begin(), row.end());
     generated_.compute(generated_.positions(), completed_, context.arena);
     row = completed_;

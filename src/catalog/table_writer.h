@@ -34,7 +34,7 @@ class TableWriter {
   ~TableWriter();
 
   // `row` has a value for each column position, already cast to the column's type and modifier.
-  // Dropped and generated columns' values are ignored.
+  // Dropped columns' values are ignored, and generated ones' unless the context keeps them.
   void insert(const WriteContext& context, std::span<const types::Value> row);
 
   // The same, but it may leave the row's entries to `later`, to be given to write_entries() before

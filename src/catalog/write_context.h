@@ -15,6 +15,7 @@ struct WriteContext {
   const txn::View& view;
   Arena& arena;                    // Scratch. It may be reset between rows.
   const types::Context& printing;  // For the values in error messages.
+  bool keeps_generated = false;    // New rows bring the values of their generated columns.
 };
 
 }  // namespace baton::catalog

@@ -1,13 +1,13 @@
 #include "sql/copy/dumper.h"
 
-#include "base/error.h"
 #include "types/scan.h"
-#include "types/utf8.h"
 
 namespace baton::sql::copy {
 namespace {
 
 constexpr std::string_view kMessageHeader{"d\0\0\0\0", 5};
+
+constexpr std::size_t kSliceBytes = std::size_t{64} << 10;
 
 // Whether numbers and times can go out unchecked: no character of theirs has a special meaning.
 bool short_text_is_safe(const Options& options) {
@@ -21,9 +21,10 @@ bool short_text_is_safe(const Options& options) {
 }  // namespace
 
 Dumper::Dumper(const std::vector<Column>& columns, const Options& options,
-               const types::Context& context)
+               const types::Context& context, Sink sink)
     : options_(options),
       context_(context),
+      sink_(std::move(sink)),
       special_(options.delimiter, options.format == Format::kCsv ? options.quote : '\\') {
   const bool binary = options.format == Format::kBinary;
   const auto quoted = chosen_columns(options.force_quote, columns, "FORCE_QUOTE");
@@ -34,7 +35,13 @@ Dumper::Dumper(const std::vector<Column>& columns, const Options& options,
     sources_.push_back(
         {binary ? codec.write_binary : codec.write_text,
          !quoted[i] && short_text_is_safe(options) ? codec.write_short_text : nullptr, is_string,
-         is_string && options.format == Format::kText, quoted[i]});
+         is_string && options.format == Format::kText && options.charset.empty(), quoted[i]});
+    if (options.split_rows && type == types::TypeId::kBytea) {
+      sources_.back().slices = Source::Slices::kHex;
+    } else if (options.split_rows &&
+               (is_string || type == types::TypeId::kJson || type == types::TypeId::kJsonb)) {
+      sources_.back().slices = Source::Slices::kText;
+    }
   }
   if (binary) {
     preamble_.assign(kBinarySignature).append(8, '\0');  // No flags and no extension.
@@ -69,7 +76,7 @@ void Dumper::add_end() {
 
 // Most fields need no quotes or escapes, and go straight into room that is reserved once.
 void Dumper::add_line(const exec::Batch& batch, std::size_t row) {
-  const std::size_t start = begin_message();
+  std::size_t start = begin_message();
   const std::size_t short_line_bytes = sources_.size() * (types::kShortTextBytes + 1);
   const SpecialBytes special = special_;
   const char delimiter = options_.delimiter;
@@ -80,11 +87,16 @@ void Dumper::add_line(const exec::Batch& batch, std::size_t row) {
     char* end = nullptr;
     if (source.write_short != nullptr && !value.is_null()) {
       end = source.write_short(value, context_, to);
+    } else if (source.slices != Source::Slices::kNever && !value.is_null() &&
+               value.as_bytes().size() > kSliceBytes) [[unlikely]] {
+      commit(to);
+      start = add_in_slices(source, value.as_bytes(), start);
+      end = reserve(short_line_bytes);
     } else if (source.is_plain_string && !value.is_null()) {
       const std::string_view text = value.as_bytes();
       commit(to);
       to = reserve(text.size() + short_line_bytes);
-      end = special.occur_in(text, to) ? nullptr : to + text.size();
+      end = special.occur_in(text, to) || passes_for_mark(text) ? nullptr : to + text.size();
     }
     if (end == nullptr) {
       commit(to);
@@ -122,7 +134,31 @@ void Dumper::add_field(const Source& source, types::Value value) {
   }
 }
 
+std::size_t Dumper::add_in_slices(const Source& source, std::string_view bytes, std::size_t start) {
+  for (std::size_t at = 0; at < bytes.size(); at += kSliceBytes) {
+    std::string_view text = bytes.substr(at, kSliceBytes);
+    if (source.slices == Source::Slices::kHex) {
+      scratch_.clear();
+      source.write(types::Value::of_bytes(text), context_, scratch_);
+      text = std::string_view(scratch_).substr(at == 0 ? 0 : 2);  // One \x will do.
+    }
+    add_bytes(at == 0 && passes_for_mark(text) ? "\\" : "");
+    add_escaped(text);
+    end_message(start);
+    sink_(take_messages());
+    start = begin_message();
+  }
+  return start;
+}
+
 void Dumper::add_protected(std::string_view text, bool always_quoted) {
+  if (transcoder_) {
+    text = transcoder_->respell(text, respelt_);
+  }
+  if (passes_for_mark(text) && options_.format == Format::kText) {
+    add_bytes("\\");
+  }
+  always_quoted = always_quoted || passes_for_mark(text);
   const bool has_special = special_.occur_in(text);
   const char breakers[] = {options_.delimiter, options_.quote, '\n', '\r'};
   if (options_.format == Format::kText && has_special) {
@@ -176,13 +212,12 @@ void Dumper::end_line(std::size_t start) {
     add_bytes("\n");
   }
   buffer_[used_ - 1] = '\n';
+  in_first_line_ = false;
   if (transcoder_) {
     std::string_view line(&buffer_[start], used_ - start);
     scratch_.clear();
     if (!transcoder_->convert(line, scratch_)) {
-      throw SqlError(sqlstate::kUntranslatableCharacter,
-                     "character \"{}\" has no equivalent in encoding \"{}\"",
-                     types::utf8::prefix(line, 1), options_.charset);
+      transcoder_->throw_no_equivalent(line);
     }
     used_ = start;
     add_bytes(scratch_);

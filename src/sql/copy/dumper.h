@@ -1,6 +1,8 @@
-// Turns batches into the data of a COPY TO. Each row is one CopyData message, as drivers expect.
+// Turns batches into the data of a COPY TO. Each row is one CopyData message, as drivers expect,
+// unless the client has allowed otherwise.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -15,8 +17,12 @@ namespace baton::sql::copy {
 
 class Dumper {
  public:
-  // It starts with the header, if there is one. The context must outlive it.
-  Dumper(const std::vector<Column>& columns, const Options& options, const types::Context& context);
+  using Sink = std::function<void(std::string_view)>;
+
+  // It starts with the header, if there is one. The context must outlive it. With
+  // Options::split_rows, `sink` takes the messages so far in the middle of a row.
+  Dumper(const std::vector<Column>& columns, const Options& options, const types::Context& context,
+         Sink sink = {});
 
   void add_row(const exec::Batch& batch, std::size_t row);
   void add_end();
@@ -32,11 +38,20 @@ class Dumper {
     bool is_string;
     bool is_plain_string;  // Only its special bytes can need attention.
     bool always_quoted;
+    // How its values go out in slices, if they may.
+    enum class Slices : std::uint8_t { kNever, kText, kHex } slices = Slices::kNever;
   };
+
+  // A load skips a byte-order mark at its start, so a value that begins with one is protected.
+  bool passes_for_mark(std::string_view text) const {
+    return in_first_line_ && text.starts_with(kByteOrderMark);
+  }
 
   void add_line(const exec::Batch& batch, std::size_t row);
   void add_binary_row(const exec::Batch& batch, std::size_t row);
   void add_field(const Source& source, types::Value value);
+  // Takes and returns where the unfinished message starts.
+  std::size_t add_in_slices(const Source& source, std::string_view bytes, std::size_t start);
   void add_protected(std::string_view text, bool always_quoted);
   void add_escaped(std::string_view text);
   void add_quoted(std::string_view text);
@@ -58,11 +73,14 @@ class Dumper {
 
   Options options_;
   const types::Context& context_;
+  Sink sink_;
   SpecialBytes special_;
   std::vector<Source> sources_;
   std::optional<Transcoder> transcoder_;
   std::string preamble_;  // Of the binary format. It goes out with the first row.
+  bool in_first_line_ = true;
   std::string scratch_;
+  std::string respelt_;
   std::string buffer_;
   std::size_t used_ = 0;
 };

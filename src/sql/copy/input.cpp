@@ -8,8 +8,6 @@
 namespace baton::sql::copy {
 namespace {
 
-constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-
 // Stands in the buffer for input that could not be converted, so that the error gets its line.
 constexpr char kUnconvertible = '\xFF';
 

@@ -13,6 +13,7 @@ namespace {
 
 // Enough input for a batch of ordinary rows.
 constexpr std::size_t kReadBytes = std::size_t{64} << 10;
+constexpr std::size_t kLongRowBytes = std::size_t{256} << 10;
 constexpr std::size_t kShownBytes = 100;
 
 template <typename... Args>
@@ -43,6 +44,7 @@ Loader::Loader(std::string table, std::vector<Column> columns, const Options& op
       context_(context),
       input_(options, std::move(source)),
       splitter_(Splitter::make(options, columns.size())),
+      long_row_(columns, options),
       header_pending_(options.header != Header::kNone),
       values_(columns.size() * exec::kBatchRows) {
   context_.arena = &arena_;
@@ -104,7 +106,11 @@ bool Loader::read_line() {
   input_.consume(row.bytes);
   marker_seen_ = row.kind == SplitRow::Kind::kEndMarker;
   if (row.kind == SplitRow::Kind::kFields) {
-    line_text_ = data.substr(0, row.bytes);
+    if (long_row_.empty()) {
+      line_text_ = data.substr(0, row.bytes);
+    } else {
+      long_row_.finish(fields_, arena_);
+    }
     use_fields();
     line_text_ = {};
     ++line_;
@@ -160,8 +166,14 @@ void Loader::convert_fields() {
     const bool null =
         field->null ? !target.never_null : target.null_if_quoted && field->bytes == options_.null;
     converting_ = &target;
-    values_[slot] =
-        null ? types::Value::null() : target.read(field->bytes, target.column.type, context_);
+    values_[slot] = null              ? types::Value::null()
+                    : field->is_value ? types::Value::of_bytes(field->bytes)
+                                      : target.read(field->bytes, target.column.type, context_);
+    if (field->bytes.size() > types::kMaxValueBytes) [[unlikely]] {
+      types::check_value_size(types::is_array(target.column.type.id)
+                                  ? values_[slot].as_bytes().size()
+                                  : field->bytes.size());
+    }
     slot += exec::kBatchRows;
     ++field;
   }
@@ -170,6 +182,10 @@ void Loader::convert_fields() {
 
 // The unused input is part of one row. Doubling it keeps the rescanning of a long row linear.
 void Loader::read_more() {
+  if (options_.format == Format::kText && !header_pending_ &&
+      input_.unused().size() >= kLongRowBytes) {
+    set_aside_start_of_row();
+  }
   const std::size_t have = input_.unused().size();
   if (have >= kMaxRowBytes) {
     throw SqlError(sqlstate::kProgramLimitExceeded, "COPY row is longer than the limit of {} MiB",
@@ -178,6 +194,16 @@ void Loader::read_more() {
   }
   arena_.reset();
   input_.fill(std::clamp(2 * have, kReadBytes, kMaxRowBytes));
+}
+
+void Loader::set_aside_start_of_row() {
+  const std::string_view text = input_.unused();
+  if (const std::size_t cut = long_row_.find_cut(text); cut != 0) {
+    input_.consume(cut);
+    fields_.clear();
+    splitter_->split(text.substr(0, cut), /*last=*/true, arena_, fields_);
+    long_row_.add(fields_);
+  }
 }
 
 // Rows after the marker would be lost without a word, so they are refused.

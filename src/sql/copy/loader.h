@@ -9,12 +9,14 @@
 
 #include "base/error.h"
 #include "sql/copy/input.h"
+#include "sql/copy/long_row.h"
 #include "sql/copy/splitter.h"
 #include "sql/exec/batch.h"
 #include "types/io.h"
 
 namespace baton::sql::copy {
 
+// Of what must be read at once: a whole row, unless LongRow can take it in pieces.
 inline constexpr std::size_t kMaxRowBytes = std::size_t{64} << 20;
 
 class Loader final : public exec::RowSource {
@@ -45,6 +47,7 @@ class Loader final : public exec::RowSource {
   void check_header() const;
   void convert_fields();
   void read_more();
+  void set_aside_start_of_row();
   void require_end();
   std::string describe_line(std::uint64_t line) const;
   void add_context(SqlError& error) const;
@@ -56,6 +59,7 @@ class Loader final : public exec::RowSource {
   types::Context context_;
   Input input_;
   std::unique_ptr<Splitter> splitter_;
+  LongRow long_row_;
   bool started_ = false;
   bool header_pending_;
   bool marker_seen_ = false;

@@ -14,8 +14,9 @@ namespace baton::sql::copy {
 namespace {
 
 constexpr std::string_view kKnownOptions[] = {
-    "format",   "freeze",      "delimiter",      "null",       "header",   "quote",    "escape",
-    "encoding", "force_quote", "force_not_null", "force_null", "key_from", "key_below"};
+    "format",     "freeze",   "delimiter", "null",           "header",
+    "quote",      "escape",   "encoding",  "force_quote",    "force_not_null",
+    "force_null", "key_from", "key_below", "keep_generated", "split_rows"};
 
 void require(bool condition, SqlState state, std::string_view message) {
   if (!condition) {
@@ -53,13 +54,16 @@ class OptionReader {
     options_.force_null = columns("force_null", "force null", loading_);
     options_.key_from = key("key_from");
     options_.key_below = key("key_below");
+    options_.keep_generated = flag("keep_generated");
+    options_.split_rows = flag("split_rows");
+    allow(!options_.split_rows ||
+              (!loading_ && options_.format == Format::kText && find("encoding") == nullptr),
+          "COPY SPLIT_ROWS available only for text output in UTF-8");
     if (const auto encoding = text("encoding")) {
       options_.charset = charset_of(*encoding);
     }
     // Rows never need freezing, so this is only checked.
-    if (const ast::Option* freeze = find("freeze")) {
-      freeze->as_boolean();
-    }
+    flag("freeze");
     return options_;
   }
 
@@ -75,6 +79,10 @@ class OptionReader {
       throw SqlError(sqlstate::kSyntaxError, "{} requires a parameter", name);
     }
     return option != nullptr ? option->value : std::nullopt;
+  }
+
+  bool flag(std::string_view name) const {
+    return find(name) != nullptr && find(name)->as_boolean();
   }
 
   char character(std::string_view name, char usual) const {

@@ -12,6 +12,8 @@
 
 namespace baton::sql::copy {
 
+inline constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+
 enum class Format : std::uint8_t { kText, kCsv, kBinary };
 enum class Header : std::uint8_t { kNone, kPresent, kMustMatch };
 
@@ -34,6 +36,8 @@ struct Options {
   // Only the rows between these stored keys (session/table_ranges.h).
   std::optional<std::string> key_from;
   std::optional<std::string> key_below;
+  bool keep_generated = false;  // Generated columns are copied like any others.
+  bool split_rows = false;      // A row with a large value takes several messages.
 };
 
 Options read_options(const ast::Copy& copy);

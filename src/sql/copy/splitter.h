@@ -15,6 +15,7 @@ struct Field {
   std::string_view bytes;  // In the input or the arena, with quotes and escapes resolved.
   bool null = false;
   bool quoted = false;
+  bool is_value = false;  // The bytes are those of a bytea, and no longer its text.
 };
 
 struct SplitRow {

@@ -6,8 +6,8 @@
 
 namespace baton::sql::copy {
 
-Target resolve_target(const ast::Copy& copy, const catalog::Catalog& catalog,
-                      catalog::SearchPath search_path) {
+Target resolve_target(const ast::Copy& copy, const Options& options,
+                      const catalog::Catalog& catalog, catalog::SearchPath search_path) {
   using catalog::TableKind;
   const catalog::Table& table =
       catalog.resolve_table(copy.table.schema, copy.table.name, search_path);
@@ -21,8 +21,9 @@ Target resolve_target(const ast::Copy& copy, const catalog::Catalog& catalog,
   }
   if (copy.columns.empty()) {
     Target target{&table, table.live_columns()};
-    std::erase_if(target.columns,
-                  [&](auto column) { return table.columns[column].is_generated(); });
+    std::erase_if(target.columns, [&](auto column) {
+      return table.columns[column].is_generated() && !options.keep_generated;
+    });
     return target;
   }
   Target target{&table};
@@ -32,7 +33,7 @@ Target resolve_target(const ast::Copy& copy, const catalog::Catalog& catalog,
       throw SqlError(sqlstate::kUndefinedColumn, "column \"{}\" of relation \"{}\" does not exist",
                      name, table.name);
     }
-    if (table.columns[*position].is_generated()) {
+    if (table.columns[*position].is_generated() && !options.keep_generated) {
       throw SqlError(sqlstate::kInvalidColumnReference, "column \"{}\" is a generated column", name)
           .with_detail("Generated columns cannot be used in COPY.");
     }
@@ -40,6 +41,14 @@ Target resolve_target(const ast::Copy& copy, const catalog::Catalog& catalog,
       throw SqlError(sqlstate::kDuplicateColumn, "column \"{}\" specified more than once", name);
     }
     target.columns.push_back(*position);
+  }
+  for (const catalog::ColumnPosition column : table.live_columns()) {
+    if (options.keep_generated && table.columns[column].is_generated() &&
+        std::ranges::count(target.columns, column) == 0) {
+      throw SqlError(sqlstate::kInvalidColumnReference,
+                     "KEEP_GENERATED needs the generated column \"{}\"",
+                     table.columns[column].name);
+    }
   }
   return target;
 }

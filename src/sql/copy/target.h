@@ -5,6 +5,7 @@
 
 #include "catalog/catalog.h"
 #include "sql/ast/statement.h"
+#include "sql/copy/options.h"
 
 namespace baton::sql::copy {
 
@@ -13,8 +14,8 @@ struct Target {
   std::vector<catalog::ColumnPosition> columns;
 };
 
-Target resolve_target(const ast::Copy& copy, const catalog::Catalog& catalog,
-                      catalog::SearchPath search_path);
+Target resolve_target(const ast::Copy& copy, const Options& options,
+                      const catalog::Catalog& catalog, catalog::SearchPath search_path);
 
 // The query whose rows a COPY TO sends.
 ast::QueryPtr query_of(const ast::Copy& copy, const Target& target);

@@ -23,7 +23,18 @@ class Transcoder {
   // is cut short, or, when the result is false, everything from a character that has no equivalent.
   bool convert(std::string_view& input, std::string& out);
 
+  // For UTF-8 that is yet to be escaped and converted. Where Shift JIS has an ASCII byte for
+  // another character, it gives that byte, in `room`. Throws 22P05 for any other character that
+  // would vanish, turn into ASCII or fall into parts.
+  std::string_view respell(std::string_view text, std::string& room);
+  // For the first character of the text.
+  [[noreturn]] void throw_no_equivalent(std::string_view text) const;
+
  private:
+  bool convert_at_once(std::string_view& input, std::string& out);
+
+  const std::string from_;
+  const std::string to_;
   iconv_t converter_ = nullptr;
 };
 

@@ -49,6 +49,7 @@ struct Context {
   // so after an error, rows_changed() is the number of the failed row, from zero.
   RowSource* external_rows = nullptr;
   Usage* usage = nullptr;
+  bool keeps_generated = false;  // As in catalog::WriteContext.
 };
 
 class Run;

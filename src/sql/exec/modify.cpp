@@ -121,7 +121,8 @@ catalog::WriteContext Modify::next_write() {
     runtime::yield_point();
   }
   scratch_.reset();
-  return {state_.context->session, state_.view(), scratch_, state_.functions};
+  return {state_.context->session, state_.view(), scratch_, state_.functions,
+          state_.context->keeps_generated};
 }
 
 bool Modify::release() {

@@ -25,7 +25,7 @@ std::uint64_t copy_from(Environment& env, const ast::Copy& statement,
   const txn::View view = open_statement(env, nullptr, [&](const txn::View& candidate) -> auto& {
     const catalog::CatalogPtr catalog = env.catalogs.catalog(candidate);
     if (!plan || plan->catalog != catalog) {
-      target = copy::resolve_target(statement, *catalog, env.search_path());
+      target = copy::resolve_target(statement, options, *catalog, env.search_path());
       plan =
           plan::make_plan(bind_copy_from(*target.table, target.columns, env.bind_context(catalog)),
                           catalog, candidate);
@@ -33,6 +33,11 @@ std::uint64_t copy_from(Environment& env, const ast::Copy& statement,
     return *plan;
   });
 
+  // Only one who could change the expression may overrule it.
+  if (options.keep_generated && !env.authority().owns(target.table->oid)) {
+    throw SqlError(sqlstate::kInsufficientPrivilege, "must be owner of table {}",
+                   target.table->name);
+  }
   std::vector<copy::Column> columns;
   for (const catalog::ColumnPosition position : target.columns) {
     const catalog::Column& column = target.table->columns[position];
@@ -42,6 +47,7 @@ std::uint64_t copy_from(Environment& env, const ast::Copy& statement,
                       [&] { return env.client.read_copy_data(); });
   exec::Context context = env.execution_context(view, {});
   context.external_rows = &loader;
+  context.keeps_generated = options.keep_generated;
 
   const Environment::Running running(env, plan->catalog, view);
   exec::Execution execution(plan);
@@ -67,7 +73,8 @@ std::uint64_t send_rows(Environment& env, const plan::Plan& plan, const copy::Op
   for (const bound::OutputColumn& column : plan.statement.output) {
     columns.push_back({column.name, column.type});
   }
-  copy::Dumper dumper(columns, options, env.functions);
+  copy::Dumper dumper(columns, options, env.functions,
+                      [&](std::string_view messages) { env.client.write_copy_data(messages); });
   env.client.begin_copy_out(wire_format(options), columns.size());
 
   std::uint64_t rows = 0;
@@ -87,14 +94,17 @@ std::uint64_t send_rows(Environment& env, const plan::Plan& plan, const copy::Op
   return rows;
 }
 
-// The whole table's query is planned only for its privileges and its columns.
+// The whole table's query is planned only for its privileges and its columns. A range tells of
+// the key, whichever columns are copied.
 std::uint64_t copy_range(Environment& env, Prepared& whole, const ast::Copy& statement,
                          const copy::Options& options) {
   const txn::View view = open_statement(env, whole);
   const plan::PlanPtr plan = whole.planned()->plan;
   const Environment::Running running(env, plan->catalog, view);
-  RangeReader reader(view, copy::resolve_target(statement, *plan->catalog, env.search_path()),
-                     options);
+  const copy::Target target =
+      copy::resolve_target(statement, options, *plan->catalog, env.search_path());
+  env.authority().require(*target.table, catalog::kSelect);
+  RangeReader reader(view, target, options);
   return send_rows(env, *plan, options, [&] { return reader.next(); });
 }
 
@@ -104,7 +114,8 @@ std::uint64_t copy_to(Environment& env, const SqlText& text, const ast::Copy& st
   if (!tree) {
     const txn::View view = env.open_view(txn::Transaction::Intent::kRead);
     tree = copy::query_of(
-        statement, copy::resolve_target(statement, *env.catalogs.catalog(view), env.search_path()));
+        statement,
+        copy::resolve_target(statement, options, *env.catalogs.catalog(view), env.search_path()));
   }
   const PreparedPtr query = Prepared::of_query(text, tree);
   if (options.key_from || options.key_below) {
