@@ -1,7 +1,9 @@
 """A dump of PostgreSQL drops nothing silently, and keeps schema changes out."""
 
 import json
+import os
 import subprocess
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -9,6 +11,7 @@ from typing import Any
 import psycopg
 import pytest
 from driver.cluster import Session
+from driver.processes import free_ports
 from oracle import postgres_session
 
 UNCARRIED = """
@@ -128,3 +131,74 @@ def test_tables_are_locked_before_any_is_read(postgres: Session, build: Path,
         with pytest.raises(psycopg.errors.LockNotAvailable):
             postgres.execute("BEGIN; LOCK first NOWAIT")
     assert dump.wait() == 0
+
+
+SWAP = "ALTER SCHEMA a RENAME TO c; ALTER SCHEMA b RENAME TO a; ALTER SCHEMA c RENAME TO b"
+TO_RENAME = """
+    CREATE SCHEMA a; CREATE SCHEMA b; CREATE TYPE state AS ENUM ('new');
+    CREATE TABLE a.t AS SELECT 1 AS n, 'new'::state; CREATE TABLE b.t (LIKE a.t)"""
+
+
+@pytest.mark.parametrize("change", [
+    "ALTER TABLE a.t ADD m int; UPDATE a.t SET m = n; ALTER TABLE a.t DROP n; "
+    "ALTER TABLE a.t RENAME m TO n", "ALTER TYPE state RENAME VALUE 'new' TO 'old'"])
+def test_a_name_that_has_moved_since_the_snapshot_fails_the_dump(
+        postgres: Session, baton: Any, tmp_path: Path, change: str) -> None:
+    postgres.execute(TO_RENAME)
+    with psycopg.connect(conninfo(postgres)) as exporter:
+        token = exporter.execute("SELECT pg_export_snapshot()").fetchall()[0][0]
+        postgres.execute(change)
+        refused = baton("dump", "-d", conninfo(postgres), "-f", tmp_path / "dump",
+                        "--snapshot", token)
+    assert refused.returncode == 1 and "renamed" in refused.stderr
+
+
+@pytest.mark.parametrize("swaps", [1, 2])
+def test_schemas_that_swap_names_while_rows_are_read_fail_the_dump(
+        postgres: Session, build: Path, tmp_path: Path, swaps: int) -> None:
+    postgres.execute(TO_RENAME)
+    address = f"127.0.0.1:{free_ports(1)}"
+
+    def start(*options: Any) -> subprocess.Popen[str]:
+        return subprocess.Popen([build / "baton", "dump", "-d", conninfo(postgres), *options],
+                                env={**os.environ, "BATON_DUMP_SECRET": "s" * 16},
+                                stderr=subprocess.PIPE, text=True)
+
+    # It has made its plan once it has the folder, and then waits for the second machine.
+    with start("-f", tmp_path / "first", "--listen", address, "--machines=2") as dump:
+        while not (tmp_path / "first").exists():
+            assert dump.poll() is None
+            time.sleep(0.01)
+        postgres.execute(";".join([SWAP] * swaps))
+        start("-f", tmp_path / "second", "--join", address).communicate()
+        assert "renamed" in dump.communicate()[1] and dump.returncode == 1
+
+
+def test_comments_identities_and_generated_values_are_carried(
+        postgres: Session, standalone: Any, tmp_path: Path) -> None:
+    postgres.execute("""
+        CREATE TABLE t (name text, folded text GENERATED ALWAYS AS (lower(name COLLATE "C")) STORED,
+                        n int) WITH (fillfactor = 70);
+        INSERT INTO t (name) VALUES (U&'\\FEFF\\00C9'); ALTER TABLE t REPLICA IDENTITY FULL;
+        COMMENT ON TABLE t IS 'kept'""")
+    facts = ("SELECT t.*, relreplident::text, reloptions, obj_description(oid, 'pg_class') "
+             "FROM t, pg_class WHERE relname = 't'")
+    expected = postgres.execute(facts).fetchall()
+    standalone.run(standalone.program, "dump", "-d", conninfo(postgres), "-f", tmp_path / "dump")
+    standalone.run(standalone.program, "restore", "-f", tmp_path / "dump")
+    assert standalone.rows(facts) == expected
+    postgres.execute("DROP TABLE t")
+    standalone.run(standalone.program, "restore", "-d", conninfo(postgres), "-f", tmp_path / "dump")
+    assert postgres.execute(facts).fetchall() == expected
+
+
+def test_an_encoding_a_limit_and_hidden_views_are_listed(
+        postgres: Session, baton: Any, tmp_path: Path) -> None:
+    postgres.execute("CREATE DATABASE other TEMPLATE template0 ENCODING 'WIN1252' LOCALE 'C' "
+                     "CONNECTION LIMIT 9")
+    other = conninfo(postgres) + " dbname=other"
+    with psycopg.connect(other) as session:
+        session.execute("REVOKE SELECT ON information_schema.tables FROM PUBLIC")
+    assert baton("dump", "-d", other, "-f", tmp_path / "dump").stderr.splitlines()[1:-1] == [
+        "  connection limit of the database", "  encoding of the database",
+        "  privileges on information_schema.tables"]

@@ -105,7 +105,7 @@ def cut_in_half(file):
 
 
 def raise_the_version(file):
-    file.write_text(file.read_text().replace('"version": 2', '"version": 3'))
+    file.write_text(file.read_text().replace('"version": 3', '"version": 4'))
 
 
 def test_a_damaged_dump_is_refused_before_anything_is_loaded(start_cluster, folder, baton):
@@ -119,7 +119,7 @@ def test_a_damaged_dump_is_refused_before_anything_is_loaded(start_cluster, fold
             (part, Path.unlink, f"{part}: No such file"),
             ("manifest.json", flip_a_byte, "manifest.json is damaged"),
             ("manifest.json", cut_in_half, "manifest.json is damaged"),
-            ("manifest.json", raise_the_version, "this program reads up to version 2"),
+            ("manifest.json", raise_the_version, "this program reads up to version 3"),
             ("manifest.json", Path.unlink, "did not finish")]:
         whole = (folder / name).read_bytes()
         damage(folder / name)

@@ -8,6 +8,7 @@
 #include <libpq-fe.h>
 #include <poll.h>
 
+#include <algorithm>
 #include <utility>
 
 namespace baton::cli {
@@ -60,6 +61,40 @@ PGconn* connect(const std::string& conninfo, const Settings& overrides) {
   return connection.release();
 }
 
+using Options = std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)>;
+
+// libpq ignores an empty override, so only the string itself can take away an address that it or
+// PGHOSTADDR gives.
+std::string with_ip(const std::string& conninfo, const std::string& ip) {
+  std::string text;
+  const auto add = [&](std::string_view keyword, std::string_view value) {
+    text += fmt::format("{}='{}' ", keyword,
+                        absl::StrReplaceAll(std::string(value), {{"\\", "\\\\"}, {"'", "\\'"}}));
+  };
+  if (const Options options(PQconninfoParse(conninfo.c_str(), nullptr), PQconninfoFree); options) {
+    for (const PQconninfoOption* option = options.get(); option->keyword != nullptr; ++option) {
+      if (option->val != nullptr) {
+        add(option->keyword, option->val);
+      }
+    }
+  } else {
+    add("dbname", conninfo);
+  }
+  add("hostaddr", ip);
+  return text;
+}
+
+// One of the options that has a value for each host.
+std::vector<std::string> listed(PGconn* connection, std::string_view keyword) {
+  const Options options(PQconninfo(connection), PQconninfoFree);
+  for (const PQconninfoOption* option = options.get(); option->keyword != nullptr; ++option) {
+    if (option->keyword == keyword && option->val != nullptr && *option->val != '\0') {
+      return absl::StrSplit(option->val, ',');
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 bool ClientError::blames_node() const {
@@ -79,12 +114,12 @@ Connection Connection::to_any_node(const std::string& conninfo) {
 
 Connection::Connection(const std::string& conninfo, const Address& address,
                        std::chrono::seconds patience)
-    : connection_(
-          connect(conninfo, {{"host", address.host.c_str()},
-                             {"port", address.port.c_str()},
-                             {"target_session_attrs", "any"},
-                             {"connect_timeout", std::to_string(patience.count()).c_str()}}),
-          PQfinish),
+    : connection_(connect(with_ip(conninfo, address.ip),
+                          {{"host", address.host.c_str()},
+                           {"port", address.port.c_str()},
+                           {"target_session_attrs", "any"},
+                           {"connect_timeout", std::to_string(patience.count()).c_str()}}),
+                  PQfinish),
       patience_(patience) {}
 
 // The kernel of a node that hangs goes on answering keepalives, so only silence gives it away.
@@ -204,26 +239,24 @@ void Connection::begin_in_snapshot(const std::string& token) {
 }
 
 Address Connection::address() const {
-  return {PQhost(connection_.get()), PQport(connection_.get())};
+  PGconn* connection = connection_.get();
+  return {PQhost(connection), PQport(connection),
+          listed(connection, "hostaddr").empty() ? "" : PQhostaddr(connection)};
 }
 
 std::vector<Address> Connection::listed_addresses() const {
-  const std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> options(
-      PQconninfo(connection_.get()), PQconninfoFree);
-  const auto list = [&](std::string_view keyword) -> std::vector<std::string> {
-    for (const PQconninfoOption* option = options.get(); option->keyword != nullptr; ++option) {
-      if (option->keyword == keyword && option->val != nullptr) {
-        return absl::StrSplit(option->val, ',');
-      }
-    }
-    return {""};
-  };
-  const std::vector<std::string> hosts = list("host");
-  const std::vector<std::string> ports = list("port");
+  std::vector<std::string> hosts = listed(connection_.get(), "host");
+  std::vector<std::string> ips = listed(connection_.get(), "hostaddr");
+  std::vector<std::string> ports = listed(connection_.get(), "port");
+  const auto count = std::max<std::size_t>({hosts.size(), ips.size(), 1});
+  hosts.resize(count);
+  ips.resize(count);
+  ports.resize(count, ports.empty() ? "" : std::string(ports[0]));
   std::vector<Address> addresses;
-  for (std::size_t i = 0; i < hosts.size(); ++i) {
-    const std::string& port = ports.size() == 1 ? ports[0] : ports.at(i);
-    addresses.push_back({hosts[i], port.empty() ? "5432" : port});
+  addresses.reserve(count);
+  for (std::size_t i = 0; i < count; ++i) {
+    addresses.push_back(
+        {hosts[i].empty() ? ips[i] : hosts[i], ports[i].empty() ? "5432" : ports[i], ips[i]});
   }
   return addresses;
 }

@@ -32,6 +32,7 @@ class ClientError : public std::runtime_error {
 struct Address {
   std::string host;
   std::string port;
+  std::string ip;  // Only if the user gave the host one, with hostaddr.
 
   bool operator==(const Address&) const = default;
   std::string text() const { return host + ":" + port; }
@@ -57,7 +58,7 @@ class Connection {
   // The first row of a query that must have one.
   Row query_row(const std::string& sql);
 
-  // Runs COPY ... TO STDOUT, passes each row to `consume`, and returns the server's row count.
+  // Runs COPY ... TO STDOUT, passes each message to `consume`, and returns the server's row count.
   std::uint64_t copy_out(const std::string& sql, absl::FunctionRef<void(std::string_view)> consume);
 
   // Runs COPY ... FROM STDIN with what `produce` returns until that is empty, and returns the

@@ -9,12 +9,12 @@
 #include <stdexcept>
 #include <thread>
 
+#include "cli/dump/folder_claim.h"
 #include "cli/dump/json.h"
-#include "cli/private_folder.h"
 
 namespace baton::cli {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Address, host, port)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Address, host, port, ip)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Reading, snapshot, sources, exporter, server)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Assignment, number, part)
 
@@ -128,7 +128,7 @@ void work_for(Leader& leader, const DumpOptions& options, Progress& progress) {
   if (welcome.contains("refusal")) {
     throw std::runtime_error(welcome["refusal"].get<std::string>());
   }
-  make_private_folder(options.folder);
+  const FolderClaim claim(options.folder);
   {
     const std::jthread heart = keep_alive(leader);
     copy_parts(options, welcome.at("reading"), leader, progress);

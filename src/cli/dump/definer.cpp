@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "cli/dump/sql_text.h"
+
 namespace baton::cli {
 namespace {
 
@@ -38,13 +40,61 @@ std::optional<ClientError> Definer::attempt(const std::string& sql) {
   return failure;
 }
 
+bool Definer::is_needless(const Step& step) {
+  return std::ranges::any_of(step.needs,
+                             [&](const auto& each) { return missing_.contains(each); }) ||
+         (!step.unless_type.empty() &&
+          !connection_
+               .query_row(fmt::format("SELECT pg_catalog.to_regtype({})",
+                                      quote_literal(step.unless_type)))[0]
+               .empty());
+}
+
+// A grant that was passed on is made as its grantor. That role may no longer be able to use the
+// schema, or may have gained powers by which its grants would count as another's.
+std::optional<ClientError> Definer::attempt_as_grantor(const std::string& sql) {
+  const std::string name = SqlText(sql)[2].text;
+  const std::string grantor = quote_identifier(name);
+  const auto is_true = [&](const std::string& condition) {
+    return !connection_
+                .query(fmt::format("SELECT FROM pg_catalog.pg_roles WHERE rolname = {} AND {}",
+                                   quote_literal(name), condition))
+                .empty();
+  };
+  std::vector<std::string> taken;
+  for (const std::string power : {"SUPERUSER", "INHERIT"}) {
+    const std::string has_it =
+        power == "SUPERUSER"
+            ? "rolsuper"
+            : "rolinherit AND oid IN (SELECT member FROM pg_catalog.pg_auth_members)";
+    if (is_true(has_it + " AND rolname <> SESSION_USER") &&
+        !attempt(fmt::format("ALTER ROLE {} NO{}", grantor, power))) {
+      taken.push_back(power);
+    }
+  }
+  std::string all = sql;
+  if (const std::vector<Object> objects = qualified_names(sql);
+      !objects.empty() &&
+      is_true(fmt::format("NOT pg_catalog.has_schema_privilege(oid, "
+                          "pg_catalog.to_regnamespace({})::oid, 'USAGE')",
+                          quote_literal(quote_identifier(objects[0].schema))))) {
+    all = fmt::format("GRANT USAGE ON SCHEMA {0} TO {1}; {2}; REVOKE USAGE ON SCHEMA {0} FROM {1}",
+                      quote_identifier(objects[0].schema), grantor, sql);
+  }
+  std::optional<ClientError> error = attempt(all);
+  if (!taken.empty()) {
+    connection_.query(fmt::format("ALTER ROLE {} {}", grantor, fmt::join(taken, " ")));
+  }
+  return error;
+}
+
 void Definer::run(const Steps& steps) {
   for (const Step& step : steps) {
-    if (std::ranges::any_of(step.needs,
-                            [&](const auto& each) { return missing_.contains(each); })) {
+    if (is_needless(step)) {
       continue;
     }
-    if (const auto error = attempt(step.sql)) {
+    if (const auto error =
+            step.sql.starts_with("SET ROLE ") ? attempt_as_grantor(step.sql) : attempt(step.sql)) {
       failures_.push_back(describe(*error, step.sql));
       if (&steps == &definitions_.before_rows && !step.needs.empty()) {
         missing_.insert(step.needs.front());
@@ -55,7 +105,7 @@ void Definer::run(const Steps& steps) {
 
 // A role's own statement is not shown, since it holds a password's verifier.
 void Definer::create_roles() {
-  Steps afterwards;
+  std::vector<std::string> afterwards;
   for (const RoleDefinition& role : definitions_.roles) {
     if (!connection_
              .query("SELECT 1 FROM pg_catalog.pg_roles WHERE rolname = " + quote_literal(role.name))
@@ -68,7 +118,20 @@ void Definer::create_roles() {
       afterwards.insert(afterwards.end(), role.once_all_exist.begin(), role.once_all_exist.end());
     }
   }
-  run(afterwards);
+  for (const std::string& sql : afterwards) {
+    set_up_role(sql);
+  }
+}
+
+// Any role can leave a setting of its own that means nothing, such as a role that is gone.
+void Definer::set_up_role(const std::string& sql) {
+  const std::optional<ClientError> error = attempt(sql);
+  if (error && sql.starts_with("ALTER ROLE ") && error->sqlstate != "42501" &&
+      error->sqlstate != "0A000") {
+    fmt::print(stderr, "left out a role's setting: {}\n", describe(*error, sql));
+  } else if (error) {
+    failures_.push_back(describe(*error, sql));
+  }
 }
 
 // A view that reads one not yet created waits for the next round.
@@ -83,7 +146,6 @@ void Definer::create_views() {
 }
 
 void Definer::run_last_steps() {
-  create_views();
   run(definitions_.after_views);
   run(definitions_.privileges);
   const std::string database =
@@ -103,13 +165,24 @@ void Definer::require_no_failure() const {
 void Definer::start() {
   create_roles();
   run(definitions_.before_rows);
+  if (missing_.empty()) {  // Version 1 does not say which steps would touch what is there already.
+    require_no_failure();
+  }
   connection_.query("SAVEPOINT trial");
   for (const Steps& indexes : definitions_.indexes) {
     run(indexes);
   }
+  create_views();
   run(definitions_.after_indexes);
   run_last_steps();
   connection_.query("ROLLBACK TO trial; RELEASE trial");
+  require_no_failure();
+  run(definitions_.sequence_states);
+  require_no_failure();
+}
+
+void Definer::add_views() {
+  create_views();
   require_no_failure();
 }
 

@@ -20,16 +20,20 @@ class Definer {
       : connection_(connection), definitions_(definitions) {}
 
   // Creates the roles and the empty tables, and tries all the other steps on those and undoes them.
-  // Throws with a list of every step that failed.
+  // Throws with a list of every step that failed. Only if none did, it sets the sequences.
   void start();
-  // What follows the keys: views, comments, publications, owners and grants.
+  void add_views();
+  // What follows the keys: comments, publications, owners and grants.
   void finish();
 
  private:
   // Gives the error of a statement that failed, which is then undone.
   std::optional<ClientError> attempt(const std::string& sql);
+  std::optional<ClientError> attempt_as_grantor(const std::string& sql);
+  bool is_needless(const Step& step);
   void run(const Steps& steps);
   void create_roles();
+  void set_up_role(const std::string& sql);
   void create_views();
   void run_last_steps();
   void require_no_failure() const;

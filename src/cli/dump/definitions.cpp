@@ -36,7 +36,27 @@ struct Table {
   std::map<int, Column> columns;         // By attribute number.
   std::vector<std::string> constraints;  // Those that go inside CREATE TABLE.
   Steps indexes;
+  std::string options;
 };
+
+// PostgreSQL prints definitions from its newest catalog.
+std::string printed(const std::string& definition, std::string_view name) {
+  if (definition.empty()) {
+    throw std::runtime_error(
+        fmt::format("{} was changed after the snapshot was taken; start again", name));
+  }
+  return definition;
+}
+
+// A key's options go before its timing.
+std::string with_options(std::string clause, const std::string& options) {
+  for (const std::string_view timing : {" DEFERRABLE", " DEFERRABLE INITIALLY DEFERRED"}) {
+    if (clause.ends_with(timing)) {
+      return clause.insert(clause.size() - timing.size(), options);
+    }
+  }
+  return clause + options;
+}
 
 std::string column_definition(const Column& column) {
   std::string text = column.name + " " + column.type;
@@ -58,18 +78,18 @@ std::string create_table(const Table& table) {
     elements.push_back(column_definition(column));
   }
   elements.insert(elements.end(), table.constraints.begin(), table.constraints.end());
-  return fmt::format("CREATE TABLE {} ({})", table.name, fmt::join(elements, ", "));
+  return fmt::format("CREATE TABLE {} ({}){}", table.name, fmt::join(elements, ", "),
+                     table.options);
 }
 
 TableToDump describe_rows(Oid oid, const Table& table) {
-  std::vector<std::string> stored;
+  std::vector<std::string> plain;
+  std::vector<std::string> generated;
   for (const auto& [number, column] : table.columns) {
-    if (!column.generated) {
-      stored.push_back(column.name);
-    }
+    (column.generated ? generated : plain).push_back(column.name);
   }
-  return {table.name, fmt::format("{}", fmt::join(stored, ", ")), table.object,
-          std::to_string(oid)};
+  return {table.name, fmt::to_string(fmt::join(plain, ", ")),
+          fmt::to_string(fmt::join(generated, ", ")), table.object, std::to_string(oid)};
 }
 
 // Each query reads one catalog relation, and the joins are made here.
@@ -82,6 +102,7 @@ class SchemaReader {
   Schema read() && {
     const std::map<Oid, std::string> namespaces = read_namespaces();
     read_enums(namespaces);
+    read_options();
     read_relations(namespaces);
     read_columns();
     read_sequences();
@@ -150,6 +171,22 @@ class SchemaReader {
     }
   }
 
+  // user_catalog_table is for PostgreSQL's output plugins.
+  void read_options() {
+    for (const Row& row :
+         connection_.query("SELECT oid, pg_catalog.unnest(reloptions) FROM pg_catalog.pg_class")) {
+      if (const std::size_t equals = row[1].find('='); !row[1].starts_with("user_catalog_table=")) {
+        options_[to_oid(row[0])].push_back(quote_identifier(row[1].substr(0, equals)) + " = " +
+                                           quote_literal(row[1].substr(equals + 1)));
+      }
+    }
+  }
+
+  std::string options_of(Oid relation) {
+    const std::vector<std::string>& options = options_[relation];
+    return options.empty() ? "" : fmt::format(" WITH ({})", fmt::join(options, ", "));
+  }
+
   void read_relations(const std::map<Oid, std::string>& namespaces) {
     std::vector<Row> relations = connection_.query(
         "SELECT oid, relnamespace, relname, relkind FROM pg_catalog.pg_class "
@@ -179,13 +216,14 @@ class SchemaReader {
   void add_relation(Oid oid, const Object& object, const std::string& kind) {
     const std::string name = quote_identifier(object.schema) + "." + quote_identifier(object.name);
     if (kind == "r") {
-      tables_[oid] = {name, object};
+      tables_[oid] = {.name = name, .object = object, .options = options_of(oid)};
     } else if (kind == "S") {
       sequences_[oid] = name;
     } else if (kind == "v") {
       const Row body = connection_.query_row(fmt::format(
           "SELECT pg_catalog.pg_get_viewdef(oid) FROM pg_catalog.pg_class WHERE oid = {}", oid));
-      definitions().views.push_back({fmt::format("CREATE VIEW {} AS {}", name, body[0]), {object}});
+      definitions().views.push_back(
+          {fmt::format("CREATE VIEW {} AS {}", name, printed(body[0], name)), {object}});
     } else {
       throw std::runtime_error(
           fmt::format("cannot dump {}: relations of kind '{}' are not supported", name, kind));
@@ -209,7 +247,7 @@ class SchemaReader {
          connection_.query("SELECT adrelid, adnum, pg_catalog.pg_get_expr(adbin, adrelid) "
                            "FROM pg_catalog.pg_attrdef")) {
       if (Table* table = find_table(row[0])) {
-        table->columns.at(std::stoi(row[1])).expression = row[2];
+        table->columns.at(std::stoi(row[1])).expression = printed(row[2], table->name);
       }
     }
   }
@@ -249,15 +287,19 @@ class SchemaReader {
       const std::string options =
           fmt::format("START WITH {} INCREMENT BY {} MINVALUE {} MAXVALUE {} CACHE {} {}", row[2],
                       row[3], row[4], row[5], row[6], row[7] == "t" ? "CYCLE" : "NO CYCLE");
-      if (const auto identity = identities.find(sequence->first); identity != identities.end()) {
-        identity->second->identity_sequence = fmt::format("SEQUENCE NAME {} {}", name, options);
-      } else {
+      if (const auto identity = identities.find(sequence->first); identity == identities.end()) {
         definitions().before_rows.push_back(
             {fmt::format("CREATE SEQUENCE {} AS {} {}", name, row[1], options), {owner}});
+      } else if (identity->second->type == row[1]) {
+        identity->second->identity_sequence = fmt::format("SEQUENCE NAME {} {}", name, options);
+      } else {  // An identity's sequence starts with its column's type.
+        identity->second->identity_sequence = "SEQUENCE NAME " + name;
+        definitions().sequence_states.push_back(
+            {fmt::format("ALTER SEQUENCE {} AS {} {} RESTART", name, row[1], options), {owner}});
       }
       // Sequences are outside snapshots. Read now, the value is past every one in the dump's rows.
       const Row state = connection_.query_row("SELECT last_value, is_called FROM " + name);
-      definitions().after_indexes.push_back(
+      definitions().sequence_states.push_back(
           {fmt::format("SELECT pg_catalog.setval({}, {}, {})", quote_literal(name), state[0],
                        state[1] == "t"),
            {owner}});
@@ -278,7 +320,10 @@ class SchemaReader {
           skipped_.contains("constraint " + row[6])) {
         continue;
       }
-      const std::string clause = fmt::format("CONSTRAINT {} {}", quote_identifier(row[1]), row[5]);
+      schema_.constraints.insert(row[6]);
+      const std::string clause = with_options(
+          fmt::format("CONSTRAINT {} {}", quote_identifier(row[1]), printed(row[5], table->name)),
+          kind == "p" || kind == "u" ? options_of(to_oid(row[4])) : "");
       Step alter(fmt::format("ALTER TABLE {} ADD {}", table->name, clause), {table->object});
       if (kind == "f") {
         alter.needs.push_back(objects_.at(row[7]));
@@ -308,7 +353,7 @@ class SchemaReader {
       }
       schema_.owners[row[1]] = table->object;
       if (!implied_indexes.contains(to_oid(row[1]))) {
-        table->indexes.push_back({row[2], {table->object}});
+        table->indexes.push_back({printed(row[2], table->name), {table->object}});
       }
     }
   }
@@ -320,6 +365,7 @@ class SchemaReader {
   std::map<std::string, Object> objects_;  // Chosen or not, by OID.
   std::map<Oid, Table> tables_;
   std::map<Oid, std::string> sequences_;
+  std::map<Oid, std::vector<std::string>> options_;  // Of tables and indexes.
   Steps ownerships_;
 };
 
@@ -328,21 +374,6 @@ class SchemaReader {
 Schema read_schema(Connection& connection, const Selection& selection,
                    const std::set<std::string>& skipped) {
   return SchemaReader(connection, selection, skipped).read();
-}
-
-// pg_class is read in the snapshot, while the two functions look at the newest catalog.
-void lock_tables(Connection& postgres, const std::vector<TableToDump>& tables) {
-  for (const TableToDump& table : tables) {
-    const Row unchanged = postgres.query_row(fmt::format(
-        "LOCK TABLE ONLY {} IN ACCESS SHARE MODE; SELECT relfilenode = pg_relation_filenode(oid) "
-        "AND oid = to_regclass({}) FROM pg_class WHERE oid = {}",
-        table.name, quote_literal(table.name), table.oid));
-    if (unchanged[0] != "t") {
-      throw std::runtime_error(fmt::format(
-          "{} was truncated, rewritten or replaced after the snapshot was taken; start again",
-          table.name));
-    }
-  }
 }
 
 }  // namespace baton::cli

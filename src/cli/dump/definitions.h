@@ -15,7 +15,8 @@ namespace baton::cli {
 // What the dump needs to know to read a table's rows. Names are quoted.
 struct TableToDump {
   std::string name;
-  std::string columns;  // The stored ones, with commas between.
+  std::string columns;  // As in Part.
+  std::string generated;
   Object object;
   std::string oid;
 };
@@ -27,15 +28,12 @@ struct Schema {
   Definitions definitions;
   std::vector<TableToDump> tables;
   Owners owners;
+  std::set<std::string> constraints;  // The OIDs of those that are dumped.
 };
 
 // Reads what is chosen, in the connection's current snapshot, but for what has a `skipped` OID.
 // Throws on a kind of relation that it cannot dump, rather than leave it out.
 Schema read_schema(Connection& connection, const Selection& selection,
                    const std::set<std::string>& skipped);
-
-// Keeps PostgreSQL from changing the tables' shapes until the transaction ends. Throws if one has
-// been replaced or emptied since the snapshot.
-void lock_tables(Connection& postgres, const std::vector<TableToDump>& tables);
 
 }  // namespace baton::cli

@@ -11,13 +11,14 @@
 #include "cli/dump/crew.h"
 #include "cli/dump/definitions.h"
 #include "cli/dump/extras.h"
+#include "cli/dump/folder_claim.h"
 #include "cli/dump/key_ranges.h"
 #include "cli/dump/manifest.h"
 #include "cli/dump/omissions.h"
 #include "cli/dump/part_queue.h"
+#include "cli/dump/postgres_guard.h"
 #include "cli/dump/progress.h"
 #include "cli/dump/session.h"
-#include "cli/private_folder.h"
 
 namespace baton::cli {
 namespace {
@@ -83,7 +84,8 @@ std::vector<Part> plan_parts(Connection& coordinator, Server server,
       parts.insert(place, {.table = table.name,
                            .columns = table.columns,
                            .range = std::move(range),
-                           .object = table.object});
+                           .object = table.object,
+                           .generated = table.generated});
     }
   }
   for (std::size_t i = 0; i < parts.size(); ++i) {
@@ -93,7 +95,8 @@ std::vector<Part> plan_parts(Connection& coordinator, Server server,
 }
 
 // Everything but the parts' digests and places.
-Manifest plan_dump(Connection& coordinator, Server server, const DumpOptions& options) {
+Manifest plan_dump(Connection& coordinator, Server server, const DumpOptions& options,
+                   std::optional<PostgresGuard>& guard) {
   Manifest manifest{.time = coordinator.query_row("SELECT now()")[0]};
   Omissions omissions;
   if (server == Server::kPostgres) {
@@ -101,11 +104,12 @@ Manifest plan_dump(Connection& coordinator, Server server, const DumpOptions& op
   }
   Schema schema = read_schema(coordinator, options.selection, omissions.oids);
   if (server == Server::kPostgres) {
-    lock_tables(coordinator, schema.tables);
+    guard.emplace(coordinator, options, schema);
   } else {
     manifest.position = coordinator.query_row("SELECT baton_snapshot_position()")[0];
-    read_extras(coordinator, schema);
   }
+  manifest.next_id = coordinator.query_row("SELECT txid_snapshot_xmax(txid_current_snapshot())")[0];
+  read_extras(coordinator, server, schema);
   manifest.left_out = std::move(omissions.names);
   manifest.definitions = std::move(schema.definitions);
   manifest.parts = plan_parts(coordinator, server, schema.tables, options);
@@ -138,7 +142,6 @@ void copy_all(DumpOptions options, const Reading& reading, Manifest& manifest) {
   if (!options.listen.empty()) {
     crew.emplace(options, reading, manifest, queue, progress);
   }
-  make_private_folder(options.folder);
   LocalSupply supply(queue, place_of(options.folder));
   copy_parts(options, reading, supply, progress);
   if (crew) {
@@ -155,10 +158,7 @@ void copy_all(DumpOptions options, const Reading& reading, Manifest& manifest) {
 }  // namespace
 
 void dump(const DumpOptions& options) {
-  if (std::filesystem::exists(options.folder) && !std::filesystem::is_empty(options.folder)) {
-    throw std::runtime_error(
-        fmt::format("{} is not empty; name a new folder for the dump", options.folder.string()));
-  }
+  FolderClaim::require_empty(options.folder);
   if (!options.join.empty()) {
     return join_dump(options);
   }
@@ -169,10 +169,12 @@ void dump(const DumpOptions& options) {
   Reading reading{.exporter = coordinator.address(), .server = server_of(coordinator)};
   reading.sources = find_sources(coordinator, reading.server, options.discover);
   reading.snapshot = coordinator.begin_and_export_snapshot(options.snapshot);
-  Manifest manifest = plan_dump(coordinator, reading.server, options);
+  std::optional<PostgresGuard> guard;
+  Manifest manifest = plan_dump(coordinator, reading.server, options, guard);
+  const FolderClaim claim(options.folder);
   copy_all(options, reading, manifest);
-  if (reading.server == Server::kPostgres) {
-    coordinator.query("COMMIT");  // Fails if its locks did not last.
+  if (guard) {
+    guard->finish();
   }
   write_manifest(options.folder, manifest);
   std::set<Object> tables;

@@ -18,9 +18,12 @@ class ExtrasReader {
  public:
   ExtrasReader(Connection& connection, Schema& schema) : connection_(connection), schema_(schema) {}
 
-  void read() {
+  void read(Server server) {
     read_comments();
-    read_publications();
+    if (server == Server::kBaton) {
+      read_publications();
+    }
+    read_replica_identities();
   }
 
  private:
@@ -50,17 +53,19 @@ class ExtrasReader {
       schema_.definitions.after_views.push_back(
           {fmt::format("COMMENT ON {} IS {}", row[2], quote_literal(row[1])), {{row[0]}}});
     }
-    for (const Row& row :
-         query("SELECT CASE WHEN d.objsubid = 0 THEN {kind} || ' ' || {name} "
-               "ELSE 'COLUMN ' || {name} || '.' || pg_catalog.quote_ident(a.attname) END, "
-               "d.description, c.oid FROM {relations} JOIN pg_catalog.pg_description d "
-               "ON d.objoid = c.oid AND d.classoid = 1259 LEFT JOIN pg_catalog.pg_attribute a "
-               "ON a.attrelid = c.oid AND a.attnum = d.objsubid WHERE {schemas} "
-               "UNION ALL SELECT 'CONSTRAINT ' || pg_catalog.quote_ident(k.conname) || ' ON ' || "
-               "{name}, d.description, c.oid FROM {relations} JOIN pg_catalog.pg_constraint k "
-               "ON k.conrelid = c.oid JOIN pg_catalog.pg_description d "
-               "ON d.objoid = k.oid AND d.classoid = 2606 WHERE {schemas}")) {
-      add(row[2], fmt::format("COMMENT ON {} IS {}", row[0], quote_literal(row[1])));
+    for (const Row& row : query(
+             "SELECT CASE WHEN d.objsubid = 0 THEN {kind} || ' ' || {name} "
+             "ELSE 'COLUMN ' || {name} || '.' || pg_catalog.quote_ident(a.attname) END, "
+             "d.description, c.oid, NULL::oid FROM {relations} JOIN pg_catalog.pg_description d "
+             "ON d.objoid = c.oid AND d.classoid = 1259 LEFT JOIN pg_catalog.pg_attribute a "
+             "ON a.attrelid = c.oid AND a.attnum = d.objsubid WHERE {schemas} "
+             "UNION ALL SELECT 'CONSTRAINT ' || pg_catalog.quote_ident(k.conname) || ' ON ' || "
+             "{name}, d.description, c.oid, k.oid FROM {relations} JOIN pg_catalog.pg_constraint k "
+             "ON k.conrelid = c.oid JOIN pg_catalog.pg_description d "
+             "ON d.objoid = k.oid AND d.classoid = 2606 WHERE {schemas}")) {
+      if (row[3].empty() || schema_.constraints.contains(row[3])) {
+        add(row[2], fmt::format("COMMENT ON {} IS {}", row[0], quote_literal(row[1])));
+      }
     }
   }
 
@@ -85,13 +90,20 @@ class ExtrasReader {
              {schema_.owners.at(row[2]), kWholeDatabase}});
       }
     }
+  }
+
+  // A table whose identity's index is gone has none.
+  void read_replica_identities() {
     for (const Row& row :
-         query("SELECT {name}, CASE c.relreplident WHEN 'f' THEN 'FULL' WHEN 'n' THEN 'NOTHING' "
-               "ELSE 'USING INDEX ' || (SELECT pg_catalog.quote_ident(x.relname) "
-               "FROM pg_catalog.pg_index i JOIN pg_catalog.pg_class x ON x.oid = i.indexrelid "
-               "WHERE i.indrelid = c.oid AND i.indisreplident) END, c.oid FROM {relations} "
+         query("SELECT {name}, c.oid, c.relreplident, x.oid, x.relname FROM {relations} "
+               "LEFT JOIN pg_catalog.pg_index i ON i.indrelid = c.oid AND i.indisreplident "
+               "LEFT JOIN pg_catalog.pg_class x ON x.oid = i.indexrelid "
                "WHERE {schemas} AND c.relkind = 'r' AND c.relreplident <> 'd'")) {
-      add(row[2], fmt::format("ALTER TABLE {} REPLICA IDENTITY {}", row[0], row[1]));
+      std::string identity = row[2] == "f" ? "FULL" : "NOTHING";
+      if (row[2] == "i" && schema_.owners.contains(row[3])) {
+        identity = "USING INDEX " + quote_identifier(row[4]);
+      }
+      add(row[1], fmt::format("ALTER TABLE {} REPLICA IDENTITY {}", row[0], identity));
     }
   }
 
@@ -101,8 +113,8 @@ class ExtrasReader {
 
 }  // namespace
 
-void read_extras(Connection& connection, Schema& schema) {
-  ExtrasReader(connection, schema).read();
+void read_extras(Connection& connection, Server server, Schema& schema) {
+  ExtrasReader(connection, schema).read(server);
 }
 
 }  // namespace baton::cli

@@ -1,12 +1,12 @@
-// The definitions that do not shape the rows: comments, publications and replica identities.
+// Reads comments and replica identities, and Baton's publications.
 #pragma once
 
 #include "cli/client/connection.h"
 #include "cli/dump/definitions.h"
+#include "cli/dump/session.h"
 
 namespace baton::cli {
 
-// Adds them, from the connection's current snapshot.
-void read_extras(Connection& connection, Schema& schema);
+void read_extras(Connection& connection, Server server, Schema& schema);
 
 }  // namespace baton::cli

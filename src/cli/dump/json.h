@@ -11,20 +11,24 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Object, schema, name)
 
 inline void to_json(nlohmann::json& json, const Step& step) {
   json = {{"sql", step.sql}, {"needs", step.needs}};
+  if (!step.unless_type.empty()) {
+    json["unless_type"] = step.unless_type;
+  }
 }
 // In version 1 a step is only its SQL.
 inline void from_json(const nlohmann::json& json, Step& step) {
   step = json.is_string() ? Step(json.get<std::string>()) : Step(json.at("sql"), json.at("needs"));
+  step.unless_type = json.is_string() ? "" : json.value("unless_type", "");
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RoleDefinition, name, creation, once_all_exist)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Definitions, roles, before_rows, indexes,
-                                                after_indexes, views, after_views, privileges,
-                                                database_privileges)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Definitions, roles, before_rows, sequence_states,
+                                                indexes, after_indexes, views, after_views,
+                                                privileges, database_privileges)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Digest, rows, bytes, xxh3)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Part, file, table, columns, range, digest, place,
-                                                object)
+                                                object, generated)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Manifest, definitions, parts, position, time,
-                                                left_out)
+                                                left_out, next_id)
 
 }  // namespace baton::cli

@@ -64,13 +64,17 @@ std::vector<std::string> split_table(Connection& connection, Server server,
 std::string copy_statement(Server server, const Part& part) {
   const std::string whole = fmt::format("COPY {} TO STDOUT", part.copy_target());
   if (server == Server::kBaton) {
-    return part.range.empty() ? whole : fmt::format("{} ({})", whole, part.range);
+    std::vector<std::string> options = {"SPLIT_ROWS", part.range,
+                                        part.generated.empty() ? "" : "KEEP_GENERATED"};
+    std::erase(options, "");
+    return fmt::format("{} ({})", whole, fmt::join(options, ", "));
   }
-  return fmt::format("LOCK TABLE ONLY {} IN ACCESS SHARE MODE NOWAIT; {}", part.table,
-                     part.range.empty()
-                         ? whole
-                         : fmt::format("COPY (SELECT {} FROM ONLY {} WHERE {}) TO STDOUT",
-                                       part.columns, part.table, part.range));
+  return fmt::format(
+      "LOCK TABLE ONLY {} IN ACCESS SHARE MODE NOWAIT; {}", part.table,
+      part.range.empty() && part.generated.empty()
+          ? whole
+          : fmt::format("COPY (SELECT {} FROM ONLY {} WHERE {}) TO STDOUT", part.all_columns(),
+                        part.table, part.range.empty() ? "true" : part.range));
 }
 
 }  // namespace baton::cli

@@ -7,6 +7,7 @@
 #include <stdexcept>
 
 #include "cli/dump/json.h"
+#include "cli/dump/old_dumps.h"
 #include "cluster/private_file.h"
 
 namespace baton::cli {
@@ -15,12 +16,14 @@ namespace {
 constexpr const char* kFileName = "manifest.json";
 constexpr const char* kPlaceFileName = "place.json";
 constexpr const char* kFormatName = "baton dump";
-constexpr int kFormatVersion = 2;
+constexpr int kFormatVersion = 3;
 
 // Taken over compact JSON with sorted keys, so that it does not depend on the file's layout.
-std::string checksum(const nlohmann::json& contents) {
+// From version 3 on it covers the version too.
+std::string checksum(const nlohmann::json& contents, int version = kFormatVersion) {
   const std::string text = contents.dump();
-  return fmt::format("{:016x}", XXH3_64bits(text.data(), text.size()));
+  return fmt::format("{:016x}",
+                     XXH3_64bits_withSeed(text.data(), text.size(), version < 3 ? 0 : version));
 }
 
 Manifest decode(const nlohmann::json& file, const std::string& name) {
@@ -30,12 +33,15 @@ Manifest decode(const nlohmann::json& file, const std::string& name) {
         fmt::format("{} has format {} version {}; this program reads up to version {}", name,
                     file.at("format").dump(), file.at("version").dump(), kFormatVersion));
   }
-  if (file.at("xxh3") != checksum(file.at("contents"))) {
+  if (file.at("xxh3") != checksum(file.at("contents"), file.at("version"))) {
     throw std::runtime_error(fmt::format("{} is damaged: its checksum does not match", name));
   }
   auto manifest = file.at("contents").get<Manifest>();
   for (const Part& part : manifest.parts) {
     require_plain_name(part, name);
+  }
+  if (file.at("version") < 3) {
+    mend_old_definitions(manifest.definitions);
   }
   return manifest;
 }

@@ -39,6 +39,7 @@ struct Step {
 
   std::string sql;
   std::vector<Object> needs;  // What it belongs to, then what it refers to. None for the database.
+  std::string unless_type;    // It is skipped if the database has a type of this name.
 };
 using Steps = std::vector<Step>;
 
@@ -46,10 +47,11 @@ using Steps = std::vector<Step>;
 struct Definitions {
   std::vector<RoleDefinition> roles;  // One that the target has already is left as it is.
   Steps before_rows;                  // Schemas, sequences, and tables with their primary keys.
+  Steps sequence_states;              // No rollback undoes these, so they are never just tried.
   std::vector<Steps> indexes;         // One list a table, unique constraints included.
-  Steps after_indexes;                // Foreign keys and sequence values.
   Steps views;                        // In no particular order.
-  Steps after_views;                  // Comments and publications.
+  Steps after_indexes;                // Foreign keys, and checks that are not in their tables.
+  Steps after_views;                  // Comments, publications, and defaults that name relations.
   Steps privileges;                   // Owners and grants.
   Steps database_privileges;          // These say kDatabaseMark for its name.
 };
@@ -71,9 +73,15 @@ struct Part {
   Digest digest;        // Of the text.
   std::string place;    // The machine and folder that it was written to.
   Object object;
+  std::string generated;  // More columns, whose values end each row.
 
+  std::string all_columns() const {
+    return columns + (columns.empty() || generated.empty() ? "" : ", ") + generated;
+  }
   // The table with its column list, as COPY takes it.
-  std::string copy_target() const { return columns.empty() ? table : table + " (" + columns + ")"; }
+  std::string copy_target() const {
+    return all_columns().empty() ? table : table + " (" + all_columns() + ")";
+  }
 };
 
 struct Manifest {
@@ -83,6 +91,7 @@ struct Manifest {
   std::string position;
   std::string time;                   // When the dump took its snapshot, or imported it.
   std::vector<std::string> left_out;  // At the operator's word (omissions.h).
+  std::string next_id;  // Above the ID of each transaction in it. Empty before version 3.
 
   std::string checksum() const;
   std::uint64_t rows() const;
@@ -100,6 +109,7 @@ std::string read_place(const std::filesystem::path& folder);
 
 void write_manifest(const std::filesystem::path& folder, const Manifest& manifest);
 
+// An older one is brought to the present form (old_dumps.h).
 // Throws if the manifest is missing, damaged, or in a format that this version does not know.
 Manifest read_manifest(const std::filesystem::path& folder);
 

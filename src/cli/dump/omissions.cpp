@@ -39,6 +39,9 @@ constexpr std::array kQueries{
     R"(SELECT 'collation of the database', 0, 0, 0 FROM pg_database d
        WHERE datname = current_database() AND CASE to_jsonb(d) ->> 'datlocprovider'
          WHEN 'i' THEN true WHEN 'b' THEN false ELSE datcollate !~* '^(C|POSIX|C\.utf-?8)$' END)",
+    R"(SELECT 'encoding of the database', 0, 0, 0 WHERE getdatabaseencoding() <> 'UTF8')",
+    R"(SELECT 'connection limit of the database', 0, 0, 0 FROM pg_database
+       WHERE datname = current_database() AND datconnlimit >= 0)",
     R"(SELECT format('constraint %I on %s', conname, conrelid::regclass), conrelid, 0, skipped
        FROM pg_constraint k,
          unnest(ARRAY['constraint ' || oid, CASE WHEN contype <> 'f' THEN conindid::text END]) skipped
@@ -93,6 +96,13 @@ constexpr std::array kQueries{
          UNION ALL SELECT tableoid, oid, nspacl FROM pg_namespace WHERE oid = 11) o
        LEFT JOIN pg_init_privs ON classoid = o.tableoid AND objoid = o.oid AND objsubid = 0
        WHERE acl IS NOT NULL AND NOT coalesce(acl @> initprivs AND acl <@ initprivs, false))",
+    R"(SELECT 'privileges on ' || name, 0, 0, 0 FROM (
+         SELECT oid::regclass::text AS name, relacl AS acl FROM pg_class
+           WHERE relnamespace = to_regnamespace('information_schema')
+         UNION ALL SELECT nspname, nspacl FROM pg_namespace WHERE nspname = 'information_schema'
+         UNION ALL SELECT oid::regprocedure::text, proacl FROM pg_proc
+           WHERE pronamespace = to_regnamespace('information_schema')) o
+       WHERE acl IS NOT NULL AND NOT EXISTS (SELECT FROM aclexplode(acl) WHERE grantee = 0))",
 };
 
 // What belongs to an extension, or to a relation that cannot be dumped, goes with that.

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <map>
 
+#include "cli/dump/sql_text.h"
+
 namespace baton::cli {
 namespace {
 
@@ -116,18 +118,15 @@ class PrivilegeReader {
     }
   }
 
-  // A search path is stored as a list of quoted names already.
   void read_role_settings() {
     for (const Row& row :
          connection_.query("SELECT oid, pg_catalog.unnest(rolconfig) FROM pg_catalog.pg_roles")) {
       const std::string name = row[1].substr(0, row[1].find('='));
       const std::string value = row[1].substr(name.size() + 1);
-      const bool is_path = name == "search_path";
-      add_to_role(row[0], fmt::format("ALTER ROLE {} SET {} = {}", names_.at(row[0]),
-                                      quote_identifier(name),
-                                      !is_path          ? quote_literal(value)
-                                      : value == "\"\"" ? "''"
-                                                        : value));
+      add_to_role(
+          row[0],
+          fmt::format("ALTER ROLE {} SET {} = {}", names_.at(row[0]), quote_identifier(name),
+                      name == "search_path" ? quote_path(value) : quote_literal(value)));
     }
   }
 

@@ -10,7 +10,9 @@
 #include "cli/dump/definer.h"
 #include "cli/dump/manifest.h"
 #include "cli/dump/part_file.h"
+#include "cli/dump/part_loader.h"
 #include "cli/dump/progress.h"
+#include "cli/dump/references.h"
 #include "cli/dump/restore_record.h"
 #include "cli/dump/session.h"
 
@@ -75,9 +77,18 @@ class Loader {
   }
 
   void fill_tables() {
-    load_rows();
     const Definitions& definitions = manifest_.definitions;
+    const std::set<std::string> naming = tables_that_name_relations(connection(0));
+    std::vector<Part> first;
+    std::vector<Part> last;
+    for (const Part& part : parts_left()) {
+      (naming.contains(part.table) ? last : first).push_back(part);
+    }
+    load_rows(first);
     run_lists("building indexes", definitions.indexes);
+    RestoreRecord::once(connection(0), "views",
+                        [&] { Definer(connection(0), definitions).add_views(); });
+    load_rows(last);
     std::vector<Steps> keys;
     for (const Step& step : definitions.after_indexes) {
       keys.push_back({step});
@@ -99,19 +110,15 @@ class Loader {
     return *slot;
   }
 
-  void load_rows() {
-    const std::vector<Part> parts = parts_left();
+  void load_rows(const std::vector<Part>& parts) {
+    if (parts.empty()) {
+      return;
+    }
+    const Server server = server_of(connection(0));
     Progress progress("loading", parts.size());
     run_tasks(options_.jobs, parts.size(), [&](std::size_t worker, std::size_t number) {
-      const Part& part = parts[number];
-      RestoreRecord::once(connection(worker), part.file, [&] {
-        PartReader reader(options_.folder, part, progress);
-        const std::uint64_t loaded = connection(worker).copy_in(
-            fmt::format("COPY {} FROM STDIN", part.copy_target()), [&] { return reader.next(); });
-        if (loaded != part.digest.rows) {
-          throw std::runtime_error(fmt::format("{} holds {} rows of {}, but the server took {}",
-                                               part.file, part.digest.rows, part.table, loaded));
-        }
+      RestoreRecord::once(connection(worker), parts[number].file, [&] {
+        load_part(connection(worker), server, options_.folder, parts[number], progress);
       });
       progress.finish_part();
     });
@@ -163,6 +170,7 @@ void restore(const RestoreOptions& options) {
     options.selection.require_matches(objects_in(manifest.definitions));
     options.selection.apply(manifest);
   }
+  postpone_references(manifest.definitions);
   if (options.share_only) {
     manifest = manifest.share_of(read_place(options.folder));
   }

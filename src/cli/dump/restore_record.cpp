@@ -39,7 +39,7 @@ void RestoreRecord::drop(Connection& connection) {
   connection.query("DROP TABLE baton_restore.done; DROP SCHEMA baton_restore");
 }
 
-// Two foreign keys can want each other's tables, so a step that loses a deadlock runs again.
+// Two steps can want each other's tables, so one that loses to another runs again.
 void RestoreRecord::once(Connection& connection, const std::string& step,
                          absl::FunctionRef<void()> work) {
   for (;;) {
@@ -51,7 +51,7 @@ void RestoreRecord::once(Connection& connection, const std::string& step,
       connection.query("COMMIT");
       return;
     } catch (const ClientError& error) {
-      if (error.sqlstate != "40P01") {
+      if (error.sqlstate != "40P01" && error.sqlstate != "40001") {
         throw;
       }
       connection.query("ROLLBACK");

@@ -8,6 +8,7 @@
 #include <stdexcept>
 
 #include "cli/client/connection.h"
+#include "cli/dump/sql_text.h"
 
 namespace baton::cli {
 namespace {
@@ -23,6 +24,32 @@ bool names_schema(const std::string& pattern, const Object& object) {
 bool names_table(const std::string& pattern, const Object& object) {
   const bool is_qualified = pattern.find('.') != std::string::npos;
   return !object.name.empty() && fits(pattern, is_qualified ? object.text() : object.name);
+}
+
+std::vector<Steps*> lists_of(Definitions& all) {
+  std::vector<Steps*> lists = {
+      &all.before_rows, &all.sequence_states, &all.after_indexes,      &all.views,
+      &all.after_views, &all.privileges,      &all.database_privileges};
+  for (Steps& indexes : all.indexes) {
+    lists.push_back(&indexes);
+  }
+  return lists;
+}
+
+// What is chosen needs the enums that it names, but leaves one that exists as it is.
+void add_used_types(Definitions& all, const Steps& types) {
+  std::set<Object> named;
+  for (const Steps* steps : types.empty() ? std::vector<Steps*>() : lists_of(all)) {
+    for (const Step& step : *steps) {
+      std::ranges::copy(qualified_names(step.sql), std::inserter(named, named.end()));
+    }
+  }
+  for (Step type : types) {
+    if (const Object name = qualified_names(type.sql).at(0); named.contains(name)) {
+      type.unless_type = quote_identifier(name.schema) + "." + quote_identifier(name.name);
+      all.before_rows.insert(all.before_rows.begin(), type);
+    }
+  }
 }
 
 }  // namespace
@@ -67,14 +94,14 @@ bool Selection::keeps(const Step& step) const {
 
 void Selection::apply(Manifest& manifest) const {
   Definitions& all = manifest.definitions;
-  const auto filter = [&](Steps& steps) {
-    std::erase_if(steps, [&](const Step& step) { return !keeps(step); });
-  };
-  for (Steps* steps : {&all.before_rows, &all.after_indexes, &all.views, &all.after_views,
-                       &all.privileges, &all.database_privileges}) {
-    filter(*steps);
+  Steps types;  // That are not chosen.
+  std::ranges::copy_if(all.before_rows, std::back_inserter(types), [&](const Step& step) {
+    return step.sql.starts_with("CREATE TYPE ") && !keeps(step);
+  });
+  for (Steps* steps : lists_of(all)) {
+    std::erase_if(*steps, [&](const Step& step) { return !keeps(step); });
   }
-  std::ranges::for_each(all.indexes, filter);
+  add_used_types(all, types);
   std::erase(all.indexes, Steps());
   std::erase_if(manifest.parts, [&](const Part& part) { return !has(part.object); });
 

@@ -14,6 +14,7 @@
 #include "base/ids.h"
 #include "sql/session/settings.h"
 #include "types/context.h"
+#include "types/search_path.h"
 
 namespace baton::sql {
 namespace {
@@ -174,27 +175,11 @@ std::string extra_float_digits(Name name, Text text, SettingValues& values) {
 }
 
 std::string search_path(Name name, Text text, SettingValues& values) {
-  std::vector<std::string> schemas(1);
-  bool quoted = false;
-  for (std::size_t at = 0; at < text.size(); ++at) {
-    const char c = text[at];
-    if (quoted && text.substr(at).starts_with("\"\"")) {
-      schemas.back() += text[++at];
-    } else if (c == '"') {
-      quoted = !quoted;
-    } else if (quoted) {
-      schemas.back() += c;
-    } else if (c == ',') {
-      schemas.emplace_back();
-    } else if (!absl::ascii_isspace(c)) {
-      schemas.back() += absl::ascii_tolower(c);
-    }
-  }
-  if (quoted) {
+  std::optional<std::vector<std::string>> schemas = types::split_search_path(text);
+  if (!schemas) {
     throw invalid(name, text).with_detail("List syntax is invalid.");
   }
-  std::erase(schemas, "");
-  values.search_path = std::move(schemas);
+  values.search_path = std::move(*schemas);
   return std::string(text);
 }
 

@@ -1,0 +1,79 @@
+#include "cli/dump/old_dumps.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cli/client/connection.h"
+#include "cli/dump/sql_text.h"
+
+namespace baton::cli {
+namespace {
+
+// A role's search path was written as it was stored, and any role could store any text there.
+void quote_search_path(const RoleDefinition& role, std::string& sql) {
+  const std::string start =
+      fmt::format("ALTER ROLE {} SET \"search_path\" = ", quote_identifier(role.name));
+  if (sql.starts_with(start) && sql != start + "''") {
+    sql = start + quote_path(std::string_view(sql).substr(start.size()));
+  }
+}
+
+bool exceeds(const SqlText& sql, SqlText::Span options, const sql::Token& type) {
+  const std::int64_t most = type.is_word("smallint") ? INT16_MAX : INT32_MAX;
+  const auto value = [&](std::string_view word) {
+    const std::size_t at = sql.find(options, word) + 1;
+    return std::stoll(sql.text({at, at + (sql[at].is_symbol('-') ? 2 : 1)}));
+  };
+  return !type.is_word("bigint") && (value("maxvalue") > most || value("minvalue") < -most - 1);
+}
+
+// The type of an identity's sequence was left out.
+void widen_identities(Step& step, Steps& sequence_states) {
+  constexpr std::size_t kNameTokens = 3;
+  const SqlText sql(step.sql);
+  const TableText table(sql);
+  std::vector<std::string> elements;
+  for (const SqlText::Span element : table.elements) {
+    elements.push_back(sql.text(element));
+    const std::size_t open = sql.find({sql.find(element, "as"), element.to}, "identity") + 1;
+    if (open >= element.to) {
+      continue;
+    }
+    const std::size_t name = open + 3;  // After SEQUENCE NAME.
+    const SqlText::Span options{name + kNameTokens, sql.after_group(open) - 1};
+    if (exceeds(sql, options, sql[element.from + 1])) {
+      elements.back() = sql.text({element.from, options.from}) + sql.text({options.to, element.to});
+      sequence_states.emplace_back(fmt::format("ALTER SEQUENCE {} AS bigint {} RESTART",
+                                               sql.text({name, options.from}), sql.text(options)),
+                                   step.needs);
+    }
+  }
+  step.sql = table.with(elements);
+}
+
+}  // namespace
+
+void mend_old_definitions(Definitions& definitions) {
+  for (RoleDefinition& role : definitions.roles) {
+    for (std::string& sql : role.once_all_exist) {
+      quote_search_path(role, sql);
+    }
+  }
+  for (Step& step : definitions.before_rows) {
+    if (step.sql.starts_with("CREATE TABLE ")) {
+      widen_identities(step, definitions.sequence_states);
+    }
+  }
+  const auto sets_value = [](const Step& step) { return step.sql.starts_with("SELECT "); };
+  std::ranges::copy_if(definitions.after_indexes, std::back_inserter(definitions.sequence_states),
+                       sets_value);
+  std::erase_if(definitions.after_indexes, sets_value);
+  for (Step& step : definitions.after_views) {
+    if (step.sql.ends_with(" REPLICA IDENTITY ")) {  // Its index had been dropped.
+      step.sql += "NOTHING";
+    }
+  }
+}
+
+}  // namespace baton::cli

@@ -1,0 +1,156 @@
+"""Whatever Baton has stored, a dump brings back unchanged. So does one by an older release."""
+
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import psycopg
+import pytest
+from harness import PATIENCE_SECONDS, wait_until
+from random_database import History, describe
+from relay import Relay
+
+OLD_DUMPS = Path(__file__).with_name("old_dumps")
+LARGE = 16 << 20
+SEEDS = range(int(os.environ.get("BATON_SEEDS", 4)))
+
+
+@pytest.fixture
+def move(standalone, start_cluster, tmp_path):
+    """Dumps the standalone node, and returns a node that has the dump restored."""
+    def run(*choice, target=None):
+        folder = tmp_path / "dump"
+        shutil.rmtree(folder, ignore_errors=True)
+        standalone.run(standalone.program, "dump", "-f", folder)
+        target = target or start_cluster(replicas=0)
+        target.run(target.program, "restore", "-f", folder, *choice)
+        return target
+    return run
+
+
+def assert_same(source, target):
+    with source.connect() as one, target.connect() as other:
+        before, after = describe(one), describe(other)
+    assert before == after, f"lost: {before - after}; new: {after - before}"
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_random_database_comes_back(standalone, move, seed):
+    with standalone.connect() as session:
+        History(session, seed).run(400)
+    assert_same(standalone, move())
+
+
+def test_what_once_spoiled_dumps_comes_back(standalone, move):
+    standalone.psql((OLD_DUMPS / "awkward.sql").read_text())
+    standalone.psql("""
+        CREATE TABLE tuned (n int UNIQUE WITH (fillfactor = 60) DEFERRABLE) WITH (fillfactor = 70);
+        CREATE TABLE fees (amount int, fee numeric(9,1) GENERATED ALWAYS AS (amount / 3.0) STORED);
+        INSERT INTO fees VALUES (1); ALTER TABLE fees ALTER fee TYPE numeric(9,3)""")
+    assert_same(standalone, move())
+
+
+def test_values_at_their_limits_come_back(standalone, move):
+    standalone.psql("""
+        CREATE TABLE t AS SELECT interval '-2562047788:00:54.775807' - interval '1 us' AS least,
+          json_build_array((repeat('[', 256) || repeat(']', 256))::json) AS deep""")
+    with standalone.connect() as session, pytest.raises(psycopg.errors.StatementTooComplex):
+        session.execute("SELECT jsonb_set('[0]', '{0}', "
+                        "(repeat('[', 256) || repeat(']', 256))::jsonb)")
+    assert_same(standalone, move())
+
+
+def test_large_values_come_back_on_small_nodes(standalone, move):
+    with standalone.connect() as session:
+        session.execute("CREATE TABLE t (id int PRIMARY KEY, file bytea, gap int, note text)")
+        session.execute("INSERT INTO t VALUES (1, %b, NULL, 'x')", [os.urandom(LARGE)])
+        session.execute("INSERT INTO t VALUES (2, '', NULL, %b)",
+                        ["\\N\tplain é😀 text\n" * (LARGE // 22)])
+    digest = "SELECT md5(file), gap, md5(note) FROM t ORDER BY id"
+    assert move().rows(digest) == standalone.rows(digest)
+
+
+def test_a_column_that_takes_rows_past_their_limit_is_refused(standalone):
+    with standalone.connect() as session:
+        session.execute(f"CREATE TABLE t ({', '.join(f'c{n} bigint' for n in range(480))}); "
+                        "INSERT INTO t DEFAULT VALUES")
+        with pytest.raises(psycopg.errors.ProgramLimitExceeded):
+            for number in range(30):
+                session.execute(f"ALTER TABLE t ADD d{number} bigint")
+        session.execute("UPDATE t SET c0 = 1")
+
+
+def test_names_in_literals_follow_their_objects(standalone, move):
+    standalone.psql("""
+        CREATE SCHEMA old; CREATE ROLE old; CREATE TABLE old.t (n int); SET search_path = old;
+        CREATE VIEW public.v AS SELECT 'old'::regnamespace AS s, 'old'::regrole AS r,
+          '{t}'::regclass[] AS c, n FROM t;
+        ALTER SCHEMA old RENAME TO new; ALTER ROLE old RENAME TO new;
+        ALTER TABLE new.t RENAME n TO m; INSERT INTO new.t VALUES (1)""")
+    assert move().psql("TABLE v") == "new|new|{new.t}|1\n"
+
+
+def test_a_dump_of_version_2_comes_back_and_makes_no_superuser(standalone, start_cluster):
+    standalone.psql((OLD_DUMPS / "awkward.sql").read_text())
+    target = start_cluster(replicas=0)
+    target.run(target.program, "restore", "-f", OLD_DUMPS / "awkward")
+    assert target.rows("SELECT rolsuper FROM pg_roles WHERE rolname = 'climber'") == [(False,)]
+    target.psql("DROP ROLE climber")
+    assert_same(standalone, target)
+
+
+def test_a_settings_name_cannot_hold_another_setting(standalone):
+    with standalone.connect() as session, pytest.raises(psycopg.errors.InvalidName):
+        session.execute('CREATE ROLE r; ALTER ROLE r SET "search_path=x".y = 1')
+
+
+def test_one_table_brings_its_enum_unless_that_is_there(standalone, move):
+    standalone.psql((OLD_DUMPS / "awkward.sql").read_text())
+    target = move("-t", "books.entry")
+    target.psql("DROP TABLE books.entry")
+    move("-t", "books.entry", target=target)
+    assert target.rows("SELECT state::text, has_table_privilege('junior', 'books.entry', 'SELECT') "
+                       "FROM books.entry") == [("open", True)]
+
+
+def test_a_refused_restore_of_version_1_leaves_sequences_alone(standalone, baton):
+    folder = Path(__file__).parents[1] / "formats/samples/0.1.0/dump"
+    standalone.run(standalone.program, "restore", "-f", folder)
+    standalone.psql("SELECT setval('books.accounts_id_seq', 9000)")
+    assert "already exists" in baton("restore", "-f", folder, env=standalone.environment()).stderr
+    assert standalone.rows("SELECT nextval('books.accounts_id_seq')") == [(9001,)]
+
+
+def test_of_two_dumps_that_start_together_one_gets_the_folder(standalone, baton, tmp_path):
+    standalone.psql("CREATE TABLE t AS SELECT 1 AS n")
+    first = []
+
+    def overtake():
+        standalone.psql("INSERT INTO t VALUES (2)")
+        first.append(baton("dump", "-f", tmp_path / "dump", env=standalone.environment()))
+
+    with Relay(standalone.address(), 1, overtake) as relay:
+        second = subprocess.run([standalone.program, "dump", "-f", tmp_path / "dump", "-j1",
+                                 "-d", f"port={relay.port}"], env=standalone.environment(),
+                                timeout=PATIENCE_SECONDS)
+    assert (first[0].returncode, second.returncode) == (0, 1)
+    assert "checked 2 rows" in baton("restore", "--check", "-f", tmp_path / "dump").stdout
+
+
+@pytest.mark.parametrize("given_in", ["string", "environment"])
+def test_an_address_for_one_host_is_not_used_for_the_others(cluster, baton, given_in):
+    primary = cluster.primary()
+    other = (primary + 1) % 3
+    cluster.kill(other)
+    file = cluster.folder / f"node{other}.toml"
+    file.write_text(file.read_text().replace("host = '127.0.0.1'", "host = '127.0.0.2'"))
+    cluster.start_node(other)
+    cluster.wait_until_all_serve()
+    option, variable = (["-d", "hostaddr=127.0.0.1"], {}) if given_in == "string" else (
+        [], {"PGHOSTADDR": "127.0.0.1"})
+    environment = {**cluster.environment(), **variable}
+    wait_until(lambda: ("127.0.0.2",) in cluster.rows("SELECT host FROM baton_nodes"),
+               "its new address is known")
+    checked = baton("check", *option, env=environment)
+    assert checked.returncode == 0 and "127.0.0.2" in checked.stdout, checked.stdout
