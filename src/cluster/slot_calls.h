@@ -7,7 +7,7 @@
 
 namespace baton::cluster {
 
-// Throws SqlError (08006) if no answer comes soon.
+// As txn::Slots::Forwarder. It can be cancelled until the request is sent.
 std::string ask_about_slot(Peers& peers, const std::string& primary, const std::string& request);
 
 }  // namespace baton::cluster

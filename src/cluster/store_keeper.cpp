@@ -228,9 +228,8 @@ void StoreKeeper::answer_about_slot(replication::Channel& channel) {
   std::unique_lock lock(desk_.mutex);
   txn::Store* store = writable_ ? store_.get() : nullptr;
   lock.unlock();
-  if (store != nullptr) {
-    channel.send(store->slots().answer(request), after(replication::kPatience));
-  }
+  channel.send(store != nullptr ? store->slots().answer(request) : "",
+               after(replication::kPatience));
 }
 
 void StoreKeeper::answer_about_log(replication::Channel& channel) {

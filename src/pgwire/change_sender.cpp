@@ -11,6 +11,7 @@ using runtime::Interruptible;
 using stream::put_integer;
 
 constexpr std::size_t kMaxFeedbackBytes = 1000;
+constexpr std::size_t kKeptBytes = 1 << 20;
 constexpr Duration kLongestWait = 100ms;
 // Commits that come closer together than this are sent together.
 constexpr Duration kBatchPause = 2ms;
@@ -38,6 +39,7 @@ void ChangeSender::run() {
     do {
       attend();
     } while (!channel_.flush_until(after(kLongestWait)));
+    channel_.trim_output(kKeptBytes);
     has_more ? runtime::yield_point() : wait_for_log();
   }
   channel_.write('c').finish();
@@ -46,7 +48,8 @@ void ChangeSender::run() {
     changes_.claim().release();
   } catch (const SqlError& error) {
     // Without a primary the last progress is lost, and those commits are sent again.
-    if (error.state != sqlstate::kConnectionFailure || error.ends_session) {
+    if (error.state != sqlstate::kTransactionResolutionUnknown &&
+        (error.state != sqlstate::kConnectionFailure || error.ends_session)) {
       throw;
     }
   }
@@ -58,6 +61,9 @@ bool ChangeSender::read_changes() {
   changes_.read(limit);
   channel_.write_raw(messages_);
   messages_.clear();
+  if (messages_.capacity() > kKeptBytes) {
+    messages_.shrink_to_fit();
+  }
   return changes_.position() < limit;
 }
 
@@ -67,7 +73,7 @@ std::string& ChangeSender::begin_message(Lsn position, TxnId /*transaction*/) {
   put_integer(raw(position), messages_);
   put_integer(raw(position), messages_);
   put_integer(send_time_, messages_);
-  told_ = position;
+  told_ = std::max(told_, position);
   return messages_;
 }
 

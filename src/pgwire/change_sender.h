@@ -23,6 +23,7 @@ class ChangeSender final : private stream::MessageSink {
  private:
   std::string& begin_message(Lsn position, TxnId transaction) override;
   void end_message() override;
+  std::size_t queued_bytes() const override { return messages_.size(); }
 
   bool read_changes();
   void keep_alive(bool caught_up);

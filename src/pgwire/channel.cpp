@@ -120,10 +120,14 @@ void Channel::await_input() {
   if (capacity_ > kIdleBytes) {
     resize_input(kSmallBytes);
   }
-  if (out_.capacity() > kIdleBytes) {
+  trim_output(kIdleBytes);
+  receive(1);
+}
+
+void Channel::trim_output(std::size_t kept_bytes) {
+  if (out_.capacity() > kept_bytes) {
     out_.shrink_to_fit();
   }
-  receive(1);
 }
 
 void Channel::pass_gate() {

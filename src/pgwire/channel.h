@@ -39,6 +39,8 @@ class Channel {
   void await_input();
 
   MessageWriter write(char type) { return {out_, type}; }
+  // Gives back the room for output, if it has more than this.
+  void trim_output(std::size_t kept_bytes);
   void write_raw(std::string_view bytes) { out_.append(bytes); }
 
   // `gate` runs before any bytes leave, and holds them back by waiting or throwing.

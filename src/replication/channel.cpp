@@ -124,7 +124,7 @@ void Channel::fill(std::size_t bytes, Deadline deadline) {
   end_ -= std::exchange(begin_, 0);
   in_.resize(std::max({in_.size(), 2 * bytes, std::size_t{4096}}));
   while (end_ < bytes) {
-    const auto got = socket_.read_some(std::span(in_).subspan(end_), deadline);
+    const auto got = socket_.read_some(std::span(in_).subspan(end_), deadline, interruptible_);
     if (got.value_or(0) == 0) {
       throw runtime::NetworkError(got ? "the connection was closed" : "the peer went silent");
     }

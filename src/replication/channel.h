@@ -29,6 +29,8 @@ class Channel {
   std::string& draft();
   void send_draft(Deadline deadline);
 
+  // Whether a wait to receive obeys the task's interrupts. At first it does not.
+  void set_interruptible(runtime::Interruptible interruptible) { interruptible_ = interruptible; }
   // Valid until the next call.
   std::string_view receive(Deadline deadline);
   // Whether receive() would return without reading from the socket.
@@ -46,6 +48,7 @@ class Channel {
 
   runtime::Socket socket_;
   std::size_t max_message_bytes_;
+  runtime::Interruptible interruptible_ = runtime::Interruptible::kNo;
   std::string out_;
   std::string in_;
   std::size_t begin_ = 0;  // [begin_, end_) of in_ has arrived and is unread.

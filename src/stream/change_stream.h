@@ -23,7 +23,7 @@ class ChangeStream final : private ChangeSink {
                MessageSink& sink)
       : log_(user.store().log()),
         claim_(user, request.slot),
-        reader_(log_, claim_.slot().restart, std::max(request.start, claim_.slot().confirmed)),
+        reader_(log_, claim_.slot().restart, std::max(request.start, claim_.consumed())),
         output_(reader_, request.output, printing, sink) {}
 
   log::Log& log() const { return log_; }
@@ -43,14 +43,22 @@ class ChangeStream final : private ChangeSink {
     claim_.confirm(confirmed, reader_.restart_for(confirmed),
                    log_.numbering().position_of(output_.last_sent()));
   }
+  // The same, if the running statement succeeds. This ends the stream.
+  void hand_over(Lsn position) {
+    const Lsn confirmed = std::max(claim_.consumed(), position);
+    claim_.hand_over(confirmed, reader_.restart_for(confirmed));
+  }
+  // Call before a pause of any length, in which the slot might be lost.
+  void let_log_go() { reader_.let_log_go(); }
 
  private:
   Commit as_known(const Commit& commit) const {
     return {commit.id, log_.numbering().number_of(commit.position), commit.time};
   }
-  void change(const Commit& commit, std::string_view change) override {
-    output_.change(as_known(commit), change);
+  void change(const Commit& commit, Lsn position, std::string_view change) override {
+    output_.change(as_known(commit), log_.numbering().number_of(position), change);
   }
+  bool is_full() const override { return output_.is_full(); }
   bool end(const Commit& commit) override { return output_.end(as_known(commit)); }
 
   log::Log& log_;

@@ -21,19 +21,15 @@ constexpr std::uint64_t kRecentBytes = 512 << 10;
                  log::format_position(commit.position));
 }
 
-// Gives the whole changes at the front of `bytes`, and returns what is left.
-std::string_view give_changes(std::string_view bytes, const Commit& commit, ChangeSink& sink) {
+// The change at the front, if all of it is there.
+std::optional<std::string_view> whole_change(std::string_view bytes) {
   const auto ends_varint = [](char byte) { return (byte & 0x80) == 0; };
-  while (std::ranges::any_of(bytes, ends_varint)) {
-    ByteReader in(bytes);
-    const std::uint64_t length = in.varint();
-    if (length > in.remaining()) {
-      break;
-    }
-    sink.change(commit, in.bytes(length));
-    bytes = in.rest();
+  if (std::ranges::none_of(bytes, ends_varint)) {
+    return std::nullopt;
   }
-  return bytes;
+  ByteReader in(bytes);
+  const std::uint64_t length = in.varint();
+  return length <= in.remaining() ? std::optional(in.bytes(length)) : std::nullopt;
 }
 
 }  // namespace
@@ -41,24 +37,27 @@ std::string_view give_changes(std::string_view bytes, const Commit& commit, Chan
 CommitReader::CommitReader(log::Log& log, Lsn restart, Lsn after)
     : log_(log),
       after_(after),
-      reader_(log, restart),
+      reader_(std::make_unique<log::Reader>(log, restart)),
       position_(restart),
       period_start_(restart),
       restarts_{{Lsn{}, restart}} {}
 
-std::span<const log::Record> CommitReader::next_records(log::Reader& reader, Lsn position,
-                                                        Lsn limit) {
+std::span<const log::Record> CommitReader::next_records(std::unique_ptr<log::Reader>& reader,
+                                                        Lsn position, Lsn limit) {
+  if (!reader) {
+    reader = std::make_unique<log::Reader>(log_, position);
+  }
   if (position >= limit || log_.appended() - position <= kRecentBytes) {
-    return reader.next(limit);
+    return reader->next(limit);
   }
   std::span<const log::Record> records;
-  runtime::run_blocking([&] { records = reader.next(limit); });
+  runtime::run_blocking([&] { records = reader->next(limit); });
   return records;
 }
 
 bool CommitReader::read(Lsn limit, ChangeSink& sink) {
-  if (rereading_) {
-    return reread(sink);
+  if (giving_) {
+    return give(sink);
   }
   if (unread_.empty()) {
     unread_ = next_records(reader_, position_, std::min(limit, log_.saved()));
@@ -66,7 +65,7 @@ bool CommitReader::read(Lsn limit, ChangeSink& sink) {
   if (unread_.empty()) {
     return false;
   }
-  while (!unread_.empty() && !rereading_) {
+  while (!unread_.empty() && !giving_ && !sink.is_full()) {
     const log::Record& record = unread_.front();
     unread_ = unread_.subspan(1);
     if (!handle(record, sink)) {
@@ -74,6 +73,14 @@ bool CommitReader::read(Lsn limit, ChangeSink& sink) {
     }
   }
   return true;
+}
+
+void CommitReader::let_log_go() {
+  unread_ = {};
+  reader_.reset();
+  if (giving_) {
+    giving_->reader.reset();
+  }
 }
 
 bool CommitReader::handle(const log::Record& record, ChangeSink& sink) {
@@ -103,6 +110,10 @@ void CommitReader::add_piece(const log::Record& record) {
     }
     open.cuts.push_back({record.end, piece.offset});
   }
+  while (!open.pieces.empty() && open.pieces.back().offset >= piece.offset) {
+    open.pieces.pop_back();
+  }
+  open.pieces.push_back({piece.offset, Lsn{raw(record.end) - piece.bytes.size()}});
   open.size = piece.offset + piece.bytes.size();
   open.commit_time = piece.commit_time;
 
@@ -135,61 +146,78 @@ bool CommitReader::end_transaction(const log::Record& record, ChangeSink& sink) 
     position_ = record.end;
     return true;
   }
-  const Open open = std::move(found->second);
+  Open open = std::move(found->second);
   open_.erase(found);
   buffered_bytes_ -= open.bytes.size();
-  bool goes_on = true;
-  if (record.type == RecordType::kCommit && record.end > after_) {
-    const Commit commit{ending.id, record.end, std::max(ending.commit_time, open.commit_time)};
-    if (open.has_gap) {
-      throw_incomplete(commit);
-    }
-    if (!open.buffered) {
-      rereading_.emplace(Rereading{std::make_unique<log::Reader>(log_, open.first),
-                                   open.first,
-                                   commit,
-                                   {open.cuts.begin(), open.cuts.end()}});
-      return true;
-    }
-    give_changes(open.bytes, commit, sink);
-    goes_on = sink.end(commit);
+  restart_may_move_ = open.restart < period_start_;
+  if (record.type != RecordType::kCommit || record.end <= after_) {
+    pass_ending(record.end);
+    return true;
   }
-  position_ = record.end;
-  if (open.restart < period_start_) {
+  const Commit commit{ending.id, record.end, std::max(ending.commit_time, open.commit_time)};
+  if (open.has_gap) {
+    throw_incomplete(commit);
+  }
+  giving_.emplace(Giving{commit, std::move(open.pieces), std::move(open.cuts),
+                         open.buffered ? commit.position : open.first, std::move(open.bytes)});
+  return give(sink);
+}
+
+void CommitReader::pass_ending(Lsn end) {
+  position_ = end;
+  if (restart_may_move_) {
     note_restart(position_);
   }
+}
+
+bool CommitReader::give(ChangeSink& sink) {
+  Giving& giving = *giving_;
+  const Commit commit = giving.commit;
+  const auto rest = [&] { return std::string_view(giving.bytes).substr(giving.given); };
+  while (const std::optional<std::string_view> change = whole_change(rest())) {
+    if (sink.is_full()) {
+      return true;
+    }
+    const Piece& piece =
+        *std::prev(std::ranges::upper_bound(giving.pieces, giving.offset, {}, &Piece::offset));
+    sink.change(commit, piece.position + (giving.offset - piece.offset), *change);
+    const std::size_t bytes = change->data() + change->size() - rest().data();
+    giving.given += bytes;
+    giving.offset += bytes;
+  }
+  if (giving.read_to < commit.position) {
+    reread();
+    return true;
+  }
+  if (!rest().empty()) {
+    throw_incomplete(commit);
+  }
+  giving_.reset();
+  const bool goes_on = sink.end(commit);
+  pass_ending(commit.position);
   return goes_on;
 }
 
-bool CommitReader::reread(ChangeSink& sink) {
-  auto& [reader, position, commit, cuts, unread] = *rereading_;
-  for (const log::Record& record : next_records(*reader, position, commit.position)) {
-    position = record.end;
+void CommitReader::reread() {
+  Giving& giving = *giving_;
+  if (giving.given != 0) {
+    giving.bytes.substr(std::exchange(giving.given, 0))
+        .swap(giving.bytes);  // Frees a large row's room.
+  }
+  for (const log::Record& record :
+       next_records(giving.reader, giving.read_to, giving.commit.position)) {
+    giving.read_to = record.end;
     if (record.type != RecordType::kChanges) {
       continue;
     }
     const auto piece = txn::ChangePiece::decode(record.payload);
-    if (piece.writer != commit.id) {
+    if (piece.writer != giving.commit.id) {
       continue;
     }
-    if (!cuts.empty() && cuts.front().position == record.end) {
-      cuts.pop_front();
-    }
-    const std::uint64_t kept_end = cuts.empty() ? UINT64_MAX : cuts.front().offset;
-    unread += piece.bytes.substr(0, kept_end - std::min(kept_end, piece.offset));
-    unread.erase(0, unread.size() - give_changes(unread, commit, sink).size());
+    const auto cut = std::ranges::upper_bound(giving.cuts, record.end, {}, &Cut::position);
+    const std::uint64_t kept_end = cut == giving.cuts.end() ? UINT64_MAX : cut->offset;
+    giving.bytes += piece.bytes.substr(0, kept_end - std::min(kept_end, piece.offset));
   }
-  if (position < commit.position) {
-    return true;
-  }
-  if (!unread.empty()) {
-    throw_incomplete(commit);
-  }
-  const bool goes_on = sink.end(commit);
-  position_ = commit.position;
-  rereading_.reset();
-  note_restart(position_);
-  return goes_on;
 }
 
 void CommitReader::note_restart(Lsn position) {

@@ -32,7 +32,10 @@ struct Commit {
 class ChangeSink {
  public:
   virtual ~ChangeSink() = default;
-  virtual void change(const Commit& commit, std::string_view change) = 0;
+  // `position` is where the change's first byte lies in the log, so no other change has it.
+  virtual void change(const Commit& commit, Lsn position, std::string_view change) = 0;
+  // Whether it has enough for one call of read().
+  virtual bool is_full() const = 0;
   // Returns whether to go on reading.
   virtual bool end(const Commit& commit) = 0;
 };
@@ -46,6 +49,8 @@ class CommitReader {
   // Reads a bounded stretch of the log before `limit`. Returns false if there was none left, or if
   // the sink asked to stop.
   bool read(Lsn limit, ChangeSink& sink);
+  // Until the next read(), it keeps no log. That read throws if the log has gone meanwhile.
+  void let_log_go();
 
   // Every commit up to here has been given.
   Lsn position() const { return position_; }
@@ -60,6 +65,10 @@ class CommitReader {
     Lsn position;
     std::uint64_t offset;
   };
+  struct Piece {
+    std::uint64_t offset;
+    Lsn position;  // Of its first byte.
+  };
   struct Open {
     Lsn restart;
     Lsn first;  // The start of its first piece.
@@ -68,14 +77,19 @@ class CommitReader {
     bool buffered = true;
     bool has_gap = false;  // It began before this reader did.
     std::string bytes;
-    std::vector<Cut> cuts;  // Rising in both fields.
+    std::vector<Cut> cuts;      // Rising in both fields.
+    std::vector<Piece> pieces;  // The same.
   };
-  struct Rereading {
-    std::unique_ptr<log::Reader> reader;
-    Lsn position;
+  // A commit whose changes are on their way to the sink.
+  struct Giving {
     Commit commit;
-    std::deque<Cut> cuts;
-    std::string unread;
+    std::vector<Piece> pieces;
+    std::vector<Cut> cuts;
+    Lsn read_to;  // The rest of its changes are in the log from here on.
+    std::string bytes;
+    std::size_t given = 0;     // Of `bytes`.
+    std::uint64_t offset = 0;  // Of the next change.
+    std::unique_ptr<log::Reader> reader;
   };
   struct KnownShape {
     catalog::StreamShape shape;
@@ -86,24 +100,28 @@ class CommitReader {
     Lsn position;
   };
 
-  std::span<const log::Record> next_records(log::Reader& reader, Lsn position, Lsn limit);
+  std::span<const log::Record> next_records(std::unique_ptr<log::Reader>& reader, Lsn position,
+                                            Lsn limit);
   bool handle(const log::Record& record, ChangeSink& sink);
   void add_piece(const log::Record& record);
   void add_shape(const log::Record& record);
   bool end_transaction(const log::Record& record, ChangeSink& sink);
-  bool reread(ChangeSink& sink);
+  void pass_ending(Lsn end);
+  bool give(ChangeSink& sink);
+  void reread();
   void note_restart(Lsn position);
 
   log::Log& log_;
   const Lsn after_;
-  log::Reader reader_;
+  std::unique_ptr<log::Reader> reader_;
   std::span<const log::Record> unread_;
   Lsn position_;
   Lsn period_start_;
 
   absl::flat_hash_map<TxnId, Open> open_;
   std::size_t buffered_bytes_ = 0;
-  std::optional<Rereading> rereading_;
+  std::optional<Giving> giving_;
+  bool restart_may_move_ = false;  // When that commit has been given.
   absl::flat_hash_map<std::uint64_t, KnownShape> shapes_;
   std::deque<Restart> restarts_;  // Never empty.
 };

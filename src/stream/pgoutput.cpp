@@ -115,7 +115,13 @@ Pgoutput::Pgoutput(const CommitReader& reader, OutputOptions options,
   printing_.arena = &arena_;
 }
 
-void Pgoutput::change(const Commit& commit, std::string_view change) {
+bool Pgoutput::is_full() const {
+  constexpr std::size_t kBatchBytes = 256 << 10;
+  return sink_.queued_bytes() >= kBatchBytes;
+}
+
+void Pgoutput::change(const Commit& commit, Lsn position, std::string_view change) {
+  change_position_ = position;
   ByteReader in(change);
   const auto kind = in.fixed<ChangeKind>();
   if (kind == LogicalMessage::kKind) [[unlikely]] {
@@ -176,13 +182,19 @@ const Pgoutput::Relation* Pgoutput::announce(const Commit& commit, std::uint64_t
   return &relation;
 }
 
-Pgoutput::Relation Pgoutput::plan(std::uint64_t shape_id, const StreamShape& shape) const {
+Pgoutput::Relation Pgoutput::plan(std::uint64_t shape_id, const StreamShape& shape) {
   Relation relation{
       .shape_id = shape_id,
       .oid = shape.oid,
       .old_row_marker = shape.identity == catalog::ReplicaIdentity::kFull ? 'O' : 'K'};
+  std::vector<catalog::Oid>& followed = options_.publication_oids;
   for (const auto& [name, kinds, oid] : shape.publications) {
-    relation.kinds |= std::ranges::count(options_.publications, name) != 0 ? kinds : 0;
+    const bool is_named = std::ranges::count(options_.publications, name) != 0;
+    const bool is_followed = std::ranges::count(followed, oid) != 0;
+    if (is_named && !is_followed && oid != catalog::kNoOid) {
+      followed.push_back(oid);
+    }
+    relation.kinds |= is_named || is_followed ? kinds : 0;
   }
   for (const StreamShape::Column& column : shape.columns) {
     const types::Codec& codec = types::codec_of(column.type.id);
@@ -199,7 +211,7 @@ Pgoutput::Relation Pgoutput::plan(std::uint64_t shape_id, const StreamShape& sha
 }
 
 std::string& Pgoutput::start(const Commit& commit, char type) {
-  std::string& out = sink_.begin_message(before_end(commit), commit.id);
+  std::string& out = sink_.begin_message(change_position_, commit.id);
   out.push_back(type);
   return out;
 }
@@ -247,7 +259,7 @@ void Pgoutput::send_message(const Commit& commit, ByteReader& in) {
   } else if (!std::exchange(begun_, true)) {
     send_begin(commit);
   }
-  std::string& out = transactional ? sink_.begin_message(before_end(commit), commit.id)
+  std::string& out = transactional ? sink_.begin_message(change_position_, commit.id)
                                    : sink_.begin_message(commit.position, TxnId{});
   out.push_back('M');
   put_integer<std::uint8_t>(transactional ? 1 : 0, out);

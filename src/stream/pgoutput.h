@@ -26,6 +26,8 @@ struct OutputOptions {
   static OutputOptions parse(const NamedOptions& given);
 
   std::vector<std::string> publications;
+  // Those that have had one of these names, and are followed whatever they are called.
+  std::vector<catalog::Oid> publication_oids;
   bool binary = false;
   bool messages = false;
 };
@@ -39,6 +41,8 @@ class MessageSink {
   // The message is then appended to the result. A consumer that has it may confirm `position`.
   virtual std::string& begin_message(Lsn position, TxnId transaction) = 0;
   virtual void end_message() = 0;
+  // Of the messages that have yet to be passed on.
+  virtual std::size_t queued_bytes() const = 0;
   // Asked after each commit.
   virtual bool wants_more() const { return true; }
 };
@@ -48,7 +52,8 @@ class Pgoutput final : public ChangeSink {
   Pgoutput(const CommitReader& reader, OutputOptions options, const types::Context& printing,
            MessageSink& sink);
 
-  void change(const Commit& commit, std::string_view change) override;
+  void change(const Commit& commit, Lsn position, std::string_view change) override;
+  bool is_full() const override;
   bool end(const Commit& commit) override;
 
   // Of the last commit that had anything to send.
@@ -75,7 +80,7 @@ class Pgoutput final : public ChangeSink {
   enum class Row : bool { kNew, kOld };
 
   const Relation* announce(const Commit& commit, std::uint64_t shape_id, catalog::ChangeKind kind);
-  Relation plan(std::uint64_t shape_id, const catalog::StreamShape& shape) const;
+  Relation plan(std::uint64_t shape_id, const catalog::StreamShape& shape);
   void send_begin(const Commit& commit);
   void send_relation(const Commit& commit, const catalog::StreamShape& shape);
   void send_message(const Commit& commit, ByteReader& in);
@@ -84,7 +89,7 @@ class Pgoutput final : public ChangeSink {
   std::string& start(const Commit& commit, char type);
 
   const CommitReader& reader_;
-  const OutputOptions options_;
+  OutputOptions options_;
   Arena arena_;
   types::Context printing_;
   types::Host* const session_;
@@ -92,6 +97,7 @@ class Pgoutput final : public ChangeSink {
   MessageSink& sink_;
   absl::flat_hash_map<catalog::Oid, Relation> relations_;
   bool begun_ = false;
+  Lsn change_position_{};
   Lsn last_sent_{};
 };
 

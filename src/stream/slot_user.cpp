@@ -21,6 +21,11 @@ using runtime::Interruptible;
 constexpr Duration kRenewalPeriod = 1s;
 constexpr Duration kProgressPeriod = 200ms;
 constexpr Duration kLongestPause = 50ms;
+constexpr Duration kSureClaimLength = txn::kSlotClaimLength - 1s;
+
+bool lacks_primary(const SqlError& error) {
+  return error.state == sqlstate::kConnectionFailure && !error.ends_session;
+}
 
 std::string checked(const std::string& name) {
   const auto allowed = [](char c) {
@@ -39,17 +44,18 @@ std::string checked(const std::string& name) {
 }  // namespace
 
 SlotUser::~SlotUser() {
+  discard_progress();
   if (has_temporary_) {
     store_.slots().drop_temporary(pid_);
   }
 }
 
-Lsn SlotUser::create(const std::string& name, bool temporary,
+Lsn SlotUser::create(const std::string& name, bool temporary, txn::Transaction& waiter,
                      absl::FunctionRef<Lsn()> take_snapshot) {
   has_temporary_ = has_temporary_ || temporary;
   SlotClaim claim(*this, {Kind::kCreate, {.name = checked(name), .temporary = temporary}, pid_});
   try {
-    return make_ready(claim, take_snapshot);
+    return make_ready(claim, waiter, take_snapshot);
   } catch (const SqlError& error) {
     // A primary drops an unfinished slot of whose maker it has not heard.
     if (error.state != sqlstate::kUndefinedObject) {
@@ -59,10 +65,19 @@ Lsn SlotUser::create(const std::string& name, bool temporary,
   }
 }
 
-Lsn SlotUser::make_ready(SlotClaim& claim, absl::FunctionRef<Lsn()> take_snapshot) {
-  for (Duration pause = 1ms; !store_.slots().has_passed(claim.first_reply_.mark);
+// Only on the primary can a writer be waited for as a lock, and only there can it wait for us.
+Lsn SlotUser::make_ready(SlotClaim& claim, txn::Transaction& waiter,
+                         absl::FunctionRef<Lsn()> take_snapshot) {
+  const TxnId mark = claim.first_reply_.mark;
+  const Deadline deadline = waiter.lock_deadline();
+  for (Duration pause = 1ms; !store_.slots().has_passed(mark);
        pause = std::min(2 * pause, kLongestPause)) {
     schedule_point("slot.waits_for_writers");
+    if (store_.is_primary()) {
+      waiter.await_oldest_writer(mark);
+    } else if (Clock::now() >= deadline) {
+      throw txn::lock_timed_out();
+    }
     static constexpr runtime::WaitEvent kWait{"Lock", "transactionid"};
     const runtime::Waiting waiting(kWait);
     runtime::sleep_for(pause, Interruptible::kYes);
@@ -91,6 +106,19 @@ void SlotUser::drop(const std::string& name, bool wait) {
   }
 }
 
+void SlotUser::release_held(bool with_progress) {
+  for (auto& [id, slot] : std::exchange(held_, {})) {
+    if (!with_progress) {
+      slot.confirmed = slot.restart = Lsn{};
+    }
+    try {
+      store_.slots().perform({Kind::kRelease, slot, pid_});
+    } catch (const SqlError& error) {
+      spdlog::debug("slot {} was released without an answer: {}", slot.name, error.message);
+    }
+  }
+}
+
 SlotClaim::SlotClaim(SlotUser& user, const std::string& name)
     : SlotClaim(user, {Kind::kClaim, {.name = checked(name)}, user.pid_}) {
   if (slot_.confirmed == Lsn{}) {
@@ -99,8 +127,10 @@ SlotClaim::SlotClaim(SlotUser& user, const std::string& name)
 }
 
 SlotClaim::SlotClaim(SlotUser& user, const txn::SlotRequest& first)
-    : slots_(user.store_.slots()),
+    : user_(user),
+      slots_(user.store_.slots()),
       pid_(user.pid_),
+      saved_in_time_(user.store_.log().saved()),
       first_reply_(slots_.perform(first)),
       slot_(first_reply_.slot),
       reported_(slot_.confirmed),
@@ -120,22 +150,58 @@ void SlotClaim::confirm(Lsn confirmed, Lsn restart, Lsn last_sent) {
   last_sent_ = last_sent;
 }
 
+// Without a primary no log is saved. So new log after the claim has run out shows that there is
+// one, which may have given the slot to another.
+bool SlotClaim::may_have_passed_on() {
+  const Lsn saved = user_.store_.log().saved();
+  if (Clock::now() < granted_at_ + kSureClaimLength) {
+    saved_in_time_ = saved;
+  }
+  return saved > saved_in_time_;
+}
+
 void SlotClaim::renew_if_due() {
   const bool has_news = slot_.confirmed > reported_;
-  if (Clock::now() < renewed_at_ + (has_news ? kProgressPeriod : kRenewalPeriod)) {
-    return;
+  if (Clock::now() >= renewed_at_ + (has_news ? kProgressPeriod : kRenewalPeriod)) {
+    try_to_renew();
   }
+  for (const Deadline limit = after(txn::kSlotClaimLength);
+       may_have_passed_on() && !try_to_renew();) {
+    if (Clock::now() >= limit) {
+      throw txn::primary_unavailable().with_detail("The slot may have passed to another consumer.");
+    }
+    runtime::sleep_for(kLongestPause, Interruptible::kYes);
+  }
+}
+
+bool SlotClaim::try_to_renew() {
   const bool worth_logging = std::min(last_sent_, slot_.confirmed) > logged_;
+  const Deadline sent_at = Clock::now();
   try {
     slots_.perform({Kind::kRenew, slot_, pid_, worth_logging});
     logged_ = worth_logging ? slot_.confirmed : logged_;
+    granted_at_ = sent_at;
   } catch (const SqlError& error) {
-    if (error.state != sqlstate::kConnectionFailure || error.ends_session) {
+    if (!lacks_primary(error)) {
       throw;
     }
   }
   reported_ = slot_.confirmed;
   renewed_at_ = Clock::now();
+  return granted_at_ == sent_at;
+}
+
+Lsn SlotClaim::consumed() const {
+  const auto held = user_.held_.find(slot_.id);
+  return held == user_.held_.end() ? slot_.confirmed
+                                   : std::max(slot_.confirmed, held->second.confirmed);
+}
+
+void SlotClaim::hand_over(Lsn confirmed, Lsn restart) {
+  txn::Slot& held = user_.held_.try_emplace(slot_.id, slot_).first->second;
+  held.confirmed = std::max(held.confirmed, confirmed);
+  held.restart = std::max(held.restart, restart);
+  released_ = true;
 }
 
 void SlotClaim::release() {

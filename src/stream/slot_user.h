@@ -4,10 +4,12 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
+#include <map>
 #include <string>
 
 #include "txn/slots.h"
 #include "txn/store.h"
+#include "txn/transaction.h"
 
 namespace baton::stream {
 
@@ -24,18 +26,28 @@ class SlotUser {
 
   // Waits for the writers that are open now, then calls `take_snapshot`, which returns the new
   // snapshot's position. The slot gives exactly the commits that this snapshot lacks.
-  Lsn create(const std::string& name, bool temporary, absl::FunctionRef<Lsn()> take_snapshot);
+  // The wait is `waiter`'s, as for a lock.
+  Lsn create(const std::string& name, bool temporary, txn::Transaction& waiter,
+             absl::FunctionRef<Lsn()> take_snapshot);
   // With `wait`, a slot that is in use is dropped once it is free.
   void drop(const std::string& name, bool wait);
+
+  // What a statement has read from slots counts as consumed only once the statement has succeeded.
+  // Neither throws: progress that cannot be saved only means that those commits come again.
+  void keep_progress() { release_held(true); }
+  void discard_progress() { release_held(false); }
 
  private:
   friend class SlotClaim;
 
-  Lsn make_ready(SlotClaim& claim, absl::FunctionRef<Lsn()> take_snapshot);
+  Lsn make_ready(SlotClaim& claim, txn::Transaction& waiter,
+                 absl::FunctionRef<Lsn()> take_snapshot);
+  void release_held(bool with_progress);
 
   txn::Store& store_;
   const std::int32_t pid_;
   bool has_temporary_ = false;
+  std::map<Lsn, txn::Slot> held_;  // By ID: claims that were handed over, with their progress.
 };
 
 // The sole use of a slot, for as long as this lives.
@@ -52,18 +64,28 @@ class SlotClaim {
   // `last_sent` is the last commit that the consumer has been sent.
   void confirm(Lsn confirmed, Lsn restart, Lsn last_sent);
   // Call at least once a second. Throws if the slot is lost or has passed to another user. It goes
-  // on quietly while there is no primary.
+  // on quietly while there is no primary, but not beside one that it cannot reach.
   void renew_if_due();
   // Returns once the progress is saved. The destructor does the same, but keeps quiet if it fails.
   void release();
+  // In place of release(): the user keeps the claim, and this progress, until its statement ends.
+  void hand_over(Lsn confirmed, Lsn restart);
+  // Up to where the user has had the commits, handed-over progress included.
+  Lsn consumed() const;
 
  private:
   friend class SlotUser;
 
   SlotClaim(SlotUser& user, const txn::SlotRequest& first);
 
+  bool try_to_renew();
+  bool may_have_passed_on();
+
+  SlotUser& user_;
   txn::Slots& slots_;
   const std::int32_t pid_;
+  Deadline granted_at_ = Clock::now();  // When the last request that succeeded was sent.
+  Lsn saved_in_time_;                   // The log's end when that claim was last seen to hold.
   const txn::SlotReply first_reply_;
   txn::Slot slot_;
   Lsn last_sent_{};

@@ -353,7 +353,7 @@ void LockTable::wait(Locker& locker, const Grant& grant, const Limits& limits) {
     task.check_interrupt();
     const Deadline now = Clock::now();
     if (now >= limits.deadline) {
-      throw SqlError(sqlstate::kLockNotAvailable, "canceling statement due to lock timeout");
+      throw lock_timed_out();
     }
     if (now >= courtesy_step) {
       courtesy.step(locker, *grant.lock);

@@ -33,6 +33,10 @@
 
 namespace baton::txn {
 
+inline SqlError lock_timed_out() {
+  return {sqlstate::kLockNotAvailable, "canceling statement due to lock timeout"};
+}
+
 // A row, or with no tree, a table or an advisory lock.
 struct LockName {
   TreeId tree;

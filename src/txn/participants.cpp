@@ -64,6 +64,17 @@ bool Participants::is_writing(TxnId id) {
   return shard.writers.contains(id);
 }
 
+TxnId Participants::oldest_writer() {
+  TxnId oldest{UINT64_MAX};
+  for (Shard& shard : shards_) {
+    const std::scoped_lock lock(shard.lock);
+    for (const auto& [id, writer] : shard.writers) {
+      oldest = std::min(oldest, id);
+    }
+  }
+  return oldest;
+}
+
 bool Participants::enter_row_lock(TxnId id, const LockName& row, LockMode mode) {
   Shard& shard = shard_of(id);
   const std::scoped_lock lock(shard.lock);

@@ -61,6 +61,7 @@ class Participants {
   void hand_over(Participant& writer, Participant& heir, runtime::WakeBatch& wakes);
 
   bool is_writing(TxnId id);
+  TxnId oldest_writer();  // The greatest ID if there is none.
   // Enters the row lock of the writer `id`, unless that has finished. The row's leaf is latched.
   bool enter_row_lock(TxnId id, const LockName& row, LockMode mode);
   void interrupt_writer(TxnId id, const SqlError& error);

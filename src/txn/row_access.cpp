@@ -167,20 +167,12 @@ Outcome RowAccess::acquire(LockMode mode, Hold hold, WaitPolicy policy, Basis ba
 
 // This is no wait for the row's lock, so those who hold or want only that are not in the way.
 void RowAccess::outwait_writers(std::size_t value_bytes) {
-  Locker& locker = transaction_.self_.locker;
   while (has_open_writer()) {
     const LockName stamp{row_.tree, row_.key, entry_->stamp().writer};
     const bool is_open = core_.participants.enter_row_lock(stamp.writer, stamp, LockMode::kUpdate);
     entry_.reset();
     if (is_open) {
-      Grant grant;
-      if (core_.locks.request(locker, {stamp, LockMode::kShare}, grant) ==
-          LockTable::Result::kQueued) {
-        schedule_point("row.before_wait");
-        core_.locks.wait(locker, grant, {transaction_.lock_deadline()});
-      }
-      runtime::WakeBatch wakes;
-      core_.locks.release(locker, grant, wakes);
+      transaction_.await_writer(stamp);
     }
     latch(value_bytes);
   }

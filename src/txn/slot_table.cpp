@@ -4,20 +4,31 @@
 #include <mutex>
 
 namespace baton::txn {
+namespace {
+
+constexpr std::uint64_t kTemporary = 1;
+constexpr std::uint64_t kLent = 2;
+
+}  // namespace
 
 void Slot::encode(ByteWriter& out) const {
-  out.sized(name).varint(id).varint(restart).varint(confirmed).varint(lost).varint(temporary);
+  out.sized(name).varint(id).varint(restart).varint(confirmed).varint(lost);
+  out.varint((temporary ? kTemporary : 0) | (lent ? kLent : 0));
 }
 
 Slot Slot::decode(ByteReader& in) {
-  return {std::string(in.sized()), in.varint<Lsn>(),  in.varint<Lsn>(),
-          in.varint<Lsn>(),        in.varint<bool>(), in.varint<bool>()};
+  Slot slot{std::string(in.sized()), in.varint<Lsn>(), in.varint<Lsn>(), in.varint<Lsn>(),
+            in.varint<bool>()};
+  const std::uint64_t flags = in.varint();
+  slot.temporary = (flags & kTemporary) != 0;
+  slot.lent = (flags & kLent) != 0;
+  return slot;
 }
 
 SlotTable::SlotTable(log::Log& log, std::string_view encoded) : log_(log) {
   for (ByteReader in(encoded); !in.done();) {
     const Slot slot = Slot::decode(in);
-    slots_[slot.name] = slot;
+    slots_[slot.key()] = slot;
   }
   keep_log();
 }
@@ -26,15 +37,15 @@ std::vector<Slot> SlotTable::list() {
   const std::scoped_lock lock(mutex_);
   std::vector<Slot> slots;
   slots.reserve(slots_.size());
-  for (const auto& [name, slot] : slots_) {
+  for (const auto& [key, slot] : slots_) {
     slots.push_back(slot);
   }
   return slots;
 }
 
-std::optional<Slot> SlotTable::find(std::string_view name) {
+std::optional<Slot> SlotTable::find(std::string_view name, bool temporary) {
   const std::scoped_lock lock(mutex_);
-  const auto found = slots_.find(name);
+  const auto found = slots_.find({std::string(name), temporary});
   return found != slots_.end() ? std::optional(found->second) : std::nullopt;
 }
 
@@ -43,7 +54,7 @@ Slot SlotTable::add(const std::string& name) {
   const Lsn end = log_.appended();
   log_.keep_for_consumers(std::min(end, log_.kept_for_consumers().value_or(end)));
   log_change({.name = name}, false);
-  return slots_.at(name);
+  return slots_.at({name, false});
 }
 
 Slot SlotTable::add_temporary(const std::string& name, Lsn restart) {
@@ -84,16 +95,16 @@ void SlotTable::apply(Slot slot, bool erased, Lsn position) {
     slot.id = slot.restart = position;
   }
   if (erased) {
-    slots_.erase(slot.name);
+    slots_.erase(slot.key());
   } else {
-    slots_[slot.name] = slot;
+    slots_[slot.key()] = slot;
   }
   keep_log();
 }
 
 void SlotTable::keep_log() {
   std::optional<Lsn> from = log_.saved() < changed_at_ ? log_.kept_for_consumers() : std::nullopt;
-  for (const auto& [name, slot] : slots_) {
+  for (const auto& [key, slot] : slots_) {
     if (!slot.lost) {
       from = std::min(slot.restart, from.value_or(slot.restart));
     }
@@ -118,7 +129,7 @@ void SlotTable::release_log() {
 SlotTable::Frozen SlotTable::freeze() {
   Frozen frozen{std::unique_lock(mutex_)};
   ByteWriter out(frozen.encoded);
-  for (const auto& [name, slot] : slots_) {
+  for (const auto& [key, slot] : slots_) {
     if (!slot.temporary) {
       slot.encode(out);
     }

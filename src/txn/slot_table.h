@@ -2,7 +2,7 @@
 //
 // A slot changes by a log record, and a checkpoint holds them all. So every node knows every slot
 // and keeps its log, and whichever becomes the primary can serve it with no gap. A temporary slot
-// is known to its own node only.
+// is known to its own node only, so a lasting one may come to have the same name.
 //
 // Invariant: log is let go only once the record that allows it is saved.
 #pragma once
@@ -28,12 +28,16 @@ struct Slot {
   void encode(ByteWriter& out) const;
   static Slot decode(ByteReader& in);
 
+  using Key = std::pair<std::string, bool>;
+  Key key() const { return {name, temporary}; }
+
   std::string name;
   Lsn id{};           // Where it was made, which tells it from an earlier slot of the same name.
   Lsn restart{};      // Decoding starts here.
   Lsn confirmed{};    // The consumer has every commit up to here. Zero until the slot is ready.
   bool lost = false;  // It passed the limit, and keeps no log any more.
   bool temporary = false;
+  bool lent = false;  // Its last user was on another node, and may outlive the primary.
 };
 
 class SlotTable {
@@ -42,7 +46,7 @@ class SlotTable {
   SlotTable(log::Log& log, std::string_view encoded);
 
   std::vector<Slot> list();
-  std::optional<Slot> find(std::string_view name);
+  std::optional<Slot> find(std::string_view name, bool temporary = false);
 
   // These are for the primary, unless the slot is temporary. A new slot starts at its own record,
   // so that no node can have released that log before it learns of the slot.
@@ -70,7 +74,7 @@ class SlotTable {
 
   log::Log& log_;
   runtime::Mutex mutex_;  // Guards the rest.
-  std::map<std::string, Slot, std::less<>> slots_;
+  std::map<Slot::Key, Slot> slots_;
   Lsn changed_at_{};
 };
 

@@ -18,6 +18,18 @@ using Kind = SlotRequest::Kind;
 
 // How long the primary keeps a replica's request waiting for its record to be saved.
 constexpr Duration kForwardedWait = 1s;
+// How long a request that was cancelled may still turn out to be saved.
+constexpr Duration kCancelledGrace = 1s;
+
+// Until it is known whether an earlier primary's borrower is still there. No client sees it.
+constexpr SqlState kAskAgain = sqlstate::kLockNotAvailable;
+constexpr Duration kAskAgainAfter = 50ms;
+
+// Other requests leave at most a claim, or a slot that is not ready, and both lapse by themselves.
+bool has_lasting_effect(const SlotRequest& request) {
+  return request.kind == Kind::kDrop ||
+         (request.kind == Kind::kRelease && request.slot.confirmed != Lsn{});
+}
 
 std::uint64_t random_node() {
   std::random_device random;
@@ -45,8 +57,11 @@ void encode_error(const SqlError& error, ByteWriter& out) {
 
 SqlError decode_error(ByteReader& in) {
   const std::string_view code = in.sized();
+  if (code == sqlstate::kTransactionResolutionUnknown.code) {
+    return slot_outcome_unknown();
+  }
   for (const SqlState known :
-       {sqlstate::kUndefinedObject, sqlstate::kObjectInUse, sqlstate::kDuplicateObject,
+       {kAskAgain, sqlstate::kUndefinedObject, sqlstate::kObjectInUse, sqlstate::kDuplicateObject,
         sqlstate::kObjectNotInPrerequisiteState, sqlstate::kConfigurationLimitExceeded}) {
     if (code == known.code) {
       SqlError error(known, "{}", in.sized());
@@ -64,6 +79,12 @@ SqlError primary_unavailable() {
   return {sqlstate::kConnectionFailure, "the primary, which keeps the slots, is not available"};
 }
 
+SqlError slot_outcome_unknown() {
+  return SqlError(sqlstate::kTransactionResolutionUnknown,
+                  "the outcome of a change to a slot is unknown")
+      .fatal();
+}
+
 Slots::Slots(Core& core, std::string_view encoded)
     : core_(core), table_(core.log, encoded), node_(random_node()) {}
 
@@ -71,9 +92,30 @@ SlotReply Slots::perform(const SlotRequest& request) {
   if (request.kind == Kind::kCreate) {
     return request.slot.temporary ? create_temporary(request) : ask_primary(request);
   }
-  const std::optional<Slot> known = table_.find(request.slot.name);
-  return known && known->temporary ? serve(request, {node_, request.pid}, kNever)
-                                   : ask_primary(request);
+  while (!means_temporary(request)) {
+    try {
+      return ask_primary(request);
+    } catch (const SqlError& error) {
+      if (error.state != kAskAgain) {
+        throw;
+      }
+    }
+    runtime::sleep_for(kAskAgainAfter, runtime::Interruptible::kYes);
+  }
+  SlotRequest local = request;
+  local.slot.temporary = true;
+  return decide(local, {node_, request.pid});
+}
+
+// Where a temporary slot and a lasting one share a name, only its maker means the temporary one.
+bool Slots::means_temporary(const SlotRequest& request) {
+  if (request.slot.id != Lsn{}) {
+    return request.slot.temporary;
+  }
+  const std::scoped_lock lock(mutex_);
+  const std::optional<Slot> temporary = table_.find(request.slot.name, true);
+  const Claim* claim = temporary ? find_claim(*temporary) : nullptr;
+  return claim != nullptr && (claim->user.pid == request.pid || !table_.find(request.slot.name));
 }
 
 SlotReply Slots::ask_primary(const SlotRequest& request) {
@@ -83,14 +125,14 @@ SlotReply Slots::ask_primary(const SlotRequest& request) {
   }
   if (request.kind == Kind::kRelease || request.kind == Kind::kDrop) {
     const std::scoped_lock lock(mutex_);
-    if (const Claim* own = find_claim(request.slot.name); own != nullptr && own->user == user) {
-      claims_.erase(request.slot.name);
+    if (const Claim* own = find_claim(request.slot); own != nullptr && own->user == user) {
+      claims_.erase(request.slot.key());
     }
   }
   const SlotReply reply = forward(request);
   if (request.kind <= Kind::kRenew) {
     const std::scoped_lock lock(mutex_);
-    claims_[request.slot.name] = {user, after(kSlotClaimLength), reply.slot.confirmed};
+    claims_[request.slot.key()] = {user, after(kSlotClaimLength), reply.slot.confirmed};
   }
   return reply;
 }
@@ -106,12 +148,22 @@ SlotReply Slots::forward(const SlotRequest& request) {
   ByteWriter out(bytes);
   request.slot.encode(out.varint(node_).varint(request.kind));
   out.varint(request.pid).varint(request.worth_logging);
-  bytes = forwarder(bytes);
-  ByteReader in(bytes);
-  if (!in.varint<bool>()) {
-    throw decode_error(in);
+  try {
+    bytes = forwarder(bytes);
+    ByteReader in(bytes);
+    if (bytes.empty()) {
+      throw primary_unavailable();
+    }
+    if (!in.varint<bool>()) {
+      throw decode_error(in);
+    }
+    return {Slot::decode(in), in.varint<TxnId>(), in.varint<Lsn>()};
+  } catch (const SqlError& error) {
+    if (error.state == sqlstate::kTransactionResolutionUnknown && !has_lasting_effect(request)) {
+      throw primary_unavailable();
+    }
+    throw;
   }
-  return {Slot::decode(in), in.varint<TxnId>(), in.varint<Lsn>()};
 }
 
 std::string Slots::answer(std::string_view request) {
@@ -141,7 +193,7 @@ SlotReply Slots::create_temporary(const SlotRequest& request) {
     const std::scoped_lock lock(mutex_);
     check_can_add(request.slot.name);
     step.slot = table_.add_temporary(request.slot.name, core_.log.saved());
-    claims_[request.slot.name] = {{node_, request.pid}, kNever};
+    claims_[request.slot.key()] = {{node_, request.pid}, kNever};
   }
   try {
     const SlotReply marked = ask_primary({Kind::kMark});
@@ -151,26 +203,41 @@ SlotReply Slots::create_temporary(const SlotRequest& request) {
   } catch (const SqlError&) {
     const std::scoped_lock lock(mutex_);
     table_.erase(step.slot);
-    claims_.erase(request.slot.name);
+    claims_.erase(request.slot.key());
     throw;
   }
 }
 
 SlotReply Slots::serve(const SlotRequest& request, User user, Deadline deadline) {
-  const SlotReply reply = decide(request, user);
-  if (request.kind == Kind::kRenew || reply.slot.temporary) {
+  SlotReply reply;
+  try {
+    reply = decide(request, user);
+  } catch (const SqlError&) {
+    if (!table_.await_saved(deadline)) {  // A refusal shows the slots as they are now.
+      throw primary_unavailable();
+    }
+    throw;
+  }
+  if (request.kind == Kind::kRenew) {
     return reply;
   }
+  const Lsn position = core_.log.appended();
   try {
-    if (!core_.log.wait_saved(core_.log.appended(), deadline, runtime::Interruptible::kYes)) {
+    if (!core_.log.wait_saved(position, deadline, runtime::Interruptible::kYes)) {
       throw primary_unavailable();
     }
   } catch (const SqlError&) {
-    const std::scoped_lock lock(mutex_);
-    std::erase_if(claims_, [&](const auto& entry) {
-      return entry.first == request.slot.name && entry.second.user == user;
-    });
-    throw;
+    if (!has_lasting_effect(request)) {
+      const std::scoped_lock lock(mutex_);
+      if (const Claim* claim = find_claim(request.slot); claim != nullptr && claim->user == user) {
+        claims_.erase(request.slot.key());
+      }
+      throw;
+    }
+    if (!core_.log.wait_saved(position, std::min(deadline, after(kCancelledGrace)),
+                              runtime::Interruptible::kNo)) {
+      throw slot_outcome_unknown();
+    }
   }
   table_.release_log();
   return reply;
@@ -184,23 +251,23 @@ SlotReply Slots::decide(const SlotRequest& request, User user) {
   }
   if (request.kind == Kind::kCreate) {
     check_can_add(name);
-    claims_.erase(name);  // Any was on an earlier slot of that name.
+    claims_.erase(request.slot.key());  // Any was on an earlier slot of that name.
     table_.add(name);
     return {claim(request, user), make_mark()};
   }
   const Slot slot = claim(request, user);
   if (request.kind == Kind::kDrop || (request.kind == Kind::kRelease && slot.confirmed == Lsn{})) {
     table_.erase(slot);
-    claims_.erase(name);
+    claims_.erase(slot.key());
   } else if (request.kind == Kind::kRelease && !slot.temporary) {
-    claims_.erase(name);
+    claims_.erase(slot.key());
   }
   return {.slot = slot, .saved = core_.log.saved()};
 }
 
 void Slots::check_can_add(const std::string& name) {
   drop_abandoned();
-  if (table_.find(name)) {
+  if (table_.find(name) || table_.find(name, true)) {
     throw SqlError(sqlstate::kDuplicateObject, "replication slot \"{}\" already exists", name);
   }
   if (table_.list().size() >= kMaxSlots) {
@@ -222,11 +289,17 @@ bool Slots::has_passed(TxnId mark) { return core_.order.published()->xmin() > ma
 
 Slot Slots::claim(const SlotRequest& request, User user) {
   const Slot& told = request.slot;
-  std::optional<Slot> slot = table_.find(told.name);
+  std::optional<Slot> slot = table_.find(told.name, told.temporary);
   if (!slot || (told.id != Lsn{} && told.id != slot->id)) {
     throw SqlError(sqlstate::kUndefinedObject, "replication slot \"{}\" does not exist", told.name);
   }
-  if (const Claim* other = find_claim(told.name); other != nullptr && other->user != user) {
+  const Claim* other = find_claim(told);
+  if (other != nullptr && other->user == User{}) {
+    // Only the one that had the claim renews or releases it.
+    if (request.kind != Kind::kRenew && request.kind != Kind::kRelease) {
+      throw SqlError(kAskAgain, "replication slot \"{}\" may be active", told.name);
+    }
+  } else if (other != nullptr && other->user != user) {
     throw SqlError(sqlstate::kObjectInUse, "replication slot \"{}\" is active for PID {}",
                    told.name, other->user.pid);
   }
@@ -238,20 +311,22 @@ Slot Slots::claim(const SlotRequest& request, User user) {
       !slot->lost && (told.confirmed > slot->confirmed || told.restart > slot->restart);
   const bool must_log =
       request.kind != Kind::kRenew || request.worth_logging || told.restart > slot->restart;
+  const bool lent = user.node != node_ && request.kind < Kind::kRelease;
+  const bool changes_hands = std::exchange(slot->lent, lent) != lent;
   if (moves) {
     slot->confirmed = std::max(slot->confirmed, told.confirmed);
     slot->restart = std::max(slot->restart, told.restart);
-    if (must_log) {
-      table_.put(*slot);
-    }
   }
-  claims_[told.name] = {user, user.node == node_ ? kNever : after(kSlotClaimLength),
-                        slot->confirmed};
+  if ((moves && must_log) || changes_hands) {
+    table_.put(*slot);
+  }
+  claims_[told.key()] = {user, user.node == node_ ? kNever : after(kSlotClaimLength),
+                         slot->confirmed};
   return *slot;
 }
 
-const Slots::Claim* Slots::find_claim(const std::string& name) const {
-  const auto found = claims_.find(name);
+const Slots::Claim* Slots::find_claim(const Slot& slot) const {
+  const auto found = claims_.find(slot.key());
   return found != claims_.end() && found->second.until > Clock::now() ? &found->second : nullptr;
 }
 
@@ -264,7 +339,7 @@ std::vector<SlotStatus> Slots::list() {
       status.slot.lost =
           slot.lost || slot.restart < core_.log.oldest() || predates_loss(slot, core_.log);
       status.bytes_to_limit = room_left(core_, slot);
-      if (const Claim* claim = find_claim(slot.name)) {
+      if (const Claim* claim = find_claim(slot); claim != nullptr && claim->user != User{}) {
         status.user = claim->user.pid;
         status.slot.confirmed = std::max(slot.confirmed, claim->confirmed);
       }
@@ -277,10 +352,21 @@ std::vector<SlotStatus> Slots::list() {
 void Slots::drop_temporary(std::int32_t pid) {
   const std::scoped_lock lock(mutex_);
   for (const Slot& slot : table_.list()) {
-    const Claim* claim = find_claim(slot.name);
+    const Claim* claim = find_claim(slot);
     if (slot.temporary && claim != nullptr && claim->user.pid == pid) {
       table_.erase(slot);
-      claims_.erase(slot.name);
+      claims_.erase(slot.key());
+    }
+  }
+}
+
+void Slots::inherit_claims() {
+  const std::scoped_lock lock(mutex_);
+  for (const Slot& slot : table_.list()) {
+    if (slot.lent) {
+      const Claim* own = find_claim(slot);
+      claims_[slot.key()] = {own != nullptr ? own->user : User{}, after(kSlotClaimLength),
+                             slot.confirmed};
     }
   }
 }
@@ -291,9 +377,14 @@ void Slots::set_forwarder(Forwarder forwarder) {
 }
 
 void Slots::drop_abandoned() {
-  for (const Slot& slot : table_.list()) {
-    if (core_.order.leading() && slot.confirmed == Lsn{} && find_claim(slot.name) == nullptr) {
+  for (Slot& slot : table_.list()) {
+    if (!core_.order.leading() || find_claim(slot) != nullptr) {
+      continue;
+    }
+    if (slot.confirmed == Lsn{}) {
       table_.erase(slot);
+    } else if (std::exchange(slot.lent, false)) {
+      table_.put(slot);
     }
   }
 }

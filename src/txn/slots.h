@@ -2,7 +2,11 @@
 //
 // The primary decides everything about a lasting slot, and a replica passes requests on to it. A
 // slot has one user in the whole cluster, since a second would confirm changes that the first has
-// not had. A user on another node keeps its claim by renewing it.
+// not had. A user on another node keeps its claim by renewing it. The log says which slots have
+// such a user, and a new primary keeps those for it for as long as a claim lasts.
+//
+// An error means that the request changed nothing that a user can tell. If that is not known, the
+// error is 08007, which ends the session with no reply.
 #pragma once
 
 #include <chrono>
@@ -56,11 +60,14 @@ struct SlotStatus {
 
 // 08006.
 SqlError primary_unavailable();
+// 08007.
+SqlError slot_outcome_unknown();
 
 class Slots {
  public:
-  // Carries a request to answer() on the primary, and returns the reply. Throws SqlError (08006) if
-  // it cannot.
+  // Carries a request to answer() on the primary, and returns the reply. Throws
+  // slot_outcome_unknown() if the request may have arrived and no reply has, and any other error
+  // only if it has not.
   using Forwarder = std::function<std::string(const std::string&)>;
 
   Slots(Core& core, std::string_view encoded);
@@ -75,6 +82,8 @@ class Slots {
   // Whether new snapshots on this node can start the slot.
   bool has_passed(TxnId mark);
 
+  // Call just before this node becomes the primary.
+  void inherit_claims();
   void set_forwarder(Forwarder forwarder);
   std::string answer(std::string_view request);
 
@@ -84,7 +93,7 @@ class Slots {
 
  private:
   struct User {
-    std::uint64_t node;
+    std::uint64_t node;  // Zero for an earlier primary's borrower that has yet to renew.
     std::int32_t pid;
     bool operator==(const User&) const = default;
   };
@@ -94,6 +103,7 @@ class Slots {
     Lsn confirmed{};  // Ahead of the slot's, if that was not worth logging.
   };
 
+  bool means_temporary(const SlotRequest& request);
   SlotReply ask_primary(const SlotRequest& request);
   SlotReply forward(const SlotRequest& request);
   SlotReply create_temporary(const SlotRequest& request);
@@ -102,7 +112,7 @@ class Slots {
   void check_can_add(const std::string& name);
   TxnId make_mark();
   Slot claim(const SlotRequest& request, User user);
-  const Claim* find_claim(const std::string& name) const;
+  const Claim* find_claim(const Slot& slot) const;
   void drop_abandoned();
 
   Core& core_;
@@ -110,7 +120,7 @@ class Slots {
   const std::uint64_t node_;  // Random.
 
   runtime::Mutex mutex_;  // Guards the rest, and is held to change table_.
-  std::map<std::string, Claim> claims_;
+  std::map<Slot::Key, Claim> claims_;
   Forwarder forwarder_;
 };
 

@@ -141,6 +141,7 @@ void Store::promote() {
     orphans_ = std::make_unique<Orphans>(*core_, state);
     core_->orphans = orphans_.get();
     cleanup_ = std::make_unique<Cleanup>(*core_);
+    core_->slots.inherit_claims();
     core_->order.lead(state);
   }
   replay_->position().advance(UINT64_MAX);  // Its waiters now wait for the saved position.

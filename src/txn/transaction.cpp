@@ -309,6 +309,25 @@ bool Transaction::lock_table(std::uint64_t table, TableLock mode, WaitPolicy pol
   return granted;
 }
 
+void Transaction::await_writer(const LockName& name) {
+  Grant grant;
+  if (core_.locks.request(self_.locker, {name, LockMode::kShare}, grant) ==
+      LockTable::Result::kQueued) {
+    schedule_point("row.before_wait");
+    core_.locks.wait(self_.locker, grant, {lock_deadline()});
+  }
+  runtime::WakeBatch wakes;
+  core_.locks.release(self_.locker, grant, wakes);
+}
+
+void Transaction::await_oldest_writer(TxnId last) {
+  const TxnId oldest = core_.participants.oldest_writer();
+  const LockName name{TreeId{}, {reinterpret_cast<const char*>(&oldest), sizeof oldest}, oldest};
+  if (oldest <= last && core_.participants.enter_row_lock(oldest, name, LockMode::kUpdate)) {
+    await_writer(name);
+  }
+}
+
 bool Transaction::may_be_barred_from_reading() const {
   return core_.participants.are_readers_barred();
 }

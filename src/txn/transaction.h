@@ -53,6 +53,7 @@ class Transaction {
   bool has_snapshot() const { return has_snapshot_; }
   TxnId id() const { return self_.id; }  // Zero until the first change.
   void set_lock_timeout(std::optional<Duration> timeout) { lock_timeout_ = timeout; }
+  Deadline lock_deadline() const { return lock_timeout_ ? after(*lock_timeout_) : kNever; }
 
   // Whether it is queued for a lock. Any thread may ask.
   bool is_waiting() const { return self_.locker.awaited != nullptr; }
@@ -133,6 +134,9 @@ class Transaction {
   bool may_be_barred_from_reading() const;
   bool await_readable(std::uint64_t table);
 
+  // Waits, as for a lock, for the oldest open writer up to `last`. It may return early.
+  void await_oldest_writer(TxnId last);
+
   // Works on a replica too. Returns false only for kNoWait.
   bool lock_advisory(const AdvisoryLock& lock, AdvisoryScope scope, WaitPolicy policy);
   AdvisoryLocks& advisory_locks() { return advisory_; }
@@ -170,7 +174,8 @@ class Transaction {
   bool has_written() const { return self_.first_version_page != Participant::kNoVersions; }
   void secure_id();
   std::string next_grave_key();
-  Deadline lock_deadline() const { return lock_timeout_ ? after(*lock_timeout_) : kNever; }
+  // Waits until the writer that was entered under this name ends, or rolls back to a savepoint.
+  void await_writer(const LockName& name);
   void note_version(TreeId tree, UndoList::Shelf shelf, tree::VersionAddress address);
   void hold_row_lock(const Grant& grant);
   bool holds_for_update(const LockName& row) const;

@@ -5,6 +5,7 @@
 
 #include <map>
 #include <random>
+#include <set>
 
 #include "base/error.h"
 #include "support/temp_dir.h"
@@ -69,13 +70,20 @@ class Collector final : public ChangeSink {
   Commits read(std::size_t most = SIZE_MAX) {
     most_ = most;
     while (reader_.read(log_.saved(), *this)) {
+      if (looks_ % 5 == 0) {
+        reader_.let_log_go();
+      }
     }
     return std::exchange(commits_, {});
   }
   CommitReader& reader() { return reader_; }
 
  private:
-  void change(const Commit& commit, std::string_view change) override {
+  // Now and then, so that commits are given in several steps.
+  bool is_full() const override { return ++looks_ % 7 == 0; }
+  void change(const Commit& commit, Lsn position, std::string_view change) override {
+    EXPECT_LT(position, commit.position);
+    EXPECT_TRUE(positions_.insert(position).second) << "two changes share a position";
     ByteReader in(change);
     const std::string table = reader_.shape(in.fixed<std::uint64_t>()).name;
     EXPECT_TRUE(commits_.empty() || commits_.rbegin()->first <= commit.position);
@@ -87,6 +95,8 @@ class Collector final : public ChangeSink {
   CommitReader reader_;
   Commits commits_;
   std::size_t most_ = 0;
+  mutable unsigned looks_ = 0;
+  std::set<Lsn> positions_;
 };
 
 class CommitReaderTest : public testing::Test {

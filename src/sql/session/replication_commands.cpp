@@ -134,7 +134,7 @@ Lsn create_slot(Environment& env, const std::string& name, std::string_view plug
         sqlstate::kActiveSqlTransaction,
         "cannot create logical replication slot in transaction that has performed writes");
   }
-  const Lsn start = env.slots.create(name, temporary, take_snapshot);
+  const Lsn start = env.slots.create(name, temporary, env.transaction, take_snapshot);
   return env.engine.store.log().numbering().number_of(start);
 }
 
@@ -151,7 +151,7 @@ stream::StreamRequest make_request(Environment& env, std::string slot, Lsn start
   // A misspelt name would otherwise give an empty stream, which the consumer would confirm.
   const catalog::CatalogPtr newest = env.catalogs.newest_catalog();
   for (const std::string& name : request.output.publications) {
-    newest->resolve_publication(name);
+    request.output.publication_oids.push_back(newest->resolve_publication(name).oid);
   }
   return request;
 }

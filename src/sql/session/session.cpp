@@ -29,8 +29,8 @@ SqlError idle_in_transaction_timed_out() {
 }
 
 SqlError lock_timed_out() {
-  return SqlError(sqlstate::kLockNotAvailable, "canceling statement due to lock timeout")
-      .with_detail("The lock's last holder has committed, and that commit is not yet saved.");
+  return txn::lock_timed_out().with_detail(
+      "The lock's last holder has committed, and that commit is not yet saved.");
 }
 
 SqlError in_failed_transaction() {
@@ -93,6 +93,9 @@ Session::Session(Engine& engine, Client& client, const Login& login)
     : env_(engine, client, login),
       idle_timeout_(idle_timed_out),
       idle_in_transaction_timeout_(idle_in_transaction_timed_out) {}
+
+// A portal that reads a slot hands its claim to the session as it ends.
+Session::~Session() { env_.portals.close_opened_after(0); }
 
 void Session::begin_step(const SqlText& text, Step step) {
   const bool is_new = step == Step::kNew || text != text_ || !env_.activity.report().is_active();
@@ -233,6 +236,9 @@ void Session::count_error(const SqlError& error) {
 }
 
 void Session::complete(std::string_view tag) {
+  if (status() == TransactionStatus::kInBlock || !env_.block.is_active()) {
+    env_.slots.keep_progress();
+  }
   env_.client.complete(tag);
   if (env_.block.last_commit() != completed_commit_ && replies_are_saved()) {
     completed_commit_ = env_.block.last_commit();
@@ -421,6 +427,7 @@ void Session::sync() {
   finalize_replies();
   env_.block.commit_if_implicit();
   env_.statement_timeout.stop();
+  env_.slots.keep_progress();
 }
 
 void Session::fail() {
@@ -429,6 +436,7 @@ void Session::fail() {
   finalize_replies();
   env_.statement_timeout.stop();
   env_.block.fail();
+  env_.slots.discard_progress();
 }
 
 void Session::finalize_replies() {

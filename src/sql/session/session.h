@@ -36,6 +36,7 @@ class Session {
  public:
   // Throws if the login asks for a setting that cannot be had.
   Session(Engine& engine, Client& client, const Login& login);
+  ~Session();
 
   // Runs any number of statements in one implicit transaction, describing each one's rows.
   void run(std::string_view text);

@@ -35,6 +35,7 @@ class NoMessages final : public stream::MessageSink {
  public:
   std::string& begin_message(Lsn /*position*/, TxnId /*transaction*/) override { return unused_; }
   void end_message() override {}
+  std::size_t queued_bytes() const override { return 0; }
 
  private:
   std::string unused_;
@@ -47,7 +48,7 @@ void advance(Row row, RowList& rows) {
   NoMessages sink;
   stream::ChangeStream changes(env.slots, {std::string(row[0].as_bytes())}, env.functions, sink);
   const log::Numbering& numbering = changes.log().numbering();
-  const Lsn confirmed = numbering.number_of(changes.claim().slot().confirmed);
+  const Lsn confirmed = numbering.number_of(changes.claim().consumed());
   const Lsn target = std::min(numbering.position_of(position_of(row[1])), changes.log().saved());
   if (position_of(row[1]) < confirmed) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
@@ -80,23 +81,30 @@ class ChangeRows final : public types::RowSource, private stream::MessageSink {
                             : changes_.log().numbering().position_of(position_of(row[1])))),
         most_messages_(row[2].is_null() || row[2].as_int() <= 0 ? INT64_MAX : row[2].as_int()) {}
 
+  ~ChangeRows() override { changes_.hand_over(kConsumes ? given_ : Lsn{}); }
+
   std::size_t next(types::Context& context, std::span<Value* const> columns,
                    std::size_t capacity) override {
+    changes_.claim().renew_if_due();
     while (messages_.empty() && has_more_) {
+      queued_bytes_ = 0;
       has_more_ = changes_.read(limit_);
       changes_.claim().renew_if_due();
       runtime::yield_point();
     }
-    if (messages_.empty()) {
-      changes_.confirm(kConsumes ? changes_.position() : Lsn{});
-      changes_.claim().release();
-    }
+    changes_.let_log_go();  // A cursor's next fetch may never come.
     std::size_t rows = 0;
     for (; rows < capacity && !messages_.empty(); ++rows, messages_.pop_front()) {
       const Message& message = messages_.front();
       columns[0][rows] = value_of(message.position);
       columns[1][rows] = Value::of_int(static_cast<std::uint32_t>(raw(message.transaction)));
       columns[2][rows] = Value::of_bytes(context.arena->copy(message.bytes));
+      if (message.bytes.starts_with('C') || message.transaction == TxnId{}) {
+        given_ = changes_.log().numbering().position_of(message.position);
+      }
+    }
+    if (messages_.empty()) {
+      given_ = changes_.position();
     }
     return rows;
   }
@@ -125,7 +133,11 @@ class ChangeRows final : public types::RowSource, private stream::MessageSink {
   std::string& begin_message(Lsn position, TxnId transaction) override {
     return messages_.emplace_back(Message{position, transaction}).bytes;
   }
-  void end_message() override { ++count_; }
+  void end_message() override {
+    ++count_;
+    queued_bytes_ += sizeof(Message) + messages_.back().bytes.size();
+  }
+  std::size_t queued_bytes() const override { return queued_bytes_; }
   bool wants_more() const override { return count_ < most_messages_; }
 
   stream::ChangeStream changes_;
@@ -133,6 +145,8 @@ class ChangeRows final : public types::RowSource, private stream::MessageSink {
   const std::int64_t most_messages_;
   std::int64_t count_ = 0;
   bool has_more_ = true;
+  Lsn given_{};  // Every commit up to here has been returned, whole.
+  std::size_t queued_bytes_ = 0;
   std::deque<Message> messages_;
 };
 

@@ -1,0 +1,53 @@
+// A consumer's claim on a replica that has stopped hearing from the primary.
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "stream/slot_user.h"
+#include "support/sql_state.h"
+#include "support/temp_dir.h"
+
+namespace baton::stream {
+namespace {
+
+class SlotClaimTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    replica_.slots().set_forwarder([this](const std::string& request) {
+      return is_cut_ ? throw txn::primary_unavailable() : primary_->slots().answer(request);
+    });
+    txn::Transaction maker(*primary_);
+    SlotUser(*primary_, 1).create("s", false, maker, [&] { return primary_->published(); });
+  }
+
+  // As a relay would, which needs no word with the primary.
+  void pass_log_on() {
+    std::string bytes;
+    const Lsn from = replica_.log().appended();
+    primary_->log().read_bytes(from, primary_->log().saved(), 1 << 20, bytes);
+    replica_.log().append_bytes(from, bytes);
+    replica_.log().follow_saved(from + bytes.size());
+    ASSERT_TRUE(replica_.wait_published(from + bytes.size(), kNever));
+  }
+  txn::StoreOptions options(const char* name) const {
+    return {.storage = {.dir = dir_.path() / name, .memory_bytes = 32 << 20}};
+  }
+
+  test::TempDir dir_;
+  bool is_cut_ = false;
+  std::unique_ptr<txn::Store> primary_ = txn::Store::open_standalone(options("primary"));
+  txn::Store replica_{options("replica")};
+};
+
+TEST_F(SlotClaimTest, OnceItHasRunOutItGoesOnOnlyWhileNoLogComes) {
+  SlotUser user(replica_, 2);
+  SlotClaim claim(user, "s");
+  is_cut_ = true;
+  std::this_thread::sleep_for(txn::kSlotClaimLength);
+  EXPECT_EQ(test::state_of([&] { claim.renew_if_due(); }), "none");
+  pass_log_on();
+  EXPECT_EQ(test::state_of([&] { claim.renew_if_due(); }), "08006");
+}
+
+}  // namespace
+}  // namespace baton::stream
