@@ -1,40 +1,11 @@
 #include "catalog/session.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 
 #include "catalog/newer_shape.h"
 
 namespace baton::catalog {
 namespace {
-
-using Shapes = absl::InlinedVector<const Table*, 4>;
-
-void add_once(Shapes& shapes, const Table& table) {
-  if (std::ranges::find(shapes, &table) == shapes.end()) {
-    shapes.push_back(&table);
-  }
-}
-
-// Actions may write to children, their children and so on. Checks lock rows of their parents.
-Shapes reached_by_writes(const Catalog& catalog, std::span<const Oid> tables) {
-  Shapes reached;
-  for (const Oid oid : tables) {
-    add_once(reached, catalog.table(oid));
-  }
-  for (std::size_t i = 0; i < reached.size(); ++i) {
-    for (const Oid child : reached[i]->referenced_by) {
-      add_once(reached, catalog.table(child));
-    }
-  }
-  for (std::size_t i = 0, written = reached.size(); i < written; ++i) {
-    for (const ForeignKey& key : reached[i]->foreign_keys) {
-      add_once(reached, catalog.table(key.parent));
-    }
-  }
-  return reached;
-}
 
 void require_sequence(const Table& table) {
   if (table.kind != TableKind::kSequence) {
@@ -78,9 +49,8 @@ const CatalogPtr& Session::newest_catalog() {
 }
 
 bool Session::lock_for_write(const Catalog& catalog, std::span<const Oid> tables, SearchPath path) {
-  const Shapes shapes = reached_by_writes(catalog, tables);
-  for (const Table* table : shapes) {
-    transaction_.lock_table(table->oid, txn::TableLock::kWrite);
+  for (const Oid table : tables) {
+    transaction_.lock_table(table, txn::TableLock::kWrite);
   }
   if (transaction_.newest_schema_version() == version_) [[likely]] {
     return true;
@@ -90,11 +60,11 @@ bool Session::lock_for_write(const Catalog& catalog, std::span<const Oid> tables
   }
   const Catalog& newest = *newest_catalog();
   const auto outdated =
-      std::ranges::find_if(shapes, [&](const Table* table) { return !is_newest(*table, newest); });
-  if (outdated != shapes.end() && transaction_.isolation() == txn::Isolation::kRepeatableRead) {
-    adopt(catalog, **outdated, newest);
+      std::ranges::find_if(tables, [&](Oid oid) { return !is_newest(catalog.table(oid), newest); });
+  if (outdated != tables.end() && transaction_.isolation() == txn::Isolation::kRepeatableRead) {
+    adopt(catalog, catalog.table(*outdated), newest);
   }
-  return outdated == shapes.end();
+  return outdated == tables.end();
 }
 
 void Session::require_name(const Catalog& catalog, const Table& table, SearchPath path) {

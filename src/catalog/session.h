@@ -58,10 +58,10 @@ class Session {
     return catalog_;
   }
 
-  // Takes the writers' lock on tables that a statement writes or locks rows of, and on those that
-  // their foreign keys reach. `catalog` is what catalog() last gave. Returns false if one of them
-  // has a newer shape, and the statement must start again with a new view. Under REPEATABLE READ
-  // the transaction's catalog then takes in that shape, or else this throws 40001 (newer_shape.h).
+  // Takes the writers' lock on tables: those that a statement writes or locks rows of, and those
+  // that it can reach (key_reach.h). `catalog` is what catalog() last gave. Returns false if one of
+  // them has a newer shape, and the statement must start again with a new view. Under REPEATABLE
+  // READ the transaction's catalog then takes in that shape, or this throws 40001 (newer_shape.h).
   [[nodiscard]] bool lock_for_write(const Catalog& catalog, std::span<const Oid> tables,
                                     SearchPath path = {});
   // For a relation that is about to be changed. Under REPEATABLE READ, throws 40001 if its name has

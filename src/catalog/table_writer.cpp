@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "catalog/key_reach.h"
 #include "catalog/table_writer_impl.h"
 
 namespace baton::catalog {
@@ -20,37 +21,6 @@ bool can_hold_back(const Table& table) {
   return std::ranges::all_of(table.indexes, &Index::readable) &&
          std::ranges::none_of(table.indexes, &Index::is_deferrable) &&
          std::ranges::count(table.foreign_keys, table.oid, &ForeignKey::parent) == 0;
-}
-
-// The keys that may change their children because this table's rows are erased, or have these
-// columns assigned, and those that may do so in turn. Each comes with whether it acts on a delete.
-using Actions = std::vector<std::pair<Oid, bool>>;
-Actions actions_set_off(const Catalog& catalog, const Table& first, bool erases, Columns assigned) {
-  struct Change {
-    const Table* table;
-    bool erases;
-    std::vector<ColumnPosition> assigned;
-  };
-  Actions actions;
-  std::vector<Change> changes{{&first, erases, {assigned.begin(), assigned.end()}}};
-  while (!changes.empty()) {
-    const Change change = std::move(changes.back());
-    changes.pop_back();
-    for (const Oid oid : change.table->referenced_by) {
-      const Table& child = catalog.table(oid);
-      for (const ForeignKey& key : child.foreign_keys) {
-        const KeyAction action = change.erases ? key.on_delete : key.on_update;
-        if (key.parent == change.table->oid && !refuses(action) &&
-            (change.erases || overlap(key.parent_columns, change.assigned)) &&
-            std::ranges::count(actions, std::pair(key.oid, change.erases)) == 0) {
-          actions.emplace_back(key.oid, change.erases);
-          changes.push_back({&child, change.erases && action == KeyAction::kCascade,
-                             with_generated(child, key.columns)});
-        }
-      }
-    }
-  }
-  return actions;
 }
 
 }  // namespace
@@ -110,10 +80,10 @@ void TableWriter::Impl::contest_keys_taken_by(const Impl& writer) {
   if (parents_.empty() || (!writer.erases_ && writer.assigned_.empty())) {
     return;
   }
-  const Actions actions =
-      actions_set_off(catalog_, writer.table_, writer.erases_, writer.assigned_);
+  const KeyReach reach = reach_of(
+      catalog_, {.table = &writer.table_, .erases = writer.erases_, .assigned = writer.assigned_});
   for (ParentCheck& parent : parents_) {
-    if (std::ranges::count(actions, parent.key().oid, &Actions::value_type::first) != 0) {
+    if (std::ranges::count(reach.acting_keys, parent.key().oid) != 0) {
       parent.contest();
     }
   }

@@ -44,8 +44,10 @@ struct Plan {
   catalog::CatalogPtr catalog;
   bound::Statement statement;  // Its command, output columns and parameter types.
 
-  // The tables whose rows it changes or locks, for catalog::Session::lock_for_write.
+  // The tables whose rows it may change or lock, through foreign keys too, for
+  // catalog::Session::lock_for_write.
   std::vector<catalog::Oid> written_tables;
+  std::vector<catalog::Oid> target_tables;  // Those of them that it names.
   // What its row count tells the client.
   txn::Reveals reveals = txn::Reveals::kContents;
 

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "catalog/key_reach.h"
 #include "sql/plan/cost.h"
 #include "sql/plan/recheck_builder.h"
 
@@ -26,6 +27,33 @@ bool is_row_by_key(const Node& node) {
          !has_subquery(node);
 }
 
+catalog::RowChanges changes_of(const bound::Modify& change) {
+  catalog::RowChanges changes{change.table};
+  const auto add = [&](std::optional<bound::ModifyKind> kind,
+                       std::span<const bound::Assignment> assignments) {
+    changes.inserts |= kind == bound::ModifyKind::kInsert;
+    changes.erases |= kind == bound::ModifyKind::kDelete;
+    if (kind == bound::ModifyKind::kUpdate) {
+      std::ranges::transform(assignments, std::back_inserter(changes.assigned),
+                             &bound::Assignment::column);
+    }
+  };
+  add(change.kind, change.assignments);
+  if (change.on_conflict) {
+    add(bound::ModifyKind::kUpdate, change.on_conflict->assignments);
+  }
+  for (const bound::MergeAction& action : change.actions) {
+    add(action.kind, action.assignments);
+  }
+  return changes;
+}
+
+void add_once(std::vector<catalog::Oid>& tables, catalog::Oid table) {
+  if (std::ranges::count(tables, table) == 0) {
+    tables.push_back(table);
+  }
+}
+
 }  // namespace
 
 txn::Reveals what_count_reveals(const Plan& plan) {
@@ -44,9 +72,8 @@ txn::Reveals what_count_reveals(const Plan& plan) {
 }
 
 void Planner::note_written(const catalog::Table& table) {
-  if (std::ranges::count(plan_.written_tables, table.oid) == 0) {
-    plan_.written_tables.push_back(table.oid);
-  }
+  add_once(plan_.target_tables, table.oid);
+  add_once(plan_.written_tables, table.oid);
 }
 
 NodePtr Planner::plan_op(const bound::Lock& lock, Request request) {
@@ -76,6 +103,9 @@ NodePtr Planner::plan_op(const bound::Lock& lock, Request request) {
 NodePtr Planner::plan_op(const bound::Modify& change, Request request) {
   modifies_ = true;
   note_written(*change.table);
+  for (const catalog::Oid table : catalog::reach_of(*plan_.catalog, changes_of(change)).tables) {
+    add_once(plan_.written_tables, table);
+  }
   const bool inserts = change.kind == bound::ModifyKind::kInsert;
   const ColumnSet needed = request.needed | columns_of(request.filters);
   Modify step{.change = &change,

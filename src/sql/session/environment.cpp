@@ -132,9 +132,9 @@ void Environment::hide_unreadable(SqlError& error, const plan::Plan& plan) const
   const catalog::Table* named = catalog.find_relation(error.schema, error.table, {}).table;
   const auto hides_parent = [&](const catalog::ForeignKey& key) {
     return key.name == error.constraint &&
-           std::ranges::count(plan.written_tables, named->oid) == 0 && is_hidden(key.parent);
+           std::ranges::count(plan.target_tables, named->oid) == 0 && is_hidden(key.parent);
   };
-  if (!is_readable(named) || std::ranges::any_of(plan.written_tables, is_hidden) ||
+  if (!is_readable(named) || std::ranges::any_of(plan.target_tables, is_hidden) ||
       std::ranges::any_of(named->foreign_keys, hides_parent)) {
     error.detail.clear();
   }
