@@ -13,6 +13,9 @@ gathers a long text row piece by piece. Both readers take all that can be stored
 `jsonb` beyond its limits. ADD COLUMN rewrites a table whose rows might no longer fit, and so refuses if one
 does not.
 
+Trying other extremes found two siblings, which are refused now: a timestamp that rounds past the last one, and
+a number in `json` beyond the range of `double precision`.
+
 **Test.** `test_large_values_come_back_on_small_nodes`, `test_values_at_their_limits_come_back` and
 `test_a_column_that_takes_rows_past_their_limit_is_refused`, in tests/e2e/test_dump_fidelity.py.
 

@@ -43,9 +43,12 @@ Value apply_typmod(Value value, Type type, bool truncate, Arena& arena) {
     case kNumeric:
       return numeric::apply_typmod(value, type.typmod, arena);
     case kTime:
+      return Value::of_int(round_micros(value.as_int(), type.typmod));
     case kTimestamp:
     case kTimestampTz:
-      return Value::of_int(round_micros(value.as_int(), type.typmod));
+      return is_finite_timestamp(value.as_int())
+                 ? Value::of_int(checked_timestamp(round_micros(value.as_int(), type.typmod)))
+                 : value;
     case kInterval:
       return to_value(apply_interval_typmod(Repr<Interval>::from(value), type.typmod), &arena);
     default:

@@ -55,10 +55,17 @@ def test_values_at_their_limits_come_back(standalone, move):
     standalone.psql("""
         CREATE TABLE t AS SELECT interval '-2562047788:00:54.775807' - interval '1 us' AS least,
           json_build_array((repeat('[', 256) || repeat(']', 256))::json) AS deep""")
-    with standalone.connect() as session, pytest.raises(psycopg.errors.StatementTooComplex):
-        session.execute("SELECT jsonb_set('[0]', '{0}', "
-                        "(repeat('[', 256) || repeat(']', 256))::jsonb)")
     assert_same(standalone, move())
+
+
+@pytest.mark.parametrize("value, sqlstate", [
+    ("jsonb_set('[0]', '{0}', (repeat('[', 256) || repeat(']', 256))::jsonb)", "54001"),
+    ("to_json(1e400::numeric)", "22P02"),
+    ("timestamp '294276-12-31 23:59:59.9'::timestamp(0)", "22008")])
+def test_a_value_that_could_not_be_read_back_cannot_be_made(standalone, value, sqlstate):
+    with standalone.connect() as session, pytest.raises(psycopg.Error) as refusal:
+        session.execute(f"SELECT {value}")
+    assert refusal.value.sqlstate == sqlstate
 
 
 def test_large_values_come_back_on_small_nodes(standalone, move):

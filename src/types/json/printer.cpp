@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <limits>
 
 #include "types/array.h"
 #include "types/io.h"
@@ -181,6 +182,9 @@ void append_value(Value value, TypeId type, const Context& context, std::string&
     const std::string text = scalar_text(value, type, context);
     const bool number = type_info(type).category == Category::kNumeric && !is_object_id(type) &&
                         is_digit(text.back());
+    if (number && text.size() >= std::numeric_limits<double>::max_exponent10) {
+      validate(text);  // It may be too large to be read back.
+    }
     if (number || type == TypeId::kBool) {
       out += text;
     } else {
