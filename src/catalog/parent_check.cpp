@@ -181,10 +181,13 @@ void ParentCheck::run(const WriteContext& context, KeyQueue& noted, std::uint64_
     orphans->add(unpack_key(in, values_.size(), orphans->arena()));
   }
   if (orphans) {
-    orphans->for_each(context.transaction().begin_statement(txn::Transaction::Intent::kWrite),
-                      false, [&](std::size_t number, const std::string& /*row_key*/) {
-                        throw failure(context, orphans->key(number));
-                      });
+    // A key that is NOT VALID may have older orphans, which are not this transaction's fault.
+    const txn::View view = context.transaction().begin_statement(txn::Transaction::Intent::kWrite);
+    orphans->for_each(view, false, [&](std::size_t number, const std::string& row_key) {
+      if (view.has_written(child_.tree, row_key)) {
+        throw failure(context, orphans->key(number));
+      }
+    });
   }
 }
 
