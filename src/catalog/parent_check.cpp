@@ -145,9 +145,9 @@ void ParentCheck::note(const WriteContext& context, KeyQueue& queue, std::uint64
 }
 
 void ParentCheck::check_through(const WriteContext& context, std::uint64_t last_row,
-                                bool follows_action) {
+                                bool may_be_outdated) {
   while (noted_.has_due(last_row)) {
-    run(context, noted_, last_row, contested_ || follows_action);
+    run(context, noted_, last_row, may_be_outdated);
   }
   noted_.clear_if_empty();
 }

@@ -67,8 +67,8 @@ class ParentCheck {
 
   // A missing parent is looked for again by check_through(), since the statement may yet insert it.
   void check(const WriteContext& context, std::span<const types::Value> row);
-  // `follows_action` says that other actions may have changed these rows again meanwhile.
-  void check_through(const WriteContext& context, std::uint64_t last_row, bool follows_action);
+  // `may_be_outdated` says that actions may have changed these rows again meanwhile.
+  void check_through(const WriteContext& context, std::uint64_t last_row, bool may_be_outdated);
   void abandon() { noted_.go_back({}); }
   // Runs checks that check() deferred.
   void verify(const WriteContext& context, KeyQueue& queued);

@@ -85,6 +85,7 @@ void TableWriter::Impl::contest_keys_taken_by(const Impl& writer) {
   for (ParentCheck& parent : parents_) {
     if (std::ranges::count(reach.acting_keys, parent.key().oid) != 0) {
       parent.contest();
+      is_acted_on_ = true;
     }
   }
 }
@@ -127,7 +128,7 @@ void TableWriter::Impl::take_turn(const WriteContext& context, std::uint64_t las
     }
     for (ParentCheck& parent : parents_) {
       if (row == last_row || parent.is_contested()) {
-        parent.check_through(context, row, depth > 0);
+        parent.check_through(context, row, depth > 0 || is_acted_on_);
       }
     }
   }

@@ -122,6 +122,7 @@ class TableWriter::Impl {
   std::vector<ParentCheck> parents_;
   std::vector<ChildAction> children_;
   bool children_interfere_ = false;
+  bool is_acted_on_ = false;  // An action of the statement may change this table's rows.
   bool erases_ = false;
   bool shares_indexes_ = false;  // With another writer of the statement, which looks in them.
   bool has_deferrable_key_ = false;
