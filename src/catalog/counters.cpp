@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "base/error.h"
 #include "catalog/keys.h"
+#include "txn/core.h"
 
 namespace baton::catalog {
 namespace {
@@ -20,6 +21,26 @@ constexpr CounterId kOidCounter{0};
 constexpr std::uint64_t kSmallestReserve = 32;
 constexpr std::uint64_t kLargestReserve = 8192;
 constexpr Duration kBusyInterval = std::chrono::milliseconds(100);
+
+// After a loss: this share of the values that are left, but no more than that many.
+constexpr std::uint64_t kSkippedShare = 16;
+constexpr std::uint64_t kMostSkipped = 1'000'000'000;
+
+// A counter without a row is unused, and is from before any loss.
+enum class Use : std::uint8_t { kNotCalled, kCalled, kUnused };
+
+std::size_t count_losses(const txn::Transaction& transaction) {
+  return std::ranges::count_if(transaction.store().core().order.skipped(), &txn::SkippedIds::after_loss);
+}
+
+std::string encode_row(std::int64_t last, Use use, std::size_t losses) {
+  std::string row;
+  ByteWriter(row).fixed(kFormatVersion).fixed(last).fixed(use);
+  if (losses != 0) {
+    ByteWriter(row).varint(losses);
+  }
+  return row;
+}
 
 std::string key_of(CounterId id) {
   std::string key;
@@ -40,6 +61,15 @@ std::optional<std::int64_t> step(const Sequence& sequence, std::int64_t from) {
     return std::nullopt;
   }
   return next;
+}
+
+// One that cycles repeats its values anyway.
+CounterState past_a_loss(const Sequence& sequence, CounterState state) {
+  const std::uint64_t steps = std::min(steps_left(sequence, state.last) / kSkippedShare, kMostSkipped);
+  if (sequence.cycle || steps == 0) {
+    return state;
+  }
+  return {static_cast<std::int64_t>(state.last + __int128_t{sequence.increment} * steps), true};
 }
 
 }  // namespace
@@ -85,19 +115,24 @@ CounterState Counter::state(const txn::Transaction& transaction, const Sequence&
   }
   std::string stored;
   if (!transaction.read_counter(key_of(id_), stored)) {
-    return {sequence.first_value, false};
+    stored = encode_row(0, Use::kUnused, 0);
   }
   ByteReader in(stored);
   if (in.fixed<std::uint8_t>() != kFormatVersion) {
     throw SqlError(sqlstate::kDataCorrupted, "counter {} has an unknown format", raw(id_));
   }
-  return {in.fixed<std::int64_t>(), in.fixed<std::uint8_t>() != 0};
+  const auto last = in.fixed<std::int64_t>();
+  const auto use = in.fixed<Use>();
+  CounterState state{use == Use::kUnused ? sequence.first_value : last, use == Use::kCalled};
+  for (auto loss = in.done() ? 0 : in.varint(); loss < count_losses(transaction); ++loss) {
+    state = past_a_loss(sequence, state);
+  }
+  return state;
 }
 
 void Counter::log(txn::Transaction& transaction, CounterState state) {
-  std::string stored;
-  ByteWriter(stored).fixed(kFormatVersion).fixed(state.last).fixed<std::uint8_t>(state.called);
-  logged_at_ = transaction.write_counter(key_of(id_), stored);
+  const Use use = state.called ? Use::kCalled : Use::kNotCalled;
+  logged_at_ = transaction.write_counter(key_of(id_), encode_row(state.last, use, count_losses(transaction)));
 }
 
 void Counter::reserve(txn::Transaction& transaction, const Sequence& sequence, std::int64_t from) {
@@ -131,6 +166,9 @@ Oid Counters::new_oid(txn::Transaction& transaction) {
 CounterId Counters::new_counter(txn::Transaction& transaction) {
   const CounterId id{new_oid(transaction)};
   transaction.create_counter(key_of(id));
+  if (const std::size_t losses = count_losses(transaction); losses != 0) {
+    transaction.write_counter(key_of(id), encode_row(0, Use::kUnused, losses));
+  }
   return id;
 }
 

@@ -3,6 +3,9 @@
 // Invariant: a value is handed out only after a log record covers it, and the taker depends on that
 // record. So no value that a client saw, or that a saved row holds, is given again after a crash or
 // a failover. One record covers many values, and a restart skips those that were not used.
+//
+// If saved log was given up, nobody knows how far it had got. So a counter's row says how many such
+// losses came before it, and for each later one the counter skips far ahead.
 #pragma once
 
 #include <absl/container/node_hash_map.h>

@@ -12,7 +12,11 @@ void describe_store(txn::Store& store, NodeStatus& status) {
   status.saved = store.log().saved();
   status.durable = store.log().durable();
   status.appended = store.log().appended();
-  status.transactions = raw(store.core().order.published()->xmax) - 1;
+  const TxnId next = store.core().order.published()->xmax;
+  status.transactions = raw(next) - 1;
+  for (const auto& [first, last, after_loss] : store.core().order.skipped()) {
+    status.transactions -= last < next ? raw(last) - raw(first) + 1 : 0;
+  }
   for (const auto& [name, count] : store.counters()) {
     status.counters.emplace(name, count);
   }

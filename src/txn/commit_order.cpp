@@ -1,5 +1,7 @@
 #include "txn/commit_order.h"
 
+#include "txn/outcomes.h"
+
 namespace baton::txn {
 
 CommitOrder::CommitOrder(log::Log& log, const Snapshot& start,
@@ -53,17 +55,62 @@ void CommitOrder::refresh(std::shared_ptr<const Snapshot>& copy) {
 }
 
 void CommitOrder::lead(const ReplayState& replayed) {
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
   appended_ = saved_ = replayed.snapshot;
   last_ending_ = appended_.position;
   newest_schema_version_ = appended_.schema_version;
   logged_floor_ = replayed.floor;
   next_id_ = raw(replayed.next_id);
+  lock.unlock();
+  const std::vector<log::EpochStart> losses = log_.history().losses;
+  if (!losses.empty() && replayed.snapshot.position <= losses.back().start) {
+    skip_lost_ids(losses.back().epoch);
+  }
   leading_ = true;
+}
+
+// Like positions, IDs go by the epoch, since a loss can take an earlier one with it. Their low bits
+// run on, so that no recent outcome is pushed out of its ring.
+void CommitOrder::skip_lost_ids(Epoch loss) {
+  constexpr unsigned kLowBits = 40;
+  const std::uint64_t first = next_id_;
+  const std::uint64_t high = std::max(raw(loss), (first >> kLowBits) + 1);
+  const std::uint64_t low = (first | (kIdsInBlock - 1)) & ((std::uint64_t{1} << kLowBits) - 1);
+  skip_ids(TxnId{high << kLowBits | low}, true);
+}
+
+Lsn CommitOrder::skip_ids(TxnId last, bool after_loss) {
+  const std::scoped_lock lock(mutex_);
+  const TxnId first{next_id_.fetch_or(kSkipping)};
+  last = std::max(first, last);  // Even so, a record must show that the IDs have got this far.
+  note_skipped({first, last, after_loss});
+  const Lsn position = append_locked(log::RecordType::kAbort,
+                                     {.id = last, .skipped_from = first, .after_loss = after_loss});
+  next_id_ = raw(last) + 1;
+  return position;
+}
+
+TxnId CommitOrder::assign_id_after_skip() {
+  const std::scoped_lock lock(mutex_);
+  return TxnId{next_id_++};
+}
+
+void CommitOrder::note_skipped(SkippedIds ids) {
+  const std::scoped_lock lock(published_lock_);
+  skipped_.push_back(ids);
+}
+
+std::vector<SkippedIds> CommitOrder::skipped() {
+  const std::scoped_lock lock(published_lock_);
+  return skipped_;
 }
 
 Lsn CommitOrder::append_ending(log::RecordType type, Ending ending) {
   const std::scoped_lock lock(mutex_);
+  return append_locked(type, ending);
+}
+
+Lsn CommitOrder::append_locked(log::RecordType type, Ending ending) {
   if (type == log::RecordType::kCommit) {  // Under the lock, so times fall only if the clock does.
     ending.commit_time =
         std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);

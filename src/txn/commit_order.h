@@ -9,6 +9,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <vector>
 
 #include "base/spin_lock.h"
 #include "log/log.h"
@@ -29,20 +30,31 @@ class CommitOrder {
   // Brings the published snapshot up to date, and returns its position.
   Lsn publish_saved();
 
+  // Oldest first.
+  std::vector<SkippedIds> skipped();
+
   // ---- On a follower ----
 
+  void note_skipped(SkippedIds ids);
   void publish(const Snapshot& replayed);
   // Never behind a snapshot that has been handed out.
   Lsn published_position() const { return published_position_; }
 
   // ---- On a primary ----
 
+  // If nothing has ended since a loss, this skips every ID that the lost log can have given.
   void lead(const ReplayState& replayed);
   bool leading() const { return leading_; }
 
-  TxnId assign_id() { return TxnId{next_id_++}; }
-  TxnId last_id() const { return TxnId{next_id_ - 1}; }
-  bool is_assigned(TxnId id) const { return raw(id) < next_id_; }
+  TxnId assign_id() {
+    const std::uint64_t id = next_id_++;
+    return (id & kSkipping) == 0 ? TxnId{id} : assign_id_after_skip();
+  }
+  TxnId last_id() const { return TxnId{(next_id_ & ~kSkipping) - 1}; }
+  bool is_assigned(TxnId id) const { return id <= last_id(); }
+  // Gives no ID up to `last` from now on, nor does a next primary once the position that this
+  // returns is saved. `last` must be below 2^62.
+  Lsn skip_ids_through(TxnId last) { return skip_ids(last, false); }
   // A next primary goes on from the highest ID in the log. This keeps it from giving `id` again,
   // once all that has been appended is saved, though `id` may have no record yet.
   void secure(TxnId id);
@@ -62,11 +74,18 @@ class CommitOrder {
   void at_appended_end(const Capture& capture) {
     const std::scoped_lock lock(mutex_);
     const Lsn position = log_.appended();
-    capture(position, ReplayState{appended_, logged_floor_, TxnId{next_id_.load()}});
+    capture(position, ReplayState{.snapshot = appended_, .floor = logged_floor_, .next_id = TxnId{next_id_.load()}, .skipped = skipped()});
   }
 
  private:
+  // Set in next_id_, under mutex_, so that no later ID gets into the log before the skip does.
+  static constexpr std::uint64_t kSkipping = std::uint64_t{1} << 63;
+
+  TxnId assign_id_after_skip();
+  Lsn skip_ids(TxnId last, bool after_loss);
+  void skip_lost_ids(Epoch loss);
   Lsn append_ending(log::RecordType type, Ending ending);
+  Lsn append_locked(log::RecordType type, Ending ending);
 
   log::Log& log_;
   const std::function<void(TxnId)> before_abort_;
@@ -86,6 +105,7 @@ class CommitOrder {
   std::atomic<Lsn> published_position_;
   SpinLock published_lock_;
   std::shared_ptr<const Snapshot> published_;  // Guarded by published_lock_.
+  std::vector<SkippedIds> skipped_;  // The same.
 };
 
 }  // namespace baton::txn

@@ -8,7 +8,6 @@ namespace baton::txn {
 namespace {
 
 // Together they cover 67 million transactions, in at most 12 MB.
-constexpr std::uint64_t kIdsInBlock = 512;
 constexpr std::uint64_t kBlocks = 1 << 17;
 
 // No counter's key starts so. Its own value is the first ID that is vouched for.
@@ -75,6 +74,11 @@ void vouch_for_marks(Core& core, TxnId id) {
 Fate fate_of(Core& core, const Snapshot& snapshot, TxnId id) {
   if (!snapshot.finished(id)) {
     return Fate::kInProgress;
+  }
+  for (const auto& [first, last, after_loss] : core.order.skipped()) {
+    if (first <= id && id <= last) {
+      return Fate::kAborted;
+    }
   }
   Block block = read<Block>(core, key_of(id)).value_or(Block{});
   if (block.number == Block::number_of(id) && (block.byte_of(id) & Block::mask_of(id)) != 0) {

@@ -14,6 +14,8 @@ namespace baton::txn {
 
 struct Core;
 
+inline constexpr std::uint64_t kIdsInBlock = 512;  // Of the ring.
+
 enum class Fate { kInProgress, kCommitted, kAborted, kUnknown };
 
 // On the primary. Throws if a page is not to be had.

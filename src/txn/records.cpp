@@ -27,6 +27,9 @@ std::string encode_ending(const Ending& ending) {
   if (ending.commit_time != 0) {
     payload.append(reinterpret_cast<const char*>(&ending.commit_time), kTimeBytes);
   }
+  if (ending.skipped_from != TxnId{}) {
+    ByteWriter(payload).varint(ending.skipped_from).varint(ending.after_loss);
+  }
   return payload;
 }
 
@@ -34,7 +37,10 @@ Ending decode_ending(const log::Record& record) {
   ByteReader from(record.payload);
   const auto [id, changed_schema] = decode_flagged(from);
   Ending ending{id, record.end, changed_schema};
-  if (!from.done()) {
+  if (!from.done() && record.type == log::RecordType::kAbort) {
+    ending.skipped_from = from.varint<TxnId>();
+    ending.after_loss = from.varint<bool>();
+  } else if (!from.done()) {
     std::memcpy(&ending.commit_time, from.bytes(kTimeBytes).data(), kTimeBytes);
   }
   return ending;
@@ -68,6 +74,9 @@ std::string ReplayState::encode() const {
     to.varint(id).varint(span.first).varint(span.last);
   }
   to.varint(TxnId{}).varint(snapshot.commit_time);
+  for (const auto& [first, last, after_loss] : skipped) {
+    to.varint(first).varint(last).varint(after_loss);
+  }
   return bytes;
 }
 
@@ -87,6 +96,9 @@ ReplayState ReplayState::decode(std::string_view bytes) {
       break;
     }
     state.writers[id] = {from.varint(), from.varint()};
+  }
+  while (!from.done()) {
+    state.skipped.push_back({from.varint<TxnId>(), from.varint<TxnId>(), from.varint<bool>()});
   }
   return state;
 }

@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "log/record.h"
 #include "tree/version_store.h"
@@ -43,6 +44,7 @@ struct ReplayState {
   std::map<TxnId, VersionSpan> writers;  // Unfinished transactions that have changed something.
   std::string slots;                     // As SlotTable encodes them. Exact too.
   std::string deletions;                 // As tree::DeletionTally encodes them.
+  std::vector<SkippedIds> skipped;       // Exact too.
 
   std::string encode() const;
   // Empty bytes are the state of an empty log.

@@ -25,9 +25,13 @@ Replay::Replay(Core& core, Lsn position, const ReplayState& state)
       lookahead_(core.forest),
       snapshot_(state.snapshot),
       next_id_(state.next_id),
-      writers_(state.writers),
-      thread_(
-          [this](const std::stop_token& stop) { io::stop_node_on_failure([&] { run(stop); }); }) {}
+      writers_(state.writers) {
+  for (const SkippedIds ids : state.skipped) {
+    core_.order.note_skipped(ids);
+  }
+  thread_ = std::jthread(
+      [this](const std::stop_token& stop) { io::stop_node_on_failure([&] { run(stop); }); });
+}
 
 void Replay::stop() { thread_ = {}; }
 
@@ -79,6 +83,9 @@ void Replay::apply(const log::Record& record, const tree::WriteRecord& write) {
     case RecordType::kCommit:
     case RecordType::kAbort: {
       const Ending ending = decode_ending(record);
+      if (ending.skipped_from != TxnId{}) {
+        core_.order.note_skipped({ending.skipped_from, ending.id, ending.after_loss});
+      }
       snapshot_.advance(ending);
       writers_.remove(ending.id);
       return;
@@ -111,7 +118,8 @@ pages::Checkpoint Replay::checkpoint() {
                           core_.forest.versions.end(),
                           writers_.all(),
                           core_.slots.table().freeze().encoded,
-                          core_.forest.versions.deletions().encode()};
+                          core_.forest.versions.deletions().encode(),
+                          core_.order.skipped()};
   return {Lsn{position_.value()}, state.encode()};
 }
 

@@ -17,7 +17,8 @@ void Snapshot::advance(const Ending& ending) {
     unfinished.erase(found);
     return;
   }
-  for (; xmax < ending.id; xmax = successor(xmax)) {
+  const TxnId end = ending.skipped_from != TxnId{} ? ending.skipped_from : ending.id;
+  for (; xmax < end; xmax = successor(xmax)) {
     unfinished.push_back(xmax);
   }
   xmax = successor(ending.id);

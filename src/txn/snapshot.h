@@ -17,6 +17,16 @@ struct Ending {
   // Microseconds since 1970, never less than an earlier commit's. Zero for an abort, and in the log
   // of the first release.
   std::int64_t commit_time = 0;
+  // If not zero, this is an abort that also ends every ID from there up to its own.
+  TxnId skipped_from{};
+  bool after_loss = false;  // Of such a one.
+};
+
+// IDs that no transaction in this log has had, though ones that were lost or dumped may have.
+struct SkippedIds {
+  TxnId first;
+  TxnId last;
+  bool after_loss = false;  // Saved log may have been given up just before.
 };
 
 // The set of transactions whose commit or abort record lies at or before one log position. It is a

@@ -75,6 +75,50 @@ def test_old_tokens_positions_and_slots_are_refused(cluster, baton):
         assert wait_until(consumer.poll, "a commit arrives").end == parse_position(newest)
 
 
+def test_no_transaction_id_or_sequence_value_is_given_again(cluster, baton):
+    def pay(ending="COMMIT"):
+        with cluster.connect() as session:
+            session.execute("BEGIN")
+            given = session.execute("INSERT INTO t DEFAULT VALUES RETURNING id, nextval('down'), "
+                                    "pg_current_xact_id()::text::bigint").fetchone()
+            session.execute(ending)
+        return given
+
+    def fates(node, *payments):
+        return [cluster.rows(f"SELECT pg_xact_status('{xid}')", node)[0][0] for *_, xid in payments]
+
+    cluster.psql("CREATE TABLE t (id serial); CREATE SEQUENCE down INCREMENT -1;"
+                 "CREATE SEQUENCE unused")
+    kept, undone = pay(), pay("ROLLBACK")
+    insert(cluster, 0, 0)
+    cluster.wait_for_replicas()
+    wait_until(lambda: len({node["durable"] for node in cluster.status()}) == 1, "all have it")
+    cluster.kill(2)
+    cluster.psql("SELECT nextval('t_id_seq'), nextval('down'), nextval('unused') "
+                 "FROM generate_series(1, 1000)")
+    lost = pay()
+    lose_two_disks(cluster)
+    assert baton("recover", "--dir", cluster.folder, "--trust", "node2").returncode == 0
+    cluster.wait_until_all_serve()
+
+    first = pay()
+    assert first[0] > lost[0] and first[1] < lost[1] and first[2] > lost[2]
+    pay("ROLLBACK")
+    cluster.psql("CREATE SEQUENCE fresh")
+    cluster.wait_for_replicas()
+    for node in range(3):
+        cluster.psql("CHECKPOINT", node)
+    cluster.kill(0, 1, 2)
+    for node in range(3):
+        cluster.start_node(node)
+    cluster.wait_until_all_serve()
+    assert first[0] < pay()[0] < first[0] + 1000, "it skips once"
+    assert cluster.rows("SELECT nextval('fresh'), nextval('unused') > 1000") == [(1, True)]
+    for node in range(3):
+        assert fates(node, kept, undone, lost, first) == ["committed", "aborted", "aborted",
+                                                          "committed"]
+
+
 def test_recover_takes_the_commits_that_only_page_servers_have_left(start_cluster, baton):
     cluster = start_cluster(memory="32MB", options=["--page-servers=2"])
     cluster.psql("CREATE TABLE t (id int)")
