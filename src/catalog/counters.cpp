@@ -30,7 +30,8 @@ constexpr std::uint64_t kMostSkipped = 1'000'000'000;
 enum class Use : std::uint8_t { kNotCalled, kCalled, kUnused };
 
 std::size_t count_losses(const txn::Transaction& transaction) {
-  return std::ranges::count_if(transaction.store().core().order.skipped(), &txn::SkippedIds::after_loss);
+  return std::ranges::count_if(transaction.store().core().order.skipped(),
+                               &txn::SkippedIds::after_loss);
 }
 
 std::string encode_row(std::int64_t last, Use use, std::size_t losses) {
@@ -65,7 +66,8 @@ std::optional<std::int64_t> step(const Sequence& sequence, std::int64_t from) {
 
 // One that cycles repeats its values anyway.
 CounterState past_a_loss(const Sequence& sequence, CounterState state) {
-  const std::uint64_t steps = std::min(steps_left(sequence, state.last) / kSkippedShare, kMostSkipped);
+  const std::uint64_t steps =
+      std::min(steps_left(sequence, state.last) / kSkippedShare, kMostSkipped);
   if (sequence.cycle || steps == 0) {
     return state;
   }
@@ -132,7 +134,8 @@ CounterState Counter::state(const txn::Transaction& transaction, const Sequence&
 
 void Counter::log(txn::Transaction& transaction, CounterState state) {
   const Use use = state.called ? Use::kCalled : Use::kNotCalled;
-  logged_at_ = transaction.write_counter(key_of(id_), encode_row(state.last, use, count_losses(transaction)));
+  logged_at_ = transaction.write_counter(key_of(id_),
+                                         encode_row(state.last, use, count_losses(transaction)));
 }
 
 void Counter::reserve(txn::Transaction& transaction, const Sequence& sequence, std::int64_t from) {

@@ -115,8 +115,10 @@ void StoreKeeper::add_facts(Facts& facts) {
         facts.replayed >= facts.saved) {
       replay_moved_ = Clock::now();
     }
+    // A new cluster has no catalog until its first primary has planted one.
     readable_ = readable_ || writable_ ||
-                (readable_at_ && facts.replayed >= *readable_at_ && follower_->may_take_clients());
+                (readable_at_ && facts.replayed >= *readable_at_ && follower_->may_take_clients() &&
+                 !log.history().before(facts.replayed).has_only_epochs());
     facts.readable = readable_;
   }
   if (feed_) {

@@ -74,7 +74,10 @@ class CommitOrder {
   void at_appended_end(const Capture& capture) {
     const std::scoped_lock lock(mutex_);
     const Lsn position = log_.appended();
-    capture(position, ReplayState{.snapshot = appended_, .floor = logged_floor_, .next_id = TxnId{next_id_.load()}, .skipped = skipped()});
+    capture(position, ReplayState{.snapshot = appended_,
+                                  .floor = logged_floor_,
+                                  .next_id = TxnId{next_id_.load()},
+                                  .skipped = skipped()});
   }
 
  private:
@@ -105,7 +108,7 @@ class CommitOrder {
   std::atomic<Lsn> published_position_;
   SpinLock published_lock_;
   std::shared_ptr<const Snapshot> published_;  // Guarded by published_lock_.
-  std::vector<SkippedIds> skipped_;  // The same.
+  std::vector<SkippedIds> skipped_;            // The same.
 };
 
 }  // namespace baton::txn
