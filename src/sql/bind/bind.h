@@ -1,8 +1,8 @@
 // Resolves the names and types in a syntax tree, by PostgreSQL's rules and with its errors.
 //
 // The result depends only on the text, the catalog, the search path and the parameter types, so it
-// can be cached under those. A literal whose value depends on the clock or the time zone is checked
-// here but read again on each run.
+// can be cached under those. A literal whose value depends on the clock or the time zone is read
+// here, and Statement::reads_session then says that the result must not be shared.
 #pragma once
 
 #include <optional>

@@ -92,8 +92,10 @@ class Binder {
   auto in_stored_text(const Bind& bind) {
     Recording* const outer_recording = std::exchange(recording, nullptr);
     const catalog::SearchPath outer_path = std::exchange(search_path, {});
+    const bool read_session = statement.reads_session;  // Stored literals mean one thing to all.
     try {
       auto result = bind();
+      statement.reads_session = read_session;
       recording = outer_recording;
       search_path = outer_path;
       return result;

@@ -96,11 +96,10 @@ ExprPtr read_literal(Binder& binder, const ExprPtr& literal, Type type) {
     throw unsupported("an enum as a regtype in a view or stored expression");
   }
   if (depends_on_session(text, type.id)) {
-    if (binder.recording == nullptr) {
-      return apply_cast(*types::find_cast(TypeId::kText, type, CastContext::kExplicit),
-                        relabel(literal, TypeId::kText), type);
+    binder.statement.reads_session = true;
+    if (binder.recording != nullptr) {
+      record_literal(binder, literal, types::to_text(value, type.id, types::Context{}), type);
     }
-    record_literal(binder, literal, types::to_text(value, type.id, types::Context{}), type);
   }
   return make_expr(bound::Constant{value}, type);
 }

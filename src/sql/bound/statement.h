@@ -33,7 +33,8 @@ struct Statement {
   Command command = Command::kSelect;
   RelPtr root;
   std::vector<OutputColumn> output;
-  bool returns_rows = true;  // False for a change with no RETURNING.
+  bool returns_rows = true;    // False for a change with no RETURNING.
+  bool reads_session = false;  // A literal was read by the clock or the time zone.
   std::vector<types::Type> parameters;
   std::vector<ColumnInfo> columns;   // By ColumnId.
   std::vector<catalog::Need> needs;  // The privileges that running it takes.

@@ -75,10 +75,12 @@ void Modify::add_writer(catalog::TableWriter& writer) {
   state_.writers.push_back(&writer);
 }
 
-Batch Modify::produce(std::size_t /*wanted*/) {
+Batch Modify::produce(std::size_t wanted) {
+  // As in PostgreSQL, a WITH goes only as far as it is read, until the main statement has ended.
+  const std::size_t rows = step_.returns_rows && !step_.counts_rows ? wanted : kBatchRows;
   count_ = 0;
   while (count_ == 0) {
-    const Batch batch = input().next(kBatchRows);
+    const Batch batch = input().next(rows);
     if (!batch) {
       end_changes();
       const auto own = std::ranges::find(state_.writers, &writer_);

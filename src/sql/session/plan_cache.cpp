@@ -40,7 +40,7 @@ PlannedQueryPtr PlanCache::find(std::string_view text,
 
 // A prepared statement holds on to its own plan, so dropping any entry is cheap.
 void PlanCache::add(const PlannedQueryPtr& planned) {
-  if (planned->text->size() > kMaxTextBytes ||
+  if (planned->plan->statement.reads_session || planned->text->size() > kMaxTextBytes ||
       planned->plan->statement.arena.reserved_bytes() > kMaxConstantBytes) {
     return;
   }
