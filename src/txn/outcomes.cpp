@@ -77,7 +77,8 @@ Fate fate_of(Core& core, const Snapshot& snapshot, TxnId id) {
   }
   for (const auto& [first, last, after_loss] : core.order.skipped()) {
     if (first <= id && id <= last) {
-      return Fate::kAborted;
+      return after_loss ? Fate::kAborted
+                        : Fate::kUnknown;  // A dumped cluster's may have committed.
     }
   }
   Block block = read<Block>(core, key_of(id)).value_or(Block{});

@@ -16,6 +16,8 @@ struct Core;
 
 inline constexpr std::uint64_t kIdsInBlock = 512;  // Of the ring.
 
+inline constexpr TxnId kHighestSkippedId{(std::uint64_t{1} << 62) - 1};
+
 enum class Fate { kInProgress, kCommitted, kAborted, kUnknown };
 
 // On the primary. Throws if a page is not to be had.

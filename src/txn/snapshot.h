@@ -14,7 +14,7 @@ struct Ending {
   TxnId id;
   Lsn position;
   bool changed_schema = false;
-  // Microseconds since 1970, never less than an earlier commit's. Zero for an abort, and in the log
+  // Microseconds since 1970, by the primary's clock. Zero for an abort, and in the log
   // of the first release.
   std::int64_t commit_time = 0;
   // If not zero, this is an abort that also ends every ID from there up to its own.

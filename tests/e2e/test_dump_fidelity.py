@@ -103,8 +103,24 @@ def test_a_dump_of_version_2_comes_back_and_makes_no_superuser(standalone, start
     target = start_cluster(replicas=0)
     target.run(target.program, "restore", "-f", OLD_DUMPS / "awkward")
     assert target.rows("SELECT rolsuper FROM pg_roles WHERE rolname = 'climber'") == [(False,)]
+    assert target.rows("SELECT xid < pg_current_xact_id() FROM outbox") == [(True,)]
     target.psql("DROP ROLE climber")
     assert_same(standalone, target)
+
+
+def test_transaction_ids_go_on_past_the_dumps(standalone, move):
+    standalone.psql("CREATE TABLE outbox (xid xid8 DEFAULT pg_current_xact_id()); CREATE ROLE r;"
+                    + "INSERT INTO outbox DEFAULT VALUES;" * 200)
+    target = move()
+    target.kill(0)
+    target.start_node(0)
+    target.wait_until_all_serve()
+    assert target.rows("SELECT count(*) FROM outbox "
+                       "WHERE xid < pg_snapshot_xmin(pg_current_snapshot())") == [(200,)]
+    assert target.rows("SELECT pg_xact_status(xid) FROM outbox ORDER BY xid DESC LIMIT 1"
+                       ) == [(None,)]
+    with target.connect() as session, pytest.raises(psycopg.errors.InsufficientPrivilege):
+        session.execute("SET ROLE r; SELECT baton_skip_transaction_ids('9000')")
 
 
 def test_a_settings_name_cannot_hold_another_setting(standalone):

@@ -15,6 +15,7 @@
 #include "cli/dump/references.h"
 #include "cli/dump/restore_record.h"
 #include "cli/dump/session.h"
+#include "cli/dump/transaction_ids.h"
 
 namespace baton::cli {
 namespace {
@@ -94,6 +95,7 @@ class Loader {
       keys.push_back({step});
     }
     run_lists("checking keys", keys);
+    pass_dumped_ids(connection(0), manifest_);
     connection(0).query("BEGIN ISOLATION LEVEL READ COMMITTED");
     RestoreRecord::drop(connection(0));
     Definer(connection(0), definitions).finish();

@@ -5,6 +5,8 @@
 #include "sql/session/environment.h"
 #include "sql/session/functions.h"
 #include "stream/logical_message.h"
+#include "txn/core.h"
+#include "txn/outcomes.h"
 #include "types/id_snapshot.h"
 
 namespace baton::sql {
@@ -46,6 +48,21 @@ std::optional<std::string_view> status(const Call& call, std::int64_t id) {
   constexpr std::array<std::optional<std::string_view>, 4> kNames{"in progress", "committed",
                                                                   "aborted", std::nullopt};
   return kNames.at(raw(env_of(call).transaction.fate_of(static_cast<TxnId>(id))));
+}
+
+types::Value skip_ids(const Call& call, TxnId last) {
+  Environment& env = env_of(call);
+  env.require_superuser("skip transaction IDs");
+  env.require_writable("baton_skip_transaction_ids()");
+  if (last > txn::kHighestSkippedId) {
+    throw SqlError(sqlstate::kInvalidParameterValue, "transaction IDs can skip to {} at most",
+                   raw(txn::kHighestSkippedId));
+  }
+  txn::CommitOrder& order = env.engine.store.core().order;
+  if (order.published()->xmax <= last) {
+    env.transaction.depend_on(order.skip_ids_through(last));
+  }
+  return types::Value::of_bytes("");
 }
 
 std::uint64_t emit_message(const Call& call, bool transactional, std::string_view prefix,
@@ -93,6 +110,12 @@ void add(types::Registry& registry, const Names& names, types::TypeId id, types:
 void add_transaction_functions(types::Registry& registry) {
   add(registry, {"pg_current_xact_id", "pg_current_snapshot", "pg_xact_status"}, kXid8, kSnapshot);
   add(registry, {"txid_current", "txid_current_snapshot", "txid_status"}, kInt8, kTxidSnapshot);
+  registry
+      .function("baton_skip_transaction_ids", {kXid8}, kVoid,
+                [](const Call& call, std::int64_t last) {
+                  return skip_ids(call, static_cast<TxnId>(last));
+                })
+      .varying();
   for (const types::TypeId content : {kText, kBytea}) {
     registry
         .function(
