@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/bytes.h"
 #include "base/error.h"
@@ -35,6 +36,15 @@ void decode_enum(ByteReader& in, StreamShape::Column& column) {
 }
 
 }  // namespace
+
+types::Value read_cell(const types::Storage& storage, std::string_view bytes) {
+  if (storage.width() == 0) {
+    return storage.decode(bytes);
+  }
+  std::array<char, sizeof(std::uint64_t)> stored{};
+  bytes.copy(stored.data(), stored.size());
+  return storage.load_fixed(stored.data());
+}
 
 void encode_labels(const types::EnumType& type, types::TypeId id, types::Value value,
                    std::string& out) {

@@ -10,6 +10,7 @@
 // cell is a varint tag, then the value as a row stores it, less the trailing zeros of a fixed
 // width. After a value of an enum, or an array of one, comes the number of labels that it uses, and
 // each one's text and rank in order of rank. Version 1 had all the labels in the shape instead.
+// After a regclass value or its kin come its names (logged_names.h), which version 1 lacked.
 #pragma once
 
 #include <cstdint>
@@ -20,6 +21,7 @@
 #include "base/bytes.h"
 #include "catalog/catalog.h"
 #include "txn/change_log.h"
+#include "types/storage.h"
 
 namespace baton::catalog {
 
@@ -59,6 +61,8 @@ struct StreamShape {
   std::vector<Publication> publications;
   bool cells_have_labels = true;
 };
+
+types::Value read_cell(const types::Storage& storage, std::string_view bytes);
 
 // The labels that follow a cell.
 void encode_labels(const types::EnumType& type, types::TypeId id, types::Value value,

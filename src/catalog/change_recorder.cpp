@@ -1,6 +1,7 @@
 #include "catalog/change_recorder.h"
 
 #include "catalog/generated_columns.h"
+#include "catalog/logged_names.h"
 
 #include <algorithm>
 #include <array>
@@ -125,14 +126,19 @@ void ChangeRecorder::add_new_row(const WriteContext& context, const txn::Entry& 
 void ChangeRecorder::add_labels(const WriteContext& context, ColumnPosition position,
                                 std::size_t cell_start) {
   const types::Type type = table_.columns[position].type;
-  if (types::enum_of(type.id) == types::TypeId::kInvalid) [[likely]] {
+  const Oid enum_type = raw(types::enum_of(type.id));
+  if (enum_type == kNoOid && !holds_object_names(type.id)) [[likely]] {
     return;
   }
   ByteReader cell(std::string_view(change_).substr(cell_start));
   if (cell.varint() >= kBytesCell) {
     const Catalog& newest = *context.session.newest_catalog();
-    encode_labels(*newest.find_enum(raw(types::enum_of(type.id))), type.id,
-                  types::Storage(type).decode(cell.rest()), change_);
+    const Value value = read_cell(types::Storage(type), cell.rest());
+    if (enum_type != kNoOid) {
+      encode_labels(*newest.find_enum(enum_type), type.id, value, change_);
+    } else {
+      LoggedNames::encode(newest, type.id, value, change_);
+    }
   }
 }
 

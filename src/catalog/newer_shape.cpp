@@ -98,6 +98,12 @@ void hide_newer_rules(const Table& seen, Table& adapted) {
     const auto known = std::ranges::find(seen.checks, check.oid, &Check::oid);
     check.validated = check.validated && known != seen.checks.end() && known->validated;
   }
+  for (std::size_t position = 0; position < adapted.columns.size(); ++position) {
+    Column& column = adapted.columns[position];
+    column.not_null_for_writers = column.not_null;
+    column.not_null =
+        column.not_null && position < seen.columns.size() && seen.columns[position].not_null;
+  }
 }
 
 }  // namespace

@@ -66,7 +66,10 @@ struct Column {
   // What older rows hold instead, as types::pack_value wrote it. Nothing means NULL.
   std::optional<std::string> missing_value;
   std::string comment;
+  // NOT NULL is newer than the snapshot, so it binds writers only (newer_shape.h). Never stored.
+  bool not_null_for_writers = false;
 
+  bool refuses_null() const { return not_null || not_null_for_writers; }
   bool is_generated() const { return !generated_sql.empty(); }
 };
 

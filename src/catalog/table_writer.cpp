@@ -40,7 +40,7 @@ TableWriter::Impl::Impl(const Catalog& catalog, const Table& table, ExpressionCo
       before_(table.columns.size()),
       after_(table.columns.size()) {
   for (std::size_t position = 0; position < table.columns.size(); ++position) {
-    if (table.columns[position].not_null) {
+    if (table.columns[position].refuses_null()) {
       required_.push_back(position);
     }
   }

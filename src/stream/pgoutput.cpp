@@ -7,6 +7,7 @@
 #include <array>
 
 #include "base/error.h"
+#include "catalog/virtual_table.h"
 #include "stream/logical_message.h"
 
 namespace baton::stream {
@@ -56,15 +57,6 @@ void put_string(std::string_view text, std::string& out) { out.append(text).push
 
 // PostgreSQL names a commit by its record's start, and skips it for a consumer that starts later.
 Lsn before_end(const Commit& commit) { return Lsn{raw(commit.position) - 1}; }
-
-types::Value read_value(const types::Storage& storage, std::string_view bytes) {
-  if (storage.width() == 0) {
-    return storage.decode(bytes);
-  }
-  std::array<char, sizeof(std::uint64_t)> stored{};
-  bytes.copy(stored.data(), stored.size());
-  return storage.load_fixed(stored.data());
-}
 
 }  // namespace
 
@@ -203,6 +195,7 @@ Pgoutput::Relation Pgoutput::plan(std::uint64_t shape_id, const StreamShape& sha
                                 column.identifies});
     if (shape.cells_have_labels) {
       relation.columns.back().labelled_by_cells = column.enum_type.oid;
+      relation.columns.back().named_by_cells = catalog::holds_object_names(column.type.id);
     } else if (column.enum_type.oid != catalog::kNoOid) {
       relation.columns.back().labels = std::make_shared<types::OneEnum>(column.enum_type, session_);
     }
@@ -302,11 +295,16 @@ void Pgoutput::write_row(const Relation& relation, Row row, ByteReader& in, std:
       continue;
     }
     out.push_back(options_.binary ? 'b' : 't');
-    const types::Value value = read_value(column.storage, in.bytes(tag - catalog::kBytesCell));
+    const types::Value value =
+        catalog::read_cell(column.storage, in.bytes(tag - catalog::kBytesCell));
     printing_.host = column.labels ? column.labels.get() : session_;
     if (column.labelled_by_cells != catalog::kNoOid) {
       printing_.host = &cell_labels_.emplace(
           types::EnumType{.oid = column.labelled_by_cells, .labels = catalog::decode_labels(in)});
+    } else if (column.named_by_cells) {
+      const auto* facts = dynamic_cast<const catalog::SessionFacts*>(session_);
+      printing_.host =
+          &cell_names_.emplace(in, facts != nullptr ? facts->search_path() : catalog::SearchPath());
     }
     types::append_sized(value, column.write, printing_, out);
   }

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/arena.h"
+#include "catalog/logged_names.h"
 #include "stream/commit_reader.h"
 #include "types/io.h"
 #include "types/storage.h"
@@ -67,6 +68,7 @@ class Pgoutput final : public ChangeSink {
     // For an enum, its labels as they were at the change: from the shape, or from each cell.
     std::shared_ptr<types::OneEnum> labels;
     catalog::Oid labelled_by_cells = catalog::kNoOid;
+    bool named_by_cells = false;
   };
   // A table as the consumer was last told of it.
   struct Relation {
@@ -94,6 +96,7 @@ class Pgoutput final : public ChangeSink {
   types::Context printing_;
   types::Host* const session_;
   std::optional<types::OneEnum> cell_labels_;
+  std::optional<catalog::LoggedNames> cell_names_;
   MessageSink& sink_;
   absl::flat_hash_map<catalog::Oid, Relation> relations_;
   bool begun_ = false;

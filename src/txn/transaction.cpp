@@ -436,16 +436,22 @@ Lsn Transaction::commit() {
 
 void Transaction::await_commit(Lsn position) {
   const runtime::BatchWait batch_wait;
+  std::optional<SqlError> cause;
   try {
     core_.log.wait_saved(position, kNever, Interruptible::kYes);
-  } catch (const SqlError& cause) {
-    if (!core_.log.wait_saved(position, after(kCancelledCommitGrace), Interruptible::kNo)) {
-      throw SqlError(sqlstate::kTransactionResolutionUnknown,
-                     "the outcome of the commit is unknown")
-          .with_detail(fmt::format("The wait for it to be saved ended: {}.", cause.message))
-          .with_hint("Reconnect and check whether it took effect before you retry.")
-          .fatal();
-    }
+    return;
+  } catch (const SqlError& error) {
+    cause = error;
+  }
+  if (!core_.log.wait_saved(position, after(kCancelledCommitGrace), Interruptible::kNo)) {
+    throw SqlError(sqlstate::kTransactionResolutionUnknown, "the outcome of the commit is unknown")
+        .with_detail(fmt::format("The wait for it to be saved ended: {}.", cause->message))
+        .with_hint("Reconnect and check whether it took effect before you retry.")
+        .fatal();
+  }
+  // It is too late for this commit, but not for a statement that goes on after it.
+  if (cause->state == sqlstate::kQueryCanceled) {
+    runtime::Task::current().interrupt(*std::move(cause));
   }
 }
 

@@ -2,7 +2,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/schedule_point.h"
 #include "pgwire/raw_client.h"
+#include "runtime/task.h"
+#include "sql/session/activity.h"
 #include "support/test_server.h"
 
 namespace baton::test {
@@ -38,6 +41,14 @@ TEST_F(SessionSteps, ACancelAfterACommitNeverTurnsItsReplyIntoAnError) {
   const std::string replies = client.receive();
   EXPECT_THAT(replies.substr(replies.size() - 40), EndsWith("C(DROP TABLE) Z(I)"));
   EXPECT_EQ(run("TABLE t"), "E(42P01) Z(I)");
+}
+
+TEST_F(SessionSteps, ACancelDuringOneOfAStatementsOwnCommitsStopsThatStatement) {
+  const ScheduleHook hook("commit.appended",
+                          [] { runtime::Task::current().interrupt(sql::cancelled_by_user()); });
+  EXPECT_THAT(RawClient(server.conninfo()).exchange(query("DELETE FROM t")), Not(HasSubstr("E(")));
+  EXPECT_THAT(run("SELECT pg_logical_emit_message(false, 'topic', 'text')"),
+              Not(HasSubstr("C(SELECT 1)")));
 }
 
 TEST_F(SessionSteps, StatementsBeforeARefusedOneRun) {

@@ -9,6 +9,46 @@ namespace baton::test {
 namespace {
 
 using testing::EndsWith;
+using testing::HasSubstr;
+
+class StaleShape : public testing::Test {
+ protected:
+  TestServer server;
+  RawClient admin{server.conninfo()};
+  RawClient client{server.conninfo()};
+};
+
+TEST_F(StaleShape, AParameterHasTheLabelsOfItsSnapshot) {
+  admin.exchange(query("CREATE TYPE state AS ENUM ('a', 'b')"));
+  client.exchange(query("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"));
+  admin.exchange(
+      query("ALTER TYPE state RENAME VALUE 'b' TO 'c'; ALTER TYPE state RENAME VALUE 'a' TO 'b'"));
+  EXPECT_EQ(
+      client.exchange(parse("", "SELECT $1::state") + bind("", "", {"b"}) + execute() + sync()),
+      "1 2 D(b) C(SELECT 1) Z(T)");
+}
+
+TEST_F(StaleShape, AWriterThatWaitsReadsItsParametersAsTheNewType) {
+  admin.exchange(query("CREATE TABLE t (v real)"));
+  admin.exchange(query("BEGIN; ALTER TABLE t ALTER v TYPE numeric"));
+  client.send(parse("", "INSERT INTO t VALUES ($1)") + bind("", "", {"7654321.01"}) + execute() +
+              sync());
+  RawClient observer(server.conninfo());
+  await_activity(observer, client, "wait_event_type = 'Lock'");
+  admin.exchange(query("COMMIT"));
+  client.receive();
+  EXPECT_THAT(admin.exchange(query("TABLE t")), HasSubstr("D(7654321.01)"));
+}
+
+TEST_F(StaleShape, AnUnnamedReaderHasTheColumnsOfItsBind) {
+  admin.exchange(query("CREATE TABLE t AS SELECT 1 AS a"));
+  client.exchange(parse("", "TABLE t") + message('H'), '1');
+  admin.exchange(query("ALTER TABLE t ADD b int"));
+  client.exchange(bind("", "") + message('H'), '2');
+  admin.exchange(query("ALTER TABLE t ADD c int"));
+  EXPECT_EQ(client.exchange(describe('P', "") + execute() + sync()),
+            "T(a,b) D(1,NULL) C(SELECT 1) Z(I)");
+}
 
 TEST(EndedSnapshot, CannotMeasureATreeThatHasBeenFreed) {
   const TempDir dir;

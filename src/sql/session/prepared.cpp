@@ -42,6 +42,17 @@ bool has_path(const PlannedQuery& planned, const Environment& env) {
   return std::ranges::equal(planned.search_path, env.search_path());
 }
 
+// Anyone may prepare a statement. Only running it is refused.
+bool may_write(Environment& env, const plan::Plan& plan) try {
+  env.authorize(plan);
+  return !env.block.is_read_only();
+} catch (const SqlError& error) {
+  if (error.ends_session) {
+    throw;
+  }
+  return false;
+}
+
 absl::string_view key_of(std::string_view name) { return {name.data(), name.size()}; }
 
 }  // namespace
@@ -63,9 +74,27 @@ PreparedPtr Prepared::of_query(SqlText text, ast::QueryPtr query, DeclaredTypes 
                                     std::move(declared));
 }
 
+// A writer that waited only at Execute would have read its parameters as the old shape's types.
+void Prepared::plan_under_locks(Environment& env) {
+  for (std::vector<catalog::Oid> locked;;) {
+    const plan::Plan& plan = plan_for(env, env.open_view(txn::Transaction::Intent::kRead));
+    if (plan.written_tables == locked || !may_write(env, plan)) {
+      return;
+    }
+    for (const catalog::Oid table : plan.written_tables) {
+      env.transaction.lock_table(table, txn::TableLock::kWrite);
+    }
+    if (plan.catalog == env.catalogs.newest_catalog()) [[likely]] {
+      return;
+    }
+    locked = plan.written_tables;
+  }
+}
+
 void Prepared::analyze(Environment& env) {
   if (is_query()) {
-    plan_for(env, env.open_view(txn::Transaction::Intent::kRead));
+    plan_under_locks(env);
+    has_fixed_types_ = true;
   } else if (inner_) {
     inner_->analyze(env);
   } else if (declared_) {
@@ -95,7 +124,7 @@ const plan::Plan& Prepared::plan_for(Environment& env, const txn::View& view) {
 void Prepared::replan(Environment& env, const txn::View& view) {
   // Once inferred, parameter types stay as they are, since the client goes on sending those.
   std::vector<types::TypeId> types = declared_.value_or(std::vector<types::TypeId>());
-  if (planned_) {
+  if (has_fixed_types_) {
     types.resize(parameter_types().size());
     std::ranges::transform(parameter_types(), types.begin(), &types::Type::id);
   }
@@ -106,7 +135,7 @@ void Prepared::replan(Environment& env, const txn::View& view) {
       env.plans.add(next);
     }
   }
-  if (planned_) {
+  if (has_fixed_columns_) {
     require_same_columns(planned_->columns, next->columns);
   }
   planned_ = std::move(next);

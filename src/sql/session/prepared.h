@@ -40,8 +40,11 @@ class Prepared {
   // The query inside EXPLAIN, DECLARE or CREATE TABLE AS, which takes this statement's parameters.
   const PreparedPtr& inner() const { return inner_; }
 
-  // Plans any query in it. That fixes its parameter types and columns for good.
+  // Plans any query in it, once it holds the tables that it writes. That fixes its parameter types.
   void analyze(Environment& env);
+  // Call once the client may know the columns, which later plans must then keep.
+  void fix_columns() { has_fixed_columns_ = true; }
+  bool has_fixed_columns() const { return has_fixed_columns_; }
   // For a query that is the whole of its text, whose plans other sessions can therefore use.
   void share_plans() { shares_plans_ = true; }
   std::span<const types::Type> parameter_types() const;
@@ -55,6 +58,7 @@ class Prepared {
   StatementLog::EntryPtr log_entry;
 
  private:
+  void plan_under_locks(Environment& env);
   void replan(Environment& env, const txn::View& view);
   PlannedQueryPtr make_planned(Environment& env, const txn::View& view,
                                std::vector<types::TypeId> types) const;
@@ -65,6 +69,8 @@ class Prepared {
   SqlText text_;
   PreparedPtr inner_;
   bool shares_plans_ = false;
+  bool has_fixed_types_ = false;
+  bool has_fixed_columns_ = false;
   std::optional<ast::Statement> statement_;
   DeclaredTypes declared_;
   std::vector<types::Type> unused_parameters_;  // Declared for a statement with no query.

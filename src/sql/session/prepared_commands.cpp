@@ -86,6 +86,7 @@ void start(Environment& env, Portal& portal, const ast::Prepare& prepare) {
   PreparedPtr query = Prepared::of_query(portal.statement()->text(), prepare.query, types);
   query->share_memory_of(*portal.statement());
   query->analyze(env);
+  query->fix_columns();
   env.statements.add(prepare.name, std::move(query));
   portal.start_command("PREPARE");
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "catalog/logged_names.h"
 #include "runtime/heap.h"
 #include "sql/parse/replication_command.h"
 #include "sql/session/replication.h"
@@ -56,6 +57,10 @@ bool is_usual_key(types::TypeId type) {
   using enum types::TypeId;
   return type == kInt2 || type == kInt4 || type == kInt8 || type == kText || type == kVarchar ||
          type == kUuid;
+}
+
+bool names_objects(types::Type type) {
+  return types::enum_of(type.id) != types::TypeId::kInvalid || catalog::holds_object_names(type.id);
 }
 
 SqlText keep_text(std::string_view text) {
@@ -277,10 +282,11 @@ void Session::prepare(std::string_view name, std::string_view text,
   refuse_if_failed(*prepared);
   prepared->share_plans();
   prepared->analyze(env_);
-  env_.statements.add(name, std::move(prepared));
   if (!name.empty()) {
+    prepared->fix_columns();
     held_ = Held::kFinal;
   }
+  env_.statements.add(name, std::move(prepared));
 }
 
 void Session::bind(std::string_view portal_name, std::string_view statement_name,
@@ -294,23 +300,28 @@ void Session::bind(std::string_view portal_name, std::string_view statement_name
                    parameters.size(), statement_name, types.size());
   }
   refuse_if_failed(*statement);
-  ColumnsPtr columns = result_columns(env_, *statement);
-  if (columns && result_formats.size() > 1 && result_formats.size() != columns->size()) {
-    throw SqlError(sqlstate::kProtocolViolation,
-                   "bind message has {} result formats but query has {} columns",
-                   result_formats.size(), columns->size());
-  }
   Portal& portal = *env_.portals.open(portal_name, statement);
-  portal.columns = std::move(columns);
   portal.formats.assign(result_formats.begin(), result_formats.end());
+  if (std::ranges::any_of(types, names_objects)) {
+    env_.use_transactions_catalog();
+  }
   types::Context context = env_.functions;
   context.arena = &portal.arena;
   for (std::size_t position = 0; position < types.size(); ++position) {
     portal.parameters.push_back(read_parameter(parameters[position], types[position], context));
   }
-  // A named portal may be run much later, and must not see what is done meanwhile.
-  if (!portal_name.empty() && can_pause(*statement)) {
+  // A named portal may be run much later, and must not see what is done meanwhile. And a reader
+  // takes no lock, so only its view keeps the columns that its client is about to be told.
+  if ((!portal_name.empty() || !statement->has_fixed_columns()) && can_pause(*statement)) {
     start(portal);
+  }
+  statement->fix_columns();
+  portal.columns = result_columns(env_, *statement);
+  if (portal.columns && result_formats.size() > 1 &&
+      result_formats.size() != portal.columns->size()) {
+    throw SqlError(sqlstate::kProtocolViolation,
+                   "bind message has {} result formats but query has {} columns",
+                   result_formats.size(), portal.columns->size());
   }
 }
 
@@ -391,7 +402,8 @@ std::optional<std::string> Session::send_result(Portal& portal, std::uint64_t ma
 }
 
 Description Session::describe_statement(std::string_view name) {
-  const Prepared& statement = *env_.statements.get(name);
+  Prepared& statement = *env_.statements.get(name);
+  statement.fix_columns();
   note_request();
   env_.reveals = txn::Reveals::kContents;
   return {statement.parameter_types(), result_columns(env_, statement)};

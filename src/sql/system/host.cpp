@@ -1,5 +1,8 @@
 #include "sql/system/host.h"
 
+#include <algorithm>
+#include <tuple>
+
 #include "base/error.h"
 #include "sql/bind/bind.h"
 #include "sql/bind/enum_names.h"
@@ -24,6 +27,12 @@ std::string identifier(std::string_view text) {
   return name->path.front();
 }
 
+bool extends(const types::EnumType& newer, const types::EnumType& older) {
+  return std::ranges::includes(newer.labels, older.labels, [](const auto& a, const auto& b) {
+    return std::tie(a.rank, a.text) < std::tie(b.rank, b.text);
+  });
+}
+
 ast::TypeName type_named(std::string_view text) {
   const ast::ExprPtr expr = parse_expression(fmt::format("NULL::{}", text));
   const auto* cast = expr->as<ast::Cast>();
@@ -37,14 +46,23 @@ ast::TypeName type_named(std::string_view text) {
 
 }  // namespace
 
-// A parameter is read before its statement has a catalog, and the last one may be long out of date.
+// Text means what the statement prints it as. Under READ COMMITTED, a long statement such as COPY
+// may also use labels that have been added since it began.
 const types::EnumType* Host::find_enum(TypeId id, types::EnumUse use) {
   const txn::Transaction& transaction = catalog_session().transaction();
   const bool keeps_catalog =
       transaction.isolation() == txn::Isolation::kRepeatableRead && transaction.has_snapshot();
-  const bool newest =
-      use == types::EnumUse::kPrintNewest || (use == types::EnumUse::kRead && !keeps_catalog);
-  return (newest ? *catalog_session().newest_catalog() : statement_catalog()).find_enum(raw(id));
+  if (use == types::EnumUse::kPrintNewest) {
+    return catalog_session().newest_catalog()->find_enum(raw(id));
+  }
+  const types::EnumType* seen = statement_catalog().find_enum(raw(id));
+  if (use == types::EnumUse::kPrint || keeps_catalog) {
+    return seen;
+  }
+  const types::EnumType* newest = catalog_session().newest_catalog()->find_enum(raw(id));
+  return seen == nullptr || newest == seen || (newest != nullptr && extends(*newest, *seen))
+             ? newest
+             : seen;
 }
 
 std::optional<std::string> Host::object_name(TypeId kind, types::Oid oid) {

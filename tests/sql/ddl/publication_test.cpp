@@ -172,6 +172,16 @@ TEST_F(Publications, ALabelThatIsNewerThanItsWriterOutlastsItsType) {
   EXPECT_EQ(changes(), (Lines{"U t id=1 n=1 s=held", "commit", "U t id=1 n=2 s=held", "commit"}));
 }
 
+TEST_F(Publications, AnObjectHasTheNameThatItHadWhenTheRowWasWritten) {
+  run("CREATE SCHEMA away; CREATE TABLE away.job (); ALTER TABLE t ADD one regclass, ADD "
+      "many regclass[], ADD place regnamespace");
+  run(kCreateSlot);
+  run("INSERT INTO t VALUES (1, 1, 'late', '{away.job,NULL,7}', 'away')");
+  run("ALTER TABLE late RENAME TO later; DROP SCHEMA away CASCADE");
+  EXPECT_EQ(changes(),
+            (Lines{"I t id=1 n=1 one=late many={away.job,NULL,7} place=away", "commit"}));
+}
+
 TEST_F(Publications, EnumsOfTheLargestSizeCanBePublished) {
   std::string labels = "'first'";
   for (int number = 1; number < 5000; ++number) {
