@@ -258,7 +258,7 @@ void add_recover(CLI::App& app) {
   choice->add_to(command);
   command
       .add_option("--trust", *vouched,
-                  "Running voters whose disks you vouch for; commits that they all lack are lost")
+                  "Running voters whose disks you vouch for; commits that no running node has are lost")
       ->delimiter(',')
       ->required();
   command.callback([choice, vouched] {
