@@ -257,8 +257,9 @@ void add_recover(CLI::App& app) {
       *app.add_subcommand("recover", "Open a cluster that cannot prove it has every saved commit");
   choice->add_to(command);
   command
-      .add_option("--trust", *vouched,
-                  "Running voters whose disks you vouch for; commits that no running node has are lost")
+      .add_option(
+          "--trust", *vouched,
+          "Running voters whose disks you vouch for; commits that no running node has are lost")
       ->delimiter(',')
       ->required();
   command.callback([choice, vouched] {

@@ -13,9 +13,9 @@ Epoch History::epoch_at(Lsn position) const {
 
 History History::before(Lsn position) const {
   History earlier{epochs, position, losses};
-  for (auto* starts : {&earlier.epochs, &earlier.losses}) {
-    std::erase_if(*starts, [&](const EpochStart& each) { return each.start >= position; });
-  }
+  std::erase_if(earlier.epochs, [&](const EpochStart& each) { return each.start >= position; });
+  std::erase_if(earlier.losses,
+                [&](const EpochStart& each) { return each.epoch > earlier.last_epoch(); });
   return earlier;
 }
 

@@ -22,7 +22,9 @@ struct EpochStart {
 struct History {
   std::vector<EpochStart> epochs;  // Every epoch since the log began, oldest first.
   Lsn end = kLogStart;
-  std::vector<EpochStart> losses;  // The epochs at whose start saved log may have been given up.
+  // The epochs at whose start saved log may have been given up. If the lost log may have parted
+  // from this one earlier, the epoch comes twice, first with that position.
+  std::vector<EpochStart> losses;
 
   Epoch last_epoch() const { return epochs.empty() ? Epoch{} : epochs.back().epoch; }
   // Of the record that ends there.

@@ -112,10 +112,18 @@ History Log::history() const {
 
 Epoch Log::last_epoch() const { return history().last_epoch(); }
 
-void Log::add_epoch(EpochStart epoch, Past past) {
+// The payload is the epoch, then after a loss Past::kInDoubt, then perhaps where the doubt begins.
+void Log::add_epoch(Lsn start, std::string_view payload) {
+  ByteReader in(payload);
+  const EpochStart epoch{in.fixed<Epoch>(), start};
+  const Past past = in.done() ? Past::kWhole : in.fixed<Past>();
+  const Lsn doubt = in.done() ? start : in.fixed<Lsn>();
   io::stop_node_on_failure([&] {
     control_.change([&](Control& control) {
       control.epochs.push_back(epoch);
+      if (doubt != start) {
+        control.losses.push_back({epoch.epoch, doubt});
+      }
       if (past == Past::kInDoubt) {
         control.losses.push_back(epoch);
       }
@@ -150,12 +158,17 @@ Lsn Log::lead(Epoch epoch, Replicas replicas, Past past) {
   CHECK(role_.load() == Role::kFollower, "the log already has a primary");
   CHECK(epoch > last_epoch(), "epoch {} is not new", raw(epoch));
   const Lsn start = appended();
-  add_epoch({epoch, start}, past);
   std::string payload;
   ByteWriter(payload).fixed(epoch);
   if (past == Past::kInDoubt) {
     ByteWriter(payload).fixed(past);
+    // An epoch in between may have cut our unsaved tail, and put its own commits there.
+    const Lsn doubt = std::max(saved(), numbering_.last_loss());
+    if (doubt < start && epoch > successor(last_epoch()) && !history().has_only_epochs()) {
+      ByteWriter(payload).fixed(doubt);
+    }
   }
+  add_epoch(start, payload);
 
   elsewhere_.store(Lsn{});
   epoch_record_.store(start + sizeof(Frame) + payload.size());
@@ -196,9 +209,7 @@ void Log::append_held_back() {
   }
   for (const Record& record : received_) {
     if (record.type == RecordType::kEpoch) {
-      ByteReader in(record.payload);
-      const EpochStart epoch{in.fixed<Epoch>(), start_of(record)};
-      add_epoch(epoch, in.done() ? Past::kWhole : in.fixed<Past>());
+      add_epoch(start_of(record), record.payload);
     }
   }
   append_when_room([&] { return ring_.try_append_framed({held_back_.data(), parsed.bytes}); });

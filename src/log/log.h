@@ -167,7 +167,7 @@ class Log {
   enum class Role { kFollower, kAlone, kPrimary };
 
   Lsn recover(Lsn known_saved);
-  void add_epoch(EpochStart epoch, Past past);
+  void add_epoch(Lsn start, std::string_view payload);
   void forget_epochs_from(Lsn end);
   template <typename TryAppend>
   Lsn append_when_room(TryAppend try_append);
