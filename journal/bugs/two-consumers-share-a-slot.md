@@ -14,7 +14,8 @@ Making every consumer wait 5 s after a failover would have needed no flag, but w
 primary for nothing.
 
 A first version refused newcomers with 55006 for those 5 s. `test_a_slot_outlives_the_replacement_of_a_voter` failed on
-that, since its earlier consumer was long dead. So a newcomer waits instead.
+that, since its earlier consumer was long dead. So a newcomer waits instead. The tester's script then still
+showed one shared commit: it had been read in time, but was sent only after the renewals had failed.
 
 **Test.** `test_a_new_primary_keeps_a_slot_for_its_consumer_on_a_replica` in `tests/e2e/test_slots.py`, and
 `tests/stream/slot_claim_test.cpp`.

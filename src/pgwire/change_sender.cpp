@@ -36,6 +36,8 @@ void ChangeSender::run() {
   while (!stopped_) {
     const bool has_more = read_changes();
     keep_alive(!has_more);
+    channel_.flush_until(
+        after(kLongestWait));  // While the claim is sure. Renewing it can take long.
     do {
       attend();
     } while (!channel_.flush_until(after(kLongestWait)));
