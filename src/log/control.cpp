@@ -10,7 +10,7 @@
 namespace baton::log {
 namespace {
 
-constexpr FileFormat kControlFormat{"BATONCTL", 1};
+constexpr FileFormat kControlFormat{.magic = "BATONCTL", .version = 2, .oldest_version = 1};
 
 std::string encode(const Control& control) {
   std::string body;
@@ -18,6 +18,7 @@ std::string encode(const Control& control) {
   out.varint(control.segment_bytes).varint(control.oldest).varint(control.saved);
   write_epochs(out, control.epochs);
   write_epochs(out, control.losses);
+  out.varint(control.files_end);
   return body;
 }
 
@@ -27,7 +28,8 @@ Control decode(std::string_view body) {
           .oldest = in.varint<Lsn>(),
           .saved = in.varint<Lsn>(),
           .epochs = read_epochs(in),
-          .losses = in.done() ? std::vector<EpochStart>() : read_epochs(in)};
+          .losses = in.done() ? std::vector<EpochStart>() : read_epochs(in),
+          .files_end = in.done() ? Lsn{} : in.varint<Lsn>()};
 }
 
 }  // namespace
@@ -50,6 +52,15 @@ ControlFile::ControlFile(io::Disk& disk, const std::filesystem::path& dir, const
 Control ControlFile::get() const {
   const std::scoped_lock lock(mutex_);
   return control_;
+}
+
+bool ControlFile::mend() {
+  const std::scoped_lock changing(change_mutex_);
+  if (kControlFormat.has_both_copies(disk_, path_)) {
+    return false;
+  }
+  kControlFormat.replace(disk_, path_, encode(get()));
+  return true;
 }
 
 void ControlFile::change(const std::function<void(Control&)>& edit) {

@@ -21,6 +21,7 @@ struct Control {
   // An epoch is added before its first record is written, so the last may start at the log's end.
   std::vector<EpochStart> epochs;
   std::vector<EpochStart> losses;  // As in History.
+  Lsn files_end{};                 // Each segment from `oldest` up to here has had its file made.
 
   History history_to(Lsn end) const { return History{epochs, end, losses}.before(end); }
 
@@ -34,6 +35,8 @@ class ControlFile {
 
   Control get() const;
   void change(const std::function<void(Control&)>& edit);
+  // Writes the file again if it is damaged, and returns whether it was.
+  bool mend();
 
  private:
   io::Disk& disk_;

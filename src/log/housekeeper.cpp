@@ -39,6 +39,7 @@ void Housekeeper::note_saved() {
   control_.change([&](Control& control) {
     control.saved = std::max(control.saved, both);
     control.oldest = holds_.oldest();
+    control.files_end = std::max(control.files_end, segments_.files_end(positions.durable));
   });
 }
 
@@ -85,7 +86,10 @@ void Housekeeper::run() {
     const Lsn was_first = segments_.segment_start(holds_.oldest());
     const Lsn first = segments_.segment_start(raise_oldest(positions));
     // The control file must stop promising a segment before the segment goes.
-    if (first > was_first || Clock::now() >= next_note) {
+    // It should know of the next one before the writer gets there, or that has to wait for it.
+    const bool has_new_file =
+        control_.get().files_end < std::min(segments_.files_end(end), segments_.segment_end(end) + 1);
+    if (first > was_first || has_new_file || Clock::now() >= next_note) {
       note_saved();
       next_note = after(kNotePeriod);
     }

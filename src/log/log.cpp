@@ -37,7 +37,7 @@ Control new_control(const LogOptions& options, const History& history) {
 Log::Log(const LogOptions& options, Lsn known_saved)
     : on_damage_(options.on_damage),
       control_(*options.disk, options.dir, new_control(options, {})),
-      segments_(*options.disk, options.dir, control_.get().segment_bytes),
+      segments_(*options.disk, options.dir, control_.get().segment_bytes, [this](Lsn end) { note_file(end); }),
       holds_(control_.get().oldest),
       housekeeper_(control_, segments_, holds_, options.keep_bytes, options.limits),
       ring_(options.buffer_bytes),
@@ -49,6 +49,7 @@ Log::Log(const LogOptions& options, Lsn known_saved)
   writer_.set_delay(kFollowerDelay);
   writer_.restart_at(end, end + kTornBytes);
   forget_epochs_from(end);
+  control_.mend();
   housekeeper_.start(oldest() + 1, [this] {
     return Housekeeper::Positions{durable(), saved(), kept_for_consumers()};
   });
@@ -71,7 +72,15 @@ Lsn Log::recover(Lsn known_saved) {
   for (Lsn end = known_saved;;) {
     end = find_end(segments_, end, saved());
     const Beyond beyond = end < saved() ? Beyond{saved()} : look_beyond(segments_, end);
-    if (beyond.synced == end) {
+    // Only the next write removes the last one's seal, so with it in place no file is needed.
+    const bool is_cut_off = beyond.sealed != end &&
+                            segments_.lacks_part_of(end, end + kMaxRecordBytes, control_.get().files_end);
+    if (beyond.synced == end && !is_cut_off) {
+      if (beyond.sealed > end && rebuild_sector(segments_, end, beyond.sealed)) {
+        spdlog::warn("a sector of the log's last write, at {}, was torn or damaged, and is rebuilt",
+                     format_position(end));
+        continue;
+      }
       if (beyond.written > end) {
         spdlog::warn(
             "the log's last write is incomplete, as after a power cut: it ends at {}, and "
@@ -86,6 +95,28 @@ Lsn Log::recover(Lsn known_saved) {
       throw_damaged_log(end);
     }
   }
+}
+
+void Log::note_file(Lsn end) {
+  if (control_.get().files_end < end) {
+    control_.change([end](Control& control) { control.files_end = std::max(control.files_end, end); });
+  }
+}
+
+std::vector<std::string> Log::check(Lsn known_saved) {
+  std::vector<std::string> findings;
+  if (control_.mend()) {
+    findings.emplace_back("the log's control file was damaged, and has been written again");
+  }
+  const Lsn end = std::min(saved(), durable());
+  if (const std::optional<Hold> held = holds_.add(known_saved)) {
+    if (const Lsn sound = find_end(segments_, known_saved, end, end); sound < end) {
+      findings.push_back(fmt::format(
+          "the log is damaged on disk at position {}, and a start needs it until the next checkpoint",
+          format_position(sound)));
+    }
+  }
+  return findings;
 }
 
 void Log::keep_for_consumers(std::optional<Lsn> from) {

@@ -141,6 +141,10 @@ class Log {
   // must only wake something. Setting another, or nullptr, waits until it is not running.
   void set_listener(std::function<void()> listener);
 
+  // Reads from the disk all that opening at `known_saved` would, and describes each damage. One to
+  // the control file is mended. Blocks the thread.
+  std::vector<std::string> check(Lsn known_saved);
+
   // ---- Keeping ----
 
   // Empty if the log at `from` is already gone.
@@ -167,6 +171,7 @@ class Log {
   enum class Role { kFollower, kAlone, kPrimary };
 
   Lsn recover(Lsn known_saved);
+  void note_file(Lsn end);
   void add_epoch(Lsn start, std::string_view payload);
   void forget_epochs_from(Lsn end);
   template <typename TryAppend>

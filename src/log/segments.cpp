@@ -22,23 +22,10 @@ constexpr std::size_t kMostAhead = 12;
 constexpr std::size_t kFillStepBytes = 256 << 10;
 constexpr auto kFillPause = std::chrono::microseconds(500);
 
-template <typename Read>
-bool is_undamaged(Read read) {
-  try {
-    read();
-    return true;
-  } catch (const SqlError& error) {
-    if (!is_damage(error)) {
-      throw;
-    }
-    return false;
-  }
-}
-
 }  // namespace
 
-Segments::Segments(io::Disk& disk, Path dir, std::uint64_t segment_bytes)
-    : disk_(disk), dir_(std::move(dir)), bytes_(segment_bytes), remover_(disk) {
+Segments::Segments(io::Disk& disk, Path dir, std::uint64_t segment_bytes, std::function<void(Lsn)> on_entering)
+    : disk_(disk), dir_(std::move(dir)), bytes_(segment_bytes), on_entering_(std::move(on_entering)), remover_(disk) {
   disk_.sync_folder(dir_);
   for (const std::string& name : disk_.list(dir_)) {
     if (const auto start = parse_numbered_name(name)) {
@@ -62,11 +49,30 @@ std::optional<Lsn> Segments::first_after(Lsn position) const {
   return next == present_.end() ? std::nullopt : std::optional(*next);
 }
 
+Lsn Segments::files_end(Lsn position) const {
+  const std::scoped_lock lock(mutex_);
+  Lsn end = segment_start(position);
+  while (present_.contains(end) && !unsynced_names_.contains(end)) {
+    end = end + bytes_;
+  }
+  return end == segment_start(position) ? Lsn{} : end;
+}
+
+bool Segments::lacks_part_of(Lsn from, Lsn to, Lsn files_end) const {
+  for (Lsn start = segment_start(from); start < to; start = start + bytes_) {
+    if (has(start) ? open(start)->size() < io::kBlockBytes + std::min(bytes_, to - start)
+                   : start < files_end) {
+      return true;
+    }
+  }
+  return false;
+}
+
 // The header holds nothing but the version, and each record has a checksum of its own.
 std::unique_ptr<io::File> Segments::open(Lsn start) const {
   const Path path = path_of(start);
   auto file = disk_.open(path, io::Disk::Create::kNo);
-  is_undamaged([&] { kSegmentFormat.read(*file, path); });
+  kSegmentFormat.require_known(*file, path);
   return file;
 }
 
@@ -113,6 +119,9 @@ void Segments::write(Lsn from, std::span<const char> blocks, Sync sync) {
     if (!writing_ || writing_start_ != start) {
       writing_ = open_or_create(start);
       writing_start_ = start;
+      if (on_entering_) {
+        on_entering_(start + bytes_);
+      }
     }
     sync == Sync::kYes ? writing_->write_and_sync(offset, part) : writing_->write(offset, part);
   });
@@ -133,13 +142,22 @@ std::unique_ptr<io::File> Segments::open_or_create(Lsn start) {
     create_draft(draft)->sync();
     disk_.rename(draft, path_of(start));
     present_.insert(start);
+    unsynced_names_.insert(start);
   }
-  const bool name_is_durable = !missing && !unsynced_names_.contains(start);
+  const bool name_is_durable = !unsynced_names_.contains(start);
   lock.unlock();
   if (!name_is_durable) {
     disk_.sync_folder(dir_);
+    lock.lock();
+    unsynced_names_.erase(start);
+    lock.unlock();
   }
-  return open(start);
+  std::unique_ptr<io::File> file = open(start);
+  if (file->size() < io::kBlockBytes + bytes_) {
+    file->resize(io::kBlockBytes + bytes_);
+    file->sync();
+  }
+  return file;
 }
 
 void Segments::sync(Lsn from, Lsn to) const {

@@ -10,6 +10,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -25,7 +26,9 @@ namespace baton::log {
 
 class Segments {
  public:
-  Segments(io::Disk& disk, std::filesystem::path dir, std::uint64_t segment_bytes);
+  // Before write() first puts anything in a file, `on_entering` gets that segment's end.
+  Segments(io::Disk& disk, std::filesystem::path dir, std::uint64_t segment_bytes,
+           std::function<void(Lsn)> on_entering = {});
 
   Lsn segment_start(Lsn position) const { return Lsn{raw(position) / bytes_ * bytes_}; }
   Lsn segment_end(Lsn position) const { return segment_start(position) + bytes_; }
@@ -33,6 +36,11 @@ class Segments {
   bool is_disk_full() const { return disk_.is_full(); }
   // The start of the first segment that is there, after the one with `position`.
   std::optional<Lsn> first_after(Lsn position) const;
+
+  // Where the files end that follow one another, durably, from the one with `position`.
+  Lsn files_end(Lsn position) const;
+  // Whether a file is too short for its part of [from, to), or is missing before `files_end`.
+  bool lacks_part_of(Lsn from, Lsn to, Lsn files_end) const;
 
   // Positions and lengths are whole blocks. A missing segment reads as zeros. So does a block that
   // the disk cannot give, and the last such is returned.
@@ -64,6 +72,7 @@ class Segments {
   io::Disk& disk_;
   const Path dir_;
   const std::uint64_t bytes_;
+  const std::function<void(Lsn)> on_entering_;
 
   mutable std::mutex mutex_;
   std::set<Lsn> present_;         // Guarded by mutex_.

@@ -3,6 +3,8 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <cstring>
+#include <functional>
 #include <vector>
 
 #include "base/bytes.h"
@@ -26,6 +28,33 @@ struct Seal {
   }
 };
 
+constexpr std::size_t kTrailerBytes = sizeof(Parity) + sizeof(Seal);
+constexpr std::size_t kSectorBytes = Parity::kSectorBytes;
+// More than any log's buffer holds.
+constexpr std::uint64_t kLongestBatchBytes = 1 << 30;
+
+std::uint64_t hash_of(const Parity::Sector& sector, Lsn position) {
+  return XXH3_64bits_withSeed(sector.data(), kSectorBytes, raw(position));
+}
+
+void combine(Parity::Sector& into, const Parity::Sector& other) {
+  std::ranges::transform(into, other, into.begin(), std::bit_xor());
+}
+
+std::size_t round_up_to_sector(std::size_t bytes) {
+  return (bytes + kSectorBytes - 1) / kSectorBytes * kSectorBytes;
+}
+
+// The sectors from a block boundary up to the log's end, as a parity counts them.
+std::span<char> read_sectors(const Segments& segments, Lsn first, Lsn end,
+                             const io::Mapping& buffer) {
+  const std::size_t bytes = std::min(end - first, buffer.size());
+  segments.read(first, buffer.first(io::round_up_to_block(bytes)));
+  const std::span sectors = buffer.first(round_up_to_sector(bytes));
+  std::ranges::fill(sectors.subspan(bytes), 0);
+  return sectors;
+}
+
 constexpr std::size_t kPieceBytes = kTornBytes + kSealReachBytes;
 // Enough that no stale bytes pass for records, and that few are hashed to find that out.
 constexpr std::size_t kRecordsInProof = 3;
@@ -34,25 +63,35 @@ void note_seals(std::string_view piece, Lsn first, Beyond& beyond) {
   for (std::size_t end = io::kBlockBytes; end <= piece.size(); end += io::kBlockBytes) {
     const auto found = load<Seal>(piece.data() + end - sizeof(Seal));
     if (found.checksum == Seal::of(found.synced, found.end, first + end).checksum) {
-      beyond = {std::max(beyond.synced, found.synced), std::max(beyond.written, found.end)};
+      beyond = {std::max(beyond.synced, found.synced), std::max(beyond.written, found.end), std::max(beyond.sealed, found.end)};
     }
   }
 }
 
 }  // namespace
 
-std::span<char> seal(std::span<char> buffer, Lsn first, Lsn end, Lsn synced) {
-  const std::span blocks = buffer.first(io::round_up_to_block(end - first + sizeof(Seal)));
+void Parity::add(Lsn position, std::span<const char> sectors) {
+  for (std::size_t at = 0; at < sectors.size(); at += kSectorBytes) {
+    const auto sector = load<Sector>(&sectors[at]);
+    hashes ^= hash_of(sector, position + at);
+    combine(sum, sector);
+  }
+}
+
+std::span<char> seal(std::span<char> buffer, Lsn first, Lsn end, Lsn synced, Parity& batch) {
+  const std::span blocks = buffer.first(io::round_up_to_block(end - first + kTrailerBytes));
   std::ranges::fill(blocks.subspan(end - first), 0);
+  batch.add(first, blocks.first(round_up_to_sector(end - first)));
+  store(blocks.last(kTrailerBytes).data(), batch);
   store(blocks.last(sizeof(Seal)).data(), Seal::of(synced, end, first + blocks.size()));
   return blocks;
 }
 
-Lsn find_end(const Segments& segments, Lsn from, Lsn likely) {
+Lsn find_end(const Segments& segments, Lsn from, Lsn likely, Lsn enough) {
   ReadAhead ahead(segments, from, likely);
   const io::Mapping buffer(kMaxWriteBytes);
   std::vector<Record> records;
-  for (Parsed parsed; !parsed.damaged; from = from + parsed.bytes) {
+  for (Parsed parsed; !parsed.damaged && from < enough; from = from + parsed.bytes) {
     std::string_view bytes = ahead.at(from);
     if (bytes.empty()) {
       const Lsn first{io::round_down_to_block(raw(from))};
@@ -85,6 +124,40 @@ Beyond look_beyond(const Segments& segments, Lsn end) {
     }
   }
   return beyond;
+}
+
+// An older release's seal has no parity before it, and the hashes then match nothing.
+bool rebuild_sector(Segments& segments, Lsn end, Lsn sealed) {
+  const io::Mapping buffer(kMaxWriteBytes);
+  segments.read(Lsn{io::round_up_to_block(raw(sealed) + kTrailerBytes) - io::kBlockBytes},
+                buffer.first(io::kBlockBytes));
+  auto difference = load<Parity>(buffer.data() + io::kBlockBytes - kTrailerBytes);
+  const Lsn first = difference.first;
+  if (first > sealed || sealed - first > kLongestBatchBytes || raw(first) % io::kBlockBytes != 0) {
+    return false;
+  }
+  for (Lsn from = first; from < sealed; from = from + buffer.size()) {
+    difference.add(from, read_sectors(segments, from, sealed, buffer));
+  }
+  if (difference.hashes == 0) {
+    return false;
+  }
+  const Lsn from = std::max(first, Lsn{io::round_down_to_block(raw(end))});
+  const std::span sectors = read_sectors(segments, from, sealed, buffer);
+  for (std::size_t at = 0; at < sectors.size(); at += kSectorBytes) {
+    const auto found = load<Parity::Sector>(&sectors[at]);
+    Parity::Sector rebuilt = found;
+    combine(rebuilt, difference.sum);
+    if ((hash_of(found, from + at) ^ hash_of(rebuilt, from + at)) == difference.hashes) {
+      const Lsn block = from + io::round_down_to_block(at);
+      segments.read(block, buffer.first(io::kBlockBytes));
+      std::memcpy(buffer.data() + at % io::kBlockBytes, rebuilt.data(),
+                  std::min(kSectorBytes, sealed - (from + at)));
+      segments.overwrite(block, buffer.first(io::kBlockBytes));
+      return find_end(segments, end, end, end + 1) > end;
+    }
+  }
+  return false;
 }
 
 void erase(Segments& segments, Lsn from, Lsn to) {

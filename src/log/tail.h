@@ -7,9 +7,14 @@
 //
 // Every write ends with a seal, which says how far the log was synced before it, and which the next
 // write overwrites. A gap before that position is damage, since only the last write can be torn.
+//
+// A gap in the last write itself may be a tear, or damage to commits that were acknowledged. So the
+// seal comes with a parity, from which one bad sector is rebuilt, whichever it is.
 #pragma once
 
+#include <array>
 #include <cstddef>
+#include <cstdint>
 #include <span>
 #include <string>
 
@@ -27,19 +32,37 @@ inline constexpr std::size_t kTornBytes = kMaxWriteBytes + io::round_up_to_block
 // A seal lies within this much after the end of the log.
 inline constexpr std::size_t kSealReachBytes = 2 * io::kBlockBytes;
 
+// Of the log's sectors from `first` on, with zeros after the log's end.
+struct Parity {
+  static constexpr std::size_t kSectorBytes = 512;
+  using Sector = std::array<std::uint64_t, kSectorBytes / sizeof(std::uint64_t)>;
+
+  Lsn first{};
+  std::uint64_t hashes = 0;  // Each sector's, seeded with its position. These too are XORed.
+  Sector sum{};
+
+  void add(Lsn position, std::span<const char> sectors);
+};
+
 // `buffer` holds the log from the block boundary `first` up to `end`, and has room for another
-// block. Pads it and adds the seal, and returns the blocks to write.
-std::span<char> seal(std::span<char> buffer, Lsn first, Lsn end, Lsn synced);
+// block. Pads it, adds it to its batch's parity, adds that and the seal, and returns the blocks to
+// write.
+std::span<char> seal(std::span<char> buffer, Lsn first, Lsn end, Lsn synced, Parity& batch);
 
 // The end of the valid records that follow the boundary `from`. It is expected after `likely`.
-Lsn find_end(const Segments& segments, Lsn from, Lsn likely);
+// Any position from `enough` on will do.
+Lsn find_end(const Segments& segments, Lsn from, Lsn likely, Lsn enough = Lsn{UINT64_MAX});
 
-// What the bytes after the valid records show. Each is `end` if they show nothing.
+// What the bytes after the valid records show. The first two are `end` if they show nothing.
 struct Beyond {
   Lsn synced;   // The log was once whole up to here.
   Lsn written;  // A write that reached here had begun.
+  Lsn sealed;   // The furthest end that a seal names. Zero if there is none.
 };
 Beyond look_beyond(const Segments& segments, Lsn end);
+
+// Mends the record at `end`, if just one sector is wrong in the batch that was sealed at `sealed`.
+bool rebuild_sector(Segments& segments, Lsn end, Lsn sealed);
 
 // Durably zeroes [from, to), back to front, so that the invariant holds through a crash.
 void erase(Segments& segments, Lsn from, Lsn to);

@@ -69,13 +69,15 @@ void Writer::sleep() {
   {
     const std::scoped_lock lock(write_mutex_);
     if (sealed_ != durable()) {
-      write(Lsn{io::round_down_to_block(raw(durable()))}, durable(), Segments::Sync::kNo);
+      Parity block{.first = Lsn{io::round_down_to_block(raw(durable()))}};
+      write(block.first, durable(), Segments::Sync::kNo, block);
     }
   }
   doorbell_.wait_until(kNever);
 }
 
 void Writer::flush() {
+  schedule_point("log.before_batch");
   const std::scoped_lock lock(write_mutex_);
   const Lsn target = ring_.reserved();
   taken_.store(target);
@@ -105,15 +107,17 @@ void Writer::flush() {
 void Writer::write_batch(Lsn end) {
   schedule_point("log.before_write");
   constexpr std::size_t kStepBytes = kMaxWriteBytes - io::kBlockBytes;  // Leaves room for the seal.
-  for (Lsn from{io::round_down_to_block(raw(durable()))}; from < end; from = from + kStepBytes) {
-    write(from, std::min(end, from + kStepBytes), Segments::Sync::kYes);
+  Parity batch{.first = Lsn{io::round_down_to_block(raw(durable()))}};
+  for (Lsn from = batch.first; from < end; from = from + kStepBytes) {
+    write(from, std::min(end, from + kStepBytes), Segments::Sync::kYes, batch);
   }
+  schedule_point("log.after_write");
 }
 
-void Writer::write(Lsn first, Lsn end, Segments::Sync sync) {
+void Writer::write(Lsn first, Lsn end, Segments::Sync sync, Parity& batch) {
   CHECK(ring_.copy(first, staging_.first(end - first)), "unwritten log was overwritten");
   sealed_ = durable();
-  segments_.write(first, seal(staging_.first(staging_.size()), first, end, sealed_), sync);
+  segments_.write(first, seal(staging_.first(staging_.size()), first, end, sealed_, batch), sync);
 }
 
 bool Writer::wait(Lsn position, Deadline deadline) {

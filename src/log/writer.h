@@ -20,6 +20,8 @@
 
 namespace baton::log {
 
+struct Parity;
+
 class Writer {
  public:
   struct Events {
@@ -71,7 +73,7 @@ class Writer {
   void run();
   void sleep();
   void write_batch(Lsn end);
-  void write(Lsn first, Lsn end, Segments::Sync sync);
+  void write(Lsn first, Lsn end, Segments::Sync sync, Parity& batch);
 
   Ring& ring_;
   Segments& segments_;

@@ -46,6 +46,8 @@ class Checkpointer {
   void abandon() { abandoned_.store(true); }
   // Blocks the thread. Needs an earlier start(), but works after stop().
   bool checkpoint_now(Deadline deadline);
+  // No checkpoint is committed while this is held.
+  std::mutex& commit_mutex() { return commit_mutex_; }
 
  private:
   using GiveUp = std::function<bool()>;

@@ -14,20 +14,23 @@ namespace baton::pages {
 namespace {
 
 // The body: the redo position, the state, the first version page that is kept, and then for each
-// slice its first page, its map's extents and, since version 2, its journal's.
-constexpr log::FileFormat kCheckpointFormat{.magic = "BATONCKP", .version = 2, .oldest_version = 1};
+// slice its first page, its map's extents and, since version 2, its journal's. Since version 3 each
+// of those pages has two.
+constexpr log::FileFormat kCheckpointFormat{.magic = "BATONCKP", .version = 3, .oldest_version = 1};
 
-std::vector<Extent> read_extents(ByteReader& in, std::uint32_t version) {
-  std::vector<Extent> extents(in.varint());
+std::vector<Slice::Twins> read_extents(ByteReader& in, std::uint32_t version) {
+  std::vector<Slice::Twins> extents(in.varint());
   std::ranges::generate(extents, [&] {
-    return version == 1 ? Extent::from_version_1(in.fixed<std::uint64_t>()) : in.fixed<Extent>();
+    const Extent first =
+        version == 1 ? Extent::from_version_1(in.fixed<std::uint64_t>()) : in.fixed<Extent>();
+    return Slice::Twins{first, version < 3 ? first : in.fixed<Extent>()};
   });
   return extents;
 }
 
-void write_extents(ByteWriter& out, const std::vector<Extent>& extents) {
+void write_extents(ByteWriter& out, const std::vector<Slice::Twins>& extents) {
   out.varint(extents.size());
-  std::ranges::for_each(extents, [&](Extent extent) { out.fixed(extent); });
+  std::ranges::for_each(extents, [&](const Slice::Twins& twins) { out.fixed(twins[0]).fixed(twins[1]); });
 }
 
 }  // namespace
@@ -61,8 +64,10 @@ LocalStore::LocalStore(const Folder& folder, ChunkPool& chunks, Tally& tally)
   while (!in.done()) {
     const auto first = in.varint<PageId>();
     Slice::Root root{.map = read_extents(in, version), .has_version_1_map = version == 1};
-    root.journal = version == 1 ? std::vector<Extent>() : read_extents(in, version);
-    add(first, std::move(root));
+    root.journal = version == 1 ? std::vector<Slice::Twins>() : read_extents(in, version);
+    if (add(first, std::move(root))->wants_renewal()) {
+      needs_mending_ = true;
+    }
   }
 }
 
@@ -86,7 +91,8 @@ void LocalStore::prepare() {
     }
   }
   // An earlier release must refuse the folder from before anything that it cannot read is in it.
-  if (!disk_.exists(checkpoint_file_) || is_of_earlier_format_) {
+  if (is_of_earlier_format_ || needs_mending_ ||
+      !kCheckpointFormat.has_both_copies(disk_, checkpoint_file_)) {
     commit(last_checkpoint(), [] { return true; });
   }
 }
@@ -178,12 +184,34 @@ std::vector<std::shared_ptr<Slice>> LocalStore::tree_slices() const {
   return found;
 }
 
+std::vector<std::string> LocalStore::check_own_files() {
+  std::vector<std::string> findings;
+  const auto find_damaged = [&](const std::string& what) {
+    findings.push_back(what + " is damaged on disk, and the next checkpoint replaces it");
+    needs_mending_ = true;
+  };
+  if (!kCheckpointFormat.has_both_copies(disk_, checkpoint_file_)) {
+    find_damaged("the checkpoint file");
+  }
+  std::unique_lock lock(mutex_);
+  const Slices slices = slices_;
+  lock.unlock();
+  for (const auto& [first, slice] : slices) {
+    if (const auto path = path_of(first); !slice->root().map.empty() && !disk_.exists(path)) {
+      findings.push_back(fmt::format("file \"{}\" is missing, and a start needs it", path.string()));
+    } else if (slice->check_own_pages()) {
+      find_damaged(fmt::format("the page map in file \"{}\"", path.string()));
+    }
+  }
+  return findings;
+}
+
 bool LocalStore::give_back_space() {
   return std::ranges::any_of(tree_slices(), &Slice::shrink_a_little);
 }
 
 bool LocalStore::has_dropped_files() const {
-  if (std::ranges::any_of(tree_slices(), &Slice::awaits_checkpoint)) {
+  if (needs_mending_ || std::ranges::any_of(tree_slices(), &Slice::awaits_checkpoint)) {
     return true;
   }
   const std::scoped_lock lock(mutex_);
@@ -318,6 +346,7 @@ bool LocalStore::commit(const Checkpoint& checkpoint, const std::function<bool()
   }
   schedule_point("pages.commit.before_replace");
   kCheckpointFormat.replace(disk_, checkpoint_file_, body);
+  needs_mending_ = false;
 
   for (const auto& [first, slice] : kept) {
     slice->end_checkpoint();

@@ -47,6 +47,10 @@ class LocalStore : public PageStore {
   std::vector<std::shared_ptr<Slice>> tree_slices() const;
   std::vector<PageId> take_long_queues(std::size_t most);
 
+  // Reads the checkpoint file and all that it names but pages, and describes each damage. That is
+  // mended by the next commit. For the thread that commits, or under the same lock.
+  std::vector<std::string> check_own_files();
+
   // As in Slice.
   void erase(PageId page);
   void spoil(PageId page);
@@ -85,6 +89,7 @@ class LocalStore : public PageStore {
   Tally& tally_;
   io::Remover remover_;
   bool is_of_earlier_format_ = false;
+  std::atomic<bool> needs_mending_ = false;
 
   // The first tree slices again, by number. They are never removed, so finding one takes no lock.
   static constexpr std::size_t kQuickSlices = 4096;

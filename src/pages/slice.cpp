@@ -5,11 +5,13 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <ranges>
 #include <utility>
 
 #include "base/bytes.h"
 #include "base/error.h"
 #include "base/schedule_point.h"
+#include "log/file_format.h"
 #include "pages/changes.h"
 
 // The journal's pages make one stream of items. An item is a page's index plus one, the checksum of
@@ -62,10 +64,13 @@ Slice::Slice(io::Disk& disk, std::filesystem::path path, PageId first, Root root
   file_.with_blocks([this](BlockAllocator& blocks) {
     const auto mark_live = [&](Extent extent) { blocks.mark_live(extent); };
     std::ranges::for_each(map_, mark_live);
-    std::ranges::for_each(root_.journal, mark_live);
+    std::ranges::for_each(root_.journal | std::views::join, mark_live);
     blocks.begin_checkpoint();
-    std::ranges::for_each(root_.map, [&](Extent extent) { blocks.pin(extent); });
+    std::ranges::for_each(root_.map | std::views::join, [&](Extent extent) { blocks.pin(extent); });
   });
+  if (renews_journal_) {
+    renew_own_pages();
+  }
   // Rewriting every page between two checkpoints doubles a file. Any more is from pages lost.
   most_live_blocks_ = file_.bytes() / io::kBlockBytes / 2;
 }
@@ -74,11 +79,59 @@ PageId Slice::own_page_id(std::uint64_t kind, std::size_t index) const {
   return PageId{kind | (raw(first_) + index)};
 }
 
-void Slice::read_own_page(PageId id, Extent extent, char* out) {
-  if (!unpack_page(nullptr, id, extent, file_.read(extent), out)) {
+bool Slice::read_copy(PageId id, Extent extent, char* out) const {
+  std::string packed;
+  return log::is_undamaged([&] { packed = file_.read(extent); }) &&
+         unpack_page(nullptr, id, extent, packed, out);
+}
+
+void Slice::read_own_page(PageId id, const Twins& twins, char* out) {
+  const bool has_first = read_copy(id, twins[0], out);
+  if (!has_first && !read_copy(id, twins[1], out)) {
     throw SqlError(sqlstate::kDataCorrupted, "the page map in file \"{}\" is damaged",
                    file_.path().string());
   }
+  if (!has_first) {
+    spdlog::error("the page map in file \"{}\" is damaged, and its second copy is used",
+                  file_.path().string());
+  }
+  if (!has_first || (twins[0] == twins[1] && twins[0].sectors > 0)) {
+    renews_journal_ = true;
+  }
+}
+
+std::vector<Slice::Twins> Slice::write_own_pages(PackedPages pages) {
+  std::vector<Twins> written(pages.extents.size());
+  for (std::size_t copy = 0; copy < Twins().size(); ++copy) {
+    file_.write(pages.extents, pages.bytes.data());
+    for (std::size_t index = 0; index < written.size(); ++index) {
+      written[index][copy] = pages.extents[index];
+    }
+  }
+  return written;
+}
+
+void Slice::renew_own_pages() {
+  map_page_changed_.assign(map_page_changed_.size(), true);
+  renews_journal_ = true;
+}
+
+bool Slice::check_own_pages() {
+  std::array<char, kPageBytes> bytes;
+  bool sound = true;
+  for (const auto& [kind, pages] :
+       {std::pair(kMapPage, &root_.map), std::pair(kJournalPage, &root_.journal)}) {
+    for (std::size_t index = 0; index < pages->size(); ++index) {
+      for (const Extent extent : (*pages)[index]) {
+        sound = sound && read_copy(own_page_id(kind, index), extent, bytes.data());
+      }
+    }
+  }
+  if (!sound) {
+    const std::scoped_lock lock(mutex_);
+    renew_own_pages();
+  }
+  return !sound;
 }
 
 // A map of version 1 is converted in memory, and the next checkpoint stores all of it anew.
@@ -238,7 +291,7 @@ void Slice::spoil(PageId page) {
 // pages that have been written since. So a change is written less than twice.
 bool Slice::write_journal() {
   std::unique_lock lock(mutex_);
-  const bool renews = std::exchange(renews_journal_, false) ||
+  const bool renews = renews_journal_.exchange(false) ||
                       root_.journal.size() * kPageBytes >
                           3 * queues_.total_bytes() + (queues_.count() > 0 ? 8 * kPageBytes : 0);
   if (!std::exchange(has_new_changes_, false) && !renews) {
@@ -246,7 +299,8 @@ bool Slice::write_journal() {
   }
   if (renews) {
     file_.with_blocks([this](BlockAllocator& blocks) {
-      for (const Extent extent : std::exchange(root_.journal, {})) {
+      const std::vector<Twins> old = std::exchange(root_.journal, {});
+      for (const Extent extent : old | std::views::join) {
         most_live_blocks_ -= std::min(most_live_blocks_, extent.sectors / kSectorsInBlock);
         blocks.free(extent);
       }
@@ -274,8 +328,7 @@ bool Slice::write_journal() {
         pages.add(nullptr, own_page_id(kJournalPage, root_.journal.size() + at / kPageBytes),
                   &stream[at]);
       }
-      file_.write(pages.extents, pages.bytes.data());
-      root_.journal.insert(root_.journal.end(), pages.extents.begin(), pages.extents.end());
+      std::ranges::copy(write_own_pages(std::move(pages)), std::back_inserter(root_.journal));
       stream.clear();
     }
   }
@@ -310,13 +363,14 @@ bool Slice::begin_checkpoint() {
     pages.add(nullptr, own_page_id(kMapPage, changed[each]),
               reinterpret_cast<const char*>(&contents[each * kEntriesPerMapPage]));
   }
-  file_.write(pages.extents, pages.bytes.data());
+  const std::vector<Twins> written = write_own_pages(std::move(pages));
+  for (std::size_t each = 0; each < changed.size(); ++each) {
+    root_.map[changed[each]] = written[each];
+  }
   file_.with_blocks([&](BlockAllocator& blocks) {
-    for (std::size_t each = 0; each < changed.size(); ++each) {
-      root_.map[changed[each]] = pages.extents[each];
-      blocks.free(pages.extents[each]);  // Only checkpoints name a map page, so only pins keep it.
-    }
-    std::ranges::for_each(root_.map, [&](Extent extent) { blocks.pin(extent); });
+    // Only checkpoints name a map page, so only pins keep it.
+    std::ranges::for_each(written | std::views::join, [&](Extent extent) { blocks.free(extent); });
+    std::ranges::for_each(root_.map | std::views::join, [&](Extent extent) { blocks.pin(extent); });
   });
   return true;
 }
@@ -363,8 +417,7 @@ bool Slice::move_pages_down() {
     }
   }
   if (movers.empty()) {
-    map_page_changed_.assign(map_page_changed_.size(), true);  // The map and the journal move too.
-    renews_journal_ = true;
+    renew_own_pages();  // They move too.
     shrinking_ = Shrinking::kMoved;
     return true;
   }

@@ -12,6 +12,8 @@
 // end move into those, another checkpoint frees the end, and that is cut off.
 #pragma once
 
+#include <array>
+#include <atomic>
 #include <cstdint>
 #include <filesystem>
 #include <mutex>
@@ -47,10 +49,12 @@ struct PackedPages {
 
 class Slice {
  public:
-  // Where the pages of the map and of the journal are stored.
+  // Where the pages of the map and of the journal are stored. Every other page depends on them, so
+  // each is in two blocks. Before version 3 of the checkpoint, both extents are the same.
+  using Twins = std::array<Extent, 2>;
   struct Root {
-    std::vector<Extent> map;
-    std::vector<Extent> journal;
+    std::vector<Twins> map;
+    std::vector<Twins> journal;
     bool has_version_1_map = false;
   };
 
@@ -86,6 +90,9 @@ class Slice {
   bool begin_checkpoint();
   const Root& root() const { return root_; }
   void end_checkpoint();
+  // Whether a copy of the root's pages is damaged. If so, the next checkpoint stores them all anew.
+  bool check_own_pages();
+  bool wants_renewal() const { return renews_journal_; }
 
   // Whether shrinking is waiting for a checkpoint.
   bool awaits_checkpoint() const;
@@ -98,12 +105,15 @@ class Slice {
 
   std::size_t index_of(PageId page) const { return raw(page) - raw(first_); }
   PageId own_page_id(std::uint64_t kind, std::size_t index) const;
-  void read_own_page(PageId id, Extent extent, char* out);
+  bool read_copy(PageId id, Extent extent, char* out) const;
+  void read_own_page(PageId id, const Twins& twins, char* out);
+  std::vector<Twins> write_own_pages(PackedPages pages);
   void load_map();
   void load_journal();
   bool write_journal();
   bool move_pages_down();
   // These need mutex_.
+  void renew_own_pages();
   void clear_queue(std::size_t index);
   bool was_recovered(std::size_t index, Lsn position);
   void remap(std::size_t index, Extent extent);
@@ -113,7 +123,7 @@ class Slice {
   SliceFile file_;
   // These are used only by the checkpointing thread.
   Root root_;
-  bool renews_journal_ = false;
+  std::atomic<bool> renews_journal_ = false;  // Any thread may look.
   std::set<std::size_t> unmovable_;  // The pages that could not be read since it began to shrink.
 
   // Never held across I/O, so a fiber may take it.

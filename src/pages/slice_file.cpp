@@ -71,7 +71,7 @@ SliceFile::SliceFile(io::Disk& disk, std::filesystem::path path, Age age)
     : disk_(disk), path_(std::move(path)) {
   if (age == Age::kStored) {
     file_ = open_alone(disk_, path_, io::Disk::Create::kNo);
-    kSliceFormat.read(*file_, path_);
+    kSliceFormat.require_known(*file_, path_);
     bytes_ = file_->size();
   }
 }

@@ -58,6 +58,16 @@ bool Storage::checkpoint_now(Deadline deadline) {
   return done;
 }
 
+std::vector<std::string> Storage::check_own_files() {
+  std::vector<std::string> findings;
+  runtime::run_blocking([&] {
+    findings = log_.check(last_checkpoint().redo);
+    const std::scoped_lock lock(checkpointer_.commit_mutex());
+    std::ranges::copy(local_.check_own_files(), std::back_inserter(findings));
+  });
+  return findings;
+}
+
 void Storage::begin_shutdown() {
   borrower_.stop();
   evictor_.allow_spilling();

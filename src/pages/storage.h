@@ -38,6 +38,9 @@ class Storage {
   // saved by the deadline.
   bool checkpoint_now(Deadline deadline);
 
+  // Reads from the disk what a start would need, apart from pages, and describes each damage.
+  std::vector<std::string> check_own_files();
+
   // Call before waiting for sessions to end, if saved() may be stuck. It frees whoever waits for
   // room in a pool that is full of unsaved pages. If anyone did, no checkpoint succeeds again.
   // Whoever waits for a page from a peer gets an error.

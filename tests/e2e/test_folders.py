@@ -17,9 +17,9 @@ def make_identity_newer(data, _settings):
 
 
 def make_checkpoint_newer(data, _settings):
-    with (data / "checkpoint").open("r+b") as file:
-        file.seek(8)
-        file.write(struct.pack("<I", 1000))
+    """With no body. The checksum is XXH3 of that, seeded with the version."""
+    (data / "checkpoint").write_bytes(
+        struct.pack("<8sIIQ", b"BATONCKP", 1000, 0, 0xc988cce8dbf5351).ljust(4096, b"\0"))
 
 
 def join_another_cluster(_data, settings):

@@ -1,4 +1,7 @@
 // Log that goes bad after it was synced: it is never taken for the log's end, or passed on.
+#include <future>
+
+#include "base/schedule_point.h"
 #include "log/file_format.h"
 #include "log/frame.h"
 #include "log/log_helpers.h"
@@ -90,6 +93,65 @@ TEST_F(UnnotedLog, ALongHoleIsNotItsEnd) {
     disk.remove(segment_with(lost));
   }
   EXPECT_THAT([&] { reopen(); }, throws_state(sqlstate::kDataCorrupted));
+}
+
+TEST_F(UnnotedLog, AShortOrMissingLastFileIsNotItsEnd) {
+  write(30);
+  const Lsn last = write(3);
+  primary.reset();
+  const std::string file = segment_with(end);
+  ASSERT_EQ(segment_with(last), file);
+  for (const std::size_t left : {io::kBlockBytes + raw(last) % kSegmentBytes, std::size_t{0}}) {
+    const std::unique_ptr<SimDisk> copy = disk.after_power_cut(0);
+    left == 0 ? copy->remove(file)
+              : copy->tamper(file, [&](std::string& bytes) { bytes.resize(left); });
+    EXPECT_THAT([&] { Log(small_log(*copy), kLogStart); }, throws_state(sqlstate::kDataCorrupted))
+        << left;
+  }
+}
+
+TEST_F(UnnotedLog, AFileThatIsCutAfterTheSealHasLostNothing) {
+  write(1, 100);
+  primary.reset();
+  disk.tamper(segment_with(end), [](std::string& bytes) { bytes.resize(3 * io::kBlockBytes); });
+  EXPECT_EQ(reopen(), end);
+  EXPECT_EQ(reopen(), end);
+}
+
+// The power fails as the last write ends, before the writer is idle and seals the log again.
+TEST(LastWrite, AFlippedBitAnywhereInItIsMended) {
+  for (const int records : {1, 400}) {
+    std::mt19937_64 random(records);
+    SimDisk disk;
+    std::unique_ptr<SimDisk> crashed;
+    std::vector<std::string> payloads(records);
+    LogOptions options = small_log(disk);
+    options.buffer_bytes = 4 << 20;
+    Log log(options, kLogStart);
+    const Lsn start = log.lead(Epoch{1}, Log::Replicas::kSynchronous);
+    log.flush();
+    {
+      std::promise<void> appended;
+      const ScheduleHook waits("log.before_batch",
+                               [all = appended.get_future().share()] { all.wait(); });
+      const ScheduleHook crashes("log.after_write", [&] { crashed = disk.after_power_cut(0); });
+      for (std::string& payload : payloads) {
+        log.append(RecordType::kWrite, payload = random_bytes(random, 3000));
+      }
+      appended.set_value();
+      log.flush();
+    }
+    for (int round = 0; round < 20; ++round) {
+      const std::unique_ptr<SimDisk> copy = crashed->after_power_cut(0);
+      flip(*copy, round == 0 ? start : start + random() % (log.appended() - start));
+      try {
+        Log reopened(small_log(*copy), kLogStart);
+        ASSERT_TRUE(read_payloads(reopened) == payloads) << records << " " << round;
+      } catch (const SqlError&) {
+        ASSERT_GT(records, 1) << "only records far beyond the gap could prove it damage";
+      }
+    }
+  }
 }
 
 TEST_F(UnnotedLog, ABlockThatCannotBeReadIsDamageEvenIfItIsTheLast) {

@@ -9,7 +9,9 @@
 #include <thread>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/error.h"
+#include "log/file_format.h"
 #include "log/log.h"
 #include "support/sim_disk.h"
 
@@ -56,6 +58,16 @@ inline void replicate(log::Log& from, log::Log& to, std::size_t piece_bytes = 1 
   for (std::size_t done = 0; done < bytes.size(); done += piece_bytes) {
     to.append_bytes(start + done, std::string_view(bytes).substr(done, piece_bytes));
   }
+}
+
+// Rewrites a file's first envelope, as another release would have written it.
+inline void change_version(SimDisk& disk, const std::string& file, int by) {
+  std::string bytes;
+  disk.tamper(file, [&](const std::string& found) { bytes = found; });
+  const log::FileFormat other{std::string_view(bytes).substr(0, 8), load<std::uint32_t>(&bytes[8]) + by};
+  const auto opened = disk.open(file, io::Disk::Create::kNo);
+  other.write(*opened, bytes.substr(24, load<std::uint32_t>(&bytes[12])));
+  opened->sync();
 }
 
 // For what a background thread does in its own time. The limit only ends a test that would hang.

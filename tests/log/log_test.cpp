@@ -247,11 +247,32 @@ TEST_F(SavedLog, AReaderReportsDamageThatComesAfterOpening) {
 
 TEST_F(SavedLog, ANewerFormatIsRefused) {
   for (const std::string& file : {second_segment, std::string("/log/control")}) {
-    disk.tamper(file, [](std::string& bytes) { ++bytes[8]; });
+    change_version(disk, file, +1);
     EXPECT_THAT([&] { open(); }, throws_state(sqlstate::kFeatureNotSupported));
-    disk.tamper(file, [](std::string& bytes) { --bytes[8]; });
+    change_version(disk, file, -1);
   }
   EXPECT_NO_THROW(open());
+}
+
+TEST_F(SavedLog, NoBitOfAnEnvelopeKeepsItShut) {
+  for (const std::string& file : {second_segment, std::string("/log/control")}) {
+    for (std::size_t byte = 0; byte < 32; ++byte) {
+      const std::unique_ptr<SimDisk> copy = disk.after_power_cut(0);
+      copy->tamper(file, [&](std::string& bytes) { bytes[byte] ^= 1; });
+      Log log(small_log(*copy), kLogStart);
+      EXPECT_EQ(read_payloads(log).size(), 30U) << file << " " << byte;
+      EXPECT_THAT(log.check(kLogStart), testing::IsEmpty()) << "opening mends it";
+    }
+  }
+}
+
+TEST_F(SavedLog, ACheckReadsFromTheDiskWhatAStartWould) {
+  Log log(small_log(disk), kLogStart);
+  disk.tamper(second_segment, [](std::string& bytes) { bytes[9000] ^= 1; });
+  disk.tamper("/log/control", [](std::string& bytes) { bytes[io::kBlockBytes + 25] ^= 1; });
+  EXPECT_THAT(log.check(kLogStart), testing::ElementsAre(testing::HasSubstr("control file"),
+                                                         testing::HasSubstr("log is damaged")));
+  EXPECT_THAT(log.check(log.saved()), testing::IsEmpty());
 }
 
 TEST(LogDeathTest, AFailedWriteStopsTheNode) {

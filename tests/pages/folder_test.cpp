@@ -94,8 +94,41 @@ TEST_F(StoredPages, ADamagedMapIsRefused) {
   EXPECT_THAT([&] { open(); }, throws_state(sqlstate::kDataCorrupted));
 }
 
-TEST_F(StoredPages, ADamagedCheckpointIsRefused) {
-  disk.tamper("/node/checkpoint", [](std::string& bytes) { bytes[24] ^= 1; });
+TEST_F(StoredPages, NoFlippedBitKeepsBothPagesOutOfReach) {
+  for (const std::string& file : {slice, std::string("/node/checkpoint")}) {
+    std::string stored;
+    disk.tamper(file, [&](const std::string& bytes) { stored = bytes; });
+    for (std::size_t at = 8; at <= stored.find_last_not_of('\0'); at += at < 40 ? 1 : 512) {
+      const std::unique_ptr<SimDisk> copy = disk.after_power_cut(0);
+      copy->tamper(file, [&](std::string& bytes) { bytes[at] ^= 1; });
+      Counters counters(tiny_storage(*copy));
+      const auto is_sound = [&](PageId page) {
+        return log::is_undamaged([&] { EXPECT_EQ(counters.count(page), 1U); });
+      };
+      EXPECT_TRUE(is_sound(PageId{1}) || is_sound(PageId{2})) << file << " " << at;
+    }
+  }
+}
+
+TEST_F(StoredPages, ACheckFindsDamageToTheMapAndTheCheckpointWhichTheNextOneMends) {
+  Counters counters(tiny_storage(disk));
+  counters.lead();
+  counters.storage.stop_checkpoints();
+  EXPECT_THAT(counters.storage.check_own_files(), testing::IsEmpty());
+  for (const std::string& file : {slice, std::string("/node/checkpoint")}) {
+    disk.tamper(file, [](std::string& bytes) { bytes[bytes.find_last_not_of('\0')] ^= 1; });
+  }
+  EXPECT_THAT(counters.storage.check_own_files(),
+              testing::ElementsAre(testing::HasSubstr("checkpoint file"), testing::HasSubstr("map")));
+  ASSERT_TRUE(counters.storage.checkpoint_now(kNever));
+  EXPECT_THAT(counters.storage.check_own_files(), testing::IsEmpty());
+}
+
+TEST_F(StoredPages, ACheckpointWithNoSoundCopyIsRefused) {
+  disk.tamper("/node/checkpoint", [](std::string& bytes) {
+    bytes[24] ^= 1;
+    bytes[bytes.size() / 2 + 24] ^= 1;
+  });
   EXPECT_THAT([&] { open(); }, throws_state(sqlstate::kDataCorrupted));
 }
 
@@ -111,11 +144,11 @@ TEST_F(StoredPages, AMissingLogIsRefused) {
 
 TEST_F(StoredPages, ANewerFormatIsRefusedUntouched) {
   for (const std::string& file : {slice, std::string("/node/checkpoint")}) {
-    disk.tamper(file, [](std::string& bytes) { ++bytes[8]; });
+    change_version(disk, file, +1);
     disk.plan_power_cut(0, 0);
     EXPECT_THAT([&] { open(); }, throws_state(sqlstate::kFeatureNotSupported));
     EXPECT_FALSE(disk.power_was_cut()) << "something was written";
-    disk.tamper(file, [](std::string& bytes) { --bytes[8]; });
+    change_version(disk, file, -1);
   }
   EXPECT_NO_THROW(open());
 }

@@ -41,6 +41,11 @@ bool write_again(pages::BufferPool& pool, PageId page) {
 
 void check_stored_pages(pages::Storage& storage, std::uint64_t part, std::uint64_t parts,
                         Findings& findings) {
+  if (part == 0) {
+    for (std::string& finding : storage.check_own_files()) {
+      findings.add(std::move(finding));
+    }
+  }
   pages::PageStore& disk = storage.holdings();
   for (std::optional<PageId> next = disk.first_stored_from(PageId{}); next;) {
     runtime::yield_point();
