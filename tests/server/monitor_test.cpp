@@ -28,6 +28,8 @@ TEST(Monitor, AReplicaThatGetsNoLogIsAliveButNotOneToSendReportsTo) {
   EXPECT_EQ(monitor.answer({"/health"}).status, 200);
   EXPECT_EQ(monitor.answer({"/health/replica"}).status, 503);
   readings.status.upstream = "db1";
+  EXPECT_EQ(monitor.answer({"/health/replica"}).status, 503);
+  readings.status.current = true;
   EXPECT_EQ(monitor.answer({"/health/replica"}).status, 200);
 }
 

@@ -139,17 +139,20 @@ bool contains(const Array& array, const Array& wanted, bool all) {
   const Ordering& ordering = ordering_of(array.element_type);
   const auto equal = [&](Value a, Value b) { return ordering.compare(a, b) == 0; };
   runtime::Pace pace;
-  const auto hash = [&](Value value) {
-    pace.step(8);
-    return ordering.hash(value);
-  };
+  const auto hash = [&](Value value) { return ordering.hash(value); };
+  // It never grows, which would neither yield nor survive an interrupt.
   absl::flat_hash_set<Value, decltype(hash), decltype(equal)> present(0, hash, equal);
+  present.reserve(array.elements.size());
   for (const Value element : array.elements) {
+    pace.step(8);
     if (!element.is_null()) {
       present.insert(element);
     }
   }
-  const auto found = [&](Value value) { return !value.is_null() && present.contains(value); };
+  const auto found = [&](Value value) {
+    pace.step(8);
+    return !value.is_null() && present.contains(value);
+  };
   return all ? std::ranges::all_of(wanted.elements, found)
              : std::ranges::any_of(wanted.elements, found);
 }
