@@ -87,8 +87,8 @@ void Housekeeper::run() {
     const Lsn first = segments_.segment_start(raise_oldest(positions));
     // The control file must stop promising a segment before the segment goes.
     // It should know of the next one before the writer gets there, or that has to wait for it.
-    const bool has_new_file =
-        control_.get().files_end < std::min(segments_.files_end(end), segments_.segment_end(end) + 1);
+    const bool has_new_file = control_.get().files_end <
+                              std::min(segments_.files_end(end), segments_.segment_end(end) + 1);
     if (first > was_first || has_new_file || Clock::now() >= next_note) {
       note_saved();
       next_note = after(kNotePeriod);

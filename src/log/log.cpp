@@ -37,7 +37,8 @@ Control new_control(const LogOptions& options, const History& history) {
 Log::Log(const LogOptions& options, Lsn known_saved)
     : on_damage_(options.on_damage),
       control_(*options.disk, options.dir, new_control(options, {})),
-      segments_(*options.disk, options.dir, control_.get().segment_bytes, [this](Lsn end) { note_file(end); }),
+      segments_(*options.disk, options.dir, control_.get().segment_bytes,
+                [this](Lsn end) { note_file(end); }),
       holds_(control_.get().oldest),
       housekeeper_(control_, segments_, holds_, options.keep_bytes, options.limits),
       ring_(options.buffer_bytes),
@@ -73,8 +74,9 @@ Lsn Log::recover(Lsn known_saved) {
     end = find_end(segments_, end, saved());
     const Beyond beyond = end < saved() ? Beyond{saved()} : look_beyond(segments_, end);
     // Only the next write removes the last one's seal, so with it in place no file is needed.
-    const bool is_cut_off = beyond.sealed != end &&
-                            segments_.lacks_part_of(end, end + kMaxRecordBytes, control_.get().files_end);
+    const bool is_cut_off =
+        beyond.sealed != end &&
+        segments_.lacks_part_of(end, end + kMaxRecordBytes, control_.get().files_end);
     if (beyond.synced == end && !is_cut_off) {
       if (beyond.sealed > end && rebuild_sector(segments_, end, beyond.sealed)) {
         spdlog::warn("a sector of the log's last write, at {}, was torn or damaged, and is rebuilt",
@@ -99,7 +101,8 @@ Lsn Log::recover(Lsn known_saved) {
 
 void Log::note_file(Lsn end) {
   if (control_.get().files_end < end) {
-    control_.change([end](Control& control) { control.files_end = std::max(control.files_end, end); });
+    control_.change(
+        [end](Control& control) { control.files_end = std::max(control.files_end, end); });
   }
 }
 
@@ -111,9 +114,10 @@ std::vector<std::string> Log::check(Lsn known_saved) {
   const Lsn end = std::min(saved(), durable());
   if (const std::optional<Hold> held = holds_.add(known_saved)) {
     if (const Lsn sound = find_end(segments_, known_saved, end, end); sound < end) {
-      findings.push_back(fmt::format(
-          "the log is damaged on disk at position {}, and a start needs it until the next checkpoint",
-          format_position(sound)));
+      findings.push_back(
+          fmt::format("the log is damaged on disk at position {}, and a start needs it until the "
+                      "next checkpoint",
+                      format_position(sound)));
     }
   }
   return findings;

@@ -24,8 +24,13 @@ constexpr auto kFillPause = std::chrono::microseconds(500);
 
 }  // namespace
 
-Segments::Segments(io::Disk& disk, Path dir, std::uint64_t segment_bytes, std::function<void(Lsn)> on_entering)
-    : disk_(disk), dir_(std::move(dir)), bytes_(segment_bytes), on_entering_(std::move(on_entering)), remover_(disk) {
+Segments::Segments(io::Disk& disk, Path dir, std::uint64_t segment_bytes,
+                   std::function<void(Lsn)> on_entering)
+    : disk_(disk),
+      dir_(std::move(dir)),
+      bytes_(segment_bytes),
+      on_entering_(std::move(on_entering)),
+      remover_(disk) {
   disk_.sync_folder(dir_);
   for (const std::string& name : disk_.list(dir_)) {
     if (const auto start = parse_numbered_name(name)) {

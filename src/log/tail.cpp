@@ -63,7 +63,8 @@ void note_seals(std::string_view piece, Lsn first, Beyond& beyond) {
   for (std::size_t end = io::kBlockBytes; end <= piece.size(); end += io::kBlockBytes) {
     const auto found = load<Seal>(piece.data() + end - sizeof(Seal));
     if (found.checksum == Seal::of(found.synced, found.end, first + end).checksum) {
-      beyond = {std::max(beyond.synced, found.synced), std::max(beyond.written, found.end), std::max(beyond.sealed, found.end)};
+      beyond = {std::max(beyond.synced, found.synced), std::max(beyond.written, found.end),
+                std::max(beyond.sealed, found.end)};
     }
   }
 }

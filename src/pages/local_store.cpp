@@ -30,7 +30,8 @@ std::vector<Slice::Twins> read_extents(ByteReader& in, std::uint32_t version) {
 
 void write_extents(ByteWriter& out, const std::vector<Slice::Twins>& extents) {
   out.varint(extents.size());
-  std::ranges::for_each(extents, [&](const Slice::Twins& twins) { out.fixed(twins[0]).fixed(twins[1]); });
+  std::ranges::for_each(extents,
+                        [&](const Slice::Twins& twins) { out.fixed(twins[0]).fixed(twins[1]); });
 }
 
 }  // namespace
@@ -198,7 +199,8 @@ std::vector<std::string> LocalStore::check_own_files() {
   lock.unlock();
   for (const auto& [first, slice] : slices) {
     if (const auto path = path_of(first); !slice->root().map.empty() && !disk_.exists(path)) {
-      findings.push_back(fmt::format("file \"{}\" is missing, and a start needs it", path.string()));
+      findings.push_back(
+          fmt::format("file \"{}\" is missing, and a start needs it", path.string()));
     } else if (slice->check_own_pages()) {
       find_damaged(fmt::format("the page map in file \"{}\"", path.string()));
     }

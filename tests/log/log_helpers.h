@@ -64,7 +64,8 @@ inline void replicate(log::Log& from, log::Log& to, std::size_t piece_bytes = 1 
 inline void change_version(SimDisk& disk, const std::string& file, int by) {
   std::string bytes;
   disk.tamper(file, [&](const std::string& found) { bytes = found; });
-  const log::FileFormat other{std::string_view(bytes).substr(0, 8), load<std::uint32_t>(&bytes[8]) + by};
+  const log::FileFormat other{std::string_view(bytes).substr(0, 8),
+                              load<std::uint32_t>(&bytes[8]) + by};
   const auto opened = disk.open(file, io::Disk::Create::kNo);
   other.write(*opened, bytes.substr(24, load<std::uint32_t>(&bytes[12])));
   opened->sync();

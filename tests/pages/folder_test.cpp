@@ -118,8 +118,9 @@ TEST_F(StoredPages, ACheckFindsDamageToTheMapAndTheCheckpointWhichTheNextOneMend
   for (const std::string& file : {slice, std::string("/node/checkpoint")}) {
     disk.tamper(file, [](std::string& bytes) { bytes[bytes.find_last_not_of('\0')] ^= 1; });
   }
-  EXPECT_THAT(counters.storage.check_own_files(),
-              testing::ElementsAre(testing::HasSubstr("checkpoint file"), testing::HasSubstr("map")));
+  EXPECT_THAT(
+      counters.storage.check_own_files(),
+      testing::ElementsAre(testing::HasSubstr("checkpoint file"), testing::HasSubstr("map")));
   ASSERT_TRUE(counters.storage.checkpoint_now(kNever));
   EXPECT_THAT(counters.storage.check_own_files(), testing::IsEmpty());
 }
