@@ -68,6 +68,9 @@ class Session {
   // passed to another.
   void require_name(const Catalog& catalog, const Table& table, SearchPath path);
 
+  // Whether that has given the transaction a shape that its snapshot lacks.
+  bool has_newer_shapes() const { return !adopted_.empty(); }
+
   // The newest committed shapes, with this transaction's own DDL.
   const CatalogPtr& newest_catalog();
 

@@ -267,6 +267,11 @@ std::string TransactionBlock::export_snapshot(const txn::View& view) {
   if (!savepoints_.empty()) {
     throw too_late("cannot export a snapshot from a subtransaction");
   }
+  if (env_.catalogs.has_newer_shapes()) {
+    throw txn::concurrent_change("schema change")
+        .with_detail("The transaction uses a table's newer shape, which importers could not see.")
+        .with_hint("Export the snapshot before the first change or row lock.");
+  }
   return env_.transaction.export_snapshot(view);
 }
 
