@@ -283,7 +283,7 @@ class FromBinder {
     }
     const ast::ExprList calls = split_unnest(functions.calls);
     const bool alias_names_column = calls.size() == 1 && !item.alias.name.empty();
-    bound::ExpandSets expand{.input = one_empty_row()};
+    bound::ExpandSets expand{.input = one_empty_row(), .is_in_from = true};
     std::vector<NamedValue> columns;
     for (const ast::ExprPtr& call : calls) {
       add_call(*call,

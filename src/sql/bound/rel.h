@@ -61,6 +61,7 @@ struct ExpandSets {
   RelPtr input;
   std::vector<SetCall> calls;
   std::optional<ColumnId> ordinality;  // A bigint.
+  bool is_in_from = false;  // Then it runs once for a statement, unless it reads outer columns.
 };
 
 struct Filter {

@@ -285,7 +285,38 @@ NodePtr Planner::plan_op(const bound::ExternalRows& rows, Request request) {
                 std::move(request.filters), request.needed);
 }
 
+namespace {
+
+// Whether no join, subquery or other branch lies above it, so that nothing can start it again.
+bool is_only_source(const bound::Rel& root, const bound::ExpandSets& expand) {
+  const bound::Rel* rel = &root;
+  for (std::size_t inputs = 1; inputs == 1;) {
+    if (rel->as<bound::ExpandSets>() == &expand) {
+      return true;
+    }
+    inputs = 0;
+    for_each_input(*rel, [&](const RelPtr& input) {
+      rel = input.get();
+      ++inputs;
+    });
+  }
+  return false;
+}
+
+// A second run could give other rows, or none, as when the first has consumed a slot's changes.
+bool must_keep_rows(const bound::Rel& root, const bound::ExpandSets& expand) {
+  bound::Usage usage;
+  for (const bound::SetCall& call : expand.calls) {
+    usage.add(*call.call);
+  }
+  return expand.is_in_from && usage.is_volatile && usage.free().empty() &&
+         usage.cte_scans.empty() && !is_only_source(root, expand);
+}
+
+}  // namespace
+
 NodePtr Planner::plan_op(const bound::ExpandSets& expand, Request request) {
+  const bool keeps_rows = must_keep_rows(*statement().root, expand);
   std::vector<ColumnId> added;
   const ColumnSet needed = request.needed | columns_of(request.filters);
   Request below{.needed = needed};
@@ -297,8 +328,9 @@ NodePtr Planner::plan_op(const bound::ExpandSets& expand, Request request) {
     added.push_back(*expand.ordinality);
   }
   const ColumnSet defined(added);
-  below.filters = take_if(request.filters,
-                          [&](const bound::Usage& usage) { return !usage.read.overlaps(defined); });
+  below.filters = take_if(request.filters, [&](const bound::Usage& usage) {
+    return !keeps_rows && !usage.read.overlaps(defined);
+  });
   // A key that is computed further up may read the calls' columns, so only the input's will do.
   if (usage_of(*expand.input).defined.contains(columns_of(request.order))) {
     below.order = request.order;
@@ -309,6 +341,9 @@ NodePtr Planner::plan_op(const bound::ExpandSets& expand, Request request) {
   node.columns = keep_needed(node.columns, needed);
   node.columns.insert(node.columns.end(), added.begin(), added.end());
   node.estimate.rows *= kDefaultSetRows;
+  if (keeps_rows) {
+    node = passing(Materialize{}, make_node(std::move(node)));
+  }
   return filter(make_node(std::move(node)), std::move(request.filters), request.needed);
 }
 
