@@ -85,7 +85,7 @@ constexpr std::string_view kOperators =
 constexpr std::string_view kOverloads =
     "!~~,bytea,bytea +,_aclitem,aclitem +,numeric,pg_lsn -,_aclitem,aclitem <>,xid,int4 "
     "=,xid,int4 @>,_aclitem,aclitem age,xid array_to_json,anyarray,bool btrim,bytea,bytea "
-    "gcd,numeric,numeric lcm,numeric,numeric length,bytea,name ltrim,bytea,bytea "
+    "length,bytea,name ltrim,bytea,bytea "
     "overlaps,time,interval,time,interval overlaps,time,interval,time,time "
     "overlaps,time,time,time,interval overlay,bytea,bytea,int4 overlay,bytea,bytea,int4,int4 "
     "pg_database_size,oid pg_get_viewdef,oid,int4 pg_relation_size,regclass,text "

@@ -1,6 +1,7 @@
 // The arithmetic and bitwise operators of integers, floats and numeric.
 #include <numeric>
 
+#include "runtime/task.h"
 #include "types/checked.h"
 #include "types/functions/builtins.h"
 #include "types/numeric.h"
@@ -108,6 +109,39 @@ template <Value (*kOperation)(Value, Value, Arena&)>
 constexpr auto kOnNumerics =
     [](const Call& call, Value a, Value b) { return kOperation(a, b, call.arena()); };
 
+// The result is not negative, and has the larger of the arguments' scales.
+Value like_arguments(Value result, Value left, Value right, Arena& arena) {
+  return numeric::round(numeric::sign(result) < 0 ? numeric::negate(result, arena) : result,
+                        std::max(numeric::scale_of(left), numeric::scale_of(right)),
+                        numeric::Rounding::kNearest, arena);
+}
+
+Value numeric_gcd(Value left, Value right, Arena& arena) {
+  if (!numeric::is_finite(left) || !numeric::is_finite(right)) {
+    return numeric::nan();
+  }
+  // A remainder is needed for two more steps, and a long pair takes very many.
+  std::array<Arena, 3> steps;
+  Value last = left;
+  Value next = right;
+  for (std::size_t step = 0; numeric::sign(next) != 0; ++step, runtime::yield_point()) {
+    Arena& scratch = steps[step % steps.size()];
+    scratch.reset();
+    last = std::exchange(next, numeric::modulo(last, next, scratch).copy_to(scratch));
+  }
+  return like_arguments(last.copy_to(arena), left, right, arena);
+}
+
+Value numeric_lcm(Value left, Value right, Arena& arena) {
+  const Value divisor = numeric_gcd(left, right, arena);
+  if (numeric::is_nan(divisor) || numeric::sign(divisor) == 0) {
+    return divisor;
+  }
+  return like_arguments(
+      numeric::multiply(numeric::divide_truncating(left, divisor, arena), right, arena), left,
+      right, arena);
+}
+
 void add_numerics(Registry& registry) {
   const auto pair = {kNumeric, kNumeric};
   const auto absolute = [](const Call& call, Value a) {
@@ -121,6 +155,8 @@ void add_numerics(Registry& registry) {
   registry.op("^", pair, kNumeric, kOnNumerics<numeric::power>);
   registry.function("mod", pair, kNumeric, kOnNumerics<numeric::modulo>);
   registry.function("div", pair, kNumeric, kOnNumerics<numeric::divide_truncating>);
+  registry.function("gcd", pair, kNumeric, kOnNumerics<numeric_gcd>);
+  registry.function("lcm", pair, kNumeric, kOnNumerics<numeric_lcm>);
   registry.function("power", pair, kNumeric, kOnNumerics<numeric::power>);
   registry.function("pow", pair, kNumeric, kOnNumerics<numeric::power>);
   registry.function("log", pair, kNumeric, kOnNumerics<numeric::log>);
