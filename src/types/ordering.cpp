@@ -129,6 +129,12 @@ constexpr Ordering kRecordOrdering = bytewise<record_bytes>(OrderKind::kOther);
 
 std::uint64_t hash_bytes(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
+bool is_nan(Value value, TypeId id) {
+  return id == TypeId::kNumeric
+             ? numeric::is_nan(value)
+             : (id == TypeId::kFloat4 || id == TypeId::kFloat8) && std::isnan(value.as_double());
+}
+
 const Ordering* find_ordering(TypeId id) {
   switch (id) {
     using enum TypeId;

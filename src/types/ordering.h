@@ -35,6 +35,8 @@ struct Ordering {
   void (*append_key)(Value value, std::string& out);
 };
 
+bool is_nan(Value value, TypeId id);  // False for a type that has none.
+
 const Ordering* find_ordering(TypeId id);  // Null for a type without one, such as json.
 const Ordering& ordering_of(TypeId id);    // Throws 42883 instead.
 

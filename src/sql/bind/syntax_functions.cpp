@@ -105,7 +105,8 @@ Value check_frame_distance(Row row) {
   if (row[0].is_null()) {
     throw SqlError(sqlstate::kNullValueNotAllowed, "frame offset must not be null");
   }
-  if (types::ordering_of(row.type(0).id).compare(row[0], row[1]) < 0) {
+  if (types::is_nan(row[0], row.type(0).id) ||
+      types::ordering_of(row.type(0).id).compare(row[0], row[1]) < 0) {
     throw SqlError(sqlstate::kInvalidPrecedingOrFollowingSize,
                    "invalid preceding or following size in window function");
   }

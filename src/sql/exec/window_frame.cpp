@@ -24,6 +24,7 @@ WindowFrame::Edge::Edge(const bound::Frame& frame, bool is_end, const plan::Wind
     return;
   }
   order_ = window.order.front();
+  key_type_ = bound.range_key->type.id;
   ordering_ = &types::ordering_of(bound.range_key->type.id);
   key_column_ = position_of(scope.layout, bound.range_key->as<bound::ColumnRef>()->id);
   target_column_ = position_of(scope.layout, bound.offset->as<bound::ColumnRef>()->id);
@@ -88,17 +89,18 @@ std::size_t WindowFrame::Edge::find_by_value(const WindowPosition& position) {
   if (target.is_null()) {
     throw_null_offset();
   }
+  // An infinite distance from an infinite key reaches every number.
+  const bool reaches_all = types::is_nan(target, key_type_) && !types::is_nan(key, key_type_);
   const auto order = [&](Value value) {
     if (value.is_null()) {
       return order_.nulls_first ? -1 : 1;
     }
+    if (reaches_all) {
+      return !types::is_nan(value, key_type_) ? 0 : order_.descending ? -1 : 1;
+    }
     return order_.descending ? ordering_->compare(target, value)
                              : ordering_->compare(value, target);
   };
-  if (edge_ == FrameEdge::kPreceding ? order(key) < 0 : order(key) > 0) {
-    throw SqlError(sqlstate::kInvalidPrecedingOrFollowingSize,
-                   "invalid preceding or following size in window function");
-  }
   return advance(position, key_column_, order);
 }
 

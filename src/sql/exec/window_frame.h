@@ -63,6 +63,7 @@ class WindowFrame {
     // For RANGE with an offset.
     bound::SortKey order_{};
     const types::Ordering* ordering_ = nullptr;
+    types::TypeId key_type_{};
     std::size_t key_column_ = 0;
     std::size_t target_column_ = 0;
 
