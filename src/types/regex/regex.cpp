@@ -14,7 +14,7 @@ namespace {
 using Text = std::string_view;
 
 constexpr std::int64_t kMaxPatternMemory = 1 << 20;
-constexpr std::size_t kMaxPatternBytes = 1 << 19;  // RE2 reads all of one that it then refuses.
+constexpr std::size_t kMaxPatternBytes = 1 << 19;   // RE2 reads all of one that it then refuses.
 constexpr std::size_t kMaxSplitterBytes = 1 << 18;  // Of the sources of all its programs.
 // Bytes times instructions, of which RE2 at its slowest does this many in a few tenths of a second.
 constexpr std::size_t kMaxUnbrokenWork = 30'000'000;
@@ -284,6 +284,8 @@ Regex::Regex(Text pattern, Text flags) {
   }
   source_ = to_re2_syntax(pattern);
   names_classes_ = names_classes(source_);
+  negates_within_lines_ = !options_.dot_nl() && source_.find("[^") != Text::npos;
+  folds_odd_case_ = !options_.case_sensitive() && has_odd_case(source_);
   whole_ = compile(source_);
   syntax_ = parse(source_);
   if (syntax_.preference == Preference::kShortest) {
@@ -318,7 +320,9 @@ const Regex::Splitter& Regex::splitter() const {
 
 Regex::Subject Regex::subject(Text text) const {
   return {text, text.size() * whole_->re2().ProgramSize() > kMaxUnbrokenWork ||
-                    (names_classes_ && !has_simple_classes(text))};
+                    (names_classes_ && !has_simple_classes(text)) ||
+                    (negates_within_lines_ && text.find('\n') != Text::npos) || folds_odd_case_ ||
+                    (!options_.case_sensitive() && has_odd_case(text))};
 }
 
 std::size_t Regex::group_count() const { return whole_->re2().NumberOfCapturingGroups(); }

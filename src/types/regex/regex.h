@@ -50,6 +50,8 @@ class Regex {
   std::string modes_;
   std::string source_;
   bool names_classes_ = false;
+  bool negates_within_lines_ = false;
+  bool folds_odd_case_ = false;
   std::unique_ptr<const Program> whole_;
   std::unique_ptr<const Program> first_;  // For a lazy pattern: stops early, at some match.
   Choice syntax_;                         // Points into source_.

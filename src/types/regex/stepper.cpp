@@ -53,6 +53,24 @@ class NamedClass {
   wctype_t type_;  // Zero for "ascii", which no locale has.
 };
 
+char32_t lower(char32_t code) { return towlower_l(code, utf8::unicode()); }
+char32_t upper(char32_t code) { return towupper_l(code, utf8::unicode()); }
+
+// In order.
+const std::vector<char32_t>& odd_letters() {
+  static const std::vector<char32_t> letters = [] {
+    std::vector<char32_t> found;
+    for (char32_t code = 0x80; code < 0xD800; ++code) {
+      if ((lower(code) != code && upper(lower(code)) != code) ||
+          (upper(code) != code && lower(upper(code)) != code)) {
+        found.push_back(code);
+      }
+    }
+    return found;
+  }();
+  return letters;
+}
+
 bool is_word(Text character) {
   static const NamedClass word("word", false);
   return !character.empty() && word.holds(utf8::decode(character));
@@ -68,14 +86,14 @@ bool is_word_edge(Text text, std::size_t at) {
 // What one atom matches. RE2 still reads all of it but the named classes.
 class CharacterSet {
  public:
-  CharacterSet(Text atom, const RE2::Options& options) {
-    const bool ignores_case = !options.case_sensitive();
-    if (atom != "." && utf8::length(atom) == 1 && !ignores_case) {
+  CharacterSet(Text atom, RE2::Options options) : ignores_case_(!options.case_sensitive()) {
+    options.set_case_sensitive(true);
+    if (atom != "." && utf8::length(atom) == 1 && !ignores_case_) {
       literal_ = atom;
     } else if (take(atom, '[')) {
       negated_ = take(atom, '^');
-      rest_ = std::make_unique<RE2>(take_classes(atom, ignores_case), options);
-    } else if (const auto named = NamedClass::take_from(atom, ignores_case)) {
+      rest_ = std::make_unique<RE2>(take_classes(atom, ignores_case_), options);
+    } else if (const auto named = NamedClass::take_from(atom, ignores_case_)) {
       classes_.push_back(*named);
     } else {
       rest_ = std::make_unique<RE2>(atom, options);
@@ -83,6 +101,9 @@ class CharacterSet {
     for (std::size_t code = 0; code < ascii_.size(); ++code) {
       const char character = static_cast<char>(code);
       ascii_[code] = test({&character, 1});
+    }
+    if (negated_ && !options.dot_nl()) {
+      ascii_.reset('\n');
     }
   }
 
@@ -107,14 +128,30 @@ class CharacterSet {
     return rest;
   }
 
+  // A letter of the pattern stands for its own upper and lower case, and not for theirs in turn.
+  bool names_other_case(char32_t code) const {
+    const auto stands_for_it = [&](char32_t letter) {
+      std::string text;
+      if (letter == code || (lower(letter) != code && upper(letter) != code)) {
+        return false;
+      }
+      utf8::append(letter, text);
+      return RE2::FullMatch(text, *rest_);
+    };
+    return stands_for_it(lower(code)) || stands_for_it(upper(code)) ||
+           std::ranges::any_of(odd_letters(), stands_for_it);
+  }
+
   bool test(Text character) const {
     const auto has_it = [&](const NamedClass& named) {
       return named.holds(utf8::decode(character));
     };
     return (character == literal_ || std::ranges::any_of(classes_, has_it) ||
-            (rest_ && RE2::FullMatch(character, *rest_))) != negated_;
+            (rest_ && (RE2::FullMatch(character, *rest_) ||
+                       (ignores_case_ && names_other_case(utf8::decode(character)))))) != negated_;
   }
 
+  bool ignores_case_;
   std::string literal_;
   std::vector<NamedClass> classes_;
   std::unique_ptr<RE2> rest_;
@@ -218,6 +255,18 @@ bool names_classes(Text source) {
 // RE2's \s lacks the vertical tab.
 bool has_simple_classes(Text text) {
   return std::ranges::none_of(text, [](char byte) { return (byte & 0x80) != 0 || byte == '\v'; });
+}
+
+bool has_odd_case(Text text) {
+  for (const auto is_ascii = [](char byte) { return (byte & 0x80) == 0; };;) {
+    take_while(text, is_ascii);
+    if (text.empty()) {
+      return false;
+    }
+    if (std::ranges::binary_search(odd_letters(), utf8::decode(utf8::take_character(text)))) {
+      return true;
+    }
+  }
 }
 
 Stepper::Stepper(Text source, const RE2::Options& options) : options_(options) {

@@ -1,6 +1,6 @@
 // Matches a pattern one character at a time, in linear time, for what RE2 cannot do: RE2's classes
-// and word boundaries know only ASCII, and nothing can interrupt it. Apart from those classes, the
-// two always agree.
+// and word boundaries know only ASCII, it folds a few letters' cases too far, its [^x] always takes
+// a newline, and nothing can interrupt it. Otherwise the two always agree.
 #pragma once
 
 #include <re2/re2.h>
@@ -22,6 +22,9 @@ class CharacterSet;
 bool names_classes(std::string_view source);
 // Whether RE2 puts every character of the text in the right classes.
 bool has_simple_classes(std::string_view text);
+
+// Whether it has a letter whose other case does not lead back to it, such as the final sigma.
+bool has_odd_case(std::string_view text);
 
 // Thread-safe. Only find() yields.
 class Stepper {
