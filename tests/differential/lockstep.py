@@ -2,6 +2,7 @@
 
 import contextlib
 import select
+import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
@@ -12,6 +13,7 @@ from psycopg.pq import TransactionStatus
 from schedules import CONTENTS, NOTES, SCHEMA, Generator, State, Step
 
 STEPS = 40
+PATIENCE_SECONDS = 120  # Only ends a hung test.
 DEADLOCK = "40P01"
 # A snapshot that shows a deleted row cannot be given another with its key. PostgreSQL shows both.
 KEY_IS_IN_SNAPSHOT = "40001 for a key that the snapshot has"
@@ -80,7 +82,10 @@ class Server:
     def settle(self) -> Turn:
         """Returns once each session has finished, or waits for one that will not by itself."""
         turn = Turn()
+        deadline = time.monotonic() + PATIENCE_SECONDS
         while True:
+            assert time.monotonic() < deadline, (
+                f"stuck: {[self.last_sql[number] for number in self.running]}, {turn.waits}")
             for number in list(self.running):
                 if self.has_finished(number):
                     turn.replies[number] = self.running.pop(number)
