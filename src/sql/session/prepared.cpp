@@ -142,14 +142,19 @@ void Prepared::replan(Environment& env, const txn::View& view) {
 }
 
 PlannedQueryPtr Prepared::make_planned(Environment& env, const txn::View& view,
-                                       std::vector<types::TypeId> types) const {
+                                       std::vector<types::TypeId> types) {
   const catalog::CatalogPtr catalog = env.catalogs.catalog(view);
-  const BindContext context = env.bind_context(catalog);
+  const BindContext now = env.bind_context(catalog);
+  const BindContext context{now.catalog, now.search_path,
+                            first_reading_ ? *first_reading_ : now.session};
   const ast::QueryPtr& query = *statement_->as<ast::QueryPtr>();
   bound::Statement bound = [&] {
     const runtime::heap::Refusable refusable;
     return declared_ ? bind_query(*query, context, types) : bind_query(*query, context);
   }();
+  if (bound.reads_session && !first_reading_) {
+    first_reading_ = std::make_unique<types::Context>(now.session);
+  }
   ColumnsPtr columns = bound.returns_rows ? std::make_shared<Columns>(bound.output) : nullptr;
   return std::make_shared<PlannedQuery>(PlannedQuery{
       .plan = plan::make_plan(std::move(bound), catalog, view, &env.engine.statistics),

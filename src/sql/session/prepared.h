@@ -61,9 +61,11 @@ class Prepared {
   void plan_under_locks(Environment& env);
   void replan(Environment& env, const txn::View& view);
   PlannedQueryPtr make_planned(Environment& env, const txn::View& view,
-                               std::vector<types::TypeId> types) const;
+                               std::vector<types::TypeId> types);
 
   PlannedQueryPtr planned_;
+  // The clock and time zone that its literals were first read by, if any depends on those.
+  std::unique_ptr<const types::Context> first_reading_;
   std::uint64_t path_version_ = 0;
   std::shared_ptr<exec::Reservation> memory_;
   SqlText text_;
