@@ -154,12 +154,14 @@ def test_the_retention_limit_ends_and_rolls_back_a_forgotten_writer(standalone):
 
 @pytest.mark.parametrize("node, deletes", itertools.product([0, 2], [False, True]))
 def test_the_retention_limit_ends_only_the_snapshot_that_reaches_it(cluster, node, deletes):
+    revoked = "SELECT value FROM baton_counters WHERE name = 'snapshots_revoked'"
     restart_with_retention(cluster, "32MB")
     space = Space(cluster)
     with cluster.connect(node) as forgotten, cluster.connect(node) as recent:
         token, expected = export(forgotten), value_of(forgotten, ROWS)
         space.churn(20, deletes)
         assert value_of(forgotten, ROWS) == expected
+        assert cluster.rows(revoked, node) == [(0,)]
         log = cluster.folder / "node0.log"
         warning = "at 32 MB the oldest snapshot will be ended"
         assert warning in cluster.run(cluster.program, "status", "--dir", cluster.folder)
@@ -172,6 +174,7 @@ def test_the_retention_limit_ends_only_the_snapshot_that_reaches_it(cluster, nod
         with pytest.raises(errors.SerializationFailure) as ended:
             forgotten.execute(ROWS)
         assert "retention limit" in ended.value.diag.message_detail
+        assert cluster.rows(revoked, node)[0][0] > 0
         assert "have reached the retention limit of 32 MB" in log.read_text()
         assert value_of(recent, ROWS) == expected
         assert refusal(forgotten, token)[0] == "42704"
