@@ -36,9 +36,10 @@ Value pack_array(TypeId element_type, std::span<const Dimension> dimensions,
     out.varint(dimension.length).varint(static_cast<std::uint32_t>(dimension.lower));
   }
   for (runtime::Pace pace; const Value element : elements) {
-    pace.step();
+    const std::size_t before = bytes.size();
     pack_value(element, bytes);
     check_value_size(bytes.size());
+    pace.step(1 + (bytes.size() - before) / 16);
   }
   return to_value(bytes, &arena);
 }

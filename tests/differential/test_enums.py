@@ -90,14 +90,13 @@ def test_dumps_carry_them_there_and_back(start_cluster: Any, build: Path, tmp_pa
         assert contents(postgres) == expected
         run_program([build / "baton", "dump", "-d", there, "-f", tmp_path / "back"])
     source.run(build / "baton", "dump", "-f", tmp_path / "own")
-    # A dump of PostgreSQL has no comments.
-    for dump, comment in (("back", None), ("own", "How it's going")):
+    for dump in ("back", "own"):
         target = start_cluster(replicas=0)
         target.run(build / "baton", "restore", "-f", tmp_path / dump)
         with target.connect() as baton:
             assert contents(baton) == expected
         assert target.rows("SELECT typowner::regrole::text, obj_description(oid, 'pg_type') "
-                           "FROM pg_type WHERE typtype = 'e'") == [("keeper", comment)]
+                           "FROM pg_type WHERE typtype = 'e'") == [("keeper", "How it's going")]
 
 
 def test_the_stream_has_each_label_as_it_was_at_the_change(cluster: Any) -> None:

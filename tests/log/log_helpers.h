@@ -66,9 +66,13 @@ inline void change_version(SimDisk& disk, const std::string& file, int by) {
   disk.tamper(file, [&](const std::string& found) { bytes = found; });
   const log::FileFormat other{std::string_view(bytes).substr(0, 8),
                               load<std::uint32_t>(&bytes[8]) + by};
-  const auto opened = disk.open(file, io::Disk::Create::kNo);
+  SimDisk scratch;  // A test may be counting the writes to its own.
+  scratch.create_folder("/scratch");
+  const auto opened = scratch.open("/scratch/file", io::Disk::Create::kIfMissing);
   other.write(*opened, bytes.substr(24, load<std::uint32_t>(&bytes[12])));
   opened->sync();
+  scratch.tamper("/scratch/file", [&](const std::string& found) { bytes = found; });
+  disk.tamper(file, [&](std::string& found) { found.replace(0, bytes.size(), bytes); });
 }
 
 // For what a background thread does in its own time. The limit only ends a test that would hang.

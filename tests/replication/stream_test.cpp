@@ -163,20 +163,20 @@ TEST_F(Replication, AReplicasSnapshotIsKeptThroughADisconnectionUntilItsLeaseRun
   Transaction report(*replica.store);
   report.begin(Isolation::kRepeatableRead);
   ASSERT_EQ(TestNode::read(report, "key"), "first");
-  const auto churn_while_disconnected = [&](Deadline now) {
+  const auto churn_while_disconnected = [&](Duration absence) {
     replica.disconnect();
     ASSERT_TRUE(eventually([&] { return !primary.feed->followers().contains("replica"); }));
     primary.put("key", "newer");
     await_reports(primary, "voter");
-    primary.feed->expire_leases(now);
+    primary.feed->expire_leases(after(absence));  // Counted from after its last report.
     primary.store->clean_up();
     replica.follow(primary);
     replica.get_at(primary.put("clock", "tick"), "key");
   };
 
-  churn_while_disconnected(after(kLeaseLength / 2));
+  churn_while_disconnected(kLeaseLength / 2);
   EXPECT_EQ(TestNode::read(report, "key"), "first");
-  churn_while_disconnected(after(kLeaseLength));
+  churn_while_disconnected(kLeaseLength);
   EXPECT_THROW(TestNode::read(report, "key"), SqlError);
 }
 

@@ -19,6 +19,11 @@ namespace {
 
 using enum TypeId;
 
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+constexpr int kItems = 3000;  // Each takes ten times as long, or more.
+#else
+constexpr int kItems = 30000;
+#endif
 constexpr double kLongestHoldSeconds = 1;
 constexpr double kSecondsForEachCall = 0.02;  // Then it is cancelled.
 constexpr std::size_t kVariants = 3;
@@ -156,7 +161,7 @@ void run_once(const Function& function, std::span<const Argument> args, TypeId r
 
 TEST(LargeArguments, NoFunctionHoldsItsWorker) {
   const char* items = std::getenv("BATON_LARGE_ITEMS");
-  LargeValues large(items != nullptr ? std::stoi(items) : 30000);
+  LargeValues large(items != nullptr ? std::stoi(items) : kItems);
   runtime::Scheduler scheduler(1);
   int calls = 0;
   const Registry registry;
