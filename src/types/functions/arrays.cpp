@@ -65,6 +65,43 @@ Value concatenate(Row row) {
   return left.pack(row.call.arena());
 }
 
+std::vector<std::int32_t> bounds_argument(Row row, std::size_t index) {
+  if (row[index].is_null()) {
+    throw SqlError(sqlstate::kNullValueNotAllowed,
+                   "dimension array or low bound array cannot be null");
+  }
+  std::vector<std::int32_t> bounds;
+  for (const Value bound : flat_argument(row, index, sqlstate::kArraySubscriptError).elements) {
+    if (bound.is_null()) {
+      throw SqlError(sqlstate::kNullValueNotAllowed, "dimension values cannot be null");
+    }
+    bounds.push_back(static_cast<std::int32_t>(bound.as_int()));
+  }
+  return bounds;
+}
+
+Array fill(Row row) {
+  const std::vector<std::int32_t> lengths = bounds_argument(row, 1);
+  const std::vector<std::int32_t> lowers = row.call.args.size() > 2
+                                               ? bounds_argument(row, 2)
+                                               : std::vector<std::int32_t>(lengths.size(), 1);
+  if (lowers.size() != lengths.size()) {
+    throw SqlError(sqlstate::kArraySubscriptError, "wrong number of array subscripts");
+  }
+  Array filled{row.type(0).id};
+  std::size_t count = 1;
+  for (std::size_t i = 0; i < lengths.size(); ++i) {
+    check_array_size(count *= static_cast<std::uint32_t>(lengths[i]));
+    if (std::int64_t{lowers[i]} + lengths[i] > INT32_MAX) {
+      throw SqlError(sqlstate::kProgramLimitExceeded, "array lower bound is too large: {}",
+                     lowers[i]);
+    }
+    filled.dimensions.push_back({lengths[i], lowers[i]});
+  }
+  filled.elements.assign(lengths.empty() ? 0 : count, row[0]);
+  return filled;
+}
+
 void add_building(Registry& registry) {
   const auto both = [&](Text name, Registry::Params params, auto body) {
     registry.function(name, params, kAnyCompatibleArray, body);
@@ -109,16 +146,9 @@ void add_building(Registry& registry) {
         return array_slice(array, std::array{SliceBounds{.upper = lower + length - count - 1}},
                            call.arena());
       });
-  registry.function("array_fill", {kAnyElement, kInt4Array}, kAnyArray, [](Row row) {
-    Array filled{row.type(0).id};
-    std::size_t count = 1;
-    for (const Value length : flat_argument(row, 1, sqlstate::kArraySubscriptError).elements) {
-      filled.dimensions.push_back({static_cast<std::int32_t>(length.as_int())});
-      check_array_size(count *= static_cast<std::uint32_t>(length.as_int()));
-    }
-    filled.elements.assign(filled.dimensions.empty() ? 0 : count, row[0]);
-    return filled;
-  });
+  const auto filled = [](Row row) { return fill(row); };
+  registry.function("array_fill", {kAnyElement, kInt4Array}, kAnyArray, filled);
+  registry.function("array_fill", {kAnyElement, kInt4Array, kInt4Array}, kAnyArray, filled);
 }
 
 // The subscripts of the elements that equal the second argument.
