@@ -2,53 +2,17 @@
 
 import contextlib
 import os
-import shutil
 import signal
-import subprocess
-from pathlib import Path
 
 import psycopg
 import pytest
 from harness import wait_until
 from payers import Payers
+from small_disks import RUN_THRICE, filled, move_to_small_disk, needs_own_mounts
 
 ACCOUNTS = 5_000
-IN_OWN_MOUNTS = ["unshare", "--map-root-user", "--mount"]
-MOUNT = 'mount -t tmpfs -o size=256m,mode=700 none "$1"'
-RUN_ONCE = MOUNT + ' && exec "$2" serve --config "$1.toml"'
-# Runs the node again each time that it ends, on the same file system, and notes each status.
-RUN_THRICE = MOUNT + """ && for run in 1 2 3; do
-    setpriv --pdeathsig=KILL "$2" serve --config "$1.toml" &
-    echo $! > "$1.pid"; wait $!; echo $? >> "$1.ended"; done"""
 
-pytestmark = pytest.mark.skipif(
-    subprocess.run([*IN_OWN_MOUNTS, "true"], capture_output=True).returncode != 0,
-    reason="this system does not allow mount namespaces")
-
-
-def move_to_small_disk(cluster, node, script=RUN_ONCE):
-    """Starts it again with an empty folder, and returns where we can see that."""
-    folder = cluster.folder / f"node{node}"
-    cluster.kill(node)
-    (folder / "contact").unlink()
-    with folder.with_suffix(".log").open("a") as log:
-        process = subprocess.Popen([*IN_OWN_MOUNTS, "sh", "-c", script, "-", folder,
-                                    cluster.program], stdout=log, stderr=log)
-    cluster.restarted.append(process)
-    seen = Path(f"/proc/{process.pid}/root{folder}")
-    wait_until((seen / "contact").exists, "it has started")
-    shutil.copy(seen / "contact", folder)  # For baton status.
-    cluster.wait_until_all_serve()
-    return seen
-
-
-@contextlib.contextmanager
-def filled(folder, leave):
-    space = os.statvfs(folder)
-    with (folder / "filler").open("wb") as filler:
-        os.posix_fallocate(filler.fileno(), 0, space.f_bavail * space.f_frsize - leave)
-    yield
-    (folder / "filler").unlink()
+pytestmark = needs_own_mounts
 
 
 def is_refused(session):

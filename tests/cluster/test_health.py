@@ -6,7 +6,7 @@ import urllib.request
 import pytest
 from driver.processes import free_ports
 from harness import wait_until
-from test_full_disk import filled, move_to_small_disk, pytestmark as needs_mounts
+from small_disks import filled, move_to_small_disk, needs_own_mounts as needs_mounts
 
 
 @pytest.fixture

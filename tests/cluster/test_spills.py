@@ -3,7 +3,9 @@
 import psycopg
 import pytest
 from harness import wait_until
-from test_full_disk import filled, move_to_small_disk, pytestmark  # noqa: F401
+from small_disks import filled, move_to_small_disk, needs_own_mounts
+
+pytestmark = needs_own_mounts
 
 SORT = "SELECT repeat('x', 1000) || i FROM generate_series(1, {}) AS i ORDER BY md5(i::text)"
 
