@@ -1,5 +1,7 @@
 #include "catalog/rights.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 namespace baton::catalog {
@@ -49,17 +51,31 @@ SqlError lacks_attribute(std::string_view attribute, std::string_view action) {
 
 }  // namespace
 
+const Authority::Reach& Authority::reach() const {
+  std::call_once(reach_->is_known, [&] {
+    if (this == &rights_->everyone()) {
+      return;
+    }
+    reach_->inherited = rights_->reach(role_, true);
+    reach_->memberships = rights_->reach(role_, false);
+    reach_->on_all_data =
+        (contains(reach_->inherited, kReadAllDataRole) ? kSelect : 0) |
+        (contains(reach_->inherited, kWriteAllDataRole) ? kInsert | kUpdate | kDelete : 0);
+  });
+  return *reach_;
+}
+
 bool Authority::has_privileges_of(Oid other) const {
-  return is_superuser() || contains(inherited_, other);
+  return is_superuser() || contains(inherited(), other);
 }
 
 bool Authority::is_member_of(Oid other) const {
-  return is_superuser() || contains(memberships_, other);
+  return is_superuser() || contains(memberships(), other);
 }
 
 bool Authority::is_admin_of(Oid other) const {
   const auto administers = [&](const Membership& each) { return each.role == other && each.admin; };
-  return is_superuser() || std::ranges::any_of(memberships_, [&](Oid member) {
+  return is_superuser() || std::ranges::any_of(memberships(), [&](Oid member) {
            return std::ranges::any_of(rights_->find(member)->role().member_of, administers);
          });
 }
@@ -69,7 +85,7 @@ bool Authority::owns(Oid object) const { return has_privileges_of(rights_->acces
 Privileges Authority::held(const Acl& acl) const {
   Privileges privileges = 0;
   for (const Grant& grant : acl) {
-    if (grant.grantee == kPublicRole || contains(inherited_, grant.grantee)) {
+    if (grant.grantee == kPublicRole || contains(inherited(), grant.grantee)) {
       privileges |= grant.privileges;
     }
   }
@@ -82,8 +98,8 @@ Privileges Authority::held(Oid object, Securable kind) const {
     return all;
   }
   const Access& access = rights_->access(object);
-  Privileges privileges = on_all_data_;
-  if (kind == Securable::kSchema && on_all_data_ != 0) {
+  Privileges privileges = reach().on_all_data;
+  if (kind == Securable::kSchema && reach().on_all_data != 0) {
     privileges = kUsage;
   }
   if (access.acl) {
@@ -119,7 +135,7 @@ Privileges Authority::held_on_any_column(const Table& table) const {
 
 Privileges Authority::grantable(const Acl& acl) const {
   Privileges privileges = 0;
-  for (const Oid role : inherited_) {
+  for (const Oid role : inherited()) {
     privileges |= grantable_by(acl, role);
   }
   return privileges;
@@ -177,19 +193,13 @@ Rights::Rights(std::vector<Role> roles, std::vector<Access> accesses, std::strin
   for (Role& role : roles) {
     roles_.push_back(Authority(*this, std::move(role)));
   }
-  for (Authority& each : roles_) {
-    each.inherited_ = reach(each.role(), true);
-    each.memberships_ = reach(each.role(), false);
-    each.on_all_data_ =
-        (contains(each.inherited_, kReadAllDataRole) ? kSelect : 0) |
-        (contains(each.inherited_, kWriteAllDataRole) ? kInsert | kUpdate | kDelete : 0);
-  }
 }
 
 std::vector<Oid> Rights::reach(const Role& from, bool inherited_only) const {
   std::vector<Oid> reached{from.oid};
+  absl::flat_hash_set<Oid> seen{from.oid};
   const auto add = [&](Oid role) {
-    if (!contains(reached, role) && find(role) != nullptr) {
+    if (seen.insert(role).second && find(role) != nullptr) {
       reached.push_back(role);
     }
   };

@@ -8,6 +8,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <memory>
+#include <mutex>
 #include <span>
 #include <string>
 #include <string_view>
@@ -44,8 +46,8 @@ class Authority {
   bool is_member_of(Oid other) const;
   bool is_admin_of(Oid other) const;
   // Both are direct or not, and have itself first.
-  std::span<const Oid> memberships() const { return memberships_; }
-  std::span<const Oid> inherited() const { return inherited_; }
+  std::span<const Oid> memberships() const { return reach().memberships; }
+  std::span<const Oid> inherited() const { return reach().inherited; }
 
   bool owns(Oid object) const;
   Privileges held(Oid object, Securable kind) const;
@@ -64,16 +66,23 @@ class Authority {
   void require_replication(std::string_view action) const;
 
  private:
+  // Worked out at its first use, since a catalog is loaded at every schema change.
+  struct Reach {
+    std::once_flag is_known;
+    std::vector<Oid> inherited;
+    std::vector<Oid> memberships;
+    Privileges on_all_data = 0;  // From pg_read_all_data and pg_write_all_data.
+  };
+
   friend class Rights;
   Authority(const Rights& rights, Role role) : rights_(&rights), role_(std::move(role)) {}
 
+  const Reach& reach() const;
   Privileges held(const Acl& acl) const;
 
   const Rights* rights_;
   Role role_;
-  std::vector<Oid> inherited_;
-  std::vector<Oid> memberships_;
-  Privileges on_all_data_ = 0;  // From pg_read_all_data and pg_write_all_data.
+  std::unique_ptr<Reach> reach_ = std::make_unique<Reach>();
 };
 
 class Rights {
@@ -102,6 +111,8 @@ class Rights {
   const absl::flat_hash_map<Oid, Access>& accesses() const { return accesses_; }
 
  private:
+  friend class Authority;
+
   std::vector<Oid> reach(const Role& from, bool inherited_only) const;
 
   Authority everyone_{*this, {}};

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <exception>
 #include <thread>
 
@@ -69,18 +70,34 @@ Acceptor::Acceptor(runtime::Listener listener, Secret secret, std::function<void
 
 Acceptor::~Acceptor() { listener_.shutdown(); }
 
+// A peer proves itself at once, so the caller who has taken longest goes.
+bool Acceptor::make_room() {
+  const auto is_full = [&] {
+    return callers_ >= kMaxConnections || unproved_.size() >= runtime::most_unknown_callers();
+  };
+  if (is_full() && !unproved_.empty()) {
+    Channel* const oldest = unproved_.front();
+    oldest->shutdown();
+    while (!unproved_.empty() && unproved_.front() == oldest) {
+      runtime::sleep_for(100us);
+    }
+  }
+  return !is_full();
+}
+
 void Acceptor::accept_peers() {
   runtime::describe_thread("peers");  // Beacons come this way, so it goes before queries.
   while (std::optional<runtime::Socket> socket = listener_.accept(kNever)) {
-    if (callers_ < kMaxConnections && unproved_ < runtime::most_unknown_callers()) {
+    if (make_room()) {
       try {
-        scheduler_.spawn([this, caller = std::move(*socket)]() mutable {
-          Channel channel(std::move(caller));
-          run(channel);
+        auto channel = std::make_unique<Channel>(*std::move(socket));
+        Channel* const caller = channel.get();
+        scheduler_.spawn([this, channel = std::move(channel)] {
+          run(*channel);
           --callers_;
         });
         ++callers_;
-        ++unproved_;
+        unproved_.push_back(caller);
       } catch (const std::system_error& error) {
         spdlog::warn("cannot accept a peer: {}", error.what());
       }
@@ -100,7 +117,7 @@ void Acceptor::run(Channel& channel) {
   }
   try {
     {
-      const absl::Cleanup counts = [this] { --unproved_; };
+      const absl::Cleanup counts = [&] { unproved_.erase(std::ranges::find(unproved_, &channel)); };
       channel.authenticate(Channel::Side::kAcceptor, secret_, after(kAuthenticationLimit));
     }
     serves_ == Serves::kOnFiber ? serve_(channel)

@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <functional>
+#include <list>
 #include <set>
 
 #include "replication/channel.h"
@@ -45,6 +46,7 @@ class Acceptor {
 
  private:
   void accept_peers();
+  bool make_room();
   void run(Channel& channel);
 
   runtime::Listener listener_;
@@ -55,7 +57,7 @@ class Acceptor {
   // Used by the fibers alone.
   std::set<Channel*> channels_;
   std::size_t callers_ = 0;
-  std::size_t unproved_ = 0;
+  std::list<Channel*> unproved_;  // The oldest first.
   bool closed_ = false;
 
   runtime::Scheduler scheduler_{1};  // Waits for its fibers, which use the members above.

@@ -194,9 +194,10 @@ void require_private_key(const std::filesystem::path& key) {
   }
 }
 
-void reload_certificate(std::optional<runtime::TlsIdentity>& tls) {
+void reload_certificate(const Config& config, std::optional<runtime::TlsIdentity>& tls) {
   try {
     if (tls) {
+      require_private_key(config.tls->key);
       tls->reload();
       spdlog::info("new clients get the certificate that is now on disk");
     }
@@ -259,7 +260,7 @@ void run_node(const Config& config) {
       http.emplace(runtime::Address{config.host, config.http_port}, identity,
                    [&](const HttpRequest& request) { return monitor.answer(request); });
     }
-    ending.wait([&] { reload_certificate(tls); });
+    ending.wait([&] { reload_certificate(config, tls); });
   };
   spdlog::info("listening on {}:{} {} TLS, with data in {}", config.host, config.port,
                tls ? "with" : "without", config.data_dir.string());

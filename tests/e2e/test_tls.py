@@ -7,6 +7,7 @@ import socket
 import ssl
 import struct
 import subprocess
+import tomllib
 from pathlib import Path
 
 import psutil
@@ -87,6 +88,16 @@ def test_no_record_is_larger_than_libpq_has_room_for(start_cluster):
     with start_tls("127.0.0.1", node.port, node.folder / "ca.crt") as client:
         client.sendall(struct.pack("!i", len(body) + 4) + body)
         assert len(client.recv(20_000)) == 8192
+
+
+def test_a_key_that_others_can_read_is_not_loaded_again(start_cluster):
+    node = start_cluster(replicas=0, options=["--tls"])
+    settings = tomllib.loads((node.folder / "node0.toml").read_text())
+    (node.folder / settings["tls"]["key"]).chmod(0o644)
+    os.kill(node.status()[0]["pid"], signal.SIGHUP)
+    log = node.folder / "node0.log"
+    wait_until(lambda: "certificate" in log.read_text(), "it has looked at its files")
+    assert "the old certificate stays in use" in log.read_text()
 
 
 def certificate(deployment, name):

@@ -7,6 +7,7 @@
 
 #include "base/crypto.h"
 #include "replication/acceptor.h"
+#include "runtime/descriptor_budget.h"
 
 namespace baton::replication {
 namespace {
@@ -50,6 +51,16 @@ TEST_P(EchoPeer, MessagesOfEverySizeArriveWholeAndInOrder) {
     EXPECT_TRUE(channel.receive(soon()) == message) << size;
     EXPECT_FALSE(channel.has_message());
   }
+}
+
+TEST_P(EchoPeer, ACrowdThatSaysNothingKeepsNoPeerOut) {
+  std::vector<runtime::Socket> crowd;
+  while (crowd.size() < std::min<std::size_t>(runtime::most_unknown_callers(), 2048) + 5) {
+    crowd.push_back(connect());
+  }
+  Channel channel = dial("secret");
+  channel.send("hello", soon());
+  EXPECT_EQ(channel.receive(soon()), "hello");
 }
 
 TEST_P(EchoPeer, AnotherSecretIsRefusedAndTheNextPeerIsServed) {

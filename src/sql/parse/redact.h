@@ -5,8 +5,9 @@
 
 namespace baton::sql {
 
-// The text as it may be logged or shown to others. Whatever follows the letters PASSWORD
-// is left out, so that a statement which does not parse gives nothing away either.
+// The text as it may be logged or shown to others. After the letters PASSWORD, every constant is
+// left out, and so is the next word, since a statement that does not parse must give nothing away
+// either. The other words stay, so that no statement can hide behind those letters.
 std::string shown_text(std::string_view text, std::size_t max_bytes);
 
 }  // namespace baton::sql
