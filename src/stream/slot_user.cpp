@@ -94,6 +94,7 @@ void SlotUser::drop(const std::string& name, bool wait) {
   while (true) {
     try {
       store_.slots().perform({Kind::kDrop, {.name = checked(name)}, pid_});
+      has_news_ = true;
       return;
     } catch (const SqlError& error) {
       if (!wait || error.state != sqlstate::kObjectInUse) {
@@ -108,6 +109,7 @@ void SlotUser::drop(const std::string& name, bool wait) {
 
 void SlotUser::release_held(bool with_progress) {
   for (auto& [id, slot] : std::exchange(held_, {})) {
+    has_news_ = has_news_ || with_progress;
     if (!with_progress) {
       slot.confirmed = slot.restart = Lsn{};
     }
@@ -207,6 +209,7 @@ void SlotClaim::hand_over(Lsn confirmed, Lsn restart) {
 void SlotClaim::release() {
   if (!std::exchange(released_, true)) {
     slots_.perform({Kind::kRelease, slot_, pid_});
+    user_.has_news_ = true;
   }
 }
 

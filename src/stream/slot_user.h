@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <map>
 #include <string>
+#include <utility>
 
 #include "txn/slots.h"
 #include "txn/store.h"
@@ -36,6 +37,8 @@ class SlotUser {
   // Neither throws: progress that cannot be saved only means that those commits come again.
   void keep_progress() { release_held(true); }
   void discard_progress() { release_held(false); }
+  // Whether a slot has been made, moved or dropped since the last call. No error could undo that.
+  bool take_news() { return std::exchange(has_news_, false); }
 
  private:
   friend class SlotClaim;
@@ -47,6 +50,7 @@ class SlotUser {
   txn::Store& store_;
   const std::int32_t pid_;
   bool has_temporary_ = false;
+  bool has_news_ = false;
   std::map<Lsn, txn::Slot> held_;  // By ID: claims that were handed over, with their progress.
 };
 

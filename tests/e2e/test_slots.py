@@ -160,6 +160,22 @@ def test_a_drop_whose_outcome_is_unknown_is_not_called_a_failure(start_cluster):
     assert not was_refused or cluster.rows("SELECT count(*) FROM pg_replication_slots") == [(1,)]
 
 
+def test_a_reply_that_is_withdrawn_has_consumed_nothing(cluster):
+    publish(cluster).psql("INSERT INTO t VALUES (1)")
+    voters = [cluster.status()[node]["pid"] for node in cluster.with_role("sync")]
+    with cluster.connect() as session, ThreadPoolExecutor() as pool:
+        session.execute("BEGIN; SET LOCAL statement_timeout = 500")
+        with paused(voters[0]), paused(voters[1]):
+            reply = pool.submit(session.pgconn.exec_params, f"SELECT * FROM {GET}".encode(), [])
+            time.sleep(0.8)  # Past the timeout, and short of a failover.
+        state = reply.result().error_field(ord("C"))
+    cluster.wait_until_all_serve()
+    wait_until(lambda: cluster.rows("SELECT active FROM pg_replication_slots") == [(False,)],
+               "the slot is free")
+    with cluster.connect() as session:
+        assert state != b"57014" or inserts(session) == 1
+
+
 def test_a_slot_command_on_a_replica_obeys_its_timeout(cluster):
     publish(cluster).wait_for_replicas()
     with cluster.connect(1) as session:

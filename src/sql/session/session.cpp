@@ -244,6 +244,9 @@ void Session::complete(std::string_view tag) {
   if (status() == TransactionStatus::kInBlock || !env_.block.is_active()) {
     env_.slots.keep_progress();
   }
+  if (env_.slots.take_news()) {
+    finalize_replies();
+  }
   env_.client.complete(tag);
   if (env_.block.last_commit() != completed_commit_ && replies_are_saved()) {
     completed_commit_ = env_.block.last_commit();
