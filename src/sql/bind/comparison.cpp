@@ -132,6 +132,9 @@ class RepeatedOperand {
     }
     return compare_rows(scope_.binder, op, fields_, right);
   }
+  bool is_volatile() const { return has_volatile_call(fields_); }
+  // Call if a volatile single_value() has gone into a test of its own.
+  void note_comparison() { compared_ = true; }
   ExprPtr finish(ExprPtr body) const { return operands_.finish(std::move(body)); }
 
  private:
@@ -335,6 +338,18 @@ ExprPtr bind_node(Scope& scope, const ast::InList& in) {
     }
   }
   ExprList tests;
+  // The items that read no column come first, and share one volatile call.
+  if (left.single_value() && left.is_volatile()) {
+    const auto is_fixed = [](const ExprList& item) { return !reads_columns(*item.front()); };
+    std::vector<ExprList> fixed;
+    std::ranges::copy_if(items, std::back_inserter(fixed), is_fixed);
+    if (ExprPtr lookup =
+            fixed.size() > 1 ? try_in_list(scope.binder, left.single_value(), fixed) : nullptr) {
+      tests.push_back(negate_if(in.negated, std::move(lookup)));
+      left.note_comparison();
+      std::erase_if(items, is_fixed);
+    }
+  }
   for (const ExprList& item : items) {
     tests.push_back(left.compare_with(in.negated ? "<>" : "=", item));
   }
