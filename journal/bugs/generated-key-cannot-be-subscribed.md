@@ -2,15 +2,18 @@
 
 **Found by** an independent tester (a model).
 
-**How it showed.** The stream sent the generated column and the initial copy did not, so no declaration of it on the
-subscriber fitted both.
+**How it showed.** The stream sent the generated column and the initial copy did not, so no declaration of it
+on the subscriber fitted both.
 
-**Cause.** Generated columns were left out of the stream unless they were in the replica identity.
+**Cause.** Generated columns are left out of the stream unless they are in the replica identity, and a
+subscriber copies only the columns that `pg_attribute` shows as not generated.
 
-**Fix.** They are always left out, as the manual says. Such a table is streamed as `REPLICA IDENTITY FULL`, so its rows
-can still be told apart. A PostgreSQL subscriber that is keyed by that column takes inserts but no updates, as it would
-from PostgreSQL 15.
+**Fix.** On a replication connection `pg_attribute` shows such a key as plain, and `COPY TO` takes it. A
+subscriber that declares it plain gets the copy, inserts, updates and deletes. The first try left the key out
+of the stream and sent the whole old row. A tester showed that this only moved the jam to the first update,
+and stopped subscribers that had worked.
 
-**Test.** `test_a_generated_key_is_left_out_and_the_whole_old_row_is_sent` in `tests/e2e/test_slots.py`.
+**Test.** `test_a_generated_key_is_in_a_subscriber_s_copy_and_in_its_stream` in `tests/e2e/test_slots.py`.
 
-**Cost.** Such a table logs its whole old rows.
+**Cost.** A subscriber that declares the key as generated still cannot follow updates, as with PostgreSQL 15
+as the publisher.

@@ -92,7 +92,7 @@ txn::ChangeShapePtr StreamShape::describe(const Catalog& catalog, const Table& t
   out.varint(kFormatVersion).varint(table.oid).sized(catalog.schema_name(table.schema)).sized(name);
   const std::vector<ColumnPosition> live = published_columns(table);
   const std::vector<ColumnPosition> identity = identity_columns(table);
-  out.varint(streamed_identity(table)).varint(live.size());
+  out.varint(table.replica_identity).varint(live.size());
   for (const ColumnPosition position : live) {
     const catalog::Column& column = table.columns[position];
     out.sized(column.name).varint(column.type.id).fixed(column.type.typmod);
@@ -140,18 +140,8 @@ const Index* identity_index(const Table& table) {
   return table.replica_identity == ReplicaIdentity::kDefault ? table.primary_key() : nullptr;
 }
 
-ReplicaIdentity streamed_identity(const Table& table) {
-  const Index* index = identity_index(table);
-  const auto is_generated = [&](ColumnPosition column) {
-    return table.columns[column].is_generated();
-  };
-  return index != nullptr && std::ranges::any_of(index->uses, is_generated)
-             ? ReplicaIdentity::kFull
-             : table.replica_identity;
-}
-
 std::vector<ColumnPosition> identity_columns(const Table& table) {
-  if (streamed_identity(table) == ReplicaIdentity::kFull) {
+  if (table.replica_identity == ReplicaIdentity::kFull) {
     return published_columns(table);
   }
   const Index* index = identity_index(table);

@@ -69,8 +69,6 @@ void encode_labels(const types::EnumType& type, types::TypeId id, types::Value v
                    std::string& out);
 std::vector<types::EnumLabel> decode_labels(ByteReader& in);
 
-// The table's own, or FULL if that would name a generated column, which consumers do not get.
-ReplicaIdentity streamed_identity(const Table& table);
 // The index whose columns tell a consumer which row is meant. Null if there is none.
 const Index* identity_index(const Table& table);
 // Those columns, or all of them under REPLICA IDENTITY FULL, in order of position.

@@ -29,7 +29,6 @@ ChangeRecorder::ChangeRecorder(const Catalog& catalog, const Table& table)
       shape_(StreamShape::describe(catalog, table)),
       kinds_(published_kinds(table)),
       columns_(published_columns(table)),
-      identity_kind_(streamed_identity(table)),
       identity_(identity_columns(table)),
       layouts_(table) {}
 
@@ -68,7 +67,8 @@ bool ChangeRecorder::start(const WriteContext& context, ChangeKind kind) {
   if ((kinds_ & kind) == 0) {
     return false;
   }
-  if (kind != kInsertChange && identity_.empty() && identity_kind_ != ReplicaIdentity::kFull) {
+  if (kind != kInsertChange && identity_.empty() &&
+      table_.replica_identity != ReplicaIdentity::kFull) {
     throw lacks_identity(table_, kind);
   }
   context.transaction().name_shape(shape_);
@@ -86,7 +86,7 @@ void ChangeRecorder::finish(const WriteContext& context) {
 
 // The new row names itself, unless its key has changed or is one of the values that it leaves out.
 bool ChangeRecorder::needs_old_row(const txn::Entry& old, const txn::Entry& row) {
-  if (identity_kind_ != ReplicaIdentity::kDefault || old.key != row.key) {
+  if (table_.replica_identity != ReplicaIdentity::kDefault || old.key != row.key) {
     return true;
   }
   return std::ranges::any_of(identity_, [&](ColumnPosition position) {

@@ -45,7 +45,6 @@ class ChangeRecorder {
   const txn::ChangeShapePtr shape_;
   const ChangeKinds kinds_;
   const std::vector<ColumnPosition> columns_;
-  const ReplicaIdentity identity_kind_;
   const std::vector<ColumnPosition> identity_;
   RowLayouts layouts_;
   std::string change_;

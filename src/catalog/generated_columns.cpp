@@ -15,9 +15,11 @@ std::vector<ColumnPosition> with_generated(const Table& table, Columns assigned)
 }
 
 std::vector<ColumnPosition> published_columns(const Table& table) {
+  const Index* index = identity_index(table);
   std::vector<ColumnPosition> columns = table.live_columns();
-  std::erase_if(columns,
-                [&](ColumnPosition column) { return table.columns[column].is_generated(); });
+  std::erase_if(columns, [&](ColumnPosition column) {
+    return table.columns[column].is_generated() && !(index && contains(index->uses, column));
+  });
   return columns;
 }
 

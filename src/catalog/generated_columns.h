@@ -13,7 +13,7 @@ namespace baton::catalog {
 // Adds the generated columns that an update of these has to compute again.
 std::vector<ColumnPosition> with_generated(const Table& table, Columns assigned);
 
-// A subscriber computes generated columns itself, so they are left out.
+// A subscriber computes generated columns itself, so they are left out unless they name the row.
 std::vector<ColumnPosition> published_columns(const Table& table);
 
 class GeneratedColumns {

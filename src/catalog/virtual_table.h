@@ -29,6 +29,7 @@ class SessionFacts {
   virtual Oid session_role() const = 0;
   // The current role's, by the catalog that was the newest when the statement began.
   virtual const Authority& authority() const = 0;
+  virtual bool is_replication_session() const = 0;
   virtual std::string_view database_name() const = 0;
   virtual SearchPath search_path() const = 0;
   virtual std::vector<SettingRow> all_settings() const = 0;

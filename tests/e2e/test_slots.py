@@ -99,11 +99,22 @@ def test_each_change_has_a_position_of_its_own(standalone):
     assert standalone.rows(changes) == standalone.rows(changes)
 
 
-def test_a_generated_key_is_left_out_and_the_whole_old_row_is_sent(standalone):
-    publish(standalone, "n int, twice int GENERATED ALWAYS AS (2 * n) STORED PRIMARY KEY")
-    standalone.psql("BEGIN; INSERT INTO t VALUES (1); UPDATE t SET n = 2; DELETE FROM t; COMMIT")
+def test_a_generated_key_is_in_a_subscriber_s_copy_and_in_its_stream(standalone):
+    publish(standalone, """n int, twice int GENERATED ALWAYS AS (2 * n) STORED PRIMARY KEY,
+                           thrice int GENERATED ALWAYS AS (3 * n) STORED""")
+    standalone.psql("""BEGIN; INSERT INTO t VALUES (1), (5); UPDATE t SET n = 2 WHERE n = 1;
+                       DELETE FROM t WHERE n = 2; COMMIT""")
     with stream(standalone) as consumer:
-        assert take(consumer) == ["I t n=1", "U t n=1 -> n=2", "D t n=2"]
+        assert take(consumer) == ["I t n=1 twice=2", "I t n=5 twice=10",
+                                  "U t twice=2 -> n=2 twice=4", "D t twice=4"]
+
+    def as_subscriber(sql):
+        return standalone.run("psql", "-XAt", "-d", "replication=database", "-c", sql)
+    plain = """SELECT string_agg(attname, ',' ORDER BY attnum) FROM pg_attribute
+               WHERE attrelid = 't'::regclass AND attnum > 0 AND attgenerated = ''"""
+    assert standalone.rows(plain) == [("n",)]
+    assert as_subscriber(plain) == "n,twice\n"
+    assert as_subscriber("COPY t (n, twice) TO STDOUT") == "5\t10\n"
 
 
 def test_consumers_give_a_large_row_s_memory_back(start_cluster):

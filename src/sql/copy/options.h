@@ -37,6 +37,7 @@ struct Options {
   std::optional<std::string> key_from;
   std::optional<std::string> key_below;
   bool keep_generated = false;  // Generated columns are copied like any others.
+  bool for_subscriber = false;  // It may name the generated columns that a change stream sends.
   bool split_rows = false;      // A row with a large value takes several messages.
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "catalog/generated_columns.h"
 
 namespace baton::sql::copy {
 
@@ -33,7 +34,9 @@ Target resolve_target(const ast::Copy& copy, const Options& options,
       throw SqlError(sqlstate::kUndefinedColumn, "column \"{}\" of relation \"{}\" does not exist",
                      name, table.name);
     }
-    if (table.columns[*position].is_generated() && !options.keep_generated) {
+    const bool is_streamed = options.for_subscriber && !copy.from &&
+                             catalog::contains(catalog::published_columns(table), *position);
+    if (table.columns[*position].is_generated() && !options.keep_generated && !is_streamed) {
       throw SqlError(sqlstate::kInvalidColumnReference, "column \"{}\" is a generated column", name)
           .with_detail("Generated columns cannot be used in COPY.");
     }

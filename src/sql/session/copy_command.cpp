@@ -132,7 +132,8 @@ std::uint64_t copy_to(Environment& env, const SqlText& text, const ast::Copy& st
 
 void start(Environment& env, Portal& portal, const ast::Copy& copy) {
   runtime::begin_long_work();
-  const copy::Options options = copy::read_options(copy);
+  copy::Options options = copy::read_options(copy);
+  options.for_subscriber = env.takes_replication_commands;
   const std::uint64_t rows = copy.from ? copy_from(env, copy, options)
                                        : copy_to(env, portal.statement()->text(), copy, options);
   portal.start_command(fmt::format("COPY {}", rows));

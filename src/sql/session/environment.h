@@ -114,6 +114,7 @@ class Environment final : public system::Host, public catalog::SessionFacts {
   catalog::Oid current_role() const override { return identity.current_role(); }
   catalog::Oid session_role() const override { return identity.session_role(); }
   const catalog::Authority& authority() const override { return identity.authority(); }
+  bool is_replication_session() const override { return takes_replication_commands; }
   std::string_view database_name() const override { return engine.options.database; }
   catalog::SearchPath search_path() const override { return search_path_; }
   std::uint64_t path_version() const { return path_version_; }  // Rises when the path changes.

@@ -3,6 +3,7 @@
 
 #include <cmath>
 
+#include "catalog/generated_columns.h"
 #include "sql/bind/definition.h"
 #include "sql/ddl/enums.h"
 #include "sql/system/acl_text.h"
@@ -197,13 +198,18 @@ void pg_class_rows(const VirtualContext& context, RowSink& sink) {
 void pg_attribute_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
   for (const TablePtr& table : context.catalog.tables()) {
+    // A subscriber copies the columns that are not generated, and must get all that are streamed.
+    const std::vector<catalog::ColumnPosition> streamed =
+        context.facts.is_replication_session() ? catalog::published_columns(*table)
+                                               : std::vector<catalog::ColumnPosition>();
     int number = 0;
     for (const Column& column : table->columns) {
+      const bool shows_generated = column.is_generated() && !catalog::contains(streamed, number);
       start_attribute(rows, table->oid, column.name, number + 1, column.type)
           .set({{"atttypid", column.dropped ? TypeId::kInvalid : column.type.id},
                 {"attnotnull", column.not_null},
                 {"atthasdef", !column.default_sql.empty() || column.is_generated()},
-                {"attgenerated", column.is_generated() ? 's' : '\0'},
+                {"attgenerated", shows_generated ? 's' : '\0'},
                 {"attidentity", "\0da"[raw(column.identity)]},
                 {"attisdropped", column.dropped},
                 {"attacl", column_acl(context, *table, number)}})
