@@ -178,6 +178,8 @@ struct Publication {
   std::string name;
   bool all_tables = false;
   ChangeKinds kinds = kInsertChange | kUpdateChange | kDeleteChange | kTruncateChange;
+  // Empty until it is renamed, and in a Listing. Changes of format 1 know it only by this name.
+  std::string first_name;
 };
 
 // A table's place in a publication. It repeats the publication, so that a writer needs nothing but

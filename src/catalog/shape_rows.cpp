@@ -163,6 +163,7 @@ void decode(std::string_view bytes, StoredShapes& shapes) {
     get(in, shapes.schemas.emplace_back());
   } else if (kind == ShapeKind::kPublication) {
     get(in, shapes.publications.emplace_back());
+    shapes.publications.back().first_name = in.done() ? "" : in.sized();
   } else if (kind == ShapeKind::kEnum) {
     get(in, shapes.enums.emplace_back());
   } else if (kind == ShapeKind::kRole) {
@@ -261,7 +262,9 @@ void write_shape(txn::Transaction& transaction, const Role& role) {
 }
 
 void write_shape(txn::Transaction& transaction, const Publication& publication) {
-  replace_pieces(transaction, publication.oid, encode(ShapeKind::kPublication, publication));
+  std::string bytes = encode(ShapeKind::kPublication, publication);
+  ByteWriter(bytes).sized(publication.first_name);
+  replace_pieces(transaction, publication.oid, bytes);
 }
 
 void write_shape(txn::Transaction& transaction, const types::EnumType& type) {

@@ -182,7 +182,9 @@ Pgoutput::Relation Pgoutput::plan(std::uint64_t shape_id, const StreamShape& sha
   std::vector<catalog::Oid>& followed = options_.publication_oids;
   for (const auto& [name, kinds, oid] : shape.publications) {
     const bool is_named = std::ranges::count(options_.publications, name) != 0;
-    const bool is_followed = std::ranges::count(followed, oid) != 0;
+    const bool is_followed = oid != catalog::kNoOid
+                                 ? std::ranges::count(followed, oid) != 0
+                                 : std::ranges::count(options_.first_names, name) != 0;
     if (is_named && !is_followed && oid != catalog::kNoOid) {
       followed.push_back(oid);
     }

@@ -29,6 +29,7 @@ struct OutputOptions {
   std::vector<std::string> publications;
   // Those that have had one of these names, and are followed whatever they are called.
   std::vector<catalog::Oid> publication_oids;
+  std::vector<std::string> first_names;  // Theirs, for changes that have no publication's OID.
   bool binary = false;
   bool messages = false;
 };

@@ -203,6 +203,9 @@ void alter_publication(Edit& edit, const ast::AlterPublication& statement) {
   }
   if (statement.kind == Kind::kRename) {
     require_new_name(edit, statement.new_name);
+    if (publication.first_name.empty()) {
+      publication.first_name = publication.name;
+    }
     publication.name = statement.new_name;
   } else if (statement.kind == Kind::kSetOptions) {
     set_options(publication, statement.options);

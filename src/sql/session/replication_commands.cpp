@@ -151,7 +151,9 @@ stream::StreamRequest make_request(Environment& env, std::string slot, Lsn start
   // A misspelt name would otherwise give an empty stream, which the consumer would confirm.
   const catalog::CatalogPtr newest = env.catalogs.newest_catalog();
   for (const std::string& name : request.output.publications) {
-    request.output.publication_oids.push_back(newest->resolve_publication(name).oid);
+    const catalog::Publication& publication = newest->resolve_publication(name);
+    request.output.publication_oids.push_back(publication.oid);
+    request.output.first_names.push_back(publication.first_name);
   }
   return request;
 }
