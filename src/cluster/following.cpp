@@ -165,7 +165,8 @@ void Following::call(const Duty& duty, const Member& peer, Purpose purpose,
   };
   bool votes = false;
   desk_.update([&] {
-    votes = contains(desk_.voters, peers_.self().name);
+    // The primary refuses a false voter so that it gains no trust. One that has it needs its log.
+    votes = contains(desk_.voters, peers_.self().name) && !desk_.trusted;
     upstream_ = &channel;
     if (desk_.supersedes(duty)) {
       channel.shutdown();

@@ -18,7 +18,7 @@ std::string encode(const Control& control) {
   out.varint(control.segment_bytes).varint(control.oldest).varint(control.saved);
   write_epochs(out, control.epochs);
   write_epochs(out, control.losses);
-  out.varint(control.files_end);
+  out.varint(control.files_end).varint(control.is_all_saved);
   return body;
 }
 
@@ -29,7 +29,8 @@ Control decode(std::string_view body) {
           .saved = in.varint<Lsn>(),
           .epochs = read_epochs(in),
           .losses = in.done() ? std::vector<EpochStart>() : read_epochs(in),
-          .files_end = in.done() ? Lsn{} : in.varint<Lsn>()};
+          .files_end = in.done() ? Lsn{} : in.varint<Lsn>(),
+          .is_all_saved = !in.done() && in.varint<bool>()};
 }
 
 }  // namespace

@@ -22,6 +22,7 @@ struct Control {
   std::vector<EpochStart> epochs;
   std::vector<EpochStart> losses;  // As in History.
   Lsn files_end{};                 // Each segment from `oldest` up to here has had its file made.
+  bool is_all_saved = false;       // Each byte was saved when it came, however old `saved` is.
 
   History history_to(Lsn end) const { return History{epochs, end, losses}.before(end); }
 

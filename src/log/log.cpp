@@ -50,6 +50,10 @@ Log::Log(const LogOptions& options, Lsn known_saved)
   writer_.set_delay(kFollowerDelay);
   writer_.restart_at(end, end + kTornBytes);
   forget_epochs_from(end);
+  is_all_saved_ = control_.get().is_all_saved;
+  if (is_all_saved_) {
+    saved_.advance(raw(end));
+  }
   control_.mend();
   housekeeper_.start(oldest() + 1, [this] {
     return Housekeeper::Positions{durable(), saved(), kept_for_consumers()};
@@ -203,6 +207,7 @@ Lsn Log::lead(Epoch epoch, Replicas replicas, Past past) {
       ByteWriter(payload).fixed(doubt);
     }
   }
+  note_whether_all_is_saved(false);
   add_epoch(start, payload);
 
   elsewhere_.store(Lsn{});
@@ -221,7 +226,14 @@ Lsn Log::append(RecordType type, std::string_view payload) {
   return append_when_room([&] { return ring_.try_append(type, payload); });
 }
 
-void Log::append_bytes(Lsn from, std::string_view bytes) {
+void Log::note_whether_all_is_saved(bool is_all_saved) {
+  if (std::exchange(is_all_saved_, is_all_saved) != is_all_saved) {
+    io::stop_node_on_failure(
+        [&] { control_.change([&](Control& control) { control.is_all_saved = is_all_saved; }); });
+  }
+}
+
+void Log::append_bytes(Lsn from, std::string_view bytes, Bytes kind) {
   CHECK(role_.load() == Role::kFollower, "a primary cannot take another's log");
   if (from == appended()) {
     held_back_.clear();
@@ -229,6 +241,7 @@ void Log::append_bytes(Lsn from, std::string_view bytes) {
     throw SqlError(sqlstate::kDataCorrupted, "received log from {}, but this log ends at {}",
                    format_position(from), format_position(appended()));
   }
+  note_whether_all_is_saved(kind == Bytes::kSaved);
   // In pieces, so that the whole records in each fit in the smallest ring.
   for (std::size_t done = 0; done < bytes.size(); done += kMaxPayloadBytes) {
     held_back_.append(bytes.substr(done, kMaxPayloadBytes));

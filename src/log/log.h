@@ -113,8 +113,10 @@ class Log {
   // Takes the bytes of a peer's log that start at `from`: at appended(), or where the last call's
   // bytes ended. A partial record is held back until the rest comes, or until a call starts at
   // appended() again. Throws SqlError (XX001) at a bad checksum or any other `from`. The bytes are
-  // synced within about 100 ms, so a voter calls flush() next.
-  void append_bytes(Lsn from, std::string_view bytes);
+  // synced within about 100 ms, so a voter calls flush() next. A node that is sent only saved log
+  // says so, and then knows after a crash that all it has is saved.
+  enum class Bytes : bool { kPerhapsUnsaved, kSaved };
+  void append_bytes(Lsn from, std::string_view bytes, Bytes kind = Bytes::kPerhapsUnsaved);
 
   // The primary's saved position. saved() is the lesser of that and appended(), so call this only
   // after cutting whatever the primary does not share.
@@ -172,6 +174,7 @@ class Log {
 
   Lsn recover(Lsn known_saved);
   void note_file(Lsn end);
+  void note_whether_all_is_saved(bool is_all_saved);
   void add_epoch(Lsn start, std::string_view payload);
   void forget_epochs_from(Lsn end);
   template <typename TryAppend>
@@ -214,6 +217,7 @@ class Log {
   runtime::Watermark saved_;
 
   // Used only by the follower's thread.
+  bool is_all_saved_ = false;  // As in the control file.
   std::string held_back_;
   std::vector<Record> received_;
 

@@ -113,11 +113,12 @@ void Follower::set_synchronous(bool synchronous) {
 }
 
 void Follower::take(const Batch& batch, std::uint64_t placement) {
+  const auto kind = batch.synchronous ? log::Log::Bytes::kPerhapsUnsaved : log::Log::Bytes::kSaved;
   if (batch.unpacked_bytes != 0) {
     unpack(batch.bytes, batch.unpacked_bytes, unpacked_);
-    log_.append_bytes(batch.from, unpacked_);
+    log_.append_bytes(batch.from, unpacked_, kind);
   } else if (!batch.bytes.empty()) {
-    log_.append_bytes(batch.from, batch.bytes);
+    log_.append_bytes(batch.from, batch.bytes, kind);
   }
   log_.follow_saved(batch.saved);
   for (const Confirmation& confirmation : batch.confirmations) {

@@ -151,3 +151,31 @@ def test_no_lost_epoch_is_used_again(cluster, baton):
     assert "vouch for the third" in baton(*recover, "node0,node1,node2").stderr
     assert baton(*recover, "node0").returncode == 0
     assert cluster.status()[0]["epoch"] > lost
+
+
+def test_recover_takes_the_commits_of_a_replica_that_has_crashed_too(four_nodes, baton):
+    cluster = four_nodes
+    cluster.kill(2)
+    noted = (cluster.folder / "node3/log/control").read_bytes()
+    commit_everywhere(cluster, "INSERT INTO marks VALUES (1)")
+    wait_until(lambda: (node := cluster.status()[3])["durable"] >= node["saved"], "it is on disk")
+    cluster.kill(0, 1, 3)
+    (cluster.folder / "node3/log/control").write_bytes(noted)  # It is written once a second.
+    wipe(cluster, 0, 1)
+    start(cluster, 0, 1, 2, 3)
+    wait_until(lambda: all(node["role"] != "down" for node in cluster.status())
+               and cluster.status()[3]["durable"] > 4096, "all have started")
+    recover = ("recover", "--dir", cluster.folder, "--trust", "node2")
+    wait_until(lambda: baton(*recover).returncode == 0, "it has recovered")
+    assert cluster.rows(COUNT) == [(1,)]
+
+
+def test_a_voter_that_was_replaced_while_away_gets_log_without_etcd(four_nodes):
+    cluster = four_nodes
+    with paused(cluster.status()[2]["pid"]):
+        wait_until(lambda: cluster.with_role("sync") == [1, 3], "node 3 has taken its place")
+        primary = cluster.connect()
+        Etcd(cluster).stop()
+    with primary:
+        primary.execute("INSERT INTO marks VALUES (1)")
+    wait_until(lambda: cluster.rows(COUNT, 2) == [(1,)], "it has the commit")
