@@ -3,6 +3,8 @@
 Why Baton is as it is: each entry has a problem, the options, their numbers and the wrong guesses. An entry tells of its
 own time, and "the design" in one is the plan from before any measurement. [The manual](../README.md#manual) describes today's product.
 
+[bugs/](bugs/README.md) has a page for each bug that was fixed after 0.2.0, and [cost-of-correctness](cost-of-correctness.md) what those fixes cost.
+
 ## Versions and snapshots
 
 | Entry | Decided |

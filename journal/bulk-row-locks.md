@@ -25,3 +25,5 @@ lock turns by degrees into the second option. It never fails, and never lets a r
 
 A row that was not locked can look locked, so `NOWAIT` and `SKIP LOCKED` can pass over it. The test that
 locks 60,000 rows allows two such rows in 8,571. Other writers pay one load of a word that rarely changes.
+
+Those false locks were later [removed](bugs/free-rows-look-locked.md): the keys go to a file, and the filters only save reads.

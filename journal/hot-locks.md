@@ -46,6 +46,8 @@ most of the benefit of moving fibers, and none move. It replaced the several off
 The same commit stopped a preempted request from yielding as soon as it ran again, often with the lock held.
 The two were not measured apart.
 
+The preference for the releasing thread was later [removed](bugs/waiters-out-of-order.md), since the manual promises order.
+
 ## What it gives up
 
 Strict order. A waiter can be passed while it wakes. If it arrives to find the row taken, it goes back to
