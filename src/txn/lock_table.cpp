@@ -246,7 +246,8 @@ std::optional<Grant> LockTable::enter_holder(Locker& holder, const LockName& nam
   Shard& shard = shard_of(name);
   const std::scoped_lock guard(shard.lock);
   Lock& lock = find_or_add(shard, name);
-  if (lock.barred_by_holds_of(holder).includes(barred_by(mode))) {
+  // The hold that covers it may go first. A row's waiters then look again, but a table's do not.
+  if (name.tree != TreeId{} && lock.barred_by_holds_of(holder).includes(barred_by(mode))) {
     return std::nullopt;
   }
   lock.add_holder(holder, mode);
