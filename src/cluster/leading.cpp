@@ -53,8 +53,13 @@ void Leading::lead(const Duty& duty) {
   keeper_.follower().stop_confirming();
   desk_.update([&] { keeper_.set_writable(); });
   spdlog::info("open for writes in epoch {}", raw(duty.epoch));
-  while (!desk_.wait_for_change(duty, 1s)) {
-    feed->expire_leases(Clock::now());
+  for (Deadline last = Clock::now(); !desk_.wait_for_change(duty, 1s);) {
+    const Deadline now = Clock::now();
+    // This node was paused or its clock jumped, so the silence is not the replicas'.
+    if (const Duration gap = now - std::exchange(last, now); gap > 3s) {
+      feed->postpone_leases(gap, now);
+    }
+    feed->expire_leases(now);
     Names lapsed = peers_.other_members();
     std::erase_if(lapsed, [&](const std::string& name) { return feed->has_lease(name); });
     desk_.update([&] { lapsed_ = std::move(lapsed); });

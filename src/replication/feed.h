@@ -44,6 +44,7 @@ class Feed : private Streams::Source {
   std::map<std::string, Lsn> followers() { return streams_.followers(); }
   // Every replica that is reporting, through whichever relays.
   std::vector<RelayTree::Entry> replicas();
+  void postpone_leases(Duration by, Deadline now) { leases_->postpone(by, now); }
   void expire_leases(Deadline now) { leases_->expire(now); }
   bool has_lease(const std::string& replica) { return leases_->has(replica); }
 

@@ -35,6 +35,13 @@ void Leases::extend(const std::string& replica, Deadline now) {
   }
 }
 
+void Leases::postpone(Duration by, Deadline now) {
+  const std::scoped_lock lock(mutex_);
+  for (auto& [replica, lease] : leases_) {
+    lease.until = std::min(lease.until + by, now + kLeaseLength);
+  }
+}
+
 bool Leases::has(const std::string& replica) {
   const std::scoped_lock lock(mutex_);
   return leases_.contains(replica);

@@ -31,6 +31,8 @@ class Leases {
   std::optional<TxnId> renew(const Standing& standing, Deadline now);
   // For a replica that is waiting for a place, and so cannot report.
   void extend(const std::string& replica, Deadline now);
+  // For time in which this node could not have heard from anyone.
+  void postpone(Duration by, Deadline now);
   void expire(Deadline now);
   bool has(const std::string& replica);
 
