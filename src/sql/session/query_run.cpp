@@ -10,12 +10,21 @@
 namespace baton::sql {
 namespace {
 
-// Returns whether it had to wait for a LOCK TABLE in ACCESS EXCLUSIVE mode.
-bool await_readable(txn::Transaction& transaction, const plan::Plan& plan) {
-  return transaction.may_be_barred_from_reading() &&
-         std::ranges::any_of(plan.statement.needs, [&](const catalog::Need& need) {
-           return transaction.await_readable(need.table->oid);
-         });
+// Returns whether it had to wait for a LOCK TABLE in ACCESS EXCLUSIVE mode. A statement waits only
+// once for each table, or lockers that take turns would keep it out for ever.
+bool await_readable(txn::Transaction& transaction, const plan::Plan& plan,
+                    std::vector<catalog::Oid>& awaited) {
+  if (!transaction.may_be_barred_from_reading()) {
+    return false;
+  }
+  for (const catalog::Need& need : plan.statement.needs) {
+    const catalog::Oid table = need.table->oid;
+    if (std::ranges::count(awaited, table) == 0 && transaction.await_readable(table)) {
+      awaited.push_back(table);
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -36,6 +45,7 @@ std::string_view command_name(bound::Command command) {
 txn::View open_statement(Environment& env, const plan::Plan* last_plan,
                          absl::FunctionRef<const plan::Plan&(const txn::View&)> plan_for) {
   using Intent = txn::Transaction::Intent;
+  std::vector<catalog::Oid> awaited;
   for (const plan::Plan* plan = last_plan;;) {
     const bool writes = plan != nullptr && !plan->written_tables.empty();
     if (writes) {
@@ -49,7 +59,7 @@ txn::View open_statement(Environment& env, const plan::Plan* last_plan,
     txn::View view = env.open_view(writes ? Intent::kWrite : Intent::kRead);
     plan = &plan_for(view);
     env.authorize(*plan);
-    if (!await_readable(env.transaction, *plan) &&
+    if (!await_readable(env.transaction, *plan, awaited) &&
         (plan->written_tables.empty() ||
          (writes &&
           env.catalogs.lock_for_write(*plan->catalog, plan->written_tables, env.search_path())))) {
