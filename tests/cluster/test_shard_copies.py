@@ -51,7 +51,8 @@ def test_a_shard_that_is_copied_before_the_first_table_has_the_catalog(start_clu
 
 def test_a_server_at_a_lost_one_s_address_is_not_counted_twice(start_cluster):
     cluster = start(start_cluster, servers=2)
-    pass_first_log(cluster)  # Or the newcomer would start with every shard.
+    while (cluster.folder / f"node3/log/{0:016x}").exists():
+        pass_first_log(cluster)  # Or the newcomer would start with every shard.
     port = re.search(r'"peer_port": ?(\d+)', (cluster.folder / "node4/contact").read_text())[1]
     cluster.kill(4)
     shutil.rmtree(cluster.folder / "node4")

@@ -149,6 +149,7 @@ TEST_F(StoredPages, ANewerFormatIsRefusedUntouched) {
     disk.plan_power_cut(0, 0);
     EXPECT_THAT([&] { open(); }, throws_state(sqlstate::kFeatureNotSupported));
     EXPECT_FALSE(disk.power_was_cut()) << "something was written";
+    disk.plan_power_cut(-1, 0);
     change_version(disk, file, -1);
   }
   EXPECT_NO_THROW(open());
