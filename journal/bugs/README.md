@@ -27,6 +27,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A foreign key's action ran with the rights of whoever changed the parent](key-action-rights.md)
 - [A grouped subquery was refused when it was used again](grouped-subquery-used-again.md)
 - [A hung backup volume took former primaries out of the cluster](hung-archive-stopped-commits.md)
+- [A jump of the primary's clock cancelled reports on replicas](clock-jump-ends-leases.md)
 - [A key's order was taken to cover a value computed from a set](order-over-a-set-returning-call.md)
 - [A large delete or load under a foreign key got 54000](many-waiting-keys.md)
 - [A large locker was handed rows that another had locked](large-locker-passes-a-lock.md)
@@ -54,6 +55,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A reply that waited for another session's commit ignored cancels and timeouts](held-reply-ignores-cancel.md)
 - [A reply that was withdrawn had still moved its slot](withdrawn-reply-still-consumes.md)
 - [A reported setting showed a value that was not saved](setting-shows-unsaved-value.md)
+- [A rollback to a savepoint let a schema change past an open writer](savepoint-drops-table-lock.md)
 - [A row's queue stopped for good, with no holder](free-row-never-granted.md)
 - [A schema change starved behind slow writers](schema-change-starves.md)
 - [A shard that was copied before the first table had no catalog](shard-copy-without-catalog.md)
@@ -139,6 +141,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [Prepared literals and a data-changing WITH ran at other times than in PostgreSQL](literals-and-order-of-with.md)
 - [Queries that escaped the memory limit, or failed to spill](query-memory.md)
 - [RANGE frames were wrong for infinite offsets over infinite keys](infinite-range-offsets.md)
+- [Reads starved while sessions took turns at LOCK TABLE](reads-starve-behind-lock-table.md)
 - [`recover` dropped commits that a replica had, if that had crashed too](recover-drops-a-crashed-replicas-commits.md)
 - [Regular expressions knew only the classes of ASCII](regular-expression-classes.md)
 - [Regular expressions took a newline for `[^x]`, and a final sigma for a sigma](regex-lines-and-cases.md)
