@@ -160,6 +160,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [The old process of a replaced voter still counted](a-voter-was-only-a-name.md)
 - [The stream printed a regclass value with the consumer's newest catalog](stream-gives-newer-object-name.md)
 - [The stream sent an enum's old label, or one that it could not decode](stream-enum-labels.md)
+- [The upgrade copied a table in which no value changed](upgrade-copies-unchanged-table.md)
 - [Through pgbouncer, a saved commit was answered with an error](pooler-answers-a-saved-commit-with-an-error.md)
 - [Two consumers shared a slot after a switchover or a cut](two-consumers-share-a-slot.md)
 - [Two dumps spoiled one folder](two-dumps-spoiled-one-folder.md)

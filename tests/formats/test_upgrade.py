@@ -66,3 +66,11 @@ def test_rows_that_now_clash_are_all_kept(open_folder):
     assert_refused(node, "INSERT INTO tag VALUES (3, 'tea')", psycopg.errors.UniqueViolation)
     node.psql("DELETE FROM tag")
     assert node.rows("SELECT name FROM street JOIN town ON code = street.town") == [("Köln",)]
+
+
+def test_a_table_whose_values_stay_is_not_copied(open_folder):
+    node = open_folder("0.2.0")
+    [(logged, size)] = node.rows(
+        "SELECT pg_current_wal_lsn() - at, pg_relation_size('letter') FROM log_end")
+    assert logged < size / 2
+    assert node.rows("SELECT word, count(*) FROM letter GROUP BY 1") == [("dear", 3000)]

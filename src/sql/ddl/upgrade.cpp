@@ -90,20 +90,42 @@ class TableUpgrade {
     return after;
   }
 
+  bool changes_a_value(const RowSource& source) {
+    const txn::View view = edit_.transaction().newest_view();
+    const std::vector<ColumnPosition> live = old_.live_columns();
+    for (RowCursor rows(view, old_, live); rows.next();) {
+      const std::span<const types::Value> row = rows.decode();
+      if (std::ranges::any_of(source.changes, [&](const ColumnChange& change) {
+            return !change.value->evaluate(row, rows.arena()).identical(row[change.column]);
+          })) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  // Whether the table was copied, which takes room and so is done only if a value changes.
   bool regenerate() {
     std::vector<ColumnPosition> columns = old_.live_columns();
     std::erase_if(columns, [&](ColumnPosition at) {
       return !is_outdated(old_, old_.columns[at], *catalog_);
     });
-    return !columns.empty() && attempt("generated columns keep their stored values", [&] {
-      if (!old_.listings.empty() && catalog::overlap(catalog::published_columns(old_), columns)) {
-        throw unsupported("changing the keys by which subscribers know the rows");
-      }
+    if (columns.empty()) {
+      return false;
+    }
+    bool copied = false;
+    attempt("generated columns keep their stored values", [&] {
       exec::ShapeCompiler compiler(*catalog_, edit_.context().functions);
       RowSource source{old_};
       for (const ColumnPosition at : columns) {
         source.changes.push_back(
             {at, compiler.compile(old_, old_.columns[at].generated_sql, old_.columns[at].type)});
+      }
+      if (!changes_a_value(source)) {
+        return;
+      }
+      if (!old_.listings.empty() && catalog::overlap(catalog::published_columns(old_), columns)) {
+        throw unsupported("changing the keys by which subscribers know the rows");
       }
       Table table = rewritten(old_, source);
       edit_.save(table);
@@ -111,7 +133,9 @@ class TableUpgrade {
       without_checks.checks.clear();
       revalidate_constraints(edit_, without_checks, columns);
       table_ = std::move(table);
+      copied = true;
     });
+    return copied;
   }
 
   bool reorder_rows() {

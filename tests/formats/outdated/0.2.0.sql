@@ -17,3 +17,8 @@ CREATE TABLE town (name text, code text GENERATED ALWAYS AS (substring(name from
 CREATE TABLE street (town text REFERENCES town);
 INSERT INTO town VALUES ('Köln');
 INSERT INTO street VALUES ('K');
+
+-- No value of this one changes.
+CREATE TABLE letter (id int PRIMARY KEY, body text, word text GENERATED ALWAYS AS (substring(body from '\w+')) STORED);
+INSERT INTO letter SELECT g, 'dear ' || repeat('.', 1000) FROM generate_series(1, 3000) g;
+CREATE TABLE log_end AS SELECT pg_current_wal_lsn() AS at;
