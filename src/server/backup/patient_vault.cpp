@@ -1,7 +1,5 @@
 #include "server/backup/patient_vault.h"
 
-#include <thread>
-
 #include "runtime/thread.h"
 
 namespace baton::server {
@@ -15,16 +13,22 @@ constexpr Duration kPollInterval = 50ms;
 
 }  // namespace
 
+PatientVault::~PatientVault() {
+  if (thread_.joinable()) {
+    thread_.detach();
+  }
+}
+
 void PatientVault::run(std::function<void()> work) {
   await_call();
   std::promise<void> ended;
   running_ = ended.get_future();
   limit_ = after(kCallLimit);
-  std::thread([work = std::move(work), ended = std::move(ended)]() mutable {
+  thread_ = std::thread([work = std::move(work), ended = std::move(ended)]() mutable {
     runtime::describe_thread("archive-files");
     std::exchange(work, nullptr)();
-    ended.set_value_at_thread_exit();
-  }).detach();
+    ended.set_value();
+  });
   await_call();
 }
 
@@ -34,6 +38,9 @@ void PatientVault::await_call() {
     if (Clock::now() > limit_) {
       throw SqlError(sqlstate::kIoError, "{} does not answer", vault_->dir().string());
     }
+  }
+  if (thread_.joinable()) {
+    thread_.join();
   }
 }
 

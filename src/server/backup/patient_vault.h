@@ -9,6 +9,7 @@
 #include <future>
 #include <memory>
 #include <stop_token>
+#include <thread>
 
 #include "server/backup/vault.h"
 
@@ -18,6 +19,7 @@ class PatientVault {
  public:
   explicit PatientVault(const std::filesystem::path& dir)
       : vault_(std::make_shared<const Vault>(dir)) {}
+  ~PatientVault();
 
   // For what needs no disk.
   const Vault& vault() const { return *vault_; }
@@ -40,6 +42,7 @@ class PatientVault {
 
   const std::shared_ptr<const Vault> vault_;
   std::stop_token stop_;
+  std::thread thread_;
   std::future<void> running_;
   Deadline limit_{};  // Of that call.
 };
