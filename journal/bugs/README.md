@@ -138,6 +138,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [One unreadable block and a DROP TABLE ended a node at every start](unreadable-block-stops-shrinking-node.md)
 - [One view stopped every dump](one-view-stopped-every-dump.md)
 - [Payments to a busy account starved under a foreign key](payers-starve.md)
+- [`pg_blocking_pids` named one session twice](blocker-listed-twice.md)
 - [Prepared literals and a data-changing WITH ran at other times than in PostgreSQL](literals-and-order-of-with.md)
 - [Queries that escaped the memory limit, or failed to spill](query-memory.md)
 - [RANGE frames were wrong for infinite offsets over infinite keys](infinite-range-offsets.md)
@@ -161,6 +162,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [The stream printed a regclass value with the consumer's newest catalog](stream-gives-newer-object-name.md)
 - [The stream sent an enum's old label, or one that it could not decode](stream-enum-labels.md)
 - [The upgrade copied a table in which no value changed](upgrade-copies-unchanged-table.md)
+- [ThreadSanitizer ended a node that archived its log](archiver-thread-exit-race.md)
 - [Through pgbouncer, a saved commit was answered with an error](pooler-answers-a-saved-commit-with-an-error.md)
 - [Two consumers shared a slot after a switchover or a cut](two-consumers-share-a-slot.md)
 - [Two dumps spoiled one folder](two-dumps-spoiled-one-folder.md)

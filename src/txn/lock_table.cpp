@@ -445,8 +445,11 @@ std::vector<LockWait> LockTable::list_waits() {
             wait.holders.emplace_back(holder.locker, holder.mode);
           }
         }
-        lock->for_each_blocker(waiter, Blockers::kHoldersAndQueue,
-                               [&](const Locker& other) { wait.blockers.push_back(&other); });
+        lock->for_each_blocker(waiter, Blockers::kHoldersAndQueue, [&](const Locker& other) {
+          if (std::ranges::count(wait.blockers, &other) == 0) {  // It may have several holds.
+            wait.blockers.push_back(&other);
+          }
+        });
         waits.push_back(std::move(wait));
       }
     }
