@@ -80,10 +80,16 @@ class Story:
         self.purse = [Operation("purse", form, 0, True, start, 9, "ok", locked_at=at, withdrawn=n)
                       for form, start, at, n in [("withdraw", 1, 2, 0), ("withdraw", 1, 4, 1),
                                                  ("check_later", 5, 6, 2)]]
+        self.writes[5].xid, self.lost.xid = 55, 57
+        self.asked = {txn: Operation("outcome", "ask_status", 0, True, 80, 81, "ok", txn=txn,
+                                     status=status)
+                      for txn, status in [(5, "committed"), (6, "aborted")]}
+        self.backup = Operation("copy", "backup", -1, True, 32, 45, "ok",
+                                views=[view_of([1, 2, 3], 45)])
         self.history = History(
             [*self.writes.values(), self.refused, self.lost, self.report, self.export,
              self.imported, self.waiter, self.subscribed, *self.visits, self.inspected, self.let_in,
-             self.kept_out, *self.purse],
+             self.kept_out, *self.purse, *self.asked.values(), self.backup],
             [Final(node, entries_of(ALL), view_of(ALL, 100), 7, [9] * 4) for node in (0, 1)])
         self.add = self.history.operations.append
         self.replica = self.history.finals[1]
@@ -334,6 +340,46 @@ def miss_a_withdrawal_in_the_next_transaction(story):
 @breaks()
 def read_during_a_revocation(story):
     story.let_in.access = [1, 2]
+
+
+@breaks("outcomes_are_told_truly")
+def call_a_lost_commit_committed(story):
+    story.asked[6].status = "committed"
+
+
+@breaks("outcomes_are_told_truly")
+def call_a_kept_commit_aborted(story):
+    story.asked[5].status = "aborted"
+
+
+@breaks("outcomes_are_told_truly")
+def call_an_acknowledged_commit_open_on_the_primary(story):
+    story.asked[5].status = "in progress"
+
+
+@breaks("outcomes_are_told_truly")
+def forget_an_id_on_the_primary(story):
+    story.asked[6].outcome, story.asked[6].sqlstate = "failed", "22023"
+
+
+@breaks()
+def call_an_acknowledged_commit_open_on_a_replica(story):
+    story.asked[5].on_primary, story.asked[5].status = False, "in progress"
+
+
+@breaks("transaction_ids_never_repeat")
+def give_a_lost_id_again(story):
+    story.lost.xid = 55
+
+
+@breaks("finished_copies_can_be_restored")
+def finish_a_backup_that_is_not_whole(story):
+    story.backup.views = []
+
+
+@breaks("the_primary_is_never_stale")
+def back_up_a_replica_that_is_behind(story):
+    story.backup.views = [view_of([1, 2], 45)]
 
 
 @breaks("only_saved_commits_are_streamed")

@@ -14,9 +14,16 @@ LIGHT_LOAD = ["--processes=2", "--pgbench-scale=1", "--pgbench-rate=200"]
 NODES = 4
 
 
-def run(*arguments, **options):
-    done = subprocess.run([RUNNER, *arguments, *LIGHT_LOAD], capture_output=True, text=True,
-                          **options)
+def can_cut_links_and_power():
+    probe = "ip link add one type veth peer name two && nft add table ip t" \
+            " && losetup --find"
+    return subprocess.run(["unshare", "--net", "--mount", "sh", "-c", probe],
+                          capture_output=True).returncode == 0
+
+
+def run(mode, *arguments, **options):
+    done = subprocess.run([RUNNER, mode, *LIGHT_LOAD, *arguments], capture_output=True,
+                          text=True, **options)
     assert done.returncode == 0, done.stdout + done.stderr
 
 
@@ -30,7 +37,8 @@ def test_promises_hold_through_faults(build, tmp_path, seed, faults):
         f"--faults={faults}", f"--nodes={NODES}", f"--port={free_ports(ports_needed(NODES))}")
     counts = checker.tally(records.load(out))
     for wanted in ["read ok", "import ok", "scans", "shapes", "views on a primary",
-                   "views after a wait", "withdrawals",
+                   "views after a wait", "withdrawals", "outcomes told", "write ok, by_merge",
+                   "write ok, by_copy", "write ok, under_a_deferred_key", "write failed 23503",
                    *(f"fault {fault}" for fault in faults.split(","))]:
         assert counts[wanted] > 0, wanted
 
@@ -62,6 +70,32 @@ def test_promises_hold_through_damaged_files(build, tmp_path, seed, processes, m
     run("local", f"--baton={build / 'baton'}", f"--out={out}", f"--seed={seed}", "--once", *mode,
         "--nodes=4", "--memory=32MB", "--stream", f"--faults={faults}",
         f"--port={free_ports(ports_needed(processes))}")
+    counts = checker.tally(records.load(out))
+    for wanted in ["scans", "streamed commits", *(f"fault {fault}" for fault in faults.split(","))]:
+        assert counts[wanted] > 0, wanted
+
+
+def test_dumps_and_backups_are_whole_with_cold_tables_and_faults(build, tmp_path):
+    out = tmp_path / "history"
+    run("local", f"--baton={build / 'baton'}", f"--out={out}", "--seed=7", "--once", "--copies",
+        "--faults=kill_primary,empty_disk_replica,pause_primary,switchover", "--memory=32MB",
+        "--pgbench-scale=3", f"--nodes={NODES}", f"--port={free_ports(ports_needed(NODES))}")
+    counts = checker.tally(records.load(out))
+    for wanted in ["copy ok, dump", "copy ok, backup", "bytes queued beside cold pages"]:
+        assert counts[wanted] > 0, wanted
+
+
+@pytest.mark.skipif(not can_cut_links_and_power(), reason="it needs root and loop devices")
+@pytest.mark.parametrize("seed, mode, faults", [
+    (8, [], "isolate_primary,power_loss_everywhere,cut_one_way_primary,fail_disk_primary,"
+     "power_loss_and_empty_primary"),
+    (9, ["--page-servers=4", "--page-copies=3", "--memory=32MB"],
+     "isolate_pages,power_loss_pages,isolate_primary,power_loss_everywhere"),
+], ids=["full_copies", "three_page_copies"])
+def test_promises_hold_through_partitions_and_power_cuts(build, tmp_path, seed, mode, faults):
+    out = tmp_path / "history"
+    run("local", f"--baton={build / 'baton'}", f"--out={out}", f"--seed={seed}", "--once", *mode,
+        "--partitions", "--disks", "--stream", f"--nodes={NODES}", f"--faults={faults}")
     counts = checker.tally(records.load(out))
     for wanted in ["scans", "streamed commits", *(f"fault {fault}" for fault in faults.split(","))]:
         assert counts[wanted] > 0, wanted

@@ -23,9 +23,12 @@ ALLOWED_ERRORS = {
     "rule": SESSION_ENDED | {"40001", "40P01", "57014", "23502", "23503", "23505", "23514"},
     "grant": SESSION_ENDED | {"57014"},
     "purse": SESSION_ENDED | {"57014"},
+    "outcome": SESSION_ENDED | {"22023"},
+    "copy": {""},
 }
 ALLOWED_ERRORS_BY_FORM = {"in_vain": {"23514"}, "wait_then_glance": {"57014", "55000"},
-                          "drop_slot": {"42704"}, "peek": {"42501"}}
+                          "drop_slot": {"42704"}, "peek": {"42501"},
+                          "against_a_deferred_key": {"23503"}}
 
 
 def progress(sighting: Sighting) -> int:
@@ -276,6 +279,32 @@ def a_lock_shows_its_last_holders_commit(evidence: Evidence) -> Iterator[str]:
             newest[op.purse] = op
 
 
+def outcomes_are_told_truly(evidence: Evidence) -> Iterator[str]:
+    """Only a replica may not have heard of an ID, or of a commit that was acknowledged."""
+    for op in evidence.operations:
+        if op.kind != "outcome" or (op.outcome != "ok" and op.sqlstate != "22023"):
+            continue
+        right = {"committed" if op.txn in evidence.ledger.counts else "aborted"}
+        if not op.on_primary or evidence.writes[op.txn].outcome != "ok":
+            right.add("in progress")
+        if not op.on_primary:
+            right.add("22023")
+        if (op.sqlstate or op.status) not in right:
+            yield f"{name(op)} was told {op.sqlstate or op.status!r}, not one of {sorted(right)}"
+
+
+def transaction_ids_never_repeat(evidence: Evidence) -> Iterator[str]:
+    for xid, count in Counter(op.xid for op in evidence.writes.values() if op.xid).items():
+        if count > 1:
+            yield f"{count} transactions were given the ID {xid}"
+
+
+def finished_copies_can_be_restored(evidence: Evidence) -> Iterator[str]:
+    for op in evidence.operations:
+        if op.kind == "copy" and op.outcome == "ok" and not op.views:
+            yield f"{name(op)} succeeded, and its restore failed with {op.message!r}"
+
+
 def nodes_end_equal(evidence: Evidence) -> Iterator[str]:
     for one, other in pairwise(evidence.history.finals):
         if one.entries != other.entries:
@@ -290,7 +319,8 @@ CHECKS: list[Callable[[Evidence], Iterator[str]]] = [
     connected_readers_are_never_cancelled, errors_are_the_documented_ones,
     waits_never_yield_staler_data, scans_are_right_both_ways, indexes_agree_with_tables,
     snapshots_see_their_own_shape, whole_tables_add_up, constraints_hold, grants_bind_open_sessions,
-    a_lock_shows_its_last_holders_commit, nodes_end_equal, *stream_checks.CHECKS]
+    a_lock_shows_its_last_holders_commit, outcomes_are_told_truly, transaction_ids_never_repeat,
+    finished_copies_can_be_restored, nodes_end_equal, *stream_checks.CHECKS]
 
 
 def check(history: History) -> dict[str, list[str]]:
@@ -320,10 +350,14 @@ def tally(history: History) -> Counter[str]:
         counts["sums of whole tables"] += sum(len(view.totals) for view in op.views)
         counts["constraints seen in force"] += len(op.rules)
         counts["withdrawals"] += op.form == "withdraw" and op.outcome == "ok"
+        counts["outcomes told"] += op.status in ("committed", "aborted")
+        if op.outcome == "ok" and op.kind in ("write", "copy"):
+            counts[f"{op.kind} ok, {op.form}"] += 1
         counts["streamed commits"] += len(op.deliveries)
         counts["slots"] += op.form == "first_snapshot" and bool(op.views)
     for _, granted in steady_peeks(history.operations):
         counts["peeks with a grant" if granted else "peeks after a revocation"] += 1
+    counts["bytes queued beside cold pages"] = sum(final.queued_bytes for final in history.finals)
     if history.finals:
         kept = {txn for _, _, txn, _ in history.finals[0].entries}
         counts["write unknown, and kept"] = sum(

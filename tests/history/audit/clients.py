@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import random
 import time
+from collections import deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
@@ -26,6 +27,9 @@ class Shared:
     newest_lsn: int = 0
     primary: int = 0  # A guess.
     turns: Iterator[int] = field(default_factory=lambda: itertools.count(1))
+    # Writes that have ended, and whose IDs are known.
+    latest: deque[Operation] = field(default_factory=lambda: deque(maxlen=20))
+    unanswered: deque[Operation] = field(default_factory=deque)
 
 
 def read_view(session: Session, with_scans: bool = False, query: str = statements.VIEW) -> View:
@@ -42,6 +46,11 @@ def read_view(session: Session, with_scans: bool = False, query: str = statement
             items.sort(key=lambda item: [int(part) for part in item.split(":")[:3]])
         view.scans[name] = model.digest(items)
     return view
+
+
+def read_totals(session: Session) -> dict[str, list[int]]:
+    return {table: [int(total) for total in session.row(query)]
+            for table, query in statements.TOTALS.items()}
 
 
 class Client:
@@ -101,7 +110,9 @@ class Writer(Client):
 
     def step(self) -> None:
         form = self.chance.choice([self.in_one_message, self.in_a_pipeline, self.after_locking,
-                                   self.from_its_snapshot, self.past_a_savepoint, self.in_vain])
+                                   self.from_its_snapshot, self.past_a_savepoint, self.in_vain,
+                                   self.by_merge, self.by_copy, self.under_a_deferred_key,
+                                   self.against_a_deferred_key])
         lanes = self.chance.sample(range(1, model.LANES), self.chance.randint(1, 3))
         self.write(form, sorted(lanes))
 
@@ -109,6 +120,10 @@ class Writer(Client):
         with self.operation("write", form.__name__, self.find_primary()) as (session, operation):
             operation.txn, operation.lanes = next(self.shared.txns), lanes
             form(session, operation)
+        if operation.xid:
+            self.shared.latest.append(operation)
+            if operation.outcome == "unknown":
+                self.shared.unanswered.append(operation)
 
     def in_one_message(self, session: Session, operation: Operation) -> None:
         self.commit(session, operation, *advance_all(operation))
@@ -117,7 +132,7 @@ class Writer(Client):
         self.commit(session, operation, "BEGIN", *advance_all(operation), "COMMIT", pipelined=True)
 
     def after_locking(self, session: Session, operation: Operation) -> None:
-        send(session, operation, "BEGIN", *map(statements.lock, operation.lanes))
+        send(session, operation, "BEGIN", *map(statements.lock, operation.lanes), statements.OWN_ID)
         counts = {lane: count for lane, count, _ in operation.saw}
         operation.views.append(read_view(session))
         send(session, operation, *advance_all(operation, counts))
@@ -136,9 +151,31 @@ class Writer(Client):
         send(session, operation, *advance_all(operation))
         self.commit(session, operation, "COMMIT")
 
+    def by_merge(self, session: Session, operation: Operation) -> None:
+        self.commit(session, operation, *(statement for lane in operation.lanes
+                                          for statement in statements.merge(lane, operation.txn)))
+
+    def by_copy(self, session: Session, operation: Operation) -> None:
+        send(session, operation, "BEGIN", statements.OWN_ID)
+        for lane in operation.lanes:
+            send(session, operation, statements.count_up(lane, operation.txn),
+                 statements.enter(lane), statements.trim(lane))
+            session.copy_in(statements.COPY_QUEUE, session.ask(statements.queue_rows(lane))[0].rows)
+        self.commit(session, operation, "COMMIT")
+
+    def under_a_deferred_key(self, session: Session, operation: Operation) -> None:
+        send(session, operation, "BEGIN", statements.receipt(operation.txn), statements.OWN_ID,
+             *advance_all(operation), statements.order(operation.txn))
+        self.commit(session, operation, "COMMIT")
+
+    def against_a_deferred_key(self, session: Session, operation: Operation) -> None:
+        send(session, operation, "BEGIN", statements.receipt(operation.txn), statements.OWN_ID,
+             *advance_all(operation))
+        self.commit(session, operation, "COMMIT")
+
     def in_vain(self, session: Session, operation: Operation) -> None:
         send(session, operation, statements.NEXT_SERIAL)
-        send(session, operation, "BEGIN", *advance_all(operation))
+        send(session, operation, "BEGIN", *advance_all(operation), statements.OWN_ID)
         break_check = f"UPDATE audit_lanes SET n = -1 WHERE lane = {operation.lanes[0]}"
         session.ask(self.chance.choice(["ROLLBACK", break_check]))
 
@@ -177,6 +214,8 @@ def send(session: Session, operation: Operation, *sql: str, pipelined: bool = Fa
             rows = [[int(value) for value in row] for row in reply.rows]
             if reply.columns == ["serial"]:
                 operation.serials += [serial for serial, in rows]
+            elif reply.columns == ["xid"]:
+                operation.xid = rows[0][0]
             else:
                 operation.saw += rows
     return replies
@@ -282,8 +321,7 @@ class Keeper(Reader):
         session.ask(BEGIN_READ)
         for _ in range(self.chance.choice([1, 1, 3, 12])):
             operation.views.append(view := read_view(session, True, "EXECUTE view"))
-            for table, query in statements.TOTALS.items():
-                view.totals[table] = [int(total) for total in session.row(query)]
+            view.totals = read_totals(session)
             if self.shared.rest(self.chance.uniform(0, 8)):
                 break
         session.ask("COMMIT")

@@ -22,7 +22,8 @@ class Evidence:
         # The others are reported once, as having vanished.
         self.sightings = [(op, view) for op, view in self.all_sightings
                           if self.ledger.explains(view)]
-        self.fresh = [(op, view) for op, view in self.sightings if op.kind != "import"]
+        self.fresh = [(op, view) for op, view in self.sightings
+                      if op.kind != "import" and op.form != "dump"]
 
     def may_be_ended(self, op: Operation) -> bool:
         return any(fault.may_end_snapshots and fault.start <= op.end and op.start <= fault.end

@@ -4,6 +4,8 @@ The seed fixes their order, victims' roles and lengths. It cannot fix the timing
 """
 
 import contextlib
+import errno
+import os
 import random
 import signal
 import time
@@ -12,7 +14,7 @@ from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 
 from .disks import LoopDisks
-from .lab import ETCD, FILE_KINDS, PAGE_COPIES, PATIENCE_SECONDS, WAYS_OF_DAMAGE, Lab, Status
+from .lab import ETCD, FILE_KINDS, PATIENCE_SECONDS, WAYS_OF_DAMAGE, Lab, Status
 from .network import Namespaces
 from .records import Fault, Incident
 
@@ -32,9 +34,9 @@ class Stuck(Exception):
     """The cluster did not become whole again."""
 
 
-def has_every_copy(status: list[Status]) -> bool:
+def has_every_copy(status: list[Status], wanted: int) -> bool:
     copies = Counter(shard for node in status for shard in node["shards"])
-    return (list(copies.values()) == [PAGE_COPIES] * SHARDS
+    return (list(copies.values()) == [wanted] * SHARDS
             and not any(node["shards_to_copy"] for node in status))
 
 
@@ -127,7 +129,7 @@ class Nemesis:
                 and min(node["published"] for node in status) >= saved
                 and len({node["epoch"] for node in status}) == 1
                 and (len(self.roles["primary"]), len(self.roles["sync"])) == (1, 2)
-                and (not self.lab.servers or has_every_copy(status)))
+                and (not self.lab.servers or has_every_copy(status, self.lab.page_copies)))
 
     def operate(self, *arguments: str) -> None:
         done = self.lab.baton(*arguments)
@@ -157,7 +159,7 @@ class Nemesis:
         self.lab.send(signal.SIGCONT, *names)
 
     def put_away(self, *names: str) -> None:
-        if len(set(names) & set(self.lab.servers)) >= PAGE_COPIES:
+        if self.lab.servers and len(set(names) & set(self.lab.servers)) >= self.lab.page_copies:
             self.may_cause.add(PAGE_AWAY)
 
     def killed_or_paused(self, *names: str) -> contextlib.AbstractContextManager[None]:
@@ -345,7 +347,7 @@ class Nemesis:
         self.wait_for(lambda: process.poll() is not None or bool(self.status_of(name)["serving"]),
                       f"{name} neither started nor refused")
         if process.poll() == 1:
-            self.lab.end_if_running(name)
+            self.lab.end_if_running(name, 1, "identity")
             self.lab.empty_disk(name)
             self.lab.start(name)
 
@@ -450,13 +452,13 @@ class Nemesis:
         self.may_cause.add(DISK_FULL)
         with self.loop_disks().full(name := self.one(role)):
             self.linger(4, 8)
-            self.lab.end_if_running(name)
+            self.lab.end(name)
         self.lab.start(name)
 
     def fail_disk(self, role: str) -> None:
         with self.loop_disks().failing(name := self.one(role)):
             self.linger(1, 3)
-            self.lab.end_if_running(name)
+            self.lab.end_if_running(name, -signal.SIGABRT, os.strerror(errno.EIO))
         self.lab.start(name)
 
     def power_loss(self, role: str) -> None:

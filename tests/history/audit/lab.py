@@ -9,6 +9,7 @@ import shutil
 import signal
 import subprocess
 import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -17,12 +18,10 @@ from .network import Loopback
 from .records import Incident, Journal
 
 ETCD = ["etcd0", "etcd1", "etcd2"]
-PAGE_COPIES = 2
 PATIENCE_SECONDS = 120  # Only ends a run that is stuck.
 DIE_WITH_US = ["setpriv", "--pdeathsig=KILL"]
+LAST_LINES = 5
 SEGMENT_BYTES = 16 << 20
-# Another version is rightly refused, and the header has no checksum to tell that from damage.
-HEADER_BYTES = 12
 FILE_KINDS = {"log": "log/0*", "control": "log/control", "checkpoint": "checkpoint",
               "slice": "pages/0*", "shards": "pages/shards", "identity": "identity",
               "spare": "[lr][oe][cs]*"}  # The last are the lock and the reserve.
@@ -35,41 +34,61 @@ def node_names(count: int) -> list[str]:
 
 
 def ports_needed(nodes: int) -> int:
-    return 2 * (nodes + len(ETCD))
+    return 2 * (nodes + len(ETCD) + 1)  # With the spare node.
 
 
 class Lab:
     def __init__(self, program: Path, folder: Path, nodes: list[str], servers: list[str], port: int,
-                 network: Loopback, disks: Folders, journal: Journal):
+                 network: Loopback, disks: Folders, journal: Journal, page_copies: int):
         self.program = program
         self.folder = folder
         self.network = network
         self.disks = disks
         self.journal = journal
         self.servers = servers  # Of pages.
+        self.page_copies = page_copies if servers else 0
         self.nodes = nodes + servers
         self.ports = {name: port + 2 * place for place, name in enumerate(self.nodes + ETCD)}
+        self.spare_port = port + 2 * len(self.ports)
         self.running: dict[str, subprocess.Popen[bytes]] = {}
         os.environ.update(PGUSER="baton", PGDATABASE="baton", PGPASSWORD=secrets.token_hex(16))
+        self.verifier = subprocess.check_output([program, "verifier"], text=True,
+                                                input=os.environ["PGPASSWORD"]).strip()
 
     def endpoint(self, name: str, for_peers: bool = False) -> str:
         return f"{self.network.address(name)}:{self.ports[name] + for_peers}"
 
     def write_settings(self, sizes: dict[str, str], tls: bool) -> None:
-        verifier = subprocess.check_output([self.program, "verifier"], text=True,
-                                           input=os.environ["PGPASSWORD"]).strip()
         cluster = {"name": "audit", "secret": secrets.token_hex(32), "first_voters": self.nodes[:3],
-                   "page_copies": PAGE_COPIES if self.servers else 0,
+                   "page_copies": self.page_copies,
                    "etcd": [f"http://{self.endpoint(member)}" for member in ETCD]}
         security = self.make_certificate() if tls else "tls = false\n"
         for name in self.nodes:
             node = {"name": name, "data_dir": str(self.disks.data(name)),
                     "host": self.network.address(name), "port": self.ports[name],
                     "peer_port": self.ports[name] + 1, "workers": 3,
-                    "password_verifier": verifier, "page_server": name in self.servers, **sizes}
+                    "password_verifier": self.verifier, "page_server": name in self.servers,
+                    **sizes}
             path = self.folder / f"{name}.toml"
             path.touch(0o600)
             path.write_text(f"{toml(node)}{security}\n[cluster]\n{toml(cluster)}")
+
+    @contextlib.contextmanager
+    def spare_node(self, folder: Path) -> Iterator[str]:
+        """Runs a standalone node on `folder`/data, out of the faults' reach. Gives its address."""
+        settings = folder / "spare.toml"
+        settings.touch(0o600)
+        settings.write_text(toml({
+            "name": "spare", "data_dir": str(folder / "data"), "host": "127.0.0.1",
+            "port": self.spare_port, "peer_port": self.spare_port + 1, "workers": 2,
+            "password_verifier": self.verifier, "memory": "128MB", "tls": False}))
+        with (folder / "spare.log").open("a") as log, subprocess.Popen(
+                [*DIE_WITH_US, self.program, "serve", f"--config={settings}"],
+                stdout=log, stderr=log) as process:
+            try:
+                yield f"127.0.0.1:{self.spare_port}"
+            finally:
+                process.terminate()
 
     def make_certificate(self) -> str:
         subprocess.run(["openssl", "req", "-x509", "-newkey", "rsa:2048", "-noenc", "-subj",
@@ -118,11 +137,14 @@ class Lab:
             if status != (0 if gently else -number):
                 self.journal.add(Incident(f"{name} ended with status {status} at {number.name}"))
 
-    def end_if_running(self, name: str) -> None:
-        """For a node that has had reason to stop by itself."""
+    def end_if_running(self, name: str, own_status: int, last_words: str) -> None:
+        """For a node that has had reason to stop by itself, with that status and those words."""
         process = self.running.pop(name)
         process.kill()
-        self.note(f"{name} ended with status {process.wait()}")
+        self.note(f"{name} ended with status {(status := process.wait())}")
+        last_lines = "".join(self.log_of(name).splitlines()[-LAST_LINES:])
+        if status != -signal.SIGKILL and (status != own_status or last_words not in last_lines):
+            self.journal.add(Incident(f"{name} ended with status {status}: {last_lines}"))
 
     def save_stacks(self, name: str, pid: int) -> None:
         """To explain a hang."""
@@ -173,7 +195,7 @@ class Lab:
             return path.unlink(missing_ok=True)
         with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
             data = file.read().rstrip(b"\0")
-            offset = chance.randrange(HEADER_BYTES, max(len(data), HEADER_BYTES + 1))
+            offset = chance.randrange(max(len(data), 1))
             if way == "cut":
                 file.truncate(offset)
             elif way == "zero":
@@ -191,16 +213,22 @@ class Lab:
             os.fsync(file.fileno())
 
     def check_node(self, name: str) -> None:
-        """Reads every page, which repairs them, and then stores them."""
+        """Reads every page, which repairs them, and stores them. Then no finding may be left."""
         host, port = self.endpoint(name).split(":")
         target = f"--dbname=host={host} port={port}"
-        for command in ([str(self.program), "check", "--no-discover", target],
-                        ["psql", "-Xqc", "CHECKPOINT", target]):
+        check = [str(self.program), "check", "--no-discover", target]
+        for command in (check, ["psql", "-Xqc", "CHECKPOINT", target], check):
             done = subprocess.run(command, text=True, capture_output=True, check=False)
-            self.note(f"{command[:2]} on {name}: {done.stdout.strip()} {done.stderr.strip()}")
+            said = f"{command[:2]} on {name}: {done.stdout.strip()} {done.stderr.strip()}"
+            self.note(said)
+        if done.returncode:
+            self.journal.add(Incident(f"after a repair, {said}"))
+
+    def log_of(self, name: str) -> str:
+        return (self.folder / f"{name}.log").read_text(errors="replace")
 
     def count_in_log(self, name: str, words: str) -> int:
-        return (self.folder / f"{name}.log").read_text(errors="replace").count(words)
+        return self.log_of(name).count(words)
 
     def copy_disk(self, name: str) -> None:
         data = self.disks.data(name)

@@ -1,6 +1,7 @@
 """Records a history and checks it. The exit status is 1 if a promise was broken."""
 
 import argparse
+import contextlib
 import fnmatch
 import math
 import time
@@ -9,6 +10,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from . import checker, recorder, records
+from .copies import Copier
 from .disks import Folders, LoopDisks
 from .faults import Nemesis
 from .lab import ETCD, Lab, node_names
@@ -40,8 +42,11 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--baton", type=Path, default=ROOT / "build" / "baton")
     local.add_argument("--nodes", type=int, default=5, help="at least 4; 6 or more have a relay")
     local.add_argument("--page-servers", type=int, default=0, help="none, or at least 3")
+    local.add_argument("--page-copies", type=int, default=2, help="fewer than the page servers")
+    local.add_argument("--copies", action="store_true",
+                       help="keep taking dumps and backups, and read what they restore")
     local.add_argument("--tls", action="store_true", help="not with --partitions; needs openssl")
-    local.add_argument("--port", type=int, default=7000, help="the first of 2 a node, and 6 more")
+    local.add_argument("--port", type=int, default=7000, help="the first of 2 a node, and 8 more")
     local.add_argument("--memory", default="64MB")
     local.add_argument("--retention",
                        help="such as 8MB, to end snapshots; use --pgbench-scale 1")
@@ -93,7 +98,7 @@ def run_local(options: argparse.Namespace, journal: Journal) -> bool:
         sizes["retention"] = options.retention
         journal.add(Fault("small_retention", 0, math.inf, may_end_snapshots=True))
     lab = Lab(options.baton.absolute(), folder, nodes, servers, options.port, network, disks,
-              journal)
+              journal, options.page_copies)
     lab.write_settings(sizes, options.tls)
     load = load_for(options, [lab.endpoint(name) for name in nodes])
     nemesis = Nemesis(lab, options.seed)
@@ -105,7 +110,8 @@ def run_local(options: argparse.Namespace, journal: Journal) -> bool:
         lab.start(*ETCD, *lab.nodes)
         nemesis.wait_until_whole()
         recorder.prepare(load)
-        with recorder.recording(load):
+        copying = Copier(lab, load).running() if options.copies else contextlib.nullcontext()
+        with recorder.recording(load), copying:
             stuck = not nemesis.survives(schedule(options, nemesis))
         shut = [nodes.index(node["name"]) for node in lab.status()
                 if node["name"] in nodes and not node["serving"]]

@@ -10,7 +10,8 @@ from .clients import Writer
 
 # By purse: the isolation level, and the lock.
 WAYS = [("REPEATABLE READ", "LOCK TABLE audit_table_lock"),
-        ("READ COMMITTED", "SELECT FROM audit_row_lock FOR UPDATE")]
+        ("READ COMMITTED", "SELECT FROM audit_row_lock FOR UPDATE"),
+        ("READ COMMITTED", "SELECT pg_advisory_xact_lock(1)")]
 CREATE = [
     "DROP TABLE IF EXISTS audit_withdrawals, audit_table_lock, audit_row_lock",
     "CREATE TABLE audit_withdrawals (purse int, number bigint)",

@@ -14,7 +14,7 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import TypeVar
 
-from . import clients, guards, purses, statements
+from . import clients, guards, outcomes, purses, statements
 from .consumers import Consumer
 from .records import Final, Incident, Journal
 from .wire import Failure, Session, parse_lsn
@@ -70,10 +70,14 @@ def caught_up(host: str, lsn: str) -> Session:
     return session
 
 
+def any_of(hosts: list[str]) -> str:
+    """A connection string."""
+    names, _, ports = zip(*(host.rpartition(":") for host in hosts))
+    return f"host={','.join(names)} port={','.join(ports)} connect_timeout=2"
+
+
 def pgbench(load: Load, *arguments: str) -> list[str]:
-    names, _, ports = zip(*(host.rpartition(":") for host in load.hosts))
-    return ["pgbench", *arguments, f"host={','.join(names)} port={','.join(ports)} "
-            "target_session_attrs=read-write connect_timeout=2"]
+    return ["pgbench", *arguments, f"{any_of(load.hosts)} target_session_attrs=read-write"]
 
 
 def prepare(load: Load) -> None:
@@ -110,7 +114,7 @@ def run_clients(load: Load, number: int, parent: Connection) -> None:
                             itertools.count((number + 1) * TXNS_PER_PROCESS), stopping.wait)
     seeds = (f"{load.seed} {number} {client}" for client in itertools.count())
     team: list[clients.Client] = [clients.Writer(shared, next(seeds)) for _ in range(3)]
-    team.append(clients.Sharer(shared, next(seeds)))
+    team += [clients.Sharer(shared, next(seeds)), outcomes.Asker(shared, next(seeds))]
     for node in range(len(load.hosts)):
         team += [clients.Sleeper(shared, next(seeds), node) for _ in range(2)]
         if node % load.processes == number:
@@ -178,7 +182,8 @@ def read_final(host: str, node: int, lsn: str) -> Final:
         return Final(node, sorted([int(value) for value in row] for row in entries),
                      clients.read_view(session, with_scans=True),
                      int(session.row(statements.ENTRIES_BY_INDEX)[0]),
-                     [int(total) for total in session.row(statements.BOOKS)])
+                     [int(total) for total in session.row(statements.BOOKS)],
+                     int(session.row(statements.QUEUED_BYTES)[0]))
 
 
 def record_finals(load: Load, journal: Journal, gone: list[int]) -> None:

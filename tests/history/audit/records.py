@@ -11,7 +11,8 @@ from pathlib import Path
 from typing import Any, Literal
 
 Outcome = Literal["ok", "failed", "unknown"]
-Kind = Literal["write", "read", "import", "upkeep", "stream", "rule", "grant", "purse"]
+Kind = Literal["write", "read", "import", "upkeep", "stream", "rule", "grant", "purse", "outcome",
+               "copy"]
 
 
 @dataclass
@@ -53,10 +54,12 @@ class Operation:
     lanes: list[int] = field(default_factory=list)  # Those that it meant to advance.
     saw: list[list[int]] = field(default_factory=list)  # Lane, count and writer, under a row lock.
     commit_lsn: int = 0
+    xid: int = 0  # If it asked.
     wrote_shaped_rows: bool = False
     # Reads.
     waited_for: int = 0  # WAIT FOR LSN succeeded with this, before the first view.
     token: str = ""  # Exported or imported.
+    status: str = ""  # What pg_xact_status said of `txn`.
     # The change stream.
     subscription: str = ""  # One life of a slot.
     position: int = 0  # Where the slot starts, was asked to resume, or was to be drained to.
@@ -78,6 +81,7 @@ class Final:
     view: View
     entries_by_index: int
     books: list[int]  # pgbench's four totals.
+    queued_bytes: int = 0  # Of changes to pages that were not in memory, since it last started.
 
 
 @dataclass

@@ -13,6 +13,7 @@ def fill_shaped(txn: int) -> str:
 
 CREATE = [
     "DROP TABLE IF EXISTS audit_lanes, audit_entries, audit_queue, audit_shaped, audit_bulk",
+    "DROP TABLE IF EXISTS audit_receipts, audit_orders",
     "DROP SEQUENCE IF EXISTS audit_serial",
     "CREATE SEQUENCE audit_serial",
     """CREATE TABLE audit_lanes (lane int PRIMARY KEY, n bigint NOT NULL CHECK (n >= 0),
@@ -30,6 +31,9 @@ CREATE = [
     fill_shaped(0),
     "CREATE TABLE audit_bulk (batch int, n int, size int, pad text, PRIMARY KEY (batch, n))",
     "CREATE INDEX ON audit_bulk (n)",
+    "CREATE TABLE audit_orders (txn bigint PRIMARY KEY)",
+    """CREATE TABLE audit_receipts (txn bigint PRIMARY KEY
+                                    REFERENCES audit_orders DEFERRABLE INITIALLY DEFERRED)""",
 ]
 PUBLISH = ["DROP PUBLICATION IF EXISTS audit", "CREATE PUBLICATION audit FOR ALL TABLES"]
 
@@ -67,7 +71,13 @@ TOTALS = {
                       count(*) FILTER (WHERE pad = repeat(md5(batch || ' ' || n), 12)),
                       (SELECT count(*) FROM audit_bulk WHERE n > (SELECT 0))
                FROM audit_bulk""",
+    "receipts": """SELECT (SELECT count(*) FROM audit_receipts),
+                          (SELECT count(*) FROM audit_orders),
+                          (SELECT count(*) FROM audit_receipts JOIN audit_orders USING (txn))""",
     "pgbench": BOOKS}
+QUEUED_BYTES = "SELECT value FROM baton_counters WHERE name = 'change_bytes_queued'"
+OWN_ID = "SELECT pg_current_xact_id() AS xid"
+COPY_QUEUE = "COPY audit_queue FROM STDIN"
 NEXT_SERIAL = "SELECT nextval('audit_serial') AS serial"
 
 
@@ -75,18 +85,52 @@ def lock(lane: int) -> str:
     return f"SELECT lane, n, txn AS writer FROM audit_lanes WHERE lane = {lane} FOR UPDATE"
 
 
-def advance(lane: int, txn: int, count: int | None = None) -> list[str]:
+def enter(lane: int) -> str:
+    return f"""INSERT INTO audit_entries SELECT lane, n, txn FROM audit_lanes WHERE lane = {lane}
+               RETURNING serial"""
+
+
+def queue_rows(lane: int) -> str:
+    return f"""SELECT lane, n, slot, txn, abs(txn * 7 + slot) % 1000 AS tag, {PADDING} AS pad
+               FROM generate_series(0, {SLOTS - 1}) slot, audit_lanes WHERE lane = {lane}"""
+
+
+def trim(lane: int) -> str:
+    return f"""DELETE FROM audit_queue WHERE lane = {lane}
+               AND n = (SELECT n - {WINDOW} FROM audit_lanes WHERE lane = {lane})"""
+
+
+def count_up(lane: int, txn: int, count: int | None = None) -> str:
     """Without `count`, the server adds one to whatever it finds."""
-    row = f"audit_lanes WHERE lane = {lane}"
+    return f"""UPDATE audit_lanes SET n = {count or 'n + 1'}, previous = txn, txn = {txn}
+               WHERE lane = {lane} RETURNING lane, n - 1, previous AS writer"""
+
+
+def advance(lane: int, txn: int, count: int | None = None) -> list[str]:
+    return [count_up(lane, txn, count), enter(lane), f"INSERT INTO audit_queue {queue_rows(lane)}",
+            trim(lane)]
+
+
+def merge(lane: int, txn: int) -> list[str]:
+    """Does what `advance` does."""
     return [
-        f"""UPDATE audit_lanes SET n = {count or 'n + 1'}, previous = txn, txn = {txn}
-            WHERE lane = {lane} RETURNING lane, n - 1, previous AS writer""",
-        f"INSERT INTO audit_entries SELECT lane, n, txn FROM {row} RETURNING serial",
-        f"""INSERT INTO audit_queue (lane, n, slot, txn, tag, pad)
-            SELECT lane, n, slot, txn, abs(txn * 7 + slot) % 1000, {PADDING}
-            FROM generate_series(0, {SLOTS - 1}) slot, {row}""",
-        f"DELETE FROM audit_queue WHERE lane = {lane} AND n = (SELECT n - {WINDOW} FROM {row})",
-    ]
+        f"""MERGE INTO audit_lanes l USING (VALUES ({lane})) wanted (lane) ON l.lane = wanted.lane
+            WHEN MATCHED THEN UPDATE SET n = l.n + 1, previous = l.txn, txn = {txn}""",
+        enter(lane),
+        f"""MERGE INTO audit_queue q
+            USING ({queue_rows(lane)}) r CROSS JOIN (VALUES (0), ({WINDOW})) ages (age)
+            ON (q.lane, q.n, q.slot) = (r.lane, r.n - age, r.slot)
+            WHEN MATCHED THEN DELETE
+            WHEN NOT MATCHED AND age = 0
+                THEN INSERT VALUES (r.lane, r.n, r.slot, r.txn, r.tag, r.pad)"""]
+
+
+def receipt(txn: int) -> str:
+    return f"INSERT INTO audit_receipts VALUES ({txn})"
+
+
+def order(txn: int) -> str:
+    return f"INSERT INTO audit_orders VALUES ({txn})"
 
 
 def reshape(chance: random.Random, count: int, txn: int) -> list[str]:

@@ -3,7 +3,7 @@
 import contextlib
 import select
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from psycopg import OperationalError, pq
@@ -86,11 +86,22 @@ class Session:
 
     def ask(self, *statements: str, pipelined: bool = False) -> list[Reply]:
         """Send them as one simple query, or as one pipeline of extended ones."""
+        return self.exchange(lambda: self.send(statements, pipelined), pipelined)
+
+    def copy_in(self, statement: str, rows: list[list[str]]) -> None:
+        """The values must need no escapes."""
+        def send_rows() -> None:
+            self.connection.put_copy_data("".join("\t".join(row) + "\n" for row in rows).encode())
+            self.connection.put_copy_end()
+        self.start_copy(statement, Status.COPY_IN)
+        self.exchange(send_rows, pipelined=False)
+
+    def exchange(self, send: Callable[[], None], pipelined: bool) -> list[Reply]:
         replies: list[Reply] = []
         errors: list[Failure] = []
         deadline = time.monotonic() + self.patience
         try:
-            self.send(statements, pipelined)
+            send()
             while result := self.next_result(deadline, pipelined):
                 if result.status == Status.FATAL_ERROR:
                     errors.append(read_error(result))
@@ -134,14 +145,14 @@ class Session:
         self.connection.consume_input()
         return True
 
-    def start_copy(self, statement: str) -> None:
+    def start_copy(self, statement: str, kind: Status = Status.COPY_BOTH) -> None:
         with as_failure():
             self.connection.send_query(statement.encode())
-            self.expect_copy()
+            self.expect_copy(kind)
 
-    def expect_copy(self) -> None:
+    def expect_copy(self, kind: Status = Status.COPY_BOTH) -> None:
         result = self.next_result(time.monotonic() + self.patience, pipelined=False)
-        if result is None or result.status != Status.COPY_BOTH:
+        if result is None or result.status != kind:
             raise read_error(result) if result else Failure("the stream ended")
 
     def receive_copy(self, seconds: float) -> bytes:
