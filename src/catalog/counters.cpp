@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 #include <mutex>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/check.h"
@@ -25,13 +26,25 @@ constexpr Duration kBusyInterval = std::chrono::milliseconds(100);
 // After a loss: this share of the values that are left, but no more than that many.
 constexpr std::uint64_t kSkippedShare = 16;
 constexpr std::uint64_t kMostSkipped = 1'000'000'000;
+// A loss can take an earlier one with it, so the later must skip further, by what could have been
+// drawn in between. That is this many a millisecond, but at most a second share, of which half goes
+// in the first day.
+constexpr std::uint64_t kSkippedEachMillisecond = 1000;
+constexpr std::chrono::milliseconds kHalfShareTime = std::chrono::days(1);
+// OIDs are drawn slowly, and a type's must stay in the first quarter of their range.
+constexpr std::uint64_t kOidShare = 500'000;
 
 // A counter without a row is unused, and is from before any loss.
 enum class Use : std::uint8_t { kNotCalled, kCalled, kUnused };
 
-std::size_t count_losses(const txn::Transaction& transaction) {
-  return std::ranges::count_if(transaction.store().core().order.skipped(),
-                               &txn::SkippedIds::after_loss);
+std::vector<std::chrono::milliseconds> losses_of(const txn::Transaction& transaction) {
+  std::vector<std::chrono::milliseconds> losses;
+  for (const txn::SkippedIds& ids : transaction.store().core().order.skipped()) {
+    if (ids.after_loss) {
+      losses.push_back(*ids.after_loss);
+    }
+  }
+  return losses;
 }
 
 std::string encode_row(std::int64_t last, Use use, std::size_t losses) {
@@ -65,9 +78,14 @@ std::optional<std::int64_t> step(const Sequence& sequence, std::int64_t from) {
 }
 
 // One that cycles repeats its values anyway.
-CounterState past_a_loss(const Sequence& sequence, CounterState state) {
-  const std::uint64_t steps =
-      std::min(steps_left(sequence, state.last) / kSkippedShare, kMostSkipped);
+CounterState past_a_loss(CounterId id, const Sequence& sequence, CounterState state,
+                         std::chrono::milliseconds lost) {
+  const std::uint64_t left = steps_left(sequence, state.last) / kSkippedShare;
+  const std::uint64_t share = id == kOidCounter ? std::min(left, kOidShare) : left;
+  const __uint128_t time = lost.count();
+  const auto for_the_time = static_cast<std::uint64_t>(
+      std::min(time * kSkippedEachMillisecond, share * time / (time + kHalfShareTime.count())));
+  const std::uint64_t steps = std::min(share, kMostSkipped) + for_the_time;
   if (sequence.cycle || steps == 0) {
     return state;
   }
@@ -126,16 +144,17 @@ CounterState Counter::state(const txn::Transaction& transaction, const Sequence&
   const auto last = in.fixed<std::int64_t>();
   const auto use = in.fixed<Use>();
   CounterState state{use == Use::kUnused ? sequence.first_value : last, use == Use::kCalled};
-  for (auto loss = in.done() ? 0 : in.varint(); loss < count_losses(transaction); ++loss) {
-    state = past_a_loss(sequence, state);
+  const std::vector<std::chrono::milliseconds> losses = losses_of(transaction);
+  for (auto loss = in.done() ? 0 : in.varint(); loss < losses.size(); ++loss) {
+    state = past_a_loss(id_, sequence, state, losses[loss]);
   }
   return state;
 }
 
 void Counter::log(txn::Transaction& transaction, CounterState state) {
   const Use use = state.called ? Use::kCalled : Use::kNotCalled;
-  logged_at_ = transaction.write_counter(key_of(id_),
-                                         encode_row(state.last, use, count_losses(transaction)));
+  logged_at_ = transaction.write_counter(
+      key_of(id_), encode_row(state.last, use, losses_of(transaction).size()));
 }
 
 void Counter::reserve(txn::Transaction& transaction, const Sequence& sequence, std::int64_t from) {
@@ -169,7 +188,7 @@ Oid Counters::new_oid(txn::Transaction& transaction) {
 CounterId Counters::new_counter(txn::Transaction& transaction) {
   const CounterId id{new_oid(transaction)};
   transaction.create_counter(key_of(id));
-  if (const std::size_t losses = count_losses(transaction); losses != 0) {
+  if (const std::size_t losses = losses_of(transaction).size(); losses != 0) {
     transaction.write_counter(key_of(id), encode_row(0, Use::kUnused, losses));
   }
   return id;

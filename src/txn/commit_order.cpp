@@ -3,6 +3,13 @@
 #include "txn/outcomes.h"
 
 namespace baton::txn {
+namespace {
+
+std::int64_t wall_time() {
+  return std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
+}
+
+}  // namespace
 
 CommitOrder::CommitOrder(log::Log& log, const Snapshot& start,
                          std::function<void(TxnId)> before_abort)
@@ -64,22 +71,24 @@ void CommitOrder::lead(const ReplayState& replayed) {
   lock.unlock();
   const std::vector<log::EpochStart> losses = log_.history().losses;
   if (!losses.empty() && replayed.snapshot.position <= losses.back().start) {
-    skip_lost_ids(losses.back().epoch);
+    skip_lost_ids(losses.back().epoch, replayed.snapshot.commit_time);
   }
   leading_ = true;
 }
 
 // Like positions, IDs go by the epoch, since a loss can take an earlier one with it. Their low bits
 // run on, so that no recent outcome is pushed out of its ring.
-void CommitOrder::skip_lost_ids(Epoch loss) {
+void CommitOrder::skip_lost_ids(Epoch loss, std::int64_t last_commit_time) {
   constexpr unsigned kLowBits = 40;
   const std::uint64_t first = next_id_;
   const std::uint64_t high = std::max(raw(loss), (first >> kLowBits) + 1);
   const std::uint64_t low = (first | (kIdsInBlock - 1)) & ((std::uint64_t{1} << kLowBits) - 1);
-  skip_ids(TxnId{high << kLowBits | low}, true);
+  const std::chrono::microseconds since(
+      last_commit_time == 0 ? 0 : std::max<std::int64_t>(wall_time() - last_commit_time, 0));
+  skip_ids(TxnId{high << kLowBits | low}, std::chrono::floor<std::chrono::milliseconds>(since));
 }
 
-Lsn CommitOrder::skip_ids(TxnId last, bool after_loss) {
+Lsn CommitOrder::skip_ids(TxnId last, Loss after_loss) {
   const std::scoped_lock lock(mutex_);
   const TxnId first{next_id_.fetch_or(kSkipping)};
   last = std::max(first, last);  // Even so, a record must show that the IDs have got this far.
@@ -112,8 +121,7 @@ Lsn CommitOrder::append_ending(log::RecordType type, Ending ending) {
 
 Lsn CommitOrder::append_locked(log::RecordType type, Ending ending) {
   if (type == log::RecordType::kCommit) {  // Under the lock, so times fall only if the clock does.
-    ending.commit_time =
-        std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
+    ending.commit_time = wall_time();
   }
   ending.position = log_.append(type, encode_ending(ending));
   appended_.advance(ending);

@@ -20,6 +20,13 @@ std::pair<TxnId, bool> decode_flagged(ByteReader& from) {
   return {TxnId{packed >> 1}, (packed & 1) != 0};
 }
 
+std::uint64_t encode_loss(Loss loss) { return loss ? loss->count() + 1 : 0; }
+
+Loss decode_loss(ByteReader& from) {
+  const std::uint64_t stored = from.varint();
+  return stored == 0 ? std::nullopt : Loss(stored - 1);
+}
+
 }  // namespace
 
 std::string encode_ending(const Ending& ending) {
@@ -28,7 +35,7 @@ std::string encode_ending(const Ending& ending) {
     payload.append(reinterpret_cast<const char*>(&ending.commit_time), kTimeBytes);
   }
   if (ending.skipped_from != TxnId{}) {
-    ByteWriter(payload).varint(ending.skipped_from).varint(ending.after_loss);
+    ByteWriter(payload).varint(ending.skipped_from).varint(encode_loss(ending.after_loss));
   }
   return payload;
 }
@@ -39,7 +46,7 @@ Ending decode_ending(const log::Record& record) {
   Ending ending{id, record.end, changed_schema};
   if (!from.done() && record.type == log::RecordType::kAbort) {
     ending.skipped_from = from.varint<TxnId>();
-    ending.after_loss = from.varint<bool>();
+    ending.after_loss = decode_loss(from);
   } else if (!from.done()) {
     std::memcpy(&ending.commit_time, from.bytes(kTimeBytes).data(), kTimeBytes);
   }
@@ -75,7 +82,7 @@ std::string ReplayState::encode() const {
   }
   to.varint(TxnId{}).varint(snapshot.commit_time);
   for (const auto& [first, last, after_loss] : skipped) {
-    to.varint(first).varint(last).varint(after_loss);
+    to.varint(first).varint(last).varint(encode_loss(after_loss));
   }
   return bytes;
 }
@@ -98,7 +105,7 @@ ReplayState ReplayState::decode(std::string_view bytes) {
     state.writers[id] = {from.varint(), from.varint()};
   }
   while (!from.done()) {
-    state.skipped.push_back({from.varint<TxnId>(), from.varint<TxnId>(), from.varint<bool>()});
+    state.skipped.push_back({from.varint<TxnId>(), from.varint<TxnId>(), decode_loss(from)});
   }
   return state;
 }

@@ -3,11 +3,16 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <chrono>
+#include <optional>
 
 #include "base/bytes.h"
 #include "base/ids.h"
 
 namespace baton::txn {
+
+// If saved log may have been given up: the time from the last surviving commit until then.
+using Loss = std::optional<std::chrono::milliseconds>;
 
 // A commit or abort record.
 struct Ending {
@@ -19,14 +24,14 @@ struct Ending {
   std::int64_t commit_time = 0;
   // If not zero, this is an abort that also ends every ID from there up to its own.
   TxnId skipped_from{};
-  bool after_loss = false;  // Of such a one.
+  Loss after_loss{};  // Of such a one.
 };
 
 // IDs that no transaction in this log has had, though ones that were lost or dumped may have.
 struct SkippedIds {
   TxnId first;
   TxnId last;
-  bool after_loss = false;  // Saved log may have been given up just before.
+  Loss after_loss{};
 };
 
 // The set of transactions whose commit or abort record lies at or before one log position. It is a

@@ -246,6 +246,27 @@ def test_log_from_after_a_recovery_is_never_joined_to_log_that_it_gave_up(cluste
     assert restore("--position", lost).rows(MARKS) == [(1,), (2,)]
 
 
+def test_a_second_restore_repeats_no_sequence_value_of_the_first(standalone, vault, restore):
+    draw = "SELECT nextval('wide'), nextval('narrow'), nextval('down')"
+    standalone.psql("CREATE SEQUENCE wide; CREATE SEQUENCE narrow AS int; "
+                    "CREATE SEQUENCE down INCREMENT -1")
+    vault.run("take", "--dir", standalone.folder)
+    first, = restore().rows(draw)
+    second, = restore().rows(draw)
+    assert first[0] < second[0] and first[1] < second[1] and first[2] > second[2]
+
+
+def test_types_can_be_made_after_many_restores(standalone, vault, restore):
+    cluster = standalone
+    for _ in range(5):
+        vault.run("take", "--dir", cluster.folder)
+        cluster.stop()
+        cluster = restore()
+        shutil.rmtree(vault.folder)
+    cluster.psql("CREATE TYPE mood AS ENUM ('glad')")
+    assert cluster.rows("SELECT 'glad'::mood::text") == [("glad",)]
+
+
 def test_a_restored_folder_cannot_join_the_old_cluster(cluster, vault, baton):
     vault.run("take", "--dir", cluster.folder)
     cluster.kill(2)
