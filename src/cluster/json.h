@@ -9,7 +9,7 @@
 
 namespace baton::log {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochStart, epoch, start)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochStart, epoch, start, nonce)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, epochs, end, losses)
 
 }  // namespace baton::log

@@ -12,25 +12,48 @@ namespace {
 
 constexpr FileFormat kControlFormat{.magic = "BATONCTL", .version = 2, .oldest_version = 1};
 
+// Without the nonces, which come later in the file.
+void write_starts(ByteWriter& out, const std::vector<EpochStart>& epochs) {
+  out.varint(epochs.size());
+  for (const EpochStart& each : epochs) {
+    out.varint(each.epoch).varint(each.start);
+  }
+}
+
+std::vector<EpochStart> read_starts(ByteReader& in) {
+  std::vector<EpochStart> epochs;
+  for (auto count = in.varint(); count > 0; --count) {
+    epochs.push_back({in.varint<Epoch>(), in.varint<Lsn>()});
+  }
+  return epochs;
+}
+
 std::string encode(const Control& control) {
   std::string body;
   ByteWriter out(body);
   out.varint(control.segment_bytes).varint(control.oldest).varint(control.saved);
-  write_epochs(out, control.epochs);
-  write_epochs(out, control.losses);
+  write_starts(out, control.epochs);
+  write_starts(out, control.losses);
   out.varint(control.files_end).varint(control.is_all_saved);
+  for (const EpochStart& each : control.epochs) {
+    out.fixed(each.nonce);
+  }
   return body;
 }
 
 Control decode(std::string_view body) {
   ByteReader in(body);
-  return {.segment_bytes = in.varint(),
-          .oldest = in.varint<Lsn>(),
-          .saved = in.varint<Lsn>(),
-          .epochs = read_epochs(in),
-          .losses = in.done() ? std::vector<EpochStart>() : read_epochs(in),
-          .files_end = in.done() ? Lsn{} : in.varint<Lsn>(),
-          .is_all_saved = !in.done() && in.varint<bool>()};
+  Control control{.segment_bytes = in.varint(),
+                  .oldest = in.varint<Lsn>(),
+                  .saved = in.varint<Lsn>(),
+                  .epochs = read_starts(in),
+                  .losses = in.done() ? std::vector<EpochStart>() : read_starts(in),
+                  .files_end = in.done() ? Lsn{} : in.varint<Lsn>(),
+                  .is_all_saved = !in.done() && in.varint<bool>()};
+  for (EpochStart& each : control.epochs) {
+    each.nonce = in.done() ? Nonce{} : in.fixed<Nonce>();
+  }
+  return control;
 }
 
 }  // namespace

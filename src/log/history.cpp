@@ -6,9 +6,9 @@
 
 namespace baton::log {
 
-Epoch History::epoch_at(Lsn position) const {
+EpochStart History::writer_of(Lsn position) const {
   const auto later = std::ranges::lower_bound(epochs, position, {}, &EpochStart::start);
-  return later == epochs.begin() ? Epoch{} : std::prev(later)->epoch;
+  return later == epochs.begin() ? EpochStart{} : *std::prev(later);
 }
 
 History History::before(Lsn position) const {
@@ -19,9 +19,13 @@ History History::before(Lsn position) const {
   return earlier;
 }
 
-// An epoch's record has one more byte after a loss.
 bool History::has_only_epochs() const {
-  return end - kLogStart == epochs.size() * (sizeof(Frame) + sizeof(Epoch)) + losses.size();
+  std::size_t bytes = 0;
+  for (const EpochStart& each : epochs) {
+    const std::size_t marks = std::ranges::count(losses, each.epoch, &EpochStart::epoch);
+    bytes += sizeof(Frame) + (each.nonce == Nonce{} ? sizeof(Epoch) + marks : kEpochPayloadBytes);
+  }
+  return end - kLogStart == bytes;
 }
 
 Lsn shared_prefix(const History& one, const History& other) {
@@ -35,15 +39,15 @@ Lsn shared_prefix(const History& one, const History& other) {
 
 void write_epochs(ByteWriter& out, const std::vector<EpochStart>& epochs) {
   out.varint(epochs.size());
-  for (const auto& [epoch, start] : epochs) {
-    out.varint(epoch).varint(start);
+  for (const auto& [epoch, start, nonce] : epochs) {
+    out.varint(epoch).varint(start).varint(nonce);
   }
 }
 
 std::vector<EpochStart> read_epochs(ByteReader& in) {
   std::vector<EpochStart> epochs;
   for (auto count = in.varint(); count > 0; --count) {
-    epochs.push_back({in.varint<Epoch>(), in.varint<Lsn>()});
+    epochs.push_back({in.varint<Epoch>(), in.varint<Lsn>(), in.varint<Nonce>()});
   }
   return epochs;
 }

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/check.h"
+#include "base/crypto.h"
 #include "base/error.h"
 #include "base/schedule_point.h"
 #include "log/frame.h"
@@ -151,20 +152,21 @@ History Log::history() const {
 
 Epoch Log::last_epoch() const { return history().last_epoch(); }
 
-// The payload is the epoch, then after a loss Past::kInDoubt, then perhaps where the doubt begins.
+// See kEpochPayloadBytes.
 void Log::add_epoch(Lsn start, std::string_view payload) {
   ByteReader in(payload);
-  const EpochStart epoch{in.fixed<Epoch>(), start};
+  const auto epoch = in.fixed<Epoch>();
   const Past past = in.done() ? Past::kWhole : in.fixed<Past>();
   const Lsn doubt = in.done() ? start : in.fixed<Lsn>();
+  const Nonce nonce = in.done() ? Nonce{} : in.fixed<Nonce>();
   io::stop_node_on_failure([&] {
     control_.change([&](Control& control) {
-      control.epochs.push_back(epoch);
+      control.epochs.push_back({epoch, start, nonce});
       if (doubt != start) {
-        control.losses.push_back({epoch.epoch, doubt});
+        control.losses.push_back({epoch, doubt});
       }
       if (past == Past::kInDoubt) {
-        control.losses.push_back(epoch);
+        control.losses.push_back({epoch, start});
       }
     });
   });
@@ -197,16 +199,14 @@ Lsn Log::lead(Epoch epoch, Replicas replicas, Past past) {
   CHECK(role_.load() == Role::kFollower, "the log already has a primary");
   CHECK(epoch > last_epoch(), "epoch {} is not new", raw(epoch));
   const Lsn start = appended();
-  std::string payload;
-  ByteWriter(payload).fixed(epoch);
-  if (past == Past::kInDoubt) {
-    ByteWriter(payload).fixed(past);
-    // An epoch in between may have cut our unsaved tail, and put its own commits there.
-    const Lsn doubt = std::max(saved(), numbering_.last_loss());
-    if (doubt < start && epoch > successor(last_epoch()) && !history().has_only_epochs()) {
-      ByteWriter(payload).fixed(doubt);
-    }
+  Lsn doubt = start;
+  // An epoch in between may have cut our unsaved tail, and put its own commits there.
+  if (past == Past::kInDoubt && epoch > successor(last_epoch()) && !history().has_only_epochs()) {
+    doubt = std::min(start, std::max(saved(), numbering_.last_loss()));
   }
+  const Nonce nonce{load<std::uint64_t>(random_bytes(sizeof(Nonce)).data()) | 1};
+  std::string payload;
+  ByteWriter(payload).fixed(epoch).fixed(past).fixed(doubt).fixed(nonce);
   note_whether_all_is_saved(false);
   add_epoch(start, payload);
 

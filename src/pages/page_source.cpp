@@ -6,11 +6,8 @@
 namespace baton::pages {
 
 LogPoint point_at(const log::Log& log, Lsn position) {
-  LogPoint point{.position = position};
-  for (const auto& [epoch, start] : log.history().epochs) {
-    point.epoch = start < position ? epoch : point.epoch;
-  }
-  return point;
+  const log::EpochStart writer = log.history().writer_of(position);
+  return {.epoch = writer.epoch, .position = position, .nonce = writer.nonce};
 }
 
 std::string pack_for_peer(const PageFormat* format, PageId page, const char* bytes) {

@@ -18,6 +18,7 @@ namespace baton::pages {
 struct LogPoint {
   Epoch epoch{};
   Lsn position{};
+  log::Nonce nonce{};
 
   bool operator==(const LogPoint&) const = default;
 };

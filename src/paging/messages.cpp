@@ -4,10 +4,12 @@ namespace baton::paging {
 namespace {
 
 void write_point(ByteWriter& out, pages::LogPoint point) {
-  out.varint(point.epoch).varint(point.position);
+  out.varint(point.epoch).varint(point.position).fixed(point.nonce);
 }
 
-pages::LogPoint read_point(ByteReader& in) { return {in.varint<Epoch>(), in.varint<Lsn>()}; }
+pages::LogPoint read_point(ByteReader& in) {
+  return {in.varint<Epoch>(), in.varint<Lsn>(), in.fixed<log::Nonce>()};
+}
 
 }  // namespace
 

@@ -10,7 +10,7 @@
 #include "txn/transaction.h"
 
 // A token is the prefix, then in base64: the cluster's tag, the snapshot, the epoch of its
-// position, and their code.
+// position with its nonce, and their code.
 
 namespace baton::txn {
 namespace {
@@ -42,14 +42,17 @@ SqlError invalid_token(std::string detail) {
 }
 
 // Saved log changes only when an operator gives some up, and another epoch then has its positions.
-void require_in_log(log::Log& log, Lsn position, Epoch epoch) {
+void require_in_log(log::Log& log, Lsn position, ByteReader writer) {
+  const auto epoch = writer.varint<Epoch>();
+  const auto nonce = writer.done() ? log::Nonce{} : writer.fixed<log::Nonce>();
   const bool has_moved_on = log.history().epoch_at(std::min(position, log.saved())) > epoch;
   if (!has_moved_on && !log.wait_saved(position, after(kLogWait), runtime::Interruptible::kYes)) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
                    "could not import the requested snapshot")
         .with_detail("This node has not received the log up to the snapshot's position.");
   }
-  if (has_moved_on || log.history().epoch_at(position) != epoch) {
+  const log::EpochStart ours = log.history().writer_of(position);
+  if (has_moved_on || ours.epoch != epoch || ours.nonce != nonce) {
     throw invalid_token("It has commits that were given up when the cluster was recovered.");
   }
 }
@@ -82,7 +85,8 @@ std::string make_token(tree::Forest& forest, const Snapshot& snapshot) {
   std::string bytes = tag_of(key);
   ByteWriter to(bytes);
   snapshot.encode(to);
-  to.varint(forest.log.history().epoch_at(snapshot.position));
+  const log::EpochStart writer = forest.log.history().writer_of(snapshot.position);
+  to.varint(writer.epoch).fixed(writer.nonce);
   to.bytes(authenticate(bytes, key, kCodeBytes));
   return std::string(kPrefix) + absl::WebSafeBase64Escape(bytes);
 }
@@ -105,7 +109,7 @@ Snapshot read_token(tree::Forest& forest, std::string_view token) {
   }
   ByteReader from(body.substr(kTagBytes));
   Snapshot snapshot = Snapshot::decode(from);
-  require_in_log(forest.log, snapshot.position, from.varint<Epoch>());
+  require_in_log(forest.log, snapshot.position, from);
   return snapshot;
 }
 

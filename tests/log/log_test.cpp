@@ -154,7 +154,8 @@ TEST(Log, KeepsOldLogOnlyForRecoveryHoldsAndAbsentReplicas) {
   hold.reset();
   EXPECT_TRUE(settles_just_before(Lsn{raw(positions.back()) - options.keep_bytes}));
   EXPECT_TRUE(eventually([&] { return disk.bytes_in("/log") < 20 * options.segment_bytes; }));
-  EXPECT_THAT(log.history().epochs, ElementsAre(EpochStart{Epoch{1}, kLogStart}));
+  EXPECT_THAT(log.history().epochs,
+              ElementsAre(testing::FieldsAre(Epoch{1}, kLogStart, testing::Ne(Nonce{}))));
 }
 
 TEST(Log, NeitherAHoldNorRecoveryMakesItGrowWithoutLimit) {

@@ -11,8 +11,8 @@ namespace {
 
 using namespace test;
 
-constexpr std::size_t kEpochRecordBytes = sizeof(Frame) + sizeof(Epoch);
-constexpr std::size_t kPayloadBytes = 64 * kEpochRecordBytes - sizeof(Frame);
+constexpr std::size_t kEpochRecordBytes = sizeof(Frame) + kEpochPayloadBytes;
+constexpr std::size_t kPayloadBytes = 1024 - sizeof(Frame);
 
 // What was appended, by end position.
 using Model = std::map<Lsn, std::string>;
