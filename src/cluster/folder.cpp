@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "cluster/private_file.h"
 #include "io/waiting_disk.h"
+#include "log/file_format.h"
 #include "pages/storage.h"
 
 namespace baton::cluster {
@@ -19,6 +20,9 @@ using nlohmann::json;
 
 constexpr int kFormat = 1;
 constexpr const char* kIdentityFile = "identity";
+// `identity` is for people to read. This copy has a checksum, so it counts if the two differ.
+constexpr const char* kIdentityCopyFile = "identity.copy";
+constexpr log::FileFormat kIdentityCopyFormat{"BATONIDN", 1};
 constexpr const char* kContactFile = "contact";
 constexpr const char* kDamageFile = "damaged";
 constexpr const char* kRestoringFile = "restoring";
@@ -47,6 +51,41 @@ SqlError refusal(const fs::path& dir, std::string_view why) {
 
 std::string owner(const std::string& cluster_name) {
   return cluster_name.empty() ? "a standalone node" : fmt::format("cluster \"{}\"", cluster_name);
+}
+
+// Nothing if the file is missing, and no text if the disk gives none.
+std::optional<std::string> read_plain_identity(const fs::path& dir) {
+  if (!fs::exists(dir / kIdentityFile)) {
+    return std::nullopt;
+  }
+  try {
+    return read_private_file(dir / kIdentityFile);
+  } catch (const std::ios_base::failure&) {
+    return "";
+  }
+}
+
+std::optional<std::string> read_identity(const fs::path& dir) {
+  std::string copy;
+  const bool has_copy = log::is_undamaged(
+      [&] { copy = kIdentityCopyFormat.read(io::system_disk(), dir / kIdentityCopyFile); });
+  return has_copy ? copy : read_plain_identity(dir);
+}
+
+// One of the two files is sound, so a full disk need not stop the node.
+void mend_identity(const fs::path& dir, const std::string& text) {
+  try {
+    if (!kIdentityCopyFormat.has_both_copies(io::system_disk(), dir / kIdentityCopyFile)) {
+      kIdentityCopyFormat.replace(io::system_disk(), dir / kIdentityCopyFile, text);
+    }
+    if (read_plain_identity(dir) != text) {
+      spdlog::error("file \"{}\" is damaged, and is written again from its copy",
+                    (dir / kIdentityFile).string());
+      write_private_file(dir / kIdentityFile, text);
+    }
+  } catch (const SqlError& error) {
+    spdlog::warn("the folder's identity has only one copy: {}", error.message);
+  }
 }
 
 runtime::Descriptor create_and_lock(const fs::path& dir) {
@@ -85,11 +124,12 @@ Folder::Folder(fs::path dir, std::string cluster_name)
 std::string Folder::cluster_id() const { return bound_ ? cluster_id_ : ""; }
 
 std::string Folder::read_cluster_id(const fs::path& dir, const std::string& cluster_name) {
-  if (!fs::exists(dir / kIdentityFile)) {
-    return "";
-  }
   try {
-    const json identity = json::parse(read_private_file(dir / kIdentityFile));
+    const std::optional<std::string> text = read_identity(dir);
+    if (!text) {
+      return "";
+    }
+    const json identity = json::parse(*text);
     if (identity.at("format") != kFormat) {
       throw refusal(dir, "was written by a newer version of Baton");
     }
@@ -103,14 +143,17 @@ std::string Folder::read_cluster_id(const fs::path& dir, const std::string& clus
 }
 
 void Folder::bind(const std::string& cluster_id) {
+  const json identity = {{"format", kFormat}, {"cluster", cluster_name_}, {"id", cluster_id}};
   if (cluster_id_.empty()) {
-    const json identity = {{"format", kFormat}, {"cluster", cluster_name_}, {"id", cluster_id}};
     write_private_file(dir_ / kIdentityFile, identity.dump());
     cluster_id_ = cluster_id;
     bound_ = true;
     fs::remove(dir_ / kRestoredFile);
   } else if (cluster_id != cluster_id_) {
     throw refusal(dir_, "belongs to another cluster of the same name");
+  }
+  if (!std::exchange(has_mended_identity_, true)) {
+    mend_identity(dir_, identity.dump());
   }
 }
 

@@ -23,7 +23,8 @@ class Folder {
                                      const std::string& cluster_name);
   // Whether it is unbound and holds data all the same, which only a new cluster may take.
   bool is_restored() const { return restored_ && cluster_id_.empty(); }
-  // Ties a new folder to the cluster for good, and refuses one that is tied to another.
+  // Ties a new folder to the cluster for good, and refuses one that is tied to another. Mends the
+  // files that say so.
   void bind(const std::string& cluster_id);
 
   // The mark outlives the process, which damage may well end. Thread-safe.
@@ -41,6 +42,7 @@ class Folder {
   std::atomic<bool> bound_ = false;
   runtime::Descriptor lock_;
   bool restored_ = false;
+  bool has_mended_identity_ = false;
   std::atomic<bool> damaged_ = false;
 };
 

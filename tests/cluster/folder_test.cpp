@@ -38,7 +38,18 @@ TEST_F(BoundFolder, IsRefusedWhileInUse) {
   EXPECT_THAT(opening("ledger"), is_refused("in use"));
 }
 
+TEST_F(BoundFolder, KnowsItsClusterFromEitherFileAndMendsTheOther) {
+  for (const char* file : {"identity", "identity.copy", "identity"}) {
+    write_private_file(dir / file, "{");
+    EXPECT_THAT(opening("ledger", "id-2"), is_refused("another cluster of the same name"));
+    EXPECT_NO_THROW(opening("ledger")());
+  }
+  std::filesystem::remove(dir / "identity");
+  EXPECT_THAT(opening("other"), is_refused("belongs to cluster \"ledger\""));
+}
+
 TEST_F(BoundFolder, IsRefusedIfItsIdentityIsNewerDamagedOrLost) {
+  std::filesystem::remove(dir / "identity.copy");
   write_private_file(dir / "identity", R"({"format": 2})");
   EXPECT_THAT(opening("ledger"), is_refused("newer version"));
   write_private_file(dir / "identity", "{");

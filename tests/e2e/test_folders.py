@@ -14,12 +14,20 @@ def contents(folder):
 def make_identity_newer(data, _settings):
     identity = json.loads((data / "identity").read_text())
     (data / "identity").write_text(json.dumps({**identity, "format": identity["format"] + 1}))
+    (data / "identity.copy").unlink()
+
+
+def newer_envelope(magic):
+    """With no body. The checksum is XXH3 of that, seeded with the version."""
+    return struct.pack("<8sIIQ", magic, 1000, 0, 0xc988cce8dbf5351).ljust(4096, b"\0")
+
+
+def make_identity_copy_newer(data, _settings):
+    (data / "identity.copy").write_bytes(newer_envelope(b"BATONIDN"))
 
 
 def make_checkpoint_newer(data, _settings):
-    """With no body. The checksum is XXH3 of that, seeded with the version."""
-    (data / "checkpoint").write_bytes(
-        struct.pack("<8sIIQ", b"BATONCKP", 1000, 0, 0xc988cce8dbf5351).ljust(4096, b"\0"))
+    (data / "checkpoint").write_bytes(newer_envelope(b"BATONCKP"))
 
 
 def join_another_cluster(_data, settings):
@@ -28,6 +36,7 @@ def join_another_cluster(_data, settings):
 
 @pytest.mark.parametrize("change, complaint", [
     (make_identity_newer, "newer version"), (make_checkpoint_newer, "format version 1000"),
+    (make_identity_copy_newer, "format version 1000"),
     (join_another_cluster, "belongs to cluster")])
 def test_a_folder_of_a_newer_version_or_another_cluster(cluster, baton, change, complaint):
     cluster.psql("CREATE TABLE t AS SELECT 1 AS n")
