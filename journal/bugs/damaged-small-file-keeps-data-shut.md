@@ -12,8 +12,8 @@ version out.
 **Fix**: The small files hold their contents twice, and so are the pages of each map and journal stored. A bad
 copy is written again. The checksum is seeded with the version, and a damaged header of a slice or segment,
 which holds nothing, is ignored. `baton check` reads all of these from the disk, and the log since the
-checkpoint. A damaged record in that log still keeps a standalone node shut, since nothing could stand in for
-it.
+checkpoint. That log has [a mirror](damaged-log-on-a-standalone-node.md), and `identity`
+[a copy](damaged-identity-kept-node-shut.md).
 
 **Test**: `StoredPages.NoFlippedBitKeepsBothPagesOutOfReach`,
 `StoredPages.ACheckFindsDamageToTheMapAndTheCheckpointWhichTheNextOneMends`,

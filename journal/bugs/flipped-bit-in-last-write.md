@@ -9,8 +9,7 @@ flipped, opened without the commit.
 
 **Fix**: Nothing has to. Each batch's seal comes with the XOR of its sectors and of their hashes, and opening
 rebuilds one wrong sector, whether it was torn or damaged. Completing a write that was never acknowledged is
-harmless. A second sync before each reply would cover any damage, but halve a standalone node's commits.
-Damage to two or more sectors of that one write still looks like a tear.
+harmless. Larger damage is left to [the mirror](damaged-log-on-a-standalone-node.md).
 
 **Test**: `LastWrite.AFlippedBitAnywhereInItIsMended`.
 

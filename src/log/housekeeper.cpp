@@ -12,10 +12,11 @@ constexpr Duration kNotePeriod = std::chrono::seconds(1);
 
 }  // namespace
 
-Housekeeper::Housekeeper(ControlFile& control, Segments& segments, Holds& holds,
+Housekeeper::Housekeeper(ControlFile& control, Segments& segments, Mirror* mirror, Holds& holds,
                          std::uint64_t keep_bytes, Limits limits)
     : control_(control),
       segments_(segments),
+      mirror_(mirror),
       holds_(holds),
       keep_bytes_(keep_bytes),
       limits_(limits) {}
@@ -77,6 +78,11 @@ void Housekeeper::check_growth(Lsn end) {
   }
 }
 
+bool Housekeeper::prepare_ahead(Lsn end) {
+  const bool made_one = segments_.prepare_ahead(end);
+  return (mirror_ != nullptr && mirror_->segments().prepare_ahead(end)) || made_one;
+}
+
 void Housekeeper::run() {
   const Lsn opened_in = last_segment_.load();
   for (Deadline next_note = after(kNotePeriod); !stopping_.load();) {
@@ -94,9 +100,12 @@ void Housekeeper::run() {
       next_note = after(kNotePeriod);
     }
     segments_.recycle_before(first, end);
+    if (mirror_ != nullptr) {
+      mirror_->recycle_before(Lsn{raw(recovery_start_.load()) - 1}, end);
+    }
 
     const bool wants_prepared = syncs_are_awaited_.load() && last_segment_.load() != opened_in;
-    if (!wants_prepared || !segments_.prepare_ahead(end)) {
+    if (!wants_prepared || !prepare_ahead(end)) {
       doorbell_.wait_until(next_note);
     }
   }

@@ -12,6 +12,7 @@
 #include "io/background.h"
 #include "log/control.h"
 #include "log/holds.h"
+#include "log/mirror.h"
 #include "log/segments.h"
 
 namespace baton::log {
@@ -31,8 +32,9 @@ class Housekeeper {
     std::uint64_t held_bytes_on_full_disk = 4ULL << 30;
   };
 
-  Housekeeper(ControlFile& control, Segments& segments, Holds& holds, std::uint64_t keep_bytes,
-              Limits limits);
+  // `mirror` may be null.
+  Housekeeper(ControlFile& control, Segments& segments, Mirror* mirror, Holds& holds,
+              std::uint64_t keep_bytes, Limits limits);
 
   void start(Lsn recovery_start, std::function<Positions()> positions);
   // Notes the saved position one last time.
@@ -51,10 +53,12 @@ class Housekeeper {
  private:
   void run();
   Lsn raise_oldest(const Positions& positions);
+  bool prepare_ahead(Lsn end);
   void check_growth(Lsn end);
 
   ControlFile& control_;
   Segments& segments_;
+  Mirror* const mirror_;
   Holds& holds_;
   const std::uint64_t keep_bytes_;
   const Limits limits_;

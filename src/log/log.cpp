@@ -40,14 +40,21 @@ Log::Log(const LogOptions& options, Lsn known_saved)
       control_(*options.disk, options.dir, new_control(options, {})),
       segments_(*options.disk, options.dir, control_.get().segment_bytes,
                 [this](Lsn end) { note_file(end); }),
+      mirror_(options.mirror_dir.empty()
+                  ? std::nullopt
+                  : std::make_optional<Mirror>(*options.disk, options.mirror_dir, segments_)),
       holds_(control_.get().oldest),
-      housekeeper_(control_, segments_, holds_, options.keep_bytes, options.limits),
+      housekeeper_(control_, segments_, mirror_ ? &*mirror_ : nullptr, holds_, options.keep_bytes,
+                   options.limits),
       ring_(options.buffer_bytes),
       saved_(raw(std::max(known_saved, control_.get().saved))),
-      writer_(ring_, segments_,
+      writer_(ring_, segments_, mirror_ ? &mirror_->segments() : nullptr,
               {.batch_started = [this] { notify_listener(); },
                .durable_moved = [this] { on_durable(); }}) {
   const Lsn end = recover(known_saved);
+  if (mirror_) {
+    mirror_->catch_up(known_saved, end);
+  }
   writer_.set_delay(kFollowerDelay);
   writer_.restart_at(end, end + kTornBytes);
   forget_epochs_from(end);
@@ -69,7 +76,9 @@ void Log::create_after(const LogOptions& options, const History& history) {
 }
 
 Lsn Log::recover(Lsn known_saved) {
-  const bool lacks_start = known_saved > oldest() && !segments_.has(Lsn{raw(known_saved) - 1});
+  const Lsn last_known{raw(known_saved) - 1};
+  const bool lacks_start = known_saved > oldest() && !segments_.has(last_known) &&
+                           !(mirror_ && mirror_->segments().has(last_known));
   // Whatever a peer has of these epochs is the same as what was here.
   const History history{control_.get().epochs, Lsn{UINT64_MAX}};
   if (known_saved < oldest() || (lacks_start && mend(known_saved, history, history.end).empty())) {
@@ -77,16 +86,19 @@ Lsn Log::recover(Lsn known_saved) {
   }
   for (Lsn end = known_saved;;) {
     end = find_end(segments_, end, saved());
+    if (mirror_ && !read_records(mirror_->segments(), end).empty()) {
+      end = end + mend(end, history, history.end).size();
+      continue;
+    }
     const Beyond beyond = end < saved() ? Beyond{saved()} : look_beyond(segments_, end);
-    // Only the next write removes the last one's seal, so with it in place no file is needed.
-    const bool is_cut_off =
-        beyond.sealed != end &&
-        segments_.lacks_part_of(end, end + kMaxRecordBytes, control_.get().files_end);
-    if (beyond.synced == end && !is_cut_off) {
+    if (beyond.synced == end && !may_hide_more(end, beyond)) {
       if (beyond.sealed > end && rebuild_sector(segments_, end, beyond.sealed)) {
         spdlog::warn("a sector of the log's last write, at {}, was torn or damaged, and is rebuilt",
                      format_position(end));
         continue;
+      }
+      if (mirror_ && mirror_->goes_past(end)) {
+        throw_damaged_log(end);
       }
       if (beyond.written > end) {
         spdlog::warn(
@@ -104,6 +116,13 @@ Lsn Log::recover(Lsn known_saved) {
   }
 }
 
+// Only the next write removes the last one's seal, so with it in place nothing else is needed.
+bool Log::may_hide_more(Lsn end, const Beyond& beyond) const {
+  const bool is_incomplete = beyond.has_hole || segments_.lacks_part_of(end, end + kMaxRecordBytes,
+                                                                        control_.get().files_end);
+  return beyond.sealed != end && is_incomplete && !(mirror_ && mirror_->ends_by(end, saved()));
+}
+
 void Log::note_file(Lsn end) {
   if (control_.get().files_end < end) {
     control_.change(
@@ -117,12 +136,23 @@ std::vector<std::string> Log::check(Lsn known_saved) {
     findings.emplace_back("the log's control file was damaged, and has been written again");
   }
   const Lsn end = std::min(saved(), durable());
+  const auto note = [&](std::string_view what) {
+    findings.push_back(fmt::format("{}, and a start needs it until the next checkpoint", what));
+  };
+  const auto count_unreadable = [&] {
+    return mirror_ ? segments_.blocks_from_twin() + mirror_->segments().blocks_from_twin() : 0;
+  };
   if (const std::optional<Hold> held = holds_.add(known_saved)) {
+    const std::uint64_t unreadable = count_unreadable();
     if (const Lsn sound = find_end(segments_, known_saved, end, end); sound < end) {
-      findings.push_back(
-          fmt::format("the log is damaged on disk at position {}, and a start needs it until the "
-                      "next checkpoint",
-                      format_position(sound)));
+      note(fmt::format("the log is damaged on disk at position {}", format_position(sound)));
+    }
+    if (const auto damage = mirror_ ? mirror_->find_damage(known_saved, end) : std::nullopt) {
+      note(fmt::format("the log's mirror is damaged on disk at position {}",
+                       format_position(*damage)));
+    }
+    if (count_unreadable() > unreadable) {
+      note("a block of the log or its mirror cannot be read");
     }
   }
   return findings;

@@ -26,6 +26,7 @@
 #include "log/history.h"
 #include "log/holds.h"
 #include "log/housekeeper.h"
+#include "log/mirror.h"
 #include "log/numbering.h"
 #include "log/read_ahead.h"
 #include "log/record.h"
@@ -40,8 +41,11 @@ namespace baton::log {
 // peer's Log::lend() gives for that position and history, or nothing.
 using OnDamage = std::function<std::string(Lsn, const History&)>;
 
+struct Beyond;
+
 struct LogOptions {
   std::filesystem::path dir;
+  std::filesystem::path mirror_dir;  // Empty for none. A mirror takes the place of `on_damage`.
   std::size_t buffer_bytes = 16 << 20;
   std::size_t segment_bytes = 16 << 20;  // For a new log. An existing one keeps its own.
   std::uint64_t keep_bytes = 0;          // The newest log that is always kept, for absent replicas.
@@ -173,6 +177,7 @@ class Log {
   enum class Role { kFollower, kAlone, kPrimary };
 
   Lsn recover(Lsn known_saved);
+  bool may_hide_more(Lsn end, const Beyond& beyond) const;
   void note_file(Lsn end);
   void note_whether_all_is_saved(bool is_all_saved);
   void add_epoch(Lsn start, std::string_view payload);
@@ -201,6 +206,7 @@ class Log {
   ControlFile control_;
   Numbering numbering_;
   Segments segments_;
+  std::optional<Mirror> mirror_;
   Holds holds_;
   Housekeeper housekeeper_;
 

@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "log/frame.h"
 #include "log/log.h"
+#include "log/tail.h"
 
 namespace baton::log {
 namespace {
@@ -90,21 +91,21 @@ Lsn Log::boundary_from(Lsn from, Lsn limit) {
   return find_record(bytes, from, 1).value_or(limit);
 }
 
-// Returns a peer's records from `from` on, and writes them over ours up to a block boundary.
+// Returns the mirror's or a peer's records from `from` on, and writes them over ours up to a block
+// boundary.
 std::string Log::mend(Lsn from, const History& history, Lsn writable_end) {
   spdlog::error("the log is damaged at position {}", format_position(from));
-  std::string bytes = on_damage_ ? on_damage_(from, history) : "";
+  std::string bytes = mirror_      ? read_records(mirror_->segments(), from)
+                      : on_damage_ ? on_damage_(from, history)
+                                   : "";
   std::vector<Record> records;
   bytes.resize(parse_records(bytes, from, records).bytes);
   if (const Lsn end = std::min(from + bytes.size(), writable_end); end > from) {
     const std::scoped_lock lock(mending_);
     const std::shared_lock no_cut(cut_mutex_);
-    const Lsn first{io::round_down_to_block(raw(from))};
-    const io::Mapping blocks(io::round_up_to_block(end - first));
-    segments_.read(first, blocks.first(blocks.size()));
-    bytes.copy(blocks.data() + (from - first), end - from);
-    segments_.overwrite(first, blocks.first(blocks.size()));
-    spdlog::info("the log at {} is mended from another node", format_position(from));
+    splice(segments_, from, std::string_view(bytes).substr(0, end - from));
+    spdlog::info("the log at {} is mended from {}", format_position(from),
+                 mirror_ ? "its mirror" : "another node");
   }
   return bytes;
 }

@@ -1,5 +1,7 @@
 #include "log/segments.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <chrono>
 #include <thread>
@@ -100,7 +102,18 @@ void Segments::for_each_part(Lsn from, std::span<Bytes> blocks, Visit visit) con
   }
 }
 
-std::optional<Lsn> Segments::read(Lsn from, std::span<char> blocks) const {
+bool Segments::read_from_twin(Lsn position, std::span<char> block) const {
+  if (twin_ == nullptr || !twin_->has(position) || twin_->read(position, block, Twin::kIgnored)) {
+    return false;
+  }
+  if (blocks_from_twin_++ == 0) {
+    spdlog::error("a block of \"{}\" cannot be read, and its second copy is used",
+                  path_of(segment_start(position)).string());
+  }
+  return true;
+}
+
+std::optional<Lsn> Segments::read(Lsn from, std::span<char> blocks, Twin twin) const {
   std::optional<Lsn> unreadable;
   for_each_part(from, blocks, [&](Lsn start, std::uint64_t offset, std::span<char> part) {
     std::unique_ptr<io::File> file;
@@ -109,9 +122,12 @@ std::optional<Lsn> Segments::read(Lsn from, std::span<char> blocks) const {
       std::ranges::fill(part, 0);
     } else if (!is_undamaged([&] { file->read(offset, part); })) {
       for (; !part.empty(); part = part.subspan(io::kBlockBytes), offset += io::kBlockBytes) {
-        if (!is_undamaged([&] { file->read(offset, part.first(io::kBlockBytes)); })) {
-          std::ranges::fill(part.first(io::kBlockBytes), 0);
-          unreadable = start + (offset - io::kBlockBytes);
+        const std::span block = part.first(io::kBlockBytes);
+        const Lsn position = start + (offset - io::kBlockBytes);
+        if (!is_undamaged([&] { file->read(offset, block); }) &&
+            (twin == Twin::kIgnored || !read_from_twin(position, block))) {
+          std::ranges::fill(block, 0);
+          unreadable = position;
         }
       }
     }

@@ -7,6 +7,7 @@
 // One thread at a time may write, one may recycle and prepare, and any may read.
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
@@ -30,6 +31,13 @@ class Segments {
   Segments(io::Disk& disk, std::filesystem::path dir, std::uint64_t segment_bytes,
            std::function<void(Lsn)> on_entering = {});
 
+  // Each then stands in for the other's unreadable blocks. Call before anything is read.
+  void pair_with(Segments& twin) {
+    twin_ = &twin;
+    twin.twin_ = this;
+  }
+
+  std::uint64_t bytes_in_each() const { return bytes_; }
   Lsn segment_start(Lsn position) const { return Lsn{raw(position) / bytes_ * bytes_}; }
   Lsn segment_end(Lsn position) const { return segment_start(position) + bytes_; }
   bool has(Lsn position) const;
@@ -43,8 +51,11 @@ class Segments {
   bool lacks_part_of(Lsn from, Lsn to, Lsn files_end) const;
 
   // Positions and lengths are whole blocks. A missing segment reads as zeros. So does a block that
-  // the disk cannot give, and the last such is returned.
-  std::optional<Lsn> read(Lsn from, std::span<char> blocks) const;
+  // the disk cannot give and no twin can, and the last such is returned.
+  enum class Twin : bool { kIgnored, kAsked };
+  std::optional<Lsn> read(Lsn from, std::span<char> blocks, Twin twin = Twin::kAsked) const;
+  // How many blocks the twin has given.
+  std::uint64_t blocks_from_twin() const { return blocks_from_twin_.load(); }
   enum class Sync : bool { kNo, kYes };
   void write(Lsn from, std::span<const char> blocks, Sync sync = Sync::kYes);
   // Durably writes over old log, which the writing thread has left for good. From any thread.
@@ -66,6 +77,7 @@ class Segments {
   std::unique_ptr<io::File> open_or_create(Lsn start);
   template <typename Bytes, typename Visit>
   void for_each_part(Lsn from, std::span<Bytes> blocks, Visit visit) const;
+  bool read_from_twin(Lsn position, std::span<char> block) const;
   std::size_t count_ahead(Lsn end) const;
   void install_ahead(const Path& file, Lsn end);
 
@@ -73,6 +85,8 @@ class Segments {
   const Path dir_;
   const std::uint64_t bytes_;
   const std::function<void(Lsn)> on_entering_;
+  const Segments* twin_ = nullptr;
+  mutable std::atomic<std::uint64_t> blocks_from_twin_ = 0;
 
   mutable std::mutex mutex_;
   std::set<Lsn> present_;         // Guarded by mutex_.

@@ -45,6 +45,11 @@ std::size_t round_up_to_sector(std::size_t bytes) {
   return (bytes + kSectorBytes - 1) / kSectorBytes * kSectorBytes;
 }
 
+// Where the write ends whose log ends at `end`. No sector has both log and a part of its parity.
+Lsn end_of_write(Lsn end) {
+  return Lsn{io::round_up_to_block(round_up_to_sector(raw(end)) + kTrailerBytes)};
+}
+
 // The sectors from a block boundary up to the log's end, as a parity counts them.
 std::span<char> read_sectors(const Segments& segments, Lsn first, Lsn end,
                              const io::Mapping& buffer) {
@@ -63,8 +68,9 @@ void note_seals(std::string_view piece, Lsn first, Beyond& beyond) {
   for (std::size_t end = io::kBlockBytes; end <= piece.size(); end += io::kBlockBytes) {
     const auto found = load<Seal>(piece.data() + end - sizeof(Seal));
     if (found.checksum == Seal::of(found.synced, found.end, first + end).checksum) {
-      beyond = {std::max(beyond.synced, found.synced), std::max(beyond.written, found.end),
-                std::max(beyond.sealed, found.end)};
+      beyond.synced = std::max(beyond.synced, found.synced);
+      beyond.written = std::max(beyond.written, found.end);
+      beyond.sealed = std::max(beyond.sealed, found.end);
     }
   }
 }
@@ -80,7 +86,7 @@ void Parity::add(Lsn position, std::span<const char> sectors) {
 }
 
 std::span<char> seal(std::span<char> buffer, Lsn first, Lsn end, Lsn synced, Parity& batch) {
-  const std::span blocks = buffer.first(io::round_up_to_block(end - first + kTrailerBytes));
+  const std::span blocks = buffer.first(end_of_write(end) - first);
   std::ranges::fill(blocks.subspan(end - first), 0);
   batch.add(first, blocks.first(round_up_to_sector(end - first)));
   store(blocks.last(kTrailerBytes).data(), batch);
@@ -114,9 +120,7 @@ Beyond look_beyond(const Segments& segments, Lsn end) {
   for (std::optional first = Lsn{io::round_down_to_block(raw(end))}; first && beyond.synced == end;
        first = *first < whole_until ? *first + kPieceBytes : segments.first_after(*first)) {
     const std::optional<Lsn> unreadable = segments.read(*first, buffer.first(buffer.size()));
-    if (unreadable && *first <= end) {
-      beyond.synced = *unreadable + io::kBlockBytes;  // The seal may have been there.
-    }
+    beyond.has_hole = beyond.has_hole || (unreadable && *first <= end);
     note_seals(piece, *first, beyond);
     const Lsn from = std::max(*first, end);
     if (const auto record = find_record(piece.substr(from - *first), from, kRecordsInProof)) {
@@ -130,8 +134,7 @@ Beyond look_beyond(const Segments& segments, Lsn end) {
 // An older release's seal has no parity before it, and the hashes then match nothing.
 bool rebuild_sector(Segments& segments, Lsn end, Lsn sealed) {
   const io::Mapping buffer(kMaxWriteBytes);
-  segments.read(Lsn{io::round_up_to_block(raw(sealed) + kTrailerBytes) - io::kBlockBytes},
-                buffer.first(io::kBlockBytes));
+  segments.read(Lsn{raw(end_of_write(sealed)) - io::kBlockBytes}, buffer.first(io::kBlockBytes));
   auto difference = load<Parity>(buffer.data() + io::kBlockBytes - kTrailerBytes);
   const Lsn first = difference.first;
   if (first > sealed || sealed - first > kLongestBatchBytes || raw(first) % io::kBlockBytes != 0) {
@@ -161,18 +164,42 @@ bool rebuild_sector(Segments& segments, Lsn end, Lsn sealed) {
   return false;
 }
 
+std::string read_records(const Segments& segments, Lsn from) {
+  const io::Mapping buffer(kMaxWriteBytes);
+  const Lsn first{io::round_down_to_block(raw(from))};
+  segments.read(first, buffer.first(buffer.size()));
+  const auto bytes = std::string_view(buffer.data(), buffer.size()).substr(from - first);
+  std::vector<Record> records;
+  return std::string(bytes.substr(0, parse_records(bytes, from, records).bytes));
+}
+
+void splice(Segments& segments, Lsn from, std::string_view bytes) {
+  const Lsn first{io::round_down_to_block(raw(from))};
+  const io::Mapping blocks(io::round_up_to_block(from - first + bytes.size()));
+  segments.read(first, blocks.first(blocks.size()));
+  bytes.copy(blocks.data() + (from - first), bytes.size());
+  segments.overwrite(first, blocks.first(blocks.size()));
+}
+
+// A block that cannot be read now may give its records later, so it is zeroed too.
 void erase(Segments& segments, Lsn from, Lsn to) {
   const io::Mapping buffer(kMaxWriteBytes);
   const Lsn lowest{io::round_down_to_block(raw(from))};
   for (Lsn end{io::round_up_to_block(raw(to))}; end > from;) {
     const Lsn first{raw(end) - std::min(end - lowest, kMaxWriteBytes)};
     const std::span blocks = buffer.first(end - first);
-    segments.read(first, blocks);
+    const std::optional<Lsn> unreadable = segments.read(first, blocks, Segments::Twin::kIgnored);
+    if (unreadable && first < from) {
+      std::ranges::copy(read_last_block(segments, from), blocks.begin());
+    }
     const std::span unwanted = blocks.subspan(std::max(from, first) - first);
     const auto last_set = std::find_if(unwanted.rbegin(), unwanted.rend(), std::identity());
-    if (last_set != unwanted.rend()) {
+    const std::size_t bytes =
+        std::max<std::size_t>(last_set == unwanted.rend() ? 0 : &*last_set + 1 - blocks.data(),
+                              unreadable ? *unreadable - first + 1 : 0);
+    if (bytes > 0) {
       std::ranges::fill(unwanted, 0);
-      segments.write(first, blocks.first(io::round_up_to_block(&*last_set + 1 - blocks.data())));
+      segments.write(first, blocks.first(io::round_up_to_block(bytes)));
     }
     end = first;
   }
@@ -181,7 +208,9 @@ void erase(Segments& segments, Lsn from, Lsn to) {
 std::string read_last_block(const Segments& segments, Lsn end) {
   const io::Mapping block(io::kBlockBytes);
   const Lsn first{io::round_down_to_block(raw(end))};
-  segments.read(first, block.first(io::kBlockBytes));
+  if (end > first && segments.read(first, block.first(io::kBlockBytes))) {
+    throw_damaged_log(first);
+  }
   return {block.data(), end - first};
 }
 

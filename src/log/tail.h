@@ -9,7 +9,8 @@
 // write overwrites. A gap before that position is damage, since only the last write can be torn.
 //
 // A gap in the last write itself may be a tear, or damage to commits that were acknowledged. So the
-// seal comes with a parity, from which one bad sector is rebuilt, whichever it is.
+// seal comes with a parity, from which one bad sector is rebuilt, whichever it is. A node that has
+// no peer with those commits keeps a mirror as well.
 #pragma once
 
 #include <array>
@@ -17,6 +18,7 @@
 #include <cstdint>
 #include <span>
 #include <string>
+#include <string_view>
 
 #include "base/ids.h"
 #include "io/memory.h"
@@ -55,19 +57,25 @@ Lsn find_end(const Segments& segments, Lsn from, Lsn likely, Lsn enough = Lsn{UI
 
 // What the bytes after the valid records show. The first two are `end` if they show nothing.
 struct Beyond {
-  Lsn synced;   // The log was once whole up to here.
-  Lsn written;  // A write that reached here had begun.
-  Lsn sealed;   // The furthest end that a seal names. Zero if there is none.
+  Lsn synced;             // The log was once whole up to here.
+  Lsn written;            // A write that reached here had begun.
+  Lsn sealed;             // The furthest end that a seal names. Zero if there is none.
+  bool has_hole = false;  // A block where a seal could be cannot be read.
 };
 Beyond look_beyond(const Segments& segments, Lsn end);
 
 // Mends the record at `end`, if just one sector is wrong in the batch that was sealed at `sealed`.
 bool rebuild_sector(Segments& segments, Lsn end, Lsn sealed);
 
+// Some of the valid records that follow the boundary `from`, if there are any.
+std::string read_records(const Segments& segments, Lsn from);
+// Durably writes over old log, and keeps the rest of the first and the last block.
+void splice(Segments& segments, Lsn from, std::string_view bytes);
+
 // Durably zeroes [from, to), back to front, so that the invariant holds through a crash.
 void erase(Segments& segments, Lsn from, Lsn to);
 
-// The bytes from the last block boundary up to `end`.
+// The bytes from the last block boundary up to `end`. Throws SqlError if they cannot be read.
 std::string read_last_block(const Segments& segments, Lsn end);
 
 }  // namespace baton::log

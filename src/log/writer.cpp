@@ -14,8 +14,12 @@ constexpr Duration kIdleBeforeSeal = std::chrono::milliseconds(5);
 
 }  // namespace
 
-Writer::Writer(Ring& ring, Segments& segments, Events events)
-    : ring_(ring), segments_(segments), events_(std::move(events)), staging_(kMaxWriteBytes) {}
+Writer::Writer(Ring& ring, Segments& segments, Segments* mirror, Events events)
+    : ring_(ring),
+      segments_(segments),
+      mirror_(mirror),
+      events_(std::move(events)),
+      staging_(kMaxWriteBytes) {}
 
 Writer::~Writer() {
   stopping_.store(true);
@@ -24,8 +28,12 @@ Writer::~Writer() {
 
 void Writer::restart_at(Lsn end, Lsn erase_to) {
   const std::scoped_lock lock(write_mutex_);
-  erase(segments_, erase_to, erase_to + kSealReachBytes);  // Or it would call a torn cut damage.
-  erase(segments_, end, erase_to);
+  for (Segments* copy : {mirror_, &segments_}) {
+    if (copy != nullptr) {
+      erase(*copy, erase_to, erase_to + kSealReachBytes);  // Or it would call a torn cut damage.
+      erase(*copy, end, erase_to);
+    }
+  }
   sealed_ = segments_.has(end) ? Lsn{} : end;
   ring_.reset(end, read_last_block(segments_, end));
   taken_.store(end);
@@ -70,7 +78,7 @@ void Writer::sleep() {
     const std::scoped_lock lock(write_mutex_);
     if (sealed_ != durable()) {
       Parity block{.first = Lsn{io::round_down_to_block(raw(durable()))}};
-      write(block.first, durable(), Segments::Sync::kNo, block);
+      write(segments_, block.first, durable(), Segments::Sync::kNo, block);
     }
   }
   doorbell_.wait_until(kNever);
@@ -102,22 +110,30 @@ void Writer::flush() {
   }
 }
 
-// The last block is written again with more in it. Whichever of its sectors a power cut leaves old,
-// the bytes that were durable are the same in both.
 void Writer::write_batch(Lsn end) {
   schedule_point("log.before_write");
-  constexpr std::size_t kStepBytes = kMaxWriteBytes - io::kBlockBytes;  // Leaves room for the seal.
-  Parity batch{.first = Lsn{io::round_down_to_block(raw(durable()))}};
-  for (Lsn from = batch.first; from < end; from = from + kStepBytes) {
-    write(from, std::min(end, from + kStepBytes), Segments::Sync::kYes, batch);
+  write_steps(segments_, end);
+  if (mirror_ != nullptr) {
+    schedule_point("log.before_mirror");
+    write_steps(*mirror_, end);
   }
   schedule_point("log.after_write");
 }
 
-void Writer::write(Lsn first, Lsn end, Segments::Sync sync, Parity& batch) {
+// The last block is written again with more in it. Whichever of its sectors a power cut leaves old,
+// the bytes that were durable are the same in both.
+void Writer::write_steps(Segments& to, Lsn end) {
+  constexpr std::size_t kStepBytes = kMaxWriteBytes - io::kBlockBytes;  // Leaves room for the seal.
+  Parity batch{.first = Lsn{io::round_down_to_block(raw(durable()))}};
+  for (Lsn from = batch.first; from < end; from = from + kStepBytes) {
+    write(to, from, std::min(end, from + kStepBytes), Segments::Sync::kYes, batch);
+  }
+}
+
+void Writer::write(Segments& to, Lsn first, Lsn end, Segments::Sync sync, Parity& batch) {
   CHECK(ring_.copy(first, staging_.first(end - first)), "unwritten log was overwritten");
   sealed_ = durable();
-  segments_.write(first, seal(staging_.first(staging_.size()), first, end, sealed_, batch), sync);
+  to.write(first, seal(staging_.first(staging_.size()), first, end, sealed_, batch), sync);
 }
 
 bool Writer::wait(Lsn position, Deadline deadline) {

@@ -29,8 +29,8 @@ class Writer {
     std::function<void()> durable_moved;
   };
 
-  // Call restart_at() before anything else.
-  Writer(Ring& ring, Segments& segments, Events events);
+  // Call restart_at() before anything else. `mirror` may be null.
+  Writer(Ring& ring, Segments& segments, Segments* mirror, Events events);
   // Writes nothing more.
   ~Writer();
 
@@ -73,10 +73,12 @@ class Writer {
   void run();
   void sleep();
   void write_batch(Lsn end);
-  void write(Lsn first, Lsn end, Segments::Sync sync, Parity& batch);
+  void write_steps(Segments& to, Lsn end);
+  void write(Segments& to, Lsn first, Lsn end, Segments::Sync sync, Parity& batch);
 
   Ring& ring_;
   Segments& segments_;
+  Segments* const mirror_;
   const Events events_;
 
   Pace pace_;

@@ -12,6 +12,7 @@ namespace {
 constexpr const char* kLockFile = "lock";
 constexpr const char* kCopyingFile = "copying";
 constexpr const char* kLogDir = "log";
+constexpr const char* kMirrorDir = "mirror";
 constexpr const char* kPagesDir = "pages";
 
 constexpr log::FileFormat kCopyingFormat{"BATONCPY", 1};
@@ -27,7 +28,8 @@ FolderState inspect_folder(const StorageOptions& options) {
   if (has(kCopyingFile)) {
     return FolderState::kPartialCopy;
   }
-  return has(kCheckpointFile) || has(kLogDir) ? FolderState::kWhole : FolderState::kEmpty;
+  return has(kCheckpointFile) || has(kLogDir) || has(kMirrorDir) ? FolderState::kWhole
+                                                                 : FolderState::kEmpty;
 }
 
 Folder::Folder(const StorageOptions& options, Purpose purpose) : options_(options) {
@@ -46,9 +48,10 @@ void Folder::check_can_open() const {
                    "data folder \"{}\" holds an unfinished copy", options_.dir.string())
         .with_hint("Start the node in its cluster, and it copies the folder again.");
   }
-  // The log is created first, so a checkpoint without one is not a creation that was cut short.
+  // The log is created first, so a checkpoint or a mirror without one is not a creation that was
+  // cut short.
   const auto log_dir = options_.dir / kLogDir;
-  if (disk().exists(checkpoint_file()) &&
+  if ((disk().exists(checkpoint_file()) || disk().exists(options_.dir / kMirrorDir)) &&
       (!disk().exists(log_dir) || disk().list(log_dir).empty())) {
     throw SqlError(sqlstate::kDataCorrupted, "data folder \"{}\" has lost its log",
                    options_.dir.string());
@@ -68,7 +71,7 @@ void Folder::check_can_open() const {
 
 void Folder::empty() const {
   kCopyingFormat.replace(disk(), options_.dir / kCopyingFile, {});
-  for (const char* name : {kCheckpointFile, kPagesDir, kLogDir}) {
+  for (const char* name : {kCheckpointFile, kPagesDir, kMirrorDir, kLogDir}) {
     disk().remove(options_.dir / name);
   }
   disk().sync_folder(options_.dir);
@@ -80,7 +83,9 @@ void Folder::mark_whole() const {
 }
 
 log::LogOptions Folder::log_options() const {
+  const std::filesystem::path mirror = options_.dir / kMirrorDir;
   return {.dir = options_.dir / kLogDir,
+          .mirror_dir = options_.mirrors_log || disk().exists(mirror) ? mirror : "",
           .buffer_bytes = log_buffer_bytes(options_),
           .segment_bytes = options_.log_segment_bytes,
           .keep_bytes = options_.keep_log_bytes,

@@ -20,11 +20,11 @@ Standalone::Standalone(const Config& config, const txn::StoreOptions& options, c
                 .trusted = true,
                 .serving = true,
                 .unprotected = "this node is standalone"} {
-  if (folder_.cluster_id().empty()) {
-    folder_.bind(random_hex(16));
-  }
+  folder_.bind(folder_.cluster_id().empty() ? random_hex(16) : folder_.cluster_id());
   door_.refuse("this node is recovering its data");
-  store_ = txn::Store::open_standalone(options);
+  txn::StoreOptions alone = options;
+  alone.storage.mirrors_log = true;
+  store_ = txn::Store::open_standalone(alone);
   runtime::Listener listener({config.host, config.peer_port});
   folder_.publish_peer_port(listener.port());
   door_.list_nodes({identity_});

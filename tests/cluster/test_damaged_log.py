@@ -25,7 +25,7 @@ def test_a_standalone_node_refuses_to_open_without_its_last_commits(standalone, 
                         f"FROM generate_series(1, {rows_after}) n")
         os.kill(pid, signal.SIGKILL)
     wait_until(lambda: not is_running(pid), "it has ended")
-    assert flip(standalone, 0, "the victim")
+    assert flip(standalone, 0, "the victim") and flip(standalone, 0, "the victim", "mirror")
     node = standalone.start_node(0)
     wait_until(lambda: node.poll() or standalone.status()[0]["serving"], "it has decided")
     assert node.poll() == 1

@@ -17,9 +17,9 @@ def fill(cluster, rows):
                  f"FROM generate_series(1, {rows}) n")
 
 
-def flip(cluster, node, note):
+def flip(cluster, node, note, copy="log"):
     """Flips a bit in the record that has `note`, and says whether there is one on disk."""
-    for segment in sorted((cluster.folder / f"node{node}" / "log").glob("0" * 8 + "?" * 8)):
+    for segment in sorted((cluster.folder / f"node{node}" / copy).glob("0" * 8 + "?" * 8)):
         if (offset := (data := segment.read_bytes()).find(note.encode())) >= 0:
             with segment.open("r+b") as file:
                 os.pwrite(file.fileno(), bytes([data[offset] ^ 1]), offset)
