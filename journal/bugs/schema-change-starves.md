@@ -9,6 +9,6 @@
 **Fix.** From the second time that it has stood aside, its turn is twice as long as those holders took. Only lifting the
 cap was rejected on paper: ten doublings, each after a wait for slow writers, take over 20 s.
 
-**Test.** `ATableLockGetsItsTurnAmongSlowWriters` in `tests/txn/lock_queue_test.cpp`.
+**Test.** `SlowWritersTest.ATableLockGetsItsTurn` in `tests/txn/lock_queue_test.cpp`.
 
 **Cost.** Where slow writers keep coming, new writers wait for as long as one of those takes, as in PostgreSQL.

@@ -156,7 +156,8 @@ class LockTable::Courtesy {
       ++turns_;
     }
     locker.standing_aside = std::ranges::any_of(lock.holders, [&](const Lock::Holder& holder) {
-      return holder.locker != &locker && holder.serial < slow_before_;
+      return holder.locker != &locker && holder.serial < slow_before_ &&
+             conflict(holder.mode, locker.awaited_mode);
     });
     if (locker.standing_aside) {
       next_step_ = after(kFirstTurn);

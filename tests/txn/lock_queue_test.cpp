@@ -163,23 +163,36 @@ TEST_F(RowLockTest, SkippingALockedRowLeavesNothingInTheLockTable) {
 }
 
 // Each writer outlasts a second, and the next begins before it ends.
-TEST_F(RowLockTest, ATableLockGetsItsTurnAmongSlowWriters) {
-  std::atomic<bool> done = false;
-  std::vector<std::future<void>> writers;
-  for (int number = 0; number < 3; ++number) {
-    writers.push_back(in_background([&] {
-      for (Client writer(primary(), tree_); !done; writer.commit()) {
-        writer.lock_table(7, TableLock::kWrite);
-        std::this_thread::sleep_for(done ? 0ms : 1800ms);
-      }
-    }));
-    std::this_thread::sleep_for(600ms);
+class SlowWritersTest : public RowLockTest {
+ protected:
+  // What becomes of a schema change's lock, beside writers that always overlap.
+  std::string lock_among_writers(Duration each) {
+    std::atomic<bool> done = false;
+    std::vector<std::future<void>> writers;
+    for (int number = 0; number < 3; ++number) {
+      writers.push_back(in_background([&] {
+        for (Client writer(primary(), tree_); !done; writer.commit()) {
+          writer.lock_table(7, TableLock::kWrite);
+          std::this_thread::sleep_for(done ? 0ms : each);
+        }
+      }));
+      std::this_thread::sleep_for(each / 3);
+    }
+    Client ddl(primary(), tree_);
+    ddl.set_lock_timeout(60s);
+    std::string state = state_of([&] { ddl.lock_table(7, TableLock::kExclusive); });
+    done = true;
+    ddl.commit();
+    return state;
   }
-  Client ddl(primary(), tree_);
-  ddl.set_lock_timeout(60s);
-  EXPECT_EQ(state_of([&] { ddl.lock_table(7, TableLock::kExclusive); }), "none");
-  done = true;
-  ddl.commit();
+};
+
+TEST_F(SlowWritersTest, ATableLockGetsItsTurn) { EXPECT_EQ(lock_among_writers(1800ms), "none"); }
+
+TEST_F(SlowWritersTest, ItDoesNotStandAsideForAHolderThatIsNotInItsWay) {
+  Client dump(primary(), tree_);
+  dump.lock_table(7, TableLock::kAccessShare);
+  EXPECT_EQ(lock_among_writers(300ms), "none");
 }
 
 // Requests are made and withdrawn by hand, so that no test here depends on who wakes when.
