@@ -9,6 +9,7 @@ import time
 
 import psycopg
 import pytest
+from etcd_faults import Etcd
 from harness import LocalCluster, wait_until
 from payers import Payers
 
@@ -246,6 +247,37 @@ def test_log_from_after_a_recovery_is_never_joined_to_log_that_it_gave_up(cluste
     assert restore("--position", lost).rows(MARKS) == [(1,), (2,)]
 
 
+def test_archiving_goes_on_when_a_recovery_puts_archived_log_in_doubt(cluster, vault, restore,
+                                                                      baton):
+    """A node notes what is saved only once a second. Its older note stands in for that race."""
+    vault.receive_from(cluster)
+    cluster.psql("CREATE TABLE marks (n int); CREATE TABLE filler (pad text)")
+    cluster.wait_for_replicas()
+    control = cluster.folder / "node2" / "log" / "control"
+    older_note = control.read_bytes()
+    (position,), = cluster.rows("SELECT pg_current_wal_lsn()::text")
+    cluster.psql("INSERT INTO filler SELECT md5(n::text) FROM generate_series(1, 60000) n")
+    wait_until(lambda: cluster.rows(f"SELECT restart_lsn > '{position}' FROM pg_replication_slots",
+                                    2) == [(True,)], "the slot has moved")
+    cluster.kill(0, 1, 2)
+    control.write_bytes(older_note)
+    for node in (0, 1):
+        shutil.rmtree(cluster.folder / f"node{node}")
+    Etcd(cluster).lose_data()
+    for node in range(3):
+        cluster.start_node(node)
+    recover = ("recover", "--config", cluster.folder / "node2.toml", "--trust")
+    wait_until(lambda: any(baton(*recover, names).returncode == 0
+                           for names in ("node0,node1,node2", "node2")), "it is recovered")
+    cluster.wait_until_all_serve()
+    wait_until(lambda: cluster.rows("SELECT wal_status FROM pg_replication_slots")
+               == [("reserved",)], "it has a new slot")
+    vault.run("take", "--dir", cluster.folder)
+    mark(cluster, 1)
+    vault.wait_for(cluster)
+    assert restore().rows(MARKS) == [(1,)]
+
+
 def test_a_second_restore_repeats_no_sequence_value_of_the_first(standalone, vault, restore):
     draw = "SELECT nextval('wide'), nextval('narrow'), nextval('down')"
     standalone.psql("CREATE SEQUENCE wide; CREATE SEQUENCE narrow AS int; "
@@ -465,22 +497,26 @@ WRONG_CLOCK = """
 extern "C" int clock_gettime(clockid_t which, timespec* time) noexcept {
   static auto real = reinterpret_cast<decltype(&clock_gettime)>(dlsym(RTLD_NEXT, "clock_gettime"));
   const int status = real(which, time);
-  time->tv_sec += which == CLOCK_REALTIME ? HOURS * 3600 : 0;
+  time->tv_sec += which == CLOCK_REALTIME ? SECONDS : 0;
   return status;
 }"""
 
 
-@pytest.mark.parametrize("hours", [8, -8])
-def test_a_time_is_found_though_the_clock_was_once_wrong(archived, vault, restore, tmp_path, hours):
-    library = tmp_path / "clock.so"
-    subprocess.run(["c++", "-shared", "-fPIC", f"-DHOURS={hours}", "-xc++", "-", "-o", library],
-                   input=WRONG_CLOCK, text=True, check=True)
-    (early,), = archived.rows("SELECT clock_timestamp()::text")
-    mark(archived, 5)
-    archived.stop()
+def restart_with_clock(node, seconds_ahead):
+    library = node.folder / "clock.so"
+    subprocess.run(["c++", "-shared", "-fPIC", f"-DSECONDS={seconds_ahead}", "-xc++", "-", "-o",
+                    library], input=WRONG_CLOCK, text=True, check=True)
+    node.stop()
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("LD_PRELOAD", str(library))
-        archived.start()
+        node.start()
+
+
+@pytest.mark.parametrize("hours", [8, -8])
+def test_a_time_is_found_though_the_clock_was_once_wrong(archived, vault, restore, hours):
+    (early,), = archived.rows("SELECT clock_timestamp()::text")
+    mark(archived, 5)
+    restart_with_clock(archived, hours * 3600)
     mark(archived, 6)
     vault.run("take", "--dir", archived.folder)
     archived.stop()
@@ -491,6 +527,21 @@ def test_a_time_is_found_though_the_clock_was_once_wrong(archived, vault, restor
     vault.wait_for(archived)
     assert restore("--time", early).rows(MARKS) == marks_up_to(4)
     assert restore("--time", late).rows(MARKS) == marks_up_to(7)
+
+
+def test_a_quiet_spell_is_not_taken_for_a_jump_of_the_clock(archived, vault, tmp_path):
+    """Setting the clock ahead stands in for waiting."""
+    restart_with_clock(archived, 3000)
+    (before,), = archived.rows("SELECT clock_timestamp()::text")
+    mark(archived, 5)
+    restart_with_clock(archived, -1000)
+    mark(archived, 6)
+    for seconds in (1000, 2000, 3001):
+        restart_with_clock(archived, seconds)
+        mark(archived, 7)
+    vault.wait_for(archived)
+    assert "names no one point" in vault.refusal("restore", "--data-dir", tmp_path / "new",
+                                                 "--time", before)
 
 
 def test_a_replica_that_gets_no_log_is_copied_only_by_name(start_cluster, vault):

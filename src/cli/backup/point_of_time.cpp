@@ -12,6 +12,9 @@ namespace {
 
 using replication::BackupFacts;
 
+// In microseconds. Quiet spells that are shorter than this are too common to be told from a jump.
+constexpr std::int64_t kLeastJump = 600'000'000;
+
 // Two commits in a row, with the time between them.
 struct Passing {
   Lsn position;  // Where the second starts.
@@ -31,7 +34,7 @@ class Timeline {
   // With no position, the log that leads up to this commit is not known.
   void add(std::int64_t commit, std::optional<Lsn> position) {
     if (last_ && *last_ > time_ && commit <= time_) {
-      least_step_back_ = std::min(least_step_back_, *last_ - commit);
+      steps_back_.push_back(*last_ - commit);
     } else if (last_ && *last_ <= time_ && commit > time_ && position) {
       passings_.push_back({*position, *last_, commit});
     }
@@ -43,13 +46,9 @@ class Timeline {
   bool has_passed() const { return !passings_.empty(); }
   std::int64_t last() const { return last_.value_or(0); }
 
-  // A clock that steps back has mostly jumped ahead, or will, and by about as much. A passing
-  // that is so wide says nothing of when the time really was.
   Lsn choose() const {
     std::vector<Passing> narrow = passings_;
-    std::erase_if(narrow, [&](const Passing& each) {
-      return each.after - each.before >= least_step_back_ / 2;
-    });
+    std::erase_if(narrow, [&](const Passing& each) { return is_jump(each); });
     if (narrow.size() != 1) {
       std::vector<std::string> points(passings_.size());
       std::ranges::transform(passings_, points.begin(), &Passing::text);
@@ -66,10 +65,19 @@ class Timeline {
   }
 
  private:
+  // A clock that jumps ahead and is put right, or the reverse, moves both ways by the same amount.
+  // Such a passing says nothing of when the time really was. Any other may be a quiet spell.
+  bool is_jump(const Passing& passing) const {
+    const std::int64_t width = passing.after - passing.before;
+    return std::ranges::any_of(steps_back_, [&](std::int64_t step) {
+      return step >= kLeastJump && width >= step && width - step <= step / 10;
+    });
+  }
+
   const std::int64_t time_;
   std::optional<std::int64_t> last_;
   bool has_earlier_ = false;
-  std::int64_t least_step_back_ = INT64_MAX;  // Of those over the time.
+  std::vector<std::int64_t> steps_back_;  // Of those over the time, how far each went.
   std::vector<Passing> passings_;
 };
 

@@ -22,6 +22,17 @@ constexpr std::size_t kPieceBytes = 8 << 20;
 // Moving the slot writes log, so doing it for every piece would keep an idle log moving.
 constexpr std::uint64_t kSlotStepBytes = 1 << 20;
 
+// What the archive knew that position by. A later recovery may have put it in doubt, and so given
+// it another number. Then this is where the doubt begins.
+Lsn archived_number(const log::Log& log, Lsn position) {
+  const log::History history = log.history();
+  const Epoch epoch = history.epoch_at(position);
+  for (const log::EpochStart& loss : history.losses) {
+    position = loss.epoch > epoch ? std::min(position, loss.start) : position;
+  }
+  return log.numbering().number_of(position);
+}
+
 }  // namespace
 
 Archiver::Archiver(txn::Store& store, const std::filesystem::path& folder)
@@ -185,7 +196,7 @@ txn::SlotReply Archiver::claim_slot(bool knows_slot, const std::optional<Archive
 // A head can be lost, and an archiver that was paused can write an old one.
 std::optional<ArchiveHead> Archiver::find_head(const std::optional<txn::Slot>& slot,
                                                Search search) {
-  const Lsn kept_from = slot ? log_.numbering().number_of(slot->restart) : Lsn{};
+  const Lsn kept_from = slot ? archived_number(log_, slot->restart) : Lsn{};
   const Lsn next = log_.numbering().number_of(next_);
   const std::optional<ArchiveHead> head =
       vault_.call([cluster = cluster_, kept_from, next, search](const Vault& vault) {
