@@ -14,6 +14,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, epochs, end, losses)
 
 }  // namespace baton::log
 
+namespace baton::pages {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RoomReport, capacity, available, full, log_limit)
+
+}  // namespace baton::pages
+
 namespace baton::cluster {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tip, epoch, end)
@@ -25,7 +31,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Member, name, incarnation, host,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Beacon, from, incarnation, sequence, record, note, stance,
                                    fenced, trusted, promised, tip, replayed, full, lapsed,
                                    lease_asked, lease_granted, serial, holders, oldest_log, unheard,
-                                   lacks_etcd)
+                                   lacks_etcd, room)
 
 // Users' text, such as a session's name in a status, need not be UTF-8.
 inline std::string to_text(const nlohmann::json& value) {

@@ -322,6 +322,7 @@ void PageService::set_limits(txn::Store& store) {
   fetcher_.set_urgent(store.is_primary());
   if (store.is_primary()) {
     fetcher_.set_pace_limit(pace_limit(seen, store.log().saved()));
+    store.storage().room().set_peers(pages::Room::Peers::kPageServers, rooms_of(seen));
   }
 }
 

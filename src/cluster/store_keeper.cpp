@@ -106,6 +106,7 @@ void StoreKeeper::add_facts(Facts& facts) {
   facts.open = writable_;
   if (store_) {
     const log::Log& log = store_->log();
+    facts.room = store_->storage().room().report();
     facts.saved = log.saved();
     facts.tip = {log.last_epoch(), log.appended()};
     facts.sent = log.batched();
@@ -150,10 +151,11 @@ void StoreKeeper::obey(const Orders& orders, const Names& voters) {
     feed_->set_voters(orders.counted, orders.fed, voters);
     feed_->set_in_office(!orders.ailing);
   }
-  keep_log_from(orders.keep_log_from);
+  keep_log_from(options_.storage.disk->is_tight() ? std::nullopt : orders.keep_log_from);
   if (store_ && orders.duty.lead) {
     store_->set_read_lease(orders.lease);
     store_->log().set_replicas_full(orders.voters_full);
+    store_->storage().room().set_peers(pages::Room::Peers::kVoters, orders.rooms);
     store_->log().set_allowance(orders.allowance);
   }
 }

@@ -4,14 +4,12 @@
 
 #include <mutex>
 
+#include "io/long_wait.h"
 #include "io/queue.h"
 #include "runtime/fiber.h"
 
 namespace baton::io {
 namespace {
-
-// Work that has to finish, such as a rollback, is then disturbed only by a disk that has failed.
-constexpr Duration kLongestOrdinaryWait = std::chrono::milliseconds(100);
 
 // Making a thread's queue is not worth it for fewer.
 constexpr std::size_t kFewestQueuedWrites = 3;

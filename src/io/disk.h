@@ -48,8 +48,17 @@ class Disk {
   virtual void create_folder(const Path& folder) = 0;
   virtual void sync_folder(const Path& folder) = 0;
 
-  // Whether new data should be refused for lack of room. Cheap, and never waits for the disk.
+  // These three are cheap, and never wait for the disk. Each implies the one before it.
+  // Whether room is scarce enough to give up what is only kept for speed.
+  virtual bool is_tight() const { return false; }
+  // Whether new data should be refused for lack of room.
   virtual bool is_full() { return false; }
+  // Whether a write is waiting for room, or has just given up on it.
+  virtual bool is_out_of_room() const { return false; }
+
+  static constexpr std::uint64_t kEndlessBytes = std::uint64_t{1} << 60;
+  // Gives the bytes that are free now. From now on, so many of them count as taken.
+  virtual std::uint64_t measure_free(std::uint64_t /*promised*/) { return kEndlessBytes; }
 };
 
 Disk& system_disk();

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <chrono>
 #include <csignal>
 #include <thread>
@@ -14,6 +15,16 @@ namespace baton::io {
 namespace {
 
 constexpr auto kRetryInterval = std::chrono::milliseconds(100);
+// Whoever gave up tries again several times within this.
+constexpr auto kGivenUpLasts = std::chrono::milliseconds(500);
+
+// A segment of the log, and a little more.
+constexpr std::uint64_t kLastBytes = 20 << 20;
+// More than all the log's spare segments, which are thus used up before the disk is full.
+constexpr std::uint64_t kTightBytes = 5 * WaitingDisk::kMarginBytes;
+
+struct WouldWait {};
+thread_local bool is_impatient = false;
 
 // A node that is still starting has blocked its signals, and is not yet waiting for them.
 bool is_told_to_end() {
@@ -28,6 +39,22 @@ bool is_told_to_end() {
 std::uint64_t free_bytes_at(const std::filesystem::path& path) {
   std::error_code ignored;
   return std::filesystem::space(path, ignored).available;
+}
+
+bool try_without_waiting(const std::function<void()>& write) {
+  const absl::Cleanup restores = [was = std::exchange(is_impatient, true)] { is_impatient = was; };
+  try {
+    write();
+    return true;
+  } catch (const WouldWait&) {
+    return false;
+  }
+}
+
+void give_up_if_out_of_room(const Disk& disk) {
+  if (is_impatient && disk.is_out_of_room()) {
+    throw WouldWait{};
+  }
 }
 
 template <typename Change>
@@ -48,9 +75,15 @@ auto WaitingDisk::when_room(const Change& change) {
       if (!may_wait_ || is_told_to_end()) {
         throw GaveUpOnRoom(error);
       }
-      if (!std::exchange(waits, true) && ++waiting_ == 1) {
+      if (!waits && !is_out_of_room()) {
         spdlog::error("waiting for room: {}", error.message);
       }
+      if (is_impatient) {
+        given_up_until_ = after(kGivenUpLasts);
+        measure();
+        throw WouldWait{};
+      }
+      waiting_ += std::exchange(waits, true) ? 0 : 1;
     }
     measure();
     std::this_thread::sleep_for(kRetryInterval);
@@ -73,7 +106,10 @@ class WaitingDisk::WaitingFile final : public File {
   void sync() override { file_->sync(); }
   std::uint64_t size() override { return file_->size(); }
   void resize(std::uint64_t bytes) override {
-    disk_.when_room([&] { file_->resize(bytes); });
+    disk_.when_room([&] {
+      disk_.require_free(bytes - std::min(bytes, file_->size()));
+      file_->resize(bytes);
+    });
     disk_.measure();
   }
   bool try_lock() override { return file_->try_lock(); }
@@ -86,13 +122,36 @@ class WaitingDisk::WaitingFile final : public File {
 WaitingDisk::WaitingDisk(Disk& disk, std::function<std::uint64_t()> free_bytes)
     : disk_(disk), free_bytes_(std::move(free_bytes)) {}
 
+// A file system that fails to reserve space may keep the part that it could, and leave none.
+void WaitingDisk::require_free(std::uint64_t bytes) {
+  if (bytes > 0 && free_bytes_() < bytes + (is_impatient ? kLastBytes : 0)) {
+    throw SqlError(sqlstate::kDiskFull, "could not make a file {} bytes longer", bytes);
+  }
+}
+
+bool WaitingDisk::is_full() {
+  if (full_.load(std::memory_order_relaxed)) [[unlikely]] {
+    measure();
+  }
+  return full_.load(std::memory_order_relaxed);
+}
+
+std::uint64_t WaitingDisk::measure_free(std::uint64_t promised) {
+  promised_ = promised;
+  return measure();
+}
+
 // It takes twice the margin to end, so that recycling one file does not let writes in and out.
-bool WaitingDisk::measure() {
-  const bool full = waiting_ > 0 || free_bytes_() < (full_ ? 2 : 1) * kMarginBytes;
+std::uint64_t WaitingDisk::measure() {
+  const std::uint64_t free = std::min(free_bytes_(), kEndlessBytes);
+  const bool out_of_room = waiting_ > 0 || Clock::now() < given_up_until_.load();
+  const bool full = out_of_room || free < promised_ + (full_ ? 2 : 1) * kMarginBytes;
+  tight_ = full || free < promised_ + kTightBytes;
+  out_of_room_ = out_of_room;
   if (full_.exchange(full) != full) {
     full ? spdlog::error("the disk is full") : spdlog::info("the disk has room again");
   }
-  return full;
+  return free;
 }
 
 std::unique_ptr<File> WaitingDisk::open(const Path& file, Create create) {

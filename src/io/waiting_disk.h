@@ -9,12 +9,19 @@
 #include <cstdint>
 #include <functional>
 
+#include "base/clock.h"
 #include "io/disk.h"
 
 namespace baton::io {
 
 // For the file system that holds `path`.
 std::uint64_t free_bytes_at(const std::filesystem::path& path);
+
+// Returns false where `write` would have waited for room, or would have taken the disk's last
+// megabytes. Those are left for the log and the small files, without which nothing gives room back.
+bool try_without_waiting(const std::function<void()>& write);
+// Under that call, gives up if the disk is out of room. For whoever waits for another's write.
+void give_up_if_out_of_room(const Disk& disk);
 
 class WaitingDisk final : public Disk {
  public:
@@ -25,7 +32,11 @@ class WaitingDisk final : public Disk {
   // From now on a lack of room throws, also for those who are waiting.
   void stop_waiting() { may_wait_ = false; }
 
-  bool is_full() override { return full_.load(std::memory_order_relaxed) && measure(); }
+  bool is_tight() const override { return tight_.load(std::memory_order_relaxed); }
+  bool is_full() override;
+  bool is_out_of_room() const override { return out_of_room_.load(std::memory_order_relaxed); }
+  std::uint64_t measure_free(std::uint64_t promised) override;
+  std::uint64_t promised() const { return promised_; }
 
   std::unique_ptr<File> open(const Path& file, Create create) override;
   bool exists(const Path& path) override { return disk_.exists(path); }
@@ -40,14 +51,19 @@ class WaitingDisk final : public Disk {
 
   template <typename Change>
   auto when_room(const Change& change);
-  bool measure();
+  void require_free(std::uint64_t bytes);
+  std::uint64_t measure();
 
   Disk& disk_;
   const std::function<std::uint64_t()> free_bytes_;
   std::atomic<bool> may_wait_ = true;
   std::atomic<int> waiting_ = 0;
-  std::atomic<bool> full_ =
-      false;  // When last measured, as it is whenever a file is made or grows.
+  std::atomic<Deadline> given_up_until_{};  // A write that gave up counts as waiting until then.
+  std::atomic<std::uint64_t> promised_ = 0;
+  // When last measured, as they are whenever a file is made or grows.
+  std::atomic<bool> tight_ = false;
+  std::atomic<bool> full_ = false;
+  std::atomic<bool> out_of_room_ = false;
 };
 
 }  // namespace baton::io

@@ -45,6 +45,13 @@ void BlockAllocator::lower_limit() {
   cursor_ = 0;
 }
 
+void BlockAllocator::retreat() {
+  while (taken(limit_ / kWordBits - 1) == 0) {
+    limit_ -= kWordBits;
+  }
+  cursor_ = 0;
+}
+
 bool BlockAllocator::seek_free_run(std::uint32_t blocks) {
   for (std::uint32_t block = cursor_; block < limit_;) {
     const std::uint64_t ahead = taken(block / kWordBits) >> block % kWordBits;

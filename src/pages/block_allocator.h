@@ -24,6 +24,8 @@ class BlockAllocator {
   // the live blocks lets size() fall, once those above it have been freed and no longer are pinned.
   std::uint32_t limit() const { return limit_; }
   void lower_limit();
+  // After the file could not grow: the next runs come from any gaps in the part that is in use.
+  void retreat();
 
   // Free blocks in a row, from `least` to `most` of them. It goes on from the last run where it
   // can. Mark what is put there as live before the next call.

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstring>
 
+#include "io/long_wait.h"
 #include "pages/changes.h"
 #include "runtime/task.h"
 
@@ -11,13 +12,14 @@ namespace baton::pages {
 using runtime::Interruptible;
 
 BufferPool::BufferPool(Frames& frames, Evictor& evictor, LocalStore& local, ChunkPool& chunks,
-                       Borrower& borrower, Tally& tally)
+                       Borrower& borrower, Room& room, Tally& tally)
     : frames_(frames),
       evictor_(evictor),
       local_(local),
       store_(borrower.holdings()),
       chunks_(chunks),
       borrower_(borrower),
+      room_(room),
       tally_(tally),
       loader_(frames, evictor, local, borrower, tally) {}
 
@@ -40,12 +42,14 @@ Frame* BufferPool::bring_in(PageId page, Contents contents, Interruptible interr
 }
 
 std::optional<ReadGuard> BufferPool::read_slowly(PageId page, Contents contents) {
+  io::LongWait wait;
   for (runtime::Backoff backoff;;) {
     if (Frame* cached = frames_.find(page)) {
       if (const auto guard = ReadGuard::try_begin(cached, page)) {
         return guard;
       }
       backoff.pause();
+      wait.check_interrupt();  // The latch's holder may be waiting for the disk.
     } else if (contents == Contents::kKept && lacks(page)) {
       return std::nullopt;
     } else if (Frame* frame = bring_in(page, contents, Interruptible::kYes)) {

@@ -20,15 +20,17 @@
 #include "pages/guards.h"
 #include "pages/loader.h"
 #include "pages/page.h"
+#include "pages/room.h"
 
 namespace baton::pages {
 
 class BufferPool {
  public:
   BufferPool(Frames& frames, Evictor& evictor, LocalStore& local, ChunkPool& chunks,
-             Borrower& borrower, Tally& tally);
+             Borrower& borrower, Room& room, Tally& tally);
 
   Borrower& borrower() const { return borrower_; }
+  Room& room() const { return room_; }
   std::size_t capacity() const { return frames_.capacity(); }
 
   // These wait for the disk, for a peer if this node lacks the page, and for another holder of the
@@ -123,6 +125,7 @@ class BufferPool {
   Holdings& store_;
   ChunkPool& chunks_;
   Borrower& borrower_;
+  Room& room_;
   Tally& tally_;
   Loader loader_;
   std::atomic<PageId> versions_start_ = kFirstVersionPage;

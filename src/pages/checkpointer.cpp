@@ -33,6 +33,9 @@ constexpr Duration kTurnInRecovery = 2s;
 constexpr Duration kBusyPoll = 5ms;
 constexpr Duration kIdlePoll = 500ms;
 
+// How often a wait looks whether it should give up.
+constexpr Duration kPatience = 20ms;
+
 // Freeing blocks holds up syncs on the same disk, so it is done in steps with pauses.
 constexpr Duration kSpaceCheckInterval = 1s;
 constexpr Duration kShrinkPause = 15ms;
@@ -42,8 +45,8 @@ constexpr std::size_t kFewestClearedPages = 128;
 }  // namespace
 
 Checkpointer::Checkpointer(Frames& frames, const Evictor& evictor, PageStore& store, log::Log& log,
-                           Pace pace)
-    : frames_(frames), evictor_(evictor), store_(store), log_(log), pace_(pace) {}
+                           Room& room, Pace pace)
+    : frames_(frames), evictor_(evictor), store_(store), log_(log), room_(room), pace_(pace) {}
 
 Checkpointer::~Checkpointer() { stop(); }
 
@@ -71,20 +74,21 @@ void Checkpointer::stop() {
 void Checkpointer::run() {
   const GiveUp stopped = [this] { return stopping_.load(); };
   WriteBatch batch(store_, log_, kGroupFrames);
-  std::deque<Checkpoint> noted;
+  std::deque<Note> noted;
   const Lsn recovered_at = log_.saved();
   for (std::size_t step = 0; !stopped(); ++step) {
-    noted.push_back(capture_());
-    const Duration turn =
-        noted.back().redo < recovered_at ? std::min(pace_.time, kTurnInRecovery) : pace_.time;
+    noted.push_back(take_note());
+    const Duration turn = noted.back().checkpoint.redo < recovered_at
+                              ? std::min(pace_.time, kTurnInRecovery)
+                              : pace_.time;
     const StepStart start{log_.appended(), Clock::now(), evictor_.tree_pages_written(),
                           choose_speed(step), turn};
     if (!write_stripe(step % kStepsInTurn, start, batch, stopped)) {
       return;
     }
     if (noted.size() == kStepsInTurn) {
-      if (noted.front().redo > store_.last_checkpoint().redo &&
-          wait_saved(noted.front().redo, stopped)) {
+      if (const Lsn redo = noted.front().checkpoint.redo;
+          redo > store_.last_checkpoint().redo && wait_saved(redo, stopped)) {
         commit(noted.front());
       }
       noted.pop_front();
@@ -108,17 +112,44 @@ double Checkpointer::choose_speed(std::size_t step) const {
 bool Checkpointer::checkpoint_now(Deadline deadline) {
   CHECK(capture_, "checkpoints were never started");
   const GiveUp too_late = [&] { return abandoned_.load() || Clock::now() >= deadline; };
-  const Checkpoint checkpoint = capture_();
-  if (!wait_saved(checkpoint.redo, too_late)) {
-    return false;
-  }
   WriteBatch batch(store_, log_, kGroupFrames);
-  for (std::size_t group = 0, groups = count_groups(); group < groups; ++group) {
-    if (!write_group(group, batch, too_late)) {
+  return write_all(batch, too_late);
+}
+
+bool Checkpointer::await_checkpoint(Deadline deadline) {
+  const std::uint64_t request = ++requested_;
+  doorbell_.ring();
+  while (
+      !served_.wait(request, std::min(deadline, after(kPatience)), runtime::Interruptible::kYes)) {
+    if (abandoned_.load() || Clock::now() >= deadline) {
       return false;
     }
   }
-  return commit(checkpoint);
+  return true;
+}
+
+bool Checkpointer::write_all(WriteBatch& batch, const GiveUp& give_up) {
+  const Note note = take_note();
+  if (!wait_saved(note.checkpoint.redo, give_up)) {
+    return false;
+  }
+  for (std::size_t group = 0, groups = count_groups(); group < groups; ++group) {
+    if (!write_group(group, batch, give_up)) {
+      return false;
+    }
+  }
+  return commit(note);
+}
+
+void Checkpointer::hurry_if_needed() {
+  room_.look();
+  const std::uint64_t requested = requested_.load();
+  if (requested > served_.value() || room_.wants_checkpoint()) {
+    WriteBatch own(store_, log_, kGroupFrames);
+    if (write_all(own, [this] { return stopping_.load() || abandoned_.load(); })) {
+      served_.advance(requested);
+    }
+  }
 }
 
 std::size_t Checkpointer::count_groups() const {
@@ -158,7 +189,8 @@ void Checkpointer::wait_for_progress(const StepStart& start, double fraction, Wr
     return log_.appended() < position && Clock::now() < time &&
            evictor_.tree_pages_written() <= evictions;
   };
-  for (Duration poll = kBusyPoll; !stopping_.load() && is_ahead();) {
+  hurry_if_needed();
+  for (Duration poll = kBusyPoll; !stopping_.load() && is_ahead(); hurry_if_needed()) {
     if (give_back_space(batch)) {
       poll = kShrinkPause;
     }
@@ -205,7 +237,38 @@ void Checkpointer::write_cleared_pages(WriteBatch& batch) {
   batch.write();
 }
 
+// All of this takes few blocks or none. A commit frees the old ones of each page written since the
+// last, and so may make room for the next.
+void Checkpointer::make_room(WriteBatch& batch) {
+  write_cleared_pages(batch);
+  commit(store_.last_checkpoint());
+  const std::scoped_lock lock(commit_mutex_);
+  for (const Deadline until = after(kPauseWithoutRoom);
+       store_.give_back_space() && Clock::now() < until;) {
+  }
+}
+
 bool Checkpointer::write_group(std::size_t group, WriteBatch& batch, const GiveUp& give_up) {
+  for (bool is_first_try = true;; is_first_try = false) {
+    const std::uint64_t refusals = batch.refusals();
+    room_.look();
+    if (!try_write_group(group, batch, give_up)) {
+      return false;
+    }
+    if (batch.refusals() == refusals) {
+      return true;
+    }
+    if (give_up()) {
+      return false;
+    }
+    if (!is_first_try) {
+      std::this_thread::sleep_for(kPauseWithoutRoom);
+    }
+    make_room(batch);
+  }
+}
+
+bool Checkpointer::try_write_group(std::size_t group, WriteBatch& batch, const GiveUp& give_up) {
   const std::size_t end = std::min((group + 1) * kGroupFrames, frames_.used());
   for (std::size_t index = group * kGroupFrames; index < end; ++index) {
     if (!add_when_possible(frames_[index], batch, give_up)) {
@@ -243,13 +306,20 @@ bool Checkpointer::write_when_saved(WriteBatch& batch, const GiveUp& give_up) {
 }
 
 bool Checkpointer::wait_saved(Lsn position, const GiveUp& give_up) {
-  constexpr Duration kPatience = 20ms;
   while (!log_.wait_saved(position, after(kPatience), runtime::Interruptible::kNo)) {
     if (give_up()) {
       return false;
     }
   }
   return true;
+}
+
+bool Checkpointer::commit(const Note& note) {
+  const bool committed = commit(note.checkpoint);
+  if (committed) {
+    room_.settle(note.pages, note.checkpoint.redo);
+  }
+  return committed;
 }
 
 bool Checkpointer::commit(const Checkpoint& checkpoint) {

@@ -5,7 +5,8 @@
 // So a page is written at most once a turn, and recovery replays little more than one turn of log.
 // Writing all the pages and then starting again would replay up to two.
 //
-// While it is ahead of its pace, it gives disk space back.
+// While it is ahead of its pace, or has no room for a page, it gives disk space back. When room is
+// short (room.h), it takes whole checkpoints at full speed in between.
 #pragma once
 
 #include <atomic>
@@ -21,7 +22,9 @@
 #include "pages/evictor.h"
 #include "pages/frames.h"
 #include "pages/page_store.h"
+#include "pages/room.h"
 #include "pages/write_batch.h"
+#include "runtime/sync.h"
 
 namespace baton::pages {
 
@@ -36,7 +39,8 @@ class Checkpointer {
     bool writes_pages = true;  // Not on a node that keeps none.
   };
 
-  Checkpointer(Frames& frames, const Evictor& evictor, PageStore& store, log::Log& log, Pace pace);
+  Checkpointer(Frames& frames, const Evictor& evictor, PageStore& store, log::Log& log, Room& room,
+               Pace pace);
   ~Checkpointer();
 
   // start() and stop() are for one thread at a time.
@@ -46,6 +50,8 @@ class Checkpointer {
   void abandon() { abandoned_.store(true); }
   // Blocks the thread. Needs an earlier start(), but works after stop().
   bool checkpoint_now(Deadline deadline);
+  // Has the running thread do that. Interruptible.
+  bool await_checkpoint(Deadline deadline);
   // No checkpoint is committed while this is held.
   std::mutex& commit_mutex() { return commit_mutex_; }
 
@@ -59,7 +65,16 @@ class Checkpointer {
     Duration turn;
   };
 
+  struct Note {
+    Room::Mark pages;
+    Checkpoint checkpoint;
+  };
+
   void run();
+  Note take_note() { return {room_.mark_pages(), capture_()}; }
+  bool write_all(WriteBatch& batch, const GiveUp& give_up);
+  void hurry_if_needed();
+  void make_room(WriteBatch& batch);
   bool write_stripe(std::size_t stripe, const StepStart& start, WriteBatch& batch,
                     const GiveUp& give_up);
   void wait_for_progress(const StepStart& start, double fraction, WriteBatch& batch);
@@ -67,10 +82,12 @@ class Checkpointer {
   bool give_back_space(WriteBatch& batch);
   void write_cleared_pages(WriteBatch& batch);
   bool write_group(std::size_t group, WriteBatch& batch, const GiveUp& give_up);
+  bool try_write_group(std::size_t group, WriteBatch& batch, const GiveUp& give_up);
   bool add_when_possible(Frame& frame, WriteBatch& batch, const GiveUp& give_up);
   bool write_when_saved(WriteBatch& batch, const GiveUp& give_up);
   bool wait_saved(Lsn position, const GiveUp& give_up);
   bool commit(const Checkpoint& checkpoint);
+  bool commit(const Note& note);
   std::size_t count_groups() const;
   bool has_dirty_page(std::size_t group) const;
 
@@ -78,6 +95,7 @@ class Checkpointer {
   const Evictor& evictor_;
   PageStore& store_;
   log::Log& log_;
+  Room& room_;
   const Pace pace_;
   std::function<Checkpoint()> capture_;
   Lsn opened_at_{};
@@ -89,7 +107,9 @@ class Checkpointer {
   std::mutex commit_mutex_;
   std::atomic<bool> abandoned_ = false;
   std::atomic<bool> stopping_ = false;
-  io::Doorbell doorbell_;
+  std::atomic<std::uint64_t> requested_ = 0;
+  runtime::Watermark served_;  // Of those requests.
+  io::Doorbell& doorbell_ = room_.doorbell;
   std::jthread thread_;
 };
 

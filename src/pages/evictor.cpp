@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "io/long_wait.h"
 #include "runtime/task.h"
 
 namespace baton::pages {
@@ -50,10 +51,12 @@ Visit visit(Frame& frame) {
 
 }  // namespace
 
-Evictor::Evictor(Frames& frames, PageStore& store, log::Log& log, Tally& tally)
+Evictor::Evictor(Frames& frames, PageStore& store, log::Log& log, const io::Disk& disk,
+                 Tally& tally)
     : frames_(frames),
       store_(store),
       log_(log),
+      disk_(disk),
       tally_(tally),
       reserve_(std::clamp<std::size_t>(frames.capacity() / 16, 2, 1024)),
       sweepers_(std::min(1 + frames.capacity() / kFramesPerSweeper, kMostSweepers)) {
@@ -76,7 +79,11 @@ void Evictor::run(io::Doorbell& doorbell) {
       frames_.warm();
     }
     const std::size_t free = frames_.free_count();
-    if (free >= reserve_ || evict(batch, reserve_ - free) == 0) {
+    const std::uint64_t refusals = batch.refusals();
+    const bool is_done = free >= reserve_ || evict(batch, reserve_ - free) == 0;
+    if (batch.refusals() != refusals) {
+      std::this_thread::sleep_for(kPauseWithoutRoom);
+    } else if (is_done) {
       doorbell.wait_until(kNever);
     }
   }
@@ -110,13 +117,44 @@ Frame* Evictor::try_take_frame() {
 }
 
 // Writes, not reads, limit a pool that is mostly dirty, so whoever loads pages helps with them.
-Frame& Evictor::take_frame() {
+Frame& Evictor::take_frame(runtime::Interruptible interruptible) {
+  io::LongWait wait;
   for (runtime::Backoff backoff;; backoff.pause()) {
     if (Frame* frame = try_take_frame()) {
       return *frame;
     }
-    runtime::run_blocking([this] { evict_or_wait(); });
+    if (!disk_.is_out_of_room()) {
+      runtime::run_blocking([this] { evict_or_wait(); });
+    } else if (Frame* frame = frames_.try_take_free(Frames::Take::kEvenLast)) {
+      return *frame;
+    } else {
+      free_any_clean();
+    }
+    if (interruptible == runtime::Interruptible::kYes) {
+      wait.check_interrupt();
+    }
   }
+}
+
+// Clean pages take turns, whatever their credit. There may be only a few among all the frames.
+bool Evictor::free_any_clean() {
+  const std::size_t count = frames_.used();
+  for (std::size_t steps = 1; steps <= count; ++steps) {
+    Frame& frame = frames_[hand_.fetch_add(1, std::memory_order_relaxed) % count];
+    if (!frame.has_unstored_changes() && try_free(frame)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool Evictor::can_spare_frame() {
+  while (frames_.free_count() == 0) {
+    if (!free_any_clean()) {
+      return false;
+    }
+  }
+  return true;
 }
 
 void Evictor::evict_or_wait() {

@@ -22,13 +22,21 @@ namespace baton::pages {
 
 class Evictor {
  public:
-  Evictor(Frames& frames, PageStore& store, log::Log& log, Tally& tally);
+  Evictor(Frames& frames, PageStore& store, log::Log& log, const io::Disk& disk, Tally& tally);
   ~Evictor();
 
   // Returns a latched frame with no page. Evicts one itself if it has to, or waits until it can.
-  Frame& take_frame();
+  // It can be interrupted only once it has waited unusually long.
+  Frame& take_frame(runtime::Interruptible interruptible = runtime::Interruptible::kNo);
   // The same, but it never waits, and so may give nothing.
   Frame* try_take_frame();
+
+  // Whether a frame is free, beside the last few, or could be freed without a write.
+  bool can_spare_frame();
+  // Then pages that were read ahead could only push out each other.
+  bool is_down_to_last_frames() const {
+    return disk_.is_out_of_room() && frames_.free_count() == 0;
+  }
 
   // Sets the credit of a frame that has just been given a page.
   void welcome(Frame& frame) const;
@@ -53,6 +61,7 @@ class Evictor {
   void run(io::Doorbell& doorbell);
   Frame* take_if_free();
   void evict_or_wait();
+  bool free_any_clean();
   bool has_evicted() const { return has_evicted_.load(std::memory_order_relaxed); }
   Lsn limit() const { return spilled_.load() ? kAnyPosition : log_.saved(); }
   std::size_t evict(WriteBatch& batch, std::size_t wanted);
@@ -60,6 +69,7 @@ class Evictor {
   Frames& frames_;
   PageStore& store_;
   log::Log& log_;
+  const io::Disk& disk_;
   Tally& tally_;
   const std::size_t reserve_;  // Free frames to keep.
   std::atomic<bool> has_evicted_ = false;

@@ -11,6 +11,9 @@ namespace {
 // An optimistic reader can follow a torn offset past its page before it finds out.
 constexpr std::size_t kOverrunBytes = 128 << 10;
 
+constexpr std::size_t kShareKeptDivisor = 32;
+constexpr std::size_t kMostKeptFrames = 256;
+
 constexpr std::size_t kWarmStepBytes = 2 << 20;
 constexpr std::size_t kMostWarmAheadBytes = 16 << 20;
 
@@ -18,6 +21,7 @@ constexpr std::size_t kMostWarmAheadBytes = 16 << 20;
 
 Frames::Frames(std::size_t capacity)
     : capacity_(capacity),
+      kept_(std::min(capacity / kShareKeptDivisor, kMostKeptFrames)),
       bucket_mask_(std::bit_ceil(capacity) - 1),
       frame_memory_(capacity * sizeof(Frame) + kOverrunBytes, io::Mapping::HugePages::kYes),
       bucket_memory_((bucket_mask_ + 1) * sizeof(std::atomic<Frame*>),
@@ -66,17 +70,18 @@ void Frames::remove(Frame& frame) {
   }
 }
 
-Frame* Frames::try_take_free() {
+Frame* Frames::try_take_free(Take take) {
   // A first touch under the lock would keep every other taker spinning for as long.
   if (const std::size_t next = used() * sizeof(Frame);
       used() < capacity_ && next >= warm_.load(std::memory_order_relaxed)) {
     frame_memory_.populate(next / io::kBlockBytes * io::kBlockBytes, io::kBlockBytes);
   }
   const std::scoped_lock lock(free_lock_);
-  if (free_count() == 0) {
+  const std::size_t count = free_count_.load(std::memory_order_relaxed);
+  if (count <= (take == Take::kSpare ? kept_ : 0)) {
     return nullptr;
   }
-  free_count_.store(free_count() - 1, std::memory_order_relaxed);
+  free_count_.store(count - 1, std::memory_order_relaxed);
   if (!free_.empty()) {
     Frame* frame = free_.back();
     free_.pop_back();
@@ -84,6 +89,7 @@ Frame* Frames::try_take_free() {
   }
   const std::size_t index = used();
   auto* frame = new (&frames_[index]) Frame;
+  frame->dirtied = &dirtied_;
   used_.store(index + 1);
   return frame;
 }
@@ -106,7 +112,7 @@ void Frames::give_back(Frame& frame) {
   frame.listed_bytes.store(0, std::memory_order_relaxed);
   const std::scoped_lock lock(free_lock_);
   free_.push_back(&frame);
-  free_count_.store(free_count() + 1, std::memory_order_relaxed);
+  free_count_.store(free_count_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
 }
 
 }  // namespace baton::pages

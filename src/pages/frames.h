@@ -4,6 +4,7 @@
 // guard from its last use can never validate again.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstddef>
@@ -47,6 +48,12 @@ struct alignas(kCacheLineBytes) Frame {
     io::optimistic_fence(std::memory_order_acquire);
     return version.load(std::memory_order_relaxed) == seen;
   }
+  // Call before setting `dirty` for a change, and not for a write that came to nothing.
+  void count_if_clean() {
+    if (!dirty.load(std::memory_order_relaxed)) {
+      dirtied->fetch_add(1, std::memory_order_relaxed);
+    }
+  }
   void touch() {
     if (!referenced.load(std::memory_order_relaxed)) {
       referenced.store(true, std::memory_order_relaxed);
@@ -60,6 +67,7 @@ struct alignas(kCacheLineBytes) Frame {
   std::atomic<std::uint64_t> version = 1;  // Odd while latched.
   std::atomic<PageId> page = kNoPage;
   std::atomic<Frame*> next = nullptr;       // In its bucket.
+  std::atomic<std::uint64_t>* dirtied;      // The pool's count.
   std::atomic<bool> referenced = false;     // Since the clock last passed.
   std::atomic<bool> changed = false;        // The same.
   std::atomic<std::int16_t> credit = 0;     // Turns of the clock that it may yet go unused.
@@ -114,10 +122,16 @@ class Frames {
   bool insert(Frame& frame, PageId page);
   void remove(Frame& frame);
 
-  // Returns a latched frame with no page, or null.
-  Frame* try_take_free();
+  // Returns a latched frame with no page, or null. The last few are kept for the day when no dirty
+  // page can be written, so that readers can go on, and do not count as free.
+  enum class Take : bool { kSpare, kEvenLast };
+  Frame* try_take_free(Take take = Take::kSpare);
   void give_back(Frame& frame);
-  std::size_t free_count() const { return free_count_.load(std::memory_order_relaxed); }
+  std::size_t free_count() const {
+    return std::max(free_count_.load(std::memory_order_relaxed), kept_) - kept_;
+  }
+  // How often a clean page has become dirty.
+  std::uint64_t dirtied() const { return dirtied_.load(std::memory_order_relaxed); }
 
   void note_cleared(Frame& frame) {
     frame.cleared.store(true);
@@ -143,6 +157,7 @@ class Frames {
   std::atomic<Frame*>& link_to(PageId page);
 
   const std::size_t capacity_;
+  const std::size_t kept_;
   const std::size_t bucket_mask_;
   io::Mapping frame_memory_;
   io::Mapping bucket_memory_;
@@ -151,7 +166,8 @@ class Frames {
 
   alignas(kCacheLineBytes) std::array<SpinLock, 1024> bucket_locks_;
 
-  std::atomic<std::size_t> warm_ = 0;  // Bytes.
+  alignas(kCacheLineBytes) std::atomic<std::uint64_t> dirtied_ = 0;
+  alignas(kCacheLineBytes) std::atomic<std::size_t> warm_ = 0;  // Bytes.
   std::atomic<std::size_t> cleared_ = 0;
 
   SpinLock free_lock_;

@@ -41,6 +41,7 @@ class [[nodiscard]] WriteGuard {
   }
   // Has the page stored whole, though it has not changed.
   void mark_for_writing() {
+    frame_->count_if_clean();
     frame_->dirty.store(true, std::memory_order_relaxed);
     frame_->listed_bytes.store(0, std::memory_order_relaxed);
   }

@@ -39,7 +39,7 @@ io::Reads Loader::start(std::span<const PageId> pages, io::Need need) {
       wanted.push_back({page, std::move(place)});
     }
   }
-  if (wanted.empty()) {
+  if (wanted.empty() || evictor_.is_down_to_last_frames()) {
     return {};
   }
   std::ranges::sort(wanted, {}, &Wanted::on_disk);
@@ -80,7 +80,7 @@ Frame* Loader::load(PageId page, runtime::Interruptible interruptible) {
   if (frames_.find_quickly(page) != nullptr) {
     return nullptr;
   }
-  Frame& frame = evictor_.take_frame();
+  Frame& frame = evictor_.take_frame(interruptible);
   return install(frame, page, place.extent, packed, OnDamage::kFindOut) ? &frame : nullptr;
 }
 

@@ -51,6 +51,10 @@ void Merger::run() {
   io::Reads reads;
   while (!stopping_.load()) {
     pool_.wait(reads);
+    if (pool_.room().must_wait()) {
+      Room::pause();
+      continue;
+    }
     const std::vector<PageId> arrived = std::exchange(pages, choose(most));
     reads = pool_.start_fetching(pages);
     const std::size_t used_before = chunks_.used_bytes();
@@ -136,7 +140,9 @@ void Merger::write(std::span<const PageId> pages, WriteBatch& batch) {
   if (!pages.empty() && batch.frames().empty()) {
     runtime::sleep_for(1ms);
   }
-  batch.write();
+  if (!batch.write()) {
+    runtime::sleep_for(kPauseWithoutRoom);
+  }
 }
 
 }  // namespace baton::pages

@@ -1,5 +1,6 @@
 #include "pages/slice_file.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -10,7 +11,9 @@
 
 #include "io/batch.h"
 #include "io/memory.h"
+#include "io/waiting_disk.h"
 #include "log/file_format.h"
+#include "runtime/task.h"
 
 namespace baton::pages {
 namespace {
@@ -93,10 +96,14 @@ std::string SliceFile::read(Extent extent) const {
 }
 
 void SliceFile::grow_to(std::uint32_t blocks) {
-  const std::scoped_lock lock(growth_mutex_);
+  std::unique_lock lock(growth_mutex_, std::try_to_lock);
+  for (runtime::Backoff backoff; !lock && !lock.try_lock(); backoff.pause()) {
+    io::give_up_if_out_of_room(disk_);
+  }
   if (!file_) {
-    file_ = open_alone(disk_, path_, io::Disk::Create::kIfMissing);
-    kSliceFormat.write(*file_, {});
+    std::unique_ptr<io::File> made = open_alone(disk_, path_, io::Disk::Create::kIfMissing);
+    kSliceFormat.write(*made, {});
+    file_ = std::move(made);
   }
   if (const std::uint64_t bytes = std::uint64_t{blocks} * kBlockBytes; bytes > bytes_) {
     file_->resize(bytes);
@@ -105,36 +112,53 @@ void SliceFile::grow_to(std::uint32_t blocks) {
 }
 
 void SliceFile::write(std::span<Extent> extents, const char* packed) {
-  thread_local const io::Mapping aligned(kMostPagesInOneWrite * kPageBytes);
-  while (!extents.empty()) {
-    const std::span<Extent> part = extents.first(std::min(extents.size(), kMostPagesInOneWrite));
-    extents = extents.subspan(part.size());
-    const auto [runs, limit] = with_blocks([&](BlockAllocator& blocks) {
-      auto placed = place(part, blocks);
-      return std::pair(std::move(placed), blocks.limit());
+  std::size_t placed = 0;
+  absl::Cleanup frees = [&] {
+    with_blocks([&](BlockAllocator& blocks) {
+      std::ranges::for_each(extents.first(placed), [&](Extent extent) { blocks.free(extent); });
+      blocks.retreat();
     });
-    grow_to(limit);
-
-    std::vector<io::Request> writes;
-    char* to = aligned.data();
-    auto next = part.begin();
+  };
+  while (placed < extents.size()) {
+    const std::span<Extent> part =
+        extents.subspan(placed, std::min(extents.size() - placed, kMostPagesInOneWrite));
+    const auto [runs, limit] = with_blocks([&](BlockAllocator& blocks) {
+      auto chosen = place(part, blocks);
+      return std::pair(std::move(chosen), blocks.limit());
+    });
+    placed += part.size();
+    std::uint32_t end = disk_.is_full() ? 0 : limit;  // Only with room to spare does it grow ahead.
     for (const BlockAllocator::Run& run : runs) {
-      const std::uint32_t bytes = run.blocks * kBlockBytes;
-      const std::uint64_t offset = std::uint64_t{run.first} * kBlockBytes;
-      std::uint32_t used = 0;
-      for (; next != part.end() && (next->sectors == 0 || next->offset() == offset + used) &&
-             used + next->bytes() <= bytes;
-           ++next) {
-        used += next->bytes();
-      }
-      std::memcpy(to, packed, used);
-      std::memset(to + used, 0, bytes - used);
-      writes.push_back({file_.get(), offset, bytes, to});
-      packed += used;
-      to += bytes;
+      end = std::max(end, run.first + run.blocks);
     }
-    io::write_all(writes);
+    grow_to(end);
+    write_runs(runs, part, packed);
   }
+  std::move(frees).Cancel();
+}
+
+void SliceFile::write_runs(std::span<const BlockAllocator::Run> runs,
+                           std::span<const Extent> extents, const char*& packed) {
+  thread_local const io::Mapping aligned(kMostPagesInOneWrite * kPageBytes);
+  std::vector<io::Request> writes;
+  char* to = aligned.data();
+  auto next = extents.begin();
+  for (const BlockAllocator::Run& run : runs) {
+    const std::uint32_t bytes = run.blocks * kBlockBytes;
+    const std::uint64_t offset = std::uint64_t{run.first} * kBlockBytes;
+    std::uint32_t used = 0;
+    for (; next != extents.end() && (next->sectors == 0 || next->offset() == offset + used) &&
+           used + next->bytes() <= bytes;
+         ++next) {
+      used += next->bytes();
+    }
+    std::memcpy(to, packed, used);
+    std::memset(to + used, 0, bytes - used);
+    writes.push_back({file_.get(), offset, bytes, to});
+    packed += used;
+    to += bytes;
+  }
+  io::write_all(writes);
 }
 
 bool SliceFile::cut() {

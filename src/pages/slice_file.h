@@ -28,6 +28,7 @@ class SliceFile {
 
   std::string read(Extent extent) const;
   // Chooses each extent's first sector and marks it live. They lie one after another in `packed`.
+  // If it throws, none is live.
   void write(std::span<Extent> extents, const char* packed);
   // Cuts a few megabytes of free blocks off the end. Returns false if there are none.
   bool cut();
@@ -41,6 +42,8 @@ class SliceFile {
 
  private:
   void grow_to(std::uint32_t blocks);
+  void write_runs(std::span<const BlockAllocator::Run> runs, std::span<const Extent> extents,
+                  const char*& packed);
 
   io::Disk& disk_;
   const std::filesystem::path path_;

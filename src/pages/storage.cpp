@@ -35,11 +35,12 @@ Storage::Storage(const StorageOptions& options)
       local_(folder_, chunks_, tally_),
       store_(folder_, local_),
       log_(folder_.log_options(), store_.last_checkpoint().redo),
-      evictor_(frames_, store_, log_, tally_),
+      evictor_(frames_, store_, log_, *options.disk, tally_),
+      room_(options, frames_, evictor_, chunks_, log_, store_.last_checkpoint().redo),
       borrower_(frames_, evictor_, store_, log_, options.peers, tally_),
-      pool_(frames_, evictor_, local_, chunks_, borrower_, tally_),
+      pool_(frames_, evictor_, local_, chunks_, borrower_, room_, tally_),
       merger_(frames_, pool_, local_, store_, chunks_, log_, tally_),
-      checkpointer_(frames_, evictor_, store_, log_, pace_of(options)) {
+      checkpointer_(frames_, evictor_, store_, log_, room_, pace_of(options)) {
   store_.prepare();
   local_.prepare();
   merger_.start();
@@ -70,6 +71,7 @@ std::vector<std::string> Storage::check_own_files() {
 
 void Storage::begin_shutdown() {
   borrower_.stop();
+  room_.stop();
   evictor_.allow_spilling();
   checkpointer_.abandon();
 }

@@ -24,6 +24,7 @@ class Storage {
 
   log::Log& log() { return log_; }
   BufferPool& pool() { return pool_; }
+  Room& room() { return room_; }
   Holdings& holdings() { return store_; }
   Borrower& borrower() { return borrower_; }
   const Tally& tally() const { return tally_; }
@@ -37,6 +38,8 @@ class Storage {
   // Takes one at full speed, after stop_checkpoints() too. Returns false if its position was not
   // saved by the deadline.
   bool checkpoint_now(Deadline deadline);
+  // The same while checkpoints are running, but by their thread, so the wait can be interrupted.
+  bool await_checkpoint(Deadline deadline) { return checkpointer_.await_checkpoint(deadline); }
 
   // Reads from the disk what a start would need, apart from pages, and describes each damage.
   std::vector<std::string> check_own_files();
@@ -57,6 +60,7 @@ class Storage {
   Holdings store_;
   log::Log log_;
   Evictor evictor_;
+  Room room_;
   Borrower borrower_;
   BufferPool pool_;
   Merger merger_;

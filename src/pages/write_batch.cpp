@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "io/background.h"
+#include "io/waiting_disk.h"
 
 namespace baton::pages {
 namespace {
@@ -32,7 +33,7 @@ WriteBatch::WriteBatch(PageStore& store, const log::Log& log, std::size_t capaci
       capacity_(capacity),
       copies_(std::make_unique_for_overwrite<char[]>(capacity * kPageBytes)) {}
 
-WriteBatch::~WriteBatch() {
+void WriteBatch::give_up() {
   for (Frame* frame : frames_) {
     frame->dirty.store(true);
     frame->unclaim();
@@ -59,6 +60,7 @@ WriteBatch::Outcome WriteBatch::queue_changes(Frame& frame, Lsn limit) {
     if (!frame.held_still.load()) {
       return Outcome::kBusy;
     }
+    frame.count_if_clean();
     frame.dirty.store(true);  // Nobody gets the latch now, and a copy needs none.
     return Outcome::kClean;
   }
@@ -67,6 +69,7 @@ WriteBatch::Outcome WriteBatch::queue_changes(Frame& frame, Lsn limit) {
   if (position <= limit && page != kNoPage) {
     const std::string_view list(frame.changes.data(), frame.listed_bytes.exchange(0));
     if (!list.empty() && (position > log_.saved() || !store_.queue(page, list))) {
+      frame.count_if_clean();
       frame.dirty.store(true);
     }
   }
@@ -105,15 +108,23 @@ WriteBatch::Outcome WriteBatch::copy_claimed(Frame& frame, Lsn limit, char* copy
   return Outcome::kAdded;
 }
 
-void WriteBatch::write() {
+bool WriteBatch::write() {
   if (frames_.empty()) {
-    return;
+    return true;
   }
-  io::stop_node_on_failure([this] { store_.write(images_); });
-  std::ranges::for_each(frames_, &Frame::unclaim);
+  bool written = false;
+  io::stop_node_on_failure(
+      [&] { written = io::try_without_waiting([this] { store_.write(images_); }); });
+  if (written) {
+    std::ranges::for_each(frames_, &Frame::unclaim);
+  } else {
+    give_up();
+    ++refusals_;
+  }
   frames_.clear();
   images_.clear();
   newest_ = Lsn{};
+  return written;
 }
 
 }  // namespace baton::pages

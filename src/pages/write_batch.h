@@ -20,6 +20,8 @@
 namespace baton::pages {
 
 inline constexpr Lsn kAnyPosition{~std::uint64_t{0}};
+// How long a background thread pauses after a write for which there was no room.
+inline constexpr Duration kPauseWithoutRoom = std::chrono::milliseconds(100);
 
 class WriteBatch {
  public:
@@ -27,7 +29,7 @@ class WriteBatch {
   WriteBatch(const WriteBatch&) = delete;
   WriteBatch& operator=(const WriteBatch&) = delete;
   // Pages that were not written are dirty again.
-  ~WriteBatch();
+  ~WriteBatch() { give_up(); }
 
   enum class Outcome {
     kAdded,
@@ -43,10 +45,14 @@ class WriteBatch {
   // The position that must be saved before write().
   Lsn newest() const { return newest_; }
 
-  // Empties the batch. A failure stops the node.
-  void write();
+  // Empties the batch. It never waits for room: without that it returns false, and the pages are
+  // dirty again. Any other failure stops the node.
+  bool write();
+  // How often it has returned false.
+  std::uint64_t refusals() const { return refusals_; }
 
  private:
+  void give_up();
   Outcome queue_changes(Frame& frame, Lsn limit);
   Outcome copy_claimed(Frame& frame, Lsn limit, char* copy);
 
@@ -57,6 +63,7 @@ class WriteBatch {
   std::vector<Frame*> frames_;
   std::vector<PageImage> images_;
   Lsn newest_{};
+  std::uint64_t refusals_ = 0;
 };
 
 }  // namespace baton::pages

@@ -169,7 +169,8 @@ void Lender::send_answers(Channel& channel, Outbox& outbox) {
     while (const auto answers = outbox.take()) {
       Report report{.held = store_.storage().holdings().held(),
                     .replayed = store_.published(),
-                    .durable = store_.log().durable()};
+                    .durable = store_.log().durable(),
+                    .room = store_.storage().room().report()};
       complete_(report);
       ByteWriter out(channel.draft());
       report.write(out);

@@ -24,11 +24,16 @@ Question Question::read(ByteReader& in) {
 
 void Report::write(ByteWriter& out) const {
   out.fixed(held).varint(caught_up).varint(replayed).varint(durable).varint(obeyed);
+  out.varint(room.capacity).varint(room.available).varint(room.full).varint(room.log_limit);
 }
 
 Report Report::read(ByteReader& in) {
-  return {in.fixed<pages::ShardSet>(), in.varint<bool>(), in.varint<Lsn>(), in.varint<Lsn>(),
-          in.varint()};
+  return {in.fixed<pages::ShardSet>(),
+          in.varint<bool>(),
+          in.varint<Lsn>(),
+          in.varint<Lsn>(),
+          in.varint(),
+          {in.varint(), in.varint(), in.varint<bool>(), in.varint<Lsn>()}};
 }
 
 void Answer::write(ByteWriter& out) const {

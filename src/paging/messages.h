@@ -14,6 +14,7 @@
 #include "base/bytes.h"
 #include "base/clock.h"
 #include "pages/page_source.h"
+#include "pages/room_report.h"
 #include "pages/shards.h"
 
 namespace baton::paging {
@@ -38,6 +39,7 @@ struct Report {
   Lsn replayed{};
   Lsn durable{};             // It needs no log before this from anyone.
   std::uint64_t obeyed = 0;  // The last placement whose spare shards it has let go.
+  pages::RoomReport room;
 
   void write(ByteWriter& out) const;
   static Report read(ByteReader& in);

@@ -286,6 +286,17 @@ Lsn pace_limit(const Sightings& seen, Lsn saved) {
   return limit;
 }
 
+std::vector<pages::PeerRoom> rooms_of(const Sightings& seen) {
+  std::vector<pages::PeerRoom> rooms;
+  for (const auto& [name, sighting] : seen) {
+    if (const Report* report = current_report(sighting);
+        report && report->held != ShardSet::kNone) {
+      rooms.push_back({report->room, report->held});
+    }
+  }
+  return rooms;
+}
+
 ShardSet short_of_copies(const Sightings& seen, unsigned copies, Lsn saved) {
   ShardSet few{};
   for (unsigned shard = 0; shard < kShards; ++shard) {

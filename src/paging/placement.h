@@ -56,6 +56,9 @@ Lsn oldest_needed_log(const Placement& placement, const Sightings& seen);
 // How far the primary may append before it should wait for the page servers.
 Lsn pace_limit(const Sightings& seen, Lsn saved);
 
+// Of the servers that are within reach and follow the log.
+std::vector<pages::PeerRoom> rooms_of(const Sightings& seen);
+
 // Those that fewer than `copies` servers hold which are within reach and follow the log.
 pages::ShardSet short_of_copies(const Sightings& seen, unsigned copies, Lsn saved);
 

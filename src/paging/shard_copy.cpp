@@ -5,6 +5,7 @@
 #include <deque>
 #include <optional>
 
+#include "io/waiting_disk.h"
 #include "tree/page_map.h"
 #include "txn/core.h"
 
@@ -13,6 +14,13 @@ namespace {
 
 constexpr std::size_t kPagesInFlight = 96;
 constexpr Duration kLongestCheckpointWait = std::chrono::seconds(30);
+
+// A copy must not be what fills the disk, since the shards that are there already would suffer.
+void require_room(const pages::Room& room) {
+  if (room.report().available < 2 * io::WaitingDisk::kMarginBytes) {
+    throw SqlError(sqlstate::kDiskFull, "the disk has no room for more shards");
+  }
+}
 
 class Copier {
  public:
@@ -76,6 +84,9 @@ class Copier {
       return true;
     }
     drain(kPagesInFlight * 3 / 4);
+    pages::Room& room = forest_.pool.room();
+    room.await();
+    require_room(room);
     return !give_up_();
   }
 
@@ -103,6 +114,7 @@ class Copier {
 }  // namespace
 
 void copy_shards(txn::Store& store, pages::ShardSet shards, const std::function<bool()>& give_up) {
+  require_room(store.storage().room());
   pages::Holdings& holdings = store.storage().holdings();
   holdings.begin_keeping(shards);
   const absl::Cleanup undoes = [&] {

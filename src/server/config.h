@@ -32,7 +32,7 @@ struct Config {
   std::optional<std::uint64_t> memory_bytes;
   double memory_percent = kDefaultMemoryPercent;  // Of the machine's, if there are no bytes.
   // These two cap what snapshots and slots keep. They are unset because no constant suits every
-  // disk. Set them if some node has less room than the primary (journal/retention-limit.md).
+  // disk (journal/retention-limit.md).
   std::uint64_t retention_bytes = kAsTheDiskAllows;
   std::uint64_t slot_retention_bytes = kAsTheDiskAllows;
   unsigned workers = 0;  // Zero is one for each core that the process may run on.

@@ -207,9 +207,10 @@ void reload_certificate(const Config& config, std::optional<runtime::TlsIdentity
 }
 
 // The node must never count as full because of what a query has spilled.
-std::uint64_t room_for_data(const Config& config) {
+std::uint64_t room_for_data(const Config& config, std::uint64_t promised) {
   std::uint64_t room = io::free_bytes_at(config.data_dir);
-  while (room < 2 * io::WaitingDisk::kMarginBytes && sql::exec::SpillFile::sacrifice_largest()) {
+  while (room < promised + 2 * io::WaitingDisk::kMarginBytes &&
+         sql::exec::SpillFile::sacrifice_largest()) {
     room = io::free_bytes_at(config.data_dir);
   }
   return room;
@@ -248,7 +249,7 @@ void run_node(const Config& config) {
   const runtime::TlsIdentity* identity = tls ? &*tls : nullptr;
   take_memory(config);
   SqlDoor door(config, identity);
-  io::WaitingDisk disk(io::system_disk(), [&] { return room_for_data(config); });
+  io::WaitingDisk disk(io::system_disk(), [&] { return room_for_data(config, disk.promised()); });
   const auto watch_until_the_end = [&](const std::function<cluster::NodeStatus()>& status) {
     const absl::Cleanup lets_the_node_end = [&] { disk.stop_waiting(); };
     Monitor monitor(config.metrics_token, [&] {

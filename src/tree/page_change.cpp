@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "base/schedule_point.h"
 #include "pages/redo.h"
+#include "tree/delta.h"
 #include "tree/leaf_change.h"
 #include "tree/stamp.h"
 
@@ -48,6 +49,14 @@ void insert_entries(ByteReader& arguments, Node& node) {
     copy_bytes(value, payload.data() + Stamp::kLongBytes);
     node.insert(slot, key, {payload.data(), payload_bytes(value.size())});
   }
+}
+
+void patch_entry(ByteReader& arguments, Node& node) {
+  const int slot = arguments.varint<int>();
+  const std::string_view stamp = arguments.sized();
+  std::string payload(value_of(node.payload(slot)));
+  apply_delta(arguments.rest(), payload);
+  node.replace(slot, payload.insert(0, stamp));
 }
 
 // A larger part, as of a merge, is not worth keeping in place of its page.
@@ -114,6 +123,15 @@ void PageChange::replace(Page page, int slot, std::string_view payload) {
   edit(page, Edit::kReplace, [&](ByteWriter to) { to.varint(slot).bytes(payload); });
 }
 
+void PageChange::patch(Page page, int slot, std::string_view payload) {
+  const std::string_view value = value_of(payload);
+  std::string delta;
+  append_delta(value_of(node(page).payload(slot)), value, delta);
+  edit(page, Edit::kPatch, [&](ByteWriter to) {
+    to.varint(slot).sized(payload.substr(0, payload.size() - value.size())).bytes(delta);
+  });
+}
+
 void PageChange::remove(Page page, int first, int count) {
   edit(page, Edit::kRemove, [&](ByteWriter to) { to.varint(first).varint(count); });
 }
@@ -163,6 +181,8 @@ void PageChange::apply_in_place(char* page, Edit kind, std::string_view argument
       const int slot = from.varint<int>();
       return node.replace(slot, from.rest());
     }
+    case Edit::kPatch:
+      return patch_entry(from, node);
     case Edit::kRemove: {
       const int first = from.varint<int>();
       return node.remove(first, from.varint<int>());

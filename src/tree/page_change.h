@@ -56,6 +56,8 @@ class PageChange {
   // `run` is from add_to_run(). Each of its entries gets this writer and statement, and no chain.
   void insert_run(Page page, TxnId writer, std::uint32_t statement, std::string_view run);
   void replace(Page page, int slot, std::string_view payload);
+  // The same for a leaf's entry, but of its value only the bytes that differ are logged.
+  void patch(Page page, int slot, std::string_view payload);
   void remove(Page page, int first, int count);
   void set_bytes(Page page, std::size_t offset, std::string_view bytes);
   // Leaves a page of no tree, which takes no disk space.
@@ -81,7 +83,8 @@ class PageChange {
     kRemove,
     kSetBytes,
     kClear,
-    kInsertRun
+    kInsertRun,
+    kPatch
   };
   struct Latched {
     pages::WriteGuard guard;

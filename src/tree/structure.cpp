@@ -248,6 +248,7 @@ void free_children(Forest& forest, PageId id) {
     return;
   }
   while (true) {
+    forest.pool.room().await();
     PageId last{};
     {
       const pages::WriteGuard page = forest.pool.write(id);

@@ -58,14 +58,18 @@ void VersionStore::open_lanes(std::uint64_t longest_span, std::size_t memory_byt
   const std::uint64_t placed_span = std::min(longest_span, kLongestPlacedSpan);
   const std::size_t places = std::min(memory_bytes / kMemoryForEachPlace,
                                       placed_span / kPageBytes / kPagesInSpanForEachPlace);
-  shelves_ = {Lanes{std::vector<Lane>(kLanesForThreads), longest_span},
-              Lanes{std::vector<Lane>(kLanesForThreads), longest_span},
-              Lanes{std::vector<Lane>(std::max<std::size_t>(places, 1)), placed_span}};
+  shelves_ = {Lanes(kLanesForThreads), Lanes(kLanesForThreads),
+              Lanes(std::max<std::size_t>(places, 1))};
+  longest_span_ = longest_span;
+  longest_placed_span_ = placed_span;
 }
 
 VersionStore::Reservation VersionStore::reserve(Shelf shelf, unsigned lane_number,
                                                 const Version& version, std::size_t version_bytes) {
-  auto& [lanes, longest_span] = shelves_[raw(shelf)];
+  Lanes& lanes = shelves_[raw(shelf)];
+  const std::uint64_t longest_span = shelf == Shelf::kPlaced
+                                         ? longest_placed_span_
+                                         : longest_span_.load(std::memory_order_relaxed);
   Lane& lane = lanes[shelf == Shelf::kPlaced ? lane_number : lane_number % kLanesForThreads];
   std::unique_lock lock(lane.mutex);
   const std::size_t bytes = sizeof(Length) + version_bytes;
@@ -222,7 +226,7 @@ void VersionStore::prefetch(VersionAddress address) const {
 VersionPageNumber VersionStore::close_pages(TxnId floor) {
   VersionPageNumber first_open = end_;
   for (Lanes& shelf : shelves_) {
-    for (Lane& lane : shelf.lanes) {
+    for (Lane& lane : shelf) {
       const std::scoped_lock lock(lane.mutex);
       if (lane.summary.newest_writer < floor) {
         close_page(lane);

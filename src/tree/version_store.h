@@ -82,8 +82,10 @@ class VersionStore {
   // `longest_span` since it was opened, because it is kept until its newest version can go, and so
   // are all later pages.
   void open_lanes(std::uint64_t longest_span, std::size_t memory_bytes);
+  // For the shelves whose number of lanes does not depend on it.
+  void set_longest_span(std::uint64_t longest_span) { longest_span_ = longest_span; }
   // How many lanes the placed shelf has.
-  unsigned places() const { return shelves_[raw(Shelf::kPlaced)].lanes.size(); }
+  unsigned places() const { return shelves_[raw(Shelf::kPlaced)].size(); }
 
   // A lane's addresses only rise.
   Reservation reserve(Shelf shelf, unsigned lane, const Version& version,
@@ -127,10 +129,7 @@ class VersionStore {
     std::uint64_t growth_at_opening = 0;
   };
 
-  struct Lanes {
-    std::vector<Lane> lanes;
-    std::uint64_t longest_span = 0;
-  };
+  using Lanes = std::vector<Lane>;
 
   std::uint64_t growth() const { return end_ * pages::kPageBytes + deletions_.total(); }
   void extend_to(VersionPageNumber end);
@@ -141,6 +140,8 @@ class VersionStore {
   std::atomic<VersionPageNumber> begin_;
   std::atomic<VersionPageNumber> end_;
   std::array<Lanes, kShelves> shelves_;
+  std::atomic<std::uint64_t> longest_span_ = 0;
+  std::uint64_t longest_placed_span_ = 0;
 
   DeletionTally deletions_;
 

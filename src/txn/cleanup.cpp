@@ -28,13 +28,15 @@ constexpr std::uint64_t kSpansInRetention = 16;
 constexpr std::uint64_t kLeastSpanBytes = 1 << 20;
 constexpr std::uint64_t kMostSpanBytes = 2ULL << 30;
 
+std::uint64_t longest_span(const Core& core) {
+  return std::clamp(version_limit(core) / kSpansInRetention, kLeastSpanBytes, kMostSpanBytes);
+}
+
 }  // namespace
 
 Cleanup::Cleanup(Core& core)
     : core_(core), cleaned_(core.forest.versions.begin()), gathered_(cleaned_) {
-  core.forest.versions.open_lanes(
-      std::max(std::min(version_limit(core) / kSpansInRetention, kMostSpanBytes), kLeastSpanBytes),
-      core.options.storage.memory_bytes);
+  core.forest.versions.open_lanes(longest_span(core), core.options.storage.memory_bytes);
 }
 
 bool Cleanup::step() {
@@ -60,6 +62,7 @@ bool Cleanup::step() {
   if (more_pages || !tombstones_.empty()) {
     return true;
   }
+  core_.forest.versions.set_longest_span(longest_span(core_));
   warn_of_limits();
   enforce_retention_limit();
   return false;
@@ -133,6 +136,7 @@ void Cleanup::gather_from(tree::VersionPageNumber page) {
 // Returns how many of the keys the leaf covers.
 std::size_t Cleanup::purge_leaf(TreeId tree, std::span<const KeyBatch::Item> items, TxnId floor) {
   schedule_point("cleanup.before_leaf");
+  core_.forest.pool.room().await();
   const std::string_view key = items.front().key;
   std::optional<tree::LatchedEntry> entry = tree::LatchedEntry::find(core_.forest, tree, key);
   if (!entry) {

@@ -29,11 +29,15 @@ Replay::Replay(Core& core, Lsn position, const ReplayState& state)
   for (const SkippedIds ids : state.skipped) {
     core_.order.note_skipped(ids);
   }
+  core_.forest.pool.room().note_replayed(position);
   thread_ = std::jthread(
       [this](const std::stop_token& stop) { io::stop_node_on_failure([&] { run(stop); }); });
 }
 
-void Replay::stop() { thread_ = {}; }
+void Replay::stop() {
+  thread_ = {};
+  core_.forest.pool.room().note_leading();
+}
 
 void Replay::run(const std::stop_token& stop) {
   runtime::describe_thread("replay", runtime::Priority::kReplay);
@@ -50,22 +54,39 @@ void Replay::run(const std::stop_token& stop) {
         return;
       }
     }
-    for (std::size_t first = 0; first < records.size(); first += kBatchRecords) {
-      apply_batch(records.subspan(first, std::min(kBatchRecords, records.size() - first)));
+    while (!records.empty() && await_room()) {
+      records = records.subspan(apply_some(records.first(std::min(kBatchRecords, records.size()))));
     }
   }
 }
 
-void Replay::apply_batch(std::span<const log::Record> records) {
+// Returns false when it is time to stop.
+bool Replay::await_room() {
+  try {
+    while (core_.forest.pool.room().must_wait()) {
+      pages::Room::pause();
+    }
+    return true;
+  } catch (const SqlError&) {
+    return false;
+  }
+}
+
+// Stops early if it must wait for a checkpoint, which needs the mutex. Returns how many it applied.
+std::size_t Replay::apply_some(std::span<const log::Record> records) {
+  pages::Room& room = core_.forest.pool.room();
   core_.forest.pool.await_room_to_defer();
   lookahead_.start(records);
   const std::scoped_lock lock(mutex_);
-  for (std::size_t index = 0; index < records.size(); ++index) {
+  std::size_t applied = 0;
+  do {
     schedule_point("replay.before_record");
-    apply(records[index], lookahead_.advance_to(index));
-  }
+    apply(records[applied], lookahead_.advance_to(applied));
+  } while (++applied < records.size() && !room.must_wait());
   core_.order.publish(snapshot_);
-  position_.advance(raw(records.back().end));
+  room.note_replayed(records[applied - 1].end);
+  position_.advance(raw(records[applied - 1].end));
+  return applied;
 }
 
 void Replay::apply(const log::Record& record, const tree::WriteRecord& write) {

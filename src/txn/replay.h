@@ -31,7 +31,8 @@ class Replay {
 
  private:
   void run(const std::stop_token& stop);
-  void apply_batch(std::span<const log::Record> records);
+  bool await_room();
+  std::size_t apply_some(std::span<const log::Record> records);
   void apply(const log::Record& record, const tree::WriteRecord& write);
   void apply_write(const tree::WriteRecord& write, const log::Record& record);
 

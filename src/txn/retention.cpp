@@ -11,10 +11,30 @@ constexpr std::uint64_t kReservesInDisk = 20;
 constexpr std::uint64_t kLeastReserve = 256 << 20;
 constexpr std::uint64_t kMostReserve = 16ULL << 30;
 
-std::uint64_t limit(const Core& core, std::uint64_t configured, std::uint64_t kept) {
-  std::error_code error;
-  const std::filesystem::space_info disk = std::filesystem::space(core.options.storage.dir, error);
-  return error ? configured : std::min(configured, disk_limit(disk, kept));
+// Every node keeps all of the log, and the pages of its own shards.
+enum class Kept : bool { kLog, kPages };
+
+std::uint64_t limit(const Core& core, std::uint64_t configured, Kept what, std::uint64_t kept) {
+  const pages::Room& room = core.forest.pool.room();
+  std::optional<std::uint64_t> least;
+  const auto fit = [&](std::uint64_t capacity, std::uint64_t available, unsigned shards) {
+    const std::uint64_t most =
+        disk_limit({capacity, available, available}, kept / pages::kShards * shards);
+    least = std::min(least.value_or(UINT64_MAX), most / shards * pages::kShards);
+  };
+  for (const auto& [disk, shards] : room.peers_to_fit()) {
+    if (const unsigned share = what == Kept::kLog ? pages::kShards : count(shards); share > 0) {
+      fit(disk.capacity, disk.available, share);
+    }
+  }
+  // Without word from any page server, this disk stands in for theirs.
+  if (what == Kept::kLog || core.options.storage.keeping != pages::Keeping::kNothing || !least) {
+    std::error_code error;
+    if (const auto own = std::filesystem::space(core.options.storage.dir, error); !error) {
+      fit(own.capacity, own.available - std::min(own.available, room.promised()), pages::kShards);
+    }
+  }
+  return std::min(configured, least.value_or(configured));
 }
 
 std::uint64_t versions_kept(const Core& core) {
@@ -31,18 +51,19 @@ std::uint64_t log_kept(const Core& core, const Slot& slot) {
 std::uint64_t disk_limit(const std::filesystem::space_info& disk, std::uint64_t kept) {
   const std::uint64_t reserve =
       std::clamp<std::uint64_t>(disk.capacity / kReservesInDisk, kLeastReserve, kMostReserve);
-  // What is kept on page servers takes nothing from this disk, which then stands in for theirs.
+  // What is kept elsewhere takes nothing from this disk.
   const std::uint64_t room = std::min<std::uint64_t>(kept + disk.available, disk.capacity);
   return std::max(room, 2 * reserve) - reserve;
 }
 
 std::uint64_t version_limit(const Core& core) {
-  return limit(core, core.options.retention_bytes, versions_kept(core));
+  return limit(core, core.options.retention_bytes, Kept::kPages, versions_kept(core));
 }
 
 std::int64_t room_left(const Core& core, const Slot& slot) {
   const std::uint64_t kept = log_kept(core, slot);
-  return static_cast<std::int64_t>(limit(core, core.options.slot_log_bytes, kept) - kept);
+  return static_cast<std::int64_t>(limit(core, core.options.slot_log_bytes, Kept::kLog, kept) -
+                                   kept);
 }
 
 std::vector<std::string> retention_warnings(Core& core) {

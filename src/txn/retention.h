@@ -1,7 +1,8 @@
 // How much a node keeps for old snapshots, and for each slot. Thread-safe.
 //
-// Each may grow until the disk is down to a reserve, or to its configured limit if that comes
-// first. But a full disk ends nothing that keeps less than the reserve, which cannot be the cause.
+// Each may grow until one of the disks that must hold it is down to a reserve, or to its configured
+// limit if that comes first. But a full disk ends nothing that keeps less than the reserve, which
+// cannot be the cause.
 #pragma once
 
 #include <cstdint>

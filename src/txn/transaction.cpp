@@ -22,6 +22,15 @@ constexpr Duration kImportWait = 30s;
 // A transaction may always have this many, so that a short one never touches the shared budget.
 constexpr std::size_t kUncountedRowLocks = 64;
 
+// Undoing a change logs no more than its version holds, with a stamp and a header.
+constexpr std::uint64_t kUndoOverheadBytes = 32;
+
+// In whole steps, so that a short transaction never touches the shared count.
+std::uint64_t promise_for(std::uint64_t undo_log_bytes) {
+  constexpr std::uint64_t kStepBytes = 8 << 10;
+  return undo_log_bytes / kStepBytes * kStepBytes;
+}
+
 SqlError expired_snapshot() {
   return SqlError(sqlstate::kUndefinedObject, "the snapshot has expired")
       .with_detail("Every transaction that held it has ended, and cleanup has passed it.")
@@ -225,6 +234,11 @@ void Transaction::note_version(TreeId tree, UndoList::Shelf shelf, tree::Version
     self_.first_version_page = page;
   }
   undo_.add(shelf, address);
+  const std::uint64_t promised = promise_for(undo_log_bytes_);
+  undo_log_bytes_ += writes_.version.size() + kUndoOverheadBytes;
+  if (const std::uint64_t more = promise_for(undo_log_bytes_) - promised; more > 0) {
+    core_.forest.pool.room().promise(more);
+  }
   changed_schema_ = changed_schema_ || tree == kCatalogTree;
 }
 
@@ -353,7 +367,8 @@ Savepoint Transaction::savepoint() {
           changes_.size(), next_bulk_lock_,   advisory_.count_for_transaction()};
 }
 
-// Returns false if a page is not to be had or chores are paused, now or in an earlier call.
+// Returns false if a page or room is not to be had, or chores are paused, now or in an earlier
+// call.
 bool Transaction::undo_after(const UndoList::Mark& kept, Undo undo) {
   try {
     if (!failed_undo_) {
@@ -396,6 +411,9 @@ void Transaction::finish() {
   snapshot_pin_.reset();
   exported_pins_.clear();
   undo_.clear();
+  if (const std::uint64_t promised = promise_for(std::exchange(undo_log_bytes_, 0)); promised > 0) {
+    core_.forest.pool.room().withdraw(promised);
+  }
   if (changes_.is_used()) {
     changes_.clear();
   }

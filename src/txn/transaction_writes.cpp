@@ -14,21 +14,36 @@ namespace {
 
 using tree::LatchedEntry;
 
-// The catalog stays open, so that tables and replication slots can be dropped.
-void require_room(const Core& core, TreeId tree) {
-  const bool here = core.options.storage.disk->is_full();
-  if ((here || core.log.replicas_full()) && raw(tree) > tree::kFixedTrees && core.order.leading())
-      [[unlikely]] {
-    throw SqlError(sqlstate::kDiskFull, "could not write: {}",
-                   here ? "the disk is full" : "the synchronous replicas' disks are full")
+void refuse_if_full(const Core& core) {
+  using Peers = pages::Room::Peers;
+  const auto refusal = [](std::string_view why) {
+    return SqlError(sqlstate::kDiskFull, "could not write: {}", why)
         .with_hint("Writes are taken again as soon as there is room.");
+  };
+  const pages::Room& room = core.forest.pool.room();
+  if (core.options.storage.disk->is_full()) [[unlikely]] {
+    throw refusal("the disk is full");
   }
-  if (core.log.is_overgrown() && raw(tree) > tree::kFixedTrees && core.order.leading())
-      [[unlikely]] {
+  if (core.log.replicas_full() || room.are_full(Peers::kVoters)) [[unlikely]] {
+    throw refusal("the synchronous replicas' disks are full");
+  }
+  if (room.are_full(Peers::kPageServers)) [[unlikely]] {
+    throw refusal("the page servers' disks are full");
+  }
+  if (core.log.is_overgrown()) [[unlikely]] {
     throw SqlError(sqlstate::kConfigurationLimitExceeded,
                    "could not write: too much log has not reached a checkpoint")
         .with_detail("A page server is away, or the disk cannot keep up with the writes.")
         .with_hint("Writes are taken again as soon as the log can be let go.");
+  }
+}
+
+// The catalog stays open, so that tables and replication slots can be dropped.
+void require_room(const Core& core, TreeId tree) {
+  if (raw(tree) > tree::kFixedTrees && core.order.leading()) {
+    for (refuse_if_full(core); core.forest.pool.room().must_wait(); refuse_if_full(core)) {
+      pages::Room::pause();
+    }
   }
   core.log.await_allowance();
 }

@@ -40,7 +40,7 @@ class UndoBatch::LeafEditor {
     if (payload.size() > leaf().payload(slot).size() + leaf().free_bytes()) {
       return false;
     }
-    change_.replace(page_, slot, payload);
+    change_.patch(page_, slot, payload);
     replaced_bytes_ += payload.size();
     return true;
   }
@@ -96,6 +96,7 @@ std::vector<tree::VersionAddress> UndoBatch::undo() {
 }
 
 std::size_t UndoBatch::undo_in_leaf(TreeId tree, std::span<const KeyBatch::Item> items) {
+  forest_.pool.room().await();
   std::optional<tree::LatchedEntry> entry =
       tree::LatchedEntry::find(forest_, tree, items.front().key, std::exchange(room_, {}));
   if (!entry) {

@@ -40,8 +40,14 @@ def move_to_small_disk(cluster, node, script=RUN_ONCE, megabytes=256):
 
 @contextlib.contextmanager
 def filled(folder, leave):
-    space = os.statvfs(folder)
-    with (folder / "filler").open("wb") as filler:
-        os.posix_fallocate(filler.fileno(), 0, space.f_bavail * space.f_frsize - leave)
+    def has_filled(filler):
+        space = os.statvfs(folder)
+        if (excess := space.f_bavail * space.f_frsize - leave) > 0:
+            with contextlib.suppress(OSError):  # The node has taken some of it meanwhile.
+                os.posix_fallocate(filler, os.fstat(filler).st_size, excess)
+        return excess <= 0
+
+    with (folder / "filler").open("wb") as file:
+        wait_until(lambda: has_filled(file.fileno()), "the disk is filled")
     yield
     (folder / "filler").unlink()

@@ -298,6 +298,11 @@ Orders Protocol::step(const Facts& facts, Deadline now) {
       orders.lease = tenure_->lease(awake_);
       orders.allowance = tenure_->allowance();
       orders.voters_full = are_all_full(orders.counted);
+      for (const auto& [voter, heard] : voters_) {
+        if (contains(orders.counted, voter) && awake_ - heard.awake < kSilenceLimit) {
+          orders.rooms.push_back({heard.beacon.room});
+        }
+      }
       orders.lapsed = lapsed_;
       orders.ailing = stance_ == Stance::kAiling;
     } else if (stance_ == Stance::kLeaderless) {
@@ -431,7 +436,8 @@ Beacon Protocol::describe(const Facts& facts, Deadline now) const {
           .holders = holders_,
           .oldest_log = facts.oldest_log,
           .unheard = unheard(),
-          .lacks_etcd = last_request_failed_};
+          .lacks_etcd = last_request_failed_,
+          .room = facts.room};
 }
 
 // A beacon is also how a voter finds that the primary's port is closed.

@@ -12,6 +12,7 @@
 
 #include "base/clock.h"
 #include "base/ids.h"
+#include "pages/room_report.h"
 
 namespace baton::cluster {
 
@@ -123,6 +124,7 @@ struct Beacon {
   Lsn oldest_log{};
   Names unheard;  // Voters whose beacons do not reach it.
   bool lacks_etcd = false;
+  pages::RoomReport room;
 };
 
 // What the node's log is used for.
@@ -152,6 +154,7 @@ struct Facts {
   bool open = false;       // It leads, its epoch's first record is saved, and it takes writes.
   std::map<std::string, Lsn> followers;  // On a primary: who is connected, and how far durable.
   Names lapsed;                          // On a primary: replicas whose leases have run out.
+  pages::RoomReport room;
 };
 
 // What the node must do. All but `duty` takes effect before the beacon is sent, and before the
@@ -163,9 +166,10 @@ struct Orders {
   Names lapsed;   // Replicas that the last primary had given up, so a new one keeps nothing for.
   bool serve = false;
   bool ailing = false;
-  bool voters_full = false;      // No voter that could save a commit has room for it.
-  Deadline lease{};              // A primary answers no read after this.
-  std::optional<Lsn> allowance;  // Writers wait while the log is longer than this.
+  bool voters_full = false;            // No voter that could save a commit has room for it.
+  std::vector<pages::PeerRoom> rooms;  // Of those voters.
+  Deadline lease{};                    // A primary answers no read after this.
+  std::optional<Lsn> allowance;        // Writers wait while the log is longer than this.
   // A voter keeps as much log as its primary does, for replicas that are away when it takes over.
   std::optional<Lsn> keep_log_from;
   std::optional<Beacon> beacon;  // For the other voters in its record.

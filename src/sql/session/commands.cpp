@@ -22,7 +22,7 @@ void start(Environment& env, Portal& portal, const ast::Checkpoint& /*checkpoint
                    "must be superuser or have privileges of pg_checkpoint to do CHECKPOINT");
   }
   const Deadline deadline = after(kCheckpointLimit);
-  if (!env.engine.store.storage().checkpoint_now(deadline)) {
+  if (!env.engine.store.storage().await_checkpoint(deadline)) {
     // Only closing the store, to stop or to step down, ends a checkpoint before its deadline.
     if (Clock::now() < deadline) {
       throw SqlError(sqlstate::kAdminShutdown,

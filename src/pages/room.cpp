@@ -1,0 +1,177 @@
+#include "pages/room.h"
+
+#include <algorithm>
+#include <chrono>
+
+#include "base/error.h"
+#include "io/long_wait.h"
+#include "io/waiting_disk.h"
+#include "runtime/task.h"
+#include "runtime/wait_event.h"
+
+namespace baton::pages {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint64_t kMarginBytes = io::WaitingDisk::kMarginBytes;
+// Debt may take a quarter of the margin, or of what is left of it, and is never allowed less than:
+constexpr std::uint64_t kLeastAllowedBytes = 1 << 20;
+// However full a peer is, this much more log may be sent once it has replayed all that it has.
+constexpr std::uint64_t kLeastLeadBytes = kMarginBytes / 8;
+// Far less than the log's smallest buffer. Whoever found that full would wait holding latches.
+constexpr std::uint64_t kMostUnwrittenBytes = 256 << 10;
+
+constexpr Duration kLookInterval = 20ms;
+constexpr Duration kPause = 5ms;
+constexpr Duration kLongestWaitOnFullDisk = 2s;
+
+constexpr runtime::WaitEvent kWait{"IPC", "CheckpointDone"};
+
+std::uint64_t excess(std::uint64_t bytes, std::uint64_t over) {
+  return bytes - std::min(bytes, over);
+}
+
+}  // namespace
+
+Room::Room(const StorageOptions& options, const Frames& frames, Evictor& evictor,
+           const ChunkPool& chunks, const log::Log& log, Lsn checkpoint)
+    : disk_(*options.disk),
+      dir_(options.dir),
+      keeps_pages_(options.keeping != Keeping::kNothing),
+      frames_(frames),
+      evictor_(evictor),
+      chunks_(chunks),
+      log_(log),
+      settled_(raw(checkpoint)) {
+  measure();
+}
+
+// Unlike appended(), batched() seldom changes, so it is cheap to read.
+Lsn Room::applied() const {
+  return std::min(log_.batched(), replayed_.load(std::memory_order_relaxed));
+}
+
+std::uint64_t Room::debt() const {
+  return excess((keeps_pages_ ? raw(mark_pages()) : 0) + raw(applied()),
+                settled_.load(std::memory_order_relaxed));
+}
+
+void Room::settle(Mark pages, Lsn checkpoint) {
+  measure();
+  io::raise(settled_, (keeps_pages_ ? raw(pages) : 0) + raw(checkpoint));
+}
+
+void Room::look() {
+  if (Clock::now() >= next_look_.load()) {
+    measure();
+  }
+}
+
+void Room::measure() {
+  next_look_ = after(kLookInterval);
+  const std::uint64_t owed = promised();
+  const std::uint64_t free = disk_.measure_free(owed);
+  available_ = excess(free, owed);
+  allowed_ = disk_.is_out_of_room()
+                 ? kLeastAllowedBytes
+                 : excess(available_, kMarginBytes) +
+                       std::max(std::min(free, kMarginBytes) / 4, kLeastAllowedBytes);
+  std::error_code error;
+  const std::uint64_t capacity = std::filesystem::space(dir_, error).capacity;
+  capacity_ = error ? 0 : capacity;
+}
+
+bool Room::outruns_peers() const {
+  return std::ranges::any_of(groups_, [end = log_.batched()](const Group& each) {
+    return end > each.log_limit.load(std::memory_order_relaxed);
+  });
+}
+
+bool Room::must_wait() {
+  const std::uint64_t owed = debt();
+  const std::uint64_t allowed = allowed_.load(std::memory_order_relaxed);
+  if (owed > allowed / 2) [[unlikely]] {
+    doorbell.ring();
+  }
+  if (disk_.is_out_of_room()) [[unlikely]] {
+    return (is_leading() && log_.appended() > log_.durable() + kMostUnwrittenBytes) ||
+           outruns_peers() || (keeps_pages_ && !evictor_.can_spare_frame());
+  }
+  return owed > allowed || outruns_peers();
+}
+
+void Room::pause() {
+  const runtime::Waiting waiting(kWait);
+  runtime::sleep_for(kPause, runtime::Interruptible::kYes);
+}
+
+void Room::await() {
+  if (!must_wait()) [[likely]] {
+    return;
+  }
+  const Deadline give_up = after(kLongestWaitOnFullDisk);
+  io::LongWait wait;
+  const runtime::Waiting waiting(kWait);
+  do {
+    if (stopped_) {
+      throw SqlError(sqlstate::kAdminShutdown, "this node is closing its data");
+    }
+    if (Clock::now() > give_up &&
+        (disk_.is_full() || are_full(Peers::kVoters) || are_full(Peers::kPageServers))) {
+      throw SqlError(sqlstate::kDiskFull, "could not write: a disk is full");
+    }
+    wait.check_interrupt();
+    runtime::sleep_for(kPause);
+  } while (must_wait());
+}
+
+// New log takes room once as log, and about once more as pages.
+RoomReport Room::report() const {
+  const std::uint64_t available = available_;
+  const std::uint64_t lead = excess(available, kMarginBytes + debt()) / 2 + kLeastLeadBytes;
+  return {capacity_, available, disk_.is_full(), applied() + lead};
+}
+
+void Room::set_peers(Peers kind, std::vector<PeerRoom> peers) {
+  std::erase_if(peers, [](const PeerRoom& peer) { return peer.disk.capacity == 0; });
+  std::int64_t spare = INT64_MAX;
+  Lsn log_limit = kAnyPosition;
+  for (unsigned shard = 0; shard < kShards; ++shard) {
+    std::int64_t best_spare = -1;
+    Lsn best_limit{};
+    for (const auto& [disk, shards] : peers) {
+      if (has_shard(shards, shard)) {
+        const auto own = static_cast<std::int64_t>(excess(disk.available, kMarginBytes));
+        best_spare = std::max(best_spare, disk.full ? -1 : own);
+        best_limit = std::max(best_limit, disk.log_limit);
+      }
+    }
+    if (best_limit != Lsn{}) {
+      spare = std::min(spare, best_spare);
+      log_limit = std::min(log_limit, best_limit);
+    }
+  }
+  const std::scoped_lock lock(mutex_);
+  Group& changed = groups_[raw(kind)];
+  changed.peers = std::move(peers);
+  changed.spare = spare;
+  changed.log_limit = log_limit;
+}
+
+std::vector<PeerRoom> Room::peers_to_fit() const {
+  std::vector<PeerRoom> found;
+  const std::scoped_lock lock(mutex_);
+  for (const Peers kind : {Peers::kVoters, Peers::kPageServers}) {
+    for (PeerRoom peer : group(kind).peers) {
+      if (!peer.disk.full || group(kind).spare < 0) {
+        peer.shards = kind == Peers::kVoters && !keeps_pages_ ? ShardSet::kNone : peer.shards;
+        peer.disk.available = excess(peer.disk.available, promised_);
+        found.push_back(peer);
+      }
+    }
+  }
+  return found;
+}
+
+}  // namespace baton::pages

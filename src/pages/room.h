@@ -1,0 +1,118 @@
+// Keeps a node from owing its disk more than that has room for. Thread-safe.
+//
+// The *debt* is what has come since the last checkpoint: the log, and each page that became dirty,
+// at its full size. A page needs new blocks even if it has old ones, and only a checkpoint frees
+// those and the log. So once the debt is half of what the disk can spare, the checkpointer hurries,
+// and beyond all of it whoever changes pages waits. What is *promised* is not paid by a checkpoint,
+// and counts as taken: the log that open transactions would need to roll back, and the journals.
+//
+// Invariant: unless something else fills the disk, the debt fits in what is free. So when writes
+// are refused, a checkpoint still gets through, and rollback and cleanup go on between checkpoints.
+//
+// With no room at all it is useless to wait for a checkpoint. Changes then go on in memory, for as
+// long as they leave readers some frames.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <filesystem>
+#include <mutex>
+#include <vector>
+
+#include "io/background.h"
+#include "log/log.h"
+#include "pages/chunk_pool.h"
+#include "pages/evictor.h"
+#include "pages/folder.h"
+#include "pages/room_report.h"
+
+namespace baton::pages {
+
+class Room {
+ public:
+  // Rises with each dirty page and each byte of log. A debt is the distance between two.
+  enum class Mark : std::uint64_t {};
+
+  Room(const StorageOptions& options, const Frames& frames, Evictor& evictor,
+       const ChunkPool& chunks, const log::Log& log, Lsn checkpoint);
+
+  // ---- For whoever changes pages. Ask before each row, leaf or record, holding no latch ----
+
+  bool must_wait();
+  // One short, interruptible wait before must_wait() is asked again.
+  static void pause();
+  // For rollback and cleanup, which are never refused and can be taken up again. Throws SqlError
+  // if it is interrupted after an unusually long wait, or if a full disk keeps it for longer still.
+  void await();
+
+  void promise(std::uint64_t bytes) { promised_ += bytes; }
+  void withdraw(std::uint64_t bytes) { promised_ -= bytes; }
+  // On a follower. The log beyond this has made no debt yet.
+  void note_replayed(Lsn position) { replayed_.store(position, std::memory_order_relaxed); }
+  void note_leading() { note_replayed(kAnyPosition); }
+  // From now on nobody who waits can expect a checkpoint.
+  void stop() { stopped_ = true; }
+
+  // ---- Between nodes ----
+
+  RoomReport report() const;
+  enum class Peers : bool { kVoters, kPageServers };
+  // On a primary: those that are within reach. Commits go on while one copy of each shard has room.
+  void set_peers(Peers kind, std::vector<PeerRoom> peers);
+  // Whether they lack the room for new data, once every open transaction had rolled back.
+  bool are_full(Peers kind) const {
+    return static_cast<std::int64_t>(promised_.load(std::memory_order_relaxed)) >
+           group(kind).spare.load(std::memory_order_relaxed);
+  }
+  // Those that what is kept for snapshots and slots has to fit, with the shards whose pages they
+  // store. One that is full already, and that commits do without, is left out.
+  std::vector<PeerRoom> peers_to_fit() const;
+  std::uint64_t promised() const { return promised_ + 2 * chunks_.used_bytes(); }
+
+  // ---- For the checkpointer ----
+
+  // Measures the disk, unless that was done a moment ago.
+  void look();
+  bool wants_checkpoint() const { return debt() > allowed_.load(std::memory_order_relaxed) / 2; }
+  // Take it before the checkpoint's position is chosen, and hand it back once that is committed.
+  Mark mark_pages() const { return Mark{frames_.dirtied() * kPageBytes}; }
+  void settle(Mark pages, Lsn checkpoint);
+
+  io::Doorbell doorbell;  // The checkpointer's.
+
+ private:
+  struct Group {
+    std::vector<PeerRoom> peers;                  // Guarded by mutex_.
+    std::atomic<std::int64_t> spare = INT64_MAX;  // Negative if they are full.
+    std::atomic<Lsn> log_limit = kAnyPosition;
+  };
+
+  const Group& group(Peers kind) const { return groups_[raw(kind)]; }
+  Lsn applied() const;
+  std::uint64_t debt() const;
+  bool is_leading() const { return replayed_.load(std::memory_order_relaxed) == kAnyPosition; }
+  bool outruns_peers() const;
+  void measure();
+
+  io::Disk& disk_;
+  const std::filesystem::path dir_;
+  const bool keeps_pages_;
+  const Frames& frames_;
+  Evictor& evictor_;
+  const ChunkPool& chunks_;
+  const log::Log& log_;
+
+  std::atomic<Lsn> replayed_ = kAnyPosition;
+  std::atomic<std::uint64_t> settled_;
+  std::atomic<std::uint64_t> allowed_ = 0;
+  std::atomic<std::uint64_t> available_ = 0;
+  std::atomic<std::uint64_t> capacity_ = 0;
+  std::atomic<Deadline> next_look_{};
+  std::atomic<bool> stopped_ = false;
+  alignas(kCacheLineBytes) std::atomic<std::uint64_t> promised_ = 0;
+
+  mutable std::mutex mutex_;  // Never held across a wait, so a fiber may take it.
+  std::array<Group, 2> groups_;
+};
+
+}  // namespace baton::pages
