@@ -1,14 +1,13 @@
 // Everything that a conversion or function may know about the session that calls it.
 #pragma once
 
-#include <absl/time/time.h>
-
 #include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
 
 #include "base/arena.h"
+#include "types/datetime/time_zone.h"
 #include "types/type.h"
 
 namespace baton::types {
@@ -31,7 +30,7 @@ struct Context {
   }
 
   Arena* arena = nullptr;              // Where results that have bytes go.
-  absl::TimeZone zone;                 // UTC by default. find_time_zone() makes one.
+  TimeZone zone;                       // UTC by default. find_time_zone() makes one.
   std::int64_t transaction_start = 0;  // A timestamptz, from current_timestamp().
   std::int64_t statement_start = 0;
   int extra_float_digits = 1;
@@ -42,7 +41,7 @@ struct Context {
 std::int64_t current_timestamp();
 
 struct NamedTimeZone {
-  absl::TimeZone zone;
+  TimeZone zone;
   std::string name;  // As SHOW TimeZone prints it.
 };
 

@@ -2,8 +2,6 @@
 // by keeping a pointer, and sessions that change nothing share one object.
 #pragma once
 
-#include <absl/time/time.h>
-
 #include <map>
 #include <memory>
 #include <optional>
@@ -16,6 +14,7 @@
 #include "base/error.h"
 #include "sql/ast/statement.h"
 #include "sql/plan/parallelism.h"
+#include "types/datetime/time_zone.h"
 #include "types/type.h"
 
 namespace baton::sql {
@@ -37,7 +36,7 @@ struct AssumedRoles {
 struct SettingValues {
   std::vector<std::string> search_path = {"$user", "public"};
   AssumedRoles assumed;
-  absl::TimeZone zone;
+  types::TimeZone zone;
   int extra_float_digits = 1;
   std::optional<Duration> statement_timeout;
   std::optional<Duration> lock_timeout;

@@ -7,18 +7,6 @@
 #include "types/context.h"
 
 namespace baton::types {
-namespace {
-
-absl::Time to_absl(std::int64_t instant) {
-  return absl::FromUnixSeconds(floor_div(instant, kMicrosPerSecond) + kUnixSecondsAtEpoch);
-}
-
-bool is_utc(absl::TimeZone zone) {
-  static const absl::TimeZone utc = absl::UTCTimeZone();
-  return zone == utc;
-}
-
-}  // namespace
 
 std::int64_t current_timestamp() {
   const auto since_1970 = std::chrono::system_clock::now().time_since_epoch();
@@ -66,31 +54,27 @@ std::int64_t timestamp_to_date(std::int64_t timestamp) {
   return day_of(timestamp);
 }
 
-int utc_offset(std::int64_t instant, absl::TimeZone zone) {
-  return is_utc(zone) ? 0 : zone.At(to_absl(instant)).offset;
+int utc_offset(std::int64_t instant, const TimeZone& zone) {
+  return zone.offset_at(floor_div(instant, kMicrosPerSecond));
 }
 
-std::string_view zone_abbreviation(std::int64_t instant, absl::TimeZone zone) {
-  return zone.At(to_absl(instant)).zone_abbr;
+std::string zone_abbreviation(std::int64_t instant, const TimeZone& zone) {
+  return zone.abbreviation_at(floor_div(instant, kMicrosPerSecond));
 }
 
-std::int64_t to_local(std::int64_t instant, absl::TimeZone zone) {
+std::int64_t to_local(std::int64_t instant, const TimeZone& zone) {
   if (!is_finite_timestamp(instant)) {
     return instant;
   }
   return checked_timestamp(instant + utc_offset(instant, zone) * kMicrosPerSecond);
 }
 
-std::int64_t from_local(std::int64_t local, absl::TimeZone zone) {
-  if (!is_finite_timestamp(local) || is_utc(zone)) {
+std::int64_t from_local(std::int64_t local, const TimeZone& zone) {
+  if (!is_finite_timestamp(local)) {
     return local;
   }
-  const std::int64_t seconds = floor_div(local, kMicrosPerSecond);
-  const auto found = zone.At(absl::CivilSecond(2000) + seconds);
-  const absl::Time instant =
-      found.kind == absl::TimeZone::TimeInfo::SKIPPED ? found.pre : found.post;
-  const std::int64_t shift = absl::ToUnixSeconds(instant) - kUnixSecondsAtEpoch - seconds;
-  return checked_timestamp(local + shift * kMicrosPerSecond);
+  const int offset = zone.offset_of_local(floor_div(local, kMicrosPerSecond));
+  return offset == 0 ? local : checked_timestamp(local - offset * kMicrosPerSecond);
 }
 
 std::int64_t round_micros(std::int64_t micros, std::int32_t precision) {

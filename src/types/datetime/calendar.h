@@ -2,13 +2,12 @@
 // Years are astronomical: 0 is 1 BC.
 #pragma once
 
-#include <absl/time/time.h>
-
 #include <cstdint>
 #include <limits>
 #include <optional>
 #include <string_view>
 
+#include "types/datetime/time_zone.h"
 #include "types/scan.h"
 
 namespace baton::types {
@@ -120,16 +119,16 @@ std::int64_t checked_timestamp(__int128_t micros);
 std::int64_t make_timestamp(CivilDate date, std::int64_t time);
 std::int64_t date_to_timestamp(std::int64_t date);
 std::int64_t timestamp_to_date(std::int64_t timestamp);
-std::int64_t to_local(std::int64_t instant, absl::TimeZone zone);
+std::int64_t to_local(std::int64_t instant, const TimeZone& zone);
 // A skipped local time is read with the offset before the change, a repeated one with that after.
-std::int64_t from_local(std::int64_t local, absl::TimeZone zone);
+std::int64_t from_local(std::int64_t local, const TimeZone& zone);
 
 // Seconds east of UTC.
-int utc_offset(std::int64_t instant, absl::TimeZone zone);
-std::string_view zone_abbreviation(std::int64_t instant, absl::TimeZone zone);
+int utc_offset(std::int64_t instant, const TimeZone& zone);
+std::string zone_abbreviation(std::int64_t instant, const TimeZone& zone);
 
 // A zone as a timestamp or AT TIME ZONE names it: an abbreviation, a name, or the POSIX "UTC+3".
-std::optional<absl::TimeZone> find_zone(std::string_view name);
+std::optional<TimeZone> find_zone(std::string_view name);
 
 // To `precision` digits after the second, or unchanged if that is negative.
 std::int64_t round_micros(std::int64_t micros, std::int32_t precision);

@@ -121,7 +121,7 @@ Interval justify_days(Interval interval) {
   return Interval::checked(months, days, interval.micros);
 }
 
-std::int64_t add_interval(std::int64_t timestamp, Interval interval, absl::TimeZone zone) {
+std::int64_t add_interval(std::int64_t timestamp, Interval interval, const TimeZone& zone) {
   if (!is_finite_timestamp(timestamp)) {
     return timestamp;
   }

@@ -41,7 +41,7 @@ Interval justify_hours(Interval interval);
 Interval justify_days(Interval interval);
 
 // Months and days are counted on the calendar of `zone`, which is UTC for a plain timestamp.
-std::int64_t add_interval(std::int64_t timestamp, Interval interval, absl::TimeZone zone = {});
+std::int64_t add_interval(std::int64_t timestamp, Interval interval, const TimeZone& zone = {});
 
 // A typmod has a mask of these in its high half, and a precision in its low half.
 namespace interval_field {

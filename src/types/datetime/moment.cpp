@@ -249,8 +249,7 @@ class MomentReader {
     moment_.zone = find_zone(name);
     if (moment_.zone) {
       add(kZone);
-      absl::TimeZone::CivilTransition change;
-      needs_date_ = moment_.zone->NextTransition(absl::InfinitePast(), &change);
+      needs_date_ = moment_.zone->has_changes();
     }
     return moment_.zone.has_value();
   }

@@ -13,7 +13,7 @@ struct Moment {
   std::optional<std::int64_t> days;
   std::optional<std::int64_t> time;
   std::optional<int> offset;  // Seconds east of UTC.
-  std::optional<absl::TimeZone> zone;
+  std::optional<TimeZone> zone;
   int infinite = 0;  // The sign of an infinity.
 };
 

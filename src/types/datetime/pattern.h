@@ -1,11 +1,11 @@
 // The patterns of to_char(), to_date() and to_timestamp() for dates and times.
 #pragma once
 
-#include <absl/time/time.h>
-
 #include <cstdint>
 #include <string_view>
 #include <vector>
+
+#include "types/datetime/time_zone.h"
 
 namespace baton::types {
 
@@ -37,6 +37,6 @@ inline constexpr std::string_view kRomanMonths[] = {"I",   "II",   "III", "IV", 
 std::string_view ordinal_ending(std::string_view digits, bool capitals);
 
 std::int64_t read_date(std::string_view text, std::string_view pattern);
-std::int64_t read_instant(std::string_view text, std::string_view pattern, absl::TimeZone zone);
+std::int64_t read_instant(std::string_view text, std::string_view pattern, const TimeZone& zone);
 
 }  // namespace baton::types

@@ -30,7 +30,7 @@ struct Fields {
 
 struct NumberField {
   Text keyword;
-  Int Fields::* value;
+  Int Fields::*value;
   std::size_t width;
   Calendar calendar = Calendar::kEither;
 };
@@ -399,7 +399,7 @@ struct Reading {
 
 Int read_date(Text text, Text pattern) { return checked_date(Reading(text, pattern).days); }
 
-Int read_instant(Text text, Text pattern, absl::TimeZone zone) {
+Int read_instant(Text text, Text pattern, const TimeZone& zone) {
   const auto [fields, days, time] = Reading(text, pattern);
   const Int local = checked_timestamp(__int128_t{days} * kMicrosPerDay + time);
   const Int offset = fields.zone_sign * (fields.zone_hours * 60 + fields.zone_minutes);

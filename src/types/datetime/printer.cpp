@@ -65,7 +65,7 @@ char* write_clock(char* to, std::uint64_t micros) {
   return to;
 }
 
-char* write_timestamp(char* to, std::int64_t timestamp, const absl::TimeZone* zone) {
+char* write_timestamp(char* to, std::int64_t timestamp, const TimeZone* zone) {
   if (!is_finite_timestamp(timestamp)) {
     return write_date(to, timestamp_to_date(timestamp));
   }

@@ -18,7 +18,7 @@ char* write_date(char* to, std::int64_t date);
 // "13:05:09.25". There may be more than 24 hours.
 char* write_clock(char* to, std::uint64_t micros);
 // With the offset of `zone`, unless that is null.
-char* write_timestamp(char* to, std::int64_t timestamp, const absl::TimeZone* zone);
+char* write_timestamp(char* to, std::int64_t timestamp, const TimeZone* zone);
 
 // The value of the digits after a point.
 double parse_fraction(std::string_view digits);

@@ -8,7 +8,6 @@
 #include "runtime/task.h"
 #include "types/context.h"
 #include "types/datetime/interval.h"
-#include "types/datetime/rule_zone.h"
 
 namespace baton::types {
 namespace {
@@ -69,7 +68,7 @@ ZoneNames list_zone_names() {
 std::optional<NamedTimeZone> find_named(const std::string& lower_name) {
   thread_local absl::flat_hash_map<std::string, NamedTimeZone> loaded;
   if (lower_name == "utc") {
-    return NamedTimeZone{absl::UTCTimeZone(), "UTC"};
+    return NamedTimeZone{TimeZone(), "UTC"};
   }
   if (const auto found = loaded.find(lower_name); found != loaded.end()) {
     return found->second;
@@ -85,7 +84,7 @@ std::optional<NamedTimeZone> find_named(const std::string& lower_name) {
     listed = &names;
     const auto found = names.find(lower_name);
     if (absl::TimeZone zone; found != names.end() && absl::LoadTimeZone(found->second, &zone)) {
-      result = {zone, found->second};
+      result = {TimeZone(zone), found->second};
     }
   });
   if (result) {
@@ -96,7 +95,7 @@ std::optional<NamedTimeZone> find_named(const std::string& lower_name) {
 
 // "UTC+3", "<+03>-3" or "+03:00", in which a plus means west of Greenwich. A second name and
 // rules for daylight saving may follow.
-std::optional<absl::TimeZone> parse_posix(const std::string_view spec) {
+std::optional<TimeZone> parse_posix(const std::string_view spec) {
   std::string_view text = spec;
   if (take(text, '<')) {
     take_while(text, [](char c) { return c != '>'; });
@@ -120,7 +119,7 @@ std::optional<absl::TimeZone> parse_posix(const std::string_view spec) {
     return std::nullopt;
   }
   const int offset = east ? seconds : -seconds;
-  return text.empty() ? absl::FixedTimeZone(offset) : load_rule_zone(spec, offset);
+  return text.empty() ? TimeZone::fixed(offset) : TimeZone::from_rule(spec);
 }
 
 std::optional<NamedTimeZone> from_seconds(double seconds_east) {
@@ -132,7 +131,7 @@ std::optional<NamedTimeZone> from_seconds(double seconds_east) {
       fmt::format("{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60);
   offset.resize(seconds % 60 != 0 ? 8 : (seconds % 3600 != 0 ? 5 : 2));
   const bool west = seconds_east <= -1;
-  return NamedTimeZone{absl::FixedTimeZone(west ? -seconds : seconds),
+  return NamedTimeZone{TimeZone::fixed(west ? -seconds : seconds),
                        fmt::format(fmt::runtime(west ? "<-{0}>+{0}" : "<+{0}>-{0}"), offset)};
 }
 
@@ -164,11 +163,11 @@ std::optional<NamedTimeZone> find_time_zone(std::string_view name) {
   return zone ? std::optional(NamedTimeZone{*zone, to_upper(name)}) : std::nullopt;
 }
 
-std::optional<absl::TimeZone> find_zone(std::string_view name) {
+std::optional<TimeZone> find_zone(std::string_view name) {
   const std::string lower_name = to_lower(name);
   for (const auto& [abbreviation, minutes] : kAbbreviations) {
     if (abbreviation == lower_name) {
-      return absl::FixedTimeZone(minutes * 60);
+      return TimeZone::fixed(minutes * 60);
     }
   }
   const auto* moving =

@@ -15,7 +15,7 @@ TimeUnit unit_named(Text name, TypeId type) {
   return unit ? *unit : (throw_bad_unit(name, type, false), TimeUnit::kDay);
 }
 
-absl::TimeZone zone_named(Text name) {
+TimeZone zone_named(Text name) {
   const auto zone = find_zone(name);
   if (!zone) {
     throw SqlError(sqlstate::kInvalidParameterValue, "time zone \"{}\" not recognized", name);
@@ -24,8 +24,8 @@ absl::TimeZone zone_named(Text name) {
 }
 
 // The session's zone if the argument is a timestamptz, and otherwise one that changes nothing.
-absl::TimeZone zone_of(const Call& call, std::size_t index) {
-  return call.args[index].type.id == kTimestampTz ? call.context.zone : absl::TimeZone();
+TimeZone zone_of(const Call& call, std::size_t index) {
+  return call.args[index].type.id == kTimestampTz ? call.context.zone : TimeZone();
 }
 
 Int truncate_days(Int days, TimeUnit unit) {
@@ -42,7 +42,7 @@ Int truncate_days(Int days, TimeUnit unit) {
       {floor_div<Int>(date.year - first_year, months / 12) * (months / 12) + first_year, 1, 1});
 }
 
-Int truncate(Int timestamp, TimeUnit unit, absl::TimeZone zone) {
+Int truncate(Int timestamp, TimeUnit unit, const TimeZone& zone) {
   if (!is_finite_timestamp(timestamp)) {
     return timestamp;
   }
@@ -144,11 +144,11 @@ void add_ages(Registry& registry) {
   registry.function("isfinite", {kDate}, kBool, [](Int date) { return is_finite_date(date); });
 }
 
-absl::TimeZone zone_at(Interval offset) {
+TimeZone zone_at(Interval offset) {
   if (offset.months != 0 || offset.days != 0 || magnitude(offset.micros) >= kMicrosPerDay) {
     throw SqlError(sqlstate::kInvalidParameterValue, "interval time zone must be less than a day");
   }
-  return absl::FixedTimeZone(static_cast<int>(offset.micros / kMicrosPerSecond));
+  return TimeZone::fixed(static_cast<int>(offset.micros / kMicrosPerSecond));
 }
 
 void add_zones(Registry& registry) {
@@ -204,11 +204,11 @@ Interval interval_arguments(Row row) {
 }
 
 // Here a bare offset counts east, as in a timestamp. To AT TIME ZONE it counts west.
-absl::TimeZone offset_or_zone(Text name) {
+TimeZone offset_or_zone(Text name) {
   const bool has_sign = name.starts_with('+') || name.starts_with('-');
   try {
     if (const auto offset = has_sign ? parse_utc_offset(name, name) : std::nullopt) {
-      return absl::FixedTimeZone(*offset);
+      return TimeZone::fixed(*offset);
     }
   } catch (const SqlError&) {
     throw SqlError(sqlstate::kInvalidParameterValue, "numeric time zone \"{}\" out of range", name);

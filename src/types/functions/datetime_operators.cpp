@@ -12,7 +12,7 @@ Int add_days(Int date, Int days) { return is_finite_date(date) ? checked_date(da
 // In the session's zone for a timestamptz, and with no zone for a timestamp or a date.
 Int shift(const Call& call, TypeId type, Int start, Interval interval) {
   return add_interval(type == kDate ? date_to_timestamp(start) : start, interval,
-                      type == kTimestampTz ? call.context.zone : absl::TimeZone());
+                      type == kTimestampTz ? call.context.zone : TimeZone());
 }
 
 template <TypeId kType>

@@ -37,7 +37,7 @@ struct TimestampSteps : IntegerSteps {
   }
   static Value after(Value value, Value step, Context& context) {
     return Value::of_int(add_interval(value.as_int(), Repr<Interval>::from(step),
-                                      kZoned ? context.zone : absl::TimeZone()));
+                                      kZoned ? context.zone : TimeZone()));
   }
 };
 
