@@ -5,6 +5,8 @@
 
 #include "base/schedule_point.h"
 #include "catalog/shape_rows.h"
+#include "runtime/heap.h"
+#include "runtime/heap_sizes.h"
 
 namespace baton::catalog {
 
@@ -26,13 +28,18 @@ CatalogPtr Manager::committed(const txn::View& view) {
   if (CatalogPtr cached = find_cached(version)) {
     return cached;
   }
+  const runtime::heap::Growth growth;
   CatalogPtr loaded = load(view);
+  // Of large ones, only as many as fit in an eighth of the heap.
+  const std::size_t fitting = runtime::heap::usage().limit / 8 / (growth.bytes() + 1);
+  const std::size_t kept = std::clamp<std::size_t>(fitting, 2, kCachedCatalogs);
   schedule_point("catalog.loaded");
-  CatalogPtr evicted;  // Freed after the spin lock is released.
+  std::vector<CatalogPtr> evicted;  // Freed after the spin lock is released.
+  evicted.reserve(kCachedCatalogs);
   const std::scoped_lock lock(lock_);
   cache_.emplace_front(version, loaded);
-  if (cache_.size() > kCachedCatalogs) {
-    evicted = std::move(cache_.back().second);
+  while (cache_.size() > kept) {
+    evicted.push_back(std::move(cache_.back().second));
     cache_.pop_back();
   }
   return loaded;

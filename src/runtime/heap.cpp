@@ -9,6 +9,7 @@
 #include <limits>
 #include <mutex>
 
+#include "runtime/heap_sizes.h"
 #include "runtime/task.h"
 #include "runtime/wait_event.h"
 
@@ -61,6 +62,7 @@ alignas(kCacheLineBytes) std::atomic<std::int64_t> used = 0;
 std::atomic<std::int64_t> limit = std::numeric_limits<std::int64_t>::max() / 2;
 std::atomic<std::int64_t> budget = limit.load();  // The part of the limit that is for queries.
 std::atomic<std::size_t> most_kept = SIZE_MAX / 2;
+std::atomic<std::size_t> worker_share = SIZE_MAX / 2;
 
 std::int64_t room() {
   return limit.load(std::memory_order_relaxed) - used.load(std::memory_order_relaxed);
@@ -80,6 +82,9 @@ void add_used(std::int64_t bytes) {
 }
 
 std::int64_t held_by(const Account& account) { return account.held + tally.net; }
+std::int64_t held_by_caller() {
+  return tally.account != nullptr ? held_by(*tally.account) : tally.net;
+}
 
 SqlError out_of_memory(std::int64_t held, std::int64_t wanted) {
   return SqlError(sqlstate::kOutOfMemory, "out of memory")
@@ -240,10 +245,13 @@ class Queue {
     claim.answer = given;
     --waiting_;
     if (given == Claim::Answer::kRefused) {
+      // Nobody is in the way of a request that an idle node would refuse too.
+      if (claim.held + claim.wanted <= budget.load()) {
+        last_refusal_ = Clock::now();
+      }
       claim.has_turn = false;
       claim.wanted = 0;
       ++refusals_;
-      last_refusal_ = Clock::now();
     }
     claim.task.unpark();
   }
@@ -330,9 +338,15 @@ void set_limit(std::size_t bytes, unsigned workers) {
   constexpr std::size_t kSegmentBytes = 32 << 20;  // The allocator itself keeps no more.
   const std::size_t share = bytes / 5 / workers;
   most_kept = share < kSegmentBytes ? share : SIZE_MAX / 2;
+  worker_share = share;
   budget = static_cast<std::int64_t>(bytes);
   limit = used + budget;
 }
+
+std::size_t share_of_a_worker() { return worker_share.load(std::memory_order_relaxed); }
+
+Growth::Growth() : before_(held_by_caller()) {}
+std::size_t Growth::bytes() const { return std::max<std::int64_t>(held_by_caller() - before_, 0); }
 
 void add_connections(int count) { limit += count * kConnectionBytes; }
 

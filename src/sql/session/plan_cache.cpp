@@ -1,5 +1,9 @@
 #include "sql/session/plan_cache.h"
 
+#include <algorithm>
+
+#include "runtime/heap_sizes.h"
+
 namespace baton::sql {
 namespace {
 
@@ -50,6 +54,21 @@ void PlanCache::add(const PlannedQueryPtr& planned) {
     entries_.erase(entries_.begin());
   }
   entries_.emplace(key, planned);
+  trim();
+}
+
+// The largest go first, so that a report does not push out many short statements.
+void PlanCache::trim() {
+  const auto bytes_of = [](const auto& entry) { return entry.second->bytes(); };
+  std::size_t total = 0;
+  for (const auto& entry : entries_) {
+    total += bytes_of(entry);
+  }
+  while (total > runtime::heap::share_of_a_worker()) {
+    const auto largest = std::ranges::max_element(entries_, {}, bytes_of);
+    total -= bytes_of(*largest);
+    entries_.erase(largest);
+  }
 }
 
 }  // namespace baton::sql

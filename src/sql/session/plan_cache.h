@@ -25,6 +25,8 @@ struct PlannedQuery {
   std::unique_ptr<exec::Execution> borrow_execution();
   void give_back(std::unique_ptr<exec::Execution> execution);
 
+  std::size_t bytes() const { return plan_bytes + execution_bytes * spare_executions.size(); }
+
   plan::PlanPtr plan;
   ColumnsPtr columns;
   std::int64_t sizes_checked = 0;  // A timestamptz.
@@ -35,6 +37,9 @@ struct PlannedQuery {
   ast::QueryPtr query;
   std::vector<std::string> search_path;
   std::vector<types::TypeId> declared_types;
+
+  std::size_t plan_bytes = 0;
+  std::size_t execution_bytes = 0;  // What the newest one kept after its first run.
 };
 
 using PlannedQueryPtr = std::shared_ptr<PlannedQuery>;
@@ -45,6 +50,8 @@ class PlanCache {
   PlannedQueryPtr find(std::string_view text, std::span<const types::TypeId> declared_types) const;
   // Its text must be that of the one query and nothing else.
   void add(const PlannedQueryPtr& planned);
+  // Drops entries until the rest fit this worker's share of memory. Call when one has grown.
+  void trim();
 
  private:
   // Points into its own entry.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/heap.h"
+#include "runtime/heap_sizes.h"
 #include "sql/bind/bind.h"
 #include "sql/session/environment.h"
 
@@ -130,7 +131,9 @@ void Prepared::replan(Environment& env, const txn::View& view) {
   }
   PlannedQueryPtr next = shares_plans_ ? env.plans.find(*text_, types) : nullptr;
   if (!next || !has_path(*next, env) || !suits(*next, env, view)) {
+    const runtime::heap::Growth growth;
     next = make_planned(env, view, std::move(types));
+    next->plan_bytes = growth.bytes();
     if (shares_plans_) {
       env.plans.add(next);
     }

@@ -70,14 +70,19 @@ txn::View open_statement(Environment& env, const plan::Plan* last_plan,
 }
 
 txn::View open_statement(Environment& env, Prepared& query) {
-  return open_statement(env, query.planned() ? query.planned()->plan.get() : nullptr,
-                        [&](const txn::View& view) -> auto& { return query.plan_for(env, view); });
+  return open_statement(
+      env,
+      query.planned() ? query.planned()->plan.get() : nullptr, [&](const txn::View& view) -> auto& {
+        return query.plan_for(env, view);
+      });
 }
 
 QueryRun::QueryRun(Environment& env, Prepared& query, std::span<const types::Value> parameters)
     : env_(env),
       view_(open_statement(env, query)),
       planned_(query.planned()),
+      growth_(planned_->spare_executions.empty() ? std::make_optional<runtime::heap::Growth>()
+                                                 : std::nullopt),
       execution_(planned_->borrow_execution()) {
   absl::Cleanup finish = [&] { execution_->finish(); };
   const Environment::Running running(env_, plan().catalog, view_);
@@ -88,6 +93,11 @@ QueryRun::QueryRun(Environment& env, Prepared& query, std::span<const types::Val
 QueryRun::~QueryRun() {
   execution_->finish();
   planned_->give_back(std::move(execution_));
+  if (growth_) {
+    // A cursor's run spans requests, and then only its plan tells how large it is.
+    planned_->execution_bytes = std::max(growth_->bytes(), planned_->plan_bytes);
+    env_.plans.trim();
+  }
 }
 
 exec::Batch QueryRun::next(std::size_t limit) {

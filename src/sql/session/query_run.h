@@ -8,6 +8,7 @@
 #include <span>
 #include <string>
 
+#include "runtime/heap_sizes.h"
 #include "sql/exec/execution.h"
 #include "sql/session/prepared.h"
 #include "txn/view.h"
@@ -34,6 +35,7 @@ class QueryRun final : public exec::RowSource {
   Environment& env_;
   txn::View view_;
   PlannedQueryPtr planned_;
+  std::optional<runtime::heap::Growth> growth_;  // If the execution is a new one.
   std::unique_ptr<exec::Execution> execution_;
 };
 

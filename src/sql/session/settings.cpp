@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "runtime/heap.h"
 #include "types/absent.h"
 
 namespace baton::sql {
@@ -9,6 +10,23 @@ namespace {
 
 constexpr std::size_t kMaxChangedSettings = 1000;
 constexpr std::size_t kMaxSettingBytes = 64 << 10;
+constexpr std::size_t kUnchargedBytes = 32 << 10;
+
+// Each change copies all of a session's settings, and the copy outlasts its statement.
+void make_room_for_copy(const std::map<std::string, std::string>& settings, std::string_view name,
+                        std::string_view text) {
+  constexpr std::size_t kEntryBytes = 128;
+  std::size_t bytes = name.size() + text.size();
+  bool shrinks = false;
+  for (const auto& [other, value] : settings) {
+    bytes += kEntryBytes + other.size() + value.size();
+    shrinks = shrinks || (other == name && text.size() < value.size());
+  }
+  if (bytes > kUnchargedBytes && !shrinks) {
+    runtime::heap::require_ease();
+    runtime::heap::make_room(bytes);
+  }
+}
 
 std::string lower(std::string_view name) { return absl::AsciiStrToLower(std::string(name)); }
 
@@ -42,6 +60,7 @@ SettingsPtr Settings::with(std::string_view name, std::string_view text) const {
   if (definition != nullptr && definition->apply == nullptr) {
     throw SqlError(sqlstate::kCantChangeRuntimeParam, "parameter \"{}\" cannot be changed", name);
   }
+  make_room_for_copy(changed_, lower(name), text.substr(0, kMaxSettingBytes));
   auto next = std::make_shared<Settings>(*this);
   next->changed_[lower(name)] = definition != nullptr
                                     ? definition->apply(definition->name, text, next->values_)

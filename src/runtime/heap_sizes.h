@@ -1,0 +1,24 @@
+// What a cache needs to know of the heap, to keep within its part. All zero or unlimited unless the
+// heap is measured (heap.h).
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace baton::runtime::heap {
+
+// Measures what the calling task allocates and does not free, within one request.
+class Growth {
+ public:
+  Growth();
+  std::size_t bytes() const;
+
+ private:
+  std::int64_t before_;
+};
+
+// What one worker may keep for later statements. Nobody else can free that while the worker idles,
+// so all the shares together leave most of the limit free.
+std::size_t share_of_a_worker();
+
+}  // namespace baton::runtime::heap
