@@ -70,11 +70,8 @@ txn::View open_statement(Environment& env, const plan::Plan* last_plan,
 }
 
 txn::View open_statement(Environment& env, Prepared& query) {
-  return open_statement(
-      env,
-      query.planned() ? query.planned()->plan.get() : nullptr, [&](const txn::View& view) -> auto& {
-        return query.plan_for(env, view);
-      });
+  return open_statement(env, query.planned() ? query.planned()->plan.get() : nullptr,
+                        [&](const txn::View& view) -> auto& { return query.plan_for(env, view); });
 }
 
 QueryRun::QueryRun(Environment& env, Prepared& query, std::span<const types::Value> parameters)

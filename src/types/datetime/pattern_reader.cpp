@@ -30,7 +30,7 @@ struct Fields {
 
 struct NumberField {
   Text keyword;
-  Int Fields::*value;
+  Int Fields::* value;
   std::size_t width;
   Calendar calendar = Calendar::kEither;
 };
