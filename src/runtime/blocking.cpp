@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "runtime/fiber.h"
+#include "runtime/stoppable.h"
 #include "runtime/task.h"
 #include "runtime/thread.h"
 
@@ -21,7 +22,17 @@ struct Job {
   std::shared_ptr<Task> caller;
   std::exception_ptr error;
   std::atomic<bool> done = false;
+  std::atomic<bool> should_stop = false;
+
+  bool is_done() const { return done.load(std::memory_order_acquire); }
+  void await() const {
+    while (!is_done()) {
+      Task::current().park_until(kNever);
+    }
+  }
 };
+
+thread_local constinit const Job* running_job = nullptr;
 
 class Pool {
  public:
@@ -36,15 +47,23 @@ class Pool {
     work_.notify_one();
   }
 
+  // Returns false if a thread has taken it already.
+  bool withdraw(Job& job) {
+    const std::scoped_lock lock(mutex_);
+    return std::erase(jobs_, &job) != 0;
+  }
+
  private:
   void serve() {
     describe_thread("blocking");
     while (Job* job = take()) {
+      running_job = job;
       try {
         job->call();
       } catch (...) {
         job->error = std::current_exception();
       }
+      running_job = nullptr;
       const std::shared_ptr<Task> caller = std::move(job->caller);
       job->done.store(true, std::memory_order_release);
       caller->unpark();
@@ -83,12 +102,35 @@ void run_blocking(const std::function<void()>& call) {
   static Pool& pool = *new Pool;  // Never destroyed, since its threads outlive main().
   Job job{.call = call, .caller = fiber->shared_from_this()};
   pool.submit(job);
-  while (!job.done.load(std::memory_order_acquire)) {
-    fiber->park_until(kNever);
+  job.await();
+  if (job.error) {
+    std::rethrow_exception(job.error);
+  }
+}
+
+void run_stoppable(const std::function<void()>& call) {
+  static Pool& pool = *new Pool;
+  Task& task = Task::current();
+  Job job{.call = call, .caller = task.shared_from_this()};
+  pool.submit(job);
+  try {
+    for (task.check_interrupt(); !job.is_done(); task.check_interrupt()) {
+      task.park_until(kNever);
+    }
+  } catch (...) {
+    job.should_stop = true;
+    if (!pool.withdraw(job)) {
+      job.await();
+    }
+    throw;
   }
   if (job.error) {
     std::rethrow_exception(job.error);
   }
+}
+
+bool is_told_to_stop() {
+  return running_job != nullptr && running_job->should_stop.load(std::memory_order_relaxed);
 }
 
 }  // namespace baton::runtime

@@ -5,6 +5,8 @@ find_package(nlohmann_json REQUIRED)
 
 baton_layer(sql baton_stream nlohmann_json::nlohmann_json absl::cleanup absl::strings absl::flat_hash_map absl::flat_hash_set
             absl::inlined_vector ${PG_QUERY_LIBRARY})
+# So that a parse can be stopped: see parse/tokens.cpp.
+target_link_options(baton_sql INTERFACE LINKER:--wrap=core_yylex)
 
 file(GLOB parser_sources CONFIGURE_DEPENDS parse/*.cpp)
 set_source_files_properties(${parser_sources} PROPERTIES

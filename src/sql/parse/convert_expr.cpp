@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include "runtime/stoppable.h"
+// Last, for its macros.
 #include "sql/parse/convert.h"
 
 namespace baton::sql::raw_tree {
@@ -281,6 +283,9 @@ ast::ExprPtr convert_expr(const void* node, Depth depth) {
   using Special = ast::SpecialCall::Kind;
   if (node == nullptr) {
     return nullptr;
+  }
+  if (runtime::is_told_to_stop()) {
+    throw SqlError(sqlstate::kQueryCanceled, "the parse was stopped");
   }
   depth = depth.below_expression();
   switch (tag(node)) {

@@ -2,6 +2,8 @@
 
 #include <csetjmp>
 
+#include "runtime/stoppable.h"
+// Last, for its macros.
 #include "sql/parse/raw_tree.h"
 
 extern "C" {
@@ -11,6 +13,18 @@ extern "C" {
 // Where the scanner jumps on an error. libpg_query has one for each thread, which PostgreSQL's own
 // declaration does not say.
 extern __thread sigjmp_buf* error_jump __asm__("PG_exception_stack");
+
+// The linker puts the second in the place of the scanner, for the grammar too.
+int scan_token(core_YYSTYPE* value, int* offset,
+               core_yyscan_t scanner) __asm__("__real_core_yylex");
+int next_token(core_YYSTYPE* value, int* offset,
+               core_yyscan_t scanner) __asm__("__wrap_core_yylex");
+
+// A parse that is told to stop finds that its text ends here. Its result is thrown away.
+[[gnu::used]] int next_token(core_YYSTYPE* value, int* offset, core_yyscan_t scanner) {
+  const int number = scan_token(value, offset, scanner);
+  return baton::runtime::is_told_to_stop() ? 0 : number;
+}
 }
 
 namespace baton::sql {
@@ -38,7 +52,7 @@ class Scanner {
       FlushErrorState();
       return kEnd;
     }
-    const int number = core_yylex(&value, &offset, scanner_);
+    const int number = next_token(&value, &offset, scanner_);
     error_jump = nullptr;
     return number;
   }

@@ -1,7 +1,7 @@
 #include "sql/session/query_memory.h"
 
 #include "runtime/heap.h"
-#include "runtime/task.h"
+#include "runtime/stoppable.h"
 #include "sql/parse/parse.h"
 
 namespace baton::sql {
@@ -22,7 +22,7 @@ ParsedText parse_whole(exec::Workspace& workspace, std::string_view text) {
   const runtime::heap::Unmeasured copies(kCopiesOfText * text.size());
   const auto memory = std::make_shared<exec::Reservation>(workspace);
   Script script;
-  runtime::run_blocking([&] {
+  runtime::run_stoppable([&] {
     script = parse_script(
         text, [&](std::size_t tokens) { memory->require(text.size() + tokens * kBytesPerToken); });
   });
