@@ -181,6 +181,9 @@ void Conversation::report(const SqlError& error) {
   }
   session_.count_error(error);
   session_.fail();
+  if (const std::optional<SqlError> instead = session_.await_error(error)) {
+    write_error(channel_, sql::Severity::kError, *instead);
+  }
   if (skipping_to_sync_) {
     ignoring_cancel([&] { channel_.flush(); });
   }

@@ -1,4 +1,5 @@
 // Which replies of a primary wait until a voter has confirmed it.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "pgwire/raw_client.h"
@@ -65,6 +66,16 @@ TEST_F(Confirmation, APaymentNeedsNoneBesideItsCommit) {
 TEST_F(Confirmation, ATimeoutEndsTheWait) {
   replies_after_one_round(query("SET statement_timeout = 200"));
   EXPECT_EQ(client.exchange(query("SELECT n FROM a")), "E(57014) Z(I)");
+}
+
+TEST_F(Confirmation, ATimeoutEndsTheWaitOfAnyStatement) {
+  replies_after_one_round(query("SET statement_timeout = 200"));
+  for (const char* text : {"SET application_name = 'late'", "SHOW timezone", "DISCARD ALL",
+                           "PREPARE p AS SELECT 1", "INSERT INTO a VALUES (1, 1)"}) {
+    EXPECT_EQ(client.exchange(query(text)), "E(57014) Z(I)") << text;
+  }
+  EXPECT_THAT(client.exchange(parse("q", "TABLE a") + describe('S', "q") + sync()),
+              testing::EndsWith("E(57014) Z(I)"));
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // Locks pass on before a commit is saved. No client may learn anything of it until it is.
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <latch>
 #include <thread>
 
@@ -123,6 +124,59 @@ TEST_F(Unsaved, TimeoutsEndTheWaitOfWithheldRows) {
     reader.exchange(query("BEGIN"));
     EXPECT_EQ(reader.exchange(query("SELECT balance FROM a FOR UPDATE")), error);
   }
+}
+
+TEST_F(Unsaved, TimeoutsEndTheWaitOfWithheldRepliesOfAnyKind) {
+  next->exchange(query("ROLLBACK"));
+  const std::string look = "SELECT balance FROM a FOR UPDATE";
+  for (const std::string& request :
+       {query(look + "; SET application_name = 'late'"), query(look + "; SAVEPOINT s"),
+        query(look + "; PREPARE p AS SELECT 1"), query(look + "; ROLLBACK"),
+        query("EXPLAIN ANALYZE " + look), query("COPY (" + look + ") TO STDOUT"),
+        query("UPDATE a SET balance = 1 / (balance - 77) WHERE id = 1"),
+        query(look + "; CREATE TABLE b ()")}) {
+    RawClient reader(TestServer::conninfo_of(server) + " options=-clock_timeout=100");
+    reader.exchange(query("BEGIN"));
+    EXPECT_EQ(reader.exchange(request), "E(55P03) Z(E)") << request;
+    EXPECT_EQ(reader.exchange(query("ROLLBACK")), "C(ROLLBACK) Z(I)");
+  }
+}
+
+TEST_F(Unsaved, AStatementIsNeitherPreparedNorClosedBehindRepliesThatAreWithdrawn) {
+  next->exchange(query("ROLLBACK"));
+  std::deque<RawClient> readers;
+  for (const std::string& step : {parse("new", "SELECT 2"), close('S', "old")}) {
+    RawClient& reader =
+        readers.emplace_back(TestServer::conninfo_of(server) + " options=-clock_timeout=100");
+    reader.exchange(parse("old", "SELECT 1") + sync());
+    EXPECT_EQ(reader.exchange(pipelined("SELECT balance FROM a FOR UPDATE") + step + sync()),
+              "1 2 E(55P03) Z(I)");
+  }
+  replica.resume();
+  payer->receive();
+  for (RawClient& reader : readers) {
+    EXPECT_EQ(reader.exchange(query("SELECT name FROM pg_prepared_statements")),
+              "T(name) D(old) C(SELECT 1) Z(I)");
+  }
+}
+
+TEST_F(Unsaved, ACursorWhoseRowsWereWithdrawnDoesNotGoOnWithoutThem) {
+  next->exchange(query("ROLLBACK"));
+  RawClient reader(TestServer::conninfo_of(server) + " options=-clock_timeout=100");
+  reader.exchange(query("BEGIN; DECLARE c CURSOR FOR VALUES (1), (2); SAVEPOINT s"));
+  EXPECT_EQ(reader.exchange(query("SELECT FROM a FOR UPDATE; FETCH c")), "E(55P03) Z(E)");
+  replica.resume();
+  payer->receive();
+  reader.exchange(query("ROLLBACK TO s"));
+  EXPECT_EQ(reader.exchange(query("FETCH c")), "E(34000) Z(E)");
+}
+
+TEST_F(Unsaved, ACancelOfALaterStatementIsNotHeldBehindWithheldRows) {
+  next->send(query("SELECT balance FROM a; SELECT pg_sleep(600)"));
+  await_activity(*observer, *next, "wait_event = 'PgSleep'");
+  observer->exchange(
+      query(fmt::format("SELECT pg_cancel_backend({})", PQbackendPID(next->libpq()))));
+  EXPECT_EQ(next->receive(), "E(57014) Z(E)");
 }
 
 TEST_F(Unsaved, AnUnknownOutcomeIsNeitherSuccessNorFailure) {

@@ -7,6 +7,7 @@
 
 #include "catalog/logged_names.h"
 #include "runtime/heap.h"
+#include "sql/ddl/ddl.h"
 #include "sql/parse/replication_command.h"
 #include "sql/session/replication.h"
 #include "sql/session/slow_log.h"
@@ -45,6 +46,21 @@ bool is_allowed_after_failure(const ast::Statement* statement) {
   return statement == nullptr || (control != nullptr && (control->kind == Kind::kCommit ||
                                                          control->kind == Kind::kRollback ||
                                                          control->kind == Kind::kRollbackTo));
+}
+
+bool begins_or_rolls_back(const ast::Statement* statement) {
+  using Kind = ast::Transaction::Kind;
+  const auto* control = statement != nullptr ? statement->as<ast::Transaction>() : nullptr;
+  return control != nullptr && (control->kind == Kind::kBegin || control->kind == Kind::kStart ||
+                                control->kind == Kind::kRollback);
+}
+
+bool outlasts_failure(const ast::Statement& statement) {
+  const auto* change = statement.as<ast::Ddl>();
+  return statement.as<ast::Transaction>() != nullptr || statement.as<ast::Prepare>() != nullptr ||
+         statement.as<ast::Deallocate>() != nullptr || statement.as<ast::Discard>() != nullptr ||
+         statement.as<ast::CloseCursor>() != nullptr ||
+         (change != nullptr && ddl::runs_own_transactions(*change));
 }
 
 // Anything else must be whole before another statement runs, however few rows are asked for.
@@ -111,15 +127,13 @@ void Session::begin_step(const SqlText& text, Step step) {
   } else {
     pause();
   }
-  if (replies_are_saved()) {
-    env_.client.release_replies();
-    held_ = Held::kWithdrawable;
-  }
+  reopen_replies();
   note_request();
   env_.use_newest_catalog();
   env_.block.ensure_started();
   env_.refresh_identity();
-  env_.statement_timeout.start(env_.settings.values().statement_timeout);
+  time_limit_ = env_.settings.values().statement_timeout;
+  env_.statement_timeout.start(time_limit_);
   if (is_new) {
     env_.activity.update([&](ActivityReport& report) {
       report.state = "active";
@@ -131,7 +145,8 @@ void Session::begin_step(const SqlText& text, Step step) {
   runtime::Task::current().check_interrupt();
 }
 
-void Session::refuse_if_failed(const Prepared& statement) const {
+void Session::admit(const Prepared& statement) {
+  shows_nothing_ = shows_nothing_ && begins_or_rolls_back(statement.statement());
   if (status() == TransactionStatus::kFailed && !is_allowed_after_failure(statement.statement())) {
     throw in_failed_transaction();
   }
@@ -180,15 +195,29 @@ bool Session::run_if_replication_command(std::string_view text) {
     env_.statement_timeout.stop();  // A stream has no end.
   }
   held_ = Held::kFinal;
+  shows_nothing_ = false;
   const std::string_view tag = run_replication_command(env_, *command);
   sync();
   env_.client.complete(tag);
   return true;
 }
 
+// Before a statement that cannot be taken back, replies wait while they still can be. A commit of
+// changes does not, as in sync().
 void Session::start(Portal& portal) {
-  if (!portal.statement()->is_query()) {
-    held_ = Held::kFinal;
+  const ast::Statement& statement = *portal.statement()->statement();
+  if (outlasts_failure(statement)) {
+    const auto* control = statement.as<ast::Transaction>();
+    if (control == nullptr) {
+      env_.reveals = txn::Reveals::kContents;
+    }
+    if (control == nullptr || control->kind != ast::Transaction::Kind::kCommit ||
+        env_.transaction.id() == TxnId{}) {
+      await_withdrawable();
+    }
+    finalize_replies();
+  } else if (const auto* fetch = statement.as<ast::Fetch>()) {
+    moved_cursors_.insert(fetch->cursor);
   }
   env_.portals.note_start(portal);
   start_statement(env_, portal);
@@ -196,7 +225,7 @@ void Session::start(Portal& portal) {
 
 // The last statement's tag waits for the commit, so that it never reports work that is then lost.
 void Session::run_statement(const PreparedPtr& statement, bool is_last) {
-  refuse_if_failed(*statement);
+  admit(*statement);
   const PortalPtr portal = env_.portals.open("", statement);
   start(*portal);
   portal->columns = result_columns(env_, *statement);
@@ -282,12 +311,13 @@ void Session::prepare(std::string_view name, std::string_view text,
     env_.statements.remove(name);
   }
   PreparedPtr prepared = read_statement(text, types);
-  refuse_if_failed(*prepared);
+  admit(*prepared);
   prepared->share_plans();
   prepared->analyze(env_);
   if (!name.empty()) {
     prepared->fix_columns();
-    held_ = Held::kFinal;
+    await_withdrawable();
+    finalize_replies();
   }
   env_.statements.add(name, std::move(prepared));
 }
@@ -302,7 +332,7 @@ void Session::bind(std::string_view portal_name, std::string_view statement_name
                    "bind message supplies {} parameters, but prepared statement \"{}\" requires {}",
                    parameters.size(), statement_name, types.size());
   }
-  refuse_if_failed(*statement);
+  admit(*statement);
   Portal& portal = *env_.portals.open(portal_name, statement);
   portal.formats.assign(result_formats.begin(), result_formats.end());
   if (std::ranges::any_of(types, names_objects)) {
@@ -355,7 +385,10 @@ bool Session::execute(std::string_view portal_name, std::uint64_t max_rows) {
     return true;
   }
   begin_step(statement.text(), Step::kFollowing);
-  refuse_if_failed(statement);
+  admit(statement);
+  if (!portal_name.empty()) {
+    moved_cursors_.emplace(portal_name);
+  }
   if (portal->state() == Portal::State::kReady) {
     require_same_columns(portal->columns, result_columns(env_, statement));
     start(*portal);
@@ -407,6 +440,9 @@ std::optional<std::string> Session::send_result(Portal& portal, std::uint64_t ma
 Description Session::describe_statement(std::string_view name) {
   Prepared& statement = *env_.statements.get(name);
   statement.fix_columns();
+  if (env_.activity.report().is_active() && !has_just_committed()) {
+    reopen_replies();
+  }
   note_request();
   env_.reveals = txn::Reveals::kContents;
   return {statement.parameter_types(), result_columns(env_, statement)};
@@ -421,7 +457,9 @@ const Portal& Session::describe_portal(std::string_view name) {
 }
 
 void Session::close_statement(std::string_view name) {
-  held_ = Held::kFinal;
+  await_withdrawable();
+  env_.statement_timeout.stop();
+  finalize_replies();
   env_.statements.remove(name);
 }
 
@@ -430,14 +468,8 @@ void Session::close_portal(std::string_view name) { env_.portals.close(name); }
 // Held replies wait here, where the statement can still fail. Changes that are about to commit do
 // not, since they hold locks and their commit waits anyway.
 void Session::sync() {
-  if (held_ == Held::kWithdrawable && !replies_are_saved() &&
-      (status() != TransactionStatus::kIdle || env_.transaction.id() == TxnId{})) {
-    if (const std::optional<Duration> limit = env_.settings.values().statement_timeout) {
-      env_.statement_timeout.start(
-          *limit -
-          std::chrono::microseconds(types::current_timestamp() - env_.functions.statement_start));
-    }
-    await_saved();
+  if (status() != TransactionStatus::kIdle || env_.transaction.id() == TxnId{}) {
+    await_withdrawable();
   }
   finalize_replies();
   env_.block.commit_if_implicit();
@@ -448,14 +480,62 @@ void Session::sync() {
 void Session::fail() {
   log_if_slow(env_);
   env_.reveals = txn::Reveals::kContents;
-  finalize_replies();
   env_.statement_timeout.stop();
   env_.block.fail();
   env_.slots.discard_progress();
 }
 
+// The statement's own time may be up, so its error gets some more.
+std::optional<SqlError> Session::await_error(const SqlError& error) {
+  constexpr Duration kLeastWait = std::chrono::seconds(1);
+  const bool is_cancel = error.state == sqlstate::kQueryCanceled;
+  std::optional<SqlError> instead;
+  if (held_ == Held::kWithdrawable && !replies_are_saved()) {
+    if (is_cancel || time_limit_) {
+      env_.statement_timeout.start(is_cancel ? kLeastWait : std::max(*time_limit_, kLeastWait));
+    }
+    try {
+      await_saved();
+    } catch (const SqlError& interrupt) {
+      if (interrupt.ends_session) {
+        throw;
+      }
+      instead = is_cancel ? error : interrupt;
+    }
+    env_.statement_timeout.stop();
+  }
+  finalize_replies();
+  if (held_ == Held::kWithdrawn) {
+    for (const std::string& name : moved_cursors_) {
+      env_.portals.close(name);  // Or it would go on after rows that its client never had.
+    }
+  }
+  return instead;
+}
+
+void Session::reopen_replies() {
+  if (replies_are_saved()) {
+    env_.client.release_replies();
+    held_ = Held::kWithdrawable;
+    moved_cursors_.clear();
+  }
+}
+
+// Within what is left of the statement's time, unless that statement has just changed the limit.
+void Session::await_withdrawable() {
+  if (held_ != Held::kWithdrawable || replies_are_saved()) {
+    return;
+  }
+  if (time_limit_ && time_limit_ == env_.settings.values().statement_timeout) {
+    env_.statement_timeout.start(
+        *time_limit_ -
+        std::chrono::microseconds(types::current_timestamp() - env_.functions.statement_start));
+  }
+  await_saved();
+}
+
 void Session::finalize_replies() {
-  if (held_ == Held::kWithdrawable) {
+  if (held_ != Held::kWithdrawn) {
     held_ = Held::kFinal;
   }
 }
@@ -484,7 +564,7 @@ void Session::await_saved() {
   if (replies_are_saved()) [[likely]] {
     return;
   }
-  if (held_ == Held::kFinal) {
+  if (held_ != Held::kWithdrawable) {
     env_.transaction.await_saved(env_.reveals);
     return await_confirmation();
   }
@@ -562,6 +642,7 @@ void Session::end_idle() {
   found_nothing_ = false;
   completed_commit_ = env_.block.last_commit();
   held_ = Held::kFinal;
+  shows_nothing_ = true;
   runtime::Task::current().discard_interrupt();
 }
 

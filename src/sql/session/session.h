@@ -10,6 +10,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string_view>
 
@@ -79,11 +80,15 @@ class Session {
   bool has_just_committed() const { return env_.block.has_just_committed(); }
 
   // Waits until every commit that the client's unsent replies depend on is saved, and until a voter
-  // has confirmed that this primary was not deposed before they were asked for. If they only
-  // answer queries of the open transaction, a cancel or a timeout withdraws them.
+  // has confirmed that this primary was not deposed before they were asked for. If failing
+  // would undo all that they tell of, a cancel or a timeout withdraws them.
   void await_saved();
+  // The same wait for the error that fail() was called for, once the client has been given it. If
+  // that is withdrawn, returns the one to give instead.
+  std::optional<SqlError> await_error(const SqlError& error);
   bool replies_are_saved() const {
     return held_ == Held::kWithdrawn ||
+           (shows_nothing_ && env_.reveals != txn::Reveals::kContents) ||
            (env_.transaction.is_saved(env_.reveals) && !needs_confirmation());
   }
 
@@ -106,13 +111,15 @@ class Session {
 
   void begin_step(const SqlText& text, Step step = Step::kNew);
   PreparedPtr read_statement(std::string_view text, std::span<const types::TypeId> types);
-  void refuse_if_failed(const Prepared& statement) const;
+  void admit(const Prepared& statement);
   bool run_if_replication_command(std::string_view text);
   void start(Portal& portal);
   void run_statement(const PreparedPtr& statement, bool is_last);
   // Returns the command tag, or nothing if rows are left.
   std::optional<std::string> send_result(Portal& portal, std::uint64_t max_rows);
   void complete(std::string_view tag);
+  void reopen_replies();
+  void await_withdrawable();
   void finalize_replies();
   void note_request();
   bool needs_confirmation() const;
@@ -132,6 +139,9 @@ class Session {
   Lsn reported_commit_{};
   Lsn completed_commit_{};
   Held held_ = Held::kFinal;
+  bool shows_nothing_ = false;  // Since the session was idle, it has only begun or rolled back.
+  std::set<std::string, std::less<>> moved_cursors_;  // By the replies that are held.
+  std::optional<Duration> time_limit_;                // As the last step began.
 
   // Of the newest request. A commit that is saved after it has come is as good as that round.
   txn::ReadLease::Round round_{};
