@@ -10,6 +10,7 @@
 #include <mutex>
 
 #include "runtime/heap_sizes.h"
+#include "runtime/residence.h"
 #include "runtime/task.h"
 #include "runtime/wait_event.h"
 
@@ -344,11 +345,15 @@ void set_limit(std::size_t bytes, unsigned workers) {
 }
 
 std::size_t share_of_a_worker() { return worker_share.load(std::memory_order_relaxed); }
+std::size_t share_of_the_catalog() { return budget.load() / 5 * 2; }
 
 Growth::Growth() : before_(held_by_caller()) {}
 std::size_t Growth::bytes() const { return std::max<std::int64_t>(held_by_caller() - before_, 0); }
 
-void add_connections(int count) { limit += count * kConnectionBytes; }
+void add_connections(int count) {
+  limit += count * kConnectionBytes;
+  residence::adjust_ordinary(count * kConnectionBytes);
+}
 
 Usage usage() { return queue.usage(); }
 

@@ -21,4 +21,7 @@ class Growth {
 // so all the shares together leave most of the limit free.
 std::size_t share_of_a_worker();
 
+// Beyond this much, the catalog alone would soon keep tasks taking turns.
+std::size_t share_of_the_catalog();
+
 }  // namespace baton::runtime::heap

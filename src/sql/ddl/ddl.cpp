@@ -8,6 +8,7 @@
 #include "runtime/task.h"
 #include "sql/bind/enum_names.h"
 #include "sql/bound/walk.h"
+#include "sql/ddl/catalog_room.h"
 #include "sql/ddl/concurrent_index.h"
 #include "sql/ddl/create_table.h"
 #include "sql/ddl/enums.h"
@@ -65,6 +66,10 @@ std::string tag(std::string_view verb, ast::ObjectKind kind) {
 }
 
 std::string run(Edit& edit, const ast::Ddl& statement) {
+  const CatalogRoom room(edit.context().session, CatalogRoom::For::kObjects);
+  if (runs_own_transactions(statement) && std::holds_alternative<ast::CreateIndex>(statement)) {
+    room.require();  // Afterwards it will have committed.
+  }
   std::optional<std::uint64_t> rows;
   std::visit(Overloaded{
                  [&](const ast::CreateTable& each) { create_table(edit, each); },
@@ -91,6 +96,9 @@ std::string run(Edit& edit, const ast::Ddl& statement) {
                  [&](const ast::DoBlock& each) { run_block(each, edit.context()); },
              },
              statement);
+  if (!runs_own_transactions(statement)) {
+    room.require_if_grown();
+  }
   return rows ? fmt::format("SELECT {}", *rows) : command_name(statement);
 }
 

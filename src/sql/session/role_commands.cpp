@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "sql/bound/walk.h"
+#include "sql/ddl/catalog_room.h"
 #include "sql/roles/statements.h"
 #include "sql/session/commands.h"
 
@@ -47,6 +48,7 @@ void start(Environment& env, Portal& portal, const ast::AccessControl& statement
   env.block.mark_as_queried();
   const ddl::Context context = ddl_context(env);
   ddl::Edit edit(context);
+  const ddl::CatalogRoom room(env.catalogs, ddl::CatalogRoom::For::kRights);
   std::visit(bound::Overloaded{
                  [&](const ast::AlterRoleSetting& each) {
                    roles::change_settings(edit, each, [&](std::vector<std::string>& settings) {
@@ -56,6 +58,7 @@ void start(Environment& env, Portal& portal, const ast::AccessControl& statement
                  [&](const auto& each) { roles::run(edit, each); },
              },
              statement);
+  room.require_if_grown();
   portal.start_command(tag);
 }
 
