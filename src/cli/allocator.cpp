@@ -12,6 +12,7 @@
 #include <new>
 
 #include "runtime/heap.h"
+#include "runtime/residence.h"
 
 namespace {
 
@@ -23,16 +24,18 @@ namespace heap = baton::runtime::heap;
   mi_option_set(mi_option_segment_decommit_delay, 0);
 }
 
-// Returning every free page at once would slow ordinary work down.
-void follow_tightness() {
+// Returning every free page at once would slow ordinary work down. But with any delay, a thread
+// that is busy or asleep may never return them, however little of the heap is in use.
+void follow_pressure() {
   static const long usual_delay = mi_option_get(mi_option_decommit_delay);
-  const long delay = heap::is_tight() ? 0 : usual_delay;
+  const long delay =
+      heap::is_tight() || baton::runtime::residence::is_above_ordinary() ? 0 : usual_delay;
   if (mi_option_get(mi_option_decommit_delay) != delay) {
     mi_option_set(mi_option_decommit_delay, delay);
   }
 }
 #else
-void follow_tightness() {}
+void follow_pressure() {}
 #endif
 
 // The allocator keeps what a thread frees for that thread, even if it never needs as much again.
@@ -41,7 +44,6 @@ constexpr std::size_t kBigBytes = 32 << 10;
 thread_local constinit std::size_t kept_bytes = 0;
 
 [[gnu::noinline]] void keep_or_return(void* block, std::size_t bytes) {
-  follow_tightness();
   if (kept_bytes + bytes <= heap::most_kept_by_a_thread()) {
     kept_bytes += bytes;
     return;
@@ -99,9 +101,17 @@ void* allocate(std::size_t bytes, std::align_val_t alignment) {
   return block;
 }
 
+constexpr std::size_t kFreedBetweenLooks = 64 << 10;
+thread_local constinit std::size_t freed_since_look = 0;
+
 void release(void* block) noexcept {
   const std::size_t bytes = malloc_usable_size(block);
   count(-static_cast<std::int64_t>(bytes));
+  freed_since_look += bytes;
+  if (freed_since_look >= kFreedBetweenLooks) [[unlikely]] {
+    freed_since_look = 0;
+    follow_pressure();
+  }
   if (bytes >= kBigBytes) [[unlikely]] {
     keep_or_return(block, bytes);
   }

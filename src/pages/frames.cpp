@@ -5,6 +5,8 @@
 #include <mutex>
 #include <new>
 
+#include "runtime/residence.h"
+
 namespace baton::pages {
 namespace {
 
@@ -30,6 +32,12 @@ Frames::Frames(std::size_t capacity)
       buckets_(reinterpret_cast<std::atomic<Frame*>*>(bucket_memory_.data())),
       free_count_(capacity) {
   free_.reserve(capacity);
+  // Nothing else may settle in the memory that the cache will want.
+  runtime::residence::adjust_ordinary(-static_cast<std::int64_t>(frame_memory_.size()));
+}
+
+Frames::~Frames() {
+  runtime::residence::adjust_ordinary(static_cast<std::int64_t>(frame_memory_.size() - warm_));
 }
 
 SpinLock& Frames::bucket_lock(PageId page) {
@@ -104,6 +112,7 @@ std::size_t Frames::warm_target() const {
 void Frames::warm() {
   for (; needs_warming(); warm_ += kWarmStepBytes) {
     frame_memory_.populate(warm_, kWarmStepBytes);
+    runtime::residence::adjust_ordinary(kWarmStepBytes);
   }
 }
 

@@ -89,6 +89,9 @@ class Frames {
   static constexpr std::size_t kBytesEach = sizeof(Frame) + 3 * sizeof(void*);
 
   explicit Frames(std::size_t capacity);
+  Frames(const Frames&) = delete;
+  Frames& operator=(const Frames&) = delete;
+  ~Frames();
 
   std::size_t capacity() const { return capacity_; }
   // Frames past this count have never been used, and take no memory.

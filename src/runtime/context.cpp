@@ -3,7 +3,10 @@
 #include <cxxabi.h>
 #include <sys/mman.h>
 
+#include <array>
 #include <cerrno>
+#include <cstdint>
+#include <cstring>
 #include <system_error>
 #include <utility>
 
@@ -47,6 +50,23 @@ char* map_stack() {
   throw std::system_error(errno, std::generic_category(), "cannot map a fiber's stack");
 }
 
+// Gives back what deep calls have left far below the present frame. A page that they never reached
+// reads as zeros and takes no memory, so one look there saves most switches a system call.
+[[maybe_unused]] void trim_stack(char* bottom) {
+  constexpr std::size_t kPageBytes = 4 << 10;
+  constexpr std::size_t kKeptBytes = 32 << 10;
+  static constexpr std::array<char, kPageBytes> kUntouched{};
+  const std::size_t unused = reinterpret_cast<std::uintptr_t>(__builtin_frame_address(0)) -
+                             reinterpret_cast<std::uintptr_t>(bottom);
+  if (unused < kKeptBytes + kPageBytes) {
+    return;
+  }
+  const std::size_t spare = (unused - kKeptBytes) / kPageBytes * kPageBytes;
+  if (std::memcmp(bottom + spare - kPageBytes, kUntouched.data(), kPageBytes) != 0) {
+    madvise(bottom, spare, MADV_DONTNEED);
+  }
+}
+
 }  // namespace
 
 Context::Context(Entry entry, void* argument)
@@ -85,6 +105,9 @@ void Context::resume() {
 }
 
 void Context::suspend() {
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+  trim_stack(stack_);
+#endif
   WITH_ASAN(void* fake_stack = nullptr);
   WITH_ASAN(__sanitizer_start_switch_fiber(finished_ ? nullptr : &fake_stack, thread_stack_,
                                            thread_stack_bytes_));

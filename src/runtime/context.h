@@ -21,7 +21,7 @@ class Context {
 
   // From outside: runs until suspend() is called or the entry returns.
   void resume();
-  // From inside.
+  // From inside. Meanwhile the stack takes little more memory than the calls that are under way.
   void suspend();
   bool finished() const { return finished_; }
 

@@ -2,12 +2,11 @@
 
 #include <prometheus/text_serializer.h>
 #include <sys/resource.h>
-#include <unistd.h>
 
-#include <fstream>
 #include <limits>
 #include <vector>
 #include "runtime/heap.h"
+#include "runtime/residence.h"
 
 namespace baton::server {
 namespace {
@@ -120,10 +119,7 @@ void add_machine(Families& to, const Readings& readings) {
   };
   to.counter("cpu_seconds", "User and system time.",
              seconds(usage.ru_utime) + seconds(usage.ru_stime));
-  std::uint64_t mapped_pages = 0;
-  std::uint64_t resident_pages = 0;
-  std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
-  to.gauge("resident_memory_bytes", "The process's memory.", resident_pages * getpagesize());
+  to.gauge("resident_memory_bytes", "The process's memory.", runtime::residence::bytes());
   const runtime::heap::Usage heap = runtime::heap::usage();
   to.gauge("heap_bytes", "Memory in use besides the cache: sessions, queries, locks.", heap.used);
   to.gauge("heap_limit_bytes", "What large statements may raise that to.", heap.limit);

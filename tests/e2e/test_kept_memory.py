@@ -2,6 +2,7 @@
 
 import contextlib
 
+import psutil
 import psycopg
 import pytest
 from harness import wait_until
@@ -75,3 +76,51 @@ def test_a_paused_reader_is_not_ended_for_a_request_that_can_never_fit(node):
                 other.execute("SELECT length(repeat('x', 200000000))")
             other.execute("SELECT pg_sleep(0.5)")
         assert sum(1 for _ in rows) == 8
+
+
+def test_tables_are_refused_before_their_definitions_fill_the_memory(node):
+    columns = ", ".join(f"c{n} text" for n in range(1500))
+    copies = "".join(f"CREATE TABLE c{n} (LIKE wide);" for n in range(600))
+    with node.connect() as session:
+        session.execute(f"CREATE TABLE wide ({columns}); CREATE TABLE spare (LIKE wide)")
+        with pytest.raises(psycopg.errors.OutOfMemory):
+            session.execute(f"DO $$ BEGIN {copies} END $$")
+        with pytest.raises(psycopg.errors.OutOfMemory):
+            for n in range(600):
+                session.execute(f"CREATE TABLE t{n} (LIKE wide)")
+        with pytest.raises(psycopg.errors.OutOfMemory):
+            session.execute("CREATE INDEX CONCURRENTLY ON wide (c0)")
+        session.execute("""CREATE ROLE clerk PASSWORD 'desk'; GRANT SELECT ON wide TO clerk;
+                           ALTER TABLE wide DROP c9; ALTER TABLE wide RENAME TO with_a_longer_name;
+                           INSERT INTO t0 VALUES ('kept'); TRUNCATE t1; DROP TABLE spare, t2""")
+        session.execute("CREATE TABLE after (LIKE t0)")
+    assert_has_room(node)
+
+
+def resident_mb(node):
+    return psutil.Process(node.status()[0]["pid"]).memory_info().rss >> 20
+
+
+def test_idle_sessions_do_not_keep_the_stack_of_a_deep_statement(node):
+    with contextlib.ExitStack() as stack:
+        for _ in range(500):
+            session = stack.enter_context(node.connect())
+            assert session.execute(f"SELECT {'abs(' * 390}-1{')' * 390}").fetchone() == (1,)
+        assert resident_mb(node) <= LIMIT_MB
+
+
+def test_what_was_freed_does_not_settle_in_the_room_of_the_cache(node):
+    settings = node.folder / "node0.toml"
+    node.stop()
+    settings.write_text(settings.read_text().replace("workers = 0", "workers = 64"))
+    node.start_node(0)
+    node.wait_until_all_serve()
+    node.psql("CREATE TABLE t AS SELECT md5(i::text) AS note FROM generate_series(1, 10000) i")
+    with contextlib.ExitStack() as stack:
+        for _ in range(128):
+            session = stack.enter_context(node.connect())
+            session.execute("SELECT 1 WHERE " + " OR ".join(f"1 = {n} + 0" for n in range(1000)))
+            session.execute("SELECT note FROM t ORDER BY note OFFSET 9999")
+        node.psql(f"""CREATE TABLE filler AS
+                      SELECT repeat('x', 1000) FROM generate_series(1, {BUDGET_MB}000)""")
+    assert_has_room(node)
