@@ -137,7 +137,11 @@ const Index* identity_index(const Table& table) {
   if (table.replica_identity == ReplicaIdentity::kIndex) {
     return table.find_index(table.identity_index);
   }
-  return table.replica_identity == ReplicaIdentity::kDefault ? table.primary_key() : nullptr;
+  const Index* key = table.declared_primary_key();
+  return table.replica_identity == ReplicaIdentity::kDefault && key != nullptr &&
+                 !key->is_deferrable()
+             ? key
+             : nullptr;
 }
 
 std::vector<ColumnPosition> identity_columns(const Table& table) {

@@ -86,11 +86,12 @@ void ChangeRecorder::finish(const WriteContext& context) {
 
 // The new row names itself, unless its key has changed or is one of the values that it leaves out.
 bool ChangeRecorder::needs_old_row(const txn::Entry& old, const txn::Entry& row) {
-  if (table_.replica_identity != ReplicaIdentity::kDefault || old.key != row.key) {
+  if (table_.replica_identity != ReplicaIdentity::kDefault || table_.primary_key() == nullptr ||
+      old.key != row.key) {
     return true;
   }
   return std::ranges::any_of(identity_, [&](ColumnPosition position) {
-    const Slot& slot = layouts_.newest().slots[position];
+    const Slot& slot = layouts_.of(row.value).slots[position];
     return slot.place == Slot::Place::kVariable && slot.load_variable(row.value.data()).large;
   });
 }
@@ -109,7 +110,7 @@ void ChangeRecorder::add_old_row(const WriteContext& context, const txn::Entry& 
 
 void ChangeRecorder::add_new_row(const WriteContext& context, const txn::Entry& row,
                                  std::span<const LargeValue> added) {
-  const RowLayout& layout = layouts_.newest();
+  const RowLayout& layout = layouts_.of(row.value);
   for (const ColumnPosition position : columns_) {
     const std::size_t start = change_.size();
     if (const auto pointer = add_unless_large(layout.slots[position], row, context.arena)) {

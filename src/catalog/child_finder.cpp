@@ -5,6 +5,7 @@
 
 #include "catalog/column_set.h"
 #include "catalog/keys.h"
+#include "catalog/postponed.h"
 #include "runtime/task.h"
 #include "txn/scan.h"
 
@@ -17,7 +18,8 @@ constexpr std::size_t kAlwaysSortedBytes = 1 << 20;
 // An index whose first parts are the key's columns, in any order.
 const Index* index_over(const Table& table, Columns columns) {
   const auto found = std::ranges::find_if(table.indexes, [&](const Index& index) {
-    if (!index.readable || index.is_partial() || index.parts.size() < columns.size()) {
+    if (!index.readable || is_postponed(table, index) || index.is_partial() ||
+        index.parts.size() < columns.size()) {
       return false;
     }
     return std::ranges::all_of(

@@ -1,6 +1,7 @@
 #include "catalog/generated_columns.h"
 
 #include "catalog/change_format.h"
+#include "catalog/misfit_index.h"
 
 namespace baton::catalog {
 
@@ -32,13 +33,23 @@ GeneratedColumns::GeneratedColumns(const Table& table, ExpressionCompiler& compi
   }
 }
 
-void GeneratedColumns::compute(Columns wanted, std::span<types::Value> row, Arena& arena) {
+void GeneratedColumns::compute(Columns wanted, std::span<types::Value> row, Arena& arena,
+                               bool null_on_failure) {
   for (std::size_t i = 0; i < columns_.size(); ++i) {
     Generated& column = columns_[i];
     column.computed = contains(wanted, positions_[i]);
-    if (column.computed) {
-      row[positions_[i]] = column.value = column.expression->evaluate(row, arena);
+    if (!column.computed) {
+      continue;
     }
+    try {
+      column.value = column.expression->evaluate(row, arena);
+    } catch (const SqlError& error) {
+      if (!null_on_failure || !is_about_data(error)) {
+        throw;
+      }
+      column.value = types::Value::null();
+    }
+    row[positions_[i]] = column.value;
   }
 }
 

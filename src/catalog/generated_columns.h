@@ -23,7 +23,8 @@ class GeneratedColumns {
   bool empty() const { return columns_.empty(); }
 
   // Sets those of the row's `wanted` columns that are generated.
-  void compute(Columns wanted, std::span<types::Value> row, Arena& arena);
+  void compute(Columns wanted, std::span<types::Value> row, Arena& arena,
+               bool null_on_failure = false);
   // What the last compute() gave the column, or null if it left it alone.
   const types::Value* last_value(ColumnPosition column) const;
   // Puts all of those in the row, as copies that last until the next call.

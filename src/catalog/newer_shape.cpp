@@ -79,7 +79,7 @@ bool keeps_names(const Catalog& snapshot, const Catalog& newest, const Table& se
 bool keeps_keys(const Table& seen, const Table& newest) {
   const auto unique_trees = [](const Table& table) {
     return table.indexes | std::views::filter([](const Index& index) {
-             return index.is_declared_unique() && index.readable;
+             return index.is_declared_unique() && index.has_every_key();
            }) |
            std::views::transform(&Index::tree);
   };

@@ -5,6 +5,7 @@
 
 #include "catalog/child_finder.h"
 #include "catalog/keys.h"
+#include "catalog/postponed.h"
 #include "catalog/violations.h"
 #include "runtime/task.h"
 
@@ -41,6 +42,7 @@ ParentFinder::ParentFinder(const Catalog& catalog, const ForeignKey& key)
 }
 
 void ParentFinder::make_key(std::span<const Value> values) {
+  require_upgraded(parent_, index_);
   key_.clear();
   for (std::size_t i = 0; i < index_.parts.size(); ++i) {
     key_column(index_.parts[i]).append(values[value_of_part_[i]], key_);

@@ -132,8 +132,36 @@ void RowEncoder::remove_if_large(const Cell& cell) {
   }
 }
 
-std::size_t RowEncoder::move_out_large_values(const WriteContext& context, std::size_t row_bytes) {
-  const std::vector<ColumnPosition>& variable = layouts_.newest().variable;
+std::size_t RowEncoder::bytes_in(const RowLayout& layout, std::size_t most_for_a_cell) const {
+  std::size_t bytes = layout.head_bytes;
+  for (const ColumnPosition position : layout.variable) {
+    bytes += std::min(cells_[position].value.as_bytes().size(), most_for_a_cell);
+  }
+  return bytes;
+}
+
+// That leaves out the columns which were added later, and which still have the value they got then.
+const RowLayout& RowEncoder::oldest_possible_layout(Arena& arena) {
+  std::uint16_t version = 0;
+  for (std::size_t position = 0; position < cells_.size(); ++position) {
+    const Column& column = table_.columns[position];
+    if (column.dropped) {
+      cells_[position] = {};
+    } else if (column.added_in > version) {
+      const Value missing = layouts_.numbered(0).slots[position].missing;
+      const Cell& cell = cells_[position];
+      if (cell.large || !cell.value.identical(cell_of(position, missing, arena).value)) {
+        version = column.added_in;
+      }
+    }
+  }
+  return layouts_.numbered(version);
+}
+
+std::size_t RowEncoder::move_out_large_values(const WriteContext& context,
+                                              const RowLayout& layout) {
+  const std::vector<ColumnPosition>& variable = layout.variable;
+  std::size_t row_bytes = bytes_in(layout);
   const auto size_of = [&](ColumnPosition position) {
     return cells_[position].value.as_bytes().size();
   };
@@ -157,15 +185,16 @@ std::size_t RowEncoder::move_out_large_values(const WriteContext& context, std::
 }
 
 std::string_view RowEncoder::pack_cells(const WriteContext& context) {
-  const RowLayout& layout = layouts_.newest();
-  std::size_t row_bytes = layout.head_bytes;
-  for (const ColumnPosition position : layout.variable) {
-    row_bytes += cells_[position].value.as_bytes().size();
-  }
+  const RowLayout* chosen = &layouts_.newest();
+  std::size_t row_bytes = bytes_in(*chosen);
   if (row_bytes > kComfortableRowBytes) [[unlikely]] {
-    row_bytes = move_out_large_values(context, row_bytes);
+    if (bytes_in(*chosen, LargePointer::kBytes) > txn::kMaxValueBytes) {
+      chosen = &oldest_possible_layout(context.arena);
+    }
+    row_bytes = move_out_large_values(context, *chosen);
   }
 
+  const RowLayout& layout = *chosen;
   row_.clear();
   ByteWriter(row_).varint(layout.version);
   row_.resize(row_bytes);

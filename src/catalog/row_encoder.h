@@ -48,7 +48,9 @@ class RowEncoder {
   Cell cell_of(ColumnPosition position, types::Value value, Arena& arena) const;
   void load_cells(const txn::Entry& old, Arena& arena);
   void remove_if_large(const Cell& cell);
-  std::size_t move_out_large_values(const WriteContext& context, std::size_t row_bytes);
+  std::size_t bytes_in(const RowLayout& layout, std::size_t most_for_a_cell = SIZE_MAX) const;
+  const RowLayout& oldest_possible_layout(Arena& arena);
+  std::size_t move_out_large_values(const WriteContext& context, const RowLayout& layout);
   std::string_view pack_cells(const WriteContext& context);
   void change_side_tree(const WriteContext& context);
   std::uint64_t next_number(const WriteContext& context);

@@ -86,8 +86,8 @@ class RowLayouts {
   explicit RowLayouts(const Table& table) : table_(table), newest_(table, table.layout_version) {}
 
   const RowLayout& newest() const { return newest_; }
-  const RowLayout& of(std::string_view row) {
-    const std::uint16_t version = layout_version_of(row);
+  const RowLayout& of(std::string_view row) { return numbered(layout_version_of(row)); }
+  const RowLayout& numbered(std::uint16_t version) {
     return version == newest_.version ? newest_ : older(version);
   }
 

@@ -68,6 +68,8 @@ struct Column {
   std::string comment;
   // NOT NULL is newer than the snapshot, so it binds writers only (newer_shape.h). Never stored.
   bool not_null_for_writers = false;
+  // Its values, or their order in the primary key, are still an earlier release's (postponed.h).
+  bool postponed = false;
 
   bool refuses_null() const { return not_null || not_null_for_writers; }
   bool is_generated() const { return !generated_sql.empty(); }
@@ -89,6 +91,13 @@ enum class Timing : std::uint8_t { kNotDeferrable, kImmediate, kDeferred };
 
 enum class IndexConstraint : std::uint8_t { kNone, kUnique, kPrimaryKey };
 
+// Why an index that is not being built is not readable.
+enum class IndexFault : std::uint8_t {
+  kNone,
+  kMisfits,    // misfit_index.h
+  kPostponed,  // postponed.h. Its tree is empty, and writers leave it so.
+};
+
 struct Index {
   Oid oid = kNoOid;
   std::string name;
@@ -109,7 +118,10 @@ struct Index {
   std::vector<std::string> options;  // Storage hints, as "name=value".
   std::string comment;
   std::string constraint_comment;
+  IndexFault fault = IndexFault::kNone;
 
+  // Whether a unique key's entry is there whenever a row has that key.
+  bool has_every_key() const { return readable || fault == IndexFault::kMisfits; }
   bool is_primary() const { return constraint == IndexConstraint::kPrimaryKey; }
   bool is_declared_primary() const { return is_primary() || named_primary; }
   bool is_deferrable() const { return timing != Timing::kNotDeferrable; }
@@ -125,6 +137,7 @@ struct Check {
   bool validated = true;
   bool immutable = false;  // Its answer depends on nothing but the row.
   std::string comment;
+  bool postponed = false;  // The upgrade has yet to validate it again.
 };
 
 enum class KeyAction : std::uint8_t { kNoAction, kRestrict, kCascade, kSetNull, kSetDefault };

@@ -74,6 +74,13 @@ auto later_fields(Index& i) { return std::tie(i.timing, i.named_primary); }
 auto later_fields(ForeignKey& k) { return std::tie(k.timing); }
 auto later_fields(Check& c) { return std::tie(c.immutable); }
 
+// These follow a table, if any of them is set.
+void for_each_mark(auto& table, auto visit) {
+  std::ranges::for_each(table.columns, visit, &Column::postponed);
+  std::ranges::for_each(table.indexes, visit, &Index::fault);
+  std::ranges::for_each(table.checks, visit, &Check::postponed);
+}
+
 template <typename T>
 concept Number = std::integral<T> || std::is_enum_v<T>;
 template <typename T>
@@ -174,6 +181,9 @@ void decode(std::string_view bytes, StoredShapes& shapes) {
     Table table{.fingerprint = fingerprint_of(bytes),
                 .format = static_cast<std::uint32_t>(in.format)};
     get(in, table);
+    if (!in.done()) {
+      for_each_mark(table, [&](auto& mark) { get(in, mark); });
+    }
     table.virtual_rows = table.kind == TableKind::kSequence ? sequence_row : nullptr;
     shapes.tables.push_back(std::make_shared<const Table>(std::move(table)));
   }
@@ -254,7 +264,11 @@ void write_shape(txn::Transaction& transaction, const Schema& schema) {
 }
 
 void write_shape(txn::Transaction& transaction, const Table& table) {
-  replace_pieces(transaction, table.oid, encode(ShapeKind::kTable, table));
+  std::string marks;
+  for_each_mark(table, [&](auto mark) { ByteWriter(marks).varint(mark); });
+  const bool is_marked = marks.find_first_not_of('\0') != std::string::npos;
+  replace_pieces(transaction, table.oid,
+                 encode(ShapeKind::kTable, table) + (is_marked ? marks : ""));
 }
 
 void write_shape(txn::Transaction& transaction, const Role& role) {

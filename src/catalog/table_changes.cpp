@@ -2,6 +2,8 @@
 #include <algorithm>
 
 #include "catalog/deferrable_key.h"
+#include "catalog/misfit_index.h"
+#include "catalog/postponed.h"
 #include "catalog/table_writer_impl.h"
 #include "catalog/unfinished_index.h"
 #include "runtime/task.h"
@@ -39,6 +41,11 @@ TableWriter::Impl::Duties TableWriter::Impl::plan_update() {
     any = true;
     return true;
   };
+  for (const Index* key : postponed_keys_) {
+    if (overlap(key->uses, assigned_)) {
+      require_upgraded(table_, *key);
+    }
+  }
   duties.may_move = primary_key_ != nullptr && touched(primary_key_->uses);
   for (IndexEntries& index : indexes_) {
     if (touched(index.index().uses, duties.may_move)) {
@@ -130,6 +137,16 @@ void TableWriter::Impl::check_update(const WriteContext& context, const txn::Ent
   }
 }
 
+std::optional<txn::Entry> TableWriter::Impl::old_entry_of(const WriteContext& context,
+                                                          IndexEntries& index,
+                                                          std::string_view row_key) {
+  if (index.index().fault == IndexFault::kMisfits) [[unlikely]] {
+    bool unused = false;
+    return MisfitIndex::entry_of(index, before_, row_key, context.arena, old_entry_, unused);
+  }
+  return index.entry_of(before_, row_key, context.arena, old_entry_);
+}
+
 void TableWriter::Impl::erase_entry(const WriteContext& context, IndexEntries& index,
                                     const txn::Entry& entry) {
   txn::Transaction& transaction = context.transaction();
@@ -137,7 +154,9 @@ void TableWriter::Impl::erase_entry(const WriteContext& context, IndexEntries& i
   if (shape.is_deferrable() && DeferrableKey(context, table_, shape).erase_aside(entry)) {
     return;
   }
-  if (!shape.readable) {
+  if (shape.fault == IndexFault::kMisfits) {
+    MisfitIndex(transaction, shape.tree).remove(entry);
+  } else if (!shape.readable) {
     UnfinishedIndex(transaction, table_, index).remove(entry);
   } else if (transaction.erase(context.view, shape.tree, entry.key, Basis::kNewest, found_) !=
              Outcome::kDone) [[unlikely]] {
@@ -196,7 +215,7 @@ Outcome TableWriter::Impl::write_update(const WriteContext& context, const txn::
 void TableWriter::Impl::follow_update(const WriteContext& context, std::string_view old_key,
                                       std::string_view new_key) {
   for (IndexEntries* index : update_->indexes) {
-    const auto was = index->entry_of(before_, old_key, context.arena, old_entry_);
+    const auto was = old_entry_of(context, *index, old_key);
     const auto now = index->entry_of(after_, new_key, context.arena, new_entry_);
     if (was && now && old_entry_ == new_entry_) {
       continue;
@@ -245,7 +264,7 @@ Outcome TableWriter::Impl::erase(const WriteContext& context, const txn::Entry& 
   encoder_.write_large_values(context);
   const bool holds_back = later != nullptr && may_hold_back();
   for (std::size_t i = 0; i < indexes_.size(); ++i) {
-    if (const auto entry = indexes_[i].entry_of(before_, old.key, context.arena, old_entry_)) {
+    if (const auto entry = old_entry_of(context, indexes_[i], old.key)) {
       holds_back ? later->add(i + 1, *entry) : erase_entry(context, indexes_[i], *entry);
     }
   }

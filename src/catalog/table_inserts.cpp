@@ -3,6 +3,7 @@
 
 #include "base/check.h"
 #include "catalog/deferrable_key.h"
+#include "catalog/postponed.h"
 #include "catalog/table_writer_impl.h"
 #include "catalog/unfinished_index.h"
 
@@ -17,9 +18,12 @@ SqlError stale_entry(const Index& index) {
 }  // namespace
 
 TableWriter::Impl::Row TableWriter::Impl::prepare_new_row(const WriteContext& context, Row row) {
+  for (const Index* key : postponed_keys_) {
+    require_upgraded(table_, *key);
+  }
   if (!generated_.empty() && !context.keeps_generated) {
     completed_.assign(row.begin(), row.end());
-    generated_.compute(generated_.positions(), completed_, context.arena);
+    generated_.compute(generated_.positions(), completed_, context.arena, context.as_stored);
     row = completed_;
   }
   for (const ColumnPosition column : required_) {
@@ -55,8 +59,8 @@ void TableWriter::Impl::insert_entry(const WriteContext& context, IndexEntries& 
                                      const txn::Entry& entry) {
   const Index& shape = index.index();
   txn::Transaction& transaction = context.transaction();
-  if (shape.readable ? transaction.insert(context.view, shape.tree, entry.key, entry.value)
-                     : UnfinishedIndex(transaction, table_, index).put(entry)) [[likely]] {
+  if (shape.has_every_key() ? transaction.insert(context.view, shape.tree, entry.key, entry.value)
+                            : UnfinishedIndex(transaction, table_, index).put(entry)) [[likely]] {
     return;
   }
   if (shape.is_deferrable()) {

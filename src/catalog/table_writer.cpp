@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "catalog/key_reach.h"
+#include "catalog/postponed.h"
 #include "catalog/table_writer_impl.h"
 
 namespace baton::catalog {
@@ -45,7 +46,10 @@ TableWriter::Impl::Impl(const Catalog& catalog, const Table& table, ExpressionCo
     }
   }
   for (const Index& index : table.indexes) {
-    if (!index.is_primary()) {
+    if (index.is_declared_unique() && is_postponed(table, index)) {
+      postponed_keys_.push_back(&index);
+    }
+    if (!index.is_primary() && index.fault != IndexFault::kPostponed) {
       indexes_.emplace_back(table, index, compiler);
       has_deferrable_key_ |= index.is_deferrable();
     }

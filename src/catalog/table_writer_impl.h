@@ -98,6 +98,8 @@ class TableWriter::Impl {
                     std::string_view row_key);
   void insert_entry(const WriteContext& context, IndexEntries& index, Row row,
                     const txn::Entry& entry);
+  std::optional<txn::Entry> old_entry_of(const WriteContext& context, IndexEntries& index,
+                                         std::string_view row_key);
   void erase_entry(const WriteContext& context, IndexEntries& index, const txn::Entry& entry);
   void finish_insert(const WriteContext& context, Row row, const txn::Entry& stored);
   std::optional<std::string_view> claim(const WriteContext& context, const Index& arbiter, Row row,
@@ -117,7 +119,8 @@ class TableWriter::Impl {
   GeneratedColumns generated_;
   std::unique_ptr<ChangeRecorder> recorder_;  // Null unless the table is published.
   std::vector<ColumnPosition> required_;
-  std::vector<IndexEntries> indexes_;  // The secondary ones.
+  std::vector<const Index*> postponed_keys_;  // No row may be given a value for these.
+  std::vector<IndexEntries> indexes_;         // The secondary ones.
   std::vector<CompiledCheck> checks_;
   std::vector<ParentCheck> parents_;
   std::vector<ChildAction> children_;

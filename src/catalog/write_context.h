@@ -16,6 +16,7 @@ struct WriteContext {
   Arena& arena;                    // Scratch. It may be reset between rows.
   const types::Context& printing;  // For the values in error messages.
   bool keeps_generated = false;    // New rows bring the values of their generated columns.
+  bool as_stored = false;          // A generated value that cannot be computed is NULL.
 };
 
 }  // namespace baton::catalog

@@ -12,8 +12,8 @@ namespace {
 
 constexpr Duration kPause = std::chrono::seconds(1);
 
-std::optional<SqlError> attempt(sql::Engine& engine) try {
-  sql::finish_upgrade(engine);
+std::optional<SqlError> attempt(void (*stage)(sql::Engine&), sql::Engine& engine) try {
+  stage(engine);
   return std::nullopt;
 } catch (const SqlError& error) {
   return error;
@@ -25,27 +25,35 @@ std::optional<SqlError> attempt(sql::Engine& engine) try {
 
 void UpgradeGate::start(runtime::Scheduler& scheduler, sql::Engine& engine) {
   const std::scoped_lock lock(mutex_);
-  if (!is_open_ && !task_) {
+  if (!task_) {
     task_ = scheduler.spawn([this, &engine] { run(engine); });
     ++running_;
   }
 }
 
 void UpgradeGate::run(sql::Engine& engine) {
-  const auto is_wanted = [this] { return !is_open_ && task_.get() == &runtime::Task::current(); };
+  const auto is_wanted = [this] { return task_.get() == &runtime::Task::current(); };
   std::unique_lock lock(mutex_);
   while (is_wanted()) {
+    const bool was_open = is_open_;
+    const std::uint64_t number = ++attempts_;
     lock.unlock();
-    const std::optional<SqlError> failure = attempt(engine);
+    const std::optional<SqlError> failure =
+        attempt(was_open ? sql::resume_upgrade : sql::finish_upgrade, engine);
     lock.lock();
-    if (is_wanted()) {
-      is_open_ = !failure;
-      failure_ = failure;
-      changed_.notify_all();
-      if (failure) {
-        spdlog::warn("no client can log in until the tables are up to date: {}", failure->message);
-        changed_.wait_until(lock, after(kPause));
-      }
+    if (!is_wanted() || (was_open && !failure)) {
+      break;
+    }
+    is_open_ = was_open || !failure;
+    failure_ = failure;
+    failed_attempt_ = number;
+    changed_.notify_all();
+    if (failure) {
+      spdlog::warn("{}: {}",
+                   is_open_ ? "the postponed upgrade failed"
+                            : "no client can log in until the tables are up to date",
+                   failure->message);
+      changed_.wait_until(lock, after(kPause));
     }
   }
   --running_;
@@ -54,7 +62,7 @@ void UpgradeGate::run(sql::Engine& engine) {
 
 void UpgradeGate::stop(const SqlError& reason) {
   const std::scoped_lock lock(mutex_);
-  if (const auto task = std::exchange(task_, nullptr); task && !is_open_) {
+  if (const auto task = std::exchange(task_, nullptr); task) {
     task->interrupt(reason);
     failure_.reset();
     changed_.notify_all();
@@ -71,8 +79,8 @@ void UpgradeGate::close() {
 
 void UpgradeGate::pass() {
   std::unique_lock lock(mutex_);
-  while (!is_open_) {
-    if (failure_) {
+  for (const std::uint64_t earlier = attempts_; !is_open_;) {
+    if (failure_ && failed_attempt_ > earlier) {
       throw SqlError(*failure_);
     }
     changed_.wait_until(lock, kNever, runtime::Interruptible::kYes);

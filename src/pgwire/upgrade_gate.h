@@ -1,5 +1,6 @@
 // Runs an engine's upgrade (sql/session/upgrade.h) in the background, and holds logins back until
-// it is done. So it needs no client to start it, and none that hangs up can undo it. Thread-safe.
+// it is done or postponed. So it needs no client to start it, and none that hangs up can undo it.
+// Thread-safe.
 #pragma once
 
 #include <memory>
@@ -13,13 +14,13 @@ namespace baton::pgwire {
 
 class UpgradeGate {
  public:
-  // Tries until it succeeds or is stopped. Does nothing if it has succeeded or is under way.
+  // Tries until it succeeds or is stopped. Does nothing if it is under way.
   void start(runtime::Scheduler& scheduler, sql::Engine& engine);
   void stop(const SqlError& reason);
   // After stop(): waits until the engine is no longer in use, and closes the gate for the next one.
   void close();
 
-  // Waits, interruptibly. Throws the last attempt's error, if there is one.
+  // Waits, interruptibly. Throws the error of an attempt that began after the call.
   void pass();
 
  private:
@@ -29,6 +30,8 @@ class UpgradeGate {
   runtime::ConditionVariable changed_;
   bool is_open_ = false;
   std::optional<SqlError> failure_;
+  std::uint64_t attempts_ = 0;  // Begun so far.
+  std::uint64_t failed_attempt_ = 0;
   std::shared_ptr<runtime::Task> task_;
   std::size_t running_ = 0;  // Counts stopped tasks too, until they end.
 };

@@ -21,10 +21,7 @@ void read_shape(ByteReader& in, Array& array) {
   }
 }
 
-Value pack_array(TypeId element_type, std::span<const Dimension> dimensions,
-                 std::span<const Value> elements, Arena& arena) {
-  check_array_size(elements.size(), dimensions.size());
-  dimensions = dimensions.first(elements.empty() ? 0 : dimensions.size());
+std::string packed_shape(TypeId element_type, std::span<const Dimension> dimensions) {
   std::string bytes;
   ByteWriter out(bytes);
   out.varint(element_type).fixed(static_cast<std::uint8_t>(dimensions.size()));
@@ -35,6 +32,14 @@ Value pack_array(TypeId element_type, std::span<const Dimension> dimensions,
     }
     out.varint(dimension.length).varint(static_cast<std::uint32_t>(dimension.lower));
   }
+  return bytes;
+}
+
+Value pack_array(TypeId element_type, std::span<const Dimension> dimensions,
+                 std::span<const Value> elements, Arena& arena) {
+  check_array_size(elements.size(), dimensions.size());
+  std::string bytes =
+      packed_shape(element_type, dimensions.first(elements.empty() ? 0 : dimensions.size()));
   for (runtime::Pace pace; const Value element : elements) {
     const std::size_t before = bytes.size();
     pack_value(element, bytes);
@@ -105,6 +110,22 @@ Array Array::unpack(Value value) {
 
 Value Array::pack(Arena& arena) const {
   return pack_array(element_type, dimensions, elements, arena);
+}
+
+Array Array::unpack_shape(ByteReader& in) {
+  Array array;
+  read_shape(in, array);
+  return array;
+}
+
+Value Array::pack_around(std::string_view packed_elements, Arena& arena) const {
+  const std::string shape = packed_shape(
+      element_type, std::span(dimensions).first(packed_elements.empty() ? 0 : dimensions.size()));
+  const std::size_t size = shape.size() + packed_elements.size();
+  check_room(size, arena);
+  const std::span<char> bytes = arena.allocate_array<char>(size);
+  std::ranges::copy(packed_elements, std::ranges::copy(shape, bytes.begin()).out);
+  return Value::of_bytes({bytes.data(), size});
 }
 
 Value make_array(TypeId element_type, std::span<const Value> elements, Arena& arena,

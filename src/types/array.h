@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include <optional>
 #include <span>
@@ -29,6 +30,9 @@ using Dimensions = absl::InlinedVector<Dimension, 2>;
 struct Array {
   static Array unpack(Value value);
   Value pack(Arena& arena) const;
+  // These two spare the list of elements, and leave or take them as pack_value() writes them.
+  static Array unpack_shape(ByteReader& in);
+  Value pack_around(std::string_view packed_elements, Arena& arena) const;
 
   TypeId element_type = TypeId::kInvalid;
   Dimensions dimensions;        // None if the array is empty.
@@ -56,6 +60,10 @@ struct SliceBounds {
   std::optional<std::int64_t> upper;
 };
 Value array_slice(Value array, std::span<const SliceBounds> bounds, Arena& arena);
+
+// Appends its text to `out`, and calls `drain` after each element, which may empty that.
+void write_array_text(Value array, const Context& context, std::string& out,
+                      absl::FunctionRef<void()> drain);
 
 struct Field {
   std::string_view name;  // f1, f2... for ROW(...).

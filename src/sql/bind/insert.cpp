@@ -205,7 +205,8 @@ std::vector<const catalog::Index*> find_arbiters(Scope& scope, const ast::OnConf
   for (const catalog::Index& index : table.indexes) {
     const bool named =
         index.name == clause.constraint && index.constraint != catalog::IndexConstraint::kNone;
-    if (index.is_declared_unique() && index.readable &&
+    if (index.is_declared_unique() &&
+        (index.readable || index.fault != catalog::IndexFault::kNone) &&
         (!clause.constraint.empty() ? named : clause.keys.empty() || finder.matches(index))) {
       if (index.is_deferrable()) {
         throw SqlError(sqlstate::kObjectNotInPrerequisiteState,

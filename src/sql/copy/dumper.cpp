@@ -1,5 +1,7 @@
 #include "sql/copy/dumper.h"
 
+#include "types/array.h"
+#include "types/codecs/codecs.h"
 #include "types/scan.h"
 
 namespace baton::sql::copy {
@@ -41,6 +43,8 @@ Dumper::Dumper(const std::vector<Column>& columns, const Options& options,
     } else if (options.split_rows &&
                (is_string || type == types::TypeId::kJson || type == types::TypeId::kJsonb)) {
       sources_.back().slices = Source::Slices::kText;
+    } else if (options.split_rows && codec.write_text == types::codecs::kArray.write_text) {
+      sources_.back().slices = Source::Slices::kElements;
     }
   }
   if (binary) {
@@ -135,6 +139,16 @@ void Dumper::add_field(const Source& source, types::Value value) {
 }
 
 std::size_t Dumper::add_in_slices(const Source& source, std::string_view bytes, std::size_t start) {
+  if (source.slices == Source::Slices::kElements) {
+    scratch_.clear();
+    types::write_array_text(types::Value::of_bytes(bytes), context_, scratch_, [&] {
+      if (scratch_.size() >= kSliceBytes) {
+        start = add_slice(scratch_, start);
+        scratch_.clear();
+      }
+    });
+    return add_slice(scratch_, start);
+  }
   for (std::size_t at = 0; at < bytes.size(); at += kSliceBytes) {
     std::string_view text = bytes.substr(at, kSliceBytes);
     if (source.slices == Source::Slices::kHex) {
@@ -143,7 +157,14 @@ std::size_t Dumper::add_in_slices(const Source& source, std::string_view bytes, 
       text = std::string_view(scratch_).substr(at == 0 ? 0 : 2);  // One \x will do.
     }
     add_bytes(at == 0 && passes_for_mark(text) ? "\\" : "");
-    add_escaped(text);
+    start = add_slice(text, start);
+  }
+  return start;
+}
+
+std::size_t Dumper::add_slice(std::string_view text, std::size_t start) {
+  for (std::size_t at = 0; at < text.size(); at += 2 * kSliceBytes) {
+    add_escaped(text.substr(at, 2 * kSliceBytes));
     end_message(start);
     sink_(take_messages());
     start = begin_message();

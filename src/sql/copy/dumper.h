@@ -39,7 +39,7 @@ class Dumper {
     bool is_plain_string;  // Only its special bytes can need attention.
     bool always_quoted;
     // How its values go out in slices, if they may.
-    enum class Slices : std::uint8_t { kNever, kText, kHex } slices = Slices::kNever;
+    enum class Slices : std::uint8_t { kNever, kText, kHex, kElements } slices = Slices::kNever;
   };
 
   // A load skips a byte-order mark at its start, so a value that begins with one is protected.
@@ -50,8 +50,9 @@ class Dumper {
   void add_line(const exec::Batch& batch, std::size_t row);
   void add_binary_row(const exec::Batch& batch, std::size_t row);
   void add_field(const Source& source, types::Value value);
-  // Takes and returns where the unfinished message starts.
+  // These two take and return where the unfinished message starts.
   std::size_t add_in_slices(const Source& source, std::string_view bytes, std::size_t start);
+  std::size_t add_slice(std::string_view text, std::size_t start);
   void add_protected(std::string_view text, bool always_quoted);
   void add_escaped(std::string_view text);
   void add_quoted(std::string_view text);

@@ -2,6 +2,7 @@
 #include "catalog/large_values.h"
 #include "catalog/row_layout.h"
 
+#include "catalog/misfit_index.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/enums.h"
@@ -35,6 +36,24 @@ bool is_relabelling(Type from, Type to) {
   };
   return is_string(from) && is_string(to) &&
          (to.typmod < 0 || (from.typmod >= 0 && from.typmod <= to.typmod));
+}
+
+// NULL if it has none, or one that may vary or fail.
+types::Value constant_default(Edit& edit, const Table& table, const Column& column,
+                              exec::ShapeCompiler& compiler, Arena& arena) try {
+  return column.default_sql.empty() || !column.default_uses.empty() ||
+                 edit.define(*parse_expression(column.default_sql), ExpressionUse::kDefault, table,
+                             &column)
+                         .volatility == types::Volatility::kVolatile
+             ? types::Value::null()
+             : compiler.compile(table, column.default_sql, column.type)
+                   ->evaluate({}, arena)
+                   .copy_to(arena);
+} catch (const SqlError& error) {
+  if (!catalog::is_about_data(error)) {
+    throw;
+  }
+  return types::Value::null();
 }
 
 void recast_default(Edit& edit, Table& table, ColumnPosition position) {
@@ -207,6 +226,39 @@ void ColumnChanges::finish() {
   rewrite_table(edit_, Table(table), table, source);
   edit_.save(table);
   revalidate_constraints(edit_, table, changed);
+}
+
+void leave_room_for_defaults(Edit& edit, Table& table) {
+  if (rows_always_fit(table)) {
+    return;
+  }
+  const CatalogPtr newest = edit.catalog();
+  exec::ShapeCompiler compiler(*newest, edit.context().functions);
+  const catalog::RowLayout layout(table, 0);
+  Arena arena;
+  std::size_t bits = 8;  // The layout's version.
+  for (std::size_t position = 0; position < table.columns.size(); ++position) {
+    Column& column = table.columns[position];
+    const catalog::Slot& slot = layout.slots[position];
+    if (slot.place == catalog::Slot::Place::kKey) {
+      continue;
+    }
+    const types::Value value = constant_default(edit, table, column, compiler, arena);
+    const std::size_t bytes =
+        slot.storage.width() != 0
+            ? slot.storage.width()
+            : sizeof(std::uint16_t) + (value.is_null()
+                                           ? 0
+                                           : std::min(slot.storage.encode(value, arena).size(),
+                                                      catalog::LargePointer::kBytes));
+    bits += 1 + 8 * bytes;
+    if (bits > 8 * txn::kMaxValueBytes) {
+      column.added_in = ++table.layout_version;
+      if (!value.is_null()) {
+        types::pack_value(value, column.missing_value.emplace());
+      }
+    }
+  }
 }
 
 }  // namespace baton::sql::ddl

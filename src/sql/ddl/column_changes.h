@@ -37,4 +37,8 @@ class ColumnChanges {
   bool rewrites_ = false;
 };
 
+// For a new table. If a row of its constant defaults would be too big, the last columns count as
+// added afterwards, so that they take no room in a row which has those values.
+void leave_room_for_defaults(Edit& edit, Table& table);
+
 }  // namespace baton::sql::ddl

@@ -139,7 +139,8 @@ void add_key(Edit& edit, Table& table, const ast::Constraint& constraint) {
   if (!index) {
     return;
   }
-  const bool holds_rows = primary && !index->is_deferrable();
+  const bool holds_rows =
+      primary && !index->is_deferrable() && !(edit.context().as_stored && has_storage(table));
   index->constraint = holds_rows ? IndexConstraint::kPrimaryKey : IndexConstraint::kUnique;
   index->named_primary = primary && !holds_rows;
   index->constraint_oid = edit.new_oid();
@@ -217,7 +218,7 @@ void resolve_parent(ForeignKey& key, const Table& parent, const ast::Names& name
   }
   key.parent_columns = foreign_key_columns(parent, names);
   const auto found = std::ranges::find_if(parent.indexes, [&](const Index& index) {
-    return index.unique && index.readable && !index.is_partial() &&
+    return index.unique && index.has_every_key() && !index.is_partial() &&
            index.parts.size() == key.parent_columns.size() &&
            std::ranges::is_permutation(index.uses, key.parent_columns) &&
            std::ranges::all_of(index.parts,

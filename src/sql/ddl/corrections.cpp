@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <initializer_list>
 
+#include "catalog/misfit_index.h"
 #include "sql/bind/definition.h"
 
 namespace baton::sql::ddl {
@@ -83,7 +84,7 @@ bool is_outdated(const catalog::Table& table, std::string_view sql, types::Type 
     return is_corrected_since(table.format,
                               *bind_stored_expression(sql, table, type, catalog).expr);
   } catch (const SqlError& error) {
-    if (!is_about_data(error)) {
+    if (!catalog::is_about_data(error)) {
       throw;
     }
     return true;  // It has a literal that is now refused.
@@ -97,12 +98,6 @@ bool is_outdated(const catalog::Table& table, const catalog::Index& index,
            return part.column ? is_corrected_since(table.format, {bound::ColumnRef{}, part.type})
                               : is_outdated(table, part.expression_sql, part.type, catalog);
          });
-}
-
-bool is_about_data(const SqlError& error) {
-  const std::string_view state = error.state.code;
-  return std::ranges::any_of(std::array{"0A", "22", "23", "42", "54", "XX"},
-                             [&](const char* kind) { return state.starts_with(kind); });
 }
 
 }  // namespace baton::sql::ddl

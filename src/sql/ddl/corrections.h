@@ -15,7 +15,4 @@ bool is_outdated(const catalog::Table& table, std::string_view sql, types::Type 
 bool is_outdated(const catalog::Table& table, const catalog::Index& index,
                  const catalog::Catalog& catalog);
 
-// Whether it comes from what is stored, so that trying again cannot help.
-bool is_about_data(const SqlError& error);
-
 }  // namespace baton::sql::ddl

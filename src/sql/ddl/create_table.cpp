@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/schedule_point.h"
+#include "sql/ddl/column_changes.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/generated.h"
@@ -125,6 +126,7 @@ void create_table(Edit& edit, const ast::CreateTable& statement) {
     }
   }
   renew_storage(edit, *table);
+  leave_room_for_defaults(edit, *table);
   edit.save(*table);
   for (const ast::Constraint* constraint : constraints) {
     if (constraint->kind == Kind::kForeignKey) {

@@ -32,6 +32,10 @@ struct Context {
   // Only the query of CREATE TABLE AS can use these.
   std::span<const types::Value> parameters;
   std::vector<types::TypeId> parameter_types;
+  // A new index takes the rows as they are, and is not valid if some do not fit it.
+  bool as_stored = false;
+  // If set, it is called for each entry of a new tree, and may throw.
+  std::function<void()> watch_room;
 };
 
 // Returns the command tag. The session's transaction must have begun, and have no view open for

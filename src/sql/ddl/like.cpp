@@ -90,7 +90,7 @@ void expand(const catalog::Catalog& catalog, const Table& source, const ast::Lik
     }
   }
   for (const Index& index : source.indexes) {
-    if (like.indexes && index.readable) {
+    if (like.indexes && (index.readable || index.fault != catalog::IndexFault::kNone)) {
       copy_index(source, index, into);
     }
   }

@@ -155,7 +155,7 @@ void require_identifying(const Table& table, const Index& index) {
     throw SqlError(sqlstate::kFeatureNotSupported,
                    "cannot use non-immediate index \"{}\" as replica identity", index.name);
   }
-  if (!index.unique || !index.readable) {
+  if (!index.unique || !index.has_every_key()) {
     throw SqlError(sqlstate::kWrongObjectType,
                    "cannot use non-unique index \"{}\" as replica identity", index.name);
   }

@@ -7,6 +7,7 @@
 #include "base/schedule_point.h"
 #include "catalog/column_set.h"
 #include "catalog/index_entries.h"
+#include "catalog/misfit_index.h"
 #include "catalog/parent_check.h"
 #include "catalog/row_encoder.h"
 #include "catalog/row_reader.h"
@@ -132,6 +133,16 @@ class Pacer {
   std::size_t unsaved_bytes_ = 0;
 };
 
+void watch_room(const Edit& edit) {
+  if (edit.context().watch_room) {
+    edit.context().watch_room();
+  }
+}
+
+void clear_fault(Index& index) {
+  index.readable |= std::exchange(index.fault, {}) != catalog::IndexFault::kNone;
+}
+
 // `duplicate` makes the error for an entry whose key has been seen already.
 TreeId build_sorted(Edit& edit, std::deque<exec::Sorter>& sorters, const Index& index,
                     absl::FunctionRef<SqlError(const txn::Entry&)> duplicate) {
@@ -139,6 +150,7 @@ TreeId build_sorted(Edit& edit, std::deque<exec::Sorter>& sorters, const Index& 
   std::string previous;
   Pacer pacer(edit.transaction().store().log());
   return edit.transaction().build_tree([&] {
+    watch_room(edit);
     const std::optional<txn::Entry> entry = merged.next();
     if (entry && !index.readable) {
       pacer.count(*entry);
@@ -205,6 +217,7 @@ class NewRows {
         context_{edit.context().session, view, rows_.arena(), edit.context().functions} {}
 
   std::optional<txn::Entry> next() {
+    watch_room(edit_);
     if (!rows_.next()) {
       return std::nullopt;
     }
@@ -273,6 +286,10 @@ void renew_storage(Edit& edit, Table& table) {
   table.large_value_tree = edit.transaction().create_tree();
   for (Index& index : table.indexes) {
     index.tree = index.is_primary() ? table.tree : edit.transaction().create_tree();
+    clear_fault(index);
+  }
+  for (Column& column : table.columns) {
+    column.postponed = false;
   }
 }
 
@@ -290,10 +307,38 @@ void drop_storage(Edit& edit, const Table& table) {
 }
 
 void build_index(Edit& edit, const Table& table, Index& index) {
-  if (has_storage(table)) {
-    const txn::View view = view_for_build(edit);
-    build_index(edit, view, table, index);
-    require_newest_rows(edit, view, table);
+  if (!has_storage(table)) {
+    return;
+  }
+  if (edit.context().as_stored) {
+    return build_index_despite_misfits(edit, table, index);
+  }
+  clear_fault(index);
+  const txn::View view = view_for_build(edit);
+  build_index(edit, view, table, index);
+  require_newest_rows(edit, view, table);
+}
+
+void build_index_despite_misfits(Edit& edit, const Table& table, Index& index) {
+  const CatalogPtr newest = edit.catalog();
+  exec::ShapeCompiler compiler(*newest, edit.context().functions);
+  catalog::IndexEntries entries(table, index, compiler);
+  index.tree = edit.transaction().create_tree();
+  catalog::MisfitIndex misfits(edit.transaction(), index.tree);
+  const txn::View view = view_for_build(edit);
+  bool has_duplicate = false;
+  bool has_failure = false;
+  std::string buffer;
+  for (RowCursor rows(view, table, index.uses); rows.next(); watch_room(edit)) {
+    const auto entry = catalog::MisfitIndex::entry_of(entries, rows.decode(), rows.entry().key,
+                                                      rows.arena(), buffer, has_failure);
+    has_duplicate |= entry && !misfits.add(view, *entry);
+  }
+  require_newest_rows(edit, view, table);
+  clear_fault(index);
+  if (index.readable && (has_duplicate || has_failure)) {
+    index.readable = false;
+    index.fault = catalog::IndexFault::kMisfits;
   }
 }
 

@@ -17,8 +17,10 @@ inline bool has_storage(const Table& table) { return table.tree != TreeId{}; }
 void renew_storage(Edit& edit, Table& table);
 void drop_storage(Edit& edit, const Table& table);
 
-// Gives the index a tree with every row's entry. Throws 23505.
+// Gives the index a tree with every row's entry. Throws 23505, unless Context::as_stored is set.
 void build_index(Edit& edit, const Table& table, Index& index);
+// The same, but rows that do not fit only leave it not valid (catalog/misfit_index.h).
+void build_index_despite_misfits(Edit& edit, const Table& table, Index& index);
 // The same for the rows that a view sees, which needs no lock.
 void build_index(Edit& edit, const txn::View& view, const Table& table, Index& index);
 

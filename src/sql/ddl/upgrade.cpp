@@ -1,11 +1,15 @@
 #include "sql/ddl/upgrade.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
-#include <tuple>
+#include <array>
 
 #include "catalog/column_set.h"
 #include "catalog/generated_columns.h"
-#include "catalog/unfinished_index.h"
+#include "catalog/misfit_index.h"
+#include "catalog/parent_check.h"
+#include "catalog/postponed.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/corrections.h"
 #include "sql/ddl/row_cursor.h"
@@ -15,15 +19,32 @@
 namespace baton::sql::ddl {
 namespace {
 
+using catalog::IndexFault;
+
 bool is_outdated(const Table& table, const Column& column, const catalog::Catalog& catalog) {
-  return !column.dropped && ddl::is_outdated(table, column.generated_sql, column.type, catalog);
+  return !column.dropped && ((column.postponed && column.is_generated()) ||
+                             ddl::is_outdated(table, column.generated_sql, column.type, catalog));
 }
 
 bool is_outdated(const Table& table, const catalog::Check& check, const catalog::Catalog& catalog) {
-  return check.validated && ddl::is_outdated(table, check.sql, types::TypeId::kBool, catalog);
+  return check.postponed ||
+         (check.validated && ddl::is_outdated(table, check.sql, types::TypeId::kBool, catalog));
 }
 
 using ddl::is_outdated;
+
+// Too little room, a parent whose own upgrade waits, or a page that is damaged or out of reach.
+bool may_pass(const SqlError& error) {
+  const std::string_view state = error.state.code;
+  return !error.ends_session &&
+         std::ranges::any_of(std::array{"53", "55000", "58", "XX"},
+                             [&](const char* kind) { return state.starts_with(kind); });
+}
+
+std::uint64_t hash_of(const txn::Entry& entry) {
+  return XXH3_64bits_withSeed(entry.value.data(), entry.value.size(),
+                              XXH3_64bits(entry.key.data(), entry.key.size()));
+}
 
 class TableUpgrade {
  public:
@@ -33,46 +54,59 @@ class TableUpgrade {
   void run() {
     const bool regenerated = regenerate();
     const bool rewritten = regenerated || reorder_rows();
+    for (std::size_t i = 0; i < table_.columns.size(); ++i) {
+      table_.columns[i].postponed = !regenerated && catalog::contains(postponed_, i);
+    }
     for (std::size_t i = 0; i < table_.indexes.size(); ++i) {
       Index& index = table_.indexes[i];
       if (!index.is_primary() &&
-          (rewritten ? is_computed(index) : is_outdated(old_, old_.indexes[i], *catalog_))) {
+          (index.fault == IndexFault::kPostponed ||
+           (rewritten ? is_computed(index) : is_outdated(old_, old_.indexes[i], *catalog_)))) {
         rebuild(index);
       }
     }
     for (catalog::Check& check : table_.checks) {
-      if (check.validated && (regenerated || is_outdated(old_, check, *catalog_))) {
-        check.validated =
-            attempt(fmt::format("check constraint \"{}\" is now NOT VALID", check.name),
+      if ((check.validated && regenerated) || is_outdated(old_, check, *catalog_)) {
+        const Outcome outcome =
+            attempt(fmt::format("check constraint \"{}\"", check.name), "is now NOT VALID",
                     [&] { validate_check(edit_, table_, check); });
+        check.validated = outcome == Outcome::kDone;
+        check.postponed = outcome == Outcome::kPostponed;
       }
     }
     edit_.save(table_);
   }
 
  private:
+  enum class Outcome { kDone, kRefused, kPostponed };
+
   static bool is_computed(const Index& index) {
     return index.is_partial() ||
            std::ranges::any_of(index.parts, [](const auto& part) { return !part.column; });
   }
 
-  // If the rows do not allow the step, undoes it and warns of the consequence.
-  bool attempt(std::string_view consequence, absl::FunctionRef<void()> step) {
+  // Undoes a step that fails, and warns of it. `if_refused` is what follows if the rows do not
+  // allow it.
+  Outcome attempt(std::string_view subject, std::string_view if_refused,
+                  absl::FunctionRef<void()> step) {
     const txn::Savepoint before = edit_.transaction().savepoint();
+    std::optional<SqlError> failure;  // A fiber must not wait inside a catch block.
     try {
       step();
-      return true;
+      return Outcome::kDone;
     } catch (const SqlError& error) {
-      if (!is_about_data(error)) {
+      if (!catalog::is_about_data(error) && !may_pass(error)) {
         throw;
       }
-      edit_.transaction().rollback_to(before);
-      edit_.context().session.rolled_back_to_savepoint();
-      edit_.context().warning(SqlError(sqlstate::kWarning, "in table \"{}\".\"{}\", {}: {}",
-                                       catalog_->schema_name(old_.schema), old_.name, consequence,
-                                       error.message));
-      return false;
+      failure = error;
     }
+    edit_.transaction().rollback_to(before);
+    edit_.context().session.rolled_back_to_savepoint();
+    edit_.context().warning(SqlError(sqlstate::kWarning, "in table \"{}\".\"{}\", {} {}: {}",
+                                     catalog_->schema_name(old_.schema), old_.name, subject,
+                                     may_pass(*failure) ? "must wait for a later try" : if_refused,
+                                     failure->message));
+    return may_pass(*failure) ? Outcome::kPostponed : Outcome::kRefused;
   }
 
   // Leaves the computed indexes to rebuild(), so that one of those cannot hold up the rest.
@@ -114,7 +148,7 @@ class TableUpgrade {
       return false;
     }
     bool copied = false;
-    attempt("generated columns keep their stored values", [&] {
+    const Outcome outcome = attempt("generated columns", "keep their stored values", [&] {
       exec::ShapeCompiler compiler(*catalog_, edit_.context().functions);
       RowSource source{old_};
       for (const ColumnPosition at : columns) {
@@ -128,6 +162,9 @@ class TableUpgrade {
         throw unsupported("changing the keys by which subscribers know the rows");
       }
       Table table = rewritten(old_, source);
+      for (Column& column : table.columns) {
+        column.postponed = false;
+      }
       edit_.save(table);
       Table without_checks = table;  // Those are seen to one by one.
       without_checks.checks.clear();
@@ -135,12 +172,31 @@ class TableUpgrade {
       table_ = std::move(table);
       copied = true;
     });
+    if (outcome == Outcome::kPostponed) {
+      postponed_ = columns;
+    }
     return copied;
   }
 
+  bool changes_a_key(const Index& key) {
+    const txn::View view = edit_.transaction().newest_view();
+    std::vector<types::Value> parts;
+    std::string right;
+    for (RowCursor rows(view, old_, key.uses); rows.next(); right.clear()) {
+      catalog::gather_key(key.uses, rows.decode(), parts);
+      catalog::append_key(key, parts, right);
+      if (right != rows.entry().key) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  // Whether the table was copied.
   bool reorder_rows() {
     const Index* key = old_.primary_key();
-    if (key == nullptr || !is_outdated(old_, *key, *catalog_)) {
+    if (key == nullptr ||
+        (!is_outdated(old_, *key, *catalog_) && !catalog::is_postponed(old_, *key))) {
       return false;
     }
     // Not every value that once had a place in a table's own key still has, but an index holds any.
@@ -148,34 +204,63 @@ class TableUpgrade {
     Index& index = index_of(numbered, key->oid);
     index.constraint = catalog::IndexConstraint::kUnique;
     index.named_primary = true;
-    return attempt("the primary key becomes an index of its own",
-                   [&] { table_ = rewritten(old_, {old_}); }) ||
-           attempt("the rows keep their old order", [&] { table_ = rewritten(numbered, {old_}); });
-  }
-
-  // One that is not valid answers no query. Its keys still keep new duplicates out.
-  void rebuild(Index& index) {
-    edit_.transaction().drop_tree(index.tree);
-    if (attempt(fmt::format("index \"{}\" is no longer valid", index.name),
-                [&] { build_index(edit_, table_, index); })) {
-      return;
+    Outcome outcome = attempt("the primary key", "becomes an index of its own", [&] {
+      table_ = changes_a_key(*key) ? rewritten(old_, {old_}) : old_;
+    });
+    if (outcome == Outcome::kRefused) {
+      outcome = attempt("the rows", "keep their old order",
+                        [&] { table_ = rewritten(numbered, {old_}); });
     }
-    index.readable = false;
-    index.tree = edit_.transaction().create_tree();
-    attempt(fmt::format("index \"{}\" is left empty", index.name), [&] { fill(index); });
+    if (outcome != Outcome::kDone) {
+      catalog::merge_columns(postponed_, key->uses);
+    }
+    return table_.tree != old_.tree;
   }
 
-  // Where rows share a unique key, the first gets the entry.
-  void fill(const Index& index) {
+  // A correction seldom changes what an index holds, and finding that out takes no room.
+  bool has_right_entries(const Index& index) {
     const txn::View view = edit_.transaction().newest_view();
     exec::ShapeCompiler compiler(*catalog_, edit_.context().functions);
     catalog::IndexEntries entries(table_, index, compiler);
+    std::uint64_t difference = 0;
     std::string buffer;
     for (RowCursor rows(view, table_, index.uses); rows.next();) {
-      if (const auto entry =
-              entries.entry_of(rows.decode(), rows.entry().key, rows.arena(), buffer)) {
-        std::ignore = catalog::UnfinishedIndex(edit_.transaction(), table_, entries).put(*entry);
+      const auto entry = entries.entry_of(rows.decode(), rows.entry().key, rows.arena(), buffer);
+      difference += entry ? hash_of(*entry) : 0;
+    }
+    constexpr std::size_t kBatch = 256;
+    txn::Scan scan(view, index.tree, {}, txn::Direction::kForward);
+    for (auto batch = scan.next(kBatch); !batch.empty(); batch = scan.next(kBatch)) {
+      for (const txn::Entry& entry : batch) {
+        difference -= hash_of(entry);
       }
+    }
+    return difference == 0;
+  }
+
+  void rebuild(Index& index) {
+    const TreeId old_tree = index.tree;
+    const std::string subject = fmt::format("index \"{}\"", index.name);
+    Index built = index;
+    Outcome outcome = attempt(subject, "is no longer valid", [&] {
+      if (index.fault != IndexFault::kNone || !has_right_entries(index)) {
+        build_index(edit_, table_, built);
+      }
+    });
+    if (outcome == Outcome::kRefused) {
+      outcome = attempt(subject, "is left empty",
+                        [&] { build_index_despite_misfits(edit_, table_, built); });
+    }
+    if (outcome == Outcome::kDone) {
+      index = std::move(built);
+    } else if (index.fault != IndexFault::kPostponed) {
+      // What a concurrent build has left is not meant to become valid.
+      index.fault = index.has_every_key() ? IndexFault::kPostponed : IndexFault::kNone;
+      index.readable = false;
+      index.tree = edit_.transaction().create_tree();
+    }
+    if (index.tree != old_tree) {
+      edit_.transaction().drop_tree(old_tree);
     }
   }
 
@@ -183,6 +268,7 @@ class TableUpgrade {
   const CatalogPtr catalog_;
   const Table old_;
   Table table_;
+  std::vector<ColumnPosition> postponed_;
 };
 
 }  // namespace

@@ -49,7 +49,8 @@ struct Context {
   // so after an error, rows_changed() is the number of the failed row, from zero.
   RowSource* external_rows = nullptr;
   Usage* usage = nullptr;
-  bool keeps_generated = false;  // As in catalog::WriteContext.
+  bool keeps_generated = false;  // These two are as in catalog::WriteContext.
+  bool as_stored = false;
 };
 
 class Run;

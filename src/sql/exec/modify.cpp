@@ -123,8 +123,12 @@ catalog::WriteContext Modify::next_write() {
     runtime::yield_point();
   }
   scratch_.reset();
-  return {state_.context->session, state_.view(), scratch_, state_.functions,
-          state_.context->keeps_generated};
+  return {state_.context->session,
+          state_.view(),
+          scratch_,
+          state_.functions,
+          state_.context->keeps_generated,
+          state_.context->as_stored};
 }
 
 bool Modify::release() {

@@ -7,6 +7,7 @@
 #include "sql/copy/target.h"
 #include "sql/session/commands.h"
 #include "sql/session/table_ranges.h"
+#include "types/json/json.h"
 
 namespace baton::sql {
 namespace {
@@ -34,7 +35,8 @@ std::uint64_t copy_from(Environment& env, const ast::Copy& statement,
   });
 
   // Only one who could change the expression may overrule it.
-  if (options.keep_generated && !env.authority().owns(target.table->oid)) {
+  const bool as_stored = env.takes_data_as_stored();
+  if ((options.keep_generated || as_stored) && !env.authority().owns(target.table->oid)) {
     throw SqlError(sqlstate::kInsufficientPrivilege, "must be owner of table {}",
                    target.table->name);
   }
@@ -42,12 +44,17 @@ std::uint64_t copy_from(Environment& env, const ast::Copy& statement,
   for (const catalog::ColumnPosition position : target.columns) {
     const catalog::Column& column = target.table->columns[position];
     columns.push_back({column.name, column.type});
+    if (as_stored && (column.type.id == types::TypeId::kJsonb ||
+                      types::element_of(column.type.id) == types::TypeId::kJsonb)) {
+      columns.back().type.typmod = types::json::kUnlimited;
+    }
   }
   copy::Loader loader(target.table->name, std::move(columns), options, env.functions,
                       [&] { return env.client.read_copy_data(); });
   exec::Context context = env.execution_context(view, {});
   context.external_rows = &loader;
   context.keeps_generated = options.keep_generated;
+  context.as_stored = as_stored;
 
   const Environment::Running running(env, plan->catalog, view);
   exec::Execution execution(plan);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/postponed.h"
 #include "log/frame.h"
 #include "sql/exec/key_overflow.h"
 
@@ -112,6 +113,23 @@ void Environment::follow_identity() {
   if (path != search_path_) {
     search_path_ = std::move(path);
     ++path_version_;
+  }
+}
+
+bool Environment::takes_data_as_stored() const {
+  return settings.current()->find("baton.as_stored") == "on";
+}
+
+void Environment::authorize(const plan::Plan& plan, AssumedRoles roles) {
+  refresh_identity();
+  identity.require(plan.statement.needs, *plan.catalog, roles);
+  for (const catalog::Need& need : plan.statement.needs) {
+    for (const catalog::ColumnPosition column : need.columns) {
+      if (need.privilege == catalog::kSelect && need.table->columns[column].postponed &&
+          !takes_data_as_stored()) [[unlikely]] {
+        catalog::require_upgraded(*need.table, column);
+      }
+    }
   }
 }
 

@@ -80,13 +80,13 @@ class Environment final : public system::Host, public catalog::SessionFacts {
     }
   }
   // Throws 42501 unless the plan may run now.
-  void authorize(const plan::Plan& plan, AssumedRoles roles) {
-    refresh_identity();
-    identity.require(plan.statement.needs, *plan.catalog, roles);
-  }
+  void authorize(const plan::Plan& plan, AssumedRoles roles);
   void authorize(const plan::Plan& plan) { authorize(plan, identity.assumed()); }
   // Takes the detail from a constraint's error if it could show values that the role cannot read.
   void hide_unreadable(SqlError& error, const plan::Plan& plan) const;
+
+  // Whether baton.as_stored is on, as dumps and restores set it.
+  bool takes_data_as_stored() const;
 
   BindContext bind_context(const catalog::CatalogPtr& catalog);
   exec::Context execution_context(const txn::View& view, std::span<const types::Value> parameters);

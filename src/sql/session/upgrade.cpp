@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "catalog/postponed.h"
+#include "io/waiting_disk.h"
+#include "sql/ddl/edit.h"
 #include "sql/ddl/upgrade.h"
 #include "sql/session/commands.h"
 #include "sql/session/environment.h"
@@ -10,6 +13,12 @@ namespace baton::sql {
 namespace {
 
 constexpr Duration kPause = std::chrono::milliseconds(50);
+constexpr Duration kPauseBetweenLooks = std::chrono::milliseconds(500);
+constexpr Duration kFirstPauseBetweenTries = std::chrono::seconds(5);
+constexpr Duration kLongestPauseBetweenTries = std::chrono::hours(24);
+constexpr Duration kPauseBetweenMeasures = std::chrono::milliseconds(5);
+// A full disk would refuse everyone's writes, and make the primary hand over.
+constexpr std::uint64_t kKeptFreeBytes = io::WaitingDisk::kMarginBytes * 3 / 2;
 
 class NoClient final : public Client {
  public:
@@ -41,6 +50,22 @@ catalog::CatalogPtr published_catalog(Engine& engine) {
   return engine.catalogs.committed(transaction.begin_statement(txn::Transaction::Intent::kRead));
 }
 
+std::uint64_t free_bytes(const Engine& engine) {
+  return std::min<std::uint64_t>(io::free_bytes_at(engine.options.workspace.directory), INT64_MAX);
+}
+
+std::function<void()> room_watch(const Engine& engine) {
+  return [&engine, next = Clock::now()]() mutable {
+    if (Clock::now() < next) {
+      return;
+    }
+    if (free_bytes(engine) < kKeptFreeBytes) {
+      throw SqlError(sqlstate::kDiskFull, "the disk is nearly full");
+    }
+    next = after(kPauseBetweenMeasures);
+  };
+}
+
 void upgrade(Engine& engine, const catalog::Catalog& catalog,
              std::span<const catalog::Oid> tables) {
   NoClient client;
@@ -52,7 +77,10 @@ void upgrade(Engine& engine, const catalog::Catalog& catalog,
     spdlog::info("working out again what an earlier release derived from the rows of \"{}\"",
                  catalog.table(table).name);
     env.transaction.begin(txn::Isolation::kReadCommitted);
-    ddl::upgrade_table(table, ddl_context(env));
+    env.use_newest_catalog();
+    ddl::Context context = ddl_context(env);
+    context.watch_room = room_watch(engine);
+    ddl::upgrade_table(table, context);
     env.transaction.commit();
     env.catalogs.end_transaction();
     env.transaction.await_saved(txn::Reveals::kContents);
@@ -75,6 +103,27 @@ void finish_upgrade(Engine& engine) {
       upgrade(engine, *catalog, tables);
     }
     runtime::sleep_for(kPause, runtime::Interruptible::kYes);
+  }
+}
+
+void resume_upgrade(Engine& engine) {
+  Duration pause = kFirstPauseBetweenTries;
+  std::uint64_t enough_bytes = 0;
+  for (Deadline next_try = kNever;;
+       runtime::sleep_for(kPauseBetweenLooks, runtime::Interruptible::kYes)) {
+    const catalog::CatalogPtr catalog = published_catalog(engine);
+    const std::vector<catalog::Oid> tables =
+        ddl::relations_where(*catalog, catalog::has_postponed_parts);
+    if (tables.empty()) {
+      return;
+    }
+    const std::uint64_t room = free_bytes(engine);
+    if (engine.store.is_primary() && (room >= enough_bytes || Clock::now() >= next_try)) {
+      upgrade(engine, *catalog, tables);
+      enough_bytes = std::max(room + room / 8, kKeptFreeBytes);
+      next_try = after(pause);
+      pause = std::min(pause * 3, kLongestPauseBetweenTries);
+    }
   }
 }
 

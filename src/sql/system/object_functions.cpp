@@ -172,6 +172,22 @@ void add_size(Registry& registry, std::string_view name) {
       .varying();
 }
 
+std::optional<std::string> upgrade_state(const Call& call, Oid oid) {
+  const catalog::Relation relation = host_of(call).statement_catalog().find_relation(oid);
+  if (!relation) {
+    return std::nullopt;
+  }
+  const catalog::Index* index = relation.index;
+  if (index != nullptr
+          ? index->fault == catalog::IndexFault::kPostponed
+          : std::ranges::any_of(relation.table->columns, &catalog::Column::postponed)) {
+    return "postponed";
+  }
+  return index != nullptr && index->fault == catalog::IndexFault::kMisfits
+             ? std::optional<std::string>("misfit rows")
+             : std::nullopt;
+}
+
 // A unit is used until the number would reach ten times 1024.
 std::string pretty_size(std::int64_t bytes) {
   constexpr std::array kUnits{"bytes", "kB", "MB", "GB", "TB", "PB"};
@@ -191,6 +207,10 @@ void add_object_functions(Registry& registry) {
       .set_function("pg_options_to_table", {kTextArray}, kRecord,
                     types::list_opener([](Row row, RowList& list) { list_options(row, list); }))
       .with_columns({{"option_name", kText}, {"option_value", kText}});
+  registry
+      .function("baton_upgrade_state", {kRegClass}, kText,
+                [](const Call& call, Oid oid) { return upgrade_state(call, oid); })
+      .stable();
   add_size<kOwnTree>(registry, "pg_relation_size");
   add_size<kOwnTree | kLargeValues>(registry, "pg_table_size");
   add_size<kIndexes>(registry, "pg_indexes_size");

@@ -261,7 +261,7 @@ void pg_index_rows(const VirtualContext& context, RowSink& sink) {
            {"indimmediate", !index.is_deferrable()},
            {"indisvalid", index.readable},
            {"indisreplident", index.oid == table->identity_index},
-           {"indisready", true},
+           {"indisready", index.fault != catalog::IndexFault::kPostponed},
            {"indislive", true},
            {"indkey", rows.numbers(TypeId::kInt2, 0, listed_parts({table.get(), &index}),
                                    [](Part p) { return p.column ? number_of(*p.column) : 0; })},

@@ -31,7 +31,7 @@ class ArrayParser {
       array_.dimensions = declared;
     }
     array_.element_type = element_.id;
-    return array_.pack(*context_.arena);
+    return array_.pack_around(packed_, *context_.arena);
   }
 
  private:
@@ -87,9 +87,9 @@ class ArrayParser {
 
   // After its opening brace.
   void parse_list(std::size_t depth) {
-    check_array_size(array_.elements.size(), depth + 1);
+    check_array_size(count_, depth + 1);
     if (depth == array_.dimensions.size()) {
-      if (!array_.elements.empty()) {
+      if (count_ != 0) {
         ragged();
       }
       array_.dimensions.push_back({kUnknownLength});
@@ -105,8 +105,9 @@ class ArrayParser {
         ragged();
       } else {
         pace_.step(16);
-        array_.elements.push_back(parse_element());
-        check_array_size(array_.elements.size());
+        pack_value(parse_element(), packed_);
+        check_array_size(++count_);
+        check_value_size(packed_.size());
       }
     }
     std::int32_t& expected = array_.dimensions[depth].length;
@@ -116,10 +117,12 @@ class ArrayParser {
     expected = length;
   }
 
+  // Valid until the next call.
   Value parse_element() {
     const bool quoted = take(rest_, '"');
     const std::string_view ends = quoted ? "\"" : ",{}\"";
-    std::string text;
+    std::string& text = element_text_;
+    text.clear();
     std::size_t kept = 0;  // All but the unescaped spaces at the end.
     bool literal = quoted;
     for (; !rest_.empty() && ends.find(rest_[0]) == std::string_view::npos;
@@ -139,14 +142,17 @@ class ArrayParser {
     if (!literal && equals_ignoring_case(text, "null")) {
       return Value::null();
     }
-    return from_text(context_.arena->copy(text), element_, context_);
+    return from_text(text, element_, context_);
   }
 
   std::string_view text_;
   std::string_view rest_;
   Type element_;
   Context& context_;
-  Array array_;
+  Array array_;  // Without its elements.
+  std::string packed_;
+  std::size_t count_ = 0;
+  std::string element_text_;
   runtime::Pace pace_;
 };
 
@@ -170,39 +176,25 @@ void append_item(std::string_view text, bool in_array, std::string& out) {
   out.push_back('"');
 }
 
-void write_list(TypeId type, std::span<const Value> elements, std::span<const Dimension> dimensions,
-                const Context& context, std::string& out) {
+void write_list(TypeId type, ByteReader& elements, std::span<const Dimension> dimensions,
+                const Context& context, std::string& out, absl::FunctionRef<void()> after_each) {
   if (dimensions.empty()) {
-    if (elements[0].is_null()) {
+    if (const Value element = unpack_value(elements); element.is_null()) {
       out += "NULL";
     } else {
-      append_item(to_text(elements[0], type, context), true, out);
+      append_item(to_text(element, type, context), true, out);
     }
-    return;
+    return after_each();
   }
-  const std::size_t stride = elements.size() / dimensions[0].length;
-  runtime::Pace pace;
-  for (std::size_t at = 0; at < elements.size(); at += stride) {
-    pace.step(16 * stride);
-    out.push_back(at == 0 ? '{' : ',');
-    write_list(type, elements.subspan(at, stride), dimensions.subspan(1), context, out);
+  for (std::int32_t i = 0; i < dimensions[0].length; ++i) {
+    out.push_back(i == 0 ? '{' : ',');
+    write_list(type, elements, dimensions.subspan(1), context, out, after_each);
   }
   out.push_back('}');
 }
 
 void write_array(Value value, const Context& context, std::string& out) {
-  const Array array = Array::unpack(value);
-  if (array.elements.empty()) {
-    out += "{}";
-    return;
-  }
-  if (std::ranges::any_of(array.dimensions, [](Dimension d) { return d.lower != 1; })) {
-    for (const auto [length, lower] : array.dimensions) {
-      out += fmt::format("[{}:{}]", lower, lower + length - 1);
-    }
-    out.push_back('=');
-  }
-  write_list(array.element_type, array.elements, array.dimensions, context, out);
+  write_array_text(value, context, out, [] {});
 }
 
 Value read_binary_array(std::string_view bytes, Type type, Context& context) {
@@ -306,3 +298,24 @@ const Codec kVector = {read_vector, write_vector, read_binary_array, write_binar
 const Codec kRecord = {read_record, write_record, read_record, write_binary_record};
 
 }  // namespace baton::types::codecs
+
+void baton::types::write_array_text(Value array, const Context& context, std::string& out,
+                                    absl::FunctionRef<void()> drain) {
+  ByteReader in(array.as_bytes());
+  const Array shape = Array::unpack_shape(in);
+  if (in.done()) {
+    out += "{}";
+    return;
+  }
+  if (std::ranges::any_of(shape.dimensions, [](Dimension d) { return d.lower != 1; })) {
+    for (const auto [length, lower] : shape.dimensions) {
+      out += fmt::format("[{}:{}]", lower, lower + length - 1);
+    }
+    out.push_back('=');
+  }
+  runtime::Pace pace;
+  codecs::write_list(shape.element_type, in, shape.dimensions, context, out, [&] {
+    pace.step(16);
+    drain();
+  });
+}

@@ -12,7 +12,10 @@ Value read_json(std::string_view input, Type /*type*/, Context& /*context*/) {
   return Value::of_bytes(input);
 }
 
-Value read_jsonb(std::string_view input, Type /*type*/, Context& context) {
+Value read_jsonb(std::string_view input, Type type, Context& context) {
+  if (type.typmod == json::kUnlimited && json::is_canonical(input)) {
+    return Value::of_bytes(input);
+  }
   return Value::of_bytes(context.arena->copy(json::canonical(json::parse(input))));
 }
 

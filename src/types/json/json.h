@@ -19,6 +19,9 @@ inline constexpr std::size_t kMaxNodes = std::size_t{1} << 21;
 // Throws 54001 or 54000 beyond those.
 void check_limits(std::size_t depth, std::size_t nodes);
 
+// As jsonb's type modifier, it lets canonical text in past those, as earlier releases stored it.
+inline constexpr std::int32_t kUnlimited = 0;
+
 // In the order that jsonb sorts them.
 enum class Kind : std::uint8_t { kNull, kString, kNumber, kBoolean, kArray, kObject };
 
@@ -46,6 +49,8 @@ void validate(std::string_view text);
 
 // Throws if parse() would refuse the result.
 std::string canonical(const Node& node);
+// Whether it is as canonical() prints values, however deep or large.
+bool is_canonical(std::string_view text);
 std::string pretty(const Node& node);
 // Bytes that sort as jsonb values do.
 std::string sort_key(std::string_view canonical_text);

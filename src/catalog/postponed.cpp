@@ -1,0 +1,40 @@
+#include "catalog/postponed.h"
+
+#include <algorithm>
+
+namespace baton::catalog {
+namespace {
+
+SqlError awaits_upgrade(const Table& table, std::string_view kind, std::string_view name) {
+  return SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                  R"({} "{}" of table "{}" awaits its upgrade)", kind, name, table.name)
+      .with_hint("The primary's log says why. The upgrade goes on by itself once there is room.");
+}
+
+}  // namespace
+
+bool has_postponed_parts(const Table& table) {
+  return std::ranges::any_of(table.columns, &Column::postponed) ||
+         std::ranges::any_of(table.checks, &Check::postponed) ||
+         std::ranges::count(table.indexes, IndexFault::kPostponed, &Index::fault) != 0;
+}
+
+bool is_postponed(const Table& table, const Index& index) {
+  return index.fault == IndexFault::kPostponed ||
+         std::ranges::any_of(index.uses,
+                             [&](ColumnPosition at) { return table.columns[at].postponed; });
+}
+
+void require_upgraded(const Table& table, const Index& index) {
+  if (is_postponed(table, index)) [[unlikely]] {
+    throw awaits_upgrade(table, "index", index.name);
+  }
+}
+
+void require_upgraded(const Table& table, ColumnPosition column) {
+  if (table.columns[column].postponed) [[unlikely]] {
+    throw awaits_upgrade(table, "column", table.columns[column].name);
+  }
+}
+
+}  // namespace baton::catalog

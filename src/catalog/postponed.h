@@ -1,0 +1,20 @@
+// Parts of a table whose upgrade (sql/ddl/upgrade.h) has been put off, as for lack of room.
+//
+// Invariant: they give no answer and enforce no key. What would need them fails with 55000, and the
+// rest of the table works.
+#pragma once
+
+#include "base/error.h"
+#include "catalog/column_set.h"
+#include "catalog/shape.h"
+
+namespace baton::catalog {
+
+bool has_postponed_parts(const Table& table);
+// Also if only one of its columns is.
+bool is_postponed(const Table& table, const Index& index);
+
+void require_upgraded(const Table& table, const Index& index);
+void require_upgraded(const Table& table, ColumnPosition column);
+
+}  // namespace baton::catalog
