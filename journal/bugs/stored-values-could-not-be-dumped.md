@@ -19,6 +19,6 @@ a number in `json` beyond the range of `double precision`.
 **Test.** `test_large_values_come_back_on_small_nodes`, `test_values_at_their_limits_come_back` and
 `test_a_column_that_takes_rows_past_their_limit_is_refused`, in tests/e2e/test_dump_fidelity.py.
 
-**Cost.** ADD COLUMN copies a table of some hundreds of columns. Rows that are too wide already, and `jsonb`
-that is too deep already, still cannot be restored. A large array still needs several times its size. Speed
+**Cost.** ADD COLUMN copies a table of some hundreds of columns. What an earlier release had already stored past the limits is
+[another page](old-values-past-their-limits.md). Speed
 was not measured.

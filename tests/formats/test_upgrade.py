@@ -7,6 +7,7 @@ from pathlib import Path
 
 import psycopg
 import pytest
+from test_dump_fidelity import assert_same
 
 OUTDATED = Path(__file__).parent / "outdated"
 LARGEST = "'FFFFFFFF/FFFFFFFF'"
@@ -74,3 +75,38 @@ def test_a_table_whose_values_stay_is_not_copied(open_folder):
         "SELECT pg_current_wal_lsn() - at, pg_relation_size('letter') FROM log_end")
     assert logged < size / 2
     assert node.rows("SELECT word, count(*) FROM letter GROUP BY 1") == [("dear", 3000)]
+
+
+@pytest.mark.parametrize("gone", [1, 2])
+def test_an_index_with_clashing_rows_lets_no_duplicate_in(open_folder, gone):
+    node = open_folder("0.2.0")
+    node.psql(f"DELETE FROM tag WHERE id = {gone}")
+    assert_refused(node, "INSERT INTO tag VALUES (3, 'tea')", psycopg.errors.UniqueViolation)
+    assert node.rows(r"""INSERT INTO tag VALUES (3, 'tea')
+                         ON CONFLICT (regexp_replace(name, '^\w*', ''))
+                         DO UPDATE SET name = 'a b' RETURNING id""") == [(3 - gone,)]
+    node.psql("INSERT INTO tag VALUES (3, 'tea')")
+
+
+def test_a_dump_carries_what_the_upgrade_left(open_folder, start_cluster, tmp_path):
+    node = open_folder("0.2.0")
+    node.run(node.program, "dump", "-f", tmp_path / "dump")
+    target = start_cluster(replicas=0)
+    target.run(node.program, "restore", "-f", tmp_path / "dump")
+    assert_same(node, target)
+    assert_refused(target, "INSERT INTO tag VALUES (3, 'tea')", psycopg.errors.UniqueViolation)
+
+
+def test_a_key_of_large_log_positions_is_still_published_and_restored(open_folder, start_cluster,
+                                                                      tmp_path):
+    node = open_folder("0.1.0")
+    node.psql("CREATE PUBLICATION spots FOR TABLE spot")
+    node.psql("SELECT pg_create_logical_replication_slot('reader', 'pgoutput')")
+    node.psql("UPDATE spot SET at = '1/0' WHERE at = '0/7'")
+    [(update,)] = node.rows("""SELECT data FROM pg_logical_slot_get_binary_changes('reader', NULL,
+        NULL, 'proto_version', '1', 'publication_names', 'spots') WHERE get_byte(data, 0) = 85""")
+    assert update[5:6] == b"K" and b"0/7" in update
+    node.run(node.program, "dump", "-f", tmp_path / "dump")
+    target = start_cluster(replicas=0)
+    target.run(node.program, "restore", "-f", tmp_path / "dump")
+    assert_same(node, target)

@@ -144,6 +144,9 @@ PGresult* Connection::next_result() {
 
 // As PQexec(): returns the last result, or the one that starts a COPY or ends the session.
 PGresult* Connection::execute(const std::string& sql) {
+  if (PQtransactionStatus(connection_.get()) == PQTRANS_ACTIVE) {  // After a COPY that failed.
+    PQclear(next_result());
+  }
   if (PQsendQuery(connection_.get(), sql.c_str()) != 1) {
     fail(connection_.get());
   }

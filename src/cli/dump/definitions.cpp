@@ -7,6 +7,7 @@
 #include <stdexcept>
 
 #include "cli/dump/privileges.h"
+#include "cli/dump/session.h"
 
 namespace baton::cli {
 namespace {
@@ -82,11 +83,14 @@ std::string create_table(const Table& table) {
                      table.options);
 }
 
-TableToDump describe_rows(Oid oid, const Table& table) {
+// A restore computes the generated values that are left out.
+TableToDump describe_rows(Oid oid, const Table& table, bool with_generated) {
   std::vector<std::string> plain;
   std::vector<std::string> generated;
   for (const auto& [number, column] : table.columns) {
-    (column.generated ? generated : plain).push_back(column.name);
+    if (with_generated || !column.generated) {
+      (column.generated ? generated : plain).push_back(column.name);
+    }
   }
   return {table.name, fmt::to_string(fmt::join(plain, ", ")),
           fmt::to_string(fmt::join(generated, ", ")), table.object, std::to_string(oid)};
@@ -103,6 +107,7 @@ class SchemaReader {
     const std::map<Oid, std::string> namespaces = read_namespaces();
     read_enums(namespaces);
     read_options();
+    read_upgrade_states();
     read_relations(namespaces);
     read_columns();
     read_sequences();
@@ -112,7 +117,7 @@ class SchemaReader {
       if (!table.indexes.empty()) {
         definitions().indexes.push_back(table.indexes);
       }
-      schema_.tables.push_back(describe_rows(oid, table));
+      schema_.tables.push_back(describe_rows(oid, table, !left_by_upgrade_.contains(oid)));
     }
     definitions().before_rows.insert(definitions().before_rows.end(), ownerships_.begin(),
                                      ownerships_.end());
@@ -178,6 +183,16 @@ class SchemaReader {
       if (const std::size_t equals = row[1].find('='); !row[1].starts_with("user_catalog_table=")) {
         options_[to_oid(row[0])].push_back(quote_identifier(row[1].substr(0, equals)) + " = " +
                                            quote_literal(row[1].substr(equals + 1)));
+      }
+    }
+  }
+
+  void read_upgrade_states() {
+    if (server_of(connection_) == Server::kBaton) {
+      for (const Row& row :
+           connection_.query("SELECT oid FROM pg_catalog.pg_class "
+                             "WHERE pg_catalog.baton_upgrade_state(oid::regclass) IS NOT NULL")) {
+        left_by_upgrade_.insert(to_oid(row[0]));
       }
     }
   }
@@ -345,10 +360,15 @@ class SchemaReader {
 
   void read_indexes(const std::set<Oid>& implied_indexes) {
     for (const Row& row :
-         connection_.query("SELECT indrelid, indexrelid, pg_catalog.pg_get_indexdef(indexrelid) "
-                           "FROM pg_catalog.pg_index WHERE indisvalid")) {
+         connection_.query("SELECT indrelid, indexrelid, pg_catalog.pg_get_indexdef(indexrelid), "
+                           "indisvalid FROM pg_catalog.pg_index")) {
       Table* table = find_table(row[0]);
       if (table == nullptr || skipped_.contains(row[1])) {
+        continue;
+      }
+      if (row[3] == "f" && !left_by_upgrade_.contains(to_oid(row[1]))) {
+        fmt::print(stderr, "left out an index whose concurrent build has not finished: {}\n",
+                   row[2]);
         continue;
       }
       schema_.owners[row[1]] = table->object;
@@ -367,6 +387,7 @@ class SchemaReader {
   std::map<Oid, std::string> sequences_;
   std::map<Oid, std::vector<std::string>> options_;  // Of tables and indexes.
   Steps ownerships_;
+  std::set<Oid> left_by_upgrade_;  // Tables with outdated values, and indexes that are not valid.
 };
 
 }  // namespace

@@ -50,8 +50,11 @@ class ExtrasReader {
                "JOIN pg_catalog.pg_namespace n ON n.oid = t.typnamespace "
                "JOIN pg_catalog.pg_description d ON d.objoid = t.oid AND d.classoid = 1247 "
                "WHERE {schemas} AND t.typtype = 'e'")) {
-      schema_.definitions.after_views.push_back(
-          {fmt::format("COMMENT ON {} IS {}", row[2], quote_literal(row[1])), {{row[0]}}});
+      // The target has that one already, and only the schema's owner could set it.
+      if (row[2] != "SCHEMA public" || row[1] != "standard public schema") {
+        schema_.definitions.after_views.push_back(
+            {fmt::format("COMMENT ON {} IS {}", row[2], quote_literal(row[1])), {{row[0]}}});
+      }
     }
     for (const Row& row : query(
              "SELECT CASE WHEN d.objsubid = 0 THEN {kind} || ' ' || {name} "

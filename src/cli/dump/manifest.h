@@ -93,6 +93,8 @@ struct Manifest {
   std::vector<std::string> left_out;  // At the operator's word (omissions.h).
   std::string next_id;  // Above the ID of each transaction in it. Empty before version 3.
 
+  // False only if it is known to be of PostgreSQL, whose rows must fit their rules here too.
+  bool may_have_misfits() const { return !position.empty() || next_id.empty(); }
   std::string checksum() const;
   std::uint64_t rows() const;
   std::uint64_t bytes() const;

@@ -19,6 +19,9 @@ struct Worker {
     try {
       connection.emplace(options.conninfo, node, std::chrono::seconds(options.patience_seconds));
       use_dump_settings(*connection);
+      if (reading.server == Server::kBaton) {
+        connection->query("SET baton.as_stored = on");
+      }
       connection->begin_in_snapshot(reading.snapshot);
     } catch (const ClientError& error) {
       progress.note(fmt::format("cannot use {}: {}", node.text(), error.what()));

@@ -9,6 +9,7 @@
 #include "cli/client/parallel.h"
 #include "cli/dump/definer.h"
 #include "cli/dump/manifest.h"
+#include "cli/dump/misfits.h"
 #include "cli/dump/part_file.h"
 #include "cli/dump/part_loader.h"
 #include "cli/dump/progress.h"
@@ -16,6 +17,7 @@
 #include "cli/dump/restore_record.h"
 #include "cli/dump/session.h"
 #include "cli/dump/transaction_ids.h"
+#include "cli/dump/wide_rows.h"
 
 namespace baton::cli {
 namespace {
@@ -56,7 +58,9 @@ class Loader {
       : options_(options),
         manifest_(manifest),
         connections_(options.jobs),
-        record_(connection(0), manifest.checksum()) {}
+        record_(connection(0), manifest.checksum()),
+        server_(server_of(connection(0))),
+        misfits_(server_, manifest.may_have_misfits()) {}
 
   std::vector<Part> parts_left() const {
     std::vector<Part> parts = manifest_.parts;
@@ -116,11 +120,12 @@ class Loader {
     if (parts.empty()) {
       return;
     }
-    const Server server = server_of(connection(0));
     Progress progress("loading", parts.size());
     run_tasks(options_.jobs, parts.size(), [&](std::size_t worker, std::size_t number) {
       RestoreRecord::once(connection(worker), parts[number].file, [&] {
-        load_part(connection(worker), server, options_.folder, parts[number], progress);
+        misfits_.load(connection(worker), parts[number], progress, [&] {
+          load_part(connection(worker), server_, options_.folder, parts[number], progress);
+        });
       });
       progress.finish_part();
     });
@@ -138,8 +143,9 @@ class Loader {
     Progress progress(activity, steps, Progress::Unit::kSteps);
     run_tasks(options_.jobs, lists.size(), [&](std::size_t worker, std::size_t list) {
       for (std::size_t i = 0; i < lists[list].size(); ++i) {
-        RestoreRecord::once(connection(worker), fmt::format("{} {}.{}", activity, list, i),
-                            [&] { run_step(connection(worker), lists[list][i]); });
+        RestoreRecord::once(connection(worker), fmt::format("{} {}.{}", activity, list, i), [&] {
+          misfits_.add_rule(connection(worker), lists[list][i], progress);
+        });
         progress.finish_part();
       }
     });
@@ -149,6 +155,8 @@ class Loader {
   const Manifest& manifest_;
   std::vector<std::optional<Connection>> connections_;  // One a worker, opened when first needed.
   const RestoreRecord record_;
+  const Server server_;
+  const MisfitKeeper misfits_;
 };
 
 void load(const RestoreOptions& options, const Manifest& manifest) {
@@ -171,6 +179,10 @@ void restore(const RestoreOptions& options) {
   if (!options.selection.is_everything()) {
     options.selection.require_matches(objects_in(manifest.definitions));
     options.selection.apply(manifest);
+  }
+  if (manifest.may_have_misfits() && !options.check_only) {
+    postpone_rules(manifest.definitions);
+    make_room_for_wide_rows(options.folder, manifest);
   }
   postpone_references(manifest.definitions);
   if (options.share_only) {

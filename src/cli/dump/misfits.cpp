@@ -1,0 +1,132 @@
+#include "cli/dump/misfits.h"
+
+#include <fmt/format.h>
+
+#include <optional>
+#include <set>
+
+#include "cli/dump/definer.h"
+#include "cli/dump/sql_text.h"
+
+namespace baton::cli {
+namespace {
+
+constexpr const char* kAsStored = "SET LOCAL baton.as_stored = on";
+
+bool has(const SqlText& sql, SqlText::Span span, std::string_view keyword) {
+  return sql.find(span, keyword) != span.to;
+}
+
+bool names_any(const SqlText& sql, SqlText::Span span, const std::set<std::string>& columns) {
+  for (std::size_t at = span.from; at < span.to; ++at) {
+    if (sql[at].is_word() && columns.contains(sql[at].text)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Generated values may be computed anew, and a table's own key does not take every pg_lsn.
+void postpone_in(Step& step, Definitions& definitions) {
+  const SqlText sql(step.sql);
+  const TableText table(sql);
+  const auto alter = [&](std::string_view action) {
+    return Step(fmt::format("ALTER TABLE {} {}", table.name, action), step.needs);
+  };
+  std::set<std::string> doubtful;
+  std::vector<std::string> kept;
+  for (SqlText::Span element : table.elements) {
+    const std::size_t key = sql.find(element, "primary");
+    const bool is_generated = has(sql, element, "stored");
+    if (has(sql, element, "check")) {
+      definitions.after_indexes.push_back(alter("ADD " + sql.text(element)));
+      continue;
+    }
+    if (key != element.to && names_any(sql, {key + 2, sql.after_group(key + 2)}, doubtful)) {
+      definitions.indexes.push_back({alter("ADD " + sql.text(element))});
+      continue;
+    }
+    if (is_generated || sql[element.from + 1].is_word("pg_lsn")) {
+      doubtful.insert(sql[element.from].text);
+    }
+    if (is_generated && sql[element.to - 1].is_keyword("null")) {
+      definitions.after_indexes.push_back(
+          alter(fmt::format("ALTER {} SET NOT NULL", sql.text({element.from, element.from + 1}))));
+      element.to -= 2;
+    }
+    kept.push_back(sql.text(element));
+  }
+  step.sql = table.with(kept);
+}
+
+// Gives the error, and undoes the work, if the rows were at fault.
+std::optional<ClientError> try_on_rows(Connection& connection, absl::FunctionRef<void()> work) {
+  connection.query("SAVEPOINT strictly");
+  try {
+    work();
+    return std::nullopt;
+  } catch (const ClientError& error) {
+    if (!error.sqlstate.starts_with("22") && !error.sqlstate.starts_with("23") &&
+        !error.sqlstate.starts_with("54")) {
+      throw;
+    }
+    connection.query("ROLLBACK TO strictly");
+    return error;
+  }
+}
+
+}  // namespace
+
+void postpone_rules(Definitions& definitions) {
+  for (Step& step : definitions.before_rows) {
+    if (step.sql.starts_with("CREATE TABLE ")) {
+      postpone_in(step, definitions);
+    }
+  }
+}
+
+void MisfitKeeper::load(Connection& connection, const Part& part, Progress& progress,
+                        absl::FunctionRef<void()> copy) const {
+  if (!is_allowed_ || target_ != Server::kBaton) {
+    return copy();
+  }
+  if (const std::optional<ClientError> error = try_on_rows(connection, copy)) {
+    connection.query(kAsStored);
+    copy();
+    progress.note(fmt::format(
+        "warning: {} has rows that could not be made today. They are kept, with NULL for any "
+        "generated value that cannot be computed: {}",
+        part.table, error->what()));
+  }
+}
+
+void MisfitKeeper::add_rule(Connection& connection, const Step& step, Progress& progress) const {
+  if (!is_allowed_) {
+    return run_step(connection, step);
+  }
+  const std::optional<ClientError> error =
+      try_on_rows(connection, [&] { run_step(connection, step); });
+  if (!error) {
+    return;
+  }
+  const SqlText sql(step.sql);
+  const SqlText::Span whole{0, sql.size()};
+  std::string_view outcome;
+  if (has(sql, whole, "check") || has(sql, whole, "foreign")) {
+    run_step(connection, step.sql + " NOT VALID");
+    outcome = "a constraint is left NOT VALID";
+  } else if (step.sql.ends_with(" SET NOT NULL")) {
+    outcome = "a generated column is left without NOT NULL";
+  } else if (target_ == Server::kBaton) {
+    connection.query(kAsStored);
+    run_step(connection, step);
+    outcome = has(sql, whole, "primary") && error->sqlstate.starts_with("54")
+                  ? "a primary key becomes an index of its own"
+                  : "an index is left not valid";
+  } else {
+    throw ClientError(*error);
+  }
+  progress.note(fmt::format("warning: {}: {}", outcome, error->what()));
+}
+
+}  // namespace baton::cli

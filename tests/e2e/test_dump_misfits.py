@@ -1,0 +1,101 @@
+"""A restore keeps rows that no longer fit their rules or limits, and names what they break."""
+
+import psycopg
+import pytest
+from psycopg import errors
+from test_dump_fidelity import OLD_DUMPS, assert_same
+
+INVALID = "SELECT indexrelid::regclass::text FROM pg_index WHERE NOT indisvalid ORDER BY 1"
+
+
+def restore(baton, node, folder):
+    done = baton("restore", "-f", folder, env=node.environment())
+    assert done.returncode == 0, done.stderr
+    return done.stderr
+
+
+def copy_of(source, start_cluster, baton, folder):
+    source.run(source.program, "dump", "-f", folder)
+    target = start_cluster(replicas=0)
+    restore(baton, target, folder)
+    return target
+
+
+def refusal(node, sql):
+    with node.connect() as session, pytest.raises(psycopg.Error) as raised:
+        session.execute(sql)
+    return raised.type
+
+
+def test_rows_that_a_corrected_function_judges_anew_are_restored(standalone, baton):
+    warnings = restore(baton, standalone, OLD_DUMPS / "misfits")
+    for name in ["lower_case", "one_ending", "one_word", "by_rest", "town_pkey", "street_town_fkey",
+                 "word", "short"]:
+        assert name in warnings
+    assert standalone.rows(INVALID) == [("by_rest",), ("one_ending",), ("one_word",),
+                                        ("town_pkey",)]
+    assert standalone.rows("SELECT conname FROM pg_constraint WHERE NOT convalidated ORDER BY 1"
+                           ) == [("lower_case",), ("street_town_fkey",)]
+    assert standalone.rows("TABLE word") == [("Müller", None), ("ok", "ok")]
+    assert [len(standalone.rows(f"TABLE {table}")) for table in ["login", "tag", "town", "street"]
+            ] == [2, 2, 2, 1]
+    assert refusal(standalone, "INSERT INTO login VALUES ('Zoe')") is errors.CheckViolation
+    assert refusal(standalone, "INSERT INTO town VALUES ('Bonn')") is errors.UniqueViolation
+    standalone.psql("DELETE FROM tag")
+
+
+def test_values_and_rows_past_their_limits_are_restored(standalone, baton):
+    restore(baton, standalone, OLD_DUMPS / "misfits")
+    deep = '{"a": 1.50, "bb": [' + "[" * 256 + "]" * 256 + ', "\\n", null]}'
+    assert standalone.rows("SELECT one::text, many[1]::text FROM deep") == [(deep, deep)]
+    standalone.psql("CREATE PUBLICATION p FOR TABLE wide; UPDATE wide SET c2 = 5, d1 = id")
+    assert standalone.rows("SELECT id, c1, c2, early, d1, d29, d30, note, nothing FROM wide") == [
+        (id, c1, 5, early, id, 29, 30, "it's\ta \\", None)
+        for id, c1, early in [(1, 10, "first"), (2, 20, "first"), (3, None, "own")]]
+    assert standalone.rows(
+        "SELECT column_name, column_default FROM information_schema.columns WHERE table_name = "
+        "'wide' AND column_name IN ('c1', 'd28', 'd29', 'd30') ORDER BY 1") == [
+            ("c1", None), ("d28", "28"), ("d29", None), ("d30", "0")]
+    assert refusal(standalone, "UPDATE wide SET d30 = 1") is errors.ProgramLimitExceeded
+
+
+def test_all_that_comes_back_from_another_dump(standalone, start_cluster, baton, tmp_path):
+    restore(baton, standalone, OLD_DUMPS / "misfits")
+    target = copy_of(standalone, start_cluster, baton, tmp_path / "dump")
+    assert_same(standalone, target)
+    assert target.rows(INVALID) == standalone.rows(INVALID)
+
+
+def test_a_check_that_time_has_overtaken_does_not_stop_a_restore(standalone, start_cluster, baton,
+                                                                 tmp_path):
+    standalone.psql("""CREATE TABLE offer (ends timestamptz CHECK (ends >= now()));
+                       INSERT INTO offer VALUES (now())""")
+    target = copy_of(standalone, start_cluster, baton, tmp_path / "dump")
+    assert target.rows("TABLE offer") == standalone.rows("TABLE offer")
+
+
+@pytest.mark.parametrize("text", ['{"b":1, "a": 2}', '{"b": 1, "a": 2}', '{"a": 1, "a": 2}',
+                                  '[1e1, "\\\\u0061"]', " [[ ], {}] "])
+def test_jsonb_is_taken_as_stored_only_in_its_own_form(standalone, text):
+    with standalone.connect() as session:
+        session.execute("CREATE TABLE t (j jsonb); SET baton.as_stored = on")
+        with session.cursor().copy("COPY t FROM STDIN") as copy:
+            copy.write(text + "\n")
+        assert session.execute("SELECT j::text = %s::jsonb::text FROM t",
+                               [text.replace("\\\\", "\\")]).fetchall() == [(True,)]
+
+
+def test_an_array_that_a_node_took_comes_back(standalone, start_cluster, baton, tmp_path):
+    standalone.psql(r"""CREATE TABLE t AS SELECT array_fill(1000000000, ARRAY[2000000]) AS numbers;
+                        CREATE TABLE u AS
+                          SELECT array_fill(E'a"\t\\'::text, '{300,300}', '{0,5}')""")
+    target = copy_of(standalone, start_cluster, baton, tmp_path / "dump")
+    for query in ["SELECT numbers[1], numbers[2000000], numbers[2000001] FROM t",
+                  "SELECT md5(array_fill::text) FROM u"]:
+        assert target.rows(query) == standalone.rows(query)
+
+
+def test_a_dump_leaves_out_the_stock_comment_of_public(standalone, tmp_path):
+    """Only the schema's owner could restore it."""
+    standalone.run(standalone.program, "dump", "-f", tmp_path / "dump")
+    assert "COMMENT ON SCHEMA" not in (tmp_path / "dump/manifest.json").read_text()
