@@ -18,6 +18,8 @@ ON_A_FULL_DISK = MOUNT + """ && cp -a "$1.old/node0/." "$1" &&
     fallocate -l $(($(df --output=avail -m "$1" | tail -1) - 50))M "$1/filler" &&
     exec "$2" serve --config "$1.toml" """
 POSTPONED = "SELECT relname FROM pg_class WHERE baton_upgrade_state(oid) = 'postponed' ORDER BY 1"
+FINDINGS = """SELECT unnest(baton_check(oid::regclass)) FROM pg_class
+              WHERE relkind = 'r' AND oid >= 16384"""
 TOO_EARLY = errors.ObjectNotInPrerequisiteState
 
 
@@ -65,7 +67,7 @@ def test_generated_columns_and_indexes_wait(standalone, open_on_full_disk, start
         assert each.rows("SELECT indexrelid::regclass::text FROM pg_index WHERE NOT indisvalid"
                          ) == [("one_ending",)]
         assert_refused(each, "INSERT INTO tag VALUES (3, 'tea')", errors.UniqueViolation)
-    node.run(node.program, "check")
+    assert node.rows(FINDINGS) == []
 
 
 def test_keys_in_an_old_order_wait(standalone, open_on_full_disk, tmp_path):
@@ -80,4 +82,4 @@ def test_keys_in_an_old_order_wait(standalone, open_on_full_disk, tmp_path):
     make_room()
     assert node.rows(f"SELECT max(at) = {LARGEST} FROM spot") == [(True,)]
     assert_refused(node, f"INSERT INTO mark VALUES (-2, {LARGEST})", errors.UniqueViolation)
-    node.run(node.program, "check")
+    assert node.rows(FINDINGS) == []

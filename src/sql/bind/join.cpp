@@ -65,7 +65,7 @@ ScopeColumn merge(Scope& scope, Kind kind, const ScopeColumn& left, const ScopeC
                                       : coerce(scope.binder, values[use_right ? 1 : 0], type,
                                                CastContext::kExplicit);
   result.origin = {};
-  result.need.reset();  // The join itself has read both sides.
+  result.need.reset();                   // The join itself has read both sides.
   result.source = scope.entries.size();  // The join's own entry.
   return result;
 }
