@@ -60,6 +60,7 @@ void ChangeSender::run() {
 bool ChangeSender::read_changes() {
   send_time_ = types::current_timestamp();
   const Lsn limit = changes_.log().saved();
+  check_role_();  // Only now, so that nothing is sent that came after a revocation.
   changes_.read(limit);
   channel_.write_raw(messages_);
   messages_.clear();

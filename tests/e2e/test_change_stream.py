@@ -247,7 +247,7 @@ def test_streaming_needs_its_own_privilege_and_stops_when_that_is_revoked(standa
             as_reader.ask(as_reader.primary, sql)
     standalone.psql("ALTER ROLE reader REPLICATION")
     with Consumer(as_reader, as_reader.primary).start("s", "p") as consumer:
-        standalone.psql("ALTER ROLE reader NOREPLICATION; INSERT INTO t VALUES (1)")
+        standalone.psql("BEGIN; ALTER ROLE reader NOREPLICATION; INSERT INTO t VALUES (1); COMMIT")
         with pytest.raises(psycopg2.errors.InsufficientPrivilege):
             take(consumer)
 
