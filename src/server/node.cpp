@@ -14,6 +14,7 @@
 #include "io/waiting_disk.h"
 #include "pgwire/server.h"
 #include "runtime/heap.h"
+#include "runtime/residence.h"
 #include "runtime/thread.h"
 #include "server/backup/archiver.h"
 #include "server/machine.h"
@@ -218,6 +219,7 @@ std::uint64_t room_for_data(const Config& config, std::uint64_t promised) {
 
 void take_memory(const Config& config) {
   runtime::heap::set_limit(heap_limit(config), worker_count(config));
+  runtime::residence::set_ordinary(static_cast<std::int64_t>(memory_of(config)));
   spdlog::info("using {} MB of memory{}", memory_of(config) >> 20,
                keep_code_in_memory() ? "" : "; raise ulimit -l to 64 MB to keep its code resident");
   if (const std::uint64_t available = available_memory(); memory_of(config) / 10 * 11 > available) {
