@@ -92,6 +92,7 @@ class Log {
   enum class Replicas : bool { kNone, kSynchronous };
   enum class Past : bool { kWhole, kInDoubt };
   Lsn lead(Epoch epoch, Replicas replicas, Past past = Past::kWhole);
+  bool leads_replicas() const { return role_.load() == Role::kPrimary; }
 
   // Returns the record's position. Waits, uninterruptibly, only when the buffer is full. The record
   // is written soon, and at once if anyone waits for it.

@@ -9,6 +9,11 @@ std::int64_t wall_time() {
   return std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
 }
 
+std::chrono::milliseconds time_since(std::int64_t commit_time) {
+  return std::chrono::floor<std::chrono::milliseconds>(std::chrono::microseconds(
+      commit_time == 0 ? 0 : std::max<std::int64_t>(wall_time() - commit_time, 0)));
+}
+
 }  // namespace
 
 CommitOrder::CommitOrder(log::Log& log, const Snapshot& start,
@@ -69,23 +74,23 @@ void CommitOrder::lead(const ReplayState& replayed) {
   logged_floor_ = replayed.floor;
   next_id_ = raw(replayed.next_id);
   lock.unlock();
-  const std::vector<log::EpochStart> losses = log_.history().losses;
-  if (!losses.empty() && replayed.snapshot.position <= losses.back().start) {
-    skip_lost_ids(losses.back().epoch, replayed.snapshot.commit_time);
+  const log::History history = log_.history();
+  const Snapshot& last = replayed.snapshot;
+  const std::uint64_t epochs = raw(history.last_epoch()) - raw(history.epoch_at(last.position));
+  if (!history.losses.empty() && last.position <= history.losses.back().start) {
+    skip_epochs(epochs, time_since(last.commit_time));
+  } else if (log_.leads_replicas() && replayed.next_id > TxnId{1}) {
+    skip_epochs(epochs, std::nullopt);
   }
   leading_ = true;
 }
 
-// Like positions, IDs go by the epoch, since a loss can take an earlier one with it. Their low bits
-// run on, so that no recent outcome is pushed out of its ring.
-void CommitOrder::skip_lost_ids(Epoch loss, std::int64_t last_commit_time) {
+// An earlier primary may have used the next IDs, in log that was lost or never saved. A recovery
+// can bring unsaved log back, so no two epochs share an ID, whichever knew of the other. The low
+// bits run on, so that no recent outcome is pushed out of its ring.
+void CommitOrder::skip_epochs(std::uint64_t epochs, Loss after_loss) {
   constexpr unsigned kLowBits = 40;
-  const std::uint64_t first = next_id_;
-  const std::uint64_t high = std::max(raw(loss), (first >> kLowBits) + 1);
-  const std::uint64_t low = (first | (kIdsInBlock - 1)) & ((std::uint64_t{1} << kLowBits) - 1);
-  const std::chrono::microseconds since(
-      last_commit_time == 0 ? 0 : std::max<std::int64_t>(wall_time() - last_commit_time, 0));
-  skip_ids(TxnId{high << kLowBits | low}, std::chrono::floor<std::chrono::milliseconds>(since));
+  skip_ids(TxnId{(next_id_ | (kIdsInBlock - 1)) + (epochs << kLowBits)}, after_loss);
 }
 
 Lsn CommitOrder::skip_ids(TxnId last, Loss after_loss) {

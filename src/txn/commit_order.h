@@ -86,7 +86,7 @@ class CommitOrder {
 
   TxnId assign_id_after_skip();
   Lsn skip_ids(TxnId last, Loss after_loss);
-  void skip_lost_ids(Epoch loss, std::int64_t last_commit_time);
+  void skip_epochs(std::uint64_t epochs, Loss after_loss);
   Lsn append_ending(log::RecordType type, Ending ending);
   Lsn append_locked(log::RecordType type, Ending ending);
 
