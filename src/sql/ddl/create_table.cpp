@@ -16,6 +16,7 @@
 #include "sql/ddl/storage_options.h"
 #include "sql/ddl/table_data.h"
 #include "sql/exec/execution.h"
+#include "sql/exec/readable.h"
 #include "sql/plan/plan.h"
 
 namespace baton::sql::ddl {
@@ -72,7 +73,7 @@ std::uint64_t fill(Edit& edit, const ast::QualifiedName& target, const ast::Quer
                    std::span<const bound::OutputColumn> columns) {
   const ast::Query insert{.body = ast::Insert{.table = target, .source = source}};
   const Context& context = edit.context();
-  for (;;) {
+  for (std::vector<catalog::Oid> awaited;;) {
     const txn::View view = edit.transaction().begin_statement(Intent::kWrite);
     const CatalogPtr catalog = context.session.catalog(view);
     if (!has_columns(bind_with_parameters(edit, *source, *catalog), columns)) {
@@ -81,7 +82,8 @@ std::uint64_t fill(Edit& edit, const ast::QualifiedName& target, const ast::Quer
     const plan::PlanPtr plan =
         plan::make_plan(bind_with_parameters(edit, insert, *catalog), catalog, view);
     context.authorize(*plan);
-    if (!context.session.lock_for_write(*catalog, plan->written_tables,
+    if (exec::await_readable(edit.transaction(), *plan, awaited) ||
+        !context.session.lock_for_write(*catalog, plan->written_tables,
                                         context.facts.search_path())) {
       continue;
     }

@@ -5,29 +5,10 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/exec/readable.h"
 #include "sql/session/environment.h"
 
 namespace baton::sql {
-namespace {
-
-// Returns whether it had to wait for a LOCK TABLE in ACCESS EXCLUSIVE mode. A statement waits only
-// once for each table, or lockers that take turns would keep it out for ever.
-bool await_readable(txn::Transaction& transaction, const plan::Plan& plan,
-                    std::vector<catalog::Oid>& awaited) {
-  if (!transaction.may_be_barred_from_reading()) {
-    return false;
-  }
-  for (const catalog::Need& need : plan.statement.needs) {
-    const catalog::Oid table = need.table->oid;
-    if (std::ranges::count(awaited, table) == 0 && transaction.await_readable(table)) {
-      awaited.push_back(table);
-      return true;
-    }
-  }
-  return false;
-}
-
-}  // namespace
 
 bool changes_rows(const ast::Query& query) {
   return query.is_write() || std::ranges::any_of(query.with, [](const ast::CommonTable& table) {
@@ -59,7 +40,7 @@ txn::View open_statement(Environment& env, const plan::Plan* last_plan,
     txn::View view = env.open_view(writes ? Intent::kWrite : Intent::kRead);
     plan = &plan_for(view);
     env.authorize(*plan);
-    if (!await_readable(env.transaction, *plan, awaited) &&
+    if (!exec::await_readable(env.transaction, *plan, awaited) &&
         (plan->written_tables.empty() ||
          (writes &&
           env.catalogs.lock_for_write(*plan->catalog, plan->written_tables, env.search_path())))) {

@@ -1,5 +1,6 @@
 // Schema changes, LOCK TABLE, VACUUM and ANALYZE.
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <array>
@@ -18,29 +19,58 @@ catalog::CatalogPtr catalog_without_snapshot(Environment& env) {
   return env.catalogs.newest_catalog();
 }
 
-catalog::Oid find_table(Environment& env, const ast::QualifiedName& name, ast::Lock::Mode mode) {
+struct Lockable {
+  catalog::Oid oid;
+  std::string name;
+
+  bool operator==(const Lockable&) const = default;
+};
+
+// The relation, and then whatever it reads if it is a view. For those, its owner needs the right.
+std::vector<Lockable> find_tables(Environment& env, const ast::QualifiedName& name,
+                                  ast::Lock::Mode mode) {
   using Mode = ast::Lock::Mode;
+  const catalog::Privileges wanted =
+      mode == Mode::kAccessShare ? catalog::kSelect
+                                 : catalog::kUpdate | catalog::kDelete | catalog::kTruncate |
+                                       (mode == Mode::kRowExclusive ? catalog::kInsert : 0);
   const catalog::CatalogPtr catalog = catalog_without_snapshot(env);
-  const catalog::Table& table = catalog->resolve_table(name.schema, name.name, env.search_path());
+  const catalog::Table& named = catalog->resolve_table(name.schema, name.name, env.search_path());
   env.refresh_identity();
-  env.authority().require(*catalog->find_schema(table.schema), catalog::kUsage);
-  env.authority().require(table, mode == Mode::kAccessShare
-                                     ? catalog::kSelect
-                                     : catalog::kUpdate | catalog::kDelete | catalog::kTruncate |
-                                           (mode == Mode::kRowExclusive ? catalog::kInsert : 0));
-  return table.oid;
+  env.authority().require(*catalog->find_schema(named.schema), catalog::kUsage);
+  env.authority().require(named, wanted);
+  const catalog::Rights& rights = env.authority().rights();
+  std::vector<Lockable> found{{named.oid, named.name}};
+  absl::flat_hash_set<catalog::Oid> seen{named.oid};
+  for (std::size_t next = 0; next < found.size(); ++next) {
+    const catalog::Table& view = catalog->table(found[next].oid);
+    for (const catalog::Dependency& use : view.view_uses) {
+      const catalog::Table* table = catalog->find_table(use.relation);
+      if (table == nullptr ||
+          (table->kind != catalog::TableKind::kTable && table->kind != catalog::TableKind::kView)) {
+        continue;
+      }
+      rights.acting(rights.access(view.oid).owner).require(*table, wanted);
+      if (seen.insert(table->oid).second) {
+        found.push_back({table->oid, table->name});
+      }
+    }
+  }
+  return found;
 }
 
-// The name may have passed to another table during the wait.
+// During a wait the name may pass to another table, or a view come to read others.
 void lock_table(Environment& env, const ast::QualifiedName& name, const ast::Lock& lock) {
   static_assert(raw(ast::Lock::Mode::kAccessExclusive) == raw(txn::TableLock::kAccessExclusive));
   const auto mode = static_cast<txn::TableLock>(lock.mode);
   const auto policy = lock.nowait ? txn::WaitPolicy::kNoWait : txn::WaitPolicy::kWait;
-  for (catalog::Oid locked = catalog::kNoOid, table = find_table(env, name, lock.mode);
-       table != locked; locked = std::exchange(table, find_table(env, name, lock.mode))) {
-    if (!env.transaction.lock_table(table, mode, policy)) {
-      throw SqlError(sqlstate::kLockNotAvailable, "could not obtain lock on relation \"{}\"",
-                     name.name);
+  for (std::vector<Lockable> locked, tables = find_tables(env, name, lock.mode); tables != locked;
+       locked = std::exchange(tables, find_tables(env, name, lock.mode))) {
+    for (const Lockable& table : tables) {
+      if (!env.transaction.lock_table(table.oid, mode, policy)) {
+        throw SqlError(sqlstate::kLockNotAvailable, "could not obtain lock on relation \"{}\"",
+                       table.name);
+      }
     }
   }
 }
@@ -106,7 +136,7 @@ void start(Environment& env, Portal& portal, const ast::Lock& lock) {
   }
   for (const ast::QualifiedName& name : lock.tables) {
     if (!is_primary) {
-      find_table(env, name, lock.mode);
+      find_tables(env, name, lock.mode);
     } else {
       lock_table(env, name, lock);
     }
