@@ -122,6 +122,7 @@ void Session::begin_step(const SqlText& text, Step step) {
   const bool is_new = step == Step::kNew || text != text_ || !env_.activity.report().is_active();
   if (is_new) {
     env_.functions.statement_start = types::current_timestamp();
+    began_ = Clock::now();
     text_ = text;
     timer_.mark(env_.functions.statement_start);
   } else {
@@ -527,9 +528,7 @@ void Session::await_withdrawable() {
     return;
   }
   if (time_limit_ && time_limit_ == env_.settings.values().statement_timeout) {
-    env_.statement_timeout.start(
-        *time_limit_ -
-        std::chrono::microseconds(types::current_timestamp() - env_.functions.statement_start));
+    env_.statement_timeout.start(*time_limit_ - (Clock::now() - began_));
   }
   await_saved();
 }

@@ -141,6 +141,7 @@ class Session {
   Held held_ = Held::kFinal;
   bool shows_nothing_ = false;  // Since the session was idle, it has only begun or rolled back.
   std::set<std::string, std::less<>> moved_cursors_;  // By the replies that are held.
+  Deadline began_{};                                  // The statement, by a clock that nobody sets.
   std::optional<Duration> time_limit_;                // As the last step began.
 
   // Of the newest request. A commit that is saved after it has come is as good as that round.

@@ -1,0 +1,14 @@
+# A jump of the wall clock timed statements out
+
+**Found by** an independent tester (a model).
+
+**How it showed.** As a lead, from reading. With the clock set ahead during a statement, its reply's wait for saved log
+ended at once with 57014.
+
+**Cause.** What was left of `statement_timeout` was worked out from the wall clock.
+
+**Fix.** It goes by the monotonic clock, as every other timeout does.
+
+**Test.** `tests/cluster/test_wall_clock.py`.
+
+**Cost.** One more reading of a clock for each statement. Not measured.
