@@ -176,7 +176,8 @@ void ChildAction::apply(const Round& round, const txn::Entry& child, const Chang
     for (std::size_t i = 0; i < values_.size(); ++i) {
       values_[i] = new_value(context, change, i);
     }
-    if (change.action == KeyAction::kSetDefault && round.children.is_same(values_, change.before)) {
+    if (change.action == KeyAction::kSetDefault && round.children.is_same(values_, change.before) &&
+        !finder_.exists(round.searched, change.before)) {
       throw still_referenced();
     }
     outcome = writer_->update(context, child, values_, txn::Basis::kNewest, unused);
