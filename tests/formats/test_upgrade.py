@@ -110,3 +110,14 @@ def test_a_key_of_large_log_positions_is_still_published_and_restored(open_folde
     target = start_cluster(replicas=0)
     target.run(node.program, "restore", "-f", tmp_path / "dump")
     assert_same(node, target)
+
+
+def test_a_foreign_key_that_is_not_valid_gains_no_orphan(open_folder):
+    node = open_folder("0.2.0-rare")
+    assert node.rows("SELECT name FROM payment JOIN payee USING (code)") == [("Zoë",)]
+
+
+def test_a_row_that_a_function_now_refuses_can_be_deleted(open_folder):
+    node = open_folder("0.2.0-rare")
+    node.run(node.program, "check")
+    assert node.rows("DELETE FROM plan WHERE months IS NULL RETURNING 1") == [(1,)]

@@ -306,9 +306,9 @@ void add_foreign_key(Edit& edit, Table& table, const ast::Constraint& constraint
   }
 }
 
-void revalidate(Edit& edit, const Table& child, const ForeignKey& key) {
+void revalidate(Edit& edit, const Table& child, const ForeignKey& key, bool regardless = false) {
   require_matching_types(child, *edit.lock(key.parent), key);
-  if (key.validated) {
+  if (key.validated || regardless) {
     validate_foreign_key(edit, child, key);
   }
 }
@@ -364,7 +364,8 @@ void refresh_checks(Edit& edit, Table& table) {
   }
 }
 
-void revalidate_constraints(Edit& edit, const Table& table, catalog::Columns columns) {
+void revalidate_constraints(Edit& edit, const Table& table, catalog::Columns columns,
+                            bool all_keys) {
   for (const catalog::Check& check : table.checks) {
     if (check.validated && catalog::overlap(check.uses, columns)) {
       validate_check(edit, table, check);
@@ -372,14 +373,14 @@ void revalidate_constraints(Edit& edit, const Table& table, catalog::Columns col
   }
   for (const ForeignKey& key : table.foreign_keys) {
     if (catalog::overlap(key.columns, columns)) {
-      revalidate(edit, table, key);
+      revalidate(edit, table, key, all_keys);
     }
   }
   for (const Oid oid : table.referenced_by) {
     const Table child = *edit.lock(oid);
     for (const ForeignKey& key : child.foreign_keys) {
       if (key.parent == table.oid && catalog::overlap(key.parent_columns, columns)) {
-        revalidate(edit, child, key);
+        revalidate(edit, child, key, all_keys);
       }
     }
   }

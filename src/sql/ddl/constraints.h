@@ -18,7 +18,9 @@ void validate_constraint(Edit& edit, Table& table, std::string_view name);
 // Binds the checks again, after columns have changed their types.
 void refresh_checks(Edit& edit, Table& table);
 // Checks again the checks and foreign keys, from either side, that involve rewritten columns.
-void revalidate_constraints(Edit& edit, const Table& table, catalog::Columns columns);
+// With `all_keys`, even the foreign keys that are NOT VALID.
+void revalidate_constraints(Edit& edit, const Table& table, catalog::Columns columns,
+                            bool all_keys = false);
 
 // The name of the constraint, wherever it is kept, or null.
 std::string* find_constraint_name(Table& table, std::string_view name);

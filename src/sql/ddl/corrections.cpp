@@ -18,21 +18,23 @@ const types::Function* function_of(const Expr& expr) {
   return call != nullptr ? call->function : (compare != nullptr ? compare->op : nullptr);
 }
 
-// A name that ends in % stands for all that start so.
-bool calls(const Expr& expr, std::initializer_list<std::string_view> names) {
-  const types::Function* function = function_of(expr);
-  return function != nullptr && std::ranges::any_of(names, [&](std::string_view name) {
-           return name.ends_with('%') ? function->name.starts_with(name.substr(0, name.size() - 1))
-                                      : function->name == name;
-         });
-}
-
 bool gives(const Expr& expr, TypeId type) {
   return expr.type.id == type || types::element_of(expr.type.id) == type;
 }
 
-bool reads(const Expr& expr, TypeId type, std::size_t argument = 0) {
-  return argument < expr.args.size() && gives(*expr.args[argument], type);
+// Comparisons, and sums and products of integers, have always given the same.
+bool calls_a_doubtful_function(const Expr& expr) {
+  const types::Function* function = function_of(expr);
+  if (function == nullptr || function->volatility != types::Volatility::kImmutable) {
+    return false;
+  }
+  const auto is_among = [&](std::initializer_list<std::string_view> names) {
+    return std::ranges::count(names, function->name) != 0;
+  };
+  const bool takes_integers = std::ranges::all_of(
+      expr.args, [](const auto& arg) { return types::is_integer(arg->type.id); });
+  return !is_among({"=", "<>", "<", "<=", ">", ">="}) &&
+         !(takes_integers && is_among({"+", "-", "*"}));
 }
 
 struct Correction {
@@ -43,23 +45,10 @@ struct Correction {
 };
 
 constexpr Correction kCorrections[] = {
-    {3, [](const Expr& e) { return calls(e, {"~", "!~", "~*", "!~*", "regexp_%"}); }},
-    {3, [](const Expr& e) { return calls(e, {"substring"}) && reads(e, TypeId::kText, 1); }},
-    {3, [](const Expr& e) { return calls(e, {"width_bucket", "ln", "log%", "pow%", "^"}); }},
-    {3,
-     [](const Expr& e) { return calls(e, {"to_char", "to_number", "to_date", "to_timestamp"}); }},
-    {3, [](const Expr& e) { return calls(e, {"timezone", "make_timestamptz"}); }},
-    {3, [](const Expr& e) { return calls(e, {"#>", "#>>", "#-", "jsonb_set", "jsonb_insert"}); }},
-    {3, [](const Expr& e) { return calls(e, {"json_extract_path%", "jsonb_extract_path%"}); }},
-    {3, [](const Expr& e) { return calls(e, {"all_null", "none_null"}); }},
+    // So many were corrected that a list would miss some. One that was not costs only a scan.
+    {3, calls_a_doubtful_function},
     {3, [](const Expr& e) { return gives(e, TypeId::kLsn); }},
     {3, [](const Expr& e) { return e.as<bound::Constant>() && gives(e, TypeId::kInterval); }},
-    // A float's text, which once followed the writer's extra_float_digits.
-    {3,
-     [](const Expr& e) {
-       return types::is_collatable(e.type.id) &&
-              (reads(e, TypeId::kFloat4) || reads(e, TypeId::kFloat8));
-     }},
 };
 
 static_assert(std::ranges::max(kCorrections, {}, &Correction::format).format <=

@@ -77,6 +77,17 @@ class TableUpgrade {
     edit_.save(table_);
   }
 
+  // Returns the shape to go on from.
+  Table rebuild_postponed_indexes() && {
+    for (Index& index : table_.indexes) {
+      if (index.fault == IndexFault::kPostponed) {
+        rebuild(index);
+      }
+    }
+    edit_.save(table_);
+    return std::move(table_);
+  }
+
  private:
   enum class Outcome { kDone, kRefused, kPostponed };
 
@@ -168,7 +179,7 @@ class TableUpgrade {
       edit_.save(table);
       Table without_checks = table;  // Those are seen to one by one.
       without_checks.checks.clear();
-      revalidate_constraints(edit_, without_checks, columns);
+      revalidate_constraints(edit_, without_checks, columns, /*all_keys=*/true);
       table_ = std::move(table);
       copied = true;
     });
@@ -290,6 +301,10 @@ std::vector<Oid> outdated_tables(const catalog::Catalog& catalog) {
 void upgrade_table(Oid table, const Context& context) {
   Edit edit(context);
   if (std::optional<Table> locked = edit.lock(table)) {
+    // Or else a copy that cannot succeed would take their room each time.
+    if (std::ranges::any_of(locked->columns, &Column::postponed)) {
+      locked = TableUpgrade(edit, *std::move(locked)).rebuild_postponed_indexes();
+    }
     TableUpgrade(edit, *std::move(locked)).run();
   }
 }

@@ -120,7 +120,8 @@ void resume_upgrade(Engine& engine) {
     const std::uint64_t room = free_bytes(engine);
     if (engine.store.is_primary() && (room >= enough_bytes || Clock::now() >= next_try)) {
       upgrade(engine, *catalog, tables);
-      enough_bytes = std::max(room + room / 8, kKeptFreeBytes);
+      // It never falls, since the room that a failed try gives back must not start another.
+      enough_bytes = std::max({enough_bytes, room + room / 8, kKeptFreeBytes});
       next_try = after(pause);
       pause = std::min(pause * 3, kLongestPauseBetweenTries);
     }
