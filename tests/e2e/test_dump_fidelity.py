@@ -38,7 +38,7 @@ def assert_same(source, target):
 @pytest.mark.parametrize("seed", SEEDS)
 def test_a_random_database_comes_back(standalone, move, seed):
     with standalone.connect() as session:
-        History(session, seed).run(400)
+        History(session, seed).run(600)
     assert_same(standalone, move())
 
 
@@ -177,3 +177,21 @@ def test_an_address_for_one_host_is_not_used_for_the_others(cluster, baton, give
                "its new address is known")
     checked = baton("check", *option, env=environment)
     assert checked.returncode == 0 and "127.0.0.2" in checked.stdout, checked.stdout
+
+
+def test_indexes_and_generated_columns_may_name_any_table_or_view(standalone, move):
+    standalone.psql("""
+        CREATE TABLE early (id serial PRIMARY KEY, r regclass); CREATE TABLE late (n int);
+        CREATE VIEW report AS SELECT id FROM early;
+        ALTER TABLE early ADD known bool GENERATED ALWAYS AS
+          (r IN ('early'::regclass, 'late'::regclass, 'report'::regclass)) STORED,
+          ADD ticket int GENERATED ALWAYS AS IDENTITY;
+        CREATE VIEW everything AS SELECT * FROM early JOIN report USING (id);
+        CREATE INDEX of_views ON early (id) WHERE r = 'everything'::regclass;
+        COMMENT ON INDEX of_views IS 'few'; INSERT INTO early (r) VALUES ('late')""")
+    assert_same(standalone, move())
+
+
+def test_a_public_schema_that_was_made_anew_stays_closed(standalone, move):
+    standalone.psql("DROP SCHEMA public; CREATE SCHEMA public; CREATE ROLE guest")
+    assert move().rows("SELECT has_schema_privilege('guest', 'public', 'USAGE')") == [(False,)]

@@ -1,5 +1,7 @@
 """A restore keeps rows that no longer fit their rules or limits, and names what they break."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import psycopg
 import pytest
 from psycopg import errors
@@ -99,3 +101,24 @@ def test_a_dump_leaves_out_the_stock_comment_of_public(standalone, tmp_path):
     """Only the schema's owner could restore it."""
     standalone.run(standalone.program, "dump", "-f", tmp_path / "dump")
     assert "COMMENT ON SCHEMA" not in (tmp_path / "dump/manifest.json").read_text()
+
+
+@pytest.mark.sanitize
+def test_writers_race_on_an_index_that_old_rows_do_not_fit(standalone):
+    """A key is refused exactly while some row has it, whichever of those go first."""
+    standalone.psql("""CREATE TABLE t AS SELECT id, id % 20 AS k FROM generate_series(0, 399) id;
+                       SET baton.as_stored = on; CREATE UNIQUE INDEX ON t (k)""")
+
+    def work(share):
+        with standalone.connect() as session:
+            for id in range(share * 100, share * 100 + 100):
+                session.execute(f"BEGIN; DELETE FROM t WHERE id = {id}; ROLLBACK")
+                session.execute(f"DELETE FROM t WHERE id = {id} AND id NOT BETWEEN 200 AND 209")
+                if id % 20 < 10:
+                    with pytest.raises(errors.UniqueViolation):
+                        session.execute(f"INSERT INTO t VALUES (-1, {id % 20})")
+
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(work, range(4)))
+    assert standalone.rows("INSERT INTO t SELECT -1, k FROM generate_series(0, 19) k ON CONFLICT "
+                           "DO NOTHING RETURNING k") == [(k,) for k in range(10, 20)]

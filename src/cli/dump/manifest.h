@@ -20,6 +20,8 @@ struct RoleDefinition {
 // A database may be restored under another name.
 inline constexpr const char* kDatabaseMark = "DATABASE :\"database\"";
 
+inline constexpr const char* kClosePublicSchema = R"(REVOKE ALL ON SCHEMA "public" FROM PUBLIC)";
+
 // A table, view or sequence, or with no name a schema. Not quoted.
 struct Object {
   std::string schema;

@@ -52,6 +52,18 @@ void widen_identities(Step& step, Steps& sequence_states) {
   step.sql = table.with(elements);
 }
 
+// A public schema that had been made anew got its owner, and nothing about its grants.
+void close_public_schema(Steps& privileges) {
+  const auto find = [&](std::string_view start) {
+    return std::ranges::find_if(privileges,
+                                [&](const Step& step) { return step.sql.starts_with(start); });
+  };
+  if (const auto owner = find(R"(ALTER SCHEMA "public" OWNER )");
+      owner != privileges.end() && find(kClosePublicSchema) == privileges.end()) {
+    privileges.insert(owner + 1, Step(kClosePublicSchema, owner->needs));
+  }
+}
+
 }  // namespace
 
 void mend_old_definitions(Definitions& definitions) {
@@ -65,6 +77,7 @@ void mend_old_definitions(Definitions& definitions) {
       widen_identities(step, definitions.sequence_states);
     }
   }
+  close_public_schema(definitions.privileges);
   const auto sets_value = [](const Step& step) { return step.sql.starts_with("SELECT "); };
   std::ranges::copy_if(definitions.after_indexes, std::back_inserter(definitions.sequence_states),
                        sets_value);

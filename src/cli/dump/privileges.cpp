@@ -182,6 +182,9 @@ class PrivilegeReader {
         add(fmt::format("ALTER {} OWNER TO {}", schema, names_.at(row[1])));
       }
       replace_grants(schema, names_.at(row[1]), row[2]);
+      if (row[0] == "public" && row[2].empty()) {  // It was made anew, and the target's is open.
+        add(kClosePublicSchema);
+      }
     }
   }
 

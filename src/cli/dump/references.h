@@ -1,5 +1,6 @@
-// A default, a check or a stored value can name any table, sequence, view or index, even one that
-// depends on its own table. So a restore leaves those until every relation exists.
+// A default, a check, an index, a generated column or a stored value can name any table, sequence,
+// view or index, even one that depends on its own table. So a restore leaves those until every
+// relation exists.
 #pragma once
 
 #include <set>
@@ -10,7 +11,7 @@
 
 namespace baton::cli {
 
-// Moves such defaults and checks out of their tables, to later steps.
+// Moves such definitions out of their tables, to later steps.
 void postpone_references(Definitions& definitions);
 
 // Those with a column of such values, named as in Part.
