@@ -28,6 +28,8 @@ class Door {
   virtual void attach(txn::Store& store) = 0;
   // Turns new clients away and ends every session, without waiting.
   virtual void refuse(const std::string& reason) = 0;
+  // The same, but they end with a conflict error, since their snapshots go with the old data.
+  virtual void refuse_for_new_data(const std::string& reason) = 0;
   // After refuse(): waits until no session touches the store.
   virtual void detach() = 0;
 };

@@ -192,7 +192,7 @@ void Following::take_log(Channel& channel, const std::string& from, Answer answe
           "that have them are up");
     }
     spdlog::info("replacing this node's data with a copy from {}", from);
-    keeper_.close();
+    keeper_.close_for_new_data();
     replication::receive_copy(channel, keeper_.storage_options());
     folder_.set_damaged(false);
     keeper_.open();

@@ -66,7 +66,7 @@ void receive_donation(StoreKeeper& keeper, bool may_copy, replication::Channel& 
   }
   before_change();
   if (offer.gift == Gift::kCopy) {
-    keeper.close();
+    keeper.close_for_new_data();
     replication::receive_copy(channel, keeper.storage_options());
     return;
   }

@@ -35,6 +35,10 @@ class StoreKeeper {
   // For the steward's thread. The store is null while it is closed, or if it does not open.
   void open();
   void close();
+  void close_for_new_data() {
+    door_.refuse_for_new_data("this node is replacing its data");
+    close();
+  }
   txn::Store* store() const { return store_.get(); }
   replication::Follower& follower() const { return *follower_; }
   bool has_led() const { return feed_ != nullptr; }

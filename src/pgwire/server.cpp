@@ -53,8 +53,10 @@ SqlError client_lost() {
   return SqlError(sqlstate::kConnectionFailure, "connection to client lost").fatal();
 }
 
-SqlError shutting_down(const std::string& reason) {
-  return sql::terminated_by_administrator().with_detail(reason);
+SqlError conflict_with_recovery() {
+  return SqlError(sqlstate::kSerializationFailure,
+                  "terminating connection due to conflict with recovery")
+      .fatal();
 }
 
 }  // namespace
@@ -115,10 +117,12 @@ class Server::Service {
     store.pause_chores(false);
     upgrade_.start(scheduler_, *engine_);
     refusal_.reset();
+    cause_ = Cause::kStopsServing;
   }
 
-  void refuse(const std::string& reason) {
+  void refuse(const std::string& reason, Cause cause) {
     const std::scoped_lock lock(mutex_);
+    cause_ = refusal_ ? cause_ : cause;
     end_sessions(reason);
   }
 
@@ -139,6 +143,12 @@ class Server::Service {
     std::uint64_t arrival = 0;
     bool has_session = false;
   };
+
+  SqlError shutting_down(const std::string& reason) const {
+    SqlError error = cause_ == Cause::kReplacesData ? conflict_with_recovery()
+                                                    : sql::terminated_by_administrator();
+    return std::move(error).with_detail(reason);
+  }
 
   void end_sessions(const std::string& reason) {
     refusal_ = reason;
@@ -342,6 +352,7 @@ class Server::Service {
   runtime::Mutex mutex_;  // Guards this group. Sessions use the engine without it.
   std::optional<sql::Engine> engine_;
   std::optional<std::string> refusal_ = "the database system is starting up";
+  Cause cause_ = Cause::kStopsServing;  // Of the first refusal since it last served.
   absl::flat_hash_map<std::int32_t, Connection> connections_;
   std::map<std::uint64_t, std::int32_t> strangers_;  // Those not logged in, by arrival.
   std::uint64_t arrivals_ = 0;
@@ -364,7 +375,7 @@ Traffic::Totals Server::traffic() const { return service_->traffic(); }
 std::vector<txn::Slot> Server::slots() const { return service_->slots(); }
 void Server::set_nodes(std::vector<sql::NodeRow> nodes) { service_->set_nodes(std::move(nodes)); }
 void Server::attach(txn::Store& store) { service_->attach(store); }
-void Server::refuse(const std::string& reason) { service_->refuse(reason); }
+void Server::refuse(const std::string& reason, Cause cause) { service_->refuse(reason, cause); }
 void Server::detach() { service_->detach(); }
 
 }  // namespace baton::pgwire

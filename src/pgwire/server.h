@@ -63,9 +63,11 @@ class Server {
   // Starts serving. To change to another store, detach() first.
   void attach(txn::Store& store);
 
-  // New clients get 57P03 with this message, and every session is ended with 57P01. One that is
-  // waiting for its commit just loses its connection. Does not wait for any of that.
-  void refuse(const std::string& reason);
+  // New clients get 57P03 with this message, and every session is ended: with 57P01, or with 40001
+  // if a replica's data is being replaced under it. One that is waiting for its commit just loses
+  // its connection. Does not wait for any of that.
+  enum class Cause : bool { kStopsServing, kReplacesData };
+  void refuse(const std::string& reason, Cause cause = Cause::kStopsServing);
 
   // Refuses, with the last reason given, and waits until nothing here touches the store.
   void detach();

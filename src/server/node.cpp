@@ -127,6 +127,9 @@ class SqlDoor : public cluster::Door {
     }
   }
   void refuse(const std::string& reason) override { server_.refuse(reason); }
+  void refuse_for_new_data(const std::string& reason) override {
+    server_.refuse(reason, pgwire::Server::Cause::kReplacesData);
+  }
   void detach() override {
     server_.detach();
     std::unique_lock lock(mutex_);
