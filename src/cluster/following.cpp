@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
+#include "cluster/given_up.h"
 #include "cluster/pace.h"
 #include "cluster/rescue.h"
 
@@ -99,8 +100,14 @@ void Following::require_all_saved_log_in(const std::string& primary,
   if (history.is_null()) {
     throw runtime::NetworkError("it does not lead yet");
   }
-  const std::scoped_lock lock(desk_.mutex);
-  const bool was_stranded = std::exchange(stranded_, testify().goes_beyond(history));
+  std::unique_lock lock(desk_.mutex);
+  const Testimony own = testify();
+  lock.unlock();
+  given_up_ = own.was_given_up_by(history) ? std::optional(own.tip()) : std::nullopt;
+  const bool stranded =
+      given_up_ ? !has_room_to_set_aside(keeper_.storage_options().dir) : own.goes_beyond(history);
+  lock.lock();
+  const bool was_stranded = std::exchange(stranded_, stranded);
   if (stranded_ && !was_stranded) {
     spdlog::error("this node has saved commits that {} lacks, and keeps them", primary);
   }
@@ -133,7 +140,7 @@ Duration Following::follow_once(const Duty& duty) {
   Answer place;
   call(duty, peers_.find(duty.follow), Purpose::kFollow, [&](Channel& channel) {
     require_all_saved_log_in(duty.follow, greeting(channel));
-    place = request(channel, {.copy = std::exchange(asks_for_copy_, false)});
+    place = request(channel, {.copy = std::exchange(asks_for_copy_, false) || given_up_});
     desk_.update([&] { connected_ = true; });
     if (copying_is_quicker(place)) {
       asks_for_copy_ = true;
@@ -193,6 +200,10 @@ void Following::take_log(Channel& channel, const std::string& from, Answer answe
     }
     spdlog::info("replacing this node's data with a copy from {}", from);
     keeper_.close_for_new_data();
+    if (const std::optional<Tip> tip = std::exchange(given_up_, std::nullopt)) {
+      spdlog::warn("the commits that baton recover gave up are kept in {}",
+                   set_aside(keeper_.storage_options().dir, tip->epoch, tip->end).string());
+    }
     replication::receive_copy(channel, keeper_.storage_options());
     folder_.set_damaged(false);
     keeper_.open();

@@ -1,5 +1,6 @@
 // The steward's work as a replica: asking the primary for a place, and taking log or a copy there.
-// A node never gives up saved log that the primary lacks, unless `baton recover` has done so.
+// A node never erases saved log that the primary lacks. If `baton recover` has given that up, it
+// sets its data aside, and otherwise takes no log.
 // A page server gives its folder up only while it can see its shards on other servers.
 #pragma once
 
@@ -60,6 +61,7 @@ class Following {
   Peers& peers_;
   PageService& pages_;
   bool asks_for_copy_ = false;
+  std::optional<Tip> given_up_;  // The end of its log, if that must be set aside before a copy.
 
   // Guarded by the desk's lock.
   replication::Channel* upstream_ = nullptr;

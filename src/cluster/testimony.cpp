@@ -7,8 +7,17 @@
 namespace baton::cluster {
 
 bool Testimony::goes_beyond(const log::History& log) const {
-  const bool given_up = !log.losses.empty() && log.losses.back().epoch > saved_tip().epoch;
-  return log::shared_prefix(log, history) < saved && !given_up;
+  return log::shared_prefix(log, history) < saved && !was_given_up_by(log);
+}
+
+// A voter learns late what is saved, and after a crash may have forgotten the last second of that.
+bool Testimony::was_given_up_by(const log::History& log) const {
+  const Lsn shared = log::shared_prefix(log, history);
+  return std::ranges::any_of(log.losses, [&](const log::EpochStart& loss) {
+    return shared < saved
+               ? loss.epoch > saved_tip().epoch
+               : shared < history.end && loss.start <= shared && loss.epoch > history.last_epoch();
+  });
 }
 
 std::vector<Testimony> canvass(const std::vector<Member>& members, const std::string& cluster_id,

@@ -26,6 +26,8 @@ struct Testimony {
   Tip saved_tip() const { return {history.epoch_at(saved), saved}; }
   // Whether it has saved log that `log` lacks, and that no operator has given up since.
   bool goes_beyond(const log::History& log) const;
+  // Whether it has log that `log` lacks, that may have been saved, and that an operator gave up.
+  bool was_given_up_by(const log::History& log) const;
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Testimony, name, cluster_id, record, opening, fetching, history,

@@ -158,7 +158,7 @@ class Recovery {
                           raw(first_of(donors).saved)))
           .with_hint(
               "Bring back a voter's disk that has them. To give them up, stop those nodes first: a "
-              "replica then replaces its data, and a page server cannot rejoin.");
+              "replica then sets its data aside, and a page server cannot rejoin.");
     }
   }
 
@@ -217,6 +217,25 @@ class Recovery {
   std::vector<Testimony> voters_;  // Those of them that vote, the best log first.
 };
 
+// Returns `primary`.
+std::string report_other_histories(const Config& config, std::string primary) {
+  const RegistryContents contents = read_registry(config);
+  const std::vector<Testimony> nodes =
+      cluster::canvass(members_of(contents), contents.cluster_id, peer_secret(config));
+  const Testimony* chosen = find(nodes, primary);
+  for (const auto& [name, member] : contents.members) {
+    const Testimony* node = find(nodes, name);
+    if (node == nullptr) {
+      fmt::print(stderr, "{} is down, and keeps any later commits that it has\n", name);
+    } else if (chosen != nullptr && node != chosen && node->goes_beyond(chosen->history) &&
+               shared_prefix(node->history, chosen->history) < chosen->history.end) {
+      fmt::print(stderr, "{} has saved commits that {} lacks, and keeps them; see the runbook\n",
+                 name, primary);
+    }
+  }
+  return primary;
+}
+
 }  // namespace
 
 std::string recover(const Config& config, const std::vector<std::string>& vouched) {
@@ -226,7 +245,7 @@ std::string recover(const Config& config, const std::vector<std::string>& vouche
       std::ranges::any_of(query_cluster(config), &cluster::NodeStatus::record_went_back)) {
     recreate_record(config, vouched, record);
     await_election_or_doubt(config);
-    return await_primary_after(config, Epoch{}, kAnswerLimit);
+    return report_other_histories(config, await_primary_after(config, Epoch{}, kAnswerLimit));
   }
   const RegistryContents contents = read_registry(config);
   if (const auto primary = status_of_primary(config, contents); takes_writes(primary)) {
@@ -236,7 +255,7 @@ std::string recover(const Config& config, const std::vector<std::string>& vouche
   recovery.require_enough(vouched);
   recovery.gather_saved_log();
   recovery.vouch(vouched);
-  return await_primary_after(config, record.epoch, 10s);
+  return report_other_histories(config, await_primary_after(config, record.epoch, 10s));
 }
 
 }  // namespace baton::server

@@ -130,3 +130,25 @@ def test_recover_takes_the_commits_that_only_page_servers_have_left(start_cluste
     assert baton("recover", "--dir", cluster.folder, "--trust", "node2").returncode == 0
     cluster.wait_until_all_serve()
     assert cluster.rows("SELECT count(*) FROM t") == [(10,)]
+
+
+def test_a_node_that_was_down_for_recover_sets_its_commits_aside(start_cluster, baton, tmp_path):
+    cluster = start_cluster(replicas=3)
+    cluster.psql("CREATE TABLE t (id int)")
+    cluster.wait_for_replicas()
+    wait_until(lambda: len({node["durable"] for node in cluster.status()}) == 1, "all have it")
+    cluster.kill(2)
+    insert(cluster, 1, 10)
+    cluster.wait_for_replicas()
+    cluster.psql("CHECKPOINT", node=3)
+    cluster.kill(3)
+    lose_two_disks(cluster)
+    recovered = baton("recover", "--dir", cluster.folder, "--trust", "node2")
+    cluster.start_node(3)
+    cluster.wait_until_all_serve()
+    assert cluster.rows("SELECT count(*) FROM t", 3) == [(0,)]
+    aside, = (cluster.folder / "node3").glob("given-up-*")
+    assert "node3 is down" in recovered.stderr
+    (tmp_path / "cluster1").mkdir(mode=0o700)
+    aside.rename(tmp_path / "cluster1/node0")
+    assert start_cluster(replicas=0).rows("SELECT count(*) FROM t") == [(10,)]
