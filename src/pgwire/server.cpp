@@ -270,7 +270,7 @@ class Server::Service {
       return std::nullopt;
     }
     auto& request = std::get<StartupRequest>(first);
-    if (!authenticate(channel, verifier_of(request.user, key.pid), brake_)) {
+    if (!authenticate(channel, request.user, verifier_of(request.user, key.pid), brake_)) {
       traffic_.count(Traffic::kFailedLogin);
       spdlog::warn("password authentication failed for user \"{}\" from {}",
                    absl::Utf8SafeCEscape(request.user.substr(0, kLongestLoggedName)),

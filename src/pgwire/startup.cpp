@@ -152,7 +152,8 @@ std::variant<StartupRequest, CancelKey> read_first_request(Channel& channel,
   }
 }
 
-bool authenticate(Channel& channel, const Verifier& verifier, GuessBrake& brake) {
+bool authenticate(Channel& channel, std::string_view user, const Verifier& verifier,
+                  GuessBrake& brake) {
   const runtime::TlsSession* tls = channel.socket().tls();
   ChannelBinding binding{.offered = tls != nullptr ? tls->certificate_hash() : ""};
   MessageWriter offer = channel.write('R');
@@ -172,7 +173,7 @@ bool authenticate(Channel& channel, const Verifier& verifier, GuessBrake& brake)
   const std::string challenge = exchange.challenge(first.bytes(first.int32()), binding);
   channel.write('R').int32(kSaslContinue).bytes(challenge).finish();
   const std::optional<std::string> last = exchange.verify(await_sasl_response(channel).rest());
-  brake.await_turn(channel.socket().peer().host, last.has_value());
+  brake.await_turn({channel.socket().peer().host, user}, last.has_value());
   if (last) {
     channel.write('R').int32(kSaslFinal).bytes(*last).finish();
     channel.write('R').int32(kOk).finish();

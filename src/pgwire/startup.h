@@ -32,6 +32,7 @@ std::variant<StartupRequest, CancelKey> read_first_request(Channel& channel,
                                                            const runtime::TlsIdentity* tls);
 
 // Runs the whole exchange, and returns whether the client knew the password.
-bool authenticate(Channel& channel, const Verifier& verifier, GuessBrake& brake);
+bool authenticate(Channel& channel, std::string_view user, const Verifier& verifier,
+                  GuessBrake& brake);
 
 }  // namespace baton::pgwire

@@ -16,26 +16,31 @@ TEST(GuessBrake, PacesOneAddressAfterItsFreeMistakes) {
   GuessBrake brake;
   int verdicts = 0;
   for (Deadline now = kStart; now < kStart + 60s; now += 1ms) {
-    verdicts += brake.try_turn("guesser", false, now, now) ? 0 : 1;
+    verdicts += brake.try_turn({"guesser", "user"}, false, now) ? 0 : 1;
   }
   EXPECT_EQ(verdicts, GuessBrake::kFreeMistakes + 60s / GuessBrake::kPace - 1);
 }
 
-TEST(GuessBrake, ARightGuessWaitsAsLongAsAWrongOneAndNobodyIsLockedOut) {
+TEST(GuessBrake, ARightGuessWaitsAsLongAsAWrongOneAndOtherUsersAndAddressesDoNot) {
   GuessBrake brake;
-  while (!brake.try_turn("shared", false, kStart, kStart)) {
+  while (!brake.try_turn({"shared", "old"}, false, kStart)) {
   }
-  EXPECT_EQ(brake.try_turn("shared", true, kStart, kStart), kStart + GuessBrake::kPace);
-  // Either of these might share its counter by chance.
-  EXPECT_FALSE(brake.try_turn("one", true, kStart, kStart) &&
-               brake.try_turn("other", true, kStart, kStart));
+  EXPECT_EQ(brake.try_turn({"shared", "old"}, true, kStart), kStart + GuessBrake::kPace);
+  for (Deadline now = kStart; now < kStart + 60s; now += 1ms) {
+    brake.try_turn({"shared", "old"}, false, now);
+    ASSERT_FALSE(brake.try_turn({"shared", "honest"}, true, now));
+    ASSERT_FALSE(brake.try_turn({"elsewhere", "old"}, true, now));
+  }
+}
 
-  Deadline now = kStart;
-  do {  // The guesser takes every turn.
-    now += 1ms;
-    brake.try_turn("shared", false, now, now);
-  } while (brake.try_turn("shared", true, kStart, now));
-  EXPECT_EQ(now, kStart + GuessBrake::kLongestWait);
+TEST(GuessBrake, PacesAnAddressThatTriesEveryUser) {
+  GuessBrake brake;
+  int verdicts = 0;
+  for (Deadline now = kStart; now < kStart + 60s; now += 1ms) {
+    verdicts += brake.try_turn({"guesser", std::to_string(verdicts)}, false, now) ? 0 : 1;
+  }
+  EXPECT_EQ(verdicts,
+            GuessBrake::kUsersAtOnce * (GuessBrake::kFreeMistakes + 60s / GuessBrake::kPace) - 1);
 }
 
 TEST(GuessBrake, HoldsUpLogins) {
