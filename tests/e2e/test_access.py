@@ -1,9 +1,14 @@
 """What guards a cluster's passwords and its record in etcd."""
 
+import contextlib
+import http.client
+import ssl
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
+from driver.processes import run
+from harness import wait_until
 
 
 def test_many_guesses_at_once_get_only_two_verdicts_a_second(standalone):
@@ -20,3 +25,42 @@ def test_many_guesses_at_once_get_only_two_verdicts_a_second(standalone):
     with ThreadPoolExecutor(200) as pool:
         verdicts = sum(pool.map(is_judged, range(200)))
     assert verdicts <= 11 + 2 * (time.monotonic() - began)
+
+
+def test_etcd_refuses_a_certificate_that_is_not_a_nodes(deployment):
+    deployment.init(1, 2, 3)
+    deployment.start(*deployment.hosts)
+    wait_until(lambda: len(deployment.serving()) == 3, "every node serves")
+    folder = deployment.folder
+    run(["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=no-node",
+         "-addext", "subjectAltName=IP:127.0.0.1", "-CA", folder / "ca.crt",
+         "-CAkey", folder / "ca.key", "-keyout", folder / "other.key",
+         "-out", folder / "other.crt"])
+
+    def is_answered(url, holder):
+        context = ssl.create_default_context(cafile=folder / "ca.crt")
+        context.load_cert_chain(f"{folder / holder}.crt", f"{folder / holder}.key")
+        caller = http.client.HTTPSConnection(url.removeprefix("https://"), context=context)
+        with contextlib.closing(caller), contextlib.suppress(OSError):
+            caller.request("GET", "/version")
+            return caller.getresponse().status == 200
+        return False
+
+    for port in ("ETCD_ADVERTISE_CLIENT_URLS", "ETCD_INITIAL_ADVERTISE_PEER_URLS"):
+        url = deployment.etcd_settings("db1")[port]
+        assert is_answered(url, "db2/baton/node") and not is_answered(url, "other")
+
+
+def test_an_authority_that_may_sign_no_other_still_renews(deployment):
+    """As 0.2.0 made them."""
+    deployment.init(1, 2, 3)
+    folder = deployment.folder
+    for name in ("nodes.crt", "nodes.key"):
+        (folder / name).unlink()
+    run(["openssl", "req", "-x509", "-config", "/dev/null", "-subj", "/CN=older", "-key",
+         folder / "ca.key", "-addext", "basicConstraints=critical,CA:TRUE,pathlen:0",
+         "-addext", "subjectKeyIdentifier=hash", "-out", folder / "ca.crt"])
+    deployment.init(1, 2, 3)
+    deployment.start(*deployment.hosts)
+    wait_until(lambda: len(deployment.serving()) == 3, "every node serves")
+    assert deployment.psql("SELECT 1") == "1\n"

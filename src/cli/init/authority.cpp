@@ -5,7 +5,9 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
 #include <memory>
+#include <optional>
 #include <stdexcept>
 #include <utility>
 #include <vector>
@@ -19,7 +21,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kAuthorityKeyFile = "ca.key";
+constexpr const char* kRoot = "ca";
+constexpr const char* kForNodes = "nodes";
 constexpr int kAuthorityDays = 20 * 365;
 constexpr int kNodeDays = 2 * 365;
 constexpr long kClockSkewSeconds = 24 * 60 * 60;
@@ -81,8 +84,13 @@ void write_pem(const fs::path& file, Write write) {
   cluster::write_private_file(file, {text, size});
 }
 
-void write_certificate(const Holder& holder, const fs::path& file) {
-  write_pem(file, [&](BIO* to) { return PEM_write_bio_X509(to, holder.certificate.get()); });
+// Leaves out any that is null.
+void write_certificates(const std::vector<const Holder*>& chain, const fs::path& file) {
+  write_pem(file, [&](BIO* to) {
+    return std::ranges::all_of(chain, [&](const Holder* holder) {
+      return holder == nullptr || PEM_write_bio_X509(to, holder->certificate.get()) != 0;
+    });
+  });
 }
 
 void write_key(const Holder& holder, const fs::path& file) {
@@ -91,27 +99,53 @@ void write_key(const Holder& holder, const fs::path& file) {
   });
 }
 
-Holder open_authority(const fs::path& folder) {
-  const fs::path certificate_file = folder / kIssuedFiles.authority;
-  if (!fs::exists(certificate_file) && !fs::exists(folder / kAuthorityKeyFile)) {
-    Holder made = make_holder("Baton authority " + random_hex(4), kAuthorityDays,
-                              {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
-                               {NID_key_usage, "critical,keyCertSign,cRLSign"},
-                               {NID_subject_key_identifier, "hash"}},
-                              nullptr);
-    write_key(made, folder / kAuthorityKeyFile);
-    write_certificate(made, certificate_file);
-    return made;
+Holder make_authority(const fs::path& folder, const std::string& stem, const Holder* above) {
+  Holder made = make_holder(
+      fmt::format("Baton {} {}", above != nullptr ? "nodes" : "authority", random_hex(4)),
+      kAuthorityDays,
+      {{NID_basic_constraints,
+        fmt::format("critical,CA:TRUE,pathlen:{}", above != nullptr ? 0 : 1)},
+       {NID_key_usage, "critical,keyCertSign,cRLSign"},
+       {NID_subject_key_identifier, "hash"},
+       {NID_authority_key_identifier, "keyid"}},
+      above);
+  write_key(made, folder / (stem + ".key"));
+  write_certificates({&made}, folder / (stem + ".crt"));
+  return made;
+}
+
+Holder read_authority(const fs::path& folder, const std::string& stem) {
+  const fs::path key_file = folder / (stem + ".key");
+  const fs::path certificate_file = folder / (stem + ".crt");
+  for (const fs::path& file : {certificate_file, key_file}) {
+    if (!fs::exists(file)) {
+      throw std::runtime_error(fmt::format(
+          "{} is missing. Put it back: the nodes trust only that authority", file.string()));
+    }
   }
-  const Bio key(BIO_new_file((folder / kAuthorityKeyFile).c_str(), "r"), &BIO_free);
+  const Bio key(BIO_new_file(key_file.c_str(), "r"), &BIO_free);
   const Bio certificate(BIO_new_file(certificate_file.c_str(), "r"), &BIO_free);
-  const std::string action = fmt::format("read ca.crt and its ca.key in {}", folder.string());
+  const std::string action =
+      fmt::format("read {0}.crt and its {0}.key in {1}", stem, folder.string());
   require(key && certificate, action);
   Holder found{{PEM_read_bio_PrivateKey(key.get(), nullptr, nullptr, nullptr), &EVP_PKEY_free},
                {PEM_read_bio_X509(certificate.get(), nullptr, nullptr, nullptr), &X509_free}};
   require(found.key && found.certificate &&
               X509_check_private_key(found.certificate.get(), found.key.get()),
           action);
+  return found;
+}
+
+struct Authority {
+  Holder root;
+  std::optional<Holder> for_nodes;
+};
+
+Authority read_authorities(const fs::path& folder) {
+  Authority found{read_authority(folder, kRoot), std::nullopt};
+  if (X509_get_pathlen(found.root.certificate.get()) == 1) {
+    found.for_nodes = read_authority(folder, kForNodes);
+  }
   return found;
 }
 
@@ -129,19 +163,17 @@ bool is_ip_address(const std::string& host) {
          inet_pton(AF_INET6, host.c_str(), &number) == 1;
 }
 
-void require_authority(const fs::path& folder) {
-  for (const fs::path& file : {folder / kIssuedFiles.authority, folder / kAuthorityKeyFile}) {
-    if (!fs::exists(file)) {
-      throw std::runtime_error(fmt::format(
-          "{} is missing. Put it back: the nodes trust only that authority", file.string()));
-    }
-  }
-  open_authority(folder);
-}
+void require_authority(const fs::path& folder) { read_authorities(folder); }
 
 void issue_certificate(const fs::path& authority_folder, const std::string& host,
-                       const fs::path& folder) {
-  const Holder authority = open_authority(authority_folder);
+                       const fs::path& folder, Trusts trusts) {
+  if (!fs::exists(authority_folder / kIssuedFiles.authority) &&
+      !fs::exists(authority_folder / fs::path(kRoot).concat(".key"))) {
+    const Holder root = make_authority(authority_folder, kRoot, nullptr);
+    make_authority(authority_folder, kForNodes, &root);
+  }
+  const auto [root, for_nodes] = read_authorities(authority_folder);
+  const Holder& signer = for_nodes ? *for_nodes : root;
   const Holder node = make_holder(host, kNodeDays,
                                   {{NID_basic_constraints, "critical,CA:FALSE"},
                                    {NID_key_usage, "critical,digitalSignature"},
@@ -149,10 +181,11 @@ void issue_certificate(const fs::path& authority_folder, const std::string& host
                                    {NID_subject_key_identifier, "hash"},
                                    {NID_authority_key_identifier, "keyid"},
                                    {NID_subject_alt_name, names_of(host)}},
-                                  &authority);
+                                  &signer);
   write_key(node, folder / kIssuedFiles.key);
-  write_certificate(node, folder / kIssuedFiles.certificate);
-  write_certificate(authority, folder / kIssuedFiles.authority);
+  write_certificates({&node, for_nodes ? &signer : nullptr}, folder / kIssuedFiles.certificate);
+  write_certificates({trusts == Trusts::kOnlyNodes ? &signer : &root},
+                     folder / kIssuedFiles.authority);
 }
 
 }  // namespace baton::cli

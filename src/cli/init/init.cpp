@@ -174,9 +174,10 @@ void write_node(const server::Config& config, const fs::path& folder) {
   const fs::path own = folder / config.name;
   const bool known = fs::exists(own / kConfigFile);
   make_private_folder(own / "baton");
-  for (const char* service : {"baton", "etcd"}) {
+  for (const std::string_view service : {"baton", "etcd"}) {
     if (fs::exists(own / service)) {
-      issue_certificate(folder, config.host, own / service);
+      issue_certificate(folder, config.host, own / service,
+                        service == "etcd" ? Trusts::kOnlyNodes : Trusts::kAuthority);
     }
   }
   if (!known) {
