@@ -18,6 +18,9 @@ class Door {
   // Every known node's name, role and SQL address, for clients to look up.
   virtual void list_nodes(const std::vector<NodeStatus>& nodes) = 0;
 
+  // The first superuser's, in place of the one in the settings.
+  virtual void set_password(const std::string& verifier) = 0;
+
   // Comes before attach(). Sessions call `list` to see who takes log from whom.
   using Replicas = std::vector<replication::RelayTree::Entry>;
   virtual void show_replicas(std::function<Replicas()> list) = 0;

@@ -32,11 +32,12 @@ Member entry_of(const RegistryContents& contents, const std::string& name) {
 
 }  // namespace
 
-Membership::Membership(const Settings& settings, Folder& folder, Memory& memory, Peers& peers)
+Membership::Membership(const Settings& settings, Folder& folder, Memory& memory, Peers& peers, SharedPassword& password)
     : first_voters_(settings.first_voters),
       folder_(folder),
       memory_(memory),
       peers_(peers),
+      password_(password),
       registry_(settings) {
   registry_.narrow(peers.self().name);
 }
@@ -75,6 +76,9 @@ RegistryState Membership::consult(const RegistryRequest& request, bool hurry) {
   require_fit_for_role(state.record);
   generation_ = state.record.generation;
   memory_.keep(state.record);
+  if (const std::optional<std::string> newer = password_.reconcile(contents.password)) {
+    registry_.set_password(*newer);
+  }
   peers_.learn(contents);
   state.serial = serial_;
   for (const std::string& name : state.record.voters) {

@@ -11,6 +11,7 @@
 
 #include "cluster/folder.h"
 #include "cluster/memory.h"
+#include "cluster/password.h"
 #include "cluster/peers.h"
 #include "cluster/registry.h"
 #include "cluster/roster.h"
@@ -20,7 +21,7 @@ namespace baton::cluster {
 
 class Membership {
  public:
-  Membership(const Settings& settings, Folder& folder, Memory& memory, Peers& peers);
+  Membership(const Settings& settings, Folder& folder, Memory& memory, Peers& peers, SharedPassword& password);
 
   // Throws RegistryError if a later call may work, and SqlError if the node must stop.
   RegistryState consult(const RegistryRequest& request, bool hurry);
@@ -38,6 +39,7 @@ class Membership {
   Folder& folder_;
   Memory& memory_;
   Peers& peers_;
+  SharedPassword& password_;
   Registry registry_;
   Roster roster_;
   Serial serial_ = 0;       // Once this process has held its name.

@@ -9,7 +9,9 @@
 
 namespace baton::cluster {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Recollection, folder, serial, record)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Password, number, verifier)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Recollection, folder, serial, record, password,
+                                                configured)
 
 namespace {
 
@@ -68,6 +70,15 @@ void Memory::keep(const Record& record) {
   const std::scoped_lock lock(mutex_);
   if (record != kept_.record && !is_behind(record, kept_.record)) {
     kept_.record = record;
+    write();
+  }
+}
+
+void Memory::keep(const Password& password, const std::string& configured) {
+  const std::scoped_lock lock(mutex_);
+  if (password != kept_.password || configured != kept_.configured) {
+    kept_.password = password;
+    kept_.configured = configured;
     write();
   }
 }

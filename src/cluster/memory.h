@@ -4,6 +4,7 @@
 // It is a second guard, so a node goes on if the file is damaged or the disk has no room for it.
 #pragma once
 
+#include <compare>
 #include <filesystem>
 #include <mutex>
 #include <string>
@@ -12,10 +13,20 @@
 
 namespace baton::cluster {
 
+// Of two, the greater is the newer.
+struct Password {
+  std::uint64_t number = 0;  // Rises with each change. Zero for none.
+  std::string verifier;
+
+  auto operator<=>(const Password&) const = default;
+};
+
 struct Recollection {
-  std::string folder;  // Random.
-  Serial serial = 0;   // Of the last process that ran on it.
-  Record record;       // The newest that it saw.
+  std::string folder;      // Random.
+  Serial serial = 0;       // Of the last process that ran on it.
+  Record record;           // The newest that it saw.
+  Password password;       // The first superuser's.
+  std::string configured;  // The verifier that its own settings had.
 };
 
 class Memory {
@@ -28,6 +39,7 @@ class Memory {
   // These wait for the disk, if there is anything new.
   void keep(Serial serial);
   void keep(const Record& record);
+  void keep(const Password& password, const std::string& configured);
   // Marks the folder as replaced by the process `successor`, until an operator removes the mark.
   // Throws SqlError, to say so.
   [[noreturn]] void give_up_name(Serial successor, const std::string& why);

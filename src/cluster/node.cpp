@@ -70,7 +70,8 @@ Node::Node(const NodeOptions& options, Door& door, std::function<void(const std:
              options.cluster.secret),
       protocol_(options.name, peers_.self().incarnation, ReadLease::now(),
                 memory_.at_start().record),
-      membership_(options.cluster, folder_, memory_, peers_),
+      password_(options.password_verifier, options.cluster.secret, memory_),
+      membership_(options.cluster, folder_, memory_, peers_, password_),
       etcd_watch_(options.cluster),
       pages_(options.cluster, peers_),
       steward_(options.store, folder_, memory_, door, peers_, pages_,
@@ -243,6 +244,7 @@ void Node::wait_for_turn(std::unique_lock<std::mutex>& lock, const std::stop_tok
 RegistryState Node::consult_registry(const RegistryRequest& request, bool hurry) {
   RegistryState state = membership_.consult(request, hurry);
   if (!state.went_back) {
+    door_.set_password(password_.verifier());
     pages_.set_voters(state.record.voters);
     door_.list_nodes(nodes_in(peers_.members(), state.record));
   }

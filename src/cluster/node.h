@@ -34,6 +34,7 @@ struct NodeOptions {
   std::uint16_t sql_port = 0;
   txn::StoreOptions store;
   bool page_server = false;
+  std::string password_verifier;  // The first superuser's, as this node's settings have it.
 };
 
 class Node {
@@ -87,6 +88,7 @@ class Node {
   std::atomic<Epoch> epoch_{};  // Stored before anything is done or said in it.
 
   // Used by registrar_ alone.
+  SharedPassword password_;
   Membership membership_;
   Deadline last_consulted_{};
 

@@ -49,6 +49,8 @@ void parse_range(const json& range, std::size_t prefix_length, RegistryContents&
       contents.founders.push_back(key.substr(kFounders.size()));
     } else if (key == "objector") {
       contents.objector = value;
+    } else if (key == "password") {
+      contents.password = value;
     }
   }
 }
@@ -144,6 +146,10 @@ RegistryContents Registry::enrol(const Member& member, std::uint64_t revision) {
 
 RegistryContents Registry::strike_off(const std::string& name) {
   return transact({{std::string(kMembers) + name, nullptr}}, {});
+}
+
+RegistryContents Registry::set_password(const std::string& sealed) {
+  return transact({{"password", sealed}}, {});
 }
 
 RegistryContents Registry::perform(const RegistryRequest& request, const std::string& generation) {

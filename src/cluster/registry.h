@@ -5,6 +5,7 @@
 //   record           the epoch, the primary and the voters
 //   note             a position that was saved
 //   placement        which page server keeps which shards, if there are any
+//   password         the first superuser's verifier, sealed (password.h)
 //   enrolment        random, and new whenever a node enrols
 //   members/<name>   the process that holds the name, and where it listens
 //   objector         a node that knows of a record, or of a newer one, which etcd lacks
@@ -43,6 +44,7 @@ struct RegistryContents {
   std::string last_enrolment;
   Names founders;
   std::string objector;
+  std::string password;
 };
 
 // Each call is one etcd transaction that is safe to repeat, and returns what etcd holds after it.
@@ -67,6 +69,7 @@ class Registry {
   // Replaces the name's entry of that revision, or none for zero.
   RegistryContents enrol(const Member& member, std::uint64_t revision);
   RegistryContents strike_off(const std::string& name);
+  RegistryContents set_password(const std::string& sealed);
   // Changes nothing in another generation, and swaps no record while there is an objector.
   RegistryContents perform(const RegistryRequest& request, const std::string& generation);
 

@@ -100,6 +100,11 @@ class Server::Service {
     nodes_ = std::move(nodes);
   }
 
+  void set_password(const std::string& verifier) {
+    const std::scoped_lock lock(mutex_);
+    verifier_ = Verifier::parse(verifier);
+  }
+
   std::vector<sql::NodeRow> nodes() {
     const std::scoped_lock lock(mutex_);
     return nodes_;
@@ -313,11 +318,14 @@ class Server::Service {
 
   Verifier verifier_of(const std::string& user, std::int32_t pid) {
     const auto admission = admit(pid);
+    std::unique_lock lock(mutex_);
+    Verifier first = verifier_;
+    lock.unlock();
     if (user == options_.user) {
-      return verifier_;
+      return first;
     }
     const std::optional<std::string> stored = engine_->find_verifier(user);
-    return stored ? Verifier::parse(*stored) : decoy_verifier(user, verifier_);
+    return stored ? Verifier::parse(*stored) : decoy_verifier(user, first);
   }
 
   void converse(Channel& channel, CancelKey key, const StartupRequest& request) {
@@ -344,7 +352,7 @@ class Server::Service {
   }
 
   const ServerOptions options_;
-  const Verifier verifier_;
+  Verifier verifier_;  // Guarded by mutex_.
   Traffic traffic_;
   GuessBrake brake_;
   UpgradeGate upgrade_;
@@ -374,6 +382,7 @@ std::size_t Server::connection_count() const { return service_->connection_count
 Traffic::Totals Server::traffic() const { return service_->traffic(); }
 std::vector<txn::Slot> Server::slots() const { return service_->slots(); }
 void Server::set_nodes(std::vector<sql::NodeRow> nodes) { service_->set_nodes(std::move(nodes)); }
+void Server::set_password(const std::string& verifier) { service_->set_password(verifier); }
 void Server::attach(txn::Store& store) { service_->attach(store); }
 void Server::refuse(const std::string& reason, Cause cause) { service_->refuse(reason, cause); }
 void Server::detach() { service_->detach(); }

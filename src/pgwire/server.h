@@ -60,6 +60,9 @@ class Server {
   // What baton_nodes shows from now on, whichever store is attached.
   void set_nodes(std::vector<sql::NodeRow> nodes);
 
+  // Replaces ServerOptions::password_verifier, for later logins.
+  void set_password(const std::string& verifier);
+
   // Starts serving. To change to another store, detach() first.
   void attach(txn::Store& store);
 

@@ -105,6 +105,7 @@ class SqlDoor : public cluster::Door {
     }
     server_.set_nodes(std::move(rows));
   }
+  void set_password(const std::string& verifier) override { server_.set_password(verifier); }
   void show_replicas(std::function<Replicas()> list) override { list_replicas_ = std::move(list); }
   void describe(cluster::NodeStatus& status) override {
     const auto requests = traffic().requests;
@@ -276,7 +277,8 @@ void run_node(const Config& config) {
                         .peer_address = {config.host, config.peer_port},
                         .sql_port = config.port,
                         .store = store_options(config, disk),
-                        .page_server = config.page_server},
+                        .page_server = config.page_server,
+                        .password_verifier = config.password_verifier},
                        door, [&](const std::string& why) { ending.fail(why); });
     door.belong_to(node);
     watch_until_the_end([&] { return node.status(); });

@@ -2,6 +2,8 @@
 
 import contextlib
 import http.client
+import re
+import shutil
 import ssl
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -64,3 +66,29 @@ def test_an_authority_that_may_sign_no_other_still_renews(deployment):
     deployment.start(*deployment.hosts)
     wait_until(lambda: len(deployment.serving()) == 3, "every node serves")
     assert deployment.psql("SELECT 1") == "1\n"
+
+
+def test_a_password_that_one_node_is_given_is_every_nodes(cluster, baton):
+    def takes(node, password):
+        try:
+            psycopg.connect(host="127.0.0.1", port=cluster.address(node).port, dbname="baton",
+                            user="baton", password=password).close()
+        except psycopg.OperationalError as error:
+            return False if "password authentication failed" in str(error) else None
+        return True
+
+    old, new = cluster.env()["PGPASSWORD"], "the next password"
+    verifier = baton("verifier", input=f"{new}\n").stdout.strip()
+    settings = cluster.folder / "node1.toml"
+    settings.write_text(re.sub(r"password_verifier = .*", f"password_verifier = '{verifier}'",
+                               settings.read_text()))
+    cluster.kill(1)
+    cluster.start_node(1)
+    cluster.wait_until_all_serve()
+    cluster.kill(2)  # It returns with the old one in its file, and remembers nothing.
+    shutil.rmtree(cluster.folder / "node2")
+    cluster.start_node(2)
+    cluster.wait_until_all_serve()
+    assert takes(2, new) and takes(1, new)
+    wait_until(lambda: takes(0, new), "the primary has read etcd")
+    assert [takes(node, old) for node in range(3)] == [False] * 3
