@@ -7,12 +7,16 @@
  * the next bit. So the better of two logs is the greater number, and what they share is their
  * intersection.
  *
+ * A restarted node may find a receipt for what it held, and then stays trusted if it holds all that.
+ * The real protocol asks more: that the other voter of the majority has not restarted.
+ *
  * In a third scenario node 3 is a new machine, which takes node 2's name while that goes on running.
  *
  * BROKEN_EPOCH_AFTER_FENCING  A candidate fences first and takes its epoch in etcd last. A fenced
  *                             voter restarts, reads the old epoch, and serves the old primary.
  * BROKEN_CAUGHT_UP_AT_SAVED   A restarted voter is trusted once it holds the saved log. An
  *                             acknowledgement from before its restart then saves more.
+ * BROKEN_RECEIPT_UNCHECKED    A restarted voter that finds its receipt is trusted, whatever its log.
  * BROKEN_SWAP_BEFORE_CATCH_UP A new voter enters the record without what the old one held.
  * BROKEN_VOTER_IS_A_NAME      A node that has heard of the new machine still listens to the old.
  * BROKEN_RECORD_WITHOUT_HOLDERS  A candidate takes its epoch without learning of the new machine.
@@ -137,10 +141,20 @@ inline replicate() {
   joiner_ready = joiner_ready || (replacing && p == 0 && n == 3 && HAS(me.log, mark))
 }
 
-inline restart() {
+/* Its disk keeps that part of its log. */
+inline restart(kept) {
   restarts++;
   enter_epoch(n, etcd_epoch);
-  me.trusted = false
+  if
+  :: me.trusted = false  /* The machine has lost power, and so the receipt. */
+#ifdef BROKEN_RECEIPT_UNCHECKED
+  :: skip
+#else
+  :: HAS(kept, me.log)
+#endif
+  fi;
+  damaged = (HAS(kept, me.log) -> damaged : n);
+  me.log = me.log & kept
 }
 
 inline act_alone() {
@@ -158,15 +172,13 @@ inline act_alone() {
      assert(HAS(me.acknowledged, saved) || HAS(saved, me.acknowledged));
      saved = saved | me.acknowledged
   :: me.target != 0 && HAS(me.log, me.target) -> trust()
-  :: restarts < MOST_RESTARTS -> restart()
+  :: restarts < MOST_RESTARTS -> restart(255)
   :: restarts < MOST_RESTARTS && (damaged == NODES || damaged == n) ->
-     restart();
-     damaged = n;
      if
-     :: me.log = 0
-     :: me.log = me.log & 1
-     :: me.log = me.log & 3
-     :: me.log = me.log & 7
+     :: restart(0)
+     :: restart(1)
+     :: restart(3)
+     :: restart(7)
      fi
   :: else
   fi

@@ -18,7 +18,7 @@ namespace baton::cluster {
 class Desk {
  public:
   struct Callbacks {
-    std::function<void(bool trusted)> under_lock;
+    std::function<void(const Desk&)> under_lock;
     std::function<void()> after;
   };
 
@@ -30,12 +30,13 @@ class Desk {
     {
       const std::scoped_lock lock(mutex);
       change();
-      on_update_.under_lock(trusted);
+      on_update_.under_lock(*this);
     }
     on_update_.after();
   }
 
-  // Requires the lock.
+  // These two require the lock. The first comes before the log or the folder loses anything.
+  void distrust() { trusted = intact = false; }
   bool supersedes(const Duty& old) const { return stopping || orders->duty != old; }
   // Returns whether that duty has ended.
   bool wait_for_change(const Duty& old, Duration longest) {
@@ -53,6 +54,7 @@ class Desk {
 
   // For it.
   bool trusted = false;
+  bool intact = false;
   // In effect. Until the store has opened it is one that is never ordered, or the node would vote
   // with an empty log.
   Duty duty;

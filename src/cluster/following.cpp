@@ -83,7 +83,7 @@ void Following::run_errand() {
     call(desk_.duty, peers_.find(errand->donor), Purpose::kRescue, [&](Channel& channel) {
       receive_donation(keeper_, errand->may_copy, channel, [&] {
         desk_.update([&] {
-          desk_.trusted = false;
+          desk_.distrust();
           desk_.rescued = true;
         });
       });
@@ -188,7 +188,7 @@ void Following::call(const Duty& duty, const Member& peer, Purpose purpose,
 void Following::take_log(Channel& channel, const std::string& from, Answer answer, Answer place) {
   desk_.update([&] { upstream_name_ = from; });
   while (answer.copy) {
-    desk_.update([&] { desk_.trusted = false; });
+    desk_.update([&] { desk_.distrust(); });
     if (pages::inspect_folder(keeper_.storage_options()) == pages::FolderState::kWhole &&
         !pages_.may_discard(keeper_.store())) {
       desk_.update([&] { keeps_only_copy_ = true; });

@@ -32,12 +32,14 @@ Member entry_of(const RegistryContents& contents, const std::string& name) {
 
 }  // namespace
 
-Membership::Membership(const Settings& settings, Folder& folder, Memory& memory, Peers& peers, SharedPassword& password)
+Membership::Membership(const Settings& settings, Folder& folder, Memory& memory, Peers& peers,
+                       SharedPassword& password, ReceiptBook& receipts)
     : first_voters_(settings.first_voters),
       folder_(folder),
       memory_(memory),
       peers_(peers),
       password_(password),
+      receipts_(receipts),
       registry_(settings) {
   registry_.narrow(peers.self().name);
 }
@@ -85,6 +87,20 @@ RegistryState Membership::consult(const RegistryRequest& request, bool hurry) {
     state.holders[name] = entry_of(contents, name).serial;
   }
   return state;
+}
+
+bool Membership::leave(const Receipt& receipt) {
+  Member self = peers_.enrolled_self();
+  self.receipt = receipt;
+  try {
+    const RegistryContents contents = registry_.read();
+    if (entry_of(contents, self.name).incarnation == self.incarnation) {
+      registry_.enrol(self, revision_of_entry(contents, self.name));
+    }
+    return true;
+  } catch (const RegistryError&) {
+    return false;
+  }
 }
 
 // The objection stops nodes that know no better from joining or electing by that record.
@@ -138,6 +154,7 @@ void Membership::take_name(const RegistryContents& contents) {
     }
     self.serial = serial_after(std::max(holder.serial, past.serial));
     memory_.keep(self.serial);
+    receipts_.succeed(holder);
     holder = entry_of(registry_.enrol(self, revision_of_entry(contents, self.name)), self.name);
   }
   if (holder.incarnation == self.incarnation) {

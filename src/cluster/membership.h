@@ -13,6 +13,7 @@
 #include "cluster/memory.h"
 #include "cluster/password.h"
 #include "cluster/peers.h"
+#include "cluster/receipt.h"
 #include "cluster/registry.h"
 #include "cluster/roster.h"
 #include "cluster/settings.h"
@@ -21,10 +22,13 @@ namespace baton::cluster {
 
 class Membership {
  public:
-  Membership(const Settings& settings, Folder& folder, Memory& memory, Peers& peers, SharedPassword& password);
+  Membership(const Settings& settings, Folder& folder, Memory& memory, Peers& peers,
+             SharedPassword& password, ReceiptBook& receipts);
 
   // Throws RegistryError if a later call may work, and SqlError if the node must stop.
   RegistryState consult(const RegistryRequest& request, bool hurry);
+  // Once the store has closed for good: leaves the receipt in etcd. Returns whether that worked.
+  bool leave(const Receipt& receipt);
 
  private:
   void require_same_cluster(const RegistryContents& contents);
@@ -40,6 +44,7 @@ class Membership {
   Memory& memory_;
   Peers& peers_;
   SharedPassword& password_;
+  ReceiptBook& receipts_;
   Registry registry_;
   Roster roster_;
   Serial serial_ = 0;       // Once this process has held its name.

@@ -68,13 +68,14 @@ Node::Node(const NodeOptions& options, Door& door, std::function<void(const std:
               .page_server = options.page_server,
               .folder = memory_.at_start().folder},
              options.cluster.secret),
+      receipts_(options.store.storage.dir, options.cluster.secret, peers_.self().incarnation),
       protocol_(options.name, peers_.self().incarnation, ReadLease::now(),
                 memory_.at_start().record),
       password_(options.password_verifier, options.cluster.secret, memory_),
-      membership_(options.cluster, folder_, memory_, peers_, password_),
+      membership_(options.cluster, folder_, memory_, peers_, password_, receipts_),
       etcd_watch_(options.cluster),
       pages_(options.cluster, peers_),
-      steward_(options.store, folder_, memory_, door, peers_, pages_,
+      steward_(options.store, folder_, memory_, receipts_, door, peers_, pages_,
                {.facts_changed = [this] { tell([] {}); }, .failed = failed_}) {
   door.show_replicas([this] { return steward_.replicas(); });
   folder_.publish_peer_port(listener.port());
@@ -93,6 +94,16 @@ Node::~Node() {
   canvasser_ = {};
   steward_.stop();
   acceptor_.reset();
+  registrar_ = {};
+  hand_in_receipt();
+}
+
+// The machine may be about to restart.
+void Node::hand_in_receipt() {
+  const std::optional<Receipt> receipt = receipts_.own();
+  if (!receipt || !is_voter() || (registry_problem_.empty() && membership_.leave(*receipt))) {
+    receipts_.discard();
+  }
 }
 
 NodeStatus Node::status() {

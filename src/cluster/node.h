@@ -55,6 +55,7 @@ class Node {
   void tell(const std::function<void()>& event);
   void drive(const std::stop_token& stop);
   void send(const Beacon& beacon);
+  void hand_in_receipt();
   void log_changes(const Record& record, Stance stance, const std::string& obstacle);
 
   void serve_registry(const std::stop_token& stop);
@@ -74,6 +75,7 @@ class Node {
   Folder folder_;
   Memory memory_;
   Peers peers_;
+  ReceiptBook receipts_;
 
   std::mutex mutex_;  // Guards the next seven, and is taken before the steward's.
   Protocol protocol_;

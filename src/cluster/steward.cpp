@@ -1,22 +1,28 @@
 #include "cluster/steward.h"
 
 #include <pthread.h>
+#include <spdlog/spdlog.h>
 
 #include "base/error.h"
 #include "cluster/rescue.h"
 
 namespace baton::cluster {
 
-Steward::Steward(txn::StoreOptions options, Folder& folder, Memory& memory, Door& door,
-                 Peers& peers, PageService& pages, Callbacks callbacks)
+Steward::Steward(txn::StoreOptions options, Folder& folder, Memory& memory, ReceiptBook& receipts,
+                 Door& door, Peers& peers, PageService& pages, Callbacks callbacks)
     : name_(peers.self().name),
       page_server_(peers.self().page_server),
       folder_was_new_(folder.cluster_id().empty()),
       memory_(memory),
+      receipts_(receipts),
       failed_(std::move(callbacks.failed)),
-      desk_(name_, {.under_lock = [&pages](bool trusted) { pages.set_caught_up(trusted); },
+      desk_(name_, {.under_lock =
+                        [&pages, &receipts](const Desk& desk) {
+                          pages.set_caught_up(desk.trusted);
+                          receipts.set_valid(desk.trusted || desk.intact);
+                        },
                     .after = std::move(callbacks.facts_changed)}),
-      keeper_(std::move(options), desk_, folder, door, peers, pages,
+      keeper_(std::move(options), desk_, folder, receipts, door, peers, pages,
               [this] { following_.hang_up(); }),
       following_(desk_, keeper_, folder, peers, pages),
       leading_(desk_, keeper_, peers),
@@ -37,6 +43,7 @@ Facts Steward::facts() {
   const std::scoped_lock lock(desk_.mutex);
   Facts facts{.duty = desk_.duty,
               .trusted = desk_.trusted,
+              .intact = desk_.intact,
               .connected = following_.connected(),
               .lapsed = leading_.lapsed()};
   keeper_.add_facts(facts);
@@ -107,6 +114,17 @@ void Steward::fetch_from(const std::string& donor, bool may_copy) {
   following_.fetch_from(donor, may_copy);
 }
 
+// Before the first duty in a cluster, so the log is as the disk had it.
+void Steward::check_against_receipt() {
+  const std::optional<Receipt> receipt = receipts_.take_inherited();
+  if (receipt && keeper_.store() != nullptr) {
+    const bool intact = reaches(keeper_.store()->log().history(), *receipt);
+    spdlog::info("this node's log {} all that its last process had synced",
+                 intact ? "has" : "may not have");
+    desk_.update([&] { desk_.intact = intact; });
+  }
+}
+
 void Steward::run() {
   pthread_setname_np(pthread_self(), "steward");
   try {
@@ -126,6 +144,9 @@ void Steward::run() {
         keeper_.close();  // A store cannot go back to being a follower.
       }
       keeper_.open();
+      if (record.revision != 0) {
+        check_against_receipt();
+      }
       duty.lead ? leading_.lead(duty) : following_.follow(duty);
     }
   } catch (const std::exception& error) {

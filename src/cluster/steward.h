@@ -25,8 +25,8 @@ class Steward {
   };
 
   // Touches the data folder only once it has orders.
-  Steward(txn::StoreOptions options, Folder& folder, Memory& memory, Door& door, Peers& peers,
-          PageService& pages, Callbacks callbacks);
+  Steward(txn::StoreOptions options, Folder& folder, Memory& memory, ReceiptBook& receipts,
+          Door& door, Peers& peers, PageService& pages, Callbacks callbacks);
   ~Steward();
 
   // Ends every session and stream, and closes the store.
@@ -55,11 +55,13 @@ class Steward {
 
  private:
   void run();
+  void check_against_receipt();
 
   const std::string name_;
   const bool page_server_;
   const bool folder_was_new_;
   Memory& memory_;
+  ReceiptBook& receipts_;
   const std::function<void(const std::string&)> failed_;
   Desk desk_;
   Record record_;  // Guarded by the desk's lock.

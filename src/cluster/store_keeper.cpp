@@ -11,11 +11,13 @@
 
 namespace baton::cluster {
 
-StoreKeeper::StoreKeeper(txn::StoreOptions options, Desk& desk, Folder& folder, Door& door,
-                         Peers& peers, PageService& pages, std::function<void()> on_damage)
+StoreKeeper::StoreKeeper(txn::StoreOptions options, Desk& desk, Folder& folder,
+                         ReceiptBook& receipts, Door& door, Peers& peers, PageService& pages,
+                         std::function<void()> on_damage)
     : options_(std::move(options)),
       desk_(desk),
       folder_(folder),
+      receipts_(receipts),
       door_(door),
       peers_(peers),
       pages_(pages),
@@ -33,6 +35,7 @@ void StoreKeeper::open() {
   try {
     if (pages::inspect_folder(options_.storage) != pages::FolderState::kPartialCopy) {
       store = std::make_unique<txn::Store>(options_);
+      store->log().set_witness(std::bind_front(&ReceiptBook::note_synced, &receipts_));
       pages_.attach(*store);
       store->slots().set_forwarder(
           [this](const std::string& request) { return ask_primary_about_slot(request); });
@@ -51,7 +54,9 @@ void StoreKeeper::open() {
   desk_.update([&] {
     open_failure_ = failure;
     store_ = std::move(store);
-    desk_.trusted = desk_.trusted && store_;
+    if (!store_) {
+      desk_.distrust();
+    }
   });
 }
 

@@ -17,6 +17,7 @@
 #include "cluster/folder.h"
 #include "cluster/page_service.h"
 #include "cluster/peers.h"
+#include "cluster/receipt.h"
 #include "cluster/status.h"
 #include "replication/feed.h"
 #include "replication/follower.h"
@@ -27,8 +28,8 @@ namespace baton::cluster {
 class StoreKeeper {
  public:
   // `on_damage` is called with the desk's lock, when the folder is marked to be replaced.
-  StoreKeeper(txn::StoreOptions options, Desk& desk, Folder& folder, Door& door, Peers& peers,
-              PageService& pages, std::function<void()> on_damage);
+  StoreKeeper(txn::StoreOptions options, Desk& desk, Folder& folder, ReceiptBook& receipts,
+              Door& door, Peers& peers, PageService& pages, std::function<void()> on_damage);
 
   const pages::StorageOptions& storage_options() const { return options_.storage; }
 
@@ -75,6 +76,7 @@ class StoreKeeper {
   txn::StoreOptions options_;
   Desk& desk_;
   Folder& folder_;
+  ReceiptBook& receipts_;
   Door& door_;
   Peers& peers_;
   PageService& pages_;

@@ -50,6 +50,7 @@ Log::Log(const LogOptions& options, Lsn known_saved)
       saved_(raw(std::max(known_saved, control_.get().saved))),
       writer_(ring_, segments_, mirror_ ? &mirror_->segments() : nullptr,
               {.batch_started = [this] { notify_listener(); },
+               .synced = [this](Lsn end) { witness_(last_nonce_, end); },
                .durable_moved = [this] { on_durable(); }}) {
   const Lsn end = recover(known_saved);
   if (mirror_) {
@@ -200,6 +201,7 @@ void Log::add_epoch(Lsn start, std::string_view payload) {
       }
     });
   });
+  last_nonce_ = nonce;
   numbering_.learn(control_.get().losses);
 }
 
@@ -209,6 +211,7 @@ void Log::forget_epochs_from(Lsn end) {
     control.epochs = std::move(kept.epochs);
     control.losses = std::move(kept.losses);
   });
+  last_nonce_ = control_.get().history_to(end).writer_of(end).nonce;
   numbering_.learn(control_.get().losses);
 }
 
@@ -337,6 +340,11 @@ Lsn Log::flush() {
   housekeeper_.expect_waited_syncs();
   writer_.flush();
   return durable();
+}
+
+void Log::set_witness(std::function<void(Nonce, Lsn)> witness) {
+  witness_ = std::move(witness);
+  witness_(last_nonce_, durable());
 }
 
 void Log::acknowledge(Lsn position) {

@@ -85,6 +85,10 @@ class Log {
   // Syncs everything appended on the calling thread, which saves two wake-ups. Returns durable().
   Lsn flush();
 
+  // `witness` is told of durable() now, and of each later one before anyone else can see it, with
+  // the nonce of the newest epoch. It must not wait. Call this before anything is appended.
+  void set_witness(std::function<void(Nonce, Lsn)> witness);
+
   // ---- On a primary ----
 
   // Starts appending, with an epoch record. Returns that record's position. With no replicas,
@@ -230,6 +234,9 @@ class Log {
 
   std::mutex listener_mutex_;
   std::function<void()> listener_;  // Guarded by listener_mutex_.
+
+  std::atomic<Nonce> last_nonce_{};
+  std::function<void(Nonce, Lsn)> witness_ = [](Nonce, Lsn) {};
 
   Writer writer_;  // Last, because its thread calls back into the rest.
 };

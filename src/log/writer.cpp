@@ -100,6 +100,7 @@ void Writer::flush() {
     pace_.note_started(end, Clock::now());
     events_.batch_started();
     io::stop_node_on_failure([this, end] { write_batch(end); });
+    events_.synced(end);
     {
       const std::scoped_lock waiters(durable_mutex_);
       durable_.store(end);

@@ -26,6 +26,7 @@ class Writer {
  public:
   struct Events {
     std::function<void()> batch_started;
+    std::function<void(Lsn)> synced;  // Before durable() moves there.
     std::function<void()> durable_moved;
   };
 

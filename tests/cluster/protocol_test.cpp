@@ -251,8 +251,36 @@ TEST_P(Failover, APrimaryThatLostBothVotersCarriesOnWhenOneReturns) {
   EXPECT_TRUE(keeps_saving_for(1s));
 }
 
-TEST_P(Failover, ARestartedVoterDoesNotMakeAMajority) {
+TEST_P(Failover, ARestartedVoterMakesAMajorityIfItsLogReachesItsReceipt) {
   world.kill(n0);
+  restart(n1);
+  restart(n1);
+  EXPECT_TRUE(resumes_within(3s));
+}
+
+TEST_P(Failover, SoDoesARestartedPrimary) {
+  world.kill(n1);
+  restart(n0);
+  EXPECT_TRUE(resumes_within(3s));
+}
+
+TEST_P(Failover, AVoterWhoseLogEndsJustBeforeItsReceiptDoesNot) {
+  world.kill(n0);
+  restart(n1, Records(n1.log.begin(), n1.log.begin() + n1.durable - 1));
+  EXPECT_FALSE(resumes_within(20s));
+  EXPECT_THAT(obstacle(n2), HasSubstr("needs n0 too"));
+}
+
+TEST_P(Failover, NorDoTwoThatHaveBothRestarted) {
+  world.kill(n0);
+  restart(n1);
+  restart(n2);
+  EXPECT_FALSE(resumes_within(20s));
+}
+
+TEST_P(Failover, AVoterThatLostPowerDoesNotMakeAMajority) {
+  world.kill(n0);
+  n1.powered = false;
   restart(n1);
   EXPECT_FALSE(resumes_within(20s));
   EXPECT_THAT(obstacle(n2), HasSubstr("needs n0 too"));

@@ -336,5 +336,10 @@ TEST(Simulation, CatchesAVoterThatIsKnownByItsNameAlone) {
               testing::HasSubstr("saved"));
 }
 
+TEST(Simulation, CatchesAVoterWhoseLogIsNotCheckedAgainstItsReceipt) {
+  EXPECT_THAT(first_violation(Storm::Machines::kStay, World::Bug::kBelieveAnyReceipt),
+              testing::HasSubstr("saved"));
+}
+
 }  // namespace
 }  // namespace baton::cluster::simulation

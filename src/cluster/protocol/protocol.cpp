@@ -26,12 +26,14 @@ constexpr Duration kRegistryRetry = 100ms;
 constexpr Duration kLongestNoteInterval = 5s;
 constexpr std::uint64_t kMostHeirBacklogBytes = 64 << 20;
 
-Vote vote_of(const Beacon& beacon, bool trusted) {
+// One that is `bound` by a promise counts only among all three.
+Vote vote_of(const Beacon& beacon, bool bound) {
   return {.name = beacon.from,
           .incarnation = beacon.incarnation,
           .tip = beacon.tip,
           .replayed = beacon.replayed,
-          .trusted = trusted};
+          .trusted = beacon.trusted && !bound,
+          .intact = beacon.intact && !bound};
 }
 
 // Whether the sender of `beacon` shows that the primary of `record` takes no clients any more.
@@ -354,7 +356,7 @@ void Protocol::count_votes(const Beacon& own) {
   std::vector<Vote> votes;
   const auto count = [&](const Beacon& beacon) {
     if (beacon.record.epoch == record_.epoch && beacon.fenced) {
-      votes.push_back(vote_of(beacon, beacon.trusted && !beacon.promised));
+      votes.push_back(vote_of(beacon, beacon.promised));
     }
   };
   count(own);
@@ -377,7 +379,7 @@ std::optional<Record> Protocol::nominate(const Beacon& own) {
   const auto count = [&](const Beacon& beacon) {
     if (beacon.record.revision == record_.revision && beacon.fenced &&
         beacon.stance == Stance::kLeaderless) {
-      votes.push_back(vote_of(beacon, beacon.trusted));
+      votes.push_back(vote_of(beacon, false));
     }
   };
   count(own);
@@ -425,6 +427,7 @@ Beacon Protocol::describe(const Facts& facts, Deadline now) const {
           .stance = stance_,
           .fenced = facts.duty == duty() && awake_ >= abstain_until_ && holds_name(name_, serial_),
           .trusted = facts.trusted,
+          .intact = facts.intact,
           .promised = now < promise_.until || steady_ < promise_.until_steady,
           .tip = facts.tip,
           .replayed = facts.replayed,

@@ -21,6 +21,14 @@ bool are_vouched(const std::vector<Vote>& votes, const Names& vouched) {
   return !vouched.empty() && absent(vouched, votes).empty();
 }
 
+// One must have run throughout. Voters that were replaced while they were down have intact disks
+// too, and if etcd has been restored meanwhile, only a third could tell them so.
+bool have_lost_nothing(const std::vector<Vote>& votes, const Record& record) {
+  const auto is_whole = [](const Vote& vote) { return vote.trusted || vote.intact; };
+  return std::ranges::any_of(votes, &Vote::trusted) &&
+         std::ranges::count_if(votes, is_whole) >= majority_of(record);
+}
+
 }  // namespace
 
 bool rests_on_restarted_disks(const std::vector<Vote>& votes, const Record& record,
@@ -42,7 +50,7 @@ std::optional<std::string> why_no_quorum(const std::vector<Vote>& votes, const R
     return kSavedLogMissing;
   }
   // Saved log is on two voters, so a majority whose disks have not gone back must hold it.
-  if (!rests_on_restarted_disks(votes, record, vouched) && best_vote(votes, record).tip >= note) {
+  if (have_lost_nothing(votes, record) && best_vote(votes, record).tip >= note) {
     return std::nullopt;
   }
   if (!missing.empty()) {

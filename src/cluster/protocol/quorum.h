@@ -22,6 +22,7 @@ struct Vote {
   Tip tip;
   Lsn replayed{};
   bool trusted = false;
+  bool intact = false;
 };
 
 // Returns nothing if the votes are enough, and otherwise what is missing, in an operator's words.
@@ -29,7 +30,8 @@ struct Vote {
 std::optional<std::string> why_no_quorum(const std::vector<Vote>& votes, const Record& record,
                                          Tip note, const Names& vouched);
 
-// Whether a quorum of these votes rests on disks that nobody has proved or vouched for.
+// Whether a quorum of these votes rests on voters that have not caught up since they started,
+// and that nobody has vouched for.
 bool rests_on_restarted_disks(const std::vector<Vote>& votes, const Record& record,
                               const Names& vouched);
 

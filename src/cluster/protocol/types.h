@@ -111,6 +111,7 @@ struct Beacon {
   Stance stance = Stance::kFollowing;
   bool fenced = false;  // It has ended all work for earlier epochs, and `tip` includes that work.
   bool trusted = false;
+  bool intact = false;
   bool promised = false;  // A primary may still hold a read lease from it.
   Tip tip;
   Lsn replayed{};
@@ -149,7 +150,9 @@ struct Facts {
   // Since it started or last dropped its log, it has led, or has durably held a primary's log up
   // to where that primary had appended when they connected.
   bool trusted = false;
-  bool readable = false;   // It has replayed that far too.
+  // The last process of its name was trusted or intact, and it has all that that one acknowledged.
+  bool intact = false;
+  bool readable = false;   // It has replayed as far as made it trusted.
   bool connected = false;  // It follows, and hears from the primary.
   bool open = false;       // It leads, its epoch's first record is saved, and it takes writes.
   std::map<std::string, Lsn> followers;  // On a primary: who is connected, and how far durable.

@@ -39,6 +39,7 @@ Facts World::facts(const Machine& machine) const {
       .damaged = machine.log_is_damaged,
       .full = now < machine.disk_full_until,
       .trusted = process.trusted,
+      .intact = process.intact,
       .readable = process.readable || process.open(),
       .connected = process.catch_up_to.has_value(),
       .open = process.open(),
@@ -68,7 +69,8 @@ void World::check_voters() {
   int trusted_without_saved = 0;
   for (const std::string& name : etcd.record.voters) {
     const Machine& voter = find(name);
-    if (voter.process && voter.process->trusted && !agree_through(voter.log, saved, saved.size())) {
+    if (voter.process && (voter.process->trusted || voter.process->intact) &&
+        !agree_through(voter.log, saved, saved.size())) {
       require(++trusted_without_saved < 2, voter,
               "could help to elect a log that lacks saved records");
     }

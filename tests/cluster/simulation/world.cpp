@@ -46,15 +46,24 @@ std::optional<Duration> World::run_until(const std::function<bool()>& done, Dura
 
 void World::start(Machine& machine) {
   const Incarnation incarnation{++serial_};
-  machine.powered = true;
+  const bool has_receipt = std::exchange(machine.powered, true) && machine.receipt;
   machine.last_incarnation = incarnation;
   machine.process = std::make_unique<Process>(
       Process{incarnation, Protocol(machine.name, incarnation, clock(machine), machine.memory)});
+  machine.process->intact =
+      has_receipt &&
+      (bug == Bug::kBelieveAnyReceipt ||
+       std::ranges::mismatch(*machine.receipt, machine.log).in1 == machine.receipt->end());
   tick(machine);
 }
 
 void World::kill(Machine& machine) {
-  machine.process.reset();
+  if (const std::unique_ptr<Process> last = std::move(machine.process)) {
+    machine.receipt.reset();
+    if (last->trusted || last->intact) {
+      machine.receipt.emplace(machine.log.begin(), machine.log.begin() + machine.durable);
+    }
+  }
   machine.paused_until = {};
   machine.durable += random() % (machine.log.size() - machine.durable + 1);
   machine.log.resize(machine.durable);

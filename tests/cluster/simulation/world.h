@@ -52,6 +52,7 @@ struct Process {
   std::size_t saved = 0;
   std::size_t replayed = 0;
   bool trusted = false;
+  bool intact = false;
   bool readable = false;
 
   // On a follower.
@@ -85,7 +86,9 @@ struct Machine {
   Record memory;         // The newest that its disk has seen.
   Records backup;        // An earlier state of the disk.
   bool damaged = false;  // Its disk went back, and it has not caught up since.
-  bool powered = true;   // If so, its port refuses connections while there is no process.
+  // If so, its port refuses connections while there is no process, and it keeps the receipt.
+  bool powered = true;
+  std::optional<Records> receipt;  // What its last process had synced.
   Duration paused_until{};
   Duration disk_hung_until{};
   Duration disk_full_until{};
@@ -129,7 +132,12 @@ class World {
   std::uint64_t beacons = 0;
 
   // Deliberate bugs, to show that the checks can fail.
-  enum class Bug : std::uint8_t { kNone, kCatchUpOnlyToSaved, kKnowVotersByNameAlone };
+  enum class Bug : std::uint8_t {
+    kNone,
+    kCatchUpOnlyToSaved,
+    kKnowVotersByNameAlone,
+    kBelieveAnyReceipt
+  };
   Bug bug = Bug::kNone;
 
   Records saved;          // Everything that any primary has reported saved.
