@@ -2,7 +2,7 @@
 
 import pytest
 from audit import checker, model, records
-from audit.records import Delivery, Fault, Final, History, Incident, Journal, Operation, View
+from audit.records import Delivery, Fault, Final, History, Incident, Journal, Operation, Turn, View
 
 # Transaction and lanes, in commit order. Number n runs from time 10n to 10n + 1, at position 100n.
 COMMITS = [(1, [1, 2]), (2, [3]), (3, [4]), (4, [model.SHAPE_LANE]), (5, [1, 3])]
@@ -342,6 +342,24 @@ def read_during_a_revocation(story):
     story.let_in.access = [1, 2]
 
 
+@breaks("errors_are_the_documented_ones")
+def shut_a_reader_out_when_its_replica_replaces_its_data(story):
+    story.report.sqlstate = "57P01"
+    story.history.turns.append(Turn(1, 46, "replaced its data"))
+
+
+@breaks()
+def give_that_reader_a_conflict(story):
+    story.report.sqlstate = "40001"
+    story.history.turns.append(Turn(1, 46, "replaced its data"))
+
+
+@breaks()
+def shut_a_reader_out_when_its_replica_is_stopped(story):
+    story.report.sqlstate = "57P01"
+    story.history.turns.append(Turn(1, 46, "stopped or led"))
+
+
 @breaks("outcomes_are_told_truly")
 def call_a_lost_commit_committed(story):
     story.asked[6].status = "committed"
@@ -468,8 +486,10 @@ def test_a_history_is_read_back_as_it_was_written(tmp_path):
     history = Story().history
     history.faults.append(Fault("kill_sync", 1, 2))
     history.incidents.append(Incident("stuck"))
+    history.turns.append(Turn(1, 3, "stopped or led"))
     journal = Journal(tmp_path, "all")
-    for record in history.operations + history.finals + history.faults + history.incidents:
+    for record in (history.operations + history.finals + history.faults + history.incidents
+                   + history.turns):
         journal.add(record)
     journal.close()
     assert records.load(tmp_path) == history

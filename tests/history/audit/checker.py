@@ -13,7 +13,7 @@ from .records import History, Operation, View
 Sighting = tuple[Operation, View]
 
 # What the documents let each kind of operation fail with. The empty one is a lost connection.
-SESSION_ENDED = {"", "57P01"}
+SESSION_ENDED = {""}
 ALLOWED_ERRORS = {
     "write": SESSION_ENDED | {"40001", "40P01", "57014"},
     "upkeep": SESSION_ENDED | {"40P01", "57014"},
@@ -196,6 +196,8 @@ def connected_readers_are_never_cancelled(evidence: Evidence) -> Iterator[str]:
 def errors_are_the_documented_ones(evidence: Evidence) -> Iterator[str]:
     for op in evidence.operations:
         if op.sqlstate == "40001" and evidence.may_be_ended(op):
+            continue
+        if op.sqlstate == "57P01" and evidence.may_be_shut_out(op):
             continue
         if (op.sqlstate not in ALLOWED_ERRORS[op.kind] | ALLOWED_ERRORS_BY_FORM.get(op.form, set())
                 and op.sqlstate not in evidence.errors_from_faults(op)):

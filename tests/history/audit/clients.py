@@ -78,7 +78,8 @@ class Client:
     @contextlib.contextmanager
     def operation(self, kind: Kind, form: str, node: int) -> Iterator[tuple[Session, Operation]]:
         session = self.session(node)
-        operation = Operation(kind, form, node, session.on_primary(), time.monotonic())
+        operation = Operation(kind, form, node, session.on_primary(), time.monotonic(),
+                              connected=session.connected)
         try:
             yield session, operation
             if kind != "write":

@@ -3,7 +3,9 @@
 import math
 
 from .ledger import Ledger
-from .records import History, Operation
+from .records import History, Operation, Why
+
+LOGGED_WITHIN_SECONDS = 10  # Of ending its sessions, a node says why.
 
 
 class Evidence:
@@ -25,9 +27,19 @@ class Evidence:
         self.fresh = [(op, view) for op, view in self.sightings
                       if op.kind != "import" and op.form != "dump"]
 
+    def saw_turn(self, op: Operation, why: Why) -> bool:
+        """Whether its node did that in its session's time."""
+        return any((turn.node, turn.why) == (op.node, why)
+                   and op.connected <= turn.at <= op.end + LOGGED_WITHIN_SECONDS
+                   for turn in self.history.turns)
+
     def may_be_ended(self, op: Operation) -> bool:
-        return any(fault.may_end_snapshots and fault.start <= op.end and op.start <= fault.end
-                   for fault in self.history.faults)
+        return self.saw_turn(op, "replaced its data") or any(
+            fault.may_end_snapshots and fault.start <= op.end and op.start <= fault.end
+            for fault in self.history.faults)
+
+    def may_be_shut_out(self, op: Operation) -> bool:
+        return op.on_primary or self.saw_turn(op, "stopped or led")
 
     def errors_from_faults(self, op: Operation) -> set[str]:
         lost_slot = op.kind == "stream" and any(

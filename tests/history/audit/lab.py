@@ -10,12 +10,13 @@ import signal
 import subprocess
 import time
 from collections.abc import Iterator
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
 from .disks import Folders
 from .network import Loopback
-from .records import Incident, Journal
+from .records import Incident, Journal, Turn, Why
 
 ETCD = ["etcd0", "etcd1", "etcd2"]
 PATIENCE_SECONDS = 120  # Only ends a run that is stuck.
@@ -26,6 +27,10 @@ FILE_KINDS = {"log": "log/0*", "control": "log/control", "checkpoint": "checkpoi
               "slice": "pages/0*", "shards": "pages/shards", "identity": "identity",
               "spare": "[lr][oe][cs]*"}  # The last are the lock and the reserve.
 WAYS_OF_DAMAGE = ["flip", "zero", "cut", "remove"]
+TURNS: dict[str, Why] = {"info: shutting down": "stopped or led",
+                         "this node is a candidate": "stopped or led",
+                         "this node is the primary": "stopped or led",
+                         "replacing this node's data": "replaced its data"}
 Status = dict[str, Any]
 
 
@@ -226,6 +231,14 @@ class Lab:
 
     def log_of(self, name: str) -> str:
         return (self.folder / f"{name}.log").read_text(errors="replace")
+
+    def record_turns(self) -> None:
+        to_monotonic = time.monotonic() - time.time()
+        for node, name in enumerate(self.nodes):
+            for line in self.log_of(name).splitlines():
+                for why in (why for words, why in TURNS.items() if words in line):
+                    at = datetime.fromisoformat(line.split()[0]).timestamp()
+                    self.journal.add(Turn(node, at + to_monotonic, why))
 
     def count_in_log(self, name: str, words: str) -> int:
         return self.log_of(name).count(words)

@@ -116,6 +116,7 @@ def run_local(options: argparse.Namespace, journal: Journal) -> bool:
         shut = [nodes.index(node["name"]) for node in lab.status()
                 if node["name"] in nodes and not node["serving"]]
         recorder.record_finals(load, journal, gone=shut if stuck else [])
+        lab.record_turns()
         kept = report([options.out])
     finally:
         lab.close(keep_data=not kept)
@@ -130,7 +131,7 @@ def run_record(options: argparse.Namespace, journal: Journal) -> bool:
         print("recording", flush=True)
         time.sleep(options.seconds)
     journal.add(Fault("external", start, time.monotonic(), options.leases_may_lapse,
-                      options.may_cause))
+                      [*options.may_cause, "57P01"]))  # Any node may have been stopped.
     recorder.record_finals(load, journal, options.gone)
     return report([options.out])
 

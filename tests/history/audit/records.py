@@ -13,6 +13,7 @@ from typing import Any, Literal
 Outcome = Literal["ok", "failed", "unknown"]
 Kind = Literal["write", "read", "import", "upkeep", "stream", "rule", "grant", "purse", "outcome",
                "copy"]
+Why = Literal["stopped or led", "replaced its data"]
 
 
 @dataclass
@@ -47,6 +48,7 @@ class Operation:
     outcome: Outcome = "failed"
     sqlstate: str = ""
     message: str = ""
+    connected: float = 0  # When its session began.
     views: list[View] = field(default_factory=list)  # If several, of one REPEATABLE READ snapshot.
     serials: list[int] = field(default_factory=list)  # Sequence values that it was given.
     # Writes.
@@ -94,6 +96,14 @@ class Fault:
 
 
 @dataclass
+class Turn:
+    """A node ended all its sessions, or may have."""
+    node: int
+    at: float
+    why: Why
+
+
+@dataclass
 class Incident:
     """A node ended unasked, or the cluster did not open when it should have."""
     text: str
@@ -105,6 +115,7 @@ class History:
     finals: list[Final] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     incidents: list[Incident] = field(default_factory=list)
+    turns: list[Turn] = field(default_factory=list)
 
 
 class Journal:
@@ -114,7 +125,7 @@ class Journal:
         self.file = (folder / f"{name}.jsonl").open("x", buffering=1)
         self.lock = threading.Lock()
 
-    def add(self, record: Operation | Final | Fault | Incident) -> None:
+    def add(self, record: Operation | Final | Fault | Turn | Incident) -> None:
         line = json.dumps([type(record).__name__, record], default=vars, separators=(",", ":"))
         with self.lock:
             self.file.write(line + "\n")
@@ -142,5 +153,7 @@ def add_record(history: History, kind: str, fields: dict[str, Any]) -> None:
         history.finals.append(Final(**fields))
     elif kind == "Fault":
         history.faults.append(Fault(**fields))
+    elif kind == "Turn":
+        history.turns.append(Turn(**fields))
     else:
         history.incidents.append(Incident(**fields))

@@ -46,6 +46,7 @@ class Session:
     def __init__(self, host: str, patience: float, settings: str = "", replication: bool = False):
         name, _, port = host.rpartition(":")
         self.patience = patience
+        self.connected = time.monotonic()
         self.connection = pq.PGconn.connect(
             f"host={name} port={port} connect_timeout=3 gssencmode=disable "
             f"replication={'database' if replication else 'off'} "
