@@ -38,10 +38,12 @@ void Mirror::catch_up(Lsn from, Lsn end) {
     splice(segments_, from, records);
     from = find_end(segments_, from + records.size(), from, end);
   }
+  left_out_until_ = from < end ? end : Lsn{};
   segments_.sync(Lsn{raw(end) - std::min(raw(end), kMaxWriteBytes)}, end);
 }
 
 std::optional<Lsn> Mirror::find_damage(Lsn from, Lsn end) const {
+  from = std::max(from, left_out_until_);
   const Lsn sound = find_end(segments_, from, end, end);
   return sound < end && from >= oldest_.load() ? std::optional(sound) : std::nullopt;
 }

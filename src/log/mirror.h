@@ -38,6 +38,7 @@ class Mirror {
   Segments& original_;
   Segments segments_;
   std::atomic<Lsn> oldest_{};
+  Lsn left_out_until_{};  // By catch_up(), for lack of room. That is no damage.
 };
 
 }  // namespace baton::log
