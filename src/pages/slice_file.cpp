@@ -9,6 +9,7 @@
 #include <numeric>
 #include <thread>
 
+#include "base/clock.h"
 #include "io/batch.h"
 #include "io/memory.h"
 #include "io/waiting_disk.h"
@@ -22,6 +23,7 @@ using io::kBlockBytes;
 
 constexpr log::FileFormat kSliceFormat{"BATONPGS", 1};
 constexpr std::size_t kMostPagesInOneWrite = 32;
+constexpr Duration kLongestLockWait = std::chrono::seconds(20);
 constexpr std::uint64_t kBytesCutInOneStep = 8 << 20;
 
 std::uint32_t blocks_for(std::uint32_t sectors) {
@@ -59,9 +61,16 @@ std::vector<BlockAllocator::Run> place(std::span<Extent> extents, BlockAllocator
 std::unique_ptr<io::File> open_alone(io::Disk& disk, const std::filesystem::path& path,
                                      io::Disk::Create create) {
   std::unique_ptr<io::File> file = disk.open(path, create);
+  const Deadline give_up = after(kLongestLockWait);
   for (bool has_said = false; !file->try_lock(); has_said = true) {
     if (!has_said) {
       spdlog::info("waiting for an earlier process's writes to \"{}\"", path.string());
+    }
+    if (Clock::now() >= give_up) {
+      throw SqlError(sqlstate::kObjectInUse,
+                     "file \"{}\" is still locked, by an earlier process's write that its disk has "
+                     "not finished or by another program",
+                     path.string());
     }
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }
