@@ -11,7 +11,7 @@ and are named only once some other page has been allocated.
 **Fix**: It always copies the fixed roots. A page server that opens with such a hole from an earlier release
 treats the missing roots as lost, so it refuses to lend them and fetches them from a peer.
 
-**Test**: `test_a_shard_that_is_copied_before_the_first_table_has_the_catalog`. The mending of an old hole has
-no test of its own.
+**Test**: `test_a_shard_that_is_copied_before_the_first_table_has_the_catalog`, and for the mending of an old hole
+`PageServer.BorrowsARootThatItsShardLacks`.
 
 **Cost**: None.

@@ -1,6 +1,7 @@
 // A replica that keeps no pages, and borrows them from the primary at moments that the test picks.
 #include <thread>
 
+#include "pages/counters.h"
 #include "txn/core.h"
 #include "txn/harness.h"
 
@@ -165,6 +166,34 @@ TEST_F(Borrowing, AFolderOpensOnlyForTheKindOfNodeThatMadeIt) {
   restart_replica();
   options_.storage.keeping = pages::Keeping::kEverything;
   EXPECT_EQ(state_of([&] { replica(); }), "55000");
+}
+
+class PageServer : protected HasLender, public StoreTest {};
+
+// Releases up to 0.2.0 could copy a shard without the fixed trees' roots.
+TEST_F(PageServer, BorrowsARootThatItsShardLacks) {
+  Client client(primary(), kCatalogTree);
+  ASSERT_TRUE(client.put_new("table", "shape"));
+  client.commit();
+  options_.storage.keeping = pages::Keeping::kShards;
+  options_.storage.peers = &lender_;
+  catch_up();
+  ASSERT_TRUE(replica().storage().checkpoint_now(kNever));
+  restart_replica();
+  {
+    const pages::Folder folder({.dir = dir_.path() / "replica"}, pages::Folder::Purpose::kOpen);
+    test::BareStore pages(folder);
+    pages.erase(tree::root_of(kCatalogTree));
+    pages.commit(pages.last_checkpoint(), [] { return true; });
+  }
+  const auto read = [&] { return Client(replica(), kCatalogTree).get("table"); };
+  EXPECT_EQ(state_of(read), "58030");
+  lender_.lend_from(&primary());
+  EXPECT_EQ(read(), "shape");
+  ASSERT_TRUE(replica().storage().checkpoint_now(kNever));
+  lender_.lend_from(nullptr);
+  restart_replica();
+  EXPECT_EQ(read(), "shape");
 }
 
 }  // namespace
