@@ -7,9 +7,8 @@ page.
 
 **Cause**: With no peer to take over, replay's read of the page threw.
 
-**Fix**: Replay queues the change beside the page, however long it is. If it does not fit and the page's bytes
-are wrong, the page is marked so that it never reads well. If the disk gives no bytes at all, the fault may
-pass, and the node still stops rather than destroy the page.
+**Fix**: Replay queues the change beside the page, however long it is. What does not fit the queue
+[goes to a file](long-missed-changes-destroyed-a-page.md).
 
 **Test**: `test_the_node_opens_though_its_log_changes_the_page` and `LostPage.*`.
 

@@ -10,9 +10,9 @@ eight shards, and gave them all up at one page.
 
 **Fix**: Cleanup passes over a damaged leaf, page of old versions, or inner page of a dropped table. A copy
 drops only the shard that the page is in, and that shard waits until the others have had their turn. Repairs
-of lost pages take turns too. A page that is only out of reach, with 58030, is still waited for by cleanup,
-and so is a damaged page that an unfinished transaction must be rolled back in.
+of lost pages take turns too. A page that is only out of reach, with 58030, is still waited for by cleanup.
+[A rollback](damaged-page-stopped-a-rollback.md) goes on without a damaged page too.
 
-**Test**: `test_cleanup_goes_on_past_the_page`. The rebuilding was seen only with the tester's script.
+**Test**: `test_cleanup_goes_on_past_the_page`. `test_the_other_shards_are_rebuilt` shows the rebuilding.
 
 **Cost**: The pages under a damaged inner page of a dropped table are never freed.

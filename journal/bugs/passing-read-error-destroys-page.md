@@ -9,9 +9,8 @@
 without the records that replay then skipped.
 
 **Fix**: Those records now join the page's queue, which the journal keeps, so the stored copy stays true. The
-node reads each lost page again as it repairs, and takes it back if it can. The copy is given up only when it
-misses a change that cannot be queued: over 60 kB, or any to a page of old versions. Holding checkpoints back
-would have no such limit, but a page that is really gone would then keep log for ever.
+node reads each lost page again as it repairs, and takes it back if it can. What does not fit the queue
+[goes to a file](long-missed-changes-destroyed-a-page.md).
 
 **Test**: `LostPage.*`.
 

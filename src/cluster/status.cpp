@@ -29,7 +29,7 @@ void describe_horizon(txn::Store& store, NodeStatus& status, txn::Store::Count c
   for (const std::string& warning : txn::retention_warnings(store.core())) {
     status.detail += fmt::format("{}WARNING: {}", status.detail.empty() ? "" : "; ", warning);
   }
-  const TxnId newest = store.core().order.published()->xmin();
+  const TxnId newest = store.core().order.published()->horizon();
   for (txn::HorizonHolder& holder : store.horizon_holders(count)) {
     if (holder.xmin >= newest && holder.owner.starts_with("replica ")) {
       continue;  // Every replica has a lease. This one keeps no more than a new snapshot would.

@@ -239,8 +239,10 @@ bool Borrower::skip(PageId page, const log::Record& record, Part part,
   }
   holdings_.note_change(page, record.end);
   if (holdings_.is_lost(page)) {
+    if (!holdings_.keep_missed(page, list())) {
+      return false;
+    }
     ++held.emplace_back(from_disk_)->skips;
-    holdings_.keep_missed(page, list());
   }
   const auto found = arrivals_.find(page);
   if (found == arrivals_.end()) {

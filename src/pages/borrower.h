@@ -71,8 +71,9 @@ class Borrower {
   void look_again(PageId page);
 
   // Replay passes over the record's part for a page that is lacking, or for a fresh one that is not
-  // wanted. Returns false if that is not so, or if the page is in the pool. The page stays out of
-  // the pool until end_skip() for whatever this adds to `held`. `list` is for keep_missed().
+  // wanted. Returns false if that is not so, if the page is in the pool, or if keep_missed() does.
+  // The page stays out of the pool until end_skip() for whatever this adds to `held`. `list` is for
+  // keep_missed().
   enum class Part : bool { kChange, kFresh };
   using Held = absl::InlinedVector<std::shared_ptr<Arrival>, 2>;
   bool skip(PageId page, const log::Record& record, Part part,

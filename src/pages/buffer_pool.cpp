@@ -15,7 +15,6 @@ BufferPool::BufferPool(Frames& frames, Evictor& evictor, LocalStore& local, Chun
                        Borrower& borrower, Room& room, Tally& tally)
     : frames_(frames),
       evictor_(evictor),
-      local_(local),
       store_(borrower.holdings()),
       chunks_(chunks),
       borrower_(borrower),
@@ -96,13 +95,7 @@ bool BufferPool::defer(PageId page, Lsn position, std::string_view change) {
 }
 
 bool BufferPool::pass_over_damaged(PageId page, std::string_view list) {
-  if (frames_.if_absent(page, [&] { return local_.queue_anyway(page, list); })) {
-    return true;
-  }
-  return local_.has_wrong_bytes(page) && frames_.if_absent(page, [&] {
-    local_.spoil(page);
-    return true;
-  });
+  return frames_.if_absent(page, [&] { return store_.keep_missed(page, list); });
 }
 
 void BufferPool::await_room_to_defer() const {

@@ -57,8 +57,7 @@ class BufferPool {
   // the page is in the pool after all, or there is no room, and then the caller applies the change.
   bool defer(PageId page, Lsn position, std::string_view change);
   // For replay on a node with no peers, after a failed read. The list (changes.h) waits beside the
-  // page, or else the page is given up for good, but only if its bytes are wrong: one that the disk
-  // cannot give throws SqlError. Returns false if the caller should read it again.
+  // page, as with Holdings::keep_missed(). Returns false if the caller should read it again.
   bool pass_over_damaged(PageId page, std::string_view list);
   // Gives merging a moment to catch up, if queues are nearly out of room. Hold no latch.
   void await_room_to_defer() const;
@@ -121,7 +120,6 @@ class BufferPool {
 
   Frames& frames_;
   Evictor& evictor_;
-  LocalStore& local_;
   Holdings& store_;
   ChunkPool& chunks_;
   Borrower& borrower_;

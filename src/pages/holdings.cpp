@@ -120,10 +120,15 @@ bool Holdings::is_lost(PageId page) const {
   return lost_.contains(page);
 }
 
-void Holdings::keep_missed(PageId page, std::string_view list) {
-  if (!local_.queue_anyway(page, list)) {
-    local_.spoil(page);
+bool Holdings::keep_missed(PageId page, std::string_view list) {
+  if (local_.queue_anyway(page, list)) {
+    return true;
   }
+  if (local_.needs_room(page, list.size())) {
+    return false;
+  }
+  local_.spoil(page);
+  return true;
 }
 
 bool Holdings::reads_well(PageId page) {

@@ -52,8 +52,10 @@ class Holdings final : public PageStore {
   void lose(PageId page, Lsn saved);
   bool is_lost(PageId page) const;
   // Replay has passed over a change to a lost page. The fault may pass, so the list (changes.h)
-  // waits beside the stored copy. If it is empty or does not fit, that copy never reads well again.
-  void keep_missed(PageId page, std::string_view list);
+  // waits beside the stored copy. If it is empty, that copy never reads well again. Returns false,
+  // having done nothing, if make_room_to_miss() must come first, which blocks on the disk.
+  bool keep_missed(PageId page, std::string_view list);
+  void make_room_to_miss(PageId page, std::size_t bytes) { local_.make_room(page, bytes); }
   // Blocks on the disk.
   bool reads_well(PageId page);
   // Call with the page latched in the pool, or once it reads well. Returns whether it was lost.

@@ -99,8 +99,12 @@ bool Loader::install(Frame& frame, PageId page, Extent extent, std::string_view 
     return false;
   }
   evictor_.welcome(frame);
+  using Applied = LocalStore::Applied;
+  const Applied applied =
+      is_whole ? store_.apply_queue(page, extent, frame.bytes.data()) : Applied::kNeedsDisk;
   const bool is_current =
-      is_whole ? store_.apply_queue(page, extent, frame.bytes.data()) : read_again(frame, page);
+      applied == Applied::kYes || (applied == Applied::kNeedsDisk &&
+                                   on_damage == OnDamage::kFindOut && read_again(frame, page));
   if (!is_current || lacks(page)) {
     return false;
   }

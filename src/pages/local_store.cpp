@@ -53,7 +53,8 @@ LocalStore::LocalStore(const Folder& folder, ChunkPool& chunks, Tally& tally)
       format_(folder.format()),
       chunks_(chunks),
       tally_(tally),
-      remover_(disk_) {
+      remover_(disk_),
+      queue_files_(disk_, dir_) {
   if (!disk_.exists(checkpoint_file_)) {
     return;
   }
@@ -138,14 +139,41 @@ void LocalStore::spoil(PageId page) {
 }
 
 bool LocalStore::queue_anyway(PageId page, std::string_view list) {
-  const auto slice = is_version_page(page) || list.empty() ? nullptr : find(page);
+  const auto slice = list.empty() ? nullptr : find(page);
   return slice && slice->queue(page, list, ChunkPool::Force::kYes).has_value();
 }
 
-bool LocalStore::has_wrong_bytes(PageId page) const {
+bool LocalStore::needs_room(PageId page, std::size_t bytes) const {
+  std::string queue;
+  return copy_queue(page, locate(page).extent, queue) && queue.size() > QueueFiles::kHeadBytes &&
+         queue.size() + bytes > ChangeQueues::kMostBytes;
+}
+
+void LocalStore::make_room(PageId page, std::size_t bytes) {
   const auto [slice, extent] = locate(page);
-  return extent.sectors > 0 && !is_intact(page, extent, slice->file().read(extent)) &&
-         locate(page).extent == extent;
+  if (std::string queue;
+      needs_room(page, bytes) && copy_queue(page, extent, queue) && !queue.empty()) {
+    const std::scoped_lock lock(chains_mutex_);
+    slice->replace_queue(page, extent, queue, queue_files_.store(page, queue));
+  }
+}
+
+// A page that is written with no new contents keeps its checksum, and so would get its old queue
+// back from the journal, after the files have gone.
+std::vector<QueueFiles::Chain> LocalStore::find_unused_chains() {
+  const std::scoped_lock lock(chains_mutex_);
+  std::vector<QueueFiles::Chain> unused;
+  for (const QueueFiles::Chain chain : queue_files_.list()) {
+    const auto [slice, extent] = locate(chain.page);
+    if (std::string queue;
+        copy_queue(chain.page, extent, queue) && QueueFiles::chain_of(chain.page, queue) != chain) {
+      unused.push_back(chain);
+      if (slice) {
+        slice->renew_journal();
+      }
+    }
+  }
+  return unused;
 }
 
 LocalStore::Place LocalStore::locate(PageId page) const {
@@ -221,15 +249,22 @@ bool LocalStore::has_dropped_files() const {
   return oldest != slices_.end() && is_slice_dropped(oldest->first);
 }
 
-bool LocalStore::apply_queue(PageId page, Extent extent, char* bytes) const {
+bool LocalStore::copy_queue(PageId page, Extent extent, std::string& list) const {
   const auto slice = find(page);
-  thread_local std::string list;
   list.clear();
-  if (slice ? !slice->copy_queue(page, extent, list) : !extent.is_absent()) {
-    return false;
+  return slice ? slice->copy_queue(page, extent, list) : extent.is_absent();
+}
+
+LocalStore::Applied LocalStore::apply_queue(PageId page, Extent extent, char* bytes) const {
+  thread_local std::string list;
+  if (!copy_queue(page, extent, list)) {
+    return Applied::kPageHasMoved;
+  }
+  if (QueueFiles::chain_of(page, list)) {
+    return Applied::kNeedsDisk;
   }
   apply_changes(format_, list, bytes);
-  return true;
+  return Applied::kYes;
 }
 
 // During a read the page may be moved, written or dropped, and its blocks reused or cut off.
@@ -238,8 +273,14 @@ void LocalStore::read(PageId page, char* out) {
     const auto [slice, extent] = locate(page);
     schedule_point("pages.read.located");
     if (unpack_page(format_, page, extent, slice ? slice->file().read(extent) : "", out)) {
-      if (apply_queue(page, extent, out)) {
-        return;
+      if (std::string list; copy_queue(page, extent, list)) {
+        if (log::is_undamaged([&] { queue_files_.apply(format_, page, list, out); })) {
+          return apply_changes(format_, list, out);
+        }
+        if (locate(page).extent == extent) {
+          throw SqlError(sqlstate::kDataCorrupted, "the changes queued for page {} are damaged",
+                         raw(page));
+        }
       }
     } else if (locate(page).extent == extent) {
       throw SqlError(sqlstate::kDataCorrupted, "page {} in file \"{}\" is damaged", raw(page),
@@ -314,6 +355,7 @@ std::vector<PageId> LocalStore::take_long_queues(std::size_t most) {
 }
 
 bool LocalStore::commit(const Checkpoint& checkpoint, const std::function<bool()>& approve) {
+  const std::vector<QueueFiles::Chain> unused_chains = find_unused_chains();
   std::string body;
   ByteWriter out(body);
   Slices kept;
@@ -349,6 +391,7 @@ bool LocalStore::commit(const Checkpoint& checkpoint, const std::function<bool()
   schedule_point("pages.commit.before_replace");
   kCheckpointFormat.replace(disk_, checkpoint_file_, body);
   needs_mending_ = false;
+  std::ranges::for_each(unused_chains, [this](auto chain) { queue_files_.remove(chain); });
 
   for (const auto& [first, slice] : kept) {
     slice->end_checkpoint();

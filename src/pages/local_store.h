@@ -12,6 +12,7 @@
 #include "io/remover.h"
 #include "pages/folder.h"
 #include "pages/page_store.h"
+#include "pages/queue_files.h"
 #include "pages/slice.h"
 #include "pages/tally.h"
 
@@ -37,8 +38,9 @@ class LocalStore : public PageStore {
     Extent extent;
   };
   Place locate(PageId page) const;
-  // For what was read at that extent. Returns false if the page is no longer there.
-  bool apply_queue(PageId page, Extent extent, char* bytes) const;
+  // For what was read at that extent. Never waits, so a queue that is partly in files needs read().
+  enum class Applied { kYes, kPageHasMoved, kNeedsDisk };
+  Applied apply_queue(PageId page, Extent extent, char* bytes) const;
   // For copying a folder. Adds what read() gives, and packs it again only if it has a queue.
   void read(PageId page, PackedPages& to);
   void write(PackedPages pages);
@@ -56,8 +58,10 @@ class LocalStore : public PageStore {
   void spoil(PageId page);
   // For a page that cannot be read now. It may take more memory than queues are allowed.
   bool queue_anyway(PageId page, std::string_view list);
-  // Whether the disk gives other bytes than were written. Throws SqlError if it gives none.
-  bool has_wrong_bytes(PageId page) const;
+  // Whether the next call would make room for so many more bytes in the page's queue.
+  bool needs_room(PageId page, std::size_t bytes) const;
+  // Moves the queue to a file if need be.
+  void make_room(PageId page, std::size_t bytes);
 
   bool has(PageId page) const override;
   std::optional<PageId> first_stored_from(PageId page) const override;
@@ -76,6 +80,9 @@ class LocalStore : public PageStore {
   std::filesystem::path path_of(PageId first) const;
   std::shared_ptr<Slice> find(PageId page) const;
   std::shared_ptr<Slice> find_or_add(PageId page);
+  // Replaces `list`. Returns false if the page is no longer at that extent.
+  bool copy_queue(PageId page, Extent extent, std::string& list) const;
+  std::vector<QueueFiles::Chain> find_unused_chains();
   // These three need mutex_.
   std::shared_ptr<Slice> add(PageId first, Slice::Root root);
   bool is_dropped(PageId page) const { return is_version_page(page) && page < versions_start_; }
@@ -88,6 +95,8 @@ class LocalStore : public PageStore {
   ChunkPool& chunks_;
   Tally& tally_;
   io::Remover remover_;
+  const QueueFiles queue_files_;
+  std::mutex chains_mutex_;  // Held from making a chain's file until its queue names it.
   bool is_of_earlier_format_ = false;
   std::atomic<bool> needs_mending_ = false;
 

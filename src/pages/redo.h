@@ -25,9 +25,6 @@ class Redo {
 
   // As BufferPool::write() and create(), but they never wait for a peer. Nothing means skip it.
   // `describe` gives the page's part (guards.h) however long it is, in case the page is damaged.
-  std::optional<WriteGuard> latch(PageId page) {
-    return latch(page, [](std::string&) {});
-  }
   template <typename Describe>
   std::optional<WriteGuard> latch(PageId page, const Describe& describe) {
     const auto list = [&] {
@@ -39,8 +36,12 @@ class Redo {
       }
       return made;
     };
+    Holdings& holdings = pool_.borrower().holdings();
     while (true) {
       try {
+        if (holdings.is_lost(page)) [[unlikely]] {
+          holdings.make_room_to_miss(page, list().size());
+        }
         std::optional<WriteGuard> guard = pool_.write_if_kept(page);
         if (guard || pool_.borrower().skip(page, record_, Borrower::Part::kChange, list, held_))
             [[likely]] {
@@ -50,6 +51,7 @@ class Redo {
         if (!log::is_damage(error)) {
           throw;
         }
+        holdings.make_room_to_miss(page, list().size());
         if (pool_.pass_over_damaged(page, list())) {
           return std::nullopt;
         }

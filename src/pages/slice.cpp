@@ -227,6 +227,18 @@ std::optional<std::size_t> Slice::queue(PageId page, std::string_view list,
   return queues_.bytes(index);
 }
 
+void Slice::replace_queue(PageId page, Extent extent, std::string_view old, std::string_view list) {
+  const std::size_t index = index_of(page);
+  std::string found;
+  const std::scoped_lock lock(mutex_);
+  queues_.copy(index, 0, found);
+  if (map_[index] == extent && found == old) {
+    queues_.clear(index);
+    queues_.add(index, list, ChunkPool::Force::kYes);
+    has_new_changes_ = true;
+  }
+}
+
 Slice::Queued Slice::queued() const {
   const std::scoped_lock lock(mutex_);
   return {queues_.total_bytes(), queues_.count()};

@@ -70,6 +70,8 @@ class Slice {
   // Returns the queue's new length, or zero if it had those changes already. Gives nothing if the
   // page is not stored or there is no room.
   std::optional<std::size_t> queue(PageId page, std::string_view list, ChunkPool::Force force);
+  // Does nothing unless the page is still at that extent, with the queue `old`.
+  void replace_queue(PageId page, Extent extent, std::string_view old, std::string_view list);
   void write(std::span<const PageId> pages, std::span<Extent> extents, const char* packed);
   // These are for a stored page. It becomes absent, or fails every read, until it is written again.
   void erase(PageId page);
@@ -92,6 +94,8 @@ class Slice {
   void end_checkpoint();
   // Whether a copy of the root's pages is damaged. If so, the next checkpoint stores them all anew.
   bool check_own_pages();
+  // The next checkpoint's journal has nothing of the queues that are gone.
+  void renew_journal() { renews_journal_ = true; }
   bool wants_renewal() const { return renews_journal_; }
 
   // Whether shrinking is waiting for a checkpoint.

@@ -20,6 +20,13 @@ constexpr Duration kLongestAbsence = 5s;
 constexpr Duration kLongestLoan = 60s;  // While a copy is there, but behind.
 // A copy whose last report is further behind a question than this is asked last.
 constexpr std::uint64_t kFarBehindBytes = 16 << 20;
+constexpr std::size_t kMostRemembered = 4096;
+
+SqlError damaged(PageId page) {
+  return SqlError(sqlstate::kDataCorrupted, "page {} is damaged on every node within reach",
+                  raw(page))
+      .with_hint("Start any node that \"baton status\" shows as down, since it may have a copy.");
+}
 
 SqlError unavailable(PageId page, bool behind) {
   const unsigned shard = pages::shard_of(page);
@@ -40,6 +47,7 @@ struct Fetcher::Job {
   Deadline last_hope;
   absl::InlinedVector<const Peer*, 4> asked;    // And still to answer.
   absl::InlinedVector<const Peer*, 2> refused;  // Since the last look.
+  absl::InlinedVector<const Peer*, 2> damaged;  // By their last answer.
   std::optional<decltype(timers_)::iterator> timer;
 };
 
@@ -147,6 +155,13 @@ Fetcher::Peer* Fetcher::choose(const Job& job, Deadline now) const {
   return best;
 }
 
+bool Fetcher::is_damaged_everywhere(const Job& job) const {
+  return !job.damaged.empty() && std::ranges::all_of(peers_, [&](const auto& peer) {
+    return !peer->connected || !covers(peer->report->held, job.loan->page) ||
+           std::ranges::count(job.damaged, peer.get()) > 0;
+  });
+}
+
 void Fetcher::dispatch(const std::shared_ptr<Job>& job, Deadline now) {
   Peer* peer = choose(*job, now);
   if (peer == nullptr) {
@@ -175,8 +190,14 @@ void Fetcher::look_again_at(const std::shared_ptr<Job>& job, Deadline time) {
 
 void Fetcher::look_again(const std::shared_ptr<Job>& job, Deadline now) {
   const bool behind = now - job->began > kLongestLoan;
-  if (behind || (job->asked.empty() && now - job->last_hope > kLongestAbsence)) {
-    job->loan->error = unavailable(job->loan->page, behind);
+  const PageId page = job->loan->page;
+  const bool is_damaged = is_damaged_everywhere(*job);
+  if (behind || (is_damaged && damaged_.contains(page)) ||
+      (job->asked.empty() && now - job->last_hope > kLongestAbsence)) {
+    if (is_damaged && damaged_.insert(page).second && damaged_.size() > kMostRemembered) {
+      damaged_.clear();
+    }
+    job->loan->error = is_damaged ? damaged(page) : unavailable(page, behind);
     std::exchange(job->loan, nullptr)->answered.advance(1);
     return;
   }
@@ -214,11 +235,16 @@ std::shared_ptr<Loan> Fetcher::take_answer(Peer& peer, const Answer& answer, Dea
     return nullptr;
   }
   if (answer.kind == Answer::Kind::kPage) {
+    damaged_.erase(job->loan->page);
     timers_.erase(*job->timer);
     return std::exchange(job->loan, nullptr);
   }
   if (answer.kind == Answer::Kind::kBehind) {
     job->last_hope = now;
+  }
+  job->damaged.erase(std::ranges::remove(job->damaged, &peer).begin(), job->damaged.end());
+  if (answer.kind == Answer::Kind::kDamaged) {
+    job->damaged.push_back(&peer);
   }
   job->refused.push_back(&peer);
   dispatch(job, now);

@@ -2,7 +2,8 @@
 //
 // A question goes to the copy that should answer soonest. If it takes a few times longer than that
 // copy usually does, it goes to the next copy as well, and the first answer counts. A loan fails
-// once no copy has been within reach for a few seconds.
+// once no copy has been within reach for a few seconds: with XX001 if all that are within reach
+// are damaged, and then at once the next time, so that whoever passes over the page is not held up.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -13,6 +14,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <thread>
 #include <vector>
@@ -56,6 +58,7 @@ class Fetcher final : public pages::PageSource {
 
   // These need mutex_.
   void dispatch(const std::shared_ptr<Job>& job, Deadline now);
+  bool is_damaged_everywhere(const Job& job) const;
   Peer* choose(const Job& job, Deadline now) const;
   void look_again_at(const std::shared_ptr<Job>& job, Deadline time);
   void look_again(const std::shared_ptr<Job>& job, Deadline now);
@@ -75,6 +78,7 @@ class Fetcher final : public pages::PageSource {
   mutable std::mutex mutex_;
   std::vector<std::unique_ptr<Peer>> peers_;
   std::uint64_t tickets_ = 0;
+  std::set<PageId> damaged_;  // Some of those whose last loan failed with XX001.
   std::multimap<Deadline, std::shared_ptr<Job>> timers_;  // Each unanswered job, once.
   Deadline next_timer_ = kNever;                          // When the timers' thread will wake.
   std::condition_variable_any timers_changed_;

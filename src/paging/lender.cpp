@@ -193,7 +193,9 @@ bool Lender::try_answer(const Job& job, Source source) {
   const auto& [ticket, page, needed, urgent] = job.question;
   pages::Storage& storage = store_.storage();
   const auto refuse = [&] {
-    job.outbox->put({.ticket = job.question.ticket});
+    const bool is_damaged = storage.holdings().is_lost(job.question.page);
+    job.outbox->put(
+        {job.question.ticket, is_damaged ? Answer::Kind::kDamaged : Answer::Kind::kRefused});
     return true;
   };
   if (!covers(storage.holdings().held(), page) ||

@@ -50,6 +50,7 @@ struct Answer {
     kPage,
     kBehind,   // It has not replayed that far. Ask again.
     kRefused,  // It lacks the page, or has another log.
+    kDamaged,  // It should have the page, and cannot read it.
   };
 
   std::uint64_t ticket = 0;

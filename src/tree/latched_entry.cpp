@@ -133,7 +133,7 @@ pages::WriteGuard LatchedEntry::log_write(Stamp stamp, std::string_view new_valu
   record.encode(context.record);
   const Lsn position = forest_->log.append(log::RecordType::kWrite, context.record);
 
-  VersionStore::put(room.page, room.address, version, context.version);
+  VersionStore::put(room.page.data(), room.address, version, context.version);
   room.page.mark_changed(position);
   record.apply_to_leaf(*forest_, position, leaf);
   return leaf;
@@ -150,13 +150,13 @@ void LatchedEntry::remove(PageChange& change) && {
   change.remove(change.add(std::move(leaf_)), slot_, 1);
 }
 
-bool LatchedEntry::purge_leaf(TxnId floor) && {
+bool LatchedEntry::purge_leaf(TxnId floor, std::span<const TxnId> spared) && {
   PageChange change(*forest_);
   const PageChange::Page page = change.add(std::move(leaf_));
   const NodeView leaf = change.node(page);
   const auto is_dead = [&](int slot) {
     const Stamp stamp = Stamp::of(leaf.payload(slot));
-    return stamp.deleted() && stamp.writer < floor;
+    return stamp.deleted() && stamp.writer < floor && std::ranges::count(spared, stamp.writer) == 0;
   };
   const int count_before = leaf.count();
   for (int end = count_before; end > 0;) {
@@ -174,6 +174,15 @@ bool LatchedEntry::purge_leaf(TxnId floor) && {
   }
   change.commit();
   return true;
+}
+
+void remove_entry(Forest& forest, TreeId tree, std::string_view key) {
+  PageChange change(forest);
+  if (auto entry = LatchedEntry::find(forest, tree, key); entry->exists()) {
+    std::move(*entry).remove(change);
+    change.commit();
+    merge_if_thin(forest, tree, key);
+  }
 }
 
 }  // namespace baton::tree

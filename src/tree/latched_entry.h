@@ -53,7 +53,8 @@ class [[nodiscard]] LatchedEntry {
   PageChange::Page add_leaf_to(PageChange& change) && { return change.add(std::move(leaf_)); }
 
   // Removes every tombstone in the leaf whose writer is below the floor. Returns whether any was.
-  bool purge_leaf(TxnId floor) &&;
+  // Those of the `spared` stay.
+  bool purge_leaf(TxnId floor, std::span<const TxnId> spared = {}) &&;
 
  private:
   LatchedEntry(Forest& forest, pages::WriteGuard leaf, std::string_view key);
@@ -70,5 +71,8 @@ class [[nodiscard]] LatchedEntry {
   int slot_;
   bool exists_;
 };
+
+// Removes an entry that has no versions to keep, if it is there.
+void remove_entry(Forest& forest, TreeId tree, std::string_view key);
 
 }  // namespace baton::tree

@@ -17,6 +17,7 @@ enum class ChangeKind : std::uint8_t {
   kUpdate,  // These three differ in the base that the entry has afterwards.
   kUpdateKeepingBase,
   kUpdateMakingBase,
+  kVersion,  // For a page of old versions: an address, and the version that goes there.
 };
 
 struct LeafChange {

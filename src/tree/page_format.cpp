@@ -16,8 +16,13 @@ std::size_t pack(const char* page, std::span<char> out) {
 }
 
 void apply(std::string_view change, char* page) {
-  if (load<ChangeKind>(change.data()) == ChangeKind::kEdits) {
+  ByteReader from(change);
+  if (const auto kind = from.fixed<ChangeKind>(); kind == ChangeKind::kEdits) {
     PageChange::apply_part(change, page);
+  } else if (kind == ChangeKind::kVersion) {
+    const auto address = from.varint<VersionAddress>();
+    const std::string_view encoded = from.rest();
+    VersionStore::put(page, address, Version::decode(encoded), encoded);
   } else {
     LeafChange::decode(change).apply(page);
   }

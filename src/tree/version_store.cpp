@@ -4,7 +4,9 @@
 #include <ranges>
 
 #include "base/bytes.h"
+#include "log/file_format.h"
 #include "tree/forest.h"
+#include "tree/leaf_change.h"
 #include "tree/node.h"
 
 namespace baton::tree {
@@ -124,28 +126,31 @@ std::uint64_t VersionStore::bytes_kept_from(VersionPageNumber number) const {
 }
 
 std::optional<pages::WriteGuard> VersionStore::latch_to_redo(pages::Redo& redo,
-                                                             VersionAddress address) {
+                                                             VersionAddress address,
+                                                             std::string_view encoded) {
   const VersionPageNumber number = page_number_of(address);
   if (number < begin_) {
     return std::nullopt;
   }
   if (offset_of(address) != kFirstOffset) {
-    return redo.latch(version_page_id(number));
+    return redo.latch(version_page_id(number), [&](std::string& change) {
+      ByteWriter(change).fixed(ChangeKind::kVersion).varint(address).bytes(encoded);
+    });
   }
   extend_to(number + 1);
   deletions_.note_opening(number);
   return redo.create(version_page_id(number));
 }
 
-void VersionStore::put(pages::WriteGuard& page, VersionAddress address, const Version& version,
+void VersionStore::put(char* page, VersionAddress address, const Version& version,
                        std::string_view encoded) {
-  char* at = page.data() + offset_of(address);
+  char* at = page + offset_of(address);
   store(at, static_cast<Length>(encoded.size()));
   const char* end = copy_bytes(encoded, at + sizeof(Length));
 
-  VersionPageSummary summary = summary_of(page.data());
-  summary.add(version, end - page.data());
-  store(page.data() + kSummaryOffset, summary);
+  VersionPageSummary summary = summary_of(page);
+  summary.add(version, end - page);
+  store(page + kSummaryOffset, summary);
 }
 
 std::optional<Version> VersionStore::read(VersionAddress address, std::string& buffer,
@@ -174,7 +179,8 @@ VersionPageSummary VersionStore::summary(VersionPageNumber number) const {
 VersionPageNumber VersionStore::first_page_since(TxnId writer, Source source) const {
   const auto is_older = [&](VersionPageNumber number) {
     if (source == Source::kAnywhere || remembered_summary(number)) {
-      return summary(number).newest_writer < writer;
+      bool older = false;
+      return log::is_undamaged([&] { older = summary(number).newest_writer < writer; }) && older;
     }
     const std::optional<pages::ReadGuard> page = pool_.read_if_cached(version_page_id(number));
     const pages::RacyReads racy;

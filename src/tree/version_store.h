@@ -91,8 +91,9 @@ class VersionStore {
   Reservation reserve(Shelf shelf, unsigned lane, const Version& version,
                       std::size_t version_bytes);
   // For replay, where the primary has chosen the address. None if the page is dropped or lacking.
-  std::optional<pages::WriteGuard> latch_to_redo(pages::Redo& redo, VersionAddress address);
-  static void put(pages::WriteGuard& page, VersionAddress address, const Version& version,
+  std::optional<pages::WriteGuard> latch_to_redo(pages::Redo& redo, VersionAddress address,
+                                                 std::string_view encoded);
+  static void put(char* page, VersionAddress address, const Version& version,
                   std::string_view encoded);
 
   // The result points into `buffer`. None if the version was dropped, or would need the disk.
@@ -101,7 +102,7 @@ class VersionStore {
                               Source source = Source::kAnywhere) const;
   VersionPageSummary summary(VersionPageNumber number) const;
   // The first page with a version by `writer` or a later one, or about that, since writers only
-  // roughly rise with pages. It may be too early if it would need the disk.
+  // roughly rise with pages. It may be too early if it would need the disk, or a damaged page.
   VersionPageNumber first_page_since(TxnId writer, Source source) const;
   VersionPage read_page(VersionPageNumber number) const;
   // These bring pages into memory together: those listed, or those of a range that may name a

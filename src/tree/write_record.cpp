@@ -69,13 +69,13 @@ void WriteRecord::replay_on(Forest& forest, Lsn position, pages::WriteGuard& pag
   if (page.id() == leaf) {
     return apply_to_leaf(forest, position, page);
   }
-  VersionStore::put(page, address, version, encoded_version);
+  VersionStore::put(page.data(), address, version, encoded_version);
   page.mark_changed(position);
 }
 
 void WriteRecord::replay(Forest& forest, const log::Record& record) const {
   pages::Redo redo(forest.pool, record);
-  if (auto page = forest.versions.latch_to_redo(redo, address)) {
+  if (auto page = forest.versions.latch_to_redo(redo, address, encoded_version)) {
     replay_on(forest, record.end, *page);
   }
   forest.versions.deletions().add(version.deleted_bytes);

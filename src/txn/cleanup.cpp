@@ -9,6 +9,7 @@
 #include "tree/latched_entry.h"
 #include "tree/structure.h"
 #include "txn/graveyard.h"
+#include "txn/orphans.h"
 #include "txn/retention.h"
 
 namespace baton::txn {
@@ -42,6 +43,7 @@ Cleanup::Cleanup(Core& core)
 bool Cleanup::step() {
   raise_floor();
   const TxnId floor = core_.order.logged_floor();
+  stranded_ = core_.order.published()->stranded;
   schedule_point("cleanup.floor_logged");
 
   const bool more_pages = is_purging_ || gather_tombstones(floor);
@@ -57,7 +59,7 @@ bool Cleanup::step() {
     cleaned_ = gathered_;
     is_purging_ = false;
   }
-  unless_damaged([&] { free_dead_trees(core_.forest, floor); });
+  unless_damaged([&] { free_dead_trees(core_.forest, floor, stranded_); });
   drop_cleaned_pages();
   if (more_pages || !tombstones_.empty()) {
     return true;
@@ -143,7 +145,7 @@ std::size_t Cleanup::purge_leaf(TreeId tree, std::span<const KeyBatch::Item> ite
     return items.size();
   }
   const std::size_t covered = entry->count_in_leaf(items, &KeyBatch::Item::key);
-  if (std::move(*entry).purge_leaf(floor)) {
+  if (std::move(*entry).purge_leaf(floor, stranded_)) {
     tree::merge_if_thin(core_.forest, tree, key);
   }
   return covered;
@@ -199,7 +201,7 @@ void Cleanup::enforce_retention_limit() {
   if (needed == TxnId{}) {
     return;
   }
-  const TxnId oldest_writer = core_.order.published()->xmin();
+  const TxnId oldest_writer = core_.order.published()->horizon();
   if (oldest_writer < needed) {
     core_.participants.interrupt_writer(
         oldest_writer,
@@ -228,9 +230,12 @@ void Cleanup::drop_cleaned_pages() {
     versions.drop_before(pending_drop_->end);
     pending_drop_.reset();
   }
-  if (!pending_drop_ && cleaned_ > versions.begin()) {
-    pending_drop_ = {cleaned_, core_.log.append(log::RecordType::kVersionsDropped,
-                                                encode_versions_dropped(cleaned_))};
+  const tree::VersionPageNumber wanted =
+      std::max(core_.orphans->stranded().first_wanted_page(), versions.begin());
+  const bool keeps = wanted < cleaned_ && versions.bytes_kept_from(wanted) <= version_limit(core_);
+  if (const auto end = keeps ? wanted : cleaned_; !pending_drop_ && end > versions.begin()) {
+    pending_drop_ = {
+        end, core_.log.append(log::RecordType::kVersionsDropped, encode_versions_dropped(end))};
   }
 }
 

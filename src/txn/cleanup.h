@@ -46,7 +46,8 @@ class Cleanup {
   tree::VersionPageNumber cleaned_;
   tree::VersionPageNumber gathered_;  // The pages from cleaned_ to here name tombstones_.
   KeyBatch tombstones_;
-  bool is_purging_ = false;  // Then no more are gathered until they have all gone.
+  std::vector<TxnId> stranded_;  // At least those below this step's floor.
+  bool is_purging_ = false;      // Then no more are gathered until they have all gone.
   std::optional<PendingDrop> pending_drop_;
   std::map<tree::VersionPageNumber, TxnId> damaged_;  // No writer in such a page is newer.
   std::string last_damage_;

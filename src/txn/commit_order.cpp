@@ -155,6 +155,11 @@ Lsn CommitOrder::append_abort(TxnId id) {
   return append_ending(log::RecordType::kAbort, {id});
 }
 
+void CommitOrder::append_stranding(TxnId id) {
+  before_abort_(id);
+  append_ending(log::RecordType::kAbort, {.id = id, .strands = true});
+}
+
 void CommitOrder::append_floor(const FloorRecord& record) {
   const std::scoped_lock lock(mutex_);
   log_.append(log::RecordType::kFloor, record.encode());

@@ -60,6 +60,7 @@ class CommitOrder {
   void secure(TxnId id);
   Lsn append_commit(TxnId id, bool changed_schema);
   Lsn append_abort(TxnId id);
+  void append_stranding(TxnId id);
   void append_floor(const FloorRecord& record);
 
   // The snapshot at the log's appended end, and single facts about it.

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "log/file_format.h"
 #include "tree/descent.h"
 #include "tree/latched_entry.h"
 #include "tree/page_map.h"
@@ -20,6 +21,10 @@ struct Grave {
   std::string counter;  // If the tree is kCounterTree, only this key of it goes.
 };
 
+TxnId writer_of(const Grave& grave) {
+  return TxnId{__builtin_bswap64(load<std::uint64_t>(grave.key.data()))};
+}
+
 std::vector<Grave> graves_below(tree::Forest& forest, TxnId floor) {
   const std::string end = grave_key(floor, 0);
   const auto copy = std::make_unique<tree::PageBuffer>();
@@ -37,15 +42,6 @@ std::vector<Grave> graves_below(tree::Forest& forest, TxnId floor) {
     }
   }
   return graves;
-}
-
-void remove_entry(tree::Forest& forest, TreeId tree, std::string_view key) {
-  tree::PageChange change(forest);
-  if (auto entry = LatchedEntry::find(forest, tree, key); entry->exists()) {
-    std::move(*entry).remove(change);
-    change.commit();
-    tree::merge_if_thin(forest, tree, key);
-  }
 }
 
 }  // namespace
@@ -87,8 +83,10 @@ void dig_counter_grave(tree::Forest& forest, TxnId writer, std::string_view key,
 
 std::map<TxnId, std::uint64_t> list_dropped_bytes(tree::Forest& forest) {
   std::map<TxnId, std::uint64_t> dropped;
-  for (const Grave& grave : graves_below(forest, TxnId{UINT64_MAX})) {
-    dropped[TxnId{__builtin_bswap64(load<std::uint64_t>(grave.key.data()))}] += grave.bytes;
+  std::vector<Grave> graves;
+  log::is_undamaged([&] { graves = graves_below(forest, TxnId{UINT64_MAX}); });
+  for (const Grave& grave : graves) {
+    dropped[writer_of(grave)] += grave.bytes;
   }
   return dropped;
 }
@@ -101,8 +99,11 @@ std::uint64_t dropped_bytes_kept(tree::Forest& forest, TxnId xmin) {
   return kept;
 }
 
-void free_dead_trees(tree::Forest& forest, TxnId floor) {
+void free_dead_trees(tree::Forest& forest, TxnId floor, std::span<const TxnId> stranded) {
   for (const Grave& grave : graves_below(forest, floor)) {
+    if (std::ranges::count(stranded, writer_of(grave)) != 0) {
+      continue;
+    }
     if (grave.tree == kCounterTree) {
       remove_entry(forest, kCounterTree, grave.counter);
       remove_entry(forest, kGraveyardTree, grave.key);

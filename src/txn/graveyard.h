@@ -7,6 +7,7 @@
 
 #include <cstdint>
 #include <map>
+#include <span>
 #include <string>
 
 #include "tree/forest.h"
@@ -26,9 +27,11 @@ std::string counter_grave_value(std::string_view counter);
 void dig_counter_grave(tree::Forest& forest, TxnId writer, std::string_view key,
                        std::string_view counter);
 
-void free_dead_trees(tree::Forest& forest, TxnId floor);
+// The `stranded` are below the floor without having finished.
+void free_dead_trees(tree::Forest& forest, TxnId floor, std::span<const TxnId> stranded);
 
-// The trees that wait to be freed, as the bytes that each transaction dropped.
+// The trees that wait to be freed, as the bytes that each transaction dropped. None if the list
+// is damaged.
 std::map<TxnId, std::uint64_t> list_dropped_bytes(tree::Forest& forest);
 // Of those, what a snapshot with this xmin keeps.
 std::uint64_t dropped_bytes_kept(tree::Forest& forest, TxnId xmin);

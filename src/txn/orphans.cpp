@@ -2,11 +2,12 @@
 
 #include <numeric>
 
+#include "log/file_format.h"
 #include "txn/undo.h"
 
 namespace baton::txn {
 
-Orphans::Orphans(Core& core, const ReplayState& state) : core_(core) {
+Orphans::Orphans(Core& core, const ReplayState& state) : core_(core), stranded_(core) {
   const auto add = [&](TxnId id) {
     Orphan& orphan = orphans_.emplace_back();
     orphan.participant.owner = "rollback after a restart";
@@ -17,6 +18,10 @@ Orphans::Orphans(Core& core, const ReplayState& state) : core_(core) {
       orphan.participant.first_version_page = orphan.first;
     }
     core_.participants.add_writer(orphan.participant);
+    if (state.snapshot.is_stranded(id)) {
+      stranded_.adopt(orphan.participant, Stranded::Logged::kYes);
+      orphans_.pop_back();
+    }
   };
   for (const TxnId id : state.snapshot.unfinished) {
     add(id);
@@ -49,9 +54,15 @@ void Orphans::undo_next_page(Orphan& orphan) {
     versions.fetch(numbers);
   }
   for (bool undid = false; orphan.end > stop && !undid; --orphan.end) {
-    undid = versions.summary(orphan.end - 1).newest_writer >= orphan.participant.id;
-    if (undid) {
-      undo_page(core_.forest, orphan.participant.id, orphan.end - 1);
+    const TxnId id = orphan.participant.id;
+    const auto undo = [&] {
+      undid = versions.summary(orphan.end - 1).newest_writer >= id;
+      if (undid) {
+        undo_page(core_.forest, id, orphan.end - 1);
+      }
+    };
+    if (!log::is_undamaged(undo)) {
+      stranded_.undo_or_owe(id, orphan.end - 1, orphan.first);
     }
   }
 }
@@ -70,9 +81,13 @@ bool Orphans::step() {
     undo_next_page(orphan);
     return true;
   }
-  core_.order.append_abort(orphan.participant.id);
-  runtime::WakeBatch wakes;
-  core_.participants.remove_writer(orphan.participant, wakes);
+  if (UndoDebts(core_.forest, orphan.participant.id).any()) {
+    stranded_.adopt(orphan.participant, Stranded::Logged::kNo);
+  } else {
+    core_.order.append_abort(orphan.participant.id);
+    runtime::WakeBatch wakes;
+    core_.participants.remove_writer(orphan.participant, wakes);
+  }
   orphans_.pop_front();
   return true;
 }

@@ -6,6 +6,7 @@
 #include <list>
 
 #include "txn/core.h"
+#include "txn/stranded.h"
 
 namespace baton::txn {
 
@@ -18,8 +19,11 @@ class Orphans {
   void adopt(Participant& writer, VersionSpan span);
 
   // Undoes one page of one of them, each in turn, so that a huge one does not keep the others' rows
-  // locked. Returns false if there are none. Throws SqlError if a page is not to be had.
+  // locked. Returns false if there are none. Throws SqlError if a page is out of reach.
   bool step();
+
+  // Has those that damage keeps from ending.
+  Stranded& stranded() { return stranded_; }
 
  private:
   struct Orphan {
@@ -32,6 +36,7 @@ class Orphans {
   void undo_next_page(Orphan& orphan);
 
   Core& core_;
+  Stranded stranded_;
   std::list<Orphan> orphans_;  // Used by step() alone.
   runtime::Mutex mutex_;
   std::list<Orphan> adopted_;  // Guarded by mutex_.

@@ -73,7 +73,7 @@ void vouch_for_marks(Core& core, TxnId id) {
 
 Fate fate_of(Core& core, const Snapshot& snapshot, TxnId id) {
   if (!snapshot.finished(id)) {
-    return Fate::kInProgress;
+    return snapshot.is_stranded(id) ? Fate::kAborted : Fate::kInProgress;
   }
   for (const auto& [first, last, after_loss] : core.order.skipped()) {
     if (first <= id && id <= last) {

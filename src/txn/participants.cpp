@@ -69,7 +69,7 @@ TxnId Participants::oldest_writer() {
   for (Shard& shard : shards_) {
     const std::scoped_lock lock(shard.lock);
     for (const auto& [id, writer] : shard.writers) {
-      oldest = std::min(oldest, id);
+      oldest = writer->is_stranded ? oldest : std::min(oldest, id);
     }
   }
   return oldest;
@@ -83,6 +83,9 @@ bool Participants::enter_row_lock(TxnId id, const LockName& row, LockMode mode) 
     return false;
   }
   Participant& writer = *found->second;
+  if (writer.is_stranded) {
+    throw left_by_stranded(id);
+  }
   if (const std::optional<Grant> grant = locks_.enter_holder(writer.locker, row, mode)) {
     writer.entered_rows.push_back(*grant);
   }
@@ -114,7 +117,9 @@ void Participants::list_holders(std::vector<PinRegistry::Holder>& holders) {
   for (Shard& shard : shards_) {
     const std::scoped_lock lock(shard.lock);
     for (const auto& [id, writer] : shard.writers) {
-      holders.push_back({writer->owner, id, writer->writing_since});
+      if (!writer->is_stranded) {
+        holders.push_back({writer->owner, id, writer->writing_since});
+      }
     }
   }
 }

@@ -35,6 +35,7 @@ struct Participant {
   Locker locker;
   std::string owner;
   TxnId id{};
+  bool is_stranded = false;  // As in stranded.h. Set before it is listed.
   Deadline writing_since = Clock::now();
   std::atomic<tree::VersionPageNumber> first_version_page = kNoVersions;
   std::shared_ptr<runtime::Task> task;  // Runs the transaction, if a session does.
@@ -61,8 +62,9 @@ class Participants {
   void hand_over(Participant& writer, Participant& heir, runtime::WakeBatch& wakes);
 
   bool is_writing(TxnId id);
-  TxnId oldest_writer();  // The greatest ID if there is none.
+  TxnId oldest_writer();  // The greatest ID if there is none but the stranded.
   // Enters the row lock of the writer `id`, unless that has finished. The row's leaf is latched.
+  // Throws SqlError (XX001) for a stranded one.
   bool enter_row_lock(TxnId id, const LockName& row, LockMode mode);
   void interrupt_writer(TxnId id, const SqlError& error);
   void list_writers(tree::VersionPageNumber last_page, std::map<TxnId, VersionSpan>& writers);

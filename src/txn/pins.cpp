@@ -37,7 +37,7 @@ PinRegistry::Shard& PinRegistry::own_shard() {
 
 std::optional<Pin> PinRegistry::add(Shard& shard, std::shared_ptr<const Snapshot> snapshot,
                                     const std::string& owner) {
-  if (snapshot->xmin() < floor_) {
+  if (snapshot->horizon() < floor_) {
     return std::nullopt;
   }
   if (shard.spare.empty()) {
@@ -68,7 +68,7 @@ std::optional<Pin> PinRegistry::pin(std::shared_ptr<const Snapshot> snapshot,
   counters_.imports_during_raise += raising_ ? 1 : 0;
   Shard& shard = own_shard();
   const std::scoped_lock lock(shard.lock);
-  counters_.imports_below_floor += snapshot->xmin() < floor_ ? 1 : 0;
+  counters_.imports_below_floor += snapshot->horizon() < floor_ ? 1 : 0;
   return add(shard, std::move(snapshot), owner);
 }
 
@@ -95,7 +95,7 @@ TxnId PinRegistry::least_xmin(TxnId published_xmin) const {
   for (const Shard& shard : shards_) {
     for (const Slot& slot : shard.pinned) {
       if (slot.revocation == Revocation::kNone) {
-        least = std::min(least, slot.snapshot->xmin());
+        least = std::min(least, slot.snapshot->horizon());
       }
     }
     schedule_point("pins.horizon_passed_shard");
@@ -104,13 +104,13 @@ TxnId PinRegistry::least_xmin(TxnId published_xmin) const {
 }
 
 TxnId PinRegistry::horizon() {
-  const TxnId published_xmin = order_.published()->xmin();
+  const TxnId published_xmin = order_.published()->horizon();
   const Everything locked(*this);
   return least_xmin(published_xmin);
 }
 
 TxnId PinRegistry::raise_floor() {
-  const TxnId published_xmin = order_.published()->xmin();
+  const TxnId published_xmin = order_.published()->horizon();
   raising_ = true;
   const Everything locked(*this);
   floor_ = least_xmin(published_xmin);
@@ -123,7 +123,7 @@ void PinRegistry::force_floor(TxnId floor, Revocation cause) {
   floor_ = std::max(floor, floor_.load());
   for (Shard& shard : shards_) {
     for (Slot& slot : shard.pinned) {
-      if (slot.snapshot->xmin() < floor && slot.revocation == Revocation::kNone) {
+      if (slot.snapshot->horizon() < floor && slot.revocation == Revocation::kNone) {
         slot.revocation = cause;
         ++counters_.revocations;
       }
@@ -137,7 +137,7 @@ std::vector<PinRegistry::Holder> PinRegistry::holders() {
     const std::scoped_lock lock(shard.lock);
     for (const Slot& slot : shard.pinned) {
       if (slot.revocation == Revocation::kNone) {
-        holders.push_back({*slot.owner, slot.snapshot->xmin(), slot.since});
+        holders.push_back({*slot.owner, slot.snapshot->horizon(), slot.since});
       }
     }
   }

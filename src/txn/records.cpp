@@ -30,7 +30,7 @@ Loss decode_loss(ByteReader& from) {
 }  // namespace
 
 std::string encode_ending(const Ending& ending) {
-  std::string payload = encode_flagged(ending.id, ending.changed_schema);
+  std::string payload = encode_flagged(ending.id, ending.changed_schema || ending.strands);
   if (ending.commit_time != 0) {
     payload.append(reinterpret_cast<const char*>(&ending.commit_time), kTimeBytes);
   }
@@ -42,8 +42,9 @@ std::string encode_ending(const Ending& ending) {
 
 Ending decode_ending(const log::Record& record) {
   ByteReader from(record.payload);
-  const auto [id, changed_schema] = decode_flagged(from);
-  Ending ending{id, record.end, changed_schema};
+  const auto [id, flag] = decode_flagged(from);
+  Ending ending{id, record.end};
+  (record.type == log::RecordType::kCommit ? ending.changed_schema : ending.strands) = flag;
   if (!from.done() && record.type == log::RecordType::kAbort) {
     ending.skipped_from = from.varint<TxnId>();
     ending.after_loss = decode_loss(from);

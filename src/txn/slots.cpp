@@ -285,7 +285,7 @@ TxnId Slots::make_mark() {
   return mark;
 }
 
-bool Slots::has_passed(TxnId mark) { return core_.order.published()->xmin() > mark; }
+bool Slots::has_passed(TxnId mark) { return core_.order.published()->horizon() > mark; }
 
 Slot Slots::claim(const SlotRequest& request, User user) {
   const Slot& told = request.slot;

@@ -10,7 +10,15 @@ void Snapshot::advance(const Ending& ending) {
   if (ending.changed_schema) {
     schema_version = ending.position;
   }
+  if (ending.strands) {
+    for (; xmax <= ending.id; xmax = successor(xmax)) {
+      unfinished.push_back(xmax);
+    }
+    stranded.push_back(ending.id);
+    return;
+  }
   if (ending.id < xmax) {
+    std::erase(stranded, ending.id);
     const auto* found = std::ranges::lower_bound(unfinished, ending.id);
     CHECK(found != unfinished.end() && *found == ending.id, "transaction {} ends twice",
           raw(ending.id));
@@ -24,12 +32,23 @@ void Snapshot::advance(const Ending& ending) {
   xmax = successor(ending.id);
 }
 
+TxnId Snapshot::first_not_stranded() const {
+  const auto* first =
+      std::ranges::find_if_not(unfinished, [this](TxnId id) { return is_stranded(id); });
+  return first == unfinished.end() ? xmax : *first;
+}
+
+// A stranded ID is there twice.
 void Snapshot::encode(ByteWriter& to) const {
-  to.varint(position).varint(schema_version).varint(xmax).varint(unfinished.size());
+  to.varint(position).varint(schema_version).varint(xmax);
+  to.varint(unfinished.size() + stranded.size());
   TxnId before{};
   for (const TxnId id : unfinished) {
     to.varint(raw(id) - raw(before));
     before = id;
+    if (is_stranded(id)) {
+      to.varint(0);
+    }
   }
 }
 
@@ -37,10 +56,18 @@ Snapshot Snapshot::decode(ByteReader& from) {
   Snapshot snapshot{from.varint<Lsn>(), from.varint<Lsn>(), from.varint<TxnId>()};
   std::uint64_t id = 0;
   for (auto left = from.varint(); left > 0; --left) {
-    id += from.varint();
-    snapshot.unfinished.push_back(TxnId{id});
+    const std::uint64_t step = from.varint();
+    id += step;
+    step == 0 ? snapshot.stranded.push_back(TxnId{id}) : snapshot.unfinished.push_back(TxnId{id});
   }
   return snapshot;
+}
+
+SqlError left_by_stranded(TxnId writer) {
+  return SqlError(sqlstate::kDataCorrupted,
+                  "a damaged page keeps transaction {} from being rolled back in this row",
+                  raw(writer))
+      .with_hint("Run \"baton check\". The row comes back if that page reads well again.");
 }
 
 }  // namespace baton::txn

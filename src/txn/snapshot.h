@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <chrono>
 #include <optional>
+#include <vector>
 
 #include "base/bytes.h"
+#include "base/error.h"
 #include "base/ids.h"
 
 namespace baton::txn {
@@ -24,7 +26,8 @@ struct Ending {
   std::int64_t commit_time = 0;
   // If not zero, this is an abort that also ends every ID from there up to its own.
   TxnId skipped_from{};
-  Loss after_loss{};  // Of such a one.
+  Loss after_loss{};     // Of such a one.
+  bool strands = false;  // It is an abort that leaves the transaction unfinished (stranded.h).
 };
 
 // IDs that no transaction in this log has had, though ones that were lost or dumped may have.
@@ -45,8 +48,12 @@ struct Snapshot {
   TxnId xmax{1};                              // This ID and all above it are unfinished.
   absl::InlinedVector<TxnId, 16> unfinished;  // Those below xmax, in order.
   std::int64_t commit_time = 0;               // Of the last commit. encode() leaves it out.
+  std::vector<TxnId> stranded;                // Those of the unfinished that will never commit.
 
   TxnId xmin() const { return unfinished.empty() ? xmax : unfinished.front(); }
+  // The floor may rise to here: that is xmin(), were it not for the stranded.
+  TxnId horizon() const { return stranded.empty() ? xmin() : first_not_stranded(); }
+  bool is_stranded(TxnId id) const { return std::ranges::count(stranded, id) != 0; }
 
   bool finished(TxnId id) const {
     return id < xmin() || (id < xmax && !std::ranges::binary_search(unfinished, id));
@@ -56,6 +63,12 @@ struct Snapshot {
 
   void encode(ByteWriter& to) const;
   static Snapshot decode(ByteReader& from);
+
+ private:
+  TxnId first_not_stranded() const;
 };
+
+// For a row that such a one changed, and that cannot be given as it was.
+SqlError left_by_stranded(TxnId writer);
 
 }  // namespace baton::txn

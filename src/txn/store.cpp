@@ -150,6 +150,9 @@ void Store::promote() {
       return !core_->chores_paused && orphans_->step() ? Duration::zero() : kIdleInterval;
     });
   });
+  stranded_thread_ = std::jthread([this](const std::stop_token& stop) {
+    repeat_until_stopped("late rollback", stop, [&] { return orphans_->stranded().settle(stop); });
+  });
   if (core_->options.background_cleanup) {
     cleanup_thread_ = std::jthread([this](const std::stop_token& stop) {
       repeat_until_stopped("cleanup", stop, [&] {

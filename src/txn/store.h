@@ -143,6 +143,7 @@ class Store {
   runtime::Mutex cleanup_mutex_;
   std::unique_ptr<Cleanup> cleanup_;  // Guarded by cleanup_mutex_.
   std::jthread rollback_thread_;
+  std::jthread stranded_thread_;
   std::jthread cleanup_thread_;
 };
 

@@ -173,7 +173,7 @@ void Transaction::import_snapshot(std::string_view token) {
   std::unique_lock lock(core_.confirmer_mutex);
   const std::function<bool(TxnId)> confirm = core_.confirm_pin;
   lock.unlock();
-  if (!core_.order.leading() && confirm && !confirm(snapshot->xmin())) {
+  if (!core_.order.leading() && confirm && !confirm(snapshot->horizon())) {
     throw expired_snapshot();
   }
   snapshot_pin_.emplace(std::move(*pin));

@@ -31,6 +31,16 @@ void add_version(tree::Forest& forest, tree::VersionAddress address, UndoBatch& 
   batch.add(bytes, address);
 }
 
+// Page order does not say which of two versions on different shelves came first, so each
+// entry's chain is followed back to any insert.
+void undo_chains(tree::Forest& forest, UndoBatch& batch) {
+  for (auto left = batch.undo(); !left.empty(); left = batch.undo()) {
+    for (const tree::VersionAddress address : left) {
+      add_version(forest, address, batch);
+    }
+  }
+}
+
 }  // namespace
 
 void UndoList::add(Shelf shelf, tree::VersionAddress address) {
@@ -92,16 +102,16 @@ void UndoList::clear() {
   last_ = {};
 }
 
-// Page order does not say which of two versions on different shelves came first, so each
-// entry's chain is followed back to any insert.
 void undo_page(tree::Forest& forest, TxnId writer, tree::VersionPageNumber page) {
   UndoBatch batch(forest, writer);
   add_page(forest, writer, page, {}, batch);
-  for (auto left = batch.undo(); !left.empty(); left = batch.undo()) {
-    for (const tree::VersionAddress address : left) {
-      add_version(forest, address, batch);
-    }
-  }
+  undo_chains(forest, batch);
+}
+
+void undo_version(tree::Forest& forest, TxnId writer, const tree::VersionPage::Item& item) {
+  UndoBatch batch(forest, writer);
+  batch.add(item.bytes, item.address);
+  undo_chains(forest, batch);
 }
 
 }  // namespace baton::txn

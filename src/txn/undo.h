@@ -34,5 +34,7 @@ class UndoList {
 // For a transaction that has no list, and is undone whole: call with each page that may hold its
 // versions, newest first.
 void undo_page(tree::Forest& forest, TxnId writer, tree::VersionPageNumber page);
+// The same for one of its versions in such a page.
+void undo_version(tree::Forest& forest, TxnId writer, const tree::VersionPage::Item& item);
 
 }  // namespace baton::txn

@@ -39,7 +39,7 @@ bool View::sees(const Stamp& stamp) const {
 // A young snapshot needs only the newest versions, and the base may be long gone from memory.
 bool View::may_use_base(const Stamp& stamp) const {
   return stamp.base.address != tree::VersionAddress{} && !is_own(stamp) &&
-         raw(stamp.writer) >= raw(snapshot().xmin()) + core_->options.old_snapshot_transactions;
+         raw(stamp.writer) >= raw(snapshot().horizon()) + core_->options.old_snapshot_transactions;
 }
 
 void View::step_back(Stamp& stamp, std::string& value, bool may_skip) const {
@@ -54,6 +54,9 @@ void View::step_back(Stamp& stamp, std::string& value, bool may_skip) const {
     schedule_point("view.before_version");
     std::optional<tree::Version> version = core_->forest.versions.read(address, buffer);
     pin().check();
+    if (is_needed && !version && snapshot().is_stranded(stamp.writer)) {
+      throw left_by_stranded(stamp.writer);
+    }
     CHECK(!is_needed || (version && version->replaced),
           "version {} is gone while a snapshot needs it", raw(address));
     return version;

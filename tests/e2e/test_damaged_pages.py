@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 
 import psycopg
 import pytest
@@ -14,13 +15,38 @@ TABLES = f"""CREATE TABLE sound (n int); INSERT INTO sound VALUES (1);
     FROM generate_series(1, 5000) id"""
 
 
-def damage_marked_page(node):
-    with min((node.folder / "node0/pages").iterdir()).open("r+b") as file:
+def replace_in_pages(data, which, old, new):
+    """`which` is min for the trees' file, and max for the old versions'."""
+    with which((data / "pages").glob("?" * 16)).open("r+b") as file:
         stored = file.read()
-        assert MARK.encode() in stored
-        for offset in range(len(stored)):
-            if stored.startswith(MARK.encode(), offset):
-                os.pwrite(file.fileno(), b"P", offset)
+        assert old.encode() in stored
+        for found in re.finditer(old.encode(), stored):
+            os.pwrite(file.fileno(), new.encode(), found.start())
+        os.fsync(file.fileno())
+
+
+def damage_marked_page(node, which=min):
+    replace_in_pages(node.folder / "node0", which, MARK, MARK.swapcase())
+
+
+def mend_marked_page(node, which=min):
+    replace_in_pages(node.folder / "node0", which, MARK.swapcase(), MARK)
+
+
+def start_again(node):
+    node.start_node(0)
+    node.wait_until_all_serve()
+
+
+def churn_and_clean_up(node):
+    node.psql("CREATE TABLE IF NOT EXISTS churn (note text);"
+              "INSERT INTO churn SELECT md5(n::text) FROM generate_series(1, 100000) n")
+    node.psql("DELETE FROM churn")
+
+    def is_clean():
+        status = node.status()[node.primary()]
+        return status["cleanup_bytes"] + status["retained_bytes"] < 1 << 20
+    wait_until(is_clean, "the old versions are gone")
 
 
 def assert_only_that_page_fails(node):
@@ -35,8 +61,7 @@ def test_the_node_opens_though_its_log_changes_the_page(standalone):
                     "UPDATE sound SET n = 2")
     standalone.kill(0)
     damage_marked_page(standalone)
-    standalone.start_node(0)
-    standalone.wait_until_all_serve()
+    start_again(standalone)
     assert standalone.rows("TABLE sound") == [(2,)]
     assert_only_that_page_fails(standalone)
 
@@ -48,13 +73,6 @@ def test_cleanup_goes_on_past_the_page(standalone):
         standalone.psql("DELETE FROM hurt WHERE id = 2001; CHECKPOINT")
         standalone.kill(0)
     damage_marked_page(standalone)
-    standalone.start_node(0)
-    standalone.wait_until_all_serve()
+    start_again(standalone)
     assert_only_that_page_fails(standalone)
-    standalone.psql("CREATE TABLE churn AS SELECT md5(n::text) FROM generate_series(1, 100000) n;"
-                    "DELETE FROM churn")
-
-    def is_clean():
-        status = standalone.status()[0]
-        return status["cleanup_bytes"] + status["retained_bytes"] < 1 << 20
-    wait_until(is_clean, "the old versions are gone")
+    churn_and_clean_up(standalone)

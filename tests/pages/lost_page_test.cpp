@@ -39,7 +39,8 @@ class LostPage : public testing::TestWithParam<Peers> {
   }
   // Replay meets a record that adds one to the page, and can or cannot describe that.
   void replay_a_change(bool described) {
-    const log::Record record{log::RecordType::kWrite, append_saved(node->storage.log(), ""), ""};
+    const log::Record record{log::RecordType::kWrite,
+                             node->storage.log().append(log::RecordType::kWrite, ""), ""};
     Redo redo(node->storage.pool(), record);
     EXPECT_FALSE(redo.latch(kVictim, [&](std::string& change) {
       if (described) {
@@ -75,6 +76,27 @@ TEST_P(LostPage, KeepsWhatItMissedThroughARestart) {
   reopen();
   disk.set_unreadable(slice, std::nullopt);
   EXPECT_EQ(node->count(kVictim), 2U);
+}
+
+TEST_P(LostPage, ComesBackHoweverMuchItMissed) {
+  constexpr std::uint64_t kChanges = 3 * ChangeQueues::kMostBytes / sizeof(PageId);
+  const auto count_files = [&] { return disk.list("/node/pages").size(); };
+  const std::size_t files = count_files();
+  disk.set_unreadable(slice, io::kBlockBytes);
+  for (int half = 0; half < 2; ++half) {
+    for (std::uint64_t count = 0; count < kChanges / 2; ++count) {
+      replay_a_change(true);
+    }
+    reopen();
+  }
+  EXPECT_GT(count_files(), files);
+  disk.set_unreadable(slice, std::nullopt);
+  node->storage.borrower().look_again(kVictim);
+  node->add(kVictim, PageId{2});
+  node->storage.pool().write(kVictim).mark_for_writing();
+  reopen();
+  EXPECT_EQ(node->count(kVictim), kChanges + 2);
+  EXPECT_EQ(count_files(), files);
 }
 
 TEST_P(LostPage, NeverComesBackWithoutAChange) {

@@ -34,10 +34,10 @@ std::string current_snapshot(const Call& call) {
     throw unsupported("pg_current_snapshot() outside a query");
   }
   const txn::Snapshot& snapshot = env.transaction.show_snapshot(*env.running_view());
-  types::IdSnapshot shown{static_cast<std::int64_t>(raw(snapshot.xmin())),
+  types::IdSnapshot shown{static_cast<std::int64_t>(raw(snapshot.horizon())),
                           static_cast<std::int64_t>(raw(snapshot.xmax))};
   for (const TxnId id : snapshot.unfinished) {
-    if (id != env.transaction.id()) {
+    if (id != env.transaction.id() && !snapshot.is_stranded(id)) {
       shown.in_progress.push_back(static_cast<std::int64_t>(raw(id)));
     }
   }

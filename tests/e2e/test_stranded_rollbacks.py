@@ -1,0 +1,78 @@
+"""A rollback that needs a damaged page costs only the rows that the page keeps it from undoing."""
+
+import psycopg
+import pytest
+from harness import wait_until
+from test_damaged_pages import (MARK, TABLES, churn_and_clean_up, damage_marked_page,
+                                mend_marked_page, start_again)
+
+DIGEST = "SELECT count(*), sum(n), sum(length(note)) FROM hurt"
+
+
+def strand(node, which, changes):
+    """Returns the digest that a whole rollback would leave."""
+    node.psql(TABLES)
+    right = node.rows(DIGEST)
+    unfinished = node.connect()
+    unfinished.execute(f"BEGIN; UPDATE sound SET n = 5; {changes}; INSERT INTO sound VALUES (6)")
+    node.psql("CHECKPOINT")
+    node.kill(0)
+    damage_marked_page(node, which)
+    start_again(node)
+    wait_until(lambda: "from being rolled back in full" in log_of(node), "it has done what it can")
+    return right
+
+
+def log_of(node):
+    return (node.folder / "node0.log").read_text()
+
+
+def wait_until_it_ends(node):
+    wait_until(lambda: "is rolled back in full" in log_of(node), "the rollback ends")
+
+
+def test_a_leaf_comes_back_undone_long_after_its_versions_have_gone(standalone):
+    right = strand(standalone, min, "UPDATE hurt SET n = 1 WHERE id IN (2000, 4000);"
+                   "DELETE FROM hurt WHERE id IN (1999, 2001); INSERT INTO hurt VALUES (2001, 3);"
+                   "UPDATE hurt SET n = 2 WHERE id = 2000")
+    standalone.psql("UPDATE sound SET n = n + 1")
+    assert standalone.rows("TABLE sound") == [(2,)]
+    churn_and_clean_up(standalone)
+    standalone.psql("CHECKPOINT")
+    standalone.kill(0)
+    start_again(standalone)
+    churn_and_clean_up(standalone)
+    mend_marked_page(standalone)
+    wait_until_it_ends(standalone)
+    assert standalone.rows(DIGEST) == right
+    standalone.psql("UPDATE hurt SET n = 7")
+
+
+@pytest.mark.parametrize("which", [min, max], ids=["leaf", "versions"])
+def test_dropping_the_table_ends_it(standalone, which):
+    strand(standalone, which, "UPDATE hurt SET n = 1 WHERE id = 2000" if which is min
+           else "UPDATE hurt SET note = '' WHERE id = 2000")
+    standalone.psql("DROP TABLE hurt")
+    if which is max:  # Its version was in the same page.
+        standalone.psql("DROP TABLE sound")
+    wait_until_it_ends(standalone)
+    churn_and_clean_up(standalone)
+
+
+def test_a_page_of_versions_costs_only_the_rows_that_it_would_restore(standalone):
+    right = strand(standalone, max, "UPDATE hurt SET note = '' WHERE id = 2000;"
+                   "DELETE FROM hurt WHERE id = 3000; INSERT INTO hurt VALUES (6000, 1)")
+    for sql in ["SELECT * FROM hurt WHERE id = 2000", "UPDATE hurt SET n = 1 WHERE id = 2000",
+                "INSERT INTO hurt VALUES (3000, 1)"]:
+        with pytest.raises(psycopg.errors.DataCorrupted):
+            standalone.rows(sql)
+    standalone.psql("UPDATE hurt SET n = 0 WHERE id = 2001; DELETE FROM hurt WHERE id = 3001;"
+                    "INSERT INTO hurt VALUES (3001, 0, md5(''))")
+    assert standalone.rows("SELECT * FROM hurt WHERE id = 6000") == []
+    standalone.psql("CREATE TABLE churn AS SELECT generate_series(1, 100000); DELETE FROM churn")
+    wait_until(lambda: standalone.status()[0]["retained_bytes"] < 1 << 20, "the floor has passed")
+    mend_marked_page(standalone, max)
+    wait_until_it_ends(standalone)
+    assert standalone.rows(DIGEST) == right
+    assert standalone.rows("SELECT note FROM hurt WHERE id = 2000") == [(MARK,)]
+    assert standalone.rows("TABLE sound") == [(1,)]
