@@ -45,8 +45,14 @@ constexpr std::size_t kFewestClearedPages = 128;
 }  // namespace
 
 Checkpointer::Checkpointer(Frames& frames, const Evictor& evictor, PageStore& store, log::Log& log,
-                           Room& room, Pace pace)
-    : frames_(frames), evictor_(evictor), store_(store), log_(log), room_(room), pace_(pace) {}
+                           Room& room, Tally& tally, Pace pace)
+    : frames_(frames),
+      evictor_(evictor),
+      store_(store),
+      log_(log),
+      room_(room),
+      tally_(tally),
+      pace_(pace) {}
 
 Checkpointer::~Checkpointer() { stop(); }
 
@@ -130,6 +136,7 @@ bool Checkpointer::await_checkpoint(Deadline deadline) {
 
 bool Checkpointer::write_all(WriteBatch& batch, const GiveUp& give_up) {
   const Note note = take_note();
+  ++tally_.checkpoints_requested;
   if (!wait_saved(note.checkpoint.redo, give_up)) {
     return false;
   }
@@ -230,11 +237,11 @@ void Checkpointer::write_cleared_pages(WriteBatch& batch) {
         frames_.note_cleared(frame);
       }
       if (batch.is_full()) {
-        batch.write();
+        write(batch);
       }
     }
   }
-  batch.write();
+  write(batch);
 }
 
 // All of this takes few blocks or none. A commit frees the old ones of each page written since the
@@ -301,8 +308,16 @@ bool Checkpointer::write_when_saved(WriteBatch& batch, const GiveUp& give_up) {
   if (!wait_saved(batch.newest(), give_up)) {
     return false;
   }
-  batch.write();
+  write(batch);
   return true;
+}
+
+void Checkpointer::write(WriteBatch& batch) {
+  if (const std::size_t pages = batch.frames().size(); pages != 0) {
+    const Deadline began = Clock::now();
+    tally_.checkpoint_pages += batch.write() ? pages : 0;
+    tally_.checkpoint_write_microseconds += (Clock::now() - began) / 1us;
+  }
 }
 
 bool Checkpointer::wait_saved(Lsn position, const GiveUp& give_up) {
@@ -327,11 +342,13 @@ bool Checkpointer::commit(const Checkpoint& checkpoint) {
   if (checkpoint.redo < store_.last_checkpoint().redo) {
     return true;
   }
+  const Deadline began = Clock::now();
   const bool committed = store_.commit(checkpoint, [this] {
     // Every stored page is saved, so after this the log on this disk reaches past all of them.
     log_.remember_saved();
     return !evictor_.has_spilled();
   });
+  tally_.checkpoint_sync_microseconds += (Clock::now() - began) / 1us;
   if (committed) {
     log_.release_before(store_.last_checkpoint().redo);
   }

@@ -23,6 +23,7 @@
 #include "pages/frames.h"
 #include "pages/page_store.h"
 #include "pages/room.h"
+#include "pages/tally.h"
 #include "pages/write_batch.h"
 #include "runtime/sync.h"
 
@@ -40,7 +41,7 @@ class Checkpointer {
   };
 
   Checkpointer(Frames& frames, const Evictor& evictor, PageStore& store, log::Log& log, Room& room,
-               Pace pace);
+               Tally& tally, Pace pace);
   ~Checkpointer();
 
   // start() and stop() are for one thread at a time.
@@ -85,6 +86,7 @@ class Checkpointer {
   bool try_write_group(std::size_t group, WriteBatch& batch, const GiveUp& give_up);
   bool add_when_possible(Frame& frame, WriteBatch& batch, const GiveUp& give_up);
   bool write_when_saved(WriteBatch& batch, const GiveUp& give_up);
+  void write(WriteBatch& batch);
   bool wait_saved(Lsn position, const GiveUp& give_up);
   bool commit(const Checkpoint& checkpoint);
   bool commit(const Note& note);
@@ -96,6 +98,7 @@ class Checkpointer {
   PageStore& store_;
   log::Log& log_;
   Room& room_;
+  Tally& tally_;
   const Pace pace_;
   std::function<Checkpoint()> capture_;
   Lsn opened_at_{};

@@ -160,7 +160,9 @@ bool Evictor::can_spare_frame() {
 void Evictor::evict_or_wait() {
   WriteBatch batch(store_, log_, kForegroundBatchPages);
   constexpr auto kPatience = std::chrono::milliseconds(10);
-  if (evict(batch, kForegroundBatchPages) == 0 && !spilled_.load() &&
+  const std::size_t freed = evict(batch, kForegroundBatchPages);
+  tally_.foreground_pages += batch.pages_written();
+  if (freed == 0 && !spilled_.load() &&
       !log_.wait_saved(log_.appended(), after(kPatience), runtime::Interruptible::kNo) &&
       may_spill_.load()) {
     spilled_.store(true);

@@ -40,7 +40,7 @@ Storage::Storage(const StorageOptions& options)
       borrower_(frames_, evictor_, store_, log_, options.peers, tally_),
       pool_(frames_, evictor_, local_, chunks_, borrower_, room_, tally_),
       merger_(frames_, pool_, local_, store_, chunks_, log_, tally_),
-      checkpointer_(frames_, evictor_, store_, log_, room_, pace_of(options)) {
+      checkpointer_(frames_, evictor_, store_, log_, room_, tally_, pace_of(options)) {
   store_.prepare();
   local_.prepare();
   merger_.start();

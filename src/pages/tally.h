@@ -29,6 +29,11 @@ struct Tally {
             {"page_evictions", evictions},
             {"pages_written", pages_written},
             {"page_bytes_written", bytes_written},
+            {"foreground_pages_written", foreground_pages},
+            {"checkpoints_requested", checkpoints_requested},
+            {"checkpoint_pages_written", checkpoint_pages},
+            {"checkpoint_write_microseconds", checkpoint_write_microseconds},
+            {"checkpoint_sync_microseconds", checkpoint_sync_microseconds},
             {"pages_merged", merges},
             {"change_bytes_queued", bytes_queued}};
   }
@@ -40,6 +45,11 @@ struct Tally {
   Count evictions = 0;
   Count pages_written = 0;
   Count bytes_written = 0;
+  Count foreground_pages = 0;       // Among pages_written: by tasks that found no free frame.
+  Count checkpoints_requested = 0;  // Whole ones, outside the pace.
+  Count checkpoint_pages = 0;       // Among pages_written.
+  Count checkpoint_write_microseconds = 0;
+  Count checkpoint_sync_microseconds = 0;
   Count merges = 0;
   Count bytes_queued = 0;
 };

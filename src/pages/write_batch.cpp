@@ -116,6 +116,7 @@ bool WriteBatch::write() {
   io::stop_node_on_failure(
       [&] { written = io::try_without_waiting([this] { store_.write(images_); }); });
   if (written) {
+    pages_written_ += frames_.size();
     std::ranges::for_each(frames_, &Frame::unclaim);
   } else {
     give_up();

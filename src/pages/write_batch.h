@@ -50,6 +50,7 @@ class WriteBatch {
   bool write();
   // How often it has returned false.
   std::uint64_t refusals() const { return refusals_; }
+  std::uint64_t pages_written() const { return pages_written_; }
 
  private:
   void give_up();
@@ -64,6 +65,7 @@ class WriteBatch {
   std::vector<PageImage> images_;
   Lsn newest_{};
   std::uint64_t refusals_ = 0;
+  std::uint64_t pages_written_ = 0;
 };
 
 }  // namespace baton::pages

@@ -113,10 +113,11 @@ class Server::Service {
   void attach(txn::Store& store) {
     const std::scoped_lock lock(mutex_);
     if (!engine_) {
-      engine_.emplace(store, sql::EngineOptions{options_.user, options_.database,
-                                                options_.workspace, [this] { return nodes(); },
-                                                options_.list_replicas, options_.settings,
-                                                options_.find_upstream, options_.max_connections});
+      engine_.emplace(store,
+                      sql::EngineOptions{options_.user, options_.database, options_.workspace,
+                                         [this] { return nodes(); }, options_.list_replicas,
+                                         options_.settings, options_.find_upstream,
+                                         options_.max_connections, options_.describe_archiver});
     }
     CHECK(&engine_->store == &store, "another store is still attached");
     store.pause_chores(false);

@@ -42,6 +42,7 @@ struct ServerOptions {
     return std::vector<sql::ReplicaRow>();
   };
   std::function<sql::Upstream()> find_upstream = [] { return sql::Upstream(); };
+  std::function<sql::ArchiverRow()> describe_archiver = [] { return sql::ArchiverRow(); };
 };
 
 class Server {

@@ -95,7 +95,8 @@ class SqlDoor : public cluster::Door {
                                                              config.log_min_duration_statement),
                  .tls = tls,
                  .list_replicas = [this] { return replica_rows(list_replicas_()); },
-                 .find_upstream = [this] { return find_upstream(); }}) {}
+                 .find_upstream = [this] { return find_upstream(); },
+                 .describe_archiver = [this] { return describe_archiver(); }}) {}
 
   void list_nodes(const std::vector<cluster::NodeStatus>& nodes) override {
     std::vector<sql::NodeRow> rows;
@@ -148,6 +149,14 @@ class SqlDoor : public cluster::Door {
       runtime::run_blocking([&] { name = node->status().upstream; });
     }
     return name.empty() ? std::nullopt : sql::Upstream(name);
+  }
+  sql::ArchiverRow describe_archiver() {
+    sql::ArchiverRow row;
+    runtime::run_blocking([&] {
+      const std::scoped_lock lock(mutex_);
+      row = archiver_ ? archiver_->work_done() : row;
+    });
+    return row;
   }
 
   std::atomic<cluster::Node*> node_ = nullptr;

@@ -6,6 +6,7 @@
 #include "log/frame.h"
 #include "runtime/task.h"
 #include "runtime/thread.h"
+#include "types/context.h"
 
 namespace baton::server {
 namespace {
@@ -57,6 +58,11 @@ void Archiver::describe(cluster::NodeStatus& status) {
   status.mention(failing_, "it cannot archive log");
 }
 
+sql::ArchiverRow Archiver::work_done() {
+  const std::scoped_lock lock(mutex_);
+  return done_;
+}
+
 void Archiver::run(const std::stop_token& stop) {
   runtime::describe_thread("archiver");
   const std::shared_ptr<runtime::Task> task = runtime::Task::current().shared_from_this();
@@ -78,6 +84,11 @@ void Archiver::run(const std::stop_token& stop) {
       }
     }
     failing_ = !problem.empty();
+    if (failing_) {
+      const std::scoped_lock lock(mutex_);
+      ++done_.failures;
+      done_.last_failure_time = types::current_timestamp();
+    }
     if (!has_more && !stop.stop_requested()) {
       task->park_until(after(std::exchange(gave_way_, false) ? kStandBack : kInterval));
     }
@@ -150,6 +161,10 @@ bool Archiver::archive(const txn::Slot& slot) {
     head.end = from + bytes;
     write_head(head);
     archived_ = head.end;
+    const std::scoped_lock lock(mutex_);
+    ++done_.pieces;
+    done_.last_piece = PieceName{from + shared, head.end}.text();
+    done_.last_piece_time = types::current_timestamp();
   }
   next_ = next_ + bytes;
   if (from + bytes == head.end &&

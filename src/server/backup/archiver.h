@@ -9,11 +9,13 @@
 #pragma once
 
 #include <atomic>
+#include <mutex>
 #include <optional>
 #include <thread>
 
 #include "cluster/status.h"
 #include "server/backup/patient_vault.h"
+#include "sql/session/node_row.h"
 #include "txn/slots.h"
 #include "txn/store.h"
 
@@ -25,6 +27,7 @@ class Archiver {
   Archiver(txn::Store& store, const std::filesystem::path& folder);
 
   void describe(cluster::NodeStatus& status);
+  sql::ArchiverRow work_done();
 
  private:
   // When to list the pieces: if the head is behind the slot, or also if another has written it.
@@ -56,6 +59,8 @@ class Archiver {
   std::atomic<Lsn> archived_{};  // The head's end, when last seen.
   std::atomic<bool> awaits_backup_ = false;
   std::atomic<bool> failing_ = false;
+  std::mutex mutex_;
+  sql::ArchiverRow done_;  // Guarded by mutex_.
   std::jthread thread_;
 };
 

@@ -116,10 +116,11 @@ void Vault::write_head(const ArchiveHead& head) const {
   write_checked(dir_ / kHeadFile, body);
 }
 
-fs::path Vault::piece_file(PieceName name) const {
-  return dir_ / kLogDir /
-         fmt::format("{}-{}", log::numbered_name(raw(name.from)), log::numbered_name(raw(name.to)));
+std::string PieceName::text() const {
+  return fmt::format("{}-{}", log::numbered_name(raw(from)), log::numbered_name(raw(to)));
 }
+
+fs::path Vault::piece_file(PieceName name) const { return dir_ / kLogDir / name.text(); }
 
 std::vector<PieceName> Vault::pieces() const {
   std::vector<PieceName> found;

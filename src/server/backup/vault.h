@@ -48,6 +48,7 @@ struct PieceName {
   Lsn from{};
   Lsn to{};
 
+  std::string text() const;
   auto operator<=>(const PieceName&) const = default;
 };
 

@@ -2,6 +2,7 @@
 
 #include "sql/session/activity_tables.h"
 #include "sql/session/all_functions.h"
+#include "sql/session/settings_table.h"
 #include "sql/session/status_tables.h"
 #include "sql/session/usage_tables.h"
 #include "sql/system/system_tables.h"
@@ -15,6 +16,7 @@ std::vector<catalog::Table> all_system_tables() {
   add_status_tables(tables);
   add_activity_tables(tables);
   add_usage_tables(tables);
+  tables.push_back(settings_table());
   return tables;
 }
 

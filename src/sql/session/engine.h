@@ -33,6 +33,7 @@ struct EngineOptions {
   SettingsPtr settings = Settings::defaults();
   std::function<Upstream()> find_upstream = [] { return Upstream(); };
   std::size_t max_connections = 0;  // Only shown.
+  std::function<ArchiverRow()> describe_archiver = [] { return ArchiverRow(); };
 };
 
 class Engine {

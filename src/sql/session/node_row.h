@@ -32,4 +32,13 @@ struct ReplicaRow {
   Lsn replayed{};
 };
 
+// The row of pg_stat_archiver: what this node's archiver has done. Times are timestamptz.
+struct ArchiverRow {
+  std::uint64_t pieces = 0;
+  std::string last_piece;
+  std::int64_t last_piece_time = 0;
+  std::uint64_t failures = 0;
+  std::int64_t last_failure_time = 0;
+};
+
 }  // namespace baton::sql

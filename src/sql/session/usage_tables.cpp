@@ -1,5 +1,6 @@
 #include "sql/session/usage_tables.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "sql/session/environment.h"
@@ -80,23 +81,46 @@ void conflict_rows(const VirtualContext& context, RowSink& sink) {
             {"confl_snapshot", engine_of(context).usage.totals().events[Usage::kLostSnapshot]}});
 }
 
-// Monitors refuse a NULL here.
+// Sessions never sync pages, and nothing limits how many are cleaned at once, so those two are
+// zero.
 void writer_rows(const VirtualContext& context, RowSink& sink) {
   Engine& engine = engine_of(context);
   Engine::Counts counts = engine.node_counts();
+  // The counts are not read at one moment.
+  const auto less = [&](std::string_view whole, std::uint64_t part) {
+    return std::max(counts[whole], part) - part;
+  };
+  const auto milliseconds = [&](std::string_view name) {
+    return Value::of_double(static_cast<double>(counts[name]) / 1e3);
+  };
   RowBuilder(context, sink)
-      .add({{"checkpoints_timed", counts["checkpoints"]},
-            {"checkpoint_write_time", Value::of_double(0)},
-            {"checkpoint_sync_time", Value::of_double(0)},
-            {"buffers_clean", counts["pages_written"]},
+      .add({{"checkpoints_timed", less("checkpoints", counts["checkpoints_requested"])},
+            {"checkpoints_req", counts["checkpoints_requested"]},
+            {"checkpoint_write_time", milliseconds("checkpoint_write_microseconds")},
+            {"checkpoint_sync_time", milliseconds("checkpoint_sync_microseconds")},
+            {"buffers_checkpoint", counts["checkpoint_pages_written"]},
+            {"buffers_clean", less("pages_written", counts["checkpoint_pages_written"] +
+                                                        counts["foreground_pages_written"])},
+            {"buffers_backend", counts["foreground_pages_written"]},
             {"buffers_alloc", counts["page_misses"]},
             {"stats_reset", engine.started}});
 }
 
-// The archive is not made of segments. Its own metrics say how it is doing.
 void archiver_rows(const VirtualContext& context, RowSink& sink) {
+  const Engine& engine = engine_of(context);
+  const ArchiverRow done = engine.options.describe_archiver();
   RowBuilder rows(context, sink);
-  start_with_nulls(rows, context).finish();
+  rows.start({{"archived_count", done.pieces},
+              {"failed_count", done.failures},
+              {"stats_reset", engine.started}});
+  if (done.pieces != 0) {
+    rows.set(
+        {{"last_archived_wal", done.last_piece}, {"last_archived_time", done.last_piece_time}});
+  }
+  if (done.failures != 0) {
+    rows.set({{"last_failed_time", done.last_failure_time}});
+  }
+  rows.finish();
 }
 
 void receiver_rows(const VirtualContext& context, RowSink& sink) {

@@ -1,5 +1,7 @@
 #include "sql/system/constraint_list.h"
 
+#include <fmt/format.h>
+
 namespace baton::sql::system {
 namespace {
 
@@ -39,6 +41,19 @@ std::optional<Constraint> find_constraint(const catalog::Catalog& catalog, catal
     }
   });
   return found;
+}
+
+std::vector<NotNull> all_not_nulls(const catalog::Catalog& catalog) {
+  std::vector<NotNull> all;
+  for (const catalog::TablePtr& table : catalog.tables()) {
+    for (const catalog::ColumnPosition position : table->live_columns()) {
+      if (table->kind == catalog::TableKind::kTable && table->columns[position].not_null) {
+        all.push_back({fmt::format("{}_{}_{}_not_null", table->schema, table->oid, position + 1),
+                       table.get(), &table->columns[position]});
+      }
+    }
+  }
+  return all;
 }
 
 std::string_view constraint_keyword(const Constraint& constraint) {

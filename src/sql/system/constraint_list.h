@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -33,6 +34,19 @@ struct Constraint {
 
 std::vector<Constraint> all_constraints(const catalog::Catalog& catalog);
 std::optional<Constraint> find_constraint(const catalog::Catalog& catalog, catalog::Oid oid);
+
+// information_schema, unlike pg_constraint, lists each NOT NULL of a user's table as a check.
+struct NotNull {
+  std::string name;
+  const catalog::Table* table;
+  const catalog::Column* column;
+};
+std::vector<NotNull> all_not_nulls(const catalog::Catalog& catalog);
+
+// Tools look for foreign keys only on tables with triggers, which is how PostgreSQL keeps them.
+inline bool has_triggers(const catalog::Table& table) {
+  return !table.foreign_keys.empty() || !table.referenced_by.empty();
+}
 
 // "PRIMARY KEY", "UNIQUE", "CHECK" or "FOREIGN KEY".
 std::string_view constraint_keyword(const Constraint& constraint);

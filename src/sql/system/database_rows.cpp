@@ -1,10 +1,9 @@
-// The system tables that describe the database as a whole: schemas, types and settings.
+// The system tables that describe the database as a whole: schemas, types and comments.
 #include "sql/system/acl_text.h"
 #include "sql/system/comments.h"
 #include "sql/system/row_builder.h"
 #include "sql/system/table_rows.h"
 #include "sql/system/well_known.h"
-#include "types/scan.h"
 
 namespace baton::sql::system {
 
@@ -119,7 +118,7 @@ void pg_database_rows(const VirtualContext& context, RowSink& sink) {
             {"datconnlimit", -1},
             {"dattablespace", kDefaultTablespace},
             {"datcollate", "C"},
-            {"datctype", "C"}});
+            {"datctype", "C.UTF-8"}});
 }
 
 void pg_tablespace_rows(const VirtualContext& context, RowSink& sink) {
@@ -127,23 +126,6 @@ void pg_tablespace_rows(const VirtualContext& context, RowSink& sink) {
       .add({{"oid", kDefaultTablespace},
             {"spcname", "pg_default"},
             {"spcowner", catalog::kBootstrapRole}});
-}
-
-void pg_settings_rows(const VirtualContext& context, RowSink& sink) {
-  RowBuilder rows(context, sink);
-  for (const catalog::SettingRow& setting : context.facts.all_settings()) {
-    // Monitors read the values of these two types. One with a unit, such as 5s, is given as text.
-    const std::string_view value = setting.value;
-    std::int64_t number = 0;
-    const bool is_integer = types::parse_whole(value, &number) && std::to_string(number) == value;
-    rows.add({{"name", setting.name},
-              {"setting", value},
-              {"short_desc", ""},
-              {"vartype", value == "on" || value == "off" ? "bool"
-                          : is_integer                    ? "integer"
-                                                          : "string"},
-              {"sourceline", types::Value::null()}});
-  }
 }
 
 }  // namespace baton::sql::system

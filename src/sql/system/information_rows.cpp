@@ -90,6 +90,12 @@ void check_constraints_rows(const VirtualContext& context, RowSink& sink) {
       set_name(rows, context, "constraint", *constraint.table, constraint.name).finish();
     }
   }
+  for (const auto& [name, table, column] : all_not_nulls(context.catalog)) {
+    if (is_owned(context, *table)) {
+      rows.start({{"check_clause", column->name + " IS NOT NULL"}});
+      set_name(rows, context, "constraint", *table, name).finish();
+    }
+  }
 }
 
 // For a foreign key, the columns that it refers to.

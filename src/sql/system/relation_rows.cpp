@@ -173,14 +173,14 @@ void pg_class_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
   for (const TablePtr& table : context.catalog.tables()) {
     const bool stored = table->kind == TableKind::kTable;
-    // Tools look for foreign keys only on tables with triggers, which is how PostgreSQL keeps them.
     start_class(rows, context, {table.get()}, table->tree)
         .set({{"relam", stored ? kHeapMethod : 0},
               {"relhasindex", !table->indexes.empty()},
               {"relkind", kind_letter(*table)},
               {"relnatts", table->columns.size()},
               {"relchecks", table->checks.size()},
-              {"relhastriggers", !table->foreign_keys.empty() || !table->referenced_by.empty()},
+              {"relhasrules", table->kind == TableKind::kView},
+              {"relhastriggers", has_triggers(*table)},
               {"relreplident", stored ? raw(table->replica_identity) : 'n'},
               {"reloptions", rows.texts(table->options)}})
         .finish();
@@ -209,6 +209,7 @@ void pg_attribute_rows(const VirtualContext& context, RowSink& sink) {
           .set({{"atttypid", column.dropped ? TypeId::kInvalid : column.type.id},
                 {"attnotnull", column.not_null},
                 {"atthasdef", !column.default_sql.empty() || column.is_generated()},
+                {"atthasmissing", column.missing_value && !column.dropped},
                 {"attgenerated", shows_generated ? 's' : '\0'},
                 {"attidentity", "\0da"[raw(column.identity)]},
                 {"attisdropped", column.dropped},

@@ -50,11 +50,11 @@ RowBuilder& start_with_table(RowBuilder& rows, const VirtualContext& context, co
 }
 
 RowBuilder& start_with_constraint(RowBuilder& rows, const VirtualContext& context,
-                                  const Constraint& constraint) {
-  return start_with_table(rows, context, *constraint.table)
+                                  const Table& table, std::string_view name) {
+  return start_with_table(rows, context, table)
       .set({{"constraint_catalog", context.facts.database_name()},
-            {"constraint_schema", context.catalog.schema_name(constraint.table->schema)},
-            {"constraint_name", constraint.name}});
+            {"constraint_schema", context.catalog.schema_name(table.schema)},
+            {"constraint_name", name}});
 }
 
 // Precision is in bits for the binary types.
@@ -142,7 +142,8 @@ void pg_tables_rows(const VirtualContext& context, RowSink& sink) {
     rows.add({{"schemaname", context.catalog.schema_name(table->schema)},
               {"tablename", table->name},
               {"tableowner", owner_of(context, table->oid)},
-              {"hasindexes", !table->indexes.empty()}});
+              {"hasindexes", !table->indexes.empty()},
+              {"hastriggers", has_triggers(*table)}});
   }
 }
 
@@ -274,7 +275,7 @@ void table_constraints_rows(const VirtualContext& context, RowSink& sink) {
     if (!is_listed(context, *constraint.table, ~catalog::kSelect)) {
       continue;
     }
-    start_with_constraint(rows, context, constraint)
+    start_with_constraint(rows, context, *constraint.table, constraint.name)
         .set(
             {{"constraint_type", constraint_keyword(constraint)},
              {"enforced", "YES"},
@@ -285,6 +286,16 @@ void table_constraints_rows(const VirtualContext& context, RowSink& sink) {
              {"initially_deferred", constraint.is_deferred() ? "YES" : "NO"}})
         .finish();
   }
+  for (const NotNull& check : all_not_nulls(context.catalog)) {
+    if (is_listed(context, *check.table, ~catalog::kSelect)) {
+      start_with_constraint(rows, context, *check.table, check.name)
+          .set({{"constraint_type", "CHECK"},
+                {"enforced", "YES"},
+                {"is_deferrable", "NO"},
+                {"initially_deferred", "NO"}})
+          .finish();
+    }
+  }
 }
 
 void key_column_usage_rows(const VirtualContext& context, RowSink& sink) {
@@ -294,7 +305,7 @@ void key_column_usage_rows(const VirtualContext& context, RowSink& sink) {
       continue;
     }
     for (std::size_t i = 0; i < constraint.columns.size(); ++i) {
-      start_with_constraint(rows, context, constraint)
+      start_with_constraint(rows, context, *constraint.table, constraint.name)
           .set({{"column_name", constraint.table->columns[constraint.columns[i]].name},
                 {"ordinal_position", i + 1},
                 {"position_in_unique_constraint", position_in_parent(context, constraint, i)}})

@@ -167,10 +167,6 @@ constexpr auto kSystemTables = std::to_array<Definition>({
     {12048, "pg_sequences", pg_sequences_rows,
      "schemaname:name sequencename:name sequenceowner:name data_type:regtype start_value:int8 "
      "min_value:int8 max_value:int8 increment_by:int8 cycle:bool cache_size:int8 last_value:int8"},
-    {12104, "pg_settings", pg_settings_rows,
-     "name:text setting:text unit:text category:text short_desc:text extra_desc:text "
-     "context:text vartype:text source:text min_val:text max_val:text enumvals:_text "
-     "boot_val:text reset_val:text sourcefile:text sourceline:int4 pending_restart:bool"},
     {catalog::kShadowTable, "pg_shadow", pg_shadow_rows, kUserColumns},
     {2396, "pg_shdescription", no_rows, "objoid:oid classoid:oid description:text"},
     {3592, "pg_shseclabel", no_rows, "objoid:oid classoid:oid provider:text label:text"},

@@ -24,7 +24,6 @@ RowsOf pg_database_rows;
 RowsOf pg_description_rows;
 RowsOf pg_enum_rows;
 RowsOf pg_namespace_rows;
-RowsOf pg_settings_rows;
 RowsOf pg_tablespace_rows;
 RowsOf pg_type_rows;
 
