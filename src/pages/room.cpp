@@ -117,8 +117,7 @@ void Room::await() {
     if (stopped_) {
       throw SqlError(sqlstate::kAdminShutdown, "this node is closing its data");
     }
-    if (Clock::now() > give_up &&
-        (disk_.is_full() || are_full(Peers::kVoters) || are_full(Peers::kPageServers))) {
+    if (Clock::now() > give_up && refuses_writes()) {
       throw SqlError(sqlstate::kDiskFull, "could not write: a disk is full");
     }
     wait.check_interrupt();

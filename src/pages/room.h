@@ -64,6 +64,10 @@ class Room {
     return static_cast<std::int64_t>(promised_.load(std::memory_order_relaxed)) >
            group(kind).spare.load(std::memory_order_relaxed);
   }
+  // On this node's account or on theirs.
+  bool refuses_writes() const {
+    return disk_.is_full() || are_full(Peers::kVoters) || are_full(Peers::kPageServers);
+  }
   // Those that what is kept for snapshots and slots has to fit, with the shards whose pages they
   // store. One that is full already, and that commits do without, is left out.
   std::vector<PeerRoom> peers_to_fit() const;

@@ -25,6 +25,16 @@ std::optional<TxnId> Leases::renew(const Standing& standing, Deadline now) {
   lease.until = now + kLeaseLength;
   lease.durable = standing.durable;
   lease.stamp = standing.stamp;
+  if (std::exchange(lease.replayed, standing.replayed) != standing.replayed ||
+      standing.replayed >= standing.appended) {
+    lease.replay_moved = now;
+  }
+  // One that waits to be told where the floor is held must get a true answer.
+  if (now > lease.replay_moved + kLongestStall && standing.ticket == 0 &&
+      store_.storage().room().refuses_writes()) {
+    store_.release_floor(standing.name);
+    return store_.floor();
+  }
   return store_.hold_floor(standing.name, standing.xmin) ? standing.xmin : store_.floor();
 }
 

@@ -136,6 +136,28 @@ TEST_F(Relaying, AStandingThatComesLateThroughTheOldParentReleasesNothing) {
   EXPECT_EQ(held(), later);
 }
 
+TEST_F(Relaying, AStalledReplicaHoldsNoVersionsWhileWritesAreRefused) {
+  Leases leases(*primary.store);
+  const TxnId xmin = primary.tick();
+  Standing stalled{.name = "stalled", .xmin = xmin, .appended = Lsn{200}, .replayed = Lsn{100}};
+  Deadline now = Clock::now();
+  const auto holds_after = [&](Duration time) {
+    ++stalled.stamp.sequence;
+    leases.renew(stalled, now += time);
+    const auto holders = primary.store->horizon_holders();
+    return std::ranges::count(holders, "replica stalled", &txn::HorizonHolder::owner) == 1;
+  };
+  EXPECT_TRUE(holds_after({}));
+  EXPECT_TRUE(holds_after(2 * kLongestStall));
+  primary.store->storage().room().set_peers(
+      pages::Room::Peers::kVoters, {{{.capacity = 1, .full = true, .log_limit = Lsn{UINT64_MAX}}}});
+  EXPECT_FALSE(holds_after({}));
+  stalled.replayed = Lsn{150};
+  EXPECT_TRUE(holds_after({}));
+  EXPECT_TRUE(holds_after(kLongestStall / 2));
+  EXPECT_FALSE(holds_after(kLongestStall));
+}
+
 TEST_F(Relaying, ARelayThatIsCutOffSendsItsChildrenAway) {
   left.disconnect();
   EXPECT_TRUE(eventually([&] { return !middle.following() && !leaf.following(); }));
