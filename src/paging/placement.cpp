@@ -4,6 +4,8 @@
 #include <array>
 #include <tuple>
 
+#include "io/waiting_disk.h"
+
 namespace baton::paging {
 namespace {
 
@@ -30,6 +32,10 @@ const Report* current_report(const Sighting& sighting) {
 bool is_stuck(const Sighting& sighting, Lsn saved) {
   return sighting.stalled > kAbsenceLimit &&
          (!sighting.report || sighting.report->replayed < saved);
+}
+
+ShardSet can_have(const Report& report) {
+  return has_room_to_copy(report.room) ? ShardSet::kAll : report.held;
 }
 
 class Planner {
@@ -72,6 +78,7 @@ class Planner {
     const bool current = report != nullptr && !stranded;
     if (current) {
       server.held = report->held;
+      server.wanted = server.wanted & can_have(*report);
     }
     const bool present = current || (server.wanted != ShardSet::kNone && !stranded &&
                                      sighting.silent < kAbsenceLimit);
@@ -111,7 +118,7 @@ class Planner {
     };
     Member* best = nullptr;
     for (Member& each : members_) {
-      if (each.report && !has_shard(each.server.wanted, shard) &&
+      if (each.report && has_shard(can_have(*each.report) - each.server.wanted, shard) &&
           (best == nullptr || cost(each.server) < cost(best->server))) {
         best = &each;
       }
@@ -146,14 +153,14 @@ class Planner {
   }
 
   // A shard that `to` can take from `from` without sharing a host more: one that it has, if any.
-  std::optional<unsigned> movable(const Server& from, const Server& to) const {
+  std::optional<unsigned> movable(const Server& from, const Server& to, ShardSet among) const {
     const auto cost = [&](unsigned shard) {
       return std::tuple(!has_shard(to.held, shard), overlap(shard, to, &from),
                         kShards * copies_ - overlap(shard, from, &from));
     };
     std::optional<unsigned> best;
     for (unsigned shard = 0; shard < kShards; ++shard) {
-      if (has_shard(from.wanted - to.wanted, shard) &&
+      if (has_shard((from.wanted & among) - to.wanted, shard) &&
           (!shares_host(shard, to, &from) || shares_host(shard, from)) &&
           (!best || cost(shard) < cost(*best))) {
         best = shard;
@@ -164,17 +171,18 @@ class Planner {
 
   // From the fullest server that can give, to the emptiest that can take.
   bool move_one() {
-    std::vector<Server*> by_load;
+    std::vector<const Member*> by_load;
     for (const Member& each : members_) {
       if (each.report) {
-        by_load.push_back(&each.server);
+        by_load.push_back(&each);
       }
     }
-    std::ranges::stable_sort(by_load, {}, [](const Server* of) { return count(of->wanted); });
-    for (Server* to : by_load) {
-      for (auto from = by_load.rbegin(); count((*from)->wanted) > count(to->wanted) + 1; ++from) {
-        if (const auto shard = movable(**from, *to)) {
-          move(*shard, **from, *to);
+    const auto load = [](const Member* of) { return count(of->server.wanted); };
+    std::ranges::stable_sort(by_load, {}, load);
+    for (const Member* to : by_load) {
+      for (auto from = by_load.rbegin(); load(*from) > load(to) + 1; ++from) {
+        if (const auto shard = movable((*from)->server, to->server, can_have(*to->report))) {
+          move(*shard, (*from)->server, to->server);
           return true;
         }
       }
@@ -284,6 +292,10 @@ Lsn pace_limit(const Sightings& seen, Lsn saved) {
     limit = replayed == Lsn{} ? limit : std::min(limit, replayed + kMostLeadOverBest);
   }
   return limit;
+}
+
+bool has_room_to_copy(const pages::RoomReport& room) {
+  return room.capacity == 0 || (!room.full && room.available >= 2 * io::WaitingDisk::kMarginBytes);
 }
 
 std::vector<pages::PeerRoom> rooms_of(const Sightings& seen) {

@@ -56,6 +56,9 @@ Lsn oldest_needed_log(const Placement& placement, const Sightings& seen);
 // How far the primary may append before it should wait for the page servers.
 Lsn pace_limit(const Sightings& seen, Lsn saved);
 
+// A copy must not be what fills a disk, since the shards that are there already would suffer.
+bool has_room_to_copy(const pages::RoomReport& room);
+
 // Of the servers that are within reach and follow the log.
 std::vector<pages::PeerRoom> rooms_of(const Sightings& seen);
 

@@ -5,7 +5,7 @@
 #include <deque>
 #include <optional>
 
-#include "io/waiting_disk.h"
+#include "paging/placement.h"
 #include "tree/page_map.h"
 #include "txn/core.h"
 
@@ -15,9 +15,8 @@ namespace {
 constexpr std::size_t kPagesInFlight = 96;
 constexpr Duration kLongestCheckpointWait = std::chrono::seconds(30);
 
-// A copy must not be what fills the disk, since the shards that are there already would suffer.
 void require_room(const pages::Room& room) {
-  if (room.report().available < 2 * io::WaitingDisk::kMarginBytes) {
+  if (!has_room_to_copy(room.report())) {
     throw SqlError(sqlstate::kDiskFull, "the disk has no room for more shards");
   }
 }

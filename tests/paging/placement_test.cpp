@@ -83,6 +83,21 @@ TEST_F(Placing, CopiesAreOnDifferentHostsInEvenShares) {
   }
 }
 
+TEST_F(Placing, AServerWithoutRoomKeepsItsShardsAndGetsNoMore) {
+  for (const char* name : {"a", "b", "c", "d"}) {
+    add(name, name, ShardSet::kAll);
+  }
+  settle();
+  const ShardSet before = report("a").held;
+  report("a").room = {.capacity = 1 << 30, .available = 100 << 20};
+  silence("d", kAbsenceLimit);
+  settle();
+  EXPECT_EQ(report("a").held, before);
+  for (unsigned shard = 0; shard < kShards; ++shard) {
+    EXPECT_EQ(hosts_of(shard).size(), 2);
+  }
+}
+
 TEST_F(Placing, NoTwoServersMirrorEachOther) {
   for (const bool one_by_one : {false, true}) {
     placement_ = {};
