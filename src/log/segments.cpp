@@ -220,7 +220,7 @@ void Segments::recycle_before(Lsn oldest, Lsn end) {
     if (!disk_.exists(file)) {
       continue;
     }
-    if (count_ahead(end) < kMostAhead) {
+    if (count_ahead(end) < (disk_.is_tight() ? kPreparedAhead : kMostAhead)) {
       install_ahead(file, end);
     } else {
       const Path unwanted = file.string() + kUnwantedSuffix;
@@ -231,8 +231,9 @@ void Segments::recycle_before(Lsn oldest, Lsn end) {
   }
 }
 
+// On a full disk this might wait for room, which only recycling by the same thread could give.
 bool Segments::prepare_ahead(Lsn end) {
-  if (count_ahead(end) >= kPreparedAhead) {
+  if (count_ahead(end) >= kPreparedAhead || disk_.is_full()) {
     return false;
   }
   const Path draft = dir_ / "prepared.new";

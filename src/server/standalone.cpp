@@ -44,6 +44,7 @@ Standalone::~Standalone() {
 cluster::NodeStatus Standalone::status() {
   cluster::NodeStatus status = identity_;
   status.epoch = store_->log().last_epoch();
+  status.mention(store_->storage().room().report().full, "its disk is full");
   cluster::describe_store(*store_, status);
   cluster::describe_horizon(*store_, status);
   door_.describe(status);

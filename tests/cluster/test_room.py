@@ -87,9 +87,10 @@ def test_a_drop_gives_room_while_dirty_pages_have_none(on_small_disks):
 
 
 def test_a_checkpoint_without_room_obeys_its_timeout(on_small_disks):
-    _, session, (folder,) = on_small_disks([0], 256, replicas=0)
+    cluster, session, (folder,) = on_small_disks([0], 256, replicas=0)
     session.execute(load("book", 1000))
     with filled(folder, leave=0):
+        wait_until(lambda: "its disk is full" in cluster.status()[0]["detail"], "it says so")
         session.execute("SET statement_timeout = '200ms'")
         assert outcome(session, "CHECKPOINT") == "57014"
     session.execute("RESET statement_timeout")
