@@ -39,8 +39,9 @@ void BlockAllocator::raise_limit(std::uint32_t blocks) {
   pages_.resize(live_.size() * kWordBits);
 }
 
-void BlockAllocator::lower_limit() {
-  const std::uint32_t wanted = live_count_ + 2 * live_count_ / kSlackDivisor;
+void BlockAllocator::lower_limit(Slack slack) {
+  const std::uint32_t usual = live_count_ / kSlackDivisor;
+  const std::uint32_t wanted = live_count_ + (slack == Slack::kAmple ? 2 * usual : usual / 4);
   limit_ = std::min(limit_, (wanted / kWordBits + 1) * kWordBits);
   cursor_ = 0;
 }

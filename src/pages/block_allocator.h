@@ -23,7 +23,8 @@ class BlockAllocator {
   // New blocks come from below the limit, which rises when there are too few. Lowering it to fit
   // the live blocks lets size() fall, once those above it have been freed and no longer are pinned.
   std::uint32_t limit() const { return limit_; }
-  void lower_limit();
+  enum class Slack : bool { kAmple, kLittle };
+  void lower_limit(Slack slack);
   // After the file could not grow: the next runs come from any gaps in the part that is in use.
   void retreat();
 

@@ -24,6 +24,8 @@ namespace {
 // A file shrinks once it has lost this share of its pages, and at least so many blocks.
 constexpr std::uint32_t kLostShareDivisor = 8;
 constexpr std::uint32_t kLeastLostBlocks = 256;
+// On a full disk, once this share of it is gaps.
+constexpr std::uint32_t kGapShareDivisor = 32;
 constexpr std::size_t kPagesMovedInOneStep = 128;
 
 // So many pages are looked at before the lock is let go.
@@ -36,6 +38,10 @@ constexpr std::uint64_t kJournalPage = std::uint64_t{3} << 62;
 
 std::uint32_t count_live(const SliceFile& file) {
   return file.with_blocks([](const BlockAllocator& blocks) { return blocks.count_live(); });
+}
+
+std::uint32_t limit_of(const SliceFile& file) {
+  return file.with_blocks([](const BlockAllocator& blocks) { return blocks.limit(); });
 }
 
 }  // namespace
@@ -388,13 +394,20 @@ bool Slice::begin_checkpoint() {
 }
 
 void Slice::end_checkpoint() {
+  const bool is_full = file_.is_disk_full();
   const std::scoped_lock lock(mutex_);
   file_.with_blocks([](BlockAllocator& blocks) { blocks.end_checkpoint(); });
   if (shrinking_ == Shrinking::kMoved) {
     shrinking_ = Shrinking::kNo;
+    const std::uint32_t expected = std::max(wanted_limit_, count_live(file_));
+    lasting_gaps_ = std::max(limit_of(file_), expected) - expected;
   }
-  if (has_lost_many_pages()) {
-    file_.with_blocks([](BlockAllocator& blocks) { blocks.lower_limit(); });
+  if (has_lost_many_pages() || (is_full && has_gaps())) {
+    using Slack = BlockAllocator::Slack;
+    file_.with_blocks([&](BlockAllocator& blocks) {
+      blocks.lower_limit(is_full ? Slack::kLittle : Slack::kAmple);
+    });
+    wanted_limit_ = limit_of(file_);
     most_live_blocks_ = count_live(file_);
     shrinking_ = Shrinking::kMoving;
     unmovable_.clear();
@@ -406,9 +419,17 @@ bool Slice::has_lost_many_pages() const {
          count_live(file_) + std::max(kLeastLostBlocks, most_live_blocks_ / kLostShareDivisor);
 }
 
+bool Slice::has_gaps() const {
+  const std::uint32_t live = count_live(file_);
+  return shrinking_ == Shrinking::kNo && !is_version_page(first_) &&
+         limit_of(file_) >=
+             live + lasting_gaps_ + std::max(kLeastLostBlocks, live / kGapShareDivisor);
+}
+
 bool Slice::awaits_checkpoint() const {
+  const bool is_full = file_.is_disk_full();
   const std::scoped_lock lock(mutex_);
-  return shrinking_ == Shrinking::kMoved || has_lost_many_pages();
+  return shrinking_ == Shrinking::kMoved || has_lost_many_pages() || (is_full && has_gaps());
 }
 
 bool Slice::shrink_a_little() { return file_.cut() || move_pages_down(); }
@@ -418,8 +439,7 @@ bool Slice::move_pages_down() {
   if (shrinking_ != Shrinking::kMoving) {
     return false;
   }
-  const std::uint32_t limit =
-      file_.with_blocks([](const BlockAllocator& blocks) { return blocks.limit(); });
+  const std::uint32_t limit = limit_of(file_);
   std::vector<std::pair<std::size_t, Extent>> movers;
   for (std::size_t index = 0; index < map_.size() && movers.size() < kPagesMovedInOneStep;
        ++index) {

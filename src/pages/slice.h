@@ -9,7 +9,8 @@
 // empties the queue in the same step, and the journal names each queue's page by its checksum.
 //
 // A file that has lost many pages shrinks: a checkpoint frees their blocks, the pages at the file's
-// end move into those, another checkpoint frees the end, and that is cut off.
+// end move into those, another checkpoint frees the end, and that is cut off. On a full disk so does
+// any file with gaps, whatever made them.
 #pragma once
 
 #include <array>
@@ -122,6 +123,7 @@ class Slice {
   bool was_recovered(std::size_t index, Lsn position);
   void remap(std::size_t index, Extent extent);
   bool has_lost_many_pages() const;
+  bool has_gaps() const;
 
   const PageId first_;
   SliceFile file_;
@@ -140,6 +142,8 @@ class Slice {
   std::optional<PageArray<Lsn>> recovered_ends_;
   Lsn last_recovered_{};                // Guarded by mutex_.
   std::uint32_t most_live_blocks_ = 0;  // Guarded by mutex_. Since it last began to shrink.
+  std::uint32_t wanted_limit_ = 0;      // Guarded by mutex_. Of the last shrinking.
+  std::uint32_t lasting_gaps_ = 0;      // Guarded by mutex_. The blocks by which it missed that.
   enum class Shrinking { kNo, kMoving, kMoved } shrinking_ = Shrinking::kNo;  // Guarded by mutex_.
 };
 

@@ -1,4 +1,5 @@
 // Giving a slice's disk space back, step by step.
+#include "io/waiting_disk.h"
 #include "pages/counters.h"
 
 namespace baton::pages {
@@ -55,8 +56,16 @@ class Shrink : public testing::Test {
     }
   }
 
+  StorageOptions options() {
+    StorageOptions options = tiny_storage(disk_);
+    options.disk = &measured_;
+    return options;
+  }
+
   SimDisk disk_;
-  Folder folder_{tiny_storage(disk_), Folder::Purpose::kOpen};
+  std::atomic<std::uint64_t> free_bytes_ = io::Disk::kEndlessBytes;
+  io::WaitingDisk measured_{disk_, [this] { return free_bytes_.load(); }};
+  Folder folder_{options(), Folder::Purpose::kOpen};
   log::Log log_{folder_.log_options(), log::kLogStart};
   BareStore store_{folder_};
   std::map<std::uint64_t, std::string> expected_;
@@ -73,6 +82,26 @@ TEST_F(Shrink, TheFileFallsToItsLivePagesAndSurvivesAPowerCutAtEveryStep) {
   });
   expect_pages(store_);
   EXPECT_LT(disk_.bytes_in("/node/pages"), full_bytes_ / 5);
+}
+
+TEST_F(Shrink, AFullDiskGetsBackGapsThatWouldOtherwiseBeKept) {
+  constexpr std::uint64_t kMany = 4000;
+  shrink([] {});
+  for (std::uint64_t page = 0; page < kMany; ++page) {
+    write(page, 1);
+  }
+  commit();
+  for (std::uint64_t page = 0; page < kMany / 10; ++page) {
+    write(page, 0);
+  }
+  commit();
+  shrink([] {});
+  const std::uint64_t before = disk_.bytes_in("/node/pages");
+  free_bytes_ = io::WaitingDisk::kMarginBytes / 2;
+  measured_.measure_free(0);
+  shrink([] {});
+  expect_pages(store_);
+  EXPECT_LT(disk_.bytes_in("/node/pages"), before / 100 * 94);
 }
 
 TEST_F(Shrink, APageThatIsWrittenWhileItMovesKeepsTheWrite) {
