@@ -9,8 +9,8 @@
 // empties the queue in the same step, and the journal names each queue's page by its checksum.
 //
 // A file that has lost many pages shrinks: a checkpoint frees their blocks, the pages at the file's
-// end move into those, another checkpoint frees the end, and that is cut off. On a full disk so does
-// any file with gaps, whatever made them.
+// end move into those, another checkpoint frees the end, and that is cut off. On a full disk so
+// does any file with gaps, whatever made them.
 #pragma once
 
 #include <array>

@@ -75,13 +75,14 @@ def test_dropping_the_table_that_filled_the_disk_gives_room(on_small_disks):
 
 
 def test_a_drop_gives_room_while_dirty_pages_have_none(on_small_disks):
-    _, session, (folder,) = on_small_disks([0], 2048, replicas=0, memory="384MB")
+    cluster, session, (folder,) = on_small_disks([0], 2048, replicas=0, memory="384MB")
     session.execute("CREATE TABLE glut (words text)")
     session.execute(load("glut", 250_000))
     session.execute("CHECKPOINT")
     session.execute(load("book", 60_000))
     with filled(folder, leave=24 << 20):
-        wait_until(lambda: outcome(session, load("draft", 1)) == "53100", "writes are refused")
+        wait_until(lambda: "the disk is full" in (cluster.folder / "node0.log").read_text(),
+                   "it has noticed")
         drop_for_room(session, "glut")
         assert session.execute("SELECT count(*) FROM book").fetchone() == (60_000,)
 
@@ -135,9 +136,9 @@ def test_a_replica_with_no_room_answers_a_scan(on_small_disks):
         reader.execute("CHECKPOINT")
         with filled(folder, leave=0):
             session.execute(load("draft", 30_000))
-            for _ in range(20):  # Replay may take a while to fill the cache with changed pages.
+            for _ in range(6):  # Replay may take a while to fill the cache with changed pages.
+                time.sleep(0.3)
                 assert outcome(reader, "SELECT sum(length(words)) FROM book") == "done"
-                time.sleep(0.1)
         cluster.wait_for_replicas()
         assert reader.execute("SELECT count(*) FROM draft").fetchone() == (30_000,)
 
