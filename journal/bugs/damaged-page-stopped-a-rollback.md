@@ -15,6 +15,7 @@ wait for it gets XX001. A thread tries the debts again, and ends it once the pag
 held its versions, that thread searches every tree for its stamps, and cleanup keeps the page up to the retention limit.
 A lender now says when its copy is damaged, and a page that is so on all within reach gets XX001, which cleanup passes over.
 `baton status` failed too if a page of versions or of the list of dropped trees was damaged, and now counts without it.
+A damaged page of the counters stopped every rollback, since each marks its outcome there. The abort record now says that it is unmarked instead.
 
 Giving the page up for good would have been simpler, but would lose its other rows to a fault that may pass.
 
@@ -22,4 +23,4 @@ Giving the page up for good would have been simpler, but would lose its other ro
 
 **Cost**: A flag in abort records, checkpoints and tokens, and an answer in the peer protocol. While a transaction is stranded,
 scans check each row's writer against the snapshot. A page of versions that comes back only after the retention limit has been reached
-no longer helps. A damaged page of the counters' own tree still holds up the rollbacks that must write to it. Not measured.
+no longer helps. After an abort that could not be marked, `pg_xact_status` gives NULL for earlier commits. Not measured.

@@ -1,5 +1,6 @@
 #include "txn/commit_order.h"
 
+#include "log/file_format.h"
 #include "txn/outcomes.h"
 
 namespace baton::txn {
@@ -151,12 +152,11 @@ void CommitOrder::secure(TxnId id) {
 }
 
 Lsn CommitOrder::append_abort(TxnId id) {
-  before_abort_(id);
-  return append_ending(log::RecordType::kAbort, {id});
+  const bool is_marked = log::is_undamaged([&] { before_abort_(id); });
+  return append_ending(log::RecordType::kAbort, {.id = id, .is_unmarked = !is_marked});
 }
 
 void CommitOrder::append_stranding(TxnId id) {
-  before_abort_(id);
   append_ending(log::RecordType::kAbort, {.id = id, .strands = true});
 }
 

@@ -21,7 +21,8 @@ namespace baton::txn {
 
 class CommitOrder {
  public:
-  // `before_abort` runs before each abort record is appended, and may throw instead.
+  // `before_abort` runs before each abort record is appended, and may throw instead. If that is for
+  // damage, the record is appended all the same, as unmarked.
   CommitOrder(log::Log& log, const Snapshot& start, std::function<void(TxnId)> before_abort);
 
   // Replaces `copy` with a private copy of the published snapshot, unless it is that already.

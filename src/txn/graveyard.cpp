@@ -105,8 +105,9 @@ void free_dead_trees(tree::Forest& forest, TxnId floor, std::span<const TxnId> s
       continue;
     }
     if (grave.tree == kCounterTree) {
-      remove_entry(forest, kCounterTree, grave.counter);
-      remove_entry(forest, kGraveyardTree, grave.key);
+      if (log::is_undamaged([&] { remove_entry(forest, kCounterTree, grave.counter); })) {
+        remove_entry(forest, kGraveyardTree, grave.key);
+      }
       continue;
     }
     tree::free_below_root(forest, grave.tree);

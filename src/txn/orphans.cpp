@@ -62,6 +62,7 @@ void Orphans::undo_next_page(Orphan& orphan) {
       }
     };
     if (!log::is_undamaged(undo)) {
+      orphan.has_met_damage = true;
       stranded_.undo_or_owe(id, orphan.end - 1, orphan.first);
     }
   }
@@ -81,7 +82,7 @@ bool Orphans::step() {
     undo_next_page(orphan);
     return true;
   }
-  if (UndoDebts(core_.forest, orphan.participant.id).any()) {
+  if (orphan.has_met_damage && UndoDebts(core_.forest, orphan.participant.id).any()) {
     stranded_.adopt(orphan.participant, Stranded::Logged::kNo);
   } else {
     core_.order.append_abort(orphan.participant.id);

@@ -31,6 +31,7 @@ class Orphans {
     tree::VersionPageNumber first = 0;
     tree::VersionPageNumber end = 0;             // Of the pages that have yet to be undone.
     tree::VersionPageNumber asked = UINT64_MAX;  // The pages from here on have been prefetched.
+    bool has_met_damage = false;
   };
 
   void undo_next_page(Orphan& orphan);

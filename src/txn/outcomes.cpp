@@ -86,8 +86,10 @@ Fate fate_of(Core& core, const Snapshot& snapshot, TxnId id) {
     return Fate::kAborted;
   }
   const std::optional<TxnId> first = read<TxnId>(core, kPrefix);
-  return first && id >= *first && block.number <= Block::number_of(id) ? Fate::kCommitted
-                                                                       : Fate::kUnknown;
+  return first && id >= *first && id > snapshot.last_unmarked &&
+                 block.number <= Block::number_of(id)
+             ? Fate::kCommitted
+             : Fate::kUnknown;
 }
 
 }  // namespace baton::txn

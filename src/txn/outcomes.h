@@ -5,7 +5,8 @@
 // costs it nothing.
 //
 // Invariant: a transaction is marked before its abort record is appended, and only once the log
-// rules out that its ID is given again.
+// rules out that its ID is given again. If a damaged page prevents that, the record says so, and no
+// ID up to that one counts as committed any more.
 #pragma once
 
 #include "txn/snapshot.h"

@@ -34,7 +34,7 @@ std::string encode_ending(const Ending& ending) {
   if (ending.commit_time != 0) {
     payload.append(reinterpret_cast<const char*>(&ending.commit_time), kTimeBytes);
   }
-  if (ending.skipped_from != TxnId{}) {
+  if (ending.skipped_from != TxnId{} || ending.is_unmarked) {
     ByteWriter(payload).varint(ending.skipped_from).varint(encode_loss(ending.after_loss));
   }
   return payload;
@@ -48,6 +48,7 @@ Ending decode_ending(const log::Record& record) {
   if (!from.done() && record.type == log::RecordType::kAbort) {
     ending.skipped_from = from.varint<TxnId>();
     ending.after_loss = decode_loss(from);
+    ending.is_unmarked = ending.skipped_from == TxnId{};
   } else if (!from.done()) {
     std::memcpy(&ending.commit_time, from.bytes(kTimeBytes).data(), kTimeBytes);
   }
@@ -85,6 +86,9 @@ std::string ReplayState::encode() const {
   for (const auto& [first, last, after_loss] : skipped) {
     to.varint(first).varint(last).varint(encode_loss(after_loss));
   }
+  if (snapshot.last_unmarked != TxnId{}) {
+    to.varint(TxnId{}).varint(snapshot.last_unmarked);
+  }
   return bytes;
 }
 
@@ -106,7 +110,11 @@ ReplayState ReplayState::decode(std::string_view bytes) {
     state.writers[id] = {from.varint(), from.varint()};
   }
   while (!from.done()) {
-    state.skipped.push_back({from.varint<TxnId>(), from.varint<TxnId>(), decode_loss(from)});
+    if (const auto first = from.varint<TxnId>(); first == TxnId{}) {
+      state.snapshot.last_unmarked = from.varint<TxnId>();
+    } else {
+      state.skipped.push_back({first, from.varint<TxnId>(), decode_loss(from)});
+    }
   }
   return state;
 }

@@ -10,6 +10,9 @@ void Snapshot::advance(const Ending& ending) {
   if (ending.changed_schema) {
     schema_version = ending.position;
   }
+  if (ending.is_unmarked) {
+    last_unmarked = std::max(last_unmarked, ending.id);
+  }
   if (ending.strands) {
     for (; xmax <= ending.id; xmax = successor(xmax)) {
       unfinished.push_back(xmax);

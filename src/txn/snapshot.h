@@ -26,8 +26,9 @@ struct Ending {
   std::int64_t commit_time = 0;
   // If not zero, this is an abort that also ends every ID from there up to its own.
   TxnId skipped_from{};
-  Loss after_loss{};     // Of such a one.
-  bool strands = false;  // It is an abort that leaves the transaction unfinished (stranded.h).
+  Loss after_loss{};         // Of such a one.
+  bool strands = false;      // It is an abort that leaves the transaction unfinished (stranded.h).
+  bool is_unmarked = false;  // It is an abort that a damaged page kept out of outcomes.h.
 };
 
 // IDs that no transaction in this log has had, though ones that were lost or dumped may have.
@@ -48,6 +49,7 @@ struct Snapshot {
   TxnId xmax{1};                              // This ID and all above it are unfinished.
   absl::InlinedVector<TxnId, 16> unfinished;  // Those below xmax, in order.
   std::int64_t commit_time = 0;               // Of the last commit. encode() leaves it out.
+  TxnId last_unmarked{};                      // The greatest such abort. encode() leaves it out.
   std::vector<TxnId> stranded;                // Those of the unfinished that will never commit.
 
   TxnId xmin() const { return unfinished.empty() ? xmax : unfinished.front(); }

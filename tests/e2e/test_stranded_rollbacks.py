@@ -4,7 +4,7 @@ import psycopg
 import pytest
 from harness import wait_until
 from test_damaged_pages import (MARK, TABLES, churn_and_clean_up, damage_marked_page,
-                                mend_marked_page, start_again)
+                                mend_marked_page, replace_in_pages, start_again)
 
 DIGEST = "SELECT count(*), sum(n), sum(length(note)) FROM hurt"
 
@@ -76,3 +76,24 @@ def test_a_page_of_versions_costs_only_the_rows_that_it_would_restore(standalone
     assert standalone.rows(DIGEST) == right
     assert standalone.rows("SELECT note FROM hurt WHERE id = 2000") == [(MARK,)]
     assert standalone.rows("TABLE sound") == [(1,)]
+
+
+def test_rollbacks_end_though_the_page_that_notes_their_outcomes_is_damaged(standalone):
+    value = "AZbyCXdw"  # A sequence's, which is in that page too.
+    standalone.psql("CREATE TABLE t (n int PRIMARY KEY); CREATE SEQUENCE s;"
+                    f"SELECT setval('s', {int.from_bytes(value.encode(), 'little')})")
+    unfinished = standalone.connect()
+    unfinished.execute("BEGIN; INSERT INTO t VALUES (1)")
+    [(aborted,)] = unfinished.execute("SELECT pg_current_xact_id()::text")
+    standalone.psql("CHECKPOINT")
+    standalone.kill(0)
+    replace_in_pages(standalone.folder / "node0", min, value, value.swapcase())
+    start_again(standalone)
+    wait_until(lambda: not standalone.status()[0]["holders"], "it is rolled back")
+    standalone.psql("BEGIN; INSERT INTO t VALUES (1); ROLLBACK; INSERT INTO t VALUES (1)")
+    replace_in_pages(standalone.folder / "node0", min, value.swapcase(), value)
+    for then in ["SELECT", "CHECKPOINT", "SELECT"]:
+        assert standalone.rows(f"SELECT pg_xact_status('{aborted}')") == [(None,)]
+        standalone.psql(then)
+        standalone.kill(0)
+        start_again(standalone)
