@@ -11,7 +11,7 @@ yet. Writing them took the last room, and then blocked the checkpointer, which a
 **Fix.** `pages/room.h` counts what has come since the last checkpoint, hurries a checkpoint at half of what the disk
 can spare, and makes writers, rollback, cleanup, merging and replay wait at all of it. Refusing writes as soon as the
 dirty pages might not fit was set aside: pages shrink when they are packed, so a large pool would have been refused with
-gigabytes free. For a disk that something else fills, page writes no longer block. They leave the last 20 MiB alone, and
+gigabytes free. For a disk that something else fills, page writes no longer block. They leave the last 2 MiB alone, and
 a checkpointer that finds no room commits what it has and shrinks files. `CHECKPOINT` now obeys cancel and the timeouts.
 
 **Test.** `tests/cluster/test_room.py`: `test_dropping_the_table_that_filled_the_disk_gives_room`,

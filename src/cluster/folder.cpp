@@ -8,7 +8,7 @@
 
 #include "base/error.h"
 #include "cluster/private_file.h"
-#include "io/waiting_disk.h"
+#include "io/reserve.h"
 #include "log/file_format.h"
 #include "pages/storage.h"
 
@@ -27,23 +27,6 @@ constexpr const char* kContactFile = "contact";
 constexpr const char* kDamageFile = "damaged";
 constexpr const char* kRestoringFile = "restoring";
 constexpr const char* kRestoredFile = "restored";
-constexpr const char* kReserveFile = "reserve";
-constexpr std::uint64_t kReserveBytes = 1 << 20;
-
-// A start writes a few small files. On a full disk, they get the room that an earlier one kept.
-void keep_or_spend_reserve(const fs::path& dir) {
-  io::Disk& disk = io::system_disk();
-  try {
-    if (io::free_bytes_at(dir) >= 2 * kReserveBytes) {
-      return disk.open(dir / kReserveFile, io::Disk::Create::kIfMissing)->resize(kReserveBytes);
-    }
-  } catch (const SqlError& error) {
-    if (error.state != sqlstate::kDiskFull) {
-      throw;
-    }
-  }
-  disk.remove(dir / kReserveFile);
-}
 
 SqlError refusal(const fs::path& dir, std::string_view why) {
   return {sqlstate::kObjectNotInPrerequisiteState, "the data folder {} {}", dir.string(), why};
@@ -118,7 +101,7 @@ Folder::Folder(fs::path dir, std::string cluster_name)
     throw refusal(dir_, "holds data, but has lost the file that says whose it is");
   }
   pages::require_known_format(dir_);
-  keep_or_spend_reserve(dir_);
+  io::keep_or_spend_reserve(dir_);
 }
 
 std::string Folder::cluster_id() const { return bound_ ? cluster_id_ : ""; }

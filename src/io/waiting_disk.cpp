@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "io/background.h"
+#include "io/reserve.h"
 
 namespace baton::io {
 namespace {
@@ -18,9 +19,8 @@ constexpr auto kRetryInterval = std::chrono::milliseconds(100);
 // Whoever gave up tries again several times within this.
 constexpr auto kGivenUpLasts = std::chrono::milliseconds(500);
 
-// A segment of the log, and a little more.
-constexpr std::uint64_t kLastBytes = 20 << 20;
-// More than all the log's spare segments, which are thus used up before the disk is full.
+// No more than a start gets from the reserve, since recovery must store again all that it had.
+constexpr std::uint64_t kLastBytes = 2 << 20;
 constexpr std::uint64_t kTightBytes = 5 * WaitingDisk::kMarginBytes;
 
 struct WouldWait {};
@@ -86,6 +86,10 @@ auto WaitingDisk::when_room(const Change& change) {
       waiting_ += std::exchange(waits, true) ? 0 : 1;
     }
     measure();
+    if (has_reserve_.exchange(false)) {
+      draw_on_reserve(data_dir_);
+      continue;
+    }
     std::this_thread::sleep_for(kRetryInterval);
   }
 }
@@ -119,8 +123,8 @@ class WaitingDisk::WaitingFile final : public File {
   std::unique_ptr<File> file_;
 };
 
-WaitingDisk::WaitingDisk(Disk& disk, std::function<std::uint64_t()> free_bytes)
-    : disk_(disk), free_bytes_(std::move(free_bytes)) {}
+WaitingDisk::WaitingDisk(Disk& disk, std::function<std::uint64_t()> free_bytes, Path data_dir)
+    : disk_(disk), free_bytes_(std::move(free_bytes)), data_dir_(std::move(data_dir)) {}
 
 // A file system that fails to reserve space may keep the part that it could, and leave none.
 void WaitingDisk::require_free(std::uint64_t bytes) {
@@ -138,7 +142,12 @@ bool WaitingDisk::is_full() {
 
 std::uint64_t WaitingDisk::measure_free(std::uint64_t promised) {
   promised_ = promised;
-  return measure();
+  const std::uint64_t free = measure();
+  if (!data_dir_.empty() && !full_ && !has_reserve_) {
+    fill_reserve(data_dir_);
+    has_reserve_ = true;
+  }
+  return free;
 }
 
 // It takes twice the margin to end, so that recycling one file does not let writes in and out.

@@ -18,7 +18,7 @@ namespace baton::io {
 std::uint64_t free_bytes_at(const std::filesystem::path& path);
 
 // Returns false where `write` would have waited for room, or would have taken the disk's last
-// megabytes. Those are left for the log and the small files, without which nothing gives room back.
+// megabytes. Those are left for the small files, without which nothing gives room back.
 bool try_without_waiting(const std::function<void()>& write);
 // Under that call, gives up if the disk is out of room. For whoever waits for another's write.
 void give_up_if_out_of_room(const Disk& disk);
@@ -27,7 +27,8 @@ class WaitingDisk final : public Disk {
  public:
   static constexpr std::uint64_t kMarginBytes = 64 << 20;
 
-  WaitingDisk(Disk& disk, std::function<std::uint64_t()> free_bytes);
+  // It draws on the reserve (reserve.h) of `data_dir`, if that is given.
+  WaitingDisk(Disk& disk, std::function<std::uint64_t()> free_bytes, Path data_dir = {});
 
   // From now on a lack of room throws, also for those who are waiting.
   void stop_waiting() { may_wait_ = false; }
@@ -56,6 +57,8 @@ class WaitingDisk final : public Disk {
 
   Disk& disk_;
   const std::function<std::uint64_t()> free_bytes_;
+  const Path data_dir_;
+  std::atomic<bool> has_reserve_ = false;
   std::atomic<bool> may_wait_ = true;
   std::atomic<int> waiting_ = 0;
   std::atomic<Deadline> given_up_until_{};  // A write that gave up counts as waiting until then.

@@ -89,6 +89,11 @@ void Housekeeper::run() {
     const Positions positions = positions_();
     const Lsn end = positions.durable;
     check_growth(end);
+    // First, since the rest may need the room.
+    segments_.shed_spares(end, control_.get().files_end);
+    if (mirror_ != nullptr) {
+      mirror_->segments().shed_spares(end, {});
+    }
     const Lsn was_first = segments_.segment_start(holds_.oldest());
     const Lsn first = segments_.segment_start(raise_oldest(positions));
     // The control file must stop promising a segment before the segment goes.

@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "io/memory.h"
+#include "io/waiting_disk.h"
 #include "log/file_format.h"
 
 namespace baton::log {
@@ -59,7 +60,7 @@ std::optional<Lsn> Segments::first_after(Lsn position) const {
 Lsn Segments::files_end(Lsn position) const {
   const std::scoped_lock lock(mutex_);
   Lsn end = segment_start(position);
-  while (present_.contains(end) && !unsynced_names_.contains(end)) {
+  while (end <= segment_end(position) && present_.contains(end) && !unsynced_names_.contains(end)) {
     end = end + bytes_;
   }
   return end == segment_start(position) ? Lsn{} : end;
@@ -156,6 +157,7 @@ void Segments::overwrite(Lsn from, std::span<const char> blocks) {
 
 std::unique_ptr<io::File> Segments::open_or_create(Lsn start) {
   std::unique_lock lock(mutex_);
+  last_entered_ = std::max(last_entered_, start);
   const bool missing = !present_.contains(start) || !disk_.exists(path_of(start));
   if (missing) {
     // Nothing was ready. An unwritten file syncs more slowly, but filling it would take far longer.
@@ -231,11 +233,32 @@ void Segments::recycle_before(Lsn oldest, Lsn end) {
   }
 }
 
-// On a full disk this might wait for room, which only recycling by the same thread could give.
-bool Segments::prepare_ahead(Lsn end) {
-  if (count_ahead(end) >= kPreparedAhead || disk_.is_full()) {
-    return false;
+// The name changes under the lock, or the writer could take the file for its own in between.
+void Segments::shed_spares(Lsn end, Lsn files_end) {
+  while (disk_.is_tight()) {
+    std::unique_lock lock(mutex_);
+    const Lsn last_kept = std::max(last_entered_, segment_start(end)) + kPreparedAhead * bytes_;
+    if (present_.empty() || *present_.rbegin() <= last_kept || *present_.rbegin() < files_end) {
+      return;
+    }
+    const Path file = path_of(present_.extract(std::prev(present_.end())).value());
+    if (disk_.exists(file)) {
+      const Path unwanted = file.string() + kUnwantedSuffix;
+      disk_.rename(file, unwanted);
+      lock.unlock();
+      disk_.sync_folder(dir_);
+      remover_.add(unwanted);
+    }
   }
+}
+
+// It must not wait for room, which perhaps only recycling by the same thread can give.
+bool Segments::prepare_ahead(Lsn end) {
+  return count_ahead(end) < (disk_.is_full() ? 1 : kPreparedAhead) &&
+         io::try_without_waiting([&] { fill_ahead(end); });
+}
+
+void Segments::fill_ahead(Lsn end) {
   const Path draft = dir_ / "prepared.new";
   const auto file = create_draft(draft);
   const io::Mapping zeros(kFillStepBytes);
@@ -245,7 +268,6 @@ bool Segments::prepare_ahead(Lsn end) {
   }
   file->sync();
   install_ahead(draft, end);
-  return true;
 }
 
 }  // namespace baton::log

@@ -45,7 +45,8 @@ class Segments {
   // The start of the first segment that is there, after the one with `position`.
   std::optional<Lsn> first_after(Lsn position) const;
 
-  // Where the files end that follow one another, durably, from the one with `position`.
+  // Where the files end that follow one another, durably, from the one with `position`. It looks
+  // no further than the next, so that spare ones are not promised.
   Lsn files_end(Lsn position) const;
   // Whether a file is too short for its part of [from, to), or is missing before `files_end`.
   bool lacks_part_of(Lsn from, Lsn to, Lsn files_end) const;
@@ -65,6 +66,8 @@ class Segments {
 
   // Moves the files before `oldest` ahead of `end`, or removes them if there are enough there.
   void recycle_before(Lsn oldest, Lsn end);
+  // If room is tight, removes all but a few of the files ahead. None before `files_end` goes.
+  void shed_spares(Lsn end, Lsn files_end);
   // Makes one file if few lie ahead of `end`. Returns whether it did.
   bool prepare_ahead(Lsn end);
 
@@ -79,6 +82,7 @@ class Segments {
   void for_each_part(Lsn from, std::span<Bytes> blocks, Visit visit) const;
   bool read_from_twin(Lsn position, std::span<char> block) const;
   std::size_t count_ahead(Lsn end) const;
+  void fill_ahead(Lsn end);
   void install_ahead(const Path& file, Lsn end);
 
   io::Disk& disk_;
@@ -90,6 +94,7 @@ class Segments {
 
   mutable std::mutex mutex_;
   std::set<Lsn> present_;         // Guarded by mutex_.
+  Lsn last_entered_{};            // Guarded by mutex_. The furthest segment that was written to.
   std::set<Lsn> unsynced_names_;  // Guarded by mutex_. Present, but perhaps not after a power cut.
 
   std::unique_ptr<io::File> writing_;

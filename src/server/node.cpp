@@ -264,7 +264,8 @@ void run_node(const Config& config) {
   const runtime::TlsIdentity* identity = tls ? &*tls : nullptr;
   take_memory(config);
   SqlDoor door(config, identity);
-  io::WaitingDisk disk(io::system_disk(), [&] { return room_for_data(config, disk.promised()); });
+  io::WaitingDisk disk(
+      io::system_disk(), [&] { return room_for_data(config, disk.promised()); }, config.data_dir);
   const auto watch_until_the_end = [&](const std::function<cluster::NodeStatus()>& status) {
     const absl::Cleanup lets_the_node_end = [&] { disk.stop_waiting(); };
     Monitor monitor(config.metrics_token, [&] {

@@ -4,16 +4,21 @@ import contextlib
 import select
 import time
 
+import psutil
 import psycopg
 import pytest
-from harness import wait_until
-from small_disks import filled, move_to_small_disk, needs_own_mounts
+from harness import paused, wait_until
+from small_disks import RUN_THRICE, filled, move_to_small_disk, needs_own_mounts
 
 pytestmark = needs_own_mounts
 
 WAIT_SECONDS = 120  # What these tests look for would never end.
 REWRITE = "UPDATE book SET words = reverse(words)"
 NOISE = " || ".join(["md5(random()::text)"] * 30)  # A kilobyte that does not compress.
+TABLES = f"""CREATE TABLE book (id serial PRIMARY KEY, reads int, words text);
+    CREATE TABLE draft (words text);
+    CREATE TABLE noise (id int PRIMARY KEY, words text);
+    INSERT INTO noise SELECT n, {NOISE} FROM generate_series(0, 99) AS n"""
 
 
 def outcome(session, sql, seconds=WAIT_SECONDS):
@@ -34,6 +39,19 @@ def outcome(session, sql, seconds=WAIT_SECONDS):
 def load(table, rows):
     return (f"INSERT INTO {table} (words) SELECT (SELECT words FROM noise WHERE id = n % 100) "
             f"FROM generate_series(1, {rows}) AS n")
+
+
+@contextlib.contextmanager
+def filled_at_once(cluster, folder, leave):
+    """The node does not see it coming, and so has stored nothing in time."""
+    with contextlib.ExitStack() as stack:
+        with paused(cluster.restarted[-1].pid):
+            stack.enter_context(filled(folder, leave))
+        yield
+
+
+def has_few_spares(folder):
+    return all(len(list((folder / log).glob("0*"))) <= 4 for log in ("log", "mirror"))
 
 
 def load_until_refused(session, table):
@@ -58,10 +76,7 @@ def on_small_disks(start_cluster):
             for process in cluster.restarted:
                 stack.callback(process.kill)
             session = stack.enter_context(contextlib.closing(cluster.connect(0)))
-            session.execute("CREATE TABLE book (id serial PRIMARY KEY, reads int, words text);"
-                            "CREATE TABLE draft (words text);"
-                            "CREATE TABLE noise (id int PRIMARY KEY, words text);"
-                            f"INSERT INTO noise SELECT n, {NOISE} FROM generate_series(0, 99) AS n")
+            session.execute(TABLES)
             return cluster, session, folders
         yield start
 
@@ -75,22 +90,62 @@ def test_dropping_the_table_that_filled_the_disk_gives_room(on_small_disks):
 
 
 def test_a_drop_gives_room_while_dirty_pages_have_none(on_small_disks):
-    cluster, session, (folder,) = on_small_disks([0], 2048, replicas=0, memory="384MB")
+    cluster, session, (folder,) = on_small_disks([0], 704, replicas=0, memory="384MB")
     session.execute("CREATE TABLE glut (words text)")
     session.execute(load("glut", 250_000))
     session.execute("CHECKPOINT")
     session.execute(load("book", 60_000))
-    with filled(folder, leave=24 << 20):
+    with filled_at_once(cluster, folder, leave=24 << 20):
         wait_until(lambda: "the disk is full" in (cluster.folder / "node0.log").read_text(),
                    "it has noticed")
         drop_for_room(session, "glut")
         assert session.execute("SELECT count(*) FROM book").fetchone() == (60_000,)
 
 
+def test_a_drop_gives_room_on_a_disk_with_none_at_all(on_small_disks):
+    _, session, (folder,) = on_small_disks([0], 448, replicas=0)
+    session.execute("CREATE TABLE glut (words text)")
+    session.execute(load("glut", 160_000))
+    session.execute("CHECKPOINT")
+    wait_until(lambda: has_few_spares(folder), "it has no log to give up")
+    with filled(folder, leave=0):
+        drop_for_room(session, "glut")
+
+
+def test_spare_segments_give_way(on_small_disks):
+    _, session, (folder,) = on_small_disks([0], 2048, replicas=0)
+    session.execute(load("book", 150_000))
+    session.execute("CHECKPOINT")
+    assert not has_few_spares(folder)
+    with filled(folder, leave=200 << 20):
+        wait_until(lambda: has_few_spares(folder), "they are gone")
+        session.execute(load("book", 60_000))
+    assert session.execute("SELECT count(*) FROM book").fetchone() == (210_000,)
+
+
+def test_recovery_gets_back_the_room_that_its_pages_had(start_cluster):
+    cluster = start_cluster(replicas=0, memory="32MB")
+    folder = move_to_small_disk(cluster, 0, RUN_THRICE, megabytes=1024)
+    process = psutil.Process(int((cluster.folder / "node0.pid").read_text()))
+
+    def count():
+        with contextlib.suppress(psycopg.OperationalError):
+            return cluster.rows("SELECT count(*), count(reads) FROM book", 0)
+
+    with contextlib.closing(cluster.connect(0)) as session, contextlib.ExitStack() as stack:
+        stack.callback(cluster.restarted[-1].kill)
+        session.execute(TABLES)
+        session.execute(load("book", 60_000))
+        process.suspend()
+        with filled(folder, leave=0):
+            process.kill()
+            assert wait_until(count, "it has recovered") == [(60_000, 0)]
+
+
 def test_a_checkpoint_without_room_obeys_its_timeout(on_small_disks):
     cluster, session, (folder,) = on_small_disks([0], 256, replicas=0)
-    session.execute(load("book", 1000))
-    with filled(folder, leave=0):
+    session.execute(load("book", 5000))
+    with filled_at_once(cluster, folder, leave=0):
         wait_until(lambda: "its disk is full" in cluster.status()[0]["detail"], "it says so")
         session.execute("SET statement_timeout = '200ms'")
         assert outcome(session, "CHECKPOINT") == "57014"
@@ -100,7 +155,7 @@ def test_a_checkpoint_without_room_obeys_its_timeout(on_small_disks):
 
 @pytest.mark.parametrize("leave", [0, 32 << 20], ids=["wholly", "nearly"])
 def test_a_rollback_ends_on_a_disk_that_refuses_writes(on_small_disks, leave):
-    _, session, (folder,) = on_small_disks([0], 640, replicas=0, memory="32MB")
+    _, session, (folder,) = on_small_disks([0], 448, replicas=0, memory="32MB")
     session.execute(load("book", 150_000))
     session.execute("CHECKPOINT")
     session.execute("BEGIN; UPDATE book SET reads = 1")

@@ -1,0 +1,17 @@
+// A file in the data folder that keeps a little room from whatever else may fill the disk. Without
+// any, a node could neither start nor take the checkpoint that gives a dropped table's room back.
+//
+// Half of it is for each of those. A failure to get room is ignored.
+#pragma once
+
+#include <filesystem>
+
+namespace baton::io {
+
+// At a start, which writes a few small files. On a full disk, they get all that was kept.
+void keep_or_spend_reserve(const std::filesystem::path& dir);
+// While the node runs: takes the second half, and gives that up again.
+void fill_reserve(const std::filesystem::path& dir);
+void draw_on_reserve(const std::filesystem::path& dir);
+
+}  // namespace baton::io
