@@ -53,7 +53,8 @@ void Leading::lead(const Duty& duty) {
   keeper_.follower().stop_confirming();
   desk_.update([&] { keeper_.set_writable(); });
   spdlog::info("open for writes in epoch {}", raw(duty.epoch));
-  for (Deadline last = Clock::now(); !desk_.wait_for_change(duty, 1s);) {
+  // A replica that returns takes no client while it is on the list.
+  for (Deadline last = Clock::now(); !desk_.wait_for_change(duty, lapsed_.empty() ? 1s : 100ms);) {
     const Deadline now = Clock::now();
     // This node was paused or its clock jumped, so the silence is not the replicas'.
     if (const Duration gap = now - std::exchange(last, now); gap > 3s) {

@@ -155,6 +155,7 @@ void StoreKeeper::obey(const Orders& orders, const Names& voters) {
   if (feed_) {
     feed_->set_voters(orders.counted, orders.fed, voters);
     feed_->set_in_office(!orders.ailing);
+    feed_->withhold_confirmations(orders.thought_lapsed);
   }
   keep_log_from(options_.storage.disk->is_tight() ? std::nullopt : orders.keep_log_from);
   if (store_ && orders.duty.lead) {

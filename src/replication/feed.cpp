@@ -47,6 +47,11 @@ void Feed::set_voters(const std::vector<std::string>& counted, const std::vector
   }
 }
 
+void Feed::withhold_confirmations(const std::vector<std::string>& replicas) {
+  const std::scoped_lock lock(mutex_);
+  unconfirmed_ = {replicas.begin(), replicas.end()};
+}
+
 std::vector<RelayTree::Entry> Feed::replicas() {
   const std::scoped_lock lock(mutex_);
   return tree_.entries(Clock::now());
@@ -145,10 +150,10 @@ void Feed::hear(std::vector<Standing> standings) {
     if (!held) {
       continue;
     }
-    if (standing.ticket != 0) {
+    const std::scoped_lock lock(mutex_);
+    if (standing.ticket != 0 && !unconfirmed_.contains(standing.name)) {
       streams_.confirm({standing.name, standing.stamp.placement, standing.ticket, *held});
     }
-    const std::scoped_lock lock(mutex_);
     const bool may_copy =
         awaiting_copy_.contains(standing.name) && streams_.can_spare(standing.name);
     if (!tree_.hear(standing, now) || may_copy) {

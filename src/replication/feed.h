@@ -40,6 +40,8 @@ class Feed : private Streams::Source {
   void set_voters(const std::vector<std::string>& counted, const std::vector<std::string>& fed,
                   std::vector<std::string> voters = {});
   void set_in_office(bool in_office) { in_office_ = in_office; }
+  // Their leases are renewed, but they are not told so, since no successor would honour them.
+  void withhold_confirmations(const std::vector<std::string>& replicas);
   // How far each follower that takes log from this node holds it durably.
   std::map<std::string, Lsn> followers() { return streams_.followers(); }
   // Every replica that is reporting, through whichever relays.
@@ -64,6 +66,7 @@ class Feed : private Streams::Source {
   std::mutex mutex_;                     // Taken before that of streams_.
   RelayTree tree_;                       // Guarded by mutex_.
   std::set<std::string> awaiting_copy_;  // Guarded by mutex_. Damaged, but needed for now.
+  std::set<std::string> unconfirmed_;    // Guarded by mutex_.
   std::atomic<bool> in_office_ = true;
   Streams streams_;
 };

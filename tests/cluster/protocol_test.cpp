@@ -122,6 +122,17 @@ TEST_P(Failover, EachPrimaryTellsTheNextWhichReplicasHaveLapsed) {
   }
 }
 
+TEST_P(Failover, AReplicaThatReturnsIsPromisedNothingUntilEveryVoterKnows) {
+  n0.process->lapsed = {"back"};
+  world.run_for(1s);
+  world.cuts = {{"n0", "n2"}};
+  n0.process->lapsed.clear();
+  world.run_for(1s);
+  EXPECT_THAT(n0.process->orders.thought_lapsed, ElementsAre("back"));
+  world.run_for(kSilenceLimit);  // It does not wait for ever for one that cannot hear.
+  EXPECT_THAT(n0.process->orders.thought_lapsed, ElementsAre());
+}
+
 TEST_P(Failover, AJumpOfAnyClockDeposesNobody) {
   for (Machine* machine : {&n1, &n2, &n0}) {
     machine->clock_jumps += 1h;

@@ -59,6 +59,18 @@ TEST_F(Opening, ANewReplicaWaitsForASnapshotThatThePrimaryKeeps) {
   EXPECT_GT(replica.store->oldest_xmin(), passed);
 }
 
+TEST_F(Opening, AReplicaThatASuccessorWouldNotKnowOfTakesNoClients) {
+  primary.feed->withhold_confirmations({"replica"});
+  replica.follow(primary);
+  ASSERT_TRUE(eventually([&] { return primary.feed->has_lease("replica"); }));
+  for (const char* value : {"second", "third"}) {  // A confirmation would come with these.
+    ASSERT_EQ(replica.get_at(primary.put("key", value), "key"), value);
+  }
+  EXPECT_FALSE(replica.may_take_clients());
+  primary.feed->withhold_confirmations({});
+  EXPECT_TRUE(eventually([&] { return replica.may_take_clients(); }));
+}
+
 TEST_F(Opening, AFolderHasNotRecoveredBeforeReplayHasPassedItsPages) {
   replica.follow(primary);
   const Lsn commit = primary.put("key", "second");

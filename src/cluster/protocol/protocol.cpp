@@ -170,6 +170,16 @@ Names Protocol::unheard() const {
   return silent;
 }
 
+Names Protocol::thought_lapsed() const {
+  Names names = lapsed_;
+  for (const auto& [voter, heard] : voters_) {
+    if (heard.beacon.stance == Stance::kFollowing && awake_ - heard.awake < kSilenceLimit) {
+      names.insert(names.end(), heard.beacon.lapsed.begin(), heard.beacon.lapsed.end());
+    }
+  }
+  return names;
+}
+
 bool Protocol::holds_name(const std::string& name, Serial serial) const {
   const auto holder = holders_.find(name);
   return holder == holders_.end() || serial >= holder->second;
@@ -306,6 +316,7 @@ Orders Protocol::step(const Facts& facts, Deadline now) {
         }
       }
       orders.lapsed = lapsed_;
+      orders.thought_lapsed = thought_lapsed();
       orders.ailing = stance_ == Stance::kAiling;
     } else if (stance_ == Stance::kLeaderless) {
       proposal = nominate(own);
@@ -432,7 +443,7 @@ Beacon Protocol::describe(const Facts& facts, Deadline now) const {
           .tip = facts.tip,
           .replayed = facts.replayed,
           .full = facts.full,
-          .lapsed = tenure_ ? lapsed_ : Names{},
+          .lapsed = lapsed_,
           .lease_asked = asks ? now.time_since_epoch().count() : 0,
           .lease_granted = promise_.holder.epoch == record_.epoch ? promise_.asked : 0,
           .serial = serial_,

@@ -79,6 +79,7 @@ class Protocol {
   void hear_primary(const Beacon& beacon, Deadline now);
   bool can_vote(const Heard& voter) const;
   Names unheard() const;
+  Names thought_lapsed() const;
   bool are_all_full(const Names& voters) const;
   const Beacon* find_heir(const std::string& target) const;
   void hand_over_if_others_can_elect();

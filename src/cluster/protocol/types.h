@@ -167,6 +167,8 @@ struct Orders {
   Names counted;  // Followers whose acknowledgements save log.
   Names fed;      // Followers that get log before it is saved.
   Names lapsed;   // Replicas that the last primary had given up, so a new one keeps nothing for.
+  // Those that a successor might still take for such. They are promised nothing meanwhile.
+  Names thought_lapsed;
   bool serve = false;
   bool ailing = false;
   bool voters_full = false;            // No voter that could save a commit has room for it.
