@@ -227,3 +227,16 @@ def test_a_voter_cannot_come_back_as_a_page_server(cluster, baton):
     settings.write_text("page_server = true\n" + others)
     refused = baton("serve", "--config", settings)
     assert refused.returncode == 1 and "is a voter" in refused.stderr
+
+
+def test_a_voter_that_is_behind_the_page_servers_gives_its_status_with_no_primary(cluster):
+    """`baton recover` needs that. A borrowed page would wait for log that nobody sends."""
+    pass_first_log(cluster)
+    cluster.kill(1)
+    cluster.psql("CREATE TABLE later (n int); DROP TABLE later")
+    saved = cluster.status()[0]["saved"]
+    wait_until(lambda: all(cluster.status()[server]["published"] >= saved for server in SERVERS),
+               "the page servers have replayed that")
+    cluster.kill(0, 2)
+    cluster.start_node(1)
+    wait_until(lambda: cluster.status()[1]["durable"] > 0, "it reports on its open store")
