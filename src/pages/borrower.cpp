@@ -127,8 +127,8 @@ Frame* Borrower::borrow(PageId page, runtime::Interruptible interruptible) {
 void Borrower::await(Loan& loan, runtime::Interruptible interruptible) {
   const runtime::Waiting waiting(kPageRead);
   const auto check_running = [&] {
-    if (interruptible == runtime::Interruptible::kYes) {
-      runtime::Task::current().check_interrupt();
+    if (interruptible == runtime::Interruptible::kYes || stopped_) {
+      runtime::Task::current().check_interrupt();  // A session has been told why.
     }
     if (stopped_) {
       throw SqlError(sqlstate::kAdminShutdown, "this node is closing its data");
