@@ -44,6 +44,9 @@ snapshots were reading versions from disk. With enough memory there were no read
 The loop behind both remains. A scan's cost rises with the dead leaves in its range, and slow scans keep
 more of them. A replica that is short of CPU can still fall behind in this way, and its replay with it.
 
+A later try did not get there. A replica was held to one core of a busy machine, and 500 sessions offered it 20,000 scans a second for a minute, through 2,300 splits and merges
+a second. It answered a steady 5,400 a second, all rightly. Its replay was never seen over 0.4 MB behind, and old versions stayed under 5 MB.
+
 ## Deleted rows were not counted
 
 Deleting 10,000 rows of 512 bytes under a snapshot added 213 kB to `retained_bytes`, because a tombstone

@@ -58,6 +58,9 @@ All three parts of it are closed. Queries are within the limit, temporary files 
 behind and dropped from the kernel's cache, and the code is locked in memory. Direct I/O for temporary files would
 make small spills, which now never reach the disk, wait for it.
 
+Later, a primary with `memory = "64MB"` ran `check.sql` over 400,000 accounts for 25 s on a busy machine. It kept its epoch, had no major fault, and all of its program
+and libraries were locked. The machine was not short of memory, so this shows only that the kernel has no code left to drop.
+
 ## Not measured
 
 What C libraries allocate. The parser's share is estimated from the text, and TLS's is part of a connection's cost.
