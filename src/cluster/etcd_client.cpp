@@ -113,7 +113,7 @@ json EtcdClient::list_members() { return call("/v3/cluster/member/list", "{}"); 
 // Stays with an endpoint for as long as it answers. Patience grows with each attempt that runs out,
 // so an etcd that is merely slow is heard in the end.
 json EtcdClient::call(const char* path, const std::string& body) {
-  const Deadline hurried_until = after(kAnswerLimit);
+  const Deadline insists_until = after(hurry_ ? kAnswerLimit : persistence_);
   std::string refusal;
   std::string silence;
   // A connection that was kept may have been closed meanwhile, which says nothing about etcd.
@@ -129,9 +129,9 @@ json EtcdClient::call(const char* path, const std::string& body) {
       refusal = fmt::format("etcd at {} answers \"{}\"", url, complaint_in(answer.body));
     } catch (const NetworkError& error) {
       silence = fmt::format("etcd at {} {}", url, describe(error));
-      if (hurry_ && error.error_number == ETIMEDOUT) {
-        patience_ = std::min(patience_ * 5 / 4, kAnswerLimit);
-        left = Clock::now() < hurried_until ? urls_.size() + 1 : left;
+      if (error.error_number == ETIMEDOUT) {
+        patience_ = hurry_ ? std::min(patience_ * 5 / 4, kAnswerLimit) : patience_;
+        left = Clock::now() < insists_until ? urls_.size() + 1 : left;
       }
     } catch (const SqlError& error) {
       throw RegistryError(fmt::format("etcd cannot be called: {}", error.message));

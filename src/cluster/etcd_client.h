@@ -39,6 +39,9 @@ class EtcdClient {
   // late.
   void set_hurry(bool hurry) { hurry_ = hurry; }
 
+  // For a caller that will not ask again: while etcd is silent, a call goes on for this long.
+  void set_persistence(Duration persistence) { persistence_ = persistence; }
+
   // May send it more than once. Throws RegistryError, with etcd's own words if it gave any.
   nlohmann::json transact(const nlohmann::json& transaction);
   nlohmann::json list_members();
@@ -57,6 +60,7 @@ class EtcdClient {
   std::size_t current_ = 0;
   std::optional<runtime::Socket> socket_;  // To urls_[current_].
   bool hurry_ = false;
+  Duration persistence_{};
   Duration patience_;  // With one attempt, in a hurry.
 };
 

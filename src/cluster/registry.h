@@ -63,6 +63,7 @@ class Registry {
   // From now on, of the members only `name` and the voters are read.
   void narrow(std::string name) { narrowed_to_ = std::move(name); }
   void set_hurry(bool hurry) { client_.set_hurry(hurry); }
+  void set_persistence(Duration persistence) { client_.set_persistence(persistence); }
 
   RegistryContents read();
   RegistryContents read_all_members();

@@ -9,9 +9,14 @@ using cluster::NodeStatus;
 using cluster::Purpose;
 using namespace std::chrono_literals;
 
+// Commands are needed most when machines are struggling, and one stall must not end them half-way.
+constexpr Duration kPersistence = 15s;
+
 nlohmann::json ask(const Config& config, const Member& node, cluster::Call call) {
-  call.to = call.purpose == Purpose::kStatus ? "" : node.name;  // A status says who it is from.
-  return cluster::ask({node.host, node.peer_port}, peer_secret(config), call, after(kAnswerLimit));
+  const bool for_status = call.purpose == Purpose::kStatus;
+  call.to = for_status ? "" : node.name;  // A status says who it is from.
+  return cluster::ask({node.host, node.peer_port}, peer_secret(config), call,
+                      after(for_status ? kAnswerLimit : kPersistence));
 }
 
 NodeStatus status_of(const Config& config, const Member& node) {
@@ -32,7 +37,9 @@ cluster::Registry registry_of(const Config& config) {
   if (!config.cluster) {
     throw refusal("{} is a standalone node, not part of a cluster", config.name);
   }
-  return cluster::Registry(*config.cluster);
+  cluster::Registry registry(*config.cluster);
+  registry.set_persistence(kPersistence);
+  return registry;
 }
 
 cluster::RegistryContents read_registry(const Config& config, Need need) {

@@ -42,6 +42,7 @@ def is_running(pid):
 @contextlib.contextmanager
 def paused(pid):
     """The signal goes to the main thread, and the others work on until that has had a core."""
+    assert pid, "that node is down"
     os.kill(pid, signal.SIGSTOP)
     try:
         wait_until(lambda: psutil.Process(pid).status() == psutil.STATUS_STOPPED, "it has stopped")
@@ -67,6 +68,22 @@ class LocalCluster(BatonUp):
             finally:
                 process.kill()
         return status
+
+    def status(self):
+        """A node that takes over a second to answer is shown as down, but gets its pid here."""
+        nodes = super().status()
+        for node in nodes:
+            if not node["pid"] and re.search("went silent|timed out", node["detail"]):
+                node["pid"] = self.pid_of(node["name"])
+        return nodes
+
+    def pid_of(self, name):
+        started = psutil.Process(self.process.pid).children() if self.process else []
+        for process in [*started, *self.restarted]:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if str(self.folder / f"{name}.toml") in psutil.Process(process.pid).cmdline():
+                    return process.pid
+        return 0
 
     def address(self, node=None):
         return Node("127.0.0.1", self.port + (self.primary() if node is None else node))
