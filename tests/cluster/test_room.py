@@ -124,20 +124,21 @@ def test_spare_segments_give_way(on_small_disks):
 
 
 def test_recovery_gets_back_the_room_that_its_pages_had(start_cluster):
-    cluster = start_cluster(replicas=0, memory="32MB")
-    folder = move_to_small_disk(cluster, 0, RUN_THRICE, megabytes=1024)
-    process = psutil.Process(int((cluster.folder / "node0.pid").read_text()))
+    cluster = start_cluster(replicas=2, memory="32MB")  # A voter has no log to give up instead.
+    folder = move_to_small_disk(cluster, 2, RUN_THRICE, megabytes=1024)
+    process = psutil.Process(int((cluster.folder / "node2.pid").read_text()))
 
     def count():
         with contextlib.suppress(psycopg.OperationalError):
-            return cluster.rows("SELECT count(*), count(reads) FROM book", 0)
+            return cluster.rows("SELECT count(*), count(reads) FROM book", 2)
 
     with contextlib.closing(cluster.connect(0)) as session, contextlib.ExitStack() as stack:
         stack.callback(cluster.restarted[-1].kill)
         session.execute(TABLES)
         session.execute(load("book", 60_000))
+        cluster.wait_for_replicas()
         process.suspend()
-        with filled(folder, leave=0):
+        with filled(folder, leave=4 << 20):
             process.kill()
             assert wait_until(count, "it has recovered") == [(60_000, 0)]
 
