@@ -458,11 +458,14 @@ bool Slice::move_pages_down() {
   std::string packed;
   std::vector<Extent> moved;
   for (const auto& [index, extent] : movers) {
-    try {
-      packed += file_.read(extent);
+    // A wrong read may pass, but a copy of it would not.
+    const PageId page{raw(first_) + index};
+    if (std::string stored; log::is_undamaged([&] { stored = file_.read(extent); }) &&
+                            is_intact(page, extent, stored)) {
+      packed += stored;
       moved.push_back(extent);
-    } catch (const SqlError& error) {
-      spdlog::error("page {} stays where it is: {}", raw(first_) + index, error.message);
+    } else {
+      spdlog::error("page {} does not read well, so it stays where it is", raw(page));
       unmovable_.insert(index);
     }
   }

@@ -118,5 +118,20 @@ TEST_F(Shrink, APageThatCannotBeReadStaysWhereItIs) {
   expect_pages(store_);
 }
 
+TEST_F(Shrink, SoDoesOneThatReadsWronglyForAWhile) {
+  const auto [slice, extent] = store_.locate(PageId{kPages - 1});
+  const auto flip = [path = slice->file().path(), offset = extent.offset(), this] {
+    disk_.tamper(path, [&](std::string& bytes) {
+      if (offset < bytes.size()) {
+        bytes[offset] ^= 1;
+      }
+    });
+  };
+  flip();
+  shrink([] {});
+  flip();
+  expect_pages(store_);
+}
+
 }  // namespace
 }  // namespace baton::pages
