@@ -6,7 +6,7 @@
 
 **Cause.** etcd was told to ask only who had signed a certificate.
 
-**Fix.** Nodes' certificates are signed by a second authority below the first. Clients still trust the first, and etcd only the second, on both of its ports. No setting is added.
+**Fix.** Nodes' certificates are signed by a second authority below the first. Clients still trust the first, and etcd only the second, on both of its ports. No setting is added. `ca.crt` holds both, since with the first alone `openssl verify` refused a node's certificate.
 The first try gave nodes' certificates a common name and set etcd's `client-cert-allowed-hostname`. That stops etcd 3.4's HTTP gateway, which then refuses its own server's certificate, so no node could reach it.
 
 **Test.** `test_etcd_refuses_a_certificate_that_is_not_a_nodes`, on both of etcd's ports.

@@ -53,6 +53,12 @@ def test_etcd_refuses_a_certificate_that_is_not_a_nodes(deployment):
         assert is_answered(url, "db2/baton/node") and not is_answered(url, "other")
 
 
+def test_the_file_for_clients_verifies_a_nodes_certificate_by_itself(deployment):
+    deployment.init(1, 2, 3)
+    assert run(["openssl", "verify", "-CAfile", deployment.folder / "ca.crt",
+                deployment.folder / "db1/baton/node.crt"]).endswith("OK\n")
+
+
 def test_an_authority_that_may_sign_no_other_still_renews(deployment):
     """As 0.2.0 made them."""
     deployment.init(1, 2, 3)

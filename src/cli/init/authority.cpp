@@ -170,7 +170,9 @@ void issue_certificate(const fs::path& authority_folder, const std::string& host
   if (!fs::exists(authority_folder / kIssuedFiles.authority) &&
       !fs::exists(authority_folder / fs::path(kRoot).concat(".key"))) {
     const Holder root = make_authority(authority_folder, kRoot, nullptr);
-    make_authority(authority_folder, kForNodes, &root);
+    const Holder below = make_authority(authority_folder, kForNodes, &root);
+    // With both, the one file verifies a node's certificate even where no chain is sent.
+    write_certificates({&root, &below}, authority_folder / kIssuedFiles.authority);
   }
   const auto [root, for_nodes] = read_authorities(authority_folder);
   const Holder& signer = for_nodes ? *for_nodes : root;
