@@ -192,8 +192,8 @@ def test_a_replica_with_no_room_answers_a_scan(on_small_disks):
         reader.execute("CHECKPOINT")
         with filled(folder, leave=0):
             session.execute(load("draft", 30_000))
-            for _ in range(6):  # Replay may take a while to fill the cache with changed pages.
-                time.sleep(0.3)
+            for _ in range(20):  # Replay may take a while to fill the cache with changed pages.
+                time.sleep(0.1)
                 assert outcome(reader, "SELECT sum(length(words)) FROM book") == "done"
         cluster.wait_for_replicas()
         assert reader.execute("SELECT count(*) FROM draft").fetchone() == (30_000,)
