@@ -38,11 +38,17 @@ def test_a_crashed_voter_votes_and_no_commit_or_slot_is_lost(cluster, gone, rest
 
 
 def test_so_does_one_whose_machine_restarts_in_good_order(cluster):
+    def stops_with_nothing_in_memory():
+        pid, receipt = cluster.status()[1]["pid"], receipt_of(cluster, 1)
+        os.kill(pid, signal.SIGTERM)
+        wait_until(lambda: not is_running(pid), "it has stopped")
+        if stays := receipt.exists():  # It does not wait for an etcd that stalls.
+            cluster.start_node(1)
+            cluster.wait_until_all_serve()
+        return not stays
+
     cluster.psql(SLOT)
-    pid, receipt = cluster.status()[1]["pid"], receipt_of(cluster, 1)
-    os.kill(pid, signal.SIGTERM)
-    wait_until(lambda: not is_running(pid), "it has stopped")
-    assert not receipt.exists()
+    wait_until(stops_with_nothing_in_memory, "etcd has its receipt")
     cluster.kill(0)
     cluster.start_node(1)
     assert cluster.rows(SLOTS) == [("reserved",)]

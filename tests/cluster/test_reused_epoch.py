@@ -61,7 +61,7 @@ def test_a_replica_keeps_the_other_history_and_no_voter_calls_its_data_damaged(f
     log = cluster.folder / "node3.log"
     wait_until(lambda: "as after a restore" in log.read_text() or "keeps them" in log.read_text(),
                "it has noticed")
-    if cluster.status()[3]["record_went_back"]:  # Unless the voters needed one more election.
+    if "as after a restore" in log.read_text():  # Unless the voters needed one more election.
         recovery = subprocess.Popen([cluster.program, "recover", "--dir", cluster.folder,
                                      "--trust", "node0,node1,node2"])
         cluster.restarted.append(recovery)
