@@ -1,0 +1,97 @@
+// This program does not measure its heap, so only what a test counts is in use.
+#include "runtime/heap.h"
+
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "runtime/scheduler.h"
+#include "support/heap_limit.h"
+
+namespace baton::runtime::heap {
+namespace {
+
+constexpr std::int64_t kMegabyte = 1 << 20;
+
+enum class Outcome { kGranted, kWaits, kRefused };
+
+// A pending interrupt ends a wait as soon as it begins, so no clock is needed to see one.
+Outcome ask_for(std::int64_t bytes) {
+  Task::current().interrupt({sqlstate::kQueryCanceled, "it would wait"});
+  Outcome outcome = Outcome::kGranted;
+  try {
+    const Unmeasured memory(bytes);
+  } catch (const SqlError& error) {
+    outcome = error.state == sqlstate::kOutOfMemory ? Outcome::kRefused : Outcome::kWaits;
+  }
+  Task::current().discard_interrupt();
+  return outcome;
+}
+
+void on_a_fiber(absl::AnyInvocable<void()> body) { Scheduler(1).spawn(std::move(body)); }
+
+class HeapQueue : public testing::Test {
+ protected:
+  ~HeapQueue() override { count(-filled_); }
+
+  void leave_free(std::int64_t bytes) {
+    const Usage now = usage();
+    const std::int64_t more = now.limit - now.used - bytes;
+    filled_ += more;
+    count(more);
+  }
+
+  // While the statement that it helps has the only turn.
+  Outcome helper_asks_for(std::int64_t bytes, std::int64_t free) {
+    Outcome outcome = Outcome::kRefused;
+    leave_free(free);
+    on_a_fiber([&] {
+      begin_costly_work();
+      on_a_fiber([&] {
+        begin_helping();
+        outcome = ask_for(bytes);
+      });
+      settle(Keeps::kNothing);
+    });
+    return outcome;
+  }
+
+ private:
+  const test::HeapLimit limit_{96 * kMegabyte};
+  std::int64_t filled_ = 0;
+};
+
+TEST_F(HeapQueue, AHelperDoesNotWaitForTheTurnOfItsOwnStatement) {
+  EXPECT_EQ(helper_asks_for(5 * kMegabyte, 7 * kMegabyte), Outcome::kGranted);
+}
+
+TEST_F(HeapQueue, AHelperFinishesASmallPieceInAFullHeap) {
+  EXPECT_EQ(helper_asks_for(2 * kMegabyte, -kMegabyte), Outcome::kGranted);
+}
+
+TEST_F(HeapQueue, ACrowdTurnsAwayNewcomersButNotAStatementThatWasLetIn) {
+  for (const bool was_let_in : {false, true}) {
+    leave_free(90 * kMegabyte);
+    on_a_fiber([&] {
+      if (was_let_in) {
+        begin_costly_work();
+      }
+      const Unmeasured held(kMegabyte / 2);
+      std::jthread([&] { leave_free(-16 * kMegabyte); }).join();
+      EXPECT_EQ(ask_for(10 * kMegabyte), was_let_in ? Outcome::kWaits : Outcome::kRefused);
+    });
+  }
+}
+
+TEST(Heap, AThreadThatEndsLeavesNothingUncounted) {
+  const std::int64_t before = usage().used;
+  std::jthread([] {
+    count(kMegabyte);
+    count(1000 - kMegabyte);
+    count(-1000);  // Too little to be told at once.
+  }).join();
+  EXPECT_EQ(usage().used, before);
+}
+
+}  // namespace
+}  // namespace baton::runtime::heap
