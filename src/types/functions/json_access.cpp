@@ -131,9 +131,10 @@ void add_descriptions(Registry& registry, TypeId type) {
       }));
 }
 
-bool contains(Stored whole, Stored part, Arena& arena);
+// `depth` counts the containers around the two. A stored value may be past the limit.
+bool contains(Stored whole, Stored part, std::size_t depth, Arena& arena);
 
-bool has_child(Stored whole, Text key, Stored wanted, Arena& arena) {
+bool has_child(Stored whole, Text key, Stored wanted, std::size_t depth, Arena& arena) {
   if (whole.source().size() >= kLongDocumentBytes) {
     runtime::yield_point();
   }
@@ -142,14 +143,16 @@ bool has_child(Stored whole, Text key, Stored wanted, Arena& arena) {
       continue;
     }
     // An object has each key once, and an array's elements all have none.
-    if (const bool found = contains(children.value(), wanted, arena); found || !key.empty()) {
+    if (const bool found = contains(children.value(), wanted, depth + 1, arena);
+        found || !key.empty()) {
       return found;
     }
   }
   return false;
 }
 
-bool contains(Stored whole, Stored part, Arena& arena) {
+bool contains(Stored whole, Stored part, std::size_t depth, Arena& arena) {
+  json::check_limits(depth, 0);
   if (whole.kind() != part.kind()) {
     return false;
   }
@@ -158,7 +161,7 @@ bool contains(Stored whole, Stored part, Arena& arena) {
                             numeric::parse(part.source(), arena)) == 0;
   }
   for (Stored::Children wanted(part); wanted.advance();) {
-    if (!has_child(whole, wanted.key(), wanted.value(), arena)) {
+    if (!has_child(whole, wanted.key(), wanted.value(), depth, arena)) {
       return false;
     }
   }
@@ -169,8 +172,8 @@ bool contains(Stored whole, Stored part, Arena& arena) {
 bool document_contains(Text whole_text, Text part_text, Arena& arena) {
   const Stored whole(whole_text);
   const Stored part(part_text);
-  return whole.kind() == Kind::kArray && part.is_scalar() ? has_child(whole, {}, part, arena)
-                                                          : contains(whole, part, arena);
+  return whole.kind() == Kind::kArray && part.is_scalar() ? has_child(whole, {}, part, 0, arena)
+                                                          : contains(whole, part, 0, arena);
 }
 
 bool has_name(Text document, Value name, Arena& arena) {

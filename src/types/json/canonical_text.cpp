@@ -1,4 +1,4 @@
-// Recognizes jsonb's own text without building a tree, so at any depth and size.
+// Recognizes jsonb's own text without building a tree, so at any size.
 #include <rapidjson/memorystream.h>
 #include <rapidjson/reader.h>
 
@@ -12,6 +12,9 @@
 
 namespace baton::types::json {
 namespace {
+
+// Earlier releases could put one value of the greatest depth at the bottom of another.
+constexpr std::size_t kMaxStoredDepth = 2 * kMaxDepth;
 
 // RapidJSON's handler, hence the method names. It prints each token, and must find that next.
 class Matcher : public rapidjson::BaseReaderHandler<rapidjson::UTF8<>, Matcher> {
@@ -65,15 +68,17 @@ class Matcher : public rapidjson::BaseReaderHandler<rapidjson::UTF8<>, Matcher> 
   bool open(std::string_view bracket) {
     const bool matches = item(bracket);
     separator_ = "";
-    return matches;
+    return matches && ++depth_ <= kMaxStoredDepth;
   }
   bool close(std::string_view bracket) {
+    --depth_;
     separator_ = "";
     return item(bracket);
   }
 
   std::string_view rest_;
   std::string_view separator_;
+  std::size_t depth_ = 0;
   std::vector<std::optional<Order>> last_keys_;  // Of each open object.
   Arena arena_;
   runtime::Pace pace_;

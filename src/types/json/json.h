@@ -49,7 +49,7 @@ void validate(std::string_view text);
 
 // Throws if parse() would refuse the result.
 std::string canonical(const Node& node);
-// Whether it is as canonical() prints values, however deep or large.
+// Whether it is as canonical() prints values, and no deeper than any release has stored them.
 bool is_canonical(std::string_view text);
 std::string pretty(const Node& node);
 // Bytes that sort as jsonb values do.
