@@ -54,9 +54,13 @@ def test_generated_columns_and_indexes_wait(standalone, open_on_full_disk, start
     assert node.rows("SELECT DISTINCT word FROM letter") == [("dear",)]
     for sql in ["SELECT id FROM person WHERE letters = 'Müller'", "COPY person (letters) TO STDOUT",
                 "INSERT INTO person VALUES (0, 'Müller')", "INSERT INTO tag VALUES (3, 'café')",
-                "UPDATE tag SET name = 'café'", "UPDATE person SET name = 'Müller' WHERE id = 3"]:
+                "UPDATE tag SET name = 'café'", "UPDATE person SET name = 'Müller' WHERE id = 3",
+                "ALTER TABLE person ALTER id TYPE int USING id + length(letters) * 10000",
+                "ALTER TABLE person ALTER letters DROP EXPRESSION"]:
         assert_refused(node, sql, (TOO_EARLY, errors.InvalidColumnReference))
     node.psql("DROP TABLE letter")
+    # pg_dump takes only the indexes that are valid and ready.
+    assert node.rows("SELECT indexrelid FROM pg_index WHERE NOT (indisvalid AND indisready)") == []
 
     node.run(node.program, "dump", "-f", tmp_path / "dump")
     target = start_cluster(replicas=0)
@@ -64,6 +68,7 @@ def test_generated_columns_and_indexes_wait(standalone, open_on_full_disk, start
     make_room()
     for each in (node, target):
         assert each.rows("SELECT id FROM person WHERE letters = 'Müller'") == [(1,)]
+        assert each.rows("SELECT name FROM street JOIN town ON code = street.town") == [("Köln",)]
         assert each.rows("SELECT indexrelid::regclass::text FROM pg_index WHERE NOT indisvalid"
                          ) == [("one_ending",)]
         assert_refused(each, "INSERT INTO tag VALUES (3, 'tea')", errors.UniqueViolation)

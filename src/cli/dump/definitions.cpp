@@ -117,7 +117,7 @@ class SchemaReader {
       if (!table.indexes.empty()) {
         definitions().indexes.push_back(table.indexes);
       }
-      schema_.tables.push_back(describe_rows(oid, table, !left_by_upgrade_.contains(oid)));
+      schema_.tables.push_back(describe_rows(oid, table, keeps_generated(oid, table)));
     }
     definitions().before_rows.insert(definitions().before_rows.end(), ownerships_.begin(),
                                      ownerships_.end());
@@ -195,6 +195,29 @@ class SchemaReader {
         left_by_upgrade_.insert(to_oid(row[0]));
       }
     }
+  }
+
+  // Values that wait for an upgrade are computed anew, unless that could part a row from its
+  // parent.
+  bool keeps_generated(Oid oid, const Table& table) {
+    if (!left_by_upgrade_.contains(oid)) {
+      return true;
+    }
+    const bool is_tied =
+        !connection_
+             .query(fmt::format("SELECT FROM pg_catalog.pg_attribute, pg_catalog.pg_constraint "
+                                "WHERE attrelid = {0} AND attgenerated = 's' AND contype = 'f' AND "
+                                "(conrelid = {0} AND attnum = ANY (conkey) OR "
+                                "confrelid = {0} AND attnum = ANY (confkey))",
+                                oid))
+             .empty();
+    if (is_tied) {
+      fmt::print(stderr,
+                 "warning: {} awaits its upgrade. A foreign key has a generated column of it, so "
+                 "its generated values are dumped as they are stored\n",
+                 table.name);
+    }
+    return is_tied;
   }
 
   std::string options_of(Oid relation) {

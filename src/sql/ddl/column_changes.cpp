@@ -3,6 +3,7 @@
 #include "catalog/row_layout.h"
 
 #include "catalog/misfit_index.h"
+#include "catalog/postponed.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/enums.h"
@@ -101,7 +102,12 @@ void ColumnChanges::prepare(const ast::alter::SetType& action) {
   }
   const ast::ExprPtr value =
       action.conversion ? action.conversion : ast::make_expr(ast::ColumnRef{{column.name}});
-  values_[position] = edit_.define(*value, ExpressionUse::kConversion, original_, &column).sql;
+  ExpressionDefinition conversion =
+      edit_.define(*value, ExpressionUse::kConversion, original_, &column);
+  for (const ColumnPosition used : conversion.columns) {
+    catalog::require_upgraded(original_, used);
+  }
+  values_[position] = std::move(conversion.sql);
   rewrites_ |= action.conversion || !is_relabelling(from, column.type);
 }
 
@@ -244,13 +250,13 @@ void leave_room_for_defaults(Edit& edit, Table& table) {
       continue;
     }
     const types::Value value = constant_default(edit, table, column, compiler, arena);
-    const std::size_t bytes =
-        slot.storage.width() != 0
-            ? slot.storage.width()
-            : sizeof(std::uint16_t) + (value.is_null()
-                                           ? 0
-                                           : std::min(slot.storage.encode(value, arena).size(),
-                                                      catalog::LargePointer::kBytes));
+    std::size_t bytes = slot.storage.width();
+    if (bytes == 0) {
+      const std::size_t whole = column.is_generated() ? SIZE_MAX
+                                : value.is_null()     ? 0
+                                                      : slot.storage.encode(value, arena).size();
+      bytes = sizeof(std::uint16_t) + std::min(whole, catalog::LargePointer::kBytes);
+    }
     bits += 1 + 8 * bytes;
     if (bits > 8 * txn::kMaxValueBytes) {
       column.added_in = ++table.layout_version;

@@ -2,6 +2,7 @@
 
 #include "catalog/column_set.h"
 #include "catalog/parent_check.h"
+#include "catalog/postponed.h"
 
 namespace baton::sql::ddl {
 
@@ -24,7 +25,8 @@ void set_generation(Edit& edit, Table& table, ColumnPosition position, const ast
 }
 
 void drop_generation(Edit& edit, Table& table, const ast::alter::DropExpression& action) {
-  Column& column = table.columns[require_column(table, action.column)];
+  const ColumnPosition position = require_column(table, action.column);
+  Column& column = table.columns[position];
   if (!column.is_generated()) {
     edit.skip_or_throw(action.if_exists,
                        {sqlstate::kObjectNotInPrerequisiteState,
@@ -32,6 +34,7 @@ void drop_generation(Edit& edit, Table& table, const ast::alter::DropExpression&
                         column.name, table.name});
     return;
   }
+  catalog::require_upgraded(table, position);
   column.generated_sql.clear();
   column.generated_uses.clear();
   column.default_oid = catalog::kNoOid;

@@ -126,7 +126,7 @@ class Dependencies {
       add(kRuleTable, table.oid, 'i', kClassTable, table.oid);
       for (const Oid keyed : keys_grouped_by(table, catalog)) {
         add(kRuleTable, table.oid, 'n', kConstraintTable,
-            catalog.table(keyed).primary_key()->constraint_oid);
+            catalog.table(keyed).declared_primary_key()->constraint_oid);
       }
     }
     for (const catalog::Dependency& use : table.view_uses) {
@@ -260,9 +260,10 @@ void pg_index_rows(const VirtualContext& context, RowSink& sink) {
            {"indnullsnotdistinct", !index.nulls_distinct},
            {"indisprimary", index.is_declared_primary()},
            {"indimmediate", !index.is_deferrable()},
-           {"indisvalid", index.readable},
+           // Or else pg_dump would leave out an index that only waits for its upgrade.
+           {"indisvalid", index.readable || index.fault == catalog::IndexFault::kPostponed},
            {"indisreplident", index.oid == table->identity_index},
-           {"indisready", index.fault != catalog::IndexFault::kPostponed},
+           {"indisready", true},
            {"indislive", true},
            {"indkey", rows.numbers(TypeId::kInt2, 0, listed_parts({table.get(), &index}),
                                    [](Part p) { return p.column ? number_of(*p.column) : 0; })},
