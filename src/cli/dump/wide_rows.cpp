@@ -10,6 +10,8 @@
 #include "cli/client/connection.h"
 #include "cli/dump/part_file.h"
 #include "cli/dump/sql_text.h"
+#include "types/numeric.h"
+#include "types/storage.h"
 
 namespace baton::cli {
 namespace {
@@ -20,32 +22,119 @@ constexpr std::size_t kAlwaysFittingColumns = 280;
 constexpr std::size_t kMostDefaultBytes = 8192;
 constexpr absl::string_view kNull = "\\N";
 
-std::size_t width_of(const std::string& line) {
-  std::size_t bytes = 0;
-  for (const absl::string_view field : absl::StrSplit(line, '\t')) {
-    bytes += field == kNull ? 0 : std::min(field.size(), kMostFieldBytes);
+// How the room that a value takes in its row follows from its text.
+enum class Form : std::uint8_t { kFixed, kString, kHex, kNumeric, kArray, kLong };
+
+Form form_of(const SqlText& sql, SqlText::Span element) {
+  constexpr int kMostFixedDigits = 18;
+  const std::size_t type = element.from + 1;
+  const std::size_t end = std::min(sql.find(element, "default"), sql.find(element, "generated"));
+  for (std::size_t at = type; at < end; ++at) {
+    if (sql[at].is_symbol('[')) {
+      return Form::kArray;
+    }
   }
-  return bytes;
+  if (sql[type].is_word("numeric")) {
+    return sql[type + 1].is_symbol('(') && std::stoi(sql[type + 2].text) <= kMostFixedDigits
+               ? Form::kFixed
+               : Form::kNumeric;
+  }
+  static const std::map<std::string, Form> kForms{
+      {"text", Form::kString}, {"character", Form::kString}, {"bpchar", Form::kString},
+      {"name", Form::kString}, {"json", Form::kString},      {"jsonb", Form::kString},
+      {"bytea", Form::kHex},   {"uuid", Form::kLong},        {"interval", Form::kLong}};
+  const auto found = kForms.find(sql[type].text);
+  return found == kForms.end() || sql[type + 1].is_symbol('.') ? Form::kFixed : found->second;
 }
 
-std::string literal_of(absl::string_view field) {
-  return field == kNull || field.size() > kMostDefaultBytes
-             ? "NULL"
-             : quote_literal(absl::StrReplaceAll(field, {{"\\\\", "\\"},
-                                                         {"\\b", "\b"},
-                                                         {"\\f", "\f"},
-                                                         {"\\n", "\n"},
-                                                         {"\\r", "\r"},
-                                                         {"\\t", "\t"},
-                                                         {"\\v", "\v"}}));
+std::string unescaped(absl::string_view field) {
+  return absl::StrReplaceAll(field, {{"\\\\", "\\"},
+                                     {"\\b", "\b"},
+                                     {"\\f", "\f"},
+                                     {"\\n", "\n"},
+                                     {"\\r", "\r"},
+                                     {"\\t", "\t"},
+                                     {"\\v", "\v"}});
 }
 
-// Its values as literals, by column. Empty if the table has no rows.
-std::map<std::string, std::string> widest_row(const std::filesystem::path& folder,
-                                              const std::vector<Part>& parts) {
+// Beyond what the column takes in every row.
+std::size_t width_of(absl::string_view field, Form form) {
+  if (form == Form::kFixed || field == kNull) {
+    return 0;
+  }
+  std::size_t bytes = kMostFieldBytes;
+  if (form == Form::kString) {
+    bytes = field.find('\\') == field.npos ? field.size() : unescaped(field).size();
+  } else if (form == Form::kHex) {
+    bytes = (field.size() - std::size(R"(\x)")) / 2;
+  } else if (form == Form::kNumeric) {
+    Arena arena;
+    const types::Value number = types::numeric::parse({field.data(), field.size()}, arena);
+    bytes = types::Storage(types::TypeId::kNumeric).encode(number, arena).size();
+  } else if (form == Form::kArray) {
+    bytes = field.size() + 2;  // Roughly.
+  }
+  return std::min(bytes, kMostFieldBytes);
+}
+
+// One that is too long for a default gives way to another of the same width.
+std::string literal_of(absl::string_view field, Form form) {
+  if (field.size() > kMostDefaultBytes) {
+    return form == Form::kArray ? "'[0:7]={NULL,NULL,NULL,NULL,NULL,NULL,NULL,NULL}'"
+                                : quote_literal(std::string(4 * kMostFieldBytes, '1'));
+  }
+  return field == kNull ? "NULL" : quote_literal(unescaped(field));
+}
+
+// For each column, the value of the row that is widest up to there. If any row has no room for the
+// column then that one has none, and all such rows hold the value that the table's shape gave them.
+class WidestValues {
+ public:
+  WidestValues(const SqlText& sql, const TableText& table, const Part& part) {
+    std::map<std::string, std::size_t> fields;
+    const SqlText names(part.all_columns());
+    for (std::size_t at = 0; at < names.size(); at += 2) {
+      fields[names[at].text] = at / 2;
+    }
+    for (const SqlText::Span element : table.elements) {
+      const auto field = fields.find(sql[element.from].text);
+      if (field != fields.end() && !sql[element.from].is_keyword("constraint")) {
+        columns_.push_back({field->first, field->second, form_of(sql, element)});
+      }
+    }
+  }
+
+  void add(const std::string& line) {
+    const std::vector<absl::string_view> fields = absl::StrSplit(line, '\t');
+    std::size_t bytes = 1;
+    for (Column& column : columns_) {
+      const absl::string_view field = fields.at(column.field);
+      bytes += width_of(field, column.form);
+      if (bytes > column.most_bytes) {
+        column.most_bytes = bytes;
+        literals_[column.name] = literal_of(field, column.form);
+      }
+    }
+  }
+
+  // By column. Empty if there was no row.
+  const std::map<std::string, std::string>& literals() const { return literals_; }
+
+ private:
+  struct Column {
+    std::string name;
+    std::size_t field;
+    Form form;
+    std::size_t most_bytes = 0;
+  };
+
+  std::vector<Column> columns_;
+  std::map<std::string, std::string> literals_;
+};
+
+void read_rows(const std::filesystem::path& folder, const std::vector<Part>& parts,
+               WidestValues& widest) {
   Progress progress("measuring", parts.size());
-  std::string widest;
-  std::size_t most_bytes = 0;
   for (const Part& part : parts) {
     PartReader reader(folder, part, progress);
     std::string line;
@@ -53,22 +142,11 @@ std::map<std::string, std::string> widest_row(const std::filesystem::path& folde
       for (std::size_t end = 0; (end = chunk.find('\n')) != chunk.npos; line.clear()) {
         line += chunk.substr(0, end);
         chunk.remove_prefix(end + 1);
-        if (const std::size_t bytes = width_of(line); bytes > most_bytes) {
-          most_bytes = bytes;
-          widest = line;
-        }
+        widest.add(line);
       }
     }
     progress.finish_part();
   }
-  std::map<std::string, std::string> values;
-  if (!widest.empty()) {
-    const SqlText columns(parts.front().all_columns());
-    for (std::size_t at = 0; const absl::string_view field : absl::StrSplit(widest, '\t')) {
-      values[columns[std::exchange(at, at + 2)].text] = literal_of(field);
-    }
-  }
-  return values;
 }
 
 void replace_defaults(Step& step, const SqlText& sql, const TableText& table,
@@ -110,8 +188,11 @@ void make_room_for_wide_rows(const std::filesystem::path& folder, Manifest& mani
     if (table.elements.size() > kAlwaysFittingColumns) {
       std::vector<Part> parts = manifest.parts;
       std::erase_if(parts, [&](const Part& part) { return part.table != table.name; });
-      replace_defaults(step, sql, table, widest_row(folder, parts),
-                       manifest.definitions.after_views);
+      if (!parts.empty()) {
+        WidestValues widest(sql, table, parts.front());
+        read_rows(folder, parts, widest);
+        replace_defaults(step, sql, table, widest.literals(), manifest.definitions.after_views);
+      }
     }
   }
 }

@@ -8,8 +8,8 @@
 
 namespace baton::cli {
 
-// Creates each table of very many columns with its widest row as its defaults, and gives it the
-// right ones afterwards. It reads those tables' parts.
+// Creates each table of very many columns with values of its widest rows as defaults, and gives it
+// the right ones afterwards. It reads those tables' parts.
 void make_room_for_wide_rows(const std::filesystem::path& folder, Manifest& manifest);
 
 }  // namespace baton::cli
