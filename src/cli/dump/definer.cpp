@@ -88,13 +88,29 @@ std::optional<ClientError> Definer::attempt_as_grantor(const std::string& sql) {
   return error;
 }
 
+// A generated column that has lost its NOT NULL (misfits.h) no longer tells the rows apart.
+std::optional<ClientError> Definer::attempt_or_widen_identity(const std::string& sql) {
+  std::optional<ClientError> error = attempt(sql);
+  if (!error || error->sqlstate != "42809") {
+    return error;
+  }
+  const SqlText text(sql);
+  const std::size_t at = text.find({0, text.size()}, "using");
+  if (at == 0 || !text[at - 1].is_word("identity") || attempt(text.text({0, at}) + " FULL")) {
+    return error;
+  }
+  fmt::print(stderr, "warning: a replica identity becomes FULL: {}\n", describe(*error, sql));
+  return std::nullopt;
+}
+
 void Definer::run(const Steps& steps) {
   for (const Step& step : steps) {
     if (is_needless(step)) {
       continue;
     }
-    if (const auto error =
-            step.sql.starts_with("SET ROLE ") ? attempt_as_grantor(step.sql) : attempt(step.sql)) {
+    if (const auto error = step.sql.starts_with("SET ROLE ")
+                               ? attempt_as_grantor(step.sql)
+                               : attempt_or_widen_identity(step.sql)) {
       failures_.push_back(describe(*error, step.sql));
       if (&steps == &definitions_.before_rows && !step.needs.empty()) {
         missing_.insert(step.needs.front());

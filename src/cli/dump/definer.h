@@ -30,6 +30,7 @@ class Definer {
   // Gives the error of a statement that failed, which is then undone.
   std::optional<ClientError> attempt(const std::string& sql);
   std::optional<ClientError> attempt_as_grantor(const std::string& sql);
+  std::optional<ClientError> attempt_or_widen_identity(const std::string& sql);
   bool is_needless(const Step& step);
   void run(const Steps& steps);
   void create_roles();

@@ -120,7 +120,8 @@ void MisfitKeeper::add_rule(Connection& connection, const Step& step, Progress& 
   } else if (target_ == Server::kBaton) {
     connection.query(kAsStored);
     run_step(connection, step);
-    outcome = has(sql, whole, "primary") && error->sqlstate.starts_with("54")
+    outcome = error->sqlstate == "23502" ? "a primary key is left with NULLs"
+              : has(sql, whole, "primary") && error->sqlstate.starts_with("54")
                   ? "a primary key becomes an index of its own"
                   : "an index is left not valid";
   } else {

@@ -150,8 +150,9 @@ bool is_key_of_every_set(const Scope& scope, ColumnId column) {
 
 // Then each of the table's other columns has one value in a group.
 bool groups_by_primary_key(const Scope& scope, const RangeEntry& entry) {
-  const catalog::Index* key = entry.table ? entry.table->primary_key() : nullptr;
-  return key != nullptr && std::ranges::all_of(key->parts, [&](const catalog::IndexPart& part) {
+  const catalog::Index* key = entry.table ? entry.table->declared_primary_key() : nullptr;
+  return key != nullptr && !key->is_deferrable() &&
+         std::ranges::all_of(key->parts, [&](const catalog::IndexPart& part) {
            return std::ranges::any_of(entry.columns, [&](const ScopeColumn& column) {
              return column.origin.number == *part.column + 1 &&
                     is_key_of_every_set(scope, column.id);

@@ -147,7 +147,10 @@ void add_key(Edit& edit, Table& table, const ast::Constraint& constraint) {
   if (!holds_rows) {
     for (const ColumnPosition position :
          primary ? catalog::Columns(index->uses) : catalog::Columns()) {
-      set_not_null(edit, table, position, true);
+      // A restore may have computed NULLs there, and sets NOT NULL afterwards if it can.
+      if (!edit.context().as_stored || !table.columns[position].is_generated()) {
+        set_not_null(edit, table, position, true);
+      }
     }
     if (!adopts) {
       build_index(edit, table, *index);

@@ -230,7 +230,7 @@ void Dropper::remove_index(Oid table, Oid index, const std::string& subject) {
   const Table old = *edit_.lock(table);
   Table shape = old;
   std::erase_if(shape.indexes, [&](const Index& each) { return each.oid == index; });
-  if (old.find_index(index)->is_primary()) {
+  if (old.find_index(index)->is_declared_primary()) {
     const auto grouping_views = [&](const catalog::Catalog& newest) {
       std::vector<Oid> views = views_using(newest, table);
       std::erase_if(views, [&](Oid view) {
@@ -239,6 +239,8 @@ void Dropper::remove_index(Oid table, Oid index, const std::string& subject) {
       return views;
     };
     drop_views(grouping_views, subject);
+  }
+  if (old.find_index(index)->is_primary()) {
     refresh_index_parts(edit_, shape);
     rewrite_table(edit_, old, shape);
   } else {
