@@ -122,3 +122,57 @@ def test_writers_race_on_an_index_that_old_rows_do_not_fit(standalone):
         list(pool.map(work, range(4)))
     assert standalone.rows("INSERT INTO t SELECT -1, k FROM generate_series(0, 19) k ON CONFLICT "
                            "DO NOTHING RETURNING k") == [(k,) for k in range(10, 20)]
+
+
+def test_generated_keys_that_no_longer_tell_rows_apart(standalone, start_cluster, baton, tmp_path):
+    warnings = restore(baton, standalone, OLD_DUMPS / "generated_keys")
+    assert "primary key is left with NULLs" in warnings and "identity becomes FULL" in warnings
+    for node in (standalone, copy_of(standalone, start_cluster, baton, tmp_path / "dump")):
+        assert node.rows("TABLE marks ORDER BY word") == [(None, "Zoë"), ("-", "a-b")]
+        assert node.rows("SELECT count(*) FROM town, feed") == [(2,)]
+        assert node.rows("SELECT rest FROM towns") == [("",)]
+        assert node.rows("SELECT relreplident FROM pg_class WHERE relname = 'feed'") == [("f",)]
+        assert refusal(node, "INSERT INTO mark VALUES ('c-d')") is errors.UniqueViolation
+        assert refusal(node, "ALTER TABLE town DROP CONSTRAINT town_pkey"
+                       ) is errors.DependentObjectsStillExist
+
+
+def test_jsonb_taken_as_stored_is_bounded_and_harmless(standalone):
+    def load(depth):
+        with session.cursor().copy("COPY t FROM STDIN") as copy:
+            copy.write("[" * depth + "]" * depth + "\n")
+
+    with standalone.connect() as session:
+        session.execute("CREATE TABLE t (j jsonb); SET baton.as_stored = on")
+        load(512)
+        with pytest.raises(errors.StatementTooComplex):
+            load(513)
+    assert standalone.rows("SELECT j @> '[[]]' FROM t") == [(True,)]
+    for operator in ["@>", "<@"]:
+        assert refusal(standalone, f"SELECT j {operator} j FROM t") is errors.StatementTooComplex
+
+
+@pytest.mark.parametrize("kind, value", [
+    ("text", "'twelve bytes'"), ("text", "repeat('long', 3000)"), ("bytea", "'twelve bytes'"),
+    ("numeric", "1e30 + 1"), ("int[]", "'{1,2,3,4}'"), ("uuid", "md5('')::uuid")])
+def test_the_widest_row_need_not_have_the_longest_text(standalone, start_cluster, baton, tmp_path,
+                                                       kind, value):
+    numbers = ", ".join(f"n{i} bigint DEFAULT 0" for i in range(520))
+    standalone.psql(f"""
+        CREATE TABLE t (id int PRIMARY KEY, a {kind} DEFAULT {value}, b {kind} DEFAULT {value},
+                        {numbers});
+        INSERT INTO t (id, a, b, n0, n1, n2, n3) VALUES (1, NULL, NULL, 1e15, 1e15, 1e15, 1e15);
+        INSERT INTO t (id) VALUES (2)""")
+    target = copy_of(standalone, start_cluster, baton, tmp_path / "dump")
+    assert target.rows("TABLE t ORDER BY id") == standalone.rows("TABLE t ORDER BY id")
+
+
+def test_a_superuser_restores_more_definitions_than_could_be_created(standalone, start_cluster,
+                                                                     baton, tmp_path):
+    columns = ", ".join(f"c{i} int" for i in range(250))
+    standalone.psql("".join(f"CREATE TABLE t{i} ({columns});" for i in range(290)))
+    standalone.run(standalone.program, "dump", "-f", tmp_path / "dump")
+    target = start_cluster(replicas=0, memory="32MB")
+    assert "no more objects can be created" in restore(baton, target, tmp_path / "dump")
+    assert target.rows("SELECT count(*) FROM pg_tables WHERE schemaname = 'public'") == [(290,)]
+    assert refusal(target, "CREATE TABLE more (id int)") is errors.OutOfMemory

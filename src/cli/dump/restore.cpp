@@ -104,14 +104,24 @@ class Loader {
     RestoreRecord::drop(connection(0));
     Definer(connection(0), definitions).finish();
     connection(0).query("COMMIT");
+    warn_if_no_room();
   }
 
  private:
+  // The restore is whole by now, so no failure here counts.
+  void warn_if_no_room() try {
+    connection(0).query("SET baton.restoring = off; BEGIN; CREATE SCHEMA baton_restore; ROLLBACK");
+  } catch (const ClientError& error) {
+    if (error.sqlstate == "53200") {
+      fmt::print(stderr, "warning: no more objects can be created: {}\n", error.what());
+    }
+  }
+
   Connection& connection(std::size_t worker) {
     std::optional<Connection>& slot = connections_[worker];
     if (!slot) {
       use_dump_settings(slot.emplace(options_.conninfo));
-      slot->query("SET client_min_messages = warning");
+      slot->query("SET client_min_messages = warning; SET baton.restoring = on");
     }
     return *slot;
   }

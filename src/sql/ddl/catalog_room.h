@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "catalog/session.h"
+#include "sql/ddl/ddl.h"
 
 namespace baton::sql::ddl {
 
@@ -15,7 +16,7 @@ class CatalogRoom {
   // Roles and privileges have a little more, so that they can be managed when tables have filled
   // it.
   enum class For : bool { kObjects, kRights };
-  CatalogRoom(catalog::Session& session, For purpose);
+  CatalogRoom(const Context& context, For purpose);
 
   // These throw 53200 if it was full: at once, or if the statement has added to it.
   void require() const;

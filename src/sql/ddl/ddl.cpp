@@ -66,7 +66,7 @@ std::string tag(std::string_view verb, ast::ObjectKind kind) {
 }
 
 std::string run(Edit& edit, const ast::Ddl& statement) {
-  const CatalogRoom room(edit.context().session, CatalogRoom::For::kObjects);
+  const CatalogRoom room(edit.context(), CatalogRoom::For::kObjects);
   if (runs_own_transactions(statement) && std::holds_alternative<ast::CreateIndex>(statement)) {
     room.require();  // Afterwards it will have committed.
   }

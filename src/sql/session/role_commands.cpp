@@ -48,7 +48,7 @@ void start(Environment& env, Portal& portal, const ast::AccessControl& statement
   env.block.mark_as_queried();
   const ddl::Context context = ddl_context(env);
   ddl::Edit edit(context);
-  const ddl::CatalogRoom room(env.catalogs, ddl::CatalogRoom::For::kRights);
+  const ddl::CatalogRoom room(context, ddl::CatalogRoom::For::kRights);
   std::visit(bound::Overloaded{
                  [&](const ast::AlterRoleSetting& each) {
                    roles::change_settings(edit, each, [&](std::vector<std::string>& settings) {

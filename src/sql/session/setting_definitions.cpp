@@ -208,6 +208,8 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"application_name", "", application_name, kReported},
     // For dumps and restores, which must move data that this release would not have let in.
     {"baton.as_stored", "off", any_boolean},
+    // Lets a superuser's restore take the definitions past their part of the memory.
+    {"baton.restoring", "off", any_boolean},
     // Saves the round trip of SHOW baton.commit_lsn. It is off because it adds a message to every
     // commit's reply. Turn it on to read one's own writes on a replica (journal/off-by-default.md).
     {"baton.report_commit_lsn", "off", boolean<&SettingValues::report_commit_position>},

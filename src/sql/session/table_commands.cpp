@@ -88,21 +88,25 @@ void check_vacuum_option(const ast::Option& option, std::string_view command) {
 }  // namespace
 
 ddl::Context ddl_context(Environment& env) {
-  env.authority();  // The session must still be entitled to its role.
-  return {env.catalogs,
-          env,
-          env.functions,
-          env.engine.workspace,
-          [&env](const SqlError& message) { env.notice(message); },
-          [&env](const SqlError& message) { env.warn(message); },
-          [&env](const plan::Plan& plan) { env.authorize(plan); },
-          [&env] { env.block.commit_if_implicit(); },
-          [&env](const catalog::CatalogPtr& catalog, const txn::View& view,
-                 const std::function<void()>& run) {
-            const absl::Cleanup back = [&] { env.use_newest_catalog(); };
-            const Environment::Running running(env, catalog, view);
-            run();
-          }};
+  // This also checks that the session is still entitled to its role.
+  const bool is_superuser = env.authority().is_superuser();
+  ddl::Context context{env.catalogs,
+                       env,
+                       env.functions,
+                       env.engine.workspace,
+                       [&env](const SqlError& message) { env.notice(message); },
+                       [&env](const SqlError& message) { env.warn(message); },
+                       [&env](const plan::Plan& plan) { env.authorize(plan); },
+                       [&env] { env.block.commit_if_implicit(); },
+                       [&env](const catalog::CatalogPtr& catalog, const txn::View& view,
+                              const std::function<void()>& run) {
+                         const absl::Cleanup back = [&] { env.use_newest_catalog(); };
+                         const Environment::Running running(env, catalog, view);
+                         run();
+                       }};
+  context.unlimited_catalog =
+      is_superuser && env.settings.current()->find("baton.restoring") == "on";
+  return context;
 }
 
 void start(Environment& env, Portal& portal, const ast::Ddl& ddl) {
