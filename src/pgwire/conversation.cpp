@@ -127,6 +127,7 @@ void Conversation::flush_between_steps() {
   if (session_.has_just_committed()) {
     ignoring_cancel([&] { channel_.flush(); });
   } else {
+    session_.await_held();
     channel_.flush();
   }
 }

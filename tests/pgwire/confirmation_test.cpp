@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "pgwire/raw_client.h"
 #include "support/test_server.h"
 #include "txn/core.h"
@@ -66,6 +68,24 @@ TEST_F(Confirmation, APaymentNeedsNoneBesideItsCommit) {
 TEST_F(Confirmation, ATimeoutEndsTheWait) {
   replies_after_one_round(query("SET statement_timeout = 200"));
   EXPECT_EQ(client.exchange(query("SELECT n FROM a")), "E(57014) Z(I)");
+}
+
+TEST_F(Confirmation, ATimeoutEndsTheWaitAtAFlush) {
+  replies_after_one_round(query("SET statement_timeout = 200"));
+  client.send(pipelined("SELECT n FROM a") + message('H'));
+  EXPECT_EQ(client.receive('E'), "1 2 E(57014)");
+  EXPECT_EQ(client.exchange(sync()), "Z(I)");
+}
+
+TEST_F(Confirmation, TheClientsOwnPauseDoesNotCountTowardsTheTimeout) {
+  replies_after_one_round(query("SET statement_timeout = 2000"));
+  client.send(pipelined("SELECT n FROM a"));
+  std::this_thread::sleep_for(2100ms);
+  client.send(sync());
+  last = lease.begin_round(last, after(60s));
+  std::this_thread::sleep_for(50ms);
+  lease.confirm(last);
+  EXPECT_THAT(client.receive(), testing::EndsWith("D(0) C(SELECT 1) Z(I)"));
 }
 
 TEST_F(Confirmation, ATimeoutEndsTheWaitOfAnyStatement) {

@@ -208,6 +208,15 @@ std::string RawClient::error_field(char code) const {
   return {};
 }
 
+void cancel(const RawClient& client) {
+  const std::unique_ptr<PGcancel, void (*)(PGcancel*)> request(PQgetCancel(client.libpq()),
+                                                               &PQfreeCancel);
+  std::array<char, 256> error{};
+  if (PQcancel(request.get(), error.data(), error.size()) != 1) {
+    throw std::runtime_error(error.data());
+  }
+}
+
 void await_activity(RawClient& observer, const RawClient& other, std::string_view condition) {
   const std::string probe = query(fmt::format("SELECT FROM pg_stat_activity WHERE pid = {} AND {}",
                                               PQbackendPID(other.libpq()), condition));

@@ -65,6 +65,9 @@ class RawClient {
   std::string last_error_;
 };
 
+// Sends a cancel request for it.
+void cancel(const RawClient& client);
+
 // Returns once the other client's row of pg_stat_activity meets the condition.
 void await_activity(RawClient& observer, const RawClient& other, std::string_view condition);
 

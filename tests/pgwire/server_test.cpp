@@ -27,13 +27,6 @@ std::string refusal(const std::string& conninfo) {
   return PQerrorMessage(connect_libpq(conninfo).get());
 }
 
-void cancel(const RawClient& client) {
-  const std::unique_ptr<PGcancel, void (*)(PGcancel*)> request(PQgetCancel(client.libpq()),
-                                                               &PQfreeCancel);
-  std::array<char, 256> error{};
-  ASSERT_EQ(PQcancel(request.get(), error.data(), error.size()), 1) << error.data();
-}
-
 TEST(Login, NeedsTheRightUserPasswordAndDatabase) {
   const TestServer node;
   EXPECT_EQ(refusal(node.conninfo()), "");

@@ -116,6 +116,13 @@ TEST_F(Unsaved, ACancelTakesThePlaceOfWithheldRows) {
   EXPECT_EQ(next->receive(), "1 2 E(57014) Z(E)");
 }
 
+TEST_F(Unsaved, SoDoesACancelRequest) {
+  next->send(query("SELECT balance FROM a FOR UPDATE"));
+  await_activity(*observer, *next, "wait_event = 'SyncRep'");
+  cancel(*next);
+  EXPECT_EQ(next->receive(), "E(57014) Z(E)");
+}
+
 TEST_F(Unsaved, TimeoutsEndTheWaitOfWithheldRows) {
   next->send(query("ROLLBACK"));
   for (const auto& [setting, error] : {std::pair{"statement_timeout", "E(57014) Z(E)"},

@@ -122,7 +122,6 @@ void Session::begin_step(const SqlText& text, Step step) {
   const bool is_new = step == Step::kNew || text != text_ || !env_.activity.report().is_active();
   if (is_new) {
     env_.functions.statement_start = types::current_timestamp();
-    began_ = Clock::now();
     text_ = text;
     timer_.mark(env_.functions.statement_start);
   } else {
@@ -457,9 +456,13 @@ const Portal& Session::describe_portal(std::string_view name) {
   return portal;
 }
 
-void Session::close_statement(std::string_view name) {
+void Session::await_held() {
   await_withdrawable();
   env_.statement_timeout.stop();
+}
+
+void Session::close_statement(std::string_view name) {
+  await_held();
   finalize_replies();
   env_.statements.remove(name);
 }
@@ -522,13 +525,14 @@ void Session::reopen_replies() {
   }
 }
 
-// Within what is left of the statement's time, unless that statement has just changed the limit.
+// If the statement has ended, its client may have paused since, so the wait has the whole limit to
+// itself. It has none if that statement has just changed the limit.
 void Session::await_withdrawable() {
   if (held_ != Held::kWithdrawable || replies_are_saved()) {
     return;
   }
   if (time_limit_ && time_limit_ == env_.settings.values().statement_timeout) {
-    env_.statement_timeout.start(*time_limit_ - (Clock::now() - began_));
+    env_.statement_timeout.start(time_limit_);
   }
   await_saved();
 }

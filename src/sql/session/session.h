@@ -83,6 +83,8 @@ class Session {
   // has confirmed that this primary was not deposed before they were asked for. If failing
   // would undo all that they tell of, a cancel or a timeout withdraws them.
   void await_saved();
+  // That wait between steps, where the statement's timeout must be started for it.
+  void await_held();
   // The same wait for the error that fail() was called for, once the client has been given it. If
   // that is withdrawn, returns the one to give instead.
   std::optional<SqlError> await_error(const SqlError& error);
@@ -141,7 +143,6 @@ class Session {
   Held held_ = Held::kFinal;
   bool shows_nothing_ = false;  // Since the session was idle, it has only begun or rolled back.
   std::set<std::string, std::less<>> moved_cursors_;  // By the replies that are held.
-  Deadline began_{};                                  // The statement, by a clock that nobody sets.
   std::optional<Duration> time_limit_;                // As the last step began.
 
   // Of the newest request. A commit that is saved after it has come is as good as that round.
