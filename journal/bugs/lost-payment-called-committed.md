@@ -9,12 +9,14 @@ of them, and none of their rows existed.
 **Cause.** The successor gave the same IDs as the old primary's unsaved commits, which it had never seen. That is
 harmless until a recovery brings those commits back.
 
-**Fix.** Every new primary of a cluster skips 2^40 IDs for each epoch since the last ending in its log, so no two epochs
-share an ID. Counting from that ending, and no longer from epoch zero, also holds once a restored dump has moved IDs
-past the epoch's range. Answering NULL for the doubtful tail was rejected: one ID would still have named two
-transactions. A log with no transaction at all skips nothing, since it must still count as empty.
+**Fix.** Every new primary of a cluster skips about a million IDs for each epoch since the last ending in its log. That
+is a margin: the old primary would have had to begin a million transactions with none saved. The first try skipped 2^40,
+which needs no margin. But the change stream carries only an ID's low 32 bits, and a tester's consumer could then no
+longer match them with `pg_current_snapshot()` after a plain failover. Answering NULL for the doubtful tail was
+rejected: one ID would still have named two transactions. A log with no transaction at all skips nothing, since it must
+still count as empty.
 
 **Test.** `tests/cluster/test_returning_tail.py`.
 
-**Cost.** After the first failover an ID takes six bytes in the log, where it took four or five. Each failover adds
-about 15 bytes to the checkpoint.
+**Cost.** Each failover adds about 10 bytes to the checkpoint, and uses a million of the 67 million IDs whose outcomes
+are kept.

@@ -77,21 +77,29 @@ void CommitOrder::lead(const ReplayState& replayed) {
   lock.unlock();
   const log::History history = log_.history();
   const Snapshot& last = replayed.snapshot;
-  const std::uint64_t epochs = raw(history.last_epoch()) - raw(history.epoch_at(last.position));
   if (!history.losses.empty() && last.position <= history.losses.back().start) {
-    skip_epochs(epochs, time_since(last.commit_time));
+    skip_lost_ids(history.losses.back().epoch, time_since(last.commit_time));
   } else if (log_.leads_replicas() && replayed.next_id > TxnId{1}) {
-    skip_epochs(epochs, std::nullopt);
+    skip_unsaved_ids(raw(history.last_epoch()) - raw(history.epoch_at(last.position)));
   }
   leading_ = true;
 }
 
-// An earlier primary may have used the next IDs, in log that was lost or never saved. A recovery
-// can bring unsaved log back, so no two epochs share an ID, whichever knew of the other. The low
-// bits run on, so that no recent outcome is pushed out of its ring.
-void CommitOrder::skip_epochs(std::uint64_t epochs, Loss after_loss) {
+// Like positions, IDs go by the epoch, since a loss can take an earlier one with it. Their low bits
+// run on, so that no recent outcome is pushed out of its ring.
+void CommitOrder::skip_lost_ids(Epoch loss, Loss after_loss) {
   constexpr unsigned kLowBits = 40;
-  skip_ids(TxnId{(next_id_ | (kIdsInBlock - 1)) + (epochs << kLowBits)}, after_loss);
+  const std::uint64_t first = next_id_;
+  const std::uint64_t high = std::max(raw(loss), (first >> kLowBits) + 1);
+  const std::uint64_t low = (first | (kIdsInBlock - 1)) & ((std::uint64_t{1} << kLowBits) - 1);
+  skip_ids(TxnId{high << kLowBits | low}, after_loss);
+}
+
+// The primary of each of those epochs may have used the next IDs, in log that was never saved, and
+// a recovery can bring that log back. Commits wait to be saved, so it cannot have used many.
+void CommitOrder::skip_unsaved_ids(std::uint64_t epochs) {
+  constexpr std::uint64_t kMostUnsavedIds = 1 << 20;
+  skip_ids(TxnId{(next_id_ | (kIdsInBlock - 1)) + epochs * kMostUnsavedIds}, std::nullopt);
 }
 
 Lsn CommitOrder::skip_ids(TxnId last, Loss after_loss) {

@@ -88,7 +88,8 @@ class CommitOrder {
 
   TxnId assign_id_after_skip();
   Lsn skip_ids(TxnId last, Loss after_loss);
-  void skip_epochs(std::uint64_t epochs, Loss after_loss);
+  void skip_lost_ids(Epoch loss, Loss after_loss);
+  void skip_unsaved_ids(std::uint64_t epochs);
   Lsn append_ending(log::RecordType type, Ending ending);
   Lsn append_locked(log::RecordType type, Ending ending);
 
