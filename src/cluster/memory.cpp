@@ -9,7 +9,7 @@
 
 namespace baton::cluster {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Password, number, verifier)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Password, number, verifier, retired)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Recollection, folder, serial, record, password,
                                                 configured)
 

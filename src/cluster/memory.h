@@ -17,6 +17,7 @@ namespace baton::cluster {
 struct Password {
   std::uint64_t number = 0;  // Rises with each change. Zero for none.
   std::string verifier;
+  std::string retired;  // A short digest of each verifier that it has replaced.
 
   auto operator<=>(const Password&) const = default;
 };

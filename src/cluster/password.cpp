@@ -1,6 +1,7 @@
 #include "cluster/password.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -15,7 +16,7 @@ namespace {
 
 std::string seal_password(const std::string& key, const Password& password) {
   std::string bytes;
-  ByteWriter(bytes).varint(password.number).bytes(password.verifier);
+  ByteWriter(bytes).varint(password.number).sized(password.verifier).bytes(password.retired);
   return absl::Base64Escape(seal(key, bytes));
 }
 
@@ -28,7 +29,13 @@ Password unseal_password(const std::string& key, const std::string& text) {
     return {};
   }
   ByteReader in(*bytes);
-  return {.number = in.varint(), .verifier = std::string(in.rest())};
+  return {.number = in.varint(),
+          .verifier = std::string(in.sized()),
+          .retired = std::string(in.rest())};
+}
+
+std::string digest_of(const std::string& key, const std::string& verifier) {
+  return absl::BytesToHexString(hmac_sha256(key, verifier).substr(0, 8)) + ' ';
 }
 
 }  // namespace
@@ -44,8 +51,13 @@ SharedPassword::SharedPassword(std::string configured, const replication::Secret
 std::optional<std::string> SharedPassword::reconcile(const std::string& sealed) {
   const Password in_etcd = unseal_password(key_, sealed);
   Password newest = std::max(current_, in_etcd);
-  if (std::exchange(changed_, false) || newest.number == 0) {
-    newest = {.number = newest.number + 1, .verifier = configured_};
+  const bool differs = std::exchange(changed_, false) && newest.verifier != configured_;
+  if (differs && absl::StrContains(newest.retired, digest_of(key_, configured_))) {
+    spdlog::warn("password_verifier is one that the cluster has replaced, so it is not used");
+  } else if (differs || newest.number == 0) {
+    newest = {.number = newest.number + 1,
+              .verifier = configured_,
+              .retired = newest.retired + digest_of(key_, newest.verifier)};
   }
   if (newest.verifier != current_.verifier && newest.verifier != configured_) {
     spdlog::info("the first superuser's password is now the one that another node was given");

@@ -1,7 +1,8 @@
 // The first superuser's password, which is one for the whole cluster. Not thread-safe.
 //
 // Each node has a verifier in its settings. One that starts with another than it had last time has
-// been given a new password, which then replaces every node's. It travels through etcd, sealed with
+// been given a new password, which then replaces every node's, unless the cluster has had that
+// verifier before: then it is the folder that has gone back. It travels through etcd, sealed with
 // the cluster's secret, and each folder remembers it in case etcd forgets.
 #pragma once
 

@@ -74,27 +74,49 @@ def test_an_authority_that_may_sign_no_other_still_renews(deployment):
     assert deployment.psql("SELECT 1") == "1\n"
 
 
-def test_a_password_that_one_node_is_given_is_every_nodes(cluster, baton):
-    def takes(node, password):
-        try:
-            psycopg.connect(host="127.0.0.1", port=cluster.address(node).port, dbname="baton",
-                            user="baton", password=password).close()
-        except psycopg.OperationalError as error:
-            return False if "password authentication failed" in str(error) else None
-        return True
+def takes(cluster, node, password):
+    try:
+        psycopg.connect(host="127.0.0.1", port=cluster.address(node).port, dbname="baton",
+                        user="baton", password=password).close()
+    except psycopg.OperationalError as error:
+        return False if "password authentication failed" in str(error) else None
+    return True
 
-    old, new = cluster.env()["PGPASSWORD"], "the next password"
-    verifier = baton("verifier", input=f"{new}\n").stdout.strip()
-    settings = cluster.folder / "node1.toml"
+
+def give_password(cluster, baton, node, password):
+    verifier = baton("verifier", input=f"{password}\n").stdout.strip()
+    settings = cluster.folder / f"node{node}.toml"
     settings.write_text(re.sub(r"password_verifier = .*", f"password_verifier = '{verifier}'",
                                settings.read_text()))
+    cluster.kill(node)
+    cluster.start_node(node)
+    cluster.wait_until_all_serve()
+
+
+def test_an_old_disk_brings_no_replaced_password_back(cluster, baton, tmp_path):
+    folder = cluster.folder / "node1"
     cluster.kill(1)
+    shutil.copytree(folder, tmp_path / "image")
     cluster.start_node(1)
     cluster.wait_until_all_serve()
+    for node, password in [(1, "the second one"), (2, "the third one")]:
+        give_password(cluster, baton, node, password)
+        wait_until(lambda: takes(cluster, 0, password), "the primary has read etcd")
+    cluster.kill(1)
+    shutil.rmtree(folder)
+    shutil.move(tmp_path / "image", folder)
+    cluster.start_node(1)
+    cluster.wait_until_all_serve()
+    assert takes(cluster, 1, "the third one") and takes(cluster, 1, "the second one") is False
+
+
+def test_a_password_that_one_node_is_given_is_every_nodes(cluster, baton):
+    old, new = cluster.env()["PGPASSWORD"], "the next password"
+    give_password(cluster, baton, 1, new)
     cluster.kill(2)  # It returns with the old one in its file, and remembers nothing.
     shutil.rmtree(cluster.folder / "node2")
     cluster.start_node(2)
     cluster.wait_until_all_serve()
-    assert takes(2, new) and takes(1, new)
-    wait_until(lambda: takes(0, new), "the primary has read etcd")
-    assert [takes(node, old) for node in range(3)] == [False] * 3
+    assert takes(cluster, 2, new) and takes(cluster, 1, new)
+    wait_until(lambda: takes(cluster, 0, new), "the primary has read etcd")
+    assert [takes(cluster, node, old) for node in range(3)] == [False] * 3
