@@ -7,11 +7,14 @@
 **Cause.** A restarted voter could not show that its disk had not gone back, so it had no vote, and every recovery had to count as a loss.
 
 **Fix.** The log tells a witness of each position that it has synced, before anyone else can learn of it. The witness is a page of shared memory, the receipt, which outlives the process and
-is in no image of the disk. A voter that is stopped in good order moves it to etcd, so it also outlives a planned restart of the machine. The next process is intact if the receipt is from the
+is in no image of the disk. The next process is intact if the receipt is from the
 very process that etcd last knew under that name, that process was trusted and has ended, and the log reaches the receipt in the same epoch. An intact voter makes a majority with a trusted one.
 Two intact voters do not: both may have been replaced while they were down, under an etcd that was then restored. Such an election still asks the other members first.
 
-**What is left, and why.** A voter that loses power while the primary is down for good has no receipt. Take two runs. In one, db1 and db2 acknowledge a commit that db3 has not received, db1 dies,
+**A failed attempt.** At first a voter that stopped in good order moved its receipt to etcd, so that it outlived a planned restart of the machine. A tester (a model) put
+etcd and that voter's disk back to one image. The old receipt vouched for the old disk, and the cluster opened without 40,000 acknowledged rows. So that part was taken out.
+
+**What is left, and why.** A voter whose machine restarts or loses power while the primary is down for good has no receipt. Take two runs. In one, db1 and db2 acknowledge a commit that db3 has not received, db1 dies,
 and db2 returns with its disk from just before. In the other that commit never happened, and db2's disk is whole. db2, db3 and etcd hold the same bytes in both, so no rule can open the second
 and keep the first shut. Only a third party that hears of each commit before its client does could tell them apart, and then no commit could go on while that party was down. For the same reason `recover` cannot know that
 it lost nothing, and a slot that went on might skip or repeat changes unnoticed.
@@ -19,4 +22,4 @@ it lost nothing, and a slot that went on might skip or repeat changes unnoticed.
 **Test.** `tests/cluster/test_receipts.py`, five situations in `protocol_test.cpp`, every seed of the simulation, and `models/election.pml`. The last two each catch a receipt that is believed unchecked.
 `tests/known_issues/test_recover_after_a_power_cut.py` shows what is left.
 
-**Cost.** Two stores to memory for each sync, not measured. One page of `/dev/shm` for each node, which a killed node leaves until its next start or the machine's. A voter that stops calls etcd twice.
+**Cost.** Two stores to memory for each sync, not measured. One page of `/dev/shm` for each node, which a voter leaves until its next start or the machine's.

@@ -23,12 +23,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RoomReport, capacity, available, full, log_li
 namespace baton::cluster {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tip, epoch, end)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Receipt, nonce, end)
 // etcd may hold these two as an earlier release wrote them, with fewer fields.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Record, revision, epoch, primary, incarnation,
                                                 voters, vouched, generation, spent)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Member, name, incarnation, host, port, peer_port,
-                                                page_server, serial, folder, receipt)
+                                                page_server, serial, folder)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Beacon, from, incarnation, sequence, record, note, stance,
                                    fenced, trusted, intact, promised, tip, replayed, full, lapsed,
                                    lease_asked, lease_granted, serial, holders, oldest_log, unheard,

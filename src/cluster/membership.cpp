@@ -89,20 +89,6 @@ RegistryState Membership::consult(const RegistryRequest& request, bool hurry) {
   return state;
 }
 
-bool Membership::leave(const Receipt& receipt) {
-  Member self = peers_.enrolled_self();
-  self.receipt = receipt;
-  try {
-    const RegistryContents contents = registry_.read();
-    if (entry_of(contents, self.name).incarnation == self.incarnation) {
-      registry_.enrol(self, revision_of_entry(contents, self.name));
-    }
-    return true;
-  } catch (const RegistryError&) {
-    return false;
-  }
-}
-
 // The objection stops nodes that know no better from joining or electing by that record.
 RegistryState Membership::object_to(const RegistryContents& contents) {
   roster_ = {};  // Its members were not learnt.

@@ -27,8 +27,6 @@ class Membership {
 
   // Throws RegistryError if a later call may work, and SqlError if the node must stop.
   RegistryState consult(const RegistryRequest& request, bool hurry);
-  // Once the store has closed for good: leaves the receipt in etcd. Returns whether that worked.
-  bool leave(const Receipt& receipt);
 
  private:
   void require_same_cluster(const RegistryContents& contents);

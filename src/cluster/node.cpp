@@ -95,13 +95,7 @@ Node::~Node() {
   steward_.stop();
   acceptor_.reset();
   registrar_ = {};
-  hand_in_receipt();
-}
-
-// The machine may be about to restart.
-void Node::hand_in_receipt() {
-  const std::optional<Receipt> receipt = receipts_.own();
-  if (!receipt || !is_voter() || (registry_problem_.empty() && membership_.leave(*receipt))) {
+  if (!receipts_.own() || !is_voter()) {
     receipts_.discard();
   }
 }

@@ -55,7 +55,6 @@ class Node {
   void tell(const std::function<void()>& event);
   void drive(const std::stop_token& stop);
   void send(const Beacon& beacon);
-  void hand_in_receipt();
   void log_changes(const Record& record, Stance stance, const std::string& obstacle);
 
   void serve_registry(const std::stop_token& stop);

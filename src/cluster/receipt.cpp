@@ -74,9 +74,6 @@ void ReceiptBook::read_earlier() {
 void ReceiptBook::succeed(const Member& predecessor) {
   const std::scoped_lock lock(mutex_);
   inherited_ = predecessor.incarnation == earlier_owner_ ? earlier_ : std::nullopt;
-  if (predecessor.receipt.nonce != log::Nonce{}) {
-    inherited_ = predecessor.receipt;
-  }
 }
 
 std::optional<Receipt> ReceiptBook::take_inherited() {

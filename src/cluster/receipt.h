@@ -2,7 +2,7 @@
 //
 // A voter that restarts with a log that reaches its predecessor's receipt has lost nothing that it
 // acknowledged. The receipt is in shared memory, which outlives a process and no boot, so an image
-// of the disk never has one. A process that is stopped in good order leaves it in etcd.
+// of the disk never has one. etcd is no place for it, since that can go back with the disk.
 //
 // Invariant: a receipt is believed only if it is from the last process that held the name, and that
 // process has ended.
@@ -19,6 +19,12 @@
 #include "runtime/descriptor.h"
 
 namespace baton::cluster {
+
+// The end of what a process had synced, and the nonce of the epoch that wrote it.
+struct Receipt {
+  log::Nonce nonce{};
+  Lsn end{};
+};
 
 bool reaches(const log::History& log, const Receipt& receipt);
 

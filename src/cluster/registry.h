@@ -21,15 +21,8 @@
 #include "cluster/etcd_client.h"
 #include "cluster/protocol/types.h"
 #include "cluster/settings.h"
-#include "log/history.h"
 
 namespace baton::cluster {
-
-// The end of what a process had synced, and the nonce of the epoch that wrote it (receipt.h).
-struct Receipt {
-  log::Nonce nonce{};
-  Lsn end{};
-};
 
 struct Member {
   std::string name;
@@ -40,7 +33,6 @@ struct Member {
   bool page_server = false;
   Serial serial = 0;
   std::string folder;  // Tells its data folder from any other but a copy.
-  Receipt receipt;     // Zero, unless it was a voter and has stopped in good order.
 };
 
 struct RegistryContents {

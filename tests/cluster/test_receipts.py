@@ -7,7 +7,7 @@ from pathlib import Path
 
 import psutil
 import pytest
-from etcd_faults import says
+from etcd_faults import Etcd, says
 from harness import is_running, wait_until
 from payers import Payers
 
@@ -37,21 +37,37 @@ def test_a_crashed_voter_votes_and_no_commit_or_slot_is_lost(cluster, gone, rest
     payers.check()
 
 
-def test_so_does_one_whose_machine_restarts_in_good_order(cluster):
-    def stops_with_nothing_in_memory():
-        pid, receipt = cluster.status()[1]["pid"], receipt_of(cluster, 1)
-        os.kill(pid, signal.SIGTERM)
-        wait_until(lambda: not is_running(pid), "it has stopped")
-        if stays := receipt.exists():  # It does not wait for an etcd that stalls.
-            cluster.start_node(1)
-            cluster.wait_until_all_serve()
-        return not stays
+def stop(cluster, node):
+    pid = cluster.status()[node]["pid"]
+    os.kill(pid, signal.SIGTERM)
+    wait_until(lambda: not is_running(pid), "it has stopped")
 
+
+def test_so_does_one_that_was_stopped_in_good_order(cluster):
     cluster.psql(SLOT)
-    wait_until(stops_with_nothing_in_memory, "etcd has its receipt")
+    stop(cluster, 1)
     cluster.kill(0)
     cluster.start_node(1)
     assert cluster.rows(SLOTS) == [("reserved",)]
+
+
+def test_one_that_goes_back_together_with_etcd_does_not(cluster, tmp_path):
+    cluster.psql("CREATE TABLE marks (n int)")
+    etcd, folder = Etcd(cluster), cluster.folder / "node1"
+    stop(cluster, 1)
+    shutil.copytree(folder, tmp_path / "image")
+    etcd.back_up()
+    cluster.start_node(1)
+    cluster.wait_until_all_serve()
+    cluster.psql("INSERT INTO marks VALUES (1)")
+    cluster.kill(1, 0)
+    shutil.rmtree(folder)
+    shutil.move(tmp_path / "image", folder)
+    etcd.restore()
+    cluster.start_node(1)
+    wait_until(lambda: cluster.with_role("primary") or "node0 too" in cluster.status()[1]["detail"],
+               "they have made up their minds")
+    assert not cluster.with_role("primary")
 
 
 def test_one_whose_machine_lost_power_does_not(cluster):

@@ -80,17 +80,9 @@ class LocalCluster {
     sigprocmask(SIG_BLOCK, &signals_, nullptr);
   }
 
-  // etcd, which was started first, stops last, since the voters leave their receipts there.
   ~LocalCluster() {
-    const std::size_t first_node = configs_.front().cluster ? 1 : 0;
-    std::size_t index = 0;
     for (const Child& child : children_) {
-      if (index++ >= first_node) {
-        child.ask_to_stop();
-      }
-    }
-    while (!children_.empty()) {
-      children_.pop_back();
+      child.ask_to_stop();
     }
   }
 
