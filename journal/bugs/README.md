@@ -18,13 +18,16 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A consumer could get changes from after its privilege was revoked](stream-outlived-its-privilege.md)
 - [A cursor repeated sequence values after ALTER SEQUENCE](cursor-repeats-sequence-values.md)
 - [A damaged identity file kept a node shut](damaged-identity-kept-node-shut.md)
+- [A deep jsonb could end the node](deep-jsonb-ended-the-node.md)
 - [A deferred check failed over an older orphan](deferred-check-older-orphan.md)
 - [A deposed primary answered statements that take no snapshot](deposed-primary-answered-without-a-snapshot.md)
 - [A drop of under an eighth of the data left a full disk full](small-drop-gives-no-room.md)
 - [A DROP took objects that a commit had moved away](drop-takes-objects-moved-away.md)
 - [A dump could not be restored once a grantor had lost its schema](passed-on-grant-spoiled-restores.md)
 - [A dump did not restore if a row failed a corrected function](old-dump-failed-corrected-rules.md)
+- [A dump of a very wide table did not restore](wide-dump-did-not-restore.md)
 - [A dump of PostgreSQL lost a column, or read another table](dump-of-postgres-followed-new-names.md)
+- [A dump of very many tables did not restore](many-tables-did-not-restore.md)
 - [A dump silently dropped some things](dump-silently-dropped-settings.md)
 - [A flipped bit in the last write dropped acknowledged commits](flipped-bit-in-last-write.md)
 - [A foreign key's action mishandled identity columns](key-action-on-identity.md)
@@ -33,6 +36,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A grant on a column did not cover it as the merged column of a join](merged-join-column-needed-no-column.md)
 - [A grouped subquery was refused when it was used again](grouped-subquery-used-again.md)
 - [A held reply to anything but a query still ignored cancels and timeouts](held-reply-to-set-ignores-cancel.md)
+- [A held reply's timeout counted the client's pause, and missed a Flush](held-reply-timed-out-wrongly.md)
 - [A hung backup volume took former primaries out of the cluster](hung-archive-stopped-commits.md)
 - [A jump of the primary's clock cancelled reports on replicas](clock-jump-ends-leases.md)
 - [A jump of the wall clock timed statements out](wall-clock-timed-statements-out.md)
@@ -82,6 +86,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A shard that was copied before the first table had no catalog](shard-copy-without-catalog.md)
 - [A short burst of resets stopped commits for 20 s](lost-answer-stalled-a-follower.md)
 - [A short or missing log file was taken for the log's end](missing-log-taken-for-its-end.md)
+- [A shrinking file made a passing read fault permanent](shrinking-copied-a-wrong-read.md)
 - [A slot function in a correlated subquery dropped changes for good](volatile-function-rescanned.md)
 - [A slot function that failed still consumed](failed-slot-function-consumes.md)
 - [A slow parse could not be stopped](slow-scan-of-operators.md)
@@ -145,6 +150,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [Damaged log cost a standalone node its last commits, or kept it shut](damaged-log-on-a-standalone-node.md)
 - [Debian's hosts file kept a node unreachable](own-name-on-loopback.md)
 - [Dump and restore changed stored generated values](dump-changed-generated-values.md)
+- [Dumps and ALTER TABLE went wrong while an upgrade waited](postponed-upgrade-leaked-old-values.md)
 - [Dumps with values that 0.2.0 had let past their limits did not restore](old-values-past-their-limits.md)
 - [Duplicates under a deferred unique key came out of order](deferred-duplicates-order.md)
 - [Every node ended when etcd started empty and was then restored](empty-then-restored-etcd-ended-nodes.md)
@@ -167,6 +173,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [Memory that statements had freed took a node past its limit](allocator-keeps-freed-memory.md)
 - [No PostgreSQL could subscribe to a table with a generated key](generated-key-cannot-be-subscribed.md)
 - [Nothing showed that shards had too few copies](too-few-copies-not-shown.md)
+- [Old dumps with a generated key did not restore](old-dump-with-generated-key.md)
 - [One commit under a fast clock ruined restores by time](fast-clock-ruined-restore-by-time.md)
 - [One damaged file blocked restores that did not need it](one-damaged-file-blocked-every-restore.md)
 - [One damaged page kept a standalone node from opening](damaged-page-keeps-node-shut.md)
