@@ -136,6 +136,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [`backup restore` aborted on a full disk](backup-restore-aborted-on-a-full-disk.md)
 - [`backup take` copied a replica that was cut off](backup-of-a-cut-off-replica.md)
 - [`baton init` and `baton up` overwrote the only key or password](init-and-up-overwrote-only-copies.md)
+- [`baton recover` failed, and still took effect](recover-called-an-old-address.md)
 - [`baton recover` gave up commits that a running node had](recover-ignored-running-replicas.md)
 - [`baton recover` used a lost epoch's number again](recover-reused-an-epoch.md)
 - [Baton's own data filled a disk for good](own-data-fills-the-disk.md)

@@ -175,6 +175,7 @@ class Recovery {
  private:
   void hear() {
     nodes_ = hear_all(config_, contents_.cluster_id);
+    contents_.members = read_registry(config_).members;  // Some may have enrolled meanwhile.
     std::ranges::stable_sort(nodes_, std::greater(), &Testimony::saved_tip);
     voters_ = nodes_;
     std::erase_if(voters_, [&](const Testimony& node) {
@@ -212,7 +213,7 @@ class Recovery {
   }
 
   const Config& config_;
-  const RegistryContents contents_;
+  RegistryContents contents_;
   std::vector<Testimony> nodes_;   // The furthest saved log first.
   std::vector<Testimony> voters_;  // Those of them that vote, the best log first.
 };

@@ -1,6 +1,9 @@
 """What was handed out before `baton recover` gave up commits is never matched to other commits."""
 
+import fcntl
 import shutil
+import subprocess
+import time
 
 import psycopg
 import psycopg2
@@ -152,3 +155,27 @@ def test_a_node_that_was_down_for_recover_sets_its_commits_aside(start_cluster, 
     (tmp_path / "cluster1").mkdir(mode=0o700)
     aside.rename(tmp_path / "cluster1/node0")
     assert start_cluster(replicas=0).rows("SELECT count(*) FROM t") == [(10,)]
+
+
+def test_recover_reaches_a_voter_that_starts_while_it_runs(cluster):
+    def enrol(node):
+        log = cluster.folder / f"node{node}.log"
+        before = log.read_text().count("with voters")
+        cluster.start_node(node)
+        wait_until(lambda: log.read_text().count("with voters") > before, "it has read etcd")
+
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n")
+    cluster.wait_for_replicas()
+    cluster.psql("CHECKPOINT", 2)
+    cluster.kill(0, 1, 2)
+    for node in (0, 1):
+        shutil.rmtree(cluster.folder / f"node{node}")
+    with min((cluster.folder / "node2/pages").glob("0*")).open() as pages:
+        fcntl.flock(pages, fcntl.LOCK_EX)  # It cannot open its data, so the command waits.
+        enrol(2)
+        recover = subprocess.Popen([cluster.program, "recover", "--trust=node2", "--config",
+                                    cluster.folder / "node2.toml"])
+        time.sleep(1)  # For it to read where the nodes were.
+        enrol(1)
+    assert recover.wait() == 0
+    assert cluster.rows("TABLE t") == [(1,)]
