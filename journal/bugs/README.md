@@ -196,6 +196,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [Reinstalled machines founded an empty cluster beside the real one](empty-cluster-founded-beside-the-real-one.md)
 - [Renaming a publication made its streams skip commits](renamed-publication-skips-commits.md)
 - [Renaming a publication skipped a backlog that 0.2.0 wrote](rename-skips-old-backlog.md)
+- [`repeat` built a large result without a pause](repeat-held-its-worker.md)
 - [Restore and COPY dropped a leading U+FEFF from a value](leading-byte-order-mark-was-dropped.md)
 - [Restoring a dump of PostgreSQL needed the owner of public](restore-needed-owner-of-public.md)
 - [Restoring etcd under a running cluster made two primaries](restored-etcd-made-two-primaries.md)

@@ -77,8 +77,12 @@ void add_concatenation(Registry& registry) {
     check_value_size(size);
     std::string repeated;
     repeated.reserve(size);
-    for (repeated.append(text, 0, size); repeated.size() < size;) {
-      repeated.append(repeated, 0, size - repeated.size());
+    repeated.append(text, 0, size);
+    for (runtime::Pace pace; repeated.size() < size;) {
+      constexpr std::size_t kLongestStep = 1 << 18;
+      const std::size_t step = std::min(size - repeated.size(), kLongestStep);
+      pace.step(step);
+      repeated.append(repeated, repeated.size() % text.size(), step);
     }
     return repeated;
   });
