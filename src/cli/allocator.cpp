@@ -39,12 +39,13 @@ void follow_pressure() {}
 #endif
 
 // The allocator keeps what a thread frees for that thread, even if it never needs as much again.
-// Beyond a share for each thread, the pages of a big block go back to the kernel instead.
+// Beyond a share for each thread, the pages of a big block go back to the kernel instead. So
+// do all while the heap is tight, since no limit counts what is kept.
 constexpr std::size_t kBigBytes = 32 << 10;
 thread_local constinit std::size_t kept_bytes = 0;
 
 [[gnu::noinline]] void keep_or_return(void* block, std::size_t bytes) {
-  if (kept_bytes + bytes <= heap::most_kept_by_a_thread()) {
+  if (!heap::is_tight() && kept_bytes + bytes <= heap::most_kept_by_a_thread()) {
     kept_bytes += bytes;
     return;
   }
@@ -92,7 +93,7 @@ void* try_allocate(std::size_t bytes, std::align_val_t alignment) noexcept {
 
 void* allocate(std::size_t bytes, std::align_val_t alignment) {
   if (bytes >= heap::kLargeBytes) [[unlikely]] {
-    heap::before_large_allocation(bytes);
+    heap::make_room_if_refusable(bytes);
   }
   void* block = try_allocate(bytes, alignment);
   if (block == nullptr) [[unlikely]] {

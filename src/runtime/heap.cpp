@@ -40,7 +40,9 @@ using detail::tally;
 
 constexpr WaitEvent kQueryMemory{"IPC", "QueryMemory"};
 
+// The least that a connection costs, and the part of it that is not its stack.
 constexpr std::int64_t kConnectionBytes = 16 << 10;
+constexpr std::int64_t kConnectionHeapBytes = 8 << 10;
 // A task that holds no more is never held up.
 constexpr std::int64_t kAllowanceBytes = 32 << 10;
 // One that holds no more has little besides its plan, and is the last to be turned away.
@@ -327,7 +329,7 @@ void detail::tell() {
   add_used(tally.net - std::exchange(tally.told, tally.net));
 }
 
-void before_large_allocation(std::size_t bytes) {
+void make_room_if_refusable(std::size_t bytes) {
   if (tally.account != nullptr && tally.account->is_refusable) {
     make_room(bytes);
   }
@@ -351,7 +353,7 @@ Growth::Growth() : before_(held_by_caller()) {}
 std::size_t Growth::bytes() const { return std::max<std::int64_t>(held_by_caller() - before_, 0); }
 
 void add_connections(int count) {
-  limit += count * kConnectionBytes;
+  limit += count * kConnectionHeapBytes;
   residence::adjust_ordinary(count * kConnectionBytes);
 }
 

@@ -2,8 +2,8 @@
 // or fail. Thread-safe. Nothing is measured unless the program links cli/allocator.cpp, and nothing
 // waits until set_limit() is called, or on a plain thread.
 //
-// A task is only ever held up where its own code says that it may be: in make_room(), and at a
-// large allocation inside a Refusable scope. Commits and replay have neither.
+// A task is only ever held up where its own code says that it may be: in make_room(), and
+// inside a Refusable scope. Commits and replay have neither.
 #pragma once
 
 #include <atomic>
@@ -51,7 +51,6 @@ void tell();
 
 // For the allocator.
 inline constexpr std::size_t kLargeBytes = 1 << 20;
-void before_large_allocation(std::size_t bytes);
 std::size_t most_kept_by_a_thread();  // Of memory that is free.
 inline void count(std::int64_t bytes) {
   detail::Tally& tally = detail::tally;
@@ -94,13 +93,16 @@ inline void make_room() {
     make_room(0);
   }
 }
+// For the allocator and yield_point(), which do not know what their caller holds.
+void make_room_if_refusable(std::size_t bytes);
 // Waits for a turn if they are being taken, while the statement still holds next to nothing.
 void begin_costly_work();
 // For what would outlast its statement. Throws 53200 at once if the heap is tight.
 void require_ease();
 
-// While it lives, any allocation of kLargeBytes calls make_room(). So the code inside must be able
-// to throw and to wait there: it holds no lock, and is changing nothing that other tasks use.
+// While it lives, any allocation of kLargeBytes and any yield_point() calls make_room(). So the
+// code inside must be able to throw and to wait there: it holds no lock, and is changing nothing
+// that other tasks use.
 class [[nodiscard]] Refusable {
  public:
   explicit Refusable(bool refusable = true)

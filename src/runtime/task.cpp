@@ -12,6 +12,7 @@
 #include "base/check.h"
 #include "runtime/descriptor.h"
 #include "runtime/fiber.h"
+#include "runtime/heap.h"
 #include "runtime/worker.h"
 
 namespace baton::runtime {
@@ -114,6 +115,10 @@ void WakeBatch::unpark(Task& task, Turn turn) {
 }
 
 void yield_point() {
+  // Or any number of tasks could each begin a result, and let the next one in.
+  if (heap::is_tight()) [[unlikely]] {
+    heap::make_room_if_refusable(0);
+  }
   yield_if_due();
   Task::current().check_interrupt();
 }

@@ -83,6 +83,19 @@ TEST_F(HeapQueue, ACrowdTurnsAwayNewcomersButNotAStatementThatWasLetIn) {
   }
 }
 
+TEST_F(HeapQueue, AFunctionThatHasBegunAResultAsksForRoomBeforeItLetsOthersRun) {
+  leave_free(-16 * kMegabyte);
+  on_a_fiber([&] {
+    count(16 * kMegabyte);
+    const std::uint64_t refusals = usage().refusals;
+    yield_point();  // Outside the scope, it may not fail for want of room.
+    const Refusable refusable;
+    EXPECT_THROW(yield_point(), SqlError);
+    EXPECT_EQ(usage().refusals, refusals + 1);
+    count(-16 * kMegabyte);
+  });
+}
+
 TEST(Heap, AThreadThatEndsLeavesNothingUncounted) {
   const std::int64_t before = usage().used;
   std::jthread([] {
