@@ -10,9 +10,11 @@
 namespace baton::log {
 namespace {
 
+constexpr unsigned kJumpBits = 40;
+
 // It goes by the epoch, not by a count of losses, since a loss can take an earlier one with it.
 // Each is a terabyte beyond any before it.
-std::uint64_t jump_after(const EpochStart& loss) { return raw(loss.epoch) << 40; }
+std::uint64_t jump_after(const EpochStart& loss) { return raw(loss.epoch) << kJumpBits; }
 
 }  // namespace
 
@@ -47,5 +49,15 @@ Lsn Numbering::position_of(Lsn number) const {
   }
   return Lsn{raw(number) - jump};
 }
+
+void Numbering::require_within_reach(Lsn position, Lsn end) {
+  if (position > end + (std::uint64_t{1} << (kJumpBits - 1))) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   "the position is not in this cluster's log")
+        .with_detail("It is from another cluster, such as one restored from the same backup.");
+  }
+}
+
+Epoch Numbering::latest_loss_before(Lsn number) { return Epoch{raw(number) >> kJumpBits}; }
 
 }  // namespace baton::log

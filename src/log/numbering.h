@@ -21,6 +21,11 @@ class Numbering {
   Lsn number_of(Lsn position) const;
   // Throws SqlError (55000) if the number is from log that was given up.
   Lsn position_of(Lsn number) const;
+  // Throws SqlError (55000) if only a jump that this log has not made could put `position` so far
+  // beyond the primary's `end`. It is then from a history that has parted from this one.
+  static void require_within_reach(Lsn position, Lsn end);
+  // No loss before that number has had a later epoch.
+  static Epoch latest_loss_before(Lsn number);
   // Where the log last went on after a loss, or zero.
   Lsn last_loss() const { return last_loss_.load(); }
 

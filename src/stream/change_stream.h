@@ -24,7 +24,9 @@ class ChangeStream final : private ChangeSink {
       : log_(user.store().log()),
         claim_(user, request.slot),
         reader_(log_, claim_.slot().restart, std::max(request.start, claim_.consumed())),
-        output_(reader_, request.output, printing, sink) {}
+        output_(reader_, request.output, printing, sink) {
+    log::Numbering::require_within_reach(request.start, claim_.saved());
+  }
 
   log::Log& log() const { return log_; }
   SlotClaim& claim() { return claim_; }

@@ -64,6 +64,8 @@ class SlotClaim {
   ~SlotClaim();
 
   const txn::Slot& slot() const { return slot_; }
+  // On the primary, when this began.
+  Lsn saved() const { return first_reply_.saved; }
 
   // `last_sent` is the last commit that the consumer has been sent.
   void confirm(Lsn confirmed, Lsn restart, Lsn last_sent);

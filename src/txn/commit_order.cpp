@@ -67,7 +67,7 @@ void CommitOrder::refresh(std::shared_ptr<const Snapshot>& copy) {
   copy = std::make_shared<const Snapshot>(*shared);
 }
 
-void CommitOrder::lead(const ReplayState& replayed) {
+void CommitOrder::lead(const ReplayState& replayed, std::chrono::milliseconds least_lost) {
   std::unique_lock lock(mutex_);
   appended_ = saved_ = replayed.snapshot;
   last_ending_ = appended_.position;
@@ -78,7 +78,7 @@ void CommitOrder::lead(const ReplayState& replayed) {
   const log::History history = log_.history();
   const Snapshot& last = replayed.snapshot;
   if (!history.losses.empty() && last.position <= history.losses.back().start) {
-    skip_lost_ids(history.losses.back().epoch, time_since(last.commit_time));
+    skip_lost_ids(history.losses.back().epoch, std::max(least_lost, time_since(last.commit_time)));
   } else if (log_.leads_replicas() && replayed.next_id > TxnId{1}) {
     skip_unsaved_ids(raw(history.last_epoch()) - raw(history.epoch_at(last.position)));
   }

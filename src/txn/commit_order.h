@@ -44,7 +44,7 @@ class CommitOrder {
   // ---- On a primary ----
 
   // If nothing has ended since a loss, this skips every ID that the lost log can have given.
-  void lead(const ReplayState& replayed);
+  void lead(const ReplayState& replayed, std::chrono::milliseconds least_lost);
   bool leading() const { return leading_; }
 
   TxnId assign_id() {

@@ -128,7 +128,7 @@ Slots& Store::slots() { return core_->slots; }
 
 std::uint64_t Store::identifier() const { return cluster_number(core_->forest); }
 
-void Store::promote() {
+void Store::promote(std::chrono::milliseconds least_lost) {
   CHECK(!is_primary(), "a primary is promoted");
   replay_->position().wait(raw(log().appended()), kNever, Interruptible::kNo);
   replay_->stop();
@@ -142,7 +142,7 @@ void Store::promote() {
     core_->orphans = orphans_.get();
     cleanup_ = std::make_unique<Cleanup>(*core_);
     core_->slots.inherit_claims();
-    core_->order.lead(state);
+    core_->order.lead(state, least_lost);
   }
   replay_->position().advance(UINT64_MAX);  // Its waiters now wait for the saved position.
   rollback_thread_ = std::jthread([this](const std::stop_token& stop) {

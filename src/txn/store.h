@@ -66,8 +66,9 @@ class Store {
   std::uint64_t identifier() const;  // Of the cluster.
 
   // Call once Log::lead()'s record is saved. Finishes replay, opens for writes, and rolls back
-  // unfinished transactions in the background.
-  void promote();
+  // unfinished transactions in the background. If that record follows a loss, the loss counts as
+  // at least `least_lost` long.
+  void promote(std::chrono::milliseconds least_lost = {});
   bool is_primary() const;
   // For a primary that serves nobody, since what it changes now may never be saved. Cleanup stops,
   // and so does any large rollback, whose session can then end at once. That transaction keeps its

@@ -217,15 +217,8 @@ def test_a_stalled_archive_is_broken_until_the_next_backup(standalone, vault, re
     assert restore().rows(MARKS) == [(1,), (2,)]
 
 
-def test_log_from_after_a_recovery_is_never_joined_to_log_that_it_gave_up(cluster, vault, restore,
-                                                                          baton):
-    vault.receive_from(cluster)
-    cluster.psql("CREATE TABLE marks (n int)")
-    cluster.wait_for_replicas()
-    vault.run("take", "--dir", cluster.folder, "--node=node2")
-    cluster.kill(2)
-    lost = mark(cluster, 1, 2)
-    vault.wait_for(cluster)
+def recover_from_the_third(cluster, baton):
+    """It is down, and the other two lose their disks. Returns once archiving goes on."""
     cluster.kill(0, 1)
     for node in range(3):
         if node != 2:
@@ -236,6 +229,18 @@ def test_log_from_after_a_recovery_is_never_joined_to_log_that_it_gave_up(cluste
     cluster.wait_until_all_serve()
     wait_until(lambda: cluster.rows("SELECT wal_status FROM pg_replication_slots")
                == [("reserved",)], "it has a new slot")
+
+
+def test_log_from_after_a_recovery_is_never_joined_to_log_that_it_gave_up(cluster, vault, restore,
+                                                                          baton):
+    vault.receive_from(cluster)
+    cluster.psql("CREATE TABLE marks (n int)")
+    cluster.wait_for_replicas()
+    vault.run("take", "--dir", cluster.folder, "--node=node2")
+    cluster.kill(2)
+    lost = mark(cluster, 1, 2)
+    vault.wait_for(cluster)
+    recover_from_the_third(cluster, baton)
     mark(cluster, 11, 12, 13)
     vault.wait_for(cluster)
     assert any(node["archive_broken"] for node in cluster.status())

@@ -6,13 +6,13 @@
 #include <fmt/core.h>
 
 #include <optional>
-#include <random>
 
 #include "base/check.h"
 #include "base/error.h"
 #include "cli/backup/archive.h"
 #include "cli/backup/backup.h"
 #include "cli/backup/files.h"
+#include "cli/backup/fork.h"
 #include "cli/backup/point_of_time.h"
 #include "cluster/folder.h"
 #include "io/background.h"
@@ -28,7 +28,6 @@ using server::BackupManifest;
 using server::Vault;
 
 constexpr std::uint64_t kMostUnreplayedBytes = 256 << 20;
-constexpr std::uint64_t kMostEpochsSkipped = 4096;
 
 std::int64_t parse_time(const std::string& text) {
   absl::Time time;
@@ -117,14 +116,11 @@ bool append_up_to(Lsn target, const Archive::Stretch& stretch, txn::Store& store
   return reached;
 }
 
-// The epoch is a random one, so that two restores to one point do not seem to share what follows.
-void become_a_new_cluster(txn::Store& store) {
+void become_a_new_cluster(txn::Store& store, const server::Fork& fork) {
   log::Log& log = store.log();
-  std::random_device random;
-  const Epoch epoch{raw(log.last_epoch()) + 1 + random() % kMostEpochsSkipped};
-  const Lsn first = log.lead(epoch, log::Log::Replicas::kNone, log::Log::Past::kInDoubt);
+  const Lsn first = log.lead(fork.epoch, log::Log::Replicas::kNone, log::Log::Past::kInDoubt);
   log.wait_saved(first, kNever, runtime::Interruptible::kNo);
-  store.promote();
+  store.promote(fork.lost);
   txn::replace_token_key(store);
   for (const txn::Slot& slot : store.slots().table().list()) {
     store.slots().table().erase(slot);
@@ -149,7 +145,7 @@ void restore_backup(const PointInTime& options) {
     store.wait_published(store.log().appended(), kNever);
     const txn::Snapshot last = *store.core().order.published();
     const Lsn end = store.log().numbering().number_of(store.log().appended());
-    become_a_new_cluster(store);
+    become_a_new_cluster(store, begin_fork(vault, backup.facts.cluster, store));
     fmt::print("restored up to {}; the last commit is of {}\n", format_position(end),
                format_commit_time(last.commit_time));
   }

@@ -6,6 +6,7 @@
 #include "log/frame.h"
 #include "runtime/task.h"
 #include "runtime/thread.h"
+#include "txn/core.h"
 #include "types/context.h"
 
 namespace baton::server {
@@ -135,6 +136,9 @@ bool Archiver::archive(const txn::Slot& slot) {
     return false;
   }
   ArchiveHead head = take_over(slot);
+  if (const Lsn loss = numbering.last_loss(); std::exchange(noted_loss_, loss) != loss) {
+    note_recovery();
+  }
   if (next_ < slot.restart || numbering.number_of(next_) > head.end) {
     next_ = slot.restart;
   }
@@ -247,6 +251,20 @@ ArchiveHead Archiver::take_over(const txn::Slot& slot) {
     look_at(head);
   }
   return *head;
+}
+
+// The vault may have the log that it gave up, and a restore of that must start past it. Archiving
+// matters more, so a failure only costs that margin.
+void Archiver::note_recovery() try {
+  std::chrono::milliseconds lost{};
+  for (const txn::SkippedIds& ids : store_.core().order.skipped()) {
+    lost = ids.after_loss.value_or(lost);
+  }
+  const Fork::Time now = Fork::now();
+  const Fork fork{log_.history().losses.back().epoch, now, now - lost, lost};
+  vault_.call([cluster = cluster_, fork](const Vault& vault) { vault.add_fork(cluster, fork); });
+} catch (const SqlError& error) {
+  spdlog::warn("the archive has no note of the last recovery: {}", error.message);
 }
 
 void Archiver::write_head(const ArchiveHead& head) {

@@ -43,6 +43,7 @@ class Archiver {
   // Throws unless the vault is the one that the slot's log has gone to.
   std::optional<ArchiveHead> find_head(const std::optional<txn::Slot>& slot, Search search);
   ArchiveHead take_over(const txn::Slot& slot);
+  void note_recovery();
   void write_head(const ArchiveHead& head);
   void look_at(const std::optional<ArchiveHead>& head);
 
@@ -51,6 +52,7 @@ class Archiver {
   PatientVault vault_;
   std::uint64_t cluster_ = 0;
   Lsn next_{};  // In this node's log. The vault was seen to agree with it up to here.
+  Lsn noted_loss_{};
   bool has_claim_ = false;
   bool gave_way_ = false;
   Lsn awaited_{};  // What the primary once said that it had saved.

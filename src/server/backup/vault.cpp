@@ -1,9 +1,11 @@
 #include "server/backup/vault.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 #include <xxhash.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <cstdio>
 #include <fstream>
 
@@ -23,6 +25,7 @@ constexpr std::string_view kFormat = "baton-backup-1\n";
 constexpr const char* kLogDir = "log";
 constexpr const char* kHeadFile = "log/head";
 constexpr const char* kBackupsDir = "backups";
+constexpr const char* kForksDir = "forks";
 constexpr const char* kDraftDir = "unfinished";
 constexpr const char* kDataDir = "data";
 constexpr const char* kManifestFile = "manifest";
@@ -244,6 +247,40 @@ std::unique_ptr<io::File> Vault::begin_change() const {
   }
   system_disk().remove(dir_ / kDraftDir);
   return lock;
+}
+
+std::vector<Fork> Vault::forks(std::uint64_t cluster) const {
+  std::vector<Fork> found;
+  for (const std::string& name : names_in(dir_ / kForksDir)) {
+    const auto epoch = log::parse_numbered_name(name);
+    const auto body = unless_damaged([&] { return read_checked(dir_ / kForksDir / name); });
+    if (!epoch || !body) {
+      continue;
+    }
+    ByteReader in(*body);
+    const auto time = [&] { return std::chrono::milliseconds(in.varint<std::int64_t>()); };
+    if (in.varint() == cluster) {
+      found.push_back({Epoch{*epoch}, Fork::Time(time()), Fork::Time(time()), time()});
+    }
+  }
+  return found;
+}
+
+bool Vault::add_fork(std::uint64_t cluster, const Fork& fork) const {
+  const fs::path file = dir_ / kForksDir / log::numbered_name(raw(fork.epoch));
+  system_disk().create_folder(file.parent_path());
+  // Any other failure comes again below.
+  if (const int fd = ::open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600); fd >= 0) {
+    ::close(fd);
+  } else if (errno == EEXIST) {
+    return false;
+  }
+  std::string body;
+  ByteWriter out(body);
+  out.varint(cluster).varint(fork.made.time_since_epoch().count());
+  out.varint(fork.parted.time_since_epoch().count()).varint(fork.lost.count());
+  write_checked(file, body);
+  return true;
 }
 
 // Any one sound file says whose they all are.

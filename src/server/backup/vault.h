@@ -6,6 +6,7 @@
 // reported by a SqlError.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
@@ -69,6 +70,17 @@ struct BackupManifest {
   std::vector<BackupFile> files;
 };
 
+// A history that a restore or a recovery has begun from this one's.
+struct Fork {
+  using Time = std::chrono::sys_time<std::chrono::milliseconds>;
+  static Time now() { return std::chrono::floor<Time::duration>(std::chrono::system_clock::now()); }
+
+  Epoch epoch{};
+  Time made;
+  Time parted;                       // Of the last commit that it has kept.
+  std::chrono::milliseconds lost{};  // What its sequences have skipped for (catalog/counters.h).
+};
+
 class Vault {
  public:
   using Path = std::filesystem::path;
@@ -108,6 +120,11 @@ class Vault {
   // Where to put the data folder of the next backup, which finish_backup() makes whole.
   Path draft_data() const;
   void finish_backup(const BackupManifest& manifest) const;
+
+  // Leaves out one that cannot be read, or is another cluster's.
+  std::vector<Fork> forks(std::uint64_t cluster) const;
+  // False if another has its epoch, even one that is added at the same moment.
+  bool add_fork(std::uint64_t cluster, const Fork& fork) const;
 
   // Throws if anything here is another cluster's.
   void require_owner(std::uint64_t cluster) const;

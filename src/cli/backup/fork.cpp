@@ -1,0 +1,59 @@
+#include "cli/backup/fork.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <random>
+
+#include "cli/backup/archive.h"
+
+namespace baton::cli {
+namespace {
+
+using server::Fork;
+using std::chrono::milliseconds;
+
+// The epoch is a random one, for the sake of a fork that has left no note.
+constexpr std::uint64_t kMostEpochsSkipped = 4096;
+// A fork that the cluster outlived by this long was a trial or a copy, and took nobody's place.
+// If those counted, daily trials would use up the margin that real restores need.
+constexpr milliseconds kLongestHandOver = std::chrono::hours(12);
+constexpr milliseconds kLeastTimeBetween = std::chrono::minutes(1);
+
+// The other's own skip, then what it may have drawn since, and what was drawn between the two
+// points if its point is the later one.
+milliseconds lost_to_pass(const Fork& other, const Fork& next) {
+  return other.lost + std::max(next.made - other.made, kLeastTimeBetween) +
+         std::max(other.parted - next.parted, milliseconds());
+}
+
+}  // namespace
+
+Fork begin_fork(const server::Vault& vault, std::uint64_t cluster, txn::Store& store) {
+  const log::History history = store.log().history();
+  const Epoch last = std::max(history.last_epoch(),
+                              log::Numbering::latest_loss_before(Archive(vault).newest_position()));
+  Fork fork{Epoch{raw(last) + 1 + std::random_device()() % kMostEpochsSkipped}, Fork::now()};
+  const std::chrono::microseconds last_commit(store.last_commit_time());
+  fork.parted =
+      last_commit.count() == 0
+          ? fork.made
+          : std::min(fork.made, Fork::Time(std::chrono::floor<milliseconds>(last_commit)));
+  fork.lost = fork.made - fork.parted;
+  try {
+    for (const Fork& other : vault.forks(cluster)) {
+      if (fork.parted < other.made + kLongestHandOver &&
+          std::ranges::count(history.losses, other.epoch, &log::EpochStart::epoch) == 0) {
+        fork.lost = std::max(fork.lost, lost_to_pass(other, fork));
+      }
+    }
+    while (!vault.add_fork(cluster, fork)) {
+      fork.epoch = Epoch{raw(fork.epoch) + 1};
+    }
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "warning: a later restore will not know of this one: {}\n", error.what());
+  }
+  return fork;
+}
+
+}  // namespace baton::cli

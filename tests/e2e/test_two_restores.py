@@ -1,0 +1,93 @@
+"""Clusters that come from one archive keep out of each other's numbers."""
+
+import psycopg2
+import pytest
+import test_backup
+from consumer import Consumer, parse_position
+from test_backup import recover_from_the_third, restart_with_clock
+
+restore, vault = test_backup.restore, test_backup.vault
+
+HOUR = 3600
+DRAW = "SELECT nextval('wide'), nextval('narrow'), -nextval('down')"
+SEQUENCES = "CREATE SEQUENCE wide; CREATE SEQUENCE narrow AS int; CREATE SEQUENCE down INCREMENT -1"
+
+
+def position(node):
+    return node.rows("SELECT pg_current_wal_lsn()::text")[0][0]
+
+
+def assert_past(later, earlier):
+    assert all(one > other + 10_000 for one, other in zip(later.rows(DRAW)[0], earlier))
+
+
+def test_each_restore_starts_past_the_earlier_ones_whatever_its_point(standalone, vault, restore):
+    points = []
+    for hours, change in [(-2, SEQUENCES), (-1, "CREATE TABLE later ()"),
+                          (0, "SELECT setval('wide', 1e9::bigint); DROP TABLE later")]:
+        restart_with_clock(standalone, hours * HOUR)
+        standalone.psql(change)
+        points.append(vault.run("take", "--dir", standalone.folder).split()[4].rstrip(","))
+    first, = restore("--position", points[0]).rows(DRAW)
+    second = restore("--position", points[2])
+    assert_past(second, first)
+    assert_past(restore("--position", points[1]), second.rows(DRAW)[0])
+
+
+def test_a_restore_starts_past_a_recovery_that_kept_less(cluster, vault, restore, baton):
+    vault.receive_from(cluster)
+    cluster.psql(SEQUENCES)
+    cluster.wait_for_replicas()
+    vault.run("take", "--dir", cluster.folder, "--node=node2")
+    cluster.kill(2)
+    cluster.psql("CREATE TABLE later ()")
+    given_up = position(cluster)
+    vault.wait_for(cluster)
+    recover_from_the_third(cluster, baton)
+    (recovered, _, _), = cluster.rows(DRAW)
+    vault.wait_for(cluster)
+    restored = restore("--position", given_up)
+    assert restored.rows(DRAW)[0][0] > recovered + 59_000_000, "a minute's worth at least"
+    assert parse_position(position(restored)) >> 40 > parse_position(position(cluster)) >> 40
+
+
+def test_a_trial_that_the_cluster_has_long_outlived_costs_no_values(standalone, vault, restore,
+                                                                    tmp_path):
+    restart_with_clock(standalone, -48 * HOUR)
+    standalone.psql(SEQUENCES)
+    vault.run("take", "--dir", standalone.folder)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(standalone.folder / "clock.so"))
+        vault.run("restore", "--data-dir", tmp_path / "trial", "--memory=64MB")
+    restart_with_clock(standalone, 0)
+    standalone.psql("CREATE TABLE later ()")
+    vault.run("take", "--dir", standalone.folder)
+    assert restore().rows(DRAW)[0][0] < 24 * HOUR * 1_000_000
+
+
+def test_a_restore_takes_no_epoch_that_another_has(standalone, vault, restore):
+    vault.run("take", "--dir", standalone.folder)
+    epoch = parse_position(position(restore())) >> 40
+    assert [int(note.name, 16) for note in vault.folder.glob("forks/*")] == [epoch]
+    for taken in range(5000):
+        (vault.folder / "forks" / f"{taken:016x}").touch()
+    assert parse_position(position(restore())) >> 40 == 5000
+
+
+def test_no_stream_starts_at_a_position_of_another_restore(standalone, vault, restore):
+    """It would skip every commit, if that is the higher one."""
+    standalone.psql("CREATE PUBLICATION p FOR ALL TABLES")
+    vault.run("take", "--dir", standalone.folder)
+    pair = [restore(), restore()]
+    for node, other in (pair, pair[::-1]):
+        node.psql("SELECT pg_create_logical_replication_slot('s', 'pgoutput')")
+        with Consumer(node.cluster(), node.address()) as consumer:
+            with pytest.raises(psycopg2.Error, match="not in this cluster's log"):
+                consumer.start("s", "p", parse_position(position(other)))
+
+
+def test_a_folder_that_takes_no_note_is_restored_with_a_warning(standalone, vault, tmp_path):
+    vault.run("take", "--dir", standalone.folder)
+    (vault.folder / "forks").touch()
+    done = vault.attempt("restore", "--data-dir", tmp_path / "new", "--memory=64MB")
+    assert done.returncode == 0 and "a later restore will not know" in done.stderr
