@@ -10,4 +10,4 @@
 
 **Test.** `test_generated_keys_that_no_longer_tell_rows_apart` in `tests/e2e/test_dump_misfits.py`.
 
-**Cost.** Until its rows are mended, grouping by such a key shows any one row of those that share it, and a key left with NULLs takes more.
+**Cost.** It caused [another bug](restored-key-took-more-nulls.md).

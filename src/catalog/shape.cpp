@@ -14,6 +14,18 @@ const Index* Table::declared_primary_key() const {
   return found != indexes.end() ? &*found : nullptr;
 }
 
+bool Table::has_doubtful_key() const {
+  const Index* key = declared_primary_key();
+  const auto is_required = [&](ColumnPosition position) { return columns[position].not_null; };
+  return key != nullptr && !(key->readable && std::ranges::all_of(key->uses, is_required));
+}
+
+bool Table::refuses_null(ColumnPosition position) const {
+  const Index* key = declared_primary_key();
+  return columns[position].not_null || columns[position].not_null_for_writers ||
+         (key != nullptr && std::ranges::count(key->uses, position) != 0);
+}
+
 const Index* Table::find_index(Oid index) const {
   const auto found = std::ranges::find(indexes, index, &Index::oid);
   return found != indexes.end() ? &*found : nullptr;

@@ -71,7 +71,6 @@ struct Column {
   // Its values, or their order in the primary key, are still an earlier release's (postponed.h).
   bool postponed = false;
 
-  bool refuses_null() const { return not_null || not_null_for_writers; }
   bool is_generated() const { return !generated_sql.empty(); }
 };
 
@@ -256,6 +255,10 @@ struct Table {
   // Null if rows are keyed by a hidden row number.
   const Index* primary_key() const;
   const Index* declared_primary_key() const;
+  // A restore can leave a generated primary key with NULLs or duplicates. It takes no more.
+  bool has_doubtful_key() const;
+  // Whether a writer may not store a NULL there. Older rows may have one, unless it is not_null.
+  bool refuses_null(ColumnPosition position) const;
   const Index* find_index(Oid index) const;
   // Skips dropped columns.
   std::optional<ColumnPosition> find_column(std::string_view column) const;

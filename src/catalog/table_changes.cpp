@@ -126,7 +126,7 @@ void TableWriter::Impl::check_update(const WriteContext& context, const txn::Ent
     return after_;
   };
   for (std::size_t i = 0; i < assigned_.size(); ++i) {
-    if (values[i].is_null() && table_.columns[assigned_[i]].refuses_null()) [[unlikely]] {
+    if (values[i].is_null() && table_.refuses_null(assigned_[i])) [[unlikely]] {
       throw violations(context).null_in(assigned_[i], whole_row());
     }
   }

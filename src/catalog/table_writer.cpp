@@ -41,7 +41,7 @@ TableWriter::Impl::Impl(const Catalog& catalog, const Table& table, ExpressionCo
       before_(table.columns.size()),
       after_(table.columns.size()) {
   for (std::size_t position = 0; position < table.columns.size(); ++position) {
-    if (table.columns[position].refuses_null()) {
+    if (table.refuses_null(position)) {
       required_.push_back(position);
     }
   }

@@ -201,8 +201,11 @@ ExprPtr regroup_column(Scope& scope, const ExprPtr& expr, const Ungrouped& repor
     if (Recording* recording = scope.binder.recording) {
       recording->grouped_by_key.insert(entry.table->oid);
     }
-    const ExprPtr value = add_aggregate(
-        scope, {.function = &syntax_functions().group_value, .args = {column}}, column->type);
+    const types::Function& function = entry.table->has_doubtful_key()
+                                          ? syntax_functions().checked_group_value
+                                          : syntax_functions().group_value;
+    const ExprPtr value =
+        add_aggregate(scope, {.function = &function, .args = {column}}, column->type);
     return make_expr(value->node, expr->type);
   }
   return expr;

@@ -130,6 +130,24 @@ void keep_first(const types::Call& call, const types::States& states) {
   }
 }
 
+struct OnlyValue {
+  Value kept;  // First, for kept_value().
+  bool is_set;
+};
+
+void keep_only(const types::Call& call, const types::States& states) {
+  for (std::size_t row = 0; row < call.rows; ++row) {
+    OnlyValue& state = *reinterpret_cast<OnlyValue*>(states[row]);
+    if (!state.is_set) {
+      state = {call.args[0][row].copy_to(states.arena), true};
+    } else if (!state.kept.identical(call.args[0][row])) {
+      throw SqlError(sqlstate::kCardinalityViolation,
+                     "an ungrouped column has several values for one primary key")
+          .with_hint("A restore left that key with NULLs or duplicates. Mend those rows.");
+    }
+  }
+}
+
 Value kept_value(const types::Call& /*call*/, const char* state) {
   return *reinterpret_cast<const Value*>(state);
 }
@@ -163,7 +181,11 @@ const SyntaxFunctions& syntax_functions() {
       .require_object = of_row<check_object>("require_object", false),
       .group_value = {.name = "any_value",
                       .kind = types::FunctionKind::kAggregate,
-                      .aggregate = {sizeof(Value), keep_first, kept_value}}};
+                      .aggregate = {sizeof(Value), keep_first, kept_value}},
+      .checked_group_value = {.name = "only_value",
+                              .kind = types::FunctionKind::kAggregate,
+                              .strict = false,
+                              .aggregate = {sizeof(OnlyValue), keep_only, kept_value}}};
   return all;
 }
 

@@ -35,6 +35,12 @@ void drop_generation(Edit& edit, Table& table, const ast::alter::DropExpression&
     return;
   }
   catalog::require_upgraded(table, position);
+  // Only under a generated key does a dump carry such rows.
+  if (table.has_doubtful_key() && catalog::contains(table.declared_primary_key()->uses, position)) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   R"(the primary key of relation "{}" may have NULLs or duplicates)", table.name)
+        .with_hint("Drop the key first, and add it again once its rows are mended.");
+  }
   column.generated_sql.clear();
   column.generated_uses.clear();
   column.default_oid = catalog::kNoOid;
