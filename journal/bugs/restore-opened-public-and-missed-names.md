@@ -11,7 +11,7 @@ checks waited for the relations that they name.
 **Fix.** Such a `public` is closed, for older dumps too. Such an index is built after the views. Such a generated column, and those
 after it, are added once all tables exist, with empty views standing in for the real ones.
 
-Still refused: a generated column that names an index, and a view or check that names an index which itself names a relation.
+That left out [what names an index](dump-that-named-an-index.md).
 
 **Test.** `test_a_public_schema_that_was_made_anew_stays_closed` and `test_indexes_and_generated_columns_may_name_any_table_or_view`,
 in `tests/e2e/test_dump_fidelity.py`.

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <stdexcept>
+#include <utility>
 
 #include "cli/dump/sql_text.h"
 
@@ -150,13 +151,32 @@ void Definer::set_up_role(const std::string& sql) {
   }
 }
 
-// A view that reads one not yet created waits for the next round.
-void Definer::create_views() {
-  Steps views = definitions_.views;
-  while (std::erase_if(views, [&](const Step& view) { return !attempt(view.sql); }) != 0) {
+// A step that needs one not yet run waits for the next round, with the rest of its list. Returns
+// those that were left in the end.
+Steps Definer::run_in_rounds(std::vector<Steps> lists) {
+  const auto fails = [&](const Step& step) { return is_needless(step) || attempt(step.sql); };
+  for (bool has_moved = true; std::exchange(has_moved, false);) {
+    for (Steps& list : lists) {
+      const auto first_left = std::ranges::find_if(list, fails);
+      has_moved = has_moved || first_left != list.begin();
+      list.erase(list.begin(), first_left);
+    }
   }
-  run(views);
-  for (const Step& view : views) {
+  Steps left;
+  for (const Steps& list : lists) {
+    left.insert(left.end(), list.begin(), list.end());
+  }
+  run(left);
+  return left;
+}
+
+void Definer::create_views() {
+  std::vector<Steps> lists;
+  lists.reserve(definitions_.views.size());
+  for (const Step& view : definitions_.views) {
+    lists.push_back({view});
+  }
+  for (const Step& view : run_in_rounds(std::move(lists))) {
     missing_.insert(view.needs.begin(), view.needs.end());
   }
 }
@@ -181,6 +201,7 @@ void Definer::require_no_failure() const {
 void Definer::start() {
   create_roles();
   run(definitions_.before_rows);
+  run_in_rounds(definitions_.entangled);
   if (missing_.empty()) {  // Version 1 does not say which steps would touch what is there already.
     require_no_failure();
   }

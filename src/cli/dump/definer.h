@@ -33,6 +33,7 @@ class Definer {
   std::optional<ClientError> attempt_or_widen_identity(const std::string& sql);
   bool is_needless(const Step& step);
   void run(const Steps& steps);
+  Steps run_in_rounds(std::vector<Steps> lists);
   void create_roles();
   void set_up_role(const std::string& sql);
   void create_views();

@@ -56,6 +56,9 @@ struct Definitions {
   Steps after_views;                  // Comments, publications, and defaults that name relations.
   Steps privileges;                   // Owners and grants.
   Steps database_privileges;          // These say kDatabaseMark for its name.
+  // Never stored. What references.h leaves until just after before_rows. Each list keeps its order,
+  // and may need steps of the others.
+  std::vector<Steps> entangled;
 };
 
 struct Digest {

@@ -1,5 +1,6 @@
 #include "cli/dump/references.h"
 
+#include <absl/functional/function_ref.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -43,67 +44,144 @@ void postpone_in(Step& step, Definitions& definitions) {
   step.sql = table.with(kept);
 }
 
+// Without the braces and quotes of an array, so that what is left is names as SQL writes them.
+std::string elements_of(std::string_view array) {
+  std::string names;
+  bool is_quoted = false;
+  for (std::size_t at = 0; at < array.size(); ++at) {
+    if (array[at] == '"') {
+      is_quoted = !is_quoted;
+    } else if (array[at] == '\\' && at + 1 < array.size()) {
+      names += array[++at];
+    } else if (is_quoted || (array[at] != '{' && array[at] != '}')) {
+      names += array[at];
+    }
+  }
+  return names;
+}
+
+// The relations that its literals stand for.
+std::set<Object> named_by(const Step& step) {
+  const SqlText sql(step.sql);
+  std::set<Object> named;
+  for (std::size_t at = 0; at < sql.size(); ++at) {
+    if (sql[at].kind == sql::Token::Kind::kString && names_relation(sql, {at + 2, at + 3})) {
+      const std::string& text = sql[at].text;
+      const std::vector<Object> names =
+          qualified_names(sql[at + 3].is_symbol('[') ? elements_of(text) : text);
+      named.insert(names.begin(), names.end());
+    }
+  }
+  return named;
+}
+
+void add_named(const Steps& steps, std::set<Object>& named) {
+  for (const Step& step : steps) {
+    named.merge(named_by(step));
+  }
+}
+
+// For CREATE INDEX, or ALTER TABLE that adds a key.
+Object index_of(const Step& step) {
+  const SqlText sql(step.sql);
+  const std::size_t word =
+      sql.find({0, sql.size()}, sql[0].is_word("alter") ? "constraint" : "index");
+  const std::vector<Object> names = qualified_names(step.sql);
+  return {names.empty() ? "" : names.front().schema, sql[word + 1].text};
+}
+
+Steps take_indexes(Definitions& definitions, absl::FunctionRef<bool(const Step&)> is_taken) {
+  Steps taken;
+  for (Steps& indexes : definitions.indexes) {
+    std::ranges::copy_if(indexes, std::back_inserter(taken), is_taken);
+    std::erase_if(indexes, is_taken);
+  }
+  return taken;
+}
+
 // Columns keep their order, so all that follow such a generated one are added later too.
-void split_at_generated(Step& step, Steps& rests) {
+void split_at_generated(Step& step, std::vector<Steps>& later) {
   const SqlText sql(step.sql);
   const TableText table(sql);
   std::vector<std::string> kept;
-  std::vector<std::string> added;
+  Steps columns;
   for (const SqlText::Span element : table.elements) {
-    const bool waits = !added.empty() ||
-                       (sql.find(element, "stored") != element.to && names_relation(sql, element));
-    (waits ? added : kept).push_back(sql.text(element));
+    if (columns.empty() &&
+        (sql.find(element, "stored") == element.to || !names_relation(sql, element))) {
+      kept.push_back(sql.text(element));
+      continue;
+    }
+    Steps& list = sql[element.from].is_keyword("constraint") ? later.emplace_back() : columns;
+    list.emplace_back(fmt::format("ALTER TABLE {} ADD {}", table.name, sql.text(element)),
+                      step.needs);
   }
-  if (!added.empty()) {
+  if (!columns.empty()) {
     step.sql = table.with(kept);
+    later.push_back(std::move(columns));
   }
-  for (const std::string& element : added) {
-    rests.emplace_back(fmt::format("ALTER TABLE {} ADD {}", table.name, element), step.needs);
+}
+
+// No column can be added once the rows are there, so the indexes that those name come first too.
+void advance_indexes(Definitions& definitions, std::set<Object>& named) {
+  const auto is_named = [&](const Step& step) { return named.contains(index_of(step)); };
+  for (Steps taken; !(taken = take_indexes(definitions, is_named)).empty();) {
+    add_named(taken, named);
+    for (const Step& index : taken) {
+      definitions.entangled.push_back({index});
+    }
   }
 }
 
 // A view without columns can be named, and later replaced by the real one.
-void add_stand_ins(Steps& views, Steps& out) {
+void add_stand_ins(Definitions& definitions, const std::set<Object>& named) {
   constexpr std::string_view kCreate = "CREATE ";
-  for (Step& view : views) {
-    out.emplace_back(SqlText(view.sql).text({0, 5}) + " AS SELECT", view.needs);
-    view.sql.insert(kCreate.size(), "OR REPLACE ");
+  for (Step& view : definitions.views) {
+    if (named.contains(qualified_names(view.sql).at(0))) {
+      definitions.before_rows.emplace_back(SqlText(view.sql).text({0, 5}) + " AS SELECT",
+                                           view.needs);
+      view.sql.insert(kCreate.size(), "OR REPLACE ");
+    }
   }
 }
 
-// They may name views, and each other, so they come after those and in turn.
+// One that names another index is made with the views, which wait for each other.
 void postpone_indexes(Definitions& definitions) {
-  const auto waits = [](const Step& step) {
-    const SqlText sql(step.sql);
-    return sql[0].is_keyword("create") && names_relation(sql, {0, sql.size()});
-  };
-  Steps waiting;
-  for (Steps& indexes : definitions.indexes) {
-    std::ranges::copy_if(indexes, std::back_inserter(waiting), waits);
-    std::erase_if(indexes, waits);
+  std::set<Object> all;
+  for (const Steps& indexes : definitions.indexes) {
+    std::ranges::transform(indexes, std::inserter(all, all.end()), index_of);
   }
-  definitions.after_views.insert(definitions.after_views.begin(), waiting.begin(), waiting.end());
+  const Steps waiting = take_indexes(definitions, [&](const Step& step) {
+    return std::ranges::any_of(named_by(step),
+                               [&](const Object& each) { return all.contains(each); });
+  });
+  definitions.views.insert(definitions.views.end(), waiting.begin(), waiting.end());
 }
 
 }  // namespace
 
 void postpone_references(Definitions& definitions) {
   Steps& steps = definitions.before_rows;
-  Steps rests;
   auto after_tables = steps.end();
   for (auto step = steps.begin(); step != steps.end(); ++step) {
     if (step->sql.starts_with("CREATE TABLE ")) {
       postpone_in(*step, definitions);
-      split_at_generated(*step, rests);
+      split_at_generated(*step, definitions.entangled);
       after_tables = step + 1;
     }
   }
-  if (!rests.empty()) {
-    Steps added;
-    add_stand_ins(definitions.views, added);
-    added.insert(added.end(), rests.begin(), rests.end());
-    steps.insert(after_tables, added.begin(), added.end());
+  std::set<Object> named;
+  if (!definitions.entangled.empty()) {
+    definitions.entangled.emplace_back(after_tables, steps.end());  // They may need those columns.
+    steps.erase(after_tables, steps.end());
+    for (const Steps& list : definitions.entangled) {
+      add_named(list, named);
+    }
+    advance_indexes(definitions, named);
   }
+  for (const Steps& indexes : definitions.indexes) {
+    add_named(indexes, named);
+  }
+  add_stand_ins(definitions, named);
   postpone_indexes(definitions);
 }
 
