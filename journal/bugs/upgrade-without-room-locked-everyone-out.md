@@ -17,7 +17,7 @@ an attempt that began after it came.
 
 Estimating the room beforehand was rejected, because page servers and a recycled log make any estimate wrong.
 
-**Test.** `tests/formats/test_upgrade_without_room.py`.
+**Test.** `tests/formats/test_upgrade_without_room.py`, and `tests/pgwire/upgrade_gate_test.cpp` for the old error.
 
 **Cost.** A table's shape may end with its marks, in format 3. An index that does change is scanned once more. While a unique
 key waits, its table takes no inserts. Not measured.

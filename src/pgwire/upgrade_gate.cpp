@@ -5,6 +5,7 @@
 #include <mutex>
 #include <utility>
 
+#include "base/schedule_point.h"
 #include "sql/session/upgrade.h"
 
 namespace baton::pgwire {
@@ -13,6 +14,7 @@ namespace {
 constexpr Duration kPause = std::chrono::seconds(1);
 
 std::optional<SqlError> attempt(void (*stage)(sql::Engine&), sql::Engine& engine) try {
+  schedule_point("upgrade.attempt");
   stage(engine);
   return std::nullopt;
 } catch (const SqlError& error) {
@@ -83,6 +85,7 @@ void UpgradeGate::pass() {
     if (failure_ && failed_attempt_ > earlier) {
       throw SqlError(*failure_);
     }
+    schedule_point("upgrade.login_waits");
     changed_.wait_until(lock, kNever, runtime::Interruptible::kYes);
   }
 }
