@@ -26,6 +26,7 @@ struct Claim : boost::intrusive::list_base_hook<> {
   std::int64_t held = 0;  // When it last asked.
   std::int64_t wanted = 0;
   bool is_favoured = false;
+  bool is_helper = false;
   bool has_turn = false;
   bool is_admitted = false;  // Such tasks cannot keep coming while the heap is tight.
   bool had_turn = false;     // In this request.
@@ -108,6 +109,7 @@ class Queue {
       claims_.insert(account.is_helper ? claims_.begin() : claims_.end(), claim);
     }
     claim.is_admitted = account.is_admitted;
+    claim.is_helper = account.is_helper;
     claim.has_turn |= account.is_helper;
     claim.had_turn |= account.is_helper;
     claim.held = std::max<std::int64_t>(held, 0);
@@ -136,6 +138,7 @@ class Queue {
     claim.has_turn = claim.had_turn = false;
     leader_ = leader_ == &claim ? nullptr : leader_;
     if (keeps == Keeps::kNothing && claim.is_linked()) {
+      debtor_ = debtor_ == &claim ? nullptr : debtor_;
       claims_.erase(claims_.iterator_to(claim));
     }
   }
@@ -183,9 +186,13 @@ class Queue {
   }
 
   // Small queries still run if the heap is full of waiters, or of something else such as locks.
-  static bool may_lead(const Claim& claim, const Load& load) {
+  // Waiters that began together may hold any amount. Then one at a time goes on to its end, since
+  // several that each grew and waited again would only add to that.
+  bool may_lead(const Claim& claim, const Load& load) const {
     const bool is_small = claim.held + claim.wanted <= kReserveBytes;
-    const std::int64_t excused = is_small ? std::min(load.held_by_waiters, budget.load() / 4) : 0;
+    const bool may_owe = claim.is_helper || debtor_ == nullptr || debtor_ == &claim;
+    const std::int64_t most = may_owe ? load.held_by_waiters : budget.load() / 4;
+    const std::int64_t excused = is_small ? std::min(load.held_by_waiters, most) : 0;
     return claim.wanted <= room() + kReserveBytes + excused ||
            claim.wanted + load.held <= kReserveBytes;
   }
@@ -218,9 +225,12 @@ class Queue {
       }
       // One that has not begun would only add to the crowd, while others can finish.
       const bool leads = (leader_ == nullptr || leader_ == &claim) && may_lead(claim, load) &&
-                         (claim.has_turn || load.growth == 0);
+                         (claim.has_turn || load.growth == 0 || debtor_ == &claim);
       if (leads || may_go(claim, load)) {
         leader_ = leads ? &claim : leader_;
+        if (leads && !claim.is_helper && debtor_ == nullptr && room() < -budget.load() / 4) {
+          debtor_ = &claim;
+        }
         load.growth += std::exchange(claim.has_turn, true) ? 0 : growth_of(claim);
         load.held += claim.wanted;
         load.held_by_favoured += claim.is_favoured ? claim.wanted : 0;
@@ -300,6 +310,7 @@ class Queue {
   SpinLock lock_;                         // Guards the rest, and every listed claim.
   boost::intrusive::list<Claim> claims_;  // Oldest first.
   Claim* leader_ = nullptr;               // May use the reserve.
+  Claim* debtor_ = nullptr;               // Led while the heap was overfull, and has not ended.
   Claim* lookout_ = nullptr;
   std::size_t waiting_ = 0;
   std::uint64_t refusals_ = 0;

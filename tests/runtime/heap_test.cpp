@@ -96,6 +96,31 @@ TEST_F(HeapQueue, AFunctionThatHasBegunAResultAsksForRoomBeforeItLetsOthersRun) 
   });
 }
 
+TEST_F(HeapQueue, SmallStatementsThatBeganTogetherAllFinishHoweverFarTheyOvershot) {
+  constexpr int kStatements = 12;
+  int begun = 0;
+  int finished = 0;
+  {
+    Scheduler scheduler(1);
+    for (int i = 0; i < kStatements; ++i) {
+      scheduler.spawn([&] {
+        const Unmeasured asked_for(kMegabyte);
+        count(3 * kMegabyte);
+        if (++begun == kStatements) {
+          std::jthread([&] { leave_free(-40 * kMegabyte); }).join();
+        }
+        while (begun < kStatements) {
+          sleep_for(std::chrono::milliseconds(1));
+        }
+        EXPECT_NO_THROW(make_room());
+        count(-3 * kMegabyte);
+        ++finished;
+      });
+    }
+  }
+  EXPECT_EQ(finished, kStatements);
+}
+
 TEST(Heap, AThreadThatEndsLeavesNothingUncounted) {
   const std::int64_t before = usage().used;
   std::jthread([] {
