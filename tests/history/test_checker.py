@@ -348,10 +348,26 @@ def shut_a_reader_out_when_its_replica_replaces_its_data(story):
     story.history.turns.append(Turn(1, 46, "replaced its data"))
 
 
+def give_conflict(story, fault, action):
+    story.report.sqlstate = "40001"
+    story.report.message = f"{action} due to conflict with recovery"
+    story.history.faults.append(Fault(fault, 0, 46))
+    story.history.turns.append(Turn(1, 46, "replaced its data"))
+
+
 @breaks()
 def give_that_reader_a_conflict(story):
-    story.report.sqlstate = "40001"
-    story.history.turns.append(Turn(1, 46, "replaced its data"))
+    give_conflict(story, "damage_pages", "terminating connection")
+
+
+@breaks("connected_readers_are_never_cancelled")
+def replace_its_data_without_cause(story):
+    give_conflict(story, "pause_replica", "terminating connection")
+
+
+@breaks("connected_readers_are_never_cancelled")
+def cancel_that_report_for_cleanup(story):
+    give_conflict(story, "damage_pages", "canceling statement")
 
 
 @breaks()

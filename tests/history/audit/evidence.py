@@ -6,6 +6,7 @@ from .ledger import Ledger
 from .records import History, Operation, Why
 
 LOGGED_WITHIN_SECONDS = 10  # Of ending its sessions, a node says why.
+DATA_REPLACED = "terminating connection due to conflict with recovery"
 
 
 class Evidence:
@@ -34,9 +35,18 @@ class Evidence:
                    for turn in self.history.turns)
 
     def may_be_ended(self, op: Operation) -> bool:
-        return self.saw_turn(op, "replaced its data") or any(
+        return self.went_with_its_data(op) or any(
             fault.may_end_snapshots and fault.start <= op.end and op.start <= fault.end
             for fault in self.history.faults)
+
+    def went_with_its_data(self, op: Operation) -> bool:
+        """Only with the documented error, and for a documented cause. Damage may lie unread."""
+        return (op.sqlstate == "40001" and DATA_REPLACED in op.message
+                and self.saw_turn(op, "replaced its data")
+                and any(fault.start <= op.end
+                        and (fault.name.startswith(("damage_", "fail_disk")) or
+                             fault.name in ("lapse_lease", "recover") and op.connected <= fault.end)
+                        for fault in self.history.faults))
 
     def may_be_shut_out(self, op: Operation) -> bool:
         return op.on_primary or self.saw_turn(op, "stopped or led")
