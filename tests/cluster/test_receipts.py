@@ -51,18 +51,24 @@ def test_so_does_one_that_was_stopped_in_good_order(cluster):
     assert cluster.rows(SLOTS) == [("reserved",)]
 
 
-def test_one_that_goes_back_together_with_etcd_does_not(cluster, tmp_path):
-    cluster.psql("CREATE TABLE marks (n int)")
-    etcd, folder = Etcd(cluster), cluster.folder / "node1"
-    stop(cluster, 1)
-    shutil.copytree(folder, tmp_path / "image")
-    etcd.back_up()
+def go_back_behind_a_commit(cluster, image):
+    """Node 1 is down. Afterwards node 0 is too, and node 1's folder is as it was."""
+    folder = cluster.folder / "node1"
+    shutil.copytree(folder, image)
     cluster.start_node(1)
     cluster.wait_until_all_serve()
     cluster.psql("INSERT INTO marks VALUES (1)")
     cluster.kill(1, 0)
     shutil.rmtree(folder)
-    shutil.move(tmp_path / "image", folder)
+    shutil.move(image, folder)
+
+
+def test_one_that_goes_back_together_with_etcd_does_not(cluster, tmp_path):
+    cluster.psql("CREATE TABLE marks (n int)")
+    etcd = Etcd(cluster)
+    stop(cluster, 1)
+    etcd.back_up()
+    go_back_behind_a_commit(cluster, tmp_path / "image")
     etcd.restore()
     cluster.start_node(1)
     wait_until(lambda: cluster.with_role("primary") or "node0 too" in cluster.status()[1]["detail"],
@@ -80,16 +86,10 @@ def test_one_whose_machine_lost_power_does_not(cluster):
 
 def test_nor_does_one_that_goes_back_with_an_earlier_receipt(cluster, tmp_path):
     cluster.psql("CREATE TABLE marks (n int)")
-    receipt, folder = receipt_of(cluster, 1), cluster.folder / "node1"
+    receipt = receipt_of(cluster, 1)
     cluster.kill(1)
-    shutil.copytree(folder, tmp_path / "image")
     memory = receipt.read_bytes()
-    cluster.start_node(1)
-    cluster.wait_until_all_serve()
-    cluster.psql("INSERT INTO marks VALUES (1)")
-    cluster.kill(0, 1)
-    shutil.rmtree(folder)
-    shutil.move(tmp_path / "image", folder)
+    go_back_behind_a_commit(cluster, tmp_path / "image")
     receipt.write_bytes(memory)
     cluster.start_node(1)
     says(cluster, 1, "detail", "needs node0 too")
