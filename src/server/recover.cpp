@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <optional>
 #include <random>
 #include <set>
 #include <thread>
@@ -24,6 +25,9 @@ using namespace std::chrono_literals;
 
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kEnrolmentLimit = 5s;
+constexpr Duration kElectionLimit = 10s;
+// Longer than a node stays a candidate.
+constexpr Duration kAftermath = 5s;
 
 // Of every running node, once each has opened its log.
 std::vector<Testimony> hear_all(const Config& config, const std::string& cluster_id) {
@@ -111,9 +115,19 @@ void await_election_or_doubt(const Config& config) {
     }
     const std::string why = status_of_primary(config, contents).detail;
     if (why == cluster::kTwoDisksLost || why == cluster::kSavedLogMissing) {
-      throw refusal("the record is made again, but {}", why);
+      throw refusal("{}", why);
     }
     std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+// Returns the primary.
+std::string open_with_new_record(const Config& config) {
+  try {
+    await_election_or_doubt(config);
+    return await_primary_after(config, Epoch{}, kAnswerLimit);
+  } catch (const std::exception& error) {
+    throw refusal("the record is made again, but {}", error.what());
   }
 }
 
@@ -136,6 +150,34 @@ class Recovery {
       throw refusal("a commit needs two voters: start another of {}, if only on an empty disk",
                     voters);
     }
+  }
+
+  // Returns the primary. Voters that have been told anything may open the cluster without this
+  // command, so a failure is one only if they have not, once they have been called off.
+  std::string open(const Names& vouched) {
+    const Epoch epoch = contents_.state.record.epoch;
+    try {
+      gather_saved_log();
+      vouch(vouched);
+      return await_primary_after(config_, epoch, kElectionLimit);
+    } catch (const std::exception& error) {
+      if (!has_fetched_ && told_.empty()) {
+        throw;
+      }
+      const Names unreached = call_off();
+      if (std::optional<std::string> primary = await_late_primary()) {
+        return std::move(*primary);
+      }
+      SqlError failure = as_failure(error);
+      failure.detail += (failure.detail.empty() ? "" : "\n") + aftermath(unreached);
+      throw SqlError(failure);
+    }
+  }
+
+ private:
+  static SqlError as_failure(const std::exception& error) {
+    const auto* own = dynamic_cast<const SqlError*>(&error);
+    return own != nullptr ? *own : refusal("{}", error.what());
   }
 
   // A copy replaces a voter's folder, so it is the last resort, and goes to the worst.
@@ -163,16 +205,67 @@ class Recovery {
   }
 
   // The best log must take part in the election, whoever is named.
-  void vouch(Names disks) const {
+  void vouch(Names disks) {
     if (!contains(disks, voters_.front().name)) {
       disks.push_back(voters_.front().name);
     }
     for (const Testimony& voter : voters_) {
-      ask(config_, contents_.members.at(voter.name), {.purpose = Purpose::kVouch, .names = disks});
+      if (tell(voter.name, disks) != Reply::kGone) {
+        told_.push_back(voter.name);
+      } else if (contains(disks, voter.name)) {
+        throw refusal("{} has stopped; start it, and try again", voter.name);
+      }
     }
   }
 
- private:
+  // Returns the voters that may still hold the operator's word.
+  Names call_off() const {
+    Names unreached = told_;
+    std::erase_if(unreached, [&](const auto& voter) { return tell(voter, {}) != Reply::kNone; });
+    return unreached;
+  }
+
+  enum class Reply : std::uint8_t { kHeard, kGone, kNone };
+  Reply tell(const std::string& voter, const Names& disks) const {
+    try {
+      ask(config_, contents_.members.at(voter), {.purpose = Purpose::kVouch, .names = disks});
+      return Reply::kHeard;
+    } catch (const runtime::NetworkError& error) {
+      return error.error_number == ECONNREFUSED ? Reply::kGone : Reply::kNone;
+    }
+  }
+
+  std::optional<std::string> await_late_primary() const {
+    const Epoch epoch = contents_.state.record.epoch;
+    try {
+      for (const Deadline end = after(kAftermath); Clock::now() < end;
+           std::this_thread::sleep_for(kPollInterval)) {
+        const auto node = status_of_primary(config_, read_registry(config_));
+        if (node.epoch > epoch && node.role == "primary") {
+          return await_primary_after(config_, epoch, kAftermath);
+        }
+      }
+    } catch (const std::exception& error) {
+      fmt::print(stderr, "{}\n", error.what());
+    }
+    return std::nullopt;
+  }
+
+  std::string aftermath(const Names& unreached) const {
+    try {
+      const cluster::Record now = read_registry(config_).state.record;
+      if (now.epoch > contents_.state.record.epoch) {
+        return "An election has been held, which may have given commits up; see baton status.";
+      }
+    } catch (const std::exception&) {
+      return "etcd cannot say whether an election has begun, so the cluster may yet open.";
+    }
+    return unreached.empty()
+               ? "No commit has been given up."
+               : fmt::format("{} could not be called off, so the cluster may yet open.",
+                             fmt::join(unreached, " and "));
+  }
+
   void hear() {
     nodes_ = hear_all(config_, contents_.cluster_id);
     contents_.members = read_registry(config_).members;  // Some may have enrolled meanwhile.
@@ -201,6 +294,7 @@ class Recovery {
   void fetch(std::string voter, std::string donor, bool may_copy) {
     fmt::print(stderr, "{} has saved commits that the voters lack; {} is taking {}\n", donor, voter,
                may_copy ? "a copy of its data" : "its log");
+    has_fetched_ = true;
     ask(config_, contents_.members.at(voter),
         {.purpose = Purpose::kFetch, .names = {donor}, .may_copy = may_copy});
     do {
@@ -216,10 +310,11 @@ class Recovery {
   RegistryContents contents_;
   std::vector<Testimony> nodes_;   // The furthest saved log first.
   std::vector<Testimony> voters_;  // Those of them that vote, the best log first.
+  bool has_fetched_ = false;
+  Names told_;  // That disks are vouched for.
 };
 
-// Returns `primary`.
-std::string report_other_histories(const Config& config, std::string primary) {
+void list_other_histories(const Config& config, const std::string& primary) {
   const RegistryContents contents = read_registry(config);
   const std::vector<Testimony> nodes =
       cluster::canvass(members_of(contents), contents.cluster_id, peer_secret(config));
@@ -234,6 +329,15 @@ std::string report_other_histories(const Config& config, std::string primary) {
                  name, primary);
     }
   }
+}
+
+// Returns `primary`. The cluster is open, so nothing here may fail the command.
+std::string report_other_histories(const Config& config, std::string primary) {
+  try {
+    list_other_histories(config, primary);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "cannot tell which nodes have other commits: {}\n", error.what());
+  }
   return primary;
 }
 
@@ -245,8 +349,7 @@ std::string recover(const Config& config, const std::vector<std::string>& vouche
   if (record.revision == 0 || !found.objector.empty() ||
       std::ranges::any_of(query_cluster(config), &cluster::NodeStatus::record_went_back)) {
     recreate_record(config, vouched, record);
-    await_election_or_doubt(config);
-    return report_other_histories(config, await_primary_after(config, Epoch{}, kAnswerLimit));
+    return report_other_histories(config, open_with_new_record(config));
   }
   const RegistryContents contents = read_registry(config);
   if (const auto primary = status_of_primary(config, contents); takes_writes(primary)) {
@@ -254,9 +357,7 @@ std::string recover(const Config& config, const std::vector<std::string>& vouche
   }
   Recovery recovery(config, contents);
   recovery.require_enough(vouched);
-  recovery.gather_saved_log();
-  recovery.vouch(vouched);
-  return report_other_histories(config, await_primary_after(config, record.epoch, 10s));
+  return report_other_histories(config, recovery.open(vouched));
 }
 
 }  // namespace baton::server

@@ -2,6 +2,7 @@
 
 import fcntl
 import shutil
+import socket
 import subprocess
 import time
 
@@ -9,7 +10,8 @@ import psycopg
 import psycopg2
 import pytest
 from consumer import Consumer, parse_position
-from harness import wait_until
+from etcd_faults import Etcd
+from harness import PATIENCE_SECONDS, wait_until
 
 
 def insert(cluster, first, last):
@@ -179,3 +181,51 @@ def test_recover_reaches_a_voter_that_starts_while_it_runs(cluster):
         enrol(1)
     assert recover.wait() == 0
     assert cluster.rows("TABLE t") == [(1,)]
+
+
+@pytest.fixture
+def recover_while_node1_dies(start_cluster):
+    """The command has heard it by then, and has yet to vouch for any disk."""
+    cluster = start_cluster(replicas=3)
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n")
+    cluster.wait_for_replicas()
+    wait_until(lambda: len({node["durable"] for node in cluster.status()}) == 1, "all have it")
+    wait_until(lambda: Etcd(cluster).get("note")["end"] >= cluster.status()[2]["saved"], "noted")
+    cluster.kill(2, 3)
+    lose_two_disks(cluster)
+    wait_until(lambda: all("recover" in node["detail"] for node in cluster.status()[:3]), "all up")
+    victim = cluster.restarted[1]
+
+    def run(trusted):
+        """The command asks each member for a status and then for its log. Node 3 holds it up."""
+        with socket.create_server(("127.0.0.1", 0)) as stand_in:
+            etcd = Etcd(cluster)
+            etcd.put("members/node3",
+                     etcd.get("members/node3") | {"peer_port": stand_in.getsockname()[1]})
+            command = subprocess.Popen(
+                [cluster.program, "recover", "--config", cluster.folder / "node2.toml", "--trust",
+                 trusted], stderr=subprocess.PIPE, text=True)
+            stand_in.settimeout(PATIENCE_SECONDS)
+            stand_in.accept()[0].close()
+            with stand_in.accept()[0]:
+                time.sleep(0.5)  # For the others to answer.
+                victim.kill()
+                victim.wait()
+        said = command.communicate()[1]
+        return cluster, command.returncode, said
+    return run
+
+
+def test_recover_succeeds_if_the_other_voters_can_open(recover_while_node1_dies):
+    cluster, status, said = recover_while_node1_dies("node2")
+    assert status == 0, said
+    assert cluster.rows("TABLE t") == [(1,)]
+
+
+def test_a_recover_that_fails_leaves_the_cluster_shut(recover_while_node1_dies):
+    cluster, status, said = recover_while_node1_dies("node2,node1")
+    cluster.start_node(1)
+    wait_until(lambda: cluster.with_role("primary")
+               or all("empty or old" in node["detail"] for node in cluster.status()[:3]),
+               "they have made up their minds")
+    assert (status == 0) == bool(cluster.with_role("primary")), said

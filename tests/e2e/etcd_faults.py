@@ -1,7 +1,9 @@
 """Faults in the etcd of a cluster under `baton up`."""
 
+import json
 import shutil
 import subprocess
+import tomllib
 
 from harness import is_running, wait_until
 
@@ -35,6 +37,21 @@ class Etcd:
         shutil.rmtree(self.data)
         self.backup.rename(self.data)
         self.start()
+
+    def control(self, verb, key, *value):
+        settings = tomllib.loads((self.cluster.folder / "node0.toml").read_text())["cluster"]
+        tls = settings["etcd_tls"]
+        return subprocess.check_output(
+            ["etcdctl", "--endpoints", settings["etcd"][0], "--command-timeout=120s",
+             "--dial-timeout=120s", "--cacert", tls["authority"], "--cert", tls["certificate"],
+             "--key", tls["key"], *verb, f"/baton/{settings['name']}/{key}", *value],
+            cwd=self.cluster.folder)
+
+    def get(self, key):
+        return json.loads(self.control(["get", "--print-value-only"], key))
+
+    def put(self, key, value):
+        self.control(["put"], key, json.dumps(value))
 
 
 def says(cluster, node, field, words):
