@@ -52,7 +52,12 @@ RegistryState Membership::consult(const RegistryRequest& request, bool hurry) {
     require_fit_for_role(contents.state.record);
     take_name(contents);
   }
+  if (request.note && !request.record) {  // Before the new note hides it.
+    require_own_note(registry_.read().state);
+  }
+  noted_ = std::max(noted_, request.note.value_or(Tip{}));
   RegistryContents contents = registry_.perform(request, generation_);
+  require_own_note(contents.state);
   if (contents.cluster_id.empty()) {
     stay_enrolled(contents);
     contents = found_if_agreed(std::move(contents));
@@ -87,6 +92,16 @@ RegistryState Membership::consult(const RegistryRequest& request, bool hurry) {
     state.holders[name] = entry_of(contents, name).serial;
   }
   return state;
+}
+
+// Only an epoch's primary writes notes of that epoch.
+void Membership::require_own_note(const RegistryState& state) const {
+  if (state.record.incarnation == peers_.self().incarnation &&
+      state.note.epoch == state.record.epoch && state.note > noted_) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   "this primary has saved commits that it no longer has, as when a machine is put "
+                   "back with its memory; start it again, and see baton status");
+  }
 }
 
 // The objection stops nodes that know no better from joining or electing by that record.
@@ -133,7 +148,8 @@ void Membership::take_name(const RegistryContents& contents) {
   const Recollection& past = memory_.at_start();
   Member holder = entry_of(contents, self.name);
   if (holder.incarnation != self.incarnation) {
-    const bool elsewhere = holder.host != self.host || holder.port != self.port;
+    const bool elsewhere =
+        holder.host != self.host || holder.port != self.port || holder.machine != self.machine;
     if (past.serial != 0 && holder.serial > past.serial && holder.folder != past.folder &&
         elsewhere) {
       yield_to(holder);

@@ -33,6 +33,7 @@ class Membership {
   void require_fit_for_role(const Record& record) const;
   void take_name(const RegistryContents& contents);
   [[noreturn]] void yield_to(const Member& holder);
+  void require_own_note(const RegistryState& state) const;
   RegistryState object_to(const RegistryContents& contents);
   void stay_enrolled(const RegistryContents& contents);
   RegistryContents found_if_agreed(RegistryContents contents);
@@ -48,6 +49,7 @@ class Membership {
   Serial serial_ = 0;       // Once this process has held its name.
   std::string generation_;  // Once it has joined.
   std::optional<Deadline> founding_at_;
+  Tip noted_;  // The last that it may have written.
 };
 
 }  // namespace baton::cluster

@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "cluster/confirmer.h"
 #include "cluster/json.h"
+#include "cluster/machine.h"
 #include "cluster/pace.h"
 #include "runtime/thread.h"
 #include "txn/read_lease.h"
@@ -66,7 +67,8 @@ Node::Node(const NodeOptions& options, Door& door, std::function<void(const std:
               .port = options.sql_port,
               .peer_port = listener.port(),
               .page_server = options.page_server,
-              .folder = memory_.at_start().folder},
+              .folder = memory_.at_start().folder,
+              .machine = machine_behind(options.peer_address.host)},
              options.cluster.secret),
       receipts_(options.store.storage.dir, options.cluster.secret, peers_.self().incarnation),
       protocol_(options.name, peers_.self().incarnation, ReadLease::now(),
@@ -306,7 +308,9 @@ void Node::converse(const Call& call, replication::Channel& channel) {
       });
     case Purpose::kVouch:
       return answer_call(channel, [&] {
-        spdlog::warn("an operator vouches for the disks of {}", fmt::join(call.names, ", "));
+        call.names.empty()
+            ? spdlog::warn("the operator's word is taken back")
+            : spdlog::warn("an operator vouches for the disks of {}", fmt::join(call.names, ", "));
         tell([&] { protocol_.vouch(call.names); });
         return json();
       });

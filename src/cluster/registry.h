@@ -32,7 +32,8 @@ struct Member {
   std::uint16_t peer_port = 0;
   bool page_server = false;
   Serial serial = 0;
-  std::string folder;  // Tells its data folder from any other but a copy.
+  std::string folder;   // Tells its data folder from any other but a copy.
+  std::string machine;  // See machine_behind().
 };
 
 struct RegistryContents {

@@ -6,6 +6,7 @@ import signal
 
 import psycopg
 import pytest
+from etcd_faults import Etcd
 from harness import is_running, paused, wait_until
 
 
@@ -54,3 +55,22 @@ def test_the_old_machine_leaves_the_name_to_its_successor(cluster, baton, was):
     shutil.copy(old, cluster.folder / "node1.toml")
     cluster.start_node(1)
     cluster.wait_until_all_serve()
+
+
+@pytest.mark.parametrize("moved", [True, False], ids=["another_machine", "another_disk"])
+def test_a_host_name_does_not_pass_for_the_successors_machine(cluster, moved):
+    settings, folder = cluster.folder / "node1.toml", cluster.folder / "node1"
+    settings.write_text(re.sub(r"(?m)^host = .*", "host = 'localhost'", settings.read_text()))
+    cluster.kill(1)
+    old = folder.rename(cluster.folder / "old")
+    cluster.start_node(1)
+    cluster.wait_until_all_serve()
+    cluster.kill(1)
+    if moved:  # We have only one machine, so its successor is said to have been on another.
+        etcd = Etcd(cluster)
+        etcd.put("members/node1", etcd.get("members/node1") | {"machine": "another"})
+    shutil.rmtree(folder)
+    old.rename(folder)
+    process = cluster.start_node(1)
+    wait_until(lambda: process.poll() is not None or cluster.status()[1]["serving"], "it chooses")
+    assert (folder / "replaced").exists() == moved
