@@ -454,22 +454,23 @@ bool Slice::move_pages_down() {
     return true;
   }
   lock.unlock();
+  schedule_point("pages.move.chosen");
 
   std::string packed;
   std::vector<Extent> moved;
-  for (const auto& [index, extent] : movers) {
+  for (const auto& [index, extent] : std::exchange(movers, {})) {
     // A wrong read may pass, but a copy of it would not.
     const PageId page{raw(first_) + index};
     if (std::string stored; log::is_undamaged([&] { stored = file_.read(extent); }) &&
                             is_intact(page, extent, stored)) {
       packed += stored;
       moved.push_back(extent);
-    } else {
+      movers.emplace_back(index, extent);
+    } else if (find(page) == extent) {  // Otherwise its old place has been given to another.
       spdlog::error("page {} does not read well, so it stays where it is", raw(page));
       unmovable_.insert(index);
     }
   }
-  std::erase_if(movers, [this](const auto& mover) { return unmovable_.contains(mover.first); });
   schedule_point("pages.move.copied");
   file_.write(moved, packed.data());
 

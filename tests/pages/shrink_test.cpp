@@ -1,4 +1,7 @@
 // Giving a slice's disk space back, step by step.
+#include <spdlog/sinks/ringbuffer_sink.h>
+#include <spdlog/spdlog.h>
+
 #include "io/waiting_disk.h"
 #include "pages/counters.h"
 
@@ -107,6 +110,29 @@ TEST_F(Shrink, AFullDiskGetsBackGapsThatWouldOtherwiseBeKept) {
 TEST_F(Shrink, APageThatIsWrittenWhileItMovesKeepsTheWrite) {
   const ScheduleHook hook("pages.move.copied", [&] { write(kPages - 1, position_); });
   shrink([] {});
+  expect_pages(store_);
+}
+
+TEST_F(Shrink, APageWhoseOldPlaceIsUsedAgainMeanwhileIsNotCalledDamaged) {
+  const auto write_from = [&](std::uint64_t first, std::uint64_t end, std::uint64_t count) {
+    for (std::uint64_t page = first; page < end; ++page) {
+      write(page, count);
+    }
+  };
+  write_from(0, kPages, 1);
+  commit();
+  write_from(0, kPages, 0);
+  ASSERT_TRUE(store_.commit({}, [&] {
+    write_from(0, 20, 2);  // No checkpoint keeps their places.
+    return true;
+  }));
+  const auto logged = std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(1);
+  spdlog::default_logger()->sinks().push_back(logged);
+  const ScheduleHook hook("pages.move.chosen", [&] { write_from(0, 4 * kPages, 3); });
+  store_.give_back_space();
+  store_.give_back_space();
+  spdlog::default_logger()->sinks().pop_back();
+  EXPECT_EQ(logged->last_formatted(), std::vector<std::string>());
   expect_pages(store_);
 }
 
