@@ -373,6 +373,8 @@ void build_index(Edit& edit, const txn::View& view, const Table& table, Index& i
 }
 
 void rewrite_table(Edit& edit, const Table& old, Table& table, const RowSource& source) {
+  // The copy does not show which rows this transaction has written.
+  edit.require_no_deferred_checks(old, "rewrite");
   if (!has_storage(old)) {
     return;
   }
