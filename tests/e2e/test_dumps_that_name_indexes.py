@@ -22,6 +22,9 @@ NAMERS = {
              CREATE INDEX third ON u (r) WHERE r = 'second'::regclass;"""
         + GENERATED.format("u", "g", "'third'::regclass") + "CREATE INDEX fourth ON u (g);"
         + GENERATED.format("t", "h", "'fourth'::regclass"),
+    "a column that is called like the type": """
+        CREATE TABLE u (regtype text); CREATE UNIQUE INDEX ON u (regtype);
+        CREATE TABLE w (regclass text REFERENCES u (regtype))""",
     "all else": """
         CREATE TABLE u (r regclass); CREATE INDEX second ON u (r) WHERE r = 'v'::regclass;
         CREATE INDEX third ON t (id) WHERE r = 'second'::regclass;
