@@ -15,6 +15,14 @@ std::chrono::milliseconds time_since(std::int64_t commit_time) {
       commit_time == 0 ? 0 : std::max<std::int64_t>(wall_time() - commit_time, 0)));
 }
 
+Epoch loss_up_to(Epoch epoch, const log::History& history) {
+  Epoch latest{};
+  for (const log::EpochStart& loss : history.losses) {
+    latest = loss.epoch <= epoch ? loss.epoch : latest;
+  }
+  return latest;
+}
+
 }  // namespace
 
 CommitOrder::CommitOrder(log::Log& log, const Snapshot& start,
@@ -78,21 +86,38 @@ void CommitOrder::lead(const ReplayState& replayed, std::chrono::milliseconds le
   const log::History history = log_.history();
   const Snapshot& last = replayed.snapshot;
   if (!history.losses.empty() && last.position <= history.losses.back().start) {
-    skip_lost_ids(history.losses.back().epoch, std::max(least_lost, time_since(last.commit_time)));
+    skip_lost_ids(loss_up_to(history.epoch_at(last.position), history), history.losses.back().epoch,
+                  std::max(least_lost, time_since(last.commit_time)));
   } else if (log_.leads_replicas() && replayed.next_id > TxnId{1}) {
     skip_unsaved_ids(raw(history.last_epoch()) - raw(history.epoch_at(last.position)));
   }
   leading_ = true;
 }
 
-// Like positions, IDs go by the epoch, since a loss can take an earlier one with it. Their low bits
-// run on, so that no recent outcome is pushed out of its ring.
-void CommitOrder::skip_lost_ids(Epoch loss, Loss after_loss) {
+// Like positions, IDs go by the epoch, since a loss can take an earlier one with it. If a restored
+// dump has put them ahead of the epochs, they keep that lead. Their low bits run on, so that no
+// recent outcome is pushed out of its ring.
+void CommitOrder::skip_lost_ids(Epoch previous_loss, Epoch loss, Loss after_loss) {
   constexpr unsigned kLowBits = 40;
   const std::uint64_t first = next_id_;
-  const std::uint64_t high = std::max(raw(loss), (first >> kLowBits) + 1);
+  const std::uint64_t high =
+      raw(loss) + std::max(first >> kLowBits, raw(previous_loss)) - raw(previous_loss);
   const std::uint64_t low = (first | (kIdsInBlock - 1)) & ((std::uint64_t{1} << kLowBits) - 1);
   skip_ids(TxnId{high << kLowBits | low}, after_loss);
+}
+
+// A long skip is whole turns of the ring of outcomes, and a longer one whole turns of the 32 bits
+// that a change stream has, so that neither comes to its recent IDs again.
+Lsn CommitOrder::skip_ids_through(TxnId last) {
+  constexpr std::uint64_t kShortSkip = 1 << 20;
+  constexpr std::uint64_t kStreamedIds = std::uint64_t{1} << 32;
+  const std::uint64_t from = raw(last_id()) | (kIdsInBlock - 1);
+  if (raw(last) > from + kShortSkip) {
+    const std::uint64_t distance = raw(last) - from;
+    const std::uint64_t turn = distance < kStreamedIds / 4 ? kIdsInRing : kStreamedIds;
+    last = TxnId{from + (distance + turn - 1) / turn * turn};
+  }
+  return skip_ids(last, std::nullopt);
 }
 
 // The primary of each of those epochs may have used the next IDs, in log that was never saved, and

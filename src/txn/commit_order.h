@@ -55,7 +55,8 @@ class CommitOrder {
   bool is_assigned(TxnId id) const { return id <= last_id(); }
   // Gives no ID up to `last` from now on, nor does a next primary once the position that this
   // returns is saved. `last` must be below 2^62.
-  Lsn skip_ids_through(TxnId last) { return skip_ids(last, std::nullopt); }
+  // It may skip further, so that their low bits run on.
+  Lsn skip_ids_through(TxnId last);
   // A next primary goes on from the highest ID in the log. This keeps it from giving `id` again,
   // once all that has been appended is saved, though `id` may have no record yet.
   void secure(TxnId id);
@@ -88,7 +89,7 @@ class CommitOrder {
 
   TxnId assign_id_after_skip();
   Lsn skip_ids(TxnId last, Loss after_loss);
-  void skip_lost_ids(Epoch loss, Loss after_loss);
+  void skip_lost_ids(Epoch previous_loss, Epoch loss, Loss after_loss);
   void skip_unsaved_ids(std::uint64_t epochs);
   Lsn append_ending(log::RecordType type, Ending ending);
   Lsn append_locked(log::RecordType type, Ending ending);

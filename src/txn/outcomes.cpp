@@ -7,8 +7,7 @@
 namespace baton::txn {
 namespace {
 
-// Together they cover 67 million transactions, in at most 12 MB.
-constexpr std::uint64_t kBlocks = 1 << 17;
+constexpr std::uint64_t kBlocks = kIdsInRing / kIdsInBlock;
 
 // No counter's key starts so. Its own value is the first ID that is vouched for.
 constexpr std::string_view kPrefix = "\xff\xff";

@@ -15,7 +15,8 @@ namespace baton::txn {
 
 struct Core;
 
-inline constexpr std::uint64_t kIdsInBlock = 512;  // Of the ring.
+inline constexpr std::uint64_t kIdsInBlock = 512;     // Of the ring.
+inline constexpr std::uint64_t kIdsInRing = 1 << 26;  // They take at most 12 MB.
 
 inline constexpr TxnId kHighestSkippedId{(std::uint64_t{1} << 62) - 1};
 

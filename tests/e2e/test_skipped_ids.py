@@ -1,0 +1,33 @@
+"""Moving transaction IDs past a dump's spoils neither earlier ones nor later ones."""
+
+import pytest
+import test_backup
+
+restore, vault = test_backup.restore, test_backup.vault
+
+
+def end(session, how):
+    session.execute("BEGIN")
+    given, = session.execute("SELECT txid_current()").fetchone()
+    session.execute(how)
+    return given
+
+
+@pytest.mark.parametrize("last", [(1 << 26) + 5, (1 << 32) + 5, (900 << 40) + 5])
+def test_a_long_skip_keeps_recent_outcomes_and_low_bits_rising(standalone, last):
+    with standalone.connect() as session:
+        before = [end(session, "COMMIT"), end(session, "ROLLBACK")]
+        session.execute(f"SELECT baton_skip_transaction_ids('{last}')")
+        after = end(session, "ROLLBACK")
+        assert after > last and 0 < (after - before[-1]) % (1 << 32) < 1 << 31
+        assert session.execute("SELECT txid_status(id) FROM unnest(%s::bigint[]) id",
+                               [[*before, after]]
+                               ).fetchall() == [("committed",), ("aborted",), ("aborted",)]
+
+
+def test_two_losses_give_different_ids_though_a_skip_has_passed_their_epochs(standalone, vault,
+                                                                             restore):
+    standalone.psql(f"SELECT baton_skip_transaction_ids('{10_000 << 40}')")
+    vault.run("take", "--dir", standalone.folder)
+    first, second = (restore().rows("SELECT txid_current()")[0][0] >> 40 for _ in range(2))
+    assert 10_000 < first != second > 10_000
