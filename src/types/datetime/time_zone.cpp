@@ -3,7 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
-#include <cstdlib>
+#include <utility>
 
 #include "types/datetime/calendar.h"
 
@@ -89,9 +89,10 @@ std::int64_t TimeZone::Change::local_time_in(std::int64_t year) const {
   return (first + later) * kSecondsPerDay + time;
 }
 
-TimeZone TimeZone::fixed(int offset) {
+TimeZone TimeZone::fixed(int offset, std::string abbreviation) {
   TimeZone zone;
   zone.offset_ = offset;
+  zone.fixed_name_ = std::move(abbreviation);
   return zone;
 }
 
@@ -171,11 +172,7 @@ std::string TimeZone::abbreviation_at(std::int64_t instant) const {
   if (rule_) {
     return (is_daylight_at(instant) ? rule_->daylight_name : rule_->standard_name).data();
   }
-  const int seconds = std::abs(offset_);
-  std::string digits = fmt::format("{}{:02}{:02}{:02}", offset_ < 0 ? '-' : '+',
-                                   seconds / kSecondsPerHour, seconds / 60 % 60, seconds % 60);
-  digits.resize(seconds % 60 != 0 ? 7 : (seconds % kSecondsPerHour != 0 ? 5 : 3));
-  return offset_ == 0 ? "UTC" : digits;
+  return fixed_name_;
 }
 
 }  // namespace baton::types

@@ -19,7 +19,7 @@ class TimeZone {
  public:
   TimeZone() = default;  // UTC.
   explicit TimeZone(absl::TimeZone named) : named_(named) {}
-  static TimeZone fixed(int offset);
+  static TimeZone fixed(int offset, std::string abbreviation = {});
   // A POSIX rule with daylight saving, such as "EET-2EEST,M3.5.0/3,M10.5.0/4", or nothing if it is
   // malformed. One without dates gets those of the United States. It applies from 1600 on.
   static std::optional<TimeZone> from_rule(std::string_view rule);
@@ -61,6 +61,7 @@ class TimeZone {
   std::optional<absl::TimeZone> named_;
   int offset_ = 0;  // The standard one, if there is a rule.
   std::optional<Rule> rule_;
+  std::string fixed_name_ = "UTC";
 };
 
 }  // namespace baton::types

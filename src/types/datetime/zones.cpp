@@ -14,6 +14,7 @@ namespace {
 
 constexpr std::string_view kZoneFolder = "/usr/share/zoneinfo";
 constexpr int kMaxOffsetSeconds = 24 * 3600;
+constexpr std::size_t kMaxNameBytes = 255;
 
 // Minutes east of UTC. These mean the same all year, even where a zone has the same name.
 constexpr std::pair<std::string_view, int> kAbbreviations[] = {
@@ -97,11 +98,12 @@ std::optional<NamedTimeZone> find_named(const std::string& lower_name) {
 // rules for daylight saving may follow.
 std::optional<TimeZone> parse_posix(const std::string_view spec) {
   std::string_view text = spec;
+  std::string_view name;
   if (take(text, '<')) {
-    take_while(text, [](char c) { return c != '>'; });
+    name = take_while(text, [](char c) { return c != '>'; });
     take(text, '>');
   } else {
-    take_while(text, absl::ascii_isalpha);
+    name = take_while(text, absl::ascii_isalpha);
   }
   const bool east = take_sign(text);
   int seconds = 0;
@@ -115,11 +117,11 @@ std::optional<TimeZone> parse_posix(const std::string_view spec) {
     seconds += count * unit;
     unit /= 60;
   }
-  if (seconds >= kMaxOffsetSeconds) {
+  if (seconds >= kMaxOffsetSeconds || name.size() > kMaxNameBytes) {
     return std::nullopt;
   }
   const int offset = east ? seconds : -seconds;
-  return text.empty() ? TimeZone::fixed(offset) : TimeZone::from_rule(spec);
+  return text.empty() ? TimeZone::fixed(offset, to_upper(name)) : TimeZone::from_rule(spec);
 }
 
 std::optional<NamedTimeZone> from_seconds(double seconds_east) {
@@ -131,7 +133,7 @@ std::optional<NamedTimeZone> from_seconds(double seconds_east) {
       fmt::format("{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60);
   offset.resize(seconds % 60 != 0 ? 8 : (seconds % 3600 != 0 ? 5 : 2));
   const bool west = seconds_east <= -1;
-  return NamedTimeZone{TimeZone::fixed(west ? -seconds : seconds),
+  return NamedTimeZone{TimeZone::fixed(west ? -seconds : seconds, (west ? "-" : "+") + offset),
                        fmt::format(fmt::runtime(west ? "<-{0}>+{0}" : "<+{0}>-{0}"), offset)};
 }
 
