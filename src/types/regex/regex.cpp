@@ -19,10 +19,23 @@ constexpr std::size_t kMaxSplitterBytes = 1 << 18;  // Of the sources of all its
 // Bytes times instructions, of which RE2 at its slowest does this many in a few tenths of a second.
 constexpr std::size_t kMaxUnbrokenWork = 30'000'000;
 
+// The digits after \u, \U or \x. The last takes as many as there are, where RE2 would take two.
+Text take_character_code(char letter, Text& pattern) {
+  if (letter != 'u' && letter != 'U' && letter != 'x') {
+    return {};
+  }
+  Text rest = pattern;
+  const Text digits = take_while(rest, absl::ascii_isxdigit);
+  const std::size_t length = letter == 'u' ? 4 : (letter == 'U' ? 8 : digits.size());
+  const Text code = digits.substr(0, length <= digits.size() ? length : 0);
+  pattern.remove_prefix(code.size());
+  return code;
+}
+
 // Rewrites the escapes that RE2 spells differently, and refuses what only RE2 has.
 std::string to_re2_syntax(Text pattern) {
   static constexpr std::pair<char, Text> kEscapes[] = {
-      {'y', "\\b"}, {'Y', "\\B"}, {'Z', "\\z"}, {'b', "\\x08"}, {'B', "\\\\"}};
+      {'y', "\\b"}, {'Y', "\\B"}, {'Z', "\\z"}, {'b', "\\x08"}, {'B', "\\\\"}, {'e', "\\x1b"}};
   std::string result;
   while (!pattern.empty()) {
     result += take_while(pattern, [](char c) { return c != '\\'; });
@@ -31,6 +44,10 @@ std::string to_re2_syntax(Text pattern) {
     const char letter = escape.size() == 2 ? escape[1] : '\0';
     if ((letter >= '1' && letter <= '9') || Text("mMCQ").find(letter) != Text::npos) {
       throw unsupported(fmt::format("{} in a regular expression", escape));
+    }
+    if (const Text code = take_character_code(letter, pattern); !code.empty()) {
+      result += fmt::format("\\x{{{}}}", code);
+      continue;
     }
     for (const auto& [from, to] : kEscapes) {
       escape = letter == from ? to : escape;
