@@ -99,6 +99,12 @@ TEST_F(Protocol, AWriteIsWholeThoughOnlyOneOfItsRowsIsFetched) {
   EXPECT_EQ(client.exchange(query("SELECT count(*) FROM t")), "T(count) D(2000) C(SELECT 1) Z(I)");
 }
 
+TEST_F(Protocol, EachExecuteOfAWriteCountsTheRowsThatItReturned) {
+  EXPECT_EQ(client.exchange(parse("", "INSERT INTO t VALUES (1), (2), (3) RETURNING id") +
+                            bind("", "") + execute("", 2) + execute() + execute() + sync()),
+            "1 2 D(1) D(2) s D(3) C(INSERT 0 1) C(INSERT 0 0) Z(I)");
+}
+
 TEST_F(Protocol, ALockingQueryLocksOnlyTheRowsThatAreFetched) {
   const std::string take = "SELECT id FROM t ORDER BY id FOR UPDATE SKIP LOCKED";
   client.exchange(query("INSERT INTO t VALUES (1), (2), (3)"));

@@ -98,7 +98,7 @@ void Portal::store_rest(Environment& env) {
 std::string Portal::tag(std::uint64_t rows) const {
   std::string text = tag_;
   if (count_ != Count::kNone) {
-    const fmt::format_int count(count_ == Count::kRowsSent ? rows : rows_changed_);
+    const fmt::format_int count(count_ == Count::kRowsSent || columns ? rows : rows_changed_);
     text.push_back(' ');
     text.append(count.data(), count.size());
   }
