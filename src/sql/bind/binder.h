@@ -33,6 +33,7 @@ struct Recording {
   // The literals that were read as constants, by the expression that stood for each.
   std::map<ExprPtr, const ast::Expr*> literals;
   bool for_view = false;
+  std::set<catalog::Oid> in_from;         // Those of `uses` that are read, and not only named.
   std::set<catalog::Oid> grouped_by_key;  // Tables whose other columns need no GROUP BY.
   // Whether to write out the casts that the text only implies, and what each value was written as.
   bool shows_casts = false;

@@ -87,6 +87,13 @@ std::vector<bound::OutputColumn> record_view(const ast::Query& query, const Bind
   return bind_statement(binder, query).output;
 }
 
+Recording record_stored_view(const catalog::Table& view, const catalog::Catalog& catalog) {
+  Recording recording;
+  const types::Context any_session;
+  record_view(*parse_query(view.view_sql), {catalog, {}, any_session}, recording);
+  return recording;
+}
+
 Rename relation_namer(const catalog::Catalog& catalog, catalog::SearchPath search_path) {
   return [&catalog, search_path](const std::string& oid) {
     const catalog::Relation relation =
@@ -179,12 +186,21 @@ ViewDefinition define_view(const ast::Query& query, const BindContext& context) 
 
 std::set<catalog::Oid> keys_grouped_by(const catalog::Table& view,
                                        const catalog::Catalog& catalog) {
-  Recording recording;
-  if (view.view_sql.find(" GROUP BY ") != std::string::npos) {
-    const types::Context any_session;
-    record_view(*parse_query(view.view_sql), {catalog, {}, any_session}, recording);
+  return view.view_sql.find(" GROUP BY ") != std::string::npos
+             ? record_stored_view(view, catalog).grouped_by_key
+             : std::set<catalog::Oid>();
+}
+
+std::set<catalog::Oid> relations_read_by(const catalog::Table& view,
+                                         const catalog::Catalog& catalog) {
+  std::set<catalog::Oid> read;
+  for (const catalog::Dependency& use : view.view_uses) {
+    if (use.columns.empty()) {  // Only the text can tell count(*) from a mere name.
+      return record_stored_view(view, catalog).in_from;
+    }
+    read.insert(use.relation);
   }
-  return recording.grouped_by_key;
+  return read;
 }
 
 std::string rename_in_view(const catalog::Table& view, const Renaming& renaming,

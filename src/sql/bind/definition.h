@@ -57,6 +57,10 @@ ViewDefinition define_view(const ast::Query& query, const BindContext& context);
 // The tables whose primary key the view needs, because it groups by that and shows other columns.
 std::set<catalog::Oid> keys_grouped_by(const catalog::Table& view, const catalog::Catalog& catalog);
 
+// The tables and views that its own text reads. One that it names only as a regclass is not read.
+std::set<catalog::Oid> relations_read_by(const catalog::Table& view,
+                                         const catalog::Catalog& catalog);
+
 // A new name for a relation, or for one of its columns.
 struct Renaming {
   catalog::Oid relation = catalog::kNoOid;

@@ -41,6 +41,7 @@ void record_table(Scope& scope, const ast::FromItem& item, const RangeEntry& ent
   const Renaming& renaming = recording.renaming;
   const bool renamed = renaming.relation == table.oid && !renaming.column;
   recording.uses[table.oid];
+  recording.in_from.insert(table.oid);
   recording.substitutions[&std::get<ast::FromTable>(item.node).name] =
       fmt::format("{}.{}{}",
                   types::quote_identifier(renaming.schema == table.schema

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/bind/definition.h"
 #include "sql/ddl/ddl.h"
 #include "sql/session/commands.h"
 
@@ -44,8 +45,8 @@ std::vector<Lockable> find_tables(Environment& env, const ast::QualifiedName& na
   absl::flat_hash_set<catalog::Oid> seen{named.oid};
   for (std::size_t next = 0; next < found.size(); ++next) {
     const catalog::Table& view = catalog->table(found[next].oid);
-    for (const catalog::Dependency& use : view.view_uses) {
-      const catalog::Table* table = catalog->find_table(use.relation);
+    for (const catalog::Oid read : relations_read_by(view, *catalog)) {
+      const catalog::Table* table = catalog->find_table(read);
       if (table == nullptr ||
           (table->kind != catalog::TableKind::kTable && table->kind != catalog::TableKind::kView)) {
         continue;
