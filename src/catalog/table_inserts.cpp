@@ -180,6 +180,11 @@ bool TableWriter::Impl::try_insert(const WriteContext& context, Row row,
   const txn::Entry stored{encoder_.key(context, row), encoder_.encode(context, row)};
   const txn::Savepoint start = context.transaction().savepoint();
   for (const Index* arbiter : arbiters) {
+    if (arbiter->is_deferrable()) {
+      throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                     "ON CONFLICT does not support deferrable unique constraints as arbiters")
+          .with_hint("Name the columns of a key that is not deferrable.");
+    }
     if (const auto holder = claim(context, *arbiter, row, stored)) {
       conflicting_row_key = *holder;
       if (arbiter != arbiters.front()) {

@@ -208,10 +208,6 @@ std::vector<const catalog::Index*> find_arbiters(Scope& scope, const ast::OnConf
     if (index.is_declared_unique() &&
         (index.readable || index.fault != catalog::IndexFault::kNone) &&
         (!clause.constraint.empty() ? named : clause.keys.empty() || finder.matches(index))) {
-      if (index.is_deferrable()) {
-        throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
-                       "ON CONFLICT does not support deferrable unique constraints as arbiters");
-      }
       arbiters.push_back(&index);
     }
     if (named) {
