@@ -78,10 +78,11 @@ struct ColumnName {
 };
 
 // `SET a = x`. `SET (a, b) = (x, y)` arrives as two of these. `SET (a, b) = (SELECT ...)` has
-// several columns and a Subquery.
+// several columns and a Subquery. So has `SET (a, b) = ROW(t.*)`, with a RowConstructor.
 struct Assignment {
   std::vector<ColumnName> columns;
   ExprPtr value;
+  bool spreads_row = false;  // Marks that last form, which may have only one column.
 };
 
 // One key of an index, in CREATE INDEX or ON CONFLICT.

@@ -7,10 +7,17 @@
 #include "sql/bind/containers.h"
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/expression.h"
+#include "sql/bind/names.h"
 #include "sql/parse/parse.h"
 
 namespace baton::sql::binding {
 namespace {
+
+// What one column is set to.
+struct Source {
+  const ast::Expr* written;
+  ExprPtr bound;  // If it is one of several values that `written` stands for.
+};
 
 ExprList bind_row_source(Scope& scope, const ast::Assignment& assignment, RelPtr* input) {
   if (input == nullptr) {
@@ -20,12 +27,30 @@ ExprList bind_row_source(Scope& scope, const ast::Assignment& assignment, RelPtr
   const ExprPtr row =
       maker.reference_for(bind_row_subquery(scope, *assignment.value->as<ast::Subquery>()->query));
   *input = maker.compute(std::move(*input));
-  ExprList values = exprs_of(record_fields(scope.binder, row));
-  if (values.size() != assignment.columns.size()) {
+  return exprs_of(record_fields(scope.binder, row));
+}
+
+std::vector<Source> sources_of(Scope& scope, const ast::Assignment& assignment, RelPtr* input) {
+  std::vector<Source> sources;
+  const auto add = [&](const ast::ExprPtr& written, const ExprList& values) {
+    for (const ExprPtr& value : values) {
+      sources.push_back({written.get(), value});
+    }
+  };
+  if (assignment.spreads_row) {
+    for (const ast::ExprPtr& field : assignment.value->as<ast::RowConstructor>()->fields) {
+      const auto expanded = expand_star(scope, *field);
+      add(field, expanded ? exprs_of(*expanded) : ExprList(1));
+    }
+  } else {
+    add(assignment.value,
+        assignment.columns.size() > 1 ? bind_row_source(scope, assignment, input) : ExprList(1));
+  }
+  if (sources.size() != assignment.columns.size()) {
     throw SqlError(sqlstate::kSyntaxError, "number of columns does not match number of values")
         .at(assignment.value->offset);
   }
-  return values;
+  return sources;
 }
 
 void check_updatable(const catalog::Column& column, const ast::Expr& value) {
@@ -85,8 +110,7 @@ std::vector<bound::Assignment> bind_set_list(Scope& scope, const catalog::Table&
   result.reserve(list.size());
   const std::size_t need = scope.binder.need(table, catalog::kUpdate);
   for (const ast::Assignment& assignment : list) {
-    const ExprList row =
-        assignment.columns.size() > 1 ? bind_row_source(scope, assignment, input) : ExprList{};
+    const std::vector<Source> sources = sources_of(scope, assignment, input);
     for (std::size_t i = 0; i < assignment.columns.size(); ++i) {
       const catalog::ColumnPosition position = find_assigned_column(table, assignment.columns[i]);
       const catalog::Column& column = table.columns[position];
@@ -95,9 +119,10 @@ std::vector<bound::Assignment> bind_set_list(Scope& scope, const catalog::Table&
                        column.name);
       }
       scope.binder.need_column(need, position);
-      check_updatable(column, *assignment.value);
-      result.push_back({position, row.empty() ? bind_column_value(scope, *assignment.value, column)
-                                              : coerce_to_column(scope.binder, row[i], column)});
+      const auto& [written, bound] = sources[i];
+      check_updatable(column, *written);
+      result.push_back({position, bound ? coerce_to_column(scope.binder, bound, column)
+                                        : bind_column_value(scope, *written, column)});
     }
   }
   // PostgreSQL computes them in this order, which volatile calls can tell.

@@ -1,3 +1,6 @@
+#include <algorithm>
+
+// Last, for its macros.
 #include "sql/parse/convert.h"
 #include "types/type.h"
 
@@ -97,10 +100,19 @@ ast::ColumnName convert_assigned_column(const ResTarget& target) {
   return {target.name, target.location};
 }
 
+bool has_star(const ast::RowConstructor& row) {
+  return std::ranges::any_of(row.fields, [](const ast::ExprPtr& field) {
+    const auto* column = field->as<ast::ColumnRef>();
+    const auto* selection = field->as<ast::FieldSelection>();
+    return (column != nullptr && column->star) || (selection != nullptr && selection->name.empty());
+  });
+}
+
 // The grammar gives one target for each column of `SET (a, b) = source`, all sharing the source.
 std::vector<ast::Assignment> convert_assignments(const List* list, Depth depth) {
   std::vector<ast::Assignment> result;
   result.reserve(list_length(list));
+  ast::ExprPtr source;
   for_each<ResTarget>(list, [&](const ResTarget& target) {
     ast::ColumnName column = convert_assigned_column(target);
     if (target.val->type != T_MultiAssignRef) {
@@ -108,20 +120,22 @@ std::vector<ast::Assignment> convert_assignments(const List* list, Depth depth) 
       return;
     }
     const auto& part = as<MultiAssignRef>(target.val);
-    if (part.source->type == T_RowExpr) {
-      const auto& row = as<RowExpr>(part.source);
-      if (list_length(row.args) != part.ncolumns) {
-        throw SqlError(sqlstate::kSyntaxError, "number of columns does not match number of values")
-            .at(row.location);
-      }
-      result.push_back({{std::move(column)}, convert_expr(nth(row.args, part.colno - 1), depth)});
-    } else if (part.source->type != T_SubLink ||
-               as<SubLink>(part.source).subLinkType != EXPR_SUBLINK) {
+    const bool is_row = part.source->type == T_RowExpr;
+    if (!is_row &&
+        (part.source->type != T_SubLink || as<SubLink>(part.source).subLinkType != EXPR_SUBLINK)) {
       throw SqlError(
           sqlstate::kFeatureNotSupported,
           "source for a multiple-column UPDATE item must be a sub-SELECT or ROW() expression");
+    }
+    source = part.colno == 1 ? convert_expr(part.source, depth) : source;
+    if (const auto* row = source->as<ast::RowConstructor>(); is_row && !has_star(*row)) {
+      if (std::ssize(row->fields) != part.ncolumns) {
+        throw SqlError(sqlstate::kSyntaxError, "number of columns does not match number of values")
+            .at(source->offset);
+      }
+      result.push_back({{std::move(column)}, row->fields[part.colno - 1]});
     } else if (part.colno == 1) {
-      result.push_back({{std::move(column)}, convert_expr(part.source, depth)});
+      result.push_back({{std::move(column)}, source, is_row});
     } else {
       result.back().columns.push_back(std::move(column));
     }
