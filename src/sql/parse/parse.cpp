@@ -7,6 +7,7 @@
 #include <array>
 
 #include "sql/parse/size_check.h"
+#include "sql/parse/split_limits.h"
 #include "sql/parse/tokens.h"
 #include "sql/parse/wait_for.h"
 // Last, for its macros.
@@ -121,6 +122,22 @@ Script parse_with_grammar(const std::string& text,
   return script;
 }
 
+Script parse_joining_limits(std::string& text, absl::FunctionRef<void(const std::string&)> admit) {
+  for (bool is_first_try = true;; is_first_try = false) {
+    try {
+      return parse_with_grammar(text, admit);
+    } catch (const SqlError& error) {
+      if (error.message != "multiple limit options not allowed") {
+        throw;
+      }
+    }
+    if (!is_first_try || !join_split_limits(text)) {
+      throw unsupported("LIMIT and OFFSET with both a parenthesis and another clause between them")
+          .with_hint("Write them next to each other.");
+    }
+  }
+}
+
 bool mentions_wait(const std::string& text) {
   return absl::AsciiStrToLower(text).find("wait") != std::string::npos;
 }
@@ -158,7 +175,7 @@ Script parse_script(std::string_view text, absl::FunctionRef<void(std::size_t)> 
   std::vector<ast::Statement> waits;
   Script script;
   try {
-    script = parse_with_grammar(terminated, admit_text);
+    script = parse_joining_limits(terminated, admit_text);
   } catch (const SqlError& error) {
     if (error.state == sqlstate::kSyntaxError && mentions_wait(terminated)) {
       waits = take_wait_statements(terminated);
@@ -168,7 +185,7 @@ Script parse_script(std::string_view text, absl::FunctionRef<void(std::size_t)> 
     }
   }
   if (!waits.empty()) {
-    script = parse_with_grammar(terminated, admit_text);
+    script = parse_joining_limits(terminated, admit_text);
     const std::size_t end = script.refusal ? script.statements.back().offset : text.size();
     std::ranges::copy_if(waits, std::back_inserter(script.statements),
                          [&](const ast::Statement& wait) { return wait.offset < end; });
