@@ -7,6 +7,7 @@
 #include "base/ids.h"
 #include "runtime/heap.h"
 #include "runtime/task.h"
+#include "txn/slots.h"
 
 namespace baton::pgwire {
 namespace {
@@ -84,7 +85,19 @@ void Conversation::ignoring_cancel(Wait wait) {
   }
 }
 
+// An error would be taken to mean that the slot is as it was.
 void Conversation::run() {
+  try {
+    serve();
+  } catch (const SqlError&) {
+    if (session_.has_untold_slot_change()) {
+      throw txn::slot_outcome_unknown();
+    }
+    throw;
+  }
+}
+
+void Conversation::serve() {
   become_ready();
   while (true) {
     std::optional<Message> message;

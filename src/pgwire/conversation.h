@@ -23,6 +23,7 @@ class Conversation {
   void run();
 
  private:
+  void serve();
   void handle(Message message);
   void dispatch(char type, MessageReader body);
   void report(const SqlError& error);

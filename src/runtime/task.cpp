@@ -39,6 +39,9 @@ Task& Task::current() {
 }
 
 void Task::park_until(Deadline deadline) {
+  if (defers_interrupts()) [[unlikely]] {
+    deadline = std::min(deadline, deferred_until_);
+  }
   for (Timeout* timeout : timeouts_) {
     if (timeout->deadline_ < deadline && !timeout->noticed_) {
       deadline = timeout->deadline_;
@@ -84,9 +87,17 @@ void Task::discard_interrupt() {
   }
 }
 
+bool Task::defers_interrupts() const {
+  return deferred_until_ != Deadline{} && Clock::now() < deferred_until_;
+}
+
 void Task::throw_if_interrupted() {
+  const bool defers = defers_interrupts();
   if (interrupted_.load(std::memory_order_acquire)) {
     std::unique_lock lock(interrupt_lock_);
+    if (defers && !interrupt_->ends_session) {
+      return;
+    }
     SqlError error = *interrupt_;
     lock.unlock();
     discard_interrupt();
@@ -94,7 +105,7 @@ void Task::throw_if_interrupted() {
   }
   const Deadline now = Clock::now();
   for (Timeout* timeout : timeouts_) {
-    if (now >= timeout->deadline_) {
+    if (!defers && now >= timeout->deadline_) {
       timeout->stop();
       interrupt(timeout->make_error_());
       throw_if_interrupted();

@@ -53,6 +53,13 @@ class Task : public std::enable_shared_from_this<Task> {
   // Forgets a pending interrupt, unless it ends the session.
   void discard_interrupt();
 
+  // Only the task itself. Timeouts, and interrupts that do not end the session, stay pending for
+  // this long or until they are resumed. A second call before that adds no time.
+  void defer_interrupts(Duration longest) {
+    deferred_until_ = deferred_until_ == Deadline{} ? after(longest) : deferred_until_;
+  }
+  void resume_interrupts() { deferred_until_ = {}; }
+
  protected:
   enum State : std::uint32_t { kRunning, kParked, kNotified };
 
@@ -70,6 +77,7 @@ class Task : public std::enable_shared_from_this<Task> {
   friend class WakeBatch;
 
   bool notify(Turn turn);
+  bool defers_interrupts() const;
   void throw_if_interrupted();
 
   std::atomic<bool> interrupted_ = false;
@@ -77,6 +85,7 @@ class Task : public std::enable_shared_from_this<Task> {
   std::unique_ptr<SqlError> interrupt_;  // Guarded by interrupt_lock_.
 
   absl::InlinedVector<Timeout*, 2> timeouts_;  // Those that are running.
+  Deadline deferred_until_{};
 };
 
 // Makes check_interrupt() throw at a deadline, in the task that made it. Only that task's thread

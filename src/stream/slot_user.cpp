@@ -57,6 +57,12 @@ Lsn SlotUser::create(const std::string& name, bool temporary, txn::Transaction& 
   try {
     return make_ready(claim, waiter, take_snapshot);
   } catch (const SqlError& error) {
+    if (error.state == sqlstate::kQueryCanceled) {
+      // The last request may be the one that was stopped. A release with no progress frees the
+      // name.
+      claim.slot_.confirmed = Lsn{};
+      claim.released_ = false;
+    }
     // A primary drops an unfinished slot of whose maker it has not heard.
     if (error.state != sqlstate::kUndefinedObject) {
       throw;

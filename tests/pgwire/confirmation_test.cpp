@@ -98,5 +98,18 @@ TEST_F(Confirmation, ATimeoutEndsTheWaitOfAnyStatement) {
               testing::EndsWith("E(57014) Z(I)"));
 }
 
+TEST_F(Confirmation, ATimeoutEndsTheWaitOfALoneDescribe) {
+  client.exchange(parse("q", "TABLE a") + sync());
+  replies_after_one_round(query("SET statement_timeout = 200"));
+  EXPECT_EQ(client.exchange(describe('S', "q") + sync()), "E(57014) Z(I)");
+  EXPECT_EQ(client.exchange(describe('S', "q") + message('H'), 'E'), "E(57014)");
+}
+
+TEST_F(Confirmation, AStatementThatChangesTheTimeoutWaitsUnderTheOldOne) {
+  replies_after_one_round(query("SET statement_timeout = 200"));
+  EXPECT_EQ(client.exchange(query("SET statement_timeout = 0")), "E(57014) Z(I)");
+  EXPECT_EQ(client.exchange(query("SELECT n FROM a")), "E(57014) Z(I)");
+}
+
 }  // namespace
 }  // namespace baton::test

@@ -186,6 +186,18 @@ TEST_F(Unsaved, ACancelOfALaterStatementIsNotHeldBehindWithheldRows) {
   EXPECT_EQ(next->receive(), "E(57014) Z(E)");
 }
 
+TEST_F(Unsaved, ASavepointIsMadeThoughASchemaChangeIsNotYetSaved) {
+  RawClient saver(TestServer::conninfo_of(server) + " options=-clock_timeout=100");
+  saver.exchange(query("BEGIN"));
+  std::latch appended(1);
+  const ScheduleHook hook("commit.appended", [&] { appended.count_down(); });
+  observer->send(query("CREATE TABLE unrelated ()"));
+  appended.wait();
+  EXPECT_EQ(saver.exchange(pipelined("SAVEPOINT s") + pipelined("SHOW timezone") + sync()),
+            "1 2 C(SAVEPOINT) E(55P03) Z(E)");
+  EXPECT_EQ(saver.exchange(query("ROLLBACK TO s")), "C(ROLLBACK) Z(T)");
+}
+
 TEST_F(Unsaved, AnUnknownOutcomeIsNeitherSuccessNorFailure) {
   server.refuse("stopping");
   EXPECT_EQ(payer->receive(), "(closed)");

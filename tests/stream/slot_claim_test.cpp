@@ -49,5 +49,25 @@ TEST_F(SlotClaimTest, OnceItHasRunOutItGoesOnOnlyWhileNoLogComes) {
   EXPECT_EQ(test::state_of([&] { claim.renew_if_due(); }), "08006");
 }
 
+TEST_F(SlotClaimTest, ACreationThatIsCancelledAtItsLastRequestFreesTheName) {
+  replica_.slots().set_forwarder([this](const std::string& request) {
+    if (std::exchange(is_cut_, false)) {
+      throw SqlError(sqlstate::kQueryCanceled, "cancelled before it was sent");
+    }
+    std::string answer = primary_->slots().answer(request);
+    pass_log_on();
+    return answer;
+  });
+  txn::Transaction waiter(replica_);
+  const auto create = [&](bool is_cancelled) {
+    SlotUser(replica_, 2).create("new", false, waiter, [&] {
+      is_cut_ = is_cancelled;
+      return replica_.published();
+    });
+  };
+  EXPECT_EQ(test::state_of([&] { create(true); }), "57014");
+  EXPECT_EQ(test::state_of([&] { create(false); }), "none");
+}
+
 }  // namespace
 }  // namespace baton::stream

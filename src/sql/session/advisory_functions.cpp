@@ -12,21 +12,31 @@ using types::Call;
 using types::Value;
 using enum types::TypeId;
 
+bool take(Environment& env, const AdvisoryLock& lock, AdvisoryScope scope, WaitPolicy policy) {
+  const bool is_taken = env.transaction.lock_advisory(lock, scope, policy);
+  if (is_taken && scope == AdvisoryScope::kSession) {
+    env.untold.note_lock(lock);
+  }
+  return is_taken;
+}
+
 template <AdvisoryScope kScope>
 Value lock(const Call& call, const AdvisoryLock& lock) {
-  env_of(call).transaction.lock_advisory(lock, kScope, WaitPolicy::kWait);
+  take(env_of(call), lock, kScope, WaitPolicy::kWait);
   return Value::of_bytes("");
 }
 
 template <AdvisoryScope kScope>
 bool try_lock(const Call& call, const AdvisoryLock& lock) {
-  return env_of(call).transaction.lock_advisory(lock, kScope, WaitPolicy::kNoWait);
+  return take(env_of(call), lock, kScope, WaitPolicy::kNoWait);
 }
 
 bool unlock(const Call& call, const AdvisoryLock& lock) {
   Environment& env = env_of(call);
   const bool was_held = env.transaction.advisory_locks().unlock(lock);
-  if (!was_held) {
+  if (was_held) {
+    env.untold.note_irreversible();
+  } else {
     env.warn(SqlError(sqlstate::kWarning, "you don't own a lock of type {}",
                       lock.shared ? "ShareLock" : "ExclusiveLock"));
   }
@@ -62,6 +72,7 @@ void add_advisory_functions(types::Registry& registry) {
   add<unlock>(registry, "pg_advisory_unlock", kBool);
   const auto unlock_all = [](const Call& call) {
     env_of(call).transaction.advisory_locks().unlock_all();
+    env_of(call).untold.note_irreversible();
     return Value::of_bytes("");
   };
   registry.function("pg_advisory_unlock_all", {}, kVoid, unlock_all).varying();

@@ -19,6 +19,7 @@
 #include "sql/session/prepared.h"
 #include "sql/session/setting_scopes.h"
 #include "sql/session/transaction_block.h"
+#include "sql/session/untold_effects.h"
 #include "sql/system/host.h"
 #include "stream/slot_user.h"
 #include "txn/transaction.h"
@@ -110,6 +111,7 @@ class Environment final : public system::Host, public catalog::SessionFacts {
   catalog::Session& catalog_session() override { return catalogs; }
   const catalog::SessionFacts& facts() override { return *this; }
   void require_writable(std::string_view command) override { block.require_writable(command); }
+  void note_irreversible() override { untold.note_irreversible(); }
 
   catalog::Oid current_role() const override { return identity.current_role(); }
   catalog::Oid session_role() const override { return identity.session_role(); }
@@ -135,6 +137,7 @@ class Environment final : public system::Host, public catalog::SessionFacts {
   runtime::Timeout statement_timeout;
   const bool takes_replication_commands;
   stream::SlotUser slots;
+  UntoldEffects untold;
   std::unique_ptr<txn::Transaction> slot_snapshot;  // Pins a new slot's, until the next command.
   mutable std::int64_t read_slots_at = 0;  // The start of the last statement that listed them.
   // The most that any reply since the last ReadyForQuery tells the client.

@@ -17,6 +17,7 @@ namespace baton::sql {
 namespace {
 
 constexpr std::size_t kLongestIdleText = 4 << 10;  // More than pg_stat_activity shows.
+constexpr Duration kLeastWait = std::chrono::seconds(1);
 
 SqlError idle_timed_out() {
   return SqlError(sqlstate::kIdleSessionTimeout,
@@ -48,11 +49,11 @@ bool is_allowed_after_failure(const ast::Statement* statement) {
                                                          control->kind == Kind::kRollbackTo));
 }
 
-bool begins_or_rolls_back(const ast::Statement* statement) {
-  using Kind = ast::Transaction::Kind;
+// BEGIN, ROLLBACK, the statements on savepoints, and a COMMIT of no changes.
+bool only_steers(const ast::Statement* statement, const txn::Transaction& transaction) {
   const auto* control = statement != nullptr ? statement->as<ast::Transaction>() : nullptr;
-  return control != nullptr && (control->kind == Kind::kBegin || control->kind == Kind::kStart ||
-                                control->kind == Kind::kRollback);
+  return control != nullptr &&
+         (control->kind != ast::Transaction::Kind::kCommit || transaction.id() == TxnId{});
 }
 
 bool outlasts_failure(const ast::Statement& statement) {
@@ -127,11 +128,10 @@ void Session::begin_step(const SqlText& text, Step step) {
   } else {
     pause();
   }
+  runtime::Task::current().resume_interrupts();
   reopen_replies();
-  note_request();
   env_.use_newest_catalog();
   env_.block.ensure_started();
-  env_.refresh_identity();
   time_limit_ = env_.settings.values().statement_timeout;
   env_.statement_timeout.start(time_limit_);
   if (is_new) {
@@ -142,11 +142,21 @@ void Session::begin_step(const SqlText& text, Step step) {
       report.query_start = report.state_change = env_.functions.statement_start;
     });
   }
-  runtime::Task::current().check_interrupt();
 }
 
+void Session::prepare_to_use_data() {
+  shows_nothing_ = false;
+  note_request();
+  runtime::Task::current().check_interrupt();
+  env_.refresh_identity();
+}
+
+// Drivers send what follows BEGIN or SAVEPOINT without waiting for the answer, and take any error
+// for that of what follows. So these wait for nothing of their own, and look for no cancel.
 void Session::admit(const Prepared& statement) {
-  shows_nothing_ = shows_nothing_ && begins_or_rolls_back(statement.statement());
+  if (!only_steers(statement.statement(), env_.transaction)) {
+    prepare_to_use_data();
+  }
   if (status() == TransactionStatus::kFailed && !is_allowed_after_failure(statement.statement())) {
     throw in_failed_transaction();
   }
@@ -188,6 +198,7 @@ bool Session::run_if_replication_command(std::string_view text) {
   if (!command) {
     return false;
   }
+  prepare_to_use_data();
   if (status() == TransactionStatus::kFailed) {
     throw in_failed_transaction();
   }
@@ -195,7 +206,6 @@ bool Session::run_if_replication_command(std::string_view text) {
     env_.statement_timeout.stop();  // A stream has no end.
   }
   held_ = Held::kFinal;
-  shows_nothing_ = false;
   const std::string_view tag = run_replication_command(env_, *command);
   sync();
   env_.client.complete(tag);
@@ -207,12 +217,10 @@ bool Session::run_if_replication_command(std::string_view text) {
 void Session::start(Portal& portal) {
   const ast::Statement& statement = *portal.statement()->statement();
   if (outlasts_failure(statement)) {
-    const auto* control = statement.as<ast::Transaction>();
-    if (control == nullptr) {
+    if (statement.as<ast::Transaction>() == nullptr) {
       env_.reveals = txn::Reveals::kContents;
-    }
-    if (control == nullptr || control->kind != ast::Transaction::Kind::kCommit ||
-        env_.transaction.id() == TxnId{}) {
+      await_withdrawable();
+    } else if (only_steers(&statement, env_.transaction)) {
       await_withdrawable();
     }
     finalize_replies();
@@ -279,7 +287,7 @@ void Session::complete(std::string_view tag) {
   env_.client.complete(tag);
   if (env_.block.last_commit() != completed_commit_ && replies_are_saved()) {
     completed_commit_ = env_.block.last_commit();
-    env_.client.release_replies();
+    release_replies();
   }
 }
 
@@ -440,11 +448,13 @@ std::optional<std::string> Session::send_result(Portal& portal, std::uint64_t ma
 Description Session::describe_statement(std::string_view name) {
   Prepared& statement = *env_.statements.get(name);
   statement.fix_columns();
-  if (env_.activity.report().is_active() && !has_just_committed()) {
+  if (!has_just_committed()) {
     reopen_replies();
   }
-  note_request();
-  env_.reveals = txn::Reveals::kContents;
+  if (!only_steers(statement.statement(), env_.transaction)) {
+    note_request();
+    env_.reveals = txn::Reveals::kContents;
+  }
   return {statement.parameter_types(), result_columns(env_, statement)};
 }
 
@@ -482,6 +492,7 @@ void Session::sync() {
 }
 
 void Session::fail() {
+  runtime::Task::current().resume_interrupts();
   log_if_slow(env_);
   env_.reveals = txn::Reveals::kContents;
   env_.statement_timeout.stop();
@@ -491,10 +502,9 @@ void Session::fail() {
 
 // The statement's own time may be up, so its error gets some more.
 std::optional<SqlError> Session::await_error(const SqlError& error) {
-  constexpr Duration kLeastWait = std::chrono::seconds(1);
   const bool is_cancel = error.state == sqlstate::kQueryCanceled;
   std::optional<SqlError> instead;
-  if (held_ == Held::kWithdrawable && !replies_are_saved()) {
+  if (can_withdraw() && !replies_are_saved()) {
     if (is_cancel || time_limit_) {
       env_.statement_timeout.start(is_cancel ? kLeastWait : std::max(*time_limit_, kLeastWait));
     }
@@ -519,20 +529,27 @@ std::optional<SqlError> Session::await_error(const SqlError& error) {
 
 void Session::reopen_replies() {
   if (replies_are_saved()) {
-    env_.client.release_replies();
+    release_replies();
     held_ = Held::kWithdrawable;
     moved_cursors_.clear();
   }
 }
 
+void Session::release_replies() {
+  env_.client.release_replies();
+  env_.untold.forget();
+}
+
 // If the statement has ended, its client may have paused since, so the wait has the whole limit to
-// itself. It has none if that statement has just changed the limit.
+// itself. A statement that changes the limit runs under the old one, which must not be too short
+// ever to be lifted.
 void Session::await_withdrawable() {
-  if (held_ != Held::kWithdrawable || replies_are_saved()) {
+  if (!can_withdraw() || replies_are_saved()) {
     return;
   }
-  if (time_limit_ && time_limit_ == env_.settings.values().statement_timeout) {
-    env_.statement_timeout.start(time_limit_);
+  if (time_limit_) {
+    const bool is_kept = time_limit_ == env_.settings.values().statement_timeout;
+    env_.statement_timeout.start(is_kept ? *time_limit_ : std::max(*time_limit_, kLeastWait));
   }
   await_saved();
 }
@@ -562,15 +579,20 @@ void Session::await_confirmation() {
   }
 }
 
-// The commit has passed its locks on, but to the client this is still the wait for them.
 void Session::await_saved() {
-  if (replies_are_saved()) [[likely]] {
-    return;
+  if (!replies_are_saved()) [[unlikely]] {
+    if (can_withdraw()) {
+      await_or_withdraw();
+    } else {
+      env_.transaction.await_saved(env_.reveals);
+      await_confirmation();
+    }
   }
-  if (held_ != Held::kWithdrawable) {
-    env_.transaction.await_saved(env_.reveals);
-    return await_confirmation();
-  }
+  env_.untold.forget();
+}
+
+// The commit has passed its locks on, but to the client this is still the wait for them.
+void Session::await_or_withdraw() {
   try {
     if (!env_.transaction.is_saved(env_.reveals)) {
       runtime::Timeout timeout(lock_timed_out);
@@ -581,6 +603,7 @@ void Session::await_saved() {
   } catch (const SqlError& error) {
     if (!error.ends_session) {
       env_.client.withdraw_replies();
+      env_.untold.undo(env_.transaction.advisory_locks());
       held_ = Held::kWithdrawn;
     }
     throw;
@@ -612,6 +635,7 @@ void Session::report_settings(absl::FunctionRef<void(std::string_view, std::stri
 }
 
 void Session::begin_idle() {
+  runtime::Task::current().resume_interrupts();
   const SettingValues& settings = env_.settings.values();
   const TransactionStatus now = status();
   if (now == TransactionStatus::kIdle) {
@@ -644,8 +668,10 @@ void Session::end_idle() {
   env_.reveals = txn::Reveals::kExistence;
   found_nothing_ = false;
   completed_commit_ = env_.block.last_commit();
-  held_ = Held::kFinal;
   shows_nothing_ = true;
+  env_.block.begin_exchange();
+  reopen_replies();
+  time_limit_ = env_.settings.values().statement_timeout;
   runtime::Task::current().discard_interrupt();
 }
 

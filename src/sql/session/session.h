@@ -78,6 +78,8 @@ class Session {
   std::string_view query_text() const { return text_ ? *text_ : std::string_view(); }
 
   bool has_just_committed() const { return env_.block.has_just_committed(); }
+  // Whether a slot has changed, and the reply that says so has not gone.
+  bool has_untold_slot_change() const { return env_.untold.has_changed_slot(); }
 
   // Waits until every commit that the client's unsent replies depend on is saved, and until a voter
   // has confirmed that this primary was not deposed before they were asked for. If failing
@@ -113,6 +115,7 @@ class Session {
 
   void begin_step(const SqlText& text, Step step = Step::kNew);
   PreparedPtr read_statement(std::string_view text, std::span<const types::TypeId> types);
+  void prepare_to_use_data();
   void admit(const Prepared& statement);
   bool run_if_replication_command(std::string_view text);
   void start(Portal& portal);
@@ -121,6 +124,9 @@ class Session {
   std::optional<std::string> send_result(Portal& portal, std::uint64_t max_rows);
   void complete(std::string_view tag);
   void reopen_replies();
+  void release_replies();
+  bool can_withdraw() const { return held_ == Held::kWithdrawable && env_.untold.can_be_undone(); }
+  void await_or_withdraw();
   void await_withdrawable();
   void finalize_replies();
   void note_request();
@@ -141,9 +147,9 @@ class Session {
   Lsn reported_commit_{};
   Lsn completed_commit_{};
   Held held_ = Held::kFinal;
-  bool shows_nothing_ = false;  // Since the session was idle, it has only begun or rolled back.
+  bool shows_nothing_ = false;  // Since the session was idle, it has only steered a transaction.
   std::set<std::string, std::less<>> moved_cursors_;  // By the replies that are held.
-  std::optional<Duration> time_limit_;                // As the last step began.
+  std::optional<Duration> time_limit_;                // As the last step or exchange began.
 
   // Of the newest request. A commit that is saved after it has come is as good as that round.
   txn::ReadLease::Round round_{};

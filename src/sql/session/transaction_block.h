@@ -35,6 +35,7 @@ class TransactionBlock {
 
   // Whether the last step ended with a commit.
   bool has_just_committed() const { return just_committed_; }
+  void begin_exchange() { just_committed_ = false; }
 
   // Call as each step begins. Starts an implicit transaction if none is open.
   void ensure_started() {

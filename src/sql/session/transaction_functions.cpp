@@ -79,7 +79,9 @@ std::uint64_t emit_message(const Call& call, bool transactional, std::string_vie
   }
   txn::Transaction own(store, holder_name(env.activity.report().pid));
   own.log_message(message.encode());
-  return raw(numbering.number_of(own.commit()));
+  const Lsn position = own.commit();
+  env.untold.note_irreversible();
+  return raw(numbering.number_of(position));
 }
 
 struct Names {

@@ -23,6 +23,8 @@ class Host : public types::EnumHost {
   virtual const catalog::SessionFacts& facts() = 0;
   // Throws 25006 if the transaction is read-only. `command` is such as "nextval()".
   virtual void require_writable(std::string_view command) = 0;
+  // Call after an effect that no rollback undoes, so that no error takes the place of its reply.
+  virtual void note_irreversible() = 0;
 
   std::optional<std::string> object_name(types::TypeId kind, types::Oid oid) final;
   types::Oid object_oid(types::TypeId kind, std::string_view name) final;

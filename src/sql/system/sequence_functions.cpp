@@ -61,6 +61,7 @@ std::int64_t set_value(const Call& call, Oid oid, std::int64_t value, bool calle
   Host& host = host_of(call);
   host.require_writable("setval()");
   host.catalog_session().set_value(sequence_to_change(host, oid, catalog::kUpdate), value, called);
+  host.note_irreversible();
   return value;
 }
 

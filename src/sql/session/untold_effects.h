@@ -1,0 +1,45 @@
+// What a session has done that no rollback undoes, and that its client has yet to be told of.
+//
+// Invariant: an error that takes the place of replies leaves none of this behind. Locks that they
+// took are given back. The rest cannot be taken back, so its replies are not withdrawn.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+
+#include "txn/advisory_locks.h"
+
+namespace baton::sql {
+
+class UntoldEffects {
+ public:
+  void note_lock(const txn::AdvisoryLock& lock) { ++locks_[lock]; }
+  // Such as an unlock or a setval().
+  void note_irreversible() {
+    is_irreversible_ = true;
+    locks_.clear();
+  }
+  // Call as soon as a slot is made, moved or dropped. It puts off cancels, so that the statement
+  // can end.
+  void note_slot_change();
+
+  bool can_be_undone() const { return !is_irreversible_; }
+  bool has_changed_slot() const { return has_changed_slot_; }
+
+  void undo(txn::AdvisoryLocks& held);
+  // Call whenever the replies so far are sure to be sent.
+  void forget() {
+    is_irreversible_ = has_changed_slot_ = false;
+    if (!locks_.empty()) [[unlikely]] {
+      locks_ = {};
+    }
+  }
+
+ private:
+  absl::flat_hash_map<txn::AdvisoryLock, std::uint64_t> locks_;  // How often each was taken.
+  bool is_irreversible_ = false;
+  bool has_changed_slot_ = false;
+};
+
+}  // namespace baton::sql
