@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "base/schedule_point.h"
+#include "log/file_format.h"
 
 namespace baton::tree {
 namespace {
@@ -220,6 +221,21 @@ bool read_entry(Forest& forest, TreeId tree, std::string_view key, Stamp& stamp,
 
 std::optional<Path> copy_leaf(Forest& forest, TreeId tree, const Target& target, PageBuffer& copy) {
   return copy_node(forest, tree, target, 0, copy);
+}
+
+std::optional<std::string> key_past_damage(Forest& forest, TreeId tree, std::string_view key) {
+  const auto copy = std::make_unique_for_overwrite<PageBuffer>();
+  std::optional<Path> above;
+  for (int level = 1;
+       !log::is_undamaged([&] { above = copy_node(forest, tree, {key}, level, *copy); }); ++level) {
+    forest.pool.read(root_of(tree));
+  }
+  if (!above) {
+    return std::nullopt;
+  }
+  const NodeView node(copy->bytes);
+  const int next = Target{key}.slot_in(node) + 1;
+  return std::optional<std::string>(next < node.count() ? node.key(next) : node.fences().upper);
 }
 
 std::optional<SlotRange> copy_short_range(Forest& forest, TreeId tree, std::string_view lower,

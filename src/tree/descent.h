@@ -59,6 +59,10 @@ bool read_entry(Forest& forest, TreeId tree, std::string_view key, Stamp& stamp,
 // Copies the leaf that covers the target. The path's guard tells whether it has changed since.
 std::optional<Path> copy_leaf(Forest& forest, TreeId tree, const Target& target, PageBuffer& copy);
 
+// Where the keys resume after the damaged node that covers `key`. None if it covers all the rest.
+// Throws SqlError if that is the root.
+std::optional<std::string> key_past_damage(Forest& forest, TreeId tree, std::string_view key);
+
 struct SlotRange {
   int first;
   int end;

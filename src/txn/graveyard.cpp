@@ -8,6 +8,7 @@
 #include "tree/page_map.h"
 #include "tree/structure.h"
 #include "txn/types.h"
+#include "txn/undo_debts.h"
 
 namespace baton::txn {
 namespace {
@@ -18,7 +19,8 @@ struct Grave {
   std::string key;
   TreeId tree;
   std::uint64_t bytes;
-  std::string counter;  // If the tree is kCounterTree, only this key of it goes.
+  // If the tree is kCounterTree, only this key of it goes, or if it is empty the writer's debts.
+  std::string counter;
 };
 
 TxnId writer_of(const Grave& grave) {
@@ -81,6 +83,15 @@ void dig_counter_grave(tree::Forest& forest, TxnId writer, std::string_view key,
   change.commit();
 }
 
+void copy_version(tree::Forest& forest, TxnId writer, tree::VersionAddress address,
+                  std::string_view bytes) {
+  UndoDebts debts(forest, writer);
+  if (!debts.any()) {
+    dig_counter_grave(forest, writer, grave_key(writer, 0), "");
+  }
+  debts.add_version(address, bytes);
+}
+
 std::map<TxnId, std::uint64_t> list_dropped_bytes(tree::Forest& forest) {
   std::map<TxnId, std::uint64_t> dropped;
   std::vector<Grave> graves;
@@ -105,7 +116,11 @@ void free_dead_trees(tree::Forest& forest, TxnId floor, std::span<const TxnId> s
       continue;
     }
     if (grave.tree == kCounterTree) {
-      if (log::is_undamaged([&] { remove_entry(forest, kCounterTree, grave.counter); })) {
+      const auto bury = [&] {
+        grave.counter.empty() ? UndoDebts(forest, writer_of(grave)).clear()
+                              : remove_entry(forest, kCounterTree, grave.counter);
+      };
+      if (log::is_undamaged(bury)) {
         remove_entry(forest, kGraveyardTree, grave.key);
       }
       continue;

@@ -27,6 +27,10 @@ std::string counter_grave_value(std::string_view counter);
 void dig_counter_grave(tree::Forest& forest, TxnId writer, std::string_view key,
                        std::string_view counter);
 
+// Gives one of the writer's versions a second copy (undo_debts.h), and the copies a grave.
+void copy_version(tree::Forest& forest, TxnId writer, tree::VersionAddress address,
+                  std::string_view bytes);
+
 // The `stranded` are below the floor without having finished.
 void free_dead_trees(tree::Forest& forest, TxnId floor, std::span<const TxnId> stranded);
 

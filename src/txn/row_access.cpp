@@ -3,7 +3,9 @@
 #include "base/check.h"
 #include "base/error.h"
 #include "base/schedule_point.h"
+#include "log/file_format.h"
 #include "txn/core.h"
+#include "txn/graveyard.h"
 
 namespace baton::txn {
 namespace {
@@ -309,10 +311,18 @@ Stamp RowAccess::begin_write(std::uint8_t flags) {
 
 void RowAccess::write(std::uint8_t flags, std::string_view value) {
   CHECK(!has_open_writer(), "a write would replace the version of an open transaction");
+  const bool needs_copy = raw(row_.tree) <= tree::kFixedTrees && entry_->exists();
+  tree::VersionAddress version{};
   std::move(*entry_).write(begin_write(flags), value, transaction_.writes_,
                            [&](auto shelf, tree::VersionAddress address) {
+                             version = address;
                              transaction_.note_version(row_.tree, shelf, address);
                            });
+  if (needs_copy) {  // Damage where the copy would go must not keep a table from being dropped.
+    log::is_undamaged([&] {
+      copy_version(core_.forest, transaction_.id(), version, transaction_.writes_.version);
+    });
+  }
 }
 
 bool RowAccess::insert(std::string_view value) {

@@ -27,6 +27,7 @@ void copy_chain(tree::Forest& forest, UndoDebts& debts, const tree::VersionPage:
                                               debts.add_version(address, bytes) &&
                                               version.replaced->writer == version.writer &&
                                               version.replaced->previous != VersionAddress{};) {
+    forest.pool.room().await();
     address = version.replaced->previous;
     version = forest.versions.read(address, bytes).value();
   }
@@ -150,21 +151,33 @@ bool Stranded::search(TxnId writer, const std::stop_token& stop) {
       check_running(stop);
       const auto visit = [&] {
         if (is_root(core_.forest, page)) {
-          search_tree(writer, TreeId{raw(page)}, stop);
+          saw_all = search_tree(writer, TreeId{raw(page)}, stop) && saw_all;
         }
       };
-      saw_all = is_undamaged(visit) && saw_all;
+      if (!is_undamaged(visit)) {
+        saw_all = false;
+      }
     }
   }
   return saw_all;
 }
 
-void Stranded::search_tree(TxnId writer, TreeId tree, const std::stop_token& stop) {
+bool Stranded::search_tree(TxnId writer, TreeId tree, const std::stop_token& stop) {
   const auto copy = std::make_unique<tree::PageBuffer>();
   const tree::NodeView leaf(copy->bytes);
-  for (std::optional<std::string> from = ""; from && copy_leaf(core_.forest, tree, {*from}, *copy);
-       from = leaf.fences().upper) {
-    check_running(stop);
+  bool saw_all = true;
+  for (std::optional<std::string> from = ""; from; check_running(stop)) {
+    bool exists = false;
+    if (!is_undamaged(
+            [&] { exists = copy_leaf(core_.forest, tree, {*from}, *copy).has_value(); })) {
+      saw_all = false;
+      from = key_past_damage(core_.forest, tree, *from);
+      continue;
+    }
+    if (!exists) {
+      break;
+    }
+    from = leaf.fences().upper;
     for (int slot = 0; slot < leaf.count(); ++slot) {
       if (tree::Stamp::of(leaf.payload(slot)).writer == writer) {
         if (const UndoDebts::Row row{tree, std::string(leaf.key(slot))}; !undo_row(writer, row)) {
@@ -173,6 +186,7 @@ void Stranded::search_tree(TxnId writer, TreeId tree, const std::stop_token& sto
       }
     }
   }
+  return saw_all;
 }
 
 // Returns whether the row is rid of the writer's stamp.

@@ -39,7 +39,7 @@ class Stranded {
 
   bool pay(Debtor& debtor, const std::stop_token& stop);
   bool search(TxnId writer, const std::stop_token& stop);
-  void search_tree(TxnId writer, TreeId tree, const std::stop_token& stop);
+  bool search_tree(TxnId writer, TreeId tree, const std::stop_token& stop);
   bool undo_row(TxnId writer, const UndoDebts::Row& row);
   void check_running(const std::stop_token& stop) const;
 

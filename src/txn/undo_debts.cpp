@@ -66,7 +66,6 @@ std::optional<std::string> UndoDebts::read(std::string_view name) const {
 }
 
 void UndoDebts::put(std::string_view name, std::string_view value) {
-  forest_.pool.room().await();
   const std::string key = full_key(name);
   tree::PageChange change(forest_);
   tree::LatchedEntry::find(forest_, kCounterTree, key, value.size()).value().put(change, {}, value);
@@ -79,7 +78,10 @@ void UndoDebts::clear() {
   }
 }
 
-void UndoDebts::add(const Row& row) { put(name_of(row), encode(row)); }
+void UndoDebts::add(const Row& row) {
+  forest_.pool.room().await();
+  put(name_of(row), encode(row));
+}
 
 void UndoDebts::remove(const Row& row) {
   tree::remove_entry(forest_, kCounterTree, full_key(name_of(row)));
@@ -96,7 +98,7 @@ std::optional<UndoDebts::Row> UndoDebts::next_row(std::string& cursor) const {
   return Row{from.fixed<TreeId>(), std::string(from.rest())};
 }
 
-// The first piece is written last, so a version that has it is whole.
+// The first piece is written last and cleared first, so a version that has it is whole.
 bool UndoDebts::add_version(tree::VersionAddress address, std::string_view bytes) {
   if (read(name_of(address, 0))) {
     return false;
@@ -112,7 +114,8 @@ std::optional<std::string> UndoDebts::version(tree::VersionAddress address) cons
   for (std::size_t piece = 0; const auto found = read(name_of(address, piece)); ++piece) {
     bytes += *found;
   }
-  return bytes.empty() ? std::nullopt : std::optional(std::move(bytes));
+  return !bytes.empty() && read(name_of(address, 0)) ? std::optional(std::move(bytes))
+                                                     : std::nullopt;
 }
 
 void UndoDebts::set_gap(Gap gap) {

@@ -1,8 +1,12 @@
 // What one transaction's rollback still owes because of damaged pages: the rows that may have its
 // stamp, and copies of the versions that undo them. With these, cleanup may drop the originals.
 //
-// They are entries among the counters, so they are logged, and a next primary finds them.
-// For one thread at a time, on the primary. Every call throws SqlError if a page is not to be had.
+// Every session needs the catalog, so a change to a fixed tree has its version copied here at once,
+// while that can still be read. Cleanup clears those once the floor has passed their writer.
+//
+// They are entries among the counters, so they are logged, and a next primary finds them. One
+// thread at a time may change them, on the primary. Every call throws SqlError if a page is not to
+// be had.
 #pragma once
 
 #include <optional>

@@ -6,15 +6,32 @@
 
 #include "base/check.h"
 #include "base/schedule_point.h"
+#include "log/file_format.h"
 #include "tree/delta.h"
 #include "tree/descent.h"
 #include "txn/core.h"
+#include "txn/undo_debts.h"
 
 namespace baton::txn {
 namespace {
 
 using tree::kLookupsInFlight;
 using tree::Stamp;
+
+std::optional<tree::Version> read_version_or_copy(tree::Forest& forest, TxnId writer,
+                                                  tree::VersionAddress address,
+                                                  std::string& buffer) {
+  try {
+    return forest.versions.read(address, buffer);
+  } catch (const SqlError& error) {
+    auto copy = log::is_damage(error) ? UndoDebts(forest, writer).version(address) : std::nullopt;
+    if (!copy) {
+      throw;
+    }
+    buffer = std::move(*copy);
+  }
+  return tree::Version::decode(buffer);
+}
 
 }  // namespace
 
@@ -52,7 +69,8 @@ void View::step_back(Stamp& stamp, std::string& value, bool may_skip) const {
   std::string buffer = std::move(spare);
   const auto read = [&](tree::VersionAddress address, bool is_needed) {
     schedule_point("view.before_version");
-    std::optional<tree::Version> version = core_->forest.versions.read(address, buffer);
+    std::optional<tree::Version> version =
+        read_version_or_copy(core_->forest, stamp.writer, address, buffer);
     pin().check();
     if (is_needed && !version && snapshot().is_stranded(stamp.writer)) {
       throw left_by_stranded(stamp.writer);
@@ -64,7 +82,7 @@ void View::step_back(Stamp& stamp, std::string& value, bool may_skip) const {
 
   std::optional<tree::Version> version;
   if (may_skip && may_use_base(stamp)) {
-    version = read(stamp.base.address, false);
+    log::is_undamaged([&] { version = read(stamp.base.address, false); });
   }
   if (!version || !is_unseen(version->writer)) {
     version = read(stamp.previous, true);

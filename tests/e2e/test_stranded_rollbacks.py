@@ -1,5 +1,7 @@
 """A rollback that needs a damaged page costs only the rows that the page keeps it from undoing."""
 
+import contextlib
+
 import psycopg
 import pytest
 from harness import wait_until
@@ -25,6 +27,13 @@ def strand(node, which, changes):
 
 def log_of(node):
     return (node.folder / "node0.log").read_text()
+
+
+def succeeds(node, sql):
+    with contextlib.suppress(psycopg.errors.DataCorrupted), node.connect() as session:
+        session.execute(sql)
+        return True
+    return False
 
 
 def wait_until_it_ends(node):
@@ -76,6 +85,63 @@ def test_a_page_of_versions_costs_only_the_rows_that_it_would_restore(standalone
     assert standalone.rows(DIGEST) == right
     assert standalone.rows("SELECT note FROM hurt WHERE id = 2000") == [(MARK,)]
     assert standalone.rows("TABLE sound") == [(1,)]
+
+
+SCHEMA_CHANGES = """GRANT SELECT ON hurt TO PUBLIC; ALTER ROLE clerk SUPERUSER;
+    ALTER TABLE hurt ADD more int; ALTER TABLE hurt RENAME TO other; DROP TABLE spare;
+    CREATE TABLE fresh (n int); CREATE INDEX ON fresh (n); TRUNCATE other"""
+
+
+def test_schema_changes_are_undone_without_their_page_of_versions(standalone):
+    standalone.psql("CREATE ROLE clerk; CREATE TABLE spare AS SELECT 7 AS n")
+    strand(standalone, max, f"UPDATE hurt SET note = '' WHERE id = 2000; {SCHEMA_CHANGES}")
+    assert standalone.rows("TABLE spare") == [(7,)]
+    assert standalone.rows("SELECT * FROM hurt WHERE id = 1")[0][:2] == (1, 0)
+    assert standalone.rows("""SELECT has_table_privilege('clerk', 'hurt', 'SELECT'),
+        to_regclass('other'), to_regclass('fresh')""") == [(False, None, None)]
+    wait_until(lambda: succeeds(standalone, "DROP TABLE hurt, sound"), "their shapes are free")
+    wait_until_it_ends(standalone)
+    standalone.psql(f"CREATE TABLE hurt (n int); {SCHEMA_CHANGES}")
+
+
+def test_rows_whose_versions_have_passed_the_retention_limit_still_fail(standalone):
+    node, settings = standalone, standalone.folder / "node0.toml"
+    settings.write_text(f'retention = "8MB"\n{settings.read_text()}')
+    node.psql("CREATE TABLE indexed AS SELECT n, n AS m FROM generate_series(1, 9) n;"
+              "CREATE INDEX ON indexed (m)")
+    strand(node, max, "UPDATE hurt SET note = '' WHERE id = 2000; DELETE FROM hurt WHERE id = 3000;"
+           "INSERT INTO hurt VALUES (6000, 1); UPDATE indexed SET m = 0 WHERE n = 5")
+    versions = max((node.folder / "node0/pages").glob("?" * 16))
+    node.psql("CREATE TABLE churn AS SELECT repeat(md5(n::text), 30) AS words "
+              "FROM generate_series(1, 2000) n")
+    while versions.exists():
+        node.psql("UPDATE churn SET words = reverse(words)")
+    for _ in range(2):
+        for sql in ["SELECT * FROM hurt WHERE id = 2000", "SELECT FROM hurt WHERE id = 3000",
+                    "SELECT FROM hurt WHERE id = 2000 FOR KEY SHARE", "SELECT count(*) FROM hurt",
+                    "DELETE FROM hurt WHERE id = 2000", "INSERT INTO hurt VALUES (3000, 1)",
+                    "INSERT INTO hurt VALUES (3000, 1) ON CONFLICT DO NOTHING",
+                    "CREATE INDEX ON hurt (n)", "SELECT m FROM indexed WHERE m = 5"]:
+            with pytest.raises(psycopg.errors.DataCorrupted):
+                node.rows(sql)
+        assert node.rows("SELECT id FROM hurt WHERE id > 4999") == [(5000,)]
+        node.psql("CHECKPOINT")
+        node.kill(0)
+        start_again(node)
+    node.psql("DROP TABLE hurt, sound, indexed")
+    wait_until_it_ends(node)
+
+
+def test_rows_beyond_a_damaged_leaf_are_found_without_their_versions(standalone):
+    standalone.psql(f"{TABLES}; CREATE TABLE marked AS SELECT '{MARK}' AS note")
+    unfinished = standalone.connect()
+    unfinished.execute("BEGIN; UPDATE marked SET note = ''; INSERT INTO hurt VALUES (6000, 1)")
+    standalone.psql("CHECKPOINT")
+    standalone.kill(0)
+    for which in (min, max):
+        damage_marked_page(standalone, which)
+    start_again(standalone)
+    wait_until(lambda: succeeds(standalone, "INSERT INTO hurt VALUES (6000, 2)"), "its key is free")
 
 
 def test_rollbacks_end_though_the_page_that_notes_their_outcomes_is_damaged(standalone):
