@@ -71,7 +71,8 @@ void Room::look() {
 void Room::measure() {
   next_look_ = after(kLookInterval);
   const std::uint64_t owed = promised();
-  const std::uint64_t free = disk_.measure_free(owed);
+  const std::uint64_t free = disk_.measure_free(promised_ + 2 * chunks_.used_bytes());
+  free_ = free;
   available_ = excess(free, owed);
   allowed_ = disk_.is_out_of_room()
                  ? kLeastAllowedBytes
@@ -80,6 +81,11 @@ void Room::measure() {
   std::error_code error;
   const std::uint64_t capacity = std::filesystem::space(dir_, error).capacity;
   capacity_ = error ? 0 : capacity;
+}
+
+bool Room::is_short() const {
+  return disk_.is_full() ||
+         (inherited_.load(std::memory_order_relaxed) != 0 && free_ < promised() + kMarginBytes);
 }
 
 bool Room::outruns_peers() const {
@@ -165,7 +171,7 @@ std::vector<PeerRoom> Room::peers_to_fit() const {
     for (PeerRoom peer : group(kind).peers) {
       if (!peer.disk.full || group(kind).spare < 0) {
         peer.shards = kind == Peers::kVoters && !keeps_pages_ ? ShardSet::kNone : peer.shards;
-        peer.disk.available = excess(peer.disk.available, promised_);
+        peer.disk.available = excess(peer.disk.available, rollback_bytes());
         found.push_back(peer);
       }
     }

@@ -47,6 +47,12 @@ class Room {
 
   void promise(std::uint64_t bytes) { promised_ += bytes; }
   void withdraw(std::uint64_t bytes) { promised_ -= bytes; }
+  // The same for a rollback that has no session. It refuses writes likewise, but never makes the
+  // disk count as full: a full primary hands over, and each successor would inherit it in turn.
+  void inherit(std::uint64_t bytes) { inherited_ += bytes; }
+  void withdraw_inherited(std::uint64_t bytes) { inherited_ -= bytes; }
+  // Whether this node lacks the room for new data.
+  bool is_short() const;
   // On a follower. The log beyond this has made no debt yet.
   void note_replayed(Lsn position) { replayed_.store(position, std::memory_order_relaxed); }
   void note_leading() { note_replayed(kAnyPosition); }
@@ -61,17 +67,17 @@ class Room {
   void set_peers(Peers kind, std::vector<PeerRoom> peers);
   // Whether they lack the room for new data, once every open transaction had rolled back.
   bool are_full(Peers kind) const {
-    return static_cast<std::int64_t>(promised_.load(std::memory_order_relaxed)) >
+    return static_cast<std::int64_t>(rollback_bytes()) >
            group(kind).spare.load(std::memory_order_relaxed);
   }
   // On this node's account or on theirs.
   bool refuses_writes() const {
-    return disk_.is_full() || are_full(Peers::kVoters) || are_full(Peers::kPageServers);
+    return is_short() || are_full(Peers::kVoters) || are_full(Peers::kPageServers);
   }
   // Those that what is kept for snapshots and slots has to fit, with the shards whose pages they
   // store. One that is full already, and that commits do without, is left out.
   std::vector<PeerRoom> peers_to_fit() const;
-  std::uint64_t promised() const { return promised_ + 2 * chunks_.used_bytes(); }
+  std::uint64_t promised() const { return rollback_bytes() + 2 * chunks_.used_bytes(); }
 
   // ---- For the checkpointer ----
 
@@ -92,6 +98,9 @@ class Room {
   };
 
   const Group& group(Peers kind) const { return groups_[raw(kind)]; }
+  std::uint64_t rollback_bytes() const {
+    return promised_.load(std::memory_order_relaxed) + inherited_.load(std::memory_order_relaxed);
+  }
   Lsn applied() const;
   std::uint64_t debt() const;
   bool is_leading() const { return replayed_.load(std::memory_order_relaxed) == kAnyPosition; }
@@ -109,7 +118,9 @@ class Room {
   std::atomic<Lsn> replayed_ = kAnyPosition;
   std::atomic<std::uint64_t> settled_;
   std::atomic<std::uint64_t> allowed_ = 0;
+  std::atomic<std::uint64_t> free_ = 0;
   std::atomic<std::uint64_t> available_ = 0;
+  std::atomic<std::uint64_t> inherited_ = 0;
   std::atomic<std::uint64_t> capacity_ = 0;
   std::atomic<Deadline> next_look_{};
   std::atomic<bool> stopped_ = false;

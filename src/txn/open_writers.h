@@ -16,13 +16,13 @@ class OpenWriters {
  public:
   explicit OpenWriters(std::map<TxnId, VersionSpan> writers) : older_(std::move(writers)) {}
 
-  void note(TxnId id, tree::VersionPageNumber page) {
+  void note(TxnId id, tree::VersionPageNumber page, std::uint64_t undo_log_bytes) {
     Recent& recent = recent_[raw(id) % recent_.size()];
     if (recent.id != id) {
       add_to(older_, recent);
       recent = {id, {page, page}};
     }
-    widen(recent.span, {page, page});
+    widen(recent.span, {page, page, undo_log_bytes});
   }
 
   void remove(TxnId id) {
@@ -47,11 +47,14 @@ class OpenWriters {
   };
 
   static void widen(VersionSpan& span, VersionSpan by) {
-    span = {std::min(span.first, by.first), std::max(span.last, by.last)};
+    span = {std::min(span.first, by.first), std::max(span.last, by.last),
+            span.undo_log_bytes + by.undo_log_bytes};
   }
   static void add_to(std::map<TxnId, VersionSpan>& writers, const Recent& recent) {
     if (recent.id != TxnId{}) {
-      widen(writers.try_emplace(recent.id, recent.span).first->second, recent.span);
+      if (const auto [entry, is_new] = writers.try_emplace(recent.id, recent.span); !is_new) {
+        widen(entry->second, recent.span);
+      }
     }
   }
 

@@ -12,10 +12,9 @@ Orphans::Orphans(Core& core, const ReplayState& state) : core_(core), stranded_(
     Orphan& orphan = orphans_.emplace_back();
     orphan.participant.owner = "rollback after a restart";
     orphan.participant.id = id;
-    if (const auto span = state.writers.find(id); span != state.writers.end()) {
-      orphan.first = span->second.first;
-      orphan.end = span->second.last + 1;
-      orphan.participant.first_version_page = orphan.first;
+    if (const auto span = state.writers.find(id);
+        span != state.writers.end() && !state.snapshot.is_stranded(id)) {
+      take_over(orphan, span->second);
     }
     core_.participants.add_writer(orphan.participant);
     if (state.snapshot.is_stranded(id)) {
@@ -31,14 +30,21 @@ Orphans::Orphans(Core& core, const ReplayState& state) : core_(core), stranded_(
   }
 }
 
+void Orphans::take_over(Orphan& orphan, VersionSpan span) {
+  orphan.participant.first_version_page = orphan.first = span.first;
+  orphan.end = span.last + 1;
+  orphan.participant.undo_log_bytes = span.undo_log_bytes;
+  core_.forest.pool.room().inherit(span.undo_log_bytes);
+}
+
 void Orphans::adopt(Participant& writer, VersionSpan span) {
   runtime::WakeBatch wakes;
   const std::scoped_lock lock(mutex_);
   Orphan& orphan = adopted_.emplace_back();
   orphan.participant.owner = "rollback in the background";
   orphan.participant.id = writer.id;
-  orphan.participant.first_version_page = orphan.first = span.first;
-  orphan.end = std::max(span.last + 1, core_.forest.versions.end());
+  take_over(orphan, span);
+  orphan.end = std::max(orphan.end, core_.forest.versions.end());
   core_.participants.hand_over(writer, orphan.participant, wakes);
 }
 
@@ -89,6 +95,7 @@ bool Orphans::step() {
     runtime::WakeBatch wakes;
     core_.participants.remove_writer(orphan.participant, wakes);
   }
+  core_.forest.pool.room().withdraw_inherited(orphan.participant.undo_log_bytes);
   orphans_.pop_front();
   return true;
 }

@@ -1,6 +1,6 @@
 // The transactions that a new primary finds unfinished in the log. Their stamps go on locking their
 // rows, so the node opens at once and rolls them back in the background. A session's rollback that
-// cannot get at a page, or is paused, ends up here too.
+// cannot get at a page, or is paused, ends up here too. Room is kept for each until it is done.
 #pragma once
 
 #include <list>
@@ -34,6 +34,7 @@ class Orphans {
     bool has_met_damage = false;
   };
 
+  void take_over(Orphan& orphan, VersionSpan span);
   void undo_next_page(Orphan& orphan);
 
   Core& core_;

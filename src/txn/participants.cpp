@@ -107,7 +107,7 @@ void Participants::list_writers(tree::VersionPageNumber last_page,
     const std::scoped_lock lock(shard.lock);
     for (const auto& [id, writer] : shard.writers) {
       if (const auto first = writer->first_version_page.load(); first != Participant::kNoVersions) {
-        writers[id] = {first, std::max(first, last_page)};
+        writers[id] = {first, std::max(first, last_page), writer->undo_log_bytes};
       }
     }
   }

@@ -38,8 +38,9 @@ struct Participant {
   bool is_stranded = false;  // As in stranded.h. Set before it is listed.
   Deadline writing_since = Clock::now();
   std::atomic<tree::VersionPageNumber> first_version_page = kNoVersions;
-  std::shared_ptr<runtime::Task> task;  // Runs the transaction, if a session does.
-  std::vector<Grant> entered_rows;      // Guarded by the shard of `id`.
+  std::atomic<std::uint64_t> undo_log_bytes = 0;  // As in VersionSpan.
+  std::shared_ptr<runtime::Task> task;            // Runs the transaction, if a session does.
+  std::vector<Grant> entered_rows;                // Guarded by the shard of `id`.
 
   SpinLock tables_lock;
   std::vector<Table> tables;  // Guarded by tables_lock.

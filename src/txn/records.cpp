@@ -86,8 +86,9 @@ std::string ReplayState::encode() const {
   for (const auto& [first, last, after_loss] : skipped) {
     to.varint(first).varint(last).varint(encode_loss(after_loss));
   }
-  if (snapshot.last_unmarked != TxnId{}) {
-    to.varint(TxnId{}).varint(snapshot.last_unmarked);
+  to.varint(TxnId{}).varint(snapshot.last_unmarked);
+  for (const auto& [id, span] : writers) {
+    to.varint(span.undo_log_bytes);
   }
   return bytes;
 }
@@ -110,11 +111,15 @@ ReplayState ReplayState::decode(std::string_view bytes) {
     state.writers[id] = {from.varint(), from.varint()};
   }
   while (!from.done()) {
-    if (const auto first = from.varint<TxnId>(); first == TxnId{}) {
+    const auto first = from.varint<TxnId>();
+    if (first == TxnId{}) {
       state.snapshot.last_unmarked = from.varint<TxnId>();
-    } else {
-      state.skipped.push_back({first, from.varint<TxnId>(), decode_loss(from)});
+      break;
     }
+    state.skipped.push_back({first, from.varint<TxnId>(), decode_loss(from)});
+  }
+  for (auto& [id, span] : state.writers) {
+    span.undo_log_bytes = from.done() ? 0 : from.varint();
   }
   return state;
 }

@@ -31,7 +31,11 @@ tree::VersionPageNumber decode_versions_dropped(std::string_view payload);
 struct VersionSpan {
   tree::VersionPageNumber first;
   tree::VersionPageNumber last;
+  std::uint64_t undo_log_bytes = 0;  // About what a rollback would log.
 };
+
+// Undoing a change logs no more than its version holds, with a stamp and a header.
+constexpr std::uint64_t log_bytes_to_undo(std::string_view version) { return version.size() + 32; }
 
 // What replay needs, beside the pages, to go on from one log position. The snapshot and the floor
 // are exact for that position. The other fields may be from a little later.

@@ -126,7 +126,8 @@ void Replay::apply(const log::Record& record, const tree::WriteRecord& write) {
 
 void Replay::apply_write(const tree::WriteRecord& write, const log::Record& record) {
   write.replay(core_.forest, record);
-  writers_.note(write.version.writer, tree::page_number_of(write.address));
+  writers_.note(write.version.writer, tree::page_number_of(write.address),
+                log_bytes_to_undo(write.encoded_version));
   next_id_ = std::max(next_id_, successor(write.version.writer));
 }
 

@@ -22,9 +22,6 @@ constexpr Duration kImportWait = 30s;
 // A transaction may always have this many, so that a short one never touches the shared budget.
 constexpr std::size_t kUncountedRowLocks = 64;
 
-// Undoing a change logs no more than its version holds, with a stamp and a header.
-constexpr std::uint64_t kUndoOverheadBytes = 32;
-
 // In whole steps, so that a short transaction never touches the shared count.
 std::uint64_t promise_for(std::uint64_t undo_log_bytes) {
   constexpr std::uint64_t kStepBytes = 8 << 10;
@@ -234,9 +231,10 @@ void Transaction::note_version(TreeId tree, UndoList::Shelf shelf, tree::Version
     self_.first_version_page = page;
   }
   undo_.add(shelf, address);
-  const std::uint64_t promised = promise_for(undo_log_bytes_);
-  undo_log_bytes_ += writes_.version.size() + kUndoOverheadBytes;
-  if (const std::uint64_t more = promise_for(undo_log_bytes_) - promised; more > 0) {
+  const std::uint64_t before = self_.undo_log_bytes;
+  const std::uint64_t now = before + log_bytes_to_undo(writes_.version);
+  self_.undo_log_bytes.store(now, std::memory_order_relaxed);
+  if (const std::uint64_t more = promise_for(now) - promise_for(before); more > 0) {
     core_.forest.pool.room().promise(more);
   }
   changed_schema_ = changed_schema_ || tree == kCatalogTree;
@@ -411,7 +409,7 @@ void Transaction::finish() {
   snapshot_pin_.reset();
   exported_pins_.clear();
   undo_.clear();
-  if (const std::uint64_t promised = promise_for(std::exchange(undo_log_bytes_, 0)); promised > 0) {
+  if (const std::uint64_t promised = promise_for(self_.undo_log_bytes.exchange(0)); promised > 0) {
     core_.forest.pool.room().withdraw(promised);
   }
   if (changes_.is_used()) {
@@ -423,7 +421,8 @@ void Transaction::finish() {
 void Transaction::rollback() {
   if (id() != TxnId{} && !undo_after({}, Undo::kAll)) {
     core_.orphans->adopt(
-        self_, {self_.first_version_page, tree::page_number_of(std::ranges::max(undo_.mark()))});
+        self_, {self_.first_version_page, tree::page_number_of(std::ranges::max(undo_.mark())),
+                self_.undo_log_bytes});
     self_.id = TxnId{};
     failed_undo_.reset();
   }

@@ -210,7 +210,6 @@ class Transaction {
 
   tree::WriteContext writes_;
   UndoList undo_;
-  std::uint64_t undo_log_bytes_ = 0;       // About what a rollback would log.
   std::unique_ptr<SqlError> failed_undo_;  // Then the transaction can only be rolled back.
   ChangeBuffer changes_;
 };

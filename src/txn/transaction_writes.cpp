@@ -21,7 +21,7 @@ void refuse_if_full(const Core& core) {
         .with_hint("Writes are taken again as soon as there is room.");
   };
   const pages::Room& room = core.forest.pool.room();
-  if (core.options.storage.disk->is_full()) [[unlikely]] {
+  if (room.is_short()) [[unlikely]] {
     throw refusal("the disk is full");
   }
   if (core.log.replicas_full() || room.are_full(Peers::kVoters)) [[unlikely]] {

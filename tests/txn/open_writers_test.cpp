@@ -18,9 +18,9 @@ TEST(OpenWriters, AgreeWithAMapWhenIdsPushEachOtherOut) {
       model.erase(id);
     } else {
       const tree::VersionPageNumber page = random() % 100;
-      writers.note(id, page);
+      writers.note(id, page, step);
       VersionSpan& span = model.try_emplace(id, VersionSpan{page, page}).first->second;
-      span = {std::min(span.first, page), std::max(span.last, page)};
+      span = {std::min(span.first, page), std::max(span.last, page), span.undo_log_bytes + step};
     }
     ASSERT_EQ(ReplayState{.writers = writers.all()}.encode(),
               ReplayState{.writers = model}.encode());

@@ -1,0 +1,97 @@
+// Writes are refused before they take the room that a rollback needs, whoever has to do it.
+#include "io/waiting_disk.h"
+#include "txn/core.h"
+#include "txn/harness.h"
+
+namespace baton::txn {
+namespace {
+
+constexpr std::uint64_t kRows = 4000;
+constexpr std::uint64_t kRowBytes = 1000;
+constexpr std::uint64_t kUndoBytes = kRows * kRowBytes;
+constexpr std::uint64_t kTooLittle = io::WaitingDisk::kMarginBytes + kUndoBytes * 3 / 4;
+
+// It must outlive the stores.
+struct SmallDisk {
+  io::WaitingDisk small_disk{io::system_disk(), [] { return kTooLittle; }};
+};
+
+class RollbackRoomTest : protected SmallDisk, public StoreTest {
+ protected:
+  void SetUp() override {
+    start();
+    Client client(primary(), tree_);
+    for (std::uint64_t number = 0; number < kRows; ++number) {
+      client.put_new(key_of(number), std::string(kRowBytes, 'a'));
+    }
+    client.commit();
+  }
+
+  void rewrite(Client& client) {
+    for (std::uint64_t number = 0; number < kRows; ++number) {
+      client.set(key_of(number), "b");
+    }
+  }
+
+  void leave_rollback_to_the_background() {
+    Client client(primary(), tree_);
+    rewrite(client);
+    primary().pause_chores(true);
+    client.rollback();
+  }
+
+  std::string try_to_write() {
+    return state_of([&] { Client(primary(), tree_).put_new("new", "row"); });
+  }
+};
+
+TEST_F(RollbackRoomTest, IsKeptAfterARestartUntilTheRollbackEnds) {
+  leave_rollback_to_the_background();
+  ASSERT_TRUE(primary().storage().checkpoint_now(kNever));
+  Gate undoing("undo.after_change");
+  options_.storage.disk = &small_disk;
+  restart_primary();
+  undoing.wait_until_reached();
+  EXPECT_EQ(try_to_write(), "53100");
+  EXPECT_FALSE(small_disk.is_full()) << "it would hand over to a node with the same rollback";
+  undoing.resume();
+  while (primary().storage().room().promised() >= kUndoBytes) {
+    runtime::sleep_for(std::chrono::milliseconds(1));
+  }
+  EXPECT_EQ(Client(primary(), tree_).get(key_of(0)), std::string(kRowBytes, 'a'));
+}
+
+TEST_F(RollbackRoomTest, IsKeptByTheNextPrimary) {
+  Client unfinished(primary(), tree_);
+  rewrite(unfinished);
+  save();
+  catch_up();
+  log::Log& log = replica().log();
+  log.wait_saved(log.lead(successor(log.last_epoch()), log::Log::Replicas::kNone), kNever,
+                 runtime::Interruptible::kNo);
+  Gate undoing("undo.after_change");
+  replica().promote();
+  undoing.wait_until_reached();
+  EXPECT_GE(replica().storage().room().promised(), kUndoBytes);
+}
+
+TEST_F(RollbackRoomTest, IsKeptOnTheVotersAlsoOnceTheSessionHasLetGo) {
+  const auto report_voter = [&](std::uint64_t available) {
+    primary().storage().room().set_peers(
+        pages::Room::Peers::kVoters,
+        {{{.capacity = 1 << 30, .available = available, .log_limit = Lsn{UINT64_MAX}}}});
+  };
+  report_voter(kTooLittle);
+  EXPECT_EQ(try_to_write(), "none");
+  {
+    Client client(primary(), tree_);
+    EXPECT_EQ(state_of([&] { rewrite(client); }), "53100");
+  }
+  report_voter(1 << 30);
+  leave_rollback_to_the_background();
+  report_voter(kTooLittle);
+  EXPECT_EQ(try_to_write(), "53100");
+}
+
+}  // namespace
+}  // namespace baton::txn
