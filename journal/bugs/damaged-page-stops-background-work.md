@@ -13,6 +13,6 @@ drops only the shard that the page is in, and that shard waits until the others 
 of lost pages take turns too. A page that is only out of reach, with 58030, is still waited for by cleanup.
 [A rollback](damaged-page-stopped-a-rollback.md) goes on without a damaged page too.
 
-**Test**: `test_cleanup_goes_on_past_the_page`. `test_the_other_shards_are_rebuilt` shows the rebuilding.
+**Test**: `test_cleanup_goes_on_past_the_page`. `tests/cluster/test_lost_pages.py` shows the rebuilding.
 
 **Cost**: The pages under a damaged inner page of a dropped table are never freed.

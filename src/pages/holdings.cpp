@@ -13,7 +13,7 @@
 namespace baton::pages {
 namespace {
 
-// The body: the node's Keeping, then the shards that it holds.
+// The body: the node's Keeping, the shards that it holds, and then any holes.
 constexpr log::FileFormat kShardListFormat{"BATONSHD", 1};
 constexpr std::size_t kMostWaitingCheckpoints = 64;
 
@@ -25,26 +25,6 @@ const char* describe(Keeping keeping) {
   return kKinds.at(raw(keeping));
 }
 
-ShardSet read_held(const Folder& folder) {
-  if (!folder.disk().exists(folder.checkpoint_file())) {
-    return folder.keeping() == Keeping::kNothing ? ShardSet::kNone : ShardSet::kAll;
-  }
-  Keeping made_for = Keeping::kEverything;
-  ShardSet held = ShardSet::kAll;
-  if (folder.disk().exists(shard_list(folder))) {
-    const std::string body = kShardListFormat.read(folder.disk(), shard_list(folder));
-    ByteReader in(body);
-    made_for = in.fixed<Keeping>();
-    held = in.fixed<ShardSet>();
-  }
-  if (made_for != folder.keeping()) {
-    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
-                   "this data folder was made for {}, but the settings are those of {}",
-                   describe(made_for), describe(folder.keeping()));
-  }
-  return held;
-}
-
 // Sixteen entries for each page of the pool take less than a hundredth as much memory as it does.
 std::size_t count_change_entries(const Folder& folder) {
   return std::bit_ceil(
@@ -53,24 +33,68 @@ std::size_t count_change_entries(const Folder& folder) {
 
 }  // namespace
 
-void write_shard_list(const Folder& folder, ShardSet held) {
+struct Holdings::ShardList {
+  explicit ShardList(const Folder& folder);
+
+  ShardSet held = ShardSet::kAll;
+  std::vector<PageId> holes;
+};
+
+Holdings::ShardList::ShardList(const Folder& folder) {
+  if (!folder.disk().exists(folder.checkpoint_file())) {
+    held = folder.keeping() == Keeping::kNothing ? ShardSet::kNone : ShardSet::kAll;
+    return;
+  }
+  Keeping made_for = Keeping::kEverything;
+  if (folder.disk().exists(shard_list(folder))) {
+    const std::string body = kShardListFormat.read(folder.disk(), shard_list(folder));
+    ByteReader in(body);
+    made_for = in.fixed<Keeping>();
+    held = in.fixed<ShardSet>();
+    while (!in.done()) {
+      holes.push_back(in.varint<PageId>());
+    }
+  }
+  if (made_for != folder.keeping()) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   "this data folder was made for {}, but the settings are those of {}",
+                   describe(made_for), describe(folder.keeping()));
+  }
+}
+
+void write_shard_list(const Folder& folder, ShardSet held, const std::set<PageId>& holes) {
   if (folder.keeping() != Keeping::kEverything) {
     std::string body;
-    ByteWriter(body).fixed(folder.keeping()).fixed(held);
+    ByteWriter out(body);
+    out.fixed(folder.keeping()).fixed(held);
+    for (const PageId hole : holes) {
+      if (covers(held, hole)) {
+        out.varint(hole);
+      }
+    }
     folder.disk().create_folder(folder.pages_dir());
     kShardListFormat.replace(folder.disk(), shard_list(folder), body);
   }
 }
 
 Holdings::Holdings(const Folder& folder, LocalStore& local)
+    : Holdings(folder, local, ShardList(folder)) {}
+
+Holdings::Holdings(const Folder& folder, LocalStore& local, const ShardList& list)
     : folder_(folder),
       local_(local),
-      kept_(read_held(folder)),
+      kept_(list.held),
       filled_(kept_.load()),
       held_(kept_.load()),
       change_mask_(count_change_entries(folder) - 1),
       changes_((change_mask_ + 1) * sizeof(std::atomic<Lsn>)),
-      any_change_(local.last_checkpoint().redo) {}
+      any_change_(local.last_checkpoint().redo) {
+  for (const PageId hole : list.holes) {
+    if (!local.has(hole)) {
+      leave_hole(hole, any_change_);
+    }
+  }
+}
 
 void Holdings::prepare() {
   if (!folder_.disk().exists(folder_.checkpoint_file())) {
@@ -156,6 +180,25 @@ std::vector<PageId> Holdings::lost_pages() const {
   return {lost_.begin(), lost_.end()};
 }
 
+std::set<PageId> Holdings::holes() const {
+  const std::scoped_lock lock(mutex_);
+  return holes_;
+}
+
+ShardSet Holdings::with_holes() const {
+  ShardSet shards{};
+  for (const PageId hole : holes()) {
+    shards = shards | only(shard_of(hole));
+  }
+  return shards;
+}
+
+void Holdings::leave_hole(PageId page, Lsn saved) {
+  lose(page, saved);
+  const std::scoped_lock lock(mutex_);
+  holes_.insert(page);
+}
+
 void Holdings::begin_keeping(ShardSet shards) {
   erase(shards);
   const std::scoped_lock no_writes(writing_);
@@ -169,22 +212,23 @@ void Holdings::mark_filled(ShardSet shards) {
 }
 
 void Holdings::mark_held(ShardSet shards) {
-  write_shard_list(folder_, held_ | shards);
+  write_shard_list(folder_, held_ | shards, holes());
   held_ = held_ | shards;
 }
 
 // The list goes first: once replay skips a record, no checkpoint may count as having the shard.
 void Holdings::release(ShardSet shards, const log::Log& log) {
   held_ = held_ - shards;
-  write_shard_list(folder_, held_);
+  write_shard_list(folder_, held_, holes());
   {
     const std::scoped_lock lock(writing_, mutex_);
     io::raise(any_change_, log.saved());
     filled_ = filled_ - shards;
     kept_ = kept_ - shards;
-    for (auto* set : {&arrived_, &lost_}) {
-      absl::erase_if(*set, [&](PageId page) { return covers(shards, page); });
-    }
+    const auto goes = [&](PageId page) { return covers(shards, page); };
+    absl::erase_if(arrived_, goes);
+    absl::erase_if(lost_, goes);
+    std::erase_if(holes_, goes);
   }
   erase(shards);
 }
@@ -238,9 +282,21 @@ bool Holdings::queue_if_kept(PageId page, std::string_view list) {
          local_.queue(page, list);
 }
 
+bool Holdings::commit_own_pages(const Checkpoint& checkpoint,
+                                const std::function<bool()>& approve) {
+  std::set<PageId> filled = holes();
+  std::erase_if(filled, [this](PageId hole) { return !local_.has(hole); });
+  if (!local_.commit(checkpoint, approve)) {
+    return false;
+  }
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(holes_, [&](PageId hole) { return filled.contains(hole) && local_.has(hole); });
+  return true;
+}
+
 bool Holdings::commit(const Checkpoint& checkpoint, const std::function<bool()>& approve) {
   if (keeping() != Keeping::kNothing) {
-    return local_.commit(checkpoint, approve);
+    return commit_own_pages(checkpoint, approve);
   }
   if (waiting_.size() == kMostWaitingCheckpoints) {
     waiting_.pop_back();

@@ -9,6 +9,9 @@
 // A page server takes a shard on in three steps. It is *kept* once its pages are stored when they
 // leave the pool, *filled* once none is lacking, and *held* once a checkpoint has them all and the
 // folder's list names it. Only held shards are lent, or outlive a restart.
+//
+// A *hole* is a page that no node could give when its shard was copied. It is lost from the start,
+// and after every restart until a checkpoint has it, since an absent page would read as blank.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -16,6 +19,7 @@
 #include <atomic>
 #include <deque>
 #include <mutex>
+#include <set>
 #include <shared_mutex>
 #include <vector>
 
@@ -27,7 +31,7 @@
 namespace baton::pages {
 
 // Gives a folder that has no checkpoint yet its list of shards, unless it keeps everything.
-void write_shard_list(const Folder& folder, ShardSet held);
+void write_shard_list(const Folder& folder, ShardSet held, const std::set<PageId>& holes = {});
 
 class Holdings final : public PageStore {
  public:
@@ -61,10 +65,12 @@ class Holdings final : public PageStore {
   // Call with the page latched in the pool, or once it reads well. Returns whether it was lost.
   bool regain(PageId page);
   std::vector<PageId> lost_pages() const;
+  ShardSet with_holes() const;
 
   // The rest of this class's own calls are for one thread, and block on the disk.
   ShardSet held() const { return held_.load(); }
   void begin_keeping(ShardSet shards);
+  void leave_hole(PageId page, Lsn saved);
   void mark_filled(ShardSet shards);
   void mark_held(ShardSet shards);
   // Erases their pages. Those that stay in the pool reflect nothing after what `log` has saved.
@@ -86,8 +92,13 @@ class Holdings final : public PageStore {
   bool commit(const Checkpoint& checkpoint, const std::function<bool()>& approve) override;
 
  private:
+  struct ShardList;
+  Holdings(const Folder& folder, LocalStore& local, const ShardList& list);
+
   std::atomic<Lsn>& last_change(PageId page) const;
   void erase(ShardSet shards);
+  std::set<PageId> holes() const;
+  bool commit_own_pages(const Checkpoint& checkpoint, const std::function<bool()>& approve);
 
   const Folder& folder_;
   LocalStore& local_;
@@ -105,6 +116,7 @@ class Holdings final : public PageStore {
   mutable std::mutex mutex_;
   absl::flat_hash_set<PageId> lost_;     // Guarded by mutex_.
   absl::flat_hash_set<PageId> arrived_;  // Guarded by mutex_. Stored, of shards not yet filled.
+  std::set<PageId> holes_;               // Guarded by mutex_.
   std::atomic<bool> any_lost_ = false;
 
   std::deque<Checkpoint> waiting_;  // Used by commit() alone. Oldest first.

@@ -170,7 +170,8 @@ void Lender::send_answers(Channel& channel, Outbox& outbox) {
       Report report{.held = store_.storage().holdings().held(),
                     .replayed = store_.published(),
                     .durable = store_.log().durable(),
-                    .room = store_.storage().room().report()};
+                    .room = store_.storage().room().report(),
+                    .with_holes = store_.storage().holdings().with_holes()};
       complete_(report);
       ByteWriter out(channel.draft());
       report.write(out);

@@ -25,6 +25,7 @@ Question Question::read(ByteReader& in) {
 void Report::write(ByteWriter& out) const {
   out.fixed(held).varint(caught_up).varint(replayed).varint(durable).varint(obeyed);
   out.varint(room.capacity).varint(room.available).varint(room.full).varint(room.log_limit);
+  out.varint(with_holes);
 }
 
 Report Report::read(ByteReader& in) {
@@ -33,7 +34,8 @@ Report Report::read(ByteReader& in) {
           in.varint<Lsn>(),
           in.varint<Lsn>(),
           in.varint(),
-          {in.varint(), in.varint(), in.varint<bool>(), in.varint<Lsn>()}};
+          {in.varint(), in.varint(), in.varint<bool>(), in.varint<Lsn>()},
+          in.varint<pages::ShardSet>()};
 }
 
 void Answer::write(ByteWriter& out) const {

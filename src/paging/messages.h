@@ -40,6 +40,7 @@ struct Report {
   Lsn durable{};             // It needs no log before this from anyone.
   std::uint64_t obeyed = 0;  // The last placement whose spare shards it has let go.
   pages::RoomReport room;
+  pages::ShardSet with_holes{};  // As in pages/holdings.h.
 
   void write(ByteWriter& out) const;
   static Report read(ByteReader& in);

@@ -193,23 +193,26 @@ class Planner {
   void trim(unsigned shard) {
     const unsigned wanted = count_wanted(shard);
     bool in_place = wanted > 0;
+    bool whole = true;
     bool obeyed = true;
     for (const Member& each : members_) {
       if (has_shard(each.server.wanted, shard)) {
         in_place = in_place && each.report && has_shard(each.report->held, shard);
+        whole = whole && each.report && !has_shard(each.report->with_holes, shard);
         obeyed = obeyed && each.report && each.report->obeyed == version_;
       }
     }
+    const bool is_replaced = whole && wanted >= copies_;
     for (const Member& each : members_) {
       Server& server = each.server;
       const bool extra = in_place && has_shard(server.held - server.wanted, shard);
-      if (!extra || wanted < copies_ || !each.report) {
+      if (!extra || !is_replaced || !each.report) {
         server.spare = server.spare - only(shard);
       } else if (obeyed) {
         server.spare = server.spare | only(shard);
       }
       const bool hopeless = server.durable + kLongestAbsenceBytes < log_.saved;
-      if (extra && obeyed && !each.present && (wanted == copies_ || hopeless)) {
+      if (extra && obeyed && !each.present && (is_replaced || hopeless)) {
         server.held = server.held - only(shard);
       }
     }

@@ -6,6 +6,8 @@
 // Invariant: a copy of a shard becomes spare, or stops having log kept for it, only while every
 // server that is meant to have the shard reports holding it, and has obeyed the present version.
 // Without the last condition, a server could be counted just before it acts on an older direction.
+// While any of them has a hole in it, an older copy may be the only one with that page. So none
+// becomes spare, and log is kept for an absent one as if there were nowhere to rebuild it.
 #pragma once
 
 #include <cstdint>

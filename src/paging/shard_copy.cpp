@@ -1,10 +1,12 @@
 #include "paging/shard_copy.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
 
 #include <deque>
 #include <optional>
 
+#include "log/file_format.h"
 #include "paging/placement.h"
 #include "tree/page_map.h"
 #include "txn/core.h"
@@ -96,9 +98,19 @@ class Copier {
           const pages::WriteGuard kept = keep(expected_.front());
         }
       } catch (const SqlError& error) {
-        shards_ = shards_ - pages::only(pages::shard_of(expected_.front()));
-        failure_ = error;
+        do_without(expected_.front(), error);
       }
+    }
+  }
+
+  // A page of versions is soon dropped, and a hole in its place would never be filled.
+  void do_without(PageId page, const SqlError& error) {
+    if (log::is_damage(error) && !pages::is_version_page(page)) {
+      spdlog::error("{}; the rest of its shard is copied without it", error.message);
+      holdings_.leave_hole(page, forest_.log.saved());
+    } else {
+      shards_ = shards_ - pages::only(pages::shard_of(page));
+      failure_ = error;
     }
   }
 

@@ -11,9 +11,9 @@
 
 namespace baton::paging {
 
-// Returns once the shards are held, or with none of them kept if `give_up` says so. Throws SqlError
-// if a page is not to be had, and then holds those that are whole. The store must have recovered.
-// Blocks the thread.
+// Returns once the shards are held, or with none of them kept if `give_up` says so. A tree's page
+// that is damaged on every node within reach is left as a hole. Throws SqlError if any other is not
+// to be had, and then holds the shards that missed none. The store must have recovered. Blocks.
 void copy_shards(txn::Store& store, pages::ShardSet shards, const std::function<bool()>& give_up);
 
 }  // namespace baton::paging

@@ -20,10 +20,10 @@ def checkpoint_position(cluster, node):
     return position
 
 
-def checkpoint_all(cluster):
+def checkpoint_all(cluster, nodes=(*SERVERS, *VOTERS)):
     """So that no replay brings the page into memory. A page server's checkpoint takes more log."""
     saved = cluster.status()[cluster.primary()]["saved"]
-    while min(checkpoint_position(cluster, node) for node in (*SERVERS, *VOTERS)) < saved:
+    while min(checkpoint_position(cluster, node) for node in nodes) < saved:
         pass_first_log(cluster)
 
 
@@ -57,7 +57,7 @@ def test_cleanup_and_a_rollback_go_on_without_it(start_cluster):
         assert cluster.rows("SELECT count(*), sum(n) FROM hurt", voter) == [(4950, 0)]
 
 
-def test_the_other_shards_are_rebuilt(start_cluster):
+def test_every_shard_is_rebuilt_and_the_page_follows_when_it_reads_well(start_cluster):
     cluster = start(start_cluster, servers=2)
     cluster.psql(TABLES)
     restart_with_damage(cluster, [3], [3])
@@ -65,6 +65,29 @@ def test_the_other_shards_are_rebuilt(start_cluster):
         pass_first_log(cluster)  # Or the newcomer would make every page itself.
     cluster.kill(4)
     added = add_node(cluster, like=4)
-    wait_until(lambda: len(cluster.status()[added]["shards"]) == 63, "it has all but one shard")
+
+    def has_every_shard():
+        return len(cluster.status()[added]["shards"]) == 64
+
+    def restart_with_it_alone():
+        cluster.kill(*VOTERS, 3, added)
+        for node in (*VOTERS, added):
+            cluster.start_node(node)
+        wait_until(has_every_shard, "it is back")
+        wait_until(lambda: all(cluster.status()[voter]["serving"] for voter in VOTERS), "they open")
+
+    # So has an empty folder, until it is replaced.
+    wait_until(lambda: cluster.status()[added]["damaged_pages"] == 1, "it has met the page")
+    wait_until(has_every_shard, "it has copied them all")
+    restart_with_it_alone()
+    assert cluster.rows("SELECT count(*) FROM hurt WHERE id > 2500") == [(2500,)]
+    with pytest.raises(psycopg.errors.DataCorrupted):
+        cluster.rows("SELECT note FROM hurt WHERE id = 2000")
+    assert cluster.status()[added]["damaged_pages"] == 1
+
     replace_in_pages(cluster.folder / "node3", min, MARK.swapcase(), MARK)
-    wait_until(lambda: len(cluster.status()[added]["shards"]) == 64, "it has that one too")
+    cluster.start_node(3)
+    wait_until(lambda: cluster.status()[added]["damaged_pages"] == 0, "it has that page too")
+    checkpoint_all(cluster, [added])
+    restart_with_it_alone()
+    assert cluster.rows("SELECT note FROM hurt WHERE id = 2000") == [(MARK,)]

@@ -83,6 +83,32 @@ TEST_F(Placing, CopiesAreOnDifferentHostsInEvenShares) {
   }
 }
 
+TEST_F(Placing, NoOlderCopyGoesWhileANewOneHasAHole) {
+  copies_ = 1;
+  add("a", "a", ShardSet::kAll);
+  add("b", "b");
+  report("b").with_holes = ShardSet::kAll;
+  EXPECT_EQ(settle(), kShards / 2);
+  EXPECT_EQ(report("a").held, ShardSet::kAll);
+  report("b").with_holes = ShardSet::kNone;
+  settle();
+  EXPECT_EQ(report("a").held, ShardSet::kAll - report("b").held);
+}
+
+TEST_F(Placing, LogIsKeptForAWhileForTheServerThatCouldFillAHole) {
+  add("a", "a", ShardSet::kAll);
+  add("b", "b", ShardSet::kAll);
+  settle();
+  add("c", "c");
+  report("c").with_holes = pages::only(5);
+  silence("b", kAbsenceLimit);
+  settle();
+  EXPECT_EQ(report("c").held, ShardSet::kAll);
+  EXPECT_EQ(placement_.find("b")->held, pages::only(5));
+  const LogSpan later{.oldest = kLog.oldest, .saved = kNow + (5ULL << 30)};
+  EXPECT_EQ(plan(placement_, seen_, copies_, later).find("b"), nullptr);
+}
+
 TEST_F(Placing, AServerWithoutRoomKeepsItsShardsAndGetsNoMore) {
   for (const char* name : {"a", "b", "c", "d"}) {
     add(name, name, ShardSet::kAll);
