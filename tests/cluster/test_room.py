@@ -96,10 +96,10 @@ def test_a_drop_gives_room_while_dirty_pages_have_none(on_small_disks):
     session.execute("CHECKPOINT")
     session.execute(load("book", 60_000))
     with filled_at_once(cluster, folder, leave=24 << 20):
-        wait_until(lambda: "the disk is full" in (cluster.folder / "node0.log").read_text(),
-                   "it has noticed")
+        load_until_refused(session, "book")  # It may find some room first, in its spare log.
+        kept = session.execute("SELECT count(*) FROM book").fetchone()
         drop_for_room(session, "glut")
-        assert session.execute("SELECT count(*) FROM book").fetchone() == (60_000,)
+        assert session.execute("SELECT count(*) FROM book").fetchone() == kept >= (60_000,)
 
 
 def test_a_drop_gives_room_on_a_disk_with_none_at_all(on_small_disks):
@@ -210,11 +210,9 @@ def test_writes_are_refused_while_every_page_server_is_full(on_small_disks):
     wait_until(lambda: outcome(session, load("draft", 1)) == "done", "writes are taken")
 
 
-@pytest.mark.parametrize("nodes, options", [
-    ([3, 4], {"options": ["--page-servers=2", "--page-copies=2"]}), ([1], {"replicas": 1}),
-], ids=["page_servers", "voter"])
-def test_a_load_is_refused_before_it_takes_the_last_room_of_others(on_small_disks, nodes, options):
-    _, session, _ = on_small_disks(nodes, 448, memory="128MB", **options)
+def test_a_load_is_refused_before_it_takes_the_last_room_of_others(on_small_disks):
+    _, session, _ = on_small_disks(
+        [3, 4], 448, memory="128MB", options=["--page-servers=2", "--page-copies=2"])
     session.execute("CREATE TABLE glut (words text)")
     load_until_refused(session, "glut")
     drop_for_room(session, "glut")

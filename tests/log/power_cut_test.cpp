@@ -28,6 +28,20 @@ void expect_prefix(Log& log, Lsn from, Model& model) {
   ASSERT_TRUE(read_payloads(log, from) == expected);
 }
 
+// What an idle writer stores, from the log's last block on.
+std::string sealed_tail(Log& log, Lsn last_block) {
+  const Lsn end = log.appended();
+  std::string bytes;
+  for (Lsn at = kLogStart; at < end; at = kLogStart + bytes.size()) {
+    log.read_bytes(at, end, kMaxWriteBytes, bytes);
+  }
+  bytes.erase(0, last_block - kLogStart);
+  bytes.resize(kSealReachBytes);
+  Parity parity{.first = last_block};
+  bytes.resize(seal(bytes, last_block, end, end, parity).size());
+  return bytes;
+}
+
 class PowerCut : public testing::TestWithParam<int> {};
 
 TEST_P(PowerCut, KeepsWhatWasSavedAndInventsNothing) {
@@ -92,14 +106,16 @@ TEST_P(PowerCut, DuringACutLeavesAPrefixAndNothingBeyondIt) {
   Log log(small_log(*disk), kLogStart);
   ASSERT_GE(log.appended(), keep);
   ASSERT_NO_FATAL_FAILURE(expect_prefix(log, kLogStart, model));
+  const Lsn last_block{io::round_down_to_block(raw(log.appended()))};
+  const std::string sealed = sealed_tail(log, last_block);
   for (const std::string& name : disk->list("/log")) {
     const auto start = parse_numbered_name(name);
     if (start && Lsn{*start} >= log.appended()) {
       disk->tamper("/log/" + name, [&](std::string bytes) {
         // The idle writer may have sealed the end again, which can take the next block's tail.
-        if (Lsn{*start} < log.appended() + 2 * Parity::kSectorBytes) {
-          constexpr std::size_t kTrailerBytes = sizeof(Parity) + 3 * sizeof(Lsn);
-          std::fill_n(&bytes[2 * io::kBlockBytes - kTrailerBytes], kTrailerBytes, 0);
+        const std::size_t at = Lsn{*start} - last_block;
+        if (at < sealed.size() && bytes.substr(io::kBlockBytes).starts_with(sealed.substr(at))) {
+          bytes.erase(io::kBlockBytes, sealed.size() - at);
         }
         EXPECT_EQ(bytes.find_first_not_of('\0', io::kBlockBytes), std::string::npos) << name;
       });
