@@ -8,6 +8,7 @@ namespace {
 
 constexpr const char* kReserveFile = "reserve";
 constexpr std::uint64_t kHalfBytes = 1 << 20;
+constexpr std::uint64_t kDrawBytes = 16 << 10;
 
 bool resize_reserve(const std::filesystem::path& dir, std::uint64_t bytes) {
   try {
@@ -31,6 +32,10 @@ void keep_or_spend_reserve(const std::filesystem::path& dir) {
 
 void fill_reserve(const std::filesystem::path& dir) { resize_reserve(dir, 2 * kHalfBytes); }
 
-void draw_on_reserve(const std::filesystem::path& dir) { resize_reserve(dir, kHalfBytes); }
+bool draw_on_reserve(const std::filesystem::path& dir) {
+  std::error_code missing;
+  const std::uint64_t bytes = std::filesystem::file_size(dir / kReserveFile, missing);
+  return !missing && bytes >= kHalfBytes + kDrawBytes && resize_reserve(dir, bytes - kDrawBytes);
+}
 
 }  // namespace baton::io

@@ -10,8 +10,10 @@ namespace baton::io {
 
 // At a start, which writes a few small files. On a full disk, they get all that was kept.
 void keep_or_spend_reserve(const std::filesystem::path& dir);
-// While the node runs: takes the second half, and gives that up again.
+// While the node runs: takes the second half.
 void fill_reserve(const std::filesystem::path& dir);
-void draw_on_reserve(const std::filesystem::path& dir);
+// Gives up a few blocks of that, or returns false if none is left. Whatever filled the disk may
+// take all that a write leaves over. One thread at a time.
+bool draw_on_reserve(const std::filesystem::path& dir);
 
 }  // namespace baton::io

@@ -86,12 +86,16 @@ auto WaitingDisk::when_room(const Change& change) {
       waiting_ += std::exchange(waits, true) ? 0 : 1;
     }
     measure();
-    if (has_reserve_.exchange(false)) {
-      draw_on_reserve(data_dir_);
-      continue;
+    if (!find_room_in_reserve()) {
+      std::this_thread::sleep_for(kRetryInterval);
     }
-    std::this_thread::sleep_for(kRetryInterval);
   }
+}
+
+bool WaitingDisk::find_room_in_reserve() {
+  const std::scoped_lock lock(reserve_mutex_);
+  has_reserve_ = false;
+  return !data_dir_.empty() && draw_on_reserve(data_dir_);
 }
 
 class WaitingDisk::WaitingFile final : public File {
@@ -144,6 +148,7 @@ std::uint64_t WaitingDisk::measure_free(std::uint64_t promised) {
   promised_ = promised;
   const std::uint64_t free = measure();
   if (!data_dir_.empty() && !full_ && !has_reserve_) {
+    const std::scoped_lock lock(reserve_mutex_);
     fill_reserve(data_dir_);
     has_reserve_ = true;
   }

@@ -8,6 +8,7 @@
 #include <atomic>
 #include <cstdint>
 #include <functional>
+#include <mutex>
 
 #include "base/clock.h"
 #include "io/disk.h"
@@ -52,13 +53,15 @@ class WaitingDisk final : public Disk {
 
   template <typename Change>
   auto when_room(const Change& change);
+  bool find_room_in_reserve();
   void require_free(std::uint64_t bytes);
   std::uint64_t measure();
 
   Disk& disk_;
   const std::function<std::uint64_t()> free_bytes_;
   const Path data_dir_;
-  std::atomic<bool> has_reserve_ = false;
+  std::mutex reserve_mutex_;
+  std::atomic<bool> has_reserve_ = false;  // All of it.
   std::atomic<bool> may_wait_ = true;
   std::atomic<int> waiting_ = 0;
   std::atomic<Deadline> given_up_until_{};  // A write that gave up counts as waiting until then.

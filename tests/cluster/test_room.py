@@ -108,7 +108,15 @@ def test_a_drop_gives_room_on_a_disk_with_none_at_all(on_small_disks):
     session.execute(load("glut", 160_000))
     session.execute("CHECKPOINT")
     wait_until(lambda: has_few_spares(folder), "it has no log to give up")
-    with filled(folder, leave=0):
+    whole_reserve = (folder / "reserve").stat().st_size
+    with filled(folder, leave=0) as top_up:
+        def has_drawn_on_reserve():
+            session.execute("COMMENT ON TABLE glut IS 'The log notes its end in a new file'")
+            top_up()
+            return (folder / "reserve").stat().st_size < whole_reserve
+
+        wait_until(has_drawn_on_reserve, "a write has needed room")
+        top_up()
         drop_for_room(session, "glut")
 
 

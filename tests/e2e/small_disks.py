@@ -40,6 +40,7 @@ def move_to_small_disk(cluster, node, script=RUN_ONCE, megabytes=256):
 
 @contextlib.contextmanager
 def filled(folder, leave):
+    """Gives a function that takes what has come free since."""
     def has_filled(filler):
         space = os.statvfs(folder)
         if (excess := space.f_bavail * space.f_frsize - leave) > 0:
@@ -47,7 +48,10 @@ def filled(folder, leave):
                 os.posix_fallocate(filler, os.fstat(filler).st_size, excess)
         return excess <= 0
 
-    with (folder / "filler").open("wb") as file:
-        wait_until(lambda: has_filled(file.fileno()), "the disk is filled")
-    yield
+    def top_up():
+        with (folder / "filler").open("ab") as file:
+            wait_until(lambda: has_filled(file.fileno()), "the disk is filled")
+
+    top_up()
+    yield top_up
     (folder / "filler").unlink()
