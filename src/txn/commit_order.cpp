@@ -89,7 +89,10 @@ void CommitOrder::lead(const ReplayState& replayed, std::chrono::milliseconds le
     skip_lost_ids(loss_up_to(history.epoch_at(last.position), history), history.losses.back().epoch,
                   std::max(least_lost, time_since(last.commit_time)));
   } else if (log_.leads_replicas() && replayed.next_id > TxnId{1}) {
-    skip_unsaved_ids(raw(history.last_epoch()) - raw(history.epoch_at(last.position)));
+    // Their numbers may jump. A primary that gave any ID had first saved its epoch's record.
+    const Epoch ended_in = history.epoch_at(last.position);
+    skip_unsaved_ids(std::ranges::count_if(
+        history.epochs, [&](const log::EpochStart& each) { return each.epoch > ended_in; }));
   }
   leading_ = true;
 }

@@ -1,0 +1,22 @@
+"""A change stream has 32 bits of an ID, so IDs must not leap while its slot lives on."""
+
+from etcd_faults import Etcd, says
+from harness import wait_until
+
+DRAW = "SELECT txid_current()"
+
+
+def test_ids_do_not_follow_the_epochs_jump(cluster, baton):
+    (before,), = cluster.rows(DRAW)
+    cluster.wait_for_replicas()
+    cluster.kill(0, 1, 2)
+    Etcd(cluster).lose_data()
+    for node in range(3):
+        cluster.start_node(node)
+    for node in range(3):
+        says(cluster, node, "detail", "run baton recover")
+    recover = ("recover", "--dir", cluster.folder, "--trust", "node0,node1,node2")
+    wait_until(lambda: baton(*recover).returncode == 0, "the record is made again")
+    cluster.wait_until_all_serve()
+    (after,), = cluster.rows(DRAW)
+    assert after > before and (after - before) % (1 << 40) < 100_000_000
