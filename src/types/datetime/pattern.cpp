@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/pace.h"
 #include "types/scan.h"
 #include "types/utf8.h"
 
@@ -32,7 +33,7 @@ bool take_field(Text& pattern, Text keyword) {
 
 std::vector<PatternToken> tokenize(Text pattern) {
   std::vector<PatternToken> tokens;
-  while (!pattern.empty()) {
+  for (runtime::Pace pace; !pattern.empty(); pace.step(std::size(kKeywords))) {
     PatternToken token{.unpadded = take_keyword(pattern, "FM")};
     token.translated = !token.unpadded && take_keyword(pattern, "TM");
     const Text start = pattern;
@@ -87,15 +88,16 @@ std::vector<Text> take_literals(Text& pattern) {
 }
 
 // A column is nearly always printed or read with one pattern.
-const std::vector<PatternToken>& tokens_of(Text pattern) {
-  thread_local std::string last_pattern;
-  thread_local std::vector<PatternToken> last_tokens;
-  if (pattern != last_pattern || last_tokens.empty()) {
-    check_pattern_size(pattern);
-    last_tokens.clear();
-    last_tokens = tokenize(last_pattern = pattern);
+std::shared_ptr<const Pattern> read_pattern(Text text) {
+  thread_local std::shared_ptr<const Pattern> last;
+  if (!last || text != last->text) {
+    check_pattern_size(text);
+    auto pattern = std::make_shared<Pattern>();
+    pattern->text = text;
+    pattern->tokens = tokenize(pattern->text);
+    last = std::move(pattern);
   }
-  return last_tokens;
+  return last;
 }
 
 Text ordinal_ending(Text digits, bool capitals) {

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -27,8 +29,13 @@ struct PatternToken {
   std::string_view ordinal;  // "TH", "th" or nothing.
 };
 
-// The result lasts until this thread's next call, so the caller must not yield.
-const std::vector<PatternToken>& tokens_of(std::string_view pattern);
+struct Pattern {
+  std::string text;
+  std::vector<PatternToken> tokens;  // They point into `text`.
+};
+
+// May yield.
+std::shared_ptr<const Pattern> read_pattern(std::string_view text);
 
 inline constexpr std::string_view kRomanMonths[] = {"I",   "II",   "III", "IV", "V",  "VI",
                                                     "VII", "VIII", "IX",  "X",  "XI", "XII"};

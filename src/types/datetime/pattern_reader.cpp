@@ -87,7 +87,8 @@ Int complete_year(Int year) {
 class FieldReader {
  public:
   FieldReader(Text text, Text pattern) : rest_(text) {
-    const std::span<const PatternToken> tokens = tokens_of(pattern);
+    const auto read = read_pattern(pattern);
+    const std::span<const PatternToken> tokens = read->tokens;
     for (std::size_t i = 0; i < tokens.size() && !rest_.empty(); ++i) {
       token_ = &tokens[i];
       exact_ |= token_->keyword == "FX";

@@ -168,7 +168,8 @@ std::string print_word(const Token& token, const Subject& subject) {
 
 std::optional<std::string> print(Text pattern, const Subject& subject) {
   std::string out;
-  for (const Token& token : tokens_of(pattern)) {
+  const auto read = read_pattern(pattern);
+  for (const Token& token : read->tokens) {
     if (token.keyword.empty()) {
       out += token.written;
     } else if (const NumberField* field = find_number_field(token.keyword)) {
