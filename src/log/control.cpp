@@ -79,10 +79,10 @@ Control ControlFile::get() const {
 }
 
 bool ControlFile::mend() {
-  const std::scoped_lock changing(change_mutex_);
   if (kControlFormat.has_both_copies(disk_, path_)) {
     return false;
   }
+  const std::scoped_lock changing(change_mutex_);
   kControlFormat.replace(disk_, path_, encode(get()));
   return true;
 }

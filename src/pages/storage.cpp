@@ -59,12 +59,21 @@ bool Storage::checkpoint_now(Deadline deadline) {
   return done;
 }
 
+// Nothing interrupts this, so it must not wait behind a write that is waiting for room.
 std::vector<std::string> Storage::check_own_files() {
   std::vector<std::string> findings;
   runtime::run_blocking([&] {
-    findings = log_.check(last_checkpoint().redo);
-    const std::scoped_lock lock(checkpointer_.commit_mutex());
-    std::ranges::copy(local_.check_own_files(), std::back_inserter(findings));
+    const io::Disk& disk = folder_.disk();
+    if (!disk.is_out_of_room()) {
+      findings = log_.check(last_checkpoint().redo);
+    }
+    for (runtime::Backoff backoff; !disk.is_out_of_room(); backoff.pause()) {
+      if (const std::unique_lock lock(checkpointer_.commit_mutex(), std::try_to_lock); lock) {
+        std::ranges::copy(local_.check_own_files(), std::back_inserter(findings));
+        return;
+      }
+    }
+    findings.emplace_back("the disk has no room, so the files that a start needs are not checked");
   });
   return findings;
 }
