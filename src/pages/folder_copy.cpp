@@ -1,12 +1,14 @@
 #include "pages/folder_copy.h"
 
 #include <lz4.h>
+#include <spdlog/spdlog.h>
 #include <xxhash.h>
 
 #include <vector>
 
 #include "base/error.h"
 #include "base/schedule_point.h"
+#include "log/file_format.h"
 #include "log/frame.h"
 #include "runtime/thread.h"
 
@@ -16,12 +18,13 @@ namespace {
 // A chunk is the format version, a kind, a body, and a checksum seeded with the chunk's number.
 constexpr std::uint8_t kCopyVersion = 2;
 enum class Kind : std::uint8_t {
-  kState = 1,  // The next part of the checkpoint's state.
-  kStart = 2,  // Whether all pages follow, the redo position, where the log starts, and the epochs
-               // and losses before that.
-  kPages = 3,  // Page numbers, each with its extent and its page as it is stored.
-  kLog = 4,    // A position, and the log from there, compressed.
-  kEnd = 5,    // Where the log ends.
+  kState = 1,   // The next part of the checkpoint's state.
+  kStart = 2,   // Whether all pages follow, the redo position, where the log starts, and the epochs
+                // and losses before that.
+  kPages = 3,   // Page numbers, each with its extent and its page as it is stored.
+  kLog = 4,     // A position, and the log from there, compressed.
+  kEnd = 5,     // Where the log ends.
+  kDamage = 6,  // Why the copy cannot be made. Nothing follows.
 };
 
 constexpr std::size_t kBodyBytes = kMaxCopyChunkBytes / 2;
@@ -75,6 +78,9 @@ FolderSource::FolderSource(Storage& storage) : storage_(storage) {
 }
 
 bool FolderSource::next(std::string& chunk) {
+  if (damage_) {
+    throw SqlError(*damage_);
+  }
   chunk.clear();
   ByteWriter out(chunk);
   out.fixed(kCopyVersion);
@@ -122,7 +128,17 @@ void FolderSource::write_pages(ByteWriter& out) {
   while (reading_.size() < kChunksReadAtOnce && start_reading()) {
   }
   const bool done = reading_.empty();
-  out.fixed(Kind::kPages).bytes(done ? std::string() : reading_.front().get());
+  try {
+    const std::string pages = done ? std::string() : reading_.front().get();
+    out.fixed(Kind::kPages).bytes(pages);
+  } catch (const SqlError& error) {
+    if (!log::is_damage(error)) {
+      throw;
+    }
+    spdlog::error("this node cannot be copied: {}", error.message);
+    out.fixed(Kind::kDamage).bytes(error.message);
+    damage_ = error;
+  }
   if (done) {
     stage_ = Stage::kLog;
     end_ = storage_.log().saved();
@@ -222,6 +238,9 @@ bool FolderSink::accept(std::string_view chunk) {
     case Kind::kEnd:
       finish(in.varint<Lsn>());
       return true;
+    case Kind::kDamage:
+      throw SqlError(sqlstate::kDataCorrupted, "the node cannot be copied: {}", in.rest())
+          .with_hint("baton check names the table. Dump what can be read, and drop it.");
   }
   throw_bad_chunk();
 }

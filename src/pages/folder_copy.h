@@ -47,6 +47,7 @@ class FolderSource {
   PageId next_page_{};
   Lsn next_position_{};
   Lsn end_{};
+  std::optional<SqlError> damage_;  // Once the receiver has been told of it.
   std::deque<std::future<std::string>> reading_;
 };
 

@@ -32,6 +32,13 @@ Step look(const pages::ReadGuard& page, const Target& target, int wanted_level) 
   return step;
 }
 
+// For estimates, which must not make a statement depend on a page that it does not need.
+std::optional<pages::ReadGuard> read_unless_damaged(Forest& forest, PageId id) {
+  std::optional<pages::ReadGuard> page;
+  log::is_undamaged([&] { page = forest.pool.read(id); });
+  return page;
+}
+
 // The slot and the number of slots in each node on the way to a target, leaf first.
 struct Place {
   int slot;
@@ -42,14 +49,20 @@ using Places = absl::InlinedVector<Place, 8>;
 template <typename ChooseSlot>
 Places trace(Forest& forest, TreeId tree, const ChooseSlot& choose_slot) {
   Places places;
+  int levels_left = 0;
   for (PageId id = root_of(tree);;) {
-    const pages::ReadGuard page = forest.pool.read(id);
+    const std::optional<pages::ReadGuard> page = read_unless_damaged(forest, id);
+    if (!page) {  // It and those under it are taken to be like its parent.
+      places.insert(places.begin(), levels_left, {0, places.empty() ? 0 : places.front().count});
+      return places;
+    }
     const pages::RacyReads racy;
-    const NodeView node(page.data());
+    const NodeView node(page->data());
+    const int level = node.level();
     const Place place{choose_slot(node), node.count()};
     const bool in_tree = node.tree() == tree;
     const PageId child = node.is_leaf() ? PageId{} : node.child(place.slot);
-    if (!page.valid()) {
+    if (!page->valid()) {
       continue;
     }
     if (!in_tree) {
@@ -60,6 +73,7 @@ Places trace(Forest& forest, TreeId tree, const ChooseSlot& choose_slot) {
       return places;
     }
     id = child;
+    levels_left = level;
   }
 }
 
@@ -80,10 +94,13 @@ std::optional<Path> copy_node(Forest& forest, TreeId tree, const Target& target,
 double estimate_subtree(Forest& forest, PageId id, int budget) {
   const auto copy = std::make_unique_for_overwrite<PageBuffer>();
   for (bool whole = false; !whole;) {
-    const pages::ReadGuard page = forest.pool.read(id);
+    const std::optional<pages::ReadGuard> page = read_unless_damaged(forest, id);
+    if (!page) {
+      return 1;
+    }
     const pages::RacyReads racy;
-    std::copy_n(page.data(), pages::kPageBytes, copy->bytes);
-    whole = page.valid();
+    std::copy_n(page->data(), pages::kPageBytes, copy->bytes);
+    whole = page->valid();
   }
   const NodeView node(copy->bytes);
   if (node.level() <= 1) {
@@ -305,13 +322,16 @@ void fetch_near(Forest& forest, TreeId tree, std::span<const double> fractions) 
   }
   while (!level.empty()) {
     for (const auto& [id, fraction] : std::exchange(level, {})) {
-      const pages::ReadGuard page = forest.pool.read(id);
+      const std::optional<pages::ReadGuard> page = read_unless_damaged(forest, id);
+      if (!page) {
+        continue;
+      }
       const pages::RacyReads racy;
-      const NodeView node(page.data());
+      const NodeView node(page->data());
       const int count = node.count();
       const int slot = std::clamp(static_cast<int>(fraction * count), 0, std::max(count - 1, 0));
       const PageId child = node.tree() != tree || node.is_leaf() ? PageId{} : node.child(slot);
-      if (child != PageId{} && page.valid()) {
+      if (child != PageId{} && page->valid()) {
         level.emplace_back(child, std::clamp(fraction * count - slot, 0.0, 1.0));
       }
     }

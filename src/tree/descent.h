@@ -72,6 +72,8 @@ struct SlotRange {
 std::optional<SlotRange> copy_short_range(Forest& forest, TreeId tree, std::string_view lower,
                                           std::string_view upper, PageBuffer& copy);
 
+// A damaged page makes the next four less exact, and never makes them fail.
+
 // About how many entries lie between two targets, tombstones included.
 double estimate_between(Forest& forest, TreeId tree, const Target& lower, const Target& upper);
 

@@ -76,3 +76,30 @@ def test_cleanup_goes_on_past_the_page(standalone):
     start_again(standalone)
     assert_only_that_page_fails(standalone)
     churn_and_clean_up(standalone)
+
+
+@pytest.mark.parametrize("rows, marked", [(5000, 5000), (5000, 1), (3, 2)],
+                         ids=["last_leaf", "first_leaf", "root"])
+def test_estimates_and_tools_do_without_the_page(standalone, baton, tmp_path, rows, marked):
+    standalone.psql(TABLES.replace("5000", str(rows)).replace("2000", str(marked)))
+    standalone.psql("CHECKPOINT")
+    standalone.kill(0)
+    damage_marked_page(standalone)
+    start_again(standalone)
+
+    def run(*arguments):
+        return baton(*arguments, env=standalone.environment())
+
+    def back_up():
+        return run("backup", "take", "--dir", standalone.folder, "--folder", tmp_path / "backups")
+
+    assert standalone.rows("""SELECT count(reltuples), count(pg_relation_size(oid)) FROM pg_class
+                              WHERE relname IN ('hurt', 'sound')""") == [(2, 2)]
+    if rows > 3:
+        assert standalone.rows("""SELECT count(*) FROM hurt JOIN sound ON hurt.n < sound.n
+            WHERE id BETWEEN 2001 AND 2100 AND note > '' """) == [(100,)]
+    assert run("dump", "-t", "sound", "-f", tmp_path / "dump").returncode == 0
+    assert "table hurt: rows: page" in run("check").stdout
+    assert "is damaged" in back_up().stderr
+    standalone.psql("BEGIN; TRUNCATE hurt; ROLLBACK; DROP TABLE hurt")
+    wait_until(lambda: back_up().returncode == 0, "the page is free")

@@ -7,6 +7,7 @@
 
 #include "catalog/keys.h"
 #include "catalog/row_reader.h"
+#include "log/file_format.h"
 #include "txn/scan.h"
 
 namespace baton::sql::plan {
@@ -45,8 +46,12 @@ void visit_sample(const catalog::Table& table, double table_rows, const txn::Vie
       scan.restart({view.key_near(table.tree, place),
                     view.key_near(table.tree, place + kProbeEntries / table_rows)});
     }
-    const std::span<const txn::Entry> found = scan.next(1);
-    if (found.empty() ? whole : !visit(found.front())) {
+    bool is_done = whole;  // A damaged page ends a walk, and only costs a probe.
+    log::is_undamaged([&] {
+      const std::span<const txn::Entry> found = scan.next(1);
+      is_done = found.empty() ? whole : !visit(found.front());
+    });
+    if (is_done) {
       return;
     }
   }

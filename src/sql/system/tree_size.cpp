@@ -1,15 +1,14 @@
 #include "sql/system/tree_size.h"
 
+#include "log/file_format.h"
 #include "txn/scan.h"
 
 namespace baton::sql::system {
+namespace {
 
-TreeSize estimate_size(const txn::View& view, TreeId tree) {
+TreeSize estimate_from_one_end(const txn::View& view, TreeId tree, txn::Direction direction) {
   constexpr std::size_t kSampledEntries = 64;
-  if (tree == TreeId{}) {
-    return {};
-  }
-  txn::Scan scan(view, tree, {}, txn::Direction::kBackward);
+  txn::Scan scan(view, tree, {}, direction);
   const std::span<const txn::Entry> sample = scan.next(kSampledEntries);
   if (sample.empty()) {
     return {};
@@ -20,6 +19,19 @@ TreeSize estimate_size(const txn::View& view, TreeId tree) {
   }
   const double entries = view.estimate_entries(tree, {});
   return {entries, entries * sampled_bytes / sample.size()};
+}
+
+}  // namespace
+
+TreeSize estimate_size(const txn::View& view, TreeId tree) {
+  TreeSize size;
+  const auto estimate = [&](txn::Direction direction) {
+    return log::is_undamaged([&] { size = estimate_from_one_end(view, tree, direction); });
+  };
+  if (tree != TreeId{} && !estimate(txn::Direction::kBackward)) {
+    estimate(txn::Direction::kForward);
+  }
+  return size;
 }
 
 }  // namespace baton::sql::system
