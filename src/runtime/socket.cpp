@@ -13,6 +13,7 @@
 #include <array>
 #include <cerrno>
 #include <limits>
+#include <list>
 #include <system_error>
 
 #include "runtime/resolver.h"
@@ -169,20 +170,42 @@ void Socket::leave_fiber() {
 }
 
 Socket Socket::connect(const Address& address, Deadline deadline, Congestion congestion) {
-  int code = 0;
-  for (const SocketAddress& target : resolve(address.host, address.port)) {
-    Socket socket(open_socket(target, congestion));
+  return connect_to_any(resolve(address.host, address.port), address.to_string(), deadline,
+                        congestion);
+}
+
+// The attempts take turns, and none is given up before the deadline.
+Socket Socket::connect_to_any(std::span<const SocketAddress> targets, const std::string& name,
+                              Deadline deadline, Congestion congestion) {
+  constexpr Duration kTurn = std::chrono::milliseconds(100);
+  std::list<std::pair<SocketAddress, std::optional<Socket>>> attempts;
+  for (const SocketAddress& target : targets) {
+    attempts.emplace_back(target, std::nullopt);
+  }
+  while (true) {
+    auto& [target, socket] = attempts.front();
+    if (!socket) {
+      socket = Socket(open_socket(target, congestion));
+    }
+    const Deadline end = attempts.size() == 1 ? deadline : std::min(deadline, after(kTurn));
+    int code = 0;
     // Asking again reports how the first attempt has ended.
     do {
-      code = ::connect(socket.fd_.get(), target.get(), target.size) == 0 ? 0 : errno;
+      code = ::connect(socket->fd_.get(), target.get(), target.size) == 0 ? 0 : errno;
     } while ((code == EINPROGRESS || code == EALREADY) &&
-             socket.wait(Direction::kOut, deadline, Interruptible::kNo));
+             socket->wait(Direction::kOut, end, Interruptible::kNo));
     if (code == 0 || code == EISCONN) {
-      return socket;
+      return std::move(*socket);
+    }
+    const bool is_silent = code == EINPROGRESS || code == EALREADY;
+    if (is_silent && end < deadline) {
+      attempts.splice(attempts.end(), attempts, attempts.begin());
+    } else if (attempts.size() > 1) {
+      attempts.pop_front();
+    } else {
+      throw failure("connect to " + name, is_silent ? ETIMEDOUT : code);
     }
   }
-  throw failure("connect to " + address.to_string(),
-                code == EINPROGRESS || code == EALREADY ? ETIMEDOUT : code);
 }
 
 Watch* Socket::watch() {

@@ -20,6 +20,7 @@
 
 namespace baton::runtime {
 
+struct SocketAddress;
 struct Watch;
 class TlsSession;
 
@@ -52,6 +53,10 @@ class Socket {
  public:
   static Socket connect(const Address& address, Deadline deadline,
                         Congestion congestion = Congestion::kSystemDefault);
+  // To whichever answers first, of one or more. `name` is for the error.
+  static Socket connect_to_any(std::span<const SocketAddress> targets, const std::string& name,
+                               Deadline deadline,
+                               Congestion congestion = Congestion::kSystemDefault);
   Socket(Socket&&) noexcept;
   Socket& operator=(Socket&&) noexcept;
   ~Socket();
