@@ -34,8 +34,9 @@ Password unseal_password(const std::string& key, const std::string& text) {
           .retired = std::string(in.rest())};
 }
 
-std::string digest_of(const std::string& key, const std::string& verifier) {
-  return absl::BytesToHexString(hmac_sha256(key, verifier).substr(0, 8)) + ' ';
+// With no key, since the list outlives a change of the cluster's secret.
+std::string digest_of(const std::string& verifier) {
+  return absl::BytesToHexString(sha256(verifier).substr(0, 8)) + ' ';
 }
 
 }  // namespace
@@ -52,12 +53,14 @@ std::optional<std::string> SharedPassword::reconcile(const std::string& sealed) 
   const Password in_etcd = unseal_password(key_, sealed);
   Password newest = std::max(current_, in_etcd);
   const bool differs = std::exchange(changed_, false) && newest.verifier != configured_;
-  if (differs && absl::StrContains(newest.retired, digest_of(key_, configured_))) {
+  // The folder has missed nothing, and the settings that it last had are the ones in force.
+  const bool is_undoing = newest == current_ && newest.verifier == memory_.at_start().configured;
+  if (differs && !is_undoing && absl::StrContains(newest.retired, digest_of(configured_))) {
     spdlog::warn("password_verifier is one that the cluster has replaced, so it is not used");
   } else if (differs || newest.number == 0) {
     newest = {.number = newest.number + 1,
               .verifier = configured_,
-              .retired = newest.retired + digest_of(key_, newest.verifier)};
+              .retired = newest.retired + digest_of(newest.verifier)};
   }
   if (newest.verifier != current_.verifier && newest.verifier != configured_) {
     spdlog::info("the first superuser's password is now the one that another node was given");
