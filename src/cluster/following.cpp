@@ -37,6 +37,7 @@ void Following::follow(const Duty& duty) {
   std::string last_problem;
   for (Duration pause = turn(); !desk_.wait_for_change(duty, pause);) {
     pause = {};
+    keeper_.empty_if_forfeit();
     run_errand();
     const Deadline began = Clock::now();
     try {
@@ -175,7 +176,7 @@ void Following::call(const Duty& duty, const Member& peer, Purpose purpose,
     // The primary refuses a false voter so that it gains no trust. One that has it needs its log.
     votes = contains(desk_.voters, peers_.self().name) && !desk_.trusted;
     upstream_ = &channel;
-    if (desk_.supersedes(duty)) {
+    if (desk_.supersedes(duty) || keeper_.storage_options().disk->is_forfeit()) {
       channel.shutdown();
     }
   });
@@ -216,6 +217,9 @@ void Following::take_log(Channel& channel, const std::string& from, Answer answe
   spdlog::info("following {} in epoch {}", from, raw(desk_.duty.epoch));
   keeper_.follower().follow(channel, place, relay, kSilenceLimit, [&] {
     desk_.update([&] {
+      if (keeper_.storage_options().disk->is_forfeit()) {
+        return;
+      }
       desk_.trusted = true;
       desk_.rescued = false;
       keeper_.set_readable_at(place.appended);

@@ -28,15 +28,8 @@ void link_folder(const fs::path& from, const fs::path& to) {
 }  // namespace
 
 bool has_room_to_set_aside(const fs::path& dir) {
-  std::uint64_t needed = 2 * io::WaitingDisk::kMarginBytes;
-  for (const char* name : kFoldersOfData) {
-    std::error_code gone;  // The store is open, and may be removing files.
-    for (const fs::directory_entry& entry : fs::directory_iterator(dir / name, gone)) {
-      const std::uint64_t bytes = entry.file_size(gone);
-      needed += gone ? 0 : bytes;
-    }
-  }
-  return io::free_bytes_at(dir) >= needed;
+  const auto [page_bytes, log_bytes] = pages::measure_folder(dir);
+  return io::free_bytes_at(dir) >= page_bytes + log_bytes + 2 * io::WaitingDisk::kMarginBytes;
 }
 
 fs::path set_aside(const fs::path& dir, Epoch epoch, Lsn end) {

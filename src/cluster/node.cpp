@@ -300,6 +300,9 @@ void Node::converse(const Call& call, replication::Channel& channel) {
     case Purpose::kStatus:
       return status_threads_.converse(
           channel, [&] { answer_call(channel, [&] { return json(status()); }); });
+    case Purpose::kInventory:
+      return status_threads_.converse(
+          channel, [&] { answer_call(channel, [&] { return json(steward_.take_inventory()); }); });
     case Purpose::kSwitchover:
       return answer_call(channel, [&] {
         std::string target;

@@ -26,6 +26,7 @@ Steward::Steward(txn::StoreOptions options, Folder& folder, Memory& memory, Rece
               [this] { following_.hang_up(); }),
       following_(desk_, keeper_, folder, peers, pages),
       leading_(desk_, keeper_, peers),
+      fresh_start_(desk_, keeper_, following_, peers, pages),
       thread_([this] { run(); }) {}
 
 Steward::~Steward() { stop(); }
@@ -143,6 +144,7 @@ void Steward::run() {
       if (keeper_.has_led()) {
         keeper_.close();  // A store cannot go back to being a follower.
       }
+      keeper_.empty_if_forfeit();
       keeper_.open();
       if (record.revision != 0) {
         check_against_receipt();

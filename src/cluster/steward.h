@@ -11,6 +11,7 @@
 
 #include "cluster/desk.h"
 #include "cluster/following.h"
+#include "cluster/fresh_start.h"
 #include "cluster/leading.h"
 #include "cluster/memory.h"
 #include "cluster/store_keeper.h"
@@ -40,6 +41,7 @@ class Steward {
 
   // All that concerns the log.
   Testimony testify();
+  Inventory take_inventory() { return fresh_start_.take_inventory(); }
 
   // Empty unless this node leads.
   Door::Replicas replicas() { return keeper_.replicas(); }
@@ -68,6 +70,7 @@ class Steward {
   StoreKeeper keeper_;
   Following following_;
   Leading leading_;
+  FreshStart fresh_start_;
   std::jthread thread_;
 };
 

@@ -88,6 +88,18 @@ void StoreKeeper::close() {
   follower_.reset();
 }
 
+void StoreKeeper::forfeit() {
+  pages::forfeit_folder(options_.storage);
+  desk_.distrust();
+}
+
+void StoreKeeper::empty_if_forfeit() {
+  if (options_.storage.disk->is_forfeit()) {
+    close_for_new_data();
+    const pages::Folder emptied(options_.storage, pages::Folder::Purpose::kReplace);
+  }
+}
+
 void StoreKeeper::stop_relaying() {
   std::shared_ptr<replication::Relay> relay;
   desk_.update([&] { relay = std::move(relay_); });

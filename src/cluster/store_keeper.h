@@ -40,6 +40,7 @@ class StoreKeeper {
     door_.refuse_for_new_data("this node is replacing its data");
     close();
   }
+  void empty_if_forfeit();
   txn::Store* store() const { return store_.get(); }
   replication::Follower& follower() const { return *follower_; }
   bool has_led() const { return feed_ != nullptr; }
@@ -51,6 +52,7 @@ class StoreKeeper {
   void set_feed(std::shared_ptr<replication::Feed> feed) { feed_ = std::move(feed); }
   void set_writable() { writable_ = true; }
   void set_readable_at(Lsn position) { readable_at_ = position; }
+  void forfeit();
   bool readable() const { return readable_; }
   void add_facts(Facts& facts);
   // `obstacle` is what clients are told if they are refused.

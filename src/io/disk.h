@@ -56,6 +56,11 @@ class Disk {
   // Whether a write is waiting for room, or has just given up on it.
   virtual bool is_out_of_room() const { return false; }
 
+  // For a folder that is marked as unfinished, and must be closed before it can be emptied. While
+  // this is set, a write that would wait for room is dropped instead.
+  virtual void set_forfeit(bool /*forfeit*/) {}
+  virtual bool is_forfeit() const { return false; }
+
   static constexpr std::uint64_t kEndlessBytes = std::uint64_t{1} << 60;
   // Gives the bytes that are free now. From now on, so many of them count as taken.
   virtual std::uint64_t measure_free(std::uint64_t /*promised*/) { return kEndlessBytes; }

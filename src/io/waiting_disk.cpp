@@ -98,6 +98,20 @@ bool WaitingDisk::find_room_in_reserve() {
   return !data_dir_.empty() && draw_on_reserve(data_dir_);
 }
 
+// Whoever does not wait is told of the failure, so no page that others read is ever dropped.
+template <typename Write>
+void WaitingDisk::write_when_room(const Write& write) {
+  when_room([&] {
+    try {
+      write();
+    } catch (const SqlError& error) {
+      if (error.state != sqlstate::kDiskFull || is_impatient || !forfeit_) {
+        throw;
+      }
+    }
+  });
+}
+
 class WaitingDisk::WaitingFile final : public File {
  public:
   WaitingFile(WaitingDisk& disk, std::unique_ptr<File> file)
@@ -106,15 +120,15 @@ class WaitingDisk::WaitingFile final : public File {
   int descriptor() const override { return file_->descriptor(); }
   void read(std::uint64_t offset, std::span<char> blocks) override { file_->read(offset, blocks); }
   void write(std::uint64_t offset, std::span<const char> blocks) override {
-    disk_.when_room([&] { file_->write(offset, blocks); });
+    disk_.write_when_room([&] { file_->write(offset, blocks); });
   }
   void write_and_sync(std::uint64_t offset, std::span<const char> blocks) override {
-    disk_.when_room([&] { file_->write_and_sync(offset, blocks); });
+    disk_.write_when_room([&] { file_->write_and_sync(offset, blocks); });
   }
   void sync() override { file_->sync(); }
   std::uint64_t size() override { return file_->size(); }
   void resize(std::uint64_t bytes) override {
-    disk_.when_room([&] {
+    disk_.write_when_room([&] {
       disk_.require_free(bytes - std::min(bytes, file_->size()));
       file_->resize(bytes);
     });
@@ -158,7 +172,7 @@ std::uint64_t WaitingDisk::measure_free(std::uint64_t promised) {
 // It takes twice the margin to end, so that recycling one file does not let writes in and out.
 std::uint64_t WaitingDisk::measure() {
   const std::uint64_t free = std::min(free_bytes_(), kEndlessBytes);
-  const bool out_of_room = waiting_ > 0 || Clock::now() < given_up_until_.load();
+  const bool out_of_room = forfeit_ || waiting_ > 0 || Clock::now() < given_up_until_.load();
   const bool full = out_of_room || free < promised_ + (full_ ? 2 : 1) * kMarginBytes;
   tight_ = full || free < promised_ + kTightBytes;
   out_of_room_ = out_of_room;

@@ -37,6 +37,8 @@ class WaitingDisk final : public Disk {
   bool is_tight() const override { return tight_.load(std::memory_order_relaxed); }
   bool is_full() override;
   bool is_out_of_room() const override { return out_of_room_.load(std::memory_order_relaxed); }
+  void set_forfeit(bool forfeit) override { forfeit_ = forfeit; }
+  bool is_forfeit() const override { return forfeit_; }
   std::uint64_t measure_free(std::uint64_t promised) override;
   std::uint64_t promised() const { return promised_; }
 
@@ -53,6 +55,8 @@ class WaitingDisk final : public Disk {
 
   template <typename Change>
   auto when_room(const Change& change);
+  template <typename Write>
+  void write_when_room(const Write& write);
   bool find_room_in_reserve();
   void require_free(std::uint64_t bytes);
   std::uint64_t measure();
@@ -63,6 +67,7 @@ class WaitingDisk final : public Disk {
   std::mutex reserve_mutex_;
   std::atomic<bool> has_reserve_ = false;  // All of it.
   std::atomic<bool> may_wait_ = true;
+  std::atomic<bool> forfeit_ = false;
   std::atomic<int> waiting_ = 0;
   std::atomic<Deadline> given_up_until_{};  // A write that gave up counts as waiting until then.
   std::atomic<std::uint64_t> promised_ = 0;

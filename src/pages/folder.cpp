@@ -32,6 +32,27 @@ FolderState inspect_folder(const StorageOptions& options) {
                                                                  : FolderState::kEmpty;
 }
 
+// The mark has no contents, since there may be no room for any.
+void forfeit_folder(const StorageOptions& options) {
+  io::system_disk().open(options.dir / kCopyingFile, io::Disk::Create::kIfMissing)->sync();
+  io::system_disk().sync_folder(options.dir);
+  options.disk->set_forfeit(true);
+}
+
+// Files come and go meanwhile.
+FolderBytes measure_folder(const std::filesystem::path& dir) {
+  const auto measure = [&](const char* name) {
+    std::uint64_t total = 0;
+    std::error_code gone;
+    for (const auto& entry : std::filesystem::directory_iterator(dir / name, gone)) {
+      const std::uint64_t bytes = entry.file_size(gone);
+      total += gone ? 0 : bytes;
+    }
+    return total;
+  };
+  return {.pages = measure(kPagesDir), .log = measure(kLogDir)};
+}
+
 Folder::Folder(const StorageOptions& options, Purpose purpose) : options_(options) {
   disk().create_folder(options_.dir);
   lock_ = disk().open(options_.dir / kLockFile, io::Disk::Create::kIfMissing);
@@ -75,9 +96,13 @@ void Folder::empty() const {
     disk().remove(options_.dir / name);
   }
   disk().sync_folder(options_.dir);
+  disk().set_forfeit(false);
 }
 
 void Folder::mark_whole() const {
+  if (disk().is_forfeit()) {
+    return;
+  }
   disk().remove(options_.dir / kCopyingFile);
   disk().sync_folder(options_.dir);
 }

@@ -36,6 +36,15 @@ struct StorageOptions {
 
 enum class FolderState { kEmpty, kPartialCopy, kWhole };
 FolderState inspect_folder(const StorageOptions& options);
+// Gives up all that the folder holds, though it may be open. It is a partial copy from now on, and
+// nothing waits for room in it until it has been emptied. Throws SqlError if it cannot be marked.
+void forfeit_folder(const StorageOptions& options);
+
+struct FolderBytes {
+  std::uint64_t pages = 0;
+  std::uint64_t log = 0;
+};
+FolderBytes measure_folder(const std::filesystem::path& dir);
 
 class Folder {
  public:

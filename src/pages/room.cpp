@@ -101,7 +101,8 @@ bool Room::must_wait() {
     doorbell.ring();
   }
   if (disk_.is_out_of_room()) [[unlikely]] {
-    return (is_leading() && log_.appended() > log_.durable() + kMostUnwrittenBytes) ||
+    return disk_.is_forfeit() ||  // Replay must not come to log that was dropped.
+           (is_leading() && log_.appended() > log_.durable() + kMostUnwrittenBytes) ||
            outruns_peers() || (keeps_pages_ && !evictor_.can_spare_frame());
   }
   return owed > allowed || outruns_peers();

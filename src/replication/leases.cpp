@@ -29,9 +29,11 @@ std::optional<TxnId> Leases::renew(const Standing& standing, Deadline now) {
       standing.replayed >= standing.appended) {
     lease.replay_moved = now;
   }
+  const Duration stall = now - lease.replay_moved;
+  const bool is_in_the_way = (stall > kLongestStall && store_.storage().room().refuses_writes()) ||
+                             (stall > kLeaseLength && standing.out_of_room);
   // One that waits to be told where the floor is held must get a true answer.
-  if (now > lease.replay_moved + kLongestStall && standing.ticket == 0 &&
-      store_.storage().room().refuses_writes()) {
+  if (is_in_the_way && standing.ticket == 0) {
     store_.release_floor(standing.name);
     return store_.floor();
   }

@@ -15,7 +15,8 @@ namespace baton::replication {
 
 inline constexpr Duration kLeaseLength = std::chrono::seconds(60);
 // While writes are refused for lack of room, a replica that has replayed nothing for this long
-// holds no versions. It would otherwise keep every table that is dropped to make room.
+// holds no versions. It would otherwise keep every table that is dropped to make room. The same
+// goes for one that has been out of room itself for the length of a lease.
 inline constexpr Duration kLongestStall = std::chrono::seconds(10);
 // A follower that is further behind than this gets no log kept for it, and copies pages instead.
 inline constexpr std::uint64_t kLongestCatchUpBytes = 4ULL << 30;

@@ -76,7 +76,7 @@ void Report::write(std::string& out) const {
     writer.sized(each.name).varint(each.stamp.placement).varint(each.stamp.sequence);
     writer.varint(each.xmin).varint(each.ticket);
     writer.varint(each.oldest).varint(each.durable).varint(each.appended).varint(each.replayed);
-    writer.varint(each.ready).varint(each.guests).varint(each.urgent);
+    writer.varint(each.ready).varint(each.guests).varint(each.urgent).varint(each.out_of_room);
   }
 }
 
@@ -94,7 +94,8 @@ Report Report::read(std::string_view message) {
                                 .replayed = in.varint<Lsn>(),
                                 .ready = in.varint<bool>(),
                                 .guests = in.varint(),
-                                .urgent = in.varint<bool>()});
+                                .urgent = in.varint<bool>(),
+                                .out_of_room = in.varint<bool>()});
   }
   return report;
 }

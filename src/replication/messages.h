@@ -81,6 +81,7 @@ struct Standing {
   bool ready = false;      // It is level with the primary, and can feed others.
   std::size_t guests = 0;  // That it is feeding.
   bool urgent = false;     // Relays pass it on at once.
+  bool out_of_room = false;
 };
 
 // Since that replica's Standing with this ticket, the primary holds the floor at or below `held`.

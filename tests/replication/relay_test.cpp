@@ -136,7 +136,7 @@ TEST_F(Relaying, AStandingThatComesLateThroughTheOldParentReleasesNothing) {
   EXPECT_EQ(held(), later);
 }
 
-TEST_F(Relaying, AStalledReplicaHoldsNoVersionsWhileWritesAreRefused) {
+TEST_F(Relaying, AStalledReplicaHoldsNoVersionsWhileADiskIsFull) {
   Leases leases(*primary.store);
   const TxnId xmin = primary.tick();
   Standing stalled{.name = "stalled", .xmin = xmin, .appended = Lsn{200}, .replayed = Lsn{100}};
@@ -148,7 +148,11 @@ TEST_F(Relaying, AStalledReplicaHoldsNoVersionsWhileWritesAreRefused) {
     return std::ranges::count(holders, "replica stalled", &txn::HorizonHolder::owner) == 1;
   };
   EXPECT_TRUE(holds_after({}));
+  stalled.out_of_room = true;
   EXPECT_TRUE(holds_after(2 * kLongestStall));
+  EXPECT_FALSE(holds_after(kLeaseLength));
+  stalled.out_of_room = false;
+  EXPECT_TRUE(holds_after({}));
   primary.store->storage().room().set_peers(
       pages::Room::Peers::kVoters, {{{.capacity = 1, .full = true, .log_limit = Lsn{UINT64_MAX}}}});
   EXPECT_FALSE(holds_after({}));

@@ -1,0 +1,49 @@
+#include "cluster/fresh_start.h"
+
+#include <gtest/gtest.h>
+
+namespace baton::cluster {
+namespace {
+
+constexpr std::uint64_t kMegabyte = 1 << 20;
+constexpr log::EpochStart kFirst{Epoch{1}, log::kLogStart};
+
+Inventory voter_with(log::History durable) {
+  return {.sound = true, .durable = std::move(durable)};
+}
+
+TEST(FreshStart, ALogIsGivenUpOnlyIfTwoVotersHaveAllOfIt) {
+  const Testimony own{.history = {{kFirst}, Lsn{9000}}, .saved = Lsn{8000}};
+  const Inventory level = voter_with(own.history);
+  const auto suffices = [&](const Inventory& second) {
+    return is_log_on_two_voters(own, {level, second});
+  };
+  EXPECT_TRUE(suffices(level));
+  EXPECT_TRUE(suffices(voter_with({{kFirst, {Epoch{2}, Lsn{8500}}}, Lsn{8600}})));
+
+  EXPECT_FALSE(suffices(voter_with({{kFirst}, Lsn{8999}}))) << "it may have acknowledged the rest";
+  EXPECT_FALSE(suffices(voter_with({{kFirst, {Epoch{2}, Lsn{7000}}}, Lsn{9900}})));
+  EXPECT_FALSE(
+      suffices(voter_with({{kFirst, {Epoch{2}, Lsn{7000}}}, Lsn{9900}, {{Epoch{2}, Lsn{7000}}}})));
+  EXPECT_FALSE(suffices({.sound = false, .durable = own.history}));
+  EXPECT_FALSE(suffices({.sound = true, .page_server = true, .durable = own.history}));
+}
+
+TEST(FreshStart, ACopyMustBeMuchSmallerAndFit) {
+  const Inventory own{.page_bytes = 500 * kMegabyte, .shards = 32};
+  const auto primary = [](std::uint64_t megabytes) {
+    return Inventory{.sound = true, .leads = true, .page_bytes = megabytes * kMegabyte};
+  };
+  const auto server = [](std::uint64_t megabytes) {
+    return Inventory{.sound = true, .page_bytes = megabytes * kMegabyte, .shards = 64};
+  };
+  EXPECT_TRUE(is_copy_smaller(own, 600 * kMegabyte, {primary(400)}));
+  EXPECT_FALSE(is_copy_smaller(own, 600 * kMegabyte, {primary(450)}));
+  EXPECT_FALSE(is_copy_smaller(own, 510 * kMegabyte, {primary(400)}));
+  EXPECT_TRUE(is_copy_smaller(own, 600 * kMegabyte, {primary(0), server(800)}));
+  EXPECT_FALSE(is_copy_smaller(own, 600 * kMegabyte, {primary(0), server(1000)}));
+  EXPECT_FALSE(is_copy_smaller(own, 600 * kMegabyte, {server(0)}));
+}
+
+}  // namespace
+}  // namespace baton::cluster
