@@ -29,9 +29,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Record, revision, epoch, primary
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Member, name, incarnation, host, port, peer_port,
                                                 page_server, serial, folder, machine)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Beacon, from, incarnation, sequence, record, note, stance,
-                                   fenced, trusted, intact, promised, tip, replayed, full, lapsed,
-                                   lease_asked, lease_granted, serial, holders, oldest_log, unheard,
-                                   lacks_etcd, room)
+                                   fenced, trusted, intact, promised, tip, replayed, damaged, full,
+                                   lapsed, lease_asked, lease_granted, serial, holders, oldest_log,
+                                   unheard, lacks_etcd, room)
 
 // Users' text, such as a session's name in a status, need not be UTF-8.
 inline std::string to_text(const nlohmann::json& value) {

@@ -33,6 +33,7 @@ void Leading::lead(const Duty& duty) {
   });
   auto feed = std::make_shared<replication::Feed>(*keeper_.store(), expected);
   desk_.update([&] {
+    feed->set_replacing_damaged(desk_.orders->replace_damaged);
     feed->set_voters(desk_.orders->counted, desk_.orders->fed, desk_.voters);
     keeper_.set_feed(feed);
     desk_.duty = duty;

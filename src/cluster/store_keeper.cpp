@@ -66,6 +66,7 @@ void StoreKeeper::close() {
   std::shared_ptr<replication::Feed> feed;
   desk_.update([&] {
     kept_log_.reset();
+    damage_before_.reset();
     store = std::move(store_);
     feed = std::move(feed_);
     readable_at_.reset();
@@ -123,6 +124,7 @@ void StoreKeeper::add_facts(Facts& facts) {
   facts.open = writable_;
   if (store_) {
     const log::Log& log = store_->log();
+    facts.needs_damaged_log = checkpoint_past_damage();
     facts.room = store_->storage().room().report();
     facts.saved = log.saved();
     facts.tip = {log.last_epoch(), log.appended()};
@@ -146,6 +148,21 @@ void StoreKeeper::add_facts(Facts& facts) {
   }
 }
 
+// Returns whether that is still to happen. Opening the folder reads all log after the checkpoint,
+// and there may be no voter to mend it then.
+bool StoreKeeper::checkpoint_past_damage() {
+  if (has_new_damage_.exchange(false)) {
+    damage_before_ = store_->published();
+  }
+  if (damage_before_ && store_->storage().last_checkpoint().redo >= *damage_before_) {
+    damage_before_.reset();
+  }
+  if (damage_before_) {
+    store_->storage().await_checkpoint(Clock::now());  // Only asks for it.
+  }
+  return damage_before_.has_value();
+}
+
 void StoreKeeper::mind_door(bool serve, const std::string& obstacle) {
   if (serve && readable_ && peers_.self().page_server) {
     if (std::exchange(refusal_, std::nullopt)) {
@@ -165,6 +182,8 @@ void StoreKeeper::mind_door(bool serve, const std::string& obstacle) {
 
 void StoreKeeper::obey(const Orders& orders, const Names& voters) {
   if (feed_) {
+    // First, since a voter that a switchover stops counting looks as if it could be spared.
+    feed_->set_replacing_damaged(orders.replace_damaged);
     feed_->set_voters(orders.counted, orders.fed, voters);
     feed_->set_in_office(!orders.ailing);
     feed_->withhold_confirmations(orders.thought_lapsed);
@@ -286,6 +305,7 @@ std::string StoreKeeper::ask_primary_about_slot(const std::string& request) {
 
 // On any thread, which may hold a page's latch.
 void StoreKeeper::note_damage() {
+  has_new_damage_ = true;
   if (folder_.damaged() || peers_.self().page_server) {
     return;
   }

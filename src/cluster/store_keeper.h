@@ -3,9 +3,11 @@
 //
 // Damaged log is mended from a voter, so that the node goes on working. A node that can be copied
 // is then replaced all the same, once the primary can spare it, since its disk may have changed
-// more. A folder that does not open counts as an empty disk.
+// more. Until then a checkpoint past the damage lets its folder open.
+// A folder that does not open counts as an empty disk.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -72,6 +74,7 @@ class StoreKeeper {
  private:
   void keep_log_from(std::optional<Lsn> from);
   void note_damage();
+  bool checkpoint_past_damage();
   std::string mend_log(Lsn from, const log::History& history);
   std::string ask_primary_about_slot(const std::string& request);
 
@@ -83,6 +86,7 @@ class StoreKeeper {
   Peers& peers_;
   PageService& pages_;
   const std::function<void()> on_damage_;
+  std::atomic<bool> has_new_damage_ = false;
 
   // Held by calls that may wait for the store, and so must not hold the desk's lock. The store
   // outlives that.
@@ -95,6 +99,7 @@ class StoreKeeper {
   std::shared_ptr<replication::Feed> feed_;
   std::shared_ptr<replication::Relay> relay_;  // Once the duty's primary has accepted the log.
   std::optional<log::Hold> kept_log_;
+  std::optional<Lsn> damage_before_;  // Until a checkpoint has reached it.
   Lsn last_replayed_{};
   Deadline replay_moved_{};  // Or had nothing to do.
   std::string open_failure_;

@@ -100,9 +100,13 @@ std::optional<Streams::Start> Feed::agree(const Peer& follower, Channel& channel
   return Streams::Start{*from, std::move(*hold)};
 }
 
+bool Feed::may_replace(const std::string& follower) {
+  return replacing_damaged_ && streams_.can_spare(follower);
+}
+
 bool Feed::grants_copy(const std::string& follower, const Request& request) {
   const std::scoped_lock lock(mutex_);
-  if (request.damaged && !streams_.can_spare(follower)) {
+  if (request.damaged && !may_replace(follower)) {
     awaiting_copy_.insert(follower);
     return false;
   }
@@ -154,8 +158,7 @@ void Feed::hear(std::vector<Standing> standings) {
     if (standing.ticket != 0 && !unconfirmed_.contains(standing.name)) {
       streams_.confirm({standing.name, standing.stamp.placement, standing.ticket, *held});
     }
-    const bool may_copy =
-        awaiting_copy_.contains(standing.name) && streams_.can_spare(standing.name);
+    const bool may_copy = awaiting_copy_.contains(standing.name) && may_replace(standing.name);
     if (!tree_.hear(standing, now) || may_copy) {
       streams_.dismiss(standing.name);
     }

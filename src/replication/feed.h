@@ -40,6 +40,8 @@ class Feed : private Streams::Source {
   void set_voters(const std::vector<std::string>& counted, const std::vector<std::string>& fed,
                   std::vector<std::string> voters = {});
   void set_in_office(bool in_office) { in_office_ = in_office; }
+  // While this is off, a damaged follower that can go on from its own log keeps its data.
+  void set_replacing_damaged(bool replacing) { replacing_damaged_ = replacing; }
   // Their leases are renewed, but they are not told so, since no successor would honour them.
   void withhold_confirmations(const std::vector<std::string>& replicas);
   // How far each follower that takes log from this node holds it durably.
@@ -56,6 +58,7 @@ class Feed : private Streams::Source {
 
   std::optional<Streams::Start> agree(const Peer& follower, Channel& channel,
                                       std::uint64_t& placement);
+  bool may_replace(const std::string& follower);
   bool grants_copy(const std::string& follower, const Request& request);
   std::optional<Lsn> start_for(const Request& request, std::uint64_t most_bytes) const;
   Answer place(const Peer& follower, std::optional<Lsn> from);
@@ -68,6 +71,7 @@ class Feed : private Streams::Source {
   std::set<std::string> awaiting_copy_;  // Guarded by mutex_. Damaged, but needed for now.
   std::set<std::string> unconfirmed_;    // Guarded by mutex_.
   std::atomic<bool> in_office_ = true;
+  std::atomic<bool> replacing_damaged_ = true;
   Streams streams_;
 };
 

@@ -228,6 +228,49 @@ TEST_P(Failover, WithoutEtcdADamagedPrimaryDoesNotKeepTryingToHandOver) {
   EXPECT_TRUE(resumes_within(3s));
 }
 
+TEST_P(Failover, ADamagedPrimaryHandsOverOnceAndToTheSoundVoter) {
+  n1.log_is_damaged = true;
+  world.run_for(1s);
+  EXPECT_THROW(n0.process->protocol.begin_switchover("n1"), SqlError);
+  const Epoch before = world.etcd.record.epoch;
+  n0.log_is_damaged = true;
+  world.run_for(3s);
+  EXPECT_EQ(world.etcd.record.epoch, successor(before));
+  ASSERT_EQ(world.primary(), &n2);
+  EXPECT_TRUE(n2.process->orders.replace_damaged);
+}
+
+TEST_P(Failover, IfEveryVoterIsDamagedThePrimaryStaysUntilOneHasBeenCopied) {
+  n1.log_is_damaged = n2.log_is_damaged = true;
+  world.run_for(1s);
+  n0.log_is_damaged = true;
+  ASSERT_TRUE(keeps_saving_for(3s));
+  EXPECT_TRUE(n0.process->orders.replace_damaged);
+  n2.log_is_damaged = false;
+  EXPECT_TRUE(resumes_within(3s));
+  EXPECT_EQ(world.primary(), &n2);
+}
+
+TEST_P(Failover, ADamagedPrimaryStaysUntilItsFolderWouldOpenAgain) {
+  n0.log_is_damaged = n0.needs_damaged_log = true;
+  ASSERT_TRUE(keeps_saving_for(3s));
+  EXPECT_FALSE(n0.process->orders.replace_damaged);
+  EXPECT_THROW(n0.process->protocol.begin_switchover(""), SqlError);
+  n0.needs_damaged_log = false;
+  EXPECT_TRUE(resumes_within(3s));
+}
+
+TEST_P(Failover, NoVoterMayDropItsDataDuringASwitchover) {
+  EXPECT_TRUE(n0.process->orders.replace_damaged);
+  n0.process->protocol.begin_switchover("n2");
+  const auto spares_n1 = [&] {
+    const Orders& orders = n0.process->orders;
+    return orders.replace_damaged && !contains(orders.counted, "n1");
+  };
+  EXPECT_FALSE(world.run_until(spares_n1, 1s));
+  EXPECT_EQ(world.primary(), &n2);
+}
+
 TEST_P(Failover, VotersKeepAsMuchLogAsThePrimaryUntilOneHasTakenOver) {
   n0.oldest_log = Lsn{5000};
   world.run_for(1s);

@@ -89,6 +89,20 @@ TEST_F(Replication, AFollowerThatIsNotCountedSavesNothingUntilItIs) {
   EXPECT_GE(primary.log().saved(), end);
 }
 
+TEST_F(Replication, ADamagedFollowerKeepsItsDataWhileNoneMayBeReplaced) {
+  for (const bool replacing : {false, true}) {
+    primary.feed->set_replacing_damaged(replacing);
+    runtime::Listener listener({});
+    Channel ours(runtime::Socket::connect({.port = listener.port()}, soon()));
+    Channel theirs(*listener.accept(soon()));
+    primary.feed->set_voters({"voter"}, {"voter"}, {"voter", "damaged"});
+    const std::jthread serving([&] { primary.feed->serve({.name = "damaged"}, theirs); });
+    send(ours, Request{.damaged = true, .saved = log::kLogStart});
+    EXPECT_EQ(Answer::read(ours.receive(soon())).copy, replacing);
+    theirs.shutdown();
+  }
+}
+
 TEST_F(Replication, AFollowerThatStopsReadingHoldsUpNoCommit) {
   runtime::Listener listener({});
   Channel ours(runtime::Socket::connect({.port = listener.port()}, soon()));

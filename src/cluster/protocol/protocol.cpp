@@ -228,9 +228,13 @@ std::string Protocol::begin_switchover(const std::string& target) {
   if (!target.empty() && !contains(tenure_->counted(), target)) {
     throw refusal(target + " is not a synchronous replica");
   }
+  if (needs_damaged_log_) {
+    throw refusal(name_ + " has found damage in its log, and is taking a checkpoint");
+  }
   const Beacon* heir = find_heir(target);
   if (heir == nullptr) {
-    throw refusal("the synchronous replica is down, has not caught up or has a full disk");
+    throw refusal(
+        "the synchronous replica is down, has not caught up, is damaged or has a full disk");
   }
   if (!tenure_->begin_switchover(heir->from, heir->incarnation, awake_)) {
     throw refusal("another change of voters is under way");
@@ -247,7 +251,7 @@ const Beacon* Protocol::find_heir(const std::string& target) const {
   const Beacon* heir = nullptr;
   for (const auto& [voter, heard] : voters_) {
     const Beacon& beacon = heard.beacon;
-    const bool ready = can_vote(heard) && !beacon.full &&
+    const bool ready = can_vote(heard) && !beacon.damaged && !beacon.full &&
                        beacon.replayed + kMostHeirBacklogBytes >= tenure_->saved();
     if (ready && (target.empty() || voter == target) &&
         (heir == nullptr || beacon.replayed > heir->replayed)) {
@@ -258,15 +262,28 @@ const Beacon* Protocol::find_heir(const std::string& target) const {
 }
 
 // A damaged node drops its data, and so its vote, and a full one may be unable to write. Either way
-// the others must be able to go on without it.
-void Protocol::hand_over_if_others_can_elect() {
-  const auto votes = [this](const std::string& voter) {
-    return voters_.contains(voter) && can_vote(voters_.at(voter)) && !voters_.at(voter).beacon.full;
+// the others must be able to go on without it. One that has just begun a copy is no follower any
+// more, though its last beacon may still say that it can vote.
+void Protocol::hand_over_if_others_can_elect(const Facts& facts) {
+  const auto votes = [&](const std::string& voter) {
+    return voters_.contains(voter) && can_vote(voters_.at(voter)) &&
+           !voters_.at(voter).beacon.full && facts.followers.contains(voter);
   };
   const Beacon* heir = find_heir({});
   if (heir != nullptr && std::ranges::count_if(tenure_->counted(), votes) == 2) {
     tenure_->begin_switchover(heir->from, heir->incarnation, awake_);
   }
+}
+
+// A copy costs its taker's vote, so none begins while an election is in sight. A damaged primary
+// is the source only if no voter could take its place.
+bool Protocol::may_replace_damaged(const Facts& facts) const {
+  const auto is_unfit = [this](const std::string& voter) {
+    const auto heard = voters_.find(voter);
+    return heard != voters_.end() && (heard->second.beacon.damaged || heard->second.beacon.full);
+  };
+  return !tenure_->switching_over() && !facts.needs_damaged_log &&
+         (!facts.damaged || std::ranges::all_of(tenure_->counted(), is_unfit));
 }
 
 bool Protocol::are_all_full(const Names& voters) const {
@@ -297,6 +314,7 @@ Orders Protocol::step(const Facts& facts, Deadline now) {
   if (std::exchange(was_connected_, facts.connected) && !facts.connected) {
     hurry_until_ = now + kBeaconInterval;
   }
+  needs_damaged_log_ = facts.needs_damaged_log;
   Orders orders;
   std::optional<Record> proposal;
   obstacle_.clear();
@@ -318,6 +336,7 @@ Orders Protocol::step(const Facts& facts, Deadline now) {
       orders.lapsed = lapsed_;
       orders.thought_lapsed = thought_lapsed();
       orders.ailing = stance_ == Stance::kAiling;
+      orders.replace_damaged = may_replace_damaged(facts);
     } else if (stance_ == Stance::kLeaderless) {
       proposal = nominate(own);
     }
@@ -349,8 +368,9 @@ void Protocol::decide_stance(const Facts& facts, Deadline now) {
     if (facts.open) {
       lapsed_ = facts.lapsed;
     }
-    if ((facts.damaged || facts.full) && !last_request_failed_) {
-      hand_over_if_others_can_elect();
+    // Giving up the lead closes the store, which must be able to open again.
+    if (((facts.damaged && !facts.needs_damaged_log) || facts.full) && !last_request_failed_) {
+      hand_over_if_others_can_elect(facts);
     }
     tenure_->step(facts, !last_request_failed_, awake_);
     stance_ = tenure_->ailing(awake_) ? Stance::kAiling : Stance::kLeading;
@@ -442,6 +462,7 @@ Beacon Protocol::describe(const Facts& facts, Deadline now) const {
           .promised = now < promise_.until || steady_ < promise_.until_steady,
           .tip = facts.tip,
           .replayed = facts.replayed,
+          .damaged = facts.damaged,
           .full = facts.full,
           .lapsed = lapsed_,
           .lease_asked = asks ? now.time_since_epoch().count() : 0,
@@ -467,7 +488,7 @@ Duration Protocol::beacon_interval(const Facts& facts, Deadline now) const {
 
 std::optional<Beacon> Protocol::beacon_if_due(Beacon beacon, Duration interval, Deadline now) {
   const auto news = [](const Beacon& b) {
-    return std::tuple(b.record.revision, b.stance, b.fenced, b.trusted, b.promised,
+    return std::tuple(b.record.revision, b.stance, b.fenced, b.trusted, b.damaged, b.promised,
                       b.unheard.size(), b.lacks_etcd);
   };
   // A quiet voter keeps time with its primary, so that a lease is returned while it is fresh.

@@ -82,7 +82,8 @@ class Protocol {
   Names thought_lapsed() const;
   bool are_all_full(const Names& voters) const;
   const Beacon* find_heir(const std::string& target) const;
-  void hand_over_if_others_can_elect();
+  void hand_over_if_others_can_elect(const Facts& facts);
+  bool may_replace_damaged(const Facts& facts) const;
   void decide_stance(const Facts& facts, Deadline now);
   void count_votes(const Beacon& own);
   std::optional<Record> nominate(const Beacon& own);
@@ -123,7 +124,8 @@ class Protocol {
   Tip witnessed_;  // The furthest saved log on a member that is not a voter.
 
   std::optional<Tenure> tenure_;
-  Epoch led_{};  // The last epoch that this process won.
+  bool needs_damaged_log_ = false;  // As of the last step.
+  Epoch led_{};                     // The last epoch that this process won.
 
   Beacon last_beacon_;
   Deadline last_beacon_at_{};

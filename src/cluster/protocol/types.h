@@ -115,6 +115,7 @@ struct Beacon {
   bool promised = false;  // A primary may still hold a read lease from it.
   Tip tip;
   Lsn replayed{};
+  bool damaged = false;
   bool full = false;
   Names lapsed;
   // Times on the primary's clock, or zero. A primary sends the first, and a voter returns it.
@@ -144,9 +145,10 @@ struct Facts {
   Lsn sent{};  // On a primary: the end of the log that its voters have been offered.
   Lsn saved{};
   Lsn replayed{};
-  Lsn oldest_log{};      // The first position that it keeps.
-  bool damaged = false;  // It has met a page or a log record that fails its checksum.
-  bool full = false;     // Its disk has too little room for more writes.
+  Lsn oldest_log{};                // The first position that it keeps.
+  bool damaged = false;            // It has met a page or a log record that fails its checksum.
+  bool needs_damaged_log = false;  // To open its folder again, until its next checkpoint.
+  bool full = false;               // Its disk has too little room for more writes.
   // Since it started or last dropped its log, it has led, or has durably held a primary's log up
   // to where that primary had appended when they connected.
   bool trusted = false;
@@ -171,6 +173,7 @@ struct Orders {
   Names thought_lapsed;
   bool serve = false;
   bool ailing = false;
+  bool replace_damaged = false;        // Followers that are damaged may drop their data for a copy.
   bool voters_full = false;            // No voter that could save a commit has room for it.
   std::vector<pages::PeerRoom> rooms;  // Of those voters.
   Deadline lease{};                    // A primary answers no read after this.

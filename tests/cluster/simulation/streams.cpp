@@ -37,6 +37,7 @@ Facts World::facts(const Machine& machine) const {
       .replayed = position(process.replayed),
       .oldest_log = machine.oldest_log,
       .damaged = machine.log_is_damaged,
+      .needs_damaged_log = machine.needs_damaged_log,
       .full = now < machine.disk_full_until,
       .trusted = process.trusted,
       .intact = process.intact,

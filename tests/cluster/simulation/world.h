@@ -82,6 +82,7 @@ struct Machine {
   Records log;
   Lsn oldest_log{};
   bool log_is_damaged = false;
+  bool needs_damaged_log = false;
   std::size_t durable = 0;
   Record memory;         // The newest that its disk has seen.
   Records backup;        // An earlier state of the disk.
