@@ -115,7 +115,8 @@ ParentCheck::ParentCheck(const Catalog& catalog, const Table& child, const Forei
       changed_rows_(changed_rows),
       finder_(catalog, key) {}
 
-void ParentCheck::check(const WriteContext& context, std::span<const Value> row) {
+void ParentCheck::check(const WriteContext& context, std::span<const Value> row,
+                        std::string_view row_key) {
   // Past this much, a transaction is a bulk load. Only what fails now is left for later.
   constexpr std::size_t kMostUntriedBytes = 1 << 20;
   const std::size_t nulls = gather_key(key_.columns, row, values_);
@@ -127,10 +128,10 @@ void ParentCheck::check(const WriteContext& context, std::span<const Value> row)
     KeyQueue& queue =
         deferred.queue({DeferredChecks::Kind::kHasParent, child_.oid, key_.oid, child_.oid});
     if (queue.place().end < kMostUntriedBytes || !passes(context)) {
-      note(context, queue, 0);
+      note(context, queue, 0, row_key);
     }
   } else if (contested_ || !passes(context)) {
-    note(context, noted_, changed_rows_);
+    note(context, noted_, changed_rows_, row_key);
   }
 }
 
@@ -138,12 +139,27 @@ bool ParentCheck::passes(const WriteContext& context) {
   return std::ranges::none_of(values_, &Value::is_null) && finder_.lock(context, values_);
 }
 
-void ParentCheck::note(const WriteContext& context, KeyQueue& queue, std::uint64_t row) {
+void ParentCheck::note(const WriteContext& context, KeyQueue& queue, std::uint64_t row,
+                       std::string_view row_key) {
   packed_.clear();
   for (const Value value : values_) {
     types::pack_value(value, packed_);
   }
+  if (follows_rows()) {
+    ByteWriter(packed_).sized(row_key);
+  }
   queue.add(row, packed_, context.session.deferred().make_overflow);
+}
+
+bool ParentCheck::still_has_key(const WriteContext& context, std::string_view row_key) const {
+  const txn::View view = context.transaction().newest_view();
+  std::string row;
+  if (!view.read(child_.tree, row_key, row)) {
+    return false;
+  }
+  ChildFinder finder(child_, key_, context.session.deferred().make_overflow);
+  finder.add(values_);
+  return finder.number_of({row_key, row}, view).has_value();
 }
 
 void ParentCheck::check_through(const WriteContext& context, std::uint64_t last_row,
@@ -173,8 +189,11 @@ void ParentCheck::run(const WriteContext& context, KeyQueue& noted, std::uint64_
     if (passes(context)) {
       continue;
     }
-    if (!may_be_outdated) {
+    if (!may_be_outdated || (follows_rows() && still_has_key(context, in.sized()))) {
       throw failure(context, values_);
+    }
+    if (follows_rows()) {
+      continue;
     }
     if (!orphans) {
       orphans.emplace(child_, key_, context.session.deferred().make_overflow);
@@ -183,12 +202,9 @@ void ParentCheck::run(const WriteContext& context, KeyQueue& noted, std::uint64_
     orphans->add(unpack_key(in, values_.size(), orphans->arena()));
   }
   if (orphans) {
-    // A key that is NOT VALID may have older orphans, which are not this transaction's fault.
     const txn::View view = context.transaction().begin_statement(txn::Transaction::Intent::kWrite);
-    orphans->for_each(view, false, [&](std::size_t number, const std::string& row_key) {
-      if (view.has_written(child_.tree, row_key)) {
-        throw failure(context, orphans->key(number));
-      }
+    orphans->for_each(view, false, [&](std::size_t number, const std::string& /*row_key*/) {
+      throw failure(context, orphans->key(number));
     });
   }
 }

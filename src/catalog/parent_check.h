@@ -65,8 +65,13 @@ class ParentCheck {
   bool has_work() const { return !noted_.empty(); }
   bool is_contested() const { return contested_ && has_work(); }
 
+  // A key that is NOT VALID may have older orphans, which are no fault of this transaction. So its
+  // checks name their rows, and a row that may have one waiting needs another when it moves.
+  bool follows_rows() const { return !key_.validated; }
+
   // A missing parent is looked for again by check_through(), since the statement may yet insert it.
-  void check(const WriteContext& context, std::span<const types::Value> row);
+  void check(const WriteContext& context, std::span<const types::Value> row,
+             std::string_view row_key);
   // `may_be_outdated` says that actions may have changed these rows again meanwhile.
   void check_through(const WriteContext& context, std::uint64_t last_row, bool may_be_outdated);
   void abandon() { noted_.go_back({}); }
@@ -75,7 +80,9 @@ class ParentCheck {
 
  private:
   bool passes(const WriteContext& context);
-  void note(const WriteContext& context, KeyQueue& queue, std::uint64_t row);
+  void note(const WriteContext& context, KeyQueue& queue, std::uint64_t row,
+            std::string_view row_key);
+  bool still_has_key(const WriteContext& context, std::string_view row_key) const;
   void run(const WriteContext& context, KeyQueue& noted, std::uint64_t last_row,
            bool may_be_outdated);
   SqlError failure(const WriteContext& context, std::span<const types::Value> values) const;

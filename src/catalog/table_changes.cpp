@@ -63,7 +63,7 @@ TableWriter::Impl::Duties TableWriter::Impl::plan_update() {
     }
   }
   for (ParentCheck& parent : parents_) {
-    if (touched(parent.key().columns)) {
+    if (touched(parent.key().columns, duties.may_move && parent.follows_rows())) {
       duties.parents.push_back(&parent);
     }
   }
@@ -183,13 +183,16 @@ Outcome TableWriter::Impl::update(const WriteContext& context, const txn::Entry&
   check_update(context, old, values, basis);
   const txn::Entry changed{update_->may_move ? encoder_.key(context, after_) : old.key,
                            encoder_.encode_changed(context, old, assigned_, values)};
+  const bool moves_own_row = update_->may_move && changed.key != old.key &&
+                             std::ranges::any_of(update_->parents, &ParentCheck::follows_rows) &&
+                             context.view.has_written(table_.tree, old.key);
   const Outcome outcome = write_update(context, old, changed, basis, newest);
   if (outcome == Outcome::kDone) {
     if (recorder_) {
       recorder_->update(context, old, source_for(context, basis), changed, encoder_.added());
     }
     encoder_.write_large_values(context);
-    follow_update(context, old.key, changed.key);
+    follow_update(context, old.key, changed.key, moves_own_row);
   }
   return outcome;
 }
@@ -213,7 +216,7 @@ Outcome TableWriter::Impl::write_update(const WriteContext& context, const txn::
 }
 
 void TableWriter::Impl::follow_update(const WriteContext& context, std::string_view old_key,
-                                      std::string_view new_key) {
+                                      std::string_view new_key, bool moves_own_row) {
   for (IndexEntries* index : update_->indexes) {
     const auto was = old_entry_of(context, *index, old_key);
     const auto now = index->entry_of(after_, new_key, context.arena, new_entry_);
@@ -229,8 +232,9 @@ void TableWriter::Impl::follow_update(const WriteContext& context, std::string_v
   }
   ++changed_rows_;
   for (ParentCheck* parent : update_->parents) {
-    if (differ(parent->key().columns, before_, after_)) {
-      parent->check(context, after_);
+    if (differ(parent->key().columns, before_, after_) ||
+        (moves_own_row && parent->follows_rows())) {
+      parent->check(context, after_, new_key);
     }
   }
   for (ChildAction* child : update_->children) {

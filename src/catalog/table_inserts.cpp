@@ -79,7 +79,7 @@ void TableWriter::Impl::finish_insert(const WriteContext& context, Row row,
   }
   encoder_.write_large_values(context);
   for (ParentCheck& parent : parents_) {
-    parent.check(context, row);
+    parent.check(context, row, stored.key);
   }
 }
 
@@ -110,7 +110,7 @@ void TableWriter::Impl::insert_later(const WriteContext& context, Row row, Entry
     }
   }
   for (ParentCheck& parent : parents_) {
-    parent.check(context, row);
+    parent.check(context, row, stored.key);
   }
 }
 

@@ -107,7 +107,7 @@ class TableWriter::Impl {
   txn::Outcome write_update(const WriteContext& context, const txn::Entry& old,
                             const txn::Entry& changed, txn::Basis basis, std::string& newest);
   void follow_update(const WriteContext& context, std::string_view old_key,
-                     std::string_view new_key);
+                     std::string_view new_key, bool moves_own_row);
 
   const Catalog& catalog_;
   const Table& table_;
