@@ -95,6 +95,19 @@ std::optional<Index> define_key(Edit& edit, Table& table, const ast::Constraint&
   return index;
 }
 
+SqlError deferrable_parent(const Table& parent, std::string_view key) {
+  return {sqlstate::kObjectNotInPrerequisiteState,
+          "cannot use a deferrable {} for referenced table \"{}\"", key, parent.name};
+}
+
+bool is_referenced(Edit& edit, const Table& table, const Index& index) {
+  const CatalogPtr newest = edit.catalog();
+  return std::ranges::any_of(table.referenced_by, [&](Oid oid) {
+    const Table& child = oid == table.oid ? table : newest->table(oid);
+    return std::ranges::count(child.foreign_keys, index.oid, &ForeignKey::parent_index) != 0;
+  });
+}
+
 // Takes the index that USING INDEX names out of the table.
 Index adopt_index(Edit& edit, Table& table, const ast::Constraint& constraint) {
   const auto found = std::ranges::find(table.indexes, constraint.index, &Index::name);
@@ -117,6 +130,9 @@ Index adopt_index(Edit& edit, Table& table, const ast::Constraint& constraint) {
   Index index = std::move(*found);
   table.indexes.erase(found);
   set_timing(index, constraint.timing);
+  if (index.is_deferrable() && is_referenced(edit, table, index)) {
+    throw deferrable_parent(table, "unique constraint");
+  }
   if (constraint.name.empty() || constraint.name == index.name) {
     require_new_constraint_name(table, index.name);
   } else {
@@ -197,11 +213,6 @@ std::vector<ColumnPosition> foreign_key_columns(const Table& table, const ast::N
     columns.push_back(*position);
   }
   return columns;
-}
-
-SqlError deferrable_parent(const Table& parent, std::string_view key) {
-  return {sqlstate::kObjectNotInPrerequisiteState,
-          "cannot use a deferrable {} for referenced table \"{}\"", key, parent.name};
 }
 
 void resolve_parent(ForeignKey& key, const Table& parent, const ast::Names& names) {

@@ -1,0 +1,15 @@
+# An index that a foreign key used could be made deferrable
+
+**Found by** an independent tester (a model).
+
+**How it showed.** After `ADD UNIQUE USING INDEX ... DEFERRABLE`, a child got 23503 though its parent existed.
+
+**Cause.** A foreign key looks for the one entry of a key, and a deferrable key sets duplicates aside. Adding such a foreign
+key is refused, but the same state could be reached from the index's side.
+
+**Fix.** That statement gets 55000 too. PostgreSQL 15 allows it, though it refuses to create such a foreign key, as a restore must.
+A table that is in that state already stays so: drop the constraint with CASCADE, and add both again without DEFERRABLE.
+
+**Test.** `test_an_index_that_is_referred_to_cannot_become_deferrable` in `tests/e2e/test_key_changes.py`.
+
+**Cost.** One more difference from PostgreSQL.
