@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "catalog/column_set.h"
 #include "catalog/row_reader.h"
 #include "sql/exec/bulk_insert.h"
 #include "sql/exec/modify.h"
@@ -56,6 +57,17 @@ std::vector<ColumnId> existing_then_excluded(const bound::Modify& change) {
   return both;
 }
 
+// The row is locked before its new values are known, so a key that may change counts as changed.
+txn::LockMode lock_to_assign(const catalog::Table& table, catalog::Columns assigned) {
+  for (const catalog::ColumnPosition key : catalog::key_columns(table)) {
+    if (catalog::contains(assigned, key) ||
+        catalog::overlap(table.columns[key].generated_uses, assigned)) {
+      return txn::LockMode::kUpdate;
+    }
+  }
+  return txn::LockMode::kNoKeyUpdate;
+}
+
 class Upsert final : public Modify {
  public:
   Upsert(const plan::Modify& step, const plan::Node& node, State& state)
@@ -65,6 +77,7 @@ class Upsert final : public Modify {
         conflict_layout_(existing_then_excluded(*step.change)),
         condition_(make_evaluator(clause_.condition, {state, conflict_layout_})),
         updates_(clause_.assignments, {state, conflict_layout_}),
+        lock_mode_(lock_to_assign(table_, updates_.positions())),
         reader_(table_, table_.live_columns()),
         existing_(clause_.existing.size()) {
     for (const std::vector<Value>* row : {&existing_, &table_row_}) {
@@ -113,7 +126,7 @@ class Upsert final : public Modify {
   // Returns false if the row changed before it was locked, and so may no longer conflict.
   bool update_conflict(const Batch& batch, std::size_t row) {
     const bool was_locked = locked_key_ == key_;
-    const Outcome outcome = was_locked ? Outcome::kDone : lock(txn::LockMode::kNoKeyUpdate);
+    const Outcome outcome = was_locked ? Outcome::kDone : lock(lock_mode_);
     if (outcome == Outcome::kSelfModified ||
         (outcome != Outcome::kDone && state_.view().has_changed(table_.tree, key_))) {
       throw SqlError(sqlstate::kCardinalityViolation,
@@ -125,8 +138,7 @@ class Upsert final : public Modify {
     if (outcome != Outcome::kDone) {
       // The row that the view saw may have left the key, and another have taken it since.
       const bool is_locked =
-          outcome == Outcome::kChanged ||
-          lock(txn::LockMode::kNoKeyUpdate, txn::Basis::kNewest) == Outcome::kDone;
+          outcome == Outcome::kChanged || lock(lock_mode_, txn::Basis::kNewest) == Outcome::kDone;
       locked_key_ = is_locked ? std::optional(key_) : std::nullopt;
       return false;
     }
@@ -154,6 +166,7 @@ class Upsert final : public Modify {
   const std::vector<ColumnId> conflict_layout_;
   EvaluatorPtr condition_;
   Assignments updates_;
+  const txn::LockMode lock_mode_;
   catalog::RowReader reader_;
   std::vector<Value> existing_;
   std::vector<const Value*> conflict_columns_;
