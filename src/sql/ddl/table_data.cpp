@@ -112,6 +112,23 @@ void require_newest_rows(Edit& edit, const txn::View& view, const Table& table) 
   }
 }
 
+// A row that fails the build may have been mended since the snapshot, and then a retry succeeds.
+void build_from_newest_rows(Edit& edit, const Table& table,
+                            absl::FunctionRef<void(const txn::View&)> build) {
+  const txn::View view = view_for_build(edit);
+  try {
+    build(view);
+  } catch (const SqlError& error) {
+    if (const std::string_view code = error.state.code;
+        code.starts_with("22") || code.starts_with("23") ||
+        error.state == sqlstate::kProgramLimitExceeded) {
+      require_newest_rows(edit, view, table);
+    }
+    throw;
+  }
+  require_newest_rows(edit, view, table);
+}
+
 // Commits queue behind whatever log is on its way to the replicas, so a build beside writers keeps
 // only a little there. It then goes as fast as the links and disks allow.
 class Pacer {
@@ -247,20 +264,16 @@ class NewRows {
   const catalog::WriteContext context_;
 };
 
-TreeId copy_rows(Edit& edit, const RowSource& source, const Table& table) {
-  const txn::View view = view_for_build(edit);
+TreeId copy_rows(Edit& edit, const txn::View& view, const RowSource& source, const Table& table) {
   NewRows rows(edit, view, source, table);
   if (keeps_order(view, source, table)) {
-    const TreeId tree = edit.transaction().build_tree([&] { return rows.next(); });
-    require_newest_rows(edit, view, table);
-    return tree;
+    return edit.transaction().build_tree([&] { return rows.next(); });
   }
   std::deque<exec::Sorter> sorters;
   exec::Sorter& sorter = sorters.emplace_back(edit.context().workspace);
   while (const std::optional<txn::Entry> entry = rows.next()) {
     sorter.add(entry->key, entry->value);
   }
-  require_newest_rows(edit, view, table);
   sorter.finish();
   return build_sorted(edit, sorters, *table.primary_key(), [&](const txn::Entry& entry) {
     return duplicate_error(edit, table, *table.primary_key(), entry, edit.transaction());
@@ -314,9 +327,8 @@ void build_index(Edit& edit, const Table& table, Index& index) {
     return build_index_despite_misfits(edit, table, index);
   }
   clear_fault(index);
-  const txn::View view = view_for_build(edit);
-  build_index(edit, view, table, index);
-  require_newest_rows(edit, view, table);
+  build_from_newest_rows(edit, table,
+                         [&](const txn::View& view) { build_index(edit, view, table, index); });
 }
 
 void build_index_despite_misfits(Edit& edit, const Table& table, Index& index) {
@@ -380,7 +392,9 @@ void rewrite_table(Edit& edit, const Table& old, Table& table, const RowSource& 
   }
   forget_old_layouts(table);
   table.large_value_tree = edit.transaction().create_tree();
-  table.tree = copy_rows(edit, source, table);
+  build_from_newest_rows(edit, table, [&](const txn::View& view) {
+    table.tree = copy_rows(edit, view, source, table);
+  });
   for (Index& index : table.indexes) {
     if (index.is_primary()) {
       index.tree = table.tree;
