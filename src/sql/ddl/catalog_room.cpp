@@ -85,20 +85,21 @@ std::size_t bytes_of(const catalog::Catalog& catalog) {
 
 CatalogRoom::CatalogRoom(const Context& context, For purpose)
     : session_(context.session),
-      share_(runtime::heap::share_of_the_catalog() / 8 * (purpose == For::kRights ? 9 : 8)) {
+      is_restoring_(context.is_restoring),
+      share_(runtime::heap::share_of_the_catalog() / 8 *
+             ((is_restoring_ ? 16 : 8) + (purpose == For::kRights ? 1 : 0))) {
   // It cannot be much larger than the heap that holds it, so most statements measure nothing.
-  if (!context.unlimited_catalog &&
-      runtime::heap::usage().used > static_cast<std::int64_t>(share_ / 2)) {
+  if (runtime::heap::usage().used > static_cast<std::int64_t>(share_ / 2)) {
     const std::size_t bytes = bytes_of(*session_.newest_catalog());
     full_at_ = is_full(bytes) ? std::optional(bytes) : std::nullopt;
   }
 }
 
 // What other transactions have added, or old versions still hold, shows only in the whole heap.
-// Beside a small catalog, a full heap is the work of queries.
+// Beside a small catalog, a full heap is the work of queries, and in a restore of its loads.
 bool CatalogRoom::is_full(std::size_t bytes) const {
   const runtime::heap::Usage heap = runtime::heap::usage();
-  return bytes > share_ || (bytes > share_ / 4 && heap.used > heap.limit);
+  return bytes > share_ || (!is_restoring_ && bytes > share_ / 4 && heap.used > heap.limit);
 }
 
 void CatalogRoom::require() const {

@@ -26,6 +26,7 @@ class CatalogRoom {
   bool is_full(std::size_t bytes) const;
 
   catalog::Session& session_;
+  const bool is_restoring_;  // Doubles the share, which the heap can still hold.
   const std::size_t share_;
   std::optional<std::size_t> full_at_;
 };

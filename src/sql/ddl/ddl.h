@@ -35,7 +35,7 @@ struct Context {
   // A new index takes the rows as they are, and is not valid if some do not fit it.
   bool as_stored = false;
   // A superuser is restoring a dump, whose definitions a node has held before.
-  bool unlimited_catalog = false;
+  bool is_restoring = false;
   // If set, it is called for each entry of a new tree, and may throw.
   std::function<void()> watch_room;
 };

@@ -1,8 +1,10 @@
 // Rows that come from no tree: VALUES, system tables, COPY's data and set-returning functions.
+#include <optional>
 #include <utility>
 
 #include "runtime/heap.h"
 #include "sql/exec/operator.h"
+#include "sql/exec/row_store.h"
 #include "types/array.h"
 
 namespace baton::sql::exec {
@@ -59,30 +61,37 @@ class VirtualScan final : public Operator, private catalog::RowSink {
       : Operator(node, state),
         table_(*step.table->table),
         positions_(positions_of(step.table->columns, layout())),
-        rows_(layout().size()),
-        output_(layout(), layout()) {}
+        rows_(layout().size()) {}
 
  private:
   void start() override { next_row_ = 0; }
 
   Batch produce(std::size_t wanted) override {
-    if (!std::exchange(computed_, true)) {
+    if (!stored_) {
       runtime::heap::favour();
       const Context& context = *state_.context;
+      stored_.emplace(context.workspace, positions_.size());
       table_.virtual_rows(
           {table_, *state_.plan->catalog, context.view, context.session, context.facts, bytes_},
           *this);
+      store_rows();
     }
-    const std::size_t count = std::min(wanted, count_ - next_row_);
-    return output_.from(rows_.batch(count_), std::exchange(next_row_, next_row_ + count), count);
+    const Batch batch =
+        next_row_ < stored_->size() ? reader_.read(*stored_, next_row_, wanted) : Batch{};
+    next_row_ += batch.rows;
+    return batch;
   }
+
+  void store_rows() { stored_->append(rows_.batch(std::exchange(count_, 0))); }
 
   void add(std::span<const Value> row) override {
     rows_.reserve(count_ + 1, count_);
     for (std::size_t column = 0; column < positions_.size(); ++column) {
       rows_[column][count_] = row[positions_[column]];
     }
-    ++count_;
+    if (++count_ == kBatchRows) {
+      store_rows();
+    }
   }
 
   bool release() override { return false; }
@@ -90,10 +99,10 @@ class VirtualScan final : public Operator, private catalog::RowSink {
   const catalog::Table& table_;
   const std::vector<std::size_t> positions_;
   Arena bytes_;
-  Columns rows_;
-  Picker output_;
-  bool computed_ = false;
+  Columns rows_;  // The `count_` that are not stored yet.
   std::size_t count_ = 0;
+  std::optional<RowStore> stored_;
+  RowStore::Reader reader_;
   std::size_t next_row_ = 0;
 };
 

@@ -105,8 +105,7 @@ ddl::Context ddl_context(Environment& env) {
                          const Environment::Running running(env, catalog, view);
                          run();
                        }};
-  context.unlimited_catalog =
-      is_superuser && env.settings.current()->find("baton.restoring") == "on";
+  context.is_restoring = is_superuser && env.settings.current()->find("baton.restoring") == "on";
   return context;
 }
 
