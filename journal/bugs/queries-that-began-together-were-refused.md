@@ -14,6 +14,13 @@ ended. So the overshoot grows by 8 MB at most. Counting an expected size for eac
 considered, and would have made ordinary reports take turns sooner. The first attempt
 named that statement even in an empty heap, where it lost its turn and then kept the others out; its own test showed that.
 
-**Test.** `HeapQueue.SmallStatementsThatBeganTogetherAllFinishHoweverFarTheyOvershot`, and that test, unchanged.
+That left a second way, seen in about one burst of twenty: a statement that had begun, and held 37 kB, was turned away
+because the heap was a quarter overfull. Stopping helpers sooner changed nothing, and nor did letting fewer begin: the
+overshoot is one step of every statement that is running. Now only so many begin without a turn, one for each free
+megabyte, and none that has begun is turned away for a crowd. Then 116 bursts had no refusal, and peaked at 334 MB of 351.
 
-**Cost.** None expected; not measured.
+**Test.** `HeapQueue.SmallStatementsThatBeganTogetherAllFinishHoweverFarTheyOvershot`,
+`NotAllOfACrowdBeginAtOnceThoughTheHeapIsEmpty`, `ACrowdTurnsAwayNewcomersButNotAStatementThatWasLetIn` with a fuller heap,
+and that test, unchanged.
+
+**Cost.** Beyond about 45 costly statements at once with 256 MB, or 85 with 1 GB, the next ones take turns. Not timed.

@@ -28,7 +28,7 @@ struct Claim : boost::intrusive::list_base_hook<> {
   bool is_favoured = false;
   bool is_helper = false;
   bool has_turn = false;
-  bool is_admitted = false;  // Such tasks cannot keep coming while the heap is tight.
+  bool is_admitted = false;  // There are only so many of these (begin_costly_work).
   bool had_turn = false;     // In this request.
   Deadline asked;
   Answer answer = Answer::kGranted;
@@ -48,6 +48,8 @@ constexpr std::int64_t kConnectionHeapBytes = 8 << 10;
 constexpr std::int64_t kAllowanceBytes = 32 << 10;
 // One that holds no more has little besides its plan, and is the last to be turned away.
 constexpr std::int64_t kBarelyBegunBytes = 256 << 10;
+// What a costly statement may take before it first asks.
+constexpr std::int64_t kFirstStepBytes = kLargeBytes;
 // A task is expected to grow by twice what it has, and by this much at least.
 constexpr std::int64_t kLeastGrowthBytes = 3 << 20;
 // Beyond the limit, for one task to finish when waiters hold the rest, and again for the favoured.
@@ -65,6 +67,7 @@ constexpr Duration kPatience = 20s;
 alignas(kCacheLineBytes) std::atomic<std::int64_t> used = 0;
 std::atomic<std::int64_t> limit = std::numeric_limits<std::int64_t>::max() / 2;
 std::atomic<std::int64_t> budget = limit.load();  // The part of the limit that is for queries.
+std::atomic<std::int64_t> admitted = 0;           // Costly statements that are under way.
 std::atomic<std::size_t> most_kept = SIZE_MAX / 2;
 std::atomic<std::size_t> worker_share = SIZE_MAX / 2;
 
@@ -171,11 +174,11 @@ class Queue {
   static bool is_worth_waiting(const Claim& claim, const Load& load) {
     const std::int64_t all = budget.load();
     const bool is_crowded =
-        claim.is_admitted || claim.held <= kBarelyBegunBytes
+        claim.held <= kBarelyBegunBytes
             ? room() < -all / 4
             : room() < -all / 8 || (room() < 0 && load.held_by_waiters > all / 4);
     return claim.held + claim.wanted <= all &&
-           (claim.had_turn || claim.held <= kAllowanceBytes || !is_crowded);
+           (claim.had_turn || claim.is_admitted || claim.held <= kAllowanceBytes || !is_crowded);
   }
 
   static bool may_go(const Claim& claim, const Load& load) {
@@ -321,11 +324,18 @@ class Queue {
 
 Queue queue;
 
+void end_admission(Account& account) {
+  if (std::exchange(account.is_admitted, false)) {
+    --admitted;
+  }
+}
+
 }  // namespace
 
 Account::Account() = default;
 
 Account::~Account() {
+  end_admission(*this);
   if (claim) {
     queue.end_turn(*claim, Keeps::kNothing);
   }
@@ -391,13 +401,18 @@ void make_room(std::size_t bytes) {
   tally.told += wanted;  // The allocation that follows has been counted already.
 }
 
+// Whoever begins is never turned away for a crowd, so a crowd may not all begin.
 void begin_costly_work() {
+  Account* const account = tally.account;
+  if (account == nullptr) {
+    return;
+  }
   if (is_tight()) {
     make_room(kBarelyBegunBytes);
+  } else if (!account->is_admitted && admitted * kFirstStepBytes > spare_room()) {
+    make_room(kFirstStepBytes);
   }
-  if (tally.account != nullptr) {
-    tally.account->is_admitted = true;
-  }
+  admitted += std::exchange(account->is_admitted, true) ? 0 : 1;
 }
 
 void require_ease() {
@@ -424,7 +439,8 @@ void settle(Keeps keeps) {
   if (account == nullptr) {
     return;
   }
-  account->is_favoured = account->is_admitted = false;
+  account->is_favoured = false;
+  end_admission(*account);
   if (account->claim) [[unlikely]] {
     queue.end_turn(*account->claim, keeps);
     detail::tell();

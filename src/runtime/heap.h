@@ -95,7 +95,8 @@ inline void make_room() {
 }
 // For the allocator and yield_point(), which do not know what their caller holds.
 void make_room_if_refusable(std::size_t bytes);
-// Waits for a turn if they are being taken, while the statement still holds next to nothing.
+// Waits for a turn if they are being taken or very many have begun, while the statement still holds
+// next to nothing.
 void begin_costly_work();
 // For what would outlast its statement. Throws 53200 at once if the heap is tight.
 void require_ease();

@@ -77,7 +77,7 @@ TEST_F(HeapQueue, ACrowdTurnsAwayNewcomersButNotAStatementThatWasLetIn) {
         begin_costly_work();
       }
       const Unmeasured held(kMegabyte / 2);
-      std::jthread([&] { leave_free(-16 * kMegabyte); }).join();
+      std::jthread([&] { leave_free(-32 * kMegabyte); }).join();
       EXPECT_EQ(ask_for(10 * kMegabyte), was_let_in ? Outcome::kWaits : Outcome::kRefused);
     });
   }
@@ -119,6 +119,29 @@ TEST_F(HeapQueue, SmallStatementsThatBeganTogetherAllFinishHoweverFarTheyOversho
     }
   }
   EXPECT_EQ(finished, kStatements);
+}
+
+TEST_F(HeapQueue, NotAllOfACrowdBeginAtOnceThoughTheHeapIsEmpty) {
+  constexpr int kCrowd = 200;
+  int arrived = 0;
+  int begun = 0;
+  int begun_together = 0;
+  {
+    Scheduler scheduler(1);
+    for (int i = 0; i < kCrowd; ++i) {
+      scheduler.spawn([&] {
+        begun_together = ++arrived == kCrowd ? begun : begun_together;
+        begin_costly_work();
+        detail::tell();
+        ++begun;
+        while (arrived < kCrowd) {
+          sleep_for(std::chrono::milliseconds(1));
+        }
+      });
+    }
+  }
+  EXPECT_EQ(begun, kCrowd);
+  EXPECT_LT(begun_together, kCrowd - 1);
 }
 
 TEST(Heap, AThreadThatEndsLeavesNothingUncounted) {
