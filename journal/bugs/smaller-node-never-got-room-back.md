@@ -7,7 +7,7 @@
 **Cause.** Only the drop's record could free room there, and replay had no room to reach it. If the node still reported, its old snapshot also kept the table on the others.
 
 **Fix.** A node that has been out of room for 60 s holds no versions. While it is out of room it asks the voters what they hold, and gives its folder up if a copy would be much smaller and would fit.
-Two other voters that have room must have all its log on their disks, so two full voters never count on each other. A page server's shards must be on others too. A copy that has itself run out of room is begun
+Two other voters that have room must have all its log on their disks, so two full voters never count on each other. A page server's shards must be [on two others](full-server-erased-the-last-good-page.md). A copy that has itself run out of room is begun
 again in the same way.
 
 A store cannot close while its writes wait for room. So the folder is first marked as a partial copy, and such writes are then dropped until it is empty. Ending the process instead was set aside, since

@@ -30,8 +30,8 @@ bool is_copy_smaller(const Inventory& own, std::uint64_t room,
   std::uint64_t folder = 0;  // Any voter may be the one to send it.
   std::uint64_t shards = 0;
   for (const Inventory& peer : peers) {
-    if (peer.sound && peer.shards != 0) {
-      shards = std::max(shards, peer.page_bytes / peer.shards * own.shards);
+    if (peer.sound && peer.shards != pages::ShardSet::kNone) {
+      shards = std::max(shards, peer.page_bytes / count(peer.shards) * count(own.shards));
     } else if (peer.leads || (peer.sound && !peer.page_server)) {
       folder = std::max(folder, peer.page_bytes + peer.log_bytes);
     }
@@ -47,6 +47,18 @@ bool is_log_on_two_voters(const Testimony& own, const std::vector<Inventory>& pe
                   Tip{peer.durable.last_epoch(), peer.durable.end} >= own.tip() &&
                   !own.goes_beyond(peer.durable) && !own.was_given_up_by(peer.durable);
          }) >= 2;
+}
+
+bool are_shards_on_two_others(pages::ShardSet own, const std::vector<Inventory>& peers) {
+  pages::ShardSet once{};
+  pages::ShardSet twice{};
+  for (const Inventory& peer : peers) {
+    if (peer.sound) {
+      twice = twice | (once & peer.shards);
+      once = once | peer.shards;
+    }
+  }
+  return own - twice == pages::ShardSet::kNone;
 }
 
 FreshStart::FreshStart(Desk& desk, StoreKeeper& keeper, Following& following, Peers& peers,
@@ -67,9 +79,12 @@ Inventory FreshStart::take_inventory() {
     const Lsn redo = store.storage().last_checkpoint().redo;
     const Lsn needed = std::min(redo, log.kept_for_consumers().value_or(redo));
     inventory.log_bytes = log.appended() - std::max(needed, log.oldest());
-    inventory.shards = inventory.page_server ? count(store.storage().holdings().held()) : 0;
+    const pages::Holdings& holdings = store.storage().holdings();
+    inventory.shards = inventory.page_server ? holdings.held() : pages::ShardSet::kNone;
+    const bool is_damaged = keeper_.is_damaged() || !holdings.lost_pages().empty();
     const std::scoped_lock lock(desk_.mutex);
-    inventory.sound = desk_.trusted && !keeper_.storage_options().disk->is_out_of_room();
+    inventory.sound =
+        desk_.trusted && !is_damaged && !keeper_.storage_options().disk->is_out_of_room();
     inventory.leads = desk_.duty.lead;
     const Lsn durable = log.durable();
     inventory.durable = log.history().before(durable);
@@ -129,8 +144,9 @@ void FreshStart::consider() {
   const pages::StorageOptions& folder = keeper_.storage_options();
   const std::vector<Inventory> peers = ask_peers();
   const auto [page_bytes, log_bytes] = pages::measure_folder(folder.dir);
-  if (!is_copy_smaller(take_inventory(), io::free_bytes_at(folder.dir) + page_bytes + log_bytes,
-                       peers)) {
+  const Inventory own = take_inventory();
+  if (!is_copy_smaller(own, io::free_bytes_at(folder.dir) + page_bytes + log_bytes, peers) ||
+      !are_shards_on_two_others(own.shards, peers)) {
     return;
   }
   const txn::Store* spared = nullptr;

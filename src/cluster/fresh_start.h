@@ -1,8 +1,8 @@
 // A follower that has run out of room cannot replay as far as the drop that would give it some. So
 // once a copy would be much smaller than what it must keep, and would fit, it gives its folder up.
 //
-// Invariant: it does so only while two voters have all its log on their disks, and as a page server
-// only while others have its shards.
+// Invariant: it does so only while two others have all its log, and two each of its pages. One is
+// not enough, since that may have damage which nobody has read yet.
 #pragma once
 
 #include <cstdint>
@@ -13,17 +13,19 @@
 #include "cluster/desk.h"
 #include "cluster/following.h"
 #include "cluster/store_keeper.h"
+#include "pages/shards.h"
 
 namespace baton::cluster {
 
 // What a node's disk holds.
 struct Inventory {
-  bool sound = false;  // Trusted, and not out of room, so it is not about to give its own data up.
+  // Trusted, with no known damage and not out of room, so it is not about to give its own data up.
+  bool sound = false;
   bool leads = false;
   bool page_server = false;
   log::History durable;
   std::uint64_t page_bytes = 0;
-  unsigned shards = 0;          // Of a page server.
+  pages::ShardSet shards{};     // Of a page server.
   std::uint64_t log_bytes = 0;  // That a start, or a slot, needs.
 };
 
@@ -34,6 +36,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Inventory, sound, leads, page_server, durable
 // copy.
 bool is_copy_smaller(const Inventory& own, std::uint64_t room, const std::vector<Inventory>& peers);
 bool is_log_on_two_voters(const Testimony& own, const std::vector<Inventory>& peers);
+bool are_shards_on_two_others(pages::ShardSet own, const std::vector<Inventory>& peers);
 
 // Has a thread of its own, since the steward's may be waiting for room.
 class FreshStart {

@@ -55,6 +55,7 @@ class StoreKeeper {
   void set_writable() { writable_ = true; }
   void set_readable_at(Lsn position) { readable_at_ = position; }
   void forfeit();
+  bool is_damaged() const { return folder_.damaged(); }
   bool readable() const { return readable_; }
   void add_facts(Facts& facts);
   // `obstacle` is what clients are told if they are refused.

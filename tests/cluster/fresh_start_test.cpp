@@ -5,6 +5,8 @@
 namespace baton::cluster {
 namespace {
 
+using pages::ShardSet;
+
 constexpr std::uint64_t kMegabyte = 1 << 20;
 constexpr log::EpochStart kFirst{Epoch{1}, log::kLogStart};
 
@@ -29,13 +31,24 @@ TEST(FreshStart, ALogIsGivenUpOnlyIfTwoVotersHaveAllOfIt) {
   EXPECT_FALSE(suffices({.sound = true, .page_server = true, .durable = own.history}));
 }
 
+TEST(FreshStart, AShardIsGivenUpOnlyIfTwoSoundServersHaveIt) {
+  const auto server = [](std::uint64_t shards, bool sound = true) {
+    return Inventory{.sound = sound, .page_server = true, .shards = ShardSet{shards}};
+  };
+  const ShardSet own{0b11};
+  EXPECT_TRUE(are_shards_on_two_others(own, {server(0b111), server(0b01), server(0b10)}));
+  EXPECT_FALSE(are_shards_on_two_others(own, {server(0b11), server(0b01)}));
+  EXPECT_FALSE(are_shards_on_two_others(own, {server(0b11), server(0b11, false)}));
+  EXPECT_TRUE(are_shards_on_two_others(ShardSet::kNone, {}));
+}
+
 TEST(FreshStart, ACopyMustBeMuchSmallerAndFit) {
-  const Inventory own{.page_bytes = 500 * kMegabyte, .shards = 32};
+  const Inventory own{.page_bytes = 500 * kMegabyte, .shards = ShardSet{0xffff'ffff}};
   const auto primary = [](std::uint64_t megabytes) {
     return Inventory{.sound = true, .leads = true, .page_bytes = megabytes * kMegabyte};
   };
   const auto server = [](std::uint64_t megabytes) {
-    return Inventory{.sound = true, .page_bytes = megabytes * kMegabyte, .shards = 64};
+    return Inventory{.sound = true, .page_bytes = megabytes * kMegabyte, .shards = ShardSet::kAll};
   };
   EXPECT_TRUE(is_copy_smaller(own, 600 * kMegabyte, {primary(400)}));
   EXPECT_FALSE(is_copy_smaller(own, 600 * kMegabyte, {primary(450)}));
