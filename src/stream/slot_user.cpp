@@ -41,6 +41,32 @@ std::string checked(const std::string& name) {
   return name;
 }
 
+// A replica obeys a cancel only until its request leaves.
+bool was_not_sent(txn::Store& store, const SqlError& error) {
+  return error.state == sqlstate::kQueryCanceled && !store.is_primary();
+}
+
+std::optional<SqlError> try_to_release(txn::Store& store, const txn::Slot& slot, std::int32_t pid) {
+  try {
+    store.slots().perform({Kind::kRelease, slot, pid});
+    return std::nullopt;
+  } catch (const SqlError& error) {
+    spdlog::debug("slot {} was released without an answer: {}", slot.name, error.message);
+    return error;
+  }
+}
+
+// Returns whether it was answered. One cancel does not stop it, and is left for the statement.
+bool release_quietly(txn::Store& store, const txn::Slot& slot, std::int32_t pid) {
+  const std::optional<SqlError> error = try_to_release(store, slot, pid);
+  if (!error || !was_not_sent(store, *error)) {
+    return !error;
+  }
+  const bool is_answered = !try_to_release(store, slot, pid);
+  runtime::Task::current().interrupt(*error);
+  return is_answered;
+}
+
 }  // namespace
 
 SlotUser::~SlotUser() {
@@ -57,12 +83,6 @@ Lsn SlotUser::create(const std::string& name, bool temporary, txn::Transaction& 
   try {
     return make_ready(claim, waiter, take_snapshot);
   } catch (const SqlError& error) {
-    if (error.state == sqlstate::kQueryCanceled) {
-      // The last request may be the one that was stopped. A release with no progress frees the
-      // name.
-      claim.slot_.confirmed = Lsn{};
-      claim.released_ = false;
-    }
     // A primary drops an unfinished slot of whose maker it has not heard.
     if (error.state != sqlstate::kUndefinedObject) {
       throw;
@@ -119,11 +139,7 @@ void SlotUser::release_held(bool with_progress) {
     if (!with_progress) {
       slot.confirmed = slot.restart = Lsn{};
     }
-    try {
-      store_.slots().perform({Kind::kRelease, slot, pid_});
-    } catch (const SqlError& error) {
-      spdlog::debug("slot {} was released without an answer: {}", slot.name, error.message);
-    }
+    release_quietly(store_, slot, pid_);
   }
 }
 
@@ -145,10 +161,8 @@ SlotClaim::SlotClaim(SlotUser& user, const txn::SlotRequest& first)
       logged_(slot_.confirmed) {}
 
 SlotClaim::~SlotClaim() {
-  try {
-    release();
-  } catch (const SqlError& error) {
-    spdlog::debug("slot {} was released without an answer: {}", slot_.name, error.message);
+  if (!released_ && release_quietly(user_.store_, slot_, pid_)) {
+    user_.has_news_ = true;
   }
 }
 
@@ -213,10 +227,17 @@ void SlotClaim::hand_over(Lsn confirmed, Lsn restart) {
 }
 
 void SlotClaim::release() {
-  if (!std::exchange(released_, true)) {
-    slots_.perform({Kind::kRelease, slot_, pid_});
-    user_.has_news_ = true;
+  if (std::exchange(released_, true)) {
+    return;
   }
+  if (const std::optional<SqlError> error = try_to_release(user_.store_, slot_, pid_)) {
+    if (was_not_sent(user_.store_, *error)) {
+      slot_.confirmed = slot_.restart = Lsn{};  // That also frees an unfinished slot's name.
+      release_quietly(user_.store_, slot_, pid_);
+    }
+    throw SqlError(*error);
+  }
+  user_.has_news_ = true;
 }
 
 }  // namespace baton::stream

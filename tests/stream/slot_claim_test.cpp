@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "runtime/task.h"
 #include "stream/slot_user.h"
 #include "support/sql_state.h"
 #include "support/temp_dir.h"
@@ -29,6 +30,16 @@ class SlotClaimTest : public testing::Test {
     replica_.log().follow_saved(from + bytes.size());
     ASSERT_TRUE(replica_.wait_published(from + bytes.size(), kNever));
   }
+  void cancel_instead_of_cutting() {
+    replica_.slots().set_forwarder([this](const std::string& request) {
+      if (std::exchange(is_cut_, false)) {
+        throw SqlError(sqlstate::kQueryCanceled, "cancelled before it was sent");
+      }
+      std::string answer = primary_->slots().answer(request);
+      pass_log_on();
+      return answer;
+    });
+  }
   txn::StoreOptions options(const char* name) const {
     return {.storage = {.dir = dir_.path() / name, .memory_bytes = 32 << 20}};
   }
@@ -50,14 +61,7 @@ TEST_F(SlotClaimTest, OnceItHasRunOutItGoesOnOnlyWhileNoLogComes) {
 }
 
 TEST_F(SlotClaimTest, ACreationThatIsCancelledAtItsLastRequestFreesTheName) {
-  replica_.slots().set_forwarder([this](const std::string& request) {
-    if (std::exchange(is_cut_, false)) {
-      throw SqlError(sqlstate::kQueryCanceled, "cancelled before it was sent");
-    }
-    std::string answer = primary_->slots().answer(request);
-    pass_log_on();
-    return answer;
-  });
+  cancel_instead_of_cutting();
   txn::Transaction waiter(replica_);
   const auto create = [&](bool is_cancelled) {
     SlotUser(replica_, 2).create("new", false, waiter, [&] {
@@ -67,6 +71,30 @@ TEST_F(SlotClaimTest, ACreationThatIsCancelledAtItsLastRequestFreesTheName) {
   };
   EXPECT_EQ(test::state_of([&] { create(true); }), "57014");
   EXPECT_EQ(test::state_of([&] { create(false); }), "none");
+}
+
+TEST_F(SlotClaimTest, ACancelledReleaseFreesTheSlotAndDoesNotMoveIt) {
+  cancel_instead_of_cutting();
+  SlotUser user(replica_, 2);
+  SlotClaim claim(user, "s");
+  const Lsn before = claim.slot().confirmed;
+  claim.confirm(before + 1, claim.slot().restart, before + 1);
+  is_cut_ = true;
+  EXPECT_EQ(test::state_of([&] { claim.release(); }), "57014");
+  SlotUser other(*primary_, 3);
+  EXPECT_EQ(SlotClaim(other, "s").slot().confirmed, before);
+}
+
+TEST_F(SlotClaimTest, ACancelAsAClaimEndsFreesTheSlotAndStaysPending) {
+  cancel_instead_of_cutting();
+  SlotUser user(replica_, 2);
+  {
+    const SlotClaim claim(user, "s");
+    is_cut_ = true;
+  }
+  EXPECT_EQ(test::state_of([] { runtime::Task::current().check_interrupt(); }), "57014");
+  SlotUser other(*primary_, 3);
+  EXPECT_EQ(test::state_of([&] { const SlotClaim claim(other, "s"); }), "none");
 }
 
 }  // namespace
