@@ -15,4 +15,5 @@ gets no message. A creation that is cancelled as a replica sends its last reques
 **Test.** The tests on slots in `tests/pgwire/untold_effects_test.cpp`, and the last in
 `tests/stream/slot_claim_test.cpp`.
 
-**Cost.** A statement that changes a slot and then goes on is cancelled up to three seconds late.
+**Cost.** A statement that changes a slot and then goes on is cancelled up to three seconds late. That has
+[since](cancelled-setval-takes-effect.md) become one.

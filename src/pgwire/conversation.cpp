@@ -7,7 +7,6 @@
 #include "base/ids.h"
 #include "runtime/heap.h"
 #include "runtime/task.h"
-#include "txn/slots.h"
 
 namespace baton::pgwire {
 namespace {
@@ -85,13 +84,14 @@ void Conversation::ignoring_cancel(Wait wait) {
   }
 }
 
-// An error would be taken to mean that the slot is as it was.
+// An error would be taken to mean that nothing happened.
 void Conversation::run() {
   try {
     serve();
   } catch (const SqlError&) {
-    if (session_.has_untold_slot_change()) {
-      throw txn::slot_outcome_unknown();
+    if (session_.has_untold_effect()) {
+      throw SqlError(sqlstate::kTransactionResolutionUnknown, "a statement may have taken effect")
+          .fatal();
     }
     throw;
   }
@@ -135,9 +135,10 @@ void Conversation::handle(Message message) {
   }
 }
 
-// An error just after a commit would be taken for its outcome.
+// An error just after a commit, or after what else cannot be undone, would be taken for its
+// outcome.
 void Conversation::flush_between_steps() {
-  if (session_.has_just_committed()) {
+  if (session_.has_just_committed() || session_.has_untold_effect()) {
     ignoring_cancel([&] { channel_.flush(); });
   } else {
     session_.await_held();

@@ -169,6 +169,10 @@ BatchWait::~BatchWait() {
 void sleep_for(Duration duration, Interruptible interruptible) {
   Task& task = Task::current();
   const Deadline deadline = after(duration);
+  if (interruptible == Interruptible::kYes) {
+    task.resume_interrupts();
+    task.check_interrupt();
+  }
   while (Clock::now() < deadline) {
     if (interruptible == Interruptible::kYes) {
       task.check_interrupt();

@@ -344,6 +344,8 @@ void LockTable::withdraw(Locker& locker, const Grant& grant) {
 void LockTable::wait(Locker& locker, const Grant& grant, const Limits& limits) {
   absl::Cleanup on_error = [&] { withdraw(locker, grant); };
   runtime::Task& task = runtime::Task::current();
+  task.resume_interrupts();
+  task.check_interrupt();
   Deadline deadlock_check = after(kFirstDeadlockCheck);
   Courtesy courtesy;
   while (true) {

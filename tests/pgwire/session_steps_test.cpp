@@ -47,8 +47,8 @@ TEST_F(SessionSteps, ACancelDuringOneOfAStatementsOwnCommitsStopsThatStatement) 
   const ScheduleHook hook("commit.appended",
                           [] { runtime::Task::current().interrupt(sql::cancelled_by_user()); });
   EXPECT_THAT(RawClient(server.conninfo()).exchange(query("DELETE FROM t")), Not(HasSubstr("E(")));
-  EXPECT_THAT(run("SELECT pg_logical_emit_message(false, 'topic', 'text')"),
-              Not(HasSubstr("C(SELECT 1)")));
+  EXPECT_THAT(run("SELECT pg_logical_emit_message(false, 'topic', 'text'), pg_sleep(600)"),
+              EndsWith("E(57014) Z(I)"));
 }
 
 TEST_F(SessionSteps, StatementsBeforeARefusedOneRun) {

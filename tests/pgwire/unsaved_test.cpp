@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <latch>
+#include <semaphore>
 #include <thread>
 
 #include "base/schedule_point.h"
@@ -196,6 +197,25 @@ TEST_F(Unsaved, ASavepointIsMadeThoughASchemaChangeIsNotYetSaved) {
   EXPECT_EQ(saver.exchange(pipelined("SAVEPOINT s") + pipelined("SHOW timezone") + sync()),
             "1 2 C(SAVEPOINT) E(55P03) Z(E)");
   EXPECT_EQ(saver.exchange(query("ROLLBACK TO s")), "C(ROLLBACK) Z(T)");
+}
+
+// The pause outlasts the time that a statement is given to end.
+TEST_F(Unsaved, ACancelledSetvalWaitsForTheLogAndSucceeds) {
+  replica.resume();
+  observer->exchange(query("CREATE SEQUENCE s"));
+  replica.pause();
+  std::counting_semaphore<> made(0);
+  const ScheduleHook hook("effect.made", [&] { made.release(); });
+  observer->send(query("SELECT setval('s', 5)"));
+  next->send(pipelined("SELECT setval('s', 6)") + message('H') + sync());
+  made.acquire();
+  made.acquire();
+  cancel(*observer);
+  cancel(*next);
+  std::this_thread::sleep_for(std::chrono::milliseconds(1200));
+  replica.resume();
+  EXPECT_EQ(observer->receive(), "T(setval) D(5) C(SELECT 1) Z(I)");
+  EXPECT_EQ(next->receive(), "1 2 D(6) C(SELECT 1) Z(T)");
 }
 
 TEST_F(Unsaved, AnUnknownOutcomeIsNeitherSuccessNorFailure) {

@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "base/schedule_point.h"
 #include "pgwire/raw_client.h"
 #include "sql/session/activity.h"
@@ -24,6 +26,11 @@ class UntoldEffects : public testing::Test {
     client.send(query(text));
     lease.begin_round({}, after(60s));
     cancel(client);
+  }
+
+  static void cancel_self() { runtime::Task::current().interrupt(sql::cancelled_by_user()); }
+  bool holds_a_lock() {
+    return run("SELECT FROM pg_locks WHERE locktype = 'advisory'") != "T C(SELECT 0) Z(I)";
   }
 
   void confirm_all() { lease.confirm(Round{UINT64_MAX - 1}); }
@@ -53,26 +60,81 @@ TEST_F(UntoldEffects, ALockThatWasFlushedToTheClientOutlastsALaterWithdrawal) {
   EXPECT_THAT(run("SELECT pg_advisory_unlock(1)"), HasSubstr("D(t)"));
 }
 
-class Irreversible : public UntoldEffects, public testing::WithParamInterface<const char*> {};
+TEST_F(UntoldEffects, ALockIsHeldOnlyIfItsCancelledStatementSucceeds) {
+  run("CREATE TABLE t (n int)");
+  const ScheduleHook hook("effect.made", cancel_self);
+  for (const std::string text :
+       {"SELECT pg_advisory_lock(1)", "SELECT pg_advisory_lock(1), pg_sleep(600)",
+        "SELECT pg_try_advisory_lock(n) FROM generate_series(1, 3) n ORDER BY 1",
+        "INSERT INTO t VALUES (1) RETURNING pg_advisory_lock(n)"}) {
+    for (const std::string& request : {query(text), pipelined(text) + sync()}) {
+      const std::string replies = client.exchange(request);
+      EXPECT_EQ(holds_a_lock(), !replies.ends_with("E(57014) Z(I)")) << text << ": " << replies;
+      run("DISCARD ALL");
+    }
+  }
+}
 
-INSTANTIATE_TEST_SUITE_P(Calls, Irreversible,
-                         testing::Values("pg_advisory_unlock(1)", "pg_advisory_unlock_all()",
-                                         "setval('s', 5)",
-                                         "pg_logical_emit_message(false, 'a', 'b')",
-                                         "pg_drop_replication_slot('old')"));
+TEST_F(UntoldEffects, ALockOutlastsAnOrdinaryErrorAndTheCancelOfALaterStatement) {
+  EXPECT_THAT(run("SELECT pg_advisory_lock(1), 1 / (random() * 0)::int"), HasSubstr("E(22012)"));
+  EXPECT_THAT(run("SELECT pg_advisory_lock(2); SELECT pg_cancel_backend(pg_backend_pid())"),
+              HasSubstr("E(57014)"));
+  EXPECT_THAT(run("SELECT pg_advisory_unlock(1) AND pg_advisory_unlock(2)"), HasSubstr("D(t)"));
+}
 
+class Irreversible : public UntoldEffects, public testing::WithParamInterface<const char*> {
+ protected:
+  void SetUp() override {
+    run("CREATE SEQUENCE s; SELECT pg_advisory_lock(1)");
+    run("SELECT pg_create_logical_replication_slot('old', 'pgoutput')");
+    run(fmt::format("SET other.pid = {}", PQbackendPID(other.libpq())));
+  }
+
+  RawClient other{node.conninfo()};
+  const std::string call = fmt::format("SELECT {}", GetParam());
+};
+
+INSTANTIATE_TEST_SUITE_P(
+    Calls, Irreversible,
+    testing::Values("pg_advisory_unlock(1)", "pg_advisory_unlock_all()", "setval('s', 5)",
+                    "pg_logical_emit_message(false, 'a', 'b')", "pg_drop_replication_slot('old')",
+                    "pg_terminate_backend(current_setting('other.pid')::int)"));
+
+// The pause lets a wrong error overtake the voter's answer.
 TEST_P(Irreversible, KeepsItsReply) {
-  run("CREATE SEQUENCE s; SELECT pg_advisory_lock(1)");
-  run("SELECT pg_create_logical_replication_slot('old', 'pgoutput')");
   run("BEGIN");
-  cancel_while_held(fmt::format("SELECT {}", GetParam()));
+  cancel_while_held(call);
+  std::this_thread::sleep_for(200ms);
   confirm_all();
   EXPECT_THAT(client.receive(), EndsWith("C(SELECT 1) Z(T)"));
 }
 
+TEST_P(Irreversible, ACancelJustAfterItComesTooLate) {
+  const ScheduleHook hook("effect.made", cancel_self);
+  EXPECT_THAT(run(call), EndsWith("C(SELECT 1) Z(I)"));
+}
+
+TEST_P(Irreversible, ASessionThatEndsJustAfterItGetsNoError) {
+  lease.require_confirmations();
+  client.send(query(call));
+  lease.begin_round({}, after(60s));
+  node.server.refuse("deposed");
+  EXPECT_EQ(client.receive('\0'), "(closed)");
+}
+
+TEST_F(UntoldEffects, AStatementThatWaitsOrWorksAfterSetvalCanStillBeCancelled) {
+  RawClient holder(node.conninfo());
+  holder.exchange(query("CREATE SEQUENCE s; SELECT pg_advisory_lock(1)"));
+  const ScheduleHook hook("effect.made", cancel_self);
+  for (const char* text :
+       {"SELECT setval('s', 5), pg_sleep(0.01)", "SELECT setval('s', 5), pg_advisory_xact_lock(1)",
+        "SELECT count(*) FROM generate_series(setval('s', 5), 1000000000000)"}) {
+    EXPECT_THAT(run(text), EndsWith("E(57014) Z(I)")) << text;
+  }
+}
+
 TEST_F(UntoldEffects, ACancelJustAfterASlotHasChangedComesTooLate) {
-  const ScheduleHook hook("slot.changed",
-                          [] { runtime::Task::current().interrupt(sql::cancelled_by_user()); });
+  const ScheduleHook hook("effect.made", cancel_self);
   for (const std::string text : {"SELECT pg_create_logical_replication_slot('s', 'pgoutput')",
                                  "SELECT pg_replication_slot_advance('s', pg_current_wal_lsn())",
                                  "SELECT pg_drop_replication_slot('s')"}) {
@@ -82,8 +144,7 @@ TEST_F(UntoldEffects, ACancelJustAfterASlotHasChangedComesTooLate) {
 }
 
 TEST_F(UntoldEffects, AStatementThatGoesOnAfterASlotHasChangedCanStillBeCancelled) {
-  const ScheduleHook hook("slot.changed",
-                          [] { runtime::Task::current().interrupt(sql::cancelled_by_user()); });
+  const ScheduleHook hook("effect.made", cancel_self);
   EXPECT_THAT(run("SELECT pg_sleep(600) FROM pg_create_logical_replication_slot('s', 'pgoutput')"),
               EndsWith("E(57014) Z(I)"));
 }

@@ -34,7 +34,11 @@ bool interrupt_session(const Call& call, std::int32_t target, SqlError error) {
     env.warn(SqlError(sqlstate::kWarning, "PID {} is not a PostgreSQL backend process", target));
     return false;
   }
-  runtime::Task::current().check_interrupt();
+  if (target == env.activity.report().pid) {
+    runtime::Task::current().resume_interrupts();
+    runtime::Task::current().check_interrupt();
+  }
+  env.untold.note_irreversible();
   return true;
 }
 

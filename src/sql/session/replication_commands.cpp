@@ -114,7 +114,7 @@ std::string_view run_replication_command(Environment& env, const ast::Replicatio
       return "CREATE_REPLICATION_SLOT";
     case Kind::kDropSlot:
       env.slots.drop(command.slot, command.wait);
-      env.untold.note_slot_change();
+      env.untold.note_irreversible();
       return "DROP_REPLICATION_SLOT";
     case Kind::kStart:
       break;
@@ -136,7 +136,7 @@ Lsn create_slot(Environment& env, const std::string& name, std::string_view plug
         "cannot create logical replication slot in transaction that has performed writes");
   }
   const Lsn start = env.slots.create(name, temporary, env.transaction, take_snapshot);
-  env.untold.note_slot_change();
+  env.untold.note_irreversible();
   return env.engine.store.log().numbering().number_of(start);
 }
 

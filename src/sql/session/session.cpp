@@ -128,7 +128,7 @@ void Session::begin_step(const SqlText& text, Step step) {
   } else {
     pause();
   }
-  runtime::Task::current().resume_interrupts();
+  env_.untold.begin_step();
   reopen_replies();
   env_.use_newest_catalog();
   env_.block.ensure_started();
@@ -485,8 +485,8 @@ void Session::sync() {
   if (status() != TransactionStatus::kIdle || env_.transaction.id() == TxnId{}) {
     await_withdrawable();
   }
-  finalize_replies();
   env_.block.commit_if_implicit();
+  finalize_replies();
   env_.statement_timeout.stop();
   env_.slots.keep_progress();
 }
@@ -500,11 +500,15 @@ void Session::fail() {
   env_.slots.discard_progress();
 }
 
-// The statement's own time may be up, so its error gets some more.
+// The statement's own time may be up, so its error gets some more. A statement that is cancelled
+// after it took a lock loses its replies, so that the lock can be given back.
 std::optional<SqlError> Session::await_error(const SqlError& error) {
   const bool is_cancel = error.state == sqlstate::kQueryCanceled;
   std::optional<SqlError> instead;
-  if (can_withdraw() && !replies_are_saved()) {
+  if (is_cancel && can_withdraw() && env_.untold.has_lock_of_last_step()) {
+    withdraw_replies();
+    instead = error;
+  } else if (can_withdraw() && !replies_are_saved()) {
     if (is_cancel || time_limit_) {
       env_.statement_timeout.start(is_cancel ? kLeastWait : std::max(*time_limit_, kLeastWait));
     }
@@ -602,12 +606,16 @@ void Session::await_or_withdraw() {
     await_confirmation();
   } catch (const SqlError& error) {
     if (!error.ends_session) {
-      env_.client.withdraw_replies();
-      env_.untold.undo(env_.transaction.advisory_locks());
-      held_ = Held::kWithdrawn;
+      withdraw_replies();
     }
     throw;
   }
+}
+
+void Session::withdraw_replies() {
+  env_.client.withdraw_replies();
+  env_.untold.undo(env_.transaction.advisory_locks());
+  held_ = Held::kWithdrawn;
 }
 
 void Session::report_settings(absl::FunctionRef<void(std::string_view, std::string_view)> report) {

@@ -78,8 +78,8 @@ class Session {
   std::string_view query_text() const { return text_ ? *text_ : std::string_view(); }
 
   bool has_just_committed() const { return env_.block.has_just_committed(); }
-  // Whether a slot has changed, and the reply that says so has not gone.
-  bool has_untold_slot_change() const { return env_.untold.has_changed_slot(); }
+  // Whether something cannot be taken back, and the reply that tells of it has not gone.
+  bool has_untold_effect() const { return !env_.untold.can_be_undone(); }
 
   // Waits until every commit that the client's unsent replies depend on is saved, and until a voter
   // has confirmed that this primary was not deposed before they were asked for. If failing
@@ -127,6 +127,7 @@ class Session {
   void release_replies();
   bool can_withdraw() const { return held_ == Held::kWithdrawable && env_.untold.can_be_undone(); }
   void await_or_withdraw();
+  void withdraw_replies();
   void await_withdrawable();
   void finalize_replies();
   void note_request();

@@ -1,5 +1,7 @@
 #include "sql/session/transaction_block.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "sql/session/commands.h"
@@ -67,7 +69,14 @@ void TransactionBlock::commit() {
     run_deferred_checks(env_, catalog::DeferredChecks::Which::kAll);
   }
   env_.portals.prepare_to_commit();
-  runtime::Task::current().check_interrupt();
+  runtime::Task& task = runtime::Task::current();
+  const absl::Cleanup resume = [&] { task.resume_interrupts(); };
+  if (env_.transaction.id() == TxnId{}) {
+    // A cancel has nothing left to stop or undo, and its error would wait for the same log.
+    task.resume_interrupts();
+    task.defer_interrupts(std::chrono::years(1));
+  }
+  task.check_interrupt();
   // Interrupting the wait for a commit costs the connection, which no timeout is meant to do.
   env_.statement_timeout.stop();
   timeout_.stop();

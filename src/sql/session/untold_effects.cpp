@@ -5,13 +5,24 @@
 
 namespace baton::sql {
 
+void UntoldEffects::note_lock(const txn::AdvisoryLock& lock) {
+  schedule_point("effect.made");
+  ++locks_[lock];
+  step_took_lock_ = true;
+}
+
 // A statement that goes on for longer is doing something else, which must be possible to stop.
-void UntoldEffects::note_slot_change() {
-  constexpr Duration kTimeToEnd = std::chrono::seconds(3);
-  schedule_point("slot.changed");
-  note_irreversible();
-  has_changed_slot_ = true;
+void UntoldEffects::note_irreversible() {
+  constexpr Duration kTimeToEnd = std::chrono::seconds(1);
+  schedule_point("effect.made");
+  is_irreversible_ = true;
+  locks_.clear();
   runtime::Task::current().defer_interrupts(kTimeToEnd);
+}
+
+void UntoldEffects::begin_step() {
+  step_took_lock_ = false;
+  runtime::Task::current().resume_interrupts();
 }
 
 void UntoldEffects::undo(txn::AdvisoryLocks& held) {

@@ -14,23 +14,19 @@ namespace baton::sql {
 
 class UntoldEffects {
  public:
-  void note_lock(const txn::AdvisoryLock& lock) { ++locks_[lock]; }
-  // Such as an unlock or a setval().
-  void note_irreversible() {
-    is_irreversible_ = true;
-    locks_.clear();
-  }
-  // Call as soon as a slot is made, moved or dropped. It puts off cancels, so that the statement
-  // can end.
-  void note_slot_change();
+  void note_lock(const txn::AdvisoryLock& lock);
+  // Call at once after an unlock, a setval(), a change to a slot and the like. It puts off cancels
+  // and timeouts, so that the statement can end.
+  void note_irreversible();
+  void begin_step();
 
   bool can_be_undone() const { return !is_irreversible_; }
-  bool has_changed_slot() const { return has_changed_slot_; }
+  bool has_lock_of_last_step() const { return step_took_lock_ && !locks_.empty(); }
 
   void undo(txn::AdvisoryLocks& held);
   // Call whenever the replies so far are sure to be sent.
   void forget() {
-    is_irreversible_ = has_changed_slot_ = false;
+    is_irreversible_ = false;
     if (!locks_.empty()) [[unlikely]] {
       locks_ = {};
     }
@@ -39,7 +35,7 @@ class UntoldEffects {
  private:
   absl::flat_hash_map<txn::AdvisoryLock, std::uint64_t> locks_;  // How often each was taken.
   bool is_irreversible_ = false;
-  bool has_changed_slot_ = false;
+  bool step_took_lock_ = false;
 };
 
 }  // namespace baton::sql
