@@ -87,6 +87,25 @@ def test_a_page_of_versions_costs_only_the_rows_that_it_would_restore(standalone
     assert standalone.rows("TABLE sound") == [(1,)]
 
 
+def test_tools_do_without_a_row_that_sizes_are_estimated_from(standalone, baton, tmp_path):
+    standalone.psql(TABLES.replace("2000", "5000"))
+    unfinished = standalone.connect()
+    unfinished.execute("BEGIN; UPDATE hurt SET note = '' WHERE id = 5000")
+    standalone.psql("CHECKPOINT")
+    standalone.kill(0)
+    damage_marked_page(standalone, max)
+    start_again(standalone)
+
+    def run(*arguments):
+        return baton(*arguments, env=standalone.environment())
+
+    wait_until(lambda: "from being rolled back in full" in log_of(standalone), "it is stranded")
+    assert not succeeds(standalone, "SELECT * FROM hurt WHERE id = 5000")
+    assert succeeds(standalone, "SELECT reltuples, pg_relation_size(oid) FROM pg_class")
+    assert run("dump", "-t", "sound", "-f", tmp_path / "dump").returncode == 0
+    assert "table hurt: " in run("check").stdout
+
+
 SCHEMA_CHANGES = """GRANT SELECT ON hurt TO PUBLIC; ALTER ROLE clerk SUPERUSER;
     ALTER TABLE hurt ADD more int; ALTER TABLE hurt RENAME TO other; DROP TABLE spare;
     CREATE TABLE fresh (n int); CREATE INDEX ON fresh (n); TRUNCATE other"""
