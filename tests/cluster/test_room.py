@@ -55,9 +55,12 @@ def has_few_spares(folder):
 
 
 def load_until_refused(session, table):
+    """Gives the number of rows that were acknowledged."""
+    rows = 0
     while (loaded := outcome(session, load(table, 5000))) == "done":
-        pass
+        rows += 5000
     assert loaded == "53100"
+    return rows
 
 
 def drop_for_room(session, table):
@@ -96,10 +99,9 @@ def test_a_drop_gives_room_while_dirty_pages_have_none(on_small_disks):
     session.execute("CHECKPOINT")
     session.execute(load("book", 60_000))
     with filled_at_once(cluster, folder, leave=24 << 20):
-        load_until_refused(session, "book")  # It may find some room first, in its spare log.
-        kept = session.execute("SELECT count(*) FROM book").fetchone()
+        more = load_until_refused(session, "book")  # It may find some room, in its spare log.
         drop_for_room(session, "glut")
-        assert session.execute("SELECT count(*) FROM book").fetchone() == kept >= (60_000,)
+        assert session.execute("SELECT count(*) FROM book").fetchone() == (60_000 + more,)
 
 
 def test_a_drop_gives_room_on_a_disk_with_none_at_all(on_small_disks):
@@ -218,9 +220,11 @@ def test_writes_are_refused_while_every_page_server_is_full(on_small_disks):
     wait_until(lambda: outcome(session, load("draft", 1)) == "done", "writes are taken")
 
 
-def test_a_load_is_refused_before_it_takes_the_last_room_of_others(on_small_disks):
-    _, session, _ = on_small_disks(
-        [3, 4], 448, memory="128MB", options=["--page-servers=2", "--page-copies=2"])
+@pytest.mark.parametrize("nodes, options", [
+    ([3, 4], {"options": ["--page-servers=2", "--page-copies=2"]}), ([1], {"replicas": 1}),
+], ids=["page_servers", "voter"])
+def test_a_load_is_refused_before_it_takes_the_last_room_of_others(on_small_disks, nodes, options):
+    _, session, _ = on_small_disks(nodes, 448, memory="128MB", **options)
     session.execute("CREATE TABLE glut (words text)")
     load_until_refused(session, "glut")
     drop_for_room(session, "glut")
