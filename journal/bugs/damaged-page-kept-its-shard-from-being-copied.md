@@ -16,4 +16,5 @@ A page of old versions still delays its shard until cleanup drops it. A damaged 
 **Test**: `test_every_shard_is_rebuilt_and_the_page_follows_when_it_reads_well`, and two in `tests/paging/placement_test.cpp`.
 
 **Cost**: A field in a page server's report, and page numbers at the end of `pages/shards`. While a hole lasts, up to 4 GiB of log is kept for an absent
-server that had the shard. One in a dropped table lasts until its page is used again. Speed was not measured.
+server that had the shard. One in a dropped table lasts until cleanup frees the table, and the lost server's lease holds cleanup back for 60 s.
+A tester took that wait for a hole that never goes. Speed was not measured.
