@@ -1,5 +1,7 @@
 #include "io/reserve.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 #include "io/waiting_disk.h"
 
@@ -32,10 +34,11 @@ void keep_or_spend_reserve(const std::filesystem::path& dir) {
 
 void fill_reserve(const std::filesystem::path& dir) { resize_reserve(dir, 2 * kHalfBytes); }
 
-bool draw_on_reserve(const std::filesystem::path& dir) {
+bool draw_on_reserve(const std::filesystem::path& dir, std::uint64_t lacking) {
   std::error_code missing;
   const std::uint64_t bytes = std::filesystem::file_size(dir / kReserveFile, missing);
-  return !missing && bytes >= kHalfBytes + kDrawBytes && resize_reserve(dir, bytes - kDrawBytes);
+  return !missing && bytes >= kHalfBytes + std::max(lacking, kDrawBytes) &&
+         resize_reserve(dir, bytes - kDrawBytes);
 }
 
 }  // namespace baton::io

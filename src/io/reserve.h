@@ -4,6 +4,7 @@
 // Half of it is for each of those. A failure to get room is ignored.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 
 namespace baton::io {
@@ -12,8 +13,8 @@ namespace baton::io {
 void keep_or_spend_reserve(const std::filesystem::path& dir);
 // While the node runs: takes the second half.
 void fill_reserve(const std::filesystem::path& dir);
-// Gives up a few blocks of that, or returns false if none is left. Whatever filled the disk may
-// take all that a write leaves over. One thread at a time.
-bool draw_on_reserve(const std::filesystem::path& dir);
+// Gives up a few blocks of that, or returns false if none is left, or less than the write is known
+// to lack. Whatever filled the disk may take all that a write leaves over. One thread at a time.
+bool draw_on_reserve(const std::filesystem::path& dir, std::uint64_t lacking);
 
 }  // namespace baton::io

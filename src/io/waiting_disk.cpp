@@ -23,6 +23,15 @@ constexpr auto kGivenUpLasts = std::chrono::milliseconds(500);
 constexpr std::uint64_t kLastBytes = 2 << 20;
 constexpr std::uint64_t kTightBytes = 5 * WaitingDisk::kMarginBytes;
 
+// A lack of room whose size is known.
+struct Shortfall : SqlError {
+  Shortfall(std::uint64_t growth, std::uint64_t lacking)
+      : SqlError(sqlstate::kDiskFull, "could not make a file {} bytes longer", growth),
+        bytes(lacking) {}
+
+  std::uint64_t bytes;
+};
+
 struct WouldWait {};
 thread_local bool is_impatient = false;
 
@@ -66,8 +75,14 @@ auto WaitingDisk::when_room(const Change& change) {
     }
   };
   while (true) {
+    std::uint64_t lacking = 0;
     try {
-      return change();
+      try {
+        return change();
+      } catch (const Shortfall& shortfall) {
+        lacking = shortfall.bytes;
+        throw;
+      }
     } catch (const SqlError& error) {
       if (error.state != sqlstate::kDiskFull) {
         throw;
@@ -86,16 +101,16 @@ auto WaitingDisk::when_room(const Change& change) {
       waiting_ += std::exchange(waits, true) ? 0 : 1;
     }
     measure();
-    if (!find_room_in_reserve()) {
+    if (!find_room_in_reserve(lacking)) {
       std::this_thread::sleep_for(kRetryInterval);
     }
   }
 }
 
-bool WaitingDisk::find_room_in_reserve() {
+bool WaitingDisk::find_room_in_reserve(std::uint64_t lacking) {
   const std::scoped_lock lock(reserve_mutex_);
   has_reserve_ = false;
-  return !data_dir_.empty() && draw_on_reserve(data_dir_);
+  return !data_dir_.empty() && draw_on_reserve(data_dir_, lacking);
 }
 
 // Whoever does not wait is told of the failure, so no page that others read is ever dropped.
@@ -146,8 +161,12 @@ WaitingDisk::WaitingDisk(Disk& disk, std::function<std::uint64_t()> free_bytes, 
 
 // A file system that fails to reserve space may keep the part that it could, and leave none.
 void WaitingDisk::require_free(std::uint64_t bytes) {
-  if (bytes > 0 && free_bytes_() < bytes + (is_impatient ? kLastBytes : 0)) {
-    throw SqlError(sqlstate::kDiskFull, "could not make a file {} bytes longer", bytes);
+  if (bytes == 0) {
+    return;
+  }
+  const std::uint64_t needed = bytes + (is_impatient ? kLastBytes : 0);
+  if (const std::uint64_t free = free_bytes_(); free < needed) {
+    throw Shortfall(bytes, needed - free);
   }
 }
 

@@ -57,7 +57,7 @@ class WaitingDisk final : public Disk {
   auto when_room(const Change& change);
   template <typename Write>
   void write_when_room(const Write& write);
-  bool find_room_in_reserve();
+  bool find_room_in_reserve(std::uint64_t lacking);
   void require_free(std::uint64_t bytes);
   std::uint64_t measure();
 

@@ -2,7 +2,9 @@
 
 #include <future>
 
+#include "io/reserve.h"
 #include "log/log_helpers.h"
+#include "support/temp_dir.h"
 
 namespace baton::log {
 namespace {
@@ -61,6 +63,31 @@ TEST_F(WaitingDiskTest, AWaitEndsWithTheErrorWhenTheNodeStops) {
   ASSERT_TRUE(eventually([&] { return disk.is_full(); }));
   disk.stop_waiting();
   EXPECT_THAT([&] { std::move(writing).share().get(); }, throws_state(sqlstate::kDiskFull));
+}
+
+TEST(Reserve, GoesOnlyToAFileThatItIsEnoughFor) {
+  const baton::test::TempDir dir;
+  io::fill_reserve(dir.path());
+  const auto kept = [&] { return std::filesystem::file_size(dir.path() / "reserve"); };
+  const std::uint64_t whole = kept();
+  std::atomic<int> looks = 0;
+  const auto free_bytes = [&] {
+    ++looks;
+    return whole - kept();
+  };
+  SimDisk simulated;
+  io::WaitingDisk disk(simulated, free_bytes, dir.path());
+  disk.create_folder("/folder");
+  const auto large = disk.open("/folder/large", io::Disk::Create::kIfMissing);
+  const auto small = disk.open("/folder/small", io::Disk::Create::kIfMissing);
+
+  auto growing = std::async(std::launch::async, [&] { large->resize(whole); });
+  EXPECT_TRUE(eventually([&] { return looks > 10; }));  // It has tried more than once.
+  EXPECT_EQ(kept(), whole);
+  small->resize(whole / 2);
+  EXPECT_EQ(kept(), whole / 2);
+  disk.stop_waiting();
+  EXPECT_THAT([&] { std::move(growing).share().get(); }, throws_state(sqlstate::kDiskFull));
 }
 
 }  // namespace
