@@ -6,6 +6,8 @@
 namespace baton::txn {
 namespace {
 
+constexpr unsigned kLowBits = 40;  // Of an ID. The rest go by the epoch of the last loss.
+
 std::int64_t wall_time() {
   return std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
 }
@@ -101,7 +103,6 @@ void CommitOrder::lead(const ReplayState& replayed, std::chrono::milliseconds le
 // dump has put them ahead of the epochs, they keep that lead. Their low bits run on, so that no
 // recent outcome is pushed out of its ring.
 void CommitOrder::skip_lost_ids(Epoch previous_loss, Epoch loss, Loss after_loss) {
-  constexpr unsigned kLowBits = 40;
   const std::uint64_t first = next_id_;
   const std::uint64_t high =
       raw(loss) + std::max(first >> kLowBits, raw(previous_loss)) - raw(previous_loss);
@@ -110,15 +111,19 @@ void CommitOrder::skip_lost_ids(Epoch previous_loss, Epoch loss, Loss after_loss
 }
 
 // A long skip is whole turns of the ring of outcomes, and a longer one whole turns of the 32 bits
-// that a change stream has, so that neither comes to its recent IDs again.
+// that a change stream has, so that neither comes to its recent IDs again. The high bits move
+// only by whole turns too, so they still differ from those of a lost log that made the same skip.
 Lsn CommitOrder::skip_ids_through(TxnId last) {
   constexpr std::uint64_t kShortSkip = 1 << 20;
   constexpr std::uint64_t kStreamedIds = std::uint64_t{1} << 32;
+  constexpr std::uint64_t kEpochsInTurn = 8192;  // Twice what a restore's epoch skips.
   const std::uint64_t from = raw(last_id()) | (kIdsInBlock - 1);
   if (raw(last) > from + kShortSkip) {
     const std::uint64_t distance = raw(last) - from;
     const std::uint64_t turn = distance < kStreamedIds / 4 ? kIdsInRing : kStreamedIds;
     last = TxnId{from + (distance + turn - 1) / turn * turn};
+    const std::uint64_t rest = ((from >> kLowBits) - (raw(last) >> kLowBits)) % kEpochsInTurn;
+    last = TxnId{raw(last) + (rest << kLowBits)};
   }
   return skip_ids(last, std::nullopt);
 }

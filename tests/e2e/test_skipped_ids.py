@@ -31,3 +31,15 @@ def test_two_losses_give_different_ids_though_a_skip_has_passed_their_epochs(sta
     vault.run("take", "--dir", standalone.folder)
     first, second = (restore().rows("SELECT txid_current()")[0][0] >> 40 for _ in range(2))
     assert 10_000 < first != second > 10_000
+
+
+def test_a_skip_that_was_lost_and_is_made_again_gives_other_ids(standalone, vault, restore):
+    skip = f"SELECT baton_skip_transaction_ids('{5_000 << 40}')"
+    vault.run("take", "--dir", standalone.folder)
+    standalone.psql(skip)
+    (lost,), = standalone.rows("SELECT txid_current()")
+    restored = restore()
+    restored.psql(skip)
+    (given,), = restored.rows("SELECT txid_current()")
+    assert given >> 40 > lost >> 40 >= 5_000
+    assert restored.rows(f"SELECT txid_status({lost})") != [("committed",)]
