@@ -1,5 +1,7 @@
 """Clusters that come from one archive keep out of each other's numbers."""
 
+import shutil
+
 import psycopg2
 import pytest
 import test_backup
@@ -19,6 +21,25 @@ def position(node):
 
 def assert_past(later, earlier):
     assert all(one > other + 10_000 for one, other in zip(later.rows(DRAW)[0], earlier))
+
+
+def back_up(node, vault, hours):
+    """Leaves the node's clock that far ahead, and returns the backup's position."""
+    restart_with_clock(node, hours * HOUR)
+    node.psql("CREATE TABLE later (); DROP TABLE later")
+    return vault.run("take", "--dir", node.folder).split()[4].rstrip(",")
+
+
+def try_a_restore(node, vault, *target):
+    """By the node's clock."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(node.folder / "clock.so"))
+        vault.run("restore", "--data-dir", node.folder / "trial", "--memory=64MB", *target)
+    shutil.rmtree(node.folder / "trial")
+
+
+def hours_skipped(restored):
+    return restored.rows(DRAW)[0][0] / 1_000_000 / HOUR
 
 
 def test_each_restore_starts_past_the_earlier_ones_whatever_its_point(standalone, vault, restore):
@@ -51,18 +72,47 @@ def test_a_restore_starts_past_a_recovery_that_kept_less(cluster, vault, restore
     assert parse_position(position(restored)) >> 40 > parse_position(position(cluster)) >> 40
 
 
-def test_a_trial_that_the_cluster_has_long_outlived_costs_no_values(standalone, vault, restore,
-                                                                    tmp_path):
-    restart_with_clock(standalone, -48 * HOUR)
+def test_a_trial_that_the_cluster_has_long_outlived_costs_no_values(standalone, vault, restore):
     standalone.psql(SEQUENCES)
-    vault.run("take", "--dir", standalone.folder)
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setenv("LD_PRELOAD", str(standalone.folder / "clock.so"))
-        vault.run("restore", "--data-dir", tmp_path / "trial", "--memory=64MB")
-    restart_with_clock(standalone, 0)
-    standalone.psql("CREATE TABLE later ()")
-    vault.run("take", "--dir", standalone.folder)
-    assert restore().rows(DRAW)[0][0] < 24 * HOUR * 1_000_000
+    back_up(standalone, vault, -48)
+    try_a_restore(standalone, vault)
+    back_up(standalone, vault, 0)
+    assert hours_skipped(restore()) < 24
+
+
+@pytest.mark.parametrize("shown_by", ["a backup", "the log"])
+def test_a_restore_to_a_point_before_an_outlived_trial_pays_nothing_for_it(standalone, vault,
+                                                                           restore, shown_by):
+    standalone.psql(SEQUENCES)
+    vault.receive_from(standalone)
+    long_ago = back_up(standalone, vault, -240)
+    yesterday = back_up(standalone, vault, -24)
+    try_a_restore(standalone, vault, "--position", long_ago)
+    if shown_by == "a backup":
+        back_up(standalone, vault, 0)
+    else:
+        restart_with_clock(standalone, 0)
+        standalone.psql("CREATE TABLE later ()")
+        vault.wait_for(standalone)
+    assert hours_skipped(restore("--position", yesterday)) < 48
+
+
+def test_frequent_trials_do_not_add_up(standalone, vault, restore):
+    standalone.psql(SEQUENCES)
+    for hours in range(-50, 0, 10):
+        back_up(standalone, vault, hours)
+        try_a_restore(standalone, vault)
+    back_up(standalone, vault, 0)
+    assert hours_skipped(restore()) < 25
+
+
+def test_a_restore_passes_one_that_the_cluster_has_only_just_outlived(standalone, vault, restore):
+    standalone.psql(SEQUENCES)
+    long_ago = back_up(standalone, vault, -240)
+    back_up(standalone, vault, -6)
+    try_a_restore(standalone, vault, "--position", long_ago)
+    back_up(standalone, vault, 0)
+    assert hours_skipped(restore()) > 239
 
 
 def test_a_restore_takes_no_epoch_that_another_has(standalone, vault, restore):

@@ -28,6 +28,31 @@ Lsn Archive::newest_position() const {
   return std::max(end_, backups.empty() ? Lsn{} : backups.back());
 }
 
+std::int64_t Archive::newest_time(std::uint64_t cluster) const {
+  replication::BackupFacts newest;
+  for (const Lsn backup : vault_.backups()) {
+    if (const auto manifest =
+            server::unless_damaged([&] { return vault_.read_manifest(backup); })) {
+      newest = manifest->facts;
+    }
+  }
+  std::int64_t time = 0;
+  const auto note_commits = [&](const Stretch& stretch) {
+    for (const log::Record& record : stretch.records) {
+      time = std::max(time, commit_time_of(record));
+    }
+    return true;
+  };
+  for (auto piece = pieces_.rbegin();
+       time == 0 && piece != pieces_.rend() && piece->to > newest.end; ++piece) {
+    server::unless_damaged([&] {
+      read(cluster, piece->from, piece->to, note_commits);
+      return true;
+    });
+  }
+  return std::max(time, newest.time);
+}
+
 PieceName Archive::piece_with(Lsn number) const {
   const auto found = std::ranges::upper_bound(pieces_, number, {}, &PieceName::to);
   if (found != pieces_.end() && found->from <= number) {

@@ -23,6 +23,8 @@ class Archive {
   Lsn end() const { return end_; }
   // That, or the end of a later backup.
   Lsn newest_position() const;
+  // Of the last commit in any sound backup or piece, or zero. Microseconds since 1970.
+  std::int64_t newest_time(std::uint64_t cluster) const;
   // Throws SqlError unless end() is sure: if the head is lost, or if the backup's cluster had an
   // archive and there is none here.
   void require_for(const replication::BackupFacts& backup) const;

@@ -261,6 +261,9 @@ std::vector<Fork> Vault::forks(std::uint64_t cluster) const {
     const auto time = [&] { return std::chrono::milliseconds(in.varint<std::int64_t>()); };
     if (in.varint() == cluster) {
       found.push_back({Epoch{*epoch}, Fork::Time(time()), Fork::Time(time()), time()});
+      if (!in.done()) {
+        found.back().run_began = Fork::Time(time());
+      }
     }
   }
   return found;
@@ -279,6 +282,9 @@ bool Vault::add_fork(std::uint64_t cluster, const Fork& fork) const {
   ByteWriter out(body);
   out.varint(cluster).varint(fork.made.time_since_epoch().count());
   out.varint(fork.parted.time_since_epoch().count()).varint(fork.lost.count());
+  if (fork.run_began) {
+    out.varint(fork.run_began->time_since_epoch().count());
+  }
   write_checked(file, body);
   return true;
 }

@@ -79,6 +79,9 @@ struct Fork {
   Time made;
   Time parted;                       // Of the last commit that it has kept.
   std::chrono::milliseconds lost{};  // What its sequences have skipped for (catalog/counters.h).
+  // When the first was made of the restores that have each passed the one before, up to this one.
+  // Nothing for a recovery.
+  std::optional<Time> run_began{};
 };
 
 class Vault {
