@@ -51,6 +51,20 @@ TEST_F(SessionSteps, ACancelDuringOneOfAStatementsOwnCommitsStopsThatStatement) 
               EndsWith("E(57014) Z(I)"));
 }
 
+TEST_F(SessionSteps, ACancelThatWasPutOffStopsTheNextMessageOfABatch) {
+  std::atomic<int> commits = 0;
+  const ScheduleHook hook("commit.appended", [&] {
+    if (++commits == 2) {
+      runtime::sleep_for(std::chrono::seconds(1));  // The first one's grace.
+      runtime::Task::current().interrupt(sql::cancelled_by_user());
+    }
+  });
+  EXPECT_THAT(run("SELECT count(pg_logical_emit_message(false, 'topic', 'text')) "
+                  "FROM generate_series(1, 100)"),
+              EndsWith("E(57014) Z(I)"));
+  EXPECT_EQ(commits, 2);
+}
+
 TEST_F(SessionSteps, StatementsBeforeARefusedOneRun) {
   for (const std::string& refused :
        {std::string("LISTEN news"), std::string("SELECT * FROM t TABLESAMPLE system (1)"),

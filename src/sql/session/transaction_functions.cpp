@@ -2,6 +2,7 @@
 // ones with bigint. And messages from a transaction to change streams.
 #include <array>
 
+#include "runtime/task.h"
 #include "sql/session/environment.h"
 #include "sql/session/functions.h"
 #include "stream/logical_message.h"
@@ -77,6 +78,7 @@ std::uint64_t emit_message(const Call& call, bool transactional, std::string_vie
     env.transaction.depend_on(end);
     return raw(message.position);
   }
+  runtime::Task::current().check_interrupt();  // A batch of commits can take seconds.
   txn::Transaction own(store, holder_name(env.activity.report().pid));
   own.log_message(message.encode());
   const Lsn position = own.commit();
