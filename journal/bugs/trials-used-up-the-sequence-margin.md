@@ -18,6 +18,3 @@ No bounded skip can pass every trial, so the margin is lost for a real restore b
 **Test.** `test_a_restore_to_a_point_before_an_outlived_trial_pays_nothing_for_it` and `test_frequent_trials_do_not_add_up`, in `tests/e2e/test_two_restores.py`.
 
 **Cost.** A restore reads the archive back from its end to the last commit. Not measured. A restore's note has one more field.
-
-**Open.** Restores that finish at the same moment can start at the same value, since each reads the notes before it writes its own. A lock around both steps should
-cure that. It has not been tried, and no test shows it.

@@ -1,11 +1,16 @@
 """Clusters that come from one archive keep out of each other's numbers."""
 
+import contextlib
+import fcntl
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
+import psutil
 import psycopg2
 import pytest
 import test_backup
 from consumer import Consumer, parse_position
+from harness import wait_until
 from test_backup import recover_from_the_third, restart_with_clock
 
 restore, vault = test_backup.restore, test_backup.vault
@@ -141,3 +146,26 @@ def test_a_folder_that_takes_no_note_is_restored_with_a_warning(standalone, vaul
     (vault.folder / "forks").touch()
     done = vault.attempt("restore", "--data-dir", tmp_path / "new", "--memory=64MB")
     assert done.returncode == 0 and "a later restore will not know" in done.stderr
+
+
+def is_open_in_a_child(path):
+    for child in psutil.Process().children():
+        with contextlib.suppress(psutil.Error):
+            if str(path) in (file.path for file in child.open_files()):
+                return True
+    return False
+
+
+def test_a_restore_waits_for_the_note_of_one_that_is_finishing(standalone, vault, restore):
+    standalone.psql(SEQUENCES)
+    vault.run("take", "--dir", standalone.folder)
+    first, = restore().rows(DRAW)
+    notes = (vault.folder / "forks").rename(vault.folder.with_name("unwritten"))
+    path = vault.folder / "forks.lock"
+    with ThreadPoolExecutor() as pool, path.open("a") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        second = pool.submit(restore)
+        wait_until(lambda: second.done() or is_open_in_a_child(path), "it has come that far")
+        assert not second.done()
+        notes.rename(vault.folder / "forks")
+    assert_past(second.result(), first)

@@ -51,6 +51,7 @@ Fork begin_fork(const server::Vault& vault, std::uint64_t cluster, txn::Store& s
   const log::History history = store.log().history();
   const Epoch last =
       std::max(history.last_epoch(), log::Numbering::latest_loss_before(archive.newest_position()));
+  const auto lock = vault.lock_forks();
   Fork fork{Epoch{raw(last) + 1 + std::random_device()() % kMostEpochsSkipped}, Fork::now()};
   const std::int64_t last_commit = store.last_commit_time();
   fork.parted = last_commit == 0 ? fork.made : time_of(last_commit, fork.made);

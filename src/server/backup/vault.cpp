@@ -13,6 +13,7 @@
 #include "base/error.h"
 #include "cluster/private_file.h"
 #include "log/file_format.h"
+#include "runtime/task.h"
 
 namespace baton::server {
 namespace {
@@ -247,6 +248,16 @@ std::unique_ptr<io::File> Vault::begin_change() const {
   }
   system_disk().remove(dir_ / kDraftDir);
   return lock;
+}
+
+std::unique_ptr<io::File> Vault::lock_forks() const try {
+  auto lock = system_disk().open(dir_ / "forks.lock", io::Disk::Create::kIfMissing);
+  while (!lock->try_lock()) {
+    runtime::sleep_for(std::chrono::milliseconds(10));
+  }
+  return lock;
+} catch (const SqlError&) {
+  return nullptr;
 }
 
 std::vector<Fork> Vault::forks(std::uint64_t cluster) const {

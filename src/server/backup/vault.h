@@ -124,6 +124,9 @@ class Vault {
   Path draft_data() const;
   void finish_backup(const BackupManifest& manifest) const;
 
+  // Waits for any other who is between reading the forks and adding one. Null if the folder cannot
+  // be written, which add_fork() reports.
+  std::unique_ptr<io::File> lock_forks() const;
   // Leaves out one that cannot be read, or is another cluster's.
   std::vector<Fork> forks(std::uint64_t cluster) const;
   // False if another has its epoch, even one that is added at the same moment.
