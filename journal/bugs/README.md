@@ -36,6 +36,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A dump of PostgreSQL lost a column, or read another table](dump-of-postgres-followed-new-names.md)
 - [A dump of very many tables did not restore](many-tables-did-not-restore.md)
 - [A dump silently dropped some things](dump-silently-dropped-settings.md)
+- [A dump that was restored again after a recovery gave lost transactions' IDs again](dump-restored-again-repeated-ids.md)
 - [A finished portal repeated its row count](finished-portal-repeats-count.md)
 - [A flipped bit in the last write dropped acknowledged commits](flipped-bit-in-last-write.md)
 - [A foreign key's action mishandled identity columns](key-action-on-identity.md)
@@ -104,6 +105,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A schema change starved behind slow writers](schema-change-starves.md)
 - [A schema change waited for the whole of a `pg_dump`](migration-waited-for-a-dump.md)
 - [A second loss gave the same sequence values as the first](second-loss-repeated-sequence-values.md)
+- [A second start on a disk with no room waits for room](second-start-without-a-reserve.md)
 - [A shard that was copied before the first table had no catalog](shard-copy-without-catalog.md)
 - [A short burst of resets stopped commits for 20 s](lost-answer-stalled-a-follower.md)
 - [A short or missing log file was taken for the log's end](missing-log-taken-for-its-end.md)
@@ -238,6 +240,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [Renaming a publication skipped a backlog that 0.2.0 wrote](rename-skips-old-backlog.md)
 - [`repeat` built a large result without a pause](repeat-held-its-worker.md)
 - [Restore and COPY dropped a leading U+FEFF from a value](leading-byte-order-mark-was-dropped.md)
+- [Restores that finished together started their sequences together](simultaneous-restores-missed-each-other.md)
 - [Restoring a dump of PostgreSQL needed the owner of public](restore-needed-owner-of-public.md)
 - [Restoring etcd under a running cluster made two primaries](restored-etcd-made-two-primaries.md)
 - [Schema changes that waited acted on the table that used to have the name](ddl-acts-on-a-name-that-has-moved.md)
@@ -268,6 +271,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [Time zones that clients made up were kept for good](made-up-time-zones-are-kept.md)
 - [`to_char` printed an offset for a zone that has a name](fixed-zone-loses-its-name.md)
 - [Transaction IDs leapt by billions when etcd's record was made again](ids-leapt-with-a-new-record.md)
+- [Trial restores used up the margin between two restores' sequences](trials-used-up-the-sequence-margin.md)
 - [Two consumers shared a slot after a switchover or a cut](two-consumers-share-a-slot.md)
 - [Two dumps spoiled one folder](two-dumps-spoiled-one-folder.md)
 - [Two functions gave positions without the jump](positions-without-the-jump.md)
@@ -284,5 +288,6 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [With `hostaddr`, `baton check` checked one machine under every name](hostaddr-stood-for-every-node.md)
 - [With many memberships, each schema change stopped every session](memberships-freeze-each-schema-change.md)
 - [With no room at all, a drop freed nothing and a start could hang](no-room-at-all.md)
+- [With no room at all, one schema change stops every login and read](unsaved-schema-change-stops-reads.md)
 - [With slow name look-ups, a failover never ended](slow-name-lookups-stop-failover.md)
 - [Without its mount, a node archived to its own disk](archive-went-under-an-empty-mount-point.md)

@@ -70,14 +70,15 @@ TEST_F(HeapQueue, AHelperFinishesASmallPieceInAFullHeap) {
 }
 
 TEST_F(HeapQueue, ACrowdTurnsAwayNewcomersButNotAStatementThatWasLetIn) {
-  for (const bool was_let_in : {false, true}) {
+  using Case = std::pair<bool, std::int64_t>;
+  for (const auto& [was_let_in, overshoot] : {Case{false, 16}, Case{true, 16}, Case{true, 32}}) {
     leave_free(90 * kMegabyte);
     on_a_fiber([&] {
       if (was_let_in) {
         begin_costly_work();
       }
       const Unmeasured held(kMegabyte / 2);
-      std::jthread([&] { leave_free(-32 * kMegabyte); }).join();
+      std::jthread([&] { leave_free(-overshoot * kMegabyte); }).join();
       EXPECT_EQ(ask_for(10 * kMegabyte), was_let_in ? Outcome::kWaits : Outcome::kRefused);
     });
   }
