@@ -165,11 +165,12 @@ class Recovery {
         throw;
       }
       const Names unreached = call_off();
+      const bool proposals_void = told_.empty() || void_proposals();
       if (std::optional<std::string> primary = await_late_primary()) {
         return std::move(*primary);
       }
       SqlError failure = as_failure(error);
-      failure.detail += (failure.detail.empty() ? "" : "\n") + aftermath(unreached);
+      failure.detail += (failure.detail.empty() ? "" : "\n") + aftermath(unreached, proposals_void);
       throw SqlError(failure);
     }
   }
@@ -225,6 +226,26 @@ class Recovery {
     return unreached;
   }
 
+  // A proposal carries the operator's word, and may reach etcd long after its sender has been
+  // called off. It names the revision that it replaces, so the same record under a new one defeats
+  // it. Returns whether that is certain. A record that has gone back must not be made to look
+  // newer.
+  bool void_proposals() const {
+    const cluster::Record& began = contents_.state.record;
+    try {
+      const cluster::Record now = read_registry(config_).state.record;
+      if (now.generation != began.generation || now.epoch != began.epoch || is_behind(now, began)) {
+        return false;
+      }
+      const RegistryContents written =
+          registry_of(config_).perform({.revision = now.revision, .record = now}, now.generation);
+      return written.state.record.revision > now.revision;
+    } catch (const std::exception& error) {
+      fmt::print(stderr, "{}\n", error.what());
+      return false;
+    }
+  }
+
   enum class Reply : std::uint8_t { kHeard, kGone, kNone };
   Reply tell(const std::string& voter, const Names& disks) const {
     try {
@@ -251,7 +272,7 @@ class Recovery {
     return std::nullopt;
   }
 
-  std::string aftermath(const Names& unreached) const {
+  std::string aftermath(const Names& unreached, bool proposals_void) const {
     try {
       const cluster::Record now = read_registry(config_).state.record;
       if (now.epoch > contents_.state.record.epoch) {
@@ -259,6 +280,9 @@ class Recovery {
       }
     } catch (const std::exception&) {
       return "etcd cannot say whether an election has begun, so the cluster may yet open.";
+    }
+    if (!proposals_void) {
+      return "A request for an election may still reach etcd, so the cluster may yet open.";
     }
     return unreached.empty()
                ? "No commit has been given up."

@@ -10,7 +10,7 @@ import psycopg
 import psycopg2
 import pytest
 from consumer import Consumer, parse_position
-from etcd_faults import Etcd
+from etcd_faults import Detour, Etcd
 from harness import PATIENCE_SECONDS, wait_until
 
 
@@ -229,3 +229,32 @@ def test_a_recover_that_fails_leaves_the_cluster_shut(recover_while_node1_dies):
                or all("empty or old" in node["detail"] for node in cluster.status()[:3]),
                "they have made up their minds")
     assert (status == 0) == bool(cluster.with_role("primary")), said
+
+
+@pytest.fixture
+def shut_behind_detour(cluster):
+    """Only direct.toml leads straight to etcd."""
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n")
+    cluster.wait_for_replicas()
+    wait_until(lambda: len({node["durable"] for node in cluster.status()}) == 1, "all have it")
+    shutil.copy(cluster.folder / "node2.toml", cluster.folder / "direct.toml")
+    cluster.kill(2)
+    with Detour(cluster) as detour:
+        lose_two_disks(cluster)
+        wait_until(lambda: all("recover" in node["detail"] for node in cluster.status()), "all up")
+        yield detour
+
+
+def test_a_late_proposal_cannot_undo_a_failed_recover(cluster, baton, shut_behind_detour):
+    command = ("recover", "--config", cluster.folder / "direct.toml", "--trust", "node2")
+    failed = baton(*command)
+    assert failed.returncode == 1 and "No commit has been given up" in failed.stderr
+    assert not shut_behind_detour.release()
+
+    assert baton(*command).returncode == 0
+    assert cluster.rows("TABLE t") == [(1,)]
+
+
+def test_recover_admits_that_it_could_not_stop_a_late_proposal(cluster, baton, shut_behind_detour):
+    failed = baton("recover", "--config", cluster.folder / "node2.toml", "--trust", "node2")
+    assert failed.returncode == 1 and "may yet open" in failed.stderr

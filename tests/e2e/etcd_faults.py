@@ -1,8 +1,14 @@
 """Faults in the etcd of a cluster under `baton up`."""
 
+import base64
+import contextlib
+import http.client
+import http.server
 import json
 import shutil
+import ssl
 import subprocess
+import threading
 import tomllib
 
 from harness import is_running, wait_until
@@ -52,6 +58,68 @@ class Etcd:
 
     def put(self, key, value):
         self.control(["put"], key, json.dumps(value))
+
+
+class Detour:
+    """Stands between etcd and whoever reads the nodes' settings from now on. While `holding`, it
+    keeps back each write of the record, and its sender hears nothing."""
+
+    def __init__(self, cluster):
+        self.holding, self.held = True, []
+        self.files = {file: file.read_text() for file in cluster.folder.glob("node*.toml")}
+        settings = tomllib.loads(self.files[cluster.folder / "node0.toml"])["cluster"]
+        self.url, = settings["etcd"]
+        self.record = base64.b64encode(f"/baton/{settings['name']}/record".encode()).decode()
+        tls = {name: cluster.folder / file for name, file in settings["etcd_tls"].items()}
+        self.tls = ssl.create_default_context(cafile=tls["authority"])
+        self.tls.load_cert_chain(tls["certificate"], tls["key"])
+
+    def __enter__(self):
+        detour = self
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            def do_POST(self):
+                with contextlib.suppress(OSError, ValueError, http.client.HTTPException):
+                    body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+                    if detour.holding and detour.writes_record(body):
+                        detour.held.append((self.path, body))
+                        return
+                    status, answer = detour.deliver(self.path, body)
+                    self.send_response_only(status)
+                    self.end_headers()
+                    self.wfile.write(answer)
+
+        self.server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        self.server.socket.listen(128)
+        threading.Thread(target=self.server.serve_forever, daemon=True).start()
+        for file, text in self.files.items():
+            file.write_text(text.replace(self.url, f"http://127.0.0.1:{self.server.server_port}"))
+        return self
+
+    def __exit__(self, *_):
+        for file, text in self.files.items():
+            file.write_text(text)
+        self.server.shutdown()
+        self.server.server_close()
+
+    def writes_record(self, body):
+        return any(step.get("request_put", {}).get("key") == self.record
+                   for step in body.get("success", []))
+
+    def deliver(self, path, body):
+        etcd = http.client.HTTPSConnection(self.url.removeprefix("https://"), context=self.tls)
+        with contextlib.closing(etcd):
+            etcd.request("POST", path, json.dumps(body))
+            response = etcd.getresponse()
+            return response.status, response.read()
+
+    def release(self):
+        """Returns whether etcd has taken any of the writes that were kept back."""
+        self.holding = False
+        assert self.held, "no write was kept back"
+        distinct = {json.dumps(request): request for request in list(self.held)}
+        return any(json.loads(self.deliver(*request)[1]).get("succeeded")
+                   for request in distinct.values())
 
 
 def says(cluster, node, field, words):
