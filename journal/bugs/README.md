@@ -54,6 +54,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A key's order was taken to cover a value computed from a set](order-over-a-set-returning-call.md)
 - [A large delete or load under a foreign key got 54000](many-waiting-keys.md)
 - [A large locker was handed rows that another had locked](large-locker-passes-a-lock.md)
+- [A late proposal opened the cluster after `baton recover` had failed](late-proposal-undid-a-failed-recover.md)
 - [A later error in a pipeline undid DISCARD ALL](discard-all-undone.md)
 - [A LIMIT over a false condition ended the node](limit-over-a-closed-gate.md)
 - [A lock call that timed out held its lock](failed-advisory-lock-is-held.md)
