@@ -15,8 +15,9 @@ HANDOFFS ?= --seconds 600
 # The sources that `make lint` gives to clang-tidy. Empty means all.
 TIDY_FILES ?=
 
-SANITIZE_build-asan := address,undefined
-SANITIZE_build-tsan := thread
+OPTIONS_build-asan := -DBATON_SANITIZE=address,undefined
+OPTIONS_build-tsan := -DBATON_SANITIZE=thread
+OPTIONS_build-lint := -DBATON_UNITY=OFF
 
 .PHONY: all deb night handoffs test format clean
 .PHONY: lint lint-format lint-python lint-shell lint-cpp sanitize sanitize-asan sanitize-tsan
@@ -55,8 +56,9 @@ lint-python: packages-lint
 lint-shell: packages-lint
 	shellcheck $(SHELL_FILES)
 
-lint-cpp: packages-lint build/build.ninja
-	run-clang-tidy-19 -p build -j $(CORES) -quiet -extra-arg=-Wno-unknown-warning-option \
+lint-cpp: packages-lint build-lint/build.ninja
+	cmake --build build-lint --target build.ninja
+	run-clang-tidy-19 -p build-lint -j $(CORES) -quiet -extra-arg=-Wno-unknown-warning-option \
 	  $(TIDY_FILES)
 
 format: packages-lint
@@ -71,11 +73,11 @@ sanitize-asan sanitize-tsan: sanitize-%: packages-test build-%/build.ninja
 	setarch --addr-no-randomize $(PYTEST) --build=build-$* -m sanitize
 
 clean:
-	rm -rf build build-asan build-tsan
+	rm -rf build build-asan build-tsan build-lint
 
 packages-%:
 	@scripts/install-packages.sh $*
 
 .PRECIOUS: %/build.ninja
 %/build.ninja:
-	cmake -S . -B $* -G Ninja -DBATON_SANITIZE=$(SANITIZE_$*) -DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold
+	cmake -S . -B $* -G Ninja $(OPTIONS_$*) -DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold

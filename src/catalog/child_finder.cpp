@@ -12,7 +12,7 @@
 namespace baton::catalog {
 namespace {
 
-constexpr std::size_t kScanBatch = 128;
+constexpr std::size_t kChildBatch = 128;
 constexpr std::size_t kAlwaysSortedBytes = 1 << 20;
 
 // An index whose first parts are the key's columns, in any order.
@@ -134,7 +134,7 @@ void ChildFinder::search_index(const txn::View& view, const Index& index, Visit 
           keys_[number][std::ranges::find(columns, *index.parts[i].column) - columns.begin()];
     }
     scan.restart(ranges.build(index, prefix, std::nullopt, std::nullopt));
-    for (auto found = scan.next(kScanBatch); !found.empty(); found = scan.next(kScanBatch)) {
+    for (auto found = scan.next(kChildBatch); !found.empty(); found = scan.next(kChildBatch)) {
       for (const txn::Entry& entry : found) {
         visit(number, std::string(index.is_primary() ? entry.key : row_key_of(index, entry)));
       }
@@ -144,7 +144,7 @@ void ChildFinder::search_index(const txn::View& view, const Index& index, Visit 
 
 void ChildFinder::search_table(const txn::View& view, Visit visit) {
   txn::Scan scan(view, child_.tree, {}, txn::Direction::kForward);
-  for (auto found = scan.next(kScanBatch); !found.empty(); found = scan.next(kScanBatch)) {
+  for (auto found = scan.next(kChildBatch); !found.empty(); found = scan.next(kChildBatch)) {
     for (const txn::Entry& entry : found) {
       if (const std::optional<std::size_t> number = number_of(entry, view)) {
         visit(*number, std::string(entry.key));

@@ -14,7 +14,7 @@
 namespace baton::catalog {
 namespace {
 
-constexpr std::uint8_t kFormatVersion = 1;
+constexpr std::uint8_t kCounterFormat = 1;
 constexpr CounterId kOidCounter{0};
 
 // A reserve that lasts less than kBusyInterval doubles the next one. So a busy counter logs
@@ -49,7 +49,7 @@ std::vector<std::chrono::milliseconds> losses_of(const txn::Transaction& transac
 
 std::string encode_row(std::int64_t last, Use use, std::size_t losses) {
   std::string row;
-  ByteWriter(row).fixed(kFormatVersion).fixed(last).fixed(use);
+  ByteWriter(row).fixed(kCounterFormat).fixed(last).fixed(use);
   if (losses != 0) {
     ByteWriter(row).varint(losses);
   }
@@ -138,7 +138,7 @@ CounterState Counter::state(const txn::Transaction& transaction, const Sequence&
     stored = encode_row(0, Use::kUnused, 0);
   }
   ByteReader in(stored);
-  if (in.fixed<std::uint8_t>() != kFormatVersion) {
+  if (in.fixed<std::uint8_t>() != kCounterFormat) {
     throw SqlError(sqlstate::kDataCorrupted, "counter {} has an unknown format", raw(id_));
   }
   const auto last = in.fixed<std::int64_t>();

@@ -23,7 +23,9 @@ std::string hashed(std::string_view bytes) {
   return key;
 }
 
-std::string key_aside(const txn::Entry& entry) { return hashed(entry.key) + hashed(entry.value); }
+std::string hashed_key_aside(const txn::Entry& entry) {
+  return hashed(entry.key) + hashed(entry.value);
+}
 
 // The key of another row with this unique key, or nothing.
 std::string find_aside(const txn::View& view, TreeId tree, std::string_view key) {
@@ -65,7 +67,7 @@ bool MisfitIndex::add(const txn::View& view, const txn::Entry& entry) {
   if (transaction_.insert(view, tree_, entry.key, entry.value)) {
     return true;
   }
-  transaction_.insert(view, tree_, key_aside(entry), entry.value);
+  transaction_.insert(view, tree_, hashed_key_aside(entry), entry.value);
   return false;
 }
 
@@ -81,14 +83,15 @@ void MisfitIndex::remove(const txn::Entry& entry) {
                                  found));
   const txn::View view = transaction_.newest_view();
   if (found != entry.value) {
-    return require_done(transaction_.erase(view, tree_, key_aside(entry), Basis::kNewest, found));
+    return require_done(
+        transaction_.erase(view, tree_, hashed_key_aside(entry), Basis::kNewest, found));
   }
   const std::string heir = find_aside(view, tree_, entry.key);
   if (heir.empty()) {
     return require_done(transaction_.erase(view, tree_, entry.key, Basis::kNewest, found));
   }
   require_done(
-      transaction_.erase(view, tree_, key_aside({entry.key, heir}), Basis::kNewest, found));
+      transaction_.erase(view, tree_, hashed_key_aside({entry.key, heir}), Basis::kNewest, found));
   require_done(transaction_.update(view, tree_, entry.key, heir, Basis::kNewest, found));
 }
 

@@ -3,7 +3,6 @@ pkg_check_modules(libpq REQUIRED IMPORTED_TARGET GLOBAL libpq)
 pkg_check_modules(zstd REQUIRED IMPORTED_TARGET GLOBAL libzstd)
 
 baton_layer(cli baton_server CLI11::CLI11 PkgConfig::libpq PkgConfig::zstd)
-target_compile_definitions(baton_cli PRIVATE BATON_VERSION="${PROJECT_VERSION}")
 
 add_executable(baton main.cpp allocator.cpp)
 if(NOT BATON_SANITIZE)

@@ -16,14 +16,14 @@ constexpr std::size_t kNodesAtOnce = 16;
 constexpr std::chrono::seconds kConnectLimit{10};
 constexpr std::chrono::hours kStepLimit{24 * 7};  // A step says nothing until it has finished.
 
-struct Step {
+struct CheckStep {
   std::string subject;
   std::string sql;  // Gives a row for each finding.
 };
 
 // A step looks its table up again, so one that has been dropped meanwhile is skipped.
-std::vector<Step> plan_steps(Connection& node, std::size_t jobs) {
-  std::vector<Step> steps = {{"catalog", "SELECT unnest(baton_check())"}};
+std::vector<CheckStep> plan_steps(Connection& node, std::size_t jobs) {
+  std::vector<CheckStep> steps = {{"catalog", "SELECT unnest(baton_check())"}};
   for (std::size_t part = 0; part < jobs; ++part) {
     steps.push_back({"disk", fmt::format("SELECT unnest(baton_check_pages({}, {}))", part, jobs)});
   }
@@ -50,7 +50,7 @@ bool check_node(const CheckOptions& options, const Address& address) {
     ++findings;
   };
   try {
-    const std::vector<Step> steps = plan_steps(session(0), options.jobs);
+    const std::vector<CheckStep> steps = plan_steps(session(0), options.jobs);
     run_tasks(options.jobs, steps.size(), [&](std::size_t worker, std::size_t index) {
       try {
         for (const Row& finding : session(worker).query(steps[index].sql)) {

@@ -15,8 +15,8 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t kMostOtherVoters = 2;
 constexpr Duration kIdleInterval = 1s;
-constexpr Duration kFirstRetry = 2ms;
-constexpr Duration kLongestRetry = 100ms;
+constexpr Duration kFirstRedial = 2ms;
+constexpr Duration kLongestRedial = 100ms;
 
 }  // namespace
 
@@ -46,14 +46,15 @@ void Confirmer::run(std::size_t seat, const std::stop_token& stop) {
   std::mutex mutex;
   std::condition_variable_any stopped;
   std::unique_lock lock(mutex);
-  for (Duration retry = kFirstRetry; !stop.stop_requested();) {
+  for (Duration retry = kFirstRedial; !stop.stop_requested();) {
     const Deadline began = Clock::now();
     try {
       ask(seat, stop);
     } catch (const runtime::NetworkError& error) {
       spdlog::debug("a voter does not confirm this primary: {}", error.what());
     }
-    retry = Clock::now() - began > kIdleInterval ? kFirstRetry : std::min(2 * retry, kLongestRetry);
+    retry =
+        Clock::now() - began > kIdleInterval ? kFirstRedial : std::min(2 * retry, kLongestRedial);
     stopped.wait_for(lock, stop, retry, [] { return false; });
   }
 }

@@ -18,7 +18,7 @@ namespace {
 namespace fs = std::filesystem;
 using nlohmann::json;
 
-constexpr int kFormat = 1;
+constexpr int kMemoryFormat = 1;
 constexpr const char* kMemoryFile = "membership";
 constexpr const char* kReplacedFile = "replaced";
 
@@ -41,7 +41,7 @@ Recollection recollect(const fs::path& file, bool bound) {
 }
 
 void write_if_possible(const fs::path& file, json contents) {
-  contents["format"] = kFormat;
+  contents["format"] = kMemoryFormat;
   try {
     write_private_file(file, contents.dump());
   } catch (const SqlError& error) {

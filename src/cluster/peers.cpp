@@ -9,7 +9,7 @@ namespace baton::cluster {
 using namespace std::chrono_literals;
 
 // Connecting cannot be interrupted, so this is also the longest that it can delay an election.
-constexpr Duration kConnectLimit = 400ms;
+constexpr Duration kPeerConnectLimit = 400ms;
 
 void Peers::learn(const RegistryContents& contents) {
   for (const auto& [name, member] : contents.members) {
@@ -126,7 +126,7 @@ Member Peers::find(const std::string& name) {
 
 replication::Channel Peers::connect(const Member& peer) {
   return replication::Channel(runtime::Socket::connect(
-      {peer.host, peer.peer_port}, after(kConnectLimit), runtime::Congestion::kLossBased));
+      {peer.host, peer.peer_port}, after(kPeerConnectLimit), runtime::Congestion::kLossBased));
 }
 
 void Peers::introduce(replication::Channel& channel, Purpose purpose, const std::string& to,

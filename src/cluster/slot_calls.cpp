@@ -4,7 +4,7 @@
 
 namespace baton::cluster {
 
-constexpr Duration kAnswerLimit = std::chrono::seconds(2);
+constexpr Duration kSlotAnswerLimit = std::chrono::seconds(2);
 
 std::string ask_about_slot(Peers& peers, const std::string& primary, const std::string& request) {
   bool is_sent = false;
@@ -14,8 +14,8 @@ std::string ask_about_slot(Peers& peers, const std::string& primary, const std::
     peers.introduce(channel, Purpose::kSlot, primary);
     channel.set_interruptible(runtime::Interruptible::kNo);
     is_sent = true;
-    channel.send(request, after(kAnswerLimit));
-    return std::string(channel.receive(after(kAnswerLimit)));
+    channel.send(request, after(kSlotAnswerLimit));
+    return std::string(channel.receive(after(kSlotAnswerLimit)));
   } catch (const runtime::NetworkError& error) {
     throw(is_sent ? txn::slot_outcome_unknown() : txn::primary_unavailable())
         .with_detail(error.what());

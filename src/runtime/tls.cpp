@@ -15,7 +15,7 @@
 namespace baton::runtime {
 namespace {
 
-using Context = std::shared_ptr<SSL_CTX>;
+using SslContext = std::shared_ptr<SSL_CTX>;
 
 constexpr std::string_view kSharedKeyName = "baton peer key";
 constexpr std::size_t kRecordOverheadBytes = 32;
@@ -39,8 +39,8 @@ std::string take_error() {
 NetworkError tls_failure() { return NetworkError("TLS failed: " + take_error(), EPROTO); }
 
 // An idle connection keeps no record buffers. Sessions are never resumed.
-Context new_context(int oldest_version) {
-  Context context(SSL_CTX_new(TLS_method()), &SSL_CTX_free);
+SslContext new_context(int oldest_version) {
+  SslContext context(SSL_CTX_new(TLS_method()), &SSL_CTX_free);
   CHECK(context != nullptr, "cannot set up TLS");
   SSL_CTX_set_min_proto_version(context.get(), oldest_version);
   SSL_CTX_set_cipher_list(context.get(), "ECDHE+AESGCM:ECDHE+CHACHA20");
@@ -60,8 +60,8 @@ void require(bool worked, const std::filesystem::path& file) {
   }
 }
 
-Context load_identity(const TlsFiles& files) {
-  Context context = new_context(TLS1_2_VERSION);
+SslContext load_identity(const TlsFiles& files) {
+  SslContext context = new_context(TLS1_2_VERSION);
   SSL_CTX_set_max_send_fragment(context.get(), kClientRecordBytes);
   // Without this, a key with a passphrase would make the node ask at the terminal.
   SSL_CTX_set_default_passwd_cb(context.get(), [](char*, int, int, void*) { return 0; });
@@ -127,8 +127,8 @@ struct TlsSession::Callbacks {
     return session;
   }
 
-  static Context shared_key_context() {
-    Context context = new_context(TLS1_3_VERSION);
+  static SslContext shared_key_context() {
+    SslContext context = new_context(TLS1_3_VERSION);
     SSL_CTX_set_psk_use_session_callback(
         context.get(), [](SSL* ssl, const EVP_MD*, const unsigned char** name, std::size_t* size,
                           SSL_SESSION** session) {
@@ -156,7 +156,7 @@ TlsSession::TlsSession(SSL_CTX& context, Role role) : ssl_(SSL_new(&context), &S
 TlsSession::~TlsSession() = default;
 
 std::unique_ptr<TlsSession> TlsSession::with_shared_secret(Role role, std::string_view secret) {
-  static const Context context = Callbacks::shared_key_context();
+  static const SslContext context = Callbacks::shared_key_context();
   auto session = std::make_unique<TlsSession>(*context, role);
   session->shared_key_ = hmac_sha256(secret, kSharedKeyName);
   // A server may ignore the key and show a certificate instead. We trust no authority, so it fails.
@@ -168,7 +168,7 @@ std::unique_ptr<TlsSession> TlsSession::with_shared_secret(Role role, std::strin
 
 std::unique_ptr<TlsSession> TlsSession::with_server(const std::string& host,
                                                     const TlsFiles& files) {
-  const Context context = load_identity(files);
+  const SslContext context = load_identity(files);
   require(SSL_CTX_load_verify_file(context.get(), files.authority.c_str()) == 1, files.authority);
   auto session = std::make_unique<TlsSession>(*context, Role::kClient);
   SSL* ssl = session->ssl_.get();
@@ -260,12 +260,12 @@ TlsIdentity::TlsIdentity(TlsFiles files)
     : files_(std::move(files)), context_(load_identity(files_)) {}
 
 void TlsIdentity::reload() {
-  Context fresh = load_identity(files_);
+  SslContext fresh = load_identity(files_);
   const std::scoped_lock lock(mutex_);
   context_.swap(fresh);
 }
 
-Context TlsIdentity::context() const {
+SslContext TlsIdentity::context() const {
   const std::scoped_lock lock(mutex_);
   return context_;
 }

@@ -8,6 +8,9 @@ baton_layer(sql baton_stream nlohmann_json::nlohmann_json absl::cleanup absl::st
 # So that a parse can be stopped: see parse/tokens.cpp.
 target_link_options(baton_sql INTERFACE LINKER:--wrap=core_yylex)
 
-file(GLOB parser_sources CONFIGURE_DEPENDS parse/*.cpp)
-set_source_files_properties(${parser_sources} PROPERTIES
-                            COMPILE_OPTIONS "-isystem;${POSTGRES_SERVER_INCLUDE_DIR}")
+target_include_directories(baton_sql SYSTEM PRIVATE ${POSTGRES_SERVER_INCLUDE_DIR})
+
+# PostgreSQL's macros break the library headers that follow them, so its users stay apart.
+file(GLOB converters CONFIGURE_DEPENDS parse/convert_*.cpp)
+set_source_files_properties(${converters} PROPERTIES UNITY_GROUP raw_tree)
+set_source_files_properties(parse/parse.cpp parse/tokens.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)

@@ -10,7 +10,7 @@ namespace {
 constexpr std::uint64_t kBlocks = kIdsInRing / kIdsInBlock;
 
 // No counter's key starts so. Its own value is the first ID that is vouched for.
-constexpr std::string_view kPrefix = "\xff\xff";
+constexpr std::string_view kOutcomePrefix = "\xff\xff";
 
 struct Block {
   std::uint64_t number = 0;
@@ -22,7 +22,7 @@ struct Block {
 };
 
 std::string key_of(TxnId id) {
-  std::string key(kPrefix);
+  std::string key(kOutcomePrefix);
   ByteWriter(key).fixed(__builtin_bswap32(Block::number_of(id) % kBlocks));
   return key;
 }
@@ -62,7 +62,7 @@ void mark_as_aborted(Core& core, TxnId id) {
 
 void vouch_for_marks(Core& core, TxnId id) {
   if (id < core.marks_vouched_from) {
-    update<TxnId>(core, kPrefix, [&](TxnId& first) {
+    update<TxnId>(core, kOutcomePrefix, [&](TxnId& first) {
       const TxnId before = std::exchange(first, id);
       return before == TxnId{} || id < before;
     });
@@ -84,7 +84,7 @@ Fate fate_of(Core& core, const Snapshot& snapshot, TxnId id) {
   if (block.number == Block::number_of(id) && (block.byte_of(id) & Block::mask_of(id)) != 0) {
     return Fate::kAborted;
   }
-  const std::optional<TxnId> first = read<TxnId>(core, kPrefix);
+  const std::optional<TxnId> first = read<TxnId>(core, kOutcomePrefix);
   return first && id >= *first && id > snapshot.last_unmarked &&
                  block.number <= Block::number_of(id)
              ? Fate::kCommitted

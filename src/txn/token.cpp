@@ -15,7 +15,7 @@
 namespace baton::txn {
 namespace {
 
-constexpr std::string_view kPrefix = "baton1-";
+constexpr std::string_view kTokenPrefix = "baton1-";
 constexpr std::size_t kKeyBytes = 32;
 constexpr std::size_t kTagBytes = 6;
 constexpr std::size_t kCodeBytes = 16;
@@ -88,14 +88,14 @@ std::string make_token(tree::Forest& forest, const Snapshot& snapshot) {
   const log::EpochStart writer = forest.log.history().writer_of(snapshot.position);
   to.varint(writer.epoch).fixed(writer.nonce);
   to.bytes(authenticate(bytes, key, kCodeBytes));
-  return std::string(kPrefix) + absl::WebSafeBase64Escape(bytes);
+  return std::string(kTokenPrefix) + absl::WebSafeBase64Escape(bytes);
 }
 
 Snapshot read_token(tree::Forest& forest, std::string_view token) {
   const std::string key = read_key(forest);
   std::string bytes;
-  if (!token.starts_with(kPrefix) ||
-      !absl::WebSafeBase64Unescape(std::string(token.substr(kPrefix.size())), &bytes) ||
+  if (!token.starts_with(kTokenPrefix) ||
+      !absl::WebSafeBase64Unescape(std::string(token.substr(kTokenPrefix.size())), &bytes) ||
       bytes.size() < kTagBytes + kCodeBytes) {
     throw invalid_token("It is not a whole value returned by pg_export_snapshot().");
   }

@@ -14,7 +14,7 @@ namespace {
 using tree::kMaxValueBytes;
 
 // No counter's key starts so, nor one of outcomes.h. Then come the writer's ID and one of these.
-constexpr std::string_view kPrefix = "\xff\xff\x01";
+constexpr std::string_view kDebtPrefix = "\xff\xff\x01";
 constexpr std::string_view kGap = "g";
 constexpr std::string_view kRow = "r";      // And a hash of the value, which is the tree and key.
 constexpr std::string_view kVersion = "v";  // And an address, and the number of a piece.
@@ -36,7 +36,7 @@ std::string name_of(tree::VersionAddress address, std::size_t piece) {
 }  // namespace
 
 std::string UndoDebts::full_key(std::string_view name) const {
-  std::string key(kPrefix);
+  std::string key(kDebtPrefix);
   ByteWriter(key).fixed(writer_).bytes(name);
   return key;
 }

@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::uint64_t kMegabyte = 1 << 20;
+constexpr std::uint64_t kReplayedMegabyte = 1 << 20;
 constexpr Duration kStep = kBeaconInterval / 2;
 
 // A primary whose writers offer 20 MB a second, and two voters that hold all of its log.
@@ -24,13 +24,13 @@ class SlowReplay : public testing::Test {
   std::uint64_t run(Duration duration) {
     const Lsn start = facts_.tip.end;
     for (const Duration end = now_ + duration; now_ < end; now_ += kStep) {
-      const Lsn wanted = facts_.tip.end + 20 * kMegabyte * kStep / 1s;
+      const Lsn wanted = facts_.tip.end + 20 * kReplayedMegabyte * kStep / 1s;
       facts_.tip.end = std::clamp(watch.allowance().value_or(wanted), facts_.tip.end, wanted);
       step(one);
       step(other);
       watch.step(facts_, {"one", "other"}, now_);
     }
-    return (facts_.tip.end - start) / kMegabyte;
+    return (facts_.tip.end - start) / kReplayedMegabyte;
   }
   std::uint64_t backlog(const Voter& voter) const { return facts_.saved - voter.replayed; }
 
@@ -45,7 +45,7 @@ class SlowReplay : public testing::Test {
     }
     facts_.saved = watch.benched() == voter.name ? facts_.saved : facts_.tip.end;
     facts_.followers[voter.name] = facts_.saved;
-    const std::uint64_t bytes = voter.megabytes_a_second * kMegabyte * kStep / 1s;
+    const std::uint64_t bytes = voter.megabytes_a_second * kReplayedMegabyte * kStep / 1s;
     voter.replayed = std::min(facts_.saved, voter.replayed + bytes);
     if (now_ % kBeaconInterval == Duration{}) {
       watch.on_beacon(
@@ -80,7 +80,7 @@ TEST_F(SlowReplay, WritersKeepToTheQuickerOfTwoSlowVoters) {
   std::uint64_t written = 0;
   for (int second = 0; second < 10; ++second) {
     written += run(1s);
-    EXPECT_LT(backlog(other), 5 * kMegabyte);  // Half a second's worth.
+    EXPECT_LT(backlog(other), 5 * kReplayedMegabyte);  // Half a second's worth.
   }
   EXPECT_GE(written, 90U);
   EXPECT_EQ(watch.benched(), "one");

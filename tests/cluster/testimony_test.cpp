@@ -8,24 +8,24 @@ namespace {
 using log::EpochStart;
 using log::kLogStart;
 
-constexpr EpochStart kFirst{Epoch{1}, kLogStart};
+constexpr EpochStart kFirstEpoch{Epoch{1}, kLogStart};
 constexpr EpochStart kNext{Epoch{2}, kLogStart + 100};
 
 TEST(Testimony, ATailThatARecoveryCutOffMayHaveBeenSaved) {
-  const Testimony crashed{.history = {{kFirst}, kLogStart + 150}, .saved = kLogStart + 50};
-  const log::History failed_over{{kFirst, kNext}, kLogStart + 200};
-  const log::History recovered{{kFirst, kNext}, kLogStart + 200, {kNext}};
+  const Testimony crashed{.history = {{kFirstEpoch}, kLogStart + 150}, .saved = kLogStart + 50};
+  const log::History failed_over{{kFirstEpoch, kNext}, kLogStart + 200};
+  const log::History recovered{{kFirstEpoch, kNext}, kLogStart + 200, {kNext}};
   EXPECT_FALSE(crashed.was_given_up_by(failed_over));
   EXPECT_TRUE(crashed.was_given_up_by(recovered));
-  const Testimony behind{.history = {{kFirst}, kLogStart + 100}, .saved = kLogStart + 50};
+  const Testimony behind{.history = {{kFirstEpoch}, kLogStart + 100}, .saved = kLogStart + 50};
   EXPECT_FALSE(behind.was_given_up_by(recovered));
 }
 
 TEST(Testimony, ATailFromAfterTheRecoveryIsAnOrdinaryOne) {
-  const Testimony deposed{.history = {{kFirst, kNext}, kLogStart + 300, {kNext}},
+  const Testimony deposed{.history = {{kFirstEpoch, kNext}, kLogStart + 300, {kNext}},
                           .saved = kLogStart + 200};
   const log::History successor{
-      {kFirst, kNext, {Epoch{3}, kLogStart + 250}}, kLogStart + 400, {kNext}};
+      {kFirstEpoch, kNext, {Epoch{3}, kLogStart + 250}}, kLogStart + 400, {kNext}};
   EXPECT_FALSE(deposed.was_given_up_by(successor));
   EXPECT_FALSE(deposed.goes_beyond(successor));
 }

@@ -9,7 +9,7 @@ namespace {
 
 using namespace test;
 
-constexpr std::size_t kSegmentBytes = 64 << 10;
+constexpr std::size_t kMirroredSegmentBytes = 64 << 10;
 
 LogOptions mirrored(SimDisk& disk) {
   LogOptions options = small_log(disk);
@@ -18,10 +18,12 @@ LogOptions mirrored(SimDisk& disk) {
 }
 
 std::string file_with(const std::string& dir, Lsn position) {
-  return dir + "/" + numbered_name(raw(position) / kSegmentBytes * kSegmentBytes);
+  return dir + "/" + numbered_name(raw(position) / kMirroredSegmentBytes * kMirroredSegmentBytes);
 }
 
-std::size_t offset_of(Lsn position) { return io::kBlockBytes + raw(position) % kSegmentBytes; }
+std::size_t offset_of(Lsn position) {
+  return io::kBlockBytes + raw(position) % kMirroredSegmentBytes;
+}
 
 void zero(SimDisk& disk, const std::string& dir, Lsn from, std::size_t bytes) {
   disk.tamper(file_with(dir, from), [&](std::string& file) {
@@ -54,7 +56,7 @@ class MirroredLog : public testing::Test {
       return *disks.emplace_back(crashed->after_power_cut(0));
     };
     zero(next(), dir, last + 100, 2000);
-    zero(next(), dir, last, kSegmentBytes);
+    zero(next(), dir, last, kMirroredSegmentBytes);
     zero(next(), dir, Lsn{5000}, 1);
     next().remove(file_with(dir, last));
     next().remove(file_with(dir, kLogStart));

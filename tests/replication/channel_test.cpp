@@ -17,15 +17,17 @@ using runtime::NetworkError;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
-Deadline soon() { return after(60s); }
+Deadline in_a_minute() { return after(60s); }
 
 // A peer that returns every message, with or without TLS.
 class EchoPeer : public testing::TestWithParam<bool> {
  protected:
-  runtime::Socket connect() const { return runtime::Socket::connect({.port = port}, soon()); }
+  runtime::Socket connect() const {
+    return runtime::Socket::connect({.port = port}, in_a_minute());
+  }
   Channel dial(const std::string& secret, bool encrypts = GetParam()) const {
     Channel channel(connect());
-    channel.authenticate(Channel::Side::kDialer, {secret, encrypts}, soon());
+    channel.authenticate(Channel::Side::kDialer, {secret, encrypts}, in_a_minute());
     return channel;
   }
 
@@ -34,7 +36,7 @@ class EchoPeer : public testing::TestWithParam<bool> {
   const std::uint16_t port = listener.port();
   Acceptor acceptor{std::move(listener), {"secret", GetParam()}, [this](Channel& channel) {
                       for (++served;;) {
-                        channel.send(channel.receive(kNever), soon());
+                        channel.send(channel.receive(kNever), in_a_minute());
                       }
                     }};
 };
@@ -45,10 +47,10 @@ TEST_P(EchoPeer, MessagesOfEverySizeArriveWholeAndInOrder) {
   Channel channel = dial("secret");
   for (const std::size_t size : {0UL, 1UL, 4091UL, 4092UL, 4093UL, kMaxMessageBytes}) {
     const std::string message = random_hex(size / 2) + std::string(size % 2, '!');
-    channel.send("first", soon());
-    channel.send(message, soon());
-    EXPECT_EQ(channel.receive(soon()), "first");
-    EXPECT_TRUE(channel.receive(soon()) == message) << size;
+    channel.send("first", in_a_minute());
+    channel.send(message, in_a_minute());
+    EXPECT_EQ(channel.receive(in_a_minute()), "first");
+    EXPECT_TRUE(channel.receive(in_a_minute()) == message) << size;
     EXPECT_FALSE(channel.has_message());
   }
 }
@@ -59,16 +61,16 @@ TEST_P(EchoPeer, ACrowdThatSaysNothingKeepsNoPeerOut) {
     crowd.push_back(connect());
   }
   Channel channel = dial("secret");
-  channel.send("hello", soon());
-  EXPECT_EQ(channel.receive(soon()), "hello");
+  channel.send("hello", in_a_minute());
+  EXPECT_EQ(channel.receive(in_a_minute()), "hello");
 }
 
 TEST_P(EchoPeer, AnotherSecretIsRefusedAndTheNextPeerIsServed) {
   EXPECT_THAT([&] { dial("other"); }, ThrowsMessage<NetworkError>(HasSubstr("different")));
   EXPECT_EQ(served, 0);
   Channel channel = dial("secret");
-  channel.send("hello", soon());
-  EXPECT_EQ(channel.receive(soon()), "hello");
+  channel.send("hello", in_a_minute());
+  EXPECT_EQ(channel.receive(in_a_minute()), "hello");
 }
 
 TEST_P(EchoPeer, BothEndsMustAgreeOnEncryption) {
@@ -78,7 +80,7 @@ TEST_P(EchoPeer, BothEndsMustAgreeOnEncryption) {
 
 TEST_P(EchoPeer, AClientOfAnotherProtocolIsDisconnected) {
   runtime::Socket socket = connect();
-  socket.write_all("GET / HTTP/1.1\r\n\r\n", soon());
+  socket.write_all("GET / HTTP/1.1\r\n\r\n", in_a_minute());
   std::string answer(1000, '\0');
   EXPECT_THROW(socket.read_exact(answer, kNever), NetworkError);
   EXPECT_EQ(served, 0);

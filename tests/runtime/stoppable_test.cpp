@@ -11,13 +11,13 @@
 namespace baton::runtime {
 namespace {
 
-SqlError cancelled() { return {sqlstate::kQueryCanceled, "cancelled"}; }
+SqlError stop_error() { return {sqlstate::kQueryCanceled, "cancelled"}; }
 
 TEST(Stoppable, AnInterruptStopsTheCallAndIsThrownInPlaceOfItsResult) {
   Task& caller = Task::current();
   bool has_ended = false;
   EXPECT_THROW(run_stoppable([&] {
-                 caller.interrupt(cancelled());
+                 caller.interrupt(stop_error());
                  while (!is_told_to_stop()) {
                    std::this_thread::yield();
                  }
@@ -42,7 +42,7 @@ TEST(Stoppable, ACallThatWaitsForAThreadIsInterruptedWithoutOne) {
     });
   }
   busy.wait();
-  Task::current().interrupt(cancelled());
+  Task::current().interrupt(stop_error());
   EXPECT_THROW(run_stoppable([] { ADD_FAILURE(); }), SqlError);
   released.count_down();
 }

@@ -5,9 +5,9 @@
 namespace baton::txn {
 namespace {
 
-constexpr std::uint64_t kRows = 20'000;
+constexpr std::uint64_t kBulkRows = 20'000;
 
-std::uint64_t scattered(std::uint64_t step) { return step * 7919 % kRows; }
+std::uint64_t scattered(std::uint64_t step) { return step * 7919 % kBulkRows; }
 
 class BulkChangeTest : public StoreTest {
  protected:
@@ -26,17 +26,17 @@ class BulkChangeTest : public StoreTest {
 };
 
 TEST_F(BulkChangeTest, ARollbackChangesALeafOnceForManyRows) {
-  fill(0, kRows / 2);
+  fill(0, kBulkRows / 2);
   Client client(primary(), tree_);
   const Rows before = client.rows();
-  for (std::uint64_t step = 0; step < kRows; ++step) {
+  for (std::uint64_t step = 0; step < kBulkRows; ++step) {
     const std::uint64_t number = scattered(step);
-    if (number >= kRows / 2) {
+    if (number >= kBulkRows / 2) {
       client.put_new(key_of(number), "new");
     }
     number % 2 == 0 ? client.set(key_of(number), "") : client.remove(key_of(number));
   }
-  EXPECT_LT(count_records([&] { client.rollback(); }), kRows / 10);
+  EXPECT_LT(count_records([&] { client.rollback(); }), kBulkRows / 10);
   EXPECT_TRUE(client.rows() == before);
   catch_up();
   EXPECT_TRUE(Client(replica(), tree_).rows() == before);
@@ -62,11 +62,11 @@ TEST_F(BulkChangeTest, ARollbackSplitsLeavesThatOthersFilledMeanwhile) {
 }
 
 TEST_F(BulkChangeTest, CleanupVisitsALeafOnceForManyScatteredDeletes) {
-  fill(0, kRows);
+  fill(0, kBulkRows);
   primary().clean_up();
   const std::uint64_t leaves = allocated_pages();
   Client client(primary(), tree_);
-  for (std::uint64_t step = 0; step < kRows; ++step) {
+  for (std::uint64_t step = 0; step < kBulkRows; ++step) {
     client.remove(key_of(scattered(step)));
   }
   client.commit();

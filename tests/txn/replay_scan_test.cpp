@@ -6,7 +6,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kPadding = 1500;
+constexpr std::size_t kScannedPadding = 1500;
 constexpr std::uint64_t kKeys = 240;
 
 class ReplayScanTest : public StoreTest, public testing::WithParamInterface<Direction> {
@@ -16,7 +16,7 @@ class ReplayScanTest : public StoreTest, public testing::WithParamInterface<Dire
     change_others(true);
     Client client(primary(), tree_);
     for (std::uint64_t number = 0; number < kKeys; number += 8) {
-      client.put_new(key_of(number, kPadding), "stays");
+      client.put_new(key_of(number, kScannedPadding), "stays");
     }
     client.commit();
   }
@@ -25,7 +25,7 @@ class ReplayScanTest : public StoreTest, public testing::WithParamInterface<Dire
   void change_others(bool insert) {
     Client client(primary(), tree_);
     for (std::uint64_t number = 0; number < kKeys; ++number) {
-      const std::string key = key_of(number, kPadding);
+      const std::string key = key_of(number, kScannedPadding);
       if (number % 8 != 0) {
         insert ? void(client.put_new(key, "passes")) : void(client.remove(key));
       }
@@ -48,7 +48,7 @@ class ReplayScanTest : public StoreTest, public testing::WithParamInterface<Dire
     Transaction other(primary());
     const TreeId reuser = other.create_tree();
     for (std::uint64_t number = 0; number < kKeys / 4; ++number) {
-      other.insert(other.newest_view(), reuser, key_of(number, kPadding), "another tree");
+      other.insert(other.newest_view(), reuser, key_of(number, kScannedPadding), "another tree");
     }
     other.drop_tree(reuser);
     other.commit();

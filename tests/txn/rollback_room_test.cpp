@@ -6,9 +6,9 @@
 namespace baton::txn {
 namespace {
 
-constexpr std::uint64_t kRows = 4000;
+constexpr std::uint64_t kUndoneRows = 4000;
 constexpr std::uint64_t kRowBytes = 1000;
-constexpr std::uint64_t kUndoBytes = kRows * kRowBytes;
+constexpr std::uint64_t kUndoBytes = kUndoneRows * kRowBytes;
 constexpr std::uint64_t kTooLittle = io::WaitingDisk::kMarginBytes + kUndoBytes * 3 / 4;
 
 // It must outlive the stores.
@@ -21,14 +21,14 @@ class RollbackRoomTest : protected SmallDisk, public StoreTest {
   void SetUp() override {
     start();
     Client client(primary(), tree_);
-    for (std::uint64_t number = 0; number < kRows; ++number) {
+    for (std::uint64_t number = 0; number < kUndoneRows; ++number) {
       client.put_new(key_of(number), std::string(kRowBytes, 'a'));
     }
     client.commit();
   }
 
   void rewrite(Client& client) {
-    for (std::uint64_t number = 0; number < kRows; ++number) {
+    for (std::uint64_t number = 0; number < kUndoneRows; ++number) {
       client.set(key_of(number), "b");
     }
   }

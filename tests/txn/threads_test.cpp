@@ -8,7 +8,7 @@ namespace baton::txn {
 namespace {
 
 constexpr std::uint64_t kAccounts = 3000;
-constexpr std::size_t kPadding = 300;
+constexpr std::size_t kThreadsPadding = 300;
 constexpr int kWriters = 6;
 constexpr int kTransactionsEach = 1500;
 
@@ -24,7 +24,7 @@ class ThreadsTest : public StoreTest {
   }
 
   void add(Client& client, std::uint64_t account, int amount) {
-    const std::string key = key_of(account, kPadding);
+    const std::string key = key_of(account, kThreadsPadding);
     while (true) {
       std::string balance;
       const View view = client.begin_statement(Intent::kWrite);

@@ -19,7 +19,7 @@ bool names_relation(const SqlText& sql, SqlText::Span span) {
   return false;
 }
 
-void postpone_in(Step& step, Definitions& definitions) {
+void postpone_references_in(Step& step, Definitions& definitions) {
   const SqlText sql(step.sql);
   const TableText table(sql);
   std::vector<std::string> kept;
@@ -164,7 +164,7 @@ void postpone_references(Definitions& definitions) {
   auto after_tables = steps.end();
   for (auto step = steps.begin(); step != steps.end(); ++step) {
     if (step->sql.starts_with("CREATE TABLE ")) {
-      postpone_in(*step, definitions);
+      postpone_references_in(*step, definitions);
       split_at_generated(*step, definitions.entangled);
       after_tables = step + 1;
     }

@@ -17,7 +17,7 @@
 namespace baton::sql::binding {
 namespace {
 
-using Kind = RangeEntry::Kind;
+using EntryKind = RangeEntry::Kind;
 
 constexpr Clause kFromFunction{.name = "functions in FROM", .sets = true};
 
@@ -121,9 +121,9 @@ class FromBinder {
     }
     if (!entry->locked) {
       throw SqlError(sqlstate::kFeatureNotSupported, "{} cannot be applied to {}", lock,
-                     entry->kind == Kind::kJoin       ? "a join"
-                     : entry->kind == Kind::kFunction ? "a function"
-                                                      : "a WITH query");
+                     entry->kind == EntryKind::kJoin       ? "a join"
+                     : entry->kind == EntryKind::kFunction ? "a function"
+                                                           : "a WITH query");
     }
   }
 
@@ -140,8 +140,8 @@ class FromBinder {
     return lock;
   }
 
-  RangeEntry& add_entry(Kind kind, std::string_view name, const std::vector<NamedValue>& columns,
-                        const ast::Alias& alias) {
+  RangeEntry& add_entry(EntryKind kind, std::string_view name,
+                        const std::vector<NamedValue>& columns, const ast::Alias& alias) {
     RangeEntry entry{.kind = kind, .name = alias.name.empty() ? name : alias.name, .aliased = true};
     for (const NamedValue& column : columns) {
       entry.columns.push_back({.name = column.name,
@@ -168,7 +168,7 @@ class FromBinder {
                      "WITH query \"{}\" does not have a RETURNING clause", table.syntax->name);
     }
     const std::vector<NamedValue> columns = copy_columns(binder_, table.columns);
-    add_entry(Kind::kCommonTable, table.syntax->name, columns, alias);
+    add_entry(EntryKind::kCommonTable, table.syntax->name, columns, alias);
     return make_rel(bound::CteScan{table.id, ids_of(columns)});
   }
 
@@ -229,7 +229,7 @@ class FromBinder {
       query =
           separate_columns(binder_, bind_query(binder_, &scope_, *subquery.query, {.lock = lock}));
     }
-    add_entry(Kind::kSubquery, {}, query.columns, item.alias).locked = lock.has_value();
+    add_entry(EntryKind::kSubquery, {}, query.columns, item.alias).locked = lock.has_value();
     return query.rel;
   }
 
@@ -279,7 +279,7 @@ class FromBinder {
   RelPtr bind_item(const ast::FromFunctions& functions, const ast::FromItem& item) {
     if (!item.alias.column_types.empty()) {
       const BoundQuery rows = bind_json_records(scope_, functions, item.alias);
-      add_entry(Kind::kFunction, name_of(*functions.calls.front()), rows.columns, item.alias);
+      add_entry(EntryKind::kFunction, name_of(*functions.calls.front()), rows.columns, item.alias);
       return rows.rel;
     }
     const ast::ExprList calls = split_unnest(functions.calls);
@@ -295,7 +295,7 @@ class FromBinder {
       expand.ordinality = binder_.new_column(TypeId::kInt8, "ordinality");
       columns.push_back({"ordinality", binder_.reference(*expand.ordinality)});
     }
-    add_entry(Kind::kFunction, name_of(*functions.calls.front()), columns, item.alias).scalar =
+    add_entry(EntryKind::kFunction, name_of(*functions.calls.front()), columns, item.alias).scalar =
         columns.size() == 1;
     return make_rel(std::move(expand));
   }

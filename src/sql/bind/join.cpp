@@ -13,7 +13,7 @@
 namespace baton::sql::binding {
 namespace {
 
-using Kind = ast::Join::Kind;
+using JoinKind = ast::Join::Kind;
 using Columns = std::vector<ScopeColumn>;
 
 std::vector<std::string_view> shared_names(const ast::Join& join, const Columns& left,
@@ -49,21 +49,21 @@ ScopeColumn take_column(Scope& scope, Columns& columns, std::string_view name,
   return column;
 }
 
-ScopeColumn merge(Scope& scope, Kind kind, const ScopeColumn& left, const ScopeColumn& right) {
+ScopeColumn merge(Scope& scope, JoinKind kind, const ScopeColumn& left, const ScopeColumn& right) {
   const ExprList written{scope.value_of(left), scope.value_of(right)};
   ExprList values = written;
   const Type type = coerce_to_common_type(scope.binder, values, "JOIN/USING");
   // In an inner join either side will do, and one that needs no cast is better.
   const bool use_right =
-      kind == Kind::kRight ||
-      (kind == Kind::kInner && written[0]->type != type && written[1]->type == type);
+      kind == JoinKind::kRight ||
+      (kind == JoinKind::kInner && written[0]->type != type && written[1]->type == type);
   ScopeColumn result = use_right ? right : left;
-  if (kind != Kind::kFull && written[use_right ? 1 : 0]->type == type) {
+  if (kind != JoinKind::kFull && written[use_right ? 1 : 0]->type == type) {
     return result;
   }
-  result.merged = kind == Kind::kFull ? make_expr(bound::Coalesce{}, type, std::move(values))
-                                      : coerce(scope.binder, values[use_right ? 1 : 0], type,
-                                               CastContext::kExplicit);
+  result.merged = kind == JoinKind::kFull ? make_expr(bound::Coalesce{}, type, std::move(values))
+                                          : coerce(scope.binder, values[use_right ? 1 : 0], type,
+                                                   CastContext::kExplicit);
   result.origin = {};
   result.need.reset();                   // The join itself has read both sides.
   result.source = scope.entries.size();  // The join's own entry.
@@ -101,7 +101,7 @@ Matched match_sides(Scope& scope, const ast::Join& join, Columns left, Columns r
   if (join.natural && scope.binder.recording != nullptr) {
     record_natural(*scope.binder.recording, join, names);
   }
-  if (!tests.empty() || join.kind != Kind::kInner) {
+  if (!tests.empty() || join.kind != JoinKind::kInner) {
     result.condition = all_of(std::move(tests));
   }
   result.columns.insert(result.columns.end(), left.begin(), left.end());
@@ -145,8 +145,8 @@ void add_join_entry(Scope& scope, std::size_t first, Columns columns, const ast:
 
 RelPtr bind_join(Scope& scope, const ast::Join& join, const ast::Alias& alias,
                  const std::function<RelPtr(const ast::FromItem&)>& bind_side) {
-  const bool left_nullable = join.kind == Kind::kRight || join.kind == Kind::kFull;
-  const bool right_nullable = join.kind == Kind::kLeft || join.kind == Kind::kFull;
+  const bool left_nullable = join.kind == JoinKind::kRight || join.kind == JoinKind::kFull;
+  const bool right_nullable = join.kind == JoinKind::kLeft || join.kind == JoinKind::kFull;
   const auto bind_part = [&](const ast::FromItem& item, bool nullable) {
     if (!nullable) {
       return bind_side(item);
@@ -179,10 +179,10 @@ RelPtr bind_join(Scope& scope, const ast::Join& join, const ast::Alias& alias,
            &RangeEntry::nullable, true);
   add_join_entry(scope, first, std::move(matched.columns), alias);
 
-  const bound::JoinKind kind = join.kind == Kind::kLeft    ? bound::JoinKind::kLeft
-                               : join.kind == Kind::kRight ? bound::JoinKind::kRight
-                               : join.kind == Kind::kFull  ? bound::JoinKind::kFull
-                                                           : bound::JoinKind::kInner;
+  const bound::JoinKind kind = join.kind == JoinKind::kLeft    ? bound::JoinKind::kLeft
+                               : join.kind == JoinKind::kRight ? bound::JoinKind::kRight
+                               : join.kind == JoinKind::kFull  ? bound::JoinKind::kFull
+                                                               : bound::JoinKind::kInner;
   return make_rel(
       bound::Join{kind, std::move(left), std::move(right), std::move(matched.condition)});
 }

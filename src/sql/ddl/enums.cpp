@@ -12,7 +12,7 @@ namespace {
 
 using types::EnumLabel;
 using types::EnumType;
-using Kind = ast::AlterEnum::Kind;
+using EnumChange = ast::AlterEnum::Kind;
 
 constexpr std::size_t kMaxLabels = 5000;
 
@@ -159,26 +159,26 @@ void alter_enum(Edit& edit, const ast::AlterEnum& statement) {
   if (!type) {
     throw no_such_type(statement.name);
   }
-  if (statement.kind == Kind::kAddLabel) {
+  if (statement.kind == EnumChange::kAddLabel) {
     add_label(edit, *type, statement);
-  } else if (statement.kind == Kind::kRenameLabel) {
+  } else if (statement.kind == EnumChange::kRenameLabel) {
     rename_label(*type, statement);
-  } else if (statement.kind == Kind::kRename) {
+  } else if (statement.kind == EnumChange::kRename) {
     edit.require_create_in(type->schema);
     claim_name(edit, type->schema, statement.text);
     type->name = statement.text;
-  } else if (statement.kind == Kind::kSetSchema) {
+  } else if (statement.kind == EnumChange::kSetSchema) {
     const Oid schema = edit.schema_for({statement.text, type->name});
     if (std::exchange(type->schema, schema) != schema) {
       claim_name(edit, schema, type->name);
     }
-  } else if (statement.kind == Kind::kSetOwner) {
+  } else if (statement.kind == EnumChange::kSetOwner) {
     change_owner(edit, *type, find_role(edit, statement.owner));
   } else {
     type->comment = statement.text;
   }
-  if (statement.kind == Kind::kRenameLabel || statement.kind == Kind::kRename ||
-      statement.kind == Kind::kSetSchema) {
+  if (statement.kind == EnumChange::kRenameLabel || statement.kind == EnumChange::kRename ||
+      statement.kind == EnumChange::kSetSchema) {
     revise_published_users(edit, type->oid);
   }
   save(edit, *type);

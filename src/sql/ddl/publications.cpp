@@ -13,7 +13,7 @@ namespace {
 
 using catalog::Listing;
 using catalog::Publication;
-using Kind = ast::AlterPublication::Kind;
+using PublicationChange = ast::AlterPublication::Kind;
 using Oids = std::vector<Oid>;
 
 // Held alone to change any publication, and shared to create a table.
@@ -140,9 +140,9 @@ void change_tables(Edit& edit, const Publication& publication,
                    "publication \"{}\" is defined as FOR ALL TABLES", publication.name)
         .with_detail("Tables cannot be added to or dropped from FOR ALL TABLES publications.");
   }
-  if (statement.kind == Kind::kAddTables) {
+  if (statement.kind == PublicationChange::kAddTables) {
     relist(edit, publication, resolve_tables(edit, statement.tables, publication, false), {});
-  } else if (statement.kind == Kind::kDropTables) {
+  } else if (statement.kind == PublicationChange::kDropTables) {
     relist(edit, publication, {}, resolve_tables(edit, statement.tables, publication, true));
   } else {
     relist(edit, publication, resolve_tables(edit, statement.tables, publication),
@@ -195,19 +195,19 @@ void create_publication(Edit& edit, const ast::CreatePublication& statement) {
 void alter_publication(Edit& edit, const ast::AlterPublication& statement) {
   lock_publications(edit);
   Publication publication = edit.catalog()->resolve_publication(statement.name);
-  if (statement.kind == Kind::kSetOwner) {
+  if (statement.kind == PublicationChange::kSetOwner) {
     if (find_role(edit, statement.owner) != catalog::kBootstrapRole) {
       throw unsupported("giving a publication to a role other than the first superuser");
     }
     return;
   }
-  if (statement.kind == Kind::kRename) {
+  if (statement.kind == PublicationChange::kRename) {
     require_new_name(edit, statement.new_name);
     if (publication.first_name.empty()) {
       publication.first_name = publication.name;
     }
     publication.name = statement.new_name;
-  } else if (statement.kind == Kind::kSetOptions) {
+  } else if (statement.kind == PublicationChange::kSetOptions) {
     set_options(publication, statement.options);
   } else {
     return change_tables(edit, publication, statement);

@@ -155,7 +155,7 @@ void create_sequence(Edit& edit, const ast::CreateSequence& statement) {
     return;
   }
   const ast::SequenceOptions& options = statement.options;
-  const types::Type type = options.type ? resolve_type(*options.type) : TypeId::kInt8;
+  const types::Type type = options.type ? sql::resolve_type(*options.type) : TypeId::kInt8;
   Table shape = new_sequence(edit, schema, statement.name.name, type, options);
   if (options.owned_by) {
     set_owner(edit, shape, *options.owned_by);
@@ -180,7 +180,7 @@ void change_sequence(Edit& edit, Oid oid, const ast::SequenceOptions& options,
   }
   Sequence& sequence = shape->sequence;
   if (type || options.type) {
-    set_type(sequence, type ? *type : resolve_type(*options.type));
+    set_type(sequence, type ? *type : sql::resolve_type(*options.type));
   }
   apply_options(sequence, options, false);
   // Otherwise it keeps its counter, so that no rollback can take back a value.

@@ -7,10 +7,11 @@
 namespace baton::sql::exec {
 namespace {
 
-using Stage = plan::Aggregate::Stage;
+using AggregateStage = plan::Aggregate::Stage;
 
-std::vector<ColumnId> operands_of(const plan::AggregateCall& call, Stage stage) {
-  std::vector<ColumnId> columns = stage == Stage::kFinal ? std::vector{call.id} : call.args;
+std::vector<ColumnId> operands_of(const plan::AggregateCall& call, AggregateStage stage) {
+  std::vector<ColumnId> columns =
+      stage == AggregateStage::kFinal ? std::vector{call.id} : call.args;
   for (const bound::SortKey& key : call.order) {
     columns.push_back(key.column);
   }
@@ -18,8 +19,9 @@ std::vector<ColumnId> operands_of(const plan::AggregateCall& call, Stage stage) 
 }
 
 // The partial step has already applied FILTER and DISTINCT.
-plan::AggregateCall as_run(const plan::AggregateCall& call, Stage stage) {
-  return stage == Stage::kFinal ? plan::AggregateCall{call.id, call.function, call.args} : call;
+plan::AggregateCall as_run(const plan::AggregateCall& call, AggregateStage stage) {
+  return stage == AggregateStage::kFinal ? plan::AggregateCall{call.id, call.function, call.args}
+                                         : call;
 }
 
 }  // namespace
@@ -77,8 +79,8 @@ class Accumulator::RecentValues {
   Buffer<char*> groups_;
 };
 
-Accumulator::Accumulator(const plan::AggregateCall& call, Stage stage, State& state, Layout input,
-                         std::size_t offset)
+Accumulator::Accumulator(const plan::AggregateCall& call, AggregateStage stage, State& state,
+                         Layout input, std::size_t offset)
     : stage_(stage),
       call_(as_run(call, stage)),
       function_(state, *call.function, call.args, call.id),
@@ -86,7 +88,8 @@ Accumulator::Accumulator(const plan::AggregateCall& call, Stage stage, State& st
       filter_(call_.filter ? std::optional(position_of(input, *call_.filter)) : std::nullopt),
       operands_(input, operands_of(call_, stage)),
       memory_(state.workspace()) {
-  const std::vector<ColumnId> kept = stage == Stage::kFinal ? std::vector{call_.id} : call_.args;
+  const std::vector<ColumnId> kept =
+      stage == AggregateStage::kFinal ? std::vector{call_.id} : call_.args;
   if (call_.arrives_sorted) {
     in_order_.emplace(state.workspace(), call_.args.size());
   } else if (may_put_off(call_)) {
@@ -141,7 +144,7 @@ void Accumulator::add(const Batch& batch, Targets targets, bool memory_is_short,
 }
 
 void Accumulator::accumulate(const Batch& operands, const types::States& states, Arena& scratch) {
-  if (stage_ == Stage::kFinal) {
+  if (stage_ == AggregateStage::kFinal) {
     function_.merge({operands.columns[0], operands.rows}, states, scratch);
   } else {
     function_.update(operands, states, scratch);

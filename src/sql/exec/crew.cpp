@@ -14,7 +14,7 @@
 namespace baton::sql::exec {
 namespace {
 
-using Lock = std::unique_lock<runtime::Mutex>;
+using CrewLock = std::unique_lock<runtime::Mutex>;
 
 // A helper leaves after a piece during which other fibers had more than this share of its worker.
 constexpr double kBusyShare = 0.2;
@@ -26,7 +26,7 @@ class Crew::Board : public std::enable_shared_from_this<Board> {
   explicit Board(unsigned most_helpers) : vacancies_(most_helpers) {}
 
   std::size_t lead(std::size_t first, std::size_t end, Work work) {
-    Lock lock(mutex_);
+    CrewLock lock(mutex_);
     work_ = &work;
     next_ = first;
     end_ = end;
@@ -51,7 +51,7 @@ class Crew::Board : public std::enable_shared_from_this<Board> {
   }
 
   void dismiss() {
-    const Lock lock(mutex_);
+    const CrewLock lock(mutex_);
     is_dismissed_ = true;
     posted_.notify_all();
   }
@@ -59,7 +59,7 @@ class Crew::Board : public std::enable_shared_from_this<Board> {
  private:
   void help() {
     runtime::heap::begin_helping();
-    Lock lock(mutex_);
+    CrewLock lock(mutex_);
     for (bool is_welcome = true; is_welcome && !is_dismissed_;) {
       if (next_ == end_) {
         posted_.wait_until(lock, kNever);
@@ -75,7 +75,7 @@ class Crew::Board : public std::enable_shared_from_this<Board> {
     ++vacancies_;
   }
 
-  void do_piece(Lock& lock) {
+  void do_piece(CrewLock& lock) {
     const std::size_t piece = next_++;
     recruit();
     ++running_;

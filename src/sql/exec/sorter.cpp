@@ -27,9 +27,9 @@ void write_record(SpillStream& run, std::string_view key, std::string_view value
   run.end_record();
 }
 
-class Merge {
+class RunMerge {
  public:
-  explicit Merge(std::vector<SpillStream> runs) : runs_(std::move(runs)) {
+  explicit RunMerge(std::vector<SpillStream> runs) : runs_(std::move(runs)) {
     for (SpillStream& run : runs_) {
       Head head{.run = &run};
       if (head.advance()) {
@@ -123,7 +123,7 @@ class Sorter::Impl {
     memory_.release();
     const std::size_t width = reserve_merge();
     while (runs_.size() > width) {
-      Merge merge(take_runs(std::min(width, runs_.size() - width + 1)));
+      RunMerge merge(take_runs(std::min(width, runs_.size() - width + 1)));
       SpillStream& run = runs_.emplace_back(file_);
       while (const std::optional<txn::Entry> entry = merge.next()) {
         write_record(run, entry->key, entry->value);
@@ -223,7 +223,7 @@ class Sorter::Impl {
   std::size_t largest_record_ = 1;
   std::shared_ptr<SpillFile> file_;
   std::deque<SpillStream> runs_;
-  std::optional<Merge> merge_;
+  std::optional<RunMerge> merge_;
 };
 
 Sorter::Sorter(Workspace& workspace, std::optional<std::size_t> keep)

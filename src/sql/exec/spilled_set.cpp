@@ -8,7 +8,7 @@
 namespace baton::sql::exec {
 namespace {
 
-constexpr std::size_t kBlockBytes = 2 << 10;
+constexpr std::size_t kSetBlockBytes = 2 << 10;
 constexpr std::size_t kBlockToFirstKey = 64;  // So that long keys still leave few blocks.
 constexpr std::size_t kWriteBytes = 128 << 10;
 
@@ -70,7 +70,7 @@ void SpilledSet::finish() {
   while (const std::optional<txn::Entry> entry = sorter_->next()) {
     if (blocks_.empty() ||
         blocks_.back().extent.bytes >=
-            std::max(kBlockBytes, kBlockToFirstKey * blocks_.back().first_key.size())) {
+            std::max(kSetBlockBytes, kBlockToFirstKey * blocks_.back().first_key.size())) {
       blocks_.push_back({std::string(entry->key), {written + unwritten.size(), 0}});
       memory_.require(held += sizeof(Block) + entry->key.size());
     }

@@ -15,7 +15,7 @@ namespace {
 
 using txn::Outcome;
 
-constexpr std::size_t kBulkRows = 64;
+constexpr std::size_t kBulkUpdateRows = 64;
 
 class UpdateOrDelete final : public Modify {
  public:
@@ -49,7 +49,7 @@ class UpdateOrDelete final : public Modify {
 
   void change(const Batch& batch) override {
     rows_seen_ += batch.rows;
-    if (deletes_ && !bulk_ && rows_seen_ >= kBulkRows) {
+    if (deletes_ && !bulk_ && rows_seen_ >= kBulkUpdateRows) {
       bulk_ = std::make_unique<BulkErase>(writer_, state_.context->workspace);
     }
     assignments_.evaluate(batch, arena_);

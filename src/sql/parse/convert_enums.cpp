@@ -3,7 +3,7 @@
 namespace baton::sql::raw_tree {
 namespace {
 
-using Kind = ast::AlterEnum::Kind;
+using EnumChange = ast::AlterEnum::Kind;
 
 ast::QualifiedName type_name(const Node& object) {
   if (object.type != T_TypeName) {
@@ -16,7 +16,7 @@ ast::QualifiedName type_name(const Node& object) {
 
 ast::AlterEnum convert_labels(const AlterEnumStmt& alter) {
   const char* other = alter.oldVal != nullptr ? alter.oldVal : alter.newValNeighbor;
-  return {.kind = alter.oldVal != nullptr ? Kind::kRenameLabel : Kind::kAddLabel,
+  return {.kind = alter.oldVal != nullptr ? EnumChange::kRenameLabel : EnumChange::kAddLabel,
           .name = convert_name(alter.typeName, -1),
           .text = alter.newVal,
           .label = other != nullptr ? std::optional<std::string>(other) : std::nullopt,
@@ -24,7 +24,7 @@ ast::AlterEnum convert_labels(const AlterEnumStmt& alter) {
           .if_not_exists = alter.skipIfNewValExists};
 }
 
-std::optional<ast::Ddl> alteration(ObjectType type, Kind kind, const Node* object,
+std::optional<ast::Ddl> alteration(ObjectType type, EnumChange kind, const Node* object,
                                    const char* value, const RoleSpec* owner = nullptr) {
   if (type != OBJECT_TYPE) {
     return std::nullopt;
@@ -47,19 +47,20 @@ std::optional<ast::Ddl> convert_enum(const Node& node) {
       return convert_labels(as<AlterEnumStmt>(&node));
     case T_RenameStmt: {
       const auto& rename = as<RenameStmt>(&node);
-      return alteration(rename.renameType, Kind::kRename, rename.object, rename.newname);
+      return alteration(rename.renameType, EnumChange::kRename, rename.object, rename.newname);
     }
     case T_AlterObjectSchemaStmt: {
       const auto& move = as<AlterObjectSchemaStmt>(&node);
-      return alteration(move.objectType, Kind::kSetSchema, move.object, move.newschema);
+      return alteration(move.objectType, EnumChange::kSetSchema, move.object, move.newschema);
     }
     case T_AlterOwnerStmt: {
       const auto& alter = as<AlterOwnerStmt>(&node);
-      return alteration(alter.objectType, Kind::kSetOwner, alter.object, nullptr, alter.newowner);
+      return alteration(alter.objectType, EnumChange::kSetOwner, alter.object, nullptr,
+                        alter.newowner);
     }
     case T_CommentStmt: {
       const auto& comment = as<CommentStmt>(&node);
-      return alteration(comment.objtype, Kind::kComment, comment.object, comment.comment);
+      return alteration(comment.objtype, EnumChange::kComment, comment.object, comment.comment);
     }
     case T_DropStmt: {
       const auto& drop = as<DropStmt>(&node);

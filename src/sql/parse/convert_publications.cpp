@@ -3,7 +3,7 @@
 namespace baton::sql::raw_tree {
 namespace {
 
-using Kind = ast::AlterPublication::Kind;
+using PublicationChange = ast::AlterPublication::Kind;
 
 std::vector<ast::QualifiedName> convert_tables(const List* objects) {
   return map<PublicationObjSpec>(objects, [](const PublicationObjSpec& object) {
@@ -15,10 +15,10 @@ std::vector<ast::QualifiedName> convert_tables(const List* objects) {
 }
 
 ast::AlterPublication convert_alter(const AlterPublicationStmt& alter) {
-  const Kind kind = alter.pubobjects == nullptr      ? Kind::kSetOptions
-                    : alter.action == AP_AddObjects  ? Kind::kAddTables
-                    : alter.action == AP_DropObjects ? Kind::kDropTables
-                                                     : Kind::kSetTables;
+  const PublicationChange kind = alter.pubobjects == nullptr      ? PublicationChange::kSetOptions
+                                 : alter.action == AP_AddObjects  ? PublicationChange::kAddTables
+                                 : alter.action == AP_DropObjects ? PublicationChange::kDropTables
+                                                                  : PublicationChange::kSetTables;
   return {kind, alter.pubname, convert_tables(alter.pubobjects), convert_options(alter.options)};
 }
 
@@ -36,12 +36,13 @@ std::optional<ast::Ddl> convert_publication(const Node& node) {
   }
   if (node.type == T_RenameStmt && as<RenameStmt>(&node).renameType == OBJECT_PUBLICATION) {
     const auto& rename = as<RenameStmt>(&node);
-    return ast::AlterPublication{
-        .kind = Kind::kRename, .name = as<String>(rename.object).sval, .new_name = rename.newname};
+    return ast::AlterPublication{.kind = PublicationChange::kRename,
+                                 .name = as<String>(rename.object).sval,
+                                 .new_name = rename.newname};
   }
   if (node.type == T_AlterOwnerStmt && as<AlterOwnerStmt>(&node).objectType == OBJECT_PUBLICATION) {
     const auto& alter = as<AlterOwnerStmt>(&node);
-    return ast::AlterPublication{.kind = Kind::kSetOwner,
+    return ast::AlterPublication{.kind = PublicationChange::kSetOwner,
                                  .name = as<String>(alter.object).sval,
                                  .owner = convert_role(*alter.newowner)};
   }

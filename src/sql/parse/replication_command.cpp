@@ -9,7 +9,7 @@
 namespace baton::sql {
 namespace {
 
-using Kind = ast::ReplicationCommand::Kind;
+using CommandKind = ast::ReplicationCommand::Kind;
 
 constexpr std::size_t kMaxOptions = 100;
 
@@ -23,7 +23,7 @@ class Parser {
     if (take("create_replication_slot")) {
       command = create_slot();
     } else if (take("drop_replication_slot")) {
-      command = {.kind = Kind::kDropSlot, .slot = name(), .wait = take("wait")};
+      command = {.kind = CommandKind::kDropSlot, .slot = name(), .wait = take("wait")};
     } else if (take("start_replication")) {
       command = start();
     } else if (!take("identify_system")) {
@@ -47,7 +47,7 @@ class Parser {
 
   ast::ReplicationCommand create_slot() {
     ast::ReplicationCommand command{
-        .kind = Kind::kCreateSlot, .slot = name(), .temporary = take("temporary")};
+        .kind = CommandKind::kCreateSlot, .slot = name(), .temporary = take("temporary")};
     require_logical();
     command.plugin = name();
     command.options = options();
@@ -66,7 +66,8 @@ class Parser {
   }
 
   ast::ReplicationCommand start() {
-    ast::ReplicationCommand command{.kind = Kind::kStart, .slot = take("slot") ? name() : ""};
+    ast::ReplicationCommand command{.kind = CommandKind::kStart,
+                                    .slot = take("slot") ? name() : ""};
     require_logical();
     command.position = name();
     command.options = options();

@@ -28,11 +28,11 @@ void make_room_for_copy(const std::map<std::string, std::string>& settings, std:
   }
 }
 
-std::string lower(std::string_view name) { return absl::AsciiStrToLower(std::string(name)); }
+std::string fold_name(std::string_view name) { return absl::AsciiStrToLower(std::string(name)); }
 
 bool is_applications(std::string_view name) {
   return name.find('.') != std::string_view::npos && !name.starts_with('.') &&
-         !name.ends_with('.') && !lower(name).starts_with("baton.");
+         !name.ends_with('.') && !fold_name(name).starts_with("baton.");
 }
 
 }  // namespace
@@ -60,11 +60,11 @@ SettingsPtr Settings::with(std::string_view name, std::string_view text) const {
   if (definition != nullptr && definition->apply == nullptr) {
     throw SqlError(sqlstate::kCantChangeRuntimeParam, "parameter \"{}\" cannot be changed", name);
   }
-  make_room_for_copy(changed_, lower(name), text.substr(0, kMaxSettingBytes));
+  make_room_for_copy(changed_, fold_name(name), text.substr(0, kMaxSettingBytes));
   auto next = std::make_shared<Settings>(*this);
-  next->changed_[lower(name)] = definition != nullptr
-                                    ? definition->apply(definition->name, text, next->values_)
-                                    : std::string(text);
+  next->changed_[fold_name(name)] = definition != nullptr
+                                        ? definition->apply(definition->name, text, next->values_)
+                                        : std::string(text);
   if (next->changed_.size() > kMaxChangedSettings || name.size() + text.size() > kMaxSettingBytes) {
     throw SqlError(sqlstate::kProgramLimitExceeded,
                    "a session can change at most {} settings, of {} bytes each",
@@ -85,7 +85,7 @@ std::string_view canonical_setting_name(std::string_view name) {
 }
 
 std::optional<std::string_view> Settings::find(std::string_view name) const {
-  if (const auto changed = changed_.find(lower(name)); changed != changed_.end()) {
+  if (const auto changed = changed_.find(fold_name(name)); changed != changed_.end()) {
     return changed->second;
   }
   const SettingDefinition* definition = find_setting(name);

@@ -16,7 +16,7 @@ using enum types::TypeId;
 
 constexpr catalog::Oid kFirstStatusOid = 12900;
 
-const Environment& env_of(const VirtualContext& context) {
+const Environment& table_env_of(const VirtualContext& context) {
   return dynamic_cast<const Environment&>(context.facts);
 }
 
@@ -25,7 +25,7 @@ Value text(const VirtualContext& context, std::string_view value) {
 }
 
 void horizon_rows(const VirtualContext& context, RowSink& sink) {
-  for (const txn::HorizonHolder& holder : env_of(context).engine.store.horizon_holders()) {
+  for (const txn::HorizonHolder& holder : table_env_of(context).engine.store.horizon_holders()) {
     sink.add(std::array{
         text(context, holder.owner),
         Value::of_int(raw(holder.xmin)),
@@ -36,25 +36,25 @@ void horizon_rows(const VirtualContext& context, RowSink& sink) {
 }
 
 void counter_rows(const VirtualContext& context, RowSink& sink) {
-  for (const auto& [name, value] : env_of(context).engine.store.counters()) {
+  for (const auto& [name, value] : table_env_of(context).engine.store.counters()) {
     sink.add(std::array{text(context, name), Value::of_int(value)});
   }
 }
 
 void node_rows(const VirtualContext& context, RowSink& sink) {
-  for (const NodeRow& node : env_of(context).engine.options.list_nodes()) {
+  for (const NodeRow& node : table_env_of(context).engine.options.list_nodes()) {
     sink.add(std::array{text(context, node.name), text(context, node.role),
                         text(context, node.host), Value::of_int(node.port)});
   }
 }
 
 void replica_rows(const VirtualContext& context, RowSink& sink) {
-  const log::Numbering& numbering = env_of(context).engine.store.log().numbering();
+  const log::Numbering& numbering = table_env_of(context).engine.store.log().numbering();
   const auto lag = [&](Lsn position) {
-    const Duration time = env_of(context).engine.log_clock.lag_of(position);
+    const Duration time = table_env_of(context).engine.log_clock.lag_of(position);
     return types::to_value(types::Interval{time / std::chrono::microseconds(1)}, &context.arena);
   };
-  for (const ReplicaRow& replica : env_of(context).engine.options.list_replicas()) {
+  for (const ReplicaRow& replica : table_env_of(context).engine.options.list_replicas()) {
     sink.add(std::array{
         text(context, replica.name),
         text(context, replica.host),
@@ -73,7 +73,7 @@ void replica_rows(const VirtualContext& context, RowSink& sink) {
 }
 
 void prepared_rows(const VirtualContext& context, RowSink& sink) {
-  for (const auto& [name, statement] : env_of(context).statements.named()) {
+  for (const auto& [name, statement] : table_env_of(context).statements.named()) {
     std::vector<Value> parameters;
     for (const types::Type type : statement->parameter_types()) {
       parameters.push_back(Value::of_int(raw(type.id)));
@@ -84,7 +84,7 @@ void prepared_rows(const VirtualContext& context, RowSink& sink) {
 }
 
 void cursor_rows(const VirtualContext& context, RowSink& sink) {
-  for (const auto& [name, portal] : env_of(context).portals.named()) {
+  for (const auto& [name, portal] : table_env_of(context).portals.named()) {
     sink.add(std::array{text(context, name), text(context, *portal->statement()->text()),
                         Value::of_bool(portal->outlives_transaction),
                         Value::of_bool(format_at(portal->formats, 0) == Format::kBinary),

@@ -249,7 +249,7 @@ constexpr std::string_view kIndexColumns =
     "relid:oid indexrelid:oid schemaname:name relname:name indexrelname:name idx_scan:int8 "
     "idx_tup_read:int8 idx_tup_fetch:int8";
 
-constexpr auto kDefinitions = std::to_array<system::Definition>({
+constexpr auto kUsageDefinitions = std::to_array<system::Definition>({
     {12801, "pg_stat_database", database_rows,
      "datid:oid datname:name numbackends:int4 xact_commit:int8 xact_rollback:int8 blks_read:int8 "
      "blks_hit:int8 tup_returned:int8 tup_fetched:int8 tup_inserted:int8 tup_updated:int8 "
@@ -307,7 +307,7 @@ std::optional<std::int64_t> last_replayed_commit(const Call& call) {
 }  // namespace
 
 void add_usage_tables(std::vector<catalog::Table>& tables) {
-  for (const system::Definition& definition : kDefinitions) {
+  for (const system::Definition& definition : kUsageDefinitions) {
     tables.push_back(system::make_table(definition));
   }
 }

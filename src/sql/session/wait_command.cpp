@@ -32,7 +32,7 @@ Deadline deadline_of(const std::string& text) {
   return timeout->count() == 0 ? kNever : after(*timeout);
 }
 
-Deadline read_options(const ast::Options& options) {
+Deadline read_deadline(const ast::Options& options) {
   Deadline deadline = kNever;
   absl::flat_hash_set<std::string> seen;
   for (const ast::Option& option : options) {
@@ -78,7 +78,7 @@ bool wait_for_number(txn::Store& store, Lsn number, Deadline deadline) {
 void start(Environment& env, Portal& portal, const ast::WaitForLsn& wait) {
   const auto target = static_cast<Lsn>(
       types::from_text(wait.position, types::TypeId::kLsn, env.functions).as_int());
-  const Deadline deadline = read_options(wait.options);
+  const Deadline deadline = read_deadline(wait.options);
   if (env.block.isolation() >= Isolation::kRepeatableRead && env.transaction.has_snapshot()) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
                    "WAIT FOR must be called without an active or registered snapshot")

@@ -7,7 +7,7 @@
 namespace baton::types::codecs {
 namespace {
 
-Value read_name(std::string_view input, Type type, Context& context) {
+Value read_object_name(std::string_view input, Type type, Context& context) {
   if (input == "-") {
     return Value::of_int(0);
   }
@@ -40,7 +40,7 @@ void write_name(Value value, const Context& context, std::string& out) {
 }
 
 template <TypeId kKind>
-constexpr Codec kNamed = {read_name, write_name<kKind>, read_big_endian<Oid>,
+constexpr Codec kNamed = {read_object_name, write_name<kKind>, read_big_endian<Oid>,
                           write_big_endian<Oid>};
 
 }  // namespace

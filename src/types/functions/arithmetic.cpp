@@ -12,7 +12,7 @@ namespace {
 using enum TypeId;
 
 template <TypeId kType>
-Int divide(Int left, Int right) {
+Int checked_divide(Int left, Int right) {
   if (right == 0) {
     throw_division_by_zero();
   }
@@ -32,7 +32,7 @@ void add_integer_pair(Registry& registry, TypeId left, TypeId right) {
   registry.op("+", pair, kResult, [](Int a, Int b) { return narrow<kResult>(__int128_t{a} + b); });
   registry.op("-", pair, kResult, [](Int a, Int b) { return narrow<kResult>(__int128_t{a} - b); });
   registry.op("*", pair, kResult, [](Int a, Int b) { return narrow<kResult>(__int128_t{a} * b); });
-  registry.op("/", pair, kResult, [](Int a, Int b) { return divide<kResult>(a, b); });
+  registry.op("/", pair, kResult, [](Int a, Int b) { return checked_divide<kResult>(a, b); });
 }
 
 template <TypeId kType>

@@ -224,7 +224,7 @@ void add_dimension_measure(Registry& registry, Text name, Measure /*measure*/) {
   });
 }
 
-void add_measures(Registry& registry) {
+void add_array_measures(Registry& registry) {
   add_dimension_measure(registry, "array_length", [](Dimension d) { return d.length; });
   add_dimension_measure(registry, "array_lower", [](Dimension d) { return d.lower; });
   add_dimension_measure(registry, "array_upper",
@@ -309,7 +309,7 @@ void add_text_forms(Registry& registry) {
 void add_array_functions(Registry& registry) {
   add_building(registry);
   add_searching(registry);
-  add_measures(registry);
+  add_array_measures(registry);
   add_text_forms(registry);
 }
 

@@ -220,7 +220,7 @@ Value first_capture(Text text, Text pattern) {
   return result;
 }
 
-void add_tests(Registry& registry) {
+void add_regex_tests(Registry& registry) {
   for (const TypeId type : {kText, kBpchar, kName}) {
     const auto pair = {type, kText};
     registry.op("~", pair, kBool, [](Text a, Text b) { return matches(a, b, ""); });
@@ -294,7 +294,7 @@ void add_row_sources(Registry& registry) {
 }  // namespace
 
 void add_regex_functions(Registry& registry) {
-  add_tests(registry);
+  add_regex_tests(registry);
   add_extractors(registry);
   add_row_sources(registry);
 }
