@@ -8,7 +8,6 @@ namespace baton::pgwire {
 
 using runtime::Interruptible;
 
-constexpr std::size_t kTypedHeaderBytes = 5;
 constexpr runtime::WaitEvent kClientRead{"Client", "ClientRead"};
 constexpr runtime::WaitEvent kClientWrite{"Client", "ClientWrite"};
 

@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "pgwire/message.h"
 #include "runtime/socket.h"
@@ -35,6 +36,11 @@ class Channel {
   // What has come and is yet to be read. Valid until the next read.
   std::string_view unread() const { return {in_.get() + begin_, end_ - begin_}; }
   bool has_input() const { return begin_ != end_; }
+  // Whether read() would return without waiting for the client.
+  bool has_message() const {
+    return end_ - begin_ >= kTypedHeaderBytes &&
+           std::cmp_greater(end_ - begin_, next_length(kTypedHeaderBytes));
+  }
   // Gives back what large messages made the buffers grow by, and waits for input.
   void await_input();
 
@@ -50,6 +56,7 @@ class Channel {
   void set_stall_handler(std::function<void(Duration)> on_stall) {
     on_stall_ = std::move(on_stall);
   }
+  void pass_gate();
   void flush();
   // Returns whether everything has gone.
   bool flush_until(Deadline deadline);
@@ -72,6 +79,7 @@ class Channel {
   void flush_last();
 
  private:
+  static constexpr std::size_t kTypedHeaderBytes = 5;
   static constexpr std::size_t kSmallBytes = 4 << 10;
   static constexpr std::size_t kIdleBytes = 16 << 10;
   static constexpr std::size_t kFullBytes = 64 << 10;
@@ -81,7 +89,6 @@ class Channel {
   std::int32_t next_length(std::size_t header_bytes) const;
   bool receive(std::size_t wanted, Deadline deadline = kNever);
   void resize_input(std::size_t capacity);
-  void pass_gate();
 
   runtime::Socket socket_;
   std::function<void()> gate_;

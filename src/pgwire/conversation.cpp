@@ -1,5 +1,6 @@
 #include "pgwire/conversation.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <new>
@@ -84,6 +85,17 @@ void Conversation::ignoring_cancel(Wait wait) {
   }
 }
 
+// For a wait between the steps of an exchange, which is the client's time and no statement's.
+template <typename Wait>
+void Conversation::as_idle_time(Wait wait) {
+  const absl::Cleanup leave_out = [this, began = Clock::now()] {
+    const Duration waited = Clock::now() - began;
+    session_.note_idle(waited);
+    request_began_ += waited;
+  };
+  wait();
+}
+
 // An error would be taken to mean that nothing happened.
 void Conversation::run() {
   try {
@@ -101,7 +113,12 @@ void Conversation::serve() {
   become_ready();
   while (true) {
     std::optional<Message> message;
-    ignoring_cancel([&] { message = channel_.read(max_message_bytes_); });
+    const auto read = [&] { message = channel_.read(max_message_bytes_); };
+    if (channel_.has_message()) {
+      read();
+    } else {
+      as_idle_time([&] { ignoring_cancel(read); });
+    }
     if (message->type == 'X') {
       return;
     }
@@ -135,14 +152,20 @@ void Conversation::handle(Message message) {
   }
 }
 
+// The wait for the log is the server's own, and stays counted.
+void Conversation::flush_as_idle_time() {
+  channel_.pass_gate();
+  as_idle_time([&] { channel_.flush(); });
+}
+
 // An error just after a commit, or after what else cannot be undone, would be taken for its
 // outcome.
 void Conversation::flush_between_steps() {
   if (session_.has_just_committed() || session_.has_untold_effect()) {
-    ignoring_cancel([&] { channel_.flush(); });
+    ignoring_cancel([&] { flush_as_idle_time(); });
   } else {
     session_.await_held();
-    channel_.flush();
+    flush_as_idle_time();
   }
 }
 
@@ -171,7 +194,6 @@ void Conversation::dispatch(char type, MessageReader body) {
       return session_.sync();
     case 'H':
       body.expect_end();
-      session_.pause();
       return flush_between_steps();
     case 'F':
       throw unsupported("the function call message");

@@ -28,11 +28,14 @@ class Conversation {
   void dispatch(char type, MessageReader body);
   void report(const SqlError& error);
   void judge_stall(Duration stalled) const;
+  void flush_as_idle_time();
   void flush_between_steps();
   void become_ready();
   void look_ahead();
   template <typename Wait>
   void ignoring_cancel(Wait wait);
+  template <typename Wait>
+  void as_idle_time(Wait wait);
 
   void parse(MessageReader body);
   void read_parameters(MessageReader& body);

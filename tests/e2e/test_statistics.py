@@ -2,8 +2,12 @@
 
 import contextlib
 import datetime
+import os
 import re
+import socket
+import struct
 import subprocess
+import time
 import urllib.error
 import urllib.request
 
@@ -44,6 +48,39 @@ def test_tables_indexes_and_the_database(standalone):
                             f"DROP TABLE t{number}")
         assert rows("SELECT tup_inserted FROM pg_stat_database") == [(1601,)]
         assert rows("SELECT n_tup_ins FROM pg_stat_user_tables") == [(1001,)]
+
+
+def test_a_client_that_idles_in_mid_exchange_is_charged_to_no_statement(standalone):
+    """Each pause is 2 s. The suspended query sleeps for 0.1 s in each of its two Executes."""
+    def message(kind, body=b""):
+        return kind + struct.pack("!i", len(body) + 4) + body
+
+    def bind(text):
+        return message(b"P", b"\0" + text + b"\0\0\0") + message(b"B", b"\0" * 8)
+
+    def execute(rows=0):
+        return message(b"E", b"\0" + struct.pack("!i", rows))
+
+    with standalone.connect() as session:
+        session.execute("SET log_min_duration_statement = 1900")
+        with socket.socket(fileno=os.dup(session.pgconn.socket)) as wire:
+            wire.settimeout(60)
+            for piece in (bind(b"SELECT 1 AS before_execute"),
+                          execute() + bind(b"SELECT pg_sleep(0.1) AS suspended FROM "
+                                           b"generate_series(1, 2)") + execute(1),
+                          execute() + bind(b"SELECT 1 AS before_sync") + execute()):
+                wire.sendall(piece)
+                time.sleep(2)
+            wire.sendall(message(b"S"))
+            replies = b""
+            while not replies.endswith(message(b"Z", b"I")):
+                replies += wire.recv(4096)
+        times = dict(session.execute(
+            "SELECT split_part(split_part(query, ' AS ', 2), ' ', 1), total_exec_time "
+            "FROM pg_stat_statements WHERE query LIKE 'SELECT % AS %'").fetchall())
+    assert max(times[name] for name in ("before_execute", "suspended", "before_sync")) < 1900
+    assert times["suspended"] >= 200
+    assert "duration:" not in (standalone.folder / "node0.log").read_text()
 
 
 def test_statements_are_grouped_without_their_constants(standalone):

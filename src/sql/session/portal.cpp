@@ -151,6 +151,7 @@ const PortalPtr& Portals::open(std::string_view name, const PreparedPtr& stateme
   portal.formats.clear();
   portal.statement_ = statement;
   portal.position_ = 0;
+  portal.earlier_microseconds = 0;
   portal.number_ = ++opened_;
   portal.state_ = Portal::State::kReady;
   return *slot;

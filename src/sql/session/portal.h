@@ -58,6 +58,7 @@ class Portal final : public exec::RowSource {
   ColumnsPtr columns;
   std::vector<Format> formats;
   bool outlives_transaction = false;
+  std::int64_t earlier_microseconds = 0;  // Of the Executes that left rows for a later one.
   // Of a SCROLL cursor.
   std::unique_ptr<StoredRows> scrollable_rows;
   std::int64_t scroll_position = 0;

@@ -124,9 +124,10 @@ void Session::begin_step(const SqlText& text, Step step) {
   if (is_new) {
     env_.functions.statement_start = types::current_timestamp();
     text_ = text;
+    idle_ = {};
     timer_.mark(env_.functions.statement_start);
-  } else {
-    pause();
+  } else if (timer_.is_pending()) {
+    timer_.mark(types::current_timestamp());
   }
   env_.untold.begin_step();
   reopen_replies();
@@ -189,7 +190,7 @@ void Session::run(std::string_view text) {
   if (refusal) {
     throw *std::move(refusal);
   }
-  log_if_slow(env_);
+  log_if_slow(env_, idle_);
 }
 
 bool Session::run_if_replication_command(std::string_view text) {
@@ -251,19 +252,19 @@ void Session::run_statement(const PreparedPtr& statement, bool is_last) {
   runtime::yield_if_due();
 }
 
-void Session::count(const Portal& portal, Prepared& statement) {
+void Session::count(Portal& portal, Prepared& statement) {
   const ast::Statement& parsed = *statement.statement();
   const std::string_view text = *statement.text();
   timer_.finished(statement.log_entry, env_.current_role(),
                   parsed.length == 0 ? text : text.substr(parsed.offset, parsed.length),
-                  portal.rows_handled());
+                  portal.rows_handled(), std::exchange(portal.earlier_microseconds, 0));
   found_nothing_ = found_nothing_ || (statement.is_query() && portal.rows_handled() == 0);
 }
 
-void Session::pause() {
-  if (timer_.is_pending()) {
-    timer_.mark(types::current_timestamp());
-  }
+void Session::note_idle(Duration waited) {
+  const auto microseconds = std::chrono::duration_cast<std::chrono::microseconds>(waited);
+  timer_.leave_out(microseconds.count());
+  idle_ += microseconds;
 }
 
 void Session::count_error(const SqlError& error) {
@@ -413,7 +414,9 @@ bool Session::execute(std::string_view portal_name, std::uint64_t max_rows) {
   if (tag) {
     count(*portal, *portal->statement());
     complete(*tag);
-    log_if_slow(env_);
+    log_if_slow(env_, idle_);
+  } else {
+    portal->earlier_microseconds += timer_.suspend(types::current_timestamp());
   }
   runtime::yield_if_due();
   return tag.has_value();
@@ -493,7 +496,7 @@ void Session::sync() {
 
 void Session::fail() {
   runtime::Task::current().resume_interrupts();
-  log_if_slow(env_);
+  log_if_slow(env_, idle_);
   env_.reveals = txn::Reveals::kContents;
   env_.statement_timeout.stop();
   env_.block.fail();

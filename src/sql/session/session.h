@@ -63,8 +63,8 @@ class Session {
   // Rolls back, or leaves an explicit transaction failed.
   void fail();
   void count_error(const SqlError& error);
-  // Call before waiting for the client in mid-exchange, so that no statement is charged for that.
-  void pause();
+  // Call after waiting for the client between two steps, so that no statement is charged for that.
+  void note_idle(Duration waited);
 
   // As in Environment.
   void require_superuser(std::string_view action) { env_.require_superuser(action); }
@@ -133,12 +133,13 @@ class Session {
   void note_request();
   bool needs_confirmation() const;
   void await_confirmation();
-  void count(const Portal& portal, Prepared& statement);
+  void count(Portal& portal, Prepared& statement);
 
   Environment env_;
   SqlText text_;
   Foresight foresight_;
   StatementTimer timer_{env_.engine.statement_log};
+  std::chrono::microseconds idle_{};  // Since the statement's start.
   runtime::Timeout idle_timeout_;
   runtime::Timeout idle_in_transaction_timeout_;
 

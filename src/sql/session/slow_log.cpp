@@ -18,14 +18,15 @@ std::string one_line(std::string text) {
 
 }  // namespace
 
-void log_if_slow(const Environment& env) {
+void log_if_slow(const Environment& env, std::chrono::microseconds idle) {
   constexpr std::size_t kLoggedBytes = 4096;
   const std::optional<Duration>& least = env.settings.values().slow_statement;
   const ActivityReport& report = env.activity.report();
   if (!least || !report.is_active() || !report.query) {
     return;
   }
-  const std::chrono::microseconds taken(types::current_timestamp() - report.query_start);
+  const auto taken =
+      std::chrono::microseconds(types::current_timestamp() - report.query_start) - idle;
   if (taken >= *least) {
     spdlog::info("duration: {:.3f} ms  pid: {}  user: {}  statement: {}",
                  std::chrono::duration<double, std::milli>(taken).count(), report.pid,

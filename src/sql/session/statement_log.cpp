@@ -110,12 +110,13 @@ void StatementLog::reset() {
 }
 
 void StatementTimer::finished(StatementLog::EntryPtr& kept, types::Oid role, std::string_view text,
-                              std::uint64_t rows) {
+                              std::uint64_t rows, std::int64_t earlier_microseconds) {
   if (!kept || kept->key.first != role || kept->is_forgotten.load(std::memory_order_relaxed)) {
     kept = shard_.find(role, text);
   }
   pending_ = kept;
   rows_ = rows;
+  marked_ -= earlier_microseconds;
 }
 
 void StatementTimer::mark(std::int64_t now) {

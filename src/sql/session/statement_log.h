@@ -74,16 +74,20 @@ class StatementLog {
 };
 
 // Times one session's statements by the readings of the clock that it takes anyway. A statement
-// lasts until the next begins, or the session goes idle.
+// lasts until the next begins, or the session goes idle. Waits for the client's next message are no
+// part of it.
 class StatementTimer {
  public:
   explicit StatementTimer(StatementLog& log) : shard_(log.own_shard()) {}
 
   // `kept` is the statement's own, and starts null.
   void finished(StatementLog::EntryPtr& kept, types::Oid role, std::string_view text,
-                std::uint64_t rows);
+                std::uint64_t rows, std::int64_t earlier_microseconds);
   bool is_pending() const { return pending_ != nullptr; }
   void mark(std::int64_t now);
+  void leave_out(std::int64_t microseconds) { marked_ += microseconds; }
+  // For a statement that stops part-way: gives its time since the last mark, and marks.
+  std::int64_t suspend(std::int64_t now) { return now - std::exchange(marked_, now); }
 
  private:
   StatementLog::Shard& shard_;
