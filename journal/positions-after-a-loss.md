@@ -17,5 +17,24 @@ has no room for one. The options for those, none of which needed measuring:
 It fails only if over a terabyte of log was lost. A cluster that was never recovered pays one load for each
 position that it shows.
 
-Slots are all invalidated, even by a recovery that turns out to lose nothing. `recover` runs exactly when
-that cannot be proved, and a consumer that sends no position could not be told that it holds lost rows.
+## Slots
+
+At first every slot was invalidated, even by a recovery that lost nothing. `recover` runs exactly when that cannot be
+proved. But that was the wrong question: a slot is good if its *consumer* has no lost commit, and the consumer knows.
+
+| Option | Verdict |
+|---|---|
+| Go on from the slot's confirmed position | Wrong. The confirmations of lost commits were lost with them |
+| An operator's flag on `recover` | The operator knows no more than `recover` does |
+| Log how far a consumer may be sent before sending | That record is lost with the commits that it covers |
+| **Keep the slot in doubt until the consumer gives a position that survived** | Chosen. Any position is checked by the numbering above |
+
+A surviving position was not enough by itself. Each of these would have let a consumer keep lost rows:
+
+- A change's position lies before the fork while its commit lies beyond. So the log is read to see that the position is a record's end.
+- `pg_recvlogical --startpos` gives the same old position at each reconnection. So a slot notes a commit that its consumer has
+  confirmed, and refuses an earlier position. The confirmed position would not do, since a subscriber confirms keepalives past its last commit.
+- A replica that has yet to hear of the recovery would serve the slot from the lost log. So each request names the last loss that its node knows.
+- A stream that ran through the recovery would pass the fork unchecked, and its position would then prove nothing. So it ends there.
+
+The archiver gives no position, and begins again after a gap as before.

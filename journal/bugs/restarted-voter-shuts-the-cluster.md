@@ -17,9 +17,9 @@ etcd and that voter's disk back to one image. The old receipt vouched for the ol
 **What is left, and why.** A voter whose machine restarts or loses power while the primary is down for good has no receipt. Take two runs. In one, db1 and db2 acknowledge a commit that db3 has not received, db1 dies,
 and db2 returns with its disk from just before. In the other that commit never happened, and db2's disk is whole. db2, db3 and etcd hold the same bytes in both, so no rule can open the second
 and keep the first shut. Only a third party that hears of each commit before its client does could tell them apart, and then no commit could go on while that party was down. For the same reason `recover` cannot know that
-it lost nothing, and a slot that went on might skip or repeat changes unnoticed.
+it lost nothing. A slot's consumer [can show that it has no lost commit](../positions-after-a-loss.md#slots), and then goes on.
 
 **Test.** `tests/cluster/test_receipts.py`, five situations in `protocol_test.cpp`, every seed of the simulation, and `models/election.pml`. The last two each catch a receipt that is believed unchecked.
-`tests/known_issues/test_recover_after_a_power_cut.py` shows what is left.
+`tests/cluster/test_slots_after_recover.py` has the power cut.
 
 **Cost.** Two stores to memory for each sync, not measured. One page of `/dev/shm` for each node, which a voter leaves until its next start or the machine's.

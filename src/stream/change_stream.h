@@ -12,7 +12,8 @@ namespace baton::stream {
 
 struct StreamRequest {
   std::string slot;
-  Lsn start{};  // Commits up to here are skipped, as are those that the slot has confirmed.
+  // Commits up to its number are skipped, as are those that the slot has confirmed.
+  ConsumersWord start;
   OutputOptions output;
 };
 
@@ -22,10 +23,13 @@ class ChangeStream final : private ChangeSink {
   ChangeStream(SlotUser& user, const StreamRequest& request, const types::Context& printing,
                MessageSink& sink)
       : log_(user.store().log()),
-        claim_(user, request.slot),
-        reader_(log_, claim_.slot().restart, std::max(request.start, claim_.consumed())),
+        claim_(user, request.slot, request.start),
+        start_(log_.numbering().position_of(request.start.number)),
+        reader_(log_, claim_.slot().restart, std::max(start_, claim_.consumed())),
         output_(reader_, request.output, printing, sink) {
-    log::Numbering::require_within_reach(request.start, claim_.saved());
+    if (!request.start.confirms) {
+      log::Numbering::require_within_reach(start_, claim_.saved());
+    }
   }
 
   log::Log& log() const { return log_; }
@@ -33,7 +37,11 @@ class ChangeStream final : private ChangeSink {
 
   // Gives the sink a bounded number of messages. Returns false once there are none before `limit`,
   // or the sink wants no more.
-  bool read(Lsn limit) { return reader_.read(limit, *this); }
+  bool read(Lsn limit) {
+    limit = std::min(limit, log_.saved());
+    claim_.require_same_log();
+    return reader_.read(limit, *this);
+  }
   // Every commit up to here has been given to the sink.
   Lsn position() const { return reader_.position(); }
   // The same, as the consumer knows it.
@@ -65,6 +73,7 @@ class ChangeStream final : private ChangeSink {
 
   log::Log& log_;
   SlotClaim claim_;
+  const Lsn start_;
   CommitReader reader_;
   Pgoutput output_;
 };

@@ -16,6 +16,7 @@ namespace {
 
 using namespace std::chrono_literals;
 using Kind = txn::SlotRequest::Kind;
+using Proof = txn::SlotRequest::Proof;
 using runtime::Interruptible;
 
 constexpr Duration kRenewalPeriod = 1s;
@@ -46,23 +47,23 @@ bool was_not_sent(txn::Store& store, const SqlError& error) {
   return error.state == sqlstate::kQueryCanceled && !store.is_primary();
 }
 
-std::optional<SqlError> try_to_release(txn::Store& store, const txn::Slot& slot, std::int32_t pid) {
+std::optional<SqlError> try_to_release(txn::Store& store, const txn::SlotRequest& release) {
   try {
-    store.slots().perform({Kind::kRelease, slot, pid});
+    store.slots().perform(release);
     return std::nullopt;
   } catch (const SqlError& error) {
-    spdlog::debug("slot {} was released without an answer: {}", slot.name, error.message);
+    spdlog::debug("slot {} was released without an answer: {}", release.slot.name, error.message);
     return error;
   }
 }
 
 // Returns whether it was answered. One cancel does not stop it, and is left for the statement.
-bool release_quietly(txn::Store& store, const txn::Slot& slot, std::int32_t pid) {
-  const std::optional<SqlError> error = try_to_release(store, slot, pid);
+bool release_quietly(txn::Store& store, const txn::SlotRequest& release) {
+  const std::optional<SqlError> error = try_to_release(store, release);
   if (!error || !was_not_sent(store, *error)) {
     return !error;
   }
-  const bool is_answered = !try_to_release(store, slot, pid);
+  const bool is_answered = !try_to_release(store, release);
   runtime::Task::current().interrupt(*error);
   return is_answered;
 }
@@ -111,7 +112,7 @@ Lsn SlotUser::make_ready(SlotClaim& claim, txn::Transaction& waiter,
   }
   schedule_point("slot.before_snapshot");
   const Lsn start = take_snapshot();
-  claim.confirm(start, claim.slot().restart, start);
+  claim.confirm(start, claim.slot().restart, Lsn{});
   claim.release();
   return start;
 }
@@ -134,42 +135,105 @@ void SlotUser::drop(const std::string& name, bool wait) {
 }
 
 void SlotUser::release_held(bool with_progress) {
-  for (auto& [id, slot] : std::exchange(held_, {})) {
+  for (auto& [id, release] : std::exchange(held_, {})) {
     has_news_ = has_news_ || with_progress;
     if (!with_progress) {
-      slot.confirmed = slot.restart = Lsn{};
+      release.slot.confirmed = release.slot.restart = Lsn{};
     }
-    release_quietly(store_, slot, pid_);
+    release_quietly(store_, release);
   }
 }
 
-SlotClaim::SlotClaim(SlotUser& user, const std::string& name)
-    : SlotClaim(user, {Kind::kClaim, {.name = checked(name)}, user.pid_}) {
+SlotClaim::SlotClaim(SlotUser& user, const std::string& name, const ConsumersWord& word)
+    : SlotClaim(user, {.kind = Kind::kClaim,
+                       .slot = {.name = checked(name)},
+                       .pid = user.pid_,
+                       .proof = word.number == Lsn{} ? Proof::kNone : Proof::kBeingChecked}) {
   if (slot_.confirmed == Lsn{}) {
     throw SqlError(sqlstate::kUndefinedObject, "replication slot \"{}\" does not exist", name);
   }
+  require_same_log();
+  if (txn::is_in_doubt(slot_, user.store_.log())) {
+    lift_doubt(word);
+  }
 }
 
-SlotClaim::SlotClaim(SlotUser& user, const txn::SlotRequest& first)
+SlotClaim::SlotClaim(SlotUser& user, txn::SlotRequest first)
     : user_(user),
       slots_(user.store_.slots()),
       pid_(user.pid_),
       saved_in_time_(user.store_.log().saved()),
+      loss_(first.loss.emplace(txn::epoch_of_last_loss(user.store_.log()))),
+      proof_(first.proof),
       first_reply_(slots_.perform(first)),
       slot_(first_reply_.slot),
       reported_(slot_.confirmed),
       logged_(slot_.confirmed) {}
 
 SlotClaim::~SlotClaim() {
-  if (!released_ && release_quietly(user_.store_, slot_, pid_)) {
+  if (!released_ && release_quietly(user_.store_, request(Kind::kRelease))) {
     user_.has_news_ = true;
   }
+}
+
+txn::SlotRequest SlotClaim::request(Kind kind) const {
+  return {.kind = kind, .slot = slot_, .pid = pid_, .proof = proof_, .loss = loss_};
+}
+
+void SlotClaim::require_same_log() const {
+  if (txn::epoch_of_last_loss(user_.store_.log()) != loss_) {
+    throw SqlError(sqlstate::kConnectionFailure, "the cluster was recovered during this stream")
+        .with_hint("Start it again from the consumer's position.");
+  }
+}
+
+// The outcome is saved before the consumer gets a later commit, whose position would prove nothing.
+void SlotClaim::lift_doubt(const ConsumersWord& word) {
+  const log::Numbering& numbering = user_.store_.log().numbering();
+  const Lsn position = numbering.position_of(word.number);
+  if (position > numbering.last_loss()) {
+    throw txn::slot_in_doubt(slot_, "Its position is from after the recovery.");
+  }
+  // A commit's own position is one less than its end.
+  if (position + 1 < slot_.delivered || (word.confirms && position < slot_.confirmed)) {
+    throw txn::slot_in_doubt(slot_, "It has confirmed more than the position that it gave.");
+  }
+  if (!lies_between_commits(position)) {
+    throw txn::slot_in_doubt(slot_, "Its position is inside a transaction.");
+  }
+  proof_ = Proof::kChecked;
+  slots_.perform(request(Kind::kClaim));
+}
+
+// A change's position says nothing of its commit's, which may have been given up.
+bool SlotClaim::lies_between_commits(Lsn position) {
+  log::Log& log = user_.store_.log();
+  log::Reader reader(log, slot_.restart);
+  for (Lsn end = slot_.restart; end < position; renew_if_due()) {
+    const Lsn limit = log.saved();
+    std::span<const log::Record> records;
+    runtime::run_blocking([&] { records = reader.next(limit); });
+    for (const log::Record& record : records) {
+      end = record.end;
+      if (end >= position) {
+        return end == position || (end == position + 1 && record.type == log::RecordType::kCommit);
+      }
+    }
+    log.wait_saved(end + 1, after(kLongestPause), Interruptible::kYes);
+    runtime::yield_point();
+  }
+  return true;
 }
 
 void SlotClaim::confirm(Lsn confirmed, Lsn restart, Lsn last_sent) {
   slot_.confirmed = std::max(slot_.confirmed, confirmed);
   slot_.restart = std::max(slot_.restart, restart);
   last_sent_ = last_sent;
+  if (next_delivered_ <= confirmed) {
+    const Lsn delivered = last_sent <= confirmed ? last_sent : next_delivered_;
+    slot_.delivered = std::max(slot_.delivered, delivered);
+    next_delivered_ = last_sent;
+  }
 }
 
 // Without a primary no log is saved. So new log after the claim has run out shows that there is
@@ -197,11 +261,12 @@ void SlotClaim::renew_if_due() {
 }
 
 bool SlotClaim::try_to_renew() {
-  const bool worth_logging = std::min(last_sent_, slot_.confirmed) > logged_;
+  txn::SlotRequest renewal = request(Kind::kRenew);
+  renewal.worth_logging = std::min(last_sent_, slot_.confirmed) > logged_;
   const Deadline sent_at = Clock::now();
   try {
-    slots_.perform({Kind::kRenew, slot_, pid_, worth_logging});
-    logged_ = worth_logging ? slot_.confirmed : logged_;
+    slots_.perform(renewal);
+    logged_ = renewal.worth_logging ? slot_.confirmed : logged_;
     granted_at_ = sent_at;
   } catch (const SqlError& error) {
     if (!lacks_primary(error)) {
@@ -216,11 +281,11 @@ bool SlotClaim::try_to_renew() {
 Lsn SlotClaim::consumed() const {
   const auto held = user_.held_.find(slot_.id);
   return held == user_.held_.end() ? slot_.confirmed
-                                   : std::max(slot_.confirmed, held->second.confirmed);
+                                   : std::max(slot_.confirmed, held->second.slot.confirmed);
 }
 
 void SlotClaim::hand_over(Lsn confirmed, Lsn restart) {
-  txn::Slot& held = user_.held_.try_emplace(slot_.id, slot_).first->second;
+  txn::Slot& held = user_.held_.try_emplace(slot_.id, request(Kind::kRelease)).first->second.slot;
   held.confirmed = std::max(held.confirmed, confirmed);
   held.restart = std::max(held.restart, restart);
   released_ = true;
@@ -230,10 +295,10 @@ void SlotClaim::release() {
   if (std::exchange(released_, true)) {
     return;
   }
-  if (const std::optional<SqlError> error = try_to_release(user_.store_, slot_, pid_)) {
+  if (const std::optional<SqlError> error = try_to_release(user_.store_, request(Kind::kRelease))) {
     if (was_not_sent(user_.store_, *error)) {
       slot_.confirmed = slot_.restart = Lsn{};  // That also frees an unfinished slot's name.
-      release_quietly(user_.store_, slot_, pid_);
+      release_quietly(user_.store_, request(Kind::kRelease));
     }
     throw SqlError(*error);
   }

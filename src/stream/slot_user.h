@@ -16,6 +16,12 @@ namespace baton::stream {
 
 class SlotClaim;
 
+// What a consumer says that it has.
+struct ConsumersWord {
+  Lsn number{};  // Of its last commit, or any later one that it was told. Zero if it says nothing.
+  bool confirms = false;  // It is moving the slot there.
+};
+
 class SlotUser {
  public:
   SlotUser(txn::Store& store, std::int32_t pid) : store_(store), pid_(pid) {}
@@ -51,14 +57,15 @@ class SlotUser {
   const std::int32_t pid_;
   bool has_temporary_ = false;
   bool has_news_ = false;
-  std::map<Lsn, txn::Slot> held_;  // By ID: claims that were handed over, with their progress.
+  std::map<Lsn, txn::SlotRequest> held_;  // By ID: the releases of claims that were handed over.
 };
 
 // The sole use of a slot, for as long as this lives.
 class SlotClaim {
  public:
-  // Throws as txn::Slots::perform() does.
-  SlotClaim(SlotUser& user, const std::string& name);
+  // Throws as txn::Slots::perform() does. A slot that is in doubt is granted only if `word` lifts
+  // the doubt.
+  SlotClaim(SlotUser& user, const std::string& name, const ConsumersWord& word = {});
   SlotClaim(const SlotClaim&) = delete;
   SlotClaim& operator=(const SlotClaim&) = delete;
   ~SlotClaim();
@@ -67,6 +74,8 @@ class SlotClaim {
   // On the primary, when this began.
   Lsn saved() const { return first_reply_.saved; }
 
+  // Throws 08006 if commits have been given up since this began. Call once a read has its limit.
+  void require_same_log() const;
   // `last_sent` is the last commit that the consumer has been sent.
   void confirm(Lsn confirmed, Lsn restart, Lsn last_sent);
   // Call at least once a second. Throws if the slot is lost or has passed to another user. It goes
@@ -82,8 +91,11 @@ class SlotClaim {
  private:
   friend class SlotUser;
 
-  SlotClaim(SlotUser& user, const txn::SlotRequest& first);
+  SlotClaim(SlotUser& user, txn::SlotRequest first);
 
+  void lift_doubt(const ConsumersWord& word);
+  bool lies_between_commits(Lsn position);
+  txn::SlotRequest request(txn::SlotRequest::Kind kind) const;
   bool try_to_renew();
   bool may_have_passed_on();
 
@@ -92,9 +104,12 @@ class SlotClaim {
   const std::int32_t pid_;
   Deadline granted_at_ = Clock::now();  // When the last request that succeeded was sent.
   Lsn saved_in_time_;                   // The log's end when that claim was last seen to hold.
+  const Epoch loss_;
+  txn::SlotRequest::Proof proof_;
   const txn::SlotReply first_reply_;
   txn::Slot slot_;
   Lsn last_sent_{};
+  Lsn next_delivered_{};  // A commit that was sent, and may not have been confirmed yet.
   Lsn reported_;
   Lsn logged_;
   Deadline renewed_at_ = Clock::now();

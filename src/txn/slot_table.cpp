@@ -8,12 +8,14 @@ namespace {
 
 constexpr std::uint64_t kTemporary = 1;
 constexpr std::uint64_t kLent = 2;
+constexpr std::uint64_t kHasEvidence = 4;
 
 }  // namespace
 
 void Slot::encode(ByteWriter& out) const {
   out.sized(name).varint(id).varint(restart).varint(confirmed).varint(lost);
-  out.varint((temporary ? kTemporary : 0) | (lent ? kLent : 0));
+  out.varint((temporary ? kTemporary : 0) | (lent ? kLent : 0) | kHasEvidence);
+  out.varint(delivered).varint(cleared);
 }
 
 Slot Slot::decode(ByteReader& in) {
@@ -22,6 +24,10 @@ Slot Slot::decode(ByteReader& in) {
   const std::uint64_t flags = in.varint();
   slot.temporary = (flags & kTemporary) != 0;
   slot.lent = (flags & kLent) != 0;
+  if ((flags & kHasEvidence) != 0) {
+    slot.delivered = in.varint<Lsn>();
+    slot.cleared = in.varint<Lsn>();
+  }
   return slot;
 }
 

@@ -38,6 +38,8 @@ struct Slot {
   bool lost = false;  // It passed the limit, and keeps no log any more.
   bool temporary = false;
   bool lent = false;  // Its last user was on another node, and may outlive the primary.
+  Lsn delivered{};    // A commit that the consumer was sent and has confirmed, or zero.
+  Lsn cleared{};      // Up to here, no loss of commits took any that the consumer has.
 };
 
 class SlotTable {

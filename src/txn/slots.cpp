@@ -36,18 +36,10 @@ std::uint64_t random_node() {
   return std::uniform_int_distribution<std::uint64_t>()(random);
 }
 
-// Its consumer may have been given commits that are now lost.
-bool predates_loss(const Slot& slot, const log::Log& log) {
-  return slot.id <= log.numbering().last_loss();
-}
-
-SqlError lost_slot(const Slot& slot, const log::Log& log) {
+SqlError lost_slot(const Slot& slot) {
   return SqlError(sqlstate::kObjectNotInPrerequisiteState,
                   "can no longer get changes from replication slot \"{}\"", slot.name)
-      .with_detail(predates_loss(slot, log)
-                       ? "The slot was invalidated, because the cluster was recovered and may have "
-                         "lost commits."
-                       : "The slot was invalidated, because the log that it kept passed the limit.")
+      .with_detail("The slot was invalidated, because the log that it kept passed the limit.")
       .with_hint("Drop the slot, and start the consumer again from a new copy of the tables.");
 }
 
@@ -75,6 +67,28 @@ SqlError decode_error(ByteReader& in) {
 
 }  // namespace
 
+Epoch epoch_of_last_loss(const log::Log& log) {
+  const log::Numbering& numbering = log.numbering();
+  const Lsn after = numbering.last_loss() + 1;
+  return log::Numbering::latest_loss_before(Lsn{numbering.number_of(after) - after});
+}
+
+bool is_in_doubt(const Slot& slot, const log::Log& log) {
+  return std::max(slot.id, slot.cleared) <= log.numbering().last_loss();
+}
+
+SqlError slot_in_doubt(const Slot& slot, std::string_view why) {
+  return SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                  "the consumer of replication slot \"{}\" may have commits that were given up "
+                  "when the cluster was recovered",
+                  slot.name)
+      .with_detail(std::string(why))
+      .with_hint(
+          "Give the position of the last commit that the consumer has to START_REPLICATION or "
+          "pg_replication_slot_advance. Otherwise drop the slot, and start the consumer again from "
+          "a new copy of the tables.");
+}
+
 SqlError primary_unavailable() {
   return {sqlstate::kConnectionFailure, "the primary, which keeps the slots, is not available"};
 }
@@ -88,7 +102,8 @@ SqlError slot_outcome_unknown() {
 Slots::Slots(Core& core, std::string_view encoded)
     : core_(core), table_(core.log, encoded), node_(random_node()) {}
 
-SlotReply Slots::perform(const SlotRequest& request) {
+SlotReply Slots::perform(SlotRequest request) {
+  request.loss = request.loss.value_or(epoch_of_last_loss(core_.log));
   if (request.kind == Kind::kCreate) {
     return request.slot.temporary ? create_temporary(request) : ask_primary(request);
   }
@@ -148,6 +163,7 @@ SlotReply Slots::forward(const SlotRequest& request) {
   ByteWriter out(bytes);
   request.slot.encode(out.varint(node_).varint(request.kind));
   out.varint(request.pid).varint(request.worth_logging);
+  out.varint(request.proof).varint(request.loss.value_or(Epoch{}));
   try {
     bytes = forwarder(bytes);
     ByteReader in(bytes);
@@ -172,8 +188,12 @@ std::string Slots::answer(std::string_view request) {
   try {
     ByteReader in(request);
     const std::uint64_t node = in.varint();
-    const SlotRequest decoded{in.varint<Kind>(), Slot::decode(in), in.varint<std::int32_t>(),
-                              in.varint<bool>()};
+    const SlotRequest decoded{in.varint<Kind>(),
+                              Slot::decode(in),
+                              in.varint<std::int32_t>(),
+                              in.varint<bool>(),
+                              in.varint<SlotRequest::Proof>(),
+                              in.varint<Epoch>()};
     if (!core_.order.leading()) {
       throw primary_unavailable();
     }
@@ -303,12 +323,9 @@ Slot Slots::claim(const SlotRequest& request, User user) {
     throw SqlError(sqlstate::kObjectInUse, "replication slot \"{}\" is active for PID {}",
                    told.name, other->user.pid);
   }
-  slot->lost = slot->lost || predates_loss(*slot, core_.log);
-  if (slot->lost && request.kind < Kind::kRelease) {
-    throw lost_slot(*slot, core_.log);
-  }
-  const bool moves =
-      !slot->lost && (told.confirmed > slot->confirmed || told.restart > slot->restart);
+  const Lsn was_cleared = slot->cleared;
+  const bool moves = may_move(request, *slot) &&
+                     (told.confirmed > slot->confirmed || told.restart > slot->restart);
   const bool must_log =
       request.kind != Kind::kRenew || request.worth_logging || told.restart > slot->restart;
   const bool lent = user.node != node_ && request.kind < Kind::kRelease;
@@ -316,13 +333,39 @@ Slot Slots::claim(const SlotRequest& request, User user) {
   if (moves) {
     slot->confirmed = std::max(slot->confirmed, told.confirmed);
     slot->restart = std::max(slot->restart, told.restart);
+    slot->delivered = std::max(slot->delivered, told.delivered);
   }
-  if ((moves && must_log) || changes_hands) {
+  if ((moves && must_log) || changes_hands || slot->cleared != was_cleared) {
     table_.put(*slot);
   }
   claims_[told.key()] = {user, user.node == node_ ? kNever : after(kSlotClaimLength),
                          slot->confirmed};
   return *slot;
+}
+
+// Lifts the doubt if the request proves it wrong. Throws if the request needs what it cannot have.
+bool Slots::may_move(const SlotRequest& request, Slot& slot) {
+  using Proof = SlotRequest::Proof;
+  const bool wants_use = request.kind < Kind::kRelease;
+  if (slot.lost) {
+    return wants_use ? throw lost_slot(slot) : false;
+  }
+  // Otherwise the asker's positions may mean other commits here.
+  const bool has_our_log = request.loss == epoch_of_last_loss(core_.log);
+  if (has_our_log && request.proof == Proof::kChecked && is_in_doubt(slot, core_.log)) {
+    slot.cleared = core_.log.appended();
+    spdlog::info("the consumer of slot {} has no commit that was given up, and goes on", slot.name);
+  }
+  if (has_our_log && !is_in_doubt(slot, core_.log)) {
+    return true;
+  }
+  const bool is_refused = wants_use ? !has_our_log || request.proof == Proof::kNone
+                                    : request.slot.confirmed > slot.confirmed;
+  if (is_refused) {
+    claims_.erase(slot.key());
+    throw has_our_log ? slot_in_doubt(slot, "It gave no position.") : primary_unavailable();
+  }
+  return false;
 }
 
 const Slots::Claim* Slots::find_claim(const Slot& slot) const {
@@ -336,8 +379,7 @@ std::vector<SlotStatus> Slots::list() {
     const std::scoped_lock lock(mutex_);
     for (const Slot& slot : table_.list()) {
       SlotStatus& status = listed.emplace_back(SlotStatus{slot});
-      status.slot.lost =
-          slot.lost || slot.restart < core_.log.oldest() || predates_loss(slot, core_.log);
+      status.slot.lost = slot.lost || slot.restart < core_.log.oldest();
       status.bytes_to_limit = room_left(core_, slot);
       if (const Claim* claim = find_claim(slot); claim != nullptr && claim->user != User{}) {
         status.user = claim->user.pid;
@@ -393,11 +435,8 @@ void Slots::enforce_limit() {
   const std::scoped_lock lock(mutex_);
   drop_abandoned();
   for (Slot& slot : table_.list()) {
-    const bool too_old = room_left(core_, slot) < 0;
-    if ((slot.temporary || core_.order.leading()) && !slot.lost &&
-        (too_old || predates_loss(slot, core_.log))) {
-      spdlog::warn("slot {} {}, and is invalidated", slot.name,
-                   too_old ? "keeps more log than the limit" : "is from before a recovery");
+    if ((slot.temporary || core_.order.leading()) && !slot.lost && room_left(core_, slot) < 0) {
+      spdlog::warn("slot {} keeps more log than the limit, and is invalidated", slot.name);
       slot.lost = true;
       table_.put(slot);
     }

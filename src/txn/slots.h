@@ -5,6 +5,10 @@
 // not had. A user on another node keeps its claim by renewing it. The log says which slots have
 // such a user, and a new primary keeps those for it for as long as a claim lasts.
 //
+// After commits may have been given up, every older slot is in doubt: its consumer may have some of
+// them. Such a slot keeps its log, but neither moves nor gives anything until the consumer has
+// shown that it has none.
+//
 // An error means that the request changed nothing that a user can tell. If that is not known, the
 // error is 08007, which ends the session with no reply.
 #pragma once
@@ -38,11 +42,17 @@ struct SlotRequest {
     kMark,  // Inside: the primary's part in making a temporary slot.
   };
 
+  // That the consumer has no commit that was given up.
+  enum class Proof : std::uint8_t { kNone, kBeingChecked, kChecked };
+
   Kind kind;
   Slot slot;  // Its name, its ID if that is known, and the consumer's progress.
   std::int32_t pid = 0;
   // For kRenew: whether to log the progress. Doing so every time would keep an idle log moving.
   bool worth_logging = false;
+  Proof proof = Proof::kNone;
+  // The last loss that the log had when the asker began to read it. By default, its last loss now.
+  std::optional<Epoch> loss;
 };
 
 struct SlotReply {
@@ -58,6 +68,12 @@ struct SlotStatus {
   std::int64_t bytes_to_limit = 0;
 };
 
+// The epoch that followed the last loss of commits, or zero.
+Epoch epoch_of_last_loss(const log::Log& log);
+bool is_in_doubt(const Slot& slot, const log::Log& log);
+
+// 55000. `why` says what the consumer has failed to show.
+SqlError slot_in_doubt(const Slot& slot, std::string_view why);
 // 08006.
 SqlError primary_unavailable();
 // 08007.
@@ -75,8 +91,8 @@ class Slots {
   SlotTable& table() { return table_; }
 
   // Throws 42704 if there is no such slot, 55006 if another session has it, and 55000 if it is
-  // lost. Waits until the outcome is saved.
-  SlotReply perform(const SlotRequest& request);
+  // lost, or in doubt with no proof. Waits until the outcome is saved.
+  SlotReply perform(SlotRequest request);
   std::vector<SlotStatus> list();
   void drop_temporary(std::int32_t pid);
   // Whether new snapshots on this node can start the slot.
@@ -112,6 +128,7 @@ class Slots {
   void check_can_add(const std::string& name);
   TxnId make_mark();
   Slot claim(const SlotRequest& request, User user);
+  bool may_move(const SlotRequest& request, Slot& slot);
   const Claim* find_claim(const Slot& slot) const;
   void drop_abandoned();
 

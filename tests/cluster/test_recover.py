@@ -69,12 +69,13 @@ def test_old_tokens_positions_and_slots_are_refused(cluster, baton):
             "'{}', NULL, NULL, 'proto_version', '1', 'publication_names', 'p')")
     assert cluster.rows(peek.format("fresh")) == [(newest,)]
     assert cluster.rows("SELECT slot_name, wal_status FROM pg_replication_slots ORDER BY 1") == [
-        ("fresh", "reserved"), ("s", "lost")]
+        ("fresh", "reserved"), ("s", "reserved")]
     with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="recovered"):
         cluster.rows(peek.format("s"))
-    with Consumer(cluster.cluster(), cluster.address()) as consumer:
-        with pytest.raises(psycopg2.Error, match="given up"):
-            consumer.start("fresh", "p", parse_position(lost))
+    for slot in ("s", "fresh"):
+        with Consumer(cluster.cluster(), cluster.address()) as consumer:
+            with pytest.raises(psycopg2.Error, match="given up"):
+                consumer.start(slot, "p", parse_position(lost))
     with Consumer(cluster.cluster(), cluster.address()) as consumer:
         consumer.start("fresh", "p", parse_position(newest) - 1)
         assert wait_until(consumer.poll, "a commit arrives").end == parse_position(newest)

@@ -147,9 +147,7 @@ stream::StreamRequest make_request(Environment& env, std::string slot, Lsn start
   for (const ast::Option& option : options) {
     named.emplace_back(option.name, option.value);
   }
-  stream::StreamRequest request{std::move(slot),
-                                env.engine.store.log().numbering().position_of(start),
-                                stream::OutputOptions::parse(named)};
+  stream::StreamRequest request{std::move(slot), {start}, stream::OutputOptions::parse(named)};
   // A misspelt name would otherwise give an empty stream, which the consumer would confirm.
   const catalog::CatalogPtr newest = env.catalogs.newest_catalog();
   for (const std::string& name : request.output.publications) {

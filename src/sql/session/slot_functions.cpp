@@ -46,7 +46,9 @@ void advance(Row row, RowList& rows) {
   Environment& env = env_of(row.call);
   env.require_replication("use replication slots");
   NoMessages sink;
-  stream::ChangeStream changes(env.slots, {std::string(row[0].as_bytes())}, env.functions, sink);
+  const stream::StreamRequest request{std::string(row[0].as_bytes()),
+                                      {.number = position_of(row[1]), .confirms = true}};
+  stream::ChangeStream changes(env.slots, request, env.functions, sink);
   const log::Numbering& numbering = changes.log().numbering();
   const Lsn confirmed = numbering.number_of(changes.claim().consumed());
   const Lsn target = std::min(numbering.position_of(position_of(row[1])), changes.log().saved());
