@@ -5,7 +5,8 @@
 // Commits come at a steady pace, whether or not the replicas keep up, so a stall counts once for
 // every commit that it delays.
 //
-// Steps: connect and answer; wait; measure; wait; answer each replica's lags.
+// Steps: connect and answer; wait; measure; wait; answer each replica's lags, and when each
+// commit was acknowledged.
 
 #include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
@@ -45,6 +46,19 @@ class Acknowledgements {
     const std::scoped_lock lock(mutex_);
     finished_ = true;
     changed_.notify_all();
+  }
+
+  // In seconds from 1970.
+  std::vector<double> wall_times() {
+    const std::scoped_lock lock(mutex_);
+    const auto offset =
+        std::chrono::system_clock::now().time_since_epoch() - Clock::now().time_since_epoch();
+    std::vector<double> seconds;
+    seconds.reserve(times_.size());
+    for (const Clock::time_point time : times_) {
+      seconds.push_back(std::chrono::duration<double>(time.time_since_epoch() + offset).count());
+    }
+    return seconds;
   }
 
   // Empty if the beats ended before this one.
@@ -134,7 +148,7 @@ void measure_lag(const nlohmann::json& settings) {
   wait_for_driver();
   stopping = true;
   measuring.get();
-  tell_driver({{"lags_ms", lags_ms}});
+  tell_driver({{"lags_ms", lags_ms}, {"acknowledged", beats.wall_times()}});
 }
 
 }  // namespace

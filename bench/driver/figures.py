@@ -8,6 +8,8 @@ from numpy.typing import ArrayLike
 from .pgbench import PAY, REPORT_WEIGHTS, Log
 
 MICRO = 1_000_000
+# pgbench prepares its statements while its schedule is already running.
+START_UP_SECONDS = 2
 
 
 def percentile(values: ArrayLike, share: float) -> float:
@@ -44,6 +46,7 @@ class Writes:
     longest_stall_ms: float  # The longest time in which nothing committed.
     minutes: list[Window]
     windows: list[Window]
+    settled_p99_ms: list[float]  # In each minute, without what ended during the start-up.
 
 
 def longest_stall_ms(log: Log, start: int) -> float:
@@ -69,13 +72,15 @@ def write_figures(log: Log, offered: int, seconds: int, step: int) -> Writes:
     done = log.succeeded()
     start = int((done.end - done.latency).min())
     span = int(done.end.max() - start) / MICRO
+    settled = done.where(done.end >= start + START_UP_SECONDS * MICRO)
     return Writes(
         offered=offered, committed=len(done), payments=done.count(PAY), failed=len(log) - len(done),
         seconds=span, per_second=len(done) / span, p50_ms=milliseconds(done, 50),
         p99_ms=milliseconds(done, 99), p999_ms=milliseconds(done, 99.9),
         max_ms=milliseconds(done, 100),
         longest_stall_ms=longest_stall_ms(done, start),
-        minutes=windows(done, start, seconds, 60), windows=windows(done, start, seconds, step))
+        minutes=windows(done, start, seconds, 60), windows=windows(done, start, seconds, step),
+        settled_p99_ms=[minute.p99_ms for minute in windows(settled, start, seconds, 60)])
 
 
 @dataclass
@@ -113,6 +118,13 @@ class Lag:
 def lag_figures(lags_ms: dict[str, list[float]]) -> Lag:
     replica, lags = max(lags_ms.items(), key=lambda item: percentile(item[1], 99))
     return Lag(replica, len(lags), *(percentile(lags, share) for share in (50, 99, 100)))
+
+
+def settled_lag_figures(lags_ms: dict[str, list[float]], acknowledged: list[float],
+                        start: float) -> Lag:
+    """Without the commits that were acknowledged during the start-up."""
+    early = sum(moment < start + START_UP_SECONDS for moment in acknowledged)
+    return lag_figures({replica: lags[early:] for replica, lags in lags_ms.items()})
 
 
 @dataclass

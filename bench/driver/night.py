@@ -21,7 +21,7 @@ from .pgbench import (Pgbench, pgbench, read_logs, report_arguments, start_writi
 from .processes import RunError
 from .purge import Purge, Purger, invariants
 from .recompute import ReportSampler
-from .usage import CpuMeter
+from .usage import Costs, CpuMeter, DiskMeter, costs_at
 
 SESSIONS_OPENED_PER_SECOND = 250
 SETTLING_SECONDS = 0.3
@@ -34,8 +34,10 @@ class Outcome:
     writes: figures.Writes | None = None
     logged_bytes_each: float | None = None
     stored_bytes_each: float | None = None
+    costs: Costs | None = None
     reports: figures.Reports | None = None
     lag: figures.Lag | None = None
+    settled_lag: figures.Lag | None = None
     dump: figures.Dump | None = None
     purge: Purge | None = None
     cores_used: dict[str, float] = field(default_factory=dict)
@@ -70,6 +72,7 @@ class Night:
         self.held: HeldSnapshot | None = None
         self.purger: Purger | None = None
         self.snapshot = ""
+        self.disk_rates: dict[str, float] = {}
 
     def run(self) -> Outcome:
         cluster = self.cluster
@@ -86,7 +89,7 @@ class Night:
             stored = data.stored_bytes(cluster) - stored
             self.finish_purge()
             self.finish_reports(start, end)
-            self.finish_lag()
+            self.finish_lag(start)
             self.finish_dump()
             if self.held:
                 self.outcome.answers.append(self.held.check())
@@ -164,10 +167,12 @@ class Night:
         if self.dump:
             self.start_dump()
         meter = CpuMeter(self.process_groups())
+        disk = DiskMeter(self.cluster, counts_pages=self.options.engine == "baton")
         if self.options.hold_snapshot and (margin := self.options.hold_margin):
             self.hold_snapshot_between(start + margin, end - margin)
         self.sleep_while_writing(end - SETTLING_SECONDS)
         self.outcome.cores_used = meter.cores_used()
+        self.disk_rates = disk.rates()
         self.sleep_while_writing(end)
         for client in filter(None, (self.lag, self.dump)):
             client.tell()
@@ -213,10 +218,13 @@ class Night:
             Answer(f"{self.sampler.checked} sampled reports match a recomputation from plain rows",
                    self.sampler.problems)]
 
-    def finish_lag(self) -> None:
+    def finish_lag(self, start: float) -> None:
         if self.lag:
-            lags = zip(map(str, self.cluster.replicas), self.lag.answer()["lags_ms"])
-            self.outcome.lag = figures.lag_figures(dict(lags))
+            answer = self.lag.answer()
+            lags = dict(zip(map(str, self.cluster.replicas), answer["lags_ms"]))
+            self.outcome.lag = figures.lag_figures(lags)
+            self.outcome.settled_lag = figures.settled_lag_figures(
+                lags, answer["acknowledged"], start)
 
     def finish_dump(self) -> None:
         if not self.dump:
@@ -243,6 +251,8 @@ class Night:
             raise RunError("no transaction committed")
         outcome, options = self.outcome, self.options
         outcome.writes = figures.write_figures(log, self.rate, options.seconds, options.window)
+        outcome.costs = costs_at(outcome.writes.per_second, outcome.cores_used.get("primary"),
+                                 self.disk_rates)
         outcome.logged_bytes_each = logged / len(committed)
         outcome.stored_bytes_each = stored / len(committed)
         outcome.answers.append(answers.check_acknowledgements(

@@ -6,10 +6,13 @@ from pathlib import Path
 
 import psutil
 
-from .figures import Window
+from .figures import START_UP_SECONDS, Window
 from .night import Outcome
 from .options import FULL, Options
 from .processes import format_cores
+from .usage import Costs
+
+SETTLED = f"without the first {START_UP_SECONDS} s"
 
 
 def targets(outcome: Outcome) -> dict[str, bool]:
@@ -17,13 +20,13 @@ def targets(outcome: Outcome) -> dict[str, bool]:
     held = {}
     if (writes := outcome.writes) and writes.offered:
         held["99% of the offered transactions commit"] = writes.per_second >= 0.99 * writes.offered
-        held["p99 at most 10 ms in every minute"] = all(m.p99_ms <= 10 for m in writes.minutes)
+        held["p99 at most 10 ms in every minute"] = max(writes.settled_p99_ms) <= 10
     if reports := outcome.reports:
         held["at least 20,000 reports a second"] = reports.per_second >= 20_000
         held["reports' p99 at most 500 ms"] = reports.p99_ms <= 500
         held["no report cancelled"] = reports.cancelled == 0
-    if outcome.lag:
-        held["replica lag's p99 at most 50 ms"] = outcome.lag.p99_ms <= 50
+    if outcome.settled_lag:
+        held["replica lag's p99 at most 50 ms"] = outcome.settled_lag.p99_ms <= 50
     if outcome.dump:
         held["dump of at least 500 MB/s"] = outcome.dump.mb_per_second >= 500
     if writes and outcome.purge:
@@ -84,6 +87,14 @@ def show_windows(windows: list[Window]) -> None:
              f"longest stall {window.longest_stall_ms:.1f}")
 
 
+def show_costs(costs: Costs) -> None:
+    known = [text.format(value) for text, value in (
+        ("{:.1f} us of CPU", costs.cpu_microseconds), ("{:.2f} page reads", costs.page_reads),
+        ("{:,.0f} bytes written", costs.bytes_written)) if value is not None]
+    if known:
+        show("Primary", f"{', '.join(known)} for each transaction")
+
+
 def show_figures(outcome: Outcome) -> None:
     if writes := outcome.writes:
         show("Writes", f"{writes.per_second:,.0f}/s committed, "
@@ -93,10 +104,13 @@ def show_figures(outcome: Outcome) -> None:
              f"{writes.p999_ms:.2f}, max {writes.max_ms:.1f}; longest stall "
              f"{writes.longest_stall_ms:.1f} ms")
         show("", "p99 in each minute: " + ", ".join(f"{m.p99_ms:.2f}" for m in writes.minutes))
+        show("", f"{SETTLED}: " + ", ".join(f"{p99:.2f}" for p99 in writes.settled_p99_ms))
         if len(writes.windows) > 1:
             show_windows(writes.windows)
         show("Bytes", f"{outcome.logged_bytes_each:.0f} logged and {outcome.stored_bytes_each:.0f} "
              "stored for each transaction")
+    if outcome.costs:
+        show_costs(outcome.costs)
     if reports := outcome.reports:
         show("Reports", f"{reports.per_second:,.0f}/s, p50 {reports.p50_ms:.1f} ms, p99 "
              f"{reports.p99_ms:.1f}, {reports.cancelled} cancelled")
@@ -105,6 +119,8 @@ def show_figures(outcome: Outcome) -> None:
     if lag := outcome.lag:
         show("Lag", f"p50 {lag.p50_ms:.1f} ms, p99 {lag.p99_ms:.1f}, max {lag.max_ms:.1f} on the "
              f"worst replica, {lag.replica} ({lag.samples} commits)")
+    if lag := outcome.settled_lag:
+        show("", f"{SETTLED}: p99 {lag.p99_ms:.1f}, max {lag.max_ms:.1f}")
     if dump := outcome.dump:
         show("Dump", f"{dump.mb_per_second:,.0f} MB/s, {dump.passes:.1f} passes, "
              f"{len(dump.cancelled)} queries cancelled")

@@ -30,6 +30,21 @@ def test_one_bad_minute_misses_the_target_though_the_whole_run_would_not(tmp_pat
     assert list(summary.targets(Outcome(writes=writes)).values()) == [True, False]
 
 
+def test_the_start_up_is_shown_but_not_judged_unless_its_delay_outlasts_it(tmp_path):
+    steady = [(0.001 + tenth / 10, 1000, 0) for tenth in range(600)]
+    for end, judged in ((1.9, 1.0), (2.1, 150.0)):
+        log = log_of(tmp_path, steady + [(end, 150_000, 0)] * 20)
+        writes = figures.write_figures(log, 10, 60, 60)
+        assert (writes.minutes[0].p99_ms, writes.settled_p99_ms) == (150.0, [judged])
+        assert list(summary.targets(Outcome(writes=writes)).values()) == [True, judged <= 10]
+
+
+def test_settled_lag_leaves_out_only_the_commits_of_the_start_up():
+    lag = figures.settled_lag_figures({"a": [900.0, 800.0, 3.0, 1.0], "b": [1.0, 1.0, 7.0, 2.0]},
+                                      [START + 0.5, START + 1.9, START + 2.1, START + 3], START)
+    assert (lag.replica, lag.samples, lag.p99_ms) == ("b", 2, 7)
+
+
 def test_a_rate_that_is_not_kept_up_misses_the_target(tmp_path):
     log = log_of(tmp_path, [(1 + second, 1000, 0) for second in range(60)])
     assert list(summary.targets(Outcome(figures.write_figures(log, 2, 60, 60))).values()) == [
