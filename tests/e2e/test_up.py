@@ -14,6 +14,12 @@ def children(cluster):
     return [child.pid for child in psutil.Process(cluster.process.pid).children(recursive=True)]
 
 
+def test_sql_names_the_release_that_the_program_is(standalone, baton):
+    release = baton("--version").stdout.split()[1]
+    [(described, version)] = standalone.rows("SELECT version(), current_setting('server_version')")
+    assert version == f"15.0 (Baton {release})" and version in described
+
+
 def test_each_node_is_a_process_with_its_own_port_and_role(start_cluster, baton):
     cluster = start_cluster(replicas=3)
     nodes = cluster.status()

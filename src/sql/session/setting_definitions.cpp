@@ -289,7 +289,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"max_prepared_transactions", "0", nullptr},
     {"password_encryption", "scram-sha-256", nullptr},
     {"server_encoding", "UTF8", nullptr, kReported},
-    {"server_version", "15.0 (Baton 0.2)", nullptr, kReported},
+    {"server_version", "15.0 (Baton " BATON_VERSION ")", nullptr, kReported},
     {"server_version_num", "150000", nullptr},
     {"wal_level", "logical", nullptr},
 
