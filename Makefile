@@ -2,7 +2,7 @@
 
 PYTHON := /usr/bin/python3
 CORES := $(shell nproc)
-# An end-to-end test runs a cluster and its clients, so each gets about four cores.
+# An end-to-end test runs a cluster and its clients, on about four cores of its own.
 PYTEST := $(PYTHON) -m pytest -q --numprocesses=$(shell expr \( $(CORES) + 3 \) / 4)
 CTEST := ctest --parallel $(CORES) --output-on-failure --no-tests=error --progress --test-dir
 CXX_FILES = $(shell find src tests bench -name '*.cpp' -o -name '*.h')
@@ -12,14 +12,19 @@ SHELL_FILES = .ci/run $(shell find scripts models -name '*.sh') $(wildcard packa
 NIGHT ?= --size small
 # Passed to both stress runs of bench/run_handoffs.py.
 HANDOFFS ?= --seconds 600
-# The sources that `make lint` gives to clang-tidy. Empty means all.
+# Sources for `make lint` to check one by one. Empty means all, several to a unit.
 TIDY_FILES ?=
+TIDY := run-clang-tidy-19 -j $(CORES) -quiet -extra-arg=-Wno-unknown-warning-option
+
+# So that checkouts in different folders share the compiler's cache.
+export CCACHE_BASEDIR := $(CURDIR)
+export CCACHE_NOHASHDIR := 1
 
 OPTIONS_build-asan := -DBATON_SANITIZE=address,undefined
 OPTIONS_build-tsan := -DBATON_SANITIZE=thread
 OPTIONS_build-lint := -DBATON_UNITY=OFF
 
-.PHONY: all deb night handoffs test format clean
+.PHONY: all deb night handoffs test test-programs test-models format clean
 .PHONY: lint lint-format lint-python lint-shell lint-cpp sanitize sanitize-asan sanitize-tsan
 .NOTPARALLEL:  # Ninja and the test runners use every core already.
 
@@ -38,10 +43,13 @@ handoffs: packages-night build/build.ninja
 	bench/run_handoffs.py imports $(HANDOFFS)
 	bench/run_handoffs.py scans $(HANDOFFS)
 
-test: packages-test build/build.ninja
-	cmake --build build
+test: test-programs test-models
+
+test-programs: compile-build
 	$(CTEST) build
 	$(PYTEST)
+
+test-models: packages-test
 	models/check.sh
 
 lint: lint-format lint-python lint-shell lint-cpp
@@ -56,10 +64,16 @@ lint-python: packages-lint
 lint-shell: packages-lint
 	shellcheck $(SHELL_FILES)
 
-lint-cpp: packages-lint build-lint/build.ninja
+# One check sees only a unit's own file. Its pass over single sources also shows that they compile.
+lint-cpp: packages-lint build/build.ninja build-lint/build.ninja
 	cmake --build build-lint --target build.ninja
-	run-clang-tidy-19 -p build-lint -j $(CORES) -quiet -extra-arg=-Wno-unknown-warning-option \
-	  $(TIDY_FILES)
+ifeq ($(TIDY_FILES),)
+	$(TIDY) -p build
+	@$(TIDY) -p build-lint -checks='-*,misc-unused-using-decls' \
+	  $$(grep -rlE '^ *using [a-z_:]+::\w+;' --include='*.cpp' src tests bench)
+else
+	$(TIDY) -p build-lint $(TIDY_FILES)
+endif
 
 format: packages-lint
 	@clang-format-19 -i $(CXX_FILES)
@@ -67,17 +81,20 @@ format: packages-lint
 sanitize: sanitize-asan sanitize-tsan
 
 # g++ 12's sanitizers cannot start under the wide address randomization of newer kernels.
-sanitize-asan sanitize-tsan: sanitize-%: packages-test build-%/build.ninja
-	cmake --build build-$*
+sanitize-asan sanitize-tsan: sanitize-%: compile-build-%
 	setarch --addr-no-randomize $(CTEST) build-$*
 	setarch --addr-no-randomize $(PYTEST) --build=build-$* -m sanitize
 
 clean:
 	rm -rf build build-asan build-tsan build-lint
 
+compile-%: packages-test %/build.ninja
+	cmake --build $*
+
 packages-%:
 	@scripts/install-packages.sh $*
 
 .PRECIOUS: %/build.ninja
 %/build.ninja:
-	cmake -S . -B $* -G Ninja $(OPTIONS_$*) -DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold
+	cmake -S . -B $* -G Ninja $(OPTIONS_$*) -DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold \
+	  -DCMAKE_CXX_COMPILER_LAUNCHER=ccache

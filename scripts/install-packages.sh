@@ -4,7 +4,7 @@
 set -euo pipefail
 
 build=(
-  cmake dpkg-dev file g++ make mold ninja-build pkg-config
+  ccache cmake dpkg-dev file g++ make mold ninja-build pkg-config
   etcd-server tzdata
   libabsl-dev libaio-dev libboost-context-dev libcli11-dev libfmt-dev libgmock-dev
   libgmp-dev libgtest-dev libidn-dev liblz4-dev libmimalloc-dev libmpfr-dev libpg-query-dev libpq-dev

@@ -1,6 +1,7 @@
 """Fixtures that give a test real Baton processes. tests/e2e/harness.py has what they can do."""
 
 import contextlib
+import os
 import shutil
 import subprocess
 from pathlib import Path
@@ -13,6 +14,17 @@ from harness import LocalCluster
 
 def pytest_addoption(parser):
     parser.addoption("--build", type=Path, default=ROOT / "build", help="the build to test")
+
+
+def pytest_configure(config):
+    """Gives each worker, and all that it starts, cores that no other worker's tests can load."""
+    if worker := getattr(config, "workerinput", None):
+        cores = sorted(os.sched_getaffinity(0))
+        number, count = int(worker["workerid"].removeprefix("gw")), worker["workercount"]
+        each = len(cores) // count
+        if each >= 2:
+            first = number % count * each  # One that replaces a crashed worker has a later number.
+            os.sched_setaffinity(0, cores[first:first + each])
 
 
 @pytest.fixture(scope="session")

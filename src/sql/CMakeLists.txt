@@ -12,5 +12,5 @@ target_include_directories(baton_sql SYSTEM PRIVATE ${POSTGRES_SERVER_INCLUDE_DI
 
 # PostgreSQL's macros break the library headers that follow them, so its users stay apart.
 file(GLOB converters CONFIGURE_DEPENDS parse/convert_*.cpp)
-set_source_files_properties(${converters} PROPERTIES UNITY_GROUP raw_tree)
+set_source_files_properties(${converters} PROPERTIES UNITY_GROUP UnifiedSource_raw_tree)
 set_source_files_properties(parse/parse.cpp parse/tokens.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
