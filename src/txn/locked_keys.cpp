@@ -16,10 +16,10 @@ constexpr std::size_t kMostNewest = 200;
 constexpr std::size_t kNewestBytes = 8 << 10;
 
 constexpr std::size_t kBucketBytes = 4096;
-constexpr std::size_t kBucketRecords = 170;
+constexpr std::size_t kBucketRecords = 128;
 constexpr std::size_t kFirstBuckets = 8;
-// A table is full when one bucket is, which leaves about 128 keys in each.
-constexpr std::size_t kFilterBytesForEachBucket = 512;
+// A table is full when one bucket is, which leaves about 96 keys in each.
+constexpr std::size_t kFilterBytesForEachBucket = 384;
 
 // A key has one bit in each word of one cache line.
 class Bits {
@@ -96,7 +96,7 @@ void LockedKeys::make_room() {
 }
 
 void LockedKeys::store(Hash key, std::uint64_t number) {
-  static_assert(kBucketRecords * sizeof(Record) <= kBucketBytes);
+  static_assert(kBucketRecords * kStoredBytes == kBucketBytes);
   const auto bucket = [&] { return key.first % tables_.back().fills.size(); };
   if (tables_.empty() || tables_.back().fills[bucket()] == kBucketRecords) {
     add_table();
@@ -104,8 +104,8 @@ void LockedKeys::store(Hash key, std::uint64_t number) {
   Table& table = tables_.back();
   std::atomic<std::uint8_t>& fill = table.fills[bucket()];
   const Record record{key.first, key.second, number};
-  file_->write((table.first_bucket + bucket()) * kBucketBytes + fill * sizeof record,
-               {reinterpret_cast<const char*>(&record), sizeof record});
+  const std::string_view block(reinterpret_cast<const char*>(&record), sizeof record);
+  file_->write((table.first_bucket + bucket()) * kBucketBytes + fill * kStoredBytes, {&block, 1});
   ++fill;
   if (table.filter) {
     Bits(*table.filter, key).set();
@@ -154,10 +154,11 @@ bool LockedKeys::is_in_file(Hash key) const {
       return false;
     }
     const std::size_t bucket = key.first % table.fills.size();
-    std::array<Record, kBucketRecords> room;
+    static const std::vector<std::size_t> lengths(kBucketRecords, sizeof(Record));
+    std::array<Record, kBucketBytes / sizeof(Record) + 1> room;
     const std::span records(room.data(), table.fills[bucket].load());
-    file_->read((table.first_bucket + bucket) * kBucketBytes,
-                {reinterpret_cast<char*>(records.data()), records.size_bytes()});
+    file_->read((table.first_bucket + bucket) * kBucketBytes, {lengths.data(), records.size()},
+                {reinterpret_cast<char*>(room.data()), records.size() * kStoredBytes});
     return std::ranges::any_of(records, [&](const Record& record) {
       return Hash(record.high, record.low) == key && !is_forgotten(record.number);
     });

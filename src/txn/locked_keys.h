@@ -48,6 +48,7 @@ class LockedKeys {
     std::uint64_t low;
     std::uint64_t number;
   };
+  static constexpr std::size_t kStoredBytes = sizeof(Record) + io::TemporaryFile::kChecksumBytes;
   struct Table {
     std::uint64_t first_bucket;
     std::vector<std::atomic<std::uint8_t>> fills;  // Records in each bucket.

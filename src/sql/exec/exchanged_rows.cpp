@@ -1,5 +1,6 @@
 #include "sql/exec/exchanged_rows.h"
 
+#include <array>
 #include <mutex>
 #include <utility>
 
@@ -27,7 +28,12 @@ void ExchangedRows::keep(std::size_t piece, Segment segment) {
   } else {
     SpillFile& file = file_ ? *file_ : file_.emplace(workspace_);
     lock.unlock();
-    segment.file_offset = file.append({segment.resident.get(), bytes}).offset;
+    std::array<std::string_view, kParts> parts;
+    for (std::size_t part = 0; part < kParts; ++part) {
+      parts[part] = {segment.resident.get() + segment.starts[part],
+                     segment.resident.get() + segment.starts[part + 1]};
+    }
+    segment.file_offset = file.append(parts);
     segment.resident.reset();
   }
   pieces_[piece].push_back(std::move(segment));
@@ -91,7 +97,12 @@ bool ExchangedRows::Reader::load_next_block() {
         continue;
       }
       if (!segment.resident) {
-        rows_.file_->read({segment.file_offset + start, bytes}, loaded_);
+        std::vector<std::size_t> lengths;
+        for (std::size_t part = first_part_; part < end_part_; ++part) {
+          lengths.push_back(segment.starts[part + 1] - segment.starts[part]);
+        }
+        rows_.file_->read(segment.file_offset + SpillFile::stored_bytes(first_part_, start),
+                          lengths, loaded_);
       }
       unread_ = {segment.resident ? segment.resident.get() + start : loaded_.data(), bytes};
       return true;

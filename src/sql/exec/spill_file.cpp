@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <mutex>
+#include <numeric>
 
 #include "base/error.h"
 #include "runtime/sync.h"
@@ -55,10 +56,14 @@ SpillFile::~SpillFile() {
   workspace_.files_used_.fetch_sub(size_, std::memory_order_relaxed);
 }
 
-Extent SpillFile::append(std::string_view block) {
-  const Extent extent{size_.fetch_add(block.size()), block.size()};
-  workspace_.file_bytes_written_.fetch_add(block.size(), std::memory_order_relaxed);
-  if (workspace_.files_used_.fetch_add(block.size(), std::memory_order_relaxed) + block.size() >
+std::uint64_t SpillFile::append(std::span<const std::string_view> blocks) {
+  std::size_t bytes = 0;
+  for (const std::string_view block : blocks) {
+    bytes += stored_bytes(1, block.size());
+  }
+  const Extent extent{size_.fetch_add(bytes), bytes};
+  workspace_.file_bytes_written_.fetch_add(bytes, std::memory_order_relaxed);
+  if (workspace_.files_used_.fetch_add(bytes, std::memory_order_relaxed) + bytes >
       workspace_.file_limit_) {
     log_and_throw({sqlstate::kConfigurationLimitExceeded,
                    "temporary files exceed this node's temp_file_limit of {} bytes",
@@ -66,28 +71,31 @@ Extent SpillFile::append(std::string_view block) {
   }
   const runtime::Waiting waiting(kWrite);
   runtime::run_blocking([&] {
-    const absl::Cleanup written = [&] { bytes_being_written -= block.size(); };
-    require_room(bytes_being_written += block.size());
+    const absl::Cleanup written = [&] { bytes_being_written -= bytes; };
+    require_room(bytes_being_written += bytes);
     require_whole();
-    file_.write(extent.offset, block);
+    file_.write(extent.offset, blocks);
     write_behind(extent);
   });
   runtime::Task::current().check_interrupt();
-  return extent;
+  return extent.offset;
 }
 
-void SpillFile::read(Extent extent, std::string& block) const {
-  block.resize(extent.bytes);
+void SpillFile::read(std::uint64_t offset, std::span<const std::size_t> lengths,
+                     std::string& joined) const {
+  const std::size_t bytes = std::reduce(lengths.begin(), lengths.end());
+  joined.resize(stored_bytes(lengths.size(), bytes));
   const runtime::Waiting waiting(kRead);
   runtime::run_blocking([&] {
     try {
-      file_.read(extent.offset, block);
+      file_.read(offset, lengths, joined);
     } catch (const SqlError&) {
       require_whole();
       throw;
     }
-    require_whole();  // Afterwards, since a write that raced with emptying it leaves zeros.
+    require_whole();
   });
+  joined.resize(bytes);
 }
 
 void SpillFile::require_room(std::size_t bytes) const {

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -11,6 +12,7 @@
 
 namespace baton::sql::exec {
 
+// One block.
 struct Extent {
   std::uint64_t offset = 0;
   std::size_t bytes = 0;
@@ -26,8 +28,20 @@ class SpillFile {
   ~SpillFile();
 
   // Throws 53400 past the workspace's limit, and 53100 if it would leave the disk too little.
-  Extent append(std::string_view block);
-  void read(Extent extent, std::string& block) const;
+  Extent append(std::string_view block) { return {append({&block, 1}), block.size()}; }
+  // Gives the offset of the first.
+  std::uint64_t append(std::span<const std::string_view> blocks);
+  // How far the offset moves over this many blocks, with this many bytes among them.
+  static std::size_t stored_bytes(std::size_t blocks, std::size_t bytes) {
+    return bytes + blocks * io::TemporaryFile::kChecksumBytes;
+  }
+
+  // Only whole blocks can be read. Throws XX001 if the disk gives back anything else.
+  void read(Extent extent, std::string& block) const {
+    read(extent.offset, {&extent.bytes, 1}, block);
+  }
+  // Joins blocks that were appended together.
+  void read(std::uint64_t offset, std::span<const std::size_t> lengths, std::string& joined) const;
 
   // Empties the process's largest file, whose query then fails with 53100 if it uses it again.
   // Returns false if there was none. It blocks the thread.

@@ -64,23 +64,34 @@ void SpilledSet::add(const Batch& rows) {
 
 void SpilledSet::finish() {
   sorter_->finish();
-  std::string unwritten;
-  std::uint64_t written = 0;
+  std::vector<std::string> unwritten;
+  std::size_t unwritten_bytes = 0;
+  const auto write = [&] {
+    std::uint64_t offset =
+        file_.append(std::vector<std::string_view>(unwritten.begin(), unwritten.end()));
+    for (auto block = blocks_.end() - std::ssize(unwritten); const std::string& keys : unwritten) {
+      (block++)->extent = {offset, keys.size()};
+      offset += SpillFile::stored_bytes(1, keys.size());
+    }
+    unwritten.clear();
+    unwritten_bytes = 0;
+  };
   std::size_t held = 0;
   while (const std::optional<txn::Entry> entry = sorter_->next()) {
-    if (blocks_.empty() ||
-        blocks_.back().extent.bytes >=
+    if (unwritten.empty() ||
+        unwritten.back().size() >=
             std::max(kSetBlockBytes, kBlockToFirstKey * blocks_.back().first_key.size())) {
-      blocks_.push_back({std::string(entry->key), {written + unwritten.size(), 0}});
+      if (unwritten_bytes >= kWriteBytes) {
+        write();
+      }
+      unwritten.emplace_back();
+      blocks_.push_back({std::string(entry->key), {}});
       memory_.require(held += sizeof(Block) + entry->key.size());
     }
-    ByteWriter(unwritten).sized(entry->key);
-    blocks_.back().extent.bytes = written + unwritten.size() - blocks_.back().extent.offset;
-    if (unwritten.size() >= kWriteBytes) {
-      written += file_.append(std::exchange(unwritten, {})).bytes;
-    }
+    ByteWriter(unwritten.back()).sized(entry->key);
+    unwritten_bytes += entry->key.size() + 1;
   }
-  file_.append(unwritten);
+  write();
   sorter_.reset();
 }
 
