@@ -33,7 +33,7 @@ inline constexpr Oid kFirstUserOid = 16384;
 
 // Rises when a stored shape gains a field, and with each release that adds to
 // sql/ddl/corrections.cpp.
-inline constexpr std::uint32_t kShapeFormat = 3;
+inline constexpr std::uint32_t kShapeFormat = 4;
 
 inline constexpr std::size_t kMaxColumns = 1600;
 inline constexpr std::size_t kMaxIndexParts = 32;

@@ -16,7 +16,7 @@ namespace {
 // The body: the redo position, the state, the first version page that is kept, and then for each
 // slice its first page, its map's extents and, since version 2, its journal's. Since version 3 each
 // of those pages has two.
-constexpr log::FileFormat kCheckpointFormat{.magic = "BATONCKP", .version = 3, .oldest_version = 1};
+constexpr log::FileFormat kCheckpointFormat{.magic = "BATONCKP", .version = 4, .oldest_version = 1};
 
 std::vector<Slice::Twins> read_extents(ByteReader& in, std::uint32_t version) {
   std::vector<Slice::Twins> extents(in.varint());

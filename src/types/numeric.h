@@ -75,6 +75,15 @@ inline Value subtract(Value left, Value right, Arena& arena) {
   return add(left, negate(right, arena), arena);
 }
 Value multiply(Value left, Value right, Arena& arena);
+
+// For the steps of a formula, which may have up to twice the digits that a numeric can. They never
+// overflow, and only the division rounds. The first two give NaN unless both are finite. The last
+// step is limited(), which throws 22003, or sqrt_to_scale().
+Value add_unlimited(Value left, Value right, Arena& arena);
+Value multiply_unlimited(Value left, Value right, Arena& arena);
+Value divide_unlimited(Value left, Value right, Arena& arena);
+Value limited(Value value, Arena& arena);
+
 Value divide(Value left, Value right, Arena& arena);
 Value divide_truncating(Value left, Value right, Arena& arena);
 Value modulo(Value left, Value right, Arena& arena);

@@ -38,6 +38,14 @@ def test_indexes_on_corrected_functions_are_rebuilt(open_folder):
     node.run(node.program, "check")
 
 
+def test_times_at_an_abbreviation_are_worked_out_again(open_folder):
+    node = open_folder("0.3.0")
+    assert node.rows("SELECT id, local::text FROM call "
+                     "WHERE at AT TIME ZONE zone = '2010-07-01 10:00'") == [
+                         (7, "2010-07-01 10:00:00")]
+    node.run(node.program, "check")
+
+
 def test_large_log_positions_take_their_places(open_folder):
     node = open_folder("0.1.0")
     assert node.rows("SELECT id FROM mark ORDER BY at DESC LIMIT 3") == [(0,), (-1,), (2000,)]

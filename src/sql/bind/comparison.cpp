@@ -260,7 +260,7 @@ ExprPtr bind_subquery(Scope& scope, const ast::Subquery& subquery, std::uint32_t
   if (subquery.kind == Kind::kScalar) {
     return scalar_subquery(scope.binder, query.rel, value, wording);
   }
-  if (types::is_array(value->type.id)) {
+  if (nests_in_array(value->type)) {
     throw unsupported("ARRAY(subquery) over arrays");
   }
   return make_expr(bound::Subquery{bound::SubqueryKind::kArray, query.rel,

@@ -73,6 +73,10 @@ Type array_type_of(Type element) {
   return {types::array_of(element.id), element.id == TypeId::kRecord ? -1 : element.typmod};
 }
 
+bool nests_in_array(Type type) {
+  return types::is_array(type.id) && types::type_info(type.id).array == TypeId::kInvalid;
+}
+
 ExprPtr bind_node(Scope& scope, const ast::ArrayConstructor& array) {
   if (array.elements.empty()) {
     throw SqlError(sqlstate::kIndeterminateDatatype, "cannot determine type of empty array")
@@ -80,7 +84,7 @@ ExprPtr bind_node(Scope& scope, const ast::ArrayConstructor& array) {
   }
   ExprList items = bind_exprs(scope, array.elements);
   const Type type = coerce_to_common_type(scope.binder, items, "ARRAY");
-  const bool nested = types::is_array(type.id);
+  const bool nested = nests_in_array(type);
   return make_array(array_type_of(nested ? Type(types::element_of(type.id), type.typmod) : type),
                     std::move(items), nested);
 }
@@ -91,7 +95,7 @@ ExprPtr bind_array_as(Scope& scope, const ast::ArrayConstructor& array, Type typ
     const auto* inner = element->as<ast::ArrayConstructor>();
     items.push_back(inner ? bind_array_as(scope, *inner, type) : bind_expr(scope, *element));
   }
-  const bool nested = std::ranges::any_of(items, holds_array);
+  const bool nested = std::ranges::any_of(items, nests_in_array, &bound::Expr::type);
   const Type element_type(types::element_of(type.id), type.typmod);
   for (ExprPtr& item : items) {
     item = coerce(scope.binder, item, nested ? type : element_type, CastContext::kExplicit);

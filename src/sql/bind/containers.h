@@ -13,6 +13,9 @@ ExprPtr bind_node(Scope& scope, const ast::FieldSelection& selection);
 // ARRAY[...]::type casts each element, so they need no common type and there may be none.
 ExprPtr bind_array_as(Scope& scope, const ast::ArrayConstructor& array, Type type);
 Type array_type_of(Type element);
+// Whether an array of these has one more dimension than they. An int2vector or oidvector is an
+// element like any other.
+bool nests_in_array(Type type);
 
 ExprList bind_row_fields(Scope& scope, const ast::RowConstructor& row);
 ExprPtr make_record(Binder& binder, const std::vector<NamedValue>& fields);

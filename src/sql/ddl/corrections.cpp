@@ -5,6 +5,7 @@
 
 #include "catalog/misfit_index.h"
 #include "sql/bind/definition.h"
+#include "types/scan.h"
 
 namespace baton::sql::ddl {
 namespace {
@@ -37,6 +38,20 @@ bool calls_a_doubtful_function(const Expr& expr) {
          !(takes_integers && is_among({"+", "-", "*"}));
 }
 
+bool calls(const Expr& expr, std::string_view name, TypeId first_argument) {
+  const types::Function* function = function_of(expr);
+  return function != nullptr && function->name == name && expr.args[0]->type.id == first_argument;
+}
+
+bool may_convert_at_msk(const Expr& expr) {
+  if (!calls(expr, "timezone", TypeId::kText)) {
+    return false;
+  }
+  const auto* zone = expr.args[0]->as<bound::Constant>();
+  return zone == nullptr ||
+         (!zone->value.is_null() && types::equals_ignoring_case(zone->value.as_bytes(), "msk"));
+}
+
 struct Correction {
   // The first catalog::kShapeFormat under which all that is stored has it. A release that writes a
   // shape and leaves its indexes as they were does not count, so those of 0.2.0 have 3.
@@ -49,6 +64,8 @@ constexpr Correction kCorrections[] = {
     {3, calls_a_doubtful_function},
     {3, [](const Expr& e) { return gives(e, TypeId::kLsn); }},
     {3, [](const Expr& e) { return e.as<bound::Constant>() && gives(e, TypeId::kInterval); }},
+    {4, may_convert_at_msk},
+    {4, [](const Expr& e) { return calls(e, "sqrt", TypeId::kNumeric); }},
 };
 
 static_assert(std::ranges::max(kCorrections, {}, &Correction::format).format <=

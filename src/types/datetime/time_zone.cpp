@@ -119,7 +119,24 @@ std::optional<TimeZone> TimeZone::from_rule(std::string_view rule) {
   return zone;
 }
 
+TimeZone TimeZone::as_abbreviated(std::string_view abbreviation) const {
+  std::vector<Use> uses;
+  absl::Time at = absl::InfinitePast();
+  for (absl::TimeZone::CivilTransition change; named_ && named_->NextTransition(at, &change);) {
+    at = named_->At(change.to).trans;
+    if (const absl::TimeZone::CivilInfo now = named_->At(at); now.zone_abbr == abbreviation) {
+      uses.push_back({absl::ToUnixSeconds(at) - kUnixSecondsAtEpoch, now.offset});
+    }
+  }
+  TimeZone zone = *this;
+  zone.uses_ = std::make_shared<const std::vector<Use>>(std::move(uses));
+  return zone;
+}
+
 bool TimeZone::has_changes() const {
+  if (uses_) {
+    return false;
+  }
   absl::TimeZone::CivilTransition change;
   return named_ ? named_->NextTransition(absl::InfinitePast(), &change) : rule_.has_value();
 }
@@ -143,6 +160,11 @@ bool TimeZone::is_daylight_at(std::int64_t instant) const {
 }
 
 int TimeZone::changing_offset_at(std::int64_t instant) const {
+  if (uses_ && !uses_->empty()) {
+    return std::prev(
+               std::ranges::upper_bound(uses_->begin() + 1, uses_->end(), instant, {}, &Use::start))
+        ->offset;
+  }
   if (named_) {
     return named_->At(to_absl(instant)).offset;
   }
@@ -154,7 +176,8 @@ int TimeZone::offset_of_local(std::int64_t local) const {
     const auto found = named_->At(absl::CivilSecond(2000) + local);
     const absl::Time instant =
         found.kind == absl::TimeZone::TimeInfo::SKIPPED ? found.pre : found.post;
-    return static_cast<int>(local + kUnixSecondsAtEpoch - absl::ToUnixSeconds(instant));
+    const std::int64_t seconds = absl::ToUnixSeconds(instant) - kUnixSecondsAtEpoch;
+    return uses_ && !uses_->empty() ? offset_at(seconds) : static_cast<int>(local - seconds);
   }
   if (!rule_) {
     return offset_;

@@ -8,9 +8,11 @@
 
 #include <array>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace baton::types {
 
@@ -24,6 +26,13 @@ class TimeZone {
   // malformed. One without dates gets those of the United States. It applies from 1600 on.
   static std::optional<TimeZone> from_rule(std::string_view rule);
 
+  // What an abbreviation stands for in this named zone: the offset that it had when it was last in
+  // use, or before that its first. So MSK has no summer time. One that the zone's data never uses
+  // stands for the zone.
+  TimeZone as_abbreviated(std::string_view abbreviation) const;
+  TimeZone unabbreviated() const { return uses_ && named_ ? TimeZone(*named_) : *this; }
+
+  // Whether a time of day needs a date too.
   bool has_changes() const;
   int offset_at(std::int64_t instant) const {
     return named_ || rule_ ? changing_offset_at(instant) : offset_;
@@ -55,12 +64,18 @@ class TimeZone {
     Change end;
   };
 
+  struct Use {
+    std::int64_t start;
+    int offset;
+  };
+
   int changing_offset_at(std::int64_t instant) const;
   bool is_daylight_at(std::int64_t instant) const;
 
   std::optional<absl::TimeZone> named_;
   int offset_ = 0;  // The standard one, if there is a rule.
   std::optional<Rule> rule_;
+  std::shared_ptr<const std::vector<Use>> uses_;  // Of an abbreviation in `named_`, in order.
   std::string fixed_name_ = "UTC";
 };
 

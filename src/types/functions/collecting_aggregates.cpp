@@ -59,6 +59,9 @@ struct CollectedArray {
     if (call.args[0].type.id == element) {
       return make_array(element, values, call.arena());
     }
+    if (call.result_type.id == kInt2Vector || call.result_type.id == kOidVector) {
+      throw unsupported("array_agg of int2vector or oidvector").with_hint("Use ARRAY(SELECT ...).");
+    }
     if (!values[0].is_null() && Array::unpack(values[0]).elements.empty()) {
       throw SqlError(sqlstate::kArraySubscriptError, "cannot accumulate empty arrays");
     }

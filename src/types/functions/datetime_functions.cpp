@@ -92,7 +92,8 @@ void add_truncation(Registry& registry) {
   }
   registry.function("date_trunc", {kText, kTimestampTz, kText}, kTimestampTz,
                     [](Text unit, Int timestamp, Text zone) {
-                      return truncate(timestamp, unit_named(unit, kTimestampTz), zone_named(zone));
+                      return truncate(timestamp, unit_named(unit, kTimestampTz),
+                                      zone_named(zone).unabbreviated());
                     });
   registry.function("date_trunc", {kText, kInterval}, kInterval, [](Text unit, Interval interval) {
     return truncate(interval, unit_named(unit, kInterval));

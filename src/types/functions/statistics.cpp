@@ -9,7 +9,36 @@ namespace {
 
 using enum TypeId;
 
-// kLost is the degrees of freedom that the estimate gives up: one for a sample.
+// A sum that neither rounds nor overflows.
+class UnlimitedSum {
+ public:
+  void add(Value value, const Step& step) {
+    if (!value.has_bytes() && value.scale() <= numeric::kMaxScale) [[likely]] {
+      ordinary_.add(value, step);
+      return;
+    }
+    if (large_ == nullptr) {
+      large_ = new (step.lasting.allocate(sizeof(KeptValue))) KeptValue{};
+    } else {
+      value = numeric::add_unlimited(large_->get(), value, step.call.arena());
+    }
+    large_->set(value, step.lasting);
+  }
+  void save(std::string& out, const Call& call) const { pack_value(total(call.arena()), out); }
+  void merge(ByteReader& in, const Step& step) { add(unpack_value(in), step); }
+
+  Value total(Arena& arena) const {
+    const Value sum = ordinary_.total(arena);
+    return large_ == nullptr ? sum : numeric::add_unlimited(large_->get(), sum, arena);
+  }
+
+ private:
+  NumericSum ordinary_;
+  KeptValue* large_;
+};
+
+// kLost is the degrees of freedom that the estimate gives up: one for a sample. Only the last
+// division rounds.
 template <int kLost, bool kRoot>
 struct ExactSpread {
   void add(Value value, const Step& step) {
@@ -17,7 +46,7 @@ struct ExactSpread {
     const Value number =
         step.call.args[0].type.id == kNumeric ? value : numeric::from_int(value.as_int(), arena);
     sum.add(number, step);
-    squares.add(numeric::multiply(number, number, arena), step);
+    squares.add(numeric::multiply_unlimited(number, number, arena), step);
     ++count;
   }
   void save(std::string& out, const Call& call) const {
@@ -38,18 +67,20 @@ struct ExactSpread {
       return Value::null();
     }
     const Value total = sum.total(arena);
-    const Value excess = subtract(multiply(Value::of_int(count), squares.total(arena), arena),
-                                  multiply(total, total, arena), arena);
+    const Value excess = add_unlimited(
+        multiply_unlimited(Value::of_int(count), squares.total(arena), arena),
+        multiply_unlimited(total, multiply_unlimited(Value::of_int(-1), total, arena), arena),
+        arena);
     if (!is_finite(excess) || sign(excess) <= 0) {
       return is_finite(excess) ? Value::of_int(0) : nan();
     }
     const Value variance =
-        divide(excess, from_int128(__int128_t{count} * (count - kLost), 0, arena), arena);
-    return kRoot ? sqrt_to_scale(variance, scale_of(variance), arena) : variance;
+        divide_unlimited(excess, from_int128(__int128_t{count} * (count - kLost), 0, arena), arena);
+    return kRoot ? sqrt_to_scale(variance, scale_of(variance), arena) : limited(variance, arena);
   }
 
-  NumericSum sum;
-  NumericSum squares;
+  UnlimitedSum sum;
+  UnlimitedSum squares;
   Int count;
 };
 

@@ -81,6 +81,30 @@ int special_rank(Value value) { return is_finite(value) ? 0 : (is_nan(value) ? 2
 
 }  // namespace
 
+Value add_unlimited(Value left, Value right, Arena& arena) {
+  if (!is_finite(left) || !is_finite(right)) {
+    return nan();
+  }
+  return with_aligned(left, right, [&]<typename T>(const T& a, const T& b, int scale) {
+    if constexpr (std::is_same_v<T, Wide>) {
+      return from_int128(a + b, scale, arena);
+    } else {
+      return Decimal{a + b, scale}.to_unlimited_value(arena);
+    }
+  });
+}
+
+Value multiply_unlimited(Value left, Value right, Arena& arena) {
+  if (!is_finite(left) || !is_finite(right)) {
+    return nan();
+  }
+  const int scale = scale_of(left) + scale_of(right);
+  return left.has_bytes() || right.has_bytes()
+             ? Decimal{Decimal::of(left).mantissa * Decimal::of(right).mantissa, scale}
+                   .to_unlimited_value(arena)
+             : from_int128(Wide{left.as_int()} * right.as_int(), scale, arena);
+}
+
 Value add_slowly(Value left, Value right, Arena& arena) {
   if (!is_finite(left) || !is_finite(right)) {
     if (is_finite(left) || is_finite(right)) {
@@ -113,7 +137,7 @@ Value multiply(Value left, Value right, Arena& arena) {
   return product.rescaled(std::min(scale, kMaxScale)).to_value(arena);
 }
 
-Value divide(Value left, Value right, Arena& arena) {
+Value divide_unlimited(Value left, Value right, Arena& arena) {
   if (const auto special = special_quotient(left, right)) {
     return *special;
   }
@@ -124,10 +148,21 @@ Value divide(Value left, Value right, Arena& arena) {
     return from_int128(round_div<Wide>(*dividend, std::abs(right.as_int())) * sign(right), scale,
                        arena);
   }
-  return make(divide_rounding(Decimal::of(left).mantissa * power_of_ten(std::max(shift, 0)),
-                              Decimal::of(right).mantissa * power_of_ten(std::max(-shift, 0)),
-                              Rounding::kNearest),
-              scale, arena);
+  return Decimal{divide_rounding(Decimal::of(left).mantissa * power_of_ten(std::max(shift, 0)),
+                                 Decimal::of(right).mantissa * power_of_ten(std::max(-shift, 0)),
+                                 Rounding::kNearest),
+                 scale}
+      .to_unlimited_value(arena);
+}
+
+Value limited(Value value, Arena& arena) {
+  // A byte holds fewer than three digits.
+  const bool is_short = !value.has_bytes() || value.as_bytes().size() * 3 <= kMaxIntegerDigits;
+  return is_short && scale_of(value) <= kMaxScale ? value : Decimal::of(value).to_value(arena);
+}
+
+Value divide(Value left, Value right, Arena& arena) {
+  return limited(divide_unlimited(left, right, arena), arena);
 }
 
 Value divide_truncating(Value left, Value right, Arena& arena) {

@@ -109,17 +109,19 @@ Decimal Decimal::of(Value value) {
 }
 
 Value Decimal::to_value(Arena& arena) const {
-  runtime::yield_point();  // Whatever led here may have taken milliseconds.
-  if (scale > kMaxScale) {
+  const int most_digits = kMaxIntegerDigits + scale;
+  if (scale > kMaxScale ||
+      (mpz_sizeinbase(mantissa.get_mpz_t(), 10) > static_cast<std::size_t>(most_digits) &&
+       abs(mantissa) >= power_of_ten(most_digits))) {
     throw_overflow();
   }
+  return to_unlimited_value(arena);
+}
+
+Value Decimal::to_unlimited_value(Arena& arena) const {
+  runtime::yield_point();  // Whatever led here may have taken milliseconds.
   if (mantissa.fits_slong_p()) {
     return from_int128(mantissa.get_si(), scale, arena);
-  }
-  const int most_digits = kMaxIntegerDigits + scale;
-  if (mpz_sizeinbase(mantissa.get_mpz_t(), 10) > static_cast<std::size_t>(most_digits) &&
-      abs(mantissa) >= power_of_ten(most_digits)) {
-    throw_overflow();
   }
   const std::size_t size = mpz_sizeinbase(mantissa.get_mpz_t(), 256);
   char* bytes = start_bytes(mantissa < 0, scale, size, arena);

@@ -31,6 +31,7 @@ mpz_class divide_rounding(const mpz_class& dividend, const mpz_class& divisor, R
 struct Decimal {
   static Decimal of(Value value);
   Value to_value(Arena& arena) const;  // Throws 22003 beyond the limits of numeric.
+  Value to_unlimited_value(Arena& arena) const;
 
   // A negative scale rounds to tens, hundreds and so on, and gives a scale of zero.
   Decimal rescaled(int new_scale, Rounding rounding = Rounding::kNearest) const;

@@ -97,7 +97,9 @@ Value special_power(Value base, Value exponent, Arena& arena) {
 }  // namespace
 
 Value sqrt_to_scale(Value value, int scale, Arena& arena) {
-  return Real(value, scale).apply(mpfr_sqrt).to_value(scale, arena);
+  // In integers, since a root that ends in 5 one digit further on must round up.
+  const mpz_class radicand = Decimal::of(value).rescaled(2 * (scale + 1), Rounding::kDown).mantissa;
+  return Decimal{::sqrt(radicand), scale + 1}.rescaled(scale).to_value(arena);
 }
 
 Value sqrt(Value value, Arena& arena) {
