@@ -26,6 +26,8 @@ constexpr int kFailure = 1;
 constexpr int kBadArguments = 2;
 constexpr int kMostJobs = 1024;
 constexpr int kMostReplicas = 2000;
+// The type of an option that can make sense of a URL.
+constexpr const char* kTakesUrls = "TEXT|URL";
 
 // A running cluster, named by the folder of `baton up` or by the settings of any one node.
 struct ClusterChoice {
@@ -65,10 +67,26 @@ CLI::Validator size_in_bytes() {
   return {convert, "SIZE"};
 }
 
+// A URL is a valid relative path too, so every option refuses one unless it says otherwise.
+void refuse_urls(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    if (!option->get_type_name().starts_with(kTakesUrls)) {
+      option->check([](const std::string& text) {
+        return server::is_url(text) ? "takes no URL. For a path of that name, start with ./" : "";
+      });
+    }
+  }
+  for (CLI::App* inner : command.get_subcommands({})) {  // With the groups of options.
+    refuse_urls(*inner);
+  }
+}
+
 template <typename Options>
 void add_client_options(CLI::App& command, Options& options) {
-  command.add_option("-d,--dbname", options.conninfo,
-                     "A libpq connection string; the PG* environment variables fill in the rest");
+  command
+      .add_option("-d,--dbname", options.conninfo,
+                  "A libpq connection string; the PG* environment variables fill in the rest")
+      ->type_name(kTakesUrls);
   command.add_option("-j,--jobs", options.jobs, "How many sessions work at once")
       ->check(CLI::Range(1, kMostJobs))
       ->capture_default_str();
@@ -297,6 +315,7 @@ int run_command_line(std::vector<std::string> arguments) {
                          add_check, add_switchover, add_recover, add_forget, add_verifier}) {
     add(app);
   }
+  refuse_urls(app);
   try {
     // As from a variable that is not set. It must not pass for an option that was left out.
     for (const std::string& word : arguments) {

@@ -1,20 +1,24 @@
 #include "replication/backup.h"
 
+#include <absl/time/clock.h>
+
 #include "replication/follower.h"
 #include "replication/streams.h"
-#include "txn/core.h"
+#include "txn/slots.h"
 
 namespace baton::replication {
 
 void send_backup(txn::Store& store, Channel& channel) {
+  const std::int64_t began = absl::ToUnixMicros(absl::Now());
   const Lsn end = send_copy(store.storage(), channel)->end();
   if (!store.wait_published(end, after(kPatience))) {
     throw runtime::NetworkError("this node's replay is too far behind");
   }
+  const std::int64_t last_commit = store.last_commit_time();
   ByteWriter(channel.draft())
       .varint(store.identifier())
       .varint(store.log().numbering().number_of(end))
-      .varint(store.core().order.published()->commit_time)
+      .varint(last_commit != 0 ? last_commit : began)
       .varint(store.slots().table().find(kArchiveSlot).has_value());
   channel.send_draft(after(kPatience));
 }

@@ -14,8 +14,9 @@ inline constexpr const char* kArchiveSlot = "baton_archive";
 
 struct BackupFacts {
   std::uint64_t cluster = 0;
-  Lsn end{};                 // The number that clients know the end of its log by.
-  std::int64_t time = 0;     // No commit in it is later. Microseconds since 1970.
+  Lsn end{};  // The number that clients know the end of its log by.
+  // Of its last commit, or of its own start if it has none. Microseconds since 1970.
+  std::int64_t time = 0;
   bool has_archive = false;  // The cluster was archiving its log.
 };
 

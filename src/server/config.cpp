@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
+#include <re2/re2.h>
 #include <toml++/toml.h>
 
 #include <algorithm>
@@ -59,6 +60,7 @@ class TableReader {
   void path(std::string_view key, fs::path& out, const fs::path& folder) {
     std::string name;
     text(key, name);
+    require(!is_url(name), prefix_ + std::string(key), "a path on this machine, not a URL");
     if (!name.empty()) {
       out = folder / name;
     }
@@ -187,10 +189,10 @@ void validate_cluster(const cluster::Settings& settings) {
   require_name(settings.name, "cluster.name");
   require(settings.secret.text.size() >= kLeastSecretLength, "cluster.secret",
           "at least 16 characters long");
-  const auto is_url = [](const std::string& url) {
+  const auto is_endpoint = [](const std::string& url) {
     return cluster::Endpoint::parse(url).has_value();
   };
-  require(!settings.etcd.empty() && std::ranges::all_of(settings.etcd, is_url), "cluster.etcd",
+  require(!settings.etcd.empty() && std::ranges::all_of(settings.etcd, is_endpoint), "cluster.etcd",
           "a list of addresses such as \"https://10.0.0.1:2379\"");
   const std::set<std::string> voters(settings.first_voters.begin(), settings.first_voters.end());
   require(voters.size() == settings.first_voters.size() && voters.size() >= 2 && voters.size() <= 3,
@@ -320,6 +322,10 @@ std::uint64_t memory_of(const Config& config) {
   static const auto available = static_cast<double>(available_memory());
   const auto share = static_cast<std::uint64_t>(available * config.memory_percent / 100);
   return config.memory_bytes.value_or(std::max(share, kLeastMemoryBytes));
+}
+
+bool is_url(const std::string& text) {
+  return RE2::PartialMatch(text, R"(^\s*[A-Za-z][A-Za-z0-9+.-]*:/)");
 }
 
 std::optional<std::uint64_t> parse_size(std::string_view text) {

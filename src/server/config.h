@@ -76,6 +76,10 @@ void write_config(const Config& config, const std::filesystem::path& file);
 // How `file` would name `path`: relative if it is in that file's folder, which can then be moved.
 std::string seen_from(const std::filesystem::path& file, const std::filesystem::path& path);
 
+// Whether it starts with a scheme, and so must not be taken for a path. One slash is enough, since
+// tools that tidy paths drop the second.
+bool is_url(const std::string& text);
+
 // Reads a size such as "512MB", in B, kB, MB, GB or TB, which are powers of 1024.
 std::optional<std::uint64_t> parse_size(std::string_view text);
 

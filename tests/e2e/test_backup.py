@@ -6,6 +6,7 @@ import re
 import shutil
 import subprocess
 import time
+from datetime import datetime, timezone
 
 import psycopg
 import pytest
@@ -141,6 +142,14 @@ def test_the_drill(cluster, vault, restore):
             session.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; "
                             f"SET TRANSACTION SNAPSHOT '{token}'")
     assert "another cluster" in vault.refusal("take", "--dir", restored.folder)
+
+
+def test_a_backup_of_a_new_node_is_dated_when_it_was_taken(standalone, vault, tmp_path):
+    before = datetime.now(timezone.utc)
+    for said in (vault.run("take", "--dir", standalone.folder), vault.run("verify")):
+        date = datetime.fromisoformat(re.search(r"as of ([^,\n]+)", said)[1])
+        assert before <= date <= datetime.now(timezone.utc)
+    assert "it has no commit" in vault.run("restore", "--data-dir", tmp_path / "new")
 
 
 def test_a_restore_ends_exactly_where_it_is_told(archived, vault, restore, tmp_path):

@@ -111,6 +111,9 @@ void Archive::read(std::uint64_t cluster, Lsn from, Lsn to,
 }
 
 std::string format_commit_time(std::int64_t time) {
+  if (time == 0) {
+    return "a time before any commit";
+  }
   return absl::FormatTime("%Y-%m-%d %H:%M:%E6S+00", absl::FromUnixMicros(time),
                           absl::UTCTimeZone());
 }

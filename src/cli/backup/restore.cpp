@@ -146,8 +146,10 @@ void restore_backup(const PointInTime& options) {
     const txn::Snapshot last = *store.core().order.published();
     const Lsn end = store.log().numbering().number_of(store.log().appended());
     become_a_new_cluster(store, begin_fork(vault, backup.facts.cluster, store));
-    fmt::print("restored up to {}; the last commit is of {}\n", format_position(end),
-               format_commit_time(last.commit_time));
+    fmt::print("restored up to {}; {}\n", format_position(end),
+               last.commit_time == 0
+                   ? "it has no commit"
+                   : "the last commit is of " + format_commit_time(last.commit_time));
   }
   folder->finish();
 }
