@@ -1,33 +1,101 @@
 #!/usr/bin/python3
 """Writes a sample of this build's formats, which every later build must open.
 
-A sample is a standalone node's folder as a crash left it, a dump of it, and queries with the
-answers that this build gave before the crash. Its password is no secret.
+A sample has the same rows in each form: a standalone node's folder and a cluster with page servers
+as a crash left them, a dump, and a backup with archived log. Beside those are queries, with the
+answers that this build gave. Its passwords are no secret.
 """
 
 import argparse
+import contextlib
 import shutil
 import sys
 import tarfile
 import tempfile
+import time
+from collections.abc import Iterator
 from pathlib import Path
 
 HERE = Path(__file__).absolute().parent
 sys.path[:0] = [str(HERE.parents[1] / "bench"), str(HERE.parent / "e2e")]
 
-from harness import LocalCluster  # noqa: E402
+from harness import LocalCluster, wait_until  # noqa: E402
+
+LOG_ALONE = "-- What follows is in the log alone."
+TURN_SECONDS = 150  # Of the checkpointer, with a margin.
 
 
-def record(node: LocalCluster, name: str, sample: Path) -> None:
-    sql = (HERE / f"{name}.sql").read_text()
-    (sample / f"{name}.sql").write_text(sql)
-    (sample / f"{name}.out").write_text(node.psql(f"BEGIN;\n{sql}\nROLLBACK"))
+def answer(node: LocalCluster, name: str) -> str:
+    return node.psql(f"BEGIN;\n{(HERE / f'{name}.sql').read_text()}\nROLLBACK")
 
 
-def pack_folder(folder: Path, target: Path) -> None:
+def pack(folder: Path, target: Path) -> None:
+    """Without the logs, and the keys for etcd, which `baton up` makes afresh."""
     with tarfile.open(target, "w:xz") as archive:
-        for name in ("node0", "node0.toml", "env"):
-            archive.add(folder / name, name)
+        for path in sorted(folder.iterdir()):
+            if path.suffix != ".log" and path.name != "etcd-keys":
+                archive.add(path, path.name)
+
+
+@contextlib.contextmanager
+def running(cluster: LocalCluster) -> Iterator[LocalCluster]:
+    cluster.start()
+    try:
+        yield cluster
+    finally:
+        cluster.stop()
+
+
+def crash(cluster: LocalCluster) -> None:
+    unfinished = cluster.connect()
+    unfinished.execute("BEGIN; UPDATE books.accounts SET balance = 0; DELETE FROM kinds")
+    cluster.psql("CREATE TABLE last (n int)")  # Its commit takes those changes to disk.
+    cluster.kill(*range(len(cluster.status())))
+
+
+def make_folder_and_dump(program: Path, scratch: Path, sample: Path) -> None:
+    with running(LocalCluster(program, scratch / "alone", 0, ["--memory=64MB"])) as node:
+        node.psql((HERE / "sample.sql").read_text())
+        node.run(program, "dump", "--part-rows=400", "-f", scratch / "dump")
+        for name in ("read_folder", "read_data"):
+            shutil.copy(HERE / f"{name}.sql", sample)
+            (sample / f"{name}.out").write_text(answer(node, name))
+        crash(node)
+    shutil.copytree(scratch / "dump", sample / "dump")
+    pack(node.folder, sample / "folder.tar.xz")
+
+
+def make_page_servers(program: Path, scratch: Path, sample: Path) -> None:
+    options = ["--memory=64MB", "--page-servers=3", "--page-copies=2"]
+    with running(LocalCluster(program, scratch / "paged", 2, options)) as cluster:
+        stored, logged = (HERE / "sample.sql").read_text().split(LOG_ALONE)
+        cluster.psql(stored)
+        time.sleep(TURN_SECONDS)  # A page server takes no CHECKPOINT.
+        assert all(any(cluster.folder.glob(f"node{server}/pages/0*"))
+                   for server in cluster.with_role("pages"))
+        cluster.psql(logged)
+        crash(cluster)
+    pack(cluster.folder, sample / "page_servers.tar.xz")
+
+
+def make_backups(program: Path, scratch: Path, sample: Path) -> None:
+    vault = scratch / "vault"
+    with running(LocalCluster(program, scratch / "archived", 0, ["--memory=64MB"])) as node:
+        node.stop()
+        settings = node.folder / "node0.toml"
+        settings.write_text(f"archive_dir = '{vault}'\n{settings.read_text()}")
+        node.start()
+        wait_until((vault / "log" / "head").exists, "archiving has begun")
+        backed_up, archived = (HERE / "sample.sql").read_text().split(LOG_ALONE)
+        node.psql(backed_up)
+        (sample / "read_backup.out").write_text(answer(node, "read_data"))
+        node.run(program, "backup", "take", "--dir", node.folder, "-f", vault)
+        node.psql(archived)
+        (end,), = node.rows("SELECT pg_current_wal_lsn() - '0/0'")
+        wait_until(lambda: any(int(piece.name[17:], 16) >= end
+                               for piece in vault.glob("log/*-" + "?" * 16)), "it is archived")
+    node.run(program, "backup", "restore", "-f", vault, "--data-dir", scratch / "leaves_a_note")
+    pack(vault, sample / "backups.tar.xz")
 
 
 def main() -> None:
@@ -38,22 +106,8 @@ def main() -> None:
     sample = HERE / "samples" / options.version
     sample.mkdir(parents=True)
     with tempfile.TemporaryDirectory() as scratch:
-        folder = Path(scratch)
-        node = LocalCluster(options.build / "baton", folder, 0, ["--memory=64MB"])
-        node.start()
-        try:
-            node.psql((HERE / "sample.sql").read_text())
-            node.run(node.program, "dump", "--part-rows=400", "-f", folder / "dump")
-            for name in ("read_folder", "read_data"):
-                record(node, name, sample)
-            unfinished = node.connect()
-            unfinished.execute("BEGIN; UPDATE books.accounts SET balance = 0; DELETE FROM kinds")
-            node.psql("CREATE TABLE last (n int)")  # Its commit takes those changes to disk.
-            node.kill(0)
-        finally:
-            node.stop()
-        shutil.copytree(folder / "dump", sample / "dump")
-        pack_folder(folder, sample / "folder.tar.xz")
+        for make in (make_folder_and_dump, make_page_servers, make_backups):
+            make(options.build / "baton", Path(scratch), sample)
 
 
 if __name__ == "__main__":

@@ -1,31 +1,71 @@
-"""This build opens the data folder and the dump of every release. See make_sample.py."""
+"""This build opens the data folders, dumps and backups of every release. See make_sample.py."""
 
+import re
 import tarfile
 from pathlib import Path
 
 import pytest
 from driver.processes import run
 
-SAMPLES = sorted((Path(__file__).parent / "samples").iterdir())
-pytestmark = pytest.mark.parametrize("sample", SAMPLES, ids=lambda sample: sample.name)
+SAMPLES = Path(__file__).parent / "samples"
 
 
-def assert_answers(node, sample, name):
-    assert node.psql((sample / f"{name}.sql").read_text()) == (sample / f"{name}.out").read_text()
+def each_sample_with(name):
+    found = sorted(path.parent for path in SAMPLES.glob(f"*/{name}"))
+    assert found
+    return pytest.mark.parametrize("sample", found, ids=lambda sample: sample.name)
+
+
+def unpack(file, folder):
+    with tarfile.open(file) as archive:
+        archive.extractall(folder)
+
+
+def assert_answers(node, sample, name, answers=None):
+    expected = (sample / f"{answers or name}.out").read_text()
+    assert node.psql((sample / f"{name}.sql").read_text()) == expected
     node.run(node.program, "check")
 
 
-def test_a_folder_recovers_and_gives_the_same_answers(sample, start_cluster, tmp_path):
-    with tarfile.open(sample / "folder.tar.xz") as archive:
-        archive.extractall(tmp_path / "cluster0")
-    node = start_cluster(replicas=0)
-    assert_answers(node, sample, "read_folder")
-    assert_answers(node, sample, "read_data")
+def assert_reporter_reads(node):
     login = {**node.environment(), "PGUSER": "reporter", "PGPASSWORD": "sample"}
     assert run(["psql", "-XAtc", "SELECT owner FROM books.accounts WHERE id = 7"],
                env=login) == "owner 7\n"
 
 
+@each_sample_with("folder.tar.xz")
+def test_a_folder_recovers_and_gives_the_same_answers(sample, start_cluster, tmp_path):
+    unpack(sample / "folder.tar.xz", tmp_path / "cluster0")
+    node = start_cluster(replicas=0)
+    assert_answers(node, sample, "read_folder")
+    assert_answers(node, sample, "read_data")
+    assert_reporter_reads(node)
+
+
+@each_sample_with("dump")
 def test_a_dump_restores_and_gives_the_same_answers(sample, standalone):
     standalone.run(standalone.program, "restore", "-f", sample / "dump")
     assert_answers(standalone, sample, "read_data")
+
+
+@each_sample_with("page_servers.tar.xz")
+def test_a_cluster_with_page_servers_recovers(sample, start_cluster, tmp_path):
+    unpack(sample / "page_servers.tar.xz", tmp_path / "cluster0")
+    cluster = start_cluster(replicas=2)
+    assert len(cluster.with_role("pages")) == 3
+    assert_answers(cluster, sample, "read_folder")
+    assert_answers(cluster, sample, "read_data")
+    assert_reporter_reads(cluster)
+
+
+@each_sample_with("backups.tar.xz")
+@pytest.mark.parametrize("with_log", [False, True])
+def test_a_backup_restores(sample, with_log, start_cluster, build, tmp_path):
+    unpack(sample / "backups.tar.xz", tmp_path / "vault")
+    said = run([build / "baton", "backup", "verify", "-f", tmp_path / "vault"])
+    target = [] if with_log else ["--position", re.search(r"backup at (\w+/\w+)", said)[1]]
+    run([build / "baton", "backup", "restore", "-f", tmp_path / "vault", "--memory=64MB",
+         "--data-dir", tmp_path / "cluster0" / "node0", *target])
+    node = start_cluster(replicas=0)
+    assert_answers(node, sample, "read_data", None if with_log else "read_backup")
+    assert_reporter_reads(node)
