@@ -37,6 +37,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A dump of very many tables did not restore](many-tables-did-not-restore.md)
 - [A dump silently dropped some things](dump-silently-dropped-settings.md)
 - [A dump that was restored again after a recovery gave lost transactions' IDs again](dump-restored-again-repeated-ids.md)
+- [A failed spill gave a wrong row](failed-spill-gave-a-wrong-row.md)
 - [A finished portal repeated its row count](finished-portal-repeats-count.md)
 - [A flipped bit in the last write dropped acknowledged commits](flipped-bit-in-last-write.md)
 - [A foreign key's action mishandled identity columns](key-action-on-identity.md)
@@ -159,6 +160,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [An upsert that might assign a key locked the row too weakly](upsert-locked-a-key-weakly.md)
 - [Any certificate of the authority could rewrite the cluster's record](any-certificate-rewrites-etcd.md)
 - [Any role became a superuser when a dump was restored](role-setting-became-sql-on-restore.md)
+- [MSK, vectors in arrays, and a variance's last decimal](three-corners-of-types.md)
 - [array_fill took NULL for a length](array-fill.md)
 - [Asking for a table's size under an ended snapshot ended the node](size-under-ended-snapshot.md)
 - [`backup restore` aborted on a full disk](backup-restore-aborted-on-a-full-disk.md)
