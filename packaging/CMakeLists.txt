@@ -10,6 +10,7 @@ install(CODE "
   configure_file(\"${CMAKE_CURRENT_SOURCE_DIR}/baton.service.in\"
                  \"${CMAKE_CURRENT_BINARY_DIR}/baton.service\" @ONLY)")
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/baton.service DESTINATION lib/systemd/system)
+install(FILES etcd-for-baton.conf DESTINATION lib/systemd/system/etcd.service.d RENAME baton.conf)
 install(FILES baton.sysusers DESTINATION lib/sysusers.d RENAME baton.conf)
 
 set(CPACK_GENERATOR DEB)

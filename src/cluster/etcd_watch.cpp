@@ -60,10 +60,12 @@ void EtcdWatch::run(const std::stop_token& stop) {
 // If no member answers at its own address, they can be reached only through the endpoints.
 std::string EtcdWatch::look() const {
   try {
-    const json members =
+    json::array_t members =
         EtcdClient(settings_.etcd, settings_.etcd_tls).list_members().at("members");
+    // A learner has no vote, and refuses reads.
+    std::erase_if(members, [](const json& member) { return member.value("isLearner", false); });
     Names lost;
-    for (const json& member : members.size() > 1 ? members : json::array()) {
+    for (const json& member : members.size() > 1 ? members : json::array_t()) {
       if (!works(settings_, member)) {
         lost.push_back(member.value("name", "one that has not started"));
       }

@@ -6,6 +6,7 @@ import shutil
 import socket
 import ssl
 import subprocess
+import time
 import tomllib
 import urllib.error
 import urllib.request
@@ -41,6 +42,15 @@ def test_only_its_owner_can_call_the_etcd_of_baton_up(cluster):
                                   server_hostname="127.0.0.1") as etcd):
             etcd.recv(1)
     assert (cluster.folder / "etcd-keys").stat().st_mode & 0o077 == 0
+
+
+def test_a_learner_of_etcd_is_no_lost_member(cluster):
+    wait_until(lambda: not cluster.status()[0]["unprotected"], "all is well")
+    learner = {"peerURLs": [f"https://127.0.0.1:{free_ports(1)}"], "isLearner": True}
+    call_etcd(cluster, "cluster/member/add", learner)
+    for _ in range(10):  # The primary looks every two seconds.
+        assert "cannot spare" not in cluster.status()[0]["unprotected"]
+        time.sleep(0.3)
 
 
 def test_a_full_etcd_shows_in_its_own_words_even_on_an_idle_cluster(start_cluster, baton):

@@ -1,5 +1,8 @@
 """The program works where it is installed, away from the checkout."""
 
+import re
+import subprocess
+
 from driver.processes import run
 from harness import LocalCluster
 
@@ -18,6 +21,24 @@ def from_package(build, folder):
     unit = folder / "usr/lib/systemd/system/baton.service"
     assert "ExecStart=/usr/bin/baton " in unit.read_text()
     return folder / "usr"
+
+
+def test_etcd_comes_back_after_a_boot_and_the_node_does_not_wait_for_it(build, tmp_path,
+                                                                        monkeypatch):
+    units = from_cmake(build, tmp_path) / "lib/systemd/system"
+    monkeypatch.setenv("SYSTEMD_UNIT_PATH", f"{units}:")
+    monkeypatch.setenv("SYSTEMD_LOG_LEVEL", "debug")
+
+    def as_systemd_reads(unit):
+        done = subprocess.run(["systemd-analyze", "verify", "--man=no", unit], check=True,
+                              capture_output=True, text=True)
+        return done.stdout
+
+    etcd = as_systemd_reads("etcd.service")
+    assert f"DropIn Path: {units}/etcd.service.d/baton.conf" in etcd
+    assert "After: network-online.target" in etcd and re.search(r"Restart: always\b", etcd)
+    node = as_systemd_reads("baton.service")
+    assert "After: network-online.target" in node and "After: etcd.service" not in node
 
 
 def test_an_installed_baton_runs_psql_pgbench_and_a_dump(build, tmp_path, monkeypatch):
