@@ -25,7 +25,7 @@ namespace baton::cluster {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tip, epoch, end)
 // etcd may hold these two as an earlier release wrote them, with fewer fields.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Record, revision, epoch, primary, incarnation,
-                                                voters, vouched, generation, spent)
+                                                voters, vouched, generation, spent, id_lead)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Member, name, incarnation, host, port, peer_port,
                                                 page_server, serial, folder, machine)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Beacon, from, incarnation, sequence, record, note, stance,

@@ -12,6 +12,17 @@ using namespace std::chrono_literals;
 
 void Leading::note_record(const Record& record) {
   vouched_epoch_ = record.vouched.empty() ? vouched_epoch_ : record.epoch;
+  id_lead_ = record.id_lead;
+  if (txn::Store* store = keeper_.store()) {
+    store->core().order.set_noted_lead(id_lead_);
+  }
+}
+
+void Leading::add_facts(Facts& facts) const {
+  facts.lapsed = lapsed_;
+  if (txn::Store* store = keeper_.store()) {
+    facts.id_lead = store->core().order.wanted_lead();
+  }
 }
 
 void Leading::lead(const Duty& duty) {
@@ -36,6 +47,7 @@ void Leading::lead(const Duty& duty) {
     feed->set_replacing_damaged(desk_.orders->replace_damaged);
     feed->set_voters(desk_.orders->counted, desk_.orders->fed, desk_.voters);
     keeper_.set_feed(feed);
+    keeper_.store()->core().order.set_noted_lead(id_lead_);
     desk_.duty = duty;
     desk_.trusted = true;
     desk_.rescued = false;

@@ -18,7 +18,7 @@ class Leading {
 
   // These require the desk's lock.
   void note_record(const Record& record);
-  const Names& lapsed() const { return lapsed_; }
+  void add_facts(Facts& facts) const;
 
  private:
   Desk& desk_;
@@ -27,6 +27,7 @@ class Leading {
 
   // Guarded by the desk's lock.
   Epoch vouched_epoch_{};  // Its election rests on an operator's word.
+  std::uint64_t id_lead_ = 0;
   Names lapsed_;
 };
 

@@ -122,10 +122,9 @@ RegistryContents Registry::create() {
 }
 
 // The note says only that the cluster has opened before, so that an empty disk counts as one.
-RegistryContents Registry::recreate(const std::string& cluster_id, const Names& voters, Epoch spent,
+RegistryContents Registry::recreate(const std::string& cluster_id, const Record& record,
                                     std::uint64_t revision) {
-  return found(cluster_id, {.primary = voters.front(), .voters = voters, .spent = spent},
-               {.epoch = Epoch{1}}, {{"record", revision}});
+  return found(cluster_id, record, {.epoch = Epoch{1}}, {{"record", revision}});
 }
 
 RegistryContents Registry::found(const std::string& cluster_id, const Record& record, Tip note,

@@ -66,7 +66,7 @@ class Registry {
   // Objects to the record of that revision, or to there being none. An empty name is no objector.
   RegistryContents set_objector(const std::string& name, std::uint64_t revision = 0);
   // For a cluster that has disks already. Replaces the record of that revision, or none for zero.
-  RegistryContents recreate(const std::string& cluster_id, const Names& voters, Epoch spent,
+  RegistryContents recreate(const std::string& cluster_id, const Record& record,
                             std::uint64_t revision);
   // Replaces the name's entry of that revision, or none for zero.
   RegistryContents enrol(const Member& member, std::uint64_t revision);

@@ -45,8 +45,8 @@ Facts Steward::facts() {
   Facts facts{.duty = desk_.duty,
               .trusted = desk_.trusted,
               .intact = desk_.intact,
-              .connected = following_.connected(),
-              .lapsed = leading_.lapsed()};
+              .connected = following_.connected()};
+  leading_.add_facts(facts);
   keeper_.add_facts(facts);
   return facts;
 }

@@ -12,6 +12,7 @@
 #include "cluster/testimony.h"
 #include "server/admin.h"
 #include "server/admin_calls.h"
+#include "txn/id_jumps.h"
 
 namespace baton::server {
 namespace {
@@ -52,14 +53,22 @@ const Testimony* find(const std::vector<Testimony>& nodes, const std::string& na
 // ---- Making the record again ----
 
 // A node that is down may have known later epochs. The step is random, since it may also have known
-// the result of an earlier try.
-Epoch epochs_to_skip(const cluster::Record& in_etcd, const std::vector<Testimony>& nodes) {
+// the result of an earlier try. It may have known of a skip of transaction IDs too, so those go
+// past the calendar's.
+cluster::Record record_after(const cluster::Record& in_etcd, const std::vector<Testimony>& nodes,
+                             const Names& voters) {
   Epoch last = last_used(in_etcd);
+  std::uint64_t lead = in_etcd.id_lead;
   for (const Testimony& node : nodes) {
     last = std::max({last, last_used(node.record), node.tip().epoch});
+    lead = std::max(lead, node.record.id_lead);
   }
+  const TxnId by_calendar = txn::calendar_id(std::chrono::system_clock::now());
   std::random_device random;
-  return Epoch{raw(last) + std::uniform_int_distribution(1000U, 3000U)(random)};
+  return {.primary = voters.front(),
+          .voters = voters,
+          .spent = Epoch{raw(last) + std::uniform_int_distribution(1000U, 3000U)(random)},
+          .id_lead = std::max(lead, txn::lead_to_pass(by_calendar, last))};
 }
 
 void require_last_voters(const Config& config, const Names& named,
@@ -103,7 +112,7 @@ void recreate_record(const Config& config, const Names& voters, const cluster::R
     nodes = hear_all(config, id);
   }
   require_last_voters(config, voters, nodes);
-  registry_of(config).recreate(id, voters, epochs_to_skip(in_etcd, nodes), in_etcd.revision);
+  registry_of(config).recreate(id, record_after(in_etcd, nodes, voters), in_etcd.revision);
 }
 
 // To say who the voters were is not to vouch for their disks.

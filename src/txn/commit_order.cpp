@@ -1,12 +1,12 @@
 #include "txn/commit_order.h"
 
 #include "log/file_format.h"
+#include "runtime/task.h"
+#include "txn/id_jumps.h"
 #include "txn/outcomes.h"
 
 namespace baton::txn {
 namespace {
-
-constexpr unsigned kLowBits = 40;  // Of an ID. The rest go by the epoch of the last loss.
 
 std::int64_t wall_time() {
   return std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
@@ -87,9 +87,13 @@ void CommitOrder::lead(const ReplayState& replayed, std::chrono::milliseconds le
   lock.unlock();
   const log::History history = log_.history();
   const Snapshot& last = replayed.snapshot;
+  last_loss_ = history.losses.empty() ? Epoch{} : history.losses.back().epoch;
   if (!history.losses.empty() && last.position <= history.losses.back().start) {
-    skip_lost_ids(loss_up_to(history.epoch_at(last.position), history), history.losses.back().epoch,
-                  std::max(least_lost, time_since(last.commit_time)));
+    const Epoch previous_loss = loss_up_to(history.epoch_at(last.position), history);
+    skip_ids(restored_from_
+                 ? end_of_restore_jump(replayed.next_id, *restored_from_)
+                 : end_of_recovery_jump(replayed.next_id, previous_loss, last_loss_, noted_lead_),
+             std::max(least_lost, time_since(last.commit_time)));
   } else if (log_.leads_replicas() && replayed.next_id > TxnId{1}) {
     // Their numbers may jump. A primary that gave any ID had first saved its epoch's record.
     const Epoch ended_in = history.epoch_at(last.position);
@@ -99,33 +103,24 @@ void CommitOrder::lead(const ReplayState& replayed, std::chrono::milliseconds le
   leading_ = true;
 }
 
-// Like positions, IDs go by the epoch, since a loss can take an earlier one with it. If a restored
-// dump has put them ahead of the epochs, they keep that lead. Their low bits run on, so that no
-// recent outcome is pushed out of its ring.
-void CommitOrder::skip_lost_ids(Epoch previous_loss, Epoch loss, Loss after_loss) {
-  const std::uint64_t first = next_id_;
-  const std::uint64_t high =
-      raw(loss) + std::max(first >> kLowBits, raw(previous_loss)) - raw(previous_loss);
-  const std::uint64_t low = (first | (kIdsInBlock - 1)) & ((std::uint64_t{1} << kLowBits) - 1);
-  skip_ids(TxnId{high << kLowBits | low}, after_loss);
+std::uint64_t CommitOrder::wanted_lead() const {
+  return leading_ ? std::max(asked_lead_.load(), lead_to_pass(last_id(), last_loss_)) : 0;
 }
 
-// A long skip is whole turns of the ring of outcomes, and a longer one whole turns of the 32 bits
-// that a change stream has, so that neither comes to its recent IDs again. The high bits move
-// only by whole turns too, so they still differ from those of a lost log that made the same skip.
 Lsn CommitOrder::skip_ids_through(TxnId last) {
-  constexpr std::uint64_t kShortSkip = 1 << 20;
-  constexpr std::uint64_t kStreamedIds = std::uint64_t{1} << 32;
-  constexpr std::uint64_t kEpochsInTurn = 8192;  // Twice what a restore's epoch skips.
-  const std::uint64_t from = raw(last_id()) | (kIdsInBlock - 1);
-  if (raw(last) > from + kShortSkip) {
-    const std::uint64_t distance = raw(last) - from;
-    const std::uint64_t turn = distance < kStreamedIds / 4 ? kIdsInRing : kStreamedIds;
-    last = TxnId{from + (distance + turn - 1) / turn * turn};
-    const std::uint64_t rest = ((from >> kLowBits) - (raw(last) >> kLowBits)) % kEpochsInTurn;
-    last = TxnId{raw(last) + (rest << kLowBits)};
+  using namespace std::chrono_literals;
+  for (const Deadline end = after(10s); Clock::now() < end;) {
+    const TxnId skipped = end_of_skip(last_id(), last);
+    const std::uint64_t lead = lead_to_pass(skipped, last_loss_);
+    if (!log_.leads_replicas() || lead <= noted_lead_) {
+      return skip_ids(skipped, std::nullopt);
+    }
+    asked_lead_ = std::max(asked_lead_.load(), lead);  // If two race, the loser asks again.
+    runtime::sleep_for(10ms, runtime::Interruptible::kYes);
   }
-  return skip_ids(last, std::nullopt);
+  throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                 "transaction IDs cannot skip that far until etcd has noted it")
+      .with_hint("Try again when etcd works.");
 }
 
 // The primary of each of those epochs may have used the next IDs, in log that was never saved, and

@@ -9,6 +9,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "base/spin_lock.h"
@@ -43,6 +44,13 @@ class CommitOrder {
 
   // ---- On a primary ----
 
+  // What is known outside the log of how far IDs have jumped (id_jumps.h). A restore says where
+  // they are to go on, before lead(). A cluster passes on etcd's lead, before that and whenever it
+  // changes, and raises it to the one that is wanted.
+  void restore_ids_from(TxnId least) { restored_from_ = least; }
+  void set_noted_lead(std::uint64_t lead) { noted_lead_ = lead; }
+  std::uint64_t wanted_lead() const;
+
   // If nothing has ended since a loss, this skips every ID that the lost log can have given.
   void lead(const ReplayState& replayed, std::chrono::milliseconds least_lost);
   bool leading() const { return leading_; }
@@ -54,8 +62,8 @@ class CommitOrder {
   TxnId last_id() const { return TxnId{(next_id_ & ~kSkipping) - 1}; }
   bool is_assigned(TxnId id) const { return id <= last_id(); }
   // Gives no ID up to `last` from now on, nor does a next primary once the position that this
-  // returns is saved. `last` must be below 2^62.
-  // It may skip further, so that their low bits run on.
+  // returns is saved. `last` must be no more than highest_skip(). It may skip further, so that
+  // their low bits run on. A long skip waits for etcd, and throws SqlError if that is away.
   Lsn skip_ids_through(TxnId last);
   // A next primary goes on from the highest ID in the log. This keeps it from giving `id` again,
   // once all that has been appended is saved, though `id` may have no record yet.
@@ -89,7 +97,6 @@ class CommitOrder {
 
   TxnId assign_id_after_skip();
   Lsn skip_ids(TxnId last, Loss after_loss);
-  void skip_lost_ids(Epoch previous_loss, Epoch loss, Loss after_loss);
   void skip_unsaved_ids(std::uint64_t epochs);
   Lsn append_ending(log::RecordType type, Ending ending);
   Lsn append_locked(log::RecordType type, Ending ending);
@@ -99,6 +106,10 @@ class CommitOrder {
   std::atomic<bool> leading_ = false;
   std::atomic<Lsn> newest_schema_version_;
   std::atomic<TxnId> logged_floor_{};
+  std::optional<TxnId> restored_from_;
+  Epoch last_loss_{};  // Fixed before leading_ is set.
+  std::atomic<std::uint64_t> noted_lead_ = 0;
+  std::atomic<std::uint64_t> asked_lead_ = 0;
 
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> next_id_ = 0;
 

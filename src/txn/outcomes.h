@@ -18,6 +18,7 @@ struct Core;
 inline constexpr std::uint64_t kIdsInBlock = 512;     // Of the ring.
 inline constexpr std::uint64_t kIdsInRing = 1 << 26;  // They take at most 12 MB.
 
+// By a release before 0.4.0.
 inline constexpr TxnId kHighestSkippedId{(std::uint64_t{1} << 62) - 1};
 
 enum class Fate { kInProgress, kCommitted, kAborted, kUnknown };

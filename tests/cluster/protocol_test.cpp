@@ -67,6 +67,12 @@ TEST_P(Failover, AKilledPrimaryIsReplacedWithinASecondAndReplicasKeepServing) {
   EXPECT_NE(world.primary(), nullptr);
 }
 
+TEST_P(Failover, ALeadOfIdsReachesEtcdWithoutAPauseInWrites) {
+  world.skipping_ids = true;
+  EXPECT_TRUE(keeps_saving_for(7s));
+  EXPECT_GE(world.etcd.record.id_lead, 4U);
+}
+
 TEST_P(Failover, APausedPrimaryIsReplacedWithinThreeSecondsAndRejoins) {
   n0.paused_until = world.now + 5s;
   EXPECT_TRUE(resumes_within(3s));

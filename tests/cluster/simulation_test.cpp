@@ -19,7 +19,7 @@ using Counts = std::map<std::string, std::uint64_t>;
 // Does harm at random, but never has two disks gone back at once, which nothing could survive.
 class Storm {
  public:
-  enum class Machines : bool { kStay, kAreReplaced };
+  enum class Machines : std::uint8_t { kStay, kAreReplaced, kSkipIds };
 
   Storm(World& world, Counts& counts, Machines machines)
       : world_(world), counts_(counts), machines_(machines) {}
@@ -208,7 +208,8 @@ class Storm {
                 .epoch = successor(record.epoch),
                 .primary = machine.name,
                 .incarnation = machine.last_incarnation,
-                .voters = record.voters};
+                .voters = record.voters,
+                .id_lead = record.id_lead};
     }
   }
 
@@ -255,6 +256,7 @@ std::string run_seed(std::uint64_t seed, Counts& counts, Storm::Machines machine
                      World::Bug bug = World::Bug::kNone) {
   World world(seed, 3 + seed % 3);
   world.bug = bug;
+  world.skipping_ids = machines == Storm::Machines::kSkipIds;
   Storm storm(world, counts, machines);
   world.run_for(world.up_to(2s));
   storm.rage_for(60s);
@@ -324,6 +326,10 @@ TEST(Simulation, NoFaultLosesSavedLogOrAllowsAStaleReadAndTheClusterHeals) {
 
 TEST(Simulation, NorDoesAReplacedMachineThatGoesOnRunning) {
   run_seeds(seed_count() / 2, Storm::Machines::kAreReplaced);
+}
+
+TEST(Simulation, NorDoesRaisingTheLeadOfIdsWhichNoLaterRecordLowers) {
+  run_seeds(seed_count() / 8, Storm::Machines::kSkipIds);
 }
 
 TEST(Simulation, CatchesAVoterThatIsTrustedAtTheSavedPosition) {

@@ -1,5 +1,8 @@
 """Moving transaction IDs past a dump's spoils neither earlier ones nor later ones."""
 
+import shutil
+
+import psycopg
 import pytest
 import test_backup
 
@@ -43,3 +46,31 @@ def test_a_skip_that_was_lost_and_is_made_again_gives_other_ids(standalone, vaul
     (given,), = restored.rows("SELECT txid_current()")
     assert given >> 40 > lost >> 40 >= 5_000
     assert restored.rows(f"SELECT txid_status({lost})") != [("committed",)]
+
+
+@pytest.mark.parametrize("last", [5_000 << 40, (1 << 62) - 1])
+def test_ids_do_not_go_back_when_a_skip_past_a_dumps_is_lost(standalone, vault, restore, last):
+    vault.run("take", "--dir", standalone.folder)
+    standalone.psql(f"SELECT baton_skip_transaction_ids('{last}')")
+    lost = standalone.rows("SELECT txid_current()")
+    restored = restore()
+    assert restored.rows("SELECT txid_current()") > lost
+    assert restored.rows(f"SELECT txid_status({lost[0][0]})") == [("aborted",)]
+
+
+@pytest.mark.parametrize("notes", ["kept", "lost"])
+def test_each_restore_goes_on_past_the_ids_of_the_last(standalone, vault, restore, notes):
+    vault.run("take", "--dir", standalone.folder)
+    given = []
+    for _ in range(4):
+        restored = restore()
+        given += restored.rows("SELECT txid_current()")
+        restored.stop()
+        if notes == "lost":
+            shutil.rmtree(vault.folder / "forks")
+    assert given == sorted(set(given))
+
+
+def test_a_skip_far_ahead_of_the_calendar_is_refused(standalone):
+    with pytest.raises(psycopg.errors.InvalidParameterValue, match="at most"):
+        standalone.rows(f"SELECT baton_skip_transaction_ids('{(1 << 63) - 1}')")

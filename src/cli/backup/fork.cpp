@@ -6,6 +6,8 @@
 #include <random>
 
 #include "cli/backup/archive.h"
+#include "txn/core.h"
+#include "txn/id_jumps.h"
 
 namespace baton::cli {
 namespace {
@@ -57,9 +59,14 @@ Fork begin_fork(const server::Vault& vault, std::uint64_t cluster, txn::Store& s
   fork.parted = last_commit == 0 ? fork.made : time_of(last_commit, fork.made);
   fork.lost = fork.made - fork.parted;
   fork.run_began = fork.made;
+  txn::CommitOrder& order = store.core().order;
+  std::uint64_t passed = raw(order.published()->xmax);
   try {
     const Fork::Time newest = time_of(archive.newest_time(cluster), fork.made);
-    for (const Fork& other : vault.forks(cluster)) {
+    std::vector<Fork> others = vault.forks(cluster);
+    std::ranges::sort(others, {}, &Fork::made);
+    for (const Fork& other : others) {
+      passed = std::max(passed + txn::kIdsInEra, raw(txn::calendar_id(other.made)));
       if (!is_outlived(other, fork, newest) &&
           std::ranges::count(history.losses, other.epoch, &log::EpochStart::epoch) == 0) {
         fork.lost = std::max(fork.lost, lost_to_pass(other, fork));
@@ -72,6 +79,7 @@ Fork begin_fork(const server::Vault& vault, std::uint64_t cluster, txn::Store& s
   } catch (const std::exception& error) {
     fmt::print(stderr, "warning: a later restore will not know of this one: {}\n", error.what());
   }
+  order.restore_ids_from(std::max(TxnId{passed + txn::kIdsInEra}, txn::calendar_id(fork.made)));
   return fork;
 }
 

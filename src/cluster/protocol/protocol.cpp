@@ -446,7 +446,8 @@ std::optional<Record> Protocol::nominate(const Beacon& own) {
                 .incarnation = best.incarnation,
                 .voters = record_.voters,
                 .vouched = vouched_,
-                .generation = record_.generation};
+                .generation = record_.generation,
+                .id_lead = record_.id_lead};
 }
 
 Beacon Protocol::describe(const Facts& facts, Deadline now) const {

@@ -58,7 +58,8 @@ bool Tenure::begin_switchover(const std::string& target, Incarnation incarnation
                         .primary = target,
                         .incarnation = incarnation,
                         .voters = record_.voters,
-                        .generation = record_.generation},
+                        .generation = record_.generation,
+                        .id_lead = record_.id_lead},
              .began = awake};
   return true;
 }
@@ -88,8 +89,17 @@ void Tenure::step(const Facts& facts, bool etcd_answers, Duration awake) {
   }
   if (change_) {
     advance_change(facts, awake);
+  } else if (facts.id_lead > record_.id_lead) {
+    proposal_ = record_;
+    proposal_->id_lead = facts.id_lead;
   }
   replay_.step(facts, counted(), awake);
+}
+
+void Tenure::on_proposal_sent() {
+  if (change_) {
+    change_->sent = true;
+  }
 }
 
 void Tenure::watch_voters(const Facts& facts, bool may_replace, Duration awake) {

@@ -55,7 +55,7 @@ class Tenure {
   // The record to swap in, once a change is ready.
   const std::optional<Record>& proposal() const { return proposal_; }
   // The proposal has gone to etcd, so it may take effect at any time.
-  void on_proposal_sent() { change_->sent = true; }
+  void on_proposal_sent();
   bool lags(const std::string& voter, Duration awake) const;
 
  private:

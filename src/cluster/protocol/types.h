@@ -61,6 +61,7 @@ struct Record {
   // New whenever an operator makes the record again. Revisions compare only within one.
   std::string generation;
   Epoch spent{};  // In a record that is made again: epochs up to this may have been used.
+  std::uint64_t id_lead = 0;  // Of transaction IDs over epochs (txn/id_jumps.h). It only rises.
 
   bool operator==(const Record&) const = default;
 };
@@ -159,6 +160,7 @@ struct Facts {
   bool open = false;       // It leads, its epoch's first record is saved, and it takes writes.
   std::map<std::string, Lsn> followers;  // On a primary: who is connected, and how far durable.
   Names lapsed;                          // On a primary: replicas whose leases have run out.
+  std::uint64_t id_lead = 0;             // On a primary: what it wants the record to have.
   pages::RoomReport room;
 };
 

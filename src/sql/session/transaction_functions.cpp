@@ -7,6 +7,7 @@
 #include "sql/session/functions.h"
 #include "stream/logical_message.h"
 #include "txn/core.h"
+#include "txn/id_jumps.h"
 #include "txn/outcomes.h"
 #include "types/id_snapshot.h"
 
@@ -55,9 +56,10 @@ types::Value skip_ids(const Call& call, TxnId last) {
   Environment& env = env_of(call);
   env.require_superuser("skip transaction IDs");
   env.require_writable("baton_skip_transaction_ids()");
-  if (last > txn::kHighestSkippedId) {
+  if (const TxnId highest = txn::highest_skip(std::chrono::system_clock::now()); last > highest) {
     throw SqlError(sqlstate::kInvalidParameterValue, "transaction IDs can skip to {} at most",
-                   raw(txn::kHighestSkippedId));
+                   raw(highest))
+        .with_detail("The limit goes by this machine's clock.");
   }
   txn::CommitOrder& order = env.engine.store.core().order;
   if (order.published()->xmax <= last) {

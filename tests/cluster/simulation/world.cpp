@@ -266,6 +266,7 @@ RegistryState World::transact(Machine& machine, Incarnation caller,
   if (request.revision == etcd.record.revision && !(request.record && etcd.went_back)) {
     etcd.note = request.note.value_or(etcd.note);
     if (request.record) {
+      require(request.record->id_lead >= etcd.record.id_lead, machine, "lowers the IDs' lead");
       etcd.record = *request.record;
       etcd.record.revision = request.revision + 1;
     }

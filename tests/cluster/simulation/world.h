@@ -130,6 +130,7 @@ class World {
   bool cuts_reject = false;  // As a firewall may, so that a live node's port seems closed.
   RegistryState etcd;
   bool writing = true;
+  bool skipping_ids = false;  // The primary then wants a greater lead every two seconds.
   std::uint64_t beacons = 0;
 
   // Deliberate bugs, to show that the checks can fail.

@@ -1,0 +1,67 @@
+#include "txn/id_jumps.h"
+
+#include <algorithm>
+
+#include "txn/outcomes.h"
+
+namespace baton::txn {
+namespace {
+
+// Release 0.3.0 rounded a skip up by as much as 2^53.
+constexpr std::uint64_t kCalendarStart = raw(kHighestSkippedId) + 1 + (std::uint64_t{1} << 54);
+constexpr std::uint64_t kCalendarEnd = (std::uint64_t{1} << 63) - (std::uint64_t{1} << 58);
+constexpr std::chrono::sys_days kCalendarFirstDay{std::chrono::year(2026) / 1 / 1};
+constexpr unsigned kIdBitsInMillisecond = 21;
+constexpr std::uint64_t kMostAheadOfCalendar = std::uint64_t{1} << 56;  // About a year.
+
+std::uint64_t end_of_block(TxnId id) { return raw(id) | (kIdsInBlock - 1); }
+
+// The first ID from `least` on that is whole turns beyond `from`, so that the low bits run on.
+TxnId in_whole_turns(std::uint64_t from, std::uint64_t least, std::uint64_t turn) {
+  return TxnId{from + (least - from + turn - 1) / turn * turn};
+}
+
+std::uint64_t eras_ahead(std::uint64_t id, Epoch loss) {
+  return std::max(id >> kEraBits, raw(loss)) - raw(loss);
+}
+
+}  // namespace
+
+TxnId calendar_id(WallTime time) {
+  constexpr std::int64_t kLast = (kCalendarEnd - kCalendarStart) >> kIdBitsInMillisecond;
+  const std::uint64_t milliseconds =
+      std::clamp<std::int64_t>((time - kCalendarFirstDay) / std::chrono::milliseconds(1), 0, kLast);
+  return TxnId{kCalendarStart + (milliseconds << kIdBitsInMillisecond)};
+}
+
+TxnId highest_skip(WallTime now) { return TxnId{raw(calendar_id(now)) + kMostAheadOfCalendar}; }
+
+std::uint64_t lead_to_pass(TxnId id, Epoch last_loss) {
+  return eras_ahead(raw(id) + kIdsInEra / 2, last_loss);
+}
+
+// A long skip is whole turns of the ring of outcomes, and a longer one whole turns of the 32 bits
+// that a change stream has, so that neither comes to its recent IDs again.
+TxnId end_of_skip(TxnId next, TxnId least) {
+  constexpr std::uint64_t kShortSkip = 1 << 20;
+  constexpr std::uint64_t kStreamedIds = std::uint64_t{1} << 32;
+  const std::uint64_t from = end_of_block(next);
+  if (raw(least) <= from + kShortSkip) {
+    return least;
+  }
+  return in_whole_turns(from, raw(least),
+                        raw(least) - from < kStreamedIds / 4 ? kIdsInRing : kStreamedIds);
+}
+
+TxnId end_of_recovery_jump(TxnId next, Epoch previous_loss, Epoch loss, std::uint64_t noted_lead) {
+  const std::uint64_t era = raw(loss) + std::max(eras_ahead(raw(next), previous_loss), noted_lead);
+  return TxnId{era << kEraBits | end_of_block(next) % kIdsInEra};
+}
+
+// A restored cluster has no slots, so only the ring's bits need to run on.
+TxnId end_of_restore_jump(TxnId next, TxnId least) {
+  const std::uint64_t from = end_of_block(next);
+  return in_whole_turns(from, std::max(raw(least), from + kIdsInEra), kIdsInRing);
+}
+
+}  // namespace baton::txn

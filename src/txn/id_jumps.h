@@ -1,0 +1,41 @@
+// How far transaction IDs jump: past a restored dump's, and past all that a lost log can have
+// given.
+//
+// An ID's bits from 2^40 up are its era. Counting does not cross a whole one, so jumps are what
+// matters, and the lost log may have made some that the surviving log knows nothing of. Something
+// outside the log must bound those:
+//
+// - In a cluster, the era is the epoch of the last loss plus a lead. Epochs come from etcd, and a
+//   skip that needs a greater lead is first noted there. Say that IDs skip from era 0 to 5,000, and
+//   `baton recover` loses the skip in epoch 7. etcd has the lead 5,000, so they go on in era 5,007.
+// - A restore, or a recovery that finds etcd empty, may have no witness at all. It goes by the
+//   calendar, which gives each millisecond an ID above all that earlier releases or PostgreSQL
+//   have. A dump's IDs were on the calendar before it was made, so they are behind it by now.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+
+#include "base/ids.h"
+
+namespace baton::txn {
+
+inline constexpr unsigned kEraBits = 40;
+inline constexpr std::uint64_t kIdsInEra = std::uint64_t{1} << kEraBits;
+
+using WallTime = std::chrono::system_clock::time_point;
+
+// It moves on by an era in nine minutes, from 2026 until 2091.
+TxnId calendar_id(WallTime time);
+// Losses in quick succession each take an era, so a dump's IDs can be somewhat ahead of the clock.
+TxnId highest_skip(WallTime now);
+
+// The lead that a recovery needs to pass `id`, and whatever is counted on from there.
+std::uint64_t lead_to_pass(TxnId id, Epoch last_loss);
+
+// Each gives the last ID to leave out, where `next` would have been given next.
+TxnId end_of_skip(TxnId next, TxnId least);
+TxnId end_of_recovery_jump(TxnId next, Epoch previous_loss, Epoch loss, std::uint64_t noted_lead);
+TxnId end_of_restore_jump(TxnId next, TxnId least);
+
+}  // namespace baton::txn
