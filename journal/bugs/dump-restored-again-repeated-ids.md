@@ -16,8 +16,8 @@ Still open: IDs go back if the skip itself is lost, so a poller's cursor is ahea
 2^62 and what survives is the same whatever it was, so no jump that is worked out from the log passes it. A fixed larger jump only moves the problem, since the dump
 comes from a restored backup that made that jump too. Keeping each skip in etcd and in the backups' folder could work, and was not tried.
 
-**Test.** `test_a_skip_that_was_lost_and_is_made_again_gives_other_ids` in `tests/e2e/test_skipped_ids.py`. What is open is in
-`tests/known_issues/test_lost_id_skip.py`.
+**Test.** `test_a_skip_that_was_lost_and_is_made_again_gives_other_ids` in `tests/e2e/test_skipped_ids.py`. What was left open is
+[mended since](../ids-after-a-lost-skip.md), which made this rounding needless.
 
 **Cost.** Copying rows back from a restored backup moves the live cluster's IDs by 2^53, where it was 2^51 on average. So there is room for about 500 such copies
 in a cluster's life instead of 2,000, after which `baton restore` reports that IDs can skip no further. The IDs no longer fit a `double`.
