@@ -97,12 +97,50 @@ def test_a_policy_never_hides_rows_from_a_dump(
     assert refused.returncode == 1 and "would be affected by row-level security" in refused.stderr
 
 
+REFUSED = """
+    CREATE FUNCTION channel() RETURNS text LANGUAGE internal STABLE AS 'pgsql_version';
+    CREATE TABLE fine AS SELECT 'a' AS t; CREATE TABLE odd AS SELECT NULL::box AS at;
+    CREATE TABLE logins (id serial PRIMARY KEY, at box CHECK (area(at) > 0), "My note" text,
+                         origin text DEFAULT channel() NOT NULL, next regclass DEFAULT 'odd');
+    INSERT INTO logins VALUES (1, '(0,0),(1,1)', 'kept', 'web');
+    CREATE INDEX words ON fine (to_tsvector('simple', t));
+    CREATE VIEW v AS SELECT xmlcomment(t)::text FROM fine; COMMENT ON VIEW v IS 'goes with it';
+    CREATE VIEW over_v AS TABLE v; CREATE VIEW good AS SELECT id FROM logins;
+    CREATE ROLE etl; ALTER ROLE etl SET bytea_output = escape"""
+REFUSED_NAMES = """
+    column public.logins.at
+    column public.odd.at
+    constraint logins_at_check on public.logins
+    default of public.logins.origin
+    function public.channel()
+    index public.words
+    statement ALTER ROLE "etl" SET "bytea_output" = 'escape'
+    view public.over_v
+    view public.v""".strip().split("\n    ")
+
+
+def test_what_a_restore_would_refuse_is_named_by_the_dump(
+        postgres: Session, standalone: Any, baton: Any, tmp_path: Path) -> None:
+    postgres.execute(REFUSED)
+    dump = ["dump", "-d", conninfo(postgres), "-f", tmp_path / "dump"]
+    refused = baton(*dump)
+    assert [line[2:] for line in refused.stderr.splitlines() if line[:2] == "  "] == REFUSED_NAMES
+    assert "Baton refuses column public.odd.at: " in refused.stderr
+    assert refused.returncode == 1 and not (tmp_path / "dump").exists()
+    done = baton(*dump, *(f"--leave-out={name}" for name in REFUSED_NAMES))
+    assert done.returncode == 0, done.stderr
+    standalone.run(standalone.program, "restore", "-f", tmp_path / "dump")
+    assert standalone.rows('SELECT id, "My note", origin, next::text, (SELECT count(*) FROM odd) '
+                           "FROM logins JOIN good USING (id)") == [(1, "kept", "web", "odd", 1)]
+
+
 def test_every_refused_definition_is_listed_before_a_row_is_loaded(
         postgres: Session, standalone: Any, baton: Any, tmp_path: Path) -> None:
-    postgres.execute("CREATE TABLE fine AS SELECT 'a' AS t; CREATE TABLE odd (at box); "
-                     "CREATE INDEX ON fine (to_tsvector('simple', t)); CREATE VIEW v AS "
-                     "SELECT xmlcomment(t)::text FROM fine")
-    assert baton("dump", "-d", conninfo(postgres), "-f", tmp_path / "dump").returncode == 0
+    postgres.execute("CREATE TABLE fine AS SELECT 'a' AS t; CREATE TABLE unchosen (n serial); "
+                     "ALTER TABLE fine ADD n int DEFAULT nextval('unchosen_n_seq'); "
+                     "CREATE VIEW v AS TABLE unchosen; CREATE VIEW over_v AS TABLE v")
+    done = baton("dump", "-d", conninfo(postgres), "-f", tmp_path / "dump", "-T", "unchosen")
+    assert done.returncode == 0, done.stderr
     refused = baton("restore", "-f", tmp_path / "dump", env=standalone.environment())
     assert "refuses 3 of the definitions" in refused.stderr and "loading" not in refused.stderr
     assert standalone.rows("SELECT to_regclass('fine')") == [(None,)]

@@ -104,14 +104,21 @@ std::optional<ClientError> Definer::attempt_or_widen_identity(const std::string&
   return std::nullopt;
 }
 
+std::optional<ClientError> Definer::attempt_step(const Step& step) {
+  std::string sql = step.sql;
+  if (std::ranges::count(definitions_.database_privileges, step) > 0) {
+    const Row database = connection_.query_row("SELECT current_database()");
+    absl::StrReplaceAll({{kDatabaseMark, "DATABASE " + quote_identifier(database[0])}}, &sql);
+  }
+  return sql.starts_with("SET ROLE ") ? attempt_as_grantor(sql) : attempt_or_widen_identity(sql);
+}
+
 void Definer::run(const Steps& steps) {
   for (const Step& step : steps) {
     if (is_needless(step)) {
       continue;
     }
-    if (const auto error = step.sql.starts_with("SET ROLE ")
-                               ? attempt_as_grantor(step.sql)
-                               : attempt_or_widen_identity(step.sql)) {
+    if (const auto error = attempt_step(step)) {
       failures_.push_back(describe(*error, step.sql));
       if (&steps == &definitions_.before_rows && !step.needs.empty()) {
         missing_.insert(step.needs.front());
@@ -140,11 +147,13 @@ void Definer::create_roles() {
   }
 }
 
-// Any role can leave a setting of its own that means nothing, such as a role that is gone.
+bool Definer::is_idle_setting(const std::string& sql, const ClientError& error) {
+  return sql.starts_with("ALTER ROLE ") && error.sqlstate != "42501" && error.sqlstate != "0A000";
+}
+
 void Definer::set_up_role(const std::string& sql) {
   const std::optional<ClientError> error = attempt(sql);
-  if (error && sql.starts_with("ALTER ROLE ") && error->sqlstate != "42501" &&
-      error->sqlstate != "0A000") {
+  if (error && is_idle_setting(sql, *error)) {
     fmt::print(stderr, "left out a role's setting: {}\n", describe(*error, sql));
   } else if (error) {
     failures_.push_back(describe(*error, sql));
@@ -184,11 +193,7 @@ void Definer::create_views() {
 void Definer::run_last_steps() {
   run(definitions_.after_views);
   run(definitions_.privileges);
-  const std::string database =
-      "DATABASE " + quote_identifier(connection_.query_row("SELECT current_database()")[0]);
-  for (const Step& step : definitions_.database_privileges) {
-    run({absl::StrReplaceAll(step.sql, {{kDatabaseMark, database}})});
-  }
+  run(definitions_.database_privileges);
 }
 
 void Definer::require_no_failure() const {

@@ -26,6 +26,11 @@ class Definer {
   // What follows the keys: comments, publications, owners and grants.
   void finish();
 
+  // Runs one step as a restore would. Gives its error if it failed, and it is then undone.
+  std::optional<ClientError> attempt_step(const Step& step);
+  // Any role can leave a setting of its own that means nothing, such as a role that is gone.
+  static bool is_idle_setting(const std::string& sql, const ClientError& error);
+
  private:
   // Gives the error of a statement that failed, which is then undone.
   std::optional<ClientError> attempt(const std::string& sql);

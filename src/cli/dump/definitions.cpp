@@ -247,6 +247,8 @@ class SchemaReader {
       if (!skipped_.contains(row[0]) && selection_.has(owner)) {
         schema_.owners[row[0]] = owner;
         add_relation(to_oid(row[0]), objects_.at(row[0]), row[3]);
+      } else if (!skipped_.contains(row[0])) {
+        schema_.unchosen.insert(objects_.at(row[0]));
       }
     }
   }

@@ -29,6 +29,7 @@ struct Schema {
   std::vector<TableToDump> tables;
   Owners owners;
   std::set<std::string> constraints;  // The OIDs of those that are dumped.
+  std::set<Object> unchosen;          // Relations that only the selection keeps out.
 };
 
 // Reads what is chosen, in the connection's current snapshot, but for what has a `skipped` OID.

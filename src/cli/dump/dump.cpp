@@ -18,6 +18,7 @@
 #include "cli/dump/part_queue.h"
 #include "cli/dump/postgres_guard.h"
 #include "cli/dump/progress.h"
+#include "cli/dump/rehearsal.h"
 #include "cli/dump/session.h"
 
 namespace baton::cli {
@@ -100,7 +101,7 @@ Manifest plan_dump(Connection& coordinator, Server server, const DumpOptions& op
   Manifest manifest{.time = coordinator.query_row("SELECT now()")[0]};
   Omissions omissions;
   if (server == Server::kPostgres) {
-    omissions = find_omissions(coordinator, options.selection, accepted_omissions(options));
+    omissions = find_omissions(coordinator, options.selection);
   }
   Schema schema = read_schema(coordinator, options.selection, omissions.oids);
   if (server == Server::kPostgres) {
@@ -110,10 +111,16 @@ Manifest plan_dump(Connection& coordinator, Server server, const DumpOptions& op
   }
   manifest.next_id = coordinator.query_row("SELECT txid_snapshot_xmax(txid_current_snapshot())")[0];
   read_extras(coordinator, server, schema);
-  manifest.left_out = std::move(omissions.names);
   manifest.definitions = std::move(schema.definitions);
   manifest.parts = plan_parts(coordinator, server, schema.tables, options);
   options.selection.apply(manifest);
+  if (server == Server::kPostgres) {
+    omissions.names.merge(take_out_refused(manifest, std::move(schema.unchosen)));
+    require_accepted(omissions, accepted_omissions(options));
+    for (const auto& [name, reason] : omissions.names) {
+      manifest.left_out.push_back(name);
+    }
+  }
   return manifest;
 }
 

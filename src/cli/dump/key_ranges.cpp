@@ -71,7 +71,7 @@ std::string copy_statement(Server server, const Part& part) {
   }
   return fmt::format(
       "LOCK TABLE ONLY {} IN ACCESS SHARE MODE NOWAIT; {}", part.table,
-      part.range.empty() && part.generated.empty()
+      part.range.empty() && part.generated.empty() && !part.columns.empty()
           ? whole
           : fmt::format("COPY (SELECT {} FROM ONLY {} WHERE {}) TO STDOUT", part.all_columns(),
                         part.table, part.range.empty() ? "true" : part.range));

@@ -120,33 +120,39 @@ constexpr const char* kExtensionMembers =
 
 }  // namespace
 
-Omissions find_omissions(Connection& postgres, const Selection& selection,
-                         const std::vector<std::string>& accepted) {
+Omissions find_omissions(Connection& postgres, const Selection& selection) {
   Omissions omissions;
-  std::set<std::string> names;
   for (const char* query : kQueries) {
     for (const Row& row : postgres.query(fmt::format(kWithOwners, query))) {
       omissions.oids.insert(row[3]);
       if (row[1].empty() || selection.has({row[1], row[2]})) {
-        names.insert(row[0]);
+        omissions.names.try_emplace(row[0]);
       }
     }
   }
   for (const Row& row : postgres.query(kExtensionMembers)) {
     omissions.oids.insert(row[0]);
   }
-  omissions.names.assign(names.begin(), names.end());
+  return omissions;
+}
+
+void require_accepted(Omissions omissions, const std::vector<std::string>& accepted) {
   for (const std::string& name : accepted) {
-    names.erase(name);
+    omissions.names.erase(name);
   }
-  if (!names.empty()) {
+  std::string list;
+  std::string reasons;
+  for (const auto& [name, reason] : omissions.names) {
+    list += fmt::format("  {}\n", name);
+    reasons += reason.empty() ? "" : fmt::format("Baton refuses {}: {}\n", name, reason);
+  }
+  if (!list.empty()) {
     throw std::runtime_error(fmt::format(
-        "a dump cannot carry these, and they may protect data or change answers:\n  {}\n"
+        "a dump cannot carry these, and they may protect data or change answers:\n{}{}"
         "Nothing was dumped. To go on without one, name it with --leave-out, or on a line of "
         "a --leave-out-file.",
-        fmt::join(names, "\n  ")));
+        list, reasons));
   }
-  return omissions;
 }
 
 }  // namespace baton::cli

@@ -5,6 +5,7 @@
 // the table or schema that it belongs to.
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -15,12 +16,14 @@
 namespace baton::cli {
 
 struct Omissions {
-  std::vector<std::string> names;
+  std::map<std::string, std::string> names;  // Each with Baton's reason, if it gave one.
   std::set<std::string> oids;  // Of the relations and indexes among them, and "constraint OID".
 };
 
+// What a dump does not read at all. rehearsal.h finds the rest.
+Omissions find_omissions(Connection& postgres, const Selection& selection);
+
 // Throws, with a list of them all, unless each is in `accepted`.
-Omissions find_omissions(Connection& postgres, const Selection& selection,
-                         const std::vector<std::string>& accepted);
+void require_accepted(Omissions omissions, const std::vector<std::string>& accepted);
 
 }  // namespace baton::cli

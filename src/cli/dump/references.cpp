@@ -60,24 +60,9 @@ std::string elements_of(std::string_view array) {
   return names;
 }
 
-// The relations that its literals stand for.
-std::set<Object> named_by(const Step& step) {
-  const SqlText sql(step.sql);
-  std::set<Object> named;
-  for (std::size_t at = 0; at < sql.size(); ++at) {
-    if (sql[at].kind == sql::Token::Kind::kString && names_relation(sql, {at + 2, at + 3})) {
-      const std::string& text = sql[at].text;
-      const std::vector<Object> names =
-          qualified_names(sql[at + 3].is_symbol('[') ? elements_of(text) : text);
-      named.insert(names.begin(), names.end());
-    }
-  }
-  return named;
-}
-
 void add_named(const Steps& steps, std::set<Object>& named) {
   for (const Step& step : steps) {
-    named.merge(named_by(step));
+    named.merge(relations_named_by(step));
   }
 }
 
@@ -151,13 +136,27 @@ void postpone_indexes(Definitions& definitions) {
     std::ranges::transform(indexes, std::inserter(all, all.end()), index_of);
   }
   const Steps waiting = take_indexes(definitions, [&](const Step& step) {
-    return std::ranges::any_of(named_by(step),
+    return std::ranges::any_of(relations_named_by(step),
                                [&](const Object& each) { return all.contains(each); });
   });
   definitions.views.insert(definitions.views.end(), waiting.begin(), waiting.end());
 }
 
 }  // namespace
+
+std::set<Object> relations_named_by(const Step& step) {
+  const SqlText sql(step.sql);
+  std::set<Object> named;
+  for (std::size_t at = 0; at < sql.size(); ++at) {
+    if (sql[at].kind == sql::Token::Kind::kString && names_relation(sql, {at + 2, at + 3})) {
+      const std::string& text = sql[at].text;
+      const std::vector<Object> names =
+          qualified_names(sql[at + 3].is_symbol('[') ? elements_of(text) : text);
+      named.insert(names.begin(), names.end());
+    }
+  }
+  return named;
+}
 
 void postpone_references(Definitions& definitions) {
   Steps& steps = definitions.before_rows;

@@ -11,6 +11,9 @@
 
 namespace baton::cli {
 
+// The relations that its literals stand for.
+std::set<Object> relations_named_by(const Step& step);
+
 // Moves such definitions out of their tables, to later steps.
 void postpone_references(Definitions& definitions);
 

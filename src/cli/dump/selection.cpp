@@ -26,16 +26,6 @@ bool names_table(const std::string& pattern, const Object& object) {
   return !object.name.empty() && fits(pattern, is_qualified ? object.text() : object.name);
 }
 
-std::vector<Steps*> lists_of(Definitions& all) {
-  std::vector<Steps*> lists = {
-      &all.before_rows, &all.sequence_states, &all.after_indexes,      &all.views,
-      &all.after_views, &all.privileges,      &all.database_privileges};
-  for (Steps& indexes : all.indexes) {
-    lists.push_back(&indexes);
-  }
-  return lists;
-}
-
 // What is chosen needs the enums that it names, but leaves one that exists as it is.
 void add_used_types(Definitions& all, const Steps& types) {
   std::set<Object> named;
@@ -53,6 +43,16 @@ void add_used_types(Definitions& all, const Steps& types) {
 }
 
 }  // namespace
+
+std::vector<Steps*> lists_of(Definitions& all) {
+  std::vector<Steps*> lists = {
+      &all.before_rows, &all.sequence_states, &all.after_indexes,      &all.views,
+      &all.after_views, &all.privileges,      &all.database_privileges};
+  for (Steps& indexes : all.indexes) {
+    lists.push_back(&indexes);
+  }
+  return lists;
+}
 
 bool Selection::has(const Object& object) const {
   if (object == kWholeDatabase) {

@@ -8,6 +8,9 @@
 
 namespace baton::cli {
 
+// Every list of steps that a manifest stores.
+std::vector<Steps*> lists_of(Definitions& all);
+
 // Patterns are the shell's. One for tables matches a name, or a schema, a dot and a name. Views and
 // sequences count as tables, but a column's own sequence goes with its table.
 struct Selection {

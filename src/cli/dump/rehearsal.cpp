@@ -1,0 +1,301 @@
+#include "cli/dump/rehearsal.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "cli/dump/definer.h"
+#include "cli/dump/references.h"
+#include "cli/dump/scratch_node.h"
+#include "cli/dump/selection.h"
+#include "cli/dump/session.h"
+#include "cli/dump/sql_text.h"
+#include "types/io.h"
+
+namespace baton::cli {
+namespace {
+
+std::string plain_name(const Object& object) {
+  return types::quote_identifier(object.schema) + "." + types::quote_identifier(object.name);
+}
+
+// What the operator names to leave it out.
+std::string name_of_step(const Step& step) {
+  const SqlText sql(step.sql);
+  const std::vector<Object> names = qualified_names(step.sql);
+  if (sql[0].is_word("create") && !names.empty()) {
+    if (const std::size_t word = sql.find({0, 3}, "index"); word < 3) {
+      return "index " + plain_name({names[0].schema, sql[word + 1].text});
+    }
+    return sql[1].text + " " + plain_name(names[0]);
+  }
+  if (sql[0].is_word("alter") && sql[5].is_word("add") && sql[6].is_keyword("constraint")) {
+    return fmt::format("constraint {} on {}", types::quote_identifier(sql[7].text),
+                       plain_name(names.at(0)));
+  }
+  std::string line = absl::StrReplaceAll(step.sql, {{"\n", " "}, {"\r", " "}});
+  absl::RemoveExtraAsciiWhitespace(&line);
+  return "statement " + line;
+}
+
+std::string without_column(const std::string& list, const std::string& column) {
+  const SqlText names(list);
+  std::vector<std::string> kept;
+  for (std::size_t at = 0; at < names.size(); at += 2) {
+    if (names[at].text != column) {
+      kept.push_back(quote_identifier(names[at].text));
+    }
+  }
+  return fmt::to_string(fmt::join(kept, ", "));
+}
+
+class Rehearsal {
+ public:
+  Rehearsal(Connection& connection, Manifest& manifest, std::set<Object> unchosen)
+      : connection_(connection),
+        manifest_(manifest),
+        all_(manifest.definitions),
+        unchosen_(std::move(unchosen)),
+        definer_(connection, all_) {}
+
+  std::map<std::string, std::string> run() && {
+    if (!try_as_restore()) {
+      return {};
+    }
+    connection_.query("BEGIN");
+    try_roles();
+    for (Steps* steps : lists_of(all_)) {
+      for (Step& step : *steps) {
+        trials_.push_back({.step = step, .name = name_of_step(step), .whole = &step});
+      }
+    }
+    while (try_round()) {
+    }
+    connection_.query("ROLLBACK");
+    take_out_failed();
+    if (const auto failure = is_partly_untried_ ? std::nullopt : try_as_restore()) {
+      throw std::runtime_error("nothing was dumped, since a restore would fail: " + *failure);
+    }
+    return std::move(refused_);
+  }
+
+ private:
+  // A step, or a piece of a CREATE TABLE that was refused as a whole.
+  struct Trial {
+    Step step;
+    std::string name;
+    Step* whole = nullptr;
+    enum class Piece : std::uint8_t { kAll, kTable, kColumn, kDefault, kConstraint };
+    Piece piece = Piece::kAll;
+    std::size_t element = 0;
+    bool has_passed = false;
+    std::optional<ClientError> error;
+  };
+  using Piece = Trial::Piece;
+
+  std::optional<std::string> try_as_restore() {
+    Definitions postponed = all_;
+    postpone_references(postponed);
+    std::optional<std::string> failure;
+    connection_.query("BEGIN");
+    try {
+      Definer(connection_, postponed).start();
+    } catch (const std::runtime_error& error) {
+      failure = error.what();
+    }
+    connection_.query("ROLLBACK");
+    return failure;
+  }
+
+  void refuse(const std::string& name, const ClientError& error) {
+    std::string_view reason = error.what();
+    reason = reason.substr(0, reason.find('\n'));
+    refused_[name] = reason.substr(reason.find_first_not_of(' ', reason.find(':') + 1));
+  }
+
+  void try_roles() {
+    std::erase_if(all_.roles, [&](const RoleDefinition& role) {
+      const std::optional<ClientError> error = definer_.attempt_step(role.creation);
+      if (error) {
+        refuse("role " + types::quote_identifier(role.name), *error);
+      }
+      return error.has_value();
+    });
+    for (RoleDefinition& role : all_.roles) {
+      std::erase_if(role.once_all_exist, [&](const std::string& sql) {
+        const std::optional<ClientError> error = definer_.attempt_step(sql);
+        const bool is_refused = error && !Definer::is_idle_setting(sql, *error);
+        if (is_refused) {
+          refuse(name_of_step(sql), *error);
+        }
+        return is_refused;
+      });
+    }
+  }
+
+  // Any step may need any other, so they are tried until no more of them pass.
+  bool try_round() {
+    bool has_moved = false;
+    for (std::size_t i = 0; i < trials_.size(); ++i) {  // The list grows meanwhile.
+      Trial& trial = trials_[i];
+      if (trial.has_passed) {
+        continue;
+      }
+      trial.error = definer_.attempt_step(trial.step);
+      if (trial.error && trial.piece == Piece::kAll &&
+          trial.step.sql.starts_with("CREATE TABLE ")) {
+        split_table(trial);
+        trial.error = definer_.attempt_step(trial.step);
+      }
+      trial.has_passed = !trial.error;
+      has_moved = has_moved || trial.has_passed;
+    }
+    return has_moved;
+  }
+
+  static SqlText::Span default_in(const SqlText& sql, SqlText::Span element) {
+    std::size_t word = sql.find(element, "default");
+    word = word != element.to && sql[word + 1].is_symbol('(') ? word : element.to;
+    return {word, word == element.to ? word : sql.after_group(word + 1)};
+  }
+
+  static std::string without_default(const SqlText& sql, SqlText::Span element) {
+    const SqlText::Span clause = default_in(sql, element);
+    return sql.text({element.from, clause.from}) + " " + sql.text({clause.to, element.to});
+  }
+
+  void split_table(Trial& trial) {
+    const SqlText sql(trial.whole->sql);
+    const TableText table(sql);
+    const std::string name = plain_name(trial.step.needs.front());
+    trial.piece = Piece::kTable;
+    trial.step.sql = table.with({});
+    for (std::size_t i = 0; i < table.elements.size(); ++i) {
+      const SqlText::Span element = table.elements[i];
+      const auto add = [&](Piece piece, std::string_view kind, const std::string& action) {
+        const Step step(fmt::format("ALTER TABLE {} {}", table.name, action), trial.step.needs);
+        trials_.push_back({step,
+                           piece == Piece::kConstraint
+                               ? name_of_step(step)
+                               : fmt::format("{} {}.{}", kind, name,
+                                             types::quote_identifier(sql[element.from].text)),
+                           trial.whole, piece, i});
+      };
+      if (sql[element.from].is_keyword("constraint")) {
+        add(Piece::kConstraint, "", "ADD " + sql.text(element));
+        continue;
+      }
+      add(Piece::kColumn, "column", "ADD " + without_default(sql, element));
+      if (const SqlText::Span clause = default_in(sql, element); clause.from != clause.to) {
+        add(Piece::kDefault, "default of",
+            fmt::format("ALTER {} SET {}", sql.text({element.from, element.from + 1}),
+                        sql.text(clause)));
+      }
+    }
+  }
+
+  bool waits_for_unchosen(const Trial& trial) const {
+    std::set<Object> named = relations_named_by(trial.step);
+    std::ranges::copy(qualified_names(trial.step.sql), std::inserter(named, named.end()));
+    return (trial.error->sqlstate == "42P01" || trial.error->sqlstate == "3F000") &&
+           std::ranges::any_of(named, [&](const Object& each) { return unchosen_.contains(each); });
+  }
+
+  static bool creates_view(const Trial& trial) {
+    return trial.step.sql.starts_with("CREATE VIEW ");
+  }
+
+  void excuse_those_that_wait() {
+    for (bool has_moved = true; std::exchange(has_moved, false);) {
+      for (Trial& trial : trials_) {
+        if (!trial.has_passed && waits_for_unchosen(trial)) {
+          trial.has_passed = has_moved = is_partly_untried_ = true;
+          if (creates_view(trial)) {
+            unchosen_.insert(trial.step.needs.front());
+          }
+        }
+      }
+    }
+  }
+
+  void take_out_failed() {
+    excuse_those_that_wait();
+    std::set<Object> gone;  // All that belongs to these goes with them, unnamed.
+    std::map<Step*, std::map<std::size_t, Piece>> cuts;
+    for (const Trial& trial : trials_) {
+      if (!trial.has_passed && (trial.piece == Piece::kTable || creates_view(trial))) {
+        gone.insert(trial.step.needs.front());
+        refuse(trial.name, *trial.error);
+      }
+    }
+    for (const Trial& trial : trials_) {
+      if (!trial.step.needs.empty() && gone.contains(trial.step.needs.front())) {
+        trial.whole->sql.clear();
+      } else if (!trial.has_passed && trial.piece == Piece::kAll) {
+        refuse(trial.name, *trial.error);
+        trial.whole->sql.clear();
+      } else if (!trial.has_passed &&
+                 cuts[trial.whole].emplace(trial.element, trial.piece).second) {
+        refuse(trial.name, *trial.error);
+      }
+    }
+    for (const auto& [step, pieces] : cuts) {
+      cut_table(*step, pieces);
+    }
+    for (Steps* steps : lists_of(all_)) {
+      std::erase_if(*steps, [](const Step& step) { return step.sql.empty(); });
+    }
+    std::erase(all_.indexes, Steps());
+    std::erase_if(manifest_.parts, [&](const Part& part) { return gone.contains(part.object); });
+  }
+
+  void cut_table(Step& step, const std::map<std::size_t, Piece>& pieces) {
+    const SqlText sql(step.sql);
+    const TableText table(sql);
+    std::vector<std::string> kept;
+    for (std::size_t i = 0; i < table.elements.size(); ++i) {
+      const SqlText::Span element = table.elements[i];
+      if (const auto cut = pieces.find(i); cut == pieces.end()) {
+        kept.push_back(sql.text(element));
+      } else if (cut->second == Piece::kDefault) {
+        kept.push_back(without_default(sql, element));
+      } else if (cut->second == Piece::kColumn) {
+        cut_column(step.needs.front(), sql[element.from].text);
+      }
+    }
+    step.sql = table.with(kept);
+  }
+
+  void cut_column(const Object& table, const std::string& column) {
+    for (Part& part : manifest_.parts) {
+      if (part.object == table) {
+        part.columns = without_column(part.columns, column);
+        part.generated = without_column(part.generated, column);
+      }
+    }
+  }
+
+  Connection& connection_;
+  Manifest& manifest_;
+  Definitions& all_;
+  std::set<Object> unchosen_;
+  Definer definer_;
+  std::deque<Trial> trials_;
+  std::map<std::string, std::string> refused_;
+  bool is_partly_untried_ = false;
+};
+
+}  // namespace
+
+std::map<std::string, std::string> take_out_refused(Manifest& manifest, std::set<Object> unchosen) {
+  const ScratchNode node;
+  Connection connection(node.conninfo());
+  use_dump_settings(connection);
+  connection.query("SET client_min_messages = error; SET baton.restoring = on");
+  return Rehearsal(connection, manifest, std::move(unchosen)).run();
+}
+
+}  // namespace baton::cli
