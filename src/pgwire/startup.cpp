@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sql/session/settings.h"
 #include "types/io.h"
 
 namespace baton::pgwire {
@@ -77,7 +78,7 @@ StartupRequest read_startup(Channel& channel, std::int32_t version, MessageReade
       request.settings.emplace_back(name, value);
     } else if (value == "database") {
       request.replication = true;
-    } else if (value != "false" && value != "off" && value != "no" && value != "0") {
+    } else if (sql::parse_boolean_setting(name, value)) {
       throw unsupported("physical replication").with_hint("Connect with replication=database.");
     }
   }

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/arena.h"
+#include "types/datetime/date_style.h"
 #include "types/datetime/time_zone.h"
 #include "types/type.h"
 
@@ -34,6 +35,7 @@ struct Context {
   std::int64_t transaction_start = 0;  // A timestamptz, from current_timestamp().
   std::int64_t statement_start = 0;
   int extra_float_digits = 1;
+  DateStyle date_style;
   Host* host = nullptr;
 };
 

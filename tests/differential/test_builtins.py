@@ -63,11 +63,15 @@ def test_what_postgresql_has_is_never_said_not_to_exist(postgres: Session, stand
     assert compared > 900
 
 
-def test_a_date_is_read_as_postgresql_reads_it(postgres: Session, standalone: Any) -> None:
+@pytest.mark.parametrize("order", ["MDY", "DMY", "YMD"])
+def test_a_date_is_read_as_postgresql_reads_it(
+        postgres: Session, standalone: Any, order: str) -> None:
     random = Random(1)
     valid = read = 0
     postgres.execute("SET TimeZone = 'UTC'")
     with standalone.connect() as baton:
+        for session in (postgres, baton):
+            session.execute(f"SET DateStyle = {order}")
         for _ in range(4000):
             kind = random.choice(("date", "time", "timestamp", "timestamptz"))
             statement = Statement(f"SELECT '{date_text(random)}'::{kind}", exact=True)

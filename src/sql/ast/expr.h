@@ -70,6 +70,7 @@ struct Literal {
   Kind kind = Kind::kNull;
   std::int64_t integer = 0;  // kInteger, and 0 or 1 for kBoolean.
   std::string text;          // kDecimal and kString.
+  bool is_stored = false;    // It is from the catalog's text, which no session's DateStyle changes.
 };
 
 // `a`, `t.a` or `s.t.a`; with `star`, `*`, `t.*` or `s.t.*`.

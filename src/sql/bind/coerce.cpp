@@ -36,8 +36,24 @@ bool depends_on_session(std::string_view text, TypeId type) {
   if (scalar == TypeId::kTimestampTz) {
     return true;
   }
-  return types::type_info(scalar).category == types::Category::kDateTime &&
-         std::ranges::any_of(text, absl::ascii_isalpha);
+  if (types::type_info(scalar).category != types::Category::kDateTime) {
+    return false;
+  }
+  // Only a year or an hour at the start settles the order of the fields.
+  const std::size_t digits = text.find_first_not_of("0123456789");
+  const bool is_plain =
+      digits < text.size() &&
+      (scalar == TypeId::kTime ? text[digits] == ':' : digits == 4 && text[digits] == '-');
+  return !is_plain || std::ranges::any_of(text, absl::ascii_isalpha);
+}
+
+// Releases before 0.4.0 read every date month first, and stored some as they were written.
+Value read_in_session(const Binder& binder, const bound::Constant& literal, Type type) {
+  types::Context context = binder.session;
+  if (literal.is_stored) {
+    context.date_style = {};
+  }
+  return types::from_text(literal.value.as_bytes(), type, context);
 }
 
 void record_literal(Binder& binder, const ExprPtr& literal, std::string_view fixed_text,
@@ -87,7 +103,7 @@ ExprPtr read_literal(Binder& binder, const ExprPtr& literal, Type type) {
   const bool names_objects = is_object_literal(type.id);
   const Value value = names_objects && binder.session.host == nullptr
                           ? read_object_literal(text, type, binder.catalog, binder.statement.arena)
-                          : types::from_text(text, type, binder.session);
+                          : read_in_session(binder, *literal->as<bound::Constant>(), type);
   if (names_objects && binder.recording != nullptr) {
     record_literal(binder, literal, types::to_text(value, type.id, types::Context{}), type);
   }

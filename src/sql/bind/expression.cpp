@@ -33,7 +33,10 @@ ExprPtr bind_literal(Binder& binder, const ast::Expr& expr) {
     case ast::Literal::Kind::kString:
       break;
   }
-  ExprPtr unknown = binder.text_constant(literal.text, TypeId::kUnknown);
+  ExprPtr unknown =
+      make_expr(bound::Constant{Value::of_bytes(binder.statement.arena.copy(literal.text)),
+                                literal.is_stored},
+                TypeId::kUnknown);
   if (binder.recording != nullptr) {
     binder.recording->literals[unknown] = &expr;
   }

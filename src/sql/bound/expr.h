@@ -30,6 +30,7 @@ using RelPtr = std::shared_ptr<const Rel>;
 // Whatever the value points to lives in Statement::arena.
 struct Constant {
   types::Value value;
+  bool is_stored = false;  // As in ast::Literal, while its type is unknown.
 };
 
 struct Parameter {

@@ -12,11 +12,12 @@ constexpr std::string_view kMessageHeader{"d\0\0\0\0", 5};
 constexpr std::size_t kSliceBytes = std::size_t{64} << 10;
 
 // Whether numbers and times can go out unchecked: no character of theirs has a special meaning.
-bool short_text_is_safe(const Options& options) {
+bool short_text_is_safe(const Options& options, const types::Context& context) {
   const auto is_ordinary = [](char c) {
     return absl::ascii_isalnum(c) || std::string_view("+-.: ").find(c) != std::string_view::npos;
   };
-  return !is_ordinary(options.delimiter) && !is_ordinary(options.quote) &&
+  return context.date_style.form == types::DateStyle::Form::kIso &&
+         !is_ordinary(options.delimiter) && !is_ordinary(options.quote) &&
          (options.format == Format::kText || options.null.empty());
 }
 
@@ -36,8 +37,9 @@ Dumper::Dumper(const std::vector<Column>& columns, const Options& options,
     const bool is_string = types::type_info(type).category == types::Category::kString;
     sources_.push_back(
         {binary ? codec.write_binary : codec.write_text,
-         !quoted[i] && short_text_is_safe(options) ? codec.write_short_text : nullptr, is_string,
-         is_string && options.format == Format::kText && options.charset.empty(), quoted[i]});
+         !quoted[i] && short_text_is_safe(options, context) ? codec.write_short_text : nullptr,
+         is_string, is_string && options.format == Format::kText && options.charset.empty(),
+         quoted[i]});
     if (options.split_rows && type == types::TypeId::kBytea) {
       sources_.back().slices = Source::Slices::kHex;
     } else if (options.split_rows &&

@@ -21,8 +21,10 @@ class CompiledExpression final : public catalog::RowExpression {
 
   Value evaluate(std::span<const Value> row, Arena& arena) override {
     state_.functions = context_;
-    if (for_index_) {  // The one setting that a function can read and still count as immutable.
+    if (for_index_) {  // No setting may change a key, even if a function that reads it is
+                       // immutable.
       state_.functions.extra_float_digits = 1;
+      state_.functions.date_style = {};
     }
     for (std::size_t i = 0; i < layout_.size(); ++i) {
       columns_[i] = &row[raw(layout_[i])];

@@ -10,17 +10,24 @@
 
 namespace baton::sql::raw_tree {
 
-// How far down the tree a node is. Passed by value, so there is nothing to undo.
+// How far down which tree a node is. Passed by value, so there is nothing to undo.
 class Depth {
  public:
+  static Depth of_stored_text() {
+    Depth top;
+    top.is_stored_ = true;
+    return top;
+  }
+  bool is_stored() const { return is_stored_; }
+
   Depth below_expression() const { return below(1); }
   // Binding, planning and running a query each take several times an expression's stack.
   Depth below_query() const { return below(4); }
 
  private:
   Depth below(int cost) const {
-    Depth result;
-    result.levels_ = levels_ + cost;
+    Depth result = *this;
+    result.levels_ += cost;
     if (result.levels_ > kMaxNestingDepth) {
       throw nested_too_deeply();
     }
@@ -28,6 +35,7 @@ class Depth {
   }
 
   int levels_ = 0;
+  bool is_stored_ = false;
 };
 
 // convert_expr.cpp. A null node gives a null expression.

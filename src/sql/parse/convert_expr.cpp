@@ -224,10 +224,13 @@ ast::ExprPtr convert_grouping_set(const GroupingSet& set, Depth depth) {
   return make_expr(ast::GroupingSet{kind, convert_exprs(set.content, depth)}, set.location);
 }
 
-ast::ExprPtr convert_leaf(const void* node) {
+ast::ExprPtr convert_leaf(const void* node, Depth depth) {
   switch (tag(node)) {
-    case T_A_Const:
-      return make_expr(convert_constant(as<A_Const>(node)), as<A_Const>(node).location);
+    case T_A_Const: {
+      ast::Literal literal = convert_constant(as<A_Const>(node));
+      literal.is_stored = depth.is_stored();
+      return make_expr(std::move(literal), as<A_Const>(node).location);
+    }
     case T_ColumnRef:
       return convert_column(as<ColumnRef>(node));
     case T_ParamRef:
@@ -333,7 +336,7 @@ ast::ExprPtr convert_expr(const void* node, Depth depth) {
     case T_GroupingSet:
       return convert_grouping_set(as<GroupingSet>(node), depth);
     default:
-      return convert_leaf(node);
+      return convert_leaf(node, depth);
   }
 }
 

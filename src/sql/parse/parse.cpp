@@ -33,7 +33,8 @@ SqlError grammar_error(const PgQueryError& error, std::string_view text) {
   if (message.starts_with("memory exhausted")) {
     return nested_too_deeply();
   }
-  const SqlState state = message.starts_with("frame ") ? sqlstate::kWindowingError
+  const SqlState state = message.starts_with("frame ")            ? sqlstate::kWindowingError
+                         : message.starts_with(kTooManyNameParts) ? sqlstate::kProgramLimitExceeded
                          : message.starts_with("invalid byte sequence")
                              ? sqlstate::kCharacterNotInRepertoire
                              : sqlstate::kSyntaxError;
@@ -70,8 +71,10 @@ std::string body_of(const DoStmt& statement) {
   return body;
 }
 
+enum class Origin : bool { kClient, kCatalog };
+
 // A refused statement stays as the last, with only its place.
-Script parse_with_grammar(const std::string& text,
+Script parse_with_grammar(const std::string& text, Origin origin,
                           absl::FunctionRef<void(const std::string&)> admit) {
   std::vector<std::pair<std::size_t, std::string>> blocks;  // Each DO's place and body.
   Script script;
@@ -91,7 +94,11 @@ Script parse_with_grammar(const std::string& text,
       statement.offset = raw.stmt_location;
       statement.length = raw.stmt_len > 0 ? raw.stmt_len : text.size() - statement.offset;
       try {
-        std::optional<ast::Statement> converted = raw_tree::convert_statement(*raw.stmt);
+        std::optional<ast::Statement> converted =
+            origin == Origin::kCatalog && raw.stmt->type == T_SelectStmt
+                ? ast::Statement{.node = raw_tree::convert_query(raw.stmt,
+                                                                 raw_tree::Depth::of_stored_text())}
+                : raw_tree::convert_statement(*raw.stmt);
         is_known = converted.has_value();
         if (converted) {
           statement.node = std::move(converted->node);
@@ -122,16 +129,22 @@ Script parse_with_grammar(const std::string& text,
   return script;
 }
 
-Script parse_joining_limits(std::string& text, absl::FunctionRef<void(const std::string&)> admit) {
-  for (bool is_first_try = true;; is_first_try = false) {
+// Mends the two kinds of valid text that libpg_query refuses. Offsets stay as they are.
+Script parse_mending(std::string& text, Origin origin,
+                     absl::FunctionRef<void(const std::string&)> admit) {
+  for (bool has_joined = false, has_blanked = false;;) {
     try {
-      return parse_with_grammar(text, admit);
+      return parse_with_grammar(text, origin, admit);
     } catch (const SqlError& error) {
+      if (error.message.starts_with("syntax error") && !std::exchange(has_blanked, true) &&
+          blank_comments_in_strings(text)) {
+        continue;
+      }
       if (error.message != "multiple limit options not allowed") {
         throw;
       }
     }
-    if (!is_first_try || !join_split_limits(text)) {
+    if (std::exchange(has_joined, true) || !join_split_limits(text)) {
       throw unsupported("LIMIT and OFFSET with both a parenthesis and another clause between them")
           .with_hint("Write them next to each other.");
     }
@@ -175,7 +188,7 @@ Script parse_script(std::string_view text, absl::FunctionRef<void(std::size_t)> 
   std::vector<ast::Statement> waits;
   Script script;
   try {
-    script = parse_joining_limits(terminated, admit_text);
+    script = parse_mending(terminated, Origin::kClient, admit_text);
   } catch (const SqlError& error) {
     if (error.state == sqlstate::kSyntaxError && mentions_wait(terminated)) {
       waits = take_wait_statements(terminated);
@@ -185,7 +198,7 @@ Script parse_script(std::string_view text, absl::FunctionRef<void(std::size_t)> 
     }
   }
   if (!waits.empty()) {
-    script = parse_joining_limits(terminated, admit_text);
+    script = parse_mending(terminated, Origin::kClient, admit_text);
     const std::size_t end = script.refusal ? script.statements.back().offset : text.size();
     std::ranges::copy_if(waits, std::back_inserter(script.statements),
                          [&](const ast::Statement& wait) { return wait.offset < end; });
@@ -198,7 +211,12 @@ Script parse_script(std::string_view text, absl::FunctionRef<void(std::size_t)> 
 }
 
 ast::QueryPtr parse_query(std::string_view text) {
-  const std::vector<ast::Statement> statements = parse(text);
+  std::string terminated(text);
+  check_size(terminated);
+  const auto [statements, refusal] = parse_mending(terminated, Origin::kCatalog, check_size);
+  if (refusal) {
+    throw SqlError(*refusal);
+  }
   if (statements.size() != 1 || statements.front().as<ast::QueryPtr>() == nullptr) {
     throw SqlError(sqlstate::kSyntaxError, "expected one query");
   }

@@ -1,5 +1,6 @@
 #include "sql/parse/tokens.h"
 
+#include <algorithm>
 #include <csetjmp>
 
 #include "runtime/stoppable.h"
@@ -19,12 +20,6 @@ int scan_token(core_YYSTYPE* value, int* offset,
                core_yyscan_t scanner) __asm__("__real_core_yylex");
 int next_token(core_YYSTYPE* value, int* offset,
                core_yyscan_t scanner) __asm__("__wrap_core_yylex");
-
-// A parse that is told to stop finds that its text ends here. Its result is thrown away.
-[[gnu::used]] int next_token(core_YYSTYPE* value, int* offset, core_yyscan_t scanner) {
-  const int number = scan_token(value, offset, scanner);
-  return baton::runtime::is_told_to_stop() ? 0 : number;
-}
 }
 
 namespace baton::sql {
@@ -37,6 +32,21 @@ constexpr int kDecimal = 260;
 constexpr int kString = 261;
 constexpr int kInteger = 266;
 constexpr int kLastSymbol = 274;
+constexpr int kLineComment = 275;
+constexpr int kBlockComment = 276;
+
+// The grammar copies a setting's whole name for each of its parts, and frees none of the copies.
+void count_name_parts(int number, core_yyscan_t scanner) {
+  thread_local int dots = 0;
+  thread_local bool is_after_dot = false;
+  const bool is_dot = number == '.';
+  dots = is_dot ? dots + 1 : (is_after_dot ? dots : 0);
+  is_after_dot = is_dot;
+  if (dots >= kMaxNameParts) {
+    dots = 0;
+    scanner_yyerror(kTooManyNameParts, scanner);
+  }
+}
 
 class Scanner {
  public:
@@ -52,9 +62,9 @@ class Scanner {
       FlushErrorState();
       return kEnd;
     }
-    const int number = next_token(&value, &offset, scanner_);
+    const int number = scan_token(&value, &offset, scanner_);
     error_jump = nullptr;
-    return number;
+    return runtime::is_told_to_stop() ? kEnd : number;
   }
 
  private:
@@ -89,8 +99,7 @@ void for_each_token(const std::string& text, absl::FunctionRef<void(const Token&
   core_YYSTYPE value{};
   int offset = 0;
   while (const int number = scanner.next(value, offset)) {
-    const bool is_comment = number > kLastSymbol && (text[offset] == '-' || text[offset] == '/');
-    if (!is_comment) {
+    if (number != kLineComment && number != kBlockComment) {
       visit(make_token(number, value, text[offset], offset));
     }
   }
@@ -102,4 +111,38 @@ std::vector<Token> scan_tokens(const std::string& text) {
   return tokens;
 }
 
+bool blank_comments_in_strings(std::string& text) {
+  Scanner scanner(text);  // It has its own copy.
+  core_YYSTYPE value{};
+  int offset = 0;
+  bool has_changed = false;
+  bool is_after_string = false;
+  int first_comment = 0;
+  while (const int number = scanner.next(value, offset)) {
+    if (number == kLineComment) {
+      first_comment = first_comment > 0 ? first_comment : offset;
+      continue;
+    }
+    if (is_after_string && first_comment > 0 && text[offset] == '\'') {
+      std::fill(&text[first_comment], &text[offset], '\n');
+      has_changed = true;
+    }
+    is_after_string = number == kString || number == kString + 1;  // The second is U&'...'.
+    first_comment = 0;
+  }
+  return has_changed;
+}
+
 }  // namespace baton::sql
+
+// The grammar must not see comments, since it looks one token ahead after NOT, NULLS and WITH.
+// A parse that is told to stop finds that its text ends here. Its result is thrown away.
+[[gnu::used]] int next_token(core_YYSTYPE* value, int* offset, core_yyscan_t scanner) {
+  using namespace baton;
+  int number = sql::kLineComment;
+  while (number == sql::kLineComment || number == sql::kBlockComment) {
+    number = runtime::is_told_to_stop() ? sql::kEnd : scan_token(value, offset, scanner);
+  }
+  sql::count_name_parts(number, scanner);
+  return number;
+}

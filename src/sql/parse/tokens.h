@@ -23,10 +23,18 @@ struct Token {
   int offset = 0;
 };
 
+// In a name with dots. The grammar fails with this message for one that has more.
+inline constexpr int kMaxNameParts = 32;
+inline constexpr const char* kTooManyNameParts = "a name has more than 32 parts";
+
 // Leaves out comments. Stops at the first error, which the parser will find again and report.
 // `visit` may throw, but must not yield or parse.
 void for_each_token(const std::string& text, absl::FunctionRef<void(const Token&)> visit);
 
 std::vector<Token> scan_tokens(const std::string& text);
+
+// A string may go on in a later line, but libpg_query allows no comment before that. Returns
+// whether there was any.
+bool blank_comments_in_strings(std::string& text);
 
 }  // namespace baton::sql

@@ -100,6 +100,7 @@ Environment::Environment(Engine& shared, Client& own_client, const Login& login)
 void Environment::apply_settings() {
   const SettingValues& values = settings.values();
   functions.zone = values.zone;
+  functions.date_style = values.date_style;
   functions.extra_float_digits = values.extra_float_digits;
   transaction.set_lock_timeout(values.lock_timeout);
   block.follow_settings();

@@ -149,15 +149,44 @@ std::string client_min_messages(Name name, Text text, SettingValues& values) {
   return level;
 }
 
-std::string date_style(Name name, Text text, SettingValues& /*values*/) {
+// A half that is not named stays as it was.
+std::string date_style(Name name, Text text, SettingValues& values) {
+  using Form = types::DateStyle::Form;
+  using Order = types::DateStyle::Order;
+  constexpr std::array<Text, 4> kForms{"ISO", "SQL", "Postgres", "German"};
+  constexpr std::array<Text, 3> kOrders{"MDY", "DMY", "YMD"};
+  types::DateStyle& style = values.date_style;
+  std::optional<Form> form;
+  std::optional<Order> order;
+  const auto take = [&](auto& half, auto choice) {
+    if (std::exchange(half, choice).value_or(choice) != choice) {
+      throw invalid(name, text).with_detail("Conflicting \"datestyle\" specifications.");
+    }
+  };
   const std::vector<std::string> words =
       absl::StrSplit(lower(text), absl::ByAnyChar(", "), absl::SkipEmpty());
   for (const std::string& word : words) {
-    if (!is_one_of(word, {"iso", "mdy", "us", "noneuro", "noneuropean", "default"})) {
-      throw not_offered(name, text);
+    if (word == "iso" || word == "sql") {
+      take(form, word == "iso" ? Form::kIso : Form::kSql);
+    } else if (word.starts_with("postgres")) {
+      take(form, Form::kPostgres);
+    } else if (word == "german") {
+      take(form, Form::kGerman);
+      style.order = Order::kDayFirst;
+    } else if (word == "ymd") {
+      take(order, Order::kYearFirst);
+    } else if (word == "dmy" || word.starts_with("euro")) {
+      take(order, Order::kDayFirst);
+    } else if (word == "mdy" || word == "us" || word.starts_with("noneuro")) {
+      take(order, Order::kMonthFirst);
+    } else if (word == "default") {
+      style = {};
+    } else {
+      throw invalid(name, text).with_detail(fmt::format("Unrecognized key word: \"{}\".", word));
     }
   }
-  return "ISO, MDY";
+  style = {form.value_or(style.form), order.value_or(style.order)};
+  return fmt::format("{}, {}", kForms[raw(style.form)], kOrders[raw(style.order)]);
 }
 
 std::string isolation(Name name, Text text, SettingValues& values) {
@@ -215,6 +244,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"baton.report_commit_lsn", "off", boolean<&SettingValues::report_commit_position>},
     {"client_encoding", "UTF8", client_encoding, kReported},
     {"client_min_messages", "notice", client_min_messages},
+    {"DateStyle", "ISO, MDY", date_style, kReported},
     // Lets small tables exercise split plans. It is off because splitting slows a short query. Only
     // for tests (journal/parallel-queries.md).
     {"debug_parallel_query", "off", forced_parallelism},
@@ -241,7 +271,6 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     // Only the value that Baton behaves by.
     {"array_nulls", "on", only_initial},
     {"bytea_output", "hex", only_initial},
-    {"DateStyle", "ISO, MDY", date_style, kReported},
     {"default_table_access_method", "heap", only_initial},
     {"default_tablespace", "", only_initial},
     {"default_with_oids", "off", only_initial},

@@ -14,6 +14,7 @@
 #include "base/error.h"
 #include "sql/ast/statement.h"
 #include "sql/plan/parallelism.h"
+#include "types/datetime/date_style.h"
 #include "types/datetime/time_zone.h"
 #include "types/type.h"
 
@@ -37,6 +38,7 @@ struct SettingValues {
   std::vector<std::string> search_path = {"$user", "public"};
   AssumedRoles assumed;
   types::TimeZone zone;
+  types::DateStyle date_style;
   int extra_float_digits = 1;
   std::optional<Duration> statement_timeout;
   std::optional<Duration> lock_timeout;

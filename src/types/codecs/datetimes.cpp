@@ -56,20 +56,22 @@ constexpr Codec short_codec(Reader text_reader, Reader binary_reader, Write writ
 }  // namespace
 
 const Codec kDate = short_codec<std::int32_t>(
-    read_text<parse_date>, read_binary_date,
-    [](Value value, const Context&, char* to) { return write_date(to, value.as_int()); });
+    read_text<parse_date>, read_binary_date, [](Value value, const Context& context, char* to) {
+      return write_date(to, value.as_int(), context.date_style);
+    });
 const Codec kTime = short_codec<std::int64_t>(
     read_text<parse_time>, read_binary_time,
     [](Value value, const Context&, char* to) { return write_clock(to, value.as_int()); });
 const Codec kTimestamp = short_codec<std::int64_t>(
-    read_text<parse_timestamp>, read_binary_timestamp, [](Value value, const Context&, char* to) {
-      return write_timestamp(to, value.as_int(), nullptr);
+    read_text<parse_timestamp>, read_binary_timestamp,
+    [](Value value, const Context& context, char* to) {
+      return write_timestamp(to, value.as_int(), nullptr, context.date_style);
     });
-const Codec kTimestampTz =
-    short_codec<std::int64_t>(read_text<parse_timestamptz>, read_binary_timestamp,
-                              [](Value value, const Context& context, char* to) {
-                                return write_timestamp(to, value.as_int(), &context.zone);
-                              });
+const Codec kTimestampTz = short_codec<std::int64_t>(
+    read_text<parse_timestamptz>, read_binary_timestamp,
+    [](Value value, const Context& context, char* to) {
+      return write_timestamp(to, value.as_int(), &context.zone, context.date_style);
+    });
 const Codec kInterval = {[](std::string_view input, Type type, Context& context) {
                            return to_value(parse_interval(input, type.typmod), context.arena);
                          },

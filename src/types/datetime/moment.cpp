@@ -163,16 +163,21 @@ class MomentReader {
   void read_date_part(std::string_view digits, bool names_month) {
     const int value = number(digits);
     const unsigned known = seen_ & kDate;
-    const bool is_long = digits.size() >= 3;
+    const DateStyle::Order order = context_.date_style.order;
+    const bool may_be_year = digits.size() >= 3 || order == DateStyle::Order::kYearFirst;
     if (known == kDate) {
       read_packed_time(digits);
     } else if (known == kYear && digits.size() == 3 && value >= 1 && value <= 366) {
       add(kMonth | kDay);
       day_of_year_ = value;
     } else if (known == (kMonth | kDay) ||
-               (is_long && (known == 0 || (known == kMonth && names_month)))) {
+               (may_be_year && (known == 0 || (known == kMonth && names_month)))) {
       set_year(digits);
-    } else if (!has(kMonth)) {
+    } else if (known == (kYear | kMonth) && names_month && short_year_ && digits.size() >= 3) {
+      add(kDay);  // In "08-Jan-1999", the day was first taken for the year.
+      date_.day = static_cast<int>(std::exchange(date_.year, value));
+      short_year_ = false;
+    } else if (!has(kMonth) && (known != 0 || order != DateStyle::Order::kDayFirst)) {
       add(kMonth);
       date_.month = value;
     } else {

@@ -114,10 +114,16 @@ void append_record(Value record, const Context& context, std::string& out) {
   out += '}';
 }
 
-// JSON's timestamps have a T before the time, and minutes in the offset.
+// JSON's dates are ISO in any DateStyle. Its timestamps have a T before the time, and minutes in
+// the offset.
 std::string scalar_text(Value value, TypeId type, const Context& context) {
   if (type == TypeId::kBool) {
     return value.as_bool() ? "true" : "false";
+  }
+  if (context.date_style.form != DateStyle::Form::kIso) {
+    Context iso = context;
+    iso.date_style = {};
+    return scalar_text(value, type, iso);
   }
   std::string text = to_text(value, type, context);
   const std::size_t space = text.find(' ');
