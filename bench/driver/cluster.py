@@ -16,6 +16,7 @@ class Node:
     host: str
     port: int
     pid: int | None = None  # Known only if it runs on this machine.
+    http_port: int | None = None  # Known only if the driver asked for one.
 
     @property
     def conninfo(self) -> str:

@@ -20,7 +20,7 @@ from .baton import BatonUp
 from .cluster import Cluster
 from .options import Options, parse_options
 from .postgres import local_postgres
-from .processes import RunError, format_cores
+from .processes import RunError, format_cores, free_ports
 from .spread import night_for
 
 WRONG_ANSWER, COULD_NOT_RUN, MISSED_TARGET = 1, 2, 3
@@ -28,16 +28,24 @@ WRONG_ANSWER, COULD_NOT_RUN, MISSED_TARGET = 1, 2, 3
 
 @contextlib.contextmanager
 def local_baton(options: Options, folder: Path) -> Iterator[Cluster]:
+    http_port = free_ports(options.replicas + 1) if options.waits else 0
     up = BatonUp(options.build / "baton", folder, options.replicas, [
         f"--memory={options.memory}", f"--replica-memory={options.replica_memory}",
         f"--primary-cores={format_cores(options.primary_cores)}",
         f"--replica-cores={format_cores(options.replica_cores)}",
         *([f"--replica-workers={options.replica_workers}"] if options.replica_workers else []),
         *(["--tls"] if options.tls else []),
+        *([f"--http-port={http_port}"] if http_port else []),
     ], options.port)
     try:
         up.start()
-        yield up.cluster(options.pg_bin)
+        cluster = up.cluster(options.pg_bin)
+        if http_port:
+            primary, *replicas = (
+                dataclasses.replace(node, http_port=http_port + node.port - up.port)
+                for node in cluster.nodes)
+            cluster = dataclasses.replace(cluster, primary=primary, replicas=replicas)
+        yield cluster
     finally:
         up.stop()
 

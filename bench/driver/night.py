@@ -11,7 +11,7 @@ import time
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
-from . import answers, data, figures
+from . import answers, data, figures, waits
 from .answers import Answer, HeldSnapshot
 from .clients import Client, connected_client
 from .cluster import Cluster, Node
@@ -41,6 +41,7 @@ class Outcome:
     dump: figures.Dump | None = None
     purge: Purge | None = None
     cores_used: dict[str, float] = field(default_factory=dict)
+    node_waits: dict[str, waits.NodeWaits] = field(default_factory=dict)
     answers: list[Answer] = field(default_factory=list)
 
 
@@ -168,11 +169,16 @@ class Night:
             self.start_dump()
         meter = CpuMeter(self.process_groups())
         disk = DiskMeter(self.cluster, counts_pages=self.options.engine == "baton")
+        first_waits = {node: waits.scrape(node, self.options.tls)
+                       for node in self.cluster.nodes if node.http_port}
         if self.options.hold_snapshot and (margin := self.options.hold_margin):
             self.hold_snapshot_between(start + margin, end - margin)
         self.sleep_while_writing(end - SETTLING_SECONDS)
         self.outcome.cores_used = meter.cores_used()
         self.disk_rates = disk.rates()
+        self.outcome.node_waits = {
+            str(node): waits.between(first, waits.scrape(node, self.options.tls), end - start)
+            for node, first in first_waits.items()}
         self.sleep_while_writing(end)
         for client in filter(None, (self.lag, self.dump)):
             client.tell()

@@ -55,6 +55,7 @@ class Options:
     spread: str | None
     part: int | None
     window: int
+    waits: bool
     json: Path | None
     require_targets: bool
 
@@ -140,6 +141,8 @@ def add_load_options(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument_group("output").add_argument
     add("--window", type=positive, default=60, help="also show the writes in steps of this many "
         "seconds")
+    add("--waits", action="store_true", help="also show what the nodes of a Baton cluster that the "
+        "driver starts waited for")
     add("--json", type=Path, metavar="FILE", help="write the figures there too")
     add("--require-targets", "--require-floors", action="store_true",
         help="exit with 3 if any target is missed")

@@ -11,6 +11,7 @@ from .night import Outcome
 from .options import FULL, Options
 from .processes import format_cores
 from .usage import Costs
+from .waits import LONG_SECONDS, NodeWaits
 
 SETTLED = f"without the first {START_UP_SECONDS} s"
 
@@ -95,6 +96,16 @@ def show_costs(costs: Costs) -> None:
         show("Primary", f"{', '.join(known)} for each transaction")
 
 
+def show_waits(node: str, waits: NodeWaits) -> None:
+    show("Waits", f"on {node}: a second, mean ms, and percent over "
+         + ", ".join(f"{seconds * 1000:g}" for seconds in LONG_SECONDS) + " ms")
+    for name, wait in waits.events.items():
+        show("", f"{name:<18}{wait.per_second:>9,.0f}{wait.mean_ms:>9.3f}"
+             + "".join(f"{share * 100:>8.3f}" for share in wait.shares_over))
+    show("", "seconds without a core, each second: " + ", ".join(
+        f"{name} {share:.3f}" for name, share in waits.without_core.items() if share >= 0.001))
+
+
 def show_figures(outcome: Outcome) -> None:
     if writes := outcome.writes:
         show("Writes", f"{writes.per_second:,.0f}/s committed, "
@@ -132,6 +143,8 @@ def show_figures(outcome: Outcome) -> None:
              + ", ".join(f"{size / 1e6:,.0f}" for size in purge.most_bytes)
              + f" in each quarter, {purge.last_bytes / 1e6:,.0f} at last")
     show("Cores", ", ".join(f"{name} {cores:.1f}" for name, cores in outcome.cores_used.items()))
+    for node, waits in outcome.node_waits.items():
+        show_waits(node, waits)
 
 
 def show_verdict(outcome: Outcome, less: list[str]) -> None:

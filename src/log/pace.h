@@ -12,6 +12,7 @@
 #include "base/clock.h"
 #include "base/ids.h"
 #include "base/spin_lock.h"
+#include "runtime/wait_event.h"
 
 namespace baton::log {
 
@@ -38,6 +39,8 @@ class Pace {
   void note_saved(Lsn saved, Deadline now) {
     const std::scoped_lock guard(lock_);
     if (timed_end_ != Lsn{} && saved >= timed_end_) {
+      static constexpr runtime::WaitEvent kSaving{"IPC", "BatchSaved"};
+      runtime::note_wait(kSaving, now - timed_start_);
       const Duration wanted = std::min((now - timed_start_) / kBatchesInFlight, kLongestInterval);
       interval_ += (wanted - interval_) / 8;
       timed_end_ = Lsn{};

@@ -5,12 +5,15 @@
 #include "base/check.h"
 #include "base/schedule_point.h"
 #include "log/tail.h"
+#include "runtime/wait_event.h"
 
 namespace baton::log {
 namespace {
 
 // Long enough that a client which commits without pause never waits behind the extra write.
 constexpr Duration kIdleBeforeSeal = std::chrono::milliseconds(5);
+
+constexpr runtime::WaitEvent kLogSync{"IO", "WALSync"};
 
 }  // namespace
 
@@ -112,6 +115,7 @@ void Writer::flush() {
 }
 
 void Writer::write_batch(Lsn end) {
+  const runtime::Waiting waiting(kLogSync);
   schedule_point("log.before_write");
   write_steps(segments_, end);
   if (mirror_ != nullptr) {

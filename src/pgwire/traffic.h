@@ -1,45 +1,32 @@
 // What a server's clients have asked of it, for monitoring. Thread-safe.
-//
-// Each worker counts in cache lines of its own, so counting costs no traffic between cores.
 #pragma once
 
 #include <array>
 #include <atomic>
-#include <chrono>
 #include <cstdint>
 
 #include "base/clock.h"
-#include "base/cpu.h"
+#include "runtime/time_histogram.h"
 
 namespace baton::pgwire {
 
 class Traffic {
  public:
-  // A request runs from its first byte to ReadyForQuery, and may hold several statements.
-  static constexpr std::array<std::int64_t, 12> kBoundsMicroseconds = {
-      250,    500,     1'000,   2'500,     5'000,      10'000,
-      25'000, 100'000, 500'000, 2'500'000, 10'000'000, 60'000'000};
-
   enum Event : std::uint8_t { kError, kConflict, kFailedLogin, kTurnedAway, kEvents };
 
-  template <typename Count>
-  struct Counts {
-    std::array<Count, kBoundsMicroseconds.size() + 1> requests{};  // By the first bound they meet.
-    Count request_microseconds{};
-    std::array<Count, kEvents> events{};
+  struct Totals {
+    runtime::TimeHistogram::Totals requests;
+    std::array<std::uint64_t, kEvents> events{};
   };
-  using Totals = Counts<std::uint64_t>;
 
-  void count_request(Duration time);
-  void count(Event event);
+  // A request runs from its first byte to ReadyForQuery, and may hold several statements.
+  void count_request(Duration time) { requests_.add(time); }
+  void count(Event event) { events_[event].fetch_add(1, std::memory_order_relaxed); }
   Totals totals() const;
 
  private:
-  struct alignas(kCacheLineBytes) Shard : Counts<std::atomic<std::uint64_t>> {};
-
-  Shard& own_shard();
-
-  std::array<Shard, 64> shards_;
+  runtime::TimeHistogram requests_;
+  std::array<std::atomic<std::uint64_t>, kEvents> events_{};
 };
 
 }  // namespace baton::pgwire

@@ -61,6 +61,7 @@ class Fiber final : public Task,
   // These belong to the worker.
   std::shared_ptr<Fiber> keep_alive;
   Fiber* next_in_inbox = nullptr;
+  Deadline woken_at = kNever;  // Until it runs.
   Turn turn = Turn::kInOrder;
   Duration run_time{};
   Duration worked{};              // On its present request.

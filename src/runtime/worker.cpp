@@ -23,6 +23,10 @@ constexpr Duration kPollInterval = std::chrono::microseconds(150);
 constexpr Duration kLongestStep = std::chrono::microseconds(100);
 constexpr int kLongestNapMilliseconds = 1;
 
+// From a fiber's waking to its running.
+constexpr WaitEvent kWorkerQueue{"CPU", "WorkerQueue"};
+constexpr WaitEvent kCostlyWorkerQueue{"CPU", "CostlyWorkerQueue"};
+
 Descriptor opened(int fd) {
   if (fd < 0) {
     throw std::system_error(errno, std::generic_category(), "cannot start a worker");
@@ -94,6 +98,10 @@ void Worker::run() {
 void Worker::run_one() {
   Fiber& fiber = ready_.pop();
   const Work kind = fiber.kind();
+  if (fiber.woken_at != kNever) {
+    note_wait(kind == Work::kFresh ? kWorkerQueue : kCostlyWorkerQueue,
+              now_ - std::exchange(fiber.woken_at, kNever));
+  }
   counted_until_ = now_;
   slice_ends_at_ = fiber.worked + kTimeSlice;
   const bool ended = !fiber.resume();
@@ -125,6 +133,7 @@ void Worker::adopt(std::shared_ptr<Fiber> fiber) {
 }
 
 bool Worker::submit(Fiber& fiber) {
+  fiber.woken_at = current_ == this ? now_ : Clock::now();
   if (current_ == this) {
     ready_.push(fiber);
     return false;
@@ -238,12 +247,12 @@ void Worker::poll(int timeout_ms) {
   std::array<epoll_event, 256> events;
   const int count = epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
   CHECK(count >= 0 || errno == EINTR, "epoll_wait failed with error {}", errno);
+  last_poll_ = now_ = Clock::now();
   for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
     if (event.data.ptr != nullptr) {
       report(*static_cast<Watch*>(event.data.ptr), event.events);
     }
   }
-  last_poll_ = now_ = Clock::now();
 }
 
 }  // namespace baton::runtime

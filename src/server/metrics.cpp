@@ -7,6 +7,7 @@
 #include <vector>
 #include "runtime/heap.h"
 #include "runtime/residence.h"
+#include "runtime/wait_times.h"
 
 namespace baton::server {
 namespace {
@@ -14,6 +15,7 @@ namespace {
 using pgwire::Traffic;
 using prometheus::ClientMetric;
 using prometheus::MetricType;
+using runtime::TimeHistogram;
 
 class Families {
  public:
@@ -22,11 +24,24 @@ class Families {
     metric.gauge.value = value;
     return metric;
   }
-  void counter(const std::string& name, std::string help, double value) {
-    add(name + "_total", std::move(help), MetricType::Counter).counter.value = value;
+  ClientMetric& counter(const std::string& name, std::string help, double value) {
+    ClientMetric& metric = add(name + "_total", std::move(help), MetricType::Counter);
+    metric.counter.value = value;
+    return metric;
   }
-  ClientMetric::Histogram& histogram(const std::string& name, std::string help) {
-    return add(name, std::move(help), MetricType::Histogram).histogram;
+  ClientMetric& histogram(const std::string& name, std::string help,
+                          const TimeHistogram::Totals& times) {
+    ClientMetric& metric = add(name, std::move(help), MetricType::Histogram);
+    metric.histogram.sample_sum = static_cast<double>(times.nanoseconds) / 1e9;
+    for (std::size_t i = 0; i < times.by_bound.size(); ++i) {
+      metric.histogram.sample_count += times.by_bound[i];
+      metric.histogram.bucket.push_back(
+          {metric.histogram.sample_count,
+           i < TimeHistogram::kBoundsMicroseconds.size()
+               ? static_cast<double>(TimeHistogram::kBoundsMicroseconds[i]) / 1e6
+               : std::numeric_limits<double>::infinity()});
+    }
+    return metric;
   }
 
   std::string text() const { return prometheus::TextSerializer().Serialize(families_); }
@@ -99,15 +114,18 @@ void add_clients(Families& to, const cluster::NodeStatus& node, const Traffic::T
   to.counter("failed_logins", "Wrong users or passwords.", traffic.events[Traffic::kFailedLogin]);
   to.counter("turned_away", "Clients refused for lack of room.",
              traffic.events[Traffic::kTurnedAway]);
-  ClientMetric::Histogram& times =
-      to.histogram("request_duration_seconds", "From a request's first byte to its last reply.");
-  times.sample_sum = static_cast<double>(traffic.request_microseconds) / 1e6;
-  for (std::size_t i = 0; i < traffic.requests.size(); ++i) {
-    times.sample_count += traffic.requests[i];
-    times.bucket.push_back(
-        {times.sample_count, i < Traffic::kBoundsMicroseconds.size()
-                                 ? static_cast<double>(Traffic::kBoundsMicroseconds[i]) / 1e6
-                                 : std::numeric_limits<double>::infinity()});
+  to.histogram("request_duration_seconds", "From a request's first byte to its last reply.",
+               traffic.requests);
+}
+
+void add_waits(Families& to) {
+  for (const auto& [event, times] : runtime::wait_times()) {
+    to.histogram("wait_seconds", "How long each kind of wait has taken.", times).label = {
+        {"type", std::string(event.first)}, {"event", std::string(event.second)}};
+  }
+  for (const auto& [thread, seconds] : runtime::seconds_without_core()) {
+    to.counter("core_wait_seconds", "Time that threads were ready, but had no core.", seconds)
+        .label = {{"thread", thread}};
   }
 }
 
@@ -143,6 +161,7 @@ std::string format_metrics(const Readings& readings) {
   add_store(families, readings.status);
   add_slots(families, readings);
   add_clients(families, readings.status, readings.traffic);
+  add_waits(families);
   add_machine(families, readings);
   return families.text();
 }

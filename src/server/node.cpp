@@ -109,8 +109,7 @@ class SqlDoor : public cluster::Door {
   void set_password(const std::string& verifier) override { server_.set_password(verifier); }
   void show_replicas(std::function<Replicas()> list) override { list_replicas_ = std::move(list); }
   void describe(cluster::NodeStatus& status) override {
-    const auto requests = traffic().requests;
-    status.requests = std::reduce(requests.begin(), requests.end());
+    status.requests = traffic().requests.count();
     status.connections = server_.connection_count();
     const std::scoped_lock lock(mutex_);
     if (archiver_) {

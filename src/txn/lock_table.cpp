@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "base/error.h"
+#include "runtime/wait_event.h"
 
 namespace baton::txn {
 namespace {
@@ -346,7 +347,12 @@ void LockTable::wait(Locker& locker, const Grant& grant, const Limits& limits) {
   runtime::Task& task = runtime::Task::current();
   task.resume_interrupts();
   task.check_interrupt();
-  Deadline deadlock_check = after(kFirstDeadlockCheck);
+  const Deadline began = Clock::now();
+  const absl::Cleanup timed = [&] {
+    static constexpr runtime::WaitEvent kWait{"Lock", "AnyLock"};
+    runtime::note_wait(kWait, Clock::now() - began);
+  };
+  Deadline deadlock_check = began + kFirstDeadlockCheck;
   Courtesy courtesy;
   while (true) {
     const Deadline courtesy_step = limits.considerate ? courtesy.next_step() : kNever;

@@ -1,11 +1,14 @@
 #include "txn/replay.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "base/check.h"
 #include "base/schedule_point.h"
 #include "io/background.h"
 #include "runtime/thread.h"
+#include "runtime/wait_event.h"
 #include "tree/page_change.h"
 #include "tree/write_record.h"
 
@@ -74,6 +77,10 @@ bool Replay::await_room() {
 
 // Stops early if it must wait for a checkpoint, which needs the mutex. Returns how many it applied.
 std::size_t Replay::apply_some(std::span<const log::Record> records) {
+  const absl::Cleanup timed = [began = Clock::now()] {
+    static constexpr runtime::WaitEvent kBatch{"CPU", "ReplayBatch"};
+    runtime::note_wait(kBatch, Clock::now() - began);
+  };
   pages::Room& room = core_.forest.pool.room();
   core_.forest.pool.await_room_to_defer();
   lookahead_.start(records);

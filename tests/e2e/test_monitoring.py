@@ -104,3 +104,27 @@ def test_watch_names_the_holder_and_ends_when_nobody_reads(standalone, build):
 def test_an_idle_cluster_has_no_holder_of_the_horizon(cluster):
     cluster.psql("CREATE TABLE t AS SELECT 1 AS n; UPDATE t SET n = 2")
     wait_until(lambda: not any(node["holders"] for node in cluster.status()), "nobody is named")
+
+
+def test_the_metrics_say_what_a_commit_waited_for(start_cluster):
+    port = free_ports(3)
+    cluster = start_cluster(options=[f"--http-port={port}"])
+
+    def waited(node, kind, event, series="count"):
+        name = f'baton_wait_seconds_{series}{{type="{kind}",event="{event}"}}'
+        return metrics(port + node).get(name, 0)
+
+    with cluster.connect() as holder, cluster.connect() as waiter:
+        holder.execute("CREATE TABLE t AS SELECT 1 AS n")
+        before = waited(0, "IPC", "SyncRep"), waited(0, "IO", "WALSync")
+        for _ in range(20):
+            holder.execute("UPDATE t SET n = n + 1")
+        assert waited(0, "IPC", "SyncRep") > before[0]
+        assert waited(0, "IO", "WALSync") >= before[1] + 20
+        holder.execute("BEGIN; UPDATE t SET n = 0")
+        with pytest.raises(psycopg.errors.LockNotAvailable):
+            waiter.execute("SET lock_timeout = '300ms'; UPDATE t SET n = 1")
+    assert waited(0, "Lock", "AnyLock", "sum") >= 0.1
+    assert waited(0, "IPC", "BatchSaved") > 0 and waited(0, "CPU", "WorkerQueue") > 0
+    assert waited(1, "IO", "WALSync") > 0 and waited(1, "CPU", "ReplayBatch") > 0
+    assert 'baton_core_wait_seconds_total{thread="log writer"}' in metrics(port)
