@@ -161,7 +161,7 @@ void Conversation::flush_as_idle_time() {
 // An error just after a commit, or after what else cannot be undone, would be taken for its
 // outcome.
 void Conversation::flush_between_steps() {
-  if (session_.has_just_committed() || session_.has_untold_effect()) {
+  if (session_.ignores_cancels()) {
     ignoring_cancel([&] { flush_as_idle_time(); });
   } else {
     session_.await_held();
@@ -216,8 +216,7 @@ void Conversation::report(const SqlError& error) {
       error.state == sqlstate::kDeadlockDetected) {
     traffic_.count(Traffic::kConflict);
   }
-  session_.count_error(error);
-  session_.fail();
+  session_.fail(error);
   if (const std::optional<SqlError> instead = session_.await_error(error)) {
     write_error(channel_, sql::Severity::kError, *instead);
   }

@@ -38,7 +38,7 @@ bool interrupt_session(const Call& call, std::int32_t target, SqlError error) {
     runtime::Task::current().resume_interrupts();
     runtime::Task::current().check_interrupt();
   }
-  env.untold.note_irreversible();
+  env.replies.note_irreversible();
   return true;
 }
 

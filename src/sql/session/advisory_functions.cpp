@@ -15,7 +15,7 @@ using enum types::TypeId;
 bool take(Environment& env, const AdvisoryLock& lock, AdvisoryScope scope, WaitPolicy policy) {
   const bool is_taken = env.transaction.lock_advisory(lock, scope, policy);
   if (is_taken && scope == AdvisoryScope::kSession) {
-    env.untold.note_lock(lock);
+    env.replies.note_lock(lock);
   }
   return is_taken;
 }
@@ -35,7 +35,7 @@ bool unlock(const Call& call, const AdvisoryLock& lock) {
   Environment& env = env_of(call);
   const bool was_held = env.transaction.advisory_locks().unlock(lock);
   if (was_held) {
-    env.untold.note_irreversible();
+    env.replies.note_irreversible();
   } else {
     env.warn(SqlError(sqlstate::kWarning, "you don't own a lock of type {}",
                       lock.shared ? "ShareLock" : "ExclusiveLock"));
@@ -72,7 +72,7 @@ void add_advisory_functions(types::Registry& registry) {
   add<unlock>(registry, "pg_advisory_unlock", kBool);
   const auto unlock_all = [](const Call& call) {
     env_of(call).transaction.advisory_locks().unlock_all();
-    env_of(call).untold.note_irreversible();
+    env_of(call).replies.note_irreversible();
     return Value::of_bytes("");
   };
   registry.function("pg_advisory_unlock_all", {}, kVoid, unlock_all).varying();

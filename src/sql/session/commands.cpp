@@ -13,7 +13,7 @@ void start(Environment& env, Portal& portal, const ast::QueryPtr& /*query*/) {
 }
 
 void start(Environment& env, Portal& portal, const ast::Transaction& statement) {
-  portal.start_command(env.block.run(statement));
+  portal.start_transaction_command(env.block.run(statement));
 }
 
 void start(Environment& env, Portal& portal, const ast::Checkpoint& /*checkpoint*/) {
@@ -100,7 +100,7 @@ void start_statement(Environment& env, Portal& portal) {
   const Prepared& statement = *portal.statement();
   env.block.count_statement();
   if (!statement.is_query() && statement.statement()->as<ast::Transaction>() == nullptr) {
-    env.reveals = txn::Reveals::kContents;
+    env.replies.reveal_contents();  // It may commit before it writes a reply.
   }
   std::visit([&](const auto& node) { start(env, portal, node); }, statement.statement()->node);
 }

@@ -43,7 +43,7 @@ bool may_see_keys(Environment& env, const catalog::Catalog& catalog, const SqlEr
 }  // namespace
 
 void run_deferred_checks(Environment& env, catalog::DeferredChecks::Which which) {
-  env.reveals = txn::Reveals::kContents;
+  env.replies.reveal_contents();
   env.use_newest_catalog();
   const catalog::CatalogPtr catalog = env.catalogs.newest_catalog();
   exec::ShapeCompiler compiler(*catalog, env.functions);

@@ -50,18 +50,17 @@ std::uint64_t copy_from(Environment& env, const ast::Copy& statement,
     }
   }
   copy::Loader loader(target.table->name, std::move(columns), options, env.functions,
-                      [&] { return env.client.read_copy_data(); });
+                      [&] { return env.replies.client().read_copy_data(); });
   exec::Context context = env.execution_context(view, {});
   context.external_rows = &loader;
   context.keeps_generated = options.keep_generated;
   context.as_stored = as_stored;
 
-  const Environment::Running running(env, plan->catalog, view);
+  const StatementFrame::Running running(env.frame(), plan->catalog, view);
   exec::Execution execution(plan);
   const absl::Cleanup finish = [&] { execution.finish(); };
-  env.reveals = txn::Reveals::kContents;
   execution.start(context);
-  env.client.begin_copy_in(wire_format(options), target.columns.size());
+  env.replies.client().begin_copy_in(wire_format(options), target.columns.size());
   try {
     while (execution.next()) {
     }
@@ -81,8 +80,8 @@ std::uint64_t send_rows(Environment& env, const plan::Plan& plan, const copy::Op
     columns.push_back({column.name, column.type});
   }
   copy::Dumper dumper(columns, options, env.functions,
-                      [&](std::string_view messages) { env.client.write_copy_data(messages); });
-  env.client.begin_copy_out(wire_format(options), columns.size());
+                      [&](std::string_view messages) { env.replies.client().write_copy_data(messages); });
+  env.replies.client().begin_copy_out(wire_format(options), columns.size());
 
   std::uint64_t rows = 0;
   while (const exec::Batch batch = next()) {
@@ -90,14 +89,14 @@ std::uint64_t send_rows(Environment& env, const plan::Plan& plan, const copy::Op
     for (std::size_t row = 0; row < batch.rows; ++row) {
       dumper.add_row(batch, row);
       if (dumper.pending_bytes() >= kSendBytes) {
-        env.client.write_copy_data(dumper.take_messages());
+        env.replies.client().write_copy_data(dumper.take_messages());
       }
     }
     rows += batch.rows;
   }
   dumper.add_end();
-  env.client.write_copy_data(dumper.take_messages());
-  env.client.end_copy_out();
+  env.replies.client().write_copy_data(dumper.take_messages());
+  env.replies.client().end_copy_out();
   return rows;
 }
 
@@ -107,7 +106,7 @@ std::uint64_t copy_range(Environment& env, Prepared& whole, const ast::Copy& sta
                          const copy::Options& options) {
   const txn::View view = open_statement(env, whole);
   const plan::PlanPtr plan = whole.planned()->plan;
-  const Environment::Running running(env, plan->catalog, view);
+  const StatementFrame::Running running(env.frame(), plan->catalog, view);
   const copy::Target target =
       copy::resolve_target(statement, options, *plan->catalog, env.search_path());
   env.authority().require(*target.table, catalog::kSelect);

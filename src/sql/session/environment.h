@@ -14,12 +14,13 @@
 #include "sql/exec/execution.h"
 #include "sql/session/client.h"
 #include "sql/session/engine.h"
+#include "sql/session/held_replies.h"
 #include "sql/session/identity.h"
 #include "sql/session/portal.h"
 #include "sql/session/prepared.h"
 #include "sql/session/setting_scopes.h"
+#include "sql/session/statement_frame.h"
 #include "sql/session/transaction_block.h"
-#include "sql/session/untold_effects.h"
 #include "sql/system/host.h"
 #include "stream/slot_user.h"
 #include "txn/transaction.h"
@@ -36,44 +37,25 @@ struct Login {
 
 class Environment final : public system::Host, public catalog::SessionFacts {
  public:
-  // While it lives, functions see this view. They see the catalog until the next step, since
-  // printing a row can need it too.
-  class [[nodiscard]] Running {
-   public:
-    Running(Environment& env, const catalog::CatalogPtr& catalog, const txn::View& view)
-        : env_(env) {
-      env.use_catalog(catalog);
-      env.running_view_ = &view;
-    }
-    Running(const Running&) = delete;
-    Running& operator=(const Running&) = delete;
-    ~Running() { env_.running_view_ = nullptr; }
-
-   private:
-    Environment& env_;
-  };
-
-  Environment(Engine& shared, Client& own_client, const Login& login);
+  Environment(Engine& shared, Client& client, const Login& login);
 
   txn::View open_view(txn::Transaction::Intent intent) {
     block.mark_as_queried();
     return transaction.begin_statement(intent);
   }
-  const txn::View* running_view() const override { return running_view_; }
+  // The innermost one, and a new one inside that.
+  StatementFrame& frame() { return *frame_; }
+  StatementFrame open_frame() { return StatementFrame(frame_); }
+  const txn::View* running_view() const override { return frame_->view(); }
   // Until a query says otherwise, functions see the newest catalog.
-  void use_newest_catalog() { follows_newest_ = true; }
+  void use_newest_catalog() { frame_->use_newest_catalog(); }
   // For parameters, which are read before their statement has a view.
   void use_transactions_catalog() {
     if (transaction.isolation() == txn::Isolation::kRepeatableRead) {
       use_catalog(catalogs.catalog(open_view(txn::Transaction::Intent::kRead)));
     }
   }
-  void use_catalog(const catalog::CatalogPtr& catalog) {
-    follows_newest_ = false;
-    if (catalog_ != catalog) {
-      catalog_ = catalog;
-    }
-  }
+  void use_catalog(const catalog::CatalogPtr& catalog) { frame_->use_catalog(catalog); }
   // Catches up with changes to roles and grants.
   void refresh_identity() {
     if (identity.refresh()) [[unlikely]] {
@@ -107,11 +89,11 @@ class Environment final : public system::Host, public catalog::SessionFacts {
   void warn(const SqlError& warning);
   void notice(const SqlError& notice);
 
-  const catalog::Catalog& statement_catalog() override;
+  const catalog::Catalog& statement_catalog() override { return *frame_->catalog(catalogs); }
   catalog::Session& catalog_session() override { return catalogs; }
   const catalog::SessionFacts& facts() override { return *this; }
   void require_writable(std::string_view command) override { block.require_writable(command); }
-  void note_irreversible() override { untold.note_irreversible(); }
+  void note_irreversible() override { replies.note_irreversible(); }
 
   catalog::Oid current_role() const override { return identity.current_role(); }
   catalog::Oid session_role() const override { return identity.session_role(); }
@@ -122,9 +104,14 @@ class Environment final : public system::Host, public catalog::SessionFacts {
   std::uint64_t path_version() const { return path_version_; }  // Rises when the path changes.
   std::vector<catalog::SettingRow> all_settings() const override;
 
+ private:
+  StatementFrame* frame_ = nullptr;
+  StatementFrame outermost_frame_{frame_};
+
+ public:
   Engine& engine;
   PlanCache& plans = engine.plan_cache();
-  Client& client;
+  HeldReplies replies;
   txn::Transaction transaction;
   catalog::Session catalogs;
   Identity identity;
@@ -137,11 +124,8 @@ class Environment final : public system::Host, public catalog::SessionFacts {
   runtime::Timeout statement_timeout;
   const bool takes_replication_commands;
   stream::SlotUser slots;
-  UntoldEffects untold;
   std::unique_ptr<txn::Transaction> slot_snapshot;  // Pins a new slot's, until the next command.
   mutable std::int64_t read_slots_at = 0;  // The start of the last statement that listed them.
-  // The most that any reply since the last ReadyForQuery tells the client.
-  txn::Reveals reveals = txn::Reveals::kExistence;
 
  private:
   void apply_settings();
@@ -150,9 +134,6 @@ class Environment final : public system::Host, public catalog::SessionFacts {
 
   std::vector<std::string> search_path_;
   std::uint64_t path_version_ = 0;
-  catalog::CatalogPtr catalog_;
-  bool follows_newest_ = true;
-  const txn::View* running_view_ = nullptr;
 };
 
 inline Environment& env_of(const types::Call& call) { return call.context.host_as<Environment>(); }

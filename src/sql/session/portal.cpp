@@ -24,16 +24,24 @@ void Portal::start_query(Environment& env, const PreparedPtr& query) {
   // An insert's tag has an OID in it, which has been zero since PostgreSQL 12.
   tag_ = command == bound::Command::kInsert ? "INSERT 0" : command_name(command);
   count_ = command == bound::Command::kSelect ? Count::kRowsSent : Count::kRowsChanged;
+  reveals_ =
+      query_->plan().statement.returns_rows ? txn::Reveals::kContents : query_->plan().reveals;
   state_ = State::kStarted;
 }
 
 void Portal::start_command(std::string_view tag, std::unique_ptr<exec::RowSource> rows) {
   tag_ = tag;
   count_ = Count::kNone;
+  reveals_ = txn::Reveals::kContents;
   rows_ = std::move(rows);
   if (state_ != State::kClosed) {
     state_ = rows_ ? State::kStarted : State::kDone;
   }
+}
+
+void Portal::start_transaction_command(std::string_view tag) {
+  start_command(tag);
+  reveals_ = txn::Reveals::kExistence;
 }
 
 void Portal::start_counted(std::string_view tag, std::unique_ptr<exec::RowSource> rows) {

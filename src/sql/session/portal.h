@@ -28,12 +28,17 @@ class Portal final : public exec::RowSource {
   // How many rows it has given.
   std::uint64_t position() const { return position_; }
 
+  // What its tag tells the client, and its rows if it has any.
+  txn::Reveals reveals() const { return reveals_; }
+
   // Those that it has given, changed or copied.
   std::uint64_t rows_handled() const;
 
-  // Starting it is one of these three. A query takes `parameters`.
+  // Starting it is one of these. A query takes `parameters`.
   void start_query(Environment& env, const PreparedPtr& query);
   void start_command(std::string_view tag, std::unique_ptr<exec::RowSource> rows = nullptr);
+  // The same, for BEGIN, COMMIT and their kin, whose tags show no data.
+  void start_transaction_command(std::string_view tag);
   // The same, for a tag that ends with the number of rows.
   void start_counted(std::string_view tag, std::unique_ptr<exec::RowSource> rows);
 
@@ -81,6 +86,7 @@ class Portal final : public exec::RowSource {
   std::string tag_;
   Count count_ = Count::kNone;
   std::uint64_t rows_changed_ = 0;
+  txn::Reveals reveals_ = txn::Reveals::kContents;
 };
 
 // Shared, because a statement such as COMMIT closes the very portal that runs it.
@@ -98,13 +104,14 @@ class Portals {
   void close(std::string_view name);
   const auto& named() const { return named_; }
 
-  std::uint64_t opened() const { return opened_; }
+  std::uint64_t mark() const { return opened_; }
+  void rollback_to(std::uint64_t mark) { close_opened_after(mark); }
   // Its view and locks date from now, so it goes with any savepoint that is older.
   void note_start(Portal& portal) { portal.number_ = ++opened_; }
   void close_opened_after(std::uint64_t opened);
   void close_uncommitted() { close_opened_after(opened_before_transaction_); }
   void prepare_to_commit();
-  void end_transaction() { opened_before_transaction_ = opened_; }
+  void end_transaction(bool /*committed*/) { opened_before_transaction_ = opened_; }
 
   // Lets go of what the unnamed portal last held.
   void trim();

@@ -23,7 +23,7 @@ PreparedPtr bind_arguments(Environment& env, Portal& portal, const ast::Execute&
   }
   const txn::View view = env.open_view(txn::Transaction::Intent::kRead);
   const catalog::CatalogPtr catalog = env.catalogs.catalog(view);
-  const Environment::Running running(env, catalog, view);
+  const StatementFrame::Running running(env.frame(), catalog, view);
   portal.parameters.clear();
   for (std::size_t position = 0; position < types.size(); ++position) {
     const auto argument = exec::compile(bind_argument(*execute.arguments[position], position + 1,
@@ -115,7 +115,7 @@ void start(Environment& env, Portal& portal, const ast::Explain& explain) {
   const PreparedPtr query =
       execute != nullptr ? bind_arguments(env, portal, *execute) : portal.statement()->inner();
   const txn::View view = open_for_explain(env, *query, options.analyze);
-  const Environment::Running running(env, query->planned()->plan->catalog, view);
+  const StatementFrame::Running running(env.frame(), query->planned()->plan->catalog, view);
   auto rows = std::make_unique<StoredRows>(env.engine.workspace, 1);
   try {
     for (const std::string& line : exec::explain(

@@ -63,7 +63,7 @@ QueryRun::QueryRun(Environment& env, Prepared& query, std::span<const types::Val
                                                  : std::nullopt),
       execution_(planned_->borrow_execution()) {
   absl::Cleanup finish = [&] { execution_->finish(); };
-  const Environment::Running running(env_, plan().catalog, view_);
+  const StatementFrame::Running running(env_.frame(), plan().catalog, view_);
   execution_->start(env_.execution_context(view_, parameters));
   std::move(finish).Cancel();
 }
@@ -79,10 +79,7 @@ QueryRun::~QueryRun() {
 }
 
 exec::Batch QueryRun::next(std::size_t limit) {
-  if (plan().statement.returns_rows || plan().reveals == txn::Reveals::kContents) {
-    env_.reveals = txn::Reveals::kContents;
-  }
-  const Environment::Running running(env_, plan().catalog, view_);
+  const StatementFrame::Running running(env_.frame(), plan().catalog, view_);
   try {
     return execution_->next(limit);
   } catch (SqlError& error) {

@@ -11,13 +11,11 @@
 #include "sql/parse/replication_command.h"
 #include "sql/session/replication.h"
 #include "sql/session/slow_log.h"
-#include "txn/core.h"
 
 namespace baton::sql {
 namespace {
 
 constexpr std::size_t kLongestIdleText = 4 << 10;  // More than pg_stat_activity shows.
-constexpr Duration kLeastWait = std::chrono::seconds(1);
 
 SqlError idle_timed_out() {
   return SqlError(sqlstate::kIdleSessionTimeout,
@@ -29,11 +27,6 @@ SqlError idle_in_transaction_timed_out() {
   return SqlError(sqlstate::kIdleInTransactionSessionTimeout,
                   "terminating connection due to idle-in-transaction timeout")
       .fatal();
-}
-
-SqlError lock_timed_out() {
-  return txn::lock_timed_out().with_detail(
-      "The lock's last holder has committed, and that commit is not yet saved.");
 }
 
 SqlError in_failed_transaction() {
@@ -129,12 +122,11 @@ void Session::begin_step(const SqlText& text, Step step) {
   } else if (timer_.is_pending()) {
     timer_.mark(types::current_timestamp());
   }
-  env_.untold.begin_step();
-  reopen_replies();
+  env_.replies.begin_step();
   env_.use_newest_catalog();
   env_.block.ensure_started();
-  time_limit_ = env_.settings.values().statement_timeout;
-  env_.statement_timeout.start(time_limit_);
+  env_.replies.set_time_limit(env_.settings.values().statement_timeout);
+  env_.statement_timeout.start(env_.settings.values().statement_timeout);
   if (is_new) {
     env_.activity.update([&](ActivityReport& report) {
       report.state = "active";
@@ -146,8 +138,7 @@ void Session::begin_step(const SqlText& text, Step step) {
 }
 
 void Session::prepare_to_use_data() {
-  shows_nothing_ = false;
-  note_request();
+  env_.replies.use_data();
   runtime::Task::current().check_interrupt();
   env_.refresh_identity();
 }
@@ -174,11 +165,11 @@ void Session::run(std::string_view text) {
   auto [statements, memory, refusal] = parse_within(env_.engine.workspace, *shared_text);
   if (statements.empty() && !refusal) {
     sync();
-    env_.client.complete_empty();
+    env_.replies.client_without_data().complete_empty();
   }
   for (ast::Statement& statement : statements) {
     begin_step(shared_text, Step::kFollowing);
-    env_.client.make_room();
+    env_.replies.client_without_data().make_room();
     if (statements.size() > 1 || refusal) {
       env_.block.mark_as_script();
     }
@@ -206,10 +197,10 @@ bool Session::run_if_replication_command(std::string_view text) {
   if (command->kind == ast::ReplicationCommand::Kind::kStart) {
     env_.statement_timeout.stop();  // A stream has no end.
   }
-  held_ = Held::kFinal;
+  env_.replies.finalize_new_replies();
   const std::string_view tag = run_replication_command(env_, *command);
   sync();
-  env_.client.complete(tag);
+  env_.replies.complete(tag);
   return true;
 }
 
@@ -219,14 +210,14 @@ void Session::start(Portal& portal) {
   const ast::Statement& statement = *portal.statement()->statement();
   if (outlasts_failure(statement)) {
     if (statement.as<ast::Transaction>() == nullptr) {
-      env_.reveals = txn::Reveals::kContents;
-      await_withdrawable();
+      env_.replies.reveal_contents();
+      env_.replies.await_while_withdrawable();
     } else if (only_steers(&statement, env_.transaction)) {
-      await_withdrawable();
+      env_.replies.await_while_withdrawable();
     }
-    finalize_replies();
+    env_.replies.finalize();
   } else if (const auto* fetch = statement.as<ast::Fetch>()) {
-    moved_cursors_.insert(fetch->cursor);
+    env_.replies.note_moved_cursor(fetch->cursor);
   }
   env_.portals.note_start(portal);
   start_statement(env_, portal);
@@ -239,8 +230,7 @@ void Session::run_statement(const PreparedPtr& statement, bool is_last) {
   start(*portal);
   portal->columns = result_columns(env_, *statement);
   if (portal->columns) {
-    env_.reveals = txn::Reveals::kContents;
-    env_.client.describe_rows(*portal->columns, portal->formats);
+    env_.replies.client().describe_rows(*portal->columns, portal->formats);
   }
   const std::string tag = *send_result(*portal, 0);
   count(*portal, *statement);
@@ -258,7 +248,9 @@ void Session::count(Portal& portal, Prepared& statement) {
   timer_.finished(statement.log_entry, env_.current_role(),
                   parsed.length == 0 ? text : text.substr(parsed.offset, parsed.length),
                   portal.rows_handled(), std::exchange(portal.earlier_microseconds, 0));
-  found_nothing_ = found_nothing_ || (statement.is_query() && portal.rows_handled() == 0);
+  if (statement.is_query() && portal.rows_handled() == 0) {
+    env_.replies.find_nothing();
+  }
 }
 
 void Session::note_idle(Duration waited) {
@@ -267,29 +259,14 @@ void Session::note_idle(Duration waited) {
   idle_ += microseconds;
 }
 
-void Session::count_error(const SqlError& error) {
-  if (error.state == sqlstate::kQueryCanceled && !needs_confirmation()) {
-    round_ = {};  // It says nothing about the data.
-  }
-  if (error.state == sqlstate::kDeadlockDetected) {
-    env_.engine.usage.count(exec::Usage::kDeadlock);
-  } else if (error.state == sqlstate::kSerializationFailure && !env_.engine.store.is_primary()) {
-    env_.engine.usage.count(exec::Usage::kLostSnapshot);
-  }
-}
-
 void Session::complete(std::string_view tag) {
   if (status() == TransactionStatus::kInBlock || !env_.block.is_active()) {
     env_.slots.keep_progress();
   }
   if (env_.slots.take_news()) {
-    finalize_replies();
+    env_.replies.finalize();
   }
-  env_.client.complete(tag);
-  if (env_.block.last_commit() != completed_commit_ && replies_are_saved()) {
-    completed_commit_ = env_.block.last_commit();
-    release_replies();
-  }
+  env_.replies.complete(tag);
 }
 
 // A text that another session on this thread has prepared need not even be parsed.
@@ -325,8 +302,8 @@ void Session::prepare(std::string_view name, std::string_view text,
   prepared->analyze(env_);
   if (!name.empty()) {
     prepared->fix_columns();
-    await_withdrawable();
-    finalize_replies();
+    env_.replies.await_while_withdrawable();
+    env_.replies.finalize();
   }
   env_.statements.add(name, std::move(prepared));
 }
@@ -390,13 +367,13 @@ bool Session::execute(std::string_view portal_name, std::uint64_t max_rows) {
   const PortalPtr portal = env_.portals.get(portal_name, "portal");
   const Prepared& statement = *portal->statement();
   if (statement.statement() == nullptr) {
-    env_.client.complete_empty();
+    env_.replies.client_without_data().complete_empty();
     return true;
   }
   begin_step(statement.text(), Step::kFollowing);
   admit(statement);
   if (!portal_name.empty()) {
-    moved_cursors_.emplace(portal_name);
+    env_.replies.note_moved_cursor(portal_name);
   }
   if (portal->state() == Portal::State::kReady) {
     require_same_columns(portal->columns, result_columns(env_, statement));
@@ -423,18 +400,18 @@ bool Session::execute(std::string_view portal_name, std::uint64_t max_rows) {
 }
 
 std::optional<std::string> Session::send_result(Portal& portal, std::uint64_t max_rows) {
+  env_.replies.reveal(portal.reveals());
   std::uint64_t sent = 0;
   if (portal.columns) {
     const std::uint64_t limit =
         max_rows != 0 ? max_rows : std::numeric_limits<std::uint64_t>::max();
     const auto writers = writers_of(portal);
-    env_.reveals = txn::Reveals::kContents;
     while (sent < limit) {
       const exec::Batch batch = portal.next_for_client(std::min(limit - sent, exec::kBatchRows));
       if (!batch) {
         break;
       }
-      env_.client.send_rows(batch, writers, env_.functions);
+      env_.replies.client().send_rows(batch, writers, env_.functions);
       sent += batch.rows;
       if (sent >= exec::kBatchRows) {
         runtime::yield_point();
@@ -451,12 +428,12 @@ std::optional<std::string> Session::send_result(Portal& portal, std::uint64_t ma
 Description Session::describe_statement(std::string_view name) {
   Prepared& statement = *env_.statements.get(name);
   statement.fix_columns();
-  if (!has_just_committed()) {
-    reopen_replies();
+  if (!env_.replies.gate().has_just_committed()) {
+    env_.replies.reopen();
   }
   if (!only_steers(statement.statement(), env_.transaction)) {
-    note_request();
-    env_.reveals = txn::Reveals::kContents;
+    env_.replies.note_request();
+    env_.replies.reveal_contents();
   }
   return {statement.parameter_types(), result_columns(env_, statement)};
 }
@@ -464,19 +441,19 @@ Description Session::describe_statement(std::string_view name) {
 const Portal& Session::describe_portal(std::string_view name) {
   const Portal& portal = *env_.portals.get(name, "portal");
   if (portal.columns) {
-    env_.reveals = txn::Reveals::kContents;
+    env_.replies.reveal_contents();
   }
   return portal;
 }
 
 void Session::await_held() {
-  await_withdrawable();
+  env_.replies.await_while_withdrawable();
   env_.statement_timeout.stop();
 }
 
 void Session::close_statement(std::string_view name) {
   await_held();
-  finalize_replies();
+  env_.replies.finalize();
   env_.statements.remove(name);
 }
 
@@ -486,139 +463,26 @@ void Session::close_portal(std::string_view name) { env_.portals.close(name); }
 // not, since they hold locks and their commit waits anyway.
 void Session::sync() {
   if (status() != TransactionStatus::kIdle || env_.transaction.id() == TxnId{}) {
-    await_withdrawable();
+    env_.replies.await_while_withdrawable();
   }
   env_.block.commit_if_implicit();
-  finalize_replies();
+  env_.replies.finalize();
   env_.statement_timeout.stop();
   env_.slots.keep_progress();
 }
 
-void Session::fail() {
+void Session::fail(const SqlError& error) {
+  env_.replies.note_error(error);
+  if (error.state == sqlstate::kDeadlockDetected) {
+    env_.engine.usage.count(exec::Usage::kDeadlock);
+  } else if (error.state == sqlstate::kSerializationFailure && !env_.engine.store.is_primary()) {
+    env_.engine.usage.count(exec::Usage::kLostSnapshot);
+  }
   runtime::Task::current().resume_interrupts();
   log_if_slow(env_, idle_);
-  env_.reveals = txn::Reveals::kContents;
   env_.statement_timeout.stop();
   env_.block.fail();
   env_.slots.discard_progress();
-}
-
-// The statement's own time may be up, so its error gets some more. A statement that is cancelled
-// after it took a lock loses its replies, so that the lock can be given back.
-std::optional<SqlError> Session::await_error(const SqlError& error) {
-  const bool is_cancel = error.state == sqlstate::kQueryCanceled;
-  std::optional<SqlError> instead;
-  if (is_cancel && can_withdraw() && env_.untold.has_lock_of_last_step()) {
-    withdraw_replies();
-    instead = error;
-  } else if (can_withdraw() && !replies_are_saved()) {
-    if (is_cancel || time_limit_) {
-      env_.statement_timeout.start(is_cancel ? kLeastWait : std::max(*time_limit_, kLeastWait));
-    }
-    try {
-      await_saved();
-    } catch (const SqlError& interrupt) {
-      if (interrupt.ends_session) {
-        throw;
-      }
-      instead = is_cancel ? error : interrupt;
-    }
-    env_.statement_timeout.stop();
-  }
-  finalize_replies();
-  if (held_ == Held::kWithdrawn) {
-    for (const std::string& name : moved_cursors_) {
-      env_.portals.close(name);  // Or it would go on after rows that its client never had.
-    }
-  }
-  return instead;
-}
-
-void Session::reopen_replies() {
-  if (replies_are_saved()) {
-    release_replies();
-    held_ = Held::kWithdrawable;
-    moved_cursors_.clear();
-  }
-}
-
-void Session::release_replies() {
-  env_.client.release_replies();
-  env_.untold.forget();
-}
-
-// If the statement has ended, its client may have paused since, so the wait has the whole limit to
-// itself. A statement that changes the limit runs under the old one, which must not be too short
-// ever to be lifted.
-void Session::await_withdrawable() {
-  if (!can_withdraw() || replies_are_saved()) {
-    return;
-  }
-  if (time_limit_) {
-    const bool is_kept = time_limit_ == env_.settings.values().statement_timeout;
-    env_.statement_timeout.start(is_kept ? *time_limit_ : std::max(*time_limit_, kLeastWait));
-  }
-  await_saved();
-}
-
-void Session::finalize_replies() {
-  if (held_ != Held::kWithdrawn) {
-    held_ = Held::kFinal;
-  }
-}
-
-void Session::note_request() {
-  round_ = env_.engine.store.core().read_lease.next_round();
-  commit_before_round_ = env_.block.last_commit();
-}
-
-// Without contents, a reply only begins or ends a transaction, or counts changes that were made. A
-// deposed primary can never commit those, and a wait would hold their locks.
-bool Session::needs_confirmation() const {
-  return (env_.reveals == txn::Reveals::kContents || found_nothing_) &&
-         env_.block.last_commit() == commit_before_round_ &&
-         !env_.engine.store.core().read_lease.is_confirmed(round_);
-}
-
-void Session::await_confirmation() {
-  if (needs_confirmation()) {
-    env_.engine.store.core().read_lease.await_confirmation(round_);
-  }
-}
-
-void Session::await_saved() {
-  if (!replies_are_saved()) [[unlikely]] {
-    if (can_withdraw()) {
-      await_or_withdraw();
-    } else {
-      env_.transaction.await_saved(env_.reveals);
-      await_confirmation();
-    }
-  }
-  env_.untold.forget();
-}
-
-// The commit has passed its locks on, but to the client this is still the wait for them.
-void Session::await_or_withdraw() {
-  try {
-    if (!env_.transaction.is_saved(env_.reveals)) {
-      runtime::Timeout timeout(lock_timed_out);
-      timeout.start(env_.settings.values().lock_timeout);
-      env_.transaction.await_saved(env_.reveals);
-    }
-    await_confirmation();
-  } catch (const SqlError& error) {
-    if (!error.ends_session) {
-      withdraw_replies();
-    }
-    throw;
-  }
-}
-
-void Session::withdraw_replies() {
-  env_.client.withdraw_replies();
-  env_.untold.undo(env_.transaction.advisory_locks());
-  held_ = Held::kWithdrawn;
 }
 
 void Session::report_settings(absl::FunctionRef<void(std::string_view, std::string_view)> report) {
@@ -676,13 +540,8 @@ void Session::begin_idle() {
 void Session::end_idle() {
   idle_timeout_.stop();
   idle_in_transaction_timeout_.stop();
-  env_.reveals = txn::Reveals::kExistence;
-  found_nothing_ = false;
-  completed_commit_ = env_.block.last_commit();
-  shows_nothing_ = true;
-  env_.block.begin_exchange();
-  reopen_replies();
-  time_limit_ = env_.settings.values().statement_timeout;
+  env_.replies.begin_exchange();
+  env_.replies.set_time_limit(env_.settings.values().statement_timeout);
   runtime::Task::current().discard_interrupt();
 }
 

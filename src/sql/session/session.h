@@ -10,7 +10,6 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
-#include <set>
 #include <span>
 #include <string_view>
 
@@ -19,7 +18,6 @@
 #include "sql/session/environment.h"
 #include "sql/session/foresight.h"
 #include "sql/session/portal.h"
-#include "txn/read_lease.h"
 
 namespace baton::sql {
 
@@ -61,8 +59,7 @@ class Session {
   // Commits an implicit transaction.
   void sync();
   // Rolls back, or leaves an explicit transaction failed.
-  void fail();
-  void count_error(const SqlError& error);
+  void fail(const SqlError& error);
   // Call after waiting for the client between two steps, so that no statement is charged for that.
   void note_idle(Duration waited);
 
@@ -77,24 +74,18 @@ class Session {
   // The text that an error's offset refers to.
   std::string_view query_text() const { return text_ ? *text_ : std::string_view(); }
 
-  bool has_just_committed() const { return env_.block.has_just_committed(); }
+  // Whether a cancel must be ignored while replies are sent between two steps.
+  bool ignores_cancels() const { return env_.replies.gate().ignores_cancels(); }
   // Whether something cannot be taken back, and the reply that tells of it has not gone.
-  bool has_untold_effect() const { return !env_.untold.can_be_undone(); }
+  bool has_untold_effect() const { return env_.replies.gate().has_untold_effect(); }
 
-  // Waits until every commit that the client's unsent replies depend on is saved, and until a voter
-  // has confirmed that this primary was not deposed before they were asked for. If failing
-  // would undo all that they tell of, a cancel or a timeout withdraws them.
-  void await_saved();
-  // That wait between steps, where the statement's timeout must be started for it.
+  // As in HeldReplies. The second is for a wait between steps.
+  void await_saved() { env_.replies.await(); }
   void await_held();
-  // The same wait for the error that fail() was called for, once the client has been given it. If
-  // that is withdrawn, returns the one to give instead.
-  std::optional<SqlError> await_error(const SqlError& error);
-  bool replies_are_saved() const {
-    return held_ == Held::kWithdrawn ||
-           (shows_nothing_ && env_.reveals != txn::Reveals::kContents) ||
-           (env_.transaction.is_saved(env_.reveals) && !needs_confirmation());
+  std::optional<SqlError> await_error(const SqlError& error) {
+    return env_.replies.await_error(error);
   }
+  bool replies_are_saved() const { return env_.replies.may_leave(); }
 
   // Lists the settings that the client must be told of, which at first is all that are reported.
   void report_settings(absl::FunctionRef<void(std::string_view, std::string_view)> report);
@@ -106,12 +97,6 @@ class Session {
  private:
   // A following step shares its start time with the one before, if their text is the same.
   enum class Step : bool { kNew, kFollowing };
-  // What may become of the replies that wait for another session's commit.
-  enum class Held : std::uint8_t {
-    kFinal,         // They tell of something that failing would not undo.
-    kWithdrawable,  // An error may take their place.
-    kWithdrawn,     // It has, and shows nothing of that commit.
-  };
 
   void begin_step(const SqlText& text, Step step = Step::kNew);
   PreparedPtr read_statement(std::string_view text, std::span<const types::TypeId> types);
@@ -123,16 +108,6 @@ class Session {
   // Returns the command tag, or nothing if rows are left.
   std::optional<std::string> send_result(Portal& portal, std::uint64_t max_rows);
   void complete(std::string_view tag);
-  void reopen_replies();
-  void release_replies();
-  bool can_withdraw() const { return held_ == Held::kWithdrawable && env_.untold.can_be_undone(); }
-  void await_or_withdraw();
-  void withdraw_replies();
-  void await_withdrawable();
-  void finalize_replies();
-  void note_request();
-  bool needs_confirmation() const;
-  void await_confirmation();
   void count(Portal& portal, Prepared& statement);
 
   Environment env_;
@@ -147,16 +122,6 @@ class Session {
   SettingsPtr reported_settings_;
   bool reported_standby_ = false;
   Lsn reported_commit_{};
-  Lsn completed_commit_{};
-  Held held_ = Held::kFinal;
-  bool shows_nothing_ = false;  // Since the session was idle, it has only steered a transaction.
-  std::set<std::string, std::less<>> moved_cursors_;  // By the replies that are held.
-  std::optional<Duration> time_limit_;                // As the last step or exchange began.
-
-  // Of the newest request. A commit that is saved after it has come is as good as that round.
-  txn::ReadLease::Round round_{};
-  Lsn commit_before_round_{};
-  bool found_nothing_ = false;  // Since the session was idle, a change has had no row to make.
 };
 
 }  // namespace baton::sql

@@ -43,8 +43,8 @@ class SettingScopes {
   const Settings& at_login() const { return *at_login_; }
   void reset_all() { restore({at_login_, at_login_}); }
 
-  // For savepoints.
-  const State& state() const { return state_; }
+  State mark() const { return state_; }
+  void rollback_to(const State& mark) { restore(mark); }
   void restore(State state) {
     if (!after_rollback_) {
       after_rollback_ = state_.current;

@@ -102,7 +102,7 @@ ddl::Context ddl_context(Environment& env) {
                        [&env](const catalog::CatalogPtr& catalog, const txn::View& view,
                               const std::function<void()>& run) {
                          const absl::Cleanup back = [&] { env.use_newest_catalog(); };
-                         const Environment::Running running(env, catalog, view);
+                         const StatementFrame::Running running(env.frame(), catalog, view);
                          run();
                        }};
   context.is_restoring = is_superuser && env.settings.current()->find("baton.restoring") == "on";

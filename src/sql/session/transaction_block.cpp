@@ -25,6 +25,12 @@ SqlError too_late(std::string_view message) {
   return {sqlstate::kActiveSqlTransaction, "{}", message};
 }
 
+void warn_of_state(Environment& env, const SqlError& warning) {
+  if (env.settings.values().show_warnings) {
+    env.replies.client_without_data().notify(Severity::kWarning, warning);
+  }
+}
+
 // READ UNCOMMITTED is READ COMMITTED, as in PostgreSQL. SERIALIZABLE orders a transaction only
 // among serializable writers. There are none, so a snapshot gives a reader all that it promises.
 txn::Isolation engine_isolation(Isolation isolation) {
@@ -34,7 +40,9 @@ txn::Isolation engine_isolation(Isolation isolation) {
 
 }  // namespace
 
-TransactionBlock::TransactionBlock(Environment& env) : env_(env), timeout_(transaction_timed_out) {}
+TransactionBlock::TransactionBlock(Environment& env) : env_(env),
+      parts_(env.portals, {env.transaction}, {env.catalogs}, env.settings),
+      timeout_(transaction_timed_out) {}
 
 TransactionBlock::Modes TransactionBlock::default_modes() const {
   const SettingValues& settings = env_.settings.values();
@@ -81,8 +89,9 @@ void TransactionBlock::commit() {
   env_.statement_timeout.stop();
   timeout_.stop();
   const Lsn position = env_.transaction.commit();
-  last_commit_ = std::max(last_commit_, env_.engine.store.log().numbering().number_of(position));
-  just_committed_ = true;
+  const Lsn number = env_.engine.store.log().numbering().number_of(position);
+  env_.replies.note_commit(number > last_commit_);
+  last_commit_ = std::max(last_commit_, number);
   ended(true);
 }
 
@@ -99,9 +108,7 @@ void TransactionBlock::ended(bool committed) {
   active_ = false;
   savepoints_.clear();
   timeout_.stop();
-  env_.catalogs.end_transaction();
-  env_.portals.end_transaction();
-  env_.settings.end_transaction(committed);
+  parts_.end_transaction(committed);
 }
 
 void TransactionBlock::commit_if_implicit() {
@@ -127,7 +134,7 @@ std::string_view TransactionBlock::run(const ast::Transaction& statement) {
     case Kind::kBegin:
     case Kind::kStart:
       if (status_ == TransactionStatus::kInBlock) {
-        env_.warn(too_late("there is already a transaction in progress"));
+        warn_of_state(env_, too_late("there is already a transaction in progress"));
       }
       // A script that goes on after the refusal must not find itself in autocommit.
       if (is_serializable_writer(statement.modes)) {
@@ -165,7 +172,7 @@ std::string_view TransactionBlock::end_block(const ast::Transaction& statement) 
     if (statement.chain) {
       throw outside_block(fmt::format("{} AND CHAIN", tag));
     }
-    env_.warn(SqlError(sqlstate::kNoActiveSqlTransaction, "there is no transaction in progress"));
+    warn_of_state(env_, SqlError(sqlstate::kNoActiveSqlTransaction, "there is no transaction in progress"));
   }
   commits ? commit() : rollback();
   status_ = statement.chain ? TransactionStatus::kInBlock : TransactionStatus::kIdle;
@@ -231,8 +238,7 @@ void TransactionBlock::add_savepoint(const std::string& name) {
     throw SqlError(sqlstate::kProgramLimitExceeded, "cannot have more than {} savepoints",
                    kMaxSavepoints);
   }
-  savepoints_.push_back({name, env_.transaction.savepoint(), env_.settings.state(),
-                         env_.portals.opened(), modes_.read_only, env_.catalogs.deferred().mark()});
+  savepoints_.push_back({name, parts_.mark(), modes_.read_only});
 }
 
 std::vector<TransactionBlock::Savepoint>::iterator TransactionBlock::find_savepoint(
@@ -251,11 +257,7 @@ std::vector<TransactionBlock::Savepoint>::iterator TransactionBlock::find_savepo
 
 void TransactionBlock::undo_to_last_savepoint() {
   const Savepoint& savepoint = savepoints_.back();
-  env_.portals.close_opened_after(savepoint.portals);
-  env_.transaction.rollback_to(savepoint.position);
-  env_.catalogs.rolled_back_to_savepoint();
-  env_.catalogs.deferred().rollback_to(savepoint.checks);
-  env_.settings.restore(savepoint.settings);
+  parts_.rollback_to(savepoint.parts);
   modes_.read_only = savepoint.read_only;
 }
 

@@ -8,11 +8,9 @@
 #include <string_view>
 #include <vector>
 
-#include "catalog/deferred_checks.h"
 #include "runtime/task.h"
 #include "sql/ast/statement.h"
-#include "sql/session/setting_scopes.h"
-#include "txn/transaction.h"
+#include "sql/session/transaction_parts.h"
 
 namespace baton::sql {
 
@@ -33,13 +31,8 @@ class TransactionBlock {
   // Of this session's last commit that wrote anything.
   Lsn last_commit() const { return last_commit_; }
 
-  // Whether the last step ended with a commit.
-  bool has_just_committed() const { return just_committed_; }
-  void begin_exchange() { just_committed_ = false; }
-
   // Call as each step begins. Starts an implicit transaction if none is open.
   void ensure_started() {
-    just_committed_ = false;
     if (!active_ && status_ == TransactionStatus::kIdle) {
       start(default_modes());
     }
@@ -75,11 +68,8 @@ class TransactionBlock {
   };
   struct Savepoint {
     std::string name;
-    txn::Savepoint position;
-    SettingScopes::State settings;
-    std::uint64_t portals;  // How many had been opened.
+    TransactionParts::Mark parts;
     bool read_only;
-    catalog::DeferredChecks::Mark checks;
   };
 
   Modes default_modes() const;
@@ -97,11 +87,11 @@ class TransactionBlock {
   void undo_to_last_savepoint();
 
   Environment& env_;
+  TransactionParts parts_;
   TransactionStatus status_ = TransactionStatus::kIdle;
   bool active_ = false;  // A failed block with no savepoint has already been rolled back.
   bool in_script_ = false;
   bool queried_ = false;
-  bool just_committed_ = false;
   std::uint64_t statements_ = 0;
   Modes modes_;
   std::vector<Savepoint> savepoints_;
