@@ -1,10 +1,10 @@
 #include "sql/session/engine.h"
 
-#include "sql/session/activity_tables.h"
-#include "sql/session/all_functions.h"
-#include "sql/session/settings_table.h"
-#include "sql/session/status_tables.h"
-#include "sql/session/usage_tables.h"
+#include "sql/session/functions/all_functions.h"
+#include "sql/session/views/activity_tables.h"
+#include "sql/session/views/settings_table.h"
+#include "sql/session/views/status_tables.h"
+#include "sql/session/views/usage_tables.h"
 #include "sql/system/system_tables.h"
 #include "types/context.h"
 

@@ -71,9 +71,9 @@ std::string on_or_off(bool value) { return value ? "on" : "off"; }
 
 std::string to_text(Lsn position) { return log::format_position(position); }
 
-Environment::Environment(Engine& shared, Client& own_client, const Login& login)
+Environment::Environment(Engine& shared, Client& client, const Login& login)
     : engine(shared),
-      client(own_client),
+      replies(*this, client),
       transaction(engine.store, holder_name(login.pid)),
       catalogs(engine.catalogs, transaction),
       identity(catalogs, login.user, engine.options.database),
@@ -161,7 +161,7 @@ void Environment::hide_unreadable(SqlError& error, const plan::Plan& plan) const
 
 BindContext Environment::bind_context(const catalog::CatalogPtr& catalog) {
   use_catalog(catalog);
-  return {*catalog_, search_path_, functions};
+  return {statement_catalog(), search_path_, functions};
 }
 
 exec::Context Environment::execution_context(const txn::View& view,
@@ -175,13 +175,6 @@ exec::Context Environment::execution_context(const txn::View& view,
           settings.values().parallelism,
           nullptr,
           &engine.usage};
-}
-
-const catalog::Catalog& Environment::statement_catalog() {
-  if (follows_newest_) {
-    catalog_ = catalogs.newest_catalog();
-  }
-  return *catalog_;
 }
 
 std::optional<std::string> Environment::show(std::string_view name) const {
@@ -287,13 +280,13 @@ void Environment::require_replication(std::string_view action) {
 
 void Environment::warn(const SqlError& warning) {
   if (settings.values().show_warnings) {
-    client.notify(Severity::kWarning, warning);
+    replies.client().notify(Severity::kWarning, warning);
   }
 }
 
 void Environment::notice(const SqlError& notice) {
   if (settings.values().show_notices) {
-    client.notify(Severity::kNotice, notice);
+    replies.client().notify(Severity::kNotice, notice);
   }
 }
 

@@ -1,11 +1,12 @@
-// The one way from a session to its client. It tells a ReplyGate what happens, and does the waiting,
-// releasing and withdrawing that the gate asks for.
+// The one way from a session to its client. It tells a ReplyGate what happens, and does the
+// waiting, releasing and withdrawing that the gate asks for.
 //
 // Invariant: whatever is written counts as showing the contents of rows, except by the two calls
 // that say otherwise. So a new kind of reply cannot show an unsaved commit by an oversight.
 //
-// Invariant: an error that takes the place of replies leaves nothing behind that no rollback undoes.
-// Advisory locks that they took are given back. Other effects keep them from being withdrawn.
+// Invariant: an error that takes the place of replies leaves nothing behind that no rollback
+// undoes. Advisory locks that they took are given back. Other effects keep them from being
+// withdrawn.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

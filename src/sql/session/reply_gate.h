@@ -1,9 +1,9 @@
 // Decides what becomes of the replies that a session has written and not yet sent. It does no I/O:
 // events go in, and out comes what the replies need and what to do about it (held_replies.h).
 //
-// Locks pass on before a commit is saved. Say that A's commit is appended, and B then reads A's row.
-// B's reply must wait until A's commit is saved. If B is cancelled meanwhile, an error may take the
-// reply's place, but only if failing undoes all that the reply told of.
+// Locks pass on before a commit is saved. Say that A's commit is appended, and B then reads A's
+// row. B's reply must wait until A's commit is saved. If B is cancelled meanwhile, an error may
+// take the reply's place, but only if failing undoes all that the reply told of.
 //
 // Invariants:
 // - Replies leave only once their needs are met.
@@ -116,7 +116,8 @@ class ReplyGate {
   bool can_withdraw() const { return held_ == Held::kWithdrawable && !is_irreversible_; }
 
   Held held_ = Held::kFinal;
-  txn::Reveals reveals_ = txn::Reveals::kExistence;  // The most that any reply of the exchange tells.
+  txn::Reveals reveals_ =
+      txn::Reveals::kExistence;  // The most that any reply of the exchange tells.
   bool only_steered_ = false;
   bool found_nothing_ = false;
   bool committed_since_request_ = false;

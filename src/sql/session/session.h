@@ -14,7 +14,7 @@
 #include <string_view>
 
 #include "sql/session/client.h"
-#include "sql/session/commands.h"
+#include "sql/session/commands/commands.h"
 #include "sql/session/environment.h"
 #include "sql/session/foresight.h"
 #include "sql/session/portal.h"

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "sql/session/commands.h"
+#include "sql/session/commands/commands.h"
 
 namespace baton::sql {
 namespace {
@@ -40,7 +40,8 @@ txn::Isolation engine_isolation(Isolation isolation) {
 
 }  // namespace
 
-TransactionBlock::TransactionBlock(Environment& env) : env_(env),
+TransactionBlock::TransactionBlock(Environment& env)
+    : env_(env),
       parts_(env.portals, {env.transaction}, {env.catalogs}, env.settings),
       timeout_(transaction_timed_out) {}
 
@@ -172,7 +173,8 @@ std::string_view TransactionBlock::end_block(const ast::Transaction& statement) 
     if (statement.chain) {
       throw outside_block(fmt::format("{} AND CHAIN", tag));
     }
-    warn_of_state(env_, SqlError(sqlstate::kNoActiveSqlTransaction, "there is no transaction in progress"));
+    warn_of_state(
+        env_, SqlError(sqlstate::kNoActiveSqlTransaction, "there is no transaction in progress"));
   }
   commits ? commit() : rollback();
   status_ = statement.chain ? TransactionStatus::kInBlock : TransactionStatus::kIdle;

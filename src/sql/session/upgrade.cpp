@@ -6,7 +6,7 @@
 #include "io/waiting_disk.h"
 #include "sql/ddl/edit.h"
 #include "sql/ddl/upgrade.h"
-#include "sql/session/commands.h"
+#include "sql/session/commands/commands.h"
 #include "sql/session/environment.h"
 
 namespace baton::sql {

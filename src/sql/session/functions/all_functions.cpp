@@ -1,9 +1,9 @@
-#include "sql/session/all_functions.h"
+#include "sql/session/functions/all_functions.h"
 
-#include "sql/session/activity_tables.h"
-#include "sql/session/check_functions.h"
-#include "sql/session/functions.h"
-#include "sql/session/table_ranges.h"
+#include "sql/session/functions/check_functions.h"
+#include "sql/session/functions/functions.h"
+#include "sql/session/functions/table_ranges.h"
+#include "sql/session/views/activity_tables.h"
 #include "sql/system/host.h"
 
 namespace baton::sql {

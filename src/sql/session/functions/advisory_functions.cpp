@@ -1,6 +1,6 @@
 // pg_advisory_lock and its kin.
 #include "sql/session/environment.h"
-#include "sql/session/functions.h"
+#include "sql/session/functions/functions.h"
 
 namespace baton::sql {
 namespace {

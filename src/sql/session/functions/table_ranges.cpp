@@ -1,4 +1,4 @@
-#include "sql/session/table_ranges.h"
+#include "sql/session/functions/table_ranges.h"
 
 #include <algorithm>
 #include <cmath>

@@ -63,7 +63,7 @@ void advance(Row row, RowList& rows) {
   }
   changes.confirm(target);
   changes.claim().release();
-  env.untold.note_irreversible();
+  env.replies.note_irreversible();
   rows.add(row[0]);
   rows.add(value_of(numbering.number_of(changes.claim().slot().confirmed)));
 }
@@ -182,7 +182,7 @@ void add_slot_functions(types::Registry& registry) {
                 [](const Call& call, std::string_view name) {
                   env_of(call).require_replication("use replication slots");
                   env_of(call).slots.drop(std::string(name), false);
-                  env_of(call).untold.note_irreversible();
+                  env_of(call).replies.note_irreversible();
                   return Value::of_bytes("");
                 })
       .varying();

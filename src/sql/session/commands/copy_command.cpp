@@ -5,8 +5,8 @@
 #include "sql/copy/dumper.h"
 #include "sql/copy/loader.h"
 #include "sql/copy/target.h"
-#include "sql/session/commands.h"
-#include "sql/session/table_ranges.h"
+#include "sql/session/commands/commands.h"
+#include "sql/session/functions/table_ranges.h"
 #include "types/json/json.h"
 
 namespace baton::sql {
@@ -79,8 +79,9 @@ std::uint64_t send_rows(Environment& env, const plan::Plan& plan, const copy::Op
   for (const bound::OutputColumn& column : plan.statement.output) {
     columns.push_back({column.name, column.type});
   }
-  copy::Dumper dumper(columns, options, env.functions,
-                      [&](std::string_view messages) { env.replies.client().write_copy_data(messages); });
+  copy::Dumper dumper(columns, options, env.functions, [&](std::string_view messages) {
+    env.replies.client().write_copy_data(messages);
+  });
   env.replies.client().begin_copy_out(wire_format(options), columns.size());
 
   std::uint64_t rows = 0;

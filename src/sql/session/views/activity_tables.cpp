@@ -1,4 +1,4 @@
-#include "sql/session/activity_tables.h"
+#include "sql/session/views/activity_tables.h"
 
 #include <algorithm>
 #include <array>

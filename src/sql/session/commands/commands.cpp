@@ -1,4 +1,4 @@
-#include "sql/session/commands.h"
+#include "sql/session/commands/commands.h"
 
 #include <array>
 #include <variant>

@@ -4,7 +4,7 @@
 
 #include "runtime/task.h"
 #include "sql/session/environment.h"
-#include "sql/session/functions.h"
+#include "sql/session/functions/functions.h"
 #include "stream/logical_message.h"
 #include "txn/core.h"
 #include "txn/id_jumps.h"
@@ -84,7 +84,7 @@ std::uint64_t emit_message(const Call& call, bool transactional, std::string_vie
   txn::Transaction own(store, holder_name(env.activity.report().pid));
   own.log_message(message.encode());
   const Lsn position = own.commit();
-  env.untold.note_irreversible();
+  env.replies.note_irreversible();
   return raw(numbering.number_of(position));
 }
 

@@ -4,7 +4,7 @@
 #include <absl/strings/ascii.h>
 
 #include "runtime/wait_event.h"
-#include "sql/session/commands.h"
+#include "sql/session/commands/commands.h"
 #include "sql/session/stored_rows.h"
 
 namespace baton::sql {

@@ -7,7 +7,7 @@
 
 #include "sql/bind/definition.h"
 #include "sql/ddl/ddl.h"
-#include "sql/session/commands.h"
+#include "sql/session/commands/commands.h"
 
 namespace baton::sql {
 namespace {

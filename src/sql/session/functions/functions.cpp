@@ -1,4 +1,4 @@
-#include "sql/session/functions.h"
+#include "sql/session/functions/functions.h"
 
 #include <algorithm>
 

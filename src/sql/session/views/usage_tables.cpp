@@ -1,4 +1,4 @@
-#include "sql/session/usage_tables.h"
+#include "sql/session/views/usage_tables.h"
 
 #include <algorithm>
 #include <cmath>

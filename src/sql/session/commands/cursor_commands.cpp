@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "sql/session/commands.h"
+#include "sql/session/commands/commands.h"
 
 namespace baton::sql {
 namespace {

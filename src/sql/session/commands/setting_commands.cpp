@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "sql/ddl/upgrade.h"
-#include "sql/session/commands.h"
+#include "sql/session/commands/commands.h"
 #include "sql/session/stored_rows.h"
 
 namespace baton::sql {

@@ -1,6 +1,6 @@
 // SET CONSTRAINTS, and the checks that wait for it or for the commit.
 #include "sql/exec/row_expression.h"
-#include "sql/session/commands.h"
+#include "sql/session/commands/commands.h"
 #include "sql/system/constraint_list.h"
 
 namespace baton::sql {

@@ -4,7 +4,7 @@
 #include "sql/bound/walk.h"
 #include "sql/ddl/catalog_room.h"
 #include "sql/roles/statements.h"
-#include "sql/session/commands.h"
+#include "sql/session/commands/commands.h"
 
 namespace baton::sql {
 namespace {

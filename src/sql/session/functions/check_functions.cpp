@@ -1,4 +1,4 @@
-#include "sql/session/check_functions.h"
+#include "sql/session/functions/check_functions.h"
 
 #include "sql/check/page_check.h"
 #include "sql/check/table_check.h"

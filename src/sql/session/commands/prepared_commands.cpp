@@ -2,7 +2,7 @@
 #include <absl/strings/ascii.h>
 
 #include "sql/exec/row_expression.h"
-#include "sql/session/commands.h"
+#include "sql/session/commands/commands.h"
 #include "sql/session/stored_rows.h"
 
 namespace baton::sql {

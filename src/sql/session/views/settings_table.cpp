@@ -1,4 +1,4 @@
-#include "sql/session/settings_table.h"
+#include "sql/session/views/settings_table.h"
 
 #include "sql/session/environment.h"
 #include "sql/system/row_builder.h"

@@ -1,4 +1,4 @@
-#include "sql/session/status_tables.h"
+#include "sql/session/views/status_tables.h"
 
 #include <array>
 

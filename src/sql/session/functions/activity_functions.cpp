@@ -1,9 +1,9 @@
 // The functions that look at other sessions, and interrupt them.
 #include <algorithm>
 
-#include "sql/session/activity_tables.h"
 #include "sql/session/environment.h"
-#include "sql/session/usage_tables.h"
+#include "sql/session/views/activity_tables.h"
+#include "sql/session/views/usage_tables.h"
 #include "types/array.h"
 
 namespace baton::sql {

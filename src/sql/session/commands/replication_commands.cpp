@@ -22,8 +22,8 @@ void send_row(Environment& env, const std::vector<Field>& fields) {
     values.push_back(&field.value);
     writers.push_back(types::codec_of(field.type).write_text);
   }
-  env.client.describe_rows(columns, {});
-  env.client.send_rows({1, values.data()}, writers, env.functions);
+  env.replies.client().describe_rows(columns, {});
+  env.replies.client().send_rows({1, values.data()}, writers, env.functions);
 }
 
 // A saved position means the same after any failover, so there is only ever one timeline.
@@ -95,9 +95,9 @@ void start_streaming(Environment& env, const ast::ReplicationCommand& command) {
       types::from_text(command.position, TypeId::kLsn, env.functions).as_int())};
   const stream::StreamRequest request = make_request(env, command.slot, start, command.options);
   env.block.commit_if_implicit();
-  env.client.send_changes(env.slots, request, env.functions,
-                          [&] { env.require_replication("stream changes"); });
-  env.client.complete("COPY 0");
+  env.replies.client().send_changes(env.slots, request, env.functions,
+                                    [&] { env.require_replication("stream changes"); });
+  env.replies.client().complete("COPY 0");
 }
 
 }  // namespace
@@ -114,7 +114,7 @@ std::string_view run_replication_command(Environment& env, const ast::Replicatio
       return "CREATE_REPLICATION_SLOT";
     case Kind::kDropSlot:
       env.slots.drop(command.slot, command.wait);
-      env.untold.note_irreversible();
+      env.replies.note_irreversible();
       return "DROP_REPLICATION_SLOT";
     case Kind::kStart:
       break;
@@ -136,7 +136,7 @@ Lsn create_slot(Environment& env, const std::string& name, std::string_view plug
         "cannot create logical replication slot in transaction that has performed writes");
   }
   const Lsn start = env.slots.create(name, temporary, env.transaction, take_snapshot);
-  env.untold.note_irreversible();
+  env.replies.note_irreversible();
   return env.engine.store.log().numbering().number_of(start);
 }
 
