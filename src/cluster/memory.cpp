@@ -4,8 +4,8 @@
 
 #include "base/crypto.h"
 #include "base/error.h"
+#include "cluster/checked_json.h"
 #include "cluster/json.h"
-#include "cluster/private_file.h"
 
 namespace baton::cluster {
 
@@ -18,7 +18,6 @@ namespace {
 namespace fs = std::filesystem;
 using nlohmann::json;
 
-constexpr int kMemoryFormat = 1;
 constexpr const char* kMemoryFile = "membership";
 constexpr const char* kReplacedFile = "replaced";
 
@@ -30,7 +29,7 @@ SqlError replaced(const fs::path& dir, const std::string& why) {
 Recollection recollect(const fs::path& file, bool bound) {
   try {
     if (bound && fs::exists(file)) {
-      return json::parse(read_private_file(file));
+      return read_checked_json(file);
     }
   } catch (const json::exception&) {
     spdlog::warn("{} is damaged, and is made again", file.string());
@@ -41,9 +40,8 @@ Recollection recollect(const fs::path& file, bool bound) {
 }
 
 void write_if_possible(const fs::path& file, json contents) {
-  contents["format"] = kMemoryFormat;
   try {
-    write_private_file(file, contents.dump());
+    write_checked_json(file, std::move(contents));
   } catch (const SqlError& error) {
     spdlog::warn("a restart will forget what this node has learnt: {}", error.message);
   }
