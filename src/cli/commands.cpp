@@ -228,7 +228,8 @@ void add_backup(CLI::App& app) {
   auto options = std::make_shared<PointInTime>();
   const auto add = [&](const char* name, const char* what) -> CLI::App& {
     CLI::App& command = *group.add_subcommand(name, what);
-    command.add_option("-f,--folder", options->vault, "Where backups and log are kept")->required();
+    command.add_option("-f,--folder", options->vault.location, "Where backups and log are kept")
+        ->required();
     return command;
   };
   auto choice = std::make_shared<ClusterChoice>();

@@ -1,9 +1,11 @@
-// A copy of a node's folder for an operator, followed by what a restore must know of it.
-// Both ends block on the disk.
+// The chunks of a copy of a node's folder (pages/folder_copy.h), for one who stores them as they
+// are, followed by what a restore must know of it. Both ends block.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
-#include <filesystem>
+#include <string_view>
 
 #include "replication/channel.h"
 #include "txn/store.h"
@@ -21,7 +23,7 @@ struct BackupFacts {
 };
 
 void send_backup(txn::Store& store, Channel& channel);
-// The folder is whole and durable on return.
-BackupFacts receive_backup(Channel& channel, const std::filesystem::path& folder);
+// Throws runtime::NetworkError, or SqlError if the node cannot be copied.
+BackupFacts receive_backup(Channel& channel, absl::FunctionRef<void(std::string_view)> take_chunk);
 
 }  // namespace baton::replication

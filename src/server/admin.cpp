@@ -63,12 +63,12 @@ std::string switchover(const Config& config, const std::string& target) {
 void found_cluster(const Config& config) { registry_of(config).create(); }
 
 replication::BackupFacts fetch_backup(const Config& config, const std::string& node,
-                                      const std::filesystem::path& folder) {
+                                      absl::FunctionRef<void(std::string_view)> take_chunk) {
   const Member source = config.cluster ? read_registry(config).members.at(node) : member_of(config);
   const Deadline deadline = after(replication::kPatience);
   replication::Channel channel(runtime::Socket::connect({source.host, source.peer_port}, deadline));
   cluster::place_call(channel, peer_secret(config), {.purpose = Purpose::kBackup}, deadline);
-  return replication::receive_backup(channel, folder);
+  return replication::receive_backup(channel, take_chunk);
 }
 
 void forget(const Config& config, const std::string& name) {

@@ -220,7 +220,9 @@ Config from_toml(toml::table table, const fs::path& folder) {
   const bool named = top.has("name");
   top.text("name", config.name);
   top.path("data_dir", config.data_dir, folder);
-  top.path("archive_dir", config.archive_dir, folder);
+  fs::path archive_dir;
+  top.path("archive_dir", archive_dir, folder);
+  config.archive.location = archive_dir;
   top.text("host", config.host);
   top.number("port", config.port);
   top.number("peer_port", config.peer_port);
@@ -279,7 +281,7 @@ toml::array to_toml(const std::vector<std::string>& items) {
 void validate(const Config& config) {
   require_name(config.name, "name");
   require(!config.data_dir.empty(), "data_dir", "the folder to keep data in");
-  require(config.archive_dir.empty() || !config.cluster || config.cluster->page_copies == 0,
+  require(config.archive.location.empty() || !config.cluster || config.cluster->page_copies == 0,
           "archive_dir", "left out in a cluster with page servers, which has no backups");
   require(!config.host.empty(), "host", "an address or a host name");
   require(config.port != 0, "port", "from 1 to 65535");
@@ -399,8 +401,8 @@ void write_config(const Config& config, const fs::path& file) {
       table["cluster"].as_table()->insert("etcd_tls", to_toml(settings->etcd_tls, file));
     }
   }
-  if (!config.archive_dir.empty()) {
-    table.insert("archive_dir", seen_from(file, config.archive_dir));
+  if (!config.archive.location.empty()) {
+    table.insert("archive_dir", seen_from(file, config.archive.location));
   }
   if (config.page_server) {
     table.insert("page_server", true);

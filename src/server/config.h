@@ -9,6 +9,7 @@
 
 #include "cluster/settings.h"
 #include "runtime/tls.h"
+#include "server/depot/place.h"
 
 namespace baton::server {
 
@@ -19,10 +20,10 @@ inline constexpr std::uint64_t kAsTheDiskAllows = std::uint64_t{1} << 62;
 struct Config {
   std::string name = "node0";
   std::filesystem::path data_dir;  // In a file, relative to that file's folder.
-  // The same. An archive of the log allows recovery to any point since a backup. It is off because
-  // only an operator knows of a folder on other disks, and it grows until it is pruned. Set it
-  // wherever a mistake must be undone (journal/point-in-time.md).
-  std::filesystem::path archive_dir;
+  // `archive_dir`, likewise. An archive of the log allows recovery to any point since a backup. It
+  // is off because only an operator knows of a folder on other disks, and it grows until it is
+  // pruned. Set it wherever a mistake must be undone (journal/point-in-time.md).
+  Place archive;
   std::string host = "127.0.0.1";  // Listened on, and given to peers.
   std::uint16_t port = 5432;
   std::uint16_t peer_port = 0;  // For peers and operators' commands. Zero picks a free one.

@@ -81,7 +81,8 @@ std::vector<sql::ReplicaRow> replica_rows(const cluster::Door::Replicas& replica
 class SqlDoor : public cluster::Door {
  public:
   SqlDoor(const Config& config, const runtime::TlsIdentity* tls)
-      : archive_dir_(config.archive_dir),
+      : archive_(config.archive),
+        keeper_(config),
         server_({.address = {config.host, config.port},
                  .user = config.user,
                  .database = config.database,
@@ -124,7 +125,7 @@ class SqlDoor : public cluster::Door {
     server_.attach(store);
     const std::scoped_lock lock(mutex_);
     if (!archiver_) {
-      archiver_ = std::make_unique<Archiver>(store, archive_dir_);
+      archiver_ = std::make_unique<Archiver>(store, archive_, keeper_);
     }
   }
   void refuse(const std::string& reason) override { server_.refuse(reason); }
@@ -139,7 +140,8 @@ class SqlDoor : public cluster::Door {
   }
 
  private:
-  const std::filesystem::path archive_dir_;
+  const Place archive_;
+  BackupKeeper keeper_;
   std::mutex mutex_;
   std::unique_ptr<Archiver> archiver_;  // Guarded by mutex_.
   sql::Upstream find_upstream() {

@@ -12,7 +12,7 @@ namespace {
 TEST(ArchiveMemory, WritingAPieceNeedsRoomForOnlyOneCopy) {
   constexpr std::size_t kBytes = 16 << 20;
   const test::TempDir dir;
-  const server::Vault vault(dir.path());
+  const server::Vault vault({.location = dir.path()});
   vault.begin_log();
   const server::Piece piece{Lsn{7}, std::string(kBytes, 'r')};
   {

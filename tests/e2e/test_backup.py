@@ -1,5 +1,7 @@
 """Physical backups, archived log, and recovery to a point in time."""
 
+import contextlib
+import fcntl
 import os
 import random
 import re
@@ -41,6 +43,13 @@ class Vault:
 
     def pieces(self):
         return sorted((self.folder / "log").glob("?" * 16 + "-" + "?" * 16))
+
+    @contextlib.contextmanager
+    def without_backups(self):
+        """As if another were being taken, and took long."""
+        with (self.folder / "lock").open("a") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            yield
 
     def receive_from(self, cluster, more=""):
         """Starts the cluster again, with every node set to archive here."""
@@ -171,7 +180,8 @@ def test_any_missing_or_damaged_file_is_a_refusal(archived, vault, tmp_path):
     vault.run("prune", "--keep=1")
     files = [file for file in sorted(vault.folder.glob("*/**/*"))
              if file.is_file() and file.stat().st_size > 0]
-    assert len(files) >= 8
+    kinds = [file.relative_to(vault.folder).parts[0] for file in files]
+    assert kinds.count("backups") == 1 and kinds.count("parts") >= 1 and kinds.count("log") >= 4
     for file in [*files, vault.folder / "log"]:
         file.rename(aside := tmp_path / "aside")
         for _ in range(1 + aside.is_file()):
@@ -209,14 +219,15 @@ def test_a_stalled_archive_is_broken_until_the_next_backup(standalone, vault, re
     assert standalone.status()[0]["archive_backlog_bytes"] > 32 << 20
     standalone.psql("CHECKPOINT")
     assert standalone.status()[0]["archive_broken"]
-    (vault.folder / "log" / "head.new").rmdir()
-    wait_until(lambda: standalone.rows("SELECT wal_status FROM pg_replication_slots")
-               == [("reserved",)], "it has a new slot")
-    mark(standalone, 1)
-    vault.wait_for(standalone)
-    assert "the archive is broken" in standalone.status()[0]["detail"]
-    assert "lacks the log" in vault.refusal("verify")
-    assert "lacks the log" in vault.refusal("restore", "--data-dir", tmp_path / "new")
+    with vault.without_backups():
+        (vault.folder / "log" / "head.new").rmdir()
+        wait_until(lambda: standalone.rows("SELECT wal_status FROM pg_replication_slots")
+                   == [("reserved",)], "it has a new slot")
+        mark(standalone, 1)
+        vault.wait_for(standalone)
+        assert "the archive is broken" in standalone.status()[0]["detail"]
+        assert "lacks the log" in vault.refusal("verify")
+        assert "lacks the log" in vault.refusal("restore", "--data-dir", tmp_path / "new")
 
     vault.run("take", "--dir", standalone.folder)
     wait_until(lambda: not standalone.status()[0]["archive_broken"], "it is whole again")
@@ -249,11 +260,12 @@ def test_log_from_after_a_recovery_is_never_joined_to_log_that_it_gave_up(cluste
     cluster.kill(2)
     lost = mark(cluster, 1, 2)
     vault.wait_for(cluster)
-    recover_from_the_third(cluster, baton)
-    mark(cluster, 11, 12, 13)
-    vault.wait_for(cluster)
-    assert any(node["archive_broken"] for node in cluster.status())
-    assert "lacks the log" in vault.refusal("verify")
+    with vault.without_backups():
+        recover_from_the_third(cluster, baton)
+        mark(cluster, 11, 12, 13)
+        vault.wait_for(cluster)
+        assert any(node["archive_broken"] for node in cluster.status())
+        assert "lacks the log" in vault.refusal("verify")
     vault.run("take", "--dir", cluster.folder)
     mark(cluster, 14)
     vault.wait_for(cluster)
@@ -492,14 +504,15 @@ def test_an_archiver_that_cannot_write_gives_the_work_up(archived, vault):
                "another could claim the slot")
 
 
-@pytest.mark.parametrize("file", ["manifest", "data"])
+@pytest.mark.parametrize("file", ["backups/*/manifest", "parts/*"])
 def test_an_older_backup_stands_in_for_a_damaged_one(archived, vault, restore, file):
     (moment,), = archived.rows("SELECT clock_timestamp()::text")
     mark(archived, 5)
+    older = set(vault.folder.glob(file))
     vault.run("take", "--dir", archived.folder)
     mark(archived, 6)
     vault.wait_for(archived)
-    lost = max(vault.folder.glob(f"backups/*/{file}"))
+    lost, = set(vault.folder.glob(file)) - older
     shutil.rmtree(lost) if lost.is_dir() else lost.write_text("spoilt")
     assert restore("--time", moment).rows(MARKS) == marks_up_to(4)
     assert restore().rows(MARKS) == marks_up_to(6)
@@ -578,7 +591,9 @@ def test_a_restore_that_fills_its_disk_fails_without_a_crash(archived, vault, bu
     archived.psql("CREATE TABLE filler AS SELECT repeat(md5(n::text), 30) "
                   "FROM generate_series(1, 80000) n")
     vault.wait_for(archived)
-    room = sum(file.stat().st_size for file in vault.folder.glob("backups/**/*")) + (40 << 20)
+    bare = tmp_path / "bare"
+    vault.run("restore", "--data-dir", bare, "--position", archived.positions[0])
+    room = sum(file.stat().st_size for file in bare.glob("**/*")) + (40 << 20)
     (disk := tmp_path / "disk").mkdir()
     failed = subprocess.run(
         [*IN_OWN_MOUNTS, "sh", "-c",

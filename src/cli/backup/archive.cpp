@@ -79,7 +79,7 @@ void Archive::require_for(const replication::BackupFacts& backup) const {
   }
   if (backup.has_archive && end_ == Lsn{}) {
     throw SqlError(sqlstate::kUndefinedFile, "the cluster was archiving log, but {} has none",
-                   vault_.dir().string())
+                   vault_.name())
         .with_hint(fmt::format("To restore the backup alone, give its position, {}.",
                                log::format_position(backup.end)));
   }

@@ -11,16 +11,16 @@ namespace baton::cli {
 
 // From the node that is named, or else from the one that commits depend on least.
 void take_backup(const server::Config& any_node, const std::string& node,
-                 const std::filesystem::path& vault);
+                 const server::Place& place);
 
 // Reads every backup, and all log after the oldest. Throws at the first thing that is wrong.
-void verify_backups(const std::filesystem::path& vault);
+void verify_backups(const server::Place& place);
 
 // Removes all but the newest backups, and log that only those needed, once the rest is verified.
-void prune_backups(const std::filesystem::path& vault, std::size_t keep);
+void prune_backups(const server::Place& place, std::size_t keep);
 
 struct PointInTime {
-  std::filesystem::path vault;
+  server::Place vault;
   std::filesystem::path data_dir;
   std::string time;  // With neither of these, everything that the vault has.
   std::string position;

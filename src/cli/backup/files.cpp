@@ -2,11 +2,11 @@
 
 #include <xxhash.h>
 
-#include <fstream>
-
 #include "base/error.h"
 #include "cli/client/parallel.h"
 #include "io/memory.h"
+#include "pages/folder_copy.h"
+#include "server/backup/backup_parts.h"
 
 namespace baton::cli {
 namespace {
@@ -18,44 +18,24 @@ using server::BackupFile;
 constexpr std::size_t kFilesAtOnce = 8;
 constexpr std::size_t kStepBytes = 4 << 20;
 
-BackupFile read_file(const fs::path& folder, const std::string& name, io::File* copy) {
-  std::ifstream in(folder / name, std::ios::binary);
+BackupFile read_file(server::Depot::Reader& in, io::File* copy) {
   const io::Mapping buffer(kStepBytes);
-  BackupFile file{name};
-  while (in.read(buffer.data(), kStepBytes).gcount() > 0) {
-    const auto bytes = static_cast<std::size_t>(in.gcount());
+  BackupFile file;
+  while (const std::size_t bytes = in.read({buffer.data(), kStepBytes})) {
     file.checksum = XXH3_64bits_withSeed(buffer.data(), bytes, file.checksum);
     if (copy != nullptr) {
       copy->write(file.bytes, buffer.first(io::round_up_to_block(bytes)));
     }
     file.bytes += bytes;
   }
-  if (!in.eof()) {
-    throw SqlError(sqlstate::kUndefinedFile, "{} is missing or cannot be read",
-                   (folder / name).string());
-  }
   return file;
 }
 
-}  // namespace
-
-std::vector<BackupFile> list_backup_files(const fs::path& folder) {
-  std::vector<BackupFile> files;
-  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(folder)) {
-    if (entry.is_regular_file()) {
-      files.push_back({entry.path().lexically_relative(folder)});
-    }
-  }
-  run_tasks(kFilesAtOnce, files.size(), [&](std::size_t /*worker*/, std::size_t task) {
-    files[task] = read_file(folder, files[task].name, nullptr);
-  });
-  return files;
-}
-
-void check_backup_files(const fs::path& folder, const std::vector<BackupFile>& files,
-                        const fs::path& target) {
-  run_tasks(kFilesAtOnce, files.size(), [&](std::size_t /*worker*/, std::size_t task) {
-    const BackupFile& listed = files[task];
+// The form of release 0.3.0.
+void check_data_files(const server::Vault& vault, const server::BackupManifest& backup,
+                      const fs::path& target) {
+  run_tasks(kFilesAtOnce, backup.files.size(), [&](std::size_t /*worker*/, std::size_t task) {
+    const BackupFile& listed = backup.files[task];
     const fs::path path = target / listed.name;
     const fs::path name(listed.name);
     if (name.is_absolute() || std::ranges::count(name, fs::path("..")) != 0) {
@@ -68,9 +48,10 @@ void check_backup_files(const fs::path& folder, const std::vector<BackupFile>& f
       copy = system_disk().open(path, io::Disk::Create::kIfMissing);
       copy->resize(listed.bytes);
     }
-    const BackupFile found = read_file(folder, listed.name, copy.get());
+    const std::string stored = server::Vault::name_of(backup.facts.end, listed);
+    const BackupFile found = read_file(*vault.depot().read(stored), copy.get());
     if (found.bytes != listed.bytes || found.checksum != listed.checksum) {
-      throw SqlError(sqlstate::kDataCorrupted, "{} is damaged", (folder / name).string());
+      throw SqlError(sqlstate::kDataCorrupted, "{} is damaged", vault.depot().full_name(stored));
     }
     if (copy) {
       copy->resize(listed.bytes);
@@ -78,6 +59,25 @@ void check_backup_files(const fs::path& folder, const std::vector<BackupFile>& f
       system_disk().sync_folder(path.parent_path());
     }
   });
+}
+
+}  // namespace
+
+void check_backup(const server::Vault& vault, const server::BackupManifest& backup,
+                  const fs::path& target) {
+  if (backup.copy.empty()) {
+    return check_data_files(vault, backup, target);
+  }
+  if (target.empty()) {
+    return server::read_backup_chunks(vault, backup, kFilesAtOnce, [](std::string_view) {});
+  }
+  pages::FolderSink sink({.dir = target});
+  bool is_whole = false;
+  server::read_backup_chunks(vault, backup, kFilesAtOnce,
+                             [&](std::string_view chunk) { is_whole = sink.accept(chunk); });
+  if (!is_whole) {
+    throw SqlError(sqlstate::kDataCorrupted, "a backup in {} has no end", vault.name());
+  }
 }
 
 }  // namespace baton::cli

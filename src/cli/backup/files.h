@@ -1,18 +1,15 @@
-// A backup's data files, as opaque bytes, several at a time.
+// Checking a backup, and making a data folder of it.
 #pragma once
 
 #include <filesystem>
-#include <vector>
 
 #include "server/backup/vault.h"
 
 namespace baton::cli {
 
-std::vector<server::BackupFile> list_backup_files(const std::filesystem::path& folder);
-
-// Throws SqlError if one of them is not as listed. Copies them durably, unless `target` is empty.
-void check_backup_files(const std::filesystem::path& folder,
-                        const std::vector<server::BackupFile>& files,
-                        const std::filesystem::path& target = {});
+// Throws SqlError if any of it is missing or damaged. Unless `target` is empty, that folder then
+// holds it durably.
+void check_backup(const server::Vault& vault, const server::BackupManifest& backup,
+                  const std::filesystem::path& target = {});
 
 }  // namespace baton::cli

@@ -102,7 +102,7 @@ std::vector<BackupFacts> backups_to_read_from(std::int64_t time, const server::V
 }  // namespace
 
 SqlError no_backup_before(const server::Vault& vault) {
-  return {sqlstate::kUndefinedFile, "{} holds no backup{}", vault.dir().string(),
+  return {sqlstate::kUndefinedFile, "{} holds no backup{}", vault.name(),
           vault.backups().empty() ? "" : " from before that point"};
 }
 

@@ -93,8 +93,7 @@ BackupManifest copy_backup(const PointInTime& options, const Vault& vault, const
       archive.require_for(backup.facts);
     }
     folder.emplace(options.data_dir);
-    const std::filesystem::path data = vault.data_of(backup.facts.end);
-    if (is_sound([&] { check_backup_files(data, backup.files, options.data_dir); })) {
+    if (is_sound([&] { check_backup(vault, backup, options.data_dir); })) {
       return backup;
     }
   }

@@ -37,9 +37,9 @@ Lsn archived_number(const log::Log& log, Lsn position) {
 
 }  // namespace
 
-Archiver::Archiver(txn::Store& store, const std::filesystem::path& folder)
-    : store_(store), log_(store.log()), vault_(folder) {
-  if (!folder.empty()) {
+Archiver::Archiver(txn::Store& store, const Place& place, BackupKeeper& keeper)
+    : store_(store), log_(store.log()), vault_(place), keeper_(keeper) {
+  if (!place.location.empty()) {
     thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
   }
 }
@@ -54,9 +54,11 @@ void Archiver::describe(cluster::NodeStatus& status) {
     status.archive_backlog_bytes = std::max(saved, archived) - archived;
   }
   const bool has_gap = awaits_backup_ || (slot && slot->lost);
-  status.archive_broken = has_gap || failing_;
+  const bool backups_fail = keeper_.is_failing();
+  status.archive_broken = has_gap || failing_ || backups_fail;
   status.mention(has_gap, "the archive is broken until the next backup");
   status.mention(failing_, "it cannot archive log");
+  status.mention(backups_fail, "it cannot take or prune backups");
 }
 
 sql::ArchiverRow Archiver::work_done() {
@@ -175,6 +177,9 @@ bool Archiver::archive(const txn::Slot& slot) {
       (slot.confirmed == Lsn{} || next_ >= slot.restart + kSlotStepBytes)) {
     ask(Kind::kRenew, next_);
   }
+  if (from + bytes == head.end) {  // So the vault is known to be of this node's history.
+    keeper_.attend(awaits_backup_);
+  }
   return bytes + log::kMaxRecordBytes > kPieceBytes;
 }
 
@@ -229,7 +234,7 @@ std::optional<ArchiveHead> Archiver::find_head(const std::optional<txn::Slot>& s
       });
   if (slot && slot->confirmed != Lsn{} && (!head || head->end < kept_from)) {
     throw SqlError(sqlstate::kUndefinedFile, "{} lacks the log that has been archived up to {}",
-                   vault_.vault().dir().string(), log::format_position(kept_from))
+                   vault_.vault().name(), log::format_position(kept_from))
         .with_hint(fmt::format("Is it mounted? To start a new archive there, drop the slot {}.",
                                kArchiveSlot));
   }

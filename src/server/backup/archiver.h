@@ -14,6 +14,7 @@
 #include <thread>
 
 #include "cluster/status.h"
+#include "server/backup/backup_keeper.h"
 #include "server/backup/patient_vault.h"
 #include "sql/session/node_row.h"
 #include "txn/slots.h"
@@ -23,8 +24,8 @@ namespace baton::server {
 
 class Archiver {
  public:
-  // With no folder it only reports, from the slot, on another node's archiving.
-  Archiver(txn::Store& store, const std::filesystem::path& folder);
+  // With no place it only reports, from the slot, on another node's archiving.
+  Archiver(txn::Store& store, const Place& place, BackupKeeper& keeper);
 
   void describe(cluster::NodeStatus& status);
   sql::ArchiverRow work_done();
@@ -50,6 +51,7 @@ class Archiver {
   txn::Store& store_;
   log::Log& log_;
   PatientVault vault_;
+  BackupKeeper& keeper_;
   std::uint64_t cluster_ = 0;
   Lsn next_{};  // In this node's log. The vault was seen to agree with it up to here.
   Lsn noted_loss_{};

@@ -14,7 +14,9 @@ constexpr Duration kPollInterval = 50ms;
 }  // namespace
 
 PatientVault::~PatientVault() {
+  ending_.request_stop();
   if (thread_.joinable()) {
+    running_.wait_for(kLimitAfterStop);
     thread_.detach();
   }
 }
@@ -33,10 +35,15 @@ void PatientVault::run(std::function<void()> work) {
 }
 
 void PatientVault::await_call() {
+  std::uint64_t answers = vault_->depot().answers();
   while (running_.valid() && running_.wait_for(kPollInterval) != std::future_status::ready) {
+    if (!stop_.stop_requested() && answers != vault_->depot().answers()) {
+      answers = vault_->depot().answers();
+      limit_ = after(kCallLimit);
+    }
     limit_ = stop_.stop_requested() ? std::min(limit_, after(kLimitAfterStop)) : limit_;
     if (Clock::now() > limit_) {
-      throw SqlError(sqlstate::kIoError, "{} does not answer", vault_->dir().string());
+      throw SqlError(sqlstate::kIoError, "{} does not answer", vault_->name());
     }
   }
   if (thread_.joinable()) {

@@ -1,5 +1,5 @@
-// Runs calls on a vault on another thread, so that a mount which hangs holds up only that thread.
-// One thread uses it at a time.
+// Runs calls on a vault on another thread, so that a mount or a store which hangs holds up only
+// that thread. One thread uses it at a time.
 //
 // A call that is given up may still take effect at any later time, like one by an archiver that
 // was paused. No other starts until it has ended.
@@ -17,8 +17,8 @@ namespace baton::server {
 
 class PatientVault {
  public:
-  explicit PatientVault(const std::filesystem::path& dir)
-      : vault_(std::make_shared<const Vault>(dir)) {}
+  explicit PatientVault(const Place& place)
+      : vault_(std::make_shared<const Vault>(place, ending_.get_token())) {}
   ~PatientVault();
 
   // For what needs no disk.
@@ -26,7 +26,7 @@ class PatientVault {
   void give_up_at(std::stop_token stop) { stop_ = std::move(stop); }
 
   // `work` takes the vault, and must own all else that it uses. Throws SqlError (58030) if it, or
-  // an earlier call, does not end in time.
+  // an earlier call, makes no progress for some time.
   template <typename Work>
   auto call(Work work) {
     using Result = std::invoke_result_t<Work, const Vault&>;
@@ -40,6 +40,7 @@ class PatientVault {
   void run(std::function<void()> work);
   void await_call();
 
+  std::stop_source ending_;
   const std::shared_ptr<const Vault> vault_;
   std::stop_token stop_;
   std::thread thread_;

@@ -1,75 +1,40 @@
 #include "server/backup/vault.h"
 
-#include <fcntl.h>
-#include <unistd.h>
 #include <xxhash.h>
 
 #include <algorithm>
-#include <cerrno>
-#include <cstdio>
-#include <fstream>
+#include <set>
 
 #include "base/bytes.h"
-#include "base/error.h"
-#include "cluster/private_file.h"
+#include "base/crypto.h"
 #include "log/file_format.h"
-#include "runtime/task.h"
 
 namespace baton::server {
 namespace {
 
-namespace fs = std::filesystem;
-using io::system_disk;
-
-// Each file of ours is this, a body, and an XXH3 of both.
-constexpr std::string_view kFormat = "baton-backup-1\n";
+// Up to release 0.3.0 a file had no envelope, but was this, a body, and an XXH3 of both.
+constexpr std::string_view kOldFormat = "baton-backup-1\n";
+constexpr const char* kOldDraftDir = "unfinished";
 constexpr const char* kLogDir = "log";
 constexpr const char* kHeadFile = "log/head";
 constexpr const char* kBackupsDir = "backups";
+constexpr const char* kPartsDir = "parts";
 constexpr const char* kForksDir = "forks";
-constexpr const char* kDraftDir = "unfinished";
-constexpr const char* kDataDir = "data";
-constexpr const char* kManifestFile = "manifest";
+constexpr std::uint64_t kLongestPieceBytes = 16 << 20;
 
-[[noreturn]] void throw_damaged(const fs::path& file) {
-  throw SqlError(sqlstate::kDataCorrupted, "{} is damaged", file.string());
+std::string inside(std::string_view folder, std::string_view name) {
+  return fmt::format("{}/{}", folder, name);
+}
+std::string backup_dir(Lsn backup) { return inside(kBackupsDir, log::numbered_name(raw(backup))); }
+std::string manifest_file(Lsn backup) { return inside(backup_dir(backup), "manifest"); }
+std::string old_data_dir(Lsn backup) { return inside(backup_dir(backup), "data"); }
+std::string piece_file(PieceName name) { return inside(kLogDir, name.text()); }
+std::string part_file(const std::string& copy, std::uint64_t number) {
+  return inside(inside(kPartsDir, copy), log::numbered_name(number));
 }
 
-// The body is `start` and then `rest`, which may be megabytes of the heap that statements share.
-void write_checked(const fs::path& file, std::string_view start, std::string_view rest = {}) {
-  std::string bytes;
-  bytes.reserve(kFormat.size() + start.size() + rest.size() + sizeof(XXH64_hash_t));
-  bytes.append(kFormat).append(start).append(rest);
-  ByteWriter(bytes).fixed(XXH3_64bits(bytes.data(), bytes.size()));
-  cluster::write_private_file(file, bytes);
-}
-
-std::string read_checked(const fs::path& file) {
-  std::ifstream in(file, std::ios::binary | std::ios::ate);
-  if (!in) {
-    throw SqlError(sqlstate::kUndefinedFile, "{} is missing or cannot be read", file.string());
-  }
-  std::string bytes(in.tellg(), '\0');
-  const std::size_t checked = bytes.size() - sizeof(XXH64_hash_t);
-  if (!in.seekg(0).read(bytes.data(), std::ssize(bytes)) ||
-      bytes.size() < kFormat.size() + sizeof(XXH64_hash_t) ||
-      load<XXH64_hash_t>(bytes.data() + checked) != XXH3_64bits(bytes.data(), checked)) {
-    throw_damaged(file);
-  }
-  if (!bytes.starts_with(kFormat)) {
-    throw SqlError(sqlstate::kFeatureNotSupported, "{} was written by a newer version of Baton",
-                   file.string());
-  }
-  return bytes.substr(kFormat.size(), checked - kFormat.size());
-}
-
-std::vector<std::string> names_in(const fs::path& folder) {
-  std::vector<std::string> names;
-  if (system_disk().exists(folder)) {
-    names = system_disk().list(folder);
-  }
-  std::ranges::sort(names);
-  return names;
+[[noreturn]] void throw_damaged(const std::string& full_name) {
+  throw SqlError(sqlstate::kDataCorrupted, "{} is damaged", full_name);
 }
 
 std::optional<PieceName> parse_piece_name(std::string_view name) {
@@ -79,19 +44,36 @@ std::optional<PieceName> parse_piece_name(std::string_view name) {
   return from && to && from < to ? std::optional(PieceName{Lsn{*from}, Lsn{*to}}) : std::nullopt;
 }
 
-[[noreturn]] void throw_foreign(const fs::path& path) {
+[[noreturn]] void throw_foreign(const std::string& full_name) {
   throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "{} belongs to another cluster",
-                 path.string())
+                 full_name)
       .with_hint("A restored cluster is a new one, and needs a folder of its own for backups.");
 }
 
 }  // namespace
 
+Vault::Contents Vault::read(const std::string& name) const {
+  const std::unique_ptr<Depot::Reader> file = depot_->read(name);
+  std::string bytes(kEnvelopeMarkBytes, '\0');
+  bytes.resize(file->read(bytes));
+  if (is_envelope(bytes)) {
+    return {EnvelopeReader(key_, *depot_, name, *file, bytes).read_rest()};
+  }
+  bytes += file->read_rest();
+  const std::size_t checked = bytes.size() - sizeof(XXH64_hash_t);
+  if (bytes.size() < kOldFormat.size() + sizeof(XXH64_hash_t) || !bytes.starts_with(kOldFormat) ||
+      load<XXH64_hash_t>(bytes.data() + checked) != XXH3_64bits(bytes.data(), checked)) {
+    throw_damaged(depot_->full_name(name));
+  }
+  key_.refuse_plain(depot_->full_name(name));
+  return {bytes.substr(kOldFormat.size(), checked - kOldFormat.size()), true};
+}
+
 std::optional<ArchiveHead> Vault::read_head() const {
-  if (!system_disk().exists(dir_ / kHeadFile) && pieces().empty()) {
+  if (!depot_->exists(kHeadFile) && pieces().empty()) {
     return std::nullopt;
   }
-  const std::string body = read_checked(dir_ / kHeadFile);
+  const std::string body = read(kHeadFile).body;
   ByteReader in(body);
   return ArchiveHead{in.varint(), in.varint<Lsn>(), in.varint<Lsn>()};
 }
@@ -102,7 +84,7 @@ std::optional<ArchiveHead> Vault::sound_head() const {
 
 std::optional<ArchiveHead> Vault::head_by_pieces(std::uint64_t cluster) const {
   std::optional<ArchiveHead> head = sound_head();
-  for (const PieceName piece : pieces()) {
+  for (const PieceName piece : pieces(head ? head->end : Lsn{})) {
     if (!head) {
       head = {cluster, piece.from, backups().empty() ? Lsn{} : piece.from};
     }
@@ -112,23 +94,23 @@ std::optional<ArchiveHead> Vault::head_by_pieces(std::uint64_t cluster) const {
   return head;
 }
 
-void Vault::begin_log() const { system_disk().create_folder(dir_ / kLogDir); }
+void Vault::begin_log() const { depot_->make_folder(kLogDir); }
 
 void Vault::write_head(const ArchiveHead& head) const {
   std::string body;
   ByteWriter(body).varint(head.cluster).varint(head.end).varint(head.gap_end);
-  write_checked(dir_ / kHeadFile, body);
+  depot_->put(kHeadFile, put_in_envelope(key_, kHeadFile, body));
 }
 
 std::string PieceName::text() const {
   return fmt::format("{}-{}", log::numbered_name(raw(from)), log::numbered_name(raw(to)));
 }
 
-fs::path Vault::piece_file(PieceName name) const { return dir_ / kLogDir / name.text(); }
-
-std::vector<PieceName> Vault::pieces() const {
+std::vector<PieceName> Vault::pieces(Lsn wanted) const {
+  const std::string after =
+      raw(wanted) > kLongestPieceBytes ? log::numbered_name(raw(wanted) - kLongestPieceBytes) : "";
   std::vector<PieceName> found;
-  for (const std::string& name : names_in(dir_ / kLogDir)) {
+  for (const std::string& name : depot_->list(kLogDir, after)) {
     if (const std::optional<PieceName> piece = parse_piece_name(name)) {
       found.push_back(*piece);
     }
@@ -137,15 +119,15 @@ std::vector<PieceName> Vault::pieces() const {
 }
 
 Piece Vault::read_piece(std::uint64_t cluster, PieceName name) const {
-  const std::string body = read_checked(piece_file(name));
+  const std::string body = read(piece_file(name)).body;
   ByteReader in(body);
   if (in.varint() != cluster) {
-    throw_foreign(piece_file(name));
+    throw_foreign(depot_->full_name(piece_file(name)));
   }
   const auto from = in.varint<Lsn>();
   Piece piece{in.varint<Lsn>(), std::string(in.rest())};
   if (PieceName{from, from + piece.records.size()} != name) {
-    throw_damaged(piece_file(name));
+    throw_damaged(depot_->full_name(piece_file(name)));
   }
   return piece;
 }
@@ -153,11 +135,12 @@ Piece Vault::read_piece(std::uint64_t cluster, PieceName name) const {
 void Vault::write_piece(std::uint64_t cluster, Lsn from, const Piece& piece) const {
   std::string start;
   ByteWriter(start).varint(cluster).varint(from).varint(piece.position);
-  write_checked(piece_file({from, from + piece.records.size()}), start, piece.records);
+  const std::string file = piece_file({from, from + piece.records.size()});
+  depot_->put(file, put_in_envelope(key_, file, start, piece.records));
 }
 
 bool Vault::contradicts(std::uint64_t cluster, Lsn from, std::string_view records) const {
-  return std::ranges::any_of(pieces(), [&](PieceName name) {
+  return std::ranges::any_of(pieces(from), [&](PieceName name) {
     const Lsn first = std::max(from, name.from);
     const Lsn last = std::min(from + records.size(), name.to);
     const std::optional<Piece> piece =
@@ -167,28 +150,25 @@ bool Vault::contradicts(std::uint64_t cluster, Lsn from, std::string_view record
   });
 }
 
-// By the stem, so that what a killed archiver was writing goes too.
+// Keeps the newest piece, which shows what history the log is of. It goes by the stem, so that what
+// a killed archiver was writing goes too.
 void Vault::remove_log_before(Lsn end) const {
-  const std::vector<PieceName> all = pieces();
-  end = all.empty() ? end : std::min(end, all.back().from);
-  for (const std::string& name : names_in(dir_ / kLogDir)) {
-    if (const auto piece = parse_piece_name(fs::path(name).stem().string());
+  const std::vector<PieceName> later = pieces(end);
+  const std::vector<PieceName> newest = later.empty() ? pieces() : later;
+  end = newest.empty() ? end : std::min(end, newest.back().from);
+  std::vector<std::string> unwanted;
+  for (const std::string& name : depot_->list(kLogDir)) {
+    if (const auto piece = parse_piece_name(name.substr(0, name.find('.')));
         piece && piece->to <= end) {
-      system_disk().remove(dir_ / kLogDir / name);
+      unwanted.push_back(inside(kLogDir, name));
     }
   }
+  depot_->remove(unwanted);
 }
-
-fs::path Vault::backup_dir(Lsn backup) const {
-  return dir_ / kBackupsDir / log::numbered_name(raw(backup));
-}
-
-fs::path Vault::data_of(Lsn backup) const { return backup_dir(backup) / kDataDir; }
-fs::path Vault::draft_data() const { return dir_ / kDraftDir / kDataDir; }
 
 std::vector<Lsn> Vault::backups() const {
   std::vector<Lsn> ends;
-  for (const std::string& name : names_in(dir_ / kBackupsDir)) {
+  for (const std::string& name : depot_->list(kBackupsDir)) {
     if (const auto end = log::parse_numbered_name(name)) {
       ends.push_back(Lsn{*end});
     }
@@ -197,74 +177,113 @@ std::vector<Lsn> Vault::backups() const {
 }
 
 BackupManifest Vault::read_manifest(Lsn backup) const {
-  const std::string body = read_checked(backup_dir(backup) / kManifestFile);
-  ByteReader in(body);
+  const Contents file = read(manifest_file(backup));
+  ByteReader in(file.body);
   BackupManifest manifest{
       {in.varint(), in.varint<Lsn>(), in.varint<std::int64_t>(), in.varint<bool>()}};
-  while (!in.done()) {
-    manifest.files.push_back({std::string(in.sized()), in.varint(), in.varint()});
+  if (file.is_old) {
+    manifest.began = manifest.facts.time;
+    while (!in.done()) {
+      manifest.files.push_back({std::string(in.sized()), in.varint(), in.varint()});
+    }
+  } else {
+    manifest.began = in.varint<std::int64_t>();
+    manifest.copy = in.sized();
+    manifest.parts = in.varint();
   }
   if (manifest.facts.end != backup) {
-    throw_damaged(backup_dir(backup) / kManifestFile);
+    throw_damaged(depot_->full_name(manifest_file(backup)));
   }
   return manifest;
 }
 
+std::string Vault::read_part(const std::string& copy, std::uint64_t number) const {
+  return read(part_file(copy, number)).body;
+}
+
+std::string Vault::name_of(Lsn backup, const BackupFile& file) {
+  return inside(old_data_dir(backup), file.name);
+}
+
+Vault::Lock Vault::begin_change(Depot::Waits waits) const {
+  depot_->make_folder("");
+  Lock lock = depot_->lock("lock", waits);
+  if (lock) {
+    remove_strays(*lock);
+  }
+  return lock;
+}
+
+std::string Vault::begin_copy() const {
+  std::string copy = random_hex(8);
+  depot_->make_folder(inside(kPartsDir, copy));
+  return copy;
+}
+
+void Vault::write_part(const std::string& copy, std::uint64_t number,
+                       std::string_view chunks) const {
+  const std::string file = part_file(copy, number);
+  depot_->put(file, put_in_envelope(key_, file, chunks));
+}
+
 // A backup of an idle cluster can end where the last one does, and then takes its place.
-void Vault::finish_backup(const BackupManifest& manifest) const {
+void Vault::finish_backup(const BackupManifest& manifest, Depot::Lock& lock) const {
   std::string body;
   ByteWriter out(body);
   out.varint(manifest.facts.cluster).varint(manifest.facts.end).varint(manifest.facts.time);
-  out.varint(manifest.facts.has_archive);
-  for (const BackupFile& file : manifest.files) {
-    out.sized(file.name).varint(file.bytes).varint(file.checksum);
-  }
-  write_checked(dir_ / kDraftDir / kManifestFile, body);
-  const fs::path target = backup_dir(manifest.facts.end);
-  system_disk().create_folder(target.parent_path());
-  if (!system_disk().exists(target)) {
-    system_disk().rename(dir_ / kDraftDir, target);
-  } else if (::renameat2(AT_FDCWD, (dir_ / kDraftDir).c_str(), AT_FDCWD, target.c_str(),
-                         RENAME_EXCHANGE) != 0) {
-    throw SqlError(sqlstate::kDuplicateObject, "nothing has changed since the backup {}",
-                   target.string());
-  }
-  system_disk().sync_folder(target.parent_path());
-  system_disk().remove(dir_ / kDraftDir);
+  out.varint(manifest.facts.has_archive).varint(manifest.began);
+  out.sized(manifest.copy).varint(manifest.parts);
+  const std::string file = manifest_file(manifest.facts.end);
+  lock.confirm();  // Another holder would have taken the parts for strays.
+  depot_->put_with_folder(file, put_in_envelope(key_, file, body));
+  depot_->remove_folder(old_data_dir(manifest.facts.end));
+  remove_strays(lock);
 }
 
-void Vault::remove_backup(Lsn backup) const {
-  system_disk().rename(backup_dir(backup), dir_ / kDraftDir);
-  system_disk().sync_folder(dir_ / kBackupsDir);
-  system_disk().remove(dir_ / kDraftDir);
+void Vault::remove_before(Lsn oldest, Depot::Lock& lock) const {
+  for (const Lsn backup : backups()) {
+    if (backup < oldest) {
+      depot_->remove_folder(backup_dir(backup));
+    }
+  }
+  remove_strays(lock);
+  remove_log_before(oldest);
 }
 
-std::unique_ptr<io::File> Vault::begin_change() const {
-  system_disk().create_folder(dir_);
-  auto lock = system_disk().open(dir_ / "lock", io::Disk::Create::kIfMissing);
-  if (!lock->try_lock()) {
-    throw SqlError(sqlstate::kObjectInUse, "another backup or prune is running in {}",
-                   dir_.string());
+// A manifest that cannot be read may be put back, so then no parts are known to be strays.
+void Vault::remove_strays(Depot::Lock& lock) const {
+  const std::vector<std::string> copies = depot_->list(kPartsDir);
+  std::set<std::string> strays(copies.begin(), copies.end());
+  for (const Lsn backup : backups()) {
+    if (const auto manifest = unless_damaged([&] { return read_manifest(backup); })) {
+      strays.erase(manifest->copy);
+    } else {
+      strays.clear();
+    }
   }
-  system_disk().remove(dir_ / kDraftDir);
-  return lock;
+  lock.confirm();
+  for (const std::string& copy : strays) {
+    depot_->remove_folder(inside(kPartsDir, copy));
+  }
+  for (const std::string& name : depot_->list(kBackupsDir)) {
+    if (name.ends_with(".new")) {
+      depot_->remove_folder(inside(kBackupsDir, name));
+    }
+  }
+  depot_->remove_folder(kOldDraftDir);
 }
 
-std::unique_ptr<io::File> Vault::lock_forks() const try {
-  auto lock = system_disk().open(dir_ / "forks.lock", io::Disk::Create::kIfMissing);
-  while (!lock->try_lock()) {
-    runtime::sleep_for(std::chrono::milliseconds(10));
-  }
-  return lock;
+Vault::Lock Vault::lock_forks() const try {
+  return depot_->lock("forks.lock", Depot::Waits::kYes);
 } catch (const SqlError&) {
   return nullptr;
 }
 
 std::vector<Fork> Vault::forks(std::uint64_t cluster) const {
   std::vector<Fork> found;
-  for (const std::string& name : names_in(dir_ / kForksDir)) {
+  for (const std::string& name : depot_->list(kForksDir)) {
     const auto epoch = log::parse_numbered_name(name);
-    const auto body = unless_damaged([&] { return read_checked(dir_ / kForksDir / name); });
+    const auto body = unless_damaged([&] { return read(inside(kForksDir, name)).body; });
     if (!epoch || !body) {
       continue;
     }
@@ -281,14 +300,8 @@ std::vector<Fork> Vault::forks(std::uint64_t cluster) const {
 }
 
 bool Vault::add_fork(std::uint64_t cluster, const Fork& fork) const {
-  const fs::path file = dir_ / kForksDir / log::numbered_name(raw(fork.epoch));
-  system_disk().create_folder(file.parent_path());
-  // Any other failure comes again below.
-  if (const int fd = ::open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600); fd >= 0) {
-    ::close(fd);
-  } else if (errno == EEXIST) {
-    return false;
-  }
+  const std::string file = inside(kForksDir, log::numbered_name(raw(fork.epoch)));
+  depot_->make_folder(kForksDir);
   std::string body;
   ByteWriter out(body);
   out.varint(cluster).varint(fork.made.time_since_epoch().count());
@@ -296,34 +309,33 @@ bool Vault::add_fork(std::uint64_t cluster, const Fork& fork) const {
   if (fork.run_began) {
     out.varint(fork.run_began->time_since_epoch().count());
   }
-  write_checked(file, body);
-  return true;
+  return depot_->put_new(file, put_in_envelope(key_, file, body));
 }
 
 // Any one sound file says whose they all are.
 void Vault::require_owner(std::uint64_t cluster) const {
   if (const std::optional<ArchiveHead> head = sound_head()) {
     if (head->cluster != cluster) {
-      throw_foreign(dir_);
+      throw_foreign(name());
     }
     return;
   }
-  for (const PieceName name : pieces()) {
-    if (unless_damaged([&] { return read_piece(cluster, name); })) {
+  for (const PieceName piece : pieces()) {
+    if (unless_damaged([&] { return read_piece(cluster, piece); })) {
       return;
     }
   }
   for (const Lsn backup : backups()) {
     const auto manifest = unless_damaged([&] { return read_manifest(backup); });
     if (manifest && manifest->facts.cluster != cluster) {
-      throw_foreign(dir_);
+      throw_foreign(name());
     }
   }
 }
 
 void Vault::throw_other_history() const {
   throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
-                 "{} holds commits that this cluster does not have", dir_.string())
+                 "{} holds commits that this cluster does not have", name())
       .with_hint(fmt::format(
           "If its disks were put back to an earlier state, it needs a new folder for backups. "
           "Change archive_dir, if that is set, and drop the slot {}.",

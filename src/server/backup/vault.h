@@ -1,5 +1,5 @@
-// The folder that keeps one cluster's backups and archived log (docs/backups.md). Every call
-// blocks.
+// The place that keeps one cluster's backups and archived log (docs/backups.md). Thread-safe. Every
+// call blocks.
 //
 // Positions in it are the numbers that clients know, which are never reused. Each file appears
 // whole or not at all, and has a checksum. One that is missing, damaged or another cluster's is
@@ -8,7 +8,6 @@
 
 #include <chrono>
 #include <cstdint>
-#include <filesystem>
 #include <memory>
 #include <optional>
 #include <string>
@@ -16,6 +15,7 @@
 
 #include "base/error.h"
 #include "replication/backup.h"
+#include "server/depot/envelope.h"
 
 namespace baton::server {
 
@@ -67,7 +67,10 @@ struct BackupFile {
 
 struct BackupManifest {
   replication::BackupFacts facts;
-  std::vector<BackupFile> files;
+  std::int64_t began = 0;  // Microseconds since 1970, by the clock of whoever took it.
+  std::string copy;        // The random name of the parts that hold its chunks.
+  std::uint64_t parts = 0;
+  std::vector<BackupFile> files;  // Up to release 0.3.0, it was a data folder instead.
 };
 
 // A history that a restore or a recovery has begun from this one's.
@@ -86,47 +89,53 @@ struct Fork {
 
 class Vault {
  public:
-  using Path = std::filesystem::path;
+  using Lock = std::unique_ptr<Depot::Lock>;
 
-  explicit Vault(Path dir) : dir_(std::move(dir)) {}
+  explicit Vault(const Place& place, const std::stop_token& stop = {})
+      : key_(EnvelopeKey::read(place.key_file)), depot_(Depot::open(place, stop)) {}
 
-  const Path& dir() const { return dir_; }
+  const Depot& depot() const { return *depot_; }
+  std::string name() const { return depot_->full_name(); }
 
   // Empty until something has been archived.
   std::optional<ArchiveHead> read_head() const;
   // Empty too if it is missing or damaged.
   std::optional<ArchiveHead> sound_head() const;
-  // The same, moved on past any later pieces, or else made from them. It lists them all.
+  // The same, moved on past any later pieces, or else made from them.
   std::optional<ArchiveHead> head_by_pieces(std::uint64_t cluster) const;
   // Only this makes the log's folder, so a write fails while the folder's mount is away.
   void begin_log() const;
   void write_head(const ArchiveHead& head) const;
 
-  // In order. They overlap if one archiver repeated another's last.
-  std::vector<PieceName> pieces() const;
+  // In order. They overlap if one archiver repeated another's last. Some that end before `wanted`
+  // may be left out.
+  std::vector<PieceName> pieces(Lsn wanted = {}) const;
   Piece read_piece(std::uint64_t cluster, PieceName name) const;
   void write_piece(std::uint64_t cluster, Lsn from, const Piece& piece) const;
   // Whether a sound piece has other bytes at any of these positions.
   bool contradicts(std::uint64_t cluster, Lsn from, std::string_view records) const;
-  // Keeps the newest piece, which shows what history the log is of.
-  void remove_log_before(Lsn end) const;
 
   // Where each whole backup ends, in order.
   std::vector<Lsn> backups() const;
   BackupManifest read_manifest(Lsn backup) const;
-  Path data_of(Lsn backup) const;
-  void remove_backup(Lsn backup) const;
+  std::string read_part(const std::string& copy, std::uint64_t number) const;
+  // The depot's name for one of BackupManifest::files.
+  static std::string name_of(Lsn backup, const BackupFile& file);
 
   // Keeps a second backup or prune out for as long as the result lives, and clears away what one
-  // that was cut short has left.
-  std::unique_ptr<io::File> begin_change() const;
-  // Where to put the data folder of the next backup, which finish_backup() makes whole.
-  Path draft_data() const;
-  void finish_backup(const BackupManifest& manifest) const;
+  // that was cut short has left. Null if it is not to wait for one. What follows needs this lock.
+  Lock begin_change(Depot::Waits waits) const;
+  // Returns the copy's name. Its parts count for nothing until finish_backup().
+  std::string begin_copy() const;
+  void write_part(const std::string& copy, std::uint64_t number, std::string_view chunks) const;
+  void finish_backup(const BackupManifest& manifest, Depot::Lock& lock) const;
+  // Leaves the backup at `oldest` and those after it, with the log that they need.
+  void remove_before(Lsn oldest, Depot::Lock& lock) const;
+  void remove_strays(Depot::Lock& lock) const;
 
   // Waits for any other who is between reading the forks and adding one. Null if the folder cannot
   // be written, which add_fork() reports.
-  std::unique_ptr<io::File> lock_forks() const;
+  Lock lock_forks() const;
   // Leaves out one that cannot be read, or is another cluster's.
   std::vector<Fork> forks(std::uint64_t cluster) const;
   // False if another has its epoch, even one that is added at the same moment.
@@ -138,10 +147,15 @@ class Vault {
   [[noreturn]] void throw_other_history() const;
 
  private:
-  Path backup_dir(Lsn backup) const;
-  Path piece_file(PieceName name) const;
+  struct Contents {
+    std::string body;
+    bool is_old = false;  // Written by release 0.3.0.
+  };
+  Contents read(const std::string& name) const;
+  void remove_log_before(Lsn end) const;
 
-  Path dir_;
+  const EnvelopeKey key_;
+  const std::unique_ptr<Depot> depot_;
 };
 
 }  // namespace baton::server

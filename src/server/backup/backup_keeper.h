@@ -1,0 +1,43 @@
+// Takes the backups that nobody asks for: one after each gap in the archive. Thread-safe.
+//
+// It works on a thread of its own and as a client of the cluster, just as the command does, so it
+// holds up neither archiving nor a change of this node's role. The vault's lock keeps it apart from
+// other nodes' keepers and from operators.
+#pragma once
+
+#include <atomic>
+#include <future>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "base/clock.h"
+#include "server/config.h"
+
+namespace baton::server {
+
+class BackupKeeper {
+ public:
+  explicit BackupKeeper(Config config) : config_(std::move(config)) {}
+  // Leaves behind work that hangs.
+  ~BackupKeeper();
+
+  // Starts whatever is due, and does not wait. The archiver that has the work calls this about once
+  // a second, once it has found that the vault is of this cluster's history.
+  void attend(bool has_gap);
+  // Whether the last attempt failed, and this node is still the one to try again.
+  bool is_failing();
+
+ private:
+  void collect();
+
+  const Config config_;
+  std::mutex mutex_;  // Guards the rest.
+  std::jthread thread_;
+  std::future<void> outcome_;
+  Deadline attended_{};
+  Deadline next_attempt_{};
+  int failures_ = 0;  // In a row.
+};
+
+}  // namespace baton::server

@@ -1,0 +1,27 @@
+// Taking a backup from a running node, for an operator's command and for a node's own schedule.
+#pragma once
+
+#include <stop_token>
+#include <string>
+
+#include "server/backup/vault.h"
+#include "server/config.h"
+
+namespace baton::server {
+
+struct BackupOrder {
+  std::string node;  // Empty for the one that commits depend on least.
+  std::size_t jobs = 4;
+  std::stop_token stop;
+};
+
+struct TakenBackup {
+  std::string node;
+  replication::BackupFacts facts;
+};
+
+// `lock` is from Vault::begin_change(). If this throws, the earlier backups are unchanged.
+TakenBackup take_backup(const Config& any_node, const Vault& vault, Depot::Lock& lock,
+                        const BackupOrder& order);
+
+}  // namespace baton::server

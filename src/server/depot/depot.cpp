@@ -1,0 +1,22 @@
+#include "server/depot/depot.h"
+
+#include "server/depot/folder_depot.h"
+
+namespace baton::server {
+
+std::string Depot::Reader::read_rest() {
+  constexpr std::size_t kStepBytes = 64 << 10;
+  std::string bytes;
+  for (std::size_t got = kStepBytes; got == kStepBytes;) {
+    bytes.resize(bytes.size() + kStepBytes);
+    got = read(std::span(bytes).last(kStepBytes));
+    bytes.resize(bytes.size() - kStepBytes + got);
+  }
+  return bytes;
+}
+
+std::unique_ptr<Depot> Depot::open(const Place& place, const std::stop_token& /*stop*/) {
+  return open_folder_depot(place.location);
+}
+
+}  // namespace baton::server

@@ -1,0 +1,179 @@
+#include "server/depot/folder_depot.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdio>
+#include <system_error>
+#include <thread>
+
+#include "base/error.h"
+#include "cluster/private_file.h"
+#include "io/disk.h"
+
+namespace baton::server {
+namespace {
+
+namespace fs = std::filesystem;
+using io::system_disk;
+using Stream = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
+
+std::string errno_text() { return std::generic_category().message(errno); }
+
+class FolderReader final : public Depot::Reader {
+ public:
+  explicit FolderReader(fs::path path)
+      : path_(std::move(path)), stream_(std::fopen(path_.c_str(), "re"), std::fclose) {
+    if (!stream_) {
+      throw SqlError(sqlstate::kUndefinedFile, "{} is missing or cannot be read: {}",
+                     path_.string(), errno_text());
+    }
+  }
+
+  std::size_t read(std::span<char> into) override {
+    const std::size_t bytes = std::fread(into.data(), 1, into.size(), stream_.get());
+    if (std::ferror(stream_.get()) != 0) {
+      throw SqlError(sqlstate::kDataCorrupted, "cannot read {}: {}", path_.string(), errno_text());
+    }
+    return bytes;
+  }
+
+ private:
+  const fs::path path_;
+  const Stream stream_;
+};
+
+class FolderWriter final : public Depot::Writer {
+ public:
+  explicit FolderWriter(fs::path path)
+      : path_(std::move(path)), stream_(std::fopen(path_.c_str(), "we"), std::fclose) {
+    require_that(stream_ != nullptr, "open");
+    require_that(::fchmod(::fileno(stream_.get()), S_IRUSR | S_IWUSR) == 0, "protect");
+  }
+
+  void append(std::string_view bytes) override {
+    require_that(std::fwrite(bytes.data(), 1, bytes.size(), stream_.get()) == bytes.size(),
+                 "write");
+  }
+  void finish() override {
+    require_that(std::fflush(stream_.get()) == 0 && ::fsync(::fileno(stream_.get())) == 0, "sync");
+    system_disk().sync_folder(fs::absolute(path_).parent_path());
+  }
+
+ private:
+  void require_that(bool worked, std::string_view action) const {
+    if (!worked) {
+      throw SqlError(sqlstate::kIoError, "cannot {} {}: {}", action, path_.string(), errno_text());
+    }
+  }
+
+  const fs::path path_;
+  Stream stream_;
+};
+
+struct FolderLock final : Depot::Lock {
+  std::unique_ptr<io::File> file;
+};
+
+class FolderDepot final : public Depot {
+ public:
+  explicit FolderDepot(fs::path root) : root_(std::move(root)) {}
+
+  std::string full_name(const std::string& name) const override { return path_of(name); }
+  bool exists(const std::string& name) const override {
+    return system_disk().exists(path_of(name));
+  }
+
+  std::vector<std::string> list(const std::string& folder,
+                                const std::string& after) const override {
+    std::vector<std::string> names;
+    if (exists(folder)) {
+      names = system_disk().list(path_of(folder));
+    }
+    std::erase_if(names, [&](const std::string& name) { return name <= after; });
+    std::ranges::sort(names);
+    return names;
+  }
+
+  std::unique_ptr<Reader> read(const std::string& name) const override {
+    return std::make_unique<FolderReader>(path_of(name));
+  }
+  void make_folder(const std::string& folder) const override {
+    system_disk().create_folder(path_of(folder));
+  }
+  std::unique_ptr<Writer> write(const std::string& name) const override {
+    return std::make_unique<FolderWriter>(path_of(name));
+  }
+  void put(const std::string& name, std::string_view bytes) const override {
+    cluster::write_private_file(path_of(name), bytes);
+  }
+
+  void put_with_folder(const std::string& name, std::string_view bytes) const override {
+    const fs::path folder = path_of(name).parent_path();
+    if (system_disk().exists(folder)) {
+      return put(name, bytes);
+    }
+    system_disk().create_folder(draft_of(folder));
+    cluster::write_private_file(draft_of(folder) / fs::path(name).filename(), bytes);
+    system_disk().rename(draft_of(folder), folder);
+    system_disk().sync_folder(folder.parent_path());
+  }
+
+  bool put_new(const std::string& name, std::string_view bytes) const override {
+    // Any other failure comes again in put().
+    if (const int fd = ::open(path_of(name).c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
+        fd >= 0) {
+      ::close(fd);
+    } else if (errno == EEXIST) {
+      return false;
+    }
+    put(name, bytes);
+    return true;
+  }
+
+  void remove(const std::vector<std::string>& names) const override {
+    for (const std::string& name : names) {
+      system_disk().remove(path_of(name));
+    }
+  }
+
+  // It loses its name first, so that it is never seen half empty.
+  void remove_folder(const std::string& folder) const override {
+    const fs::path path = path_of(folder);
+    system_disk().remove(draft_of(path));
+    if (system_disk().exists(path)) {
+      system_disk().rename(path, draft_of(path));
+      system_disk().sync_folder(path.parent_path());
+      system_disk().remove(draft_of(path));
+    }
+  }
+
+  std::unique_ptr<Lock> lock(const std::string& name, Waits waits) const override {
+    auto lock = std::make_unique<FolderLock>();
+    lock->file = system_disk().open(path_of(name), io::Disk::Create::kIfMissing);
+    while (!lock->file->try_lock()) {
+      if (waits == Waits::kNo) {
+        return nullptr;
+      }
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    }
+    return lock;
+  }
+
+ private:
+  fs::path path_of(const std::string& name) const { return name.empty() ? root_ : root_ / name; }
+  static fs::path draft_of(fs::path path) { return path.concat(".new"); }
+
+  const fs::path root_;
+};
+
+}  // namespace
+
+std::unique_ptr<Depot> open_folder_depot(const std::filesystem::path& folder) {
+  return std::make_unique<FolderDepot>(folder);
+}
+
+}  // namespace baton::server

@@ -1,0 +1,29 @@
+// Where backups, archived log or a dump are kept, and what it takes to get at them.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+namespace baton::server {
+
+struct S3Access {
+  std::string endpoint;  // There is no default, so nothing goes to a host that nobody named.
+  std::string region = "us-east-1";
+  std::string access_key;
+  std::string secret_key;
+  std::string session_token;
+  std::filesystem::path authority;  // Signed the endpoint's certificate. By default, the system's.
+};
+
+struct Place {
+  std::string location;  // A folder, or s3://bucket/prefix.
+  // Encrypts all that is kept there. It is off because only an operator can keep a key apart from
+  // the data, and without it nothing can be restored. Set it wherever others can read the place
+  // (journal/backups-to-object-storage.md).
+  std::filesystem::path key_file;
+  S3Access s3;
+
+  bool is_bucket() const { return location.starts_with("s3://"); }
+};
+
+}  // namespace baton::server
