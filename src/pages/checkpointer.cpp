@@ -39,6 +39,10 @@ constexpr Duration kPatience = 20ms;
 // Freeing blocks holds up syncs on the same disk, so it is done in steps with pauses.
 constexpr Duration kSpaceCheckInterval = 1s;
 constexpr Duration kShrinkPause = 15ms;
+// Commits that only free blocks take at most this share of the time.
+constexpr int kExtraCommitShareDivisor = 8;
+constexpr Duration kLeastBetweenExtraCommits = 500ms;
+constexpr std::uint64_t kBytesWorthFreeing = 64 << 20;
 // Fewer are not worth a search of the pool, and wait for the hand.
 constexpr std::size_t kFewestClearedPages = 128;
 
@@ -198,6 +202,7 @@ void Checkpointer::wait_for_progress(const StepStart& start, double fraction, Wr
   };
   hurry_if_needed();
   for (Duration poll = kBusyPoll; !stopping_.load() && is_ahead(); hurry_if_needed()) {
+    free_old_blocks_if_due();
     if (give_back_space(batch)) {
       poll = kShrinkPause;
     }
@@ -255,7 +260,17 @@ void Checkpointer::make_room(WriteBatch& batch) {
   }
 }
 
+void Checkpointer::free_old_blocks_if_due() {
+  const std::uint64_t before = bytes_at_commit_;
+  const std::uint64_t written = tally_.bytes_written - before;
+  if (written > (room_.wants_checkpoint() ? 0 : kBytesWorthFreeing) &&
+      Clock::now() >= next_extra_commit_.load()) {
+    commit(store_.last_checkpoint());
+  }
+}
+
 bool Checkpointer::write_group(std::size_t group, WriteBatch& batch, const GiveUp& give_up) {
+  free_old_blocks_if_due();
   for (bool is_first_try = true;; is_first_try = false) {
     const std::uint64_t refusals = batch.refusals();
     room_.look();
@@ -343,14 +358,19 @@ bool Checkpointer::commit(const Checkpoint& checkpoint) {
     return true;
   }
   const Deadline began = Clock::now();
+  const std::uint64_t pages = tally_.checkpoint_pages;
+  bytes_at_commit_ = tally_.bytes_written.load();
   const bool committed = store_.commit(checkpoint, [this] {
     // Every stored page is saved, so after this the log on this disk reaches past all of them.
     log_.remember_saved();
     return !evictor_.has_spilled();
   });
-  tally_.checkpoint_sync_microseconds += (Clock::now() - began) / 1us;
+  const Duration took = Clock::now() - began;
+  tally_.checkpoint_sync_microseconds += took / 1us;
+  next_extra_commit_ = began + std::max(kExtraCommitShareDivisor * took, kLeastBetweenExtraCommits);
   if (committed) {
     log_.release_before(store_.last_checkpoint().redo);
+    room_.note_committed(pages);
   }
   return committed;
 }

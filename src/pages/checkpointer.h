@@ -7,6 +7,9 @@
 //
 // While it is ahead of its pace, or has no room for a page, it gives disk space back. When room is
 // short (room.h), it takes whole checkpoints at full speed in between.
+//
+// A page's old blocks are free only after a commit. So whenever many pages have been written, by
+// anyone, it commits the last checkpoint again, and files do not grow by all that a turn writes.
 #pragma once
 
 #include <atomic>
@@ -76,6 +79,7 @@ class Checkpointer {
   bool write_all(WriteBatch& batch, const GiveUp& give_up);
   void hurry_if_needed();
   void make_room(WriteBatch& batch);
+  void free_old_blocks_if_due();
   bool write_stripe(std::size_t stripe, const StepStart& start, WriteBatch& batch,
                     const GiveUp& give_up);
   void wait_for_progress(const StepStart& start, double fraction, WriteBatch& batch);
@@ -108,6 +112,8 @@ class Checkpointer {
   bool is_shrinking_ = false;
 
   std::mutex commit_mutex_;
+  std::atomic<std::uint64_t> bytes_at_commit_ = 0;  // Of pages written, in all.
+  std::atomic<Deadline> next_extra_commit_{};
   std::atomic<bool> abandoned_ = false;
   std::atomic<bool> stopping_ = false;
   std::atomic<std::uint64_t> requested_ = 0;

@@ -1,5 +1,7 @@
 #include "pages/room.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <chrono>
 
@@ -22,6 +24,12 @@ constexpr std::uint64_t kLeastLeadBytes = kMarginBytes / 8;
 // Far less than the log's smallest buffer. Whoever found that full would wait holding latches.
 constexpr std::uint64_t kMostUnwrittenBytes = 256 << 10;
 
+// Peers are heard from about this often. Writers may slow down once they allow so little more log.
+constexpr Duration kBetweenReports = 200ms;
+constexpr std::uint64_t kShortLeadBytes = 128 << 20;
+constexpr Duration kDelayToleratedWithLocks = Throttle::kLongestDelay / 2;
+constexpr Duration kBetweenWarnings = 10s;
+
 constexpr Duration kLookInterval = 20ms;
 constexpr Duration kPause = 5ms;
 constexpr Duration kLongestWaitOnFullDisk = 2s;
@@ -35,7 +43,7 @@ std::uint64_t excess(std::uint64_t bytes, std::uint64_t over) {
 }  // namespace
 
 Room::Room(const StorageOptions& options, const Frames& frames, Evictor& evictor,
-           const ChunkPool& chunks, const log::Log& log, Lsn checkpoint)
+           const ChunkPool& chunks, const log::Log& log, Tally& tally, Lsn checkpoint)
     : disk_(*options.disk),
       dir_(options.dir),
       keeps_pages_(options.keeping != Keeping::kNothing),
@@ -43,7 +51,9 @@ Room::Room(const StorageOptions& options, const Frames& frames, Evictor& evictor
       evictor_(evictor),
       chunks_(chunks),
       log_(log),
-      settled_(raw(checkpoint)) {
+      lenders_(keeps_pages_ ? nullptr : options.peers),
+      tally_(tally),
+      checkpoint_(checkpoint) {
   measure();
 }
 
@@ -53,18 +63,32 @@ Lsn Room::applied() const {
 }
 
 std::uint64_t Room::debt() const {
-  return excess((keeps_pages_ ? raw(mark_pages()) : 0) + raw(applied()),
-                settled_.load(std::memory_order_relaxed));
+  constexpr auto kRelaxed = std::memory_order_relaxed;
+  const std::uint64_t clean = committed_pages_.load(kRelaxed) + other_clean_pages_.load(kRelaxed);
+  return (keeps_pages_ ? excess(frames_.dirtied(), clean) * kPageBytes : 0) +
+         excess(raw(applied()), raw(checkpoint_.load(kRelaxed)));
+}
+
+void Room::note_committed(std::uint64_t pages) {
+  const bool was_hurried = wants_checkpoint();
+  measure();
+  io::raise(committed_pages_, pages);
+  const Deadline now = Clock::now();
+  const Duration since = now - relieved_at_.exchange(now);
+  between_reliefs_ = was_hurried ? since : 0s;
 }
 
 void Room::settle(Mark pages, Lsn checkpoint) {
-  measure();
-  io::raise(settled_, (keeps_pages_ ? raw(pages) : 0) + raw(checkpoint));
+  io::raise(other_clean_pages_, excess(raw(pages), committed_pages_));
+  io::raise(checkpoint_, checkpoint);
 }
 
 void Room::look() {
   if (Clock::now() >= next_look_.load()) {
     measure();
+    if (!wants_checkpoint()) {
+      relieved_at_ = Clock::now();
+    }
   }
 }
 
@@ -88,10 +112,9 @@ bool Room::is_short() const {
          (inherited_.load(std::memory_order_relaxed) != 0 && free_ < promised() + kMarginBytes);
 }
 
-bool Room::outruns_peers() const {
-  return std::ranges::any_of(groups_, [end = log_.batched()](const Group& each) {
-    return end > each.log_limit.load(std::memory_order_relaxed);
-  });
+Lsn Room::peers_limit() const {
+  return std::min(group(Peers::kVoters).log_limit.load(std::memory_order_relaxed),
+                  group(Peers::kPageServers).log_limit.load(std::memory_order_relaxed));
 }
 
 bool Room::must_wait() {
@@ -105,7 +128,62 @@ bool Room::must_wait() {
            (is_leading() && log_.appended() > log_.durable() + kMostUnwrittenBytes) ||
            outruns_peers() || (keeps_pages_ && !evictor_.can_spare_frame());
   }
-  return owed > allowed || outruns_peers();
+  if (owed <= allowed && !outruns_peers()) [[likely]] {
+    return false;
+  }
+  note_delay(owed > allowed ? Cause::kOwnDisk : Cause::kPeers, kPause);
+  return true;
+}
+
+void Room::slow_down(Holds holds) {
+  const std::uint64_t owed = debt();
+  const std::uint64_t allowed = allowed_.load(std::memory_order_relaxed);
+  const Lsn end = applied();
+  const Lsn limit =
+      lenders_ != nullptr ? std::min(peers_limit(), lenders_->pace_limit()) : peers_limit();
+  const std::uint64_t lead = excess(raw(limit), raw(end));
+  if ((owed <= allowed / 2 && lead >= kShortLeadBytes) || disk_.is_out_of_room()) [[likely]] {
+    return;
+  }
+  const Deadline now = Clock::now();
+  Duration for_disk{};
+  if (owed > allowed / 2) {
+    const std::uint64_t spent = (keeps_pages_ ? frames_.dirtied() * kPageBytes : 0) + raw(end);
+    const Duration horizon = std::max(between_reliefs_.load(), now - relieved_at_.load());
+    for_disk = for_disk_.delay({spent, excess(allowed, owed), horizon}, now);
+  }
+  const Duration for_peers =
+      lead < kShortLeadBytes ? for_peers_.delay({raw(end), lead, kBetweenReports}, now) : 0s;
+  const Duration delay =
+      std::max(for_disk, for_peers) - (holds == Holds::kLocks ? kDelayToleratedWithLocks : 0s);
+  if (delay > 0s) {
+    note_delay(for_disk > for_peers ? Cause::kOwnDisk : Cause::kPeers, delay);
+    const runtime::Waiting waiting(kWait);
+    runtime::sleep_for(delay, runtime::Interruptible::kYes);
+  }
+}
+
+void Room::note_delay(Cause cause, Duration delay) {
+  (cause == Cause::kOwnDisk ? tally_.disk_delay_microseconds : tally_.peer_delay_microseconds) +=
+      delay / 1us;
+  const Deadline now = Clock::now();
+  Deadline due = next_warning_.load();
+  if (now < due || !next_warning_.compare_exchange_strong(due, now + kBetweenWarnings)) {
+    return;
+  }
+  const char* who = is_leading() ? "writers are" : "replay is";
+  if (cause == Cause::kOwnDisk) {
+    spdlog::warn(
+        "{} slowed to the pace of checkpoints: {} MiB of pages and log await one, and the "
+        "disk can spare {} MiB",
+        who, debt() >> 20, allowed_.load() >> 20);
+  } else if (lenders_ != nullptr && lenders_->pace_limit() < peers_limit()) {
+    spdlog::warn("{} slowed, because the page servers' replay is behind", who);
+  } else {
+    const bool is_voters = group(Peers::kVoters).log_limit.load() == peers_limit();
+    spdlog::warn("{} slowed, because the {}' disks have little room", who,
+                 is_voters ? "synchronous replicas" : "page servers");
+  }
 }
 
 void Room::pause() {
@@ -132,10 +210,11 @@ void Room::await() {
   } while (must_wait());
 }
 
-// New log takes room once as log, and about once more as pages.
+// New log takes room once as log, and about once more as pages. The lead is used up by the time
+// that replay slows down, so that from then on the limit rises steadily with it.
 RoomReport Room::report() const {
   const std::uint64_t available = available_;
-  const std::uint64_t lead = excess(available, kMarginBytes + debt()) / 2 + kLeastLeadBytes;
+  const std::uint64_t lead = excess(available, kMarginBytes + 2 * debt()) / 2 + kLeastLeadBytes;
   return {capacity_, available, disk_.is_full(), applied() + lead};
 }
 

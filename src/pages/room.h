@@ -1,10 +1,11 @@
 // Keeps a node from owing its disk more than that has room for. Thread-safe.
 //
-// The *debt* is what has come since the last checkpoint: the log, and each page that became dirty,
-// at its full size. A page needs new blocks even if it has old ones, and only a checkpoint frees
-// those and the log. So once the debt is half of what the disk can spare, the checkpointer hurries,
-// and beyond all of it whoever changes pages waits. What is *promised* is not paid by a checkpoint,
-// and counts as taken: the log that open transactions would need to roll back, and the journals.
+// The *debt* is the log since the last checkpoint, and each page that became dirty, at its full
+// size, until it is stored and committed. A page needs new blocks even if it has old ones, and only
+// a commit frees those. Once the debt is half of what the disk can spare, the checkpointer hurries,
+// and writers slow to its pace. Beyond all of it they wait. What is *promised* is not paid by a
+// checkpoint, and counts as taken: the log that open transactions would need to roll back, and the
+// journals.
 //
 // Invariant: unless something else fills the disk, the debt fits in what is free. So when writes
 // are refused, a checkpoint still gets through, and rollback and cleanup go on between checkpoints.
@@ -25,19 +26,26 @@
 #include "pages/evictor.h"
 #include "pages/folder.h"
 #include "pages/room_report.h"
+#include "pages/tally.h"
+#include "pages/throttle.h"
 
 namespace baton::pages {
 
 class Room {
  public:
-  // Rises with each dirty page and each byte of log. A debt is the distance between two.
+  // How many pages have become dirty.
   enum class Mark : std::uint64_t {};
 
   Room(const StorageOptions& options, const Frames& frames, Evictor& evictor,
-       const ChunkPool& chunks, const log::Log& log, Lsn checkpoint);
+       const ChunkPool& chunks, const log::Log& log, Tally& tally, Lsn checkpoint);
 
   // ---- For whoever changes pages. Ask before each row, leaf or record, holding no latch ----
 
+  // Waits once, briefly and interruptibly, if the checkpointer or the peers are falling behind. One
+  // who holds locks keeps others waiting too, and so is slowed only when slowing those is not
+  // enough.
+  enum class Holds : bool { kNothing, kLocks };
+  void slow_down(Holds holds);
   bool must_wait();
   // One short, interruptible wait before must_wait() is asked again.
   static void pause();
@@ -85,12 +93,15 @@ class Room {
   void look();
   bool wants_checkpoint() const { return debt() > allowed_.load(std::memory_order_relaxed) / 2; }
   // Take it before the checkpoint's position is chosen, and hand it back once that is committed.
-  Mark mark_pages() const { return Mark{frames_.dirtied() * kPageBytes}; }
+  Mark mark_pages() const { return Mark{frames_.dirtied()}; }
   void settle(Mark pages, Lsn checkpoint);
+  // After any commit: how many pages it had written, in all, when that began.
+  void note_committed(std::uint64_t pages);
 
   io::Doorbell doorbell;  // The checkpointer's.
 
  private:
+  enum class Cause : bool { kOwnDisk, kPeers };
   struct Group {
     std::vector<PeerRoom> peers;                  // Guarded by mutex_.
     std::atomic<std::int64_t> spare = INT64_MAX;  // Negative if they are full.
@@ -104,7 +115,9 @@ class Room {
   Lsn applied() const;
   std::uint64_t debt() const;
   bool is_leading() const { return replayed_.load(std::memory_order_relaxed) == kAnyPosition; }
-  bool outruns_peers() const;
+  Lsn peers_limit() const;
+  bool outruns_peers() const { return log_.batched() > peers_limit(); }
+  void note_delay(Cause cause, Duration delay);
   void measure();
 
   io::Disk& disk_;
@@ -114,9 +127,16 @@ class Room {
   Evictor& evictor_;
   const ChunkPool& chunks_;
   const log::Log& log_;
+  const PageSource* const lenders_;
+  Tally& tally_;
 
   std::atomic<Lsn> replayed_ = kAnyPosition;
-  std::atomic<std::uint64_t> settled_;
+  std::atomic<Lsn> checkpoint_;
+  std::atomic<std::uint64_t> committed_pages_ = 0;
+  std::atomic<std::uint64_t> other_clean_pages_ = 0;  // At least so many were evicted or dropped.
+  std::atomic<Deadline> relieved_at_ = Clock::now();  // By a commit, or by having little debt.
+  std::atomic<Duration> between_reliefs_{};
+  std::atomic<Deadline> next_warning_{};
   std::atomic<std::uint64_t> allowed_ = 0;
   std::atomic<std::uint64_t> free_ = 0;
   std::atomic<std::uint64_t> available_ = 0;
@@ -125,6 +145,8 @@ class Room {
   std::atomic<Deadline> next_look_{};
   std::atomic<bool> stopped_ = false;
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> promised_ = 0;
+  alignas(kCacheLineBytes) Throttle for_disk_;
+  Throttle for_peers_;
 
   mutable std::mutex mutex_;  // Never held across a wait, so a fiber may take it.
   std::array<Group, 2> groups_;

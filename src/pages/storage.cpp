@@ -36,7 +36,7 @@ Storage::Storage(const StorageOptions& options)
       store_(folder_, local_),
       log_(folder_.log_options(), store_.last_checkpoint().redo),
       evictor_(frames_, store_, log_, *options.disk, tally_),
-      room_(options, frames_, evictor_, chunks_, log_, store_.last_checkpoint().redo),
+      room_(options, frames_, evictor_, chunks_, log_, tally_, store_.last_checkpoint().redo),
       borrower_(frames_, evictor_, store_, log_, options.peers, tally_),
       pool_(frames_, evictor_, local_, chunks_, borrower_, room_, tally_),
       merger_(frames_, pool_, local_, store_, chunks_, log_, tally_),

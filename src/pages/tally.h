@@ -34,6 +34,8 @@ struct Tally {
             {"checkpoint_pages_written", checkpoint_pages},
             {"checkpoint_write_microseconds", checkpoint_write_microseconds},
             {"checkpoint_sync_microseconds", checkpoint_sync_microseconds},
+            {"write_delay_disk_microseconds", disk_delay_microseconds},
+            {"write_delay_peers_microseconds", peer_delay_microseconds},
             {"pages_merged", merges},
             {"change_bytes_queued", bytes_queued}};
   }
@@ -50,6 +52,8 @@ struct Tally {
   Count checkpoint_pages = 0;       // Among pages_written.
   Count checkpoint_write_microseconds = 0;
   Count checkpoint_sync_microseconds = 0;
+  Count disk_delay_microseconds = 0;  // Of tasks that Room held back, on this node's account.
+  Count peer_delay_microseconds = 0;
   Count merges = 0;
   Count bytes_queued = 0;
 };

@@ -66,6 +66,7 @@ void Replay::run(const std::stop_token& stop) {
 // Returns false when it is time to stop.
 bool Replay::await_room() {
   try {
+    core_.forest.pool.room().slow_down(pages::Room::Holds::kNothing);
     while (core_.forest.pool.room().must_wait()) {
       pages::Room::pause();
     }

@@ -39,8 +39,10 @@ void refuse_if_full(const Core& core) {
 }
 
 // The catalog stays open, so that tables and replication slots can be dropped.
-void require_room(const Core& core, TreeId tree) {
+void require_room(const Core& core, TreeId tree, TxnId writer) {
   if (raw(tree) > tree::kFixedTrees && core.order.leading()) {
+    using Holds = pages::Room::Holds;
+    core.forest.pool.room().slow_down(writer == TxnId{} ? Holds::kNothing : Holds::kLocks);
     for (refuse_if_full(core); core.forest.pool.room().must_wait(); refuse_if_full(core)) {
       pages::Room::pause();
     }
@@ -52,25 +54,25 @@ void require_room(const Core& core, TreeId tree) {
 
 bool Transaction::insert(const View& view, TreeId tree, std::string_view key,
                          std::string_view value) {
-  require_room(core_, tree);
+  require_room(core_, tree, id());
   return RowAccess(*this, view, tree, key).insert(value);
 }
 
 std::size_t Transaction::insert_run(const View& view, TreeId tree, std::span<const Entry> rising) {
-  require_room(core_, tree);
+  require_room(core_, tree, id());
   return RowAccess(*this, view, tree, rising.front().key).insert_run(rising);
 }
 
 Outcome Transaction::update(const View& view, TreeId tree, std::string_view key,
                             std::string_view value, Basis basis, std::string& newest,
                             LockMode mode) {
-  require_room(core_, tree);
+  require_room(core_, tree, id());
   return RowAccess(*this, view, tree, key).update(value, mode, basis, newest);
 }
 
 Outcome Transaction::erase(const View& view, TreeId tree, std::string_view key, Basis basis,
                            std::string& newest, std::optional<std::string_view> moved_to) {
-  require_room(core_, tree);
+  require_room(core_, tree, id());
   return RowAccess(*this, view, tree, key).erase(moved_to, basis, newest);
 }
 
@@ -112,7 +114,7 @@ TreeId Transaction::build_tree(absl::FunctionRef<std::optional<Entry>()> next) {
   tree::Builder builder(core_.forest, tree);
   while (const std::optional<Entry> entry = next()) {
     RowAccess::check_sizes(entry->key, entry->value.size());
-    require_room(core_, tree);
+    require_room(core_, tree, id());
     builder.add(entry->key, entry->value);
   }
   builder.finish();
@@ -127,7 +129,7 @@ void Transaction::drop_tree(TreeId tree) {
 
 void Transaction::log_message(std::string_view message) {
   require_primary();
-  require_room(core_, TreeId{tree::kFixedTrees + 1});
+  require_room(core_, TreeId{tree::kFixedTrees + 1}, id());
   secure_id();  // Or else, after a crash, another transaction could commit its pieces.
   log_change(message);
 }
