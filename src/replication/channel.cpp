@@ -15,7 +15,7 @@ namespace {
 using Length = std::uint32_t;
 
 // Changes whenever any message between nodes does.
-constexpr std::string_view kProtocol = "baton-peer-3 ";
+constexpr std::string_view kProtocol = "baton-peer-4 ";
 constexpr std::size_t kMaxGreetingBytes = 128;
 constexpr std::size_t kNonceBytes = 16;
 
