@@ -25,6 +25,7 @@ constexpr const char* kIdentityCopyFile = "identity.copy";
 constexpr log::FileFormat kIdentityCopyFormat{"BATONIDN", 1};
 constexpr const char* kContactFile = "contact";
 constexpr const char* kDamageFile = "damaged";
+constexpr const char* kStrandedFile = "stranded";
 constexpr const char* kRestoringFile = "restoring";
 constexpr const char* kRestoredFile = "restored";
 
@@ -94,6 +95,7 @@ Folder::Folder(fs::path dir, std::string cluster_name)
     throw refusal(dir_, "holds an unfinished restore; run that again");
   }
   damaged_ = fs::exists(dir_ / kDamageFile);
+  stranded_ = fs::exists(dir_ / kStrandedFile);
   cluster_id_ = read_cluster_id(dir_, cluster_name_);
   bound_ = !cluster_id_.empty();
   if (cluster_id_.empty() && !restored_ &&
@@ -140,15 +142,19 @@ void Folder::bind(const std::string& cluster_id) {
   }
 }
 
-void Folder::set_damaged(bool damaged) {
-  if (!damaged) {
-    fs::remove(dir_ / kDamageFile);
-    damaged_ = false;
-  } else if (!damaged_.exchange(true)) {
+void Folder::set_damaged(bool damaged) { set_mark(kDamageFile, damaged_, damaged); }
+
+void Folder::set_stranded(bool stranded) { set_mark(kStrandedFile, stranded_, stranded); }
+
+void Folder::set_mark(const char* file, std::atomic<bool>& mark, bool wanted) const {
+  if (!wanted) {
+    fs::remove(dir_ / file);
+    mark = false;
+  } else if (!mark.exchange(true)) {
     try {
-      write_private_file(dir_ / kDamageFile, json{{"format", kFormat}}.dump());
+      write_private_file(dir_ / file, json{{"format", kFormat}}.dump());
     } catch (const SqlError& error) {
-      spdlog::warn("the damage will be forgotten at a restart: {}", error.message);
+      spdlog::warn("a restart will forget that this node is {}: {}", file, error.message);
     }
   }
 }

@@ -30,12 +30,18 @@ class Folder {
   // The mark outlives the process, which damage may well end. Thread-safe.
   bool damaged() const { return damaged_; }
   void set_damaged(bool damaged);
+  // It has saved log that a primary lacked. That is remembered, since the log to compare it with
+  // may be gone by the next start. Thread-safe.
+  bool stranded() const { return stranded_; }
+  void set_stranded(bool stranded);
 
   // Lets commands on this machine find the node without etcd.
   void publish_peer_port(std::uint16_t port) const;
   static std::optional<std::uint16_t> read_peer_port(const std::filesystem::path& dir);
 
  private:
+  void set_mark(const char* file, std::atomic<bool>& mark, bool wanted) const;
+
   std::filesystem::path dir_;
   std::string cluster_name_;
   std::string cluster_id_;  // Set once, before bound_.
@@ -44,6 +50,7 @@ class Folder {
   bool restored_ = false;
   bool has_mended_identity_ = false;
   std::atomic<bool> damaged_ = false;
+  std::atomic<bool> stranded_ = false;
 };
 
 // A restore's claim on the folder that it fills. No node starts there until finish().

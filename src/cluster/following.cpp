@@ -96,24 +96,46 @@ void Following::run_errand() {
   desk_.update([&] { errand_.reset(); });
 }
 
-void Following::require_all_saved_log_in(const std::string& primary,
-                                         const nlohmann::json& history) {
+void Following::require_all_saved_log_in(const Duty& duty, const nlohmann::json& history) {
   if (history.is_null()) {
     throw runtime::NetworkError("it does not lead yet");
   }
   std::unique_lock lock(desk_.mutex);
   const Testimony own = testify();
   lock.unlock();
-  given_up_ = own.was_given_up_by(history) ? std::optional(own.tip()) : std::nullopt;
-  const bool stranded =
-      given_up_ ? !has_room_to_set_aside(keeper_.storage_options().dir) : own.goes_beyond(history);
+  const log::History theirs = history;
+  const bool differs = differs_in_ == duty.epoch;
+  const bool is_given_up =
+      own.was_given_up_by(theirs) ||
+      (differs && !theirs.losses.empty() && theirs.losses.back().epoch > own.tip().epoch);
+  given_up_ = is_given_up ? std::optional(own.tip()) : std::nullopt;
+  const bool stranded = given_up_ ? !has_room_to_set_aside(keeper_.storage_options().dir)
+                                  : differs || own.goes_beyond(theirs);
+  if (stranded) {
+    keeper_.set_stranded(true);
+  }
   lock.lock();
   const bool was_stranded = std::exchange(stranded_, stranded);
   if (stranded_ && !was_stranded) {
-    spdlog::error("this node has saved commits that {} lacks, and keeps them", primary);
+    spdlog::error("this node has saved commits that {} lacks, and keeps them", duty.follow);
   }
   if (stranded_) {
     throw runtime::NetworkError("it lacks saved commits");
+  }
+}
+
+Answer Following::ask_primary(const Duty& duty, Channel& channel) {
+  if (std::exchange(asks_for_copy_, false) || given_up_ || !keeper_.store()) {
+    return replication::request_copy(channel);
+  }
+  try {
+    Answer place =
+        keeper_.follower().request(channel, false, folder_.damaged(), folder_.stranded());
+    keeper_.set_stranded(false);
+    return place;
+  } catch (const replication::OtherHistory&) {
+    differs_in_ = duty.epoch;
+    throw;
   }
 }
 
@@ -140,8 +162,8 @@ Duration Following::follow_once(const Duty& duty) {
   };
   Answer place;
   call(duty, peers_.find(duty.follow), Purpose::kFollow, [&](Channel& channel) {
-    require_all_saved_log_in(duty.follow, greeting(channel));
-    place = request(channel, {.copy = std::exchange(asks_for_copy_, false) || given_up_});
+    require_all_saved_log_in(duty, greeting(channel));
+    place = ask_primary(duty, channel);
     desk_.update([&] { connected_ = true; });
     if (copying_is_quicker(place)) {
       asks_for_copy_ = true;
@@ -207,6 +229,8 @@ void Following::take_log(Channel& channel, const std::string& from, Answer answe
     }
     replication::receive_copy(channel, keeper_.storage_options());
     folder_.set_damaged(false);
+    keeper_.set_stranded(false);
+    differs_in_.reset();
     keeper_.open();
     answer = keeper_.store() ? keeper_.follower().request(channel, place.guest, folder_.damaged())
                              : replication::request_copy(channel, place.guest);

@@ -46,7 +46,8 @@ class Following {
   };
 
   void run_errand();
-  void require_all_saved_log_in(const std::string& primary, const nlohmann::json& history);
+  void require_all_saved_log_in(const Duty& duty, const nlohmann::json& history);
+  replication::Answer ask_primary(const Duty& duty, replication::Channel& channel);
   bool copying_is_quicker(const replication::Answer& place);
   // Returns how long to wait before asking the primary again.
   Duration follow_once(const Duty& duty);
@@ -61,7 +62,8 @@ class Following {
   Peers& peers_;
   PageService& pages_;
   bool asks_for_copy_ = false;
-  std::optional<Tip> given_up_;  // The end of its log, if that must be set aside before a copy.
+  std::optional<Epoch> differs_in_;  // The primary of that epoch has another log.
+  std::optional<Tip> given_up_;      // The end of its log, if that must be set aside before a copy.
 
   // Guarded by the desk's lock.
   replication::Channel* upstream_ = nullptr;

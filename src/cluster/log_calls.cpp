@@ -27,7 +27,7 @@ std::string lend_log(log::Log& log, std::string_view request) {
   ByteReader in(request);
   const auto from = in.varint<Lsn>();
   const auto end = in.varint<Lsn>();
-  return log.lend(from, {log::read_epochs(in), end});
+  return log.numbering().is_stranded() ? "" : log.lend(from, {log::read_epochs(in), end});
 }
 
 }  // namespace baton::cluster

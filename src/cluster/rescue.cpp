@@ -21,10 +21,11 @@ enum class Gift : std::uint8_t { kNothing, kLog, kCopy };
 struct Offer {
   Gift gift = Gift::kNothing;
   Lsn from{};
+  log::Checksum checksum{};  // At `from`.
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plea, history, saved, may_copy)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Offer, gift, from)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Offer, gift, from, checksum)
 
 }  // namespace
 
@@ -34,6 +35,7 @@ void donate(txn::Store& store, bool can_be_copied, replication::Channel& channel
   const log::History history = log.history();
   Offer offer{.from = log::shared_prefix(history, plea.history)};
   const std::optional<log::Hold> hold = log.hold(offer.from);
+  offer.checksum = log.mark_at(offer.from).checksum;
   if (offer.from >= plea.saved) {
     const Gift otherwise = can_be_copied && plea.may_copy ? Gift::kCopy : Gift::kNothing;
     offer.gift = hold && !plea.may_copy ? Gift::kLog : otherwise;
@@ -61,7 +63,8 @@ void receive_donation(StoreKeeper& keeper, bool may_copy, replication::Channel& 
   }
   channel.send(to_text(plea), after(kPatience));
   const Offer offer = json::parse(channel.receive(after(kPatience)));
-  if (offer.gift == Gift::kNothing) {
+  if (offer.gift == Gift::kNothing ||
+      (keeper.store() && keeper.store()->log().contradicts({offer.from, offer.checksum}))) {
     return;
   }
   before_change();

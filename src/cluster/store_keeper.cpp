@@ -36,6 +36,7 @@ void StoreKeeper::open() {
     if (pages::inspect_folder(options_.storage) != pages::FolderState::kPartialCopy) {
       store = std::make_unique<txn::Store>(options_);
       store->log().set_witness(std::bind_front(&ReceiptBook::note_synced, &receipts_));
+      store->log().numbering().set_stranded(folder_.stranded());
       pages_.attach(*store);
       store->slots().set_forwarder(
           [this](const std::string& request) { return ask_primary_about_slot(request); });
@@ -98,6 +99,15 @@ void StoreKeeper::empty_if_forfeit() {
   if (options_.storage.disk->is_forfeit()) {
     close_for_new_data();
     const pages::Folder emptied(options_.storage, pages::Folder::Purpose::kReplace);
+  }
+}
+
+void StoreKeeper::set_stranded(bool stranded) {
+  if (store_) {
+    store_->log().numbering().set_stranded(stranded);
+  }
+  if (folder_.stranded() != stranded) {
+    folder_.set_stranded(stranded);
   }
 }
 
@@ -190,6 +200,7 @@ void StoreKeeper::obey(const Orders& orders, const Names& voters) {
   }
   keep_log_from(options_.storage.disk->is_tight() ? std::nullopt : orders.keep_log_from);
   if (store_ && orders.duty.lead) {
+    set_stranded(false);
     store_->set_read_lease(orders.lease);
     store_->log().set_replicas_full(orders.voters_full);
     store_->storage().room().set_peers(pages::Room::Peers::kVoters, orders.rooms);
@@ -317,7 +328,7 @@ void StoreKeeper::note_damage() {
 
 std::string StoreKeeper::mend_log(Lsn from, const log::History& history) {
   std::unique_lock lock(desk_.mutex);
-  const Names voters = desk_.voters;
+  const Names voters = folder_.stranded() ? Names{} : desk_.voters;
   lock.unlock();
   std::string records = borrow_log(peers_, voters, from, history);
   note_damage();

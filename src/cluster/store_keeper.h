@@ -43,6 +43,8 @@ class StoreKeeper {
     close();
   }
   void empty_if_forfeit();
+  // As in Folder. Such a node still answers queries, but vouches for no position and lends nothing.
+  void set_stranded(bool stranded);
   txn::Store* store() const { return store_.get(); }
   replication::Follower& follower() const { return *follower_; }
   bool has_led() const { return feed_ != nullptr; }

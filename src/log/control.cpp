@@ -10,7 +10,7 @@
 namespace baton::log {
 namespace {
 
-constexpr FileFormat kControlFormat{.magic = "BATONCTL", .version = 2, .oldest_version = 1};
+constexpr FileFormat kControlFormat{.magic = "BATONCTL", .version = 3, .oldest_version = 1};
 
 // Without the nonces, which come later in the file.
 void write_starts(ByteWriter& out, const std::vector<EpochStart>& epochs) {
@@ -38,6 +38,10 @@ std::string encode(const Control& control) {
   for (const EpochStart& each : control.epochs) {
     out.fixed(each.nonce);
   }
+  out.fixed(control.checksum);
+  for (const Mark& mark : *control.marks) {
+    mark.write(out);
+  }
   return body;
 }
 
@@ -53,6 +57,12 @@ Control decode(std::string_view body) {
   for (EpochStart& each : control.epochs) {
     each.nonce = in.done() ? Nonce{} : in.fixed<Nonce>();
   }
+  control.checksum = in.done() ? Checksum::kUnknown : in.fixed<Checksum>();
+  std::vector<Mark> marks;
+  while (!in.done()) {
+    marks.push_back(Mark::read(in));
+  }
+  control.marks = std::make_shared<const std::vector<Mark>>(std::move(marks));
   return control;
 }
 

@@ -10,6 +10,7 @@
 
 #include "base/ids.h"
 #include "io/disk.h"
+#include "log/checksums.h"
 #include "log/history.h"
 
 namespace baton::log {
@@ -23,6 +24,8 @@ struct Control {
   std::vector<EpochStart> losses;  // As in History.
   Lsn files_end{};                 // Each segment from `oldest` up to here has had its file made.
   bool is_all_saved = false;       // Each byte was saved when it came, however old `saved` is.
+  Checksum checksum{};             // At `saved`.
+  Marks marks = std::make_shared<const std::vector<Mark>>();  // From `oldest` to `saved`.
 
   History history_to(Lsn end) const { return History{epochs, end, losses}.before(end); }
 

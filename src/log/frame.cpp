@@ -12,14 +12,8 @@
 namespace baton::log {
 namespace {
 
-constexpr int kLengthBits = 24;
-
-std::size_t length_of(Frame frame) { return frame.length_and_type & ((1U << kLengthBits) - 1); }
-RecordType type_of(Frame frame) {
-  return static_cast<RecordType>(frame.length_and_type >> kLengthBits);
-}
 bool is_possible(Frame frame) {
-  return type_of(frame) != RecordType{} && length_of(frame) <= kMaxPayloadBytes;
+  return frame.type() != RecordType{} && frame.payload_bytes() <= kMaxPayloadBytes;
 }
 
 // The length of `run` records at the front of `bytes`, going by their frames alone, or zero.
@@ -30,7 +24,7 @@ std::size_t measure_run(std::string_view bytes, std::size_t run) {
     if (!is_possible(frame)) {
       return 0;
     }
-    done += sizeof frame + length_of(frame);
+    done += frame.record_bytes();
   }
   return run == 0 && done <= bytes.size() ? done : 0;
 }
@@ -50,8 +44,8 @@ Parsed parse_records(std::string_view bytes, Lsn start, std::vector<Record>& rec
   std::size_t done = 0;
   while (bytes.size() - done >= sizeof(Frame)) {
     const auto frame = load<Frame>(bytes.data() + done);
-    const std::size_t length = length_of(frame);
-    const RecordType type = type_of(frame);
+    const std::size_t length = frame.payload_bytes();
+    const RecordType type = frame.type();
     if (!is_possible(frame)) {
       return {done, true};
     }

@@ -17,10 +17,16 @@
 namespace baton::log {
 
 struct Frame {
+  static constexpr int kLengthBits = 24;
+
   std::uint32_t length_and_type;  // The payload's length in the low 24 bits.
   std::uint32_t checksum;
 
   static Frame of(RecordType type, std::string_view payload, Lsn start);
+
+  RecordType type() const { return static_cast<RecordType>(length_and_type >> kLengthBits); }
+  std::size_t payload_bytes() const { return length_and_type & ((1U << kLengthBits) - 1); }
+  std::size_t record_bytes() const { return sizeof(Frame) + payload_bytes(); }
 };
 
 inline constexpr std::size_t kMaxRecordBytes = sizeof(Frame) + kMaxPayloadBytes;

@@ -13,15 +13,18 @@ constexpr Duration kNotePeriod = std::chrono::seconds(1);
 }  // namespace
 
 Housekeeper::Housekeeper(ControlFile& control, Segments& segments, Mirror* mirror, Holds& holds,
-                         std::uint64_t keep_bytes, Limits limits)
+                         Checksums& checksums, std::uint64_t keep_bytes, Limits limits)
     : control_(control),
       segments_(segments),
       mirror_(mirror),
       holds_(holds),
+      checksums_(checksums),
       keep_bytes_(keep_bytes),
       limits_(limits) {}
 
-void Housekeeper::start(Lsn recovery_start, std::function<Positions()> positions) {
+void Housekeeper::start(Lsn recovery_start, std::function<Positions()> positions,
+                        std::function<Checksum(Lsn)> checksum_at) {
+  checksum_at_ = std::move(checksum_at);
   positions_ = std::move(positions);
   recovery_start_.store(recovery_start);
   last_segment_.store(segments_.segment_start(positions_().durable));
@@ -37,9 +40,14 @@ void Housekeeper::stop() {
 void Housekeeper::note_saved() {
   const Positions positions = positions_();
   const Lsn both = std::min(positions.durable, positions.saved);
+  const Checksum checksum = checksum_at_(both);
   control_.change([&](Control& control) {
-    control.saved = std::max(control.saved, both);
+    if (both > control.saved) {
+      control.saved = both;
+      control.checksum = checksum;
+    }
     control.oldest = holds_.oldest();
+    control.marks = checksums_.lasting(control.oldest, control.saved);
     control.files_end = std::max(control.files_end, segments_.files_end(positions.durable));
   });
 }

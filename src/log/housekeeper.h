@@ -34,9 +34,10 @@ class Housekeeper {
 
   // `mirror` may be null.
   Housekeeper(ControlFile& control, Segments& segments, Mirror* mirror, Holds& holds,
-              std::uint64_t keep_bytes, Limits limits);
+              Checksums& checksums, std::uint64_t keep_bytes, Limits limits);
 
-  void start(Lsn recovery_start, std::function<Positions()> positions);
+  void start(Lsn recovery_start, std::function<Positions()> positions,
+             std::function<Checksum(Lsn)> checksum_at);
   // Notes the saved position one last time.
   void stop();
 
@@ -60,9 +61,11 @@ class Housekeeper {
   Segments& segments_;
   Mirror* const mirror_;
   Holds& holds_;
+  Checksums& checksums_;
   const std::uint64_t keep_bytes_;
   const Limits limits_;
   std::function<Positions()> positions_;
+  std::function<Checksum(Lsn)> checksum_at_;
 
   std::atomic<Lsn> recovery_start_{};
   std::atomic<Lsn> last_segment_{};

@@ -23,34 +23,41 @@ using namespace std::chrono_literals;
 constexpr Duration kPrimaryDelay = 5ms;
 constexpr Duration kFollowerDelay = 100ms;
 
-Control new_control(const LogOptions& options, const History& history) {
+Control new_control(const LogOptions& options, const History& history, Checksum checksum) {
   CHECK(options.segment_bytes >= io::kBlockBytes && options.segment_bytes % io::kBlockBytes == 0,
         "a log segment must be a whole number of blocks");
   return {.segment_bytes = options.segment_bytes,
           .oldest = history.end,
           .saved = history.end,
           .epochs = history.epochs,
-          .losses = history.losses};
+          .losses = history.losses,
+          .checksum = checksum};
 }
 
 }  // namespace
 
 Log::Log(const LogOptions& options, Lsn known_saved)
     : on_damage_(options.on_damage),
-      control_(*options.disk, options.dir, new_control(options, {})),
+      control_(*options.disk, options.dir, new_control(options, {}, Checksum::kUnknown)),
       segments_(*options.disk, options.dir, control_.get().segment_bytes,
                 [this](Lsn end) { note_file(end); }),
       mirror_(options.mirror_dir.empty()
                   ? std::nullopt
                   : std::make_optional<Mirror>(*options.disk, options.mirror_dir, segments_)),
       holds_(control_.get().oldest),
-      housekeeper_(control_, segments_, mirror_ ? &*mirror_ : nullptr, holds_, options.keep_bytes,
-                   options.limits),
+      checksums_(control_.get().segment_bytes, control_.get().marks,
+                 {control_.get().saved, control_.get().checksum}),
+      housekeeper_(control_, segments_, mirror_ ? &*mirror_ : nullptr, holds_, checksums_,
+                   options.keep_bytes, options.limits),
       ring_(options.buffer_bytes),
       saved_(raw(std::max(known_saved, control_.get().saved))),
       writer_(ring_, segments_, mirror_ ? &mirror_->segments() : nullptr,
               {.batch_started = [this] { notify_listener(); },
-               .synced = [this](Lsn end) { witness_(last_nonce_, end); },
+               .synced =
+                   [this](Lsn end) {
+                     extend_checksums(end);
+                     witness_(last_nonce_, end);
+                   },
                .durable_moved = [this] { on_durable(); }}) {
   const Lsn end = recover(known_saved);
   if (mirror_) {
@@ -59,21 +66,23 @@ Log::Log(const LogOptions& options, Lsn known_saved)
   writer_.set_delay(kFollowerDelay);
   writer_.restart_at(end, end + kTornBytes);
   forget_epochs_from(end);
+  extend_checksums(end);
   is_all_saved_ = control_.get().is_all_saved;
   if (is_all_saved_) {
     saved_.advance(raw(end));
   }
   control_.mend();
-  housekeeper_.start(oldest() + 1, [this] {
-    return Housekeeper::Positions{durable(), saved(), kept_for_consumers()};
-  });
+  housekeeper_.start(
+      oldest() + 1,
+      [this] { return Housekeeper::Positions{durable(), saved(), kept_for_consumers()}; },
+      [this](Lsn position) { return mark_at(position).checksum; });
 }
 
 Log::~Log() { housekeeper_.stop(); }
 
-void Log::create_after(const LogOptions& options, const History& history) {
+void Log::create_after(const LogOptions& options, const History& history, Checksum checksum) {
   CHECK(!options.disk->exists(options.dir), "a log is already there");
-  const ControlFile created(*options.disk, options.dir, new_control(options, history));
+  const ControlFile created(*options.disk, options.dir, new_control(options, history, checksum));
 }
 
 Lsn Log::recover(Lsn known_saved) {
@@ -313,6 +322,8 @@ void Log::cut(Lsn end) {
     writer_.restart_at(end, appended());
     forget_epochs_from(end);
   });
+  checksums_.forget_after(end);
+  extend_checksums(end);
 }
 
 // ---- Durable and saved ----

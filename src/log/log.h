@@ -22,6 +22,7 @@
 #include "base/ids.h"
 #include "io/disk.h"
 #include "log/brake.h"
+#include "log/checksums.h"
 #include "log/control.h"
 #include "log/history.h"
 #include "log/holds.h"
@@ -64,8 +65,9 @@ class Log {
   // Whatever is not durable by now is lost.
   ~Log();
 
-  // Creates an empty log that goes on from the end of `history`, for a copy of a peer's folder.
-  static void create_after(const LogOptions& options, const History& history);
+  // Creates an empty log that goes on from the end of `history`, where the checksum is that, for a
+  // copy of a peer's folder.
+  static void create_after(const LogOptions& options, const History& history, Checksum checksum);
 
   Lsn appended() const { return ring_.reserved(); }
   // The end of the newest batch, which may not be durable yet.
@@ -76,6 +78,7 @@ class Log {
   // Ends at appended().
   History history() const;
   const Numbering& numbering() const { return numbering_; }
+  Numbering& numbering() { return numbering_; }
 
   // Each starts a flush if one is needed, and returns whether the position was reached in time.
   bool wait_saved(Lsn position, Deadline deadline, runtime::Interruptible interruptible);
@@ -133,6 +136,17 @@ class Log {
 
   // Durably removes the log after `end`, a record boundary at or after saved().
   void cut(Lsn end);
+
+  // ---- Comparing ----
+
+  // Equal histories do not show that two logs are the same: see checksums.h. This may read a
+  // segment from the disk, unless the position is recent. The log there must not be cut meanwhile.
+  Mark mark_at(Lsn position);
+  bool contradicts(Mark theirs) { return theirs.contradicts(mark_at(theirs.position).checksum); }
+  // At or after durable().
+  Mark newest_mark() { return checksums_.newest(); }
+  // As mark_at(), but at the first position that will do if the log there is gone.
+  Mark mark_from(Lsn position);
 
   // ---- Sending ----
 
@@ -192,6 +206,7 @@ class Log {
   void append_held_back();
   void learn_from_peer(Lsn position);
   void on_durable();
+  void extend_checksums(Lsn end);
   void update_saved();
   void notify_listener();
   std::size_t readable_bytes(Lsn from, Lsn limit) const;
@@ -213,6 +228,7 @@ class Log {
   Segments segments_;
   std::optional<Mirror> mirror_;
   Holds holds_;
+  Checksums checksums_;
   Housekeeper housekeeper_;
 
   std::mutex consumers_mutex_;  // Guards the next two.

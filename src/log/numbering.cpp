@@ -34,6 +34,11 @@ Lsn Numbering::number_of(Lsn position) const {
 }
 
 Lsn Numbering::position_of(Lsn number) const {
+  if (is_stranded()) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   "this node's log has parted from the primary's")
+        .with_hint("Use another node. The runbook says what to do with this one.");
+  }
   std::uint64_t jump = 0;
   const std::scoped_lock lock(lock_);
   for (const EpochStart& loss : losses_) {

@@ -85,6 +85,45 @@ std::string Log::lend(Lsn from, const History& theirs) {
   return records;
 }
 
+Mark Log::mark_at(Lsn position) {
+  std::optional<Mark> mark = checksums_.at_or_before(position);
+  if (!mark || position > appended()) {
+    return {position};
+  }
+  try {
+    std::string records;
+    for (runtime::Backoff backoff; mark->position < position; records.clear()) {
+      const Lsn from = mark->position;
+      if (append_sound(from, position, kReadBytes, records) == 0) {
+        backoff.pause();  // An appender is still copying.
+      } else if (mark = checksums_.extend(*mark, records); mark->position == from) {
+        records.clear();
+        append_sound(from, appended(), kReadBytes, records);
+        return {position, records.empty() ? Checksum::kUnknown : Checksum::kInsideRecord};
+      }
+    }
+  } catch (const SqlError& error) {
+    spdlog::debug("the log has no checksum at {}: {}", format_position(position), error.message);
+    return {position};
+  }
+  return *mark;
+}
+
+Mark Log::mark_from(Lsn position) {
+  const Mark mark = mark_at(position);
+  const Mark first = checksums_.at_or_after(holds_.oldest());
+  return mark.checksum == Checksum::kUnknown && first.checksum != Checksum::kUnknown &&
+                 position < first.position
+             ? first
+             : mark;
+}
+
+void Log::extend_checksums(Lsn end) {
+  if (mark_at(end); checksums_.newest().position < end) {
+    checksums_.skip_to(end);
+  }
+}
+
 Lsn Log::boundary_from(Lsn from, Lsn limit) {
   std::string bytes(std::min(limit - from, 2 * kMaxRecordBytes), '\0');
   copy(from, bytes);

@@ -96,6 +96,7 @@ std::shared_ptr<Borrower::Arrival> Borrower::request(PageId page, Need need) {
   }
   lock.unlock();
   loan.needed = point_at(log_, needed);
+  loan.saved = log_.saved();
   peers_->ask(arrival->loan);
   return arrival;
 }
@@ -142,13 +143,15 @@ void Borrower::await(Loan& loan, runtime::Interruptible interruptible) {
   }
   schedule_point("borrow.answered");
   const Deadline give_up = after(kLongestReplayWait);
-  while (!replayer_.wait(loan.reflects.position, after(kStopCheck))) {
+  while (!replayer_.wait(loan.reflects.position, after(kStopCheck)) ||
+         (log_.appended() < loan.proof.position &&
+          !log_.wait_saved(loan.proof.position, after(kStopCheck), runtime::Interruptible::kNo))) {
     check_running();
     if (Clock::now() > give_up) {
       throw unusable(loan.page, "this node's log is too far behind it");
     }
   }
-  if (point_at(log_, loan.reflects.position) != loan.reflects) {
+  if (point_at(log_, loan.reflects.position) != loan.reflects || log_.contradicts(loan.proof)) {
     throw unusable(loan.page, "that node has another log");
   }
 }

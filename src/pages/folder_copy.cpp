@@ -16,14 +16,14 @@ namespace baton::pages {
 namespace {
 
 // A chunk is the format version, a kind, a body, and a checksum seeded with the chunk's number.
-constexpr std::uint8_t kCopyVersion = 2;
+constexpr std::uint8_t kCopyVersion = 3;
 enum class Kind : std::uint8_t {
-  kState = 1,   // The next part of the checkpoint's state.
-  kStart = 2,   // Whether all pages follow, the redo position, where the log starts, and the epochs
-                // and losses before that.
-  kPages = 3,   // Page numbers, each with its extent and its page as it is stored.
-  kLog = 4,     // A position, and the log from there, compressed.
-  kEnd = 5,     // Where the log ends.
+  kState = 1,  // The next part of the checkpoint's state.
+  kStart = 2,  // Whether all pages follow, the redo position, where the log starts, and the epochs,
+               // losses and checksum before that.
+  kPages = 3,  // Page numbers, each with its extent and its page as it is stored.
+  kLog = 4,    // A position, and the log from there, compressed.
+  kEnd = 5,    // Where the log ends.
   kDamage = 6,  // Why the copy cannot be made. Nothing follows.
 };
 
@@ -119,6 +119,7 @@ void FolderSource::write_start(ByteWriter& out) {
       .varint(next_position_);
   log::write_epochs(out, history.epochs);
   log::write_epochs(out, history.losses);
+  out.fixed(storage_.log().mark_at(next_position_).checksum);
   stage_ = Stage::kPages;
 }
 
@@ -262,8 +263,8 @@ void FolderSink::start(ByteReader& in) {
   }
   checkpoint_.redo = in.varint<Lsn>();
   const auto first = in.varint<Lsn>();
-  log::Log::create_after(folder_.log_options(),
-                         {log::read_epochs(in), first, log::read_epochs(in)});
+  const log::History history{log::read_epochs(in), first, log::read_epochs(in)};
+  log::Log::create_after(folder_.log_options(), history, in.fixed<log::Checksum>());
   log_.emplace(folder_.log_options(), first);
 }
 

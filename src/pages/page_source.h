@@ -14,7 +14,7 @@
 namespace baton::pages {
 
 // A log position with the epoch that wrote the byte before it. Two logs that agree on one hold the
-// same bytes up to there.
+// same bytes up to there, unless their checksums say otherwise.
 struct LogPoint {
   Epoch epoch{};
   Lsn position{};
@@ -33,10 +33,12 @@ bool unpack_from_peer(const PageFormat* format, PageId page, std::string_view pa
 struct Loan {
   PageId page{};
   LogPoint needed;  // The page must reflect every record up to here.
+  Lsn saved{};      // Of the borrower's log.
 
-  // The source sets either the next two or the error, and then advances `answered` to one.
+  // The source sets either the next three or the error, and then advances `answered` to one.
   std::string packed;
   LogPoint reflects;  // The page reflects nothing after this, which is saved.
+  log::Mark proof;    // Of the lender's log, no earlier than `needed` or `reflects`.
   std::optional<SqlError> error;
   runtime::Watermark answered;
 };

@@ -173,7 +173,7 @@ void Fetcher::dispatch(const std::shared_ptr<Job>& job, Deadline now) {
     peer->owed_since = now;
   }
   peer->unanswered[++tickets_] = {job, now};
-  peer->line->ask({tickets_, job->loan->page, job->loan->needed, urgent_});
+  peer->line->ask({tickets_, job->loan->page, job->loan->needed, urgent_, job->loan->saved});
   look_again_at(job, now + std::clamp(kHedgeFactor * peer->latency, kSoonestHedge, kLatestHedge));
 }
 
@@ -276,6 +276,7 @@ void Fetcher::hear(Peer& peer, const Report& report, std::span<const Answer> ans
     if (Loan* loan = loans[each].get()) {
       loan->packed = answers[each].packed;
       loan->reflects = answers[each].reflects;
+      loan->proof = answers[each].proof;
       loan->answered.advance(1);
     }
   }

@@ -79,6 +79,15 @@ class Lender::Outbox {
     return closed_ ? std::nullopt : std::optional(std::move(taken));
   }
 
+  log::Mark last_proof() {
+    const std::scoped_lock lock(mutex_);
+    return last_proof_;
+  }
+  void set_last_proof(log::Mark proof) {
+    const std::scoped_lock lock(mutex_);
+    last_proof_ = proof;
+  }
+
   void close() {
     const std::scoped_lock lock(mutex_);
     closed_ = true;
@@ -96,6 +105,7 @@ class Lender::Outbox {
   std::condition_variable filled_;
   std::condition_variable drained_;
   std::deque<std::string> answers_;
+  log::Mark last_proof_;
   std::size_t unanswered_ = 0;
   bool reading_ = false;
   bool report_due_ = false;
@@ -189,9 +199,25 @@ Lsn Lender::position_for(const Question& question) const {
   return std::max(question.needed.position, store_.recovered_at());
 }
 
+// At the newest position that both logs have, where neither need read its disk. The last proof
+// goes on serving a borrower that is cut off, after this node has let that log go.
+log::Mark Lender::prove(const Job& job, Lsn reflects) const {
+  log::Log& log = store_.log();
+  const Lsn in_both = std::min(job.question.saved, log.saved());
+  const Lsn position = std::max({reflects, job.question.needed.position, in_both});
+  log::Mark proof = job.outbox->last_proof();
+  if (proof.position != position) {
+    proof = log.mark_from(position);
+    if (proof.position == in_both) {
+      job.outbox->set_last_proof(proof);
+    }
+  }
+  return proof;
+}
+
 // Replay must have reached the question's position.
 bool Lender::try_answer(const Job& job, Source source) {
-  const auto& [ticket, page, needed, urgent] = job.question;
+  const auto& [ticket, page, needed, urgent, saved] = job.question;
   pages::Storage& storage = store_.storage();
   const auto refuse = [&] {
     const bool is_damaged = storage.holdings().is_lost(job.question.page);
@@ -199,7 +225,7 @@ bool Lender::try_answer(const Job& job, Source source) {
         {job.question.ticket, is_damaged ? Answer::Kind::kDamaged : Answer::Kind::kRefused});
     return true;
   };
-  if (!covers(storage.holdings().held(), page) ||
+  if (!covers(storage.holdings().held(), page) || store_.log().numbering().is_stranded() ||
       pages::point_at(store_.log(), needed.position) != needed) {
     return refuse();
   }
@@ -232,7 +258,8 @@ bool Lender::try_answer(const Job& job, Source source) {
     return refuse();
   }
   job.outbox->put({ticket, Answer::Kind::kPage, pages::point_at(store_.log(), reflects),
-                   pages::pack_for_peer(storage.holdings().format(), page, copy.data())});
+                   pages::pack_for_peer(storage.holdings().format(), page, copy.data()),
+                   prove(job, reflects)});
   return true;
 }
 

@@ -45,6 +45,7 @@ class Lender {
   void read_questions(replication::Channel& channel, const std::shared_ptr<Outbox>& outbox);
   void send_answers(replication::Channel& channel, Outbox& outbox);
   Lsn position_for(const Question& question) const;
+  log::Mark prove(const Job& job, Lsn reflects) const;
   bool try_answer(const Job& job, Source source);
   void defer(Job job);
   void queue_for_reader(Job job);  // Needs mutex_.

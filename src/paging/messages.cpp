@@ -15,11 +15,11 @@ pages::LogPoint read_point(ByteReader& in) {
 
 void Question::write(ByteWriter& out) const {
   write_point(out.varint(ticket).varint(page), needed);
-  out.varint(urgent);
+  out.varint(urgent).varint(saved);
 }
 
 Question Question::read(ByteReader& in) {
-  return {in.varint(), in.varint<PageId>(), read_point(in), in.varint<bool>()};
+  return {in.varint(), in.varint<PageId>(), read_point(in), in.varint<bool>(), in.varint<Lsn>()};
 }
 
 void Report::write(ByteWriter& out) const {
@@ -40,11 +40,11 @@ Report Report::read(ByteReader& in) {
 
 void Answer::write(ByteWriter& out) const {
   write_point(out.varint(ticket).fixed(kind), reflects);
-  out.sized(packed);
+  proof.write(out.sized(packed));
 }
 
 Answer Answer::read(ByteReader& in) {
-  return {in.varint(), in.fixed<Kind>(), read_point(in), in.sized()};
+  return {in.varint(), in.fixed<Kind>(), read_point(in), in.sized(), log::Mark::read(in)};
 }
 
 }  // namespace baton::paging

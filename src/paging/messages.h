@@ -28,6 +28,7 @@ struct Question {
   PageId page{};
   pages::LogPoint needed;
   bool urgent = false;  // A commit may be waiting for it, so it goes before others at the disk.
+  Lsn saved{};          // Of the borrower's log.
 
   void write(ByteWriter& out) const;
   static Question read(ByteReader& in);
@@ -58,6 +59,7 @@ struct Answer {
   Kind kind = Kind::kRefused;
   pages::LogPoint reflects;
   std::string_view packed;
+  log::Mark proof;
 
   void write(ByteWriter& out) const;
   static Answer read(ByteReader& in);

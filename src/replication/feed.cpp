@@ -76,7 +76,16 @@ std::optional<Streams::Start> Feed::agree(const Peer& follower, Channel& channel
           ? std::nullopt
           : start_for(request, follower.whole ? kLongestCatchUpBytes : kAnyBytes);
   std::optional<log::Hold> hold = from ? log_.hold(*from) : std::nullopt;
+  const log::Mark shared = log_.mark_at(log::shared_prefix(log_.history(), request.history));
+  if (shared.position == request.history.end && shared.contradicts(request.checksum)) {
+    spdlog::error("{} has other commits than this node, in the same epoch", follower.name);
+    send(channel, Answer{.wait = kPatience, .shared = shared});
+    return std::nullopt;
+  }
+  const log::Mark recent = log_.newest_mark();  // First, so that it is not past `appended`.
   Answer answer = place(follower, from);
+  answer.shared = shared;
+  answer.recent = recent;
   if (from && answer.wait != Duration::zero()) {
     leases_->extend(follower.name, Clock::now());
   }
@@ -92,6 +101,7 @@ std::optional<Streams::Start> Feed::agree(const Peer& follower, Channel& channel
     const auto copied = send_copy(store_.storage(), channel);
     from = start_for(Request::read(channel.receive(after(kPatience))), kAnyBytes);
     hold = from ? log_.hold(*from) : std::nullopt;
+    answer.shared = from ? log_.mark_at(*from) : log::Mark{};
   }
   answer.copy = false;
   answer.from = *from;

@@ -36,10 +36,17 @@ Follower::Follower(txn::Store& store, std::string name)
   store.set_pin_confirmer([this](TxnId xmin) { return confirm_pin(xmin); });
 }
 
-Answer Follower::request(Channel& channel, bool guest, bool damaged) {
-  Answer answer =
-      ask(channel,
-          {.damaged = damaged, .guest = guest, .saved = log_.saved(), .history = log_.history()});
+Answer Follower::request(Channel& channel, bool guest, bool damaged, bool differed) {
+  Answer answer = ask(channel, {.damaged = damaged,
+                                .guest = guest,
+                                .saved = log_.saved(),
+                                .history = log_.history(),
+                                .checksum = log_.mark_at(log_.appended()).checksum});
+  const log::Checksum own = log_.mark_at(answer.shared.position).checksum;
+  const bool is_same = own == answer.shared.checksum && own != log::Checksum::kUnknown;
+  if (answer.shared.contradicts(own) || (differed && !is_same)) {
+    throw OtherHistory();
+  }
   if (answer.copy || answer.wait != Duration::zero()) {
     return answer;
   }
@@ -86,6 +93,9 @@ void Follower::follow(Channel& channel, const Answer& place, Relay& relay, Durat
       report_due = now + kReportInterval;
     }
     if (behind && log_.appended() >= place.appended) {
+      if (log_.contradicts(place.recent)) {  // From a relay that has yet to notice.
+        throw OtherHistory();
+      }
       log_.wait_durable(place.appended, kNever);
       behind = false;
       caught_up();

@@ -19,13 +19,20 @@
 
 namespace baton::replication {
 
+// The primary has written other records than this log has, in an epoch that both have.
+class OtherHistory : public runtime::NetworkError {
+ public:
+  OtherHistory() : NetworkError("its log differs from this node's") {}
+};
+
 class Follower {
  public:
   // Becomes the store's pin confirmer. Must outlive the store's sessions.
   Follower(txn::Store& store, std::string name);
 
-  // If the answer is to take log, cuts whatever the primary does not share.
-  Answer request(Channel& channel, bool guest = false, bool damaged = false);
+  // If the answer is to take log, cuts whatever the primary does not share. Whatever the answer,
+  // throws OtherHistory if the logs differ, or if they did before and can no longer be compared.
+  Answer request(Channel& channel, bool guest = false, bool damaged = false, bool differed = false);
 
   // Takes log, and passes it on to `relay`. `place` is the primary's answer. Calls `caught_up` once
   // the log is durable as far as `place.appended`. Returns when a guest has no more to gain, and

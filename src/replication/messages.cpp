@@ -8,6 +8,7 @@ void Request::write(std::string& out) const {
   ByteWriter writer(out);
   writer.varint(has_folder).varint(damaged).varint(guest).varint(saved).varint(history.end);
   log::write_epochs(writer, history.epochs);
+  writer.fixed(checksum);
 }
 
 Request Request::read(std::string_view message) {
@@ -18,6 +19,7 @@ Request Request::read(std::string_view message) {
                   .saved = in.varint<Lsn>(),
                   .history = {.end = in.varint<Lsn>()}};
   request.history.epochs = log::read_epochs(in);
+  request.checksum = in.fixed<log::Checksum>();
   return request;
 }
 
@@ -25,6 +27,8 @@ void Answer::write(std::string& out) const {
   ByteWriter writer(out);
   writer.varint(wait.count()).varint(copy).varint(from).varint(appended).varint(placement);
   writer.varint(guest).sized(relay.name).sized(relay.address.host).varint(relay.address.port);
+  shared.write(writer);
+  recent.write(writer);
 }
 
 Answer Answer::read(std::string_view message) {
@@ -37,7 +41,9 @@ Answer Answer::read(std::string_view message) {
       .placement = in.varint(),
       .guest = in.varint<bool>(),
       .relay = {.name = std::string(in.sized()),
-                .address = {.host = std::string(in.sized()), .port = in.varint<std::uint16_t>()}}};
+                .address = {.host = std::string(in.sized()), .port = in.varint<std::uint16_t>()}},
+      .shared = log::Mark::read(in),
+      .recent = log::Mark::read(in)};
 }
 
 void Batch::write(std::string& out) const {

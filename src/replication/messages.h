@@ -17,6 +17,7 @@
 
 #include "base/clock.h"
 #include "base/ids.h"
+#include "log/checksums.h"
 #include "log/history.h"
 #include "replication/channel.h"
 #include "runtime/socket.h"
@@ -42,6 +43,7 @@ struct Request {
   bool guest = false;      // To a relay: what the primary's Answer said.
   Lsn saved{};             // Its pages may reflect the log this far, so it cannot cut earlier.
   log::History history;
+  log::Checksum checksum{};  // At the end of that.
 
   void write(std::string& out) const;
   static Request read(std::string_view message);
@@ -55,6 +57,9 @@ struct Answer {
   std::uint64_t placement = 0;  // Rises with each answer of one primary.
   bool guest = false;           // The place is lent for catching up. Then ask again.
   Peer relay;                   // It has no name if the sender of this answer sends the log too.
+  // From the primary: its log where the two histories end or part, and at a recent position.
+  log::Mark shared;
+  log::Mark recent;
 
   void write(std::string& out) const;
   static Answer read(std::string_view message);

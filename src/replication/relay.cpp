@@ -13,8 +13,8 @@ void Relay::serve(const std::string& follower, Channel& channel) {
   streams_.serve(follower, channel, [&] { return agree(follower, channel); });
 }
 
-// The follower has cut its log as the primary told it, so it may be ahead of ours but cannot
-// differ.
+// The follower has cut its log as the primary told it, but it may be ahead of ours. So the two
+// are compared once ours has got there.
 std::optional<Streams::Start> Relay::agree(const std::string& follower, Channel& channel) {
   Request request = Request::read(channel.receive(after(kPatience)));
   if (!(request.guest ? streams_.seat(follower, Seat::kGuest, kGuests)
@@ -34,7 +34,7 @@ std::optional<Streams::Start> Relay::agree(const std::string& follower, Channel&
     return std::nullopt;
   }
   send(channel, Answer{.from = from});
-  return Streams::Start{from, std::move(*hold)};
+  return Streams::Start{from, std::move(*hold), request.checksum};
 }
 
 void Relay::pass_on(const Batch& batch) {

@@ -232,7 +232,7 @@ void Streams::read_reports(Stream& stream) {
 
 void Streams::send_log(Stream& stream, Start start) {
   runtime::describe_thread("log sender", priority(false));
-  auto& [from, hold] = start;
+  auto& [from, hold, to_compare] = start;
   Batch last;
   const Deadline started = Clock::now();
   Deadline heartbeat{};
@@ -244,11 +244,18 @@ void Streams::send_log(Stream& stream, Start start) {
       if (batch.saved > std::max(give_up_at, from) + kLongestCatchUpBytes) {
         throw runtime::NetworkError("it has fallen too far behind");
       }
+      if (to_compare != log::Checksum::kUnknown && batch.saved < from) {
+        batch.saved = {};
+      }
       if (batch.synchronous != last.synchronous) {
         runtime::describe_thread("log sender", priority(batch.synchronous));
       }
       std::string& out = stream.channel.draft();
       const Draft draft = batch.synchronous ? draft_unsaved(batch, out) : draft_saved(batch, out);
+      if (to_compare != log::Checksum::kUnknown && batch.saved != Lsn{} &&
+          log_.contradicts({from, std::exchange(to_compare, log::Checksum::kUnknown)})) {
+        throw runtime::NetworkError("its log differs from this node's");
+      }
       const bool news = draft.log_bytes != 0 || batch.saved != last.saved ||
                         batch.pulse != last.pulse || batch.level != last.level ||
                         !batch.confirmations.empty() || batch.synchronous != last.synchronous;

@@ -48,6 +48,7 @@ class Streams {
   struct Start {
     Lsn from;
     log::Hold hold;
+    log::Checksum to_compare{};  // The follower's at `from`. It gets nothing if ours differs.
   };
 
   Streams(log::Log& log, Source& source) : log_(log), source_(source), parcels_(log) {}

@@ -10,7 +10,7 @@
 #include "txn/transaction.h"
 
 // A token is the prefix, then in base64: the cluster's tag, the snapshot, the epoch of its
-// position with its nonce, and their code.
+// position with its nonce, the log's checksum there, and their code.
 
 namespace baton::txn {
 namespace {
@@ -45,6 +45,7 @@ SqlError invalid_token(std::string detail) {
 void require_in_log(log::Log& log, Lsn position, ByteReader writer) {
   const auto epoch = writer.varint<Epoch>();
   const auto nonce = writer.done() ? log::Nonce{} : writer.fixed<log::Nonce>();
+  const auto checksum = writer.done() ? log::Checksum{} : writer.fixed<log::Checksum>();
   const bool has_moved_on = log.history().epoch_at(std::min(position, log.saved())) > epoch;
   if (!has_moved_on && !log.wait_saved(position, after(kLogWait), runtime::Interruptible::kYes)) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
@@ -54,6 +55,9 @@ void require_in_log(log::Log& log, Lsn position, ByteReader writer) {
   const log::EpochStart ours = log.history().writer_of(position);
   if (has_moved_on || ours.epoch != epoch || ours.nonce != nonce) {
     throw invalid_token("It has commits that were given up when the cluster was recovered.");
+  }
+  if (log.contradicts({position, checksum})) {
+    throw invalid_token("It has commits that this node's log lacks.");
   }
 }
 
@@ -86,7 +90,7 @@ std::string make_token(tree::Forest& forest, const Snapshot& snapshot) {
   ByteWriter to(bytes);
   snapshot.encode(to);
   const log::EpochStart writer = forest.log.history().writer_of(snapshot.position);
-  to.varint(writer.epoch).fixed(writer.nonce);
+  to.varint(writer.epoch).fixed(writer.nonce).fixed(forest.log.mark_at(snapshot.position).checksum);
   to.bytes(authenticate(bytes, key, kCodeBytes));
   return std::string(kTokenPrefix) + absl::WebSafeBase64Escape(bytes);
 }

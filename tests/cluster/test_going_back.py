@@ -3,6 +3,7 @@
 import shutil
 import time
 
+import psycopg
 import pytest
 from etcd_faults import Etcd, says
 from harness import paused, wait_until
@@ -65,6 +66,8 @@ def test_a_replica_that_returns_too_late_keeps_what_the_primary_lacks(four_nodes
         assert cluster.rows(COUNT) == [(0,)]
     says(cluster, 3, "detail", "saved commits that the primary lacks")
     assert cluster.rows(COUNT, 3) == [(1,)]
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="has parted"):
+        cluster.rows("WAIT FOR LSN '0/1000'", 3)
 
 
 def test_recover_copies_a_replica_whose_older_log_is_gone(four_nodes, baton):

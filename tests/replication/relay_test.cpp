@@ -5,6 +5,7 @@
 
 #include "replication/parcels.h"
 #include "replication/test_node.h"
+#include "support/other_history.h"
 
 namespace baton::replication {
 namespace {
@@ -76,6 +77,19 @@ TEST_F(Relaying, AReplicaMayMoveToARelayThatIsBehindIt) {
   right.follow(primary);
   EXPECT_EQ(leaf.get_at(primary.put("key", "third"), "key"), "third");
   EXPECT_EQ(leaf.parent, "right");
+}
+
+TEST_F(Relaying, ARelayWithAnotherHistoryPassesNoneOfItOn) {
+  ASSERT_TRUE(eventually([&] { return right.ready(); }));
+  right.disconnect();
+  const Lsn commit = primary.put("key", "other history");
+  leaf.get_at(commit, "key");
+  leaf.follow_through(primary, right);
+  primary.put("key", "later commit");
+  test::take_other_history(primary.log(), right.log(), "other history", "first history");
+  EXPECT_TRUE(eventually([&] { return !leaf.following(); }));
+  EXPECT_EQ(leaf.log().appended(), commit);
+  EXPECT_THROW(right.follow(primary), OtherHistory);
 }
 
 TEST_F(Relaying, ASnapshotIsKeptWhileItsRelayRestartsAndItsReplicaHasNoParent) {

@@ -2,8 +2,10 @@
 #include <thread>
 
 #include "pages/counters.h"
+#include "support/other_history.h"
 #include "txn/core.h"
 #include "txn/harness.h"
+#include "txn/token.h"
 
 namespace baton::txn {
 namespace {
@@ -27,6 +29,7 @@ class Lender final : public pages::PageSource {
       loan->packed =
           pages::pack_for_peer(store->storage().holdings().format(), loan->page, page.data());
       loan->reflects = pages::point_at(store->log(), page.lsn());
+      loan->proof = store->log().mark_at(std::max(page.lsn(), loan->saved));
     } else {
       loan->error = SqlError(sqlstate::kIoError, "away");
     }
@@ -134,6 +137,16 @@ TEST_F(Borrowing, APageDoesNotArriveInTheMiddleOfItsSplit) {
   EXPECT_EQ(reading.wait_for(100ms), std::future_status::timeout);
   leaf_skipped.resume();
   EXPECT_EQ(reading.get(), std::to_string(moved));
+}
+
+TEST_F(Borrowing, PagesAndTokensOfAnotherHistoryAreRefused) {
+  set(0, "other history");
+  Client exporter(primary(), tree_);
+  const std::string token = exporter.export_token();
+  test::take_other_history(primary().log(), replica().log(), "other history", "first history");
+  catch_up();
+  EXPECT_THROW(read(0), SqlError);
+  EXPECT_THROW(read_token(replica().core().forest, token), SqlError);
 }
 
 TEST_F(Borrowing, APageThatIsAwayFailsItsReadersUntilItIsBack) {
