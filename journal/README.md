@@ -42,6 +42,7 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [giving-space-back](giving-space-back.md) | A freed page is only its log position, and files shrink by moving pages |
 | [cache-pressure](cache-pressure.md) | Pages that keep changing stay cached longest, and queries' reads yield to replay's |
 | [memory-limit](memory-limit.md) | The whole heap is measured, and large statements take turns near the limit |
+| [date-style](date-style.md) | Ambiguous dates stay out of shared plans, and stored ones are always read month first |
 | [row-format](row-format.md) | Fixed-width columns have fixed offsets, so an update changes few bytes |
 | [online-check](online-check.md) | Trees are checked without locks, and indexes by sums of hashes |
 
@@ -95,6 +96,7 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [copy-printing](copy-printing.md) | Values are printed straight into the output buffer |
 | [dump-by-key-range](dump-by-key-range.md) | A dump cuts tables at keys from their trees' inner pages |
 | [dump-on-several-machines](dump-on-several-machines.md) | Further machines call one leader, and take parts as they come free |
+| [rehearsed-dumps](rehearsed-dumps.md) | A dump of PostgreSQL runs its definitions on an empty node, to name what a restore would refuse |
 | [restoring](restoring.md) | A dump stops unless all that it leaves out is named, and a restore records each step so that it can carry on |
 | [point-in-time](point-in-time.md) | A slot keeps the log for the archive |
 | [change-stream](change-stream.md) | Published changes get log records of their own, which name their shape by its hash |
