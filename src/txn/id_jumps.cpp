@@ -36,6 +36,9 @@ TxnId calendar_id(WallTime time) {
 
 TxnId highest_skip(WallTime now) { return TxnId{raw(calendar_id(now)) + kMostAheadOfCalendar}; }
 
+// Its own jump was rounded up to a turn of the ring.
+TxnId an_era_past(TxnId id) { return TxnId{raw(id) + kIdsInEra + 2 * kIdsInRing}; }
+
 std::uint64_t lead_to_pass(TxnId id, Epoch last_loss) {
   return eras_ahead(raw(id) + kIdsInEra / 2, last_loss);
 }

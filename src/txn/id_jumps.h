@@ -30,6 +30,9 @@ TxnId calendar_id(WallTime time);
 // Losses in quick succession each take an era, so a dump's IDs can be somewhat ahead of the clock.
 TxnId highest_skip(WallTime now);
 
+// Past all that a history can have given, if it was to go on from `id`.
+TxnId an_era_past(TxnId id);
+
 // The lead that a recovery needs to pass `id`, and whatever is counted on from there.
 std::uint64_t lead_to_pass(TxnId id, Epoch last_loss);
 

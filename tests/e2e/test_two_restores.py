@@ -77,6 +77,29 @@ def test_a_restore_starts_past_a_recovery_that_kept_less(cluster, vault, restore
     assert parse_position(position(restored)) >> 40 > parse_position(position(cluster)) >> 40
 
 
+def test_a_restore_passes_the_ids_of_one_that_was_made_by_a_fast_clock(standalone, vault, restore):
+    back_up(standalone, vault, 24)
+    try_a_restore(standalone, vault)
+    (passing,), = restore().rows("SELECT txid_current()")
+    shutil.rmtree(vault.folder / "forks")
+    (by_calendar,), = restore().rows("SELECT txid_current()")
+    assert 23 < (passing - by_calendar) / (1000 << 21) / HOUR < 25
+
+
+def test_a_restore_passes_the_ids_of_a_recovery_that_were_ahead_of_the_calendar(cluster, vault,
+                                                                                restore, baton):
+    vault.receive_from(cluster)
+    point = vault.run("take", "--dir", cluster.folder).split()[4].rstrip(",")
+    cluster.wait_for_replicas()
+    (by_calendar,), = restore().rows("SELECT txid_current()")
+    cluster.psql(f"SELECT baton_skip_transaction_ids('{by_calendar + (1 << 50)}')")
+    cluster.kill(2)
+    recover_from_the_third(cluster, baton)
+    recovered = cluster.rows("SELECT txid_current()")
+    wait_until(lambda: len(list(vault.folder.glob("forks/*"))) == 2, "the recovery has its note")
+    assert restore("--position", point).rows("SELECT txid_current()") > recovered
+
+
 def test_a_trial_that_the_cluster_has_long_outlived_costs_no_values(standalone, vault, restore):
     standalone.psql(SEQUENCES)
     back_up(standalone, vault, -48)

@@ -60,13 +60,11 @@ Fork begin_fork(const server::Vault& vault, std::uint64_t cluster, txn::Store& s
   fork.lost = fork.made - fork.parted;
   fork.run_began = fork.made;
   txn::CommitOrder& order = store.core().order;
-  std::uint64_t passed = raw(order.published()->xmax);
+  fork.first_id = std::max(txn::calendar_id(fork.made), txn::an_era_past(order.published()->xmax));
   try {
     const Fork::Time newest = time_of(archive.newest_time(cluster), fork.made);
-    std::vector<Fork> others = vault.forks(cluster);
-    std::ranges::sort(others, {}, &Fork::made);
-    for (const Fork& other : others) {
-      passed = std::max(passed + txn::kIdsInEra, raw(txn::calendar_id(other.made)));
+    for (const Fork& other : vault.forks(cluster)) {
+      fork.first_id = std::max(fork.first_id, txn::an_era_past(other.first_id));
       if (!is_outlived(other, fork, newest) &&
           std::ranges::count(history.losses, other.epoch, &log::EpochStart::epoch) == 0) {
         fork.lost = std::max(fork.lost, lost_to_pass(other, fork));
@@ -79,7 +77,7 @@ Fork begin_fork(const server::Vault& vault, std::uint64_t cluster, txn::Store& s
   } catch (const std::exception& error) {
     fmt::print(stderr, "warning: a later restore will not know of this one: {}\n", error.what());
   }
-  order.restore_ids_from(std::max(TxnId{passed + txn::kIdsInEra}, txn::calendar_id(fork.made)));
+  order.restore_ids_from(fork.first_id);
   return fork;
 }
 

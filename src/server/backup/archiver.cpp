@@ -262,11 +262,13 @@ ArchiveHead Archiver::take_over(const txn::Slot& slot) {
 // matters more, so a failure only costs that margin.
 void Archiver::note_recovery() try {
   std::chrono::milliseconds lost{};
+  TxnId first_id{};
   for (const txn::SkippedIds& ids : store_.core().order.skipped()) {
     lost = ids.after_loss.value_or(lost);
+    first_id = successor(ids.last);
   }
   const Fork::Time now = Fork::now();
-  const Fork fork{log_.history().losses.back().epoch, now, now - lost, lost};
+  const Fork fork{log_.history().losses.back().epoch, now, now - lost, lost, {}, first_id};
   vault_.call([cluster = cluster_, fork](const Vault& vault) { vault.add_fork(cluster, fork); });
 } catch (const SqlError& error) {
   spdlog::warn("the archive has no note of the last recovery: {}", error.message);

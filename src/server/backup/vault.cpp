@@ -291,9 +291,11 @@ std::vector<Fork> Vault::forks(std::uint64_t cluster) const {
     const auto time = [&] { return std::chrono::milliseconds(in.varint<std::int64_t>()); };
     if (in.varint() == cluster) {
       found.push_back({Epoch{*epoch}, Fork::Time(time()), Fork::Time(time()), time()});
-      if (!in.done()) {
-        found.back().run_began = Fork::Time(time());
+      if (const Fork::Time began(in.done() ? Fork::Time::duration() : time());
+          began != Fork::Time()) {
+        found.back().run_began = began;
       }
+      found.back().first_id = in.done() ? TxnId{} : TxnId{in.varint()};
     }
   }
   return found;
@@ -306,9 +308,8 @@ bool Vault::add_fork(std::uint64_t cluster, const Fork& fork) const {
   ByteWriter out(body);
   out.varint(cluster).varint(fork.made.time_since_epoch().count());
   out.varint(fork.parted.time_since_epoch().count()).varint(fork.lost.count());
-  if (fork.run_began) {
-    out.varint(fork.run_began->time_since_epoch().count());
-  }
+  out.varint(fork.run_began.value_or(Fork::Time()).time_since_epoch().count())
+      .varint(fork.first_id);
   return depot_->put_new(file, put_in_envelope(key_, file, body));
 }
 

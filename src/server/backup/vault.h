@@ -85,6 +85,7 @@ struct Fork {
   // When the first was made of the restores that have each passed the one before, up to this one.
   // Nothing for a recovery.
   std::optional<Time> run_began{};
+  TxnId first_id{};  // About where its transaction IDs went on. Zero before release 0.4.0.
 };
 
 class Vault {
