@@ -50,8 +50,8 @@ def main() -> int:
     add("--sessions", type=int, default=4, help="this machine's clients or workers")
     add("--rate", type=int, default=0, help="pay: transactions a second (unlimited)")
     add("--seconds", type=int, default=120, help="pay, report, lag: for how long")
-    add("--totals-only", action="store_true",
-        help="check: only what needs no temporary files, in ranges spread over the replicas")
+    add("--in-ranges", action="store_true",
+        help="check: with no temporary files, in ranges spread over the nodes")
     options = parser.parse_args()
     if "PGPASSWORD" not in os.environ:
         parser.error("set PGPASSWORD")

@@ -4,6 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
+from .books import broken_books, snapshot_of
 from .cluster import Cluster, Node, Session
 from .data import RowCounts, count_rows
 from .pgbench import HOLD, PAY, SETTLE, Log
@@ -40,6 +41,13 @@ def check_every_node(cluster: Cluster, script: Path = CHECK) -> Answer:
                   [problem for problems in found for problem in problems])
 
 
+def check_in_ranges(cluster: Cluster, accounts: int, snapshot: str | None = None) -> Answer:
+    with snapshot_of(cluster, cluster.primary) as newest:
+        problems = broken_books(cluster, cluster.nodes, accounts, snapshot or newest)
+    return Answer(f"the books balance in the {'exported' if snapshot else 'last'} snapshot, of "
+                  f"which {len(cluster.nodes)} nodes each read a share", problems)
+
+
 def check_structure(cluster: Cluster, program: Path) -> Answer:
     problems = []
     try:
@@ -50,11 +58,11 @@ def check_structure(cluster: Cluster, program: Path) -> Answer:
 
 
 def check_acknowledgements(cluster: Cluster, before: RowCounts, committed: Log,
-                           purged: int = 0) -> Answer:
+                           purged: int = 0, above: int | None = None) -> Answer:
     transfers = before.transfers + committed.count(PAY) - purged
     holds = before.holds + committed.count(HOLD) - committed.count(SETTLE)
     with ThreadPoolExecutor(len(cluster.nodes)) as pool:
-        counts = pool.map(lambda node: count_rows(cluster, node), cluster.nodes)
+        counts = pool.map(lambda node: count_rows(cluster, node, above), cluster.nodes)
     problems = []
     for node, found in zip(cluster.nodes, counts):
         if found.transfers != transfers:

@@ -52,10 +52,13 @@ class BatonUp:
         return list(json.loads(printed)["nodes"])
 
     def cluster(self, client_bin: Path | None = None) -> Cluster:
-        """The nodes that are up and take SQL, in their present roles."""
-        status = [node for node in self.status() if node["role"] not in ("down", "pages")]
+        """The nodes that are up, in their present roles."""
+        everyone = self.status()
+        status = [node for node in everyone if node["role"] not in ("down", "pages")]
         status.sort(key=lambda node: bool(node["role"] != "primary"))
         if not status or status[0]["role"] != "primary":
             raise RunError(f"the cluster in {self.folder} has no primary")
         primary, *replicas = [Node(node["host"], node["port"], node["pid"]) for node in status]
-        return Cluster(primary, replicas, self.env(), client_bin)
+        return Cluster(primary, replicas, self.env(), client_bin,
+                       [Node(node["host"], node["port"], node["pid"]) for node in everyone
+                        if node["role"] == "pages"])

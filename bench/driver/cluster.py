@@ -32,6 +32,7 @@ class Cluster:
     replicas: list[Node]
     login: dict[str, str] = field(default_factory=dict)  # PGUSER, PGDATABASE and PGPASSWORD.
     client_bin: Path | None = None  # Where psql and pgbench are, if not on the PATH.
+    page_servers: list[Node] = field(default_factory=list)
 
     @property
     def nodes(self) -> list[Node]:

@@ -5,11 +5,13 @@ import dataclasses
 import json
 import os
 import resource
+import shutil
 import signal
 import subprocess
 import sys
 import tempfile
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -24,17 +26,23 @@ from .processes import RunError, format_cores, free_ports
 from .spread import night_for
 
 WRONG_ANSWER, COULD_NOT_RUN, MISSED_TARGET = 1, 2, 3
+# Pages and their slack, then the log that each node may keep.
+DISK_BYTES_FOR_ACCOUNT, DISK_BYTES_FOR_NODE = 145, 400 << 20
 
 
 @contextlib.contextmanager
 def local_baton(options: Options, folder: Path) -> Iterator[Cluster]:
-    http_port = free_ports(options.replicas + 1) if options.waits else 0
+    http_port = free_ports(options.replicas + options.page_servers + 1) if options.waits else 0
     up = BatonUp(options.build / "baton", folder, options.replicas, [
         f"--memory={options.memory}", f"--replica-memory={options.replica_memory}",
         f"--primary-cores={format_cores(options.primary_cores)}",
         f"--replica-cores={format_cores(options.replica_cores)}",
         *([f"--replica-workers={options.replica_workers}"] if options.replica_workers else []),
         *(["--tls"] if options.tls else []),
+        *([f"--page-servers={options.page_servers}", "--page-copies=1"]
+          if options.page_servers else []),
+        *([f"--page-server-memory={options.page_server_memory}"]
+          if options.page_servers and options.page_server_memory != options.replica_memory else []),
         *([f"--http-port={http_port}"] if http_port else []),
     ], options.port)
     try:
@@ -64,19 +72,34 @@ def servers(options: Options) -> Iterator[Cluster]:
 def load_if_needed(cluster: Cluster, options: Options) -> dict[str, Any] | None:
     if options.part is not None or data.is_loaded(cluster, options.accounts):
         return None
+    progress = partial(summary.show, "Loading") if options.checks_in_ranges else None
     times = data.load(cluster, options.accounts, min(8, len(options.client_cores)),
-                      postgres=options.engine == "postgres")
+                      postgres=options.engine == "postgres", progress=progress)
     summary.show("Loaded", f"in {times.load_seconds:.1f} s on {times.streams} streams, and indexed "
-                 f"in {times.index_seconds:.1f} s")
+                 f"in {times.index_seconds:.1f} s; {times.logged_bytes / 1e9:.2f} GB of log")
     return dataclasses.asdict(times)
 
 
-def run_nights(cluster: Cluster, options: Options) -> int:
+def load_before_replicas_join(options: Options) -> dict[str, Any] | None:
+    """Every replica would write all the load's log to the same disk, and keep none of its pages."""
+    folder = options.folder
+    if options.primary or not options.page_servers or not folder or (folder / "env").exists():
+        return None
+    folder.parent.mkdir(parents=True, exist_ok=True)
+    needed = (options.accounts * DISK_BYTES_FOR_ACCOUNT
+              + (1 + options.replicas + options.page_servers) * DISK_BYTES_FOR_NODE)
+    if (free := shutil.disk_usage(folder.parent).free) < needed:
+        raise RunError(f"{folder} needs {needed / 1e9:.0f} GB, and has {free / 1e9:.0f}")
+    with servers(dataclasses.replace(options, replicas=min(options.replicas, 2))) as cluster:
+        return load_if_needed(cluster, options)
+
+
+def run_nights(cluster: Cluster, options: Options, load: dict[str, Any] | None) -> int:
     version = cluster.ask(cluster.primary, "SELECT version()")
     summary.show_setup(options, version)
     record: dict[str, Any] = {"version": version, "hardware": summary.hardware(),
                               "placement": summary.placement(options), "options": vars(options),
-                              "load": load_if_needed(cluster, options), "runs": []}
+                              "load": load or load_if_needed(cluster, options), "runs": []}
     missed = False
     for rate in options.rates:
         with tempfile.TemporaryDirectory(prefix="night-logs-") as logs:
@@ -103,9 +126,10 @@ def main() -> int:
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     try:
+        load = load_before_replicas_join(options)
         with servers(options) as cluster:
             os.sched_setaffinity(0, options.client_cores)  # Every client inherits it.
-            return run_nights(cluster, options)
+            return run_nights(cluster, options, load)
     except (RunError, OSError, subprocess.TimeoutExpired, psycopg.Error) as error:
         print(f"the night could not run: {error}", file=sys.stderr)
     except KeyboardInterrupt:

@@ -35,6 +35,7 @@ class Outcome:
     logged_bytes_each: float | None = None
     stored_bytes_each: float | None = None
     costs: Costs | None = None
+    page_files: tuple[int, int] | None = None  # The page servers' bytes, before and after.
     reports: figures.Reports | None = None
     lag: figures.Lag | None = None
     settled_lag: figures.Lag | None = None
@@ -43,6 +44,7 @@ class Outcome:
     cores_used: dict[str, float] = field(default_factory=dict)
     node_waits: dict[str, waits.NodeWaits] = field(default_factory=dict)
     answers: list[Answer] = field(default_factory=list)
+    p99_target_ms: float = 10
 
 
 def dump_nodes(cluster: Cluster, options: Options) -> tuple[Node, list[Node]]:
@@ -64,7 +66,8 @@ class Night:
         self.rate = rate
         self.logs = logs
         self.stack = contextlib.ExitStack()
-        self.outcome = Outcome()
+        self.outcome = Outcome(p99_target_ms=options.p99_ms)
+        self.uncounted = options.accounts if options.checks_in_ranges else None  # Of transfers.
         self.writers: Pgbench | None = None
         self.reporters: list[Pgbench] = []
         self.sampler: ReportSampler | None = None
@@ -79,7 +82,8 @@ class Night:
         cluster = self.cluster
         os.sync()  # What a build or a load left unwritten is no part of the run.
         data.wait_for_replicas(cluster)
-        rows_before = data.count_rows(cluster, cluster.primary)
+        rows_before = data.count_rows(cluster, cluster.primary, self.uncounted)
+        page_bytes = self.page_file_bytes()
         logged, stored = data.log_position(cluster, cluster.primary), data.stored_bytes(cluster)
         with self.stack:
             self.connect_clients()
@@ -88,6 +92,9 @@ class Night:
             # Read while the snapshot is still held, so that the versions that it keeps count.
             logged = data.log_position(cluster, cluster.primary) - logged
             stored = data.stored_bytes(cluster) - stored
+            if page_bytes:
+                self.outcome.page_files = page_bytes, self.page_file_bytes()
+            self.say("the run is over; the dump finishes its pass, and is compared")
             self.finish_purge()
             self.finish_reports(start, end)
             self.finish_lag(start)
@@ -96,11 +103,26 @@ class Night:
                 self.outcome.answers.append(self.held.check())
         data.wait_for_replicas(cluster)
         self.finish_writes(rows_before, logged, stored)
-        self.outcome.answers.append(answers.check_every_node(cluster, invariants(cluster)))
+        self.say("checking the books")
+        self.outcome.answers.append(
+            answers.check_in_ranges(cluster, self.options.accounts) if self.options.checks_in_ranges
+            else answers.check_every_node(cluster, invariants(cluster)))
         if self.purger and self.options.engine == "baton":
             self.outcome.answers.append(
                 answers.check_structure(cluster, self.options.build / "baton"))
         return self.outcome
+
+    def say(self, text: str) -> None:
+        if self.options.checks_in_ranges:  # Each step then takes minutes.
+            print(f"{time.strftime('%T')}  {text}", flush=True)
+
+    def page_file_bytes(self) -> int:
+        folder = self.options.folder if self.cluster.page_servers else None
+        total = 0
+        for file in folder.glob("node*/pages/*") if folder else []:
+            with contextlib.suppress(FileNotFoundError):
+                total += file.stat().st_size
+        return total
 
     def connect_clients(self) -> None:
         cluster, options, enter = self.cluster, self.options, self.stack.enter_context
@@ -200,6 +222,7 @@ class Night:
         groups: dict[str, list[int | None]] = {
             "primary": [self.cluster.primary.pid],
             "replicas": [node.pid for node in self.cluster.replicas],
+            "page servers": [node.pid for node in self.cluster.page_servers],
             "writers": [self.writers.process.pid if self.writers else None],
             "report clients": [reporter.process.pid for reporter in self.reporters],
             "dump clients": [self.dump.process.pid if self.dump else None],
@@ -242,7 +265,10 @@ class Night:
         self.outcome.answers.append(Answer(
             f"{result['ranges_compared']:,} dumped ranges match the exporter's counts and "
             "checksums", result["problems"]))
-        if self.options.part in (None, 0):
+        if self.options.part in (None, 0) and self.options.checks_in_ranges:
+            self.outcome.answers.append(
+                answers.check_in_ranges(self.cluster, self.options.accounts, self.snapshot))
+        elif self.options.part in (None, 0):
             script = invariants(self.cluster)
             self.outcome.answers.append(Answer(
                 f"{script.name} gives zeros on the exported snapshot",
@@ -262,4 +288,5 @@ class Night:
         outcome.logged_bytes_each = logged / len(committed)
         outcome.stored_bytes_each = stored / len(committed)
         outcome.answers.append(answers.check_acknowledgements(
-            self.cluster, rows_before, committed, outcome.purge.rows if outcome.purge else 0))
+            self.cluster, rows_before, committed, outcome.purge.rows if outcome.purge else 0,
+            self.uncounted))

@@ -15,6 +15,13 @@ FULL = {"accounts": 3_000_000, "replicas": 12, "sessions": 2000, "dump_workers":
 FULL_TOGETHER = {"clients": 512, "replica_memory": "4GB", "dump_mb_s": 550}
 SMALL = {"accounts": 100_000, "replicas": 2, "sessions": 8, "dump_workers": 4, "clients": 16,
          "rates": [1000], "seconds": 15, "memory": "512MB", "replica_memory": "512MB"}
+# Each is run on page servers, with one copy of each page, and its data is kept for the next run.
+LARGE = {"100gb": {"accounts": 410_000_000, "memory": "10GB", "replica_memory": "2GB",
+                   "page_server_memory": "32GB", "seconds": 180},
+         "10gb": {"accounts": 41_000_000, "memory": "1GB", "replica_memory": "400MB",
+                  "page_server_memory": "3200MB", "seconds": 60}}
+LARGE_TOGETHER = {"page_servers": 2, "clients": 512, "p99_ms": 25}
+MOST_ACCOUNTS_TO_SORT = 100_000_000
 PAY_SCRIPTS = {"zipfian": "pay.sql", "uniform": "pay_uniform.sql", "house": "pay_house.sql"}
 
 
@@ -32,6 +39,8 @@ class Options:
     replicas: int
     memory: str
     replica_memory: str
+    page_servers: int
+    page_server_memory: str
     replica_workers: int | None
     tls: bool
     primary_cores: list[int]
@@ -57,7 +66,13 @@ class Options:
     window: int
     waits: bool
     json: Path | None
+    p99_ms: float
     require_targets: bool
+
+    @property
+    def checks_in_ranges(self) -> bool:
+        """Page servers keep no room for check.sql, and every node would read the same pages."""
+        return self.page_servers > 0 or self.accounts > MOST_ACCOUNTS_TO_SORT
 
 
 def node(text: str) -> Node:
@@ -105,6 +120,8 @@ def add_server_options(parser: argparse.ArgumentParser) -> None:
     add("--replicas", type=int, help="how many to start")
     add("--memory", help="the primary's memory budget, or shared_buffers")
     add("--replica-memory", help="the same for each replica")
+    add("--page-servers", type=int, help="how many to start, with one copy of each page")
+    add("--page-server-memory", help="the budget of each")
     add("--replica-workers", type=positive, help="session threads of each Baton replica")
     add("--tls", action="store_true", help="encrypt every connection of a Baton cluster")
     for group in ("primary", "replica", "client"):
@@ -113,7 +130,7 @@ def add_server_options(parser: argparse.ArgumentParser) -> None:
 
 def add_load_options(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument_group("load").add_argument
-    add("--size", choices=["full", "small"],
+    add("--size", choices=["full", "small", *LARGE],
         help=f"which defaults to use (full with {FULL_CORES} cores or more)")
     add("--accounts", type=positive)
     add("--rate", dest="rates", type=rates, metavar="R[,R...]",
@@ -144,6 +161,7 @@ def add_load_options(parser: argparse.ArgumentParser) -> None:
     add("--waits", action="store_true", help="also show what the nodes of a Baton cluster that the "
         "driver starts waited for")
     add("--json", type=Path, metavar="FILE", help="write the figures there too")
+    add("--p99-ms", type=float, help="the writers' target (10, or 25 at the large sizes)")
     add("--require-targets", "--require-floors", action="store_true",
         help="exit with 3 if any target is missed")
 
@@ -155,10 +173,13 @@ def parse_options(arguments: list[str] | None = None) -> Options:
     given = vars(parser.parse_args(arguments))
     only, size = given.pop("only"), given.pop("size")
     cores = sorted(os.sched_getaffinity(0))
-    full = size == "full" or (size is None and len(cores) >= FULL_CORES)
-    defaults: dict[str, object] = {"dump_mb_s": 0, **(FULL if full else SMALL)}
+    full = size in ("full", *LARGE) or (size is None and len(cores) >= FULL_CORES)
+    defaults: dict[str, object] = {"dump_mb_s": 0, "page_servers": 0, "p99_ms": 10,
+                                   "page_server_memory": "1GB", **(FULL if full else SMALL)}
     if full and not only:
         defaults.update(FULL_TOGETHER)
+    if size in LARGE:
+        defaults.update(LARGE[size], **LARGE_TOGETHER, folder=given["build"] / f"night-{size}")
     defaults.update(zip(("primary_cores", "replica_cores", "client_cores"), split_cores(cores)))
     defaults["dump_on"] = "replicas" if given["engine"] == "baton" else "replica"
     if given["primary"]:
@@ -182,6 +203,10 @@ def parse_options(arguments: list[str] | None = None) -> Options:
         given["dump_workers"] = 0
     given.update({key: value for key, value in defaults.items() if given[key] is None})
     options = Options(**given)
+    if options.page_servers and options.engine != "baton":
+        parser.error("only Baton has page servers")
+    if options.checks_in_ranges and options.purge is not None:
+        parser.error("--purge needs a size at which every node can check all the books")
     writers_share = 0.8 if only else 0.4
     options.threads = options.threads or max(1, int(len(options.client_cores) * writers_share))
     if not set(options.primary_cores + options.replica_cores + options.client_cores) <= set(cores):

@@ -21,7 +21,8 @@ def targets(outcome: Outcome) -> dict[str, bool]:
     held = {}
     if (writes := outcome.writes) and writes.offered:
         held["99% of the offered transactions commit"] = writes.per_second >= 0.99 * writes.offered
-        held["p99 at most 10 ms in every minute"] = max(writes.settled_p99_ms) <= 10
+        held[f"p99 at most {outcome.p99_target_ms:g} ms in every minute"] = (
+            max(writes.settled_p99_ms) <= outcome.p99_target_ms)
     if reports := outcome.reports:
         held["at least 20,000 reports a second"] = reports.per_second >= 20_000
         held["reports' p99 at most 500 ms"] = reports.p99_ms <= 500
@@ -64,7 +65,9 @@ def placement(options: Options) -> str:
                 f"{', '.join(map(str, options.replica)) or 'none'}")
     return (f"one machine: primary on cores {format_cores(options.primary_cores)} with "
             f"{options.memory}, replicas on {format_cores(options.replica_cores)} with "
-            f"{options.replica_memory} each, {clients}")
+            f"{options.replica_memory} each, "
+            + (f"as are {options.page_servers} page servers with {options.page_server_memory}, "
+               if options.page_servers else "") + clients)
 
 
 def show(label: str, text: str) -> None:
@@ -122,6 +125,10 @@ def show_figures(outcome: Outcome) -> None:
              "stored for each transaction")
     if outcome.costs:
         show_costs(outcome.costs)
+    if outcome.page_files:
+        before, after = outcome.page_files
+        show("Pages", f"the page servers' files went from {before / 1e6:,.0f} to "
+             f"{after / 1e6:,.0f} MB, {after / before:.2f} times")
     if reports := outcome.reports:
         show("Reports", f"{reports.per_second:,.0f}/s, p50 {reports.p50_ms:.1f} ms, p99 "
              f"{reports.p99_ms:.1f}, {reports.cancelled} cancelled")

@@ -125,6 +125,10 @@ void add_up(CLI::App& app) {
       ->transform(size_in_bytes());
   up_command.add_option("--replica-memory", options->replica_memory_bytes, "Another for replicas")
       ->transform(size_in_bytes());
+  up_command
+      .add_option("--page-server-memory", options->page_server_memory_bytes,
+                  "Another for page servers")
+      ->transform(size_in_bytes());
   up_command.add_option("--primary-cores", options->primary_cores, "Node 0's cores, such as 0-7");
   up_command.add_option("--replica-cores", options->replica_cores, "Cores that the others share");
   up_command.add_option("--replica-workers", options->replica_workers,

@@ -15,9 +15,9 @@ from typing import Any
 
 import psycopg
 
-from .. import data
+from .. import answers, data
 from ..clients import connected_client
-from ..cluster import Cluster, Node, value_of
+from ..cluster import Cluster, Node
 from ..figures import MICRO, lag_figures, report_figures, write_figures
 from ..pgbench import PAY, pgbench, read_logs, report_arguments
 from ..processes import NIGHT, ROOT, RunError, run
@@ -25,13 +25,7 @@ from .deployment import Deployment
 
 Figures = dict[str, Any]
 
-ROWS_IN_PART = 2_000_000
 WINDOW_SECONDS = 10
-# Each range's sums are taken by one query.
-TOTALS = """SELECT count(*), sum(balance - opening_balance),
-                   (SELECT count(*) FROM transfers WHERE id BETWEEN {0} AND {1}
-                    AND amount > 0 AND from_account <> to_account)
-            FROM accounts WHERE id BETWEEN {0} AND {1}"""
 
 
 def serve(deployment: Deployment, options: Namespace) -> Figures:
@@ -66,7 +60,7 @@ def load(deployment: Deployment, options: Namespace) -> Figures:
     while not cluster.ask(cluster.primary, "SELECT count(*) FROM pg_class WHERE relname = 'holds'"):
         time.sleep(0.1)
     streams = machines * options.sessions
-    count = -(-options.accounts // (ROWS_IN_PART * streams)) * streams
+    count = -(-options.accounts // (data.MOST_ROWS_IN_PART * streams)) * streams
     parts = [(table, f"{number + 1}/{count}") for table in ("accounts", "transfers")
              for number in range(machine, count, machines)]
     start, position = time.monotonic(), data.log_position(cluster, cluster.primary)
@@ -158,29 +152,12 @@ def dump(deployment: Deployment, options: Namespace) -> Figures:
             "dumped": dumped.strip(), "verified": checked.strip()}
 
 
-def check_totals(cluster: Cluster, accounts: int, sessions: int) -> None:
-    """Money is conserved, and no row of the load is missing, in one snapshot."""
-    with cluster.connect(cluster.replicas[0]) as exporter:
-        exporter.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
-        token = value_of(exporter, "SELECT pg_export_snapshot()")
-
-        def totals(number: int) -> tuple[Any, ...]:
-            with cluster.connect(cluster.replicas[number % len(cluster.replicas)]) as session:
-                session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ;"
-                                f"SET TRANSACTION SNAPSHOT '{token}'")
-                ids = accounts * number // sessions + 1, accounts * (number + 1) // sessions
-                return session.execute(TOTALS.format(*ids)).fetchall()[0]
-
-        with ThreadPoolExecutor(sessions) as pool:
-            found = [sum(column) for column in zip(*pool.map(totals, range(sessions)))]
-    if found != [accounts, 0, accounts]:
-        raise RunError(f"the accounts, the money made and the first transfers are {found}")
-
-
 def check(deployment: Deployment, options: Namespace) -> Figures:
     cluster, start = deployment.cluster(), time.monotonic()
-    if options.totals_only:
-        check_totals(cluster, options.accounts, options.sessions)
+    if options.in_ranges:
+        answer = answers.check_in_ranges(deployment.find_primary(), options.accounts)
+        if answer.problems:
+            raise RunError("; ".join(answer.problems))
     else:
         with cluster.connect(cluster.replicas[0]) as session:
             rows = session.execute((NIGHT / "check.sql").read_text()).fetchall()

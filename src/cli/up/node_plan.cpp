@@ -127,6 +127,9 @@ std::vector<server::Config> plan_nodes(std::vector<server::Config> nodes,
       node.peer_port = 0;
       node.page_server = i >= first_new_page_server;
     }
+    if (node.page_server && options.page_server_memory_bytes) {
+      node.memory_bytes = options.page_server_memory_bytes;
+    }
     if (i >= existing || !options.replica_cores.empty()) {
       node.workers = share_of_cores(options.replica_cores, replicas);
     }

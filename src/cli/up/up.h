@@ -19,7 +19,8 @@ struct UpOptions {
   std::optional<std::uint16_t> http_port;
   bool tls = false;
   std::optional<std::uint64_t> memory_bytes;
-  std::optional<std::uint64_t> replica_memory_bytes;  // Falls back on memory_bytes.
+  std::optional<std::uint64_t> replica_memory_bytes;      // Falls back on memory_bytes.
+  std::optional<std::uint64_t> page_server_memory_bytes;  // Falls back on either.
   std::optional<unsigned> replica_workers;
   std::string primary_cores;  // These two are not remembered.
   std::string replica_cores;
