@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "cluster/checked_json.h"
 #include "cluster/private_file.h"
 #include "io/reserve.h"
 #include "log/file_format.h"
@@ -162,7 +163,7 @@ void Folder::set_mark(const char* file, std::atomic<bool>& mark, bool wanted) co
 void Folder::publish_peer_port(std::uint16_t port) const {
   fs::remove(dir_ / kContactFile);  // Which makes room for the new one.
   try {
-    write_private_file(dir_ / kContactFile, json{{"format", kFormat}, {"peer_port", port}}.dump());
+    write_checked_json(dir_ / kContactFile, {{"peer_port", port}});
   } catch (const SqlError& error) {
     spdlog::warn("commands on this machine may not find this node: {}", error.message);
   }
@@ -170,7 +171,7 @@ void Folder::publish_peer_port(std::uint16_t port) const {
 
 std::optional<std::uint16_t> Folder::read_peer_port(const fs::path& dir) {
   try {
-    return json::parse(read_private_file(dir / kContactFile)).at("peer_port").get<std::uint16_t>();
+    return read_checked_json(dir / kContactFile).at("peer_port").get<std::uint16_t>();
   } catch (const json::exception&) {
     return std::nullopt;
   } catch (const SqlError&) {

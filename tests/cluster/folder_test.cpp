@@ -33,6 +33,15 @@ TEST_F(BoundFolder, OpensAgainOnlyInItsOwnCluster) {
   EXPECT_NO_THROW(opening("ledger")());
 }
 
+TEST_F(BoundFolder, GivesNoPeerPortWithAFlippedDigit) {
+  Folder(dir, "ledger").publish_peer_port(5433);
+  EXPECT_EQ(Folder::read_peer_port(dir), 5433);
+  std::string text = read_private_file(dir / "contact");
+  text[text.rfind("5433")] = '4';
+  write_private_file(dir / "contact", text);
+  EXPECT_EQ(Folder::read_peer_port(dir), std::nullopt);
+}
+
 TEST_F(BoundFolder, IsRefusedWhileInUse) {
   const Folder running(dir, "ledger");
   EXPECT_THAT(opening("ledger"), is_refused("in use"));
