@@ -1,12 +1,18 @@
-/* Changes that wait beside a page, against loading, eviction, merging, checkpoints and a crash.
+/* Changes that wait beside a page, against loading, eviction, merging, checkpoints, a crash, and
+ * changes of form.
  *
  * There are two pages, and record 2 changes both, as a split does. A page, like a queue, is
- * a set of records. A reader loads either page at any moment.
+ * a set of records. A reader loads either page at any moment. Page 0 may be packed: it is then a
+ * base that never changes and an overlay, and it moves to other memory when its form changes.
  *
  * BROKEN_QUEUE_COPIED_FIRST   a load copies the queue before its frame is in the table
  * BROKEN_EXTENT_UNCHECKED     a load keeps a page that was written during the read
  * BROKEN_BOTH_DEFERRED        replay queues the parts of two pages of one record
  * BROKEN_MAP_BEFORE_JOURNAL   a checkpoint fixes the map first, and then stores the queues
+ * BROKEN_FORM_UNLATCHED       a page is packed or unpacked from a copy, without its latch
+ * BROKEN_LIST_LEFT_BEHIND     the list of changes stays in the old memory
+ * BROKEN_NEW_FRAME            a page gets another frame with its new form
+ * BROKEN_BASE_WRITTEN         a packed page is written without its overlay
  */
 #define LAST 3
 #define SPLIT 2
@@ -18,6 +24,9 @@
 byte stored[2], queue[2], frame[2], listed[2];
 bool cached[2], latched[2];
 byte replayed;
+byte base;  /* The part of frame[0] that is packed. The rest is its overlay. */
+bool is_packed;
+bit home;   /* Which of two frames has page 0. A checkpoint visits them in order. */
 
 /* The last checkpoint. A queue in the journal counts only for the stored page that it names. */
 byte redo, kept, kept_queue, kept_base;
@@ -41,7 +50,11 @@ inline load(page, image, changes) {
 #ifndef BROKEN_EXTENT_UNCHECKED
        :: stored[page] != image -> cached[page] = false
 #endif
-       :: else -> frame[page] = image | changes
+       :: else -> frame[page] = image | changes;
+          if
+          :: page == 0 -> is_packed = true; base = image
+          :: skip
+          fi
        fi;
        latched[page] = false; image = 0; changes = 0
      }
@@ -106,22 +119,58 @@ active proctype reader() {
 inline write_back(page) {
   if
   :: queue[page] = queue[page] | listed[page]
+#ifdef BROKEN_BASE_WRITTEN
+  :: stored[page] = (page == 0 && is_packed -> base : frame[page]); queue[page] = 0
+#else
   :: stored[page] = frame[page]; queue[page] = 0
+#endif
   fi;
   listed[page] = 0
 }
 
 active proctype evictor() {
   do
-  :: atomic { IS_FREE(0) -> write_back(0); cached[0] = false; frame[0] = 0 }
+  :: atomic { IS_FREE(0) -> write_back(0); cached[0] = false; frame[0] = 0;
+              is_packed = false; base = 0 }
   :: atomic { IS_FREE(1) -> write_back(1); cached[1] = false; frame[1] = 0 }
   od
+}
+
+/* Packs page 0, packs it afresh or unpacks it. It needs no claim. */
+active proctype reshaper() {
+  byte image, list;
+  do
+  :: atomic { IS_FREE(0) ->
+#ifndef BROKEN_FORM_UNLATCHED
+       latched[0] = true;
+#endif
+       image = frame[0]; list = listed[0] };
+     atomic {
+       frame[0] = image; listed[0] = list;
+#ifdef BROKEN_LIST_LEFT_BEHIND
+       listed[0] = 0;
+#endif
+#ifdef BROKEN_NEW_FRAME
+       home = 1 - home;
+#endif
+       if
+       :: is_packed = true; base = image
+       :: is_packed = false; base = 0
+       fi;
+       latched[0] = false; image = 0; list = 0
+     }
+  od
+}
+
+inline visit(place) {
+  atomic { !latched[0] -> if :: cached[0] && home == place -> write_back(0) :: else fi }
 }
 
 /* It keeps page 0, and then looks at what a crash would leave of it. */
 active proctype checkpointer() {
   redo = replayed;
-  atomic { !latched[0] -> if :: cached[0] -> write_back(0) :: else fi };
+  visit(0);
+  visit(1);
 #ifdef BROKEN_MAP_BEFORE_JOURNAL
   kept = stored[0];
 #endif

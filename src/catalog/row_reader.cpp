@@ -11,6 +11,26 @@ RowReader::RowReader(const Table& table, std::span<const ColumnPosition> columns
       columns_(columns.begin(), columns.end()),
       layouts_(table) {}
 
+void RowReader::add_wanted(tree::Wanted& wanted) const {
+  static_assert(tree::Wanted::kEndMask == Slot::kLargeFlag - 1);
+  const RowLayout& layout = layouts_.newest();
+  wanted.lead.clear();
+  ByteWriter(wanted.lead).varint(layout.version);
+  for (const ColumnPosition position : columns_) {
+    const Slot& slot = layout.slots[position];
+    if (slot.place == Slot::Place::kFixed) {
+      wanted.add(slot.null_byte, 1);
+      wanted.add(slot.offset, slot.storage.width());
+    } else if (slot.place == Slot::Place::kVariable) {
+      wanted.add(slot.null_byte, 1);
+      if (slot.start == 0) {  // It starts where the one before it ends.
+        wanted.add(slot.offset - sizeof(Slot::kLargeFlag), sizeof(Slot::kLargeFlag));
+      }
+      wanted.add_up_to(slot.offset, layout.head_bytes);
+    }
+  }
+}
+
 [[gnu::always_inline]] inline Value RowReader::read_value(const Slot& slot, const txn::Entry& entry,
                                                           LargeValueSource source,
                                                           Arena& arena) const {

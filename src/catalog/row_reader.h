@@ -8,6 +8,7 @@
 #include "catalog/large_values.h"
 #include "catalog/row_layout.h"
 #include "catalog/shape.h"
+#include "tree/wanted.h"
 #include "txn/transaction.h"
 #include "txn/view.h"
 #include "types/value.h"
@@ -19,6 +20,9 @@ class RowReader {
  public:
   // The table must outlive the reader.
   RowReader(const Table& table, std::span<const ColumnPosition> columns);
+
+  // Adds the bytes of a row that it reads.
+  void add_wanted(tree::Wanted& wanted) const;
 
   // Writes entry r's i-th chosen column to out[i][r].
   void read_batch(std::span<const txn::Entry> entries, const txn::View& view, Arena& arena,

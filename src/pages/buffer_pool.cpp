@@ -15,6 +15,8 @@ BufferPool::BufferPool(Frames& frames, Evictor& evictor, LocalStore& local, Chun
                        Borrower& borrower, Room& room, Tally& tally)
     : frames_(frames),
       evictor_(evictor),
+      forms_(evictor.forms()),
+      always_packs_(forms_.packing() == Packing::kAlways),
       store_(borrower.holdings()),
       chunks_(chunks),
       borrower_(borrower),
@@ -23,12 +25,13 @@ BufferPool::BufferPool(Frames& frames, Evictor& evictor, LocalStore& local, Chun
       loader_(frames, evictor, local, borrower, tally) {}
 
 // Returns the page's frame, latched, or null if another task has brought the page in.
-Frame* BufferPool::bring_in(PageId page, Contents contents, Interruptible interruptible) {
+Frame* BufferPool::bring_in(PageId page, Contents contents, Form form,
+                            Interruptible interruptible) {
   if (contents == Contents::kStored && lacks(page)) {
     return borrower_.borrow(page, interruptible);
   }
   if (contents != Contents::kAny) {
-    return loader_.load(page, interruptible);
+    return loader_.load(page, form, interruptible);
   }
   Frame& frame = evictor_.take_frame();
   if (!frames_.insert(frame, page)) {
@@ -40,44 +43,101 @@ Frame* BufferPool::bring_in(PageId page, Contents contents, Interruptible interr
   return &frame;
 }
 
-std::optional<ReadGuard> BufferPool::read_slowly(PageId page, Contents contents) {
+// Returns the frame, latched, or null if the page has changed. Memory is waited for with no latch.
+// A page that is only used often stays packed if none is free.
+Frame* BufferPool::latch_in_form(const ReadGuard& page, Form form, Interruptible interruptible) {
+  Frame* spare = !page.is_packed()      ? nullptr
+                 : form == Form::kWhole ? &evictor_.take_frame(interruptible)
+                                        : evictor_.try_take_frame();
+  Frame& frame = *page.frame_;
+  if (!frame.try_latch(page.version_)) {
+    if (spare != nullptr) {
+      frames_.give_back(*spare);
+    }
+    return nullptr;
+  }
+  if (spare != nullptr) {
+    forms_.unpack(frame, *spare);
+  } else if (!page.is_packed()) {
+    forms_.try_pack(frame);
+  } else {
+    frame.uses.store(0, std::memory_order_relaxed);
+  }
+  return &frame;
+}
+
+std::optional<ReadGuard> BufferPool::read_slowly(PageId page, Contents contents, Form form) {
   io::LongWait wait;
   for (runtime::Backoff backoff;;) {
+    Frame* frame = nullptr;
     if (Frame* cached = frames_.find(page)) {
-      if (const auto guard = ReadGuard::try_begin(cached, page)) {
+      const auto guard = ReadGuard::try_begin(cached, page);
+      if (guard && suits(*guard, form)) {
         return guard;
       }
-      backoff.pause();
-      wait.check_interrupt();  // The latch's holder may be waiting for the disk.
+      frame = guard ? latch_in_form(*guard, form, Interruptible::kYes) : nullptr;
+      if (frame == nullptr) {
+        backoff.pause();
+        wait.check_interrupt();  // The latch's holder may be waiting for the disk.
+      }
     } else if (contents == Contents::kKept && lacks(page)) {
       return std::nullopt;
-    } else if (Frame* frame = bring_in(page, contents, Interruptible::kYes)) {
-      const std::uint64_t version = frame->version.load() + 1;
+    } else {
+      frame = bring_in(page, contents, form, Interruptible::kYes);
+    }
+    if (frame != nullptr) {
+      const ReadGuard guard(*frame, page, frame->version.load() + 1);
       frame->unlatch();
-      return ReadGuard(*frame, page, version);
+      if (form != Form::kWhole || !guard.is_packed()) {
+        return guard;
+      }
     }
   }
 }
 
-std::optional<WriteGuard> BufferPool::write_slowly(PageId page, Contents contents) {
+std::optional<WriteGuard> BufferPool::write_slowly(PageId page, Contents contents, Form form) {
   for (runtime::Backoff backoff;;) {
+    Frame* frame = nullptr;
     if (Frame* cached = frames_.find(page)) {
-      const auto guard = ReadGuard::try_begin(cached, page);
-      if (guard && cached->try_latch(guard->version_)) {
-        return WriteGuard(*cached);
+      if (const auto guard = ReadGuard::try_begin(cached, page)) {
+        frame = !suits(*guard, form) ? latch_in_form(*guard, form, Interruptible::kNo)
+                : cached->try_latch(guard->version_) ? cached
+                                                     : nullptr;
       }
-      backoff.pause();
+      if (frame == nullptr) {
+        backoff.pause();
+      }
     } else if (contents == Contents::kKept && lacks(page)) {
       return std::nullopt;
-    } else if (Frame* frame = bring_in(page, contents, Interruptible::kNo)) {
-      return WriteGuard(*frame);
+    } else {
+      frame = bring_in(page, contents, form, Interruptible::kNo);
     }
+    if (frame != nullptr) {
+      WriteGuard guard(*frame);
+      if (form == Form::kWhole) {
+        unpack(guard);
+      }
+      return guard;
+    }
+  }
+}
+
+void BufferPool::unpack(WriteGuard& page) {
+  if (page.is_packed()) {
+    forms_.unpack(*page.frame_, evictor_.take_frame());
+  }
+}
+
+void BufferPool::make_room(WriteGuard& page, std::size_t overlay_bytes,
+                           std::size_t more_listed_bytes) {
+  if (!forms_.try_make_room(*page.frame_, overlay_bytes, more_listed_bytes)) {
+    unpack(page);
   }
 }
 
 WriteGuard BufferPool::create(PageId page) {
   borrower_.pace();
-  WriteGuard guard = *write_slowly(page, Contents::kAny);
+  WriteGuard guard = *write_slowly(page, Contents::kAny, Form::kWhole);
   std::memset(guard.data(), 0, kPageBytes);
   return guard;
 }

@@ -1,10 +1,11 @@
 // The page cache. Thread-safe. Pages are reachable only through guards, and a page that was never
-// written, or was dropped, reads as zeros.
+// written, or was dropped, reads as zeros. A page is whole unless the caller allows another form.
 //
 // Invariant: a page, or a change to one, reaches the page store only when its log position is
 // saved.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstddef>
 #include <optional>
@@ -16,6 +17,7 @@
 #include "pages/borrower.h"
 #include "pages/chunk_pool.h"
 #include "pages/evictor.h"
+#include "pages/forms.h"
 #include "pages/frames.h"
 #include "pages/guards.h"
 #include "pages/loader.h"
@@ -36,19 +38,35 @@ class BufferPool {
   // These wait for the disk, for a peer if this node lacks the page, and for another holder of the
   // latch. They throw SqlError if the page is not to be had. Only a read can be interrupted, and
   // only once it has waited unusually long.
-  ReadGuard read(PageId page) {
-    if (const auto guard = ReadGuard::try_begin(frames_.find_quickly(page), page)) [[likely]] {
+  ReadGuard read(PageId page, Form form = Form::kWhole) {
+    if (const auto guard = ReadGuard::try_begin(frames_.find_quickly(page), page);
+        guard && suits(*guard, form)) [[likely]] {
       tally_.note_hit();
       return *guard;
     }
-    return *read_slowly(page, Contents::kStored);
+    return *read_slowly(page, Contents::kStored, form);
   }
-  WriteGuard write(PageId page) { return *latch(page, Contents::kStored); }
+  WriteGuard write(PageId page) { return *latch(page, Contents::kStored, Form::kWhole); }
   // The same, but they give nothing where those would ask a peer.
-  std::optional<ReadGuard> read_if_kept(PageId page) { return read_slowly(page, Contents::kKept); }
-  std::optional<WriteGuard> write_if_kept(PageId page) { return latch(page, Contents::kKept); }
+  std::optional<ReadGuard> read_if_kept(PageId page, Form form = Form::kWhole) {
+    return read_slowly(page, Contents::kKept, form);
+  }
+  std::optional<WriteGuard> write_if_kept(PageId page, Form form = Form::kWhole) {
+    return latch(page, Contents::kKept, form);
+  }
   // For a page whose old contents do not matter: zero-filled, and never read from disk.
   WriteGuard create(PageId page);
+
+  // These two may wait for memory, and move the page. The second lets a packed page's overlay grow
+  // to one length and its list of changes by another, or else unpacks it.
+  void unpack(WriteGuard& page);
+  void make_room(WriteGuard& page, std::size_t overlay_bytes, std::size_t more_listed_bytes);
+  // Counts work on a packed page as so many more uses of it.
+  static void note_uses(const ReadGuard& page, int uses) {
+    std::atomic<std::uint8_t>& count = page.frame_->uses;
+    count.store(std::min(count.load(std::memory_order_relaxed) + uses, kUsesToUnpack),
+                std::memory_order_relaxed);
+  }
 
   // Zeroes a page that is no longer used, so that its disk space is soon given back.
   void clear(WriteGuard& page);
@@ -62,14 +80,15 @@ class BufferPool {
   // Gives merging a moment to catch up, if queues are nearly out of room. Hold no latch.
   void await_room_to_defer() const;
 
-  // These never wait for the disk. A page that stays latched for more than a moment gives no guard.
+  // These never wait for the disk. A page that stays latched for more than a moment gives no
+  // guard, nor does one in the wrong form.
   bool is_cached(PageId page) const { return frames_.find_quickly(page) != nullptr; }
-  std::optional<ReadGuard> read_if_cached(PageId page) {
+  std::optional<ReadGuard> read_if_cached(PageId page, Form form = Form::kWhole) {
     constexpr int kTries = 64;
     Frame* frame = frames_.find_quickly(page);
     for (int tries = 0; frame != nullptr && tries < kTries; ++tries, relax_cpu()) {
       if (const auto guard = ReadGuard::try_begin(frame, page)) [[likely]] {
-        return guard;
+        return form == Form::kWhole && guard->is_packed() ? std::nullopt : guard;
       }
     }
     return std::nullopt;
@@ -87,10 +106,9 @@ class BufferPool {
   std::atomic<std::size_t>& pages_ahead() { return pages_ahead_; }
 
   // These give addresses for prefetching into the CPU's cache, and for nothing else. The guess
-  // waits for no frame's memory, and starts fetching the latch.
+  // does not wait to see whose the frame is.
   const char* guess_address(PageId page) const {
     const Frame* frame = frames_.guess(page);
-    __builtin_prefetch(frame);
     return frame != nullptr ? frame->bytes.data() : nullptr;
   }
   const char* address_if_cached(PageId page) const {
@@ -105,21 +123,37 @@ class BufferPool {
  private:
   enum class Contents { kKept, kStored, kAny };
 
-  std::optional<WriteGuard> latch(PageId page, Contents contents) {
+  // Uses in about two turns of the clock, which then pay for unpacking and packing again.
+  static constexpr int kUsesToUnpack = 64;
+
+  bool suits(const ReadGuard& page, Form form) const {
+    if (!page.is_packed()) [[likely]] {
+      return form != Form::kBest || !always_packs_;
+    }
+    if (form == Form::kBest && !always_packs_) {
+      note_uses(page, 1);
+      return page.frame_->uses.load(std::memory_order_relaxed) < kUsesToUnpack;
+    }
+    return form != Form::kWhole;
+  }
+  std::optional<WriteGuard> latch(PageId page, Contents contents, Form form) {
     const auto guard = ReadGuard::try_begin(frames_.find_quickly(page), page);
-    if (guard && guard->frame_->try_latch(guard->version_)) [[likely]] {
+    if (guard && suits(*guard, form) && guard->frame_->try_latch(guard->version_)) [[likely]] {
       return WriteGuard(*guard->frame_);
     }
-    return write_slowly(page, contents);
+    return write_slowly(page, contents, form);
   }
-  std::optional<ReadGuard> read_slowly(PageId page, Contents contents);
-  std::optional<WriteGuard> write_slowly(PageId page, Contents contents);
+  std::optional<ReadGuard> read_slowly(PageId page, Contents contents, Form form);
+  std::optional<WriteGuard> write_slowly(PageId page, Contents contents, Form form);
+  Frame* latch_in_form(const ReadGuard& page, Form form, runtime::Interruptible interruptible);
   bool lacks(PageId page) const { return store_.lacks(page); }
-  Frame* bring_in(PageId page, Contents contents, runtime::Interruptible interruptible);
+  Frame* bring_in(PageId page, Contents contents, Form form, runtime::Interruptible interruptible);
   void forget(PageId page);
 
   Frames& frames_;
   Evictor& evictor_;
+  Forms& forms_;
+  const bool always_packs_;
   Holdings& store_;
   ChunkPool& chunks_;
   Borrower& borrower_;

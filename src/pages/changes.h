@@ -26,15 +26,27 @@ inline Lsn last_position(std::string_view list) {
   return last;
 }
 
-inline void apply_changes(const PageFormat* format, std::string_view list, char* page) {
+// Returns false, part of the way through, once `apply` has.
+template <typename Apply>
+bool apply_changes_while(std::string_view list, char* page, const Apply& apply) {
   for (ByteReader from(list); !from.done();) {
     const auto position = from.varint<Lsn>();
     const std::string_view change = from.sized();
     if (page_lsn(page) < position) {
-      format->apply(change, page);
+      if (!apply(change)) {
+        return false;
+      }
       store(page, position);
     }
   }
+  return true;
+}
+
+inline void apply_changes(const PageFormat* format, std::string_view list, char* page) {
+  apply_changes_while(list, page, [&](std::string_view change) {
+    format->apply(change, page);
+    return true;
+  });
 }
 
 }  // namespace baton::pages

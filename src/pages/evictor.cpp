@@ -16,30 +16,50 @@ constexpr std::size_t kForegroundBatchPages = 2;
 constexpr std::size_t kFramesPerSweeper = 8192;
 constexpr std::size_t kMostSweepers = 4;
 
-constexpr int kNewcomer = -1;
+constexpr int kNewcomer = 255;
+// A pool with so many pages lists changes from the start, or a checkpoint would write each page
+// whole for one small change.
+constexpr std::size_t kFramesInLargePool = 4096;
 constexpr int kCreditForChange = 8;
 constexpr int kMostCreditForChanges = 16;
 constexpr int kCreditForRead = 2;
 constexpr int kMostCreditForReads = 8;
+constexpr int kMostCredit = kMostCreditForChanges * Frames::kMostFramesInBlock;
+// A page that takes this little earns credit even by its first use.
+constexpr int kDenseEnoughToTry = 4;
 
 enum class Visit { kUsed, kSpentCredit, kUnwanted };
 
 Visit visit(Frame& frame) {
   constexpr auto kRelaxed = std::memory_order_relaxed;
-  const int credit = frame.credit.load(kRelaxed);
-  const auto set_credit = [&](int to) { frame.credit.store(std::max(to, 0), kRelaxed); };
-  if (frame.page.load() == kNoPage) {
+  if (frame.page.load(kRelaxed) == kNoPage) {
     return Visit::kUnwanted;
   }
+  const int density = frame.density.load(kRelaxed);
+  const int held = frame.credit.load(kRelaxed);  // It may have been earned in another form.
+  const int credit = held == kNewcomer ? held : std::min(held, kMostCreditForChanges * density);
+  const auto earn = [&](int each, int most) {
+    const int before = credit == kNewcomer ? 0 : credit;
+    frame.credit.store(std::max(before, std::min(before + each * density, most * density)),
+                       kRelaxed);
+  };
+  const bool is_changed = frame.changed.load(kRelaxed);
+  const bool is_used = is_changed || frame.referenced.load(kRelaxed);
   frame.lists_changes.store(true, kRelaxed);
+  if (frame.is_packed()) {
+    frame.uses.store(frame.uses.load(kRelaxed) / 2, kRelaxed);
+  } else if (is_used && credit != kNewcomer) {
+    frame.uses.store(1, kRelaxed);
+  }
   if (credit == kNewcomer) {
-    set_credit(0);
-  } else if (frame.changed.load(kRelaxed)) {
-    set_credit(std::min(credit + kCreditForChange, kMostCreditForChanges));
-  } else if (frame.referenced.load(kRelaxed)) {
-    set_credit(credit < kMostCreditForReads ? credit + kCreditForRead : credit);
+    const int each = is_changed ? kCreditForChange : kCreditForRead / 2;
+    earn(density >= kDenseEnoughToTry ? each : 0, kMostCreditForChanges);
+  } else if (is_changed) {
+    earn(kCreditForChange, kMostCreditForChanges);
+  } else if (is_used) {
+    earn(kCreditForRead, kMostCreditForReads);
   } else if (credit > 0) {
-    set_credit(credit - 1);
+    frame.credit.store(credit - 1, kRelaxed);
     return Visit::kSpentCredit;
   } else {
     return Visit::kUnwanted;
@@ -52,12 +72,13 @@ Visit visit(Frame& frame) {
 }  // namespace
 
 Evictor::Evictor(Frames& frames, PageStore& store, log::Log& log, const io::Disk& disk,
-                 Tally& tally)
+                 Tally& tally, Packing packing)
     : frames_(frames),
       store_(store),
       log_(log),
       disk_(disk),
       tally_(tally),
+      forms_(frames, packing, disk, tally),
       reserve_(std::clamp<std::size_t>(frames.capacity() / 16, 2, 1024)),
       sweepers_(std::min(1 + frames.capacity() / kFramesPerSweeper, kMostSweepers)) {
   for (Sweeper& sweeper : sweepers_) {
@@ -138,6 +159,9 @@ Frame& Evictor::take_frame(runtime::Interruptible interruptible) {
 
 // Clean pages take turns, whatever their credit. There may be only a few among all the frames.
 bool Evictor::free_any_clean() {
+  if (frames_.close_holes(0)) {
+    return true;
+  }
   const std::size_t count = frames_.used();
   for (std::size_t steps = 1; steps <= count; ++steps) {
     Frame& frame = frames_[hand_.fetch_add(1, std::memory_order_relaxed) % count];
@@ -171,7 +195,9 @@ void Evictor::evict_or_wait() {
 
 // The use that brought the page in earns nothing, whether it reads, changes or fills it.
 void Evictor::welcome(Frame& frame) const {
-  frame.lists_changes.store(has_evicted(), std::memory_order_relaxed);
+  frame.lists_changes.store(has_evicted() || frames_.used() > kFramesInLargePool,
+                            std::memory_order_relaxed);
+  frame.uses.store(0, std::memory_order_relaxed);
   frame.credit.store(kNewcomer, std::memory_order_relaxed);
 }
 
@@ -194,27 +220,64 @@ bool Evictor::try_free(Frame& frame) {
   return freed;
 }
 
-// Returns how many frames it freed. It gives up two turns after the last credit was spent, since
-// those reach every page that is not in use.
+bool Evictor::try_pack(Frame& frame) {
+  if (forms_.packing() == Packing::kNever || !frame.try_latch(frame.version.load())) {
+    return false;
+  }
+  const bool was_whole = !frame.is_packed();
+  const bool is_packed = frame.page.load() != kNoPage && forms_.try_pack(frame);
+  frame.uses.store(0, std::memory_order_relaxed);
+  if (is_packed && was_whole) {
+    frame.credit.store(kCreditForChange * frame.density.load(), std::memory_order_relaxed);
+  }
+  is_packed ? frame.unlatch() : frame.unlatch_unchanged();
+  return is_packed;
+}
+
+// Returns about how many blocks it freed, and not zero if it freed anything. It gives up two turns
+// after the last credit was spent, since those reach every page that is not in use.
 std::size_t Evictor::evict(WriteBatch& batch, std::size_t wanted) {
+  constexpr std::size_t kParts = Frames::kMostFramesInBlock;  // Of a block.
   if (!has_evicted()) {
     has_evicted_.store(true);
+    forms_.note_shortage();
+  }
+  // New pages fill most holes soon enough, unless no block is left.
+  std::size_t parts = 0;
+  while (parts < wanted * kParts && frames_.close_holes(frames_.free_count() == 0 ? 0 : reserve_)) {
+    parts += kParts;
   }
   const std::size_t count = frames_.used();
-  std::size_t freed = 0;
-  const std::size_t most_steps = (kMostCreditForChanges + 2) * count;
-  for (std::size_t steps = 0, end = 2 * count;
-       steps < end && freed + batch.frames().size() < wanted && !batch.is_full(); ++steps) {
-    Frame& frame = frames_[hand_.fetch_add(1, std::memory_order_relaxed) % count];
-    if (const Visit outcome = visit(frame); outcome != Visit::kUnwanted) {
+  const std::size_t stride_mask = count > kFramesInLargePool ? 7 : 0;  // Steps taken at once.
+  const std::size_t most_steps = (kMostCredit + 2) * count;
+  for (std::size_t steps = 0, end = 2 * count, hand = 0;
+       steps < end && !batch.is_full() &&
+       ((steps & stride_mask) != 0 || parts / kParts + batch.frames().size() < wanted);
+       ++steps, ++hand) {
+    if ((steps & stride_mask) == 0) {
+      hand = hand_.fetch_add(stride_mask + 1, std::memory_order_relaxed) % count;
+    }
+    Frame& frame = frames_[hand < count ? hand : hand % count];
+    const Visit outcome = visit(frame);
+    if (outcome == Visit::kUsed && frame.credit.load() > 0 && Forms::has_large_overlay(frame)) {
+      try_pack(frame);
+    }
+    if (outcome != Visit::kUnwanted) {
       end = outcome == Visit::kSpentCredit ? std::min(steps + 2 * count, most_steps) : end;
       continue;
     }
-    if (try_free(frame) ||
-        (batch.add(frame, limit()) == WriteBatch::Outcome::kClean && try_free(frame))) {
-      ++freed;
+    if (Frame::is_latched(frame.version.load(std::memory_order_relaxed))) {
+      continue;
+    }
+    const std::size_t its_parts = kParts / frame.density.load(std::memory_order_relaxed);
+    if (!frame.is_packed() && frame.uses.load() > 0 && try_pack(frame)) {
+      parts += kParts / 2;
+    } else if (try_free(frame) ||
+               (batch.add(frame, limit()) == WriteBatch::Outcome::kClean && try_free(frame))) {
+      parts += its_parts;
     }
   }
+  const std::size_t freed = (parts + kParts - 1) / kParts;
   const std::vector<Frame*> written(batch.frames().begin(), batch.frames().end());
   tree_pages_written_ += std::ranges::count_if(
       written, [](const Frame* frame) { return !is_version_page(frame->page.load()); });

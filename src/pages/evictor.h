@@ -3,7 +3,8 @@
 //
 // A page earns credit by being used again in a later turn, and more by being changed again, since
 // a writer or the merger would have to read it back. So a scan's pages, those that took one change,
-// and those that are filled once and left, go first.
+// and those that are filled once and left, go first. A packed page earns more, the less memory it
+// takes. A whole one that has earned credit and spent it is packed, and so gets a second life.
 #pragma once
 
 #include <atomic>
@@ -13,6 +14,7 @@
 
 #include "io/background.h"
 #include "log/log.h"
+#include "pages/forms.h"
 #include "pages/frames.h"
 #include "pages/page_store.h"
 #include "pages/tally.h"
@@ -22,8 +24,11 @@ namespace baton::pages {
 
 class Evictor {
  public:
-  Evictor(Frames& frames, PageStore& store, log::Log& log, const io::Disk& disk, Tally& tally);
+  Evictor(Frames& frames, PageStore& store, log::Log& log, const io::Disk& disk, Tally& tally,
+          Packing packing);
   ~Evictor();
+
+  Forms& forms() { return forms_; }
 
   // Returns a latched frame with no page. Evicts one itself if it has to, or waits until it can.
   // It can be interrupted only once it has waited unusually long.
@@ -62,6 +67,7 @@ class Evictor {
   Frame* take_if_free();
   void evict_or_wait();
   bool free_any_clean();
+  bool try_pack(Frame& frame);
   bool has_evicted() const { return has_evicted_.load(std::memory_order_relaxed); }
   Lsn limit() const { return spilled_.load() ? kAnyPosition : log_.saved(); }
   std::size_t evict(WriteBatch& batch, std::size_t wanted);
@@ -71,6 +77,7 @@ class Evictor {
   log::Log& log_;
   const io::Disk& disk_;
   Tally& tally_;
+  Forms forms_;
   const std::size_t reserve_;  // Free frames to keep.
   std::atomic<bool> has_evicted_ = false;
   alignas(kCacheLineBytes) std::atomic<std::size_t> hand_ = 0;

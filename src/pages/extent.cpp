@@ -67,9 +67,17 @@ bool is_intact(PageId id, Extent extent, std::string_view packed) {
 
 bool unpack_page(const PageFormat* format, PageId id, Extent extent, std::string_view packed,
                  char* out) {
-  if (!is_intact(id, extent, packed)) {
-    return false;
-  }
+  return is_intact(id, extent, packed) && unpack_intact_page(format, id, extent, packed, out);
+}
+
+std::string_view packed_by_format(std::string_view stored) {
+  const Length length =
+      stored.empty() || stored.size() == kPageBytes ? 0 : load<Length>(stored.data());
+  return (length & kByFormat) != 0 ? stored.substr(sizeof length, length & ~kByFormat) : "";
+}
+
+bool unpack_intact_page(const PageFormat* format, PageId id, Extent extent, std::string_view packed,
+                        char* out) {
   if (packed.empty()) {
     std::memset(out, 0, kPageBytes);
     if (!extent.is_absent()) {

@@ -48,5 +48,10 @@ bool is_intact(PageId id, Extent extent, std::string_view packed);
 // Returns false, with `out` in any state, if it is not.
 bool unpack_page(const PageFormat* format, PageId id, Extent extent, std::string_view packed,
                  char* out);
+// The same, once that is known. Returns false if the page is malformed.
+bool unpack_intact_page(const PageFormat* format, PageId id, Extent extent, std::string_view packed,
+                        char* out);
+// What the format made of an intact page. Empty if it is stored in another way.
+std::string_view packed_by_format(std::string_view stored);
 
 }  // namespace baton::pages

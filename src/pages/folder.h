@@ -30,6 +30,7 @@ struct StorageOptions {
   io::Disk* disk = &io::system_disk();
   log::OnDamage on_damage;
   const PageFormat* format = nullptr;  // Without one, no page is packed and no change is queued.
+  Packing packing = Packing::kWhenShort;
   Keeping keeping = Keeping::kEverything;
   PageSource* peers = nullptr;  // Needed unless it keeps everything. Damaged pages come from here.
 };

@@ -2,8 +2,11 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
+#include <memory>
 #include <mutex>
 #include <new>
+#include <utility>
 
 #include "runtime/residence.h"
 
@@ -19,25 +22,63 @@ constexpr std::size_t kMostKeptFrames = 256;
 constexpr std::size_t kWarmStepBytes = 2 << 20;
 constexpr std::size_t kMostWarmAheadBytes = 16 << 20;
 
+void give_block(Frame& frame, char* block) {
+  frame.bytes.set(block);
+  frame.packed.set(nullptr);
+  frame.page_room.store(kPageBytes, std::memory_order_relaxed);
+  frame.list_units = kMostListedBytes / Frame::kListUnitBytes;
+  frame.density.store(1, std::memory_order_relaxed);
+}
+
 }  // namespace
 
-Frames::Frames(std::size_t capacity)
+// Only the copies are decoded, so the format never meets torn bytes here.
+bool Frame::copy_page(std::uint64_t seen, char* copy) const {
+  struct Copies {
+    std::array<char, kPageBytes> packed, overlay;
+  };
+  thread_local std::unique_ptr<Copies> mine;
+  std::size_t length = 0;
+  {
+    const io::RacyReads racy;
+    const std::string_view source = packed_bytes();
+    if (source.data() == nullptr) {
+      std::memcpy(copy, bytes.data(), kPageBytes);
+      return is_unchanged_since(seen);
+    }
+    if (!mine) {
+      mine = std::make_unique_for_overwrite<Copies>();
+    }
+    length = source.copy(mine->packed.data(), source.size());
+    std::memcpy(mine->overlay.data(), bytes.data(), page_room.load(std::memory_order_relaxed));
+  }
+  if (!is_unchanged_since(seen)) {
+    return false;
+  }
+  shared->format->expand({mine->packed.data(), length}, mine->overlay.data(), copy);
+  return true;
+}
+
+Frames::Frames(std::size_t capacity, const PageFormat* format)
     : capacity_(capacity),
       kept_(std::min(capacity / kShareKeptDivisor, kMostKeptFrames)),
-      bucket_mask_(std::bit_ceil(capacity) - 1),
-      frame_memory_(capacity * sizeof(Frame) + kOverrunBytes, io::Mapping::HugePages::kYes),
+      bucket_mask_(std::bit_ceil(capacity * kMostFramesInBlock) - 1),
+      block_memory_(capacity * sizeof(Block) + kOverrunBytes, io::Mapping::HugePages::kYes),
+      frame_memory_(capacity * kMostFramesInBlock * sizeof(Frame), io::Mapping::HugePages::kYes),
       bucket_memory_((bucket_mask_ + 1) * sizeof(std::atomic<Frame*>),
                      io::Mapping::HugePages::kYes),
+      blocks_(reinterpret_cast<Block*>(block_memory_.data())),
       frames_(reinterpret_cast<Frame*>(frame_memory_.data())),
       buckets_(reinterpret_cast<std::atomic<Frame*>*>(bucket_memory_.data())),
+      shared_{.format = format},
       free_count_(capacity) {
-  free_.reserve(capacity);
+  free_blocks_.reserve(capacity);
   // Nothing else may settle in the memory that the cache will want.
-  runtime::residence::adjust_ordinary(-static_cast<std::int64_t>(frame_memory_.size()));
+  runtime::residence::adjust_ordinary(-static_cast<std::int64_t>(block_memory_.size()));
 }
 
 Frames::~Frames() {
-  runtime::residence::adjust_ordinary(static_cast<std::int64_t>(frame_memory_.size() - warm_));
+  runtime::residence::adjust_ordinary(static_cast<std::int64_t>(block_memory_.size() - warm_));
 }
 
 SpinLock& Frames::bucket_lock(PageId page) {
@@ -78,40 +119,179 @@ void Frames::remove(Frame& frame) {
   }
 }
 
-Frame* Frames::try_take_free(Take take) {
-  // A first touch under the lock would keep every other taker spinning for as long.
-  if (const std::size_t next = used() * sizeof(Frame);
-      used() < capacity_ && next >= warm_.load(std::memory_order_relaxed)) {
-    frame_memory_.populate(next / io::kBlockBytes * io::kBlockBytes, io::kBlockBytes);
+// A first touch under the lock would keep every other taker spinning for as long.
+void Frames::touch_next_block() {
+  if (const std::size_t index = used_blocks_.load(std::memory_order_relaxed);
+      index < capacity_ && index * sizeof(Block) >= warm_.load(std::memory_order_relaxed)) {
+    block_memory_.populate(index * sizeof(Block) / io::kBlockBytes * io::kBlockBytes,
+                           io::kBlockBytes);
   }
-  const std::scoped_lock lock(free_lock_);
+}
+
+Block* Frames::take_block(Take take) {
   const std::size_t count = free_count_.load(std::memory_order_relaxed);
   if (count <= (take == Take::kSpare ? kept_ : 0)) {
     return nullptr;
   }
   free_count_.store(count - 1, std::memory_order_relaxed);
-  if (!free_.empty()) {
-    Frame* frame = free_.back();
-    free_.pop_back();
-    return frame;
+  if (free_blocks_.empty()) {
+    return new (&blocks_[used_blocks_++]) Block;
   }
-  const std::size_t index = used();
-  auto* frame = new (&frames_[index]) Frame;
-  frame->dirtied = &dirtied_;
-  used_.store(index + 1);
+  Block* block = free_blocks_.back();
+  free_blocks_.pop_back();
+  return block;
+}
+
+// A packed frame has two pieces, so this limit leaves a frame for every block.
+char* Frames::take_piece(const Frame& owner, std::size_t bytes) {
+  if (pieces_.count() >= 2 * (kMostFramesInBlock - 1) * capacity_) {
+    return nullptr;
+  }
+  const Pieces::Label label{static_cast<std::uint32_t>(&owner - frames_),
+                            static_cast<std::uint32_t>(bytes)};
+  if (char* piece = pieces_.take(label)) {
+    return piece;
+  }
+  Block* block = take_block(Take::kSpare);
+  if (block == nullptr) {
+    return nullptr;
+  }
+  pieces_.cut(*block, bytes);
+  return pieces_.take(label);
+}
+
+// Returns whether that freed a block.
+bool Frames::give_back_memory(char* memory) {
+  if (memory == nullptr) {
+    return false;
+  }
+  Block& block = blocks_[(memory - block_memory_.data()) / sizeof(Block)];
+  if (block.is_cut && !pieces_.give_back(block, memory)) {
+    return false;
+  }
+  free_blocks_.push_back(&block);
+  free_count_.store(free_count_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+  return true;
+}
+
+Frame* Frames::try_take_free(Take take) {
+  touch_next_block();
+  const std::scoped_lock lock(free_lock_);
+  Block* block = take_block(take);
+  if (block == nullptr) {
+    return nullptr;
+  }
+  Frame* frame = free_frames_;
+  if (frame != nullptr) {
+    free_frames_ = frame->next.load(std::memory_order_relaxed);
+  } else {
+    frame = new (&frames_[used()]) Frame;
+    frame->shared = &shared_;
+    ++used_;
+  }
+  give_block(*frame, block->bytes.data());
   return frame;
+}
+
+bool Frames::try_reshape(Frame& frame, std::string_view packed, std::string_view overlay,
+                         std::size_t overlay_room, std::size_t more_list_room) {
+  constexpr std::size_t kUnit = Frame::kListUnitBytes;
+  const std::size_t listed = frame.listed_bytes.load(std::memory_order_relaxed);
+  std::size_t list_room = (listed + more_list_room + kUnit - 1) / kUnit * kUnit;
+  const std::size_t needed = std::max(overlay_room, overlay.size()) + list_room;
+  const std::size_t room = Pieces::room_for(needed);
+  list_room = std::min(list_room + (room - needed) / 3 / kUnit * kUnit, kMostListedBytes);
+  char* first = nullptr;
+  char* second = nullptr;
+  {
+    const std::scoped_lock lock(free_lock_);
+    first = take_piece(frame, room);
+    second = first != nullptr && !packed.empty() ? take_piece(frame, packed.size()) : nullptr;
+    if (first == nullptr || (second == nullptr && !packed.empty())) {
+      give_back_memory(first);
+      return false;
+    }
+  }
+  overlay.copy(first, overlay.size());
+  std::memcpy(first + room - list_room, frame.list(), listed);
+  char* const old_first = frame.bytes.data();
+  char* const old_second = second != nullptr ? frame.packed.data() : nullptr;
+  if (second != nullptr) {
+    packed.copy(second, packed.size());
+    frame.packed.set(second);
+  }
+  frame.bytes.set(first);
+  frame.page_room.store(room - list_room, std::memory_order_relaxed);
+  frame.list_units = list_room / kUnit;
+  frame.density.store(std::clamp<std::size_t>(sizeof(Block) / (room + frame.packed_bytes().size()),
+                                              1, kMostFramesInBlock),
+                      std::memory_order_relaxed);
+  const std::scoped_lock lock(free_lock_);
+  give_back_memory(old_first);
+  give_back_memory(old_second);
+  return true;
+}
+
+void Frames::take_block_of(Frame& spare, Frame& frame) {
+  std::memcpy(spare.list(), frame.list(), frame.listed_bytes.load(std::memory_order_relaxed));
+  char* const block = spare.bytes.data();
+  spare.bytes.set(frame.bytes.data());
+  spare.packed.set(frame.packed.data());
+  give_block(frame, block);
+  give_back(spare);
+}
+
+// The piece may have been freed, and taken by another, since it was chosen. Returns whether it
+// moved, and sets `freed_block` if that emptied its block.
+bool Frames::try_move(Frame& frame, char* piece, bool& freed_block) {
+  if (!frame.try_latch(frame.version.load())) {
+    return false;
+  }
+  Frame::Memory& memory = frame.packed.data() == piece ? frame.packed : frame.bytes;
+  char* moved = nullptr;
+  if (frame.is_packed() && memory.data() == piece) {
+    const auto label = load<Pieces::Label>(piece - sizeof(Pieces::Label));
+    std::unique_lock lock(free_lock_);
+    if (moved = pieces_.take(label); moved != nullptr) {
+      lock.unlock();
+      std::memcpy(moved, piece, label.bytes);
+      memory.set(moved);
+      lock.lock();
+      freed_block = give_back_memory(piece);
+    }
+  }
+  frame.unlatch();
+  return moved != nullptr;
+}
+
+bool Frames::close_holes(std::size_t slack) {
+  constexpr int kMostMoves = 64;
+  bool freed_block = false;
+  for (int moves = 0; moves < kMostMoves && !freed_block; ++moves) {
+    std::unique_lock lock(free_lock_);
+    if (pieces_.blocks_in_holes() <= slack) {
+      break;
+    }
+    char* piece = pieces_.choose_to_move();
+    Frame& owner = frames_[load<Pieces::Label>(piece - sizeof(Pieces::Label)).owner];
+    lock.unlock();
+    if (!try_move(owner, piece, freed_block)) {
+      break;
+    }
+  }
+  return freed_block;
 }
 
 // In proportion to what is in use, so that a small node stays small.
 std::size_t Frames::warm_target() const {
-  const std::size_t used_bytes = used() * sizeof(Frame);
+  const std::size_t used_bytes = used_blocks_.load(std::memory_order_relaxed) * sizeof(Block);
   const std::size_t wanted = used_bytes + std::min(used_bytes, kMostWarmAheadBytes);
-  return std::min(wanted, frame_memory_.size()) / kWarmStepBytes * kWarmStepBytes;
+  return std::min(wanted, block_memory_.size()) / kWarmStepBytes * kWarmStepBytes;
 }
 
 void Frames::warm() {
   for (; needs_warming(); warm_ += kWarmStepBytes) {
-    frame_memory_.populate(warm_, kWarmStepBytes);
+    block_memory_.populate(warm_, kWarmStepBytes);
     runtime::residence::adjust_ordinary(kWarmStepBytes);
   }
 }
@@ -120,8 +300,10 @@ void Frames::give_back(Frame& frame) {
   frame.dirty.store(false);
   frame.listed_bytes.store(0, std::memory_order_relaxed);
   const std::scoped_lock lock(free_lock_);
-  free_.push_back(&frame);
-  free_count_.store(free_count_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+  give_back_memory(frame.bytes.data());
+  give_back_memory(frame.packed.data());
+  frame.packed.set(nullptr);
+  frame.next.store(std::exchange(free_frames_, &frame), std::memory_order_relaxed);
 }
 
 }  // namespace baton::pages

@@ -1,7 +1,7 @@
 // The pool's memory: frames, the table from page number to frame, and the free list. No I/O.
 //
-// A frame's page number and bytes change only under its latch. A free frame stays latched, so a
-// guard from its last use can never validate again.
+// A frame's page number and bytes, and where those are, change only under its latch. A frame is
+// never unmade and a free one stays latched, so a guard from its last use can never validate again.
 #pragma once
 
 #include <algorithm>
@@ -10,20 +10,37 @@
 #include <cstddef>
 #include <cstdint>
 #include <mutex>
+#include <string_view>
 #include <vector>
 
 #include "base/ids.h"
 #include "base/spin_lock.h"
 #include "io/memory.h"
 #include "pages/page.h"
+#include "pages/page_format.h"
+#include "pages/pieces.h"
 
 namespace baton::pages {
 
 inline constexpr PageId kNoPage{~std::uint64_t{0}};
 
-// The page follows its latch, so one address gives both and their cache misses overlap. That also
-// makes the stride an odd number of cache lines, which spreads page headers over every cache set.
+// A page's place in the pool. Its memory is apart: a block if it is whole, or two pieces (forms.h).
 struct alignas(kCacheLineBytes) Frame {
+  struct Shared {
+    const PageFormat* format;
+    alignas(kCacheLineBytes) std::atomic<std::uint64_t> dirtied = 0;
+  };
+  // Without the latch it may be stale, but is never null in a frame that has had a page.
+  class Memory {
+   public:
+    char* data() const { return start_.load(std::memory_order_relaxed); }
+    void set(char* start) { start_.store(start, std::memory_order_relaxed); }
+
+   private:
+    std::atomic<char*> start_ = nullptr;
+  };
+  static constexpr std::size_t kListUnitBytes = 8;
+
   static bool is_latched(std::uint64_t version) { return (version & 1) != 0; }
 
   bool try_latch(std::uint64_t seen) {
@@ -51,7 +68,7 @@ struct alignas(kCacheLineBytes) Frame {
   // Call before setting `dirty` for a change, and not for a write that came to nothing.
   void count_if_clean() {
     if (!dirty.load(std::memory_order_relaxed)) {
-      dirtied->fetch_add(1, std::memory_order_relaxed);
+      shared->dirtied.fetch_add(1, std::memory_order_relaxed);
     }
   }
   void touch() {
@@ -60,39 +77,61 @@ struct alignas(kCacheLineBytes) Frame {
     }
   }
 
+  bool is_packed() const { return packed.data() != nullptr; }
+  // Empty if the page is whole.
+  std::string_view packed_bytes() const { return piece_at(packed.data()); }
+  static std::string_view piece_at(const char* piece) {
+    const std::size_t length =
+        piece != nullptr ? load<Pieces::Label>(piece - sizeof(Pieces::Label)).bytes : 0;
+    return {piece, std::min(length, kPageBytes)};
+  }
+  // Unless the page is dirty, this list (changes.h) is all that the store lacks of it.
+  char* list() const { return bytes.data() + page_room.load(std::memory_order_relaxed); }
+  std::size_t list_room() const { return list_units * kListUnitBytes; }
+  // Copies the page, whole, and returns whether the frame was at that version throughout.
+  bool copy_page(std::uint64_t seen, char* copy) const;
+
   // The claim is the right to write the page out or evict it. It does not hold up the page's users.
   bool try_claim() { return !claimed.exchange(true); }
   void unclaim() { claimed.store(false); }
 
   std::atomic<std::uint64_t> version = 1;  // Odd while latched.
   std::atomic<PageId> page = kNoPage;
-  std::atomic<Frame*> next = nullptr;       // In its bucket.
-  std::atomic<std::uint64_t>* dirtied;      // The pool's count.
+  std::atomic<Frame*> next = nullptr;  // In its bucket.
+  Shared* shared;
+  Memory bytes;                                 // The page, or its overlay.
+  Memory packed;                                // Null if the page is whole.
+  std::atomic<std::uint16_t> page_room = 0;     // Of `bytes`. The list comes next.
+  std::atomic<std::uint16_t> listed_bytes = 0;  // Set under the latch.
+  std::uint8_t list_units = 0;                  // Guarded by the latch.
+  std::atomic<std::uint8_t> density = 1;        // About how many such frames a block would hold.
+  std::atomic<std::uint8_t> credit = 0;         // Turns of the clock that it may yet go unused.
+  // Of a packed page, halved at each turn. A whole one has one if it was used in a later turn.
+  std::atomic<std::uint8_t> uses = 0;
   std::atomic<bool> referenced = false;     // Since the clock last passed.
   std::atomic<bool> changed = false;        // The same.
-  std::atomic<std::int16_t> credit = 0;     // Turns of the clock that it may yet go unused.
   std::atomic<bool> lists_changes = false;  // Only once it is likely to be evicted.
   std::atomic<bool> cleared = false;        // Emptied since the checkpointer last looked.
   std::atomic<bool> dirty = false;          // To be written whole.
   std::atomic<bool> claimed = false;
   std::atomic<bool> held_still = false;  // No new latches, so that a checkpoint gets its copy.
-  std::atomic<std::uint16_t> listed_bytes = 0;  // Of `changes`. Set under the latch.
-  alignas(kCacheLineBytes) std::array<char, kPageBytes> bytes;
-  // Unless the page is dirty, this list (changes.h) is all that the store lacks of it.
-  std::array<char, 6 * kCacheLineBytes> changes;
 };
-static_assert(sizeof(Frame) / kCacheLineBytes % 2 == 1);
+static_assert(sizeof(Frame) == kCacheLineBytes);
 
 class Frames {
  public:
-  // What one frame costs, with its share of the table and the free list.
-  static constexpr std::size_t kBytesEach = sizeof(Frame) + 3 * sizeof(void*);
+  static constexpr std::size_t kMostFramesInBlock = 8;
+  // What one block costs, with its share of the frames, the table and the free list.
+  static constexpr std::size_t kBytesEach =
+      sizeof(Block) + kMostFramesInBlock * (sizeof(Frame) + 2 * sizeof(void*)) + sizeof(void*);
 
-  explicit Frames(std::size_t capacity);
+  explicit Frames(std::size_t capacity, const PageFormat* format = nullptr);
   Frames(const Frames&) = delete;
   Frames& operator=(const Frames&) = delete;
   ~Frames();
 
+  const PageFormat* format() const { return shared_.format; }
+  // In blocks, or whole pages.
   std::size_t capacity() const { return capacity_; }
   // Frames past this count have never been used, and take no memory.
   std::size_t used() const { return used_.load(); }
@@ -125,8 +164,8 @@ class Frames {
   bool insert(Frame& frame, PageId page);
   void remove(Frame& frame);
 
-  // Returns a latched frame with no page, or null. The last few are kept for the day when no dirty
-  // page can be written, so that readers can go on, and do not count as free.
+  // Returns a latched frame with a block and no page, or null. The last few are kept for the day
+  // when no dirty page can be written, so that readers can go on, and do not count as free.
   enum class Take : bool { kSpare, kEvenLast };
   Frame* try_take_free(Take take = Take::kSpare);
   void give_back(Frame& frame);
@@ -134,7 +173,18 @@ class Frames {
     return std::max(free_count_.load(std::memory_order_relaxed), kept_) - kept_;
   }
   // How often a clean page has become dirty.
-  std::uint64_t dirtied() const { return dirtied_.load(std::memory_order_relaxed); }
+  std::uint64_t dirtied() const { return shared_.dirtied.load(std::memory_order_relaxed); }
+
+  // These two need the latch, and keep the frame's list. The first moves it to new pieces with
+  // copies of these bytes, or keeps its packed ones if given none. False if there is no memory.
+  bool try_reshape(Frame& frame, std::string_view packed, std::string_view overlay,
+                   std::size_t overlay_room, std::size_t more_list_room);
+  // The spare frame is given back, with the other's pieces.
+  void take_block_of(Frame& spare, Frame& frame);
+
+  // Moves pieces into holes until a block is free, if the holes are worth more than `slack` blocks.
+  // Returns whether it freed one. Never waits.
+  bool close_holes(std::size_t slack);
 
   void note_cleared(Frame& frame) {
     frame.cleared.store(true);
@@ -156,27 +206,39 @@ class Frames {
   std::size_t bucket_index(PageId page) const { return raw(page) & bucket_mask_; }
   std::atomic<Frame*>& bucket(PageId page) const { return buckets_[bucket_index(page)]; }
   std::size_t warm_target() const;
+  void touch_next_block();
+  bool try_move(Frame& frame, char* piece, bool& freed_block);
+  // These need free_lock_.
+  Block* take_block(Take take);
+  char* take_piece(const Frame& owner, std::size_t bytes);
+  bool give_back_memory(char* memory);
   SpinLock& bucket_lock(PageId page);
   std::atomic<Frame*>& link_to(PageId page);
 
   const std::size_t capacity_;
   const std::size_t kept_;
   const std::size_t bucket_mask_;
+  io::Mapping block_memory_;
   io::Mapping frame_memory_;
   io::Mapping bucket_memory_;
+  Block* const blocks_;
   Frame* const frames_;
   std::atomic<Frame*>* const buckets_;
 
   alignas(kCacheLineBytes) std::array<SpinLock, 1024> bucket_locks_;
 
-  alignas(kCacheLineBytes) std::atomic<std::uint64_t> dirtied_ = 0;
+  Frame::Shared shared_;
   alignas(kCacheLineBytes) std::atomic<std::size_t> warm_ = 0;  // Bytes.
   std::atomic<std::size_t> cleared_ = 0;
 
   SpinLock free_lock_;
-  std::vector<Frame*> free_;             // Guarded by free_lock_.
-  std::atomic<std::size_t> used_ = 0;    // Changed under free_lock_.
-  std::atomic<std::size_t> free_count_;  // Changed under free_lock_. Counts unused frames too.
+  // These are changed under free_lock_.
+  std::vector<Block*> free_blocks_;
+  Frame* free_frames_ = nullptr;
+  std::atomic<std::size_t> used_ = 0;
+  std::atomic<std::size_t> used_blocks_ = 0;
+  std::atomic<std::size_t> free_count_;  // Counts unused blocks too.
+  Pieces pieces_;
 };
 
 }  // namespace baton::pages

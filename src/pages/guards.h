@@ -16,7 +16,11 @@ namespace baton::pages {
 // The page's exclusive latch. Releasing it invalidates every ReadGuard of the page.
 class [[nodiscard]] WriteGuard {
  public:
+  // The page, or its overlay if it is packed. That only a caller who asked for another form than
+  // Form::kWhole can meet.
   char* data() const { return frame_->bytes.data(); }
+  bool is_packed() const { return frame_->is_packed(); }
+  const char* packed() const { return frame_->packed.data(); }
   PageId id() const { return frame_->page.load(std::memory_order_relaxed); }
   Lsn lsn() const { return page_lsn(data()); }
 
@@ -61,12 +65,12 @@ class [[nodiscard]] WriteGuard {
     entry.clear();
     add_change(position, change, entry);
     const std::size_t listed = frame_->listed_bytes.load(std::memory_order_relaxed);
-    if (change.empty() || listed + entry.size() > frame_->changes.size()) {
+    if (change.empty() || listed + entry.size() > frame_->list_room()) {
       return mark_changed(position);
     }
     store(data(), position);
     frame_->changed.store(true, std::memory_order_relaxed);
-    entry.copy(&frame_->changes[listed], entry.size());
+    entry.copy(frame_->list() + listed, entry.size());
     frame_->listed_bytes.store(listed + entry.size(), std::memory_order_relaxed);
   }
 
@@ -78,7 +82,17 @@ class [[nodiscard]] WriteGuard {
 // Reading up to 128 KiB past the page's end is harmless.
 class ReadGuard {
  public:
-  const char* data() const { return frame_->bytes.data(); }
+  // As in WriteGuard. Call overlay() and packed_bytes() only inside RacyReads.
+  const char* data() const { return bytes_; }
+  bool is_packed() const { return packed_ != nullptr; }
+  const char* packed() const { return packed_; }
+  std::string_view packed_bytes() const { return Frame::piece_at(packed_); }
+  std::string_view overlay() const {
+    return {bytes_, std::min(frame_->shared->format->overlay_bytes(bytes_), kMostOverlayBytes)};
+  }
+  // Copies the page, whole, and returns valid().
+  bool copy_page(char* copy) const { return frame_->copy_page(version_, copy); }
+
   PageId id() const { return page_; }
   bool valid() const { return frame_->is_unchanged_since(version_); }
 
@@ -91,7 +105,11 @@ class ReadGuard {
   friend class BufferPool;
 
   ReadGuard(Frame& frame, PageId page, std::uint64_t version)
-      : frame_(&frame), page_(page), version_(version) {}
+      : frame_(&frame),
+        bytes_(frame.bytes.data()),
+        packed_(frame.packed.data()),
+        page_(page),
+        version_(version) {}
 
   // Empty if there is no frame, or it is latched, or it has just become another page's.
   static std::optional<ReadGuard> try_begin(Frame* frame, PageId page) {
@@ -108,6 +126,8 @@ class ReadGuard {
   }
 
   Frame* frame_;
+  const char* bytes_;
+  const char* packed_;
   PageId page_;
   std::uint64_t version_;
 };

@@ -46,15 +46,16 @@ io::Reads Loader::start(std::span<const PageId> pages, io::Need need) {
   wanted.erase(std::ranges::unique(wanted, {}, &Wanted::page).begin(), wanted.end());
   std::vector<io::Request> requests(wanted.size());
   std::ranges::transform(wanted, requests.begin(), request_for, &Wanted::place);
-  return {
-      std::move(requests), need,
-      [this, wanted = std::move(wanted)](std::size_t index, std::string_view packed) {
-        const auto& [page, place] = wanted[index];
-        Frame* frame = frames_.find_quickly(page) == nullptr ? evictor_.try_take_frame() : nullptr;
-        if (frame != nullptr && install(*frame, page, place.extent, packed, OnDamage::kGiveUp)) {
-          frame->unlatch();
-        }
-      }};
+  return {std::move(requests), need,
+          [this, wanted = std::move(wanted)](std::size_t index, std::string_view packed) {
+            const auto& [page, place] = wanted[index];
+            Frame* frame =
+                frames_.find_quickly(page) == nullptr ? evictor_.try_take_frame() : nullptr;
+            if (frame != nullptr &&
+                install(*frame, page, place.extent, packed, Form::kAny, OnDamage::kGiveUp)) {
+              frame->unlatch();
+            }
+          }};
 }
 
 void Loader::wait(io::Reads& reads, runtime::Interruptible interruptible) {
@@ -66,7 +67,7 @@ void Loader::wait(io::Reads& reads, runtime::Interruptible interruptible) {
   }
 }
 
-Frame* Loader::load(PageId page, runtime::Interruptible interruptible) {
+Frame* Loader::load(PageId page, Form form, runtime::Interruptible interruptible) {
   const LocalStore::Place place = store_.locate(page);
   schedule_point("pages.load.located");
   std::string packed;
@@ -81,12 +82,12 @@ Frame* Loader::load(PageId page, runtime::Interruptible interruptible) {
     return nullptr;
   }
   Frame& frame = evictor_.take_frame(interruptible);
-  return install(frame, page, place.extent, packed, OnDamage::kFindOut) ? &frame : nullptr;
+  return install(frame, page, place.extent, packed, form, OnDamage::kFindOut) ? &frame : nullptr;
 }
 
 // The frame stays latched, with the page, or else is free again. This node can come to lack the
 // page at any moment, even during the read.
-bool Loader::install(Frame& frame, PageId page, Extent extent, std::string_view packed,
+bool Loader::install(Frame& frame, PageId page, Extent extent, std::string_view packed, Form form,
                      OnDamage on_damage) {
   absl::Cleanup gives_back = [&] {
     frames_.remove(frame);
@@ -94,17 +95,17 @@ bool Loader::install(Frame& frame, PageId page, Extent extent, std::string_view 
   };
   tally_.misses += packed.empty() ? 0 : 1;
   tally_.bytes_read += packed.size();
-  const bool is_whole = unpack_page(store_.format(), page, extent, packed, frame.bytes.data());
+  const bool is_whole = is_intact(page, extent, packed);
   if ((!is_whole && on_damage == OnDamage::kGiveUp) || !frames_.insert(frame, page)) {
     return false;
   }
   evictor_.welcome(frame);
-  using Applied = LocalStore::Applied;
-  const Applied applied =
-      is_whole ? store_.apply_queue(page, extent, frame.bytes.data()) : Applied::kNeedsDisk;
+  using Queue = LocalStore::Queue;
+  thread_local std::string list;
+  const Queue queue = is_whole ? store_.queue_for(page, extent, list) : Queue::kNeedsDisk;
   const bool is_current =
-      applied == Applied::kYes || (applied == Applied::kNeedsDisk &&
-                                   on_damage == OnDamage::kFindOut && read_again(frame, page));
+      (queue == Queue::kCopied && evictor_.forms().fill(frame, page, extent, packed, list, form)) ||
+      (queue != Queue::kPageHasMoved && on_damage == OnDamage::kFindOut && read_again(frame, page));
   if (!is_current || lacks(page)) {
     return false;
   }

@@ -31,13 +31,13 @@ class Loader {
 
   // Returns the page's frame, latched, or null if the caller should look again. Throws SqlError if
   // the page is damaged and no peer can stand in.
-  Frame* load(PageId page, runtime::Interruptible interruptible);
+  Frame* load(PageId page, Form form, runtime::Interruptible interruptible);
 
  private:
   enum class OnDamage : bool { kGiveUp, kFindOut };
 
   bool lacks(PageId page) const { return borrower_.holdings().lacks(page); }
-  bool install(Frame& frame, PageId page, Extent extent, std::string_view packed,
+  bool install(Frame& frame, PageId page, Extent extent, std::string_view packed, Form form,
                OnDamage on_damage);
   bool read_again(Frame& frame, PageId page);
 

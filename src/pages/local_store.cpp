@@ -255,16 +255,11 @@ bool LocalStore::copy_queue(PageId page, Extent extent, std::string& list) const
   return slice ? slice->copy_queue(page, extent, list) : extent.is_absent();
 }
 
-LocalStore::Applied LocalStore::apply_queue(PageId page, Extent extent, char* bytes) const {
-  thread_local std::string list;
+LocalStore::Queue LocalStore::queue_for(PageId page, Extent extent, std::string& list) const {
   if (!copy_queue(page, extent, list)) {
-    return Applied::kPageHasMoved;
+    return Queue::kPageHasMoved;
   }
-  if (QueueFiles::chain_of(page, list)) {
-    return Applied::kNeedsDisk;
-  }
-  apply_changes(format_, list, bytes);
-  return Applied::kYes;
+  return QueueFiles::chain_of(page, list) ? Queue::kNeedsDisk : Queue::kCopied;
 }
 
 // During a read the page may be moved, written or dropped, and its blocks reused or cut off.

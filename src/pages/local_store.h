@@ -39,8 +39,8 @@ class LocalStore : public PageStore {
   };
   Place locate(PageId page) const;
   // For what was read at that extent. Never waits, so a queue that is partly in files needs read().
-  enum class Applied { kYes, kPageHasMoved, kNeedsDisk };
-  Applied apply_queue(PageId page, Extent extent, char* bytes) const;
+  enum class Queue { kCopied, kPageHasMoved, kNeedsDisk };
+  Queue queue_for(PageId page, Extent extent, std::string& list) const;
   // For copying a folder. Adds what read() gives, and packs it again only if it has a queue.
   void read(PageId page, PackedPages& to);
   void write(PackedPages pages);

@@ -120,7 +120,7 @@ void Merger::begin_stripe() {
 // then repaired like any other, or on a standalone node keeps its queue.
 void Merger::mark_for_writing(PageId page) {
   try {
-    if (std::optional<WriteGuard> latched = pool_.write_if_kept(page)) {
+    if (std::optional<WriteGuard> latched = pool_.write_if_kept(page, Form::kAny)) {
       latched->mark_for_writing();
     }
   } catch (const SqlError& error) {

@@ -1,4 +1,4 @@
-// What the layer above knows of its pages' insides. The functions use nothing but their arguments.
+// What the layer above knows of its pages' insides. No function waits, or uses the pool.
 #pragma once
 
 #include <cstddef>
@@ -7,6 +7,25 @@
 
 namespace baton::pages {
 
+// When pages stay packed in the pool (forms.h).
+enum class Packing {
+  kWhenShort,  // Once the pool has had to evict.
+  kOnLoad,     // Whenever they are read from the disk.
+  // These two are for tests: the first packs a whole page again whenever it is asked for in the
+  // best form, at about 30 us a time (journal/packed-leaves.md).
+  kAlways,
+  kNever,
+};
+
+// The form in which a caller can take a page.
+enum class Form {
+  kWhole,
+  kBest,  // Either. A packed page that is asked for often in this way is unpacked.
+  kAny,
+};
+
+inline constexpr std::size_t kMostOverlayBytes = 8 << 10;
+
 struct PageFormat {
   // Returns how many bytes it wrote, or zero if it has no form for this page that fits.
   std::size_t (*pack)(const char* page, std::span<char> out);
@@ -14,6 +33,16 @@ struct PageFormat {
   bool (*unpack)(std::string_view packed, char* page);
   // Makes a change that was kept beside the page (changes.h).
   void (*apply)(std::string_view change, char* page);
+
+  // The rest are for a format whose pages can be used while they are packed. An overlay holds what
+  // has changed since, and starts as a page does. It has no pointers, so it can be moved.
+  bool (*can_stay_packed)(const char* page) = nullptr;
+  // With the changes in a list. Returns its length, or zero if the page has to be unpacked.
+  std::size_t (*make_overlay)(std::string_view packed, std::string_view list,
+                              char* overlay) = nullptr;
+  std::size_t (*overlay_bytes)(const char* overlay) = nullptr;
+  // Gives the whole page.
+  void (*expand)(std::string_view packed, const char* overlay, char* page) = nullptr;
 };
 
 }  // namespace baton::pages

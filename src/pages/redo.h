@@ -26,7 +26,7 @@ class Redo {
   // As BufferPool::write() and create(), but they never wait for a peer. Nothing means skip it.
   // `describe` gives the page's part (guards.h) however long it is, in case the page is damaged.
   template <typename Describe>
-  std::optional<WriteGuard> latch(PageId page, const Describe& describe) {
+  std::optional<WriteGuard> latch(PageId page, const Describe& describe, Form form = Form::kWhole) {
     const auto list = [&] {
       std::string change;
       std::string made;
@@ -42,7 +42,7 @@ class Redo {
         if (holdings.is_lost(page)) [[unlikely]] {
           holdings.make_room_to_miss(page, list().size());
         }
-        std::optional<WriteGuard> guard = pool_.write_if_kept(page);
+        std::optional<WriteGuard> guard = pool_.write_if_kept(page, form);
         if (guard || pool_.borrower().skip(page, record_, Borrower::Part::kChange, list, held_))
             [[likely]] {
           return guard;

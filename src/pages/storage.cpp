@@ -26,16 +26,22 @@ Checkpointer::Pace pace_of(const StorageOptions& options) {
       .evictions = options.checkpoint_evictions};
 }
 
+// A page server's pages are read only to be lent, which is done packed.
+Packing packing_of(const StorageOptions& options) {
+  const bool only_lends = options.keeping == Keeping::kShards;
+  return only_lends && options.packing == Packing::kWhenShort ? Packing::kOnLoad : options.packing;
+}
+
 }  // namespace
 
 Storage::Storage(const StorageOptions& options)
     : folder_(options, Folder::Purpose::kOpen),
-      frames_(std::max(folder_.pool_bytes() / Frames::kBytesEach, kFewestFrames)),
+      frames_(std::max(folder_.pool_bytes() / Frames::kBytesEach, kFewestFrames), options.format),
       chunks_(&frames_),
       local_(folder_, chunks_, tally_),
       store_(folder_, local_),
       log_(folder_.log_options(), store_.last_checkpoint().redo),
-      evictor_(frames_, store_, log_, *options.disk, tally_),
+      evictor_(frames_, store_, log_, *options.disk, tally_, packing_of(options)),
       room_(options, frames_, evictor_, chunks_, log_, tally_, store_.last_checkpoint().redo),
       borrower_(frames_, evictor_, store_, log_, options.peers, tally_),
       pool_(frames_, evictor_, local_, chunks_, borrower_, room_, tally_),

@@ -37,6 +37,8 @@ struct Tally {
             {"write_delay_disk_microseconds", disk_delay_microseconds},
             {"write_delay_peers_microseconds", peer_delay_microseconds},
             {"pages_merged", merges},
+            {"pages_packed", pages_packed},
+            {"pages_unpacked", pages_unpacked},
             {"change_bytes_queued", bytes_queued}};
   }
 
@@ -55,6 +57,8 @@ struct Tally {
   Count disk_delay_microseconds = 0;  // Of tasks that Room held back, on this node's account.
   Count peer_delay_microseconds = 0;
   Count merges = 0;
+  Count pages_packed = 0;  // These two are changes of form within the pool.
+  Count pages_unpacked = 0;
   Count bytes_queued = 0;
 };
 

@@ -1,7 +1,6 @@
 #include "pages/write_batch.h"
 
 #include <algorithm>
-#include <cstring>
 
 #include "io/background.h"
 #include "io/waiting_disk.h"
@@ -12,12 +11,7 @@ namespace {
 // Takes no latch, so the page's users never wait for this thread.
 bool try_copy(const Frame& frame, char* copy) {
   const std::uint64_t version = frame.version.load();
-  if (Frame::is_latched(version)) {
-    return false;
-  }
-  const io::RacyReads racy;
-  std::memcpy(copy, frame.bytes.data(), kPageBytes);
-  return frame.is_unchanged_since(version);
+  return !Frame::is_latched(version) && frame.copy_page(version, copy);
 }
 
 Lsn peek_lsn(const Frame& frame) {
@@ -67,7 +61,7 @@ WriteBatch::Outcome WriteBatch::queue_changes(Frame& frame, Lsn limit) {
   const Lsn position = page_lsn(frame.bytes.data());
   const PageId page = frame.page.load();
   if (position <= limit && page != kNoPage) {
-    const std::string_view list(frame.changes.data(), frame.listed_bytes.exchange(0));
+    const std::string_view list(frame.list(), frame.listed_bytes.exchange(0));
     if (!list.empty() && (position > log_.saved() || !store_.queue(page, list))) {
       frame.count_if_clean();
       frame.dirty.store(true);

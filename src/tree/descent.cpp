@@ -77,13 +77,40 @@ Places trace(Forest& forest, TreeId tree, const ChooseSlot& choose_slot) {
   }
 }
 
+std::optional<Path> descend_in_form(Forest& forest, TreeId tree, const Target& target, int level,
+                                    pages::Form leaf_form) {
+  Path path{forest.pool.read(root_of(tree))};
+  while (true) {
+    const Step step = look(path.node, target, level);
+    if (path.node.valid()) {
+      if (step.tree != tree || step.level < level) {
+        return std::nullopt;
+      }
+      if (step.level == level) {
+        return path;
+      }
+      schedule_point("descent.before_child");
+      const pages::Form form = step.level == 1 ? leaf_form : pages::Form::kWhole;
+      path = {forest.pool.read(step.child, form), path.node, step.slot};
+      if (step.level == 1) {
+        NodeView(path.node.data()).prefetch_slots();
+        prefetch_packed(path.node);
+      }
+      if (path.parent->valid()) {
+        continue;
+      }
+    }
+    forest.descent_restarts += step.level > level ? 1 : 0;
+    path = {forest.pool.read(root_of(tree))};
+  }
+}
+
 std::optional<Path> copy_node(Forest& forest, TreeId tree, const Target& target, int level,
-                              PageBuffer& copy) {
-  while (std::optional<Path> path = descend(forest, tree, target, level)) {
+                              PageBuffer& copy, const Need& need = {}) {
+  while (std::optional<Path> path =
+             descend_in_form(forest, tree, target, level, pages::Form::kBest)) {
     schedule_point("descent.before_leaf_copy");
-    const pages::RacyReads racy;
-    std::copy_n(path->node.data(), pages::kPageBytes, copy.bytes);
-    if (path->node.valid()) {
+    if (copy_needed(path->node, need, copy)) {
       return path;
     }
   }
@@ -126,28 +153,11 @@ int Target::slot_in(const NodeView& node) const {
 }
 
 std::optional<Path> descend(Forest& forest, TreeId tree, const Target& target, int level) {
-  Path path{forest.pool.read(root_of(tree))};
-  while (true) {
-    const Step step = look(path.node, target, level);
-    if (path.node.valid()) {
-      if (step.tree != tree || step.level < level) {
-        return std::nullopt;
-      }
-      if (step.level == level) {
-        return path;
-      }
-      schedule_point("descent.before_child");
-      path = {forest.pool.read(step.child), path.node, step.slot};
-      if (step.level == 1) {
-        NodeView(path.node.data()).prefetch_slots();
-      }
-      if (path.parent->valid()) {
-        continue;
-      }
-    }
-    forest.descent_restarts += step.level > level ? 1 : 0;
-    path = {forest.pool.read(root_of(tree))};
-  }
+  return descend_in_form(forest, tree, target, level, pages::Form::kWhole);
+}
+
+std::optional<Path> descend_to_leaf(Forest& forest, TreeId tree, const Target& target) {
+  return descend_in_form(forest, tree, target, 0, pages::Form::kBest);
 }
 
 std::optional<PageId> guess_leaf(Forest& forest, TreeId tree, std::string_view key) {
@@ -172,7 +182,11 @@ void find_leaves(Forest& forest, TreeId tree, std::span<const std::string_view> 
   };
   const auto for_each_node = [&](const auto& visit) {
     const pages::RacyReads racy;
-    for_each_search([&](std::size_t i) { visit(NodeView(leaves[i]->data()), keys[i]); });
+    for_each_search([&](std::size_t i) {
+      if (!leaves[i]->is_packed()) {
+        visit(NodeView(leaves[i]->data()), keys[i]);
+      }
+    });
   };
   // Every search starts from one version of the root, so all are always on the same level.
   for (int level = 1; level > 0;) {
@@ -196,7 +210,9 @@ void find_leaves(Forest& forest, TreeId tree, std::span<const std::string_view> 
     });
     forest.pool.fetch(absent);
     for_each_search([&](std::size_t i) {
-      const pages::ReadGuard child = forest.pool.read(children[i]);
+      const pages::ReadGuard child =
+          forest.pool.read(children[i], level == 0 ? pages::Form::kBest : pages::Form::kWhole);
+      prefetch_packed(child);
       leaves[i] = leaves[i]->valid() ? std::optional(child) : std::nullopt;
     });
     for_each_node([](NodeView node, auto) { node.prefetch_slot(std::max(node.count() - 1, 0)); });
@@ -208,26 +224,9 @@ void find_leaves(Forest& forest, TreeId tree, std::span<const std::string_view> 
   }
 }
 
-Lookup copy_entry(const pages::ReadGuard& leaf, std::string_view key, Stamp& stamp,
-                  std::string& value) {
-  const pages::RacyReads racy;
-  const NodeView node(leaf.data());
-  const int slot = node.lower_bound(key);
-  const bool found = node.holds(slot, key);
-  if (found) {
-    const std::string_view payload = node.payload(slot);
-    stamp = Stamp::of(payload);
-    value.assign(value_of(payload));
-  }
-  if (!leaf.valid()) {
-    return Lookup::kLeafChanged;
-  }
-  return found ? Lookup::kFound : Lookup::kAbsent;
-}
-
 bool read_entry(Forest& forest, TreeId tree, std::string_view key, Stamp& stamp,
                 std::string& value) {
-  while (const std::optional<Path> path = descend(forest, tree, {key})) {
+  while (const std::optional<Path> path = descend_to_leaf(forest, tree, {key})) {
     const Lookup result = copy_entry(path->node, key, stamp, value);
     if (result != Lookup::kLeafChanged) {
       return result == Lookup::kFound;
@@ -236,8 +235,9 @@ bool read_entry(Forest& forest, TreeId tree, std::string_view key, Stamp& stamp,
   return false;
 }
 
-std::optional<Path> copy_leaf(Forest& forest, TreeId tree, const Target& target, PageBuffer& copy) {
-  return copy_node(forest, tree, target, 0, copy);
+std::optional<Path> copy_leaf(Forest& forest, TreeId tree, const Target& target, PageBuffer& copy,
+                              const Need& need) {
+  return copy_node(forest, tree, target, 0, copy, need);
 }
 
 std::optional<std::string> key_past_damage(Forest& forest, TreeId tree, std::string_view key) {
@@ -255,11 +255,13 @@ std::optional<std::string> key_past_damage(Forest& forest, TreeId tree, std::str
   return std::optional<std::string>(next < node.count() ? node.key(next) : node.fences().upper);
 }
 
-std::optional<SlotRange> copy_short_range(Forest& forest, TreeId tree, std::string_view lower,
-                                          std::string_view upper, PageBuffer& copy) {
+std::optional<SlotRange> copy_short_range(Forest& forest, TreeId tree, const Need& need,
+                                          PageBuffer& copy) {
   constexpr int kMostEntries = 16;
-  const std::optional<Path> path = descend(forest, tree, {lower});
-  if (!path) {
+  const std::string_view lower = need.lower;
+  const std::string_view upper = need.upper.value();
+  const std::optional<Path> path = descend_to_leaf(forest, tree, {lower});
+  if (!path || path->node.is_packed()) {
     return std::nullopt;
   }
   const pages::RacyReads racy;

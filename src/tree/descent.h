@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "tree/forest.h"
+#include "tree/leaf.h"
 #include "tree/node.h"
 #include "tree/stamp.h"
 
@@ -35,6 +36,8 @@ struct Path {
 
 // The node at `level` that covers the target. None if the tree has been freed or is not that high.
 std::optional<Path> descend(Forest& forest, TreeId tree, const Target& target, int level = 0);
+// The same for a leaf, which may be packed (leaf.h).
+std::optional<Path> descend_to_leaf(Forest& forest, TreeId tree, const Target& target);
 
 // The leaf that covered the key a moment ago, without reading it. None if the root is a leaf.
 std::optional<PageId> guess_leaf(Forest& forest, TreeId tree, std::string_view key);
@@ -43,21 +46,17 @@ inline constexpr std::size_t kLookupsInFlight = 64;
 
 // Finds each key's leaf and brings the entry towards the CPU, a step for all keys at a time so that
 // their cache misses and disk reads overlap. A leaf that it would have had to try again for is left
-// as none.
+// as none. The others may be packed.
 void find_leaves(Forest& forest, TreeId tree, std::span<const std::string_view> keys,
                  std::span<std::optional<pages::ReadGuard>> leaves);
 
-enum class Lookup { kFound, kAbsent, kLeafChanged };
-
-// Copies the key's newest version out of a leaf.
-Lookup copy_entry(const pages::ReadGuard& leaf, std::string_view key, Stamp& stamp,
-                  std::string& value);
-// The same, from the root. A freed tree has no entries.
+// Copies the key's newest version. A freed tree has no entries.
 bool read_entry(Forest& forest, TreeId tree, std::string_view key, Stamp& stamp,
                 std::string& value);
 
 // Copies the leaf that covers the target. The path's guard tells whether it has changed since.
-std::optional<Path> copy_leaf(Forest& forest, TreeId tree, const Target& target, PageBuffer& copy);
+std::optional<Path> copy_leaf(Forest& forest, TreeId tree, const Target& target, PageBuffer& copy,
+                              const Need& need = {});
 
 // Where the keys resume after the damaged node that covers `key`. None if it covers all the rest.
 // Throws SqlError if that is the root.
@@ -69,8 +68,9 @@ struct SlotRange {
 };
 
 // If the range has only a few entries, all in one leaf, copies just those, as copy_entry_to() does.
-std::optional<SlotRange> copy_short_range(Forest& forest, TreeId tree, std::string_view lower,
-                                          std::string_view upper, PageBuffer& copy);
+// It passes over a packed leaf, of which copy_leaf() decodes no more than is needed.
+std::optional<SlotRange> copy_short_range(Forest& forest, TreeId tree, const Need& need,
+                                          PageBuffer& copy);
 
 // A damaged page makes the next four less exact, and never makes them fail.
 

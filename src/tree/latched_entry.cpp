@@ -9,21 +9,25 @@
 
 namespace baton::tree {
 
-LatchedEntry::LatchedEntry(Forest& forest, pages::WriteGuard leaf, std::string_view key)
-    : forest_(&forest),
-      leaf_(std::move(leaf)),
-      key_(key),
-      slot_(node().lower_bound(key)),
-      exists_(node().holds(slot_, key)) {}
+LatchedEntry::LatchedEntry(Forest& forest, pages::WriteGuard leaf, std::string_view key,
+                           std::optional<std::size_t> value_bytes)
+    : forest_(&forest), leaf_(std::move(leaf)), key_(key) {
+  const FoundSlot found = find_slot(leaf_, key);
+  slot_ = found.slot;
+  exists_ = found.exists;
+  if (exists_ || value_bytes) {
+    payload_ = reach_entry(forest.pool, leaf_, found, exists_ ? 0 : bytes_needed(*value_bytes));
+  }
+}
 
 std::optional<LatchedEntry> LatchedEntry::find(Forest& forest, TreeId tree, std::string_view key,
                                                std::optional<std::size_t> value_bytes) {
-  while (const std::optional<Path> path = descend(forest, tree, {key})) {
+  while (const std::optional<Path> path = descend_to_leaf(forest, tree, {key})) {
     std::size_t needed = 0;
     if (std::optional<pages::WriteGuard> leaf = path->node.try_upgrade()) {
-      LatchedEntry entry(forest, std::move(*leaf), key);
+      LatchedEntry entry(forest, std::move(*leaf), key, value_bytes);
       needed = value_bytes ? entry.bytes_needed(*value_bytes) : 0;
-      if (needed <= entry.node().free_bytes()) {
+      if (needed <= entry.free_bytes()) {
         return entry;
       }
     }
@@ -51,6 +55,10 @@ std::size_t LatchedEntry::insert_run(Stamp stamp, std::span<const Entry> rising,
                                      WriteContext& context, OnAddress on_address) && {
   std::string& other_keys = context.delta;
   std::string& run = context.change;
+  if (rising.size() > 1 && leaf_.is_packed()) {
+    const std::optional<std::string_view> upper = fences_of(leaf_).upper;
+    upper&& rising[1].key >= *upper ? void(rising = rising.first(1)) : forest_->pool.unpack(leaf_);
+  }
   const std::size_t count = pack_run(rising, other_keys, run);
   pages::WriteGuard leaf = log_write(stamp, rising.front().value, other_keys, context, on_address);
   if (count > 1) {
@@ -65,7 +73,10 @@ std::size_t LatchedEntry::pack_run(std::span<const Entry> rising, std::string& k
                                    std::string& run) const {
   keys.clear();
   run.clear();
-  const NodeView leaf = node();
+  if (rising.size() == 1) {
+    return 1;
+  }
+  const NodeView leaf(leaf_.data());
   const std::optional<std::string_view> upper = leaf.fences().upper;
   std::size_t room = leaf.free_bytes() - bytes_needed(rising.front().value.size());
   int count = 1;
@@ -94,18 +105,17 @@ pages::WriteGuard LatchedEntry::log_write(Stamp stamp, std::string_view new_valu
                                           std::string_view other_keys, WriteContext& context,
                                           OnAddress on_address) {
   pages::WriteGuard leaf = std::move(leaf_);
-  const NodeView node(leaf.data());
   WriteRecord record{.leaf = leaf.id(), .slot = slot_, .change = new_value};
   Version& version = record.version;
   version.writer = stamp.writer;
-  version.tree = node.tree();
+  version.tree = NodeView(leaf.data()).tree();
   version.key = key_;
   version.delta = other_keys;
 
   if (exists_) {
-    const std::string_view old_value = value_of(node.payload(slot_));
-    extend_chain(forest_->versions, {Stamp::of(node.payload(slot_)), old_value, new_value}, context,
-                 stamp, version);
+    const std::string_view old_value = value_of(payload_);
+    extend_chain(forest_->versions, {Stamp::of(payload_), old_value, new_value}, context, stamp,
+                 version);
     context.change.clear();
     if (!is_reversible(version.delta)) {
       append_delta(old_value, new_value, context.change);

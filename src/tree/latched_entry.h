@@ -12,6 +12,7 @@
 
 #include "tree/chain.h"
 #include "tree/forest.h"
+#include "tree/leaf.h"
 #include "tree/node.h"
 #include "tree/page_change.h"
 #include "tree/stamp.h"
@@ -26,13 +27,13 @@ class [[nodiscard]] LatchedEntry {
                                           std::optional<std::size_t> value_bytes = std::nullopt);
 
   bool exists() const { return exists_; }
-  Stamp stamp() const { return Stamp::of(node().payload(slot_)); }
-  std::string_view value() const { return value_of(node().payload(slot_)); }
+  Stamp stamp() const { return Stamp::of(payload_); }
+  std::string_view value() const { return value_of(payload_); }
 
   // How many of the first of these rising keys belong in the same leaf. The first is this entry's.
   template <typename Items, typename KeyOf>
   std::size_t count_in_leaf(const Items& rising, KeyOf key_of) const {
-    const std::optional<std::string_view> upper = node().fences().upper;
+    const std::optional<std::string_view> upper = fences_of(leaf_).upper;
     return upper ? std::ranges::lower_bound(rising, *upper, {}, key_of) - rising.begin()
                  : rising.size();
   }
@@ -57,9 +58,10 @@ class [[nodiscard]] LatchedEntry {
   bool purge_leaf(TxnId floor, std::span<const TxnId> spared = {}) &&;
 
  private:
-  LatchedEntry(Forest& forest, pages::WriteGuard leaf, std::string_view key);
+  LatchedEntry(Forest& forest, pages::WriteGuard leaf, std::string_view key,
+               std::optional<std::size_t> value_bytes);
 
-  NodeView node() const { return NodeView(leaf_.data()); }
+  std::size_t free_bytes() const { return NodeView(leaf_.data()).free_bytes(); }
   std::size_t bytes_needed(std::size_t value_bytes) const;
   std::size_t pack_run(std::span<const Entry> rising, std::string& keys, std::string& run) const;
   pages::WriteGuard log_write(Stamp stamp, std::string_view value, std::string_view other_keys,
@@ -68,8 +70,9 @@ class [[nodiscard]] LatchedEntry {
   Forest* forest_;
   pages::WriteGuard leaf_;
   std::string_view key_;
-  int slot_;
-  bool exists_;
+  int slot_ = 0;
+  bool exists_ = false;
+  std::string_view payload_;  // In the leaf.
 };
 
 // Removes an entry that has no versions to keep, if it is there.

@@ -4,12 +4,13 @@
 #include "base/check.h"
 #include "tree/delta.h"
 #include "tree/node.h"
+#include "tree/packed_leaf.h"
 
 namespace baton::tree {
 
-void LeafChange::apply(char* leaf) const {
+template <typename Leaf>
+void LeafChange::apply_to(Leaf& node) const {
   thread_local std::string payload;
-  Node node(leaf);
   if (kind == ChangeKind::kInsert) {
     make_payload(stamp, bytes, payload);
     node.insert(slot, key, payload);
@@ -31,6 +32,21 @@ void LeafChange::apply(char* leaf) const {
   apply_delta(bytes, value);
   make_payload(newest, value, payload);
   node.replace(slot, payload);
+}
+
+void LeafChange::apply(char* leaf) const {
+  Node node(leaf);
+  apply_to(node);
+}
+
+void LeafChange::apply(PackedLeaf& leaf) const { apply_to(leaf); }
+
+std::size_t LeafChange::most_growth_of(PackedLeaf& leaf) const {
+  if (kind == ChangeKind::kInsert) {
+    return PackedLeaf::row_bytes(key.size(), payload_bytes(bytes.size()));
+  }
+  return leaf.bytes_to_reach(slot) +
+         (is_reversible(bytes) ? 0 : bytes.size() + Stamp::kLongBytes - Stamp::kShortBytes);
 }
 
 void LeafChange::encode(std::string& out) const {

@@ -20,6 +20,8 @@ enum class ChangeKind : std::uint8_t {
   kVersion,  // For a page of old versions: an address, and the version that goes there.
 };
 
+class PackedLeaf;
+
 struct LeafChange {
   ChangeKind kind;
   int slot;
@@ -28,9 +30,16 @@ struct LeafChange {
   std::string_view bytes;  // The new entry's value, or the delta to the new value.
 
   void apply(char* leaf) const;
+  // The overlay must have room for as many more bytes as the second says.
+  void apply(PackedLeaf& leaf) const;
+  std::size_t most_growth_of(PackedLeaf& leaf) const;
 
   void encode(std::string& out) const;
   static LeafChange decode(std::string_view change);
+
+ private:
+  template <typename Leaf>
+  void apply_to(Leaf& node) const;
 };
 
 }  // namespace baton::tree

@@ -64,18 +64,6 @@ Fences NodeView::fences() const {
   return fences;
 }
 
-std::uint32_t NodeView::head_of(std::string_view key) const {
-  const std::size_t prefix = header().prefix;
-  if (key.size() >= prefix + sizeof(std::uint32_t)) {
-    return __builtin_bswap32(load<std::uint32_t>(key.data() + prefix));
-  }
-  std::uint32_t head = 0;
-  for (std::size_t i = prefix; i < prefix + sizeof head; ++i) {
-    head = head << 8 | (i < key.size() ? static_cast<std::uint8_t>(key[i]) : 0);
-  }
-  return head;
-}
-
 int NodeView::lower_bound(std::string_view wanted) const {
   const int end = count();
   const auto precedes = [this, wanted, word = first_word(wanted)](int slot) {
@@ -201,8 +189,7 @@ void Node::place(int slot, std::string_view key, std::string_view payload) {
 
 void Node::insert(int slot, std::string_view key, std::string_view payload) {
   place(slot, key, payload);
-  header().run_length = slot == header().run_next ? std::min(header().run_length + 1, kLongRun) : 0;
-  header().run_next = slot + 1;
+  extend_run(header(), slot);
 }
 
 void Node::replace(int slot, std::string_view replacement) {

@@ -120,7 +120,8 @@ class NodeView {
     std::uint8_t run_length;
     std::uint8_t level;
     std::uint8_t has_upper;
-    std::uint8_t unused[7];
+    std::uint8_t packing;  // Zero, but in a packed node (packed_node.h).
+    std::uint8_t unused[6];
   };
   // A cell is the payload's length, the key, then the payload.
   struct Slot {
@@ -128,6 +129,12 @@ class NodeView {
     std::uint16_t offset;
     std::uint16_t key_bytes;
   };
+
+  // Call when an entry has been inserted.
+  static void extend_run(Header& header, int slot) {
+    header.run_length = slot == header.run_next ? std::min(header.run_length + 1, kLongRun) : 0;
+    header.run_next = slot + 1;
+  }
 
   static constexpr std::size_t kSlotsOffset = kTreeOffset + sizeof(Header);
   static constexpr std::size_t kLengthBytes = sizeof(std::uint16_t);
@@ -139,7 +146,22 @@ class NodeView {
 
   const Header& header() const { return *reinterpret_cast<const Header*>(page_ + kTreeOffset); }
   const Slot* slots() const { return reinterpret_cast<const Slot*>(page_ + kSlotsOffset); }
-  std::uint32_t head_of(std::string_view key) const;
+  std::uint32_t head_of(std::string_view key) const { return head_of(key, header().prefix); }
+  static std::uint32_t head_of(std::string_view key, std::size_t prefix) {
+    constexpr std::size_t kHeadBytes = sizeof(std::uint32_t);
+    if (key.size() >= prefix + kHeadBytes) {
+      return __builtin_bswap32(load<std::uint32_t>(key.data() + prefix));
+    }
+    if (key.size() >= kHeadBytes && key.size() > prefix) {
+      return __builtin_bswap32(load<std::uint32_t>(key.end() - kHeadBytes))
+             << 8 * (prefix + kHeadBytes - key.size());
+    }
+    std::uint32_t head = 0;
+    for (std::size_t i = prefix; i < prefix + kHeadBytes; ++i) {
+      head = head << 8 | (i < key.size() ? static_cast<std::uint8_t>(key[i]) : 0);
+    }
+    return head;
+  }
 
   const char* page_;
 };

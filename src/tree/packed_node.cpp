@@ -6,247 +6,361 @@
 #include <array>
 #include <cstring>
 #include <memory>
-#include <string>
-#include <vector>
+#include <utility>
 
-#include "tree/byte_columns.h"
-#include "tree/node.h"
+#include "tree/format_3_node.h"
+#include "tree/stamp.h"
 
 namespace baton::tree {
 namespace {
 
 using pages::kPageBytes;
+using Field = PackedNode::Field;
+using Number = std::uint64_t;
 
-constexpr std::size_t kMostColumns = 255;
-// Past the last constant column, looking stops after so many that did not pay, as in a text.
-constexpr std::size_t kLongestLoss = 6;
-constexpr std::size_t kCopyStep = 32;
+constexpr std::size_t kMostRows = 2048;
+constexpr std::size_t kFlagsOffset = 12;  // In a stamp.
 
-// Quicker than memcpy for a few dozen bytes. It reads and writes up to a step too far.
-void copy_in_steps(char* to, const char* from, std::size_t bytes) {
-  for (std::size_t done = 0; done < bytes; done += kCopyStep) {
-    std::memcpy(to + done, from + done, kCopyStep);
+// Quicker than memcpy for a few dozen bytes. It reads up to the padding's length too far, and
+// writes as far if that stays before `limit`.
+void copy_short(char* to, const char* from, std::size_t bytes, const char* limit) {
+  constexpr std::size_t kStep = PackedNode::kPaddingBytes;
+  if (to + bytes + kStep > limit) [[unlikely]] {
+    std::memcpy(to, from, bytes);
+    return;
+  }
+  for (std::size_t done = 0; done < bytes; done += kStep) {
+    std::memcpy(to + done, from + done, kStep);
     asm volatile("");  // Or g++ 12 makes one call of the loop.
   }
 }
 
-// An entry's lengths, which are its first columns.
-struct Lengths {
-  std::uint16_t key;
-  std::uint16_t payload;
+// The eight bytes of a head that hold a field. Adding to them carries nothing out of the field.
+struct Window {
+  Window(const Field& field, std::size_t head)
+      : at(std::min<std::size_t>(field.first, head - sizeof(Number))),
+        shift(
+            (field.shift + 8 * (field.in_key != 0 ? at + sizeof(Number) - field.first - field.bytes
+                                                  : field.first - at)) %
+            64) {}
+
+  void add_to_key(char* key, Number above) const {
+    store(key + at,
+          __builtin_bswap64(__builtin_bswap64(load<Number>(key + at)) + (above << shift)));
+  }
+  void add_to_payload(char* payload, Number above) const {
+    store(payload + at, load<Number>(payload + at) + (above << shift));
+  }
+
+  std::size_t at;
+  std::size_t shift;
 };
 
-struct Buffers {
-  std::vector<Lengths> lengths;
-  std::vector<const char*> sources;
-  std::vector<std::uint16_t> starts;
-  std::vector<std::uint8_t> values;
-  std::vector<ByteColumn> columns;
-  std::string packed;
-  std::array<char, kPageBytes + kCopyStep> tails;
-};
-
-Buffers& buffers() {
-  thread_local const auto mine = std::make_unique<Buffers>();
-  return *mine;
+bool is_wanted(const Field& field, const Wanted& wanted) {
+  if (field.in_key != 0 || field.first < Stamp::kLongBytes) {
+    return field.in_key != 0 || field.first == kFlagsOffset;
+  }
+  const std::size_t first = field.first - Stamp::kLongBytes;
+  const std::size_t end = std::min(first + field.bytes, Wanted::kNamedBytes);
+  bool is_named = end > wanted.variable_start;
+  for (std::size_t at = first; at < end; ++at) {
+    is_named = is_named || wanted.bytes[at];
+  }
+  return is_named;
 }
 
-class Packer : NodeView {
- public:
-  explicit Packer(const char* page) : NodeView(page) {}
-
-  std::size_t pack(std::span<char> out) {
-    const Fences both = fences();
-    std::string& packed = mine_.packed;
-    packed.assign(page_, kSlotsOffset);
-    packed.append(both.upper.value_or("")).append(both.lower);
-    const std::size_t columns = count() > 0 ? add_columns() : 0;
-    char* tails_end = mine_.tails.data();
-    for (int slot = 0; slot < count(); ++slot) {
-      tails_end = copy_bytes({key(slot).data() + columns, payload(slot).end()}, tails_end);
-    }
-    if (packed.size() >= out.size()) {
-      return 0;
-    }
-    const int compressed =
-        LZ4_compress_default(mine_.tails.data(), copy_bytes(packed, out.data()),
-                             tails_end - mine_.tails.data(), out.size() - packed.size());
-    return compressed > 0 ? packed.size() + compressed : 0;
-  }
-
- private:
-  void add_column(std::size_t at) {
-    const std::span<std::uint8_t> values(mine_.values);
-    const char* const* sources = mine_.sources.data();
-    for (std::size_t row = 0; row < values.size(); ++row) {
-      values[row] = sources[row][at];
-    }
-    ByteColumn::write(values, mine_.packed);
-  }
-
-  // A byte of the result is zero if that column is constant. The last few are not looked at.
-  std::array<char, kMostColumns> find_differences(std::size_t columns) const {
-    using Word = std::uint64_t;
-    std::array<char, kMostColumns> differences;
-    differences.fill(1);
-    for (std::size_t at = 0; at + sizeof(Word) <= columns; at += sizeof(Word)) {
-      const auto first = load<Word>(mine_.sources[0] + at);
-      Word differs = 0;
-      for (const char* source : mine_.sources) {
-        differs |= load<Word>(source + at) ^ first;
-      }
-      store(&differences[at], differs);
-    }
-    return differences;
-  }
-
-  // Takes as many as gain most over a guess at what LZ4 would make of the same bytes: five eighths,
-  // as for text. Returns how many.
-  std::size_t add_columns() {
-    const std::size_t rows = count();
-    mine_.lengths.resize(rows);
-    mine_.sources.resize(rows);
-    mine_.values.resize(rows);
-    std::size_t shortest = kMostColumns;
-    for (std::size_t row = 0; row < rows; ++row) {
-      mine_.lengths[row] = {static_cast<std::uint16_t>(key(row).size()),
-                            static_cast<std::uint16_t>(payload(row).size())};
-      mine_.sources[row] = reinterpret_cast<const char*>(&mine_.lengths[row]);
-      shortest = std::min(shortest, key(row).size() + payload(row).size());
-    }
-    for (std::size_t at = 0; at < sizeof(Lengths); ++at) {
-      add_column(at);
-    }
-    for (std::size_t row = 0; row < rows; ++row) {
-      mine_.sources[row] = key(row).data();
-    }
-    std::string& packed = mine_.packed;
-    packed.push_back(0);
-    const std::size_t start = packed.size();
-    std::size_t best = 0;
-    std::size_t best_end = start;
-    const auto differences = find_differences(shortest);
-    const std::size_t constant_end = std::string_view(differences.data(), shortest).rfind('\0') + 1;
-    for (std::size_t at = 0; at < std::min(shortest, std::max(best, constant_end) + kLongestLoss);
-         ++at) {
-      if (differences[at] == 0) {
-        ByteColumn::write({reinterpret_cast<const std::uint8_t*>(mine_.sources[0] + at), 1},
-                          packed);
-      } else {
-        add_column(at);
-      }
-      if (8 * (packed.size() - best_end) <= 5 * rows * (at + 1 - best)) {
-        best = at + 1;
-        best_end = packed.size();
-      }
-    }
-    packed.resize(best_end);
-    packed[start - 1] = static_cast<char>(best);
-    return best;
-  }
-
-  Buffers& mine_ = buffers();
+// What a thread last took out of LZ4.
+struct Inflated {
+  const PackedNode* node = nullptr;
+  std::size_t bytes = 0;
+  std::unique_ptr<char[]> tails;
 };
-
-// The bytes have passed their checksum, so they are checked only so far as to stay in the page.
-class Unpacker : NodeView {
- public:
-  explicit Unpacker(char* page) : NodeView(page), bytes_(page) {}
-
-  bool unpack(ByteReader from) {
-    copy_bytes(from.bytes(kSlotsOffset), bytes_);
-    auto& header = *reinterpret_cast<Header*>(bytes_ + kTreeOffset);
-    const std::size_t fence_bytes = header.lower_bytes + header.upper_bytes;
-    if (used_bytes() > kPageBytes || fence_bytes > header.live) {
-      return false;
-    }
-    header.heap = kPageBytes - header.live;
-    copy_bytes(from.bytes(fence_bytes), bytes_ + kPageBytes - fence_bytes);
-    if (count() == 0) {
-      return true;
-    }
-    read_lengths(from);
-    read_columns(from);
-    const std::string_view compressed = from.rest();
-    const int tail_bytes =
-        LZ4_decompress_safe(compressed.data(), mine_.tails.data(), compressed.size(), kPageBytes);
-    return tail_bytes >= 0 && lay_out(kPageBytes - fence_bytes, tail_bytes);
-  }
-
- private:
-  void read_lengths(ByteReader& from) {
-    std::array<ByteColumn, sizeof(Lengths)> columns;
-    std::array<char, sizeof(Lengths)> usual;
-    for (std::size_t at = 0; at < columns.size(); ++at) {
-      usual[at] = (columns[at] = ByteColumn::read(from, count())).usual;
-    }
-    mine_.lengths.assign(count(), load<Lengths>(usual.data()));
-    for (std::size_t at = 0; at < columns.size(); ++at) {
-      char* first = reinterpret_cast<char*>(mine_.lengths.data()) + at;
-      columns[at].spread(
-          count(), [first](std::size_t row, char value) { first[row * sizeof(Lengths)] = value; });
-    }
-  }
-
-  void read_columns(ByteReader& from) {
-    mine_.columns.resize(from.fixed<std::uint8_t>());
-    for (std::size_t at = 0; at < mine_.columns.size(); ++at) {
-      usual_[at] = (mine_.columns[at] = ByteColumn::read(from, count())).usual;
-    }
-  }
-
-  // Every cell first gets the usual bytes and its tail, and then each column's other bytes.
-  bool lay_out(std::size_t cells_end, std::size_t tail_bytes) {
-    const std::size_t rows = count();
-    const std::size_t columns = mine_.columns.size();
-    mine_.starts.resize(rows);
-    std::uint16_t* const starts = mine_.starts.data();
-    const Lengths* const lengths = mine_.lengths.data();
-    const char* tail = mine_.tails.data();
-    char* const page = bytes_;
-    std::size_t cell = header().heap;
-    for (std::size_t row = 0; row < rows; ++row) {
-      const std::size_t length = lengths[row].key + lengths[row].payload;
-      if (length < columns || cell + kLengthBytes + length > cells_end) {
-        return false;
-      }
-      store(page + cell, lengths[row].payload);
-      starts[row] = cell + kLengthBytes;
-      char* const key = page + cell + kLengthBytes;
-      if (key + length + kCopyStep <= page + cells_end) [[likely]] {
-        copy_in_steps(key, usual_.data(), columns);
-        copy_in_steps(key + columns, tail, length - columns);
-      } else {
-        std::memcpy(key, usual_.data(), columns);
-        std::memcpy(key + columns, tail, length - columns);
-      }
-      tail += length - columns;
-      cell += kLengthBytes + length;
-    }
-    for (std::size_t at = 0; at < columns; ++at) {
-      mine_.columns[at].spread(rows, [first = page + at, starts](std::size_t row, char value) {
-        first[starts[row]] = value;
-      });
-    }
-    auto* slots = reinterpret_cast<Slot*>(page + kSlotsOffset);
-    for (std::size_t row = 0; row < rows; ++row) {
-      slots[row] = {head_of({page + starts[row], lengths[row].key}),
-                    static_cast<std::uint16_t>(starts[row] - kLengthBytes), lengths[row].key};
-    }
-    return cell == cells_end && tail == mine_.tails.data() + tail_bytes;
-  }
-
-  char* const bytes_;
-  Buffers& mine_ = buffers();
-  std::array<char, kMostColumns + kCopyStep> usual_{};
-};
+thread_local Inflated inflated;
 
 }  // namespace
 
-std::size_t pack_node(const char* page, std::span<char> out) { return Packer(page).pack(out); }
+// For each entry of a range.
+struct PackedNode::Cells {
+  std::array<std::uint16_t, kMostRows> key_bytes, payload_bytes, key_at, payload_at;
+  std::array<Number, kMostRows> ends;
+};
+
+PackedNode::PackedNode(const char* packed)
+    : NodeView(packed),
+      layout_(load<Layout>(packed + kHeaderBytes)),
+      rows_(NodeView::count()),
+      model_(packed + kHeaderBytes + sizeof(Layout) + layout_.fields * sizeof(Field)) {
+  if (layout_.tail_form == TailForm::kLz4) {
+    inflated.node = nullptr;
+  }
+}
+
+bool PackedNode::is_sound(std::string_view packed) {
+  if (packed.size() < kHeaderBytes + sizeof(Layout) + kPaddingBytes ||
+      load<Header>(&packed[kTreeOffset]).packing != kPacking) {
+    return false;
+  }
+  const PackedNode node(packed.data());
+  const Layout& layout = node.layout_;
+  const std::size_t end = packed.size() - kPaddingBytes;
+  const auto lies_within = [&](const BitColumn& column) {
+    return column.lies_within(packed.data(), node.rows_, end);
+  };
+  const std::size_t fences_end = node.model_ - packed.data() + layout.key_head +
+                                 layout.payload_head + node.header().upper_bytes +
+                                 node.header().lower_bytes;
+  bool is_sound = fences_end <= end && layout.symbols_at <= layout.tails_at &&
+                  layout.tails_at <= layout.tails_end && layout.tails_end <= end &&
+                  lies_within(layout.keys.above) && lies_within(layout.payloads.above) &&
+                  lies_within(layout.tail_ends);
+  for (int index = 0; is_sound && index < layout.fields; ++index) {
+    is_sound = lies_within(node.field(index).column);
+  }
+  return is_sound &&
+         (layout.tail_form != TailForm::kSymbols ||
+          layout.symbols_at + SymbolReader::stored_bytes(&packed[layout.symbols_at]) <= end);
+}
+
+Fences PackedNode::fences() const {
+  const char* upper = model_ + layout_.key_head + layout_.payload_head;
+  const std::size_t upper_bytes = header().upper_bytes & kOffsetMask;
+  Fences fences{.lower = {upper + upper_bytes, header().lower_bytes & kOffsetMask}};
+  if (header().has_upper != 0) {
+    fences.upper.emplace(upper, upper_bytes);
+  }
+  return fences;
+}
+
+bool PackedNode::read_tail(int slot, char* to, std::size_t bytes, const char* limit) const {
+  const std::size_t start = slot == 0 ? 0 : layout_.tail_ends.at(page_, rows_, slot - 1) & 0xFFFF;
+  std::string_view tails(page_ + layout_.tails_at,
+                         std::max(layout_.tails_end - layout_.tails_at, 0));
+  if (layout_.tail_form == TailForm::kSymbols) {
+    if (!std::exchange(has_symbols_, true)) {
+      symbols_.open(page_ + layout_.symbols_at);
+    }
+    return start <= tails.size() && symbols_.decode(tails.substr(start), to, bytes, limit);
+  }
+  if (layout_.tail_form == TailForm::kLz4) {
+    Inflated& mine = inflated;
+    if (mine.node != this) {
+      if (!mine.tails) {
+        mine.tails = std::make_unique<char[]>(kPageBytes + kPaddingBytes);
+      }
+      mine.node = this;
+      mine.bytes = std::max(
+          LZ4_decompress_safe(tails.data(), mine.tails.get(), tails.size(), kPageBytes), 0);
+    }
+    tails = {mine.tails.get(), mine.bytes};
+  }
+  if (start + bytes > tails.size()) {
+    return false;
+  }
+  copy_short(to, &tails[start], bytes, limit);
+  return true;
+}
+
+void PackedNode::add_field(const Field& field, int slot, char* part) const {
+  if (const std::size_t head = head_of_part(field); head >= sizeof(Number)) {
+    const Number above = field.column.at(page_, rows_, slot);
+    field.in_key != 0 ? Window(field, head).add_to_key(part, above)
+                      : Window(field, head).add_to_payload(part, above);
+  }
+}
+
+// The keys' fields come first.
+void PackedNode::read_key(int slot, std::span<char> key) const {
+  const char* limit = key.data() + key.size() + kPaddingBytes;
+  copy_short(key.data(), model_, layout_.key_head, limit);
+  for (int index = 0; index < layout_.fields; ++index) {
+    const Field next = field(index);
+    if (next.in_key == 0) {
+      break;
+    }
+    add_field(next, slot, key.data());
+  }
+  if (key.size() > layout_.key_head) {
+    read_tail(slot, &key[layout_.key_head], key.size() - layout_.key_head, limit);
+  }
+}
+
+PackedNode::Found PackedNode::find(std::string_view wanted) const {
+  std::array<char, kMaxKeyBytes + kPaddingBytes> key;
+  Found found{0, false};
+  for (int end = rows_; found.slot < end;) {
+    const int middle = (found.slot + end) / 2;
+    const std::size_t bytes = std::min(key_bytes(middle), kMaxKeyBytes);
+    read_key(middle, {key.data(), bytes});
+    const int order = std::string_view(key.data(), bytes).compare(wanted);
+    if (order == 0) {
+      return {middle, true};
+    }
+    order < 0 ? found.slot = middle + 1 : end = middle;
+  }
+  return found;
+}
+
+// All but the fields. The tail is decoded behind both heads, and then the key's part moves up.
+inline bool PackedNode::lay_out(int slot, char* key, std::size_t key_bytes,
+                                std::size_t payload_bytes, const char* limit) const {
+  const std::size_t heads = layout_.key_head + layout_.payload_head;
+  copy_short(key, model_, heads, limit);
+  if (key_bytes + payload_bytes == heads) {
+    return true;
+  }
+  const bool is_whole = read_tail(slot, key + heads, key_bytes + payload_bytes - heads, limit);
+  if (key_bytes > layout_.key_head) {
+    std::memmove(key + layout_.key_head, key + heads, key_bytes - layout_.key_head);
+    std::memcpy(key + key_bytes, model_ + layout_.key_head, layout_.payload_head);
+  }
+  return is_whole;
+}
+
+void PackedNode::read(int slot, std::size_t key_bytes, std::span<char> entry) const {
+  lay_out(slot, entry.data(), key_bytes, entry.size() - key_bytes, entry.data() + entry.size());
+  for (int index = 0; index < layout_.fields; ++index) {
+    const Field next = field(index);
+    add_field(next, slot, entry.data() + (next.in_key != 0 ? 0 : key_bytes));
+  }
+}
+
+std::size_t PackedNode::read_column(std::size_t offset, int first, std::span<Number> out) const {
+  const std::size_t head = layout_.payload_head;
+  if (offset >= head) {
+    return offset;
+  }
+  const char* model = model_ + layout_.key_head;
+  std::ranges::fill(out, load<Number>(model + offset));
+  for (int index = 0; index < layout_.fields && head >= sizeof(Number); ++index) {
+    const Field next = field(index);
+    const Window window(next, head);
+    const int bytes_up = static_cast<int>(window.at) - static_cast<int>(offset);
+    if (next.in_key == 0 && next.first < offset + sizeof(Number) &&
+        next.first + next.bytes > offset && std::abs(bytes_up) < 8) {
+      const auto least = load<Number>(model + window.at);
+      next.column.spread(page_, rows_, first, first + out.size(), [&](int row, Number above) {
+        const Number flipped = (least + (above << window.shift)) ^ least;
+        out[row - first] ^= bytes_up >= 0 ? flipped << 8 * bytes_up : flipped >> -8 * bytes_up;
+      });
+    }
+  }
+  return std::min(head, offset + sizeof(Number));
+}
+
+// Whether every value starts with the lead, and the heads say how much of each tail is wanted.
+bool PackedNode::fits(const Wanted& wanted) const {
+  const std::size_t lead_end = Stamp::kLongBytes + wanted.lead.size();
+  if (layout_.payload_head < lead_end ||
+      (wanted.end_at != 0 &&
+       layout_.payload_head < Stamp::kLongBytes + wanted.end_at + sizeof(Wanted::kEndMask))) {
+    return false;
+  }
+  for (int index = 0; index < layout_.fields; ++index) {
+    if (const Field next = field(index);
+        next.in_key == 0 && next.first >= Stamp::kLongBytes && next.first < lead_end) {
+      return false;
+    }
+  }
+  return wanted.lead ==
+         std::string_view(model_ + layout_.key_head + Stamp::kLongBytes, wanted.lead.size());
+}
+
+void PackedNode::measure(int first, int end, const Wanted* wanted, Cells& cells) const {
+  const auto read_lengths = [&](const Lengths& lengths, std::size_t head, std::uint16_t* out) {
+    const std::size_t least = lengths.least;
+    std::fill(out + first, out + end, std::max(least, head));
+    if (lengths.above.bits > 0 || lengths.above.is_sparse != 0) {
+      lengths.above.spread(page_, rows_, first, end, [=](int row, Number above) {
+        out[row] = std::max((least + above) & kOffsetMask, head);
+      });
+    }
+  };
+  read_lengths(layout_.keys, layout_.key_head, cells.key_bytes.data());
+  read_lengths(layout_.payloads, layout_.payload_head, cells.payload_bytes.data());
+  if (wanted == nullptr) {
+    return;
+  }
+  const std::span ends = std::span(cells.ends).subspan(first, end - first);
+  if (wanted->end_at != 0) {
+    read_column(Stamp::kLongBytes + wanted->end_at, first, ends);
+  } else {
+    std::ranges::fill(ends, 0);
+  }
+  const std::size_t least =
+      std::max<std::size_t>(layout_.payload_head, Stamp::kLongBytes + wanted->fixed_end);
+  for (int row = first; row < end; ++row) {
+    cells.payload_bytes[row] = std::min<std::size_t>(
+        cells.payload_bytes[row],
+        std::max(least, Stamp::kLongBytes + (cells.ends[row] & Wanted::kEndMask)));
+  }
+}
+
+bool PackedNode::unpack(char* page, int first, int end, const Wanted* wanted) const {
+  thread_local const auto scratch = std::make_unique_for_overwrite<Cells>();
+  Cells& cells = *scratch;
+  wanted = wanted != nullptr && fits(*wanted) ? wanted : nullptr;
+  measure(first, end, wanted, cells);
+  const Fences both = fences();
+  const std::string_view upper = both.upper.value_or("");
+  std::size_t live = both.lower.size() + upper.size();
+  for (int row = first; row < end; ++row) {
+    live += kLengthBytes + cells.key_bytes[row] + cells.payload_bytes[row];
+  }
+  if (kSlotsOffset + (end - first) * sizeof(Slot) + live > kPageBytes) {
+    return false;
+  }
+  std::memcpy(page, page_, kHeaderBytes);
+  auto& made = *reinterpret_cast<Header*>(page + kTreeOffset);
+  made.packing = 0;
+  made.count = end - first;
+  made.live = live;
+  made.heap = kPageBytes - live;
+
+  bool is_whole = true;
+  char* cell = page + made.heap;
+  for (int row = first; row < end; ++row) {
+    store(cell, cells.payload_bytes[row]);
+    cell += kLengthBytes;
+    cells.key_at[row] = cell - page;
+    cells.payload_at[row] = cell - page + cells.key_bytes[row];
+    is_whole &=
+        lay_out(row, cell, cells.key_bytes[row], cells.payload_bytes[row], page + kPageBytes);
+    cell += cells.key_bytes[row] + cells.payload_bytes[row];
+  }
+  copy_bytes(both.lower, copy_bytes(upper, cell));
+
+  for (int index = 0; index < layout_.fields; ++index) {
+    const Field next = field(index);
+    if (head_of_part(next) < sizeof(Number) || (wanted != nullptr && !is_wanted(next, *wanted))) {
+      continue;
+    }
+    const Window window(next, head_of_part(next));
+    if (const std::uint16_t* at = cells.key_at.data(); next.in_key != 0) {
+      next.column.spread(page_, rows_, first, end,
+                         [=](int row, Number above) { window.add_to_key(page + at[row], above); });
+    } else {
+      next.column.spread(page_, rows_, first, end,
+                         [=, at = cells.payload_at.data()](int row, Number above) {
+                           window.add_to_payload(page + at[row], above);
+                         });
+    }
+  }
+
+  auto* slot = reinterpret_cast<Slot*>(page + kSlotsOffset);
+  for (int row = first; row < end; ++row) {
+    *slot++ = {head_of({page + cells.key_at[row], cells.key_bytes[row]}, made.prefix),
+               static_cast<std::uint16_t>(cells.key_at[row] - kLengthBytes), cells.key_bytes[row]};
+  }
+  return is_whole;
+}
 
 bool unpack_node(std::string_view packed, char* page) {
-  return Unpacker(page).unpack(ByteReader(packed));
+  if (!PackedNode::is_sound(packed)) {
+    return PackedNode::is_of_format_3(packed) && unpack_format_3_node(packed, page);
+  }
+  const PackedNode node(packed.data());
+  return node.unpack(page, 0, node.count()) &&
+         NodeView(page).used_bytes() == NodeView(packed.data()).used_bytes();
 }
 
 }  // namespace baton::tree

@@ -1,23 +1,134 @@
-// A node as it is stored and lent. It knows no schema: it only finds that the same byte of each
-// entry tends to be alike.
+// A node as it is stored, lent and, when memory is short, cached. One entry, or one column of all,
+// is read without decoding the rest. It knows no schema: it finds that the same bytes of each entry
+// tend to be alike.
 //
-//   header, fences   as they are
-//   columns          each entry's two lengths, then the first bytes of its key and payload, one
-//                    column for each byte (byte_columns.h)
-//   tails            the rest of each entry, together, compressed with LZ4
+//   header     as in a node
+//   layout     where the other parts are, the entries' lengths, and the newest writer
+//   fields     which runs of up to eight bytes differ between entries
+//   model      the first bytes of a key and of a payload, with each field at its least value
+//   fences
+//   columns    for each field, how far each entry is above the model (bit_column.h)
+//   tails      the rest of each key and payload (tail_packer.h)
 //
-// So a shared prefix, a stamp that was never changed and the high bytes of a number cost nothing
-// for each entry. Slots and the gaps between cells are not stored.
+// Say that three rows have the balances 700, 1000 and 702. The model has 700, six of their eight
+// bytes are in no field, and the column holds 0, 300 and 2 in nine bits each, less the low bit that
+// all lack. So a shared prefix, an untouched stamp and a number's high bytes cost nothing a row.
+//
+// A PackedNode may be used on bytes that are changing. Its answers are then garbage, but it reads
+// within the slack that the buffer pool keeps, and writes only what it was given to.
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
+#include <optional>
 #include <span>
+#include <string>
 #include <string_view>
+
+#include "tree/bit_column.h"
+#include "tree/node.h"
+#include "tree/symbols.h"
+#include "tree/tail_packer.h"
+#include "tree/wanted.h"
 
 namespace baton::tree {
 
 // As in pages::PageFormat. The entries keep their slots, and their cells come back in key order.
 std::size_t pack_node(const char* page, std::span<char> out);
 bool unpack_node(std::string_view packed, char* page);
+
+// Not thread-safe, and must not be kept across a wait.
+class PackedNode : NodeView {
+ public:
+  static constexpr std::uint8_t kPacking = 4;
+  static constexpr std::size_t kHeaderBytes = kSlotsOffset;
+  static constexpr std::size_t kPaddingBytes = 16;  // At the end, for reads that take too much.
+
+  struct Lengths {
+    std::uint16_t least;
+    BitColumn above;
+  };
+  struct Field {
+    std::uint8_t in_key;  // Then it is big-endian.
+    std::uint8_t first;
+    std::uint8_t bytes;
+    std::uint8_t shift;  // Low bits in which no entry differs from the model.
+    BitColumn column;
+  };
+  struct Layout {
+    TxnId newest_writer;
+    Lengths keys, payloads;
+    BitColumn tail_ends;
+    std::uint16_t symbols_at, tails_at, tails_end;
+    std::uint8_t key_head, payload_head;  // How much of each the model has.
+    std::uint8_t fields;
+    TailForm tail_form;
+    std::uint8_t unused[6];
+  };
+
+  // Whether the bytes are in today's form, and all its parts lie within them.
+  static bool is_sound(std::string_view packed);
+  static bool is_of_format_3(std::string_view packed) {
+    return packed.size() >= kHeaderBytes && load<Header>(&packed[kTreeOffset]).packing == 0;
+  }
+
+  explicit PackedNode(const char* packed);
+  PackedNode(const PackedNode&) = delete;
+  PackedNode& operator=(const PackedNode&) = delete;
+
+  using NodeView::is_leaf;
+  int count() const { return rows_; }
+  Fences fences() const;
+  // Of a leaf. A snapshot that sees every writer up to this one sees all its entries.
+  TxnId newest_writer() const { return layout_.newest_writer; }
+
+  struct Found {
+    int slot;  // The first whose key is at least the one looked for.
+    bool exists;
+  };
+  Found find(std::string_view key) const;
+
+  std::size_t key_bytes(int slot) const { return length(layout_.keys, layout_.key_head, slot); }
+  std::size_t payload_bytes(int slot) const {
+    return length(layout_.payloads, layout_.payload_head, slot);
+  }
+  // Fills `entry` with the key and then the payload. Those are as long as the calls above said.
+  void read(int slot, std::size_t key_bytes, std::span<char> entry) const;
+
+  // Gives the eight bytes at one offset of each payload in the range, as numbers. Only those before
+  // the returned offset are right.
+  std::size_t read_column(std::size_t offset, int first, std::span<std::uint64_t> out) const;
+
+  // Makes a node of the slots from `first` up to `end`. With `wanted`, its stamps keep only their
+  // flags, and a writer that is no newer than their own. Returns false if the bytes are malformed.
+  bool unpack(char* page, int first, int end, const Wanted* wanted = nullptr) const;
+
+ private:
+  struct Cells;
+
+  std::size_t length(const Lengths& lengths, std::size_t head, int slot) const {
+    return std::max(head, (lengths.least + lengths.above.at(page_, rows_, slot)) & kOffsetMask);
+  }
+  Field field(int index) const {
+    return load<Field>(page_ + kHeaderBytes + sizeof(Layout) + index * sizeof(Field));
+  }
+  std::size_t head_of_part(const Field& field) const {
+    return field.in_key != 0 ? layout_.key_head : layout_.payload_head;
+  }
+  void read_key(int slot, std::span<char> key) const;
+  void add_field(const Field& field, int slot, char* part) const;
+  bool read_tail(int slot, char* to, std::size_t bytes, const char* limit) const;
+  bool lay_out(int slot, char* key, std::size_t key_bytes, std::size_t payload_bytes,
+               const char* limit) const;
+  bool fits(const Wanted& wanted) const;
+  void measure(int first, int end, const Wanted* wanted, Cells& cells) const;
+
+  const Layout layout_;
+  const int rows_;
+  const char* const model_;
+  // The tails are made ready when the first is read.
+  mutable bool has_symbols_ = false;
+  mutable SymbolReader symbols_;
+};
 
 }  // namespace baton::tree

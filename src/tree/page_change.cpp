@@ -72,6 +72,7 @@ PageChange::~PageChange() {
 }
 
 PageChange::Page PageChange::add(pages::WriteGuard page) {
+  forest_.pool.unpack(page);
   pages_.push_back({std::move(page), false});
   return static_cast<Page>(pages_.size() - 1);
 }
@@ -323,6 +324,7 @@ void PageChange::replay(Forest& forest, const log::Record& record) {
 }
 
 void PageChange::replay_on(Forest& forest, const log::Record& record, pages::WriteGuard& page) {
+  forest.pool.unpack(page);
   ByteReader from(record.payload);
   absl::InlinedVector<pages::WriteGuard*, 4> pages;
   for (const Named& named : read_page_list(from)) {

@@ -1,18 +1,57 @@
 #include "tree/page_format.h"
 
+#include "base/check.h"
 #include "tree/leaf_change.h"
-#include "tree/packed_node.h"
+#include "tree/packed_leaf.h"
 #include "tree/page_change.h"
 #include "tree/page_map.h"
 
 namespace baton::tree {
 namespace {
 
-std::size_t pack(const char* page, std::span<char> out) {
+bool is_node(const char* page) {
   const auto id = load<PageId>(page + sizeof(Lsn));
-  const bool is_node =
-      !pages::is_version_page(id) && !is_map(id) && NodeView(page).tree() != TreeId{};
-  return is_node ? pack_node(page, out) : 0;
+  return !pages::is_version_page(id) && !is_map(id) && NodeView(page).tree() != TreeId{};
+}
+
+std::size_t pack(const char* page, std::span<char> out) {
+  return is_node(page) ? pack_node(page, out) : 0;
+}
+
+// A descent takes the root whole.
+bool can_stay_packed(const char* page) {
+  const NodeView node(page);
+  return is_node(page) && node.is_leaf() &&
+         root_of(node.tree()) != load<PageId>(page + sizeof(Lsn));
+}
+
+std::size_t make_overlay(std::string_view packed, std::string_view list, char* overlay) {
+  if (!PackedNode::is_sound(packed)) {
+    return 0;
+  }
+  PackedLeaf::start_overlay(packed.data(), overlay);
+  if (!can_stay_packed(overlay)) {
+    return 0;
+  }
+  PackedLeaf leaf(packed.data(), overlay);
+  const bool is_made = pages::apply_changes_while(list, overlay, [&](std::string_view bytes) {
+    if (ByteReader(bytes).fixed<ChangeKind>() == ChangeKind::kEdits) {
+      return false;
+    }
+    const LeafChange change = LeafChange::decode(bytes);
+    if (PackedLeaf::overlay_bytes(overlay) + change.most_growth_of(leaf) >
+        pages::kMostOverlayBytes) {
+      return false;
+    }
+    change.apply(leaf);
+    return true;
+  });
+  return is_made ? PackedLeaf::overlay_bytes(overlay) : 0;
+}
+
+void expand(std::string_view packed, const char* overlay, char* page) {
+  CHECK(unpack_node(packed, page), "a packed page in memory is malformed");
+  PackedLeaf::apply_overlay(overlay, 0, {}, page);
 }
 
 void apply(std::string_view change, char* page) {
@@ -31,7 +70,8 @@ void apply(std::string_view change, char* page) {
 }  // namespace
 
 const pages::PageFormat& page_format() {
-  static constexpr pages::PageFormat kFormat{pack, unpack_node, apply};
+  static constexpr pages::PageFormat kFormat{
+      pack, unpack_node, apply, can_stay_packed, make_overlay, PackedLeaf::overlay_bytes, expand};
   return kFormat;
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/bytes.h"
 #include "pages/redo.h"
+#include "tree/leaf.h"
 
 namespace baton::tree {
 
@@ -57,9 +58,7 @@ LeafChange WriteRecord::leaf_change() const {
 
 void WriteRecord::apply_to_leaf(Forest& forest, Lsn position, pages::WriteGuard& page) const {
   cut_dead_range(forest);
-  const LeafChange applied = leaf_change();
-  applied.apply(page.data());
-  page.mark_changed(position, [&](std::string& out) { applied.encode(out); });
+  apply_change(forest.pool, leaf_change(), position, page);
 }
 
 void WriteRecord::replay_on(Forest& forest, Lsn position, pages::WriteGuard& page) const {
@@ -80,7 +79,8 @@ void WriteRecord::replay(Forest& forest, const log::Record& record) const {
   }
   forest.versions.deletions().add(version.deleted_bytes);
   const auto describe = [this](std::string& out) { leaf_change().encode(out); };
-  if (auto page = redo.defer(leaf, describe) ? std::nullopt : redo.latch(leaf, describe)) {
+  if (auto page = redo.defer(leaf, describe) ? std::nullopt
+                                             : redo.latch(leaf, describe, pages::Form::kBest)) {
     replay_on(forest, record.end, *page);
   } else {
     // A range outlives its leaves' stay in the pool. A scan that notes one from now on has loaded

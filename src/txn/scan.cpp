@@ -61,6 +61,8 @@ std::span<const Entry> Scan::next(std::size_t limit) {
   return entries_;
 }
 
+tree::Need Scan::need() const { return {lower_, upper_, wanted_, view_->pin().snapshot().xmin()}; }
+
 // Every step seeks the last leaf's fence from the root. Whatever has split or merged meanwhile, the
 // leaf that now covers the fence holds the next keys, and the part already read is skipped by key.
 bool Scan::load_next_leaf() {
@@ -89,7 +91,7 @@ bool Scan::load_next_leaf() {
   }
   const Target end =
       upper_ ? Target{*upper_, Target::Side::kJustBefore} : Target{.side = Target::Side::kPastAll};
-  path_ = tree::copy_leaf(forest, tree_, forward() ? Target{lower_} : end, *leaf_);
+  path_ = tree::copy_leaf(forest, tree_, forward() ? Target{lower_} : end, *leaf_, need());
   view_->pin().check();
   CHECK(path_, "tree {} was freed while a snapshot needs it", raw(tree_));
 
@@ -115,7 +117,7 @@ bool Scan::load_next_leaf() {
 
 // Copying a whole leaf would take longer than all else that a scan of a few rows does.
 bool Scan::load_short_range() {
-  const auto slots = tree::copy_short_range(view_->core_->forest, tree_, lower_, *upper_, *leaf_);
+  const auto slots = tree::copy_short_range(view_->core_->forest, tree_, need(), *leaf_);
   view_->pin().check();
   if (slots) {
     slot_ = forward() ? slots->first : slots->end - 1;
@@ -222,7 +224,9 @@ void Scan::note_if_dead() {
   }
   schedule_point("scan.before_noting_dead_leaf");
   if (const std::optional<pages::WriteGuard> unchanged = path_->node.try_upgrade()) {
-    notes_dead_leaves_ = dead.add(tree_, fences.lower, *fences.upper, saved.position);
+    if (tree::NodeView(unchanged->data()).count() == leaf.count()) {  // The copy may lack some.
+      notes_dead_leaves_ = dead.add(tree_, fences.lower, *fences.upper, saved.position);
+    }
   }
 }
 

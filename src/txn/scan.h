@@ -22,6 +22,9 @@ class Scan {
   // Copies the range. The view must outlive the scan and stay where it is.
   Scan(const View& view, TreeId tree, const KeyRange& range, Direction direction);
 
+  // Says that only some bytes of each value will be read. `wanted` must outlive the scan.
+  void want(const tree::Wanted& wanted) { wanted_ = &wanted; }
+
   // Starts again on another range, keeping its buffers.
   void restart(const KeyRange& range);
 
@@ -37,6 +40,7 @@ class Scan {
   };
 
   bool forward() const { return direction_ == Direction::kForward; }
+  tree::Need need() const;
   bool load_next_leaf();
   bool load_short_range();
   void collect(std::size_t limit);
@@ -48,6 +52,7 @@ class Scan {
   const View* view_;
   TreeId tree_;
   Direction direction_;
+  const tree::Wanted* wanted_ = nullptr;
 
   // The part of the range that lies beyond the current leaf.
   std::string lower_;

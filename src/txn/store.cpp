@@ -215,7 +215,7 @@ void Store::fetch_leaves(std::span<const KeyInTree> keys) {
   }
   pool.fetch(absent);
   for (const PageId leaf : absent) {
-    pool.read(leaf);  // One that is borrowed has only been asked for.
+    pool.read(leaf, pages::Form::kAny);  // One that is borrowed has only been asked for.
   }
 }
 

@@ -4,77 +4,141 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <set>
 
-#include "tree/node.h"
+#include "base/error.h"
+#include "tree/packed_leaf.h"
+#include "tree/page_format.h"
+#include "tree/stamp.h"
 
 namespace baton::tree {
 namespace {
 
-// Returns the packed size, or zero if the node does not shrink.
-std::size_t expect_round_trip(const PageBuffer& page) {
-  std::string packed(pages::kPageBytes, '\0');
-  packed.resize(pack_node(page.bytes, packed));
-  if (packed.empty()) {
-    return 0;
+using Entries = std::vector<std::pair<std::string, std::string>>;
+
+Entries entries_of(const PageBuffer& page) {
+  Entries entries;
+  const NodeView node(page.bytes);
+  for (int slot = 0; slot < node.count(); ++slot) {
+    entries.emplace_back(node.key(slot), node.payload(slot));
+    EXPECT_EQ(node.lower_bound(node.key(slot)), slot);
   }
-  PageBuffer copy;
-  std::ranges::fill(copy.bytes, 'x');
-  EXPECT_TRUE(unpack_node(packed, copy.bytes));
-  const NodeView before(page.bytes);
-  Node after(copy.bytes);
-  EXPECT_EQ(pages::page_lsn(copy.bytes), pages::page_lsn(page.bytes));
-  EXPECT_EQ(std::tuple(after.tree(), after.level(), after.count(), after.free_bytes(),
-                       after.fences().lower, after.fences().upper),
-            std::tuple(before.tree(), before.level(), before.count(), before.free_bytes(),
-                       before.fences().lower, before.fences().upper));
-  if (after.free_bytes() >= NodeView::entry_bytes(7, 0)) {  // It must take changes too.
-    after.insert(after.count(), "shared\xFF", "");
-  }
-  for (int slot = 0; slot < before.count(); ++slot) {
-    EXPECT_EQ(after.key(slot), before.key(slot));
-    EXPECT_EQ(after.payload(slot), before.payload(slot));
-    EXPECT_EQ(after.lower_bound(before.key(slot)), slot);
-  }
-  return packed.size();
+  return entries;
 }
 
-// Each byte of an entry is constant, rarely different, within a small range or anything.
-TEST(PackedNode, EveryShapeOfEntryComesBack) {
-  for (std::uint64_t seed = 0; seed < 420; ++seed) {
-    std::mt19937_64 random(seed);
-    const auto some_bytes = [&, kinds = random()](std::size_t least, std::size_t spread) {
-      std::string bytes(least + random() % (spread + 1), '\0');
-      for (std::size_t at = 0; at < bytes.size(); ++at) {
-        const std::array<std::uint64_t, 4> choices{at, random() % 20 == 0 ? random() : 7,
-                                                   235 + random() % 16, random() % 255};
-        bytes[at] = static_cast<char>(choices.at(kinds >> 2 * (at % 32) & 3) % 255);
-      }
-      return bytes;
-    };
-    PageBuffer page{};
+void expect_same(const PageBuffer& one, const PageBuffer& other) {
+  const auto outline = [](const PageBuffer& page) {
+    const NodeView node(page.bytes);
+    return std::tuple(pages::page_lsn(page.bytes), node.tree(), node.level(), node.free_bytes(),
+                      node.fences().lower, node.fences().upper);
+  };
+  EXPECT_EQ(outline(one), outline(other));
+  EXPECT_TRUE(entries_of(one) == entries_of(other));
+}
+
+// Empty if the node does not shrink.
+std::string pack(const PageBuffer& page) {
+  std::string packed(pages::kPageBytes, '\0');
+  packed.resize(pack_node(page.bytes, packed));
+  packed.shrink_to_fit();
+  return packed;
+}
+
+TailForm tail_form_of(std::string_view packed) {
+  return load<PackedNode::Layout>(&packed[PackedNode::kHeaderBytes]).tail_form;
+}
+
+// Each byte of an entry is constant, rarely different, within a small range or anything. Some
+// payloads end in words.
+class RandomNode {
+ public:
+  explicit RandomNode(std::uint64_t seed) : random(seed), seed_(seed) {
     store(page.bytes, seed);
-    Node node(page.bytes);
-    node.reset(TreeId{9}, seed % 2,
+    store(page.bytes + sizeof(Lsn), PageId{99});
+    node.reset(TreeId{9 + seed % 3}, 0,
                {"shared", seed % 3 == 0 ? std::nullopt : std::optional("shared\xFF\xFF")});
-    const std::size_t key_bytes = random() % 12;
-    const std::size_t payload_bytes = random() % (seed % 5 == 0 ? 4000 : 60);
-    const std::size_t key_spread = random() % 2 * 9;
-    const std::size_t payload_spread = random() % 2 * 300;
     for (std::uint64_t tries = seed % 7 == 0 ? seed % 4
-                                             : 30000 / (20 + payload_bytes + payload_spread / 2);
+                                             : 30000 / (20 + payload_bytes_ + payload_spread_ / 2);
          tries > 0; --tries) {
-      const std::string key = "shared" + some_bytes(key_bytes, key_spread);
-      const std::string payload = some_bytes(payload_bytes, payload_spread);
-      const int slot = node.lower_bound(key);
-      if (node.holds(slot, key)) {
+      const std::string key = any_key();
+      const std::string payload = any_payload();
+      if (const int slot = node.lower_bound(key); node.holds(slot, key)) {
         node.remove(slot, 1);
-      } else if (NodeView::entry_bytes(key.size(), payload.size()) <= node.free_bytes()) {
+      } else if (NodeView::entry_bytes(key.size(), payload.size()) + seed % 2 * 2000 <=
+                 node.free_bytes()) {
         node.insert(slot, key, payload);
       }
     }
-    SCOPED_TRACE(seed);
-    EXPECT_TRUE(expect_round_trip(page) > 0 || node.free_bytes() < 1000);
   }
+
+  std::string any_key() { return "shared" + some_bytes(key_bytes_, key_spread_); }
+  std::string any_payload() {
+    static constexpr std::array kWords{"lane ", "north ", "@mail.example", "20", "kyc", "; "};
+    std::string payload = some_bytes(payload_bytes_, seed_ % 3 == 1 ? 0 : payload_spread_);
+    for (std::size_t words = seed_ % 3 == 1 ? random() % 24 : 0; words > 0; --words) {
+      payload += kWords.at(random() % kWords.size());
+    }
+    return payload;
+  }
+
+  std::mt19937_64 random;
+  PageBuffer page{};
+  Node node{page.bytes};
+
+ private:
+  std::string some_bytes(std::size_t least, std::size_t spread) {
+    std::string bytes(least + random() % (spread + 1), '\0');
+    for (std::size_t at = 0; at < bytes.size(); ++at) {
+      const std::array<std::uint64_t, 4> choices{at, random() % 20 == 0 ? random() : 7,
+                                                 235 + random() % 16, random() % 255};
+      bytes[at] = static_cast<char>(choices.at(kinds_ >> 2 * (at % 32) & 3) % 255);
+    }
+    return bytes;
+  }
+
+  const std::uint64_t seed_;
+  const std::uint64_t kinds_ = random() & (seed_ % 4 == 0 ? random() : ~std::uint64_t{0});
+  const std::size_t key_bytes_ = random() % 12;
+  const std::size_t payload_bytes_ = random() % (seed_ % 5 == 0 ? 4000 : 90);
+  const std::size_t key_spread_ = random() % 2 * 9;
+  const std::size_t payload_spread_ = random() % 2 * 300;
+};
+
+TEST(PackedNode, EveryShapeOfEntryComesBackWholeAndByItself) {
+  std::set<TailForm> forms;
+  for (std::uint64_t seed = 0; seed < 420 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    RandomNode made(seed);
+    const std::string packed = pack(made.page);
+    if (packed.empty()) {
+      EXPECT_LT(made.node.free_bytes(), 1000U);
+      continue;
+    }
+    forms.insert(tail_form_of(packed));
+    PageBuffer copy;
+    std::ranges::fill(copy.bytes, 'x');
+    ASSERT_TRUE(unpack_node(packed, copy.bytes));
+    expect_same(made.page, copy);
+
+    const PackedNode node(packed.data());
+    const std::size_t offset = made.random() % 40;
+    std::vector<std::uint64_t> column(node.count());
+    const std::size_t column_bytes = node.read_column(offset, 0, column) - offset;
+    for (int slot = 0; const auto& [key, payload] : entries_of(made.page)) {
+      std::string entry(node.key_bytes(slot) + node.payload_bytes(slot), 'x');
+      node.read(slot, node.key_bytes(slot), entry);
+      ASSERT_EQ(entry, key + payload);
+      ASSERT_TRUE(column_bytes == 0 ||
+                  std::memcmp(&column[slot], &payload[offset], column_bytes) == 0);
+      for (const std::string& sought : {key, made.any_key()}) {
+        const auto [found, exists] = node.find(sought);
+        ASSERT_EQ(found, made.node.lower_bound(sought));
+        ASSERT_EQ(exists, made.node.holds(found, sought));
+      }
+      ++slot;
+    }
+  }
+  EXPECT_EQ(forms.size(), 3U);
 }
 
 TEST(PackedNode, WhatEntriesShareTakesNoRoom) {
@@ -87,7 +151,148 @@ TEST(PackedNode, WhatEntriesShareTakesNoRoom) {
     store(&payload[30], static_cast<std::uint16_t>(random()));
     node.insert(node.count(), fmt::format("account {:08}", node.count()), payload);
   }
-  EXPECT_LT(expect_round_trip(page), 5U * node.count());
+  EXPECT_LT(pack(page).size(), 5U * node.count());
+}
+
+TEST(PackedNode, NumbersOfBothSignsTakeFewBits) {
+  PageBuffer page{};
+  Node node(page.bytes);
+  node.reset(TreeId{9}, 0, {});
+  for (std::int64_t row = 0; node.free_bytes() > 100; ++row) {
+    std::string payload(48, '\0');
+    store(&payload[28], row * 37 % 200 - 100);
+    std::string key(8, '\0');
+    store(key.data(), __builtin_bswap64(row));
+    node.insert(node.count(), key, payload);
+  }
+  EXPECT_LT(pack(page).size(), 3U * node.count());
+}
+
+// A row here is a lead, two numbers, two ends and two texts.
+TEST(PackedNode, ANarrowCopyHasWhatIsWanted) {
+  constexpr std::size_t kTextAt = 21;
+  std::size_t cut_short = 0;
+  for (std::uint64_t seed = 0; seed < 200 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    PageBuffer page{};
+    Node node(page.bytes);
+    node.reset(TreeId{20}, 0, {});
+    for (std::string payload; node.free_bytes() > 600;) {
+      std::string value(kTextAt, seed % 9 == 0 && random() % 30 == 0 ? '\2' : '\1');
+      store(&value[1], random() >> seed % 64);
+      store(&value[9], random() >> seed / 3 % 64);
+      for (const std::size_t end_at : {17, 19}) {
+        value += fmt::format("{:{}}", random() % 1000, 1 + random() % (seed % 5 == 0 ? 250 : 30));
+        store<std::uint16_t>(&value[end_at], value.size());
+      }
+      make_payload({.writer = TxnId{5 + random() % 900}, .flags = random() % 9 == 0}, value,
+                   payload);
+      node.insert(node.count(), fmt::format("{:08}", node.count()), payload);
+    }
+    Wanted wanted{.lead = "\1"};
+    const std::size_t number_at = 1 + seed % 2 * 8;
+    wanted.add(number_at, 8);
+    if (seed % 4 >= 2) {
+      wanted.add_up_to(17, kTextAt);
+    }
+    const std::string packed = pack(page);
+    const int first = random() % node.count();
+    PageBuffer copy;
+    ASSERT_TRUE(PackedNode(packed.data()).unpack(copy.bytes, first, node.count(), &wanted));
+    for (int slot = first; const auto& [key, payload] : entries_of(copy)) {
+      ASSERT_EQ(key, node.key(slot));
+      const Stamp stamp = Stamp::of(node.payload(slot));
+      EXPECT_EQ(Stamp::of(payload).flags, stamp.flags);
+      EXPECT_LE(Stamp::of(payload).writer, stamp.writer);
+      EXPECT_LE(stamp.writer, PackedNode(packed.data()).newest_writer());
+      const std::string_view narrow = value_of(payload);
+      const std::string_view whole = value_of(node.payload(slot++));
+      EXPECT_EQ(narrow.substr(number_at, 8), whole.substr(number_at, 8));
+      if (const std::size_t text = load<std::uint16_t>(&whole[17]) - kTextAt; wanted.end_at != 0) {
+        EXPECT_EQ(narrow.substr(17, 2), whole.substr(17, 2));
+        EXPECT_EQ(narrow.substr(kTextAt, text), whole.substr(kTextAt, text));
+      }
+      EXPECT_TRUE(whole[0] == '\1' || narrow == whole);
+      cut_short += narrow.size() < whole.size() ? 1 : 0;
+    }
+  }
+  EXPECT_GT(cut_short, 1000U);
+}
+
+TEST(PackedLeaf, TakesChangesAsANodeDoes) {
+  for (std::uint64_t seed = 0; seed < 300 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    RandomNode made(seed);
+    const std::string packed = pack(made.page);
+    if (packed.empty()) {
+      continue;
+    }
+    std::string overlay(3 * pages::kPageBytes, 'x');
+    ASSERT_GT(page_format().make_overlay(packed, {}, overlay.data()), 0U);
+    PackedLeaf leaf(packed.data(), overlay.data());
+    Node& node = made.node;
+    while (PackedLeaf::overlay_bytes(overlay.data()) < pages::kMostOverlayBytes &&
+           made.random() % 100 != 0) {
+      const std::string key(node.count() > 0 && made.random() % 2 == 0
+                                ? node.key(made.random() % node.count())
+                                : made.any_key());
+      const auto [slot, exists] = leaf.find(key);
+      ASSERT_EQ(slot, node.lower_bound(key));
+      ASSERT_EQ(exists, node.holds(slot, key));
+      std::string entry;
+      ASSERT_EQ(leaf.read(key, entry), exists);
+      ASSERT_TRUE(!exists || entry == key + std::string(node.payload(slot)));
+      const std::string payload = made.any_payload();
+      if (exists && payload.size() <= node.payload(slot).size() + node.free_bytes()) {
+        ASSERT_EQ(leaf.payload(slot), node.payload(slot));
+        leaf.replace(slot, payload);
+        node.replace(slot, payload);
+      } else if (!exists &&
+                 NodeView::entry_bytes(key.size(), payload.size()) <= node.free_bytes()) {
+        leaf.insert(slot, key, payload);
+        node.insert(slot, key, payload);
+      }
+      ASSERT_EQ(NodeView(overlay.data()).free_bytes(), node.free_bytes());
+    }
+    PageBuffer copy;
+    page_format().expand(packed, overlay.data(), copy.bytes);
+    expect_same(made.page, copy);
+  }
+}
+
+// AddressSanitizer sees any read or write past these buffers. A reader of torn bytes has the pool's
+// slack behind them, and checks nothing first.
+TEST(PackedNode, DamagedBytesStayWithinBounds) {
+  std::size_t refused = 0;
+  for (std::uint64_t seed = 0; seed < 120; ++seed) {
+    RandomNode made(seed);
+    const std::string intact = pack(made.page);
+    const auto copy = std::make_unique<PageBuffer>();
+    for (int round = 0; round < 60 && !intact.empty(); ++round) {
+      std::vector<char> damaged(intact.begin(), intact.end());
+      for (std::size_t flips = 1 + made.random() % 6; flips > 0; --flips) {
+        const std::size_t reach = std::min<std::size_t>(damaged.size(), 64 << made.random() % 8);
+        damaged[made.random() % reach] = static_cast<char>(made.random());
+      }
+      damaged.resize(round % 8 == 0 ? made.random() % damaged.size() : damaged.size());
+      damaged.shrink_to_fit();
+      if (const std::string_view bytes(damaged.data(), damaged.size());
+          !PackedNode::is_of_format_3(bytes)) {
+        refused += unpack_node(bytes, copy->bytes) ? 0 : 1;
+      }
+
+      damaged.resize(128 << 10, static_cast<char>(made.random()));
+      const PackedLeafView leaf(damaged.data(), &damaged[made.random() % 2 * 40]);
+      std::string entry;
+      leaf.read(made.node.count() > 0 ? made.node.key(0) : "", entry);
+      Wanted wanted;
+      wanted.add_up_to(1 + made.random() % 20, 22);
+      leaf.node().unpack(copy->bytes, leaf.node().find(made.any_key()).slot, leaf.node().count(),
+                         round % 2 == 0 ? &wanted : nullptr);
+    }
+  }
+  EXPECT_GT(refused, 1000U);
 }
 
 }  // namespace

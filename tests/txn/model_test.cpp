@@ -17,6 +17,8 @@ struct Shape {
   std::uint64_t keys;
   std::uint64_t old_snapshot_transactions = 1 << 17;
   bool keeps_edits_local = false;  // So that chains keep wide margins for long.
+  pages::Packing packing = pages::Packing::kWhenShort;
+  std::size_t memory_bytes = 6 << 20;
 };
 
 class ModelTest : public StoreTest, public testing::WithParamInterface<Shape> {
@@ -32,7 +34,8 @@ class ModelTest : public StoreTest, public testing::WithParamInterface<Shape> {
   };
 
   void SetUp() override {
-    options_.storage.memory_bytes = 6 << 20;
+    options_.storage.memory_bytes = GetParam().memory_bytes;
+    options_.storage.packing = GetParam().packing;
     options_.old_snapshot_transactions = GetParam().old_snapshot_transactions;
     start();
   }
@@ -201,6 +204,10 @@ TEST_P(ModelTest, EverySnapshotMatchesTheModel) {
   readers_.clear();
   writers_.clear();
   EXPECT_GT(allocated_pages(), 3U);
+  if (GetParam().packing == pages::Packing::kAlways) {
+    check(*std::make_unique<Client>(primary(), tree_), committed_);
+    EXPECT_GT(primary().storage().tally().pages_packed, 0U);
+  }
 
   // With everything deleted, nothing is left but the root.
   Client client(primary(), tree_);
@@ -222,6 +229,23 @@ INSTANTIATE_TEST_SUITE_P(Shapes, ModelTest,
                                          Shape{8, 900, 1500, 150, 3, true},
                                          Shape{9, 900, 2, 300, 2}),
                          [](const auto& shape) { return fmt::format("seed{}", shape.param.seed); });
+
+// The same histories with leaves in each form, in a pool that they overflow.
+std::vector<Shape> shapes_in_each_form() {
+  using enum pages::Packing;
+  std::vector<Shape> shapes;
+  for (const pages::Packing packing : {kNever, kWhenShort, kAlways}) {
+    shapes.push_back({10, 0, 400, 9000, 1 << 17, false, packing, 2 << 20});
+    shapes.push_back({11, 300, 60, 5000, 3, true, packing, 2 << 20});
+  }
+  return shapes;
+}
+
+INSTANTIATE_TEST_SUITE_P(Forms, ModelTest, testing::ValuesIn(shapes_in_each_form()),
+                         [](const auto& shape) {
+                           return fmt::format("seed{}_packing{}", shape.param.seed,
+                                              raw(shape.param.packing));
+                         });
 
 }  // namespace
 }  // namespace baton::txn

@@ -14,11 +14,12 @@ constexpr int kTransactionsEach = 1500;
 
 // Money moves between accounts. An account exists only while its balance is not zero, so leaves
 // split and merge all the time.
-class ThreadsTest : public StoreTest {
+class ThreadsTest : public StoreTest, public testing::WithParamInterface<pages::Packing> {
  protected:
   void SetUp() override {
     options_.background_cleanup = true;
     options_.storage.memory_bytes = 6 << 20;
+    options_.storage.packing = GetParam();
     options_.storage.checkpoint_log_bytes = 2 << 20;
     start();
   }
@@ -83,7 +84,7 @@ class ThreadsTest : public StoreTest {
   }
 };
 
-TEST_F(ThreadsTest, MoneyIsConservedInEverySnapshotOnBothNodes) {
+TEST_P(ThreadsTest, MoneyIsConservedInEverySnapshotOnBothNodes) {
   catch_up();
   primary().hold_floor("replica", replica().oldest_xmin());
   {
@@ -114,6 +115,9 @@ TEST_F(ThreadsTest, MoneyIsConservedInEverySnapshotOnBothNodes) {
   restart_primary();
   EXPECT_TRUE(Client(primary(), tree_).rows() == rows);
 }
+
+INSTANTIATE_TEST_SUITE_P(Forms, ThreadsTest,
+                         testing::Values(pages::Packing::kWhenShort, pages::Packing::kAlways));
 
 }  // namespace
 }  // namespace baton::txn

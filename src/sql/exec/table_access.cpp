@@ -62,6 +62,13 @@ EntryDecoder::EntryDecoder(const plan::TableScan& scan, std::vector<ColumnId> co
   }
 }
 
+bool EntryDecoder::add_wanted(tree::Wanted& wanted) const {
+  if (reader_) {
+    reader_->add_wanted(wanted);
+  }
+  return !with_row_;
+}
+
 void EntryDecoder::decode(std::span<const txn::Entry> entries, const txn::View& view, Arena& arena,
                           std::span<Value* const> out) {
   if (reader_) {

@@ -29,6 +29,8 @@ class EntryDecoder {
   EntryDecoder(const plan::TableScan& scan, std::vector<ColumnId> columns);
 
   Layout layout() const { return columns_; }
+  // Adds the bytes of a table's row that it reads. Returns false if it needs whole entries.
+  bool add_wanted(tree::Wanted& wanted) const;
 
   // The values point into the entries or the arena.
   void decode(std::span<const txn::Entry> entries, const txn::View& view, Arena& arena,

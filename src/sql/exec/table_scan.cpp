@@ -34,6 +34,7 @@ class EntryFilter {
     return {passed, rows.size()};
   }
 
+  const EntryDecoder& decoder() const { return decoder_; }
   std::size_t capacity() const { return columns_.capacity(); }
 
  private:
@@ -69,6 +70,8 @@ class TableScan final : public Operator {
     if (!is_lookup_ || !std::ranges::all_of(step.prefix, &plan::KeyMatch::is_single)) {
       expect_rows_of(*step.table->table);
     }
+    is_narrow_ = !fetcher_ && !step.index_only && decoder_.add_wanted(wanted_) &&
+                 (!filter_ || filter_->decoder().add_wanted(wanted_));
   }
 
  private:
@@ -136,6 +139,9 @@ class TableScan final : public Operator {
       scan_->restart(range);
     } else {
       scan_.emplace(state_.view(), step_.tree(), range, step_.direction);
+      if (is_narrow_) {
+        scan_->want(wanted_);
+      }
     }
   }
 
@@ -153,6 +159,8 @@ class TableScan final : public Operator {
   EntryDecoder decoder_;
   Columns output_;
   Usage::UsesPtr uses_;
+  tree::Wanted wanted_;
+  bool is_narrow_ = false;  // Whether that is all that it reads of each row.
   std::optional<txn::Scan> scan_;
   bool in_range_ = false;
   bool more_keys_ = false;

@@ -1,0 +1,115 @@
+#include "pages/forms.h"
+
+#include <algorithm>
+#include <array>
+#include <memory>
+
+#include "base/check.h"
+#include "pages/changes.h"
+
+namespace baton::pages {
+namespace {
+
+// Any larger, and it would gain too little over a whole page.
+constexpr std::size_t kMostHeldBytes = kPageBytes * 7 / 8;
+
+struct FormBuffers {
+  std::array<char, kMostOverlayBytes> overlay;
+  alignas(kCacheLineBytes) std::array<char, kPageBytes> page;
+  std::array<char, kMostHeldBytes> packed;
+};
+
+FormBuffers& form_buffers() {
+  thread_local const auto mine = std::make_unique_for_overwrite<FormBuffers>();
+  return *mine;
+}
+
+}  // namespace
+
+Forms::Forms(Frames& frames, Packing packing, const io::Disk& disk, Tally& tally)
+    : frames_(frames),
+      format_(frames.format()),
+      packing_(format_ != nullptr && format_->make_overlay != nullptr ? packing : Packing::kNever),
+      disk_(disk),
+      tally_(tally),
+      is_short_(packing != Packing::kWhenShort) {}
+
+bool Forms::fill(Frame& frame, PageId page, Extent extent, std::string_view stored,
+                 std::string_view list, Form form) {
+  if (form != Form::kWhole && is_short_.load(std::memory_order_relaxed) && may_pack()) {
+    const std::string_view packed = packed_by_format(stored);
+    char* overlay = form_buffers().overlay.data();
+    if (const std::size_t bytes = format_->make_overlay(packed, list, overlay);
+        bytes > 0 && try_hold(frame, packed, {overlay, bytes})) {
+      return true;
+    }
+  }
+  if (!unpack_intact_page(format_, page, extent, stored, frame.bytes.data())) {
+    return false;
+  }
+  apply_changes(format_, list, frame.bytes.data());
+  return true;
+}
+
+bool Forms::try_hold(Frame& frame, std::string_view packed, std::string_view overlay) {
+  if (packed.size() > kMostHeldBytes ||
+      !frames_.try_reshape(frame, packed, overlay, overlay.size(), 0)) {
+    return false;
+  }
+  frame.lists_changes.store(true, std::memory_order_relaxed);
+  frame.uses.store(0, std::memory_order_relaxed);
+  return true;
+}
+
+bool Forms::try_pack(Frame& frame) {
+  if (!may_pack()) {
+    return false;
+  }
+  FormBuffers& mine = form_buffers();
+  char* page = frame.bytes.data();
+  if (frame.is_packed()) {
+    format_->expand(frame.packed_bytes(), page, mine.page.data());
+    page = mine.page.data();
+  }
+  store(page + sizeof(Lsn), frame.page.load());
+  if (!format_->can_stay_packed(page)) {
+    return false;
+  }
+  const std::string_view packed(mine.packed.data(), format_->pack(page, mine.packed));
+  const std::size_t bytes = format_->make_overlay(packed, {}, mine.overlay.data());
+  const bool is_packed = bytes > 0 && try_hold(frame, packed, {mine.overlay.data(), bytes});
+  tally_.pages_packed += is_packed ? 1 : 0;
+  return is_packed;
+}
+
+bool Forms::try_make_room(Frame& frame, std::size_t overlay_bytes, std::size_t more_listed_bytes) {
+  const std::size_t listed = frame.listed_bytes.load(std::memory_order_relaxed);
+  const std::size_t to_list =
+      frame.dirty.load() || listed + more_listed_bytes > kMostListedBytes ? 0 : more_listed_bytes;
+  const std::size_t room = frame.page_room.load(std::memory_order_relaxed);
+  if (overlay_bytes <= room && listed + to_list <= frame.list_room()) {
+    return true;
+  }
+  const char* overlay = frame.bytes.data();
+  return overlay_bytes <= kMostOverlayBytes &&
+         frames_.try_reshape(frame, {}, {overlay, format_->overlay_bytes(overlay)}, overlay_bytes,
+                             to_list);
+}
+
+void Forms::unpack(Frame& frame, Frame& spare) {
+  format_->expand(frame.packed_bytes(), frame.bytes.data(), spare.bytes.data());
+  // One that is small or was much used is worth packing again when it cools.
+  constexpr int kWorthPacking = 4;
+  frame.uses.store(frame.density.load() >= kWorthPacking || frame.uses.load() >= 8 * kWorthPacking);
+  frames_.take_block_of(spare, frame);
+  ++tally_.pages_unpacked;
+}
+
+bool Forms::has_large_overlay(const Frame& frame) {
+  constexpr std::size_t kLeastWorthPacking = 640;
+  const io::RacyReads racy;
+  const std::size_t room = frame.page_room.load(std::memory_order_relaxed);
+  return room >= kLeastWorthPacking && frame.is_packed() && room > frame.packed_bytes().size() / 2;
+}
+
+}  // namespace baton::pages

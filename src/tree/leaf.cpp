@@ -1,0 +1,137 @@
+#include "tree/leaf.h"
+
+#include <algorithm>
+#include <array>
+#include <memory>
+
+#include "base/check.h"
+#include "tree/packed_leaf.h"
+
+namespace baton::tree {
+namespace {
+
+// About what a change takes in its frame's list, beside the bytes that it adds.
+constexpr std::size_t kUsualListedBytes = 56;
+// Decoding so many whole entries costs about as much as one lookup.
+constexpr int kEntriesInUse = 16;
+
+bool copy_packed(const pages::ReadGuard& leaf, const Need& need, PageBuffer& copy) {
+  thread_local const auto overlay =
+      std::make_unique_for_overwrite<std::array<char, pages::kMostOverlayBytes>>();
+  int first = 0;
+  bool is_sound = false;
+  KeyBounds bounds;
+  {
+    const pages::RacyReads racy;
+    copy_bytes(leaf.overlay(), overlay->data());
+    const PackedNode node(leaf.packed());
+    const Fences fences = node.fences();
+    int end = node.count();
+    if (need.lower > fences.lower) {
+      first = node.find(bounds.lower = need.lower).slot;
+    }
+    if (need.upper && (!fences.upper || *need.upper < *fences.upper)) {
+      end = std::max(first, node.find(*(bounds.upper = need.upper)).slot);
+    }
+    const Wanted* wanted = node.newest_writer() < need.seen_below ? need.wanted : nullptr;
+    is_sound = node.unpack(copy.bytes, first, end, wanted);
+    pages::BufferPool::note_uses(leaf, wanted != nullptr ? 0 : (end - first) / kEntriesInUse);
+  }
+  if (!leaf.valid()) {
+    return false;
+  }
+  if (!is_sound) {
+    throw SqlError(sqlstate::kDataCorrupted, "page {} is malformed", raw(leaf.id()));
+  }
+  PackedLeafView::apply_overlay(overlay->data(), first, bounds, copy.bytes);
+  return true;
+}
+
+}  // namespace
+
+Lookup copy_entry(const pages::ReadGuard& leaf, std::string_view key, Stamp& stamp,
+                  std::string& value) {
+  const pages::RacyReads racy;
+  bool found = false;
+  if (leaf.is_packed()) [[unlikely]] {
+    found = PackedLeafView(leaf.packed(), leaf.data()).read(key, value) &&
+            value.size() >= key.size() + Stamp::kShortBytes;
+    if (found) {
+      const std::string_view payload = std::string_view(value).substr(key.size());
+      stamp = Stamp::of(payload);
+      value.erase(0, value.size() - value_of(payload).size());
+    }
+  } else {
+    const NodeView node(leaf.data());
+    const int slot = node.lower_bound(key);
+    found = node.holds(slot, key);
+    if (found) {
+      const std::string_view payload = node.payload(slot);
+      stamp = Stamp::of(payload);
+      value.assign(value_of(payload));
+    }
+  }
+  if (!leaf.valid()) {
+    return Lookup::kLeafChanged;
+  }
+  return found ? Lookup::kFound : Lookup::kAbsent;
+}
+
+bool copy_needed(const pages::ReadGuard& leaf, const Need& need, PageBuffer& copy) {
+  return leaf.is_packed() ? copy_packed(leaf, need, copy) : leaf.copy_page(copy.bytes);
+}
+
+void prefetch_packed(const pages::ReadGuard& leaf) {
+  constexpr std::size_t kDescriptionBytes = 512;
+  if (leaf.is_packed()) {
+    prefetch_bytes(leaf.packed(), kDescriptionBytes);
+  }
+}
+
+FoundSlot find_slot(const pages::WriteGuard& leaf, std::string_view key) {
+  if (leaf.is_packed()) [[unlikely]] {
+    const auto [slot, exists] = PackedLeafView(leaf.packed(), leaf.data()).find(key);
+    return {slot, exists};
+  }
+  const NodeView node(leaf.data());
+  const int slot = node.lower_bound(key);
+  return {slot, node.holds(slot, key)};
+}
+
+Fences fences_of(const pages::WriteGuard& leaf) {
+  return leaf.is_packed() ? PackedNode(leaf.packed()).fences() : NodeView(leaf.data()).fences();
+}
+
+std::string_view reach_entry(pages::BufferPool& pool, pages::WriteGuard& leaf, FoundSlot found,
+                             std::size_t more_bytes) {
+  if (leaf.is_packed()) [[unlikely]] {
+    const std::size_t to_reach =
+        found.exists ? PackedLeaf(leaf.packed(), leaf.data()).bytes_to_reach(found.slot) : 0;
+    pool.make_room(leaf, PackedLeaf::overlay_bytes(leaf.data()) + to_reach + more_bytes,
+                   kUsualListedBytes + more_bytes);
+  }
+  if (!found.exists) {
+    return {};
+  }
+  return leaf.is_packed() ? PackedLeaf(leaf.packed(), leaf.data()).payload(found.slot)
+                          : NodeView(leaf.data()).payload(found.slot);
+}
+
+void apply_change(pages::BufferPool& pool, const LeafChange& change, Lsn position,
+                  pages::WriteGuard& leaf) {
+  if (leaf.is_packed()) [[unlikely]] {
+    constexpr std::size_t kUsualHeadBytes = 32;
+    PackedLeaf packed(leaf.packed(), leaf.data());
+    pool.make_room(leaf, PackedLeaf::overlay_bytes(leaf.data()) + change.most_growth_of(packed),
+                   kUsualHeadBytes + change.key.size() + change.bytes.size());
+  }
+  if (leaf.is_packed()) [[unlikely]] {
+    PackedLeaf packed(leaf.packed(), leaf.data());
+    change.apply(packed);
+  } else {
+    change.apply(leaf.data());
+  }
+  leaf.mark_changed(position, [&](std::string& out) { change.encode(out); });
+}
+
+}  // namespace baton::tree

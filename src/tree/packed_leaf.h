@@ -1,0 +1,112 @@
+// A leaf that is used while it is packed: its packed node, which never changes, and an overlay.
+//
+// The overlay starts with the leaf's header, which is kept as a whole page's would be. So NodeView
+// gives the right tree, level, count and free bytes for it, and every node splits at the same
+// moment and names the same slots, whichever form it holds. Then come the entries that have been
+// changed or inserted since the leaf was packed, in key order. Entries are never removed in this
+// form.
+//
+// Say that the packed node has the keys 10, 20 and 30, and that 15 is inserted and 30 changed. The
+// overlay has (new, before packed slot 1, 15) and (in place of packed slot 2, 30). An entry's slot
+// is its packed slot plus the new ones before it, so 30 is in slot 3.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "tree/packed_node.h"
+
+namespace baton::tree {
+
+// Keys from `lower` up to, but not including, `upper`.
+using KeyBounds = Fences;
+
+// May be used on bytes that are changing, as a PackedNode may.
+class PackedLeafView : protected NodeView {
+ public:
+  PackedLeafView(const char* packed, const char* overlay) : NodeView(overlay), node_(packed) {}
+
+  static std::size_t overlay_bytes(const char* overlay) {
+    return load<Header>(overlay + kTreeOffset).heap & kOffsetMask;
+  }
+
+  const PackedNode& node() const { return node_; }
+  PackedNode::Found find(std::string_view key) const;
+  // Returns false if the key is absent. Otherwise `entry` becomes the key and then the payload.
+  bool read(std::string_view key, std::string& entry) const;
+
+  // Turns what PackedNode::unpack() made of the slots from `first` on into the leaf's entries
+  // within the bounds. The overlay must not be changing.
+  static void apply_overlay(const char* overlay, int first, const KeyBounds& bounds, char* page);
+
+ protected:
+  // Followed by the key and the payload.
+  struct Row {
+    std::uint16_t packed_slot : 15;
+    std::uint16_t is_new : 1;
+    std::uint16_t key_bytes;
+    std::uint16_t payload_bytes;
+
+    std::size_t bytes() const { return sizeof(Row) + key_bytes + payload_bytes; }
+  };
+  // Where an entry is in the overlay, or would go.
+  struct Place {
+    std::size_t offset = kSlotsOffset;
+    int new_before = 0;
+    bool is_here = false;
+  };
+
+  static Row row_at(const char* overlay, std::size_t offset) {
+    auto row = load<Row>(overlay + offset);
+    row.key_bytes &= kOffsetMask;
+    row.payload_bytes &= kOffsetMask;
+    return row;
+  }
+  // `order` compares a row, at its offset and with its slot, to the one that is looked for.
+  template <typename Order>
+  Place search(const Order& order) const;
+  Place search(std::string_view key) const;
+
+  const PackedNode node_;
+};
+
+// A packed leaf that the caller may change, as a Node. The overlay must have room.
+class PackedLeaf : public PackedLeafView {
+ public:
+  PackedLeaf(const char* packed, char* overlay)
+      : PackedLeafView(packed, overlay), bytes_(overlay) {}
+
+  // Makes an overlay with no entries.
+  static void start_overlay(const char* packed, char* overlay);
+  static constexpr std::size_t row_bytes(std::size_t key_bytes, std::size_t payload_bytes) {
+    return sizeof(Row) + key_bytes + payload_bytes;
+  }
+
+  using NodeView::count;
+  using NodeView::tree;
+
+  // By how much the overlay grows when the entry is first asked for.
+  std::size_t bytes_to_reach(int slot);
+  std::string_view key(int slot);
+  std::string_view payload(int slot);
+  char* payload_data(int slot);
+
+  void insert(int slot, std::string_view key, std::string_view payload);
+  void replace(int slot, std::string_view payload);
+
+ private:
+  Header& header() { return *reinterpret_cast<Header*>(bytes_ + kTreeOffset); }
+  const Place& locate(int slot);
+  // Brings the entry into the overlay, and returns its offset.
+  std::size_t reach(int slot);
+  void resize(std::size_t offset, std::size_t before, std::size_t after);
+
+  char* bytes_;
+  int located_ = -1;
+  Place place_;
+};
+
+}  // namespace baton::tree

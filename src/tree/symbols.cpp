@@ -1,0 +1,145 @@
+#include "tree/symbols.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <bitset>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+namespace baton::tree {
+namespace {
+
+std::uint64_t first_bytes(std::uint64_t word, std::size_t length) {
+  return word & ~std::uint64_t{0} >> (64 - 8 * length) % 64;
+}
+
+}  // namespace
+
+// Each round compresses the sample, and keeps the symbols and pairs of them that covered most.
+SymbolTable::SymbolTable(std::span<const std::string_view> sample, std::size_t copies) {
+  constexpr int kRounds = 5;
+  set({});
+  for (int round = 1; round <= kRounds; ++round) {
+    improve(sample, copies, round < kRounds);
+  }
+}
+
+std::size_t SymbolTable::bucket_of(std::uint64_t bytes) {
+  return static_cast<std::uint32_t>(bytes << 8) * 0x9E3779B1U >> (32 - kBucketBits);
+}
+
+// The longest symbol that starts the text, or else its first byte with the escape code.
+inline SymbolTable::Symbol SymbolTable::match(const char* text, std::size_t left) const {
+  const auto word = load<std::uint64_t>(text);
+  const Symbol& longer = longer_[bucket_of(word)];
+  const unsigned pair = pairs_[word & 0xFFFF];
+  // Which of the three it is cannot be predicted, so masks choose.
+  const unsigned if_pair = -static_cast<unsigned>((pair != kEscapeCode) & (left >= 2));
+  const unsigned if_longer = -static_cast<unsigned>(
+      (first_bytes(word, longer.length) == longer.bytes) & (longer.length - std::size_t{1} < left));
+  const unsigned shorter =
+      ((pair | 2 << 8) & if_pair) | ((singles_[word & 0xFF] | 1 << 8) & ~if_pair);
+  const unsigned best = ((longer.code | longer.length << 8) & if_longer) | (shorter & ~if_longer);
+  return {first_bytes(word, best >> 8), static_cast<std::uint8_t>(best >> 8),
+          static_cast<std::uint8_t>(best)};
+}
+
+char* SymbolTable::encode(std::string_view text, char* to) const {
+  char* const start = to;
+  for (const char* next = text.data(); next < text.end();) {
+    const Symbol symbol = match(next, text.end() - next);
+    to[0] = static_cast<char>(symbol.code);
+    to[1] = *next;
+    to += symbol.code == kEscapeCode ? 2 : 1;
+    next += symbol.length;
+  }
+  if (to <= start + text.size() + 1) {
+    return to;
+  }
+  *start = static_cast<char>(kVerbatimCode);
+  return start + 1 + text.copy(start + 1, text.size());
+}
+
+void SymbolTable::improve(std::span<const std::string_view> sample, std::size_t copies,
+                          bool may_join) {
+  absl::flat_hash_map<std::pair<std::uint64_t, std::uint8_t>, std::uint32_t> uses;
+  for (const std::string_view text : sample) {
+    const auto count = [&](std::size_t at, std::size_t length) {
+      ++uses[{first_bytes(load<std::uint64_t>(&text[at]), length), length}];
+    };
+    for (std::size_t at = 0, before = 0; at < text.size();) {
+      const std::size_t length = match(&text[at], text.size() - at).length;
+      count(at, length);
+      if (may_join && length > 1) {
+        count(at, 1);
+      }
+      if (may_join && before > 0 && before < kLongestSymbol) {
+        count(at - before, std::min(before + length, kLongestSymbol));
+      }
+      at += before = length;
+    }
+  }
+  // A byte without a symbol takes two, so single bytes count for more.
+  constexpr std::size_t kWorthOfSingle = 8;
+  std::vector<std::tuple<std::size_t, std::uint64_t, std::uint8_t>> candidates;
+  for (const auto& [symbol, count] : uses) {
+    const auto [bytes, length] = symbol;
+    if (count > (length == 1 ? copies / 2 : 2 * copies)) {
+      candidates.emplace_back(count * (length == 1 ? kWorthOfSingle : length), bytes, length);
+    }
+  }
+  std::ranges::sort(candidates, std::greater());
+  std::vector<Symbol> chosen;
+  std::bitset<1 << kBucketBits> is_taken;
+  for (const auto& [gain, bytes, length] : candidates) {
+    if (chosen.size() < kVerbatimCode && (length < 3 || !is_taken[bucket_of(bytes)])) {
+      is_taken[bucket_of(bytes)] = is_taken[bucket_of(bytes)] || length >= 3;
+      chosen.push_back({bytes, length});
+    }
+  }
+  set(chosen);
+}
+
+void SymbolTable::set(std::span<Symbol> symbols) {
+  longer_.fill({});
+  pairs_.fill(kEscapeCode);
+  singles_.fill(kEscapeCode);
+  stored_.assign(kLongestSymbol, '\0');
+  std::ranges::stable_sort(symbols, {}, &Symbol::length);
+  for (std::uint8_t code = 0; Symbol & symbol : symbols) {
+    symbol.code = code++;
+    ++stored_[symbol.length - 1];
+    stored_.append(reinterpret_cast<const char*>(&symbol.bytes), symbol.length);
+    if (symbol.length >= 3) {
+      longer_[bucket_of(symbol.bytes)] = symbol;
+    } else {
+      (symbol.length == 1 ? singles_[symbol.bytes] : pairs_[symbol.bytes]) = symbol.code;
+    }
+  }
+}
+
+std::size_t SymbolReader::stored_bytes(const char* table) {
+  std::size_t bytes = kLongestSymbol;
+  for (std::size_t length = 1; length <= kLongestSymbol; ++length) {
+    bytes += length * static_cast<std::uint8_t>(table[length - 1]);
+  }
+  return bytes;
+}
+
+void SymbolReader::open(const char* table) {
+  symbols_ = table + kLongestSymbol;
+  std::size_t code = 0;
+  std::size_t offset = 0;
+  for (std::size_t length = 1; length <= kLongestSymbol; ++length) {
+    const std::size_t end =
+        std::min<std::size_t>(code + static_cast<std::uint8_t>(table[length - 1]), kVerbatimCode);
+    for (; code < end; ++code, offset += length) {
+      places_[code] = offset << kLengthBits | length;
+    }
+  }
+  std::fill(places_.begin() + code, places_.end(), 0);
+}
+
+}  // namespace baton::tree
