@@ -43,6 +43,7 @@ void Leading::lead(const Duty& duty) {
     std::erase_if(expected, [this](const std::string& name) { return contains(lapsed_, name); });
   });
   auto feed = std::make_shared<replication::Feed>(*keeper_.store(), expected);
+  feed->set_members(peers_.other_members());
   desk_.update([&] {
     feed->set_replacing_damaged(desk_.orders->replace_damaged);
     feed->set_voters(desk_.orders->counted, desk_.orders->fed, desk_.voters);
@@ -73,8 +74,9 @@ void Leading::lead(const Duty& duty) {
     if (const Duration gap = now - std::exchange(last, now); gap > 3s) {
       feed->postpone_leases(gap, now);
     }
-    feed->expire_leases(now);
     Names lapsed = peers_.other_members();
+    feed->set_members(lapsed);
+    feed->expire_leases(now);
     std::erase_if(lapsed, [&](const std::string& name) { return feed->has_lease(name); });
     desk_.update([&] { lapsed_ = std::move(lapsed); });
   }

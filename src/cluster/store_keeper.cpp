@@ -55,7 +55,9 @@ void StoreKeeper::open() {
   desk_.update([&] {
     open_failure_ = failure;
     store_ = std::move(store);
-    if (!store_) {
+    if (store_) {
+      kept_log_ = store_->log().take_first_hold();
+    } else {
       desk_.distrust();
     }
   });
@@ -198,7 +200,13 @@ void StoreKeeper::obey(const Orders& orders, const Names& voters) {
     feed_->set_in_office(!orders.ailing);
     feed_->withhold_confirmations(orders.thought_lapsed);
   }
-  keep_log_from(options_.storage.disk->is_tight() ? std::nullopt : orders.keep_log_from);
+  // A voter that has heard no primary since it opened its log does not know who needs that.
+  const bool may_vote = voters.empty() || contains(voters, peers_.self().name);
+  if (options_.storage.disk->is_tight() || feed_ || !may_vote) {
+    kept_log_.reset();
+  } else if (orders.keep_log_from) {
+    keep_log_from(*orders.keep_log_from);
+  }
   if (store_ && orders.duty.lead) {
     set_stranded(false);
     store_->set_read_lease(orders.lease);
@@ -208,13 +216,11 @@ void StoreKeeper::obey(const Orders& orders, const Names& voters) {
   }
 }
 
-void StoreKeeper::keep_log_from(std::optional<Lsn> from) {
-  if (!from || !store_) {
-    kept_log_.reset();
-  } else if (kept_log_) {
-    kept_log_->advance(*from);
-  } else {
-    kept_log_ = store_->log().hold(std::max(*from, store_->log().oldest()));
+void StoreKeeper::keep_log_from(Lsn from) {
+  if (kept_log_) {
+    kept_log_->advance(from);
+  } else if (store_) {
+    kept_log_ = store_->log().hold(std::max(from, store_->log().oldest()));
   }
 }
 

@@ -75,7 +75,7 @@ class StoreKeeper {
   void with_store(const std::function<void(txn::Store&)>& work);
 
  private:
-  void keep_log_from(std::optional<Lsn> from);
+  void keep_log_from(Lsn from);
   void note_damage();
   bool checkpoint_past_damage();
   std::string mend_log(Lsn from, const log::History& history);

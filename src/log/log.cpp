@@ -45,6 +45,7 @@ Log::Log(const LogOptions& options, Lsn known_saved)
                   ? std::nullopt
                   : std::make_optional<Mirror>(*options.disk, options.mirror_dir, segments_)),
       holds_(control_.get().oldest),
+      first_hold_(options.holds_all_at_first ? holds_.add(holds_.oldest()) : std::nullopt),
       checksums_(control_.get().segment_bytes, control_.get().marks,
                  {control_.get().saved, control_.get().checksum}),
       housekeeper_(control_, segments_, mirror_ ? &*mirror_ : nullptr, holds_, checksums_,

@@ -16,6 +16,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/clock.h"
@@ -50,6 +51,7 @@ struct LogOptions {
   std::size_t buffer_bytes = 16 << 20;
   std::size_t segment_bytes = 16 << 20;  // For a new log. An existing one keeps its own.
   std::uint64_t keep_bytes = 0;          // The newest log that is always kept, for absent replicas.
+  bool holds_all_at_first = false;       // See take_first_hold().
   Housekeeper::Limits limits;
   io::Disk* disk = &io::system_disk();
   OnDamage on_damage;  // May be empty.
@@ -174,6 +176,9 @@ class Log {
 
   // Empty if the log at `from` is already gone.
   std::optional<Hold> hold(Lsn from) { return from < oldest() ? std::nullopt : holds_.add(from); }
+  // With that option, a hold on all that the log had when it was opened, for whoever knows who else
+  // needs it. Call it once.
+  std::optional<Hold> take_first_hold() { return std::exchange(first_hold_, std::nullopt); }
   // The first position that is still kept, and that comes after any damage which was not mended.
   Lsn oldest() const { return std::max(holds_.oldest(), sound_from_.load()); }
   // The first record boundary in [from, limit], where `limit` is one. Needs a Hold.
@@ -228,6 +233,7 @@ class Log {
   Segments segments_;
   std::optional<Mirror> mirror_;
   Holds holds_;
+  std::optional<Hold> first_hold_;
   Checksums checksums_;
   Housekeeper housekeeper_;
 

@@ -114,6 +114,7 @@ log::LogOptions Folder::log_options() const {
           .buffer_bytes = log_buffer_bytes(options_),
           .segment_bytes = options_.log_segment_bytes,
           .keep_bytes = options_.keep_log_bytes,
+          .holds_all_at_first = options_.keep_log_bytes != 0,
           .disk = options_.disk,
           .on_damage = options_.on_damage};
 }

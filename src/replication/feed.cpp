@@ -20,11 +20,13 @@ Feed::Feed(txn::Store& store, const std::vector<std::string>& replicas)
     : store_(store),
       log_(store.log()),
       leases_(std::in_place, store),
+      kept_log_(std::in_place, store),
       tree_(Clock::now()),
       streams_(log_, *this) {
   for (const std::string& replica : replicas) {
     leases_->reserve(replica, Clock::now());
   }
+  set_members(replicas);
   log_.set_listener([this] { streams_.wake(); });
 }
 
@@ -35,7 +37,13 @@ void Feed::close() {
   if (leases_) {
     log_.set_listener(nullptr);
     leases_.reset();
+    kept_log_.reset();
   }
+}
+
+void Feed::expire_leases(Deadline now) {
+  leases_->expire(now);
+  kept_log_->trim([this](const std::string& replica) { return leases_->has(replica); });
 }
 
 void Feed::set_voters(const std::vector<std::string>& counted, const std::vector<std::string>& fed,
@@ -74,13 +82,16 @@ std::optional<Streams::Start> Feed::agree(const Peer& follower, Channel& channel
   std::optional<Lsn> from =
       grants_copy(follower.name, request)
           ? std::nullopt
-          : start_for(request, follower.whole ? kLongestCatchUpBytes : kAnyBytes);
+          : start_for(request, follower.whole ? kept_log_->longest_catch_up() : kAnyBytes);
   std::optional<log::Hold> hold = from ? log_.hold(*from) : std::nullopt;
   const log::Mark shared = log_.mark_at(log::shared_prefix(log_.history(), request.history));
   if (shared.position == request.history.end && shared.contradicts(request.checksum)) {
     spdlog::error("{} has other commits than this node, in the same epoch", follower.name);
     send(channel, Answer{.wait = kPatience, .shared = shared});
     return std::nullopt;
+  }
+  if (!hold) {
+    kept_log_->note_copying(follower.name);
   }
   const log::Mark recent = log_.newest_mark();  // First, so that it is not past `appended`.
   Answer answer = place(follower, from);
@@ -164,6 +175,7 @@ void Feed::hear(std::vector<Standing> standings) {
     if (!held) {
       continue;
     }
+    kept_log_->note_durable(standing.name, standing.durable);
     const std::scoped_lock lock(mutex_);
     if (standing.ticket != 0 && !unconfirmed_.contains(standing.name)) {
       streams_.confirm({standing.name, standing.stamp.placement, standing.ticket, *held});

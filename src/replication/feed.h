@@ -12,6 +12,7 @@
 
 #include "replication/backup.h"
 #include "replication/channel.h"
+#include "replication/kept_log.h"
 #include "replication/leases.h"
 #include "replication/messages.h"
 #include "replication/relay_tree.h"
@@ -49,7 +50,9 @@ class Feed : private Streams::Source {
   // Every replica that is reporting, through whichever relays.
   std::vector<RelayTree::Entry> replicas();
   void postpone_leases(Duration by, Deadline now) { leases_->postpone(by, now); }
-  void expire_leases(Deadline now) { leases_->expire(now); }
+  void expire_leases(Deadline now);
+  // Log is kept for each of them, with or without a lease.
+  void set_members(const std::vector<std::string>& members) { kept_log_->set_members(members); }
   bool has_lease(const std::string& replica) { return leases_->has(replica); }
 
  private:
@@ -66,6 +69,7 @@ class Feed : private Streams::Source {
   txn::Store& store_;
   log::Log& log_;
   std::optional<Leases> leases_;         // Until close().
+  std::optional<KeptLog> kept_log_;      // Likewise.
   std::mutex mutex_;                     // Taken before that of streams_.
   RelayTree tree_;                       // Guarded by mutex_.
   std::set<std::string> awaiting_copy_;  // Guarded by mutex_. Damaged, but needed for now.

@@ -7,8 +7,7 @@ namespace baton::replication {
 void Leases::reserve(const std::string& replica, Deadline now) {
   const std::scoped_lock lock(mutex_);
   store_.hold_floor(replica, store_.floor());
-  const Lsn oldest = store_.log().oldest();
-  leases_[replica] = {now + kLeaseLength, oldest, store_.log().hold(oldest)};
+  leases_[replica] = {.until = now + kLeaseLength};
 }
 
 std::optional<TxnId> Leases::renew(const Standing& standing, Deadline now) {
@@ -17,13 +16,7 @@ std::optional<TxnId> Leases::renew(const Standing& standing, Deadline now) {
   if (standing.stamp <= lease.stamp) {
     return std::nullopt;
   }
-  if (lease.log && standing.durable >= lease.durable) {
-    lease.log->advance(standing.durable);
-  } else {
-    lease.log = store_.log().hold(standing.durable);
-  }
   lease.until = now + kLeaseLength;
-  lease.durable = standing.durable;
   lease.stamp = standing.stamp;
   if (std::exchange(lease.replayed, standing.replayed) != standing.replayed ||
       standing.replayed >= standing.appended) {
@@ -63,9 +56,6 @@ void Leases::expire(Deadline now) {
   const std::scoped_lock lock(mutex_);
   for (auto next = leases_.begin(); next != leases_.end();) {
     auto& [replica, lease] = *next;
-    if (lease.durable + kLongestCatchUpBytes < store_.log().appended()) {
-      lease.log.reset();
-    }
     if (now < lease.until) {
       ++next;
       continue;

@@ -7,7 +7,6 @@
 #include <optional>
 #include <string>
 
-#include "log/log.h"
 #include "replication/messages.h"
 #include "txn/store.h"
 
@@ -18,12 +17,9 @@ inline constexpr Duration kLeaseLength = std::chrono::seconds(60);
 // holds no versions. It would otherwise keep every table that is dropped to make room. The same
 // goes for one that has been out of room itself for the length of a lease.
 inline constexpr Duration kLongestStall = std::chrono::seconds(10);
-// A follower that is further behind than this gets no log kept for it, and copies pages instead.
-inline constexpr std::uint64_t kLongestCatchUpBytes = 4ULL << 30;
 
-// What a primary keeps for each replica through a disconnection or a change of parent: the old
-// versions that its queries need, and the log that it lacks. Safety depends on neither.
-// Thread-safe.
+// The old versions that a primary keeps for each replica's queries, through a disconnection or a
+// change of parent. Safety does not depend on them. Thread-safe.
 class Leases {
  public:
   explicit Leases(txn::Store& store) : store_(store) {}
@@ -43,8 +39,6 @@ class Leases {
  private:
   struct Lease {
     Deadline until;
-    Lsn durable{};
-    std::optional<log::Hold> log;
     Stamp stamp;
     Lsn replayed{};
     Deadline replay_moved{};  // Or had nothing to do.

@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "base/crypto.h"
-#include "replication/leases.h"
+#include "replication/kept_log.h"
 #include "replication/relay_tree.h"
 #include "runtime/thread.h"
 
@@ -236,12 +236,12 @@ void Streams::send_log(Stream& stream, Start start) {
   Batch last;
   const Deadline started = Clock::now();
   Deadline heartbeat{};
-  const Lsn give_up_at = std::max(log_.appended(), from + kLongestCatchUpBytes);
+  const Lsn give_up_at = std::max(log_.appended(), from + kLeastCatchUpBytes);
   try {
     for (std::uint64_t seen = changes_.value(); !stream.ended; seen = changes_.value()) {
       const Deadline now = Clock::now();
       Batch batch = next_batch(stream, from, started, now);
-      if (batch.saved > std::max(give_up_at, from) + kLongestCatchUpBytes) {
+      if (batch.saved > std::max(give_up_at, from) + kLeastCatchUpBytes) {
         throw runtime::NetworkError("it has fallen too far behind");
       }
       if (to_compare != log::Checksum::kUnknown && batch.saved < from) {

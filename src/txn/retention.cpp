@@ -60,6 +60,10 @@ std::uint64_t version_limit(const Core& core) {
   return limit(core, core.options.retention_bytes, Kept::kPages, versions_kept(core));
 }
 
+std::uint64_t log_limit(const Core& core, std::uint64_t kept) {
+  return limit(core, UINT64_MAX, Kept::kLog, kept);
+}
+
 std::int64_t room_left(const Core& core, const Slot& slot) {
   const std::uint64_t kept = log_kept(core, slot);
   return static_cast<std::int64_t>(limit(core, core.options.slot_log_bytes, Kept::kLog, kept) -

@@ -20,6 +20,8 @@ struct Core;
 std::uint64_t disk_limit(const std::filesystem::space_info& disk, std::uint64_t kept);
 
 std::uint64_t version_limit(const Core& core);
+// For log that is kept for no slot.
+std::uint64_t log_limit(const Core& core, std::uint64_t kept);
 // Negative once the slot has passed its limit.
 std::int64_t room_left(const Core& core, const Slot& slot);
 

@@ -172,6 +172,31 @@ TEST_F(Replication, AnEmptyReplicaCopiesPagesUnderLoadOnceTheFirstLogIsGone) {
   }
 }
 
+TEST_F(Replication, LogIsKeptForMembersWithoutALeaseUntilTheyAreForgotten) {
+  primary.feed->set_members({"voter", "replica", "opening"});
+  replica.disconnect();
+  ASSERT_TRUE(eventually([&] { return !primary.feed->followers().contains("replica"); }));
+  primary.feed->expire_leases(after(kLeaseLength));
+  const auto write_two_segments = [&] {
+    for (const Lsn end = primary.log().saved() + (32 << 20); primary.put_batch(0) < end;) {
+      primary.log().append(log::RecordType::kChangeShape, std::string(log::kMaxPayloadBytes, 'x'));
+    }
+    primary.feed->expire_leases(Clock::now());
+    ASSERT_TRUE(primary.store->storage().checkpoint_now(soon()));
+    await_reports(primary, "voter");
+  };
+  write_two_segments();
+  write_two_segments();
+  EXPECT_FALSE(replica.follow(primary));
+  replica.get_at(primary.put("key", "newest"), "key");
+  await_reports(primary, "replica");
+  write_two_segments();
+  EXPECT_EQ(primary.log().oldest(), log::kLogStart);
+
+  primary.feed->set_members({"voter", "replica"});
+  EXPECT_TRUE(eventually([&] { return primary.log().oldest() > log::kLogStart; }));
+}
+
 TEST_F(Replication, AReplicasSnapshotIsKeptThroughADisconnectionUntilItsLeaseRunsOut) {
   replica.get_at(primary.log().saved(), "key");
   Transaction report(*replica.store);

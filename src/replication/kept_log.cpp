@@ -1,0 +1,85 @@
+#include "replication/kept_log.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+
+#include "txn/core.h"
+#include "txn/retention.h"
+
+namespace baton::replication {
+
+KeptLog::Need KeptLog::need_all() const {
+  Need need;
+  while (!need.hold) {
+    need.from = store_.log().oldest();
+    need.hold = store_.log().hold(need.from);
+  }
+  return need;
+}
+
+void KeptLog::set_members(const std::vector<std::string>& members) {
+  const std::set<std::string> names(members.begin(), members.end());
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(needs_, [&](const auto& each) { return !names.contains(each.first); });
+  for (const std::string& name : names) {
+    if (!needs_.contains(name)) {
+      needs_[name] = need_all();
+    }
+  }
+}
+
+void KeptLog::note_durable(const std::string& member, Lsn durable) {
+  const std::scoped_lock lock(mutex_);
+  Need& need = needs_[member];
+  if (need.hold && durable >= need.from) {
+    need.hold->advance(durable);
+  } else {
+    need.hold = store_.log().hold(durable);
+  }
+  need.from = durable;
+  need.is_known = true;
+}
+
+void KeptLog::note_copying(const std::string& member) {
+  const std::scoped_lock lock(mutex_);
+  needs_[member] = need_all();
+}
+
+// Half of what a slot may keep, so that this gives way before any snapshot or slot has to.
+std::uint64_t KeptLog::room_for(std::uint64_t kept) const {
+  const txn::Core& core = store_.core();
+  const bool is_short =
+      core.options.storage.disk->is_tight() || store_.storage().room().refuses_writes();
+  return is_short ? 0 : txn::log_limit(core, kept) / 2;
+}
+
+void KeptLog::trim(const std::function<bool(const std::string&)>& is_reporting) {
+  const Lsn end = store_.log().appended();
+  const std::uint64_t kept = end - std::min(end, store_.log().oldest());
+  longest_catch_up_ =
+      kept <= kLeastCatchUpBytes / 2
+          ? kLeastCatchUpBytes
+          : std::max(kLeastCatchUpBytes,
+                     pages::measure_folder(store_.core().options.storage.dir).pages);
+  const std::uint64_t for_absent = std::min(longest_catch_up(), room_for(kept));
+  const std::scoped_lock lock(mutex_);
+  for (auto& [member, need] : needs_) {
+    const std::uint64_t most =
+        is_reporting(member) ? std::max(for_absent, kLeastCatchUpBytes) : for_absent;
+    if (!need.hold || need.from + most >= end) {
+      continue;
+    }
+    if (need.is_known) {
+      spdlog::warn("{} lacks over {} MB of log, which is no longer kept for it", member,
+                   most >> 20);
+      need.hold.reset();
+    } else {
+      need.from = Lsn{raw(end) - most};
+      need.hold->advance(need.from);
+    }
+  }
+}
+
+}  // namespace baton::replication
