@@ -4,49 +4,158 @@
 
 #include "base/check.h"
 #include "base/error.h"
+#include "catalog/footprint.h"
 
 namespace baton::catalog {
 namespace {
 
 constexpr std::string_view kSystemSchemaName = "pg_catalog";
 
-}  // namespace
-
-Catalog::Catalog(std::vector<Schema> schemas, std::vector<TablePtr> tables,
-                 std::vector<Publication> publications, std::vector<types::EnumType> enums,
-                 std::unique_ptr<const Rights> rights, const types::Registry* functions)
-    : schemas_(std::move(schemas)),
-      tables_(std::move(tables)),
-      publications_(std::move(publications)),
-      enums_(std::move(enums)),
-      rights_(std::move(rights)),
-      functions_(functions) {
-  std::ranges::sort(schemas_, {}, &Schema::oid);
-  index_relations();
+template <typename Visit>
+void for_each_relation(const Table& table, Visit visit) {
+  visit(Relation{&table, nullptr});
+  for (const Index& index : table.indexes) {
+    visit(Relation{&table, &index});
+  }
 }
 
-CatalogPtr Catalog::with(const TablePtr& shape) const {
+std::vector<Oid> dependencies_of(const Table& table) {
+  std::vector<Oid> relations(table.sequence.owner_table != kNoOid ? 1 : 0,
+                             table.sequence.owner_table);
+  for (const Dependency& use : table.view_uses) {
+    relations.push_back(use.relation);
+  }
+  for (const Column& column : table.columns) {
+    relations.insert(relations.end(), column.default_uses.begin(), column.default_uses.end());
+  }
+  return relations;
+}
+
+template <typename Pointer>
+auto pointee_or_null(const Pointer* found) {
+  return found != nullptr ? std::to_address(*found) : nullptr;
+}
+
+std::shared_ptr<const Schema> first_public_schema() {
+  return std::make_shared<const Schema>(Schema{kPublicSchema, "public", "standard public schema"});
+}
+
+}  // namespace
+
+Catalog::Catalog(std::vector<Table> system_tables, std::string superuser,
+                 const types::Registry* functions)
+    : rights_(std::make_shared<const Rights>(std::move(superuser))), functions_(functions) {
+  add(std::make_shared<const Schema>(Schema{kSystemSchema, std::string(kSystemSchemaName)}));
+  add(std::make_shared<const Schema>(Schema{kInformationSchema, "information_schema"}));
+  add(first_public_schema());
+  for (Table& table : system_tables) {
+    const TablePtr shape = std::make_shared<const Table>(std::move(table));
+    bytes_ += footprint_of(shape);
+    add(shape);
+  }
+}
+
+// Names may have passed between the shapes, so all the old ones go before any new one comes.
+CatalogPtr Catalog::with(std::span<const ShapeRow> changed) const {
   auto copy = std::make_shared<Catalog>(*this);
-  std::ranges::replace_if(
-      copy->tables_, [&](const TablePtr& table) { return table->oid == shape->oid; }, shape);
-  copy->index_relations();
+  Rights::Changes rights;
+  for (const ShapeRow& row : changed) {
+    if (row.key == kPublicSchema && schemas_.find(kPublicSchema) != nullptr) {
+      copy->remove(*schemas_.find(kPublicSchema));
+    }
+    if (const ShapeRow* old = rows_.find(row.key)) {
+      std::visit(
+          [&](const auto& shape) {
+            if constexpr (requires { rights.remove(*shape); }) {
+              rights.remove(*shape);
+            } else if constexpr (requires { *shape; }) {
+              copy->remove(shape);
+            }
+          },
+          old->shape);
+      copy->bytes_ -= footprint_of(old->shape);
+    }
+  }
+  for (const ShapeRow& row : changed) {
+    std::visit(
+        [&](const auto& shape) {
+          if constexpr (requires { rights.add(shape); }) {
+            rights.add(shape);
+          } else if constexpr (requires { *shape; }) {
+            copy->add(shape);
+          } else if (row.key == kPublicSchema) {
+            copy->add(first_public_schema());
+          }
+        },
+        row.shape);
+    copy->bytes_ += footprint_of(row.shape);
+    row.shape.index() != 0 ? copy->rows_.set(row.key, row) : copy->rows_.erase(row.key);
+  }
+  if (!rights.empty()) {
+    copy->rights_ = std::make_shared<const Rights>(*rights_, rights);
+  }
   return copy;
 }
 
-void Catalog::index_relations() {
-  by_oid_.clear();
-  by_name_.clear();
-  by_oid_.reserve(2 * tables_.size());
-  by_name_.reserve(2 * tables_.size());
-  const auto add = [this](Relation relation) {
-    by_oid_[relation.oid()] = relation;
-    by_name_[{relation.table->schema, relation.name()}] = relation;
-  };
-  for (const TablePtr& table : tables_) {
-    add({table.get(), nullptr});
-    for (const Index& index : table->indexes) {
-      add({table.get(), &index});
+CatalogPtr Catalog::with(const TablePtr& shape) const {
+  const ShapeRow row{shape->oid, shape};
+  return with({&row, 1});
+}
+
+void Catalog::add(const std::shared_ptr<const Schema>& schema) {
+  if (!schema->name.empty()) {  // The public schema has been dropped.
+    schemas_.set(schema->oid, schema);
+    schema_names_.set(schema->name, schema.get());
+  }
+}
+
+void Catalog::remove(const std::shared_ptr<const Schema>& schema) {
+  schemas_.erase(schema->oid);
+  schema_names_.erase(schema->name);
+}
+
+void Catalog::add(const TablePtr& table) {
+  tables_.set(table->oid, table);
+  for_each_relation(*table, [&](Relation relation) {
+    by_oid_.set(relation.oid(), relation);
+    by_name_.set({table->schema, relation.name()}, relation);
+  });
+  for (const Oid relation : dependencies_of(*table)) {
+    dependents_.set({relation, table->oid}, table.get());
+  }
+}
+
+// A shape that a transaction has adopted may have taken a name that its snapshot gives another.
+void Catalog::remove(const TablePtr& table) {
+  tables_.erase(table->oid);
+  for_each_relation(*table, [&](Relation relation) {
+    by_oid_.erase(relation.oid());
+    if (find_relation(table->schema, relation.name()).table == table.get()) {
+      by_name_.erase({table->schema, relation.name()});
     }
+  });
+  for (const Oid relation : dependencies_of(*table)) {
+    dependents_.erase({relation, table->oid});
+  }
+}
+
+void Catalog::add(const std::shared_ptr<const Publication>& publication) {
+  publications_.set(publication->oid, publication);
+}
+
+void Catalog::remove(const std::shared_ptr<const Publication>& publication) {
+  publications_.erase(publication->oid);
+}
+
+void Catalog::add(const std::shared_ptr<const types::EnumType>& type) {
+  enums_.set(type->oid, type);
+  enum_names_.set({type->schema, type->name}, type.get());
+}
+
+void Catalog::remove(const std::shared_ptr<const types::EnumType>& type) {
+  enums_.erase(type->oid);
+  if (find_enum(type->schema, type->name) == type.get()) {
+    enum_names_.erase({type->schema, type->name});
   }
 }
 
@@ -55,19 +164,19 @@ const types::Registry& Catalog::functions() const {
   return *functions_;
 }
 
-const Schema* Catalog::find_schema(Oid oid) const {
-  const auto found = std::ranges::find(schemas_, oid, &Schema::oid);
-  return found != schemas_.end() ? &*found : nullptr;
-}
+const Schema* Catalog::find_schema(Oid oid) const { return pointee_or_null(schemas_.find(oid)); }
 
 const Schema* Catalog::find_schema(std::string_view name) const {
-  const auto found = std::ranges::find(schemas_, name, &Schema::name);
-  return found != schemas_.end() ? &*found : nullptr;
+  return pointee_or_null(schema_names_.find(std::string(name)));
 }
 
 const Publication* Catalog::find_publication(std::string_view name) const {
-  const auto found = std::ranges::find(publications_, name, &Publication::name);
-  return found != publications_.end() ? &*found : nullptr;
+  for (const Publication& publication : publications()) {
+    if (publication.name == name) {
+      return &publication;
+    }
+  }
+  return nullptr;
 }
 
 const Publication& Catalog::resolve_publication(std::string_view name) const {
@@ -79,15 +188,11 @@ const Publication& Catalog::resolve_publication(std::string_view name) const {
 }
 
 const types::EnumType* Catalog::find_enum(Oid oid) const {
-  const auto found = std::ranges::lower_bound(enums_, oid, {}, &types::EnumType::oid);
-  return found != enums_.end() && found->oid == oid ? &*found : nullptr;
+  return pointee_or_null(enums_.find(oid));
 }
 
 const types::EnumType* Catalog::find_enum(Oid schema, std::string_view name) const {
-  const auto found = std::ranges::find_if(enums_, [&](const types::EnumType& type) {
-    return type.schema == schema && type.name == name;
-  });
-  return found != enums_.end() ? &*found : nullptr;
+  return pointee_or_null(enum_names_.find(Name(schema, name)));
 }
 
 const types::EnumType* Catalog::find_enum(std::string_view schema, std::string_view name,
@@ -107,13 +212,13 @@ const Table* Catalog::find_table(Oid oid) const {
 }
 
 Relation Catalog::find_relation(Oid oid) const {
-  const auto found = by_oid_.find(oid);
-  return found != by_oid_.end() ? found->second : Relation{};
+  const Relation* found = by_oid_.find(oid);
+  return found != nullptr ? *found : Relation{};
 }
 
 Relation Catalog::find_relation(Oid schema, std::string_view name) const {
-  const auto found = by_name_.find(std::pair(schema, name));
-  return found != by_name_.end() ? found->second : Relation{};
+  const Relation* found = by_name_.find(Name(schema, name));
+  return found != nullptr ? *found : Relation{};
 }
 
 Relation Catalog::find_relation(std::string_view schema, std::string_view name,

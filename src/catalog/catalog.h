@@ -1,17 +1,18 @@
 // Every shape at one schema version. Immutable, so any thread may read it, and pointers into it
-// are valid for as long as it lives.
+// are valid for as long as it lives. It shares all that is unchanged with the one that it was made
+// from, so a new version costs as much as its changes.
 #pragma once
-
-#include <absl/container/flat_hash_map.h>
 
 #include <memory>
 #include <span>
 #include <string_view>
 #include <utility>
+#include <variant>
 #include <vector>
 
 #include "catalog/rights.h"
 #include "catalog/shape.h"
+#include "catalog/shared_map.h"
 #include "types/enum.h"
 
 namespace baton::types {
@@ -36,13 +37,26 @@ using SearchPath = std::span<const std::string>;
 
 using TablePtr = std::shared_ptr<const Table>;
 
+// What one of the catalog's rows holds, if anything. Each kind has an add() and a remove() below.
+using Shape =
+    std::variant<std::monostate, std::shared_ptr<const Schema>, TablePtr,
+                 std::shared_ptr<const Publication>, std::shared_ptr<const types::EnumType>,
+                 std::shared_ptr<const Role>, std::shared_ptr<const Access>>;
+
+struct ShapeRow {
+  std::uint64_t key = 0;  // As in shape_rows.h.
+  Shape shape;
+  std::uint64_t fingerprint = 0;  // Of the stored form.
+};
+
 class Catalog {
  public:
-  // The tables and enums are in OID order.
-  Catalog(std::vector<Schema> schemas, std::vector<TablePtr> tables,
-          std::vector<Publication> publications, std::vector<types::EnumType> enums,
-          std::unique_ptr<const Rights> rights, const types::Registry* functions = nullptr);
+  // Has only what no row holds: the system's objects, the public schema and this superuser.
+  Catalog(std::vector<Table> system_tables, std::string superuser,
+          const types::Registry* functions);
 
+  // A copy in which these rows have taken the place of any with their keys.
+  std::shared_ptr<const Catalog> with(std::span<const ShapeRow> changed) const;
   // A copy with another shape for one of its tables.
   std::shared_ptr<const Catalog> with(const TablePtr& shape) const;
 
@@ -51,10 +65,21 @@ class Catalog {
   const types::Registry& functions() const;
 
   // In OID order, system objects included.
-  std::span<const Schema> schemas() const { return schemas_; }
-  std::span<const TablePtr> tables() const { return tables_; }
-  std::span<const Publication> publications() const { return publications_; }
-  std::span<const types::EnumType> enums() const { return enums_; }
+  auto schemas() const { return pointees(values_of(schemas_)); }
+  auto tables() const { return values_of(tables_); }
+  auto publications() const { return pointees(values_of(publications_)); }
+  auto enums() const { return pointees(values_of(enums_)); }
+  // The views that read the relation, the sequences that it owns, and the tables whose defaults
+  // name it.
+  auto dependents_of(Oid relation) const {
+    return pointees(dependents_.between({relation, kNoOid}, {relation + 1, kNoOid}));
+  }
+  // In the order of their names, indexes included.
+  auto relations_in(Oid schema) const { return by_name_.between({schema, ""}, {schema + 1, ""}); }
+
+  const SharedMap<std::uint64_t, ShapeRow>& rows() const { return rows_; }
+  // About how much memory it would take if it shared nothing.
+  std::size_t bytes() const { return bytes_; }
 
   // These give null, or an empty Relation, if there is none.
   const Schema* find_schema(Oid oid) const;
@@ -84,16 +109,30 @@ class Catalog {
   std::vector<const Schema*> searched_schemas(SearchPath path, bool include_implicit) const;
 
  private:
-  void index_relations();
+  using Name = std::pair<Oid, std::string>;  // In a schema.
 
-  std::vector<Schema> schemas_;
-  std::vector<TablePtr> tables_;
-  std::vector<Publication> publications_;
-  std::vector<types::EnumType> enums_;
+  void add(const std::shared_ptr<const Schema>& schema);
+  void add(const TablePtr& table);
+  void add(const std::shared_ptr<const Publication>& publication);
+  void add(const std::shared_ptr<const types::EnumType>& type);
+  void remove(const std::shared_ptr<const Schema>& schema);
+  void remove(const TablePtr& table);
+  void remove(const std::shared_ptr<const Publication>& publication);
+  void remove(const std::shared_ptr<const types::EnumType>& type);
+
+  SharedMap<std::uint64_t, ShapeRow> rows_;
+  SharedMap<Oid, std::shared_ptr<const Schema>> schemas_;
+  SharedMap<std::string, const Schema*> schema_names_;
+  SharedMap<Oid, TablePtr> tables_;
+  SharedMap<Oid, Relation> by_oid_;
+  SharedMap<Name, Relation> by_name_;
+  SharedMap<std::pair<Oid, Oid>, const Table*> dependents_;
+  SharedMap<Oid, std::shared_ptr<const Publication>> publications_;
+  SharedMap<Oid, std::shared_ptr<const types::EnumType>> enums_;
+  SharedMap<Name, const types::EnumType*> enum_names_;
   std::shared_ptr<const Rights> rights_;
   const types::Registry* functions_;
-  absl::flat_hash_map<Oid, Relation> by_oid_;
-  absl::flat_hash_map<std::pair<Oid, std::string_view>, Relation> by_name_;
+  std::size_t bytes_ = 0;
 };
 
 using CatalogPtr = std::shared_ptr<const Catalog>;

@@ -2,8 +2,8 @@
 // Thread-safe.
 #pragma once
 
+#include <atomic>
 #include <deque>
-#include <utility>
 #include <vector>
 
 #include "base/spin_lock.h"
@@ -27,21 +27,29 @@ class Manager {
   // Reads whatever the view sees, and does not cache it.
   CatalogPtr load(const txn::View& view);
 
+  // True once in every so many calls, which writers of shapes make.
+  bool is_time_to_erase_notes();
+
   Counters& counters() { return counters_; }
 
  private:
   static constexpr std::size_t kCachedCatalogs = 16;
 
-  CatalogPtr find_cached(Lsn version);
+  struct Version {
+    txn::Snapshot seen;
+    CatalogPtr catalog;
+  };
+  using VersionPtr = std::shared_ptr<const Version>;
 
-  std::vector<TablePtr> system_tables_;
-  std::string superuser_;
-  const types::Registry* functions_;
+  CatalogPtr find_cached(Lsn version);
+  VersionPtr nearest_to(Lsn version);
+
+  const CatalogPtr built_in_;
+  std::atomic<std::uint64_t> writes_ = 0;
   Counters counters_;
   runtime::Mutex loading_;  // So that a new version is read once, not by every session.
   SpinLock lock_;
-  std::deque<std::pair<Lsn, CatalogPtr>> cache_;  // Guarded by lock_. Newest use first.
-  CatalogPtr last_loaded_;  // Guarded by lock_. The next one shares its unchanged tables.
+  std::deque<VersionPtr> cache_;  // Guarded by lock_. Newest use first.
 };
 
 }  // namespace baton::catalog

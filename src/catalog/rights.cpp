@@ -13,35 +13,26 @@ bool contains(std::span<const Oid> oids, Oid oid) {
 
 Oid oid_of(const Authority& authority) { return authority.role().oid; }
 
-void add_built_in_roles(std::vector<Role>& roles, std::string_view superuser) {
-  if (std::ranges::find(roles, kBootstrapRole, &Role::oid) == roles.end()) {
-    roles.push_back({.oid = kBootstrapRole,
-                     .superuser = true,
-                     .create_role = true,
-                     .create_database = true,
-                     .login = true,
-                     .replication = true,
-                     .bypass_row_security = true});
-  }
-  std::ranges::find(roles, kBootstrapRole, &Role::oid)->name = superuser;
-  roles.push_back({kMonitorRole, "pg_monitor"});
-  roles.back().member_of = {{kReadAllStatsRole, kBootstrapRole}};
-  roles.push_back({kReadAllStatsRole, "pg_read_all_stats"});
-  roles.push_back({kSignalBackendRole, "pg_signal_backend"});
-  roles.push_back({kCheckpointRole, "pg_checkpoint"});
-  roles.push_back({kDatabaseOwnerRole, "pg_database_owner"});
-  roles.push_back({kReadAllDataRole, "pg_read_all_data"});
-  roles.push_back({kWriteAllDataRole, "pg_write_all_data"});
+Role first_superuser() {
+  return {.oid = kBootstrapRole,
+          .superuser = true,
+          .create_role = true,
+          .create_database = true,
+          .login = true,
+          .replication = true,
+          .bypass_row_security = true};
 }
 
-// As PostgreSQL 15 sets them up: anyone may look into these schemas, and nobody else create there.
-void add_built_in_accesses(absl::flat_hash_map<Oid, Access>& accesses) {
-  for (const Oid schema : {kSystemSchema, kInformationSchema, kPublicSchema}) {
-    const Oid owner = schema == kPublicSchema ? kDatabaseOwnerRole : kBootstrapRole;
-    Acl acl = initial_acl(Securable::kSchema, owner);
-    add_grant(acl, {kPublicRole, owner, kUsage});
-    accesses.try_emplace(schema, Access{schema, owner, std::move(acl)});
-  }
+std::vector<Role> predefined_roles() {
+  return {{.oid = kMonitorRole,
+           .name = "pg_monitor",
+           .member_of = {{kReadAllStatsRole, kBootstrapRole}}},
+          {kReadAllStatsRole, "pg_read_all_stats"},
+          {kSignalBackendRole, "pg_signal_backend"},
+          {kCheckpointRole, "pg_checkpoint"},
+          {kDatabaseOwnerRole, "pg_database_owner"},
+          {kReadAllDataRole, "pg_read_all_data"},
+          {kWriteAllDataRole, "pg_write_all_data"}};
 }
 
 SqlError lacks_attribute(std::string_view attribute, std::string_view action) {
@@ -56,8 +47,8 @@ const Authority::Reach& Authority::reach() const {
     if (this == &rights_->everyone()) {
       return;
     }
-    reach_->inherited = rights_->reach(role_, true);
-    reach_->memberships = rights_->reach(role_, false);
+    reach_->inherited = rights_->reach(*role_, true);
+    reach_->memberships = rights_->reach(*role_, false);
     reach_->on_all_data =
         (contains(reach_->inherited, kReadAllDataRole) ? kSelect : 0) |
         (contains(reach_->inherited, kWriteAllDataRole) ? kInsert | kUpdate | kDelete : 0);
@@ -178,20 +169,76 @@ void Authority::require_superuser(std::string_view action) const {
 }
 
 void Authority::require_replication(std::string_view action) const {
-  if (!is_superuser() && !role_.replication) {
+  if (!is_superuser() && !role_->replication) {
     throw lacks_attribute("REPLICATION", action);
   }
 }
 
-Rights::Rights(std::vector<Role> roles, std::vector<Access> accesses, std::string_view superuser) {
-  for (Access& access : accesses) {
-    accesses_.emplace(access.object, std::move(access));
+Rights::Rights(std::string superuser) : superuser_(std::move(superuser)) {
+  add_built_in_accesses();
+  std::vector<std::shared_ptr<const Role>> roles;
+  for (Role& role : predefined_roles()) {
+    roles.push_back(std::make_shared<const Role>(std::move(role)));
   }
-  add_built_in_accesses(accesses_);
-  add_built_in_roles(roles, superuser);
+  set_roles(std::move(roles));
+}
+
+Rights::Rights(const Rights& before, const Changes& changes)
+    : superuser_(before.superuser_), accesses_(before.accesses_), dropped_(before.dropped_) {
+  for (const Oid object : changes.removed_accesses) {
+    dropped_.erase({access(object).dropped_by, object});
+    accesses_.erase(object);
+  }
+  for (const std::shared_ptr<const Access>& added : changes.accesses) {
+    accesses_.set(added->object, added);
+    if (added->dropped_by != TxnId{}) {
+      dropped_.set({added->dropped_by, added->object}, added->object);
+    }
+  }
+  add_built_in_accesses();
+  if (!changes.has_roles() && access(kDatabase).owner == before.access(kDatabase).owner) {
+    roles_ = before.roles_;
+    for (Authority& each : roles_) {
+      each.rights_ = this;
+    }
+    return;
+  }
+  absl::flat_hash_set<Oid> replaced(changes.removed_roles.begin(), changes.removed_roles.end());
+  std::vector<std::shared_ptr<const Role>> roles = changes.roles;
+  for (const std::shared_ptr<const Role>& role : roles) {
+    replaced.insert(role->oid);
+  }
+  for (const Authority& each : before.roles_) {
+    if (!replaced.contains(oid_of(each))) {
+      roles.push_back(each.role_);
+    }
+  }
+  set_roles(std::move(roles));
+}
+
+void Rights::set_roles(std::vector<std::shared_ptr<const Role>> roles) {
   std::ranges::sort(roles, {}, &Role::oid);
-  for (Role& role : roles) {
+  if (roles.front()->oid != kBootstrapRole) {
+    roles.insert(roles.begin(), std::make_shared<const Role>(first_superuser()));
+  }
+  Role named = *roles.front();
+  named.name = superuser_;
+  roles.front() = std::make_shared<const Role>(std::move(named));
+  roles_.reserve(roles.size());
+  for (std::shared_ptr<const Role>& role : roles) {
     roles_.push_back(Authority(*this, std::move(role)));
+  }
+}
+
+// As PostgreSQL 15 sets them up: anyone may look into these schemas, and nobody else create there.
+void Rights::add_built_in_accesses() {
+  for (const Oid schema : {kSystemSchema, kInformationSchema, kPublicSchema}) {
+    if (accesses_.find(schema) == nullptr) {
+      const Oid owner = schema == kPublicSchema ? kDatabaseOwnerRole : kBootstrapRole;
+      Acl acl = initial_acl(Securable::kSchema, owner);
+      add_grant(acl, {kPublicRole, owner, kUsage});
+      accesses_.set(schema, std::make_shared<const Access>(Access{schema, owner, std::move(acl)}));
+    }
   }
 }
 
@@ -252,8 +299,8 @@ std::string Rights::name_of(Oid role) const {
 
 const Access& Rights::access(Oid object) const {
   static const Access untouched;
-  const auto found = accesses_.find(object);
-  return found != accesses_.end() ? found->second : untouched;
+  const auto* found = accesses_.find(object);
+  return found != nullptr ? **found : untouched;
 }
 
 std::string_view kind_name(const Table& table) {

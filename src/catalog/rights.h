@@ -5,7 +5,6 @@
 // reading for as long as it liked.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <memory>
@@ -18,6 +17,7 @@
 #include "base/error.h"
 #include "catalog/grants.h"
 #include "catalog/role.h"
+#include "catalog/shared_map.h"
 
 namespace baton::catalog {
 
@@ -36,9 +36,9 @@ class Rights;
 // What one role may do. It points into its Rights.
 class Authority {
  public:
-  const Role& role() const { return role_; }
+  const Role& role() const { return *role_; }
   const Rights& rights() const { return *rights_; }
-  bool is_superuser() const { return role_.superuser; }
+  bool is_superuser() const { return role_->superuser; }
 
   // Whether it is that role, or inherits from it. A superuser has every role's privileges.
   bool has_privileges_of(Oid other) const;
@@ -66,7 +66,7 @@ class Authority {
   void require_replication(std::string_view action) const;
 
  private:
-  // Worked out at its first use, since a catalog is loaded at every schema change.
+  // Worked out at its first use, and shared with later versions until any role changes.
   struct Reach {
     std::once_flag is_known;
     std::vector<Oid> inherited;
@@ -75,20 +75,37 @@ class Authority {
   };
 
   friend class Rights;
-  Authority(const Rights& rights, Role role) : rights_(&rights), role_(std::move(role)) {}
+  Authority(const Rights& rights, std::shared_ptr<const Role> role)
+      : rights_(&rights), role_(std::move(role)) {}
 
   const Reach& reach() const;
   Privileges held(const Acl& acl) const;
 
   const Rights* rights_;
-  Role role_;
-  std::unique_ptr<Reach> reach_ = std::make_unique<Reach>();
+  std::shared_ptr<const Role> role_;
+  std::shared_ptr<Reach> reach_ = std::make_shared<Reach>();
 };
 
 class Rights {
  public:
-  // The predefined roles, and the bootstrap superuser under this name, are added.
-  Rights(std::vector<Role> roles, std::vector<Access> accesses, std::string_view superuser);
+  // What is removed may be added again.
+  struct Changes {
+    void remove(const Role& role) { removed_roles.push_back(role.oid); }
+    void remove(const Access& access) { removed_accesses.push_back(access.object); }
+    void add(const std::shared_ptr<const Role>& role) { roles.push_back(role); }
+    void add(const std::shared_ptr<const Access>& access) { accesses.push_back(access); }
+    bool has_roles() const { return !roles.empty() || !removed_roles.empty(); }
+    bool empty() const { return !has_roles() && accesses.empty() && removed_accesses.empty(); }
+
+    std::vector<Oid> removed_roles;
+    std::vector<Oid> removed_accesses;
+    std::vector<std::shared_ptr<const Role>> roles;
+    std::vector<std::shared_ptr<const Access>> accesses;
+  };
+
+  // Has the predefined roles, and the bootstrap superuser under this name.
+  explicit Rights(std::string superuser);
+  Rights(const Rights& before, const Changes& changes);
   Rights(const Rights&) = delete;
   Rights& operator=(const Rights&) = delete;
 
@@ -108,16 +125,24 @@ class Rights {
 
   // An object with no row belongs to the bootstrap superuser, and `object` is then not set.
   const Access& access(Oid object) const;
-  const absl::flat_hash_map<Oid, Access>& accesses() const { return accesses_; }
+  // In OID order.
+  auto accesses() const { return pointees(values_of(accesses_)); }
+  // The objects that were dropped by a transaction below this one, and still have their rows.
+  auto dropped_before(TxnId id) const { return dropped_.between({}, {id, kNoOid}); }
 
  private:
   friend class Authority;
 
   std::vector<Oid> reach(const Role& from, bool inherited_only) const;
 
-  Authority everyone_{*this, {}};
+  void set_roles(std::vector<std::shared_ptr<const Role>> roles);
+  void add_built_in_accesses();
+
+  std::string superuser_;
+  Authority everyone_{*this, std::make_shared<const Role>()};
   std::vector<Authority> roles_;
-  absl::flat_hash_map<Oid, Access> accesses_;
+  SharedMap<Oid, std::shared_ptr<const Access>> accesses_;
+  SharedMap<std::pair<TxnId, Oid>, Oid> dropped_;
 };
 
 // "table", "view" or "sequence".

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "catalog/change_notes.h"
 #include "catalog/newer_shape.h"
+#include "catalog/shape_rows.h"
 
 namespace baton::catalog {
 namespace {
@@ -23,8 +25,22 @@ SqlError outdated_shape(std::string_view relation) {
       .with_hint("Retry the transaction.");
 }
 
+// The written rows are locked, so the newest view differs in them only by having all of our writes.
+const CatalogPtr& Session::with_own_changes(const txn::View& view, Own& own) {
+  if (!own.catalog || own.version != view.schema_version()) {
+    own.catalog = manager_.load(view);
+    own.version = view.schema_version();
+  }
+  if (!own.written_since.empty()) {
+    own.catalog = own.catalog->with(
+        read_changed_rows(transaction_.newest_view(), *own.catalog, own.written_since));
+    own.written_since.clear();
+  }
+  return own.catalog;
+}
+
 void Session::refresh(const txn::View& view) {
-  catalog_ = wrote_catalog_ ? manager_.load(view) : manager_.committed(view);
+  catalog_ = wrote_catalog_ ? with_own_changes(view, own_) : manager_.committed(view);
   for (const auto& [oid, adopted] : adopted_) {
     catalog_ = catalog_->with(adopted.shape);
   }
@@ -41,7 +57,7 @@ const CatalogPtr& Session::newest_catalog() {
     const bool sees_own = wrote_catalog_ && !transaction_.is_doomed();
     const txn::View view =
         sees_own ? transaction_.newest_view() : transaction_.newest_committed_view();
-    newest_ = sees_own ? manager_.load(view) : manager_.committed(view);
+    newest_ = sees_own ? with_own_changes(view, own_newest_) : manager_.committed(view);
     newest_version_ = view.schema_version();
     transaction_.depend_on(newest_version_);
   }
@@ -102,13 +118,19 @@ void Session::end_transaction() {
 
 void Session::rolled_back_to_savepoint() {
   if (wrote_catalog_) {
+    own_ = own_newest_ = {};
     forget_catalogs();
   }
 }
 
-void Session::catalog_written() {
+void Session::will_write(std::uint64_t key) {
   wrote_catalog_ = true;
+  own_.written_since.push_back(key);
+  own_newest_.written_since.push_back(key);
   forget_catalogs();
+  if (manager_.is_time_to_erase_notes()) {
+    erase_old_change_notes(transaction_);
+  }
 }
 
 void Session::forget_catalogs() {

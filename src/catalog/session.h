@@ -77,8 +77,8 @@ class Session {
   // Call after every commit or rollback, and after every rollback to a savepoint.
   void end_transaction();
   void rolled_back_to_savepoint();
-  // Call after writing to the catalog's tree.
-  void catalog_written();
+  // For shape_rows.h, before it writes the row with this key.
+  void will_write(std::uint64_t key);
 
   // nextval, currval, lastval and setval. The caller refuses the first and last in a read-only
   // transaction. They throw 42809 if the table is not a sequence.
@@ -102,7 +102,15 @@ class Session {
     std::uint64_t revision;  // Of the newest shape that it was made from.
   };
 
+  // A catalog with this transaction's own DDL, but for the rows that it has written since.
+  struct Own {
+    CatalogPtr catalog;
+    Lsn version{};
+    std::vector<std::uint64_t> written_since;
+  };
+
   void refresh(const txn::View& view);
+  const CatalogPtr& with_own_changes(const txn::View& view, Own& own);
   bool is_newest(const Table& table, const Catalog& newest) const;
   void adopt(const Catalog& catalog, const Table& outdated, const Catalog& newest);
   void forget_catalogs();
@@ -118,6 +126,8 @@ class Session {
   CatalogPtr catalog_;
   Lsn newest_version_{};
   CatalogPtr newest_;
+  Own own_;
+  Own own_newest_;
   absl::flat_hash_map<Oid, Adopted> adopted_;
   absl::flat_hash_map<Oid, SequenceUse> sequences_;
   Oid last_sequence_ = kNoOid;

@@ -247,9 +247,6 @@ struct Table {
   // Set for kSystem and kSequence, whose rows are computed (virtual_table.h).
   VirtualRows virtual_rows = nullptr;
 
-  // A hash of the stored form, by which catalogs share a shape. Two transactions can give one
-  // revision different shapes, if one rolls back.
-  std::uint64_t fingerprint = 0;
   std::uint32_t format = kShapeFormat;  // Of the stored form.
 
   // Null if rows are keyed by a hidden row number.

@@ -10,6 +10,7 @@
 #include "base/bytes.h"
 #include "base/check.h"
 #include "base/error.h"
+#include "catalog/change_notes.h"
 #include "catalog/keys.h"
 #include "catalog/virtual_table.h"
 #include "txn/scan.h"
@@ -158,34 +159,57 @@ std::uint64_t fingerprint_of(std::string_view bytes) {
   return XXH3_64bits(bytes.data(), bytes.size());
 }
 
-void decode(std::string_view bytes, StoredShapes& shapes) {
+template <typename T>
+std::shared_ptr<T> decode_as(ShapeReader& in) {
+  auto shape = std::make_shared<T>();
+  get(in, *shape);
+  return shape;
+}
+
+TablePtr decode_table(ShapeReader& in) {
+  const auto table = decode_as<Table>(in);
+  table->format = static_cast<std::uint32_t>(in.format);
+  if (!in.done()) {
+    for_each_mark(*table, [&](auto& mark) { get(in, mark); });
+  }
+  table->virtual_rows = table->kind == TableKind::kSequence ? sequence_row : nullptr;
+  return table;
+}
+
+Shape decode_shape(std::string_view bytes) {
   ShapeReader in(bytes);
   if (in.format == 0 || in.format > kShapeFormat) {
     throw SqlError(sqlstate::kDataCorrupted,
                    "the catalog has format version {}, and this server reads up to {}", in.format,
                    kShapeFormat);
   }
-  const auto kind = in.varint<ShapeKind>();
-  if (kind == ShapeKind::kSchema) {
-    get(in, shapes.schemas.emplace_back());
-  } else if (kind == ShapeKind::kPublication) {
-    get(in, shapes.publications.emplace_back());
-    shapes.publications.back().first_name = in.done() ? "" : in.sized();
-  } else if (kind == ShapeKind::kEnum) {
-    get(in, shapes.enums.emplace_back());
-  } else if (kind == ShapeKind::kRole) {
-    get(in, shapes.roles.emplace_back());
-  } else if (kind == ShapeKind::kAccess) {
-    get(in, shapes.accesses.emplace_back());
-  } else {
-    Table table{.fingerprint = fingerprint_of(bytes),
-                .format = static_cast<std::uint32_t>(in.format)};
-    get(in, table);
-    if (!in.done()) {
-      for_each_mark(table, [&](auto& mark) { get(in, mark); });
+  switch (in.varint<ShapeKind>()) {
+    case ShapeKind::kSchema:
+      return decode_as<Schema>(in);
+    case ShapeKind::kTable:
+      return decode_table(in);
+    case ShapeKind::kRole:
+      return decode_as<Role>(in);
+    case ShapeKind::kAccess:
+      return decode_as<Access>(in);
+    case ShapeKind::kPublication: {
+      auto publication = decode_as<Publication>(in);
+      publication->first_name = in.done() ? "" : in.sized();
+      return publication;
     }
-    table.virtual_rows = table.kind == TableKind::kSequence ? sequence_row : nullptr;
-    shapes.tables.push_back(std::make_shared<const Table>(std::move(table)));
+    case ShapeKind::kEnum:
+      return decode_as<types::EnumType>(in);
+  }
+  throw SqlError(sqlstate::kDataCorrupted, "the catalog has a row of an unknown kind");
+}
+
+void add_if_changed(std::uint64_t key, std::string_view bytes, const Catalog& known,
+                    std::vector<ShapeRow>& changed) {
+  const ShapeRow* old = known.rows().find(key);
+  if (bytes.empty() && old != nullptr) {
+    changed.push_back({key});
+  } else if (!bytes.empty() && (old == nullptr || old->fingerprint != fingerprint_of(bytes))) {
+    changed.push_back({key, decode_shape(bytes), fingerprint_of(bytes)});
   }
 }
 
@@ -197,7 +221,9 @@ std::string piece_key(std::uint64_t oid, std::uint64_t piece) {
 }
 
 // Replaces whatever is stored under the OID. No bytes leave no row.
-void replace_pieces(txn::Transaction& transaction, std::uint64_t oid, std::string_view bytes) {
+void replace_pieces(Session& session, std::uint64_t oid, std::string_view bytes) {
+  session.will_write(oid);
+  txn::Transaction& transaction = session.transaction();
   const txn::View view = transaction.newest_view();
   std::string stored;
   for (std::uint64_t piece = 0;; ++piece) {
@@ -219,85 +245,96 @@ void replace_pieces(txn::Transaction& transaction, std::uint64_t oid, std::strin
       written = transaction.update(view, txn::kCatalogTree, key, value, kNewest, stored) == kDone;
     }
     CHECK(written, "the shape of {} changed while it was locked", oid);
+    if (piece == 0) {
+      add_change_note(transaction, oid);
+    }
   }
 }
 
 }  // namespace
 
-StoredShapes read_shapes(const txn::View& view, std::span<const TablePtr> known) {
-  StoredShapes shapes;
-  std::uint64_t oid = kNoOid;
+std::vector<ShapeRow> read_changed_rows(const txn::View& view, const Catalog& known) {
+  std::vector<ShapeRow> changed;
+  auto unseen = known.rows().begin();
+  std::uint64_t key = kNoOid;
   std::string bytes;
-  const auto finish_shape = [&] {
-    while (!known.empty() && known.front()->oid < oid) {
-      known = known.subspan(1);
+  const auto turn_to = [&](std::uint64_t next) {
+    add_if_changed(key, bytes, known, changed);
+    for (; unseen != known.rows().end() && unseen.key() < next; ++unseen) {
+      if (unseen.key() != key) {
+        changed.push_back({unseen.key()});
+      }
     }
-    if (!known.empty() && known.front()->fingerprint == fingerprint_of(bytes)) {
-      shapes.tables.push_back(known.front());
-    } else if (!bytes.empty()) {
-      decode(bytes, shapes);
-    }
+    key = next;
     bytes.clear();
   };
-  txn::Scan scan(view, txn::kCatalogTree, {}, txn::Direction::kForward);
+  txn::Scan scan(view, txn::kCatalogTree, {"", piece_key(kChangeNotesKey, 0)},
+                 txn::Direction::kForward);
   for (auto entries = scan.next(kScanBatch); !entries.empty(); entries = scan.next(kScanBatch)) {
     for (const txn::Entry& entry : entries) {
       if (const std::uint64_t next = __builtin_bswap64(load<std::uint64_t>(entry.key.data()));
-          next != oid) {
-        finish_shape();
-        oid = next;
+          next != key) {
+        turn_to(next);
       }
       bytes += entry.value;
     }
   }
-  finish_shape();
+  turn_to(kChangeNotesKey);
+  return changed;
+}
 
-  if (std::ranges::find(shapes.schemas, kPublicSchema, &Schema::oid) == shapes.schemas.end()) {
-    shapes.schemas.push_back({kPublicSchema, "public", "standard public schema"});
+std::vector<ShapeRow> read_changed_rows(const txn::View& view, const Catalog& known,
+                                        std::vector<std::uint64_t> keys) {
+  std::ranges::sort(keys);
+  keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
+  std::vector<ShapeRow> changed;
+  std::string piece;
+  for (const std::uint64_t key : keys) {
+    std::string bytes;
+    for (std::uint64_t i = 0; view.read(txn::kCatalogTree, piece_key(key, i), piece); ++i) {
+      bytes += piece;
+    }
+    add_if_changed(key, bytes, known, changed);
   }
-  std::erase_if(shapes.schemas, [](const Schema& schema) { return schema.name.empty(); });
-  return shapes;
+  return changed;
 }
 
-void write_shape(txn::Transaction& transaction, const Schema& schema) {
-  replace_pieces(transaction, schema.oid, encode(ShapeKind::kSchema, schema));
+void write_shape(Session& session, const Schema& schema) {
+  replace_pieces(session, schema.oid, encode(ShapeKind::kSchema, schema));
 }
 
-void write_shape(txn::Transaction& transaction, const Table& table) {
+void write_shape(Session& session, const Table& table) {
   std::string marks;
   for_each_mark(table, [&](auto mark) { ByteWriter(marks).varint(mark); });
   const bool is_marked = marks.find_first_not_of('\0') != std::string::npos;
-  replace_pieces(transaction, table.oid,
-                 encode(ShapeKind::kTable, table) + (is_marked ? marks : ""));
+  replace_pieces(session, table.oid, encode(ShapeKind::kTable, table) + (is_marked ? marks : ""));
 }
 
-void write_shape(txn::Transaction& transaction, const Role& role) {
-  replace_pieces(transaction, role.oid, encode(ShapeKind::kRole, role));
+void write_shape(Session& session, const Role& role) {
+  replace_pieces(session, role.oid, encode(ShapeKind::kRole, role));
 }
 
-void write_shape(txn::Transaction& transaction, const Publication& publication) {
+void write_shape(Session& session, const Publication& publication) {
   std::string bytes = encode(ShapeKind::kPublication, publication);
   ByteWriter(bytes).sized(publication.first_name);
-  replace_pieces(transaction, publication.oid, bytes);
+  replace_pieces(session, publication.oid, bytes);
 }
 
-void write_shape(txn::Transaction& transaction, const types::EnumType& type) {
-  replace_pieces(transaction, type.oid, encode(ShapeKind::kEnum, type));
+void write_shape(Session& session, const types::EnumType& type) {
+  replace_pieces(session, type.oid, encode(ShapeKind::kEnum, type));
 }
 
-void write_access(txn::Transaction& transaction, const Access& access) {
-  replace_pieces(transaction, access_key(access.object), encode(ShapeKind::kAccess, access));
+void write_access(Session& session, const Access& access) {
+  replace_pieces(session, access_key(access.object), encode(ShapeKind::kAccess, access));
 }
 
-void erase_access(txn::Transaction& transaction, Oid object) {
-  replace_pieces(transaction, access_key(object), {});
-}
+void erase_access(Session& session, Oid object) { replace_pieces(session, access_key(object), {}); }
 
-void erase_shape(txn::Transaction& transaction, Oid oid) {
+void erase_shape(Session& session, Oid oid) {
   if (oid == kPublicSchema) {
-    write_shape(transaction, Schema{kPublicSchema, ""});
+    write_shape(session, Schema{kPublicSchema, ""});
   } else {
-    replace_pieces(transaction, oid, {});
+    replace_pieces(session, oid, {});
   }
 }
 

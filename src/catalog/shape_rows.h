@@ -5,41 +5,35 @@
 //
 // A table's row includes its indexes and constraints. The public schema exists from the start
 // without a row, and dropping it writes a row with no name. An object's Access has a row of its
-// own, under the OID plus 2^32.
+// own, under the OID plus 2^32. Above those lie the notes of change_notes.h.
 #pragma once
 
 #include <span>
 #include <vector>
 
 #include "catalog/catalog.h"
-#include "txn/transaction.h"
 #include "txn/view.h"
 
 namespace baton::catalog {
 
-struct StoredShapes {
-  std::vector<Schema> schemas;
-  std::vector<TablePtr> tables;  // In OID order.
-  std::vector<Publication> publications;
-  std::vector<types::EnumType> enums;  // In OID order.
-  std::vector<Role> roles;
-  std::vector<Access> accesses;
-};
+class Session;
 
-// A table that is the same as one of `known`, which is in OID order, is shared and not decoded.
-StoredShapes read_shapes(const txn::View& view, std::span<const TablePtr> known);
+// The rows in which the view differs from `known`: of all, or of those with these keys.
+std::vector<ShapeRow> read_changed_rows(const txn::View& view, const Catalog& known);
+std::vector<ShapeRow> read_changed_rows(const txn::View& view, const Catalog& known,
+                                        std::vector<std::uint64_t> keys);
 
 // The caller holds the exclusive table lock on the OID, or has just made it.
-void write_shape(txn::Transaction& transaction, const Schema& schema);
-void write_shape(txn::Transaction& transaction, const Table& table);
-void write_shape(txn::Transaction& transaction, const Publication& publication);
-void write_shape(txn::Transaction& transaction, const Role& role);
-void write_shape(txn::Transaction& transaction, const types::EnumType& type);
-void erase_shape(txn::Transaction& transaction, Oid oid);
+void write_shape(Session& session, const Schema& schema);
+void write_shape(Session& session, const Table& table);
+void write_shape(Session& session, const Publication& publication);
+void write_shape(Session& session, const Role& role);
+void write_shape(Session& session, const types::EnumType& type);
+void erase_shape(Session& session, Oid oid);
 
 // Names an object's Access, as a key and as a lock. The caller of the two below holds that lock.
 constexpr std::uint64_t access_key(Oid object) { return std::uint64_t{1} << 32 | object; }
-void write_access(txn::Transaction& transaction, const Access& access);
-void erase_access(txn::Transaction& transaction, Oid object);
+void write_access(Session& session, const Access& access);
+void erase_access(Session& session, Oid object);
 
 }  // namespace baton::catalog

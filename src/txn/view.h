@@ -25,6 +25,7 @@ class [[nodiscard]] View {
  public:
   View(View&&) noexcept = default;
 
+  const Snapshot& snapshot() const { return appended_ ? *appended_ : pin().snapshot(); }
   Lsn position() const { return snapshot().position; }
 
   // The position of the last commit in this view that wrote to kCatalogTree. Views with the same
@@ -67,7 +68,6 @@ class [[nodiscard]] View {
 
   // The pinned snapshot is always a saved one. It also protects `appended_`, which is later.
   const Pin& pin() const { return own_pin_ ? *own_pin_ : *transaction_pin_; }
-  const Snapshot& snapshot() const { return appended_ ? *appended_ : pin().snapshot(); }
   // Whether it sees exactly a snapshot, with no writes of its own, and others may share that.
   bool is_lasting_snapshot() const { return !own_pin_ && !appended_ && *own_id_ == TxnId{}; }
   bool is_own(const tree::Stamp& stamp) const {

@@ -31,8 +31,7 @@ CatalogPtr Client::catalog() {
 void Client::save(Table& table) {
   ++table.revision;
   transaction.lock_table(table.oid, txn::TableLock::kExclusive);
-  write_shape(transaction, table);
-  session.catalog_written();
+  write_shape(session, table);
 }
 
 Entries scan_entries(const txn::View& view, TreeId tree, const txn::KeyRange& range) {

@@ -16,7 +16,11 @@ TEST(Rights, OnlyTheRolesInUseHaveTheirMembershipsWorkedOut) {
     roles.push_back({kGroup + kEach + number, "user"});
     roles.back().member_of = {{kGroup, kBootstrapRole}};
   }
-  const Rights rights(std::move(roles), {}, "baton");
+  Rights::Changes changes;
+  for (Role& role : roles) {
+    changes.add(std::make_shared<const Role>(std::move(role)));
+  }
+  const Rights rights(Rights("baton"), changes);
   const Authority& user = *rights.find(kGroup + 2 * kEach);
   EXPECT_TRUE(user.has_privileges_of(kGroup + kEach));
   EXPECT_FALSE(user.is_member_of(kGroup + kEach + 1));

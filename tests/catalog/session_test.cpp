@@ -1,7 +1,10 @@
 #include <limits>
+#include <random>
 #include <set>
 
+#include "catalog/change_notes.h"
 #include "catalog/fixture.h"
+#include "catalog/shape_rows.h"
 
 namespace baton::catalog {
 namespace {
@@ -41,6 +44,48 @@ TEST_F(Catalogs, VersionsShareUnchangedTablesButNotOnesThatWereRolledBack) {
     EXPECT_EQ(client().catalog()->find_table(steady.oid), before->find_table(steady.oid));
     client().rollback();
   }
+}
+
+// Writers overlap and roll back in part, and a reader misses more changes than there are notes.
+TEST_F(Catalogs, FollowingTheNotesGivesWhatReadingEveryRowDoes) {
+  std::mt19937 random(1);
+  std::vector<std::unique_ptr<Client>> writers(3);
+  std::ranges::generate(writers, [&] { return connect(); });
+  std::vector<Table> tables(30);
+  std::ranges::generate(tables, [&] { return new_table("", {}); });
+  client().commit();
+  const auto names_in = [](const CatalogPtr& catalog) {
+    std::vector<std::string> names;
+    for (const Relation& relation : catalog->relations_in(kPublicSchema)) {
+      names.push_back(relation.name());
+    }
+    return names;
+  };
+  Manager seldom({});
+  for (int step = 0; step < 3000; ++step) {
+    const std::size_t number = random() % tables.size();
+    Client& writer = *writers[number % writers.size()];
+    const txn::Savepoint start = writer.transaction.savepoint();
+    tables[number].name = std::to_string(step);
+    writer.save(tables[number]);
+    if (const unsigned choice = random() % 10; choice == 0) {
+      erase_shape(writer.session, tables[number].oid);
+    } else if (choice == 1) {
+      writer.transaction.rollback_to(start);
+      writer.session.rolled_back_to_savepoint();
+    } else if (choice < 5) {
+      choice == 2 ? writer.rollback() : writer.commit();
+    }
+    Client& reader = random() % 2 == 0 ? writer : client();
+    ASSERT_EQ(names_in(reader.catalog()),
+              names_in(Manager({}).load(reader.transaction.newest_view())));
+    if (step % 1200 == 0 || step % 1200 == 7) {
+      const txn::View view = client().transaction.newest_view();
+      ASSERT_EQ(names_in(seldom.committed(view)), names_in(client().catalog()));
+    }
+  }
+  EXPECT_LT(scan_entries(client().transaction.newest_view(), txn::kCatalogTree).size(),
+            4 * kKeptChangeNotes);
 }
 
 TEST_F(Catalogs, AnOldSnapshotKeepsItsShapeAfterTheCacheHasForgottenIt) {

@@ -39,9 +39,8 @@ std::string Dropper::describe(const Table& table) const {
 }
 
 void Dropper::drop_schema(const catalog::Schema& schema) {
-  const std::vector<Oid> members = edit_.lock_listed([&](const catalog::Catalog& catalog) {
-    return relations_where(catalog, [&](const Table& table) { return table.schema == schema.oid; });
-  });
+  const std::vector<Oid> members = edit_.lock_listed(
+      [&](const catalog::Catalog& catalog) { return tables_in(catalog, schema.oid); });
   const CatalogPtr newest = edit_.catalog();
   for (const Oid member : members) {
     if (const Table& table = newest->table(member); table.sequence.owner_table == catalog::kNoOid) {
@@ -169,9 +168,9 @@ void Dropper::drop_defaults_using(Oid relation, const std::string& subject) {
     return std::ranges::find(column.default_uses, relation) != column.default_uses.end();
   };
   const CatalogPtr newest = edit_.catalog();
-  for (const catalog::TablePtr& each : newest->tables()) {
+  for (const Table& each : newest->dependents_of(relation)) {
     std::optional<Table> table =
-        std::ranges::any_of(each->columns, uses) ? edit_.lock(each->oid) : std::nullopt;
+        std::ranges::any_of(each.columns, uses) ? edit_.lock(each.oid) : std::nullopt;
     if (!table) {
       continue;
     }

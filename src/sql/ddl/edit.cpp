@@ -331,8 +331,7 @@ void Edit::save(Table& table) {
     create_access(*this, table);
   }
   ++table.revision;
-  context_.session.catalog_written();
-  catalog::write_shape(transaction(), table);
+  catalog::write_shape(context_.session, table);
   // The catalog now answers for these names, and a later step may give one up.
   claimed_.erase({table.schema, table.name});
   for (const Index& index : table.indexes) {
@@ -340,14 +339,10 @@ void Edit::save(Table& table) {
   }
 }
 
-void Edit::save(const catalog::Schema& schema) {
-  context_.session.catalog_written();
-  catalog::write_shape(transaction(), schema);
-}
+void Edit::save(const catalog::Schema& schema) { catalog::write_shape(context_.session, schema); }
 
 void Edit::erase(Oid oid) {
-  context_.session.catalog_written();
-  catalog::erase_shape(transaction(), oid);
+  catalog::erase_shape(context_.session, oid);
   retire_access(*this, oid);
 }
 
@@ -422,6 +417,17 @@ std::vector<Oid> relations_where(const catalog::Catalog& catalog,
       found.push_back(table->oid);
     }
   }
+  return found;
+}
+
+std::vector<Oid> tables_in(const catalog::Catalog& catalog, Oid schema) {
+  std::vector<Oid> found;
+  for (const catalog::Relation& relation : catalog.relations_in(schema)) {
+    if (relation.index == nullptr) {
+      found.push_back(relation.oid());
+    }
+  }
+  std::ranges::sort(found);
   return found;
 }
 

@@ -152,6 +152,9 @@ std::string make_name(std::string_view first, std::string_view second, std::stri
 std::vector<Oid> relations_where(const catalog::Catalog& catalog,
                                  absl::FunctionRef<bool(const Table&)> condition);
 
+// The same, with views and sequences.
+std::vector<Oid> tables_in(const catalog::Catalog& catalog, Oid schema);
+
 std::string display_name(const ast::QualifiedName& name);
 
 // Throws 42809 unless the relation is of this kind.

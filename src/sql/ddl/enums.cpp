@@ -24,10 +24,7 @@ SqlError no_such_type(const ast::QualifiedName& name) {
   return {sqlstate::kUndefinedObject, "type \"{}\" does not exist", display_name(name)};
 }
 
-void save(Edit& edit, const EnumType& type) {
-  edit.context().session.catalog_written();
-  catalog::write_shape(edit.transaction(), type);
-}
+void save(Edit& edit, const EnumType& type) { catalog::write_shape(edit.context().session, type); }
 
 // The transaction will go on to use what it saves, together with its snapshot's other shapes.
 void require_in_snapshot(Edit& edit, const EnumType& type) {

@@ -48,12 +48,10 @@ void create_access(Edit& edit, Oid object, Securable kind, Oid schema, Oid owner
 void erase_unreachable_accesses(Edit& edit) {
   const CatalogPtr newest = edit.catalog();
   const TxnId floor = edit.transaction().store().floor();
-  for (const auto& [object, access] : newest->rights().accesses()) {
-    if (access.dropped_by != TxnId{} && access.dropped_by < floor &&
-        edit.transaction().lock_table(catalog::access_key(object), txn::TableLock::kExclusive,
+  for (const Oid object : newest->rights().dropped_before(floor)) {
+    if (edit.transaction().lock_table(catalog::access_key(object), txn::TableLock::kExclusive,
                                       txn::WaitPolicy::kNoWait)) {
-      edit.context().session.catalog_written();
-      catalog::erase_access(edit.transaction(), object);
+      catalog::erase_access(edit.context().session, object);
     }
   }
 }
@@ -125,8 +123,7 @@ Access lock_access(Edit& edit, Oid object) {
 }
 
 void save_access(Edit& edit, const Access& access) {
-  edit.context().session.catalog_written();
-  catalog::write_access(edit.transaction(), access);
+  catalog::write_access(edit.context().session, access);
 }
 
 void create_access(Edit& edit, const Table& table) {
@@ -154,7 +151,7 @@ void retire_access(Edit& edit, Oid object) {
     access.dropped_by = edit.transaction().id();
     save_access(edit, access);
   } else {
-    catalog::erase_access(edit.transaction(), object);
+    catalog::erase_access(edit.context().session, object);
   }
   erase_unreachable_accesses(edit);
 }

@@ -64,8 +64,7 @@ void require_new_name(Edit& edit, const std::string& name) {
 }
 
 void save(Edit& edit, const Publication& publication) {
-  edit.context().session.catalog_written();
-  catalog::write_shape(edit.transaction(), publication);
+  catalog::write_shape(edit.context().session, publication);
 }
 
 bool is_listed(const Table& table, const Publication& publication) {

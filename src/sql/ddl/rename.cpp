@@ -44,9 +44,9 @@ void rename_schema(Edit& edit, const ast::Rename& statement) {
   // Locking the members keeps out a new view that would name them by the old schema.
   std::vector<Oid> views;
   const CatalogPtr newest = edit.catalog();
-  for (const catalog::TablePtr& member : newest->tables()) {
-    if (member->schema == schema->oid && edit.lock(member->oid)) {
-      std::ranges::copy(views_using(*edit.catalog(), member->oid), std::back_inserter(views));
+  for (const Oid member : tables_in(*newest, schema->oid)) {
+    if (edit.lock(member)) {
+      std::ranges::copy(views_using(*edit.catalog(), member), std::back_inserter(views));
     }
   }
   for (const types::EnumType& type : newest->enums()) {
@@ -59,9 +59,8 @@ void rename_schema(Edit& edit, const ast::Rename& statement) {
   update_views(edit, views, {.name = statement.new_name, .schema = schema->oid});
   schema->name = statement.new_name;
   edit.save(*schema);
-  for (const catalog::TablePtr& member : newest->tables()) {
-    if (std::optional<Table> shape =
-            member->schema == schema->oid ? edit.lock(member->oid) : std::nullopt) {
+  for (const Oid member : tables_in(*newest, schema->oid)) {
+    if (std::optional<Table> shape = edit.lock(member)) {
       edit.save(*shape);  // Its new revision fails a view that was bound before the lock.
     }
   }

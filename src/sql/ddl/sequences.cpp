@@ -222,10 +222,9 @@ Oid create_owned_sequence(Edit& edit, const Table& table, ColumnPosition column,
 std::vector<Oid> owned_sequences(const catalog::Catalog& catalog, Oid table,
                                  std::optional<ColumnPosition> column) {
   std::vector<Oid> owned;
-  for (const catalog::TablePtr& each : catalog.tables()) {
-    if (each->kind == TableKind::kSequence && each->sequence.owner_table == table &&
-        (!column || each->sequence.owner_column == *column)) {
-      owned.push_back(each->oid);
+  for (const Table& each : catalog.dependents_of(table)) {
+    if (each.sequence.owner_table == table && (!column || each.sequence.owner_column == *column)) {
+      owned.push_back(each.oid);
     }
   }
   return owned;

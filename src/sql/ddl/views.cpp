@@ -123,11 +123,11 @@ void save_new_column_names(Edit& edit, Table& relation, const catalog::Catalog& 
 std::vector<Oid> views_using(const catalog::Catalog& catalog, Oid relation,
                              std::optional<ColumnPosition> column) {
   std::vector<Oid> views;
-  for (const catalog::TablePtr& table : catalog.tables()) {
-    if (std::ranges::any_of(table->view_uses, [&](const catalog::Dependency& use) {
+  for (const Table& table : catalog.dependents_of(relation)) {
+    if (std::ranges::any_of(table.view_uses, [&](const catalog::Dependency& use) {
           return use.relation == relation && (!column || catalog::contains(use.columns, *column));
         })) {
-      views.push_back(table->oid);
+      views.push_back(table.oid);
     }
   }
   return views;

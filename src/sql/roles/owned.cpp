@@ -17,12 +17,11 @@ using catalog::Table;
 // In OID order.
 std::vector<const Access*> live_accesses(const Catalog& catalog) {
   std::vector<const Access*> accesses;
-  for (const auto& [object, access] : catalog.rights().accesses()) {
+  for (const Access& access : catalog.rights().accesses()) {
     if (access.dropped_by == TxnId{}) {
       accesses.push_back(&access);
     }
   }
-  std::ranges::sort(accesses, {}, &Access::object);
   return accesses;
 }
 

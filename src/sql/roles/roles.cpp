@@ -196,10 +196,7 @@ Role lock_role(Edit& edit, Oid role) {
   return edit.catalog()->rights().acting(role).role();
 }
 
-void save_role(Edit& edit, const Role& role) {
-  edit.context().session.catalog_written();
-  catalog::write_shape(edit.transaction(), role);
-}
+void save_role(Edit& edit, const Role& role) { catalog::write_shape(edit.context().session, role); }
 
 void require_database(const Edit& edit, std::string_view name) {
   if (name != edit.context().facts.database_name()) {

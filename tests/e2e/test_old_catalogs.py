@@ -3,15 +3,12 @@
 import contextlib
 
 import psutil
-import pytest
 
 BUDGET_MB = 64
 SESSIONS = 250
 LIMIT_MB = BUDGET_MB * 1.1 + 64 + SESSIONS * 28 / 1024
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="an idle session keeps the catalog of its last statement")
 def test_sessions_that_went_idle_between_schema_changes(start_cluster):
     node = start_cluster(replicas=0, memory=f"{BUDGET_MB}MB")
     labels = ", ".join(f"'label number {i} of many more'" for i in range(1000))
