@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/parse/missing_aliases.h"
 #include "sql/parse/size_check.h"
 #include "sql/parse/split_limits.h"
 #include "sql/parse/tokens.h"
@@ -74,7 +75,7 @@ std::string body_of(const DoStmt& statement) {
 enum class Origin : bool { kClient, kCatalog };
 
 // A refused statement stays as the last, with only its place.
-Script parse_with_grammar(const std::string& text, Origin origin,
+Script parse_with_grammar(const std::string& text, const AddedNames& aliases, Origin origin,
                           absl::FunctionRef<void(const std::string&)> admit) {
   std::vector<std::pair<std::size_t, std::string>> blocks;  // Each DO's place and body.
   Script script;
@@ -82,6 +83,7 @@ Script parse_with_grammar(const std::string& text, Origin origin,
   bool is_known = true;
   {
     const raw_tree::MemoryScope memory;
+    const AddingNames adding(aliases);
     const PgQueryInternalParsetreeAndError parsed = pg_query_raw_parse(text.c_str());
     free(parsed.stderr_buffer);
     if (parsed.error != nullptr) {
@@ -129,13 +131,17 @@ Script parse_with_grammar(const std::string& text, Origin origin,
   return script;
 }
 
-// Mends the two kinds of valid text that libpg_query refuses. Offsets stay as they are.
+// Mends the three kinds of valid text that libpg_query refuses. Offsets stay as they are.
 Script parse_mending(std::string& text, Origin origin,
                      absl::FunctionRef<void(const std::string&)> admit) {
+  AddedNames aliases;
   for (bool has_joined = false, has_blanked = false;;) {
     try {
-      return parse_with_grammar(text, origin, admit);
+      return parse_with_grammar(text, aliases, origin, admit);
     } catch (const SqlError& error) {
+      if (supply_alias(error, text, aliases)) {
+        continue;
+      }
       if (error.message.starts_with("syntax error") && !std::exchange(has_blanked, true) &&
           blank_comments_in_strings(text)) {
         continue;

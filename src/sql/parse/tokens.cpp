@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <csetjmp>
+#include <utility>
 
 #include "runtime/stoppable.h"
 // Last, for its macros.
@@ -47,6 +48,9 @@ void count_name_parts(int number, core_yyscan_t scanner) {
     scanner_yyerror(kTooManyNameParts, scanner);
   }
 }
+
+thread_local const AddedNames* added_names = nullptr;
+thread_local const AddedNames::value_type* name_due = nullptr;
 
 class Scanner {
  public:
@@ -94,6 +98,15 @@ Token make_token(int number, const core_YYSTYPE& value, char first, int offset) 
 
 }  // namespace
 
+AddingNames::AddingNames(const AddedNames& names) {
+  added_names = names.empty() ? nullptr : &names;
+}
+
+AddingNames::~AddingNames() {
+  added_names = nullptr;
+  name_due = nullptr;
+}
+
 void for_each_token(const std::string& text, absl::FunctionRef<void(const Token&)> visit) {
   Scanner scanner(text);
   core_YYSTYPE value{};
@@ -139,10 +152,19 @@ bool blank_comments_in_strings(std::string& text) {
 // A parse that is told to stop finds that its text ends here. Its result is thrown away.
 [[gnu::used]] int next_token(core_YYSTYPE* value, int* offset, core_yyscan_t scanner) {
   using namespace baton;
+  if (const auto* name = std::exchange(sql::name_due, nullptr)) {
+    *offset = name->first;
+    value->str = const_cast<char*>(name->second.c_str());
+    return sql::kIdentifier;
+  }
   int number = sql::kLineComment;
   while (number == sql::kLineComment || number == sql::kBlockComment) {
     number = runtime::is_told_to_stop() ? sql::kEnd : scan_token(value, offset, scanner);
   }
   sql::count_name_parts(number, scanner);
+  if (number == ')' && sql::added_names != nullptr) {
+    const auto found = sql::added_names->find(*offset);
+    sql::name_due = found != sql::added_names->end() ? &*found : nullptr;
+  }
   return number;
 }

@@ -3,6 +3,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -30,6 +31,18 @@ inline constexpr const char* kTooManyNameParts = "a name has more than 32 parts"
 // Leaves out comments. Stops at the first error, which the parser will find again and report.
 // `visit` may throw, but must not yield or parse.
 void for_each_token(const std::string& text, absl::FunctionRef<void(const Token&)> visit);
+
+// Identifiers that the grammar gets besides the text's own, by the offset of the parenthesis that
+// each follows.
+using AddedNames = std::map<int, std::string>;
+// Applies to this thread's parses while it lasts, which must not be over a yield.
+class AddingNames {
+ public:
+  explicit AddingNames(const AddedNames& names);
+  AddingNames(const AddingNames&) = delete;
+  AddingNames& operator=(const AddingNames&) = delete;
+  ~AddingNames();
+};
 
 std::vector<Token> scan_tokens(const std::string& text);
 
