@@ -16,15 +16,17 @@ constexpr std::size_t kChildBatch = 128;
 constexpr std::size_t kAlwaysSortedBytes = 1 << 20;
 
 // An index whose first parts are the key's columns, in any order.
-const Index* index_over(const Table& table, Columns columns) {
+const Index* index_over(const Table& table, Columns columns, ExpressionCompiler* compiler) {
   const auto found = std::ranges::find_if(table.indexes, [&](const Index& index) {
-    if (!index.readable || is_postponed(table, index) || index.is_partial() ||
-        index.parts.size() < columns.size()) {
+    if (!index.readable || is_postponed(table, index) || index.parts.size() < columns.size()) {
       return false;
     }
-    return std::ranges::all_of(
-        std::span(index.parts).first(columns.size()),
-        [&](const IndexPart& part) { return part.column && contains(columns, *part.column); });
+    return std::ranges::all_of(std::span(index.parts).first(columns.size()),
+                               [&](const IndexPart& part) {
+                                 return part.column && contains(columns, *part.column);
+                               }) &&
+           (!index.is_partial() ||
+            (compiler != nullptr && compiler->holds_rows_with_values(table, index, columns)));
   });
   return found != table.indexes.end() ? &*found : nullptr;
 }
@@ -78,8 +80,9 @@ std::optional<std::size_t> ChildFinder::number_of(const txn::Entry& child,
   return found != numbers_.end() ? std::optional(found->second) : std::nullopt;
 }
 
-void ChildFinder::for_each(const txn::View& view, bool in_order, Visit visit) {
-  if (const Index* index = index_over(child_, foreign_key_.columns)) {
+void ChildFinder::for_each(const txn::View& view, bool in_order, Visit visit,
+                           ExpressionCompiler* compiler) {
+  if (const Index* index = index_over(child_, foreign_key_.columns, compiler)) {
     return search_index(view, *index, visit);
   }
   if (!in_order) {

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "catalog/key_queue.h"
+#include "catalog/row_expression.h"
 #include "catalog/row_reader.h"
 
 namespace baton::catalog {
@@ -35,7 +36,9 @@ class ChildFinder {
   std::optional<std::size_t> number_of(const txn::Entry& child, LargeValueSource source);
 
   // With `in_order`, the children of each key come before those of the next.
-  void for_each(const txn::View& view, bool in_order, Visit visit);
+  // With a compiler, no key may hold a NULL, and a partial index can serve.
+  void for_each(const txn::View& view, bool in_order, Visit visit,
+                ExpressionCompiler* compiler = nullptr);
 
   bool is_same(Key left, Key right) const { return identity(left) == identity(right); }
 

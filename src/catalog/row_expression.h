@@ -30,6 +30,12 @@ class ExpressionCompiler {
                                                            types::Type type) {
     return compile(table, sql, type);
   }
+  // Whether a partial index has every row that has no NULL in these columns. It may miss that it
+  // has.
+  virtual bool holds_rows_with_values(const Table& /*table*/, const Index& /*index*/,
+                                      std::span<const ColumnPosition> /*columns*/) {
+    return false;
+  }
 };
 
 }  // namespace baton::catalog

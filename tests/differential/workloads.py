@@ -9,6 +9,8 @@ from order_of_rows import set_returning, upserts, volatile_calls
 from outcomes import Statement
 from pushed_conditions import limits_over_nothing, tests_over_branches
 from queries import Queries, column_names, table_source
+from rewrites import (correlated_aggregates, implied_predicates, join_orders, keys_and_pages,
+                      window_pages)
 from schemas import Column, Table, random_cell
 from sqltypes import Kind
 
@@ -221,6 +223,11 @@ WORKLOADS = {
     "first_rows": Workload(first_rows, rounds=60, row_counts=(300, 1300)),
     "tests_over_branches": Workload(tests_over_branches, rounds=60),
     "limits_over_nothing": Workload(limits_over_nothing, rounds=40, row_counts=(300, 1300)),
+    "implied_predicates": Workload(implied_predicates, rounds=12, row_counts=(300,)),
+    "keys_and_pages": Workload(keys_and_pages, rounds=10, row_counts=(30, 1300)),
+    "window_pages": Workload(window_pages, rounds=15, row_counts=(30, 1300)),
+    "join_orders": Workload(join_orders, rounds=40, row_counts=(5, 30, 30, 1300)),
+    "correlated_aggregates": Workload(correlated_aggregates, rounds=6, row_counts=(300, 700)),
     "views": Workload(views, rounds=40),
     "changes": Workload(changes, rounds=60),
     "merges": Workload(merges, rounds=30, row_counts=(5, 12, 30, 300)),

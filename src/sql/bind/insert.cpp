@@ -142,17 +142,6 @@ class RowBinder {
   std::vector<bound::Assignment> given_;
 };
 
-ExprList conjuncts(const ExprPtr& condition) {
-  if (!condition || !condition->as<bound::And>()) {
-    return condition ? ExprList{condition} : ExprList{};
-  }
-  ExprList parts;
-  for (const ExprPtr& arg : condition->args) {
-    std::ranges::copy(conjuncts(arg), std::back_inserter(parts));
-  }
-  return parts;
-}
-
 bool includes(const ExprList& list, const ExprList& wanted) {
   return std::ranges::all_of(wanted, [&](const ExprPtr& a) {
     return std::ranges::any_of(list, [&](const ExprPtr& b) { return equal(a, b); });
@@ -170,8 +159,6 @@ class ArbiterFinder {
           key.expr ? key.expr : ast::make_expr(ast::ColumnRef{{key.column}}, clause.offset);
       keys_.push_back(bind_expr(scope, *expr));
     }
-    known_ = conjuncts(bind_condition(scope, clause.index_predicate,
-                                      {.name = "index predicates", .subqueries = false}, "WHERE"));
   }
 
   bool matches(const catalog::Index& index) const {
@@ -180,8 +167,7 @@ class ArbiterFinder {
       parts.push_back(part.column ? scope_.binder.reference(row_[*part.column])
                                   : bind_stored(part.expression_sql));
     }
-    return includes(parts, keys_) && includes(keys_, parts) &&
-           (!index.is_partial() || includes(known_, conjuncts(bind_stored(index.predicate_sql))));
+    return includes(parts, keys_) && includes(keys_, parts);
   }
 
  private:
@@ -194,7 +180,6 @@ class ArbiterFinder {
   Scope& scope_;
   std::span<const ColumnId> row_;
   ExprList keys_;
-  ExprList known_;
 };
 
 std::vector<const catalog::Index*> find_arbiters(Scope& scope, const ast::OnConflict& clause,
@@ -219,11 +204,6 @@ std::vector<const catalog::Index*> find_arbiters(Scope& scope, const ast::OnConf
     throw SqlError(sqlstate::kUndefinedObject, "constraint \"{}\" for table \"{}\" does not exist",
                    clause.constraint, table.name);
   }
-  if (arbiters.empty() && !clause.keys.empty()) {
-    throw SqlError(
-        sqlstate::kInvalidColumnReference,
-        "there is no unique or exclusion constraint matching the ON CONFLICT specification");
-  }
   return arbiters;
 }
 
@@ -240,6 +220,11 @@ bound::OnConflict bind_on_conflict(Scope& scope, const ast::Insert& insert,
   bound::OnConflict result{.existing = new_table_columns(scope.binder, table)};
   Scope rows(scope.binder, &scope);
   rows.add_table(table, insert.alias, result.existing);
+  if (!clause.keys.empty()) {
+    const ExprPtr known = bind_condition(
+        rows, clause.index_predicate, {.name = "index predicates", .subqueries = false}, "WHERE");
+    result.index_condition = known ? known : bool_constant(true);
+  }
   result.arbiters = find_arbiters(rows, clause, table, result.existing);
   if (!clause.assignments.empty()) {
     rows.add_table(table, "excluded", modify.result);

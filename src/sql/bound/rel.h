@@ -263,6 +263,9 @@ struct OnConflict {
   std::vector<Assignment> assignments;          // None for DO NOTHING.
   std::vector<ColumnId> existing;               // New, one for each column position.
   ExprPtr condition;
+  // Set if the arbiters were found by their keys: the WHERE that follows those, or else true. The
+  // planner drops each partial index whose predicate it does not imply.
+  ExprPtr index_condition;
 };
 
 enum class ModifyKind : std::uint8_t { kInsert, kUpdate, kDelete, kMerge };

@@ -1,5 +1,6 @@
 #include "sql/bound/walk.h"
 
+#include <functional>
 #include <utility>
 
 namespace baton::sql::bound {
@@ -26,6 +27,66 @@ void visit_inputs(Node& node, const Visit& visit) {
           visit(op.step.rel);
         } else if constexpr (requires { op.input; }) {
           visit(op.input);
+        }
+      },
+      node);
+}
+
+template <typename Node, typename Visit>
+void visit_expressions(Node& node, const Visit& visit) {
+  const auto one = [&](auto& expr, bool is_condition = false) {
+    if (expr) {
+      visit(expr, is_condition);
+    }
+  };
+  const auto each = [&](auto& list, auto member) {
+    for (auto& item : list) {
+      one(std::invoke(member, item));
+    }
+  };
+  std::visit(
+      [&]<typename Op>(Op& op) {
+        using Kind = std::remove_const_t<Op>;
+        if constexpr (std::is_same_v<Kind, Values>) {
+          for (auto& row : op.rows) {
+            each(row, std::identity());
+          }
+        } else if constexpr (std::is_same_v<Kind, ExpandSets>) {
+          each(op.calls, &SetCall::call);
+        } else if constexpr (std::is_same_v<Kind, Filter> || std::is_same_v<Kind, Join>) {
+          one(op.condition, true);
+        } else if constexpr (std::is_same_v<Kind, Compute>) {
+          each(op.columns, &NamedExpr::expr);
+        } else if constexpr (std::is_same_v<Kind, Aggregate>) {
+          each(op.keys, &NamedExpr::expr);
+          for (auto& call : op.calls) {
+            each(call.args, std::identity());
+            each(call.order, &OrderedExpr::expr);
+            one(call.filter, true);
+          }
+        } else if constexpr (std::is_same_v<Kind, Window>) {
+          for (auto& call : op.calls) {
+            each(call.args, std::identity());
+            one(call.filter, true);
+            for (auto* edge : {&call.frame.start, &call.frame.end}) {
+              one(edge->offset);
+              one(edge->range_key);
+            }
+          }
+        } else if constexpr (std::is_same_v<Kind, Limit>) {
+          one(op.count);
+          one(op.offset);
+        } else if constexpr (std::is_same_v<Kind, Modify>) {
+          each(op.assignments, &Assignment::value);
+          for (auto& action : op.actions) {
+            one(action.condition, true);
+            each(action.assignments, &Assignment::value);
+          }
+          if (op.on_conflict) {
+            each(op.on_conflict->assignments, &Assignment::value);
+            one(op.on_conflict->condition, true);
+            one(op.on_conflict->index_condition, true);
+          }
         }
       },
       node);
@@ -182,6 +243,29 @@ RelPtr map_inputs(const RelPtr& rel, absl::FunctionRef<RelPtr(const RelPtr&)> ch
   RelNode node = rel->node;
   std::size_t next = 0;
   visit_inputs(node, [&](RelPtr& input) { input = std::move(inputs[next++]); });
+  return make_rel(std::move(node));
+}
+
+RelPtr map_expressions(const RelPtr& rel, absl::FunctionRef<ExprPtr(const ExprPtr&, bool)> change) {
+  std::vector<std::pair<std::size_t, ExprPtr>> changes;
+  std::size_t place = 0;
+  visit_expressions(rel->node, [&](const ExprPtr& expr, bool is_condition) {
+    if (ExprPtr result = change(expr, is_condition); result != expr) {
+      changes.emplace_back(place, std::move(result));
+    }
+    ++place;
+  });
+  if (changes.empty()) {
+    return rel;
+  }
+  RelNode node = rel->node;
+  auto next = changes.begin();
+  place = 0;
+  visit_expressions(node, [&](ExprPtr& expr, bool /*is_condition*/) {
+    if (next != changes.end() && next->first == place++) {
+      expr = std::move((next++)->second);
+    }
+  });
   return make_rel(std::move(node));
 }
 

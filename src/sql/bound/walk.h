@@ -21,6 +21,11 @@ void for_each_input(const Rel& rel, absl::FunctionRef<void(const RelPtr&)> visit
 // The operator over other inputs. It is copied only if one of them changes.
 RelPtr map_inputs(const RelPtr& rel, absl::FunctionRef<RelPtr(const RelPtr&)> change);
 
+// The operator with other expressions of its own. It is copied only if one of them changes.
+// `change` is told whether the expression is a condition, for which NULL and false are alike.
+RelPtr map_expressions(const RelPtr& rel,
+                       absl::FunctionRef<ExprPtr(const ExprPtr&, bool is_condition)> change);
+
 // A summary of a whole tree, subqueries included.
 struct Usage {
   void add(const Expr& expr);

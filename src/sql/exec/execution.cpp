@@ -9,10 +9,28 @@ namespace baton::sql::exec {
 Execution::Execution(plan::PlanPtr plan) : plan_(std::move(plan)) {}
 Execution::~Execution() = default;
 
+bool Execution::should_plan_for_values() const {
+  constexpr int kMostNeedlessPlans = 3;
+  return plan_->use_of_values == plan::UseOfValues::kRequired ||
+         (plan_->use_of_values == plan::UseOfValues::kMayHelp &&
+          needless_plans_ < kMostNeedlessPlans);
+}
+
 void Execution::start(const Context& context) {
   finish();
   rows_changed_ = 0;
-  if (run_ && !Run::may_split(*plan_, context)) {
+  if (plan_->use_of_values != plan::UseOfValues::kNone) {
+    began_ = Clock::now();
+  }
+  if (should_plan_for_values()) {
+    run_.reset();
+    plan::PlanPtr special = plan::plan_for_values(plan_, context.parameters, context.view);
+    const Duration spent = Clock::now() - began_;
+    planning_time_ = planning_time_ == Duration() ? spent : std::min(planning_time_, spent);
+    needless_plans_ = plan::is_like_generic(*special) ? needless_plans_ + 1 : 0;
+    run_ = std::make_unique<Run>(*special, context);
+    special_ = std::move(special);
+  } else if (run_ && !Run::may_split(*plan_, context)) {
     run_->restart(context);
   } else {
     run_ = std::make_unique<Run>(*plan_, context);
@@ -29,9 +47,16 @@ std::uint64_t Execution::rows_changed() const {
 void Execution::finish() noexcept {
   if (std::exchange(is_running_, false)) {
     rows_changed_ = run_->rows_changed();
-    if (!run_->rest()) {
+    if (special_ || !run_->rest()) {
       run_.reset();
     }
+    // Other values may have come, and beside a run this long a plan costs little.
+    constexpr int kSlowRunInPlans = 20;
+    if (!special_ && needless_plans_ > 0 &&
+        Clock::now() - began_ > kSlowRunInPlans * planning_time_) {
+      --needless_plans_;
+    }
+    special_.reset();
   }
 }
 

@@ -15,6 +15,7 @@
 #include <string>
 #include <vector>
 
+#include "base/clock.h"
 #include "catalog/session.h"
 #include "catalog/virtual_table.h"
 #include "sql/exec/batch.h"
@@ -75,8 +76,14 @@ class Execution {
   void finish() noexcept;
 
  private:
+  bool should_plan_for_values() const;
+
   plan::PlanPtr plan_;
+  plan::PlanPtr special_;  // For this run's values.
   std::unique_ptr<Run> run_;
+  int needless_plans_ = 0;  // How many special plans in a row were like the generic one.
+  Duration planning_time_{};
+  Deadline began_;
   bool is_running_ = false;
   std::uint64_t rows_changed_ = 0;
 };

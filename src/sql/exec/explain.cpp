@@ -76,6 +76,11 @@ class Outliner {
       const std::string name = describer_.subquery_name(subquery);
       parent.children.push_back(show(parallel_.root_of(plan_.subqueries.at(query)),
                                      name.starts_with("InitPlan") ? "InitPlan" : "SubPlan", name));
+      if (const auto& grouped = plan_.subqueries.at(query).grouped) {
+        parent.children.push_back(
+            show(parallel_.root_of(plan_.subqueries.at(grouped->query)), "InitPlan",
+                 fmt::format("{} after {:.0f} runs", name, std::ceil(grouped->after_runs))));
+      }
     }
   }
 
@@ -185,8 +190,11 @@ Json to_json(const Shown& step, const ExplainOptions& options) {
 
 }  // namespace
 
-std::vector<std::string> explain(const plan::PlanPtr& plan, const Context& context,
+std::vector<std::string> explain(const plan::PlanPtr& generic, const Context& context,
                                  const ExplainOptions& options) {
+  const plan::PlanPtr plan = generic->use_of_values == plan::UseOfValues::kNone
+                                 ? generic
+                                 : plan::plan_for_values(generic, context.parameters, context.view);
   Activity activity;
   const Deadline began = Clock::now();
   plan::ParallelPlan parallel;

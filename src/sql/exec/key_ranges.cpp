@@ -14,6 +14,8 @@ KeyRanges::KeyRanges(const plan::TableScan& scan, State& state)
       scan_(scan),
       low_source_(make_evaluator(scan.low.value, {state})),
       high_source_(make_evaluator(scan.high.value, {state})),
+      further_low_(make_evaluators(scan.low.further, {state})),
+      further_high_(make_evaluators(scan.high.further, {state})),
       prefix_(scan.prefix.size()) {
   for (const plan::KeyMatch& match : scan.prefix) {
     parts_.push_back({match.kind, make_evaluators(match.values, {state})});
@@ -112,9 +114,46 @@ bool KeyRanges::advance() {
   return !exhausted_;
 }
 
+void KeyRanges::narrow(const std::optional<catalog::Bound>& edge,
+                       std::span<const EvaluatorPtr> further, bool is_at_start) {
+  if (further.empty() || !edge) {
+    return;
+  }
+  std::vector<Value> equal = prefix_;
+  equal.push_back(edge->value);
+  Arena scratch;
+  for (const EvaluatorPtr& source : further) {
+    const catalog::Bound next{source->scalar(scratch)};
+    if (next.value.is_null()) {
+      return;
+    }
+    const txn::KeyRange on_edge = builder_.build(*scan_.index, equal, next, next);
+    if (on_edge.upper == on_edge.lower) {  // The builder's way to say that it is empty.
+      return;
+    }
+    if (is_at_start) {
+      lower_ = std::max<std::string_view>(lower_, on_edge.lower);
+    } else if (on_edge.upper && (!upper_ || *on_edge.upper < *upper_)) {
+      upper_ = *on_edge.upper;
+    }
+    equal.push_back(next.value);
+  }
+}
+
 txn::KeyRange KeyRanges::range() {
-  return prefix_.empty() && !low_ && !high_ ? txn::KeyRange()
-                                            : builder_.build(*scan_.index, prefix_, low_, high_);
+  if (prefix_.empty() && !low_ && !high_) {
+    return {};
+  }
+  const txn::KeyRange range = builder_.build(*scan_.index, prefix_, low_, high_);
+  if (further_low_.empty() && further_high_.empty()) {
+    return range;
+  }
+  lower_ = range.lower;
+  upper_ = range.upper;
+  const bool descending = scan_.index->parts[prefix_.size()].descending;
+  narrow(low_, further_low_, !descending);
+  narrow(high_, further_high_, descending);
+  return upper_ && *upper_ <= lower_ ? txn::KeyRange{"", ""} : txn::KeyRange{lower_, upper_};
 }
 
 std::size_t KeyRanges::release() {

@@ -39,12 +39,18 @@ class KeyRanges {
   std::optional<catalog::Bound> evaluate(const EvaluatorPtr& edge, bool inclusive);
 
   bool find_first_part(bool from_start);
+  void narrow(const std::optional<catalog::Bound>& edge, std::span<const EvaluatorPtr> further,
+              bool is_at_start);
 
   const State& state_;
   const plan::TableScan& scan_;
   std::vector<Part> parts_;
   EvaluatorPtr low_source_;
   EvaluatorPtr high_source_;
+  std::vector<EvaluatorPtr> further_low_;
+  std::vector<EvaluatorPtr> further_high_;
+  std::string lower_;  // These two are the range, if there are such further bounds.
+  std::optional<std::string> upper_;
   Arena arena_;
   std::vector<Value> prefix_;
   std::optional<catalog::Bound> low_;

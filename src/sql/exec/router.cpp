@@ -37,9 +37,10 @@ std::vector<std::string> sample_boundaries(const plan::Node& exchange, const Sta
 }
 
 Router::Router(const plan::Node& exchange, const State& state,
-               const std::vector<std::string>& boundaries)
+               const std::vector<std::string>& boundaries, std::size_t rows_to_deal)
     : step_(*exchange.as<plan::Exchange>()),
       boundaries_(boundaries),
+      rows_to_deal_(rows_to_deal),
       keys_(exchange.columns, step_.keys),
       hasher_(state.types_of(step_.keys)),
       order_(state, exchange.columns, step_.order) {}
@@ -50,6 +51,9 @@ const ExchangedRows::Part* Router::route(std::size_t piece, const Batch& batch) 
     const std::uint64_t* hashes = hasher_.hash(keys_.all(batch));
     std::transform(hashes, hashes + batch.rows, parts,
                    [](std::uint64_t hash) { return hash >> (64 - ExchangedRows::kPartBits); });
+  } else if (step_.kind == Kind::kDeal) {
+    std::generate_n(parts, batch.rows,
+                    [&] { return dealt_++ * ExchangedRows::kParts / rows_to_deal_; });
   } else if (step_.kind == Kind::kRange) {
     for (std::size_t row = 0; row < batch.rows; ++row) {
       key_.clear();

@@ -17,9 +17,9 @@ std::vector<std::string> sample_boundaries(const plan::Node& exchange, const Sta
 
 class Router {
  public:
-  // The boundaries must outlive it.
-  Router(const plan::Node& exchange, const State& state,
-         const std::vector<std::string>& boundaries);
+  // The boundaries must outlive it. A kDeal is one piece, whose rows are counted beforehand.
+  Router(const plan::Node& exchange, const State& state, const std::vector<std::string>& boundaries,
+         std::size_t rows_to_deal);
 
   // They last until the next call.
   const ExchangedRows::Part* route(std::size_t piece, const Batch& batch);
@@ -27,10 +27,12 @@ class Router {
  private:
   const plan::Exchange& step_;
   const std::vector<std::string>& boundaries_;
+  const std::size_t rows_to_deal_;
   Picker keys_;
   KeyHasher hasher_;
   SortKeys order_;
   PackBuffer key_;
+  std::size_t dealt_ = 0;
   Buffer<ExchangedRows::Part> parts_;
 };
 

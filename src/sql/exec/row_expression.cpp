@@ -5,6 +5,7 @@
 #include "sql/bind/definition.h"
 #include "sql/bound/walk.h"
 #include "sql/exec/evaluator.h"
+#include "sql/plan/implications.h"
 
 namespace baton::sql::exec {
 namespace {
@@ -59,6 +60,18 @@ std::unique_ptr<catalog::RowExpression> ShapeCompiler::compile_for_index(
     const catalog::Table& table, std::string_view sql, types::Type type) {
   return std::make_unique<CompiledExpression>(bind_stored_expression(sql, table, type, catalog_),
                                               context_, true);
+}
+
+bool ShapeCompiler::holds_rows_with_values(const catalog::Table& table, const catalog::Index& index,
+                                           std::span<const catalog::ColumnPosition> columns) {
+  plan::Conditions known;
+  for (const catalog::ColumnPosition position : columns) {
+    known.push_back(plan::is_not_null(
+        make_expr(bound::ColumnRef{ColumnId{position}}, table.columns[position].type)));
+  }
+  return plan::implies(
+      known,
+      bind_stored_expression(index.predicate_sql, table, types::TypeId::kBool, catalog_).expr);
 }
 
 }  // namespace baton::sql::exec

@@ -28,6 +28,8 @@ class ShapeCompiler final : public catalog::ExpressionCompiler {
   std::unique_ptr<catalog::RowExpression> compile_for_index(const catalog::Table& table,
                                                             std::string_view sql,
                                                             types::Type type) override;
+  bool holds_rows_with_values(const catalog::Table& table, const catalog::Index& index,
+                              std::span<const catalog::ColumnPosition> columns) override;
 
  private:
   const catalog::Catalog& catalog_;

@@ -48,7 +48,9 @@ class Stage::Lane {
       : owner_(stage.team_.owner),
         own_state_(stage.sources_.empty() ? nullptr : make_lane_state(stage.team_, activity_)),
         root_(make_operator(stage.node_.input(), own_state_ ? *own_state_ : owner_)),
-        router_(stage.node_, owner_, stage.boundaries_),
+        router_(
+            stage.node_, owner_, stage.boundaries_,
+            stage.step_.kind == Exchange::Kind::kDeal ? stage.inputs_.front()->rows_.rows() : 0),
         writer_(stage.rows_) {}
   Lane(const Lane&) = delete;
   Lane& operator=(const Lane&) = delete;
@@ -170,10 +172,12 @@ void Stage::cut_scan(const plan::TableScan& scan, std::size_t pieces) {
 // Small parts keep each piece's hash table or sort in the cache, so the real count of rows decides.
 void Stage::cut_parts(PieceSource source, std::size_t pieces) {
   std::size_t rows = 0;
+  bool is_dealt = false;  // Then each row brings much work.
   for (const auto& input : inputs_) {
     rows += input->step_.source == source ? input->rows_.rows() : 0;
+    is_dealt |= input->step_.source == source && input->step_.kind == Exchange::Kind::kDeal;
   }
-  if (pieces > 1 && !team_.owner.context->parallelism.forced) {
+  if (pieces > 1 && !is_dealt && !team_.owner.context->parallelism.forced) {
     pieces = std::bit_floor(1 + rows / kLeastRowsForPiece);
   }
   pieces = std::min(pieces, ExchangedRows::kParts);

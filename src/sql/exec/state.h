@@ -21,6 +21,7 @@
 
 namespace baton::sql::exec {
 
+class GroupedAnswers;
 class StoredRows;
 class SubqueryRun;
 
@@ -72,6 +73,7 @@ struct State {
   absl::node_hash_map<ColumnId, Value> outer;
   absl::flat_hash_map<bound::CteId, StoredRows*> ctes;
   absl::flat_hash_map<const bound::Rel*, std::shared_ptr<SubqueryRun>> subqueries;
+  absl::flat_hash_map<const bound::Rel*, std::shared_ptr<GroupedAnswers>> grouped_answers;
   std::vector<catalog::TableWriter*> writers;
 
   plan::ParallelPlan parallel;  // Empty in a lane, and for a run on one core.

@@ -24,6 +24,7 @@ class StoredRows {
   void reset() {
     store_.clear();
     source_is_open_ = false;
+    failure_.reset();
   }
 
   void fill() {
@@ -46,18 +47,27 @@ class StoredRows {
     if (source_ == nullptr) {
       return false;
     }
-    if (!std::exchange(source_is_open_, true)) {
-      source_->open();
+    if (failure_) {
+      throw SqlError(*failure_);
     }
-    const Batch batch = columns_->all(source_->next(wanted));
-    store_.append(batch);
-    return batch.rows != 0;
+    try {
+      if (!std::exchange(source_is_open_, true)) {
+        source_->open();
+      }
+      const Batch batch = columns_->all(source_->next(wanted));
+      store_.append(batch);
+      return batch.rows != 0;
+    } catch (const SqlError& error) {
+      failure_ = std::make_unique<SqlError>(error);
+      throw;
+    }
   }
 
   RowStore store_;
   Operator* source_ = nullptr;
   std::optional<Picker> columns_;
   bool source_is_open_ = false;
+  std::unique_ptr<SqlError> failure_;  // One reader may survive it, and the next must meet it too.
 };
 
 namespace {

@@ -1,10 +1,11 @@
-// Subqueries inside expressions. One runs again only when its outer references have changed, so one
-// with none runs once for each statement.
+// Subqueries inside expressions. One runs again only for outer values that it has not kept a result
+// for, so one with no outer reference runs once for each statement.
 #include <numeric>
 #include <optional>
 #include <utility>
 
 #include "base/error.h"
+#include "sql/exec/grouped_answers.h"
 #include "sql/exec/operator.h"
 #include "sql/exec/row_set.h"
 #include "sql/exec/spilled_set.h"
@@ -36,6 +37,42 @@ class KeyColumns {
   std::vector<const Value*> columns_;
 };
 
+// The results of a correlated subquery's earlier runs, by the bytes of their outer values.
+class EarlierResults {
+ public:
+  explicit EarlierResults(Workspace& workspace) : memory_(workspace) {}
+
+  // Whether enough values come again to pay for looking.
+  bool pays() const { return misses_ < kTrialMisses + 16 * hits_; }
+
+  const Value* find(const std::string& key) {
+    const auto found = results_.find(key);
+    ++(found != results_.end() ? hits_ : misses_);
+    return found != results_.end() ? &found->second : nullptr;
+  }
+
+  void add(const std::string& key, Value result) {
+    const std::size_t bytes =
+        bytes_ + kEntryBytes + key.size() + (result.has_bytes() ? result.as_bytes().size() : 0);
+    if (bytes <= kMostBytes && memory_.allows(bytes)) {
+      bytes_ = bytes;
+      results_.emplace(key, result.copy_to(arena_));
+    }
+  }
+
+ private:
+  static constexpr std::size_t kTrialMisses = 20'000;
+  static constexpr std::size_t kEntryBytes = 128;
+  static constexpr std::size_t kMostBytes = 8 << 20;
+
+  Reservation memory_;
+  std::size_t bytes_ = 0;
+  std::size_t hits_ = 0;
+  std::size_t misses_ = 0;
+  Arena arena_;
+  absl::flat_hash_map<std::string, Value> results_;
+};
+
 }  // namespace
 
 // Shared by every evaluator of one subquery, so that a re-check sees the result that the scan saw.
@@ -58,16 +95,38 @@ class SubqueryRun {
 
   // Not for one that has a test. The bytes last until it runs again.
   Value result() {
-    if (!is_current()) {
-      forget();
-      root_->open();
-      result_ = subquery_.kind == SubqueryKind::kExists   ? Value::of_bool(root_->next(1).rows != 0)
-                : subquery_.kind == SubqueryKind::kScalar ? only_value()
-                                                          : all_values();
-      remember();
+    if (is_current()) {
+      return result_;
+    }
+    constexpr std::size_t kRunsWithoutKeeping = 16;  // So that a short statement allocates nothing.
+    if (runs_ == kRunsWithoutKeeping && !earlier_ && plan_.repeatable &&
+        !state_.plan->has_calls_in_order) {
+      earlier_.emplace(state_.workspace());
+    }
+    const bool keeps = earlier_ && earlier_->pays();
+    if (keeps) {
+      key_.clear();
+      for (const Reference& reference : references_) {
+        types::pack_value(*reference.current, key_);
+      }
+      if (const Value* known = earlier_->find(key_)) {
+        return *known;
+      }
+    }
+    forget();
+    ++runs_;
+    root_->open();
+    result_ = subquery_.kind == SubqueryKind::kExists   ? Value::of_bool(root_->next(1).rows != 0)
+              : subquery_.kind == SubqueryKind::kScalar ? only_value()
+                                                        : all_values();
+    remember();
+    if (keeps) {
+      earlier_->add(key_, result_);
     }
     return result_;
   }
+
+  std::size_t runs() const { return runs_; }
 
   // For a hashed ANY. As SpilledSet::test.
   void look_up(const Batch& operands, Value* out, bool two_valued,
@@ -89,6 +148,9 @@ class SubqueryRun {
 
   bool rest() {
     forget();
+    runs_ = 0;
+    earlier_.reset();
+    key_ = std::string();
     return root_->rest();
   }
 
@@ -195,6 +257,9 @@ class SubqueryRun {
   std::uint64_t computed_in_run_ = 0;
   Arena arena_;
   Value result_;
+  std::size_t runs_ = 0;
+  std::optional<EarlierResults> earlier_;
+  std::string key_;
   std::optional<RowSet> set_;
   std::optional<SpilledSet> spilled_;  // In its place.
 };
@@ -224,6 +289,68 @@ class SubqueryValue final : public Evaluator {
   SubqueryRun& run_;
   OuterRow outer_;
   bool runs_once_;
+};
+
+// Runs for each row until the grouped answers are worth getting. Lanes share those.
+class GroupedValue final : public Evaluator {
+ public:
+  GroupedValue(const Expr& expr, const plan::SubqueryPlan& plan, SubqueryRun& run,
+               const Scope& scope)
+      : Evaluator(expr.type),
+        state_(scope.state),
+        run_(run),
+        single_(expr, plan, run, scope),
+        operands_(plan.grouped->operands, scope) {
+    State& owner = state_.team != nullptr ? state_.team->owner : state_;
+    std::shared_ptr<GroupedAnswers>& answers = owner.grouped_answers[plan.grouped->query];
+    if (!answers) {
+      answers = std::make_shared<GroupedAnswers>(*plan.grouped, expr.as<bound::Subquery>()->result,
+                                                 owner);
+    }
+    answers_ = answers.get();
+  }
+
+  Argument evaluate(const Rows& rows, Arena& arena) override {
+    const Value** found = found_.reserve(rows.count);
+    if (!look_up(operands_.evaluate(rows, arena), found)) {
+      const std::size_t before = run_.runs();
+      const Argument values = single_.evaluate(rows, arena);
+      uncounted_runs_ = run_.runs() - before;
+      return values;
+    }
+    Value* out = results(rows.count);
+    for (std::size_t i = 0; i < rows.count; ++i) {
+      if (found[i] == nullptr && !over_no_rows_) {
+        const RowIndex row = rows[i];
+        over_no_rows_ = single_.evaluate({rows.columns, {&row, 1}}, arena)[0].copy_to(bytes_);
+      }
+      out[i] = found[i] != nullptr ? *found[i] : *over_no_rows_;
+    }
+    return as_column();
+  }
+
+ private:
+  bool look_up(const Batch& operands, const Value** found) {
+    std::optional<OwnerAccess> access;
+    if (state_.team != nullptr) {
+      access.emplace(*state_.team, state_.stack);
+    }
+    const bool is_ready = answers_->is_ready(std::exchange(uncounted_runs_, 0), operands.rows);
+    if (is_ready) {
+      answers_->look_up(operands, found);
+    }
+    return is_ready;
+  }
+
+  State& state_;
+  SubqueryRun& run_;
+  SubqueryValue single_;
+  KeyColumns operands_;
+  GroupedAnswers* answers_;
+  std::size_t uncounted_runs_ = 0;
+  Buffer<const Value*> found_;
+  std::optional<Value> over_no_rows_;  // Set only in a run after which this is not kept.
+  Arena bytes_;
 };
 
 // What this use of the subquery looks up in its set. None if the set cannot answer its test.
@@ -316,6 +443,8 @@ EvaluatorPtr make_subquery(const Expr& expr, const Scope& scope) {
   EvaluatorPtr evaluator;
   if (plan.test_for(expr)) {
     evaluator = std::make_unique<AnyRow>(expr, plan, run, scope);
+  } else if (plan.grouped && !state.plan->has_calls_in_order) {
+    evaluator = std::make_unique<GroupedValue>(expr, plan, run, scope);
   } else {
     evaluator = std::make_unique<SubqueryValue>(expr, plan, run, scope);
   }
@@ -325,6 +454,8 @@ EvaluatorPtr make_subquery(const Expr& expr, const Scope& scope) {
 
 bool rest_subqueries(State& state) {
   return std::ranges::all_of(state.subqueries,
+                             [](const auto& entry) { return entry.second->rest(); }) &&
+         std::ranges::all_of(state.grouped_answers,
                              [](const auto& entry) { return entry.second->rest(); });
 }
 

@@ -110,6 +110,11 @@ std::optional<std::vector<ExprPtr>> parts_to_try_first(const ExprPtr& condition,
                                                              : std::nullopt;
 }
 
+bool cannot_fail(const Expr& expr) {
+  return !may_fail(expr) &&
+         std::ranges::all_of(expr.args, [](const ExprPtr& arg) { return cannot_fail(*arg); });
+}
+
 Conditions in_order_of_testing(Conditions conditions) {
   if (conditions.size() <= 1) {
     return conditions;

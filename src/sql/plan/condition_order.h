@@ -15,6 +15,9 @@ namespace baton::sql::plan {
 std::optional<std::vector<ExprPtr>> parts_to_try_first(const ExprPtr& condition,
                                                        const ColumnSet& columns);
 
+// Whether it may be evaluated where the statement as written would not evaluate it.
+bool cannot_fail(const Expr& expr);
+
 Conditions in_order_of_testing(Conditions conditions);
 
 // Their AND, in that order. Null for none.

@@ -221,6 +221,9 @@ bool rejects_nulls(const Expr& condition, const ColumnSet& columns) {
   if (condition.as<bound::Or>() != nullptr) {
     return std::ranges::all_of(condition.args, rejects);
   }
+  if (const auto* compare = condition.as<bound::ArrayCompare>()) {
+    return !compare->all && compare->op->strict && is_null_with(*condition.args[0], columns);
+  }
   if (condition.as<bound::Not>() != nullptr && condition.args[0]->as<bound::IsNull>() != nullptr) {
     return is_null_with(*condition.args[0]->args[0], columns);
   }

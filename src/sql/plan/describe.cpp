@@ -141,7 +141,10 @@ class StepDescriber {
     field("Strategy", "Hashed");
     field("Command", out_.title.substr(out_.title.find(' ') + 1));
   }
-  void operator()(const Window& /*window*/) { out_.title = "WindowAgg"; }
+  void operator()(const Window& window) {
+    out_.title = "WindowAgg";
+    detail("Last Rank", window.most_rank);
+  }
   void operator()(const Sort& sort) {
     out_.title = "Sort";
     std::vector<std::string> keys;
@@ -166,8 +169,8 @@ class StepDescriber {
   }
   void operator()(const Recursive& /*recursive*/) { out_.title = "Recursive Union"; }
   void operator()(const Exchange& exchange) {
-    constexpr std::string_view kKinds[] = {"Gather", "Partition", "Broadcast", "Store",
-                                           "Range Partition"};
+    constexpr std::string_view kKinds[] = {"Gather", "Partition", "Broadcast",
+                                           "Store",  "Deal",      "Range Partition"};
     out_.title = kKinds[raw(exchange.kind)];
     detail("Partition Key", exchange.keys);
   }
@@ -213,6 +216,12 @@ class StepDescriber {
     if (scan.has_implied_bounds()) {
       detail("Index From", scan.low.value);
       detail("Index To", scan.high.value);
+    }
+    for (const KeyBound* edge : {&scan.low, &scan.high}) {
+      std::vector<std::string> values(edge->further.size());
+      std::ranges::transform(edge->further, values.begin(),
+                             [&](const ExprPtr& value) { return names_.print(*value); });
+      list(edge == &scan.low ? "Then From" : "Then To", std::move(values));
     }
     detail("Filter", scan.filter);
   }
@@ -289,7 +298,11 @@ void Describer::learn_names(const Node& node) {
     }
   }
   for_each_subquery(node, [&](const Expr& subquery) {
-    learn_names(*plan_.subqueries.at(subquery.as<bound::Subquery>()->query.get()).root);
+    const SubqueryPlan& planned = plan_.subqueries.at(subquery.as<bound::Subquery>()->query.get());
+    if (planned.grouped) {
+      learn_names(*plan_.subqueries.at(planned.grouped->query).root);
+    }
+    learn_names(*planned.root);
   });
 }
 

@@ -1,11 +1,15 @@
 #include "sql/plan/estimator.h"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "base/error.h"
 #include "catalog/keys.h"
+#include "catalog/misfit_index.h"
 #include "runtime/task.h"
+#include "sql/plan/simplify.h"
+#include "types/array.h"
 
 namespace baton::sql::plan {
 namespace {
@@ -17,12 +21,21 @@ constexpr double kFunctionFraction = 0.2;
 constexpr double kNullFraction = 0.05;
 // A sample that has no such row says only that they are rare.
 constexpr double kRareFraction = 0.001;
+constexpr double kLeastRowsToTry = 5000;
+constexpr std::size_t kMostTrialBytes = 256 << 10;
 
 bool is_unique(const catalog::Table& table, catalog::ColumnPosition position) {
   return std::ranges::any_of(table.indexes, [&](const catalog::Index& index) {
     return index.unique && !index.is_partial() && index.parts.size() == 1 &&
            index.parts[0].column == position;
   });
+}
+
+double length_of(const Expr& array) {
+  const auto* fixed = array.as<bound::Constant>();
+  return fixed != nullptr && !fixed->value.is_null()
+             ? std::max<double>(1, types::Array::unpack(fixed->value).elements.size())
+             : kDefaultArrayLength;
 }
 
 // Whether it is cheap, and needs no more of a session than the time and a zone.
@@ -67,7 +80,7 @@ double Estimator::range_count(const TableScan& scan) {
   }
   for (const KeyMatch& match : scan.prefix) {
     ranges *= match.kind == KeyMatch::Kind::kArrayElements
-                  ? kDefaultArrayLength
+                  ? length_of(*match.values.front())
                   : std::max<double>(1, match.values.size());
   }
   return ranges;
@@ -76,7 +89,17 @@ double Estimator::range_count(const TableScan& scan) {
 void Estimator::note_table(const bound::Scan& scan) {
   for (std::size_t position = 0; position < scan.columns.size(); ++position) {
     facts_.try_emplace(scan.columns[position],
-                       Facts{scan.table, static_cast<catalog::ColumnPosition>(position)});
+                       Facts{.table = scan.table,
+                             .position = static_cast<catalog::ColumnPosition>(position),
+                             .scan = scan.row});
+  }
+}
+
+void Estimator::note_applied(const ExprPtr& condition, ExprPtr implied) {
+  Conditions& known = applied_[condition];
+  if (std::ranges::none_of(
+          known, [&](const ExprPtr& other) { return same_expression(*other, *implied); })) {
+    known.push_back(std::move(implied));
   }
 }
 
@@ -87,16 +110,28 @@ void Estimator::note_copy(ColumnId column, const Expr& source) {
 }
 
 double Estimator::table_rows(const catalog::Table& table) {
+  constexpr double kLeastRows = 100;
+  return std::max(kLeastRows, measured_rows(table));
+}
+
+// An empty table rarely stays so for as long as its plan is cached.
+double Estimator::share_present(const catalog::Table& table) {
+  return measured_rows(table) < 1 ? 1 : measured_rows(table) / table_rows(table);
+}
+
+double Estimator::measured_rows(const catalog::Table& table) {
   auto& sizes = plan_.assumed_sizes;
   const auto found = std::ranges::find(sizes, table.tree, &TableSize::tree);
-  if (found != sizes.end()) {
-    return found->rows;
-  }
-  // An empty table rarely stays so for as long as its plan is cached.
-  constexpr double kLeastRows = 100;
-  const double rows = std::max(kLeastRows, view_.estimate_entries(table.tree, {}));
-  sizes.push_back({table.tree, rows});
-  return rows;
+  return found != sizes.end()
+             ? found->rows
+             : sizes.emplace_back(table.tree, view_.estimate_entries(table.tree, {})).rows;
+}
+
+double Estimator::rows_of_commonest(ColumnId column) {
+  const ExprPtr reference = plan_.statement.reference(column);
+  const ColumnSample* sample = sample_of(*reference);
+  return sample != nullptr ? sample->commonest_fraction() * table_rows(*facts_of(*reference)->table)
+                           : 0;
 }
 
 Estimator::Facts* Estimator::facts_of(const Expr& expr) {
@@ -127,7 +162,7 @@ std::optional<double> Estimator::distinct_values(const Expr& expr) {
     return facts != nullptr ? facts->distinct : std::nullopt;
   }
   if (is_unique(*facts->table, facts->position)) {
-    return table_rows(*facts->table);
+    return table_rows(*facts->table) * share_present(*facts->table);
   }
   const ColumnSample* sample = sample_of(expr);
   return sample != nullptr ? std::optional(sample->distinct_values()) : std::nullopt;
@@ -195,7 +230,7 @@ double Estimator::membership_fraction(const Expr& condition) {
   const auto* compare = condition.as<bound::ArrayCompare>();
   if (compare != nullptr) {
     const double values = distinct_values(*condition.args[0]).value_or(kDefaultDistinctValues);
-    return compare->all ? kUnknownFraction : std::min(1.0, kDefaultArrayLength / values);
+    return compare->all ? kUnknownFraction : std::min(1.0, length_of(*condition.args[1]) / values);
   }
   double fraction = 0;
   for (const ExprPtr& item : std::span(condition.args).subspan(1)) {
@@ -206,39 +241,149 @@ double Estimator::membership_fraction(const Expr& condition) {
   return std::min(1.0, fraction);
 }
 
+// The expression's value for each value of the sample, if it is made of quick calls.
+std::optional<types::Argument> Estimator::try_on_sample(const Expr& expr,
+                                                        const ColumnSample& sample, Arena& arena) {
+  if (expr.as<bound::ColumnRef>() != nullptr) {
+    return types::Argument::column(sample.values().data(), expr.type);
+  }
+  if (const auto* fixed = expr.as<bound::Constant>()) {
+    constexpr std::size_t kMostBytes = 256;
+    const bool is_short = !fixed->value.has_bytes() || fixed->value.as_bytes().size() <= kMostBytes;
+    return is_short ? std::optional(types::Argument::constant(&fixed->value, expr.type))
+                    : std::nullopt;
+  }
+  if (expr.as<bound::Call>() == nullptr || !can_fold(expr)) {
+    return std::nullopt;
+  }
+  std::vector<types::Argument> args;
+  for (const ExprPtr& arg : expr.args) {
+    const std::optional<types::Argument> values = try_on_sample(*arg, sample, arena);
+    if (!values || arena.reserved_bytes() > kMostTrialBytes) {
+      return std::nullopt;
+    }
+    args.push_back(*values);
+  }
+  const std::span<types::Value> results =
+      arena.allocate_array<types::Value>(sample.values().size());
+  types::Context context{.arena = &arena};
+  expr.as<bound::Call>()->function->kernel({context, args, expr.type, results.size()},
+                                           results.data());
+  runtime::yield_point();
+  return types::Argument::column(results.data(), expr.type);
+}
+
+// For a call that reads one column.
+std::optional<double> Estimator::tried_fraction(const Expr& condition) {
+  const std::vector<ColumnId> columns = free_columns(condition).list();
+  const ExprPtr column = columns.size() == 1 ? plan_.statement.reference(columns.front()) : nullptr;
+  const Facts* facts = column ? facts_of(*column) : nullptr;
+  if (facts == nullptr || facts->table == nullptr || table_rows(*facts->table) < kLeastRowsToTry) {
+    return std::nullopt;
+  }
+  const auto [known, is_new] =
+      tried_.try_emplace({condition.as<bound::Call>()->function, condition.args});
+  const ColumnSample* sample = is_new ? sample_of(*column) : nullptr;
+  if (sample == nullptr || sample->values().empty()) {
+    return known->second;
+  }
+  try {
+    Arena arena;
+    if (const std::optional<types::Argument> tests = try_on_sample(condition, *sample, arena)) {
+      const std::span passed(tests->values, sample->values().size());
+      known->second = std::max<double>(0.5, std::ranges::count_if(passed, &types::Value::is_true)) /
+                      static_cast<double>(passed.size()) * (1 - sample->null_fraction());
+    }
+  } catch (const SqlError& error) {
+    if (!catalog::is_about_data(error)) {  // The rows that give such an error may never be read.
+      throw;
+    }
+  }
+  return known->second;
+}
+
 double Estimator::selectivity(const Expr& condition) {
+  const bool is_direct =
+      as_comparison(condition) && std::ranges::any_of(condition.args, &Expr::as<bound::ColumnRef>);
+  const auto tried = condition.as<bound::Call>() != nullptr && !is_direct
+                         ? tried_fraction(condition)
+                         : std::nullopt;
+  return tried ? *tried : plain_selectivity(condition);
+}
+
+double Estimator::plain_selectivity(const Expr& condition) {
   if (const std::optional<Comparison> comparison = as_comparison(condition)) {
     return comparison_fraction(*comparison);
   }
-  return std::visit(bound::Overloaded{
-                        [&](const bound::And&) { return selectivity(condition.args); },
-                        [&](const bound::Or&) {
-                          double missed = 1;
-                          for (const ExprPtr& arg : condition.args) {
-                            missed *= 1 - selectivity(*arg);
-                          }
-                          return std::max(1 - missed, 1e-12);
-                        },
-                        [&](const bound::Not&) {
-                          return std::max(kRareFraction, 1 - selectivity(*condition.args[0]));
-                        },
-                        [&](const bound::IsNull&) {
-                          const ColumnSample* sample = sample_of(*condition.args[0]);
-                          return sample != nullptr
-                                     ? std::max(kRareFraction, sample->null_fraction())
+  return std::visit(
+      bound::Overloaded{
+          [&](const bound::And&) { return selectivity(condition.args); },
+          [&](const bound::Or&) {
+            double missed = 1;
+            for (const ExprPtr& arg : condition.args) {
+              missed *= 1 - selectivity(*arg);
+            }
+            return std::max(1 - missed, 1e-12);
+          },
+          [&](const bound::Not&) {
+            return std::max(kRareFraction, 1 - selectivity(*condition.args[0]));
+          },
+          [&](const bound::IsNull&) {
+            const ColumnSample* sample = sample_of(*condition.args[0]);
+            return sample != nullptr ? std::max(kRareFraction, sample->null_fraction())
                                      : kNullFraction;
-                        },
-                        [&](const bound::InList&) { return membership_fraction(condition); },
-                        [&](const bound::ArrayCompare&) { return membership_fraction(condition); },
-                        [](const bound::Call&) { return kFunctionFraction; },
-                        [](const auto&) { return kUnknownFraction; },
-                    },
-                    condition.node);
+          },
+          [&](const bound::InList&) { return membership_fraction(condition); },
+          [&](const bound::ArrayCompare&) { return membership_fraction(condition); },
+          [&](const bound::ColumnRef&) {
+            const ColumnSample* sample = sample_of(condition);
+            return sample != nullptr
+                       ? std::max(kRareFraction,
+                                  sample->fraction(Op::kGe, types::Value::of_bool(true)))
+                       : kUnknownFraction;
+          },
+          [](const bound::Call&) { return kFunctionFraction; },
+          [](const auto&) { return kUnknownFraction; },
+      },
+      condition.node);
 }
 
-// Conditions are taken as independent, except the two ends of a range.
+// Several equalities between two tables are nearly always one key. So they cannot tell more values
+// apart than the smaller table has rows, unless one of them does alone.
+double Estimator::composite_correction(const Conditions& conditions) {
+  struct Key {
+    double product = 1;
+    double most = 1;
+    double rows = 1;
+  };
+  std::map<std::pair<ColumnId, ColumnId>, Key> keys;
+  for (const ExprPtr& condition : conditions) {
+    const std::optional<Comparison> test = as_comparison(*condition);
+    const Facts* left = test && test->op == Op::kEq ? facts_of(*test->left) : nullptr;
+    const Facts* right = left != nullptr ? facts_of(*test->right) : nullptr;
+    if (right == nullptr || left->scan == right->scan) {
+      continue;
+    }
+    const auto rows_of = [&](const Facts& facts) {
+      return facts.table != nullptr ? table_rows(*facts.table)
+                                    : std::numeric_limits<double>::infinity();
+    };
+    Key& key = keys[std::minmax(left->scan, right->scan)];
+    key.rows = std::min(rows_of(*left), rows_of(*right));
+    const double values = 1 / comparison_fraction(*test);
+    key.product *= values;
+    key.most = std::max(key.most, values);
+  }
+  double correction = 1;
+  for (const auto& [scans, key] : keys) {
+    correction *= key.product / std::min(key.product, std::max(key.most, key.rows));
+  }
+  return correction;
+}
+
+// Conditions are taken as independent, except the two ends of a range and the parts of a key.
 double Estimator::selectivity(const Conditions& conditions) {
-  double fraction = 1;
+  double fraction = conditions.size() > 1 ? composite_correction(conditions) : 1;
   std::vector<Comparison> lows;
   for (const ExprPtr& condition : conditions) {
     if (std::optional<Comparison> low = as_bound(*condition, true)) {
@@ -255,7 +400,9 @@ double Estimator::selectivity(const Conditions& conditions) {
       fraction *= range_fraction(*low, *high);
       lows.erase(low);
     } else if (!as_bound(*condition, true)) {
-      fraction *= selectivity(*condition);
+      const auto applied = applied_.find(condition);
+      fraction *= std::min(1.0, selectivity(*condition) /
+                                    (applied != applied_.end() ? selectivity(applied->second) : 1));
     }
   }
   for (const Comparison& low : lows) {
@@ -266,8 +413,19 @@ double Estimator::selectivity(const Conditions& conditions) {
 
 double Estimator::group_count(std::span<const ColumnId> keys, double input_rows) {
   double groups = 1;
+  std::map<ColumnId, double> by_scan;  // A table's columns make no more groups than it has rows.
   for (const ColumnId key : keys) {
-    groups *= distinct_values(*plan_.statement.reference(key)).value_or(kDefaultDistinctValues);
+    const ExprPtr column = plan_.statement.reference(key);
+    const double values = distinct_values(*column).value_or(kDefaultDistinctValues);
+    if (const Facts* facts = facts_of(*column); facts != nullptr && facts->table != nullptr) {
+      double& product = by_scan.try_emplace(facts->scan, 1).first->second;
+      product = std::min(product * values, table_rows(*facts->table));
+    } else {
+      groups *= values;
+    }
+  }
+  for (const auto& [scan, values] : by_scan) {
+    groups *= values;
   }
   return std::max(1.0, std::min(groups, input_rows));
 }

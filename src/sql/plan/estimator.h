@@ -17,6 +17,7 @@ inline constexpr double kDefaultDistinctValues = 200;
 inline constexpr double kOpenRangeFraction = 1.0 / 3;
 inline constexpr double kClosedRangeFraction = 0.005;
 inline constexpr double kDefaultArrayLength = 10;
+inline constexpr double kDefaultLimitRows = 100;
 
 class Estimator {
  public:
@@ -29,7 +30,14 @@ class Estimator {
   void note_copy(ColumnId column, const Expr& source);
   void note_distinct(ColumnId column, double values) { facts_[column] = {.distinct = values}; }
 
+  // The rows that meet `condition` have all passed `implied` already.
+  void note_applied(const ExprPtr& condition, ExprPtr implied);
+
+  // Never very few, since costs must allow for a table's growth while its plan is cached.
   double table_rows(const catalog::Table& table);
+  // How many of those it has now, as a fraction.
+  double share_present(const catalog::Table& table);
+  double rows_of_commonest(ColumnId column);
   // The entries that a scan's key conditions select, from the tree itself if their values are
   // known.
   double scanned_entries(const TableScan& scan);
@@ -54,20 +62,31 @@ class Estimator {
     catalog::ColumnPosition position = 0;
     std::optional<double> distinct;
     std::shared_ptr<const ColumnSample> sample;
+    ColumnId scan{};  // The same for the columns of one scan.
   };
 
+  double measured_rows(const catalog::Table& table);
   Facts* facts_of(const Expr& expr);
   const ColumnSample* sample_of(const Expr& expr);
   std::optional<double> distinct_values(const Expr& expr);
   std::optional<double> sampled_fraction(const Comparison& comparison);
   double comparison_fraction(const Comparison& comparison);
   double membership_fraction(const Expr& condition);
+  std::optional<double> tried_fraction(const Expr& condition);
+  std::optional<types::Argument> try_on_sample(const Expr& expr, const ColumnSample& sample,
+                                               Arena& arena);
+  double composite_correction(const Conditions& conditions);
+  double plain_selectivity(const Expr& condition);
   double range_fraction(const Comparison& low, const Comparison& high);
 
   Plan& plan_;
   const txn::View& view_;
   Statistics* statistics_;
   absl::flat_hash_map<ColumnId, Facts> facts_;
+  absl::flat_hash_map<ExprPtr, Conditions> applied_;
+  absl::flat_hash_map<std::pair<const types::Function*, std::vector<ExprPtr>>,
+                      std::optional<double>>
+      tried_;
   Arena previews_;
 };
 

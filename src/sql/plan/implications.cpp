@@ -6,6 +6,8 @@
 #include <utility>
 
 #include "sql/bind/definition.h"
+#include "sql/plan/simplify.h"
+#include "types/array.h"
 #include "types/cast.h"
 #include "types/datetime/calendar.h"
 #include "types/kernel.h"
@@ -79,35 +81,109 @@ bool comparison_implies(const Comparison& known, const Comparison& required) {
   return (possible & ~outcomes(required.op)) == 0;
 }
 
-// The ways in which a condition can be true, if it is an OR or an IN.
-Conditions alternatives_of(const Expr& condition) {
-  const auto* list = condition.as<bound::InList>();
-  Conditions each = condition.as<bound::Or>() != nullptr ? condition.args : Conditions();
-  for (std::size_t i = 1; list != nullptr && i < condition.args.size(); ++i) {
-    each.push_back(make_expr(bound::Call{list->equals}, TypeId::kBool,
-                             {condition.args[0], condition.args[i]}));
+// That an expression is true, or that it is false. Neither holds of a NULL.
+struct Claim {
+  ExprPtr expr;
+  bool is_true = true;
+};
+
+// A claim as the AND or the OR of others.
+struct ClaimParts {
+  bool needs_all;
+  std::vector<Claim> each;
+};
+
+std::optional<ClaimParts> parts_of(const Claim& claim) {
+  const Expr& expr = *claim.expr;
+  ClaimParts parts{!claim.is_true};
+  const auto add_test = [&](const types::Function* op, const ExprPtr& item) {
+    parts.each.push_back(
+        {make_expr(bound::Call{op}, TypeId::kBool, {expr.args[0], item}), claim.is_true});
+  };
+  const auto* compare = expr.as<bound::ArrayCompare>();
+  const auto* array = compare != nullptr ? expr.args[1]->as<bound::Constant>() : nullptr;
+  const auto* otherwise = expr.as<bound::Coalesce>() != nullptr && expr.args.size() == 2
+                              ? expr.args[1]->as<bound::Constant>()
+                              : nullptr;
+  if (expr.as<bound::Not>() != nullptr) {
+    parts.each.push_back({expr.args[0], !claim.is_true});
+  } else if (otherwise != nullptr && otherwise->value.is_true() != claim.is_true) {
+    parts.each.push_back({expr.args[0], claim.is_true});
+  } else if (expr.as<bound::And>() != nullptr || expr.as<bound::Or>() != nullptr) {
+    parts.needs_all = (expr.as<bound::And>() != nullptr) == claim.is_true;
+    for (const ExprPtr& arg : expr.args) {
+      parts.each.push_back({arg, claim.is_true});
+    }
+  } else if (const auto* list = expr.as<bound::InList>()) {
+    for (const ExprPtr& item : std::span(expr.args).subspan(1)) {
+      add_test(list->equals, item);
+    }
+  } else if (array != nullptr && !array->value.is_null()) {
+    parts.needs_all = compare->all == claim.is_true;
+    for (const types::Value element : types::Array::unpack(array->value).elements) {
+      add_test(compare->op, constant(element, types::element_of(expr.args[1]->type.id)));
+    }
+  } else {
+    return std::nullopt;
   }
-  return each;
+  return parts;
 }
 
-bool implies(const Expr& known, const Expr& required) {
-  runtime::yield_point();
-  if (same_expression(known, required)) {
-    return true;
+std::optional<Comparison> as_test_of(const Claim& claim, const ColumnSet& columns) {
+  std::optional<Comparison> test = as_test_of(*claim.expr, columns);
+  for (const Op opposite : {Op::kEq, Op::kNe, Op::kLt, Op::kLe, Op::kGt, Op::kGe}) {
+    if (test && !claim.is_true &&
+        (outcomes(opposite) ^ outcomes(test->op)) == (kLess | kEqual | kGreater)) {
+      return Comparison{opposite, test->left, test->right};
+    }
   }
-  if (const Conditions each = alternatives_of(known); !each.empty()) {
-    return std::ranges::all_of(each, [&](const ExprPtr& one) { return implies(*one, required); });
+  return test;
+}
+
+// Of two claims that have no parts.
+bool follows_directly(const Claim& known, const Claim& required) {
+  const ColumnSet columns = free_columns(*required.expr);
+  if (!required.is_true && required.expr->as<bound::IsNull>() != nullptr) {
+    const Expr& operand = *required.expr->args[0];
+    if (operand.as<bound::ColumnRef>() != nullptr) {
+      return rejects_nulls(
+          known.is_true ? *known.expr : Expr{bound::Not{}, TypeId::kBool, {known.expr}}, columns);
+    }
+    const auto test = as_test_of(known, columns);
+    return test && same_expression(*test->left, operand);
   }
-  if (known.as<bound::And>() != nullptr) {
-    return plan::implies(known.args, required);
-  }
-  if (const Conditions each = alternatives_of(required); !each.empty()) {
-    return std::ranges::any_of(each, [&](const ExprPtr& one) { return implies(known, *one); });
-  }
-  const ColumnSet columns = free_columns(required);
   const auto from = as_test_of(known, columns);
   const auto to = as_test_of(required, columns);
-  return from && to && comparison_implies(*from, *to);
+  return from && to &&
+         ((from->op == to->op && same_expression(*from->left, *to->left) &&
+           same_expression(*from->right, *to->right)) ||
+          comparison_implies(*from, *to));
+}
+
+// Gives up when `steps` run out, since an AND of ORs against an OR of ANDs can take very many.
+bool follows(const Claim& known, const Claim& required, int& steps) {
+  runtime::yield_point();
+  if (--steps < 0) {
+    return false;
+  }
+  if (known.is_true == required.is_true && same_expression(*known.expr, *required.expr)) {
+    return true;
+  }
+  const auto follows_from = [&](const Claim& one) { return follows(one, required, steps); };
+  const auto leads_to = [&](const Claim& one) { return follows(known, one, steps); };
+  const std::optional<ClaimParts> given = parts_of(known);
+  if (given && (!given->needs_all || given->each.size() == 1)) {
+    return std::ranges::all_of(given->each, follows_from);
+  }
+  const std::optional<ClaimParts> wanted = parts_of(required);
+  if (wanted && (wanted->needs_all || wanted->each.size() == 1)) {
+    return std::ranges::all_of(wanted->each, leads_to);
+  }
+  if (!given && !wanted) {
+    return follows_directly(known, required);
+  }
+  return (wanted && std::ranges::any_of(wanted->each, leads_to)) ||
+         (given && std::ranges::any_of(given->each, follows_from));
 }
 
 // A zone's offset may change near the bound, so this takes the one that lets most rows in.
@@ -170,15 +246,23 @@ ExprPtr bind_over_scan(const Planner& planner, const bound::Scan& table, std::st
                        types::Type type) {
   bound::RowExpr stored = bind_stored_expression(sql, *table.table, type, planner.catalog());
   planner.keep(std::move(stored.arena));
-  return rename_positions(stored.expr, table);
+  const ExprPtr renamed = rename_positions(stored.expr, table);
+  return renamed ? simplify(renamed, planner.catalog().functions(), planner.statement().arena)
+                 : nullptr;
 }
 
-bool implies(const Conditions& known, const Expr& required) {
-  const Expr* operand = tested_for_not_null(required);
-  if (operand != nullptr && operand->as<bound::ColumnRef>() != nullptr) {
-    return rejects_nulls(known, free_columns(*operand));
+bool implies(const Conditions& known, const ExprPtr& required) {
+  int steps = 20'000;
+  return follows({make_expr(bound::And{}, TypeId::kBool, known)}, {required}, steps);
+}
+
+bool implies_predicate(const Planner& planner, const bound::Scan& table,
+                       const catalog::Index& index, const Conditions& known) {
+  if (!index.is_partial()) {
+    return true;
   }
-  return std::ranges::any_of(known, [&](const ExprPtr& one) { return implies(*one, required); });
+  const ExprPtr predicate = bind_over_scan(planner, table, index.predicate_sql, TypeId::kBool);
+  return predicate && implies(known, predicate);
 }
 
 ExprPtr narrow_operand(const Expr& widened) {

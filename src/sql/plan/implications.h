@@ -10,7 +10,10 @@ ExprPtr bind_over_scan(const Planner& planner, const bound::Scan& table, std::st
                        types::Type type);
 
 // Whether `required` is true of every row that passes `known`. It may miss that it is.
-bool implies(const Conditions& known, const Expr& required);
+bool implies(const Conditions& known, const ExprPtr& required);
+// Whether the index has every such row.
+bool implies_predicate(const Planner& planner, const bound::Scan& table,
+                       const catalog::Index& index, const Conditions& known);
 
 // The date or timestamp that a comparison has made into a wider type, or null.
 ExprPtr narrow_operand(const Expr& widened);

@@ -20,13 +20,13 @@ class MethodFinder {
   std::vector<NodePtr> find() {
     if (step_.right.outer_references().overlaps(left_columns_)) {
       const NodePtr inner = step_.right.given(step_.conditions);
-      rows_ = joined_rows(inner->estimate.rows, 0);
+      rows_ = joined_rows(step_.kind, left_.estimate.rows, inner->estimate.rows, 0);
       return {nested_loop(inner)};
     }
     const NodePtr right = step_.right.alone();
     const double matches =
         right->estimate.rows * planner_.estimator().selectivity(step_.conditions);
-    rows_ = joined_rows(matches, right->estimate.rows);
+    rows_ = joined_rows(step_.kind, left_.estimate.rows, matches, right->estimate.rows);
     std::vector<NodePtr> methods{hash_join(right, false), hash_join(right, true)};
     if (step_.kind != JoinKind::kFull && !step_.conditions.empty() && step_.right.is_table()) {
       const NodePtr inner = step_.right.given(step_.conditions);
@@ -34,28 +34,19 @@ class MethodFinder {
       const bool one_row = scan != nullptr && scan->is_lookup() &&
                            std::ranges::all_of(scan->prefix, &KeyMatch::is_single);
       methods.push_back(one_row ? lookup_join(*inner) : nested_loop(inner));
+    } else if (step_.kind != JoinKind::kFull && !step_.conditions.empty() &&
+               step_.right.has_indexed_table() &&
+               cost::kWorthASecondLook + 2 * left_.estimate.rows * cost::kSeek <
+                   right->estimate.total) {
+      if (const NodePtr inner =
+              planner_.on_trial([&] { return step_.right.given(step_.conditions); })) {
+        methods.push_back(nested_loop(inner));
+      }
     }
     return methods;
   }
 
  private:
-  // `matches` is for each left row.
-  double joined_rows(double matches, double right_rows) const {
-    const double left_rows = left_.estimate.rows;
-    switch (step_.kind) {
-      case JoinKind::kInner:
-        return left_rows * matches;
-      case JoinKind::kSemi:
-        return left_rows * std::min(1.0, matches);
-      case JoinKind::kAnti:
-        return left_rows * std::max(0.1, 1 - matches);
-      case JoinKind::kFull:
-        return std::max(right_rows, left_rows * std::max(1.0, matches));
-      default:
-        return left_rows * std::max(1.0, matches);
-    }
-  }
-
   std::vector<ColumnId> output(const Node& right) const {
     std::vector<ColumnId> columns = keep_needed(left_.columns, step_.needed);
     if (!only_tests(step_.kind)) {
@@ -149,6 +140,21 @@ class MethodFinder {
 
 }  // namespace
 
+double joined_rows(JoinKind kind, double left_rows, double matches, double right_rows) {
+  switch (kind) {
+    case JoinKind::kInner:
+      return left_rows * matches;
+    case JoinKind::kSemi:
+      return left_rows * std::min(1.0, matches);
+    case JoinKind::kAnti:
+      return left_rows * std::max(0.1, 1 - matches);
+    case JoinKind::kFull:
+      return std::max(right_rows, left_rows * std::max(1.0, matches));
+    default:
+      return left_rows * std::max(1.0, matches);
+  }
+}
+
 JoinInput::JoinInput(Planner& planner, RelPtr rel, Request request)
     : planner_(planner), rel_(std::move(rel)), request_(std::move(request)) {
   usage_.add(*rel_);
@@ -184,7 +190,11 @@ const NodePtr& JoinInput::given(const Conditions& conditions) {
 }
 
 bool JoinInput::is_table() const {
-  return !usage_.is_volatile && planner_.reads_indexed_tables(*rel_, true);
+  return !usage_.is_volatile && planner_.reads_indexed_tables(*rel_, Planner::Through::kGroups);
+}
+
+bool JoinInput::has_indexed_table() const {
+  return !usage_.is_volatile && planner_.reads_indexed_tables(*rel_, Planner::Through::kJoins);
 }
 
 std::vector<NodePtr> join_methods(Planner& planner, const JoinStep& step) {

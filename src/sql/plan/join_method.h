@@ -25,6 +25,8 @@ class JoinInput {
   const NodePtr& given(const Conditions& conditions);
   // Whether an index could make given() cheap.
   bool is_table() const;
+  // The same for a relation with joins of its own, which takes longer to plan.
+  bool has_indexed_table() const;
 
  private:
   Planner& planner_;
@@ -42,6 +44,9 @@ struct JoinStep {
   Conditions conditions;
   ColumnSet needed;
 };
+
+// `matches` is for each left row.
+double joined_rows(bound::JoinKind kind, double left_rows, double matches, double right_rows);
 
 // Every way to do it that is worth comparing. There is at least one.
 std::vector<NodePtr> join_methods(Planner& planner, const JoinStep& step);

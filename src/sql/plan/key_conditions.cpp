@@ -1,10 +1,13 @@
 #include "sql/plan/key_conditions.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <utility>
 
 #include "sql/plan/implications.h"
 #include "types/ordering.h"
+#include "types/scan.h"
 
 namespace baton::sql::plan {
 namespace {
@@ -14,17 +17,33 @@ using Op = types::Comparison;
 bool bounds_below(Op op) { return op == Op::kGt || op == Op::kGe; }
 bool bounds_above(Op op) { return op == Op::kLt || op == Op::kLe; }
 
-// A text that no match of a LIKE comes before, or after. Empty if there is none.
+// What every match of a regular expression starts with.
+std::string_view regex_prefix(std::string_view pattern) {
+  if (!pattern.starts_with('^') || pattern.find('|') != pattern.npos) {
+    return {};
+  }
+  pattern.remove_prefix(1);
+  const std::string_view plain = types::take_while(pattern, [](char c) {
+    return absl::ascii_isalnum(c) || std::string_view("_-@/:# ").find(c) != std::string_view::npos;
+  });
+  // A comment in parentheses may stand between a character and its quantifier.
+  const bool last_may_be_absent = pattern.find_first_of("*?{(") == 0 && !plain.empty();
+  return plain.substr(0, plain.size() - (last_may_be_absent ? 1 : 0));
+}
+
+// A text that no match of a pattern comes before, or after. Empty if there is none.
 std::string like_bound(const Expr& condition, bool low) {
   const auto* call = condition.as<bound::Call>();
-  const bool is_like = call != nullptr && call->function->name == "~~";
-  if (call == nullptr || (!is_like && call->function->name != "starts_with") ||
+  const std::string_view name = call != nullptr ? call->function->name : std::string_view();
+  if ((name != "~~" && name != "~" && name != "starts_with") || condition.args.size() != 2 ||
       condition.args[0]->type.id != types::TypeId::kText) {
     return {};
   }
   const auto* pattern = condition.args[1]->as<bound::Constant>();
-  const std::string_view text = pattern != nullptr ? pattern->value.as_bytes() : "";
-  std::string prefix(text.substr(0, text.find_first_of(is_like ? "%_\\" : "")));
+  const std::string_view text =
+      pattern != nullptr && !pattern->value.is_null() ? pattern->value.as_bytes() : "";
+  std::string prefix(name == "~" ? regex_prefix(text)
+                                 : text.substr(0, text.find_first_of(name == "~~" ? "%_\\" : "")));
   if (low) {
     return prefix;
   }
@@ -46,11 +65,6 @@ KeyMatcher::KeyMatcher(const Planner& planner, const bound::Scan& table,
   for (const catalog::IndexPart& part : index.parts) {
     expressions_.push_back(
         part.column ? nullptr : bind_over_scan(planner, table, part.expression_sql, part.type));
-  }
-  if (index.is_partial()) {
-    const ExprPtr predicate =
-        bind_over_scan(planner, table, index.predicate_sql, types::TypeId::kBool);
-    add_conditions(predicate ? predicate : constant({}, types::TypeId::kBool), predicate_);
   }
 }
 
@@ -182,6 +196,10 @@ void KeyMatcher::match_bounds(Conditions& conditions, TableScan& scan) const {
       }
     }
   }
+  if (std::ranges::any_of(conditions, &Expr::as<bound::Or>)) {
+    extend_bound(conditions, part, true, scan.low);
+    extend_bound(conditions, part, false, scan.high);
+  }
   // Any bound leaves out the NULLs.
   for (const ExprPtr& condition : conditions) {
     const ExprPtr least = index_.parts[part].nullable ? least_value_allowed(*condition) : nullptr;
@@ -192,13 +210,47 @@ void KeyMatcher::match_bounds(Conditions& conditions, TableScan& scan) const {
   }
 }
 
-bool KeyMatcher::covers(const Conditions& conditions) const {
-  return std::ranges::all_of(
-      predicate_, [&](const ExprPtr& required) { return implies(conditions, *required); });
+// What is left of the conditions for the rows whose part equals `value`.
+Conditions KeyMatcher::given_equal(const Conditions& conditions, std::size_t part,
+                                   const Expr& value) const {
+  Conditions left;
+  for (const ExprPtr& condition : conditions) {
+    Conditions branches = condition->as<bound::Or>() != nullptr ? condition->args : Conditions();
+    std::erase_if(branches, [&](const ExprPtr& branch) {
+      const auto test = compare_part(*branch, part);
+      return test && (test->op == Op::kLt || test->op == Op::kGt) &&
+             same_expression(*test->right, value);
+    });
+    const bool is_narrowed = !branches.empty() && branches.size() < condition->args.size();
+    add_conditions(!is_narrowed           ? condition
+                   : branches.size() == 1 ? branches.front()
+                                          : make_expr(bound::Or{}, condition->type, branches),
+                   left);
+  }
+  return left;
+}
+
+// A row comparison bounds the later parts too, among the entries that lie on its bound.
+void KeyMatcher::extend_bound(Conditions conditions, std::size_t part, bool low,
+                              KeyBound& edge) const {
+  const bool is_at_start = low != index_.parts[part].descending;
+  for (ExprPtr value = edge.inclusive ? edge.value : nullptr;
+       value && ++part < index_.parts.size();) {
+    conditions = given_equal(conditions, part - 1, *value);
+    value = nullptr;
+    for (std::size_t i = 0; i < conditions.size() && !value; ++i) {
+      value = implied_bound(*conditions[i], part, is_at_start != index_.parts[part].descending);
+    }
+    if (value && cannot_fail(*value)) {
+      edge.further.push_back(value);
+    } else {
+      value = nullptr;
+    }
+  }
 }
 
 std::optional<TableScan> KeyMatcher::match(Conditions& conditions, bool skips) const {
-  if (!covers(conditions)) {
+  if (!implies_predicate(planner_, table_, index_, conditions)) {
     return std::nullopt;
   }
   TableScan scan{.table = &table_, .index = &index_};

@@ -35,14 +35,14 @@ class KeyMatcher {
   std::optional<KeyMatch> match_alternatives(const Expr& condition, std::size_t part) const;
   ExprPtr implied_bound(const Expr& condition, std::size_t part, bool low) const;
   void match_bounds(Conditions& conditions, TableScan& scan) const;
-  bool covers(const Conditions& conditions) const;
+  Conditions given_equal(const Conditions& conditions, std::size_t part, const Expr& value) const;
+  void extend_bound(Conditions conditions, std::size_t part, bool low, KeyBound& edge) const;
 
   const Planner& planner_;
   const bound::Scan& table_;
   const catalog::Index& index_;
   const ColumnSet own_;
   std::vector<ExprPtr> expressions_;  // By part. Null for a plain column.
-  Conditions predicate_;
 };
 
 }  // namespace baton::sql::plan

@@ -31,6 +31,9 @@ struct KeyMatch {
 struct KeyBound {
   ExprPtr value;  // Null if there is no bound.
   bool inclusive = true;
+  // Inclusive bounds on the following parts, at the same end of the key range. Each holds among the
+  // entries that equal the values before it.
+  std::vector<ExprPtr> further;
 };
 
 // Names what the pieces of a parallel fragment are cut from: one scan's key range, or the parts of
@@ -169,9 +172,19 @@ struct SetCompare {
 // Its columns are the input's, then the calls. The input is sorted by partition, then order. The
 // calls' arguments, filters and RANGE expressions are columns.
 struct Window {
+  // How far past a row the calls read.
+  struct Reach {
+    std::size_t rows = 0;
+    bool peers = false;
+  };
+
   std::vector<ColumnId> partition;
   std::vector<SortKey> order;
   std::vector<bound::WindowCall> calls;
+  std::optional<Reach> reach;  // Without one, to the end of the partition.
+  // If set, a partition's rows may be left out once the call `ranked` has passed this integer.
+  ExprPtr most_rank;
+  std::size_t ranked = 0;
 };
 
 struct Sort {
@@ -249,6 +262,7 @@ struct Exchange {
     kPartition,  // Splits them by the keys' hash, and gives a fragment the current piece's parts.
     kBroadcast,  // Gives a fragment all of them, in every piece.
     kStore,      // Like kPartition, with each piece's rows in one part.
+    kDeal,       // Like kPartition, with an equal run of the rows in each part. It reads a kStore.
     kRange,      // Like kPartition, with parts that follow each other in order. It reads a kStore.
   };
 

@@ -24,6 +24,7 @@ constexpr std::size_t kForcedPieces = 5;
 constexpr double kLeastRangeEntries = 100'000;
 constexpr double kMostBroadcastRows = 200'000;
 constexpr double kFewGroups = 100;
+constexpr double kEntriesInLeaf = 500;  // A key range is cut between leaves.
 
 struct Need {
   static Need in_order(bool reads_all = true) { return {true, {}, reads_all}; }
@@ -46,7 +47,8 @@ struct Fragment {
   }
 
   NodePtr node;
-  Keys split_by;  // Rows that agree on these are in one piece.
+  Keys split_by;                  // Rows that agree on these are in one piece.
+  double most_pieces = kAllRows;  // That will have rows.
 };
 
 struct Forms {
@@ -70,6 +72,10 @@ bool has_sort(const bound::Rel& rel) {
   return found;
 }
 
+double moving_cost(const Node& node) {
+  return node.estimate.rows * kExchangedValue * (3.0 + node.columns.size());
+}
+
 class Splitter {
  public:
   Splitter(const Plan& plan, const SplitOptions& options) : plan_(plan), options_(options) {}
@@ -89,9 +95,8 @@ class Splitter {
   }
 
   bool is_worth_gathering(const Node& node, const Need& need) const {
-    const double moving = node.estimate.rows * kExchangedValue * (3.0 + node.columns.size());
     return (need.reads_all || 2 * node.estimate.startup > node.estimate.total) && is_large(node) &&
-           (options_.forced || work_of(node, plan_) > moving);
+           (options_.forced || work_of(node, plan_) > moving_cost(node));
   }
 
   std::size_t pieces_for(const Node& node) const {
@@ -122,15 +127,37 @@ class Splitter {
     Forms forms{over(node, inputs)};
     if (may_split && input.fragment && is_portable(node, plan_)) {
       inputs[0] = input.fragment.node;
-      forms.fragment = {over(node, std::move(inputs)), input.fragment.split_by};
+      forms.fragment = {over(node, std::move(inputs)), input.fragment.split_by,
+                        input.fragment.most_pieces};
     }
     return forms;
   }
 
+  // For a loop. A few rows, from a small table or from none, can each bring much work.
+  Forms share_out(const NodePtr& node, const Need& need, bool may_split) {
+    Forms input = visit(node->inputs[0], need.without_limit());
+    const double rows = node->input().estimate.rows;
+    const double pieces = input.fragment ? input.fragment.most_pieces : 1;
+    const double work = work_of(*node, plan_) - work_of(node->input(), plan_);
+    const bool helps = options_.forced
+                           ? !input.fragment
+                           : pieces < std::min(kPiecesForEachCore * options_.cores, rows / 2) &&
+                                 work > kLeastWork && work > 4 * moving_cost(node->input());
+    // All the input is read before any of it is joined, which side effects would show.
+    if (helps && need.reads_all && need.order_within.empty() && !plan_.has_calls_in_order &&
+        !usage_of(*plan_.statement.root).is_volatile) {
+      const NodePtr stored = exchange({Exchange::Kind::kStore, {}, new_source()}, input.best());
+      input.fragment = {
+          make_node(passing(Exchange{Exchange::Kind::kDeal, {}, new_source()}, stored)), {}, rows};
+    }
+    return follow(*node, input, may_split);
+  }
+
   template <typename Other>
   Forms split(const Other& /*step*/, const NodePtr& node, const Need& need) {
-    if constexpr (std::is_same_v<Other, Filter> || std::is_same_v<Other, LookupJoin> ||
-                  std::is_same_v<Other, ExpandSets>) {
+    if constexpr (std::is_same_v<Other, Filter> || std::is_same_v<Other, LookupJoin>) {
+      return share_out(node, need, true);
+    } else if constexpr (std::is_same_v<Other, ExpandSets>) {
       return follow(*node, visit(node->inputs[0], need.without_limit()));
     } else if constexpr (std::is_same_v<Other, Gate> || std::is_same_v<Other, Materialize>) {
       return follow(*node, visit(node->inputs[0], need), false);
@@ -144,8 +171,7 @@ class Splitter {
   }
 
   Forms split(const NestedLoop& /*step*/, const NodePtr& node, const Need& need) {
-    return follow(*node, visit(node->inputs[0], need.without_limit()),
-                  is_portable_tree(node->input(1), plan_));
+    return share_out(node, need, is_portable_tree(node->input(1), plan_));
   }
 
   Forms split(const Limit& limit, const NodePtr& node, const Need& /*need*/) {
@@ -184,7 +210,13 @@ class Splitter {
       return {node};
     }
     scan.source = new_source();
-    return {node, {over(*node, std::move(scan), {})}};
+    const double leaves = node->estimate.total / cost::kScanRow / kEntriesInLeaf;
+    const bool visits_table =
+        scan.index != nullptr && !scan.index->is_primary() && !scan.index_only;
+    return {node,
+            {over(*node, std::move(scan), {}),
+             {},
+             visits_table ? node->estimate.rows / kEntriesInLeaf : leaves}};
   }
 
   Forms split(const Append& /*step*/, const NodePtr& node, const Need& need) {
@@ -236,7 +268,7 @@ class Splitter {
       join.keeps_table = true;
       const NodePtr all = exchange({Exchange::Kind::kBroadcast}, build.best());
       forms.fragment = {over(*node, std::move(join), {probe.fragment.node, all}),
-                        probe.fragment.split_by};
+                        probe.fragment.split_by, probe.fragment.most_pieces};
     } else if (!join.probe_keys.empty() && need.reads_all) {
       join.keeps_table = false;
       const PieceSource source = new_source();

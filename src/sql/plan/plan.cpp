@@ -1,24 +1,98 @@
 #include "sql/plan/plan.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "sql/plan/parallel.h"
 #include "sql/plan/planner.h"
 #include "sql/plan/side_effects.h"
+#include "sql/plan/simplify.h"
 
 namespace baton::sql::plan {
+
+namespace {
+
+// In rough nanoseconds: several times what planning takes.
+constexpr double kWorthPlanningAgain = 1e6;
+
+PlanPtr finish_plan(std::shared_ptr<Plan> plan, std::span<const types::Value> parameters,
+                    const txn::View& view) {
+  plan->statement.root =
+      simplify(plan->statement.root, plan->catalog->functions(), plan->statement.arena, parameters);
+  Planner(*plan, view, plan->statistics).plan_statement();
+  plan->reveals = what_count_reveals(*plan);
+  keep_calls_in_order(*plan);
+  plan->is_large = is_worth_splitting(*plan);
+  const auto is_costly = [](const NodePtr& root) {
+    return root->estimate.total > kWorthPlanningAgain;
+  };
+  if (plan->use_of_values == UseOfValues::kNone && !plan->generic &&
+      !plan->statement.parameters.empty() &&
+      (is_costly(plan->root) ||
+       std::ranges::any_of(plan->subqueries,
+                           [&](const auto& entry) { return is_costly(entry.second.root); })) &&
+      !plan->assumed_sizes.empty()) {
+    plan->use_of_values = UseOfValues::kMayHelp;
+  }
+  return plan;
+}
+
+bool have_same_steps(const Node& special, const Node& generic) {
+  if (generic.as<Either>() != nullptr && special.as<Either>() == nullptr) {
+    return have_same_steps(special, generic.input(0)) || have_same_steps(special, generic.input(1));
+  }
+  const auto access = [](const Node& node) {
+    const auto* scan = node.as<TableScan>();
+    return scan == nullptr
+               ? std::nullopt
+               : std::optional(std::tuple(scan->tree(), scan->prefix.size(),
+                                          scan->low.value != nullptr, scan->high.value != nullptr));
+  };
+  return special.step.index() == generic.step.index() && access(special) == access(generic) &&
+         std::ranges::equal(special.inputs, generic.inputs,
+                            [](const NodePtr& one, const NodePtr& other) {
+                              return have_same_steps(*one, *other);
+                            });
+}
+
+}  // namespace
 
 PlanPtr make_plan(bound::Statement statement, catalog::CatalogPtr catalog, const txn::View& view,
                   Statistics* statistics) {
   auto plan = std::make_shared<Plan>();
   plan->catalog = std::move(catalog);
   plan->statement = std::move(statement);
-  Planner(*plan, view, statistics).plan_statement();
-  plan->reveals = what_count_reveals(*plan);
-  keep_calls_in_order(*plan);
-  plan->is_large = is_worth_splitting(*plan);
-  return plan;
+  plan->statistics = statistics;
+  return finish_plan(std::move(plan), {}, view);
+}
+
+PlanPtr plan_for_values(const PlanPtr& generic, std::span<const types::Value> parameters,
+                        const txn::View& view) {
+  const bound::Statement& statement = generic->statement;
+  auto plan = std::make_shared<Plan>();
+  plan->catalog = generic->catalog;
+  plan->statement = {.command = statement.command,
+                     .root = statement.root,
+                     .output = statement.output,
+                     .returns_rows = statement.returns_rows,
+                     .parameters = statement.parameters,
+                     .columns = statement.columns,
+                     .needs = statement.needs};
+  plan->statistics = generic->statistics;
+  plan->generic = generic;
+  return finish_plan(std::move(plan), parameters, view);
+}
+
+bool is_like_generic(const Plan& plan) {
+  return plan.subqueries.size() == plan.generic->subqueries.size() &&
+         have_same_steps(*plan.root, *plan.generic->root) &&
+         std::ranges::all_of(plan.subqueries, [&](const auto& special) {
+           return std::ranges::any_of(plan.generic->subqueries, [&](const auto& generic) {
+             return special.second.number == generic.second.number &&
+                    have_same_steps(*special.second.root, *generic.second.root);
+           });
+         });
 }
 
 bool is_outgrown(const Plan& plan, const txn::View& view) {

@@ -256,7 +256,66 @@ Conditions take_filters_within(Conditions& filters, const ColumnSet& keys, const
                  [&](const bound::Usage& usage) { return keys.contains(usage.read & own); });
 }
 
+// Nothing if a call may read to the end of its partition.
+std::optional<Window::Reach> reach_of(std::span<const bound::WindowCall> calls) {
+  using enum bound::WindowFunction;
+  Window::Reach reach;
+  const auto reaches = [&](const ExprPtr& distance, int direction) {
+    const auto* fixed = distance->as<bound::Constant>();
+    if (fixed == nullptr || fixed->value.is_null() || fixed->value.as_int() < 0) {
+      return false;
+    }
+    reach.rows = std::max<std::size_t>(reach.rows, direction > 0 ? fixed->value.as_int() : 0);
+    return true;
+  };
+  for (const bound::WindowCall& call : calls) {
+    const bound::Frame& frame = call.frame;
+    bool is_bounded =
+        call.function != kPercentRank && call.function != kCumeDist && call.function != kNtile;
+    if (call.function == kLag || call.function == kLead) {
+      is_bounded =
+          reaches(call.args.size() > 1 ? call.args[1] : constant(Value::of_int(1), TypeId::kInt4),
+                  call.function == kLead ? 1 : -1);
+    } else if (is_bounded && !is_rank(call)) {
+      const bool by_rows = frame.unit == bound::FrameUnit::kRows;
+      reach.peers |= !by_rows || frame.exclusion != bound::FrameExclusion::kNone;
+      is_bounded = frame.end.edge == bound::FrameEdge::kCurrentRow ||
+                   (by_rows && frame.end.edge == bound::FrameEdge::kPreceding) ||
+                   (by_rows && frame.end.edge == bound::FrameEdge::kFollowing &&
+                    reaches(frame.end.offset, 1));
+    }
+    if (!is_bounded) {
+      return std::nullopt;
+    }
+  }
+  return reach;
+}
+
+// Finds a filter that no rank above some integer passes.
+void limit_rank(const Conditions& filters, Window& window) {
+  using enum types::Comparison;
+  for (const ExprPtr& filter : filters) {
+    const std::optional<Comparison> written = as_comparison(*filter);
+    for (std::size_t i = 0; written && i < window.calls.size(); ++i) {
+      for (const auto& [op, left, right] : {*written, written->mirrored()}) {
+        const auto* column = left->as<bound::ColumnRef>();
+        if (column != nullptr && column->id == window.calls[i].id && is_rank(window.calls[i]) &&
+            (op == kEq || op == kLt || op == kLe) && types::is_integer(right->type.id) &&
+            (right->as<bound::Constant>() != nullptr || right->as<bound::Parameter>() != nullptr)) {
+          window.most_rank = right;
+          window.ranked = i;
+        }
+      }
+    }
+  }
+}
+
 }  // namespace
+
+bool is_rank(const bound::WindowCall& call) {
+  using enum bound::WindowFunction;
+  return call.function == kRowNumber || call.function == kRank || call.function == kDenseRank;
+}
 
 NodePtr Planner::plan_op(const bound::Aggregate& aggregate, Request request) {
   Request below{.filters = take_key_filters(request.filters, aggregate)};
@@ -305,6 +364,10 @@ NodePtr Planner::plan_op(const bound::Aggregate& aggregate, Request request) {
   if (columns.size() == 1) {
     estimator_.note_distinct(columns[0], groups);
   }
+  for (std::size_t i = 0;
+       columns.size() > 1 && aggregate.grouping_sets.empty() && i < columns.size(); ++i) {
+    estimator_.note_distinct(columns[i], estimator_.group_count({&step.keys[i], 1}, groups));
+  }
   for (const AggregateCall& call : step.calls) {
     columns.push_back(call.id);
   }
@@ -332,7 +395,7 @@ NodePtr Planner::plan_op(const bound::Window& window, Request request) {
   Request below{.filters = take_filters_within(request.filters, ColumnSet(window.partition), own)};
   const ColumnSet needed = request.needed | columns_of(request.filters);
   Operands operands(*this, window.input);
-  Window step{window.partition, window.order};
+  Window step{window.partition, window.order, {}, reach_of(window.calls)};
   const auto lower = [&](ExprPtr& expr, std::optional<ColumnId> filter) {
     expr = statement().reference(operands.add(expr, filter));
   };
@@ -360,8 +423,29 @@ NodePtr Planner::plan_op(const bound::Window& window, Request request) {
   }
   order.insert(order.end(), window.order.begin(), window.order.end());
   below.needed = needed | operands.columns() | columns_of(order);
+  // Rows that a volatile call makes are all made, whether or not they are read.
+  if (usage_of(*operands.input()).is_volatile) {
+    step.reach.reset();
+  } else {
+    limit_rank(request.filters, step);
+  }
+  double last_rank = kAllRows;
+  if (step.most_rank && step.partition.empty()) {
+    const std::optional<Value> most = estimator_.preview(*step.most_rank);
+    last_rank = most ? std::max<double>(1, most->as_int()) : kDefaultLimitRows;
+  }
+  if (step.reach) {
+    const bool keeps_order = std::ranges::mismatch(request.order, order).in1 == request.order.end();
+    below.goal =
+        std::min(last_rank,
+                 keeps_order ? request.goal / estimator_.selectivity(request.filters) : kAllRows) +
+        static_cast<double>(step.reach->rows);
+  }
+  const Request read{.goal = step.reach ? last_rank : kAllRows};
   Node node = passing(std::move(step), plan_sorted(operands.input(), std::move(below), order),
                       cost::kHashInsert);
+  node.estimate.total = cost_of(node, read);
+  node.estimate.rows = std::min(node.estimate.rows, last_rank);
   for (const bound::WindowCall& call : window.calls) {
     node.columns.push_back(call.id);
   }

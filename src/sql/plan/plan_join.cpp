@@ -1,9 +1,11 @@
 // Chooses the order of joins.
 //
-// A run of inner joins is searched by adding one relation at a time, keeping the cheapest plan for
-// each set of relations, and another that is in the wanted order. Each round keeps only the best
-// few, so the search is exhaustive for small joins and stays quick for large ones. Other joins keep
-// their written order.
+// A run of joins is searched by adding one relation at a time, keeping the cheapest plan for each
+// set of relations, and another that is in the wanted order. Each round keeps only the best few, so
+// the search is exhaustive for small joins and stays quick for large ones.
+//
+// The right side of a left, semi or anti join is one relation, which keeps its own conditions and
+// may come anywhere after those that they read. A full join keeps its place.
 #include <algorithm>
 #include <deque>
 #include <utility>
@@ -19,16 +21,76 @@ using bound::JoinKind;
 using Members = std::uint64_t;  // A bit for each relation.
 
 constexpr std::size_t kMaxRelations = 48;
+constexpr std::size_t kMaxWithOuterJoins = 16;
+constexpr std::size_t kMaxDeferredTests = 4;
 constexpr std::size_t kSearchEffort = 2000;  // Divided by the square of the number of relations.
 
-class InnerJoinSearch {
+// A filter that discards the rows which an outer join pads with NULLs makes the padding pointless.
+JoinKind weakened(JoinKind kind, const Conditions& filters, const ColumnSet& left,
+                  const ColumnSet& right) {
+  const bool keeps_left =
+      (kind == JoinKind::kLeft || kind == JoinKind::kFull) && !rejects_nulls(filters, right);
+  const bool keeps_right =
+      (kind == JoinKind::kRight || kind == JoinKind::kFull) && !rejects_nulls(filters, left);
+  if (kind == JoinKind::kSemi || kind == JoinKind::kAnti || (keeps_left && keeps_right)) {
+    return kind;
+  }
+  return keeps_left ? JoinKind::kLeft : keeps_right ? JoinKind::kRight : JoinKind::kInner;
+}
+
+// With a right join turned round, and as weak as the filters allow.
+bound::Join simplest_form(bound::Join join, const Conditions& filters) {
+  if (join.kind != JoinKind::kInner) {
+    join.kind =
+        weakened(join.kind, filters, usage_of(*join.left).defined, usage_of(*join.right).defined);
+  }
+  return join.kind == JoinKind::kRight
+             ? bound::Join{JoinKind::kLeft, join.right, join.left, join.condition}
+             : join;
+}
+
+std::size_t count_relations(const bound::Join& join) {
+  const auto count = [](const RelPtr& side) {
+    return side->as<bound::Join>() != nullptr ? count_relations(*side->as<bound::Join>()) : 1;
+  };
+  return count(join.left) + count(join.right);
+}
+
+bool may_move_outer_joins(const bound::Join& join) {
+  return count_relations(join) <= kMaxWithOuterJoins && !usage_of(bound::Rel{join}).is_volatile;
+}
+
+// What an OR asks of one relation, whichever branch holds. Null if a branch asks nothing.
+ExprPtr implied_by_branches(const Expr& either, const ColumnSet& columns) {
+  std::vector<ExprPtr> branches;
+  for (const ExprPtr& branch : either.args) {
+    Conditions parts;
+    add_conditions(branch, parts);
+    std::erase_if(parts, [&](const ExprPtr& part) {
+      const ColumnSet read = free_columns(*part);
+      return read.empty() || !columns.contains(read) || !cannot_fail(*part);
+    });
+    if (parts.empty()) {
+      return nullptr;
+    }
+    branches.push_back(conjunction(std::move(parts)));
+  }
+  return make_expr(bound::Or{}, either.type, std::move(branches));
+}
+
+class JoinSearch {
  public:
-  InnerJoinSearch(Planner& planner, const bound::Join& join, Request request)
-      : planner_(planner), request_(std::move(request)), conditions_(request_.filters) {
-    flatten(join);
+  // With `defers_tests`, a filter that runs a subquery for each row is placed by its cost too.
+  JoinSearch(Planner& planner, const bound::Join& join, Request request, bool defers_tests)
+      : planner_(planner),
+        request_(std::move(request)),
+        defers_tests_(defers_tests),
+        conditions_(request_.filters) {
+    flatten(join, may_move_outer_joins(join));
     if (rels_.size() > kMaxRelations) {
       nest_surplus();
     }
+    outer_.resize(rels_.size());
     late_ = take_if(conditions_, [](const bound::Usage& usage) { return usage.is_volatile; });
     needed_ = request_.needed | columns_of(late_);
     describe_relations();
@@ -36,17 +98,29 @@ class InnerJoinSearch {
 
   NodePtr run() {
     std::vector<Partial> round = starts();
-    for (std::size_t size = 1; size < inputs_.size(); ++size) {
+    const std::size_t steps = inputs_.size() + (defers_tests_ ? tests_.size() : 0);
+    for (std::size_t size = 1; size < steps; ++size) {
       std::vector<Partial> next;
       for (const Partial& partial : round) {
         extend(partial, next);
       }
       std::ranges::stable_sort(next, {}, &Partial::cost);
-      const std::size_t width = 2 + kSearchEffort / (inputs_.size() * inputs_.size());
+      const std::size_t width = 2 + kSearchEffort / (steps * steps);
       next.resize(std::min(next.size(), width));
       round = std::move(next);
     }
     return planner_.filter(round.front().node, std::move(late_), request_.needed);
+  }
+
+  // What such filters cost where they are not deferred. No node's estimate includes it.
+  double cost_of_early_tests() {
+    double total = 0;
+    for (const Link& test : tests_) {
+      total += inputs_[std::countr_zero(test.members)].alone()->estimate.rows /
+               planner_.estimator().selectivity(*test.condition) *
+               planner_.subquery_cost(*test.condition);
+    }
+    return total * fraction_;
   }
 
  private:
@@ -59,18 +133,35 @@ class InnerJoinSearch {
     ExprPtr condition;
     ColumnSet columns;
     Members members;
+    Members owner = 0;  // The relation whose outer, semi or anti join it belongs to.
+  };
+  // How a relation is joined, if not by an inner join.
+  struct Outer {
+    JoinKind kind = JoinKind::kInner;
+    ExprPtr condition;
   };
 
-  void flatten(const bound::Join& join) {
-    add_conditions(join.condition, conditions_);
-    for (const RelPtr& side : {join.left, join.right}) {
-      const auto* inner = side->as<bound::Join>();
-      if (inner != nullptr && inner->kind == JoinKind::kInner) {
-        flatten(*inner);
-      } else {
-        rels_.push_back(side);
+  void flatten(const bound::Join& join, bool moves_outer) {
+    const auto add = [&](const RelPtr& side) {
+      const auto* below = side->as<bound::Join>();
+      if (below != nullptr && (moves_outer || below->kind == JoinKind::kInner)) {
+        if (const bound::Join simpler = simplest_form(*below, conditions_);
+            simpler.kind != JoinKind::kFull) {
+          return flatten(simpler, moves_outer);
+        }
       }
+      rels_.push_back(side);
+    };
+    if (join.kind == JoinKind::kInner) {
+      add_conditions(join.condition, conditions_);
+      add(join.left);
+      add(join.right);
+      return;
     }
+    add(join.left);
+    outer_.resize(rels_.size());
+    outer_.push_back({join.kind, join.condition});
+    rels_.push_back(join.right);
   }
 
   // Makes one relation of those that are too many to search among. Each that it takes is linked to
@@ -122,23 +213,78 @@ class InnerJoinSearch {
       }
       return members;
     };
+    Members padded = 0;
+    std::vector<Conditions> implied(rels_.size());
     std::vector<Conditions> filters(rels_.size());
+    for (std::size_t i = 0; i < rels_.size(); ++i) {
+      const Members own = Members{1} << i;
+      padded |= outer_[i].kind != JoinKind::kInner ? own : 0;
+      Members before = members_of(usages[i].free());
+      Conditions on;
+      add_conditions(outer_[i].condition, on);
+      implied[i] = implied_equalities(outer_[i].kind != JoinKind::kInner ? on : conditions_,
+                                      conditions_, usages[i].defined);
+      for (const ExprPtr& condition : on) {
+        const ColumnSet columns = free_columns(*condition);
+        if (const Members others = members_of(columns) & ~own; others == 0) {
+          filters[i].push_back(condition);
+        } else {
+          links_.push_back({condition, columns, others | own, own});
+          before |= others;
+        }
+      }
+      prerequisites_.push_back(before);
+    }
     for (const ExprPtr& condition : conditions_) {
       const ColumnSet columns = free_columns(*condition);
       const Members members = members_of(columns);
-      if (std::popcount(members) <= 1) {
-        filters[members == 0 ? 0 : std::countr_zero(members)].push_back(condition);
-      } else {
+      if (std::popcount(members) > 1 || (members & padded) != 0) {
         links_.push_back({condition, columns, members});
+        continue;
+      }
+      const std::size_t only = members == 0 ? 0 : std::countr_zero(members);
+      const bool is_test = members != 0 && prerequisites_[only] == 0 &&
+                           tests_.size() < kMaxDeferredTests && usage_of(*condition).has_subquery;
+      if (is_test) {
+        tests_.push_back({condition, columns, members});
+      }
+      if (is_test && defers_tests_) {
         all_needed.add(columns);
+      } else {
+        filters[only].push_back(condition);
       }
     }
-    for (std::size_t i = 0; i < rels_.size(); ++i) {
-      std::ranges::copy(implied_equalities(conditions_, conditions_, usages[i].defined),
-                        std::back_inserter(filters[i]));
-      inputs_.emplace_back(planner_, rels_[i], Request{all_needed, std::move(filters[i])});
-      prerequisites_.push_back(members_of(usages[i].free()));
+    for (const Link& link : links_) {
+      all_needed.add(link.columns);
+      for (std::size_t i = 0; link.condition->as<bound::Or>() != nullptr && i < rels_.size(); ++i) {
+        const bool may_filter = (link.owner != 0 ? link.owner : link.members & ~padded) >> i & 1;
+        if (const ExprPtr part =
+                may_filter ? implied_by_branches(*link.condition, usages[i].defined) : nullptr) {
+          add_conditions(part, implied[i]);
+          planner_.estimator().note_applied(link.condition, part);
+        }
+      }
     }
+    // A test may guard a link that can fail.
+    if (!defers_tests_ && !std::ranges::all_of(links_, [](const Link& link) {
+          return cannot_fail(*link.condition);
+        })) {
+      tests_.clear();
+    }
+    for (std::size_t i = 0; i < rels_.size(); ++i) {
+      std::ranges::copy(implied[i], std::back_inserter(filters[i]));
+      inputs_.emplace_back(planner_, rels_[i], Request{all_needed, std::move(filters[i])});
+    }
+  }
+
+  Conditions links_of(Members owner) const {
+    Conditions conditions;
+    for (const Link& link : links_) {
+      if (link.owner == owner) {
+        conditions.push_back(link.condition);
+      }
+    }
+    return conditions;
   }
 
   // How much of the join's result the caller will read.
@@ -148,19 +294,49 @@ class InnerJoinSearch {
     }
     double rows = 1;
     for (std::size_t i = 0; i < inputs_.size(); ++i) {
-      rows *= prerequisites_[i] == 0 ? inputs_[i].alone()->estimate.rows : 1;
+      const double own = inputs_[i].outer_references().empty() || prerequisites_[i] == 0
+                             ? inputs_[i].alone()->estimate.rows
+                             : 1;
+      rows = joined_rows(outer_[i].kind, rows,
+                         own * planner_.estimator().selectivity(links_of(Members{1} << i)), 0);
     }
-    for (const Link& link : links_) {
-      rows *= planner_.estimator().selectivity(*link.condition);
+    return std::min(1.0, request_.goal / (rows * planner_.estimator().selectivity(links_of(0))));
+  }
+
+  // A semi join on equalities is an inner join with the right side's distinct keys, which can then
+  // come first. Null if this relation cannot.
+  NodePtr distinct_keys(std::size_t input) {
+    if (outer_[input].kind != JoinKind::kSemi || !inputs_[input].outer_references().empty()) {
+      return nullptr;
     }
-    return std::min(1.0, request_.goal / rows);
+    const ColumnSet& own = inputs_[input].columns();
+    ColumnSet keys;
+    for (const ExprPtr& condition : links_of(Members{1} << input)) {
+      const auto equality = as_equality(*condition, free_columns(*condition) - own, own);
+      const auto* key = equality ? equality->right->as<bound::ColumnRef>() : nullptr;
+      if (key == nullptr ||
+          !same_ordering(equality->right->type, planner_.statement().type_of(key->id))) {
+        return nullptr;
+      }
+      keys.add(key->id);
+    }
+    if (keys.empty()) {
+      return nullptr;
+    }
+    Node node = passing(Distinct{keys.list()}, inputs_[input].alone(), cost::kHashInsert);
+    node.estimate.rows = planner_.estimator().group_count(keys.list(), node.estimate.rows);
+    node.order.clear();
+    return make_node(std::move(node));
   }
 
   std::vector<Partial> starts() {
     fraction_ = fraction_read();
     std::vector<Partial> round;
     for (std::size_t i = 0; i < inputs_.size(); ++i) {
-      if (prerequisites_[i] != 0) {
+      if (NodePtr keys = distinct_keys(i)) {
+        offer(Members{1} << i, std::move(keys), round);
+      }
+      if (prerequisites_[i] != 0 || outer_[i].kind != JoinKind::kInner) {
         continue;
       }
       const NodePtr& plain = inputs_[i].alone();
@@ -175,15 +351,7 @@ class InnerJoinSearch {
     return round;
   }
 
-  Conditions links_between(Members joined, std::size_t added) const {
-    Conditions conditions;
-    for (const Link& link : links_) {
-      if ((link.members & ~joined) == Members{1} << added) {
-        conditions.push_back(link.condition);
-      }
-    }
-    return conditions;
-  }
+  Members bit_of_test(std::size_t test) const { return Members{1} << (inputs_.size() + test); }
 
   ColumnSet needed_after(Members members) const {
     ColumnSet needed = needed_;
@@ -197,26 +365,56 @@ class InnerJoinSearch {
         needed.add(inputs_[i].outer_references());
       }
     }
+    for (std::size_t test = 0; defers_tests_ && test < tests_.size(); ++test) {
+      if ((members & bit_of_test(test)) == 0) {
+        needed.add(tests_[test].columns);
+      }
+    }
     return needed;
+  }
+
+  void apply_tests(const Partial& partial, std::vector<Partial>& next) {
+    for (std::size_t i = 0; defers_tests_ && i < tests_.size(); ++i) {
+      const Members members = partial.members | bit_of_test(i);
+      if (members != partial.members && (tests_[i].members & ~members) == 0) {
+        Node node = *planner_.filter(partial.node, {tests_[i].condition}, needed_after(members));
+        node.estimate.total +=
+            partial.node->estimate.rows * planner_.subquery_cost(*tests_[i].condition);
+        offer(members, make_node(std::move(node)), next);
+      }
+    }
   }
 
   // A cross product is tried only when nothing is linked to what is joined so far.
   void extend(const Partial& partial, std::vector<Partial>& next) {
     runtime::yield_point();
+    apply_tests(partial, next);
     for (const bool cross : {false, true}) {
       bool extended = false;
       for (std::size_t i = 0; i < inputs_.size(); ++i) {
-        const Members members = partial.members | Members{1} << i;
-        Conditions conditions = links_between(partial.members, i);
-        if (members == partial.members || (prerequisites_[i] & ~partial.members) != 0 ||
-            (!cross && conditions.empty() && prerequisites_[i] == 0)) {
+        const Members own = Members{1} << i;
+        const Members members = partial.members | own;
+        if (members == partial.members || (prerequisites_[i] & ~partial.members) != 0) {
+          continue;
+        }
+        const JoinKind kind = outer_[i].kind;
+        Conditions conditions;
+        Conditions afterwards;
+        for (const Link& link : links_) {
+          if ((link.members & ~partial.members) == own) {
+            (kind == JoinKind::kInner || link.owner == own ? conditions : afterwards)
+                .push_back(link.condition);
+          }
+        }
+        if (!cross && conditions.empty() && prerequisites_[i] == 0) {
           continue;
         }
         extended = true;
+        const ColumnSet needed = needed_after(members);
         for (NodePtr& node :
-             join_methods(planner_, {JoinKind::kInner, partial.node, inputs_[i],
-                                     std::move(conditions), needed_after(members)})) {
-          offer(members, std::move(node), next);
+             join_methods(planner_, {kind, partial.node, inputs_[i], std::move(conditions),
+                                     needed | columns_of(afterwards)})) {
+          offer(members, planner_.filter(std::move(node), afterwards, needed), next);
         }
       }
       if (extended) {
@@ -240,28 +438,18 @@ class InnerJoinSearch {
 
   Planner& planner_;
   Request request_;
+  const bool defers_tests_;
   Conditions conditions_;
   Conditions late_;  // Volatile, so tested once for each joined row.
   ColumnSet needed_;
   std::vector<RelPtr> rels_;
+  std::vector<Outer> outer_;
   std::deque<JoinInput> inputs_;
-  std::vector<Members> prerequisites_;  // What a lateral relation must follow.
+  std::vector<Members> prerequisites_;  // What each must follow.
   std::vector<Link> links_;
+  std::vector<Link> tests_;  // Filters on one relation that hold a subquery.
   double fraction_ = 1;
 };
-
-// A filter that discards the rows which an outer join pads with NULLs makes the padding pointless.
-JoinKind weakened(JoinKind kind, const Conditions& filters, const ColumnSet& left,
-                  const ColumnSet& right) {
-  const bool keeps_left =
-      (kind == JoinKind::kLeft || kind == JoinKind::kFull) && !rejects_nulls(filters, right);
-  const bool keeps_right =
-      (kind == JoinKind::kRight || kind == JoinKind::kFull) && !rejects_nulls(filters, left);
-  if (kind == JoinKind::kSemi || kind == JoinKind::kAnti || (keeps_left && keeps_right)) {
-    return kind;
-  }
-  return keeps_left ? JoinKind::kLeft : keeps_right ? JoinKind::kRight : JoinKind::kInner;
-}
 
 NodePtr plan_fixed_join(Planner& planner, const bound::Join& join, Request request) {
   const ColumnSet left_columns = usage_of(*join.left).defined;
@@ -301,18 +489,20 @@ NodePtr plan_fixed_join(Planner& planner, const bound::Join& join, Request reque
 }  // namespace
 
 NodePtr Planner::plan_op(const bound::Join& join, Request request) {
-  bound::Join simpler = join;
-  if (join.kind != JoinKind::kInner) {
-    simpler.kind = weakened(join.kind, request.filters, usage_of(*join.left).defined,
-                            usage_of(*join.right).defined);
+  const bound::Join simpler = simplest_form(join, request.filters);
+  if (simpler.kind == JoinKind::kFull ||
+      (simpler.kind != JoinKind::kInner && !may_move_outer_joins(simpler))) {
+    return plan_fixed_join(*this, simpler, std::move(request));
   }
-  if (simpler.kind == JoinKind::kInner) {
-    return InnerJoinSearch(*this, simpler, std::move(request)).run();
+  JoinSearch search(*this, simpler, request, false);
+  NodePtr early = search.run();
+  const double tests = search.cost_of_early_tests();
+  if (tests < cost::kWorthASecondLook) {
+    return early;
   }
-  if (simpler.kind == JoinKind::kRight) {
-    simpler = {JoinKind::kLeft, join.right, join.left, join.condition};
-  }
-  return plan_fixed_join(*this, simpler, std::move(request));
+  NodePtr deferred = on_trial([&] { return JoinSearch(*this, simpler, request, true).run(); });
+  return deferred && cost_of(*deferred, request) < cost_of(*early, request) + tests / 2 ? deferred
+                                                                                        : early;
 }
 
 }  // namespace baton::sql::plan

@@ -59,7 +59,7 @@ class ScanPlanner {
       rows = std::min(rows, std::max(1.0, path.estimate.rows));
     }
     for (Node& path : paths_) {
-      path.estimate.rows = rows;
+      path.estimate.rows = rows * planner_.estimator().share_present(table_);
     }
     const NodePtr best = make_node(*std::ranges::min_element(
         paths_, {}, [&](const Node& path) { return cost_of(path, request_); }));
@@ -84,7 +84,13 @@ class ScanPlanner {
   // better than `best`, and one that won by its bounds far worse than the next.
   NodePtr with_second_choice(const NodePtr& best) const {
     const auto* chosen = best->as<TableScan>();
-    if (chosen == nullptr || cost_of(*best, request_) < cost::kWorthASecondLook) {
+    if (chosen == nullptr) {
+      return best;
+    }
+    if (const NodePtr either = with_way_round_common_value(best)) {
+      return either;
+    }
+    if (cost_of(*best, request_) < cost::kWorthASecondLook) {
       return best;
     }
     const bool is_doubted = (chosen->low.value || chosen->high.value) && best->order.empty() &&
@@ -107,6 +113,34 @@ class ScanPlanner {
     }
     Node node = *either;
     node.estimate = (is_doubted ? node.input(0) : node.input(1)).estimate;
+    return make_node(std::move(node));
+  }
+
+  // A parameter may be the value that much of the table has. Null unless another index would serve.
+  NodePtr with_way_round_common_value(const NodePtr& best) const {
+    const TableScan& chosen = *best->as<TableScan>();
+    const Node* rival = nullptr;
+    for (const Node& path : paths_) {
+      const auto* scan = path.as<TableScan>();
+      if (scan != nullptr && scan->index != chosen.index && !scan->prefix.empty() &&
+          !scan->skips() &&
+          (rival == nullptr || cost_of(path, request_) < cost_of(*rival, request_))) {
+        rival = &path;
+      }
+    }
+    if (rival == nullptr || chosen.prefix.empty() || chosen.is_lookup() ||
+        !chosen.index->parts[0].column || !best->order.empty() || !rival->order.empty() ||
+        !is_guessed(*best) || has_subquery(*best) ||
+        !ColumnSet(scan_.columns).contains(columns_of(chosen.key_conditions))) {
+      return nullptr;
+    }
+    const double worst = entry_cost(chosen) * planner_.estimator().rows_of_commonest(
+                                                  scan_.columns[*chosen.index->parts[0].column]);
+    if (worst < cost::kWorthASecondLook + 4 * rival->estimate.total) {
+      return nullptr;
+    }
+    Node node = *either_of(best, make_node(*rival));
+    node.estimate = best->estimate;
     return make_node(std::move(node));
   }
 
@@ -188,7 +222,10 @@ class ScanPlanner {
   void add_path(TableScan scan, Conditions rest, bool gives_order) {
     const double entries = std::max(1.0, planner_.estimator().scanned_entries(scan));
     const double start = scan.is_lookup() ? cost::kLookup : cost::kSeek;
-    const double row_cost = entry_cost(scan) + rest.size() * cost::kExpression;
+    double row_cost = entry_cost(scan);
+    for (const ExprPtr& test : rest) {
+      row_cost += cost::kExpression * (test->as<bound::Or>() != nullptr ? test->args.size() : 1.0);
+    }
     const double fraction = entries > 1 ? planner_.estimator().selectivity(rest) : 1;
     const double passed_over = gives_order ? entries * (1 - fraction) * kClusteringRisk : 0;
     const Estimate estimate{entries * fraction, start + passed_over * row_cost,
@@ -214,8 +251,11 @@ class ScanPlanner {
 NodePtr Planner::plan_op(const bound::Scan& scan, Request request) {
   if (scan.table->virtual_rows == nullptr) {
     estimator_.note_table(scan);
-    const NodePtr rows =
+    NodePtr rows =
         ScanPlanner(*this, scan, request).choose(request.filters.size() <= kMostAlternatives);
+    if (cost_of(*rows, request) > cost::kWorthASecondLook) {
+      rows = cheaper(rows, plan_key_list(scan, request), request);
+    }
     // Binding the checks takes time, and pays only where each table holds a range of the rows.
     const ExprPtr allowed =
         in_union_ ? conjunction(allowed_by_checks(*this, scan, request.filters)) : nullptr;

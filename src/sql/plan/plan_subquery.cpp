@@ -11,6 +11,55 @@ namespace {
 // of their number would make the query quadratic.
 constexpr double kLeastUses = 10;
 
+// The columns that its rows must have.
+ColumnSet columns_wanted(const Expr& expr, const bound::Usage& usage) {
+  const auto& subquery = *expr.as<bound::Subquery>();
+  return subquery.kind == bound::SubqueryKind::kAny ? free_columns(*expr.args[0]) & usage.defined
+         : subquery.kind == bound::SubqueryKind::kExists ? ColumnSet()
+                                                         : ColumnSet({&subquery.result, 1});
+}
+
+double goal_of(const bound::Subquery& subquery) {
+  return subquery.kind == bound::SubqueryKind::kExists ? 1 : kAllRows;
+}
+
+// If the query is one row of aggregates, and reads `outer` only in equalities at the top of their
+// input: the same, grouped by the inner sides of those. Else null.
+RelPtr group_by_outer_values(const RelPtr& query, const ColumnSet& outer,
+                             bound::Statement& statement, SubqueryPlan::Grouped& grouped) {
+  if (const auto* compute = query->as<bound::Compute>()) {
+    const RelPtr below = group_by_outer_values(compute->input, outer, statement, grouped);
+    return below ? make_rel(bound::Compute{below, compute->columns}) : nullptr;
+  }
+  const auto* aggregate = query->as<bound::Aggregate>();
+  // The two ways meet the rows in different orders, which must not show.
+  const auto ignores_order = [](const bound::AggregateCall& call) {
+    return call.function->aggregate.merge != nullptr && !call.function->aggregate.merging_rounds;
+  };
+  const auto* filter = aggregate != nullptr ? aggregate->input->as<bound::Filter>() : nullptr;
+  if (filter == nullptr || filter->hides_rows || !aggregate->keys.empty() ||
+      !aggregate->grouping_sets.empty() || !std::ranges::all_of(aggregate->calls, ignores_order)) {
+    return nullptr;
+  }
+  Conditions own;
+  add_conditions(filter->condition, own);
+  const Equalities sides = split_equalities(
+      conjunction(
+          take_if(own, [&](const bound::Usage& usage) { return usage.read.overlaps(outer); })),
+      usage_of(*filter->input).defined);
+  bound::Aggregate result{
+      make_rel(bound::Filter{filter->input, conjunction(std::move(own))}), {}, aggregate->calls};
+  for (const ExprPtr& key : sides.keys) {
+    result.keys.push_back({grouped.keys.emplace_back(statement.add_column(key->type)), key});
+  }
+  grouped.operands = sides.operands;
+  const bool is_usable =
+      !sides.keys.empty() && std::ranges::all_of(sides.operands, [](const ExprPtr& operand) {
+        return cannot_fail(*operand);
+      });
+  return is_usable ? make_rel(std::move(result)) : nullptr;
+}
+
 }  // namespace
 
 // `share` is how much of the node's work will be done, which is less than all of it under a LIMIT.
@@ -53,6 +102,55 @@ std::optional<SubqueryPlan> Planner::hash_exists(const RelPtr& query, const Colu
   return planned;
 }
 
+NodePtr Planner::plan_single_run(const Expr& expr) {
+  const auto& subquery = *expr.as<bound::Subquery>();
+  return plan_tree(subquery.query, columns_wanted(expr, usage_of(*subquery.query)),
+                   goal_of(subquery));
+}
+
+double Planner::subquery_cost(const Expr& expr) {
+  double total = 0;
+  const auto* subquery = expr.as<bound::Subquery>();
+  if (subquery != nullptr && !free_columns(*subquery->query).empty()) {
+    if (!subquery_costs_.contains(subquery->query)) {
+      const double each = cost_of(*plan_single_run(expr), Request{.goal = goal_of(*subquery)});
+      subquery_costs_.emplace(subquery->query, cost::kRestart + each);
+    }
+    total = subquery_costs_.at(subquery->query);
+  }
+  for (const ExprPtr& arg : expr.args) {
+    total += subquery_cost(*arg);
+  }
+  return total;
+}
+
+// The run changes over once its single runs have cost as much as this would, so it spends at most
+// about twice what the better way takes, whatever was estimated.
+std::optional<SubqueryPlan::Grouped> Planner::plan_grouped(const bound::Subquery& subquery,
+                                                           const SubqueryPlan& single,
+                                                           double uses) {
+  const double each = cost::kRestart + single.root->estimate.total;
+  if (each * std::max(uses, kLeastUses) < 10 * cost::kWorthASecondLook ||
+      usage_of(*subquery.query).has_subquery) {
+    return std::nullopt;
+  }
+  SubqueryPlan::Grouped grouped;
+  const RelPtr query = group_by_outer_values(subquery.query, ColumnSet(single.outer_references),
+                                             statement(), grouped);
+  if (!query || !free_columns(*query).empty() ||
+      !usage_of(*query).defined.contains(subquery.result)) {
+    return std::nullopt;
+  }
+  ColumnSet needed(grouped.keys);
+  needed.add(subquery.result);
+  const NodePtr root = plan_tree(plan_.rewritten.emplace_back(query), needed, kAllRows);
+  grouped.query = query.get();
+  grouped.after_runs = (root->estimate.total + root->estimate.rows * cost::kHashInsert) / each;
+  grouped.after_runs /= uses > 4 * grouped.after_runs ? 4 : 1;
+  plan_.subqueries.emplace(query.get(), SubqueryPlan{.root = root});
+  return grouped;
+}
+
 void Planner::plan_subquery(const Expr& expr, double uses) {
   using enum bound::SubqueryKind;
   const auto& subquery = *expr.as<bound::Subquery>();
@@ -60,16 +158,10 @@ void Planner::plan_subquery(const Expr& expr, double uses) {
     return;
   }
   bound::Usage usage = usage_of(*subquery.query);
-  ColumnSet needed;
-  if (subquery.kind == kAny) {
-    needed = free_columns(*expr.args[0]) & usage.defined;
-  } else if (subquery.kind != kExists) {
-    needed.add(subquery.result);
-  }
+  const ColumnSet needed = columns_wanted(expr, usage);
   usage.read.add(needed);
-  const double goal = subquery.kind == kExists ? 1 : kAllRows;
-  SubqueryPlan planned{.root = plan_tree(subquery.query, needed, goal),
-                       .outer_references = usage.free().list()};
+  const double goal = goal_of(subquery);
+  SubqueryPlan planned{.root = plan_single_run(expr), .outer_references = usage.free().list()};
   usage.is_volatile &= !planned.outer_references.empty();
   planned.repeatable = !is_unrepeatable(usage);
   if (subquery.kind == kAny && planned.repeatable && planned.outer_references.empty()) {
@@ -84,8 +176,10 @@ void Planner::plan_subquery(const Expr& expr, double uses) {
     if (hashed && hashed->root->estimate.total < each * std::max(uses, kLeastUses)) {
       planned = std::move(*hashed);
     }
+  } else if (subquery.kind == kScalar && planned.repeatable && !planned.outer_references.empty()) {
+    planned.grouped = plan_grouped(subquery, planned, uses);
   }
-  planned.number = plan_.subqueries.size() + 1;
+  planned.number = ++subqueries_numbered_;
   const NodePtr root = planned.root;
   plan_.rewritten.push_back(subquery.query);
   plan_.subqueries.emplace(subquery.query.get(), std::move(planned));

@@ -4,6 +4,7 @@
 
 #include "catalog/key_reach.h"
 #include "sql/plan/cost.h"
+#include "sql/plan/implications.h"
 #include "sql/plan/recheck_builder.h"
 
 namespace baton::sql::plan {
@@ -46,6 +47,11 @@ catalog::RowChanges changes_of(const bound::Modify& change) {
     add(action.kind, action.assignments);
   }
   return changes;
+}
+
+bool has_parameter(const Expr& expr) {
+  return expr.as<bound::Parameter>() != nullptr ||
+         std::ranges::any_of(expr.args, [](const ExprPtr& arg) { return has_parameter(*arg); });
 }
 
 void add_once(std::vector<catalog::Oid>& tables, catalog::Oid table) {
@@ -100,7 +106,29 @@ NodePtr Planner::plan_op(const bound::Lock& lock, Request request) {
   return make_node(std::move(node));
 }
 
-NodePtr Planner::plan_op(const bound::Modify& change, Request request) {
+// Leaves the arbiters whose predicates the statement implies.
+const bound::Modify* Planner::with_implied_arbiters(const bound::Modify* written) {
+  if (!written->on_conflict || !written->on_conflict->index_condition) {
+    return written;
+  }
+  bound::Modify change = *written;
+  bound::OnConflict& conflict = *change.on_conflict;
+  const bound::Scan row{change.table, "", conflict.existing};
+  const auto dropped = std::erase_if(conflict.arbiters, [&](const catalog::Index* index) {
+    return !implies_predicate(*this, row, *index, {conflict.index_condition});
+  });
+  if (dropped != 0 && has_parameter(*conflict.index_condition)) {
+    plan_.use_of_values = UseOfValues::kRequired;
+  } else if (conflict.arbiters.empty()) {
+    throw SqlError(
+        sqlstate::kInvalidColumnReference,
+        "there is no unique or exclusion constraint matching the ON CONFLICT specification");
+  }
+  return plan_.rewritten.emplace_back(make_rel(std::move(change)))->as<bound::Modify>();
+}
+
+NodePtr Planner::plan_op(const bound::Modify& written, Request request) {
+  const bound::Modify& change = *with_implied_arbiters(&written);
   modifies_ = true;
   note_written(*change.table);
   for (const catalog::Oid table : catalog::reach_of(*plan_.catalog, changes_of(change)).tables) {

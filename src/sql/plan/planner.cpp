@@ -11,7 +11,6 @@ namespace baton::sql::plan {
 namespace {
 
 constexpr double kDefaultSetRows = 100;
-constexpr double kDefaultLimitRows = 100;
 
 // Each order that is tried plans its input once more, so nested ones multiply.
 constexpr int kMostOrdersOnTrial = 3;
@@ -24,10 +23,6 @@ RelPtr rank_only_first(const RelPtr& rel, std::span<const SortKey> keys, const E
     return map_inputs(rel,
                       [&](const RelPtr& input) { return rank_only_first(input, keys, count); });
   }
-  const auto is_rank = [](const bound::WindowCall& call) {
-    using enum bound::WindowFunction;
-    return call.function == kRowNumber || call.function == kRank || call.function == kDenseRank;
-  };
   const auto* window = rel->as<bound::Window>();
   if (window == nullptr || !window->partition.empty() || window->order.empty() ||
       std::ranges::mismatch(window->order, keys).in1 != window->order.end() ||
@@ -138,35 +133,43 @@ const Expr* Planner::computed_sort_key(ColumnId column) const {
   return found != computed_sort_keys_.end() ? found->second.get() : nullptr;
 }
 
-bool Planner::reads_indexed_tables(const bound::Rel& rel, bool through_groups) const {
+bool Planner::reads_indexed_tables(const bound::Rel& rel, Through through) const {
   if (const auto* scan = rel.as<bound::Scan>()) {
     return !scan->table->indexes.empty();
   }
   if (const auto* scan = rel.as<bound::CteScan>()) {
     const auto use = ctes_.find(scan->cte);
     return use != ctes_.end() && use->second.inlined &&
-           reads_indexed_tables(*use->second.definition->query.rel, through_groups);
+           reads_indexed_tables(*use->second.definition->query.rel, through);
+  }
+  if (const auto* join = rel.as<bound::Join>(); join != nullptr && through == Through::kJoins) {
+    return reads_indexed_tables(*join->left, through) ||
+           reads_indexed_tables(*join->right, through);
   }
   const auto* operation = rel.as<bound::SetOperation>();
   const bool groups = rel.as<bound::Distinct>() != nullptr ||
+                      (through == Through::kJoins && rel.as<bound::Window>() != nullptr) ||
                       rel.as<bound::Aggregate>() != nullptr || rel.as<bound::Sort>() != nullptr ||
                       operation != nullptr;
   bool does =
       rel.as<bound::Filter>() != nullptr || rel.as<bound::Compute>() != nullptr ||
       (operation != nullptr && operation->kind == bound::SetKind::kUnion && operation->all) ||
-      (through_groups && groups);
-  for_each_input(rel, [&](const RelPtr& input) {
-    does = does && reads_indexed_tables(*input, through_groups);
-  });
+      (through != Through::kRows && groups);
+  for_each_input(
+      rel, [&](const RelPtr& input) { does = does && reads_indexed_tables(*input, through); });
   return does;
 }
 
 NodePtr Planner::try_another_plan(const RelPtr& rel, Request request) {
+  return on_trial([&] { return plan(rel, std::move(request)); });
+}
+
+NodePtr Planner::on_trial(absl::FunctionRef<NodePtr()> make) {
   if (orders_on_trial_ == kMostOrdersOnTrial || operators_on_trial_ > kMostOperatorsOnTrial) {
     return nullptr;
   }
   ++orders_on_trial_;
-  NodePtr node = plan(rel, std::move(request));
+  NodePtr node = make();
   --orders_on_trial_;
   return node;
 }

@@ -39,6 +39,7 @@ class Planner {
   NodePtr plan(const RelPtr& rel, Request request);
   // For an input that has a plan already. Null once the statement has had enough such trials.
   NodePtr try_another_plan(const RelPtr& rel, Request request);
+  NodePtr on_trial(absl::FunctionRef<NodePtr()> make);
   NodePtr plan_sorted(const RelPtr& rel, Request request, const std::vector<SortKey>& keys);
 
   bound::Statement& statement() const { return plan_.statement; }
@@ -58,8 +59,13 @@ class Planner {
   bool is_unrepeatable(const bound::Usage& usage) const;
 
   // Whether a filter or an order on the relation reaches scans of indexed tables, and only those.
-  // With `through_groups`, that may hold only for a filter on a grouping's keys.
-  bool reads_indexed_tables(const bound::Rel& rel, bool through_groups = false) const;
+  // Through groups, that may hold only for a filter on a grouping's keys, and through joins only
+  // for one on one side.
+  enum class Through : std::uint8_t { kRows, kGroups, kJoins };
+  bool reads_indexed_tables(const bound::Rel& rel, Through through = Through::kRows) const;
+
+  // What its subqueries that read the row cost, for each row.
+  double subquery_cost(const Expr& expr);
 
   // An order may name a column that is computed above a scan, for an index on that expression.
   const Expr* computed_sort_key(ColumnId column) const;
@@ -83,6 +89,9 @@ class Planner {
   // plan_subquery.cpp
   void plan_subqueries(const Node& node, double share = 1);
   void plan_subquery(const Expr& expr, double uses);
+  NodePtr plan_single_run(const Expr& expr);
+  std::optional<SubqueryPlan::Grouped> plan_grouped(const bound::Subquery& subquery,
+                                                    const SubqueryPlan& single, double uses);
   std::optional<SubqueryPlan> hash_exists(const RelPtr& query, const ColumnSet& outer);
 
   NodePtr plan_op(const bound::Values& values, Request request);
@@ -97,6 +106,9 @@ class Planner {
 
   // plan_scan.cpp
   NodePtr plan_op(const bound::Scan& scan, Request request);
+
+  // key_lists.cpp
+  NodePtr plan_key_list(const bound::Scan& scan, const Request& request);
 
   // plan_join.cpp
   NodePtr plan_op(const bound::Join& join, Request request);
@@ -114,13 +126,15 @@ class Planner {
 
   // plan_write.cpp
   NodePtr plan_op(const bound::Lock& lock, Request request);
-  NodePtr plan_op(const bound::Modify& change, Request request);
+  NodePtr plan_op(const bound::Modify& written, Request request);
+  const bound::Modify* with_implied_arbiters(const bound::Modify* written);
   void note_written(const catalog::Table& table);
 
   Plan& plan_;
   Estimator estimator_;
   StackLimit stack_;
   double expected_runs_ = 1;
+  std::size_t subqueries_numbered_ = 0;
   int orders_on_trial_ = 0;
   std::size_t operators_on_trial_ = 0;
   bool in_cte_ = false;
@@ -128,7 +142,11 @@ class Planner {
   bool modifies_ = false;
   absl::flat_hash_map<bound::CteId, CteUse> ctes_;
   absl::flat_hash_map<ColumnId, ExprPtr> computed_sort_keys_;
+  absl::flat_hash_map<RelPtr, double> subquery_costs_;
 };
+
+// row_number, rank or dense_rank.
+bool is_rank(const bound::WindowCall& call);
 
 NodePtr make_node(Node node);
 

@@ -99,10 +99,12 @@ void ColumnSample::estimate_distinct() {
       ++end;
     }
     ++seen;
+    commonest_ = end - first > 1 ? std::max<double>(commonest_, end - first) : commonest_;
     seen_once += end - first == 1 ? 1 : 0;
   }
   const double sampled = values_.size();
-  const double all = std::max(sampled, table_rows_ * (1 - null_fraction()));
+  const bool is_whole = table_rows_ <= 2 * kSampleRows;
+  const double all = is_whole ? sampled : std::max(sampled, table_rows_ * (1 - null_fraction()));
   distinct_values_ =
       seen == 0 ? 1 : sampled * seen / (sampled - seen_once + seen_once * sampled / all);
 }

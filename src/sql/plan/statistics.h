@@ -5,7 +5,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <memory>
+#include <span>
 #include <tuple>
 #include <vector>
 
@@ -32,6 +34,11 @@ class ColumnSample {
   // Of all rows, those for which `column op value` holds.
   double fraction(types::Comparison op, types::Value value) const;
 
+  // Of all rows, those that have the value which the sample has most often, if that is twice or
+  // more.
+  double commonest_fraction() const { return commonest_ / std::max(rows_, 1.0); }
+  std::span<const types::Value> values() const { return values_; }
+
   bool is_stale(double table_rows) const;
 
  private:
@@ -42,6 +49,7 @@ class ColumnSample {
   const double table_rows_;
   const Deadline expires_;
   double rows_ = 0;
+  double commonest_ = 0;
   Arena arena_;
   std::vector<types::Value> values_;  // Sorted, without NULLs.
   double distinct_values_ = 1;
