@@ -10,6 +10,7 @@ build=(
   libgmp-dev libgtest-dev libidn-dev liblz4-dev libmimalloc-dev libmpfr-dev libpg-query-dev libpq-dev
   libre2-dev libspdlog-dev libssl-dev libtomlplusplus-dev liburing-dev libzstd-dev
   libxxhash-dev nlohmann-json3-dev postgresql-server-dev-15 prometheus-cpp-dev rapidjson-dev
+  libcurl4-openssl-dev libpugixml-dev
 )
 # Debian ships pgbench with the server.
 night=("${build[@]}" postgresql-15 postgresql-client-15 python3-numpy python3-psutil python3-psycopg)
@@ -37,6 +38,17 @@ esac
 # Debian's Node.js conflicts with one that came from elsewhere.
 if [[ $1 == test || $1 == lint ]] && ! command -v npm >/dev/null; then
   wanted+=(nodejs npm)
+fi
+
+# Debian has no S3 server. Without one, the tests of buckets are skipped.
+seaweedfs=$(dirname "$(realpath "$0")")/../build-tools/seaweedfs
+if [[ $1 == test || $1 == lint ]] && [[ ! -x $seaweedfs/bin/weed ]]; then
+  if command -v micromamba >/dev/null; then
+    echo "Installing SeaweedFS"
+    micromamba create --quiet --yes --prefix "$seaweedfs" --channel conda-forge seaweedfs=4.18
+  else
+    echo "Install micromamba, or put SeaweedFS's weed on PATH, to test S3." >&2
+  fi
 fi
 
 if ! command -v apt-get >/dev/null; then

@@ -12,6 +12,7 @@
 #include "cli/dump/dump.h"
 #include "cli/dump/restore.h"
 #include "cli/init/init.h"
+#include "cli/place_options.h"
 #include "cli/status.h"
 #include "cli/up/cluster_folder.h"
 #include "cli/up/up.h"
@@ -92,10 +93,23 @@ void add_client_options(CLI::App& command, Options& options) {
       ->capture_default_str();
 }
 
+// Returns --folder.
+CLI::Option* add_place_options(CLI::App& command, PlaceOptions& options, const std::string& what) {
+  CLI::Option* folder =
+      command.add_option("-f,--folder", options.folder, what + ", or s3://BUCKET/PREFIX");
+  command.add_option("--key-file", options.key_file,
+                     "The key that encrypts it: 64 hexadecimal digits");
+  return folder->type_name(kTakesUrls)->check([](const std::string& text) {
+    return server::is_url(text) && !server::Place{text}.is_bucket()
+               ? "takes no URL but s3://BUCKET/PREFIX"
+               : "";
+  });
+}
+
 template <typename Options>
-void add_dump_options(CLI::App& command, Options& options) {
+void add_dump_options(CLI::App& command, Options& options, PlaceOptions& where) {
   add_client_options(command, options);
-  command.add_option("-f,--folder", options.folder, "The dump's folder")->required();
+  add_place_options(command, where, "The dump's folder")->required();
   Selection& chosen = options.selection;
   command.add_option("-t,--table", chosen.tables, "Only these tables, views and sequences");
   command.add_option("-T,--exclude-table", chosen.excluded_tables, "Not these");
@@ -179,7 +193,8 @@ void add_status(CLI::App& app) {
 void add_dump(CLI::App& app) {
   auto options = std::make_shared<DumpOptions>();
   CLI::App& command = *app.add_subcommand("dump", "Copy one snapshot of the database to a folder");
-  add_dump_options(command, *options);
+  auto where = std::make_shared<PlaceOptions>();
+  add_dump_options(command, *options, *where);
   command.add_option("--part-rows", options->part_rows, "Split tables into ranges of about this")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
@@ -201,39 +216,49 @@ void add_dump(CLI::App& app) {
       ->needs(listen);
   command.add_option("--join", options->join, "Writes some parts of the dump at HOST:PORT")
       ->excludes(listen);
-  command.callback([options] { dump(*options); });
+  command.callback([options, where] {
+    options->folder = DumpFolder(where->place());
+    dump(*options);
+  });
 }
 
 void add_restore(CLI::App& app) {
   auto options = std::make_shared<RestoreOptions>();
   CLI::App& command = *app.add_subcommand("restore", "Check a dump, then load it");
-  add_dump_options(command, *options);
+  auto where = std::make_shared<PlaceOptions>();
+  add_dump_options(command, *options, *where);
   CLI::Option* check_only =
       command.add_flag("--check", options->check_only, "Only check it, with no database");
   command
       .add_flag("--share", options->share_only, "Only the parts that were written to this folder")
       ->needs(check_only);
-  command.callback([options] { restore(*options); });
+  command.callback([options, where] {
+    options->folder = DumpFolder(where->place());
+    restore(*options);
+  });
 }
 
-void add_point_in_time(CLI::App& command, const std::shared_ptr<PointInTime>& options) {
+void add_point_in_time(CLI::App& command, const std::shared_ptr<PlaceOptions>& where) {
+  auto options = std::make_shared<PointInTime>();
   command.add_option("--data-dir", options->data_dir, "The empty folder to fill")->required();
   CLI::Option* time = command.add_option("--time", options->time, "Keep commits up to this time");
   command.add_option("--position", options->position, "Or up to this log position")->excludes(time);
   command.add_option("--memory", options->memory_bytes, "For replaying the log (1GB)")
       ->transform(size_in_bytes());
-  command.callback([options] { restore_backup(*options); });
+  command.callback([options, where] {
+    options->vault = where->place();
+    restore_backup(*options);
+  });
 }
 
 void add_backup(CLI::App& app) {
   CLI::App& group =
       *app.add_subcommand("backup", "Physical backups, and recovery to a point in time");
   group.require_subcommand(1);
-  auto options = std::make_shared<PointInTime>();
-  const auto add = [&](const char* name, const char* what) -> CLI::App& {
-    CLI::App& command = *group.add_subcommand(name, what);
-    command.add_option("-f,--folder", options->vault.location, "Where backups and log are kept")
-        ->required();
+  auto where = std::make_shared<PlaceOptions>();
+  const auto add = [&](std::string_view name, const char* what) -> CLI::App& {
+    CLI::App& command = *group.add_subcommand(std::string(name), what);
+    add_place_options(command, *where, "The folder of backups and log")->required(name != "take");
     return command;
   };
   auto choice = std::make_shared<ClusterChoice>();
@@ -241,17 +266,20 @@ void add_backup(CLI::App& app) {
   CLI::App& take = add("take", "Copy a running node's data");
   choice->add_to(take);
   take.add_option("--node", *node, "Which node (a replica)");
-  take.callback([=] { take_backup(choice->any_node(), *node, options->vault); });
-  add("verify", "Check every backup and the log, without restoring").callback([options] {
-    verify_backups(options->vault);
+  take.callback([=] {
+    const server::Config any_node = choice->any_node();
+    take_backup(any_node, *node, where->place_or(any_node.archive));
+  });
+  add("verify", "Check every backup and the log, without restoring").callback([where] {
+    verify_backups(where->place());
   });
   auto keep = std::make_shared<std::size_t>();
   add("prune", "Remove old backups, and the log that only they need")
-      .callback([options, keep] { prune_backups(options->vault, *keep); })
+      .callback([where, keep] { prune_backups(where->place(), *keep); })
       ->add_option("--keep", *keep, "How many of the newest to keep")
       ->check(CLI::Range(1, 1'000'000))
       ->required();
-  add_point_in_time(add("restore", "Make the first data folder of a new cluster"), options);
+  add_point_in_time(add("restore", "Make the first data folder of a new cluster"), where);
 }
 
 void add_check(CLI::App& app) {

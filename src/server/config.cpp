@@ -17,6 +17,7 @@
 #include "cluster/etcd_client.h"
 #include "cluster/private_file.h"
 #include "runtime/socket.h"
+#include "server/depot/depot.h"
 #include "server/machine.h"
 #include "sql/session/settings.h"
 
@@ -64,6 +65,16 @@ class TableReader {
     if (!name.empty()) {
       out = folder / name;
     }
+  }
+
+  // A path, or the URL of a bucket.
+  void location(std::string_view key, std::string& out, const fs::path& folder) {
+    if (Place{table_[key].value_or(std::string())}.is_bucket()) {
+      return text(key, out);
+    }
+    fs::path local;
+    path(key, local, folder);
+    out = local;
   }
 
   void flag(std::string_view key, bool& out) {
@@ -214,15 +225,66 @@ std::optional<runtime::TlsFiles> read_tls_files(TableReader& outer, std::string_
   return files;
 }
 
+void read_archive(TableReader& top, const fs::path& folder, Config& config) {
+  top.location("archive_dir", config.archive.location, folder);
+  top.path("archive_key_file", config.archive_key_file, folder);
+  config.archive.key = EnvelopeKey::read(config.archive_key_file);
+  top.text("backup_interval", config.backup_interval);
+  top.number("backups_kept", config.backups_kept, 1'000'000U);
+  if (auto inner = top.table("s3")) {
+    require(config.archive.is_bucket(), "s3", "left out unless archive_dir starts with s3://");
+    S3Access& s3 = config.archive.s3;
+    inner->text("endpoint", s3.endpoint);
+    inner->text("region", s3.region);
+    inner->text("access_key", s3.access_key);
+    inner->text("secret_key", s3.secret_key);
+    inner->path("authority", s3.authority, folder);
+    inner->refuse_the_rest();
+  }
+}
+
+void validate_archive(const Config& config) {
+  require(config.archive.location.empty() || !config.cluster || config.cluster->page_copies == 0,
+          "archive_dir", "left out in a cluster with page servers, which has no backups");
+  require(!config.archive.location.empty() ||
+              (config.archive_key_file.empty() && config.backup_interval.empty() &&
+               config.backups_kept == 0),
+          "archive_dir", "given with archive_key_file, backup_interval or backups_kept");
+  require(config.backup_interval.empty() || backup_interval_of(config) >= std::chrono::seconds(1),
+          "backup_interval", R"(a time from "1s" to "24d", such as "12h")");
+  Depot::open(config.archive);  // It checks a bucket's settings, and touches nothing.
+}
+
+void write_archive(const Config& config, const fs::path& file, toml::table& table) {
+  const Place& archive = config.archive;
+  if (archive.is_bucket()) {
+    table.insert("archive_dir", archive.location);
+    table.insert("s3", toml::table{{"endpoint", archive.s3.endpoint},
+                                   {"region", archive.s3.region},
+                                   {"access_key", archive.s3.access_key},
+                                   {"secret_key", archive.s3.secret_key},
+                                   {"authority", seen_from(file, archive.s3.authority)}});
+  } else if (!archive.location.empty()) {
+    table.insert("archive_dir", seen_from(file, archive.location));
+  }
+  if (!config.archive_key_file.empty()) {
+    table.insert("archive_key_file", seen_from(file, config.archive_key_file));
+  }
+  if (!config.backup_interval.empty()) {
+    table.insert("backup_interval", config.backup_interval);
+  }
+  if (config.backups_kept != 0) {
+    table.insert("backups_kept", config.backups_kept);
+  }
+}
+
 Config from_toml(toml::table table, const fs::path& folder) {
   Config config;
   TableReader top(std::move(table), "");
   const bool named = top.has("name");
   top.text("name", config.name);
   top.path("data_dir", config.data_dir, folder);
-  fs::path archive_dir;
-  top.path("archive_dir", archive_dir, folder);
-  config.archive.location = archive_dir;
+  read_archive(top, folder, config);
   top.text("host", config.host);
   top.number("port", config.port);
   top.number("peer_port", config.peer_port);
@@ -281,8 +343,7 @@ toml::array to_toml(const std::vector<std::string>& items) {
 void validate(const Config& config) {
   require_name(config.name, "name");
   require(!config.data_dir.empty(), "data_dir", "the folder to keep data in");
-  require(config.archive.location.empty() || !config.cluster || config.cluster->page_copies == 0,
-          "archive_dir", "left out in a cluster with page servers, which has no backups");
+  validate_archive(config);
   require(!config.host.empty(), "host", "an address or a host name");
   require(config.port != 0, "port", "from 1 to 65535");
   require(config.peer_port != config.port, "peer_port", "different from port");
@@ -324,6 +385,12 @@ std::uint64_t memory_of(const Config& config) {
   static const auto available = static_cast<double>(available_memory());
   const auto share = static_cast<std::uint64_t>(available * config.memory_percent / 100);
   return config.memory_bytes.value_or(std::max(share, kLeastMemoryBytes));
+}
+
+std::optional<std::chrono::milliseconds> backup_interval_of(const Config& config) {
+  const std::string& text = config.backup_interval;
+  return !text.empty() && absl::ascii_isalpha(text.back()) ? sql::parse_milliseconds(text)
+                                                           : std::nullopt;
 }
 
 bool is_url(const std::string& text) {
@@ -401,9 +468,7 @@ void write_config(const Config& config, const fs::path& file) {
       table["cluster"].as_table()->insert("etcd_tls", to_toml(settings->etcd_tls, file));
     }
   }
-  if (!config.archive.location.empty()) {
-    table.insert("archive_dir", seen_from(file, config.archive.location));
-  }
+  write_archive(config, file, table);
   if (config.page_server) {
     table.insert("page_server", true);
   }

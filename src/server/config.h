@@ -1,6 +1,7 @@
 // One node's settings, and the TOML file that holds them (docs/configuration.md).
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <filesystem>
 #include <optional>
@@ -24,6 +25,13 @@ struct Config {
   // is off because only an operator knows of a folder on other disks, and it grows until it is
   // pruned. Set it wherever a mistake must be undone (journal/point-in-time.md).
   Place archive;
+  std::filesystem::path archive_key_file;  // Where archive.key was read from.
+  // The node that archives takes a backup this often, and removes all but so many. Both are off
+  // because a copy of all data has a cost that an operator must plan for, and since nothing should
+  // delete backups unasked. Set them wherever no other scheduler runs `baton backup`
+  // (journal/backups-to-object-storage.md).
+  std::string backup_interval;
+  unsigned backups_kept = 0;
   std::string host = "127.0.0.1";  // Listened on, and given to peers.
   std::uint16_t port = 5432;
   std::uint16_t peer_port = 0;  // For peers and operators' commands. Zero picks a free one.
@@ -57,6 +65,9 @@ struct Config {
 
 // What `memory` comes to on this machine.
 std::uint64_t memory_of(const Config& config);
+
+// Nothing unless `backup_interval` is a time with a unit.
+std::optional<std::chrono::milliseconds> backup_interval_of(const Config& config);
 
 // What a caller on the peer port must know. A standalone node has only the one secret.
 inline replication::Secret peer_secret(const Config& config) {

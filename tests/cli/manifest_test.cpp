@@ -21,8 +21,8 @@ Manifest sample() {
 
 TEST(Manifest, ComesBackAsItWasWritten) {
   const test::TempDir folder;
-  write_manifest(folder.path(), sample());
-  const Manifest read = read_manifest(folder.path());
+  write_manifest(DumpFolder({folder.path()}), sample());
+  const Manifest read = read_manifest(DumpFolder({folder.path()}));
   EXPECT_EQ(read.definitions.before_rows, sample().definitions.before_rows);
   ASSERT_EQ(read.parts.size(), 1);
   EXPECT_EQ(read.parts[0].copy_target(), "t (id)");
@@ -31,14 +31,14 @@ TEST(Manifest, ComesBackAsItWasWritten) {
 
 TEST(Manifest, AChangeToAnyByteIsRefused) {
   const test::TempDir folder;
-  write_manifest(folder.path(), sample());
+  write_manifest(DumpFolder({folder.path()}), sample());
   const std::filesystem::path file = folder.path() / "manifest.json";
   const std::string whole = cluster::read_private_file(file);
   for (std::size_t at = 0; at < whole.size(); ++at) {
     std::string damaged = whole;
     damaged[at] ^= 1;
     std::ofstream(file) << damaged;
-    EXPECT_THROW(read_manifest(folder.path()), std::runtime_error) << "byte " << at;
+    EXPECT_THROW(read_manifest(DumpFolder({folder.path()})), std::runtime_error) << "byte " << at;
   }
 }
 
@@ -46,8 +46,8 @@ TEST(Manifest, APartOutsideTheFolderIsRefused) {
   const test::TempDir folder;
   Manifest manifest = sample();
   manifest.parts[0].file = "../000001.copy";
-  write_manifest(folder.path(), manifest);
-  EXPECT_THAT([&] { read_manifest(folder.path()); },
+  write_manifest(DumpFolder({folder.path()}), manifest);
+  EXPECT_THAT([&] { read_manifest(DumpFolder({folder.path()})); },
               testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("outside")));
 }
 

@@ -1,5 +1,7 @@
 #include "cli/dump/crew.h"
+#include "base/crypto.h"
 
+#include <absl/strings/escaping.h>
 #include <fmt/core.h>
 #include <unistd.h>
 
@@ -122,9 +124,15 @@ std::jthread keep_alive(Leader& leader) {
   });
 }
 
+// The parts of all machines must be read with one key.
+std::string fingerprint_of_key(const DumpOptions& options) {
+  return absl::BytesToHexString(hmac_sha256(options.folder.key().bytes, "crew"));
+}
+
 void work_for(Leader& leader, const DumpOptions& options, Progress& progress) {
   const std::string place = place_of(options.folder);
-  const json welcome = json::parse(leader.call({{"say", "hello"}, {"place", place}}));
+  const json welcome = json::parse(
+      leader.call({{"say", "hello"}, {"place", place}, {"key", fingerprint_of_key(options)}}));
   if (welcome.contains("refusal")) {
     throw std::runtime_error(welcome["refusal"].get<std::string>());
   }
@@ -151,10 +159,13 @@ void work_for(Leader& leader, const DumpOptions& options, Progress& progress) {
 
 }  // namespace
 
-std::string place_of(const std::filesystem::path& folder) {
+std::string place_of(const DumpFolder& folder) {
+  if (folder.is_bucket()) {
+    return folder.name();
+  }
   std::array<char, HOST_NAME_MAX + 1> name{};
   ::gethostname(name.data(), HOST_NAME_MAX);
-  return fmt::format("{}:{}", name.data(), std::filesystem::absolute(folder).string());
+  return fmt::format("{}:{}", name.data(), std::filesystem::absolute(folder.name()).string());
 }
 
 void join_dump(const DumpOptions& options) {
@@ -199,7 +210,12 @@ void Crew::wait_for_joiners() {
 }
 
 void Crew::serve(Channel& channel) {
-  const std::string place = json::parse(channel.receive(patience(options_))).at("place");
+  const json hello = json::parse(channel.receive(patience(options_)));
+  const std::string place = hello.at("place");
+  if (hello.value("key", "") != fingerprint_of_key(options_)) {
+    return channel.send(json{{"refusal", "every machine needs the same --key-file"}}.dump(),
+                        patience(options_));
+  }
   std::unique_lock lock(mutex_);
   if (!places_.insert(place).second) {
     lock.unlock();

@@ -23,7 +23,7 @@
 namespace baton::cli {
 
 // The machine's name and the folder's full path.
-std::string place_of(const std::filesystem::path& folder);
+std::string place_of(const DumpFolder& folder);
 
 // The leader's end.
 class Crew {

@@ -89,8 +89,10 @@ std::vector<Part> plan_parts(Connection& coordinator, Server server,
                            .generated = table.generated});
     }
   }
+  const char* plain_suffix = options.compress ? ".zst" : "";
   for (std::size_t i = 0; i < parts.size(); ++i) {
-    parts[i].file = fmt::format("{:06}.copy{}", i + 1, options.compress ? ".zst" : "");
+    parts[i].file = fmt::format("{:06}.copy{}", i + 1,
+                                options.folder.key().empty() ? plain_suffix : kEncryptedSuffix);
   }
   return parts;
 }

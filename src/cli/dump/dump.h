@@ -6,13 +6,14 @@
 #include <string>
 #include <vector>
 
+#include "cli/dump/dump_folder.h"
 #include "cli/dump/selection.h"
 
 namespace baton::cli {
 
 struct DumpOptions {
   std::string conninfo;
-  std::filesystem::path folder;
+  DumpFolder folder;
   std::size_t jobs = 4;
   std::uint64_t part_rows = 100'000;
   bool discover = true;  // Ask the cluster for its replicas, unless `conninfo` names only those.

@@ -2,42 +2,46 @@
 
 #include <fmt/core.h>
 
-#include <iterator>
 #include <stdexcept>
 
-#include "cli/private_folder.h"
+#include "base/crypto.h"
+#include "base/error.h"
 
 namespace baton::cli {
 namespace {
 
-namespace fs = std::filesystem;
+constexpr const char* kClaimMark = "unfinished";
 
-std::runtime_error not_empty(const fs::path& folder) {
+std::runtime_error not_empty(const DumpFolder& folder) {
   return std::runtime_error(
-      fmt::format("{} is not empty; name a new folder for the dump", folder.string()));
+      fmt::format("{} is not empty; name a new folder for the dump", folder.name()));
 }
 
 }  // namespace
 
 // Only one can make the mark, on a network mount too.
-FolderClaim::FolderClaim(const fs::path& folder) : mark_(folder / "unfinished") {
-  make_private_folder(folder);
-  if (!fs::create_directory(mark_)) {
+FolderClaim::FolderClaim(const DumpFolder& folder) : folder_(folder) {
+  const server::Depot& depot = folder.depot();
+  depot.make_folder("");
+  if (!depot.put_new(kClaimMark, random_hex(8))) {
     throw not_empty(folder);
   }
-  if (std::distance(fs::directory_iterator(folder), {}) != 1) {
-    fs::remove(mark_);
+  if (depot.list("").size() != 1) {
+    depot.remove({kClaimMark});
     throw not_empty(folder);
   }
 }
 
 FolderClaim::~FolderClaim() {
-  std::error_code ignored;
-  fs::remove(mark_, ignored);
+  try {
+    folder_.depot().remove({kClaimMark});
+  } catch (const SqlError& error) {
+    fmt::print(stderr, "warning: {}\n", error.message);
+  }
 }
 
-void FolderClaim::require_empty(const fs::path& folder) {
-  if (fs::exists(folder) && !fs::is_empty(folder)) {
+void FolderClaim::require_empty(const DumpFolder& folder) {
+  if (!folder.depot().list("").empty()) {
     throw not_empty(folder);
   }
 }

@@ -1,23 +1,23 @@
 // Makes a dump's folder, and keeps any other dump out of it, on any machine, while it lives.
 #pragma once
 
-#include <filesystem>
+#include "cli/dump/dump_folder.h"
 
 namespace baton::cli {
 
 class FolderClaim {
  public:
   // Throws unless the folder is missing or empty.
-  explicit FolderClaim(const std::filesystem::path& folder);
+  explicit FolderClaim(const DumpFolder& folder);
   FolderClaim(const FolderClaim&) = delete;
   FolderClaim& operator=(const FolderClaim&) = delete;
   ~FolderClaim();
 
   // The same check, with no claim.
-  static void require_empty(const std::filesystem::path& folder);
+  static void require_empty(const DumpFolder& folder);
 
  private:
-  const std::filesystem::path mark_;
+  const DumpFolder& folder_;
 };
 
 }  // namespace baton::cli

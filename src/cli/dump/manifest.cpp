@@ -3,12 +3,11 @@
 #include <fmt/core.h>
 #include <xxhash.h>
 
-#include <fstream>
 #include <stdexcept>
 
 #include "cli/dump/json.h"
 #include "cli/dump/old_dumps.h"
-#include "cluster/private_file.h"
+#include "server/depot/envelope.h"
 
 namespace baton::cli {
 namespace {
@@ -46,6 +45,21 @@ Manifest decode(const nlohmann::json& file, const std::string& name) {
   return manifest;
 }
 
+std::string encrypted_manifest_name() { return std::string(kFileName) + kEncryptedSuffix; }
+
+std::string read_manifest_text(const DumpFolder& folder) {
+  const server::Depot& depot = folder.depot();
+  if (const std::string name = encrypted_manifest_name(); depot.exists(name)) {
+    return server::EnvelopeReader(folder.key(), depot, name, *depot.read(name)).read_rest();
+  }
+  if (!depot.exists(kFileName)) {
+    throw std::runtime_error(fmt::format(
+        "{} has no {}: it is not a dump, or the dump did not finish", folder.name(), kFileName));
+  }
+  folder.key().refuse_plain(folder.name());
+  return depot.read(kFileName)->read_rest();
+}
+
 }  // namespace
 
 std::string Manifest::checksum() const { return cli::checksum(*this); }
@@ -78,40 +92,43 @@ void require_plain_name(const Part& part, const std::string& source) {
   }
 }
 
-void write_place(const std::filesystem::path& folder, const std::string& place) {
+void write_place(const DumpFolder& folder, const std::string& place) {
   const nlohmann::json file = {{"version", kFormatVersion}, {"place", place}};
-  cluster::write_private_file(folder / kPlaceFileName, file.dump() + "\n");
+  folder.depot().put(kPlaceFileName, file.dump() + "\n");
 }
 
-std::string read_place(const std::filesystem::path& folder) {
-  const std::filesystem::path path = folder / kPlaceFileName;
+std::string read_place(const DumpFolder& folder) {
+  const server::Depot& depot = folder.depot();
   try {
-    return nlohmann::json::parse(std::ifstream(path)).at("place");
+    const bool exists = depot.exists(kPlaceFileName);
+    return nlohmann::json::parse(exists ? depot.read(kPlaceFileName)->read_rest() : "").at("place");
   } catch (const nlohmann::json::exception&) {
-    throw std::runtime_error(fmt::format(
-        "{} is missing or damaged; only a dump on several machines has it", path.string()));
+    throw std::runtime_error(
+        fmt::format("{} is missing or damaged; only a dump on several machines has it",
+                    depot.full_name(kPlaceFileName)));
   }
 }
 
-void write_manifest(const std::filesystem::path& folder, const Manifest& manifest) {
+void write_manifest(const DumpFolder& folder, const Manifest& manifest) {
   const nlohmann::json contents = manifest;
   const nlohmann::json file = {{"format", kFormatName},
                                {"version", kFormatVersion},
                                {"xxh3", checksum(contents)},
                                {"contents", contents}};
-  cluster::write_private_file(folder / kFileName, file.dump(1) + "\n");
+  const std::string text = file.dump(1) + "\n";
+  if (folder.key().empty()) {
+    return folder.depot().put(kFileName, text);
+  }
+  const std::string name = encrypted_manifest_name();
+  folder.depot().put(name, server::put_in_envelope(folder.key(), name, text));
 }
 
-Manifest read_manifest(const std::filesystem::path& folder) {
-  const std::filesystem::path path = folder / kFileName;
-  if (!std::filesystem::exists(path)) {
-    throw std::runtime_error(fmt::format(
-        "{} has no {}: it is not a dump, or the dump did not finish", folder.string(), kFileName));
-  }
+Manifest read_manifest(const DumpFolder& folder) {
+  const std::string name = folder.depot().full_name(kFileName);
   try {
-    return decode(nlohmann::json::parse(std::ifstream(path)), path.string());
+    return decode(nlohmann::json::parse(read_manifest_text(folder)), name);
   } catch (const nlohmann::json::exception& error) {
-    throw std::runtime_error(fmt::format("{} is damaged: {}", path.string(), error.what()));
+    throw std::runtime_error(fmt::format("{} is damaged: {}", name, error.what()));
   }
 }
 

@@ -1,13 +1,14 @@
 // The manifest says what a dump holds, and its presence says that the dump is whole.
 //
-// Invariant: manifest.json appears, by a rename, only after every part that it lists is durable.
+// Invariant: manifest.json appears, all at once, only after every part that it lists is durable.
 // A dump that was cut short at any moment therefore has none.
 #pragma once
 
 #include <cstdint>
-#include <filesystem>
 #include <string>
 #include <vector>
+
+#include "cli/dump/dump_folder.h"
 
 namespace baton::cli {
 
@@ -69,7 +70,7 @@ struct Digest {
   bool operator==(const Digest&) const = default;
 };
 
-// One file of COPY text: a whole table, or a range of it. A name that ends in .zst is compressed.
+// One file of COPY text: a whole table, or a range of it. part_file.h has its forms.
 struct Part {
   std::string file;
   std::string table;    // Quoted and qualified.
@@ -111,13 +112,13 @@ struct Manifest {
 void require_plain_name(const Part& part, const std::string& source);
 
 // Each folder of a dump says which place it is, since it may be moved. Comes before the manifest.
-void write_place(const std::filesystem::path& folder, const std::string& place);
-std::string read_place(const std::filesystem::path& folder);
+void write_place(const DumpFolder& folder, const std::string& place);
+std::string read_place(const DumpFolder& folder);
 
-void write_manifest(const std::filesystem::path& folder, const Manifest& manifest);
+void write_manifest(const DumpFolder& folder, const Manifest& manifest);
 
 // An older one is brought to the present form (old_dumps.h).
 // Throws if the manifest is missing, damaged, or in a format that this version does not know.
-Manifest read_manifest(const std::filesystem::path& folder);
+Manifest read_manifest(const DumpFolder& folder);
 
 }  // namespace baton::cli

@@ -42,7 +42,7 @@ struct Worker {
         }
         progress.note(fmt::format("{} failed, so {} starts again elsewhere: {}", node.text(),
                                   part.file, error.what()));
-        std::filesystem::remove(options.folder / part.file);
+        options.folder.depot().remove({part.file});
         supply.give_back(assignment->number);
         return false;
       }
@@ -51,7 +51,7 @@ struct Worker {
   }
 
   Digest copy_part(Connection& connection, const Part& part) const {
-    PartWriter writer(options.folder / part.file, progress);
+    PartWriter writer(options.folder, part.file, progress);
     const std::uint64_t sent = connection.copy_out(
         copy_statement(reading.server, part), [&](std::string_view row) { writer.append(row); });
     Digest digest = writer.finish();

@@ -1,12 +1,8 @@
 #include "cli/dump/part_file.h"
 
 #include <fmt/core.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
-#include <cerrno>
 #include <stdexcept>
-#include <system_error>
 
 namespace baton::cli {
 namespace {
@@ -29,12 +25,8 @@ std::string describe(const Digest& digest) {
 
 }  // namespace
 
-PartFile::PartFile(std::filesystem::path path, const char* mode, Progress& progress)
-    : path_(std::move(path)),
-      progress_(progress),
-      hash_(XXH3_createState(), XXH3_freeState),
-      stream_(std::fopen(path_.c_str(), mode), std::fclose) {
-  require(stream_ != nullptr, "open");
+PartFile::PartFile(std::string path, Progress& progress)
+    : path_(std::move(path)), progress_(progress), hash_(XXH3_createState(), XXH3_freeState) {
   XXH3_64bits_reset(hash_.get());
 }
 
@@ -49,26 +41,20 @@ Digest PartFile::digest() const {
   return {rows_, bytes_, fmt::format("{:016x}", XXH3_64bits_digest(hash_.get()))};
 }
 
-void PartFile::require(bool worked, std::string_view action) const {
-  if (!worked) {
-    const int error = errno;
-    throw std::system_error(error, std::generic_category(),
-                            fmt::format("cannot {} {}", action, path_.string()));
-  }
-}
-
 std::size_t PartFile::checked(std::size_t result) const {
   if (ZSTD_isError(result) != 0) {
-    throw std::runtime_error(
-        fmt::format("{} is damaged: {}", path_.string(), ZSTD_getErrorName(result)));
+    throw std::runtime_error(fmt::format("{} is damaged: {}", path_, ZSTD_getErrorName(result)));
   }
   return result;
 }
 
-PartWriter::PartWriter(std::filesystem::path path, Progress& progress)
-    : PartFile(std::move(path), "we", progress),
+PartWriter::PartWriter(const DumpFolder& folder, const std::string& file, Progress& progress)
+    : PartFile(folder.depot().full_name(file), progress),
+      file_(folder.depot().write(file)),
       compressor_(is_compressed() ? ZSTD_createCCtx() : nullptr, ZSTD_freeCCtx) {
-  require(fchmod(fileno(stream()), S_IRUSR | S_IWUSR) == 0, "protect");
+  if (!folder.key().empty()) {
+    envelope_.emplace(folder.key(), file, [this](std::string_view bytes) { file_->append(bytes); });
+  }
   if (is_compressed()) {
     checked(ZSTD_CCtx_setParameter(compressor_.get(), ZSTD_c_compressionLevel, kFastestLevel));
     compressed_.resize(kChunkBytes);
@@ -82,20 +68,18 @@ void PartWriter::append(std::string_view text) {
   }
 }
 
-void PartWriter::write(std::string_view bytes) {
-  require(std::fwrite(bytes.data(), 1, bytes.size(), stream()) == bytes.size(), "write");
-}
-
 void PartWriter::flush(ZSTD_EndDirective directive) {
   ZSTD_inBuffer in{buffer_.data(), buffer_.size(), 0};
   for (bool more = compressor_ != nullptr; more;) {
     ZSTD_outBuffer out{compressed_.data(), compressed_.size(), 0};
     const std::size_t held = checked(ZSTD_compressStream2(compressor_.get(), &out, &in, directive));
-    write({compressed_.data(), out.pos});
+    file_->append({compressed_.data(), out.pos});
     more = directive == ZSTD_e_end ? held != 0 : in.pos < in.size;
   }
-  if (!compressor_) {
-    write(buffer_);
+  if (envelope_) {
+    envelope_->append(buffer_);
+  } else if (!compressor_) {
+    file_->append(buffer_);
   }
   add_to_digest(buffer_);
   buffer_.clear();
@@ -103,21 +87,27 @@ void PartWriter::flush(ZSTD_EndDirective directive) {
 
 Digest PartWriter::finish() {
   flush(ZSTD_e_end);
-  require(std::fflush(stream()) == 0 && fsync(fileno(stream())) == 0, "sync");
+  if (envelope_) {
+    envelope_->finish();
+  }
+  file_->finish();
   return digest();
 }
 
-PartReader::PartReader(const std::filesystem::path& folder, const Part& part, Progress& progress)
-    : PartFile(folder / part.file, "re", progress),
+PartReader::PartReader(const DumpFolder& folder, const Part& part, Progress& progress)
+    : PartFile(folder.depot().full_name(part.file), progress),
+      file_(folder.depot().read(part.file)),
       expected_(part.digest),
       buffer_(kChunkBytes, '\0'),
       decompressor_(is_compressed() ? ZSTD_createDCtx() : nullptr, ZSTD_freeDCtx),
-      compressed_(is_compressed() ? kChunkBytes : 0, '\0') {}
+      compressed_(is_compressed() ? kChunkBytes : 0, '\0') {
+  if (!folder.key().empty()) {
+    envelope_.emplace(folder.key(), folder.depot(), part.file, *file_);
+  }
+}
 
 std::string_view PartReader::read(std::string& into) {
-  const std::size_t bytes = std::fread(into.data(), 1, into.size(), stream());
-  require(std::ferror(stream()) == 0, "read");
-  return {into.data(), bytes};
+  return envelope_ ? envelope_->next() : std::string_view(into.data(), file_->read(into));
 }
 
 std::string_view PartReader::decompress() {
@@ -131,7 +121,7 @@ std::string_view PartReader::decompress() {
     }
     in_frame_ = checked(ZSTD_decompressStream(decompressor_.get(), &out, &input_)) != 0;
     if (input_.size == 0 && out.pos == 0) {
-      throw std::runtime_error(fmt::format("{} is damaged: it is cut short", path().string()));
+      throw std::runtime_error(fmt::format("{} is damaged: it is cut short", path()));
     }
   }
   return {buffer_.data(), out.pos};
@@ -142,7 +132,7 @@ std::string_view PartReader::next() {
   add_to_digest(chunk);
   if (chunk.empty() && digest() != expected_) {
     throw std::runtime_error(fmt::format("{} is damaged: it has {}, but the manifest says {}",
-                                         path().string(), describe(digest()), describe(expected_)));
+                                         path(), describe(digest()), describe(expected_)));
   }
   return chunk;
 }

@@ -1,41 +1,37 @@
-// A part's file holds COPY text, which is one zstd frame if its name ends in .zst. Its format
-// version and its digest are in the manifest.
+// A part's file holds COPY text, which is one zstd frame if its name ends in .zst, and in an
+// envelope if the dump is encrypted. Its format version and its digest are in the manifest.
 #pragma once
 
 #include <xxhash.h>
 #include <zstd.h>
 
-#include <cstdio>
-#include <filesystem>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
 #include "cli/dump/manifest.h"
 #include "cli/dump/progress.h"
+#include "server/depot/envelope.h"
 
 namespace baton::cli {
 
 // An open part, and the digest of the bytes that have passed through it.
 class PartFile {
  protected:
-  PartFile(std::filesystem::path path, const char* mode, Progress& progress);
+  PartFile(std::string path, Progress& progress);
 
   void add_to_digest(std::string_view text);
   Digest digest() const;
-  // Throws with errno's text unless `worked`.
-  void require(bool worked, std::string_view action) const;
-  bool is_compressed() const { return path_.extension() == ".zst"; }
+  bool is_compressed() const { return path_.ends_with(".zst"); }
   // Throws if zstd has returned an error.
   std::size_t checked(std::size_t result) const;
-  std::FILE* stream() const { return stream_.get(); }
-  const std::filesystem::path& path() const { return path_; }
+  const std::string& path() const { return path_; }
 
  private:
-  std::filesystem::path path_;
+  std::string path_;
   Progress& progress_;
   std::unique_ptr<XXH3_state_t, XXH_errorcode (*)(XXH3_state_t*)> hash_;
-  std::unique_ptr<std::FILE, int (*)(std::FILE*)> stream_;
   std::uint64_t rows_ = 0;
   std::uint64_t bytes_ = 0;
 };
@@ -43,7 +39,7 @@ class PartFile {
 class PartWriter : private PartFile {
  public:
   // Replaces whatever an earlier attempt left.
-  PartWriter(std::filesystem::path path, Progress& progress);
+  PartWriter(const DumpFolder& folder, const std::string& file, Progress& progress);
 
   void append(std::string_view text);
   // Makes the file durable.
@@ -51,8 +47,9 @@ class PartWriter : private PartFile {
 
  private:
   void flush(ZSTD_EndDirective directive);
-  void write(std::string_view bytes);
 
+  std::unique_ptr<server::Depot::Writer> file_;
+  std::optional<server::EnvelopeWriter> envelope_;
   std::string buffer_;
   std::unique_ptr<ZSTD_CCtx, std::size_t (*)(ZSTD_CCtx*)> compressor_;
   std::string compressed_;
@@ -60,7 +57,7 @@ class PartWriter : private PartFile {
 
 class PartReader : private PartFile {
  public:
-  PartReader(const std::filesystem::path& folder, const Part& part, Progress& progress);
+  PartReader(const DumpFolder& folder, const Part& part, Progress& progress);
 
   // The next chunk, valid until the next call. Empty at the end, but only if the whole file matched
   // the manifest; otherwise it throws.
@@ -70,6 +67,8 @@ class PartReader : private PartFile {
   std::string_view read(std::string& into);
   std::string_view decompress();
 
+  std::unique_ptr<server::Depot::Reader> file_;
+  std::optional<server::EnvelopeReader> envelope_;
   Digest expected_;
   std::string buffer_;
   std::unique_ptr<ZSTD_DCtx, std::size_t (*)(ZSTD_DCtx*)> decompressor_;

@@ -51,8 +51,8 @@ class Feed {
 
 }  // namespace
 
-void load_part(Connection& connection, Server server, const std::filesystem::path& folder,
-               const Part& part, Progress& progress) {
+void load_part(Connection& connection, Server server, const DumpFolder& folder, const Part& part,
+               Progress& progress) {
   Part sent = part;
   std::optional<std::size_t> fields;
   if (server == Server::kPostgres && !part.generated.empty()) {  // It can only compute them.

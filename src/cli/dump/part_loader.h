@@ -1,8 +1,6 @@
 // Sends one part's rows to a server.
 #pragma once
 
-#include <filesystem>
-
 #include "cli/dump/manifest.h"
 #include "cli/dump/progress.h"
 #include "cli/dump/session.h"
@@ -10,7 +8,7 @@
 namespace baton::cli {
 
 // In the caller's transaction. Throws unless the part is sound and the server took every row.
-void load_part(Connection& connection, Server server, const std::filesystem::path& folder,
-               const Part& part, Progress& progress);
+void load_part(Connection& connection, Server server, const DumpFolder& folder, const Part& part,
+               Progress& progress);
 
 }  // namespace baton::cli

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <optional>
 #include <stdexcept>
 
@@ -23,10 +24,12 @@ namespace baton::cli {
 namespace {
 
 void check_parts(const RestoreOptions& options, const std::vector<Part>& parts) {
+  const server::Depot& depot = options.folder.depot();
+  const std::vector<std::string> files = depot.list("");
   for (const Part& part : parts) {
-    if (!std::filesystem::exists(options.folder / part.file)) {
+    if (!std::ranges::binary_search(files, part.file)) {
       throw std::runtime_error(fmt::format("cannot open {}: No such file; it was written to {}",
-                                           (options.folder / part.file).string(), part.place));
+                                           depot.full_name(part.file), part.place));
     }
   }
   Progress progress("checking", parts.size());

@@ -2,16 +2,16 @@
 #pragma once
 
 #include <cstddef>
-#include <filesystem>
 #include <string>
 
+#include "cli/dump/dump_folder.h"
 #include "cli/dump/selection.h"
 
 namespace baton::cli {
 
 struct RestoreOptions {
   std::string conninfo;
-  std::filesystem::path folder;
+  DumpFolder folder;
   std::size_t jobs = 4;
   Selection selection;
   bool check_only = false;

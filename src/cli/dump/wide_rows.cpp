@@ -132,8 +132,7 @@ class WidestValues {
   std::map<std::string, std::string> literals_;
 };
 
-void read_rows(const std::filesystem::path& folder, const std::vector<Part>& parts,
-               WidestValues& widest) {
+void read_rows(const DumpFolder& folder, const std::vector<Part>& parts, WidestValues& widest) {
   Progress progress("measuring", parts.size());
   for (const Part& part : parts) {
     PartReader reader(folder, part, progress);
@@ -178,7 +177,7 @@ void replace_defaults(Step& step, const SqlText& sql, const TableText& table,
 
 }  // namespace
 
-void make_room_for_wide_rows(const std::filesystem::path& folder, Manifest& manifest) {
+void make_room_for_wide_rows(const DumpFolder& folder, Manifest& manifest) {
   for (Step& step : manifest.definitions.before_rows) {
     if (!step.sql.starts_with("CREATE TABLE ")) {
       continue;

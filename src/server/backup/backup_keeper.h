@@ -1,4 +1,5 @@
-// Takes the backups that nobody asks for: one after each gap in the archive. Thread-safe.
+// Takes and prunes backups unasked: after each gap in the archive, and by the node's settings.
+// Thread-safe. What is due is read from the vault, so it holds through restarts and failovers.
 //
 // It works on a thread of its own and as a client of the cluster, just as the command does, so it
 // holds up neither archiving nor a change of this node's role. The vault's lock keeps it apart from
@@ -34,9 +35,10 @@ class BackupKeeper {
   const Config config_;
   std::mutex mutex_;  // Guards the rest.
   std::jthread thread_;
-  std::future<void> outcome_;
+  std::future<Duration> outcome_;  // How long nothing will be due.
   Deadline attended_{};
   Deadline next_attempt_{};
+  bool had_gap_ = false;
   int failures_ = 0;  // In a row.
 };
 

@@ -72,9 +72,7 @@ BackupManifest copy_node(const Config& any_node, const std::string& source, cons
   BackupManifest manifest{.began = absl::ToUnixMicros(absl::Now())};
   BackupPartsWriter parts(vault, order.jobs);
   manifest.facts = fetch_backup(any_node, source, [&](std::string_view chunk) {
-    if (order.stop.stop_requested()) {
-      throw SqlError(sqlstate::kAdminShutdown, "the node is stopping");
-    }
+    order.throw_if_stopped();
     parts.add(chunk);
   });
   parts.finish(manifest);

@@ -13,6 +13,12 @@ struct BackupOrder {
   std::string node;  // Empty for the one that commits depend on least.
   std::size_t jobs = 4;
   std::stop_token stop;
+
+  void throw_if_stopped() const {
+    if (stop.stop_requested()) {
+      throw SqlError(sqlstate::kAdminShutdown, "the node is stopping");
+    }
+  }
 };
 
 struct TakenBackup {

@@ -93,7 +93,7 @@ class Vault {
   using Lock = std::unique_ptr<Depot::Lock>;
 
   explicit Vault(const Place& place, const std::stop_token& stop = {})
-      : key_(EnvelopeKey::read(place.key_file)), depot_(Depot::open(place, stop)) {}
+      : key_(place.key), depot_(Depot::open(place, stop)) {}
 
   const Depot& depot() const { return *depot_; }
   std::string name() const { return depot_->full_name(); }

@@ -1,5 +1,6 @@
 #include "server/depot/depot.h"
 
+#include "server/depot/bucket_depot.h"
 #include "server/depot/folder_depot.h"
 
 namespace baton::server {
@@ -15,8 +16,8 @@ std::string Depot::Reader::read_rest() {
   return bytes;
 }
 
-std::unique_ptr<Depot> Depot::open(const Place& place, const std::stop_token& /*stop*/) {
-  return open_folder_depot(place.location);
+std::unique_ptr<Depot> Depot::open(const Place& place, const std::stop_token& stop) {
+  return place.is_bucket() ? open_bucket_depot(place, stop) : open_folder_depot(place.location);
 }
 
 }  // namespace baton::server

@@ -10,7 +10,6 @@
 
 #include <zstd.h>
 
-#include <filesystem>
 #include <functional>
 #include <memory>
 #include <string>
@@ -19,18 +18,6 @@
 #include "server/depot/depot.h"
 
 namespace baton::server {
-
-// Empty for no encryption.
-struct EnvelopeKey {
-  // The file has 64 hexadecimal digits, and only its owner can read it. No file is no key.
-  static EnvelopeKey read(const std::filesystem::path& file);
-
-  bool empty() const { return bytes.empty(); }
-  // For a file that is known to be sound and not encrypted. With a key, it may be a forgery.
-  void refuse_plain(const std::string& full_name) const;
-
-  std::string bytes;
-};
 
 inline constexpr std::size_t kEnvelopeMarkBytes = 8;
 // Whether a file that begins so is in an envelope.

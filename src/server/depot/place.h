@@ -4,6 +4,8 @@
 #include <filesystem>
 #include <string>
 
+#include "server/depot/envelope_key.h"
+
 namespace baton::server {
 
 struct S3Access {
@@ -17,10 +19,7 @@ struct S3Access {
 
 struct Place {
   std::string location;  // A folder, or s3://bucket/prefix.
-  // Encrypts all that is kept there. It is off because only an operator can keep a key apart from
-  // the data, and without it nothing can be restored. Set it wherever others can read the place
-  // (journal/backups-to-object-storage.md).
-  std::filesystem::path key_file;
+  EnvelopeKey key;
   S3Access s3;
 
   bool is_bucket() const { return location.starts_with("s3://"); }

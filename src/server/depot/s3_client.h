@@ -1,0 +1,71 @@
+// Signed requests to one bucket of an S3-compatible store, with retries. Thread-safe.
+//
+// A request may take effect more than once, or after it has been given up.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <stop_token>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "server/depot/place.h"
+
+namespace baton::server {
+
+struct S3Request {
+  const char* method = "GET";
+  std::string key;  // Empty for the bucket itself.
+  std::map<std::string, std::string> query;
+  std::vector<std::string> headers;
+  std::string_view body;
+  std::vector<std::string> expected_errors;  // Codes that the caller wants back, such as NoSuchKey.
+};
+
+struct S3Response {
+  long status = 0;
+  std::string error;                           // Its code, or empty for a success.
+  std::map<std::string, std::string> headers;  // By their names in lower case.
+  std::string body;
+};
+
+class S3Client {
+ public:
+  // Throws SqlError (F0000) unless the place says all that is needed. Sends nothing.
+  S3Client(const Place& place, std::stop_token stop);
+
+  // The key of a name in the place, and that key's URL as the user would write it.
+  std::string key_of(const std::string& name) const { return prefix_ + name; }
+  std::string describe(const std::string& key) const;
+
+  // Throws SqlError (58030) for any error that is not expected, once retries have not helped.
+  S3Response send(const S3Request& request);
+  std::uint64_t answers() const { return answers_; }
+
+ private:
+  using Handle = std::unique_ptr<void, void (*)(void*)>;
+  struct Attempt {
+    S3Response response;
+    std::string problem;  // Empty for a success.
+    bool may_pass = false;
+  };
+
+  Attempt attempt(const S3Request& request);
+  std::string url_of(const S3Request& request) const;
+  Handle take_handle();
+
+  S3Access access_;
+  std::string bucket_;
+  std::string prefix_;  // Empty, or with a slash at its end.
+  std::stop_token stop_;
+  std::atomic<std::uint64_t> answers_ = 0;
+  std::mutex mutex_;
+  std::vector<Handle> idle_;  // Each keeps its connection open. Guarded by mutex_.
+};
+
+}  // namespace baton::server
