@@ -10,6 +10,7 @@
 #include "base/schedule_point.h"
 #include "log/file_format.h"
 #include "log/frame.h"
+#include "pages/neighbour_reads.h"
 #include "runtime/thread.h"
 
 namespace baton::pages {
@@ -29,7 +30,7 @@ enum class Kind : std::uint8_t {
 
 constexpr std::size_t kBodyBytes = kMaxCopyChunkBytes / 2;
 
-// Each of these chunks has a thread, which waits for one page at a time.
+// Each of these chunks has a thread, which waits for one read at a time.
 constexpr std::size_t kChunksReadAtOnce = 8;
 constexpr std::size_t kChunksWrittenAtOnce = 3;
 constexpr Duration kRepairLimit = std::chrono::seconds(10);
@@ -164,9 +165,17 @@ bool FolderSource::start_reading() {
   reading_.push_back(std::async(std::launch::async, [this, pages] {
     runtime::describe_thread("folder copy");
     std::string body;
-    for (const PageId page : pages) {
-      const PackedPages one = read_page(page);
-      ByteWriter(body).varint(page).fixed(one.extents.front()).bytes(one.bytes);
+    const auto add = [&](PageId page, Extent extent, std::string_view bytes) {
+      ByteWriter(body).varint(page).fixed(extent).bytes(bytes);
+    };
+    const auto stored = read_neighbours(storage_.local_, pages);
+    for (std::size_t i = 0; i < pages.size(); ++i) {
+      if (const std::optional<StoredPage>& page = stored[i]) {
+        add(pages[i], page->extent, page->bytes);
+      } else {
+        const PackedPages one = read_page(pages[i]);
+        add(pages[i], one.extents.front(), one.bytes);
+      }
     }
     return body;
   }));
