@@ -15,3 +15,5 @@ the operator's own `take` and `prune` need, and count towards `--keep`.
 **Test.** `tests/known_issues/test_archive_gap.py`, which is expected to fail.
 
 **Cost.** If every node is lost before that backup, so are the commits since the gap began.
+
+**Later.** In 0.4.0 the cluster [takes that backup by itself](../backups-to-object-storage.md#the-schedule), and the test is `tests/e2e/test_archive_gap.py`.
