@@ -17,6 +17,12 @@ using namespace std::chrono_literals;
 constexpr std::size_t kGroupFrames = 16;
 constexpr std::size_t kStepsInTurn = 8;
 
+// Once the hand has been behind its pace for so many groups, helpers share the next few with it.
+// One thread packs and writes about 9,000 pages a second, and a load makes several times that.
+constexpr std::size_t kGroupsBehindForHelp = 64;
+constexpr std::size_t kGroupsWithHelp = 256;
+constexpr std::size_t kHelpers = 3;
+
 // After this many tries at copying a busy page, its writers are held off for one copy.
 constexpr int kPoliteTries = 64;
 
@@ -144,12 +150,32 @@ bool Checkpointer::write_all(WriteBatch& batch, const GiveUp& give_up) {
   if (!wait_saved(note.checkpoint.redo, give_up)) {
     return false;
   }
-  for (std::size_t group = 0, groups = count_groups(); group < groups; ++group) {
-    if (!write_group(group, batch, give_up)) {
-      return false;
+  return write_side_by_side(0, count_groups(), 1, batch, give_up) && commit(note);
+}
+
+bool Checkpointer::write_side_by_side(std::size_t first, std::size_t end, std::size_t step,
+                                      WriteBatch& batch, const GiveUp& give_up) {
+  std::atomic<std::size_t> next = first;
+  std::atomic<bool> gave_up = false;
+  const auto write_some = [&](WriteBatch& own, std::size_t most_dirty) {
+    for (std::size_t group = 0; most_dirty > 0 && !gave_up && (group = next.fetch_add(step)) < end;) {
+      most_dirty -= has_dirty_page(group) ? 1 : 0;
+      if (!write_group(group, own, give_up)) {
+        gave_up = true;
+      }
     }
+  };
+  write_some(batch, kHelpers + 1);  // A few pages are not worth a thread.
+  std::vector<std::jthread> helpers;
+  while (helpers.size() < kHelpers && next < end && !room_.is_short()) {
+    helpers.push_back(io::start_thread("checkpointer", [&] {
+      WriteBatch own(store_, log_, kGroupFrames);
+      write_some(own, SIZE_MAX);
+    }));
   }
-  return commit(note);
+  write_some(batch, SIZE_MAX);
+  helpers.clear();
+  return !gave_up;
 }
 
 void Checkpointer::hurry_if_needed() {
@@ -179,19 +205,25 @@ bool Checkpointer::has_dirty_page(std::size_t group) const {
 
 bool Checkpointer::write_stripe(std::size_t stripe, const StepStart& start, WriteBatch& batch,
                                 const GiveUp& give_up) {
-  for (std::size_t group = stripe, groups = count_groups(); group < groups; group += kStepsInTurn) {
+  std::size_t behind = 0;
+  for (std::size_t group = stripe, groups = count_groups(); group < groups;) {
     if (has_dirty_page(group)) {
-      wait_for_progress(start, static_cast<double>(group) / static_cast<double>(groups), batch);
+      const double fraction = static_cast<double>(group) / static_cast<double>(groups);
+      behind = wait_for_progress(start, fraction, batch) ? 0 : behind + 1;
     }
-    if (give_up() || !write_group(group, batch, give_up)) {
+    const std::size_t count = behind < kGroupsBehindForHelp ? 1 : kGroupsWithHelp;
+    const std::size_t end = std::min(group + count * kStepsInTurn, groups);
+    if (give_up() || !write_side_by_side(group, end, kStepsInTurn, batch, give_up)) {
       return false;
     }
+    group = end;
   }
   wait_for_progress(start, 1, batch);
   return true;
 }
 
-void Checkpointer::wait_for_progress(const StepStart& start, double fraction, WriteBatch& batch) {
+// Returns whether it was ahead.
+bool Checkpointer::wait_for_progress(const StepStart& start, double fraction, WriteBatch& batch) {
   const double share = fraction / kStepsInTurn / start.speed;
   const Lsn position = start.position + static_cast<std::uint64_t>(share * pace_.log_bytes);
   const Deadline time = start.time + std::chrono::duration_cast<Duration>(share * start.turn);
@@ -201,6 +233,7 @@ void Checkpointer::wait_for_progress(const StepStart& start, double fraction, Wr
            evictor_.tree_pages_written() <= evictions;
   };
   hurry_if_needed();
+  const bool was_ahead = is_ahead();
   for (Duration poll = kBusyPoll; !stopping_.load() && is_ahead(); hurry_if_needed()) {
     free_old_blocks_if_due();
     if (give_back_space(batch)) {
@@ -210,6 +243,7 @@ void Checkpointer::wait_for_progress(const StepStart& start, double fraction, Wr
     doorbell_.wait_until(std::min(time, after(poll)));
     poll = log_.appended() == before ? std::min(2 * poll, kIdlePoll) : kBusyPoll;
   }
+  return was_ahead;
 }
 
 // Returns whether there is more to do after a pause.

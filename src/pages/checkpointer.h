@@ -82,7 +82,9 @@ class Checkpointer {
   void free_old_blocks_if_due();
   bool write_stripe(std::size_t stripe, const StepStart& start, WriteBatch& batch,
                     const GiveUp& give_up);
-  void wait_for_progress(const StepStart& start, double fraction, WriteBatch& batch);
+  bool write_side_by_side(std::size_t first, std::size_t end, std::size_t step, WriteBatch& batch,
+                          const GiveUp& give_up);
+  bool wait_for_progress(const StepStart& start, double fraction, WriteBatch& batch);
   double choose_speed(std::size_t step) const;
   bool give_back_space(WriteBatch& batch);
   void write_cleared_pages(WriteBatch& batch);

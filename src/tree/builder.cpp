@@ -17,8 +17,19 @@ std::size_t room_in_leaf(std::string_view lower) {
 
 }  // namespace
 
-Builder::Builder(Forest& forest, TreeId tree)
-    : forest_(forest), tree_(tree), free_bytes_(room_in_leaf({})) {}
+void add_empty_leaf(Forest& forest, TreeId tree, const Fences& fences) {
+  PageBuffer buffer;
+  Node leaf(buffer.bytes);
+  leaf.reset(tree, 0, fences);
+  append_leaf(forest, tree, leaf);
+}
+
+Builder::Builder(Forest& forest, TreeId tree, Fences range)
+    : forest_(forest),
+      tree_(tree),
+      upper_(range.upper),
+      free_bytes_(room_in_leaf(range.lower)),
+      last_key_(range.lower) {}
 
 void Builder::add(std::string_view key, std::string_view value) {
   CHECK(count_ == 0 || last_key_ < key, "a tree is built from keys out of order");
@@ -26,10 +37,7 @@ void Builder::add(std::string_view key, std::string_view value) {
   if (bytes > free_bytes_) {
     // The neighbour comes first, since a leaf is rebuilt when it gets its upper fence.
     const std::string_view separator = separator_between(last_key_, key);
-    PageBuffer buffer;
-    Node next(buffer.bytes);
-    next.reset(tree_, 0, {separator});
-    append_leaf(forest_, tree_, next);
+    add_empty_leaf(forest_, tree_, {separator, upper_});
     finish();
     free_bytes_ = room_in_leaf(separator);
     runtime::yield_point();

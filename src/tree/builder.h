@@ -9,12 +9,18 @@
 
 namespace baton::tree {
 
-// Fills an empty tree that nobody else can reach yet, a whole leaf at a time. The entries have no
+// Cuts an empty leaf in two. The new one's upper fence is the old one's.
+void add_empty_leaf(Forest& forest, TreeId tree, const Fences& fences);
+
+// Fills a range of a tree that no reader can reach yet, a whole leaf at a time. The entries have no
 // writer and no versions, so every snapshot sees them. The tree is valid after each step.
 class Builder {
  public:
-  Builder(Forest& forest, TreeId tree);
+  // `range` is the fences of an empty leaf, and must outlive it.
+  Builder(Forest& forest, TreeId tree, Fences range);
 
+  // Whether nothing has been added yet, or the last entry began a leaf.
+  bool is_between_leaves() const { return count_ <= 1; }
   // Keys must rise strictly.
   void add(std::string_view key, std::string_view value);
   void finish();
@@ -22,7 +28,8 @@ class Builder {
  private:
   Forest& forest_;
   TreeId tree_;
-  // What the tree's last leaf, which is empty, is yet to be given.
+  std::optional<std::string_view> upper_;
+  // What the range's last leaf, which is empty, is yet to be given.
   std::string run_;
   int count_ = 0;
   std::size_t free_bytes_;

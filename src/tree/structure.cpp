@@ -111,7 +111,7 @@ void add_neighbour(Forest& forest, TreeId tree, std::string_view key, int level,
       parent_needs = NodeView::entry_bytes(separator.size(), sizeof(PageId));
       if (parent_needs <= change.node(*parent).free_bytes()) {
         const bool is_rising = level == 0 && path->slot_in_parent >= kLeavesInSmallTree &&
-                               4 * right->count() < change.node(*node).count();
+                               4 * right->count() <= change.node(*node).count();
         const Page added = is_rising ? allocate_after(forest, change, change.id(*node))
                                      : allocate_page(forest, change);
         change.set_node(added, *right);

@@ -15,9 +15,11 @@
 #include "runtime/task.h"
 #include "sql/ddl/row_cursor.h"
 #include "sql/ddl/shared_scan.h"
+#include "sql/exec/crew.h"
 #include "sql/exec/row_expression.h"
 #include "sql/exec/sorter.h"
 #include "txn/store.h"
+#include "txn/tree_build.h"
 
 namespace baton::sql::ddl {
 namespace {
@@ -62,10 +64,12 @@ void check_rule(Edit& edit, const Table& table, catalog::Columns columns, bool s
   }
 }
 
+using Sorters = std::deque<exec::Sorter>;
+
 // Gives the entries of a few finished sorters in one order.
 class Merged {
  public:
-  explicit Merged(std::deque<exec::Sorter>& sorters) {
+  explicit Merged(Sorters& sorters) {
     for (exec::Sorter& sorter : sorters) {
       if (const std::optional<txn::Entry> entry = sorter.next()) {
         heads_.push_back({&sorter, *entry});
@@ -160,26 +164,72 @@ void clear_fault(Index& index) {
   index.readable |= std::exchange(index.fault, {}) != catalog::IndexFault::kNone;
 }
 
-// `duplicate` makes the error for an entry whose key has been seen already.
-TreeId build_sorted(Edit& edit, std::deque<exec::Sorter>& sorters, const Index& index,
-                    absl::FunctionRef<SqlError(const txn::Entry&)> duplicate) {
-  Merged merged(sorters);
-  std::string previous;
-  Pacer pacer(edit.transaction().store().log());
-  return edit.transaction().build_tree([&] {
-    watch_room(edit);
-    const std::optional<txn::Entry> entry = merged.next();
-    if (entry && !index.readable) {
-      pacer.count(*entry);
-    }
-    if (entry && index.is_declared_unique()) {
-      if (entry->key == previous) {
-        throw duplicate(*entry);
+// Keys that cut the index into ranges of about equal size, going by rows from all over the table.
+std::vector<std::string> cut_index(const Edit& edit, const txn::View& view, const Table& table,
+                                   catalog::IndexEntries& entries, std::size_t pieces) {
+  constexpr std::size_t kWorkspaceForSorter = 1 << 20;
+  constexpr std::size_t kPlacesForRange = 16;
+  constexpr int kRowsAtPlace = 8;
+  const std::size_t ranges =
+      std::min(pieces, edit.context().workspace.memory_bytes() / (pieces * kWorkspaceForSorter));
+  if (ranges <= 1 || edit.context().watch_room) {
+    return {};
+  }
+  std::vector<std::string> keys;
+  std::string buffer;
+  for (const std::string& place : view.cut_range(table.tree, {}, ranges * kPlacesForRange)) {
+    RowCursor rows(view, table, entries.index().uses, {place});
+    for (int row = 0; row < kRowsAtPlace && rows.next(); ++row) {
+      const auto entry = entries.entry_of(rows.decode(), rows.entry().key, rows.arena(), buffer);
+      if (entry && !entry->key.empty() && entry->key.size() <= tree::kMaxKeyBytes) {
+        keys.emplace_back(entry->key);
       }
-      previous = entry->key;
     }
-    return entry;
-  });
+  }
+  std::ranges::sort(keys);
+  keys.erase(std::ranges::unique(keys).begin(), keys.end());
+  std::vector<std::string> cuts;
+  for (std::size_t range = 1; range < ranges && keys.size() >= ranges; ++range) {
+    cuts.push_back(keys[range * keys.size() / ranges]);
+  }
+  return cuts;
+}
+
+// There are sorters for each range between the cuts. `duplicate` makes the error for an entry whose
+// key has been seen already. That can need the session, which the ranges' fibers must not use.
+TreeId build_sorted(Edit& edit, const std::vector<std::string>& cuts, std::span<Sorters> sorters,
+                    const Index& index, absl::FunctionRef<SqlError(const txn::Entry&)> duplicate) {
+  struct Duplicate : std::exception {
+    explicit Duplicate(const txn::Entry& entry) : key(entry.key), value(entry.value) {}
+    std::string key, value;
+  };
+  const txn::TreeBuild build(edit.transaction(), cuts);
+  const auto fill = [&](std::size_t range) {
+    Merged merged(sorters[range]);
+    std::string previous;
+    Pacer pacer(edit.transaction().store().log());
+    build.fill(range, [&] {
+      watch_room(edit);
+      const std::optional<txn::Entry> entry = merged.next();
+      if (entry && !index.readable) {
+        pacer.count(*entry);
+      }
+      if (entry && index.is_declared_unique()) {
+        if (entry->key == previous) {
+          throw Duplicate(*entry);
+        }
+        previous = entry->key;
+      }
+      return entry;
+    });
+    return true;
+  };
+  try {
+    cuts.empty() ? fill(0) : exec::Crew(cuts.size()).run(0, sorters.size(), fill);
+  } catch (const Duplicate& found) {
+    throw duplicate({found.key, found.value});
+  }
+  return build.tree();
 }
 
 SqlError duplicate_error(Edit& edit, const Table& table, const Index& index,
@@ -269,13 +319,13 @@ TreeId copy_rows(Edit& edit, const txn::View& view, const RowSource& source, con
   if (keeps_order(view, source, table)) {
     return edit.transaction().build_tree([&] { return rows.next(); });
   }
-  std::deque<exec::Sorter> sorters;
-  exec::Sorter& sorter = sorters.emplace_back(edit.context().workspace);
+  std::vector<Sorters> sorters(1);
+  exec::Sorter& sorter = sorters.front().emplace_back(edit.context().workspace);
   while (const std::optional<txn::Entry> entry = rows.next()) {
     sorter.add(entry->key, entry->value);
   }
   sorter.finish();
-  return build_sorted(edit, sorters, *table.primary_key(), [&](const txn::Entry& entry) {
+  return build_sorted(edit, {}, sorters, *table.primary_key(), [&](const txn::Entry& entry) {
     return duplicate_error(edit, table, *table.primary_key(), entry, edit.transaction());
   });
 }
@@ -358,9 +408,13 @@ void build_index(Edit& edit, const txn::View& view, const Table& table, Index& i
   const CatalogPtr newest = edit.catalog();
   exec::ShapeCompiler compiler(*newest, edit.context().functions);
   const SharedScan scan(edit, view, table, index.readable);  // Not while writers need the cores.
-  std::deque<exec::Sorter> sorters;
-  while (sorters.size() < scan.pieces()) {
-    sorters.emplace_back(edit.context().workspace);
+  catalog::IndexEntries samples(table, index, compiler);
+  const std::vector<std::string> cuts = cut_index(edit, view, table, samples, scan.pieces());
+  std::vector<Sorters> sorters(cuts.size() + 1);  // By range of the index, then piece of the table.
+  for (Sorters& of_range : sorters) {
+    while (of_range.size() < scan.pieces()) {
+      of_range.emplace_back(edit.context().workspace);
+    }
   }
   scan.run([&](std::size_t piece, const txn::KeyRange& range) {
     catalog::IndexEntries entries(table, index, compiler);
@@ -368,13 +422,14 @@ void build_index(Edit& edit, const txn::View& view, const Table& table, Index& i
     for (RowCursor rows(view, table, index.uses, range); rows.next();) {
       if (const auto entry =
               entries.entry_of(rows.decode(), rows.entry().key, rows.arena(), buffer)) {
-        sorters[piece].add(entry->key, entry->value);
+        const auto above = std::ranges::upper_bound(cuts, entry->key, std::less());
+        sorters[above - cuts.begin()][piece].add(entry->key, entry->value);
       }
     }
-    sorters[piece].finish();
+    std::ranges::for_each(sorters, [&](Sorters& of_range) { of_range[piece].finish(); });
   });
   schedule_point("ddl.index.scanned");
-  index.tree = build_sorted(edit, sorters, index, [&](const txn::Entry& entry) {
+  index.tree = build_sorted(edit, cuts, sorters, index, [&](const txn::Entry& entry) {
     std::string buffer;
     const bool found = view.read(table.tree, entry.value, buffer);
     CHECK(found, "a row of table {} vanished from a view", table.oid);

@@ -1,0 +1,33 @@
+// Fills a new tree page by page, in ranges of keys that can be filled side by side. Any view that
+// can reach the tree sees its entries, and a rollback frees it.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstddef>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "txn/transaction.h"
+
+namespace baton::txn {
+
+class TreeBuild {
+ public:
+  // Each cut is the least key of the next range. They rise strictly, and none is empty or too long.
+  TreeBuild(Transaction& transaction, std::vector<std::string> cuts);
+
+  TreeId tree() const { return tree_; }
+  // Once for each range, on any fiber. The keys rise strictly, and an entry must stay valid until
+  // the next call.
+  void fill(std::size_t range, absl::FunctionRef<std::optional<Entry>()> next) const;
+
+ private:
+  Core& core_;
+  const TreeId tree_;
+  const TxnId writer_;
+  const std::vector<std::string> cuts_;
+};
+
+}  // namespace baton::txn

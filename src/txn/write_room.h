@@ -1,0 +1,14 @@
+// The gate before each change to a tree.
+#pragma once
+
+#include "base/ids.h"
+
+namespace baton::txn {
+
+struct Core;
+
+// Waits, interruptibly, while disks or replicas are behind. Throws SqlError (53100 or 53400) while
+// writes are refused. `writer` is zero before a transaction's first change. Hold no latch.
+void require_room(const Core& core, TreeId tree, TxnId writer);
+
+}  // namespace baton::txn
