@@ -16,16 +16,34 @@ namespace {
 constexpr std::size_t kMostKeptBytes = 2 << 20;
 constexpr std::size_t kMostKeptParcels = 256;
 
-std::string compress(const std::string& log) {
-  const int bytes = static_cast<int>(log.size());
-  std::string packed(LZ4_compressBound(bytes), '\0');
-  packed.resize(LZ4_compress_default(log.data(), packed.data(), bytes, LZ4_compressBound(bytes)));
-  return packed;
+constexpr std::size_t kSampleBytes = 16 << 10;
+
+// Returns false unless that leaves at most so many eighths.
+bool try_compress(std::string_view log, std::size_t eighths, std::string& packed) {
+  packed.resize(log.size() * eighths / 8);
+  packed.resize(LZ4_compress_default(log.data(), packed.data(), static_cast<int>(log.size()),
+                                     static_cast<int>(packed.size())));
+  return !packed.empty();
+}
+
+// A load's log is packed pages, on which LZ4 would gain little and be slower than the load.
+void shrink_if_worthwhile(std::string& log) {
+  thread_local std::string packed;
+  const bool is_promising =
+      log.size() < 4 * kSampleBytes ||
+      try_compress(std::string_view(log).substr(log.size() / 2, kSampleBytes), 6, packed);
+  if (is_promising && try_compress(log, 7, packed)) {
+    log = packed;
+  }
 }
 
 }  // namespace
 
 void unpack(std::string_view packed, std::size_t bytes, std::string& log) {
+  if (packed.size() == bytes) {
+    log = packed;
+    return;
+  }
   log.resize(std::min(bytes, kMaxBatchBytes));
   const int made = LZ4_decompress_safe(packed.data(), log.data(), static_cast<int>(packed.size()),
                                        static_cast<int>(log.size()));
@@ -58,7 +76,7 @@ Parcels::Next Parcels::starting_at(Lsn from) {
   const bool newest = kept_.empty() || from >= kept_.back()->end;
   if (newest && saved - from <= kMaxBatchBytes) {
     // Under the lock, so that the other senders wait for it instead of packing the same.
-    Next next = pack(from, saved);
+    Next next{.parcel = std::make_shared<const Parcel>(*pack(from, saved).parcel)};
     keep(next.parcel);
     return next;
   }
@@ -72,10 +90,14 @@ Parcels::Next Parcels::starting_at(Lsn from) {
   return next;
 }
 
+// A large buffer costs more to get from the kernel than to fill, so each sender has its own.
 Parcels::Next Parcels::pack(Lsn from, Lsn limit) {
-  std::string log;
-  log_.read_bytes(from, limit, kMaxBatchBytes, log);
-  return {.parcel = std::make_shared<const Parcel>(Parcel{from, from + log.size(), compress(log)})};
+  thread_local const auto own = std::make_shared<Parcel>();
+  own->packed.clear();
+  own->from = from;
+  own->end = from + log_.read_bytes(from, limit, kMaxBatchBytes, own->packed);
+  shrink_if_worthwhile(own->packed);
+  return {.parcel = own};
 }
 
 void Parcels::keep(std::shared_ptr<const Parcel> parcel) {

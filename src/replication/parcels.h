@@ -19,7 +19,7 @@ namespace baton::replication {
 struct Parcel {
   Lsn from{};
   Lsn end{};
-  std::string packed;
+  std::string packed;  // By LZ4, unless it is as long as the log.
 };
 
 // Replaces `log` with the `bytes` bytes that were packed. Throws SqlError (XX001) if they are not.
@@ -37,7 +37,7 @@ class Parcels {
 
   // Keeps one that came from upstream.
   void add(Parcel parcel);
-  // The caller must hold the log at `from`.
+  // The caller must hold the log at `from`. The parcel lasts until the thread's next call.
   Next starting_at(Lsn from);
 
  private:

@@ -11,6 +11,7 @@
 #include "pages/redo.h"
 #include "tree/delta.h"
 #include "tree/leaf_change.h"
+#include "tree/packed_node.h"
 #include "tree/stamp.h"
 
 // A record is the number of pages, each page's ID and whether it is fresh, then the edits. An edit
@@ -58,6 +59,15 @@ void patch_entry(ByteReader& arguments, Node& node) {
   apply_delta(arguments.rest(), payload);
   node.replace(slot, payload.insert(0, stamp));
 }
+
+// The page's own header stays, or later edits of the same record might be passed over.
+void restore_packed(std::string_view packed, char* page) {
+  const auto header = load<std::array<char, pages::kPageHeaderBytes>>(page);
+  CHECK(unpack_node(packed, page), "a logged leaf is malformed");
+  store(page, header);
+}
+
+constexpr std::size_t kShortestRunToPack = kPageBytes / 8;
 
 // A larger part, as of a merge, is not worth keeping in place of its page.
 constexpr std::size_t kLongestPartBytes = 1024;
@@ -116,8 +126,19 @@ void PageChange::insert(Page page, int slot, std::string_view key, std::string_v
 
 void PageChange::insert_run(Page page, TxnId writer, std::uint32_t statement,
                             std::string_view run) {
+  const std::size_t earlier_edits = edits_.size();
+  const int earlier_entries = node(page).count();
   edit(page, Edit::kInsertRun,
        [&](ByteWriter to) { to.varint(writer).varint(statement).bytes(run); });
+  if (run.size() < kShortestRunToPack || 2 * earlier_entries > node(page).count()) {
+    return;
+  }
+  arguments_.resize(run.size());
+  arguments_.resize(pack_node(data(page), arguments_));
+  if (!arguments_.empty()) {
+    edits_.resize(earlier_edits);
+    ByteWriter(edits_).fixed(page).fixed(Edit::kSetPacked).sized(arguments_);
+  }
 }
 
 void PageChange::replace(Page page, int slot, std::string_view payload) {
@@ -164,6 +185,8 @@ void PageChange::apply_in_place(char* page, Edit kind, std::string_view argument
   switch (kind) {
     case Edit::kSetNode:
       return restore_node(from, page);
+    case Edit::kSetPacked:
+      return restore_packed(arguments, page);
     case Edit::kRefence: {
       Fences fences{.lower = from.sized()};
       if (from.fixed<bool>()) {

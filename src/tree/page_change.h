@@ -54,6 +54,7 @@ class PageChange {
   void refence(Page page, const Fences& fences);
   void insert(Page page, int slot, std::string_view key, std::string_view payload);
   // `run` is from add_to_run(). Each of its entries gets this writer and statement, and no chain.
+  // A run that is most of its leaf is logged as the packed leaf, which is far shorter.
   void insert_run(Page page, TxnId writer, std::uint32_t statement, std::string_view run);
   void replace(Page page, int slot, std::string_view payload);
   // The same for a leaf's entry, but of its value only the bytes that differ are logged.
@@ -84,7 +85,8 @@ class PageChange {
     kSetBytes,
     kClear,
     kInsertRun,
-    kPatch
+    kPatch,
+    kSetPacked
   };
   struct Latched {
     pages::WriteGuard guard;
