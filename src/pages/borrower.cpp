@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/schedule_point.h"
+#include "pages/lent_page.h"
 #include "runtime/task.h"
 
 namespace baton::pages {
@@ -109,7 +110,7 @@ void Borrower::cancel(Arrival& arrival) {
 
 void Borrower::expect(PageId page) { request(page, Need::kSoon); }
 
-Frame* Borrower::borrow(PageId page, runtime::Interruptible interruptible) {
+Frame* Borrower::borrow(PageId page, Form form, runtime::Interruptible interruptible) {
   const std::shared_ptr<Arrival> arrival = request(page, Need::kNow);
   if (!arrival) {
     return nullptr;
@@ -117,7 +118,7 @@ Frame* Borrower::borrow(PageId page, runtime::Interruptible interruptible) {
   Loan& loan = *arrival->loan;
   try {
     await(loan, interruptible);
-    return install(*arrival);
+    return install(*arrival, form);
   } catch (const SqlError&) {
     const std::scoped_lock lock(mutex_);
     cancel(*arrival);
@@ -156,10 +157,11 @@ void Borrower::await(Loan& loan, runtime::Interruptible interruptible) {
   }
 }
 
-Frame* Borrower::install(Arrival& arrival) {
+Frame* Borrower::install(Arrival& arrival, Form form) {
   const PageId page = arrival.loan->page;
   Frame& frame = evictor_.take_frame();
-  if (!unpack_from_peer(holdings_.format(), page, arrival.loan->packed, frame.bytes.data())) {
+  evictor_.welcome(frame);
+  if (!fill_from_peer(evictor_.forms(), frame, page, arrival.loan->packed, form)) {
     frames_.give_back(frame);
     throw unusable(page, "it was damaged on the way");
   }
@@ -167,7 +169,6 @@ Frame* Borrower::install(Arrival& arrival) {
     frames_.give_back(frame);
     return nullptr;
   }
-  evictor_.welcome(frame);
   WriteGuard guard(frame);
   for (const QueuedRecord& record : arrival.queue) {
     replayer_.redo({record.type, record.end, record.payload}, guard);

@@ -59,7 +59,7 @@ class Borrower {
 
   // Returns the page's frame, latched, or null if the caller should look in the pool again. Throws
   // SqlError if no peer can give it.
-  Frame* borrow(PageId page, runtime::Interruptible interruptible);
+  Frame* borrow(PageId page, Form form, runtime::Interruptible interruptible);
   // Asks for the page without waiting. It enters the pool only if borrow() follows soon.
   void expect(PageId page);
 
@@ -91,7 +91,7 @@ class Borrower {
 
   std::shared_ptr<Arrival> request(PageId page, Need need);
   void await(Loan& loan, runtime::Interruptible interruptible);
-  Frame* install(Arrival& arrival);
+  Frame* install(Arrival& arrival, Form form);
   bool enter_pool(Arrival& arrival, Frame& frame);
   // These two need mutex_.
   bool make_room_to_expect();

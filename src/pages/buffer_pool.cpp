@@ -28,7 +28,7 @@ BufferPool::BufferPool(Frames& frames, Evictor& evictor, LocalStore& local, Chun
 Frame* BufferPool::bring_in(PageId page, Contents contents, Form form,
                             Interruptible interruptible) {
   if (contents == Contents::kStored && lacks(page)) {
-    return borrower_.borrow(page, interruptible);
+    return borrower_.borrow(page, form, interruptible);
   }
   if (contents != Contents::kAny) {
     return loader_.load(page, form, interruptible);
@@ -126,6 +126,16 @@ void BufferPool::unpack(WriteGuard& page) {
   if (page.is_packed()) {
     forms_.unpack(*page.frame_, evictor_.take_frame());
   }
+}
+
+bool BufferPool::pack_for_lending(const ReadGuard& page) {
+  Frame& frame = *page.frame_;
+  if (page.is_packed() || forms_.packing() != Packing::kOnLoad || !frame.try_latch(page.version_)) {
+    return false;
+  }
+  const bool is_packed = forms_.try_pack(frame);
+  is_packed ? frame.unlatch() : frame.unlatch_unchanged();
+  return is_packed;
 }
 
 void BufferPool::make_room(WriteGuard& page, std::size_t overlay_bytes,

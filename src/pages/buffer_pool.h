@@ -61,6 +61,9 @@ class BufferPool {
   // to one length and its list of changes by another, or else unpacks it.
   void unpack(WriteGuard& page);
   void make_room(WriteGuard& page, std::size_t overlay_bytes, std::size_t more_listed_bytes);
+  // On a page server, packs a whole page once for all its loans. Returns whether that has spoilt
+  // the guard. Never waits.
+  bool pack_for_lending(const ReadGuard& page);
   // Counts work on a packed page as so many more uses of it.
   static void note_uses(const ReadGuard& page, int uses) {
     std::atomic<std::uint8_t>& count = page.frame_->uses;

@@ -36,7 +36,7 @@ Forms::Forms(Frames& frames, Packing packing, const io::Disk& disk, Tally& tally
 
 bool Forms::fill(Frame& frame, PageId page, Extent extent, std::string_view stored,
                  std::string_view list, Form form) {
-  if (form != Form::kWhole && is_short_.load(std::memory_order_relaxed) && may_pack()) {
+  if (keeps_packed(form)) {
     const std::string_view packed = packed_by_format(stored);
     char* overlay = form_buffers().overlay.data();
     if (const std::size_t bytes = format_->make_overlay(packed, list, overlay);
@@ -49,6 +49,14 @@ bool Forms::fill(Frame& frame, PageId page, Extent extent, std::string_view stor
   }
   apply_changes(format_, list, frame.bytes.data());
   return true;
+}
+
+void Forms::fill(Frame& frame, std::string_view packed, std::string_view overlay, Form form) {
+  if (!keeps_packed(form) || !try_hold(frame, packed, overlay)) {
+    char* aligned = form_buffers().overlay.data();
+    overlay.copy(aligned, kMostOverlayBytes);
+    format_->expand(packed, aligned, frame.bytes.data());
+  }
 }
 
 bool Forms::try_hold(Frame& frame, std::string_view packed, std::string_view overlay) {

@@ -31,11 +31,11 @@ class Forms {
   // stays packed if `form` allows and memory is short. Returns false if the page is malformed.
   bool fill(Frame& frame, PageId page, Extent extent, std::string_view stored,
             std::string_view list, Form form);
+  // The same for what another node's guard showed.
+  void fill(Frame& frame, std::string_view packed, std::string_view overlay, Form form);
 
-  // These three return false, having changed nothing, if no memory is free or the page has no such
-  // form. The first gives a frame that has a block what another node's guard showed.
-  bool try_hold(Frame& frame, std::string_view packed, std::string_view overlay);
-  // Packs the page afresh, with an empty overlay.
+  // These two return false, having changed nothing, if no memory is free or the page has no such
+  // form. The first packs the page afresh, with an empty overlay.
   bool try_pack(Frame& frame);
   // For a packed page's overlay to grow to one length, and its list by another.
   bool try_make_room(Frame& frame, std::size_t overlay_bytes, std::size_t more_listed_bytes);
@@ -48,6 +48,10 @@ class Forms {
 
  private:
   bool may_pack() const { return packing_ != Packing::kNever && !disk_.is_out_of_room(); }
+  bool keeps_packed(Form form) const {
+    return form != Form::kWhole && is_short_.load(std::memory_order_relaxed) && may_pack();
+  }
+  bool try_hold(Frame& frame, std::string_view packed, std::string_view overlay);
 
   Frames& frames_;
   const PageFormat* const format_;

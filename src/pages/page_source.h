@@ -8,7 +8,6 @@
 #include "base/error.h"
 #include "base/ids.h"
 #include "log/log.h"
-#include "pages/page_format.h"
 #include "runtime/sync.h"
 
 namespace baton::pages {
@@ -24,10 +23,7 @@ struct LogPoint {
 };
 
 LogPoint point_at(const log::Log& log, Lsn position);
-
-// A page for the network, packed as on disk, with a checksum. unpack() is false if that fails.
-std::string pack_for_peer(const PageFormat* format, PageId page, const char* bytes);
-bool unpack_from_peer(const PageFormat* format, PageId page, std::string_view packed, char* out);
+LogPoint point_at(const log::History& history, Lsn position);
 
 // One request for a page, and its answer.
 struct Loan {

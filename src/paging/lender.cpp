@@ -3,10 +3,10 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
-#include <array>
-#include <cstring>
+#include <utility>
 
 #include "io/background.h"
+#include "pages/lent_page.h"
 #include "txn/core.h"
 
 namespace baton::paging {
@@ -15,101 +15,141 @@ namespace {
 using namespace std::chrono_literals;
 using replication::Channel;
 
-constexpr std::size_t kMostReaders = 32;
-constexpr std::size_t kMostUnanswered = 512;  // On one connection.
-constexpr std::size_t kMessageBytes = 256 << 10;
-constexpr std::size_t kAnswersWorthSending = 16;
-constexpr Duration kLongestGathering = 300us;
+constexpr std::size_t kMostReaders = 16;
+constexpr std::size_t kMostInBatch = 32;
 constexpr Duration kPatience = 30s;
 constexpr Duration kLongestWait = 1s;
 constexpr Duration kWaitStep = 2ms;
 
 }  // namespace
 
-// One connection's answers on their way out. A borrower that stops reading fills it, and then its
-// questions are not read either.
-class Lender::Outbox {
+// Puts a report before each message of answers. Thread-safe.
+class Lender::Sender {
  public:
-  // Returns false once closed.
-  bool make_room() {
-    std::unique_lock lock(mutex_);
-    drained_.wait(lock, [this] { return closed_ || unanswered_ < kMostUnanswered; });
-    ++unanswered_;
-    return !closed_;
-  }
+  Sender(Lender& lender, Channel& channel) : lender_(lender), channel_(channel) {}
 
-  void put(const Answer& answer) {
-    std::string bytes;
-    ByteWriter out(bytes);
-    answer.write(out);
+  void send(std::string_view answers) {
+    txn::Store& store = lender_.store_;
     const std::scoped_lock lock(mutex_);
-    answers_.push_back(std::move(bytes));
-    if (answers_.size() == 1 || is_worth_sending()) {
-      filled_.notify_one();
-    }
-  }
-
-  // Says whether more questions of one message are about to come.
-  void set_reading(bool reading) {
-    const std::scoped_lock lock(mutex_);
-    reading_ = reading;
-    if (!answers_.empty() && is_worth_sending()) {
-      filled_.notify_one();
-    }
-  }
-
-  void ask_for_report() {
-    const std::scoped_lock lock(mutex_);
-    report_due_ = true;
-    filled_.notify_one();
-  }
-
-  // Waits for something to send. Nothing means closed.
-  std::optional<std::vector<std::string>> take() {
-    std::unique_lock lock(mutex_);
-    filled_.wait(lock, [this] { return closed_ || report_due_ || !answers_.empty(); });
-    filled_.wait_for(lock, kLongestGathering, [this] { return closed_ || is_worth_sending(); });
-    std::vector<std::string> taken;
-    for (std::size_t bytes = 0; !answers_.empty() && bytes < kMessageBytes; answers_.pop_front()) {
-      bytes += taken.emplace_back(std::move(answers_.front())).size();
-    }
-    report_due_ = false;
-    unanswered_ -= taken.size();
-    drained_.notify_one();
-    return closed_ ? std::nullopt : std::optional(std::move(taken));
-  }
-
-  log::Mark last_proof() {
-    const std::scoped_lock lock(mutex_);
-    return last_proof_;
-  }
-  void set_last_proof(log::Mark proof) {
-    const std::scoped_lock lock(mutex_);
-    last_proof_ = proof;
-  }
-
-  void close() {
-    const std::scoped_lock lock(mutex_);
-    closed_ = true;
-    filled_.notify_one();
-    drained_.notify_one();
+    Report report{.held = store.storage().holdings().held(),
+                  .replayed = store.published(),
+                  .durable = store.log().durable(),
+                  .room = store.storage().room().report(),
+                  .with_holes = store.storage().holdings().with_holes()};
+    lender_.complete_(report);
+    ByteWriter out(channel_.draft());
+    report.write(out);
+    out.bytes(answers);
+    channel_.send_draft(after(kPatience));
   }
 
  private:
-  // A packet costs more than a page, so an answer waits a moment for others that are on their way.
-  bool is_worth_sending() const {
-    return answers_.size() >= kAnswersWorthSending || (!reading_ && answers_.size() == unanswered_);
+  Lender& lender_;
+  Channel& channel_;
+  std::mutex mutex_;
+};
+
+// Answers a few questions that came together. Replay must have reached their positions.
+class Lender::Answerer {
+ public:
+  enum class Source : bool { kMemory, kAnywhere };
+
+  Answerer(txn::Store& store, Source source) : store_(store), source_(source) {}
+
+  // Appends the answer. From memory alone it may not be able to, and then returns false.
+  bool try_answer(const Job& job, std::string& answers) {
+    const std::optional<Answer> answer = make_answer(job);
+    if (answer) {
+      ByteWriter out(answers);
+      answer->write(out);
+    }
+    return answer.has_value();
   }
 
-  std::mutex mutex_;
-  std::condition_variable filled_;
-  std::condition_variable drained_;
-  std::deque<std::string> answers_;
-  log::Mark last_proof_;
-  std::size_t unanswered_ = 0;
-  bool reading_ = false;
-  bool report_due_ = false;
-  bool closed_ = false;
+ private:
+  std::optional<Answer> make_answer(const Job& job) {
+    const PageId page = job.question.page;
+    pages::Holdings& holdings = store_.storage().holdings();
+    log::Log& log = store_.log();
+    const auto refusal = [&] {
+      return Answer{job.question.ticket,
+                    holdings.is_lost(page) ? Answer::Kind::kDamaged : Answer::Kind::kRefused};
+    };
+    if (!covers(holdings.held(), page) || log.numbering().is_stranded() ||
+        point_at(job.question.needed.position) != job.question.needed) {
+      return refusal();
+    }
+    std::optional<Lsn> reflects = copy(page);
+    if (!reflects) {
+      return source_ == Source::kMemory ? std::nullopt : std::optional(refusal());
+    }
+    // A blank page may have been dropped or freed by any record so far.
+    if (*reflects == Lsn{} || store_.core().forest.versions.is_dropped(page)) {
+      reflects = log.saved();
+    }
+    if (*reflects > log.saved()) {  // Only on a primary.
+      if (source_ == Source::kMemory) {
+        return std::nullopt;
+      }
+      if (!log.wait_saved(*reflects, give_up_, runtime::Interruptible::kNo)) {
+        return refusal();
+      }
+    }
+    if (!covers(holdings.held(), page)) {
+      return refusal();
+    }
+    return Answer{job.question.ticket, Answer::Kind::kPage, point_at(*reflects), packed_,
+                  prove(job, *reflects)};
+  }
+
+  // Gives the position of the page, which is then in packed_.
+  std::optional<Lsn> copy(PageId page) {
+    pages::BufferPool& pool = store_.storage().pool();
+    for (bool is_first_try = true;; is_first_try = false) {
+      const std::optional<pages::ReadGuard> guard =
+          source_ == Source::kMemory ? pool.read_if_cached(page, pages::Form::kAny)
+                                     : pool.read_if_kept(page, pages::Form::kAny);
+      if (!guard) {
+        return std::nullopt;
+      }
+      if (is_first_try && pool.pack_for_lending(*guard)) {
+        continue;
+      }
+      if (const std::optional<Lsn> position =
+              pages::copy_for_peer(store_.storage().holdings().format(), *guard, packed_)) {
+        return position;
+      }
+    }
+  }
+
+  pages::LogPoint point_at(Lsn position) {
+    if (!history_ || history_->end < position) {
+      history_ = store_.log().history();
+    }
+    return pages::point_at(*history_, position);
+  }
+
+  // At the newest position that both logs have, where neither need read its disk. The last proof
+  // goes on serving a borrower that is cut off, after this node has let that log go.
+  log::Mark prove(const Job& job, Lsn reflects) {
+    const Lsn in_both = std::min(job.question.saved, saved_);
+    const Lsn position = std::max({reflects, job.question.needed.position, in_both});
+    log::Mark proof = job.outbox->last_proof();
+    if (proof.position != position) {
+      proof = store_.log().mark_from(position);
+      if (proof.position == in_both) {
+        job.outbox->set_last_proof(proof);
+      }
+    }
+    return proof;
+  }
+
+  txn::Store& store_;
+  const Source source_;
+  const Deadline give_up_ = after(kLongestWait);
+  const Lsn saved_ = store_.log().saved();
+  std::optional<log::History> history_;
+  std::string packed_;
 };
 
 Lender::Lender(txn::Store& store, std::function<void(Report&)> complete)
@@ -146,51 +186,51 @@ void Lender::serve(Channel& channel) {
     connections_.erase(&channel);
     channel_left_.notify_all();
   };
-  const std::jthread sender([&] { send_answers(channel, *outbox); });
-  const absl::Cleanup ends = [&] {
+  Sender sender(*this, channel);
+  const auto end = [&] {
     outbox->close();
     channel.shutdown();
   };
-  read_questions(channel, outbox);
+  const std::jthread sends_late_answers([&] {
+    try {
+      while (const std::optional<std::string> answers = outbox->take()) {
+        sender.send(*answers);
+      }
+    } catch (const runtime::NetworkError&) {
+      end();
+    }
+  });
+  const absl::Cleanup ends = end;
+  read_questions(channel, sender, outbox);
 }
 
-void Lender::read_questions(Channel& channel, const std::shared_ptr<Outbox>& outbox) {
+void Lender::read_questions(Channel& channel, Sender& sender,
+                            const std::shared_ptr<Outbox>& outbox) {
+  std::string answers;
+  std::vector<Job> later;
   while (true) {
     ByteReader in(channel.receive(after(kPatience)));
     if (in.done()) {
-      outbox->ask_for_report();
+      sender.send({});
     }
-    outbox->set_reading(true);
-    while (!in.done()) {
-      if (!outbox->make_room()) {
-        return;
+    Answerer answerer(store_, Answerer::Source::kMemory);
+    for (const Deadline expires = after(kLongestWait); !in.done();) {
+      Job job{outbox, Question::read(in), expires};
+      if (store_.published() < position_for(job.question) || !answerer.try_answer(job, answers)) {
+        if (!outbox->make_room()) {
+          return;
+        }
+        later.push_back(std::move(job));
       }
-      Job job{outbox, Question::read(in), after(kLongestWait)};
-      if (store_.published() < position_for(job.question) || !try_answer(job, Source::kMemory)) {
-        defer(std::move(job));
+      const bool sends = answers.size() >= kMessageBytes || (in.done() && !answers.empty());
+      if (!later.empty() && (sends || in.done() || later.size() == kMostInBatch)) {
+        defer(later);
+      }
+      if (sends) {
+        sender.send(answers);
+        answers.clear();
       }
     }
-    outbox->set_reading(false);
-  }
-}
-
-void Lender::send_answers(Channel& channel, Outbox& outbox) {
-  try {
-    while (const auto answers = outbox.take()) {
-      Report report{.held = store_.storage().holdings().held(),
-                    .replayed = store_.published(),
-                    .durable = store_.log().durable(),
-                    .room = store_.storage().room().report(),
-                    .with_holes = store_.storage().holdings().with_holes()};
-      complete_(report);
-      ByteWriter out(channel.draft());
-      report.write(out);
-      std::ranges::for_each(*answers, [&](const std::string& answer) { out.bytes(answer); });
-      channel.send_draft(after(kPatience));
-    }
-  } catch (const runtime::NetworkError&) {
-    outbox.close();
-    channel.shutdown();
   }
 }
 
@@ -199,99 +239,56 @@ Lsn Lender::position_for(const Question& question) const {
   return std::max(question.needed.position, store_.recovered_at());
 }
 
-// At the newest position that both logs have, where neither need read its disk. The last proof
-// goes on serving a borrower that is cut off, after this node has let that log go.
-log::Mark Lender::prove(const Job& job, Lsn reflects) const {
-  log::Log& log = store_.log();
-  const Lsn in_both = std::min(job.question.saved, log.saved());
-  const Lsn position = std::max({reflects, job.question.needed.position, in_both});
-  log::Mark proof = job.outbox->last_proof();
-  if (proof.position != position) {
-    proof = log.mark_from(position);
-    if (proof.position == in_both) {
-      job.outbox->set_last_proof(proof);
-    }
-  }
-  return proof;
-}
-
-// Replay must have reached the question's position.
-bool Lender::try_answer(const Job& job, Source source) {
-  const auto& [ticket, page, needed, urgent, saved] = job.question;
-  pages::Storage& storage = store_.storage();
-  const auto refuse = [&] {
-    const bool is_damaged = storage.holdings().is_lost(job.question.page);
-    job.outbox->put(
-        {job.question.ticket, is_damaged ? Answer::Kind::kDamaged : Answer::Kind::kRefused});
-    return true;
-  };
-  if (!covers(storage.holdings().held(), page) || store_.log().numbering().is_stranded() ||
-      pages::point_at(store_.log(), needed.position) != needed) {
-    return refuse();
-  }
-  std::array<char, pages::kPageBytes> copy;
-  for (bool copied = false; !copied;) {
-    const std::optional<pages::ReadGuard> guard = source == Source::kMemory
-                                                      ? storage.pool().read_if_cached(page)
-                                                      : storage.pool().read_if_kept(page);
-    if (!guard) {
-      return source == Source::kAnywhere && refuse();
-    }
-    const pages::RacyReads racy;
-    std::memcpy(copy.data(), guard->data(), copy.size());
-    copied = guard->valid();
-  }
-  // A blank page may have been dropped or freed by any record so far.
-  Lsn reflects = pages::page_lsn(copy.data());
-  if (reflects == Lsn{} || store_.core().forest.versions.is_dropped(page)) {
-    reflects = store_.log().saved();
-  }
-  if (reflects > store_.log().saved()) {  // Only on a primary.
-    if (source == Source::kMemory) {
-      return false;
-    }
-    if (!store_.log().wait_saved(reflects, after(kLongestWait), runtime::Interruptible::kNo)) {
-      return refuse();
-    }
-  }
-  if (!covers(storage.holdings().held(), page)) {
-    return refuse();
-  }
-  job.outbox->put({ticket, Answer::Kind::kPage, pages::point_at(store_.log(), reflects),
-                   pages::pack_for_peer(storage.holdings().format(), page, copy.data()),
-                   prove(job, reflects)});
-  return true;
-}
-
-void Lender::defer(Job job) {
-  const Lsn position = position_for(job.question);
-  const bool ahead = store_.published() < position;
+void Lender::defer(std::vector<Job>& jobs) {
+  const Lsn reached = store_.published();
   const std::scoped_lock lock(mutex_);
-  if (closed_) {
-    return;
+  for (Job& job : std::exchange(jobs, {})) {
+    const Lsn position = position_for(job.question);
+    if (closed_) {
+      return;
+    }
+    if (position <= reached) {
+      queue_for_reader(std::move(job));
+      continue;
+    }
+    waiting_.emplace(position, std::move(job));
+    waiting_changed_.notify_one();
+    if (!waiter_.joinable()) {
+      waiter_ = io::start_thread("page waiter", [this] { run_waiter(); });
+    }
   }
-  if (!ahead) {
-    return queue_for_reader(std::move(job));
-  }
-  waiting_.emplace(position, std::move(job));
-  waiting_changed_.notify_one();
-  if (!waiter_.joinable()) {
-    waiter_ = io::start_thread("page waiter", [this] { run_waiter(); });
-  }
+  wake_reader();
 }
 
 void Lender::queue_for_reader(Job job) {
   (job.question.urgent ? urgent_ : to_read_).push_back(std::move(job));
-  if (urgent_.size() + to_read_.size() > idle_readers_ && readers_.size() < kMostReaders &&
-      !closed_) {
+}
+
+// It wakes the next in turn if it leaves any.
+void Lender::wake_reader() {
+  if (closed_ || (urgent_.empty() && to_read_.empty())) {
+    return;
+  }
+  if (idle_readers_ == 0 && readers_.size() < kMostReaders) {
     readers_.push_back(io::start_thread("page reader", [this] { run_reader(); }));
   }
   to_read_changed_.notify_one();
 }
 
+// Urgent questions share no batch with the others, which get a turn in four.
+std::vector<Lender::Job> Lender::take_batch(unsigned turn) {
+  std::deque<Job>& queue =
+      urgent_.empty() || (!to_read_.empty() && turn % 4 == 0) ? to_read_ : urgent_;
+  std::vector<Job> jobs;
+  for (; !queue.empty() && jobs.size() < kMostInBatch; queue.pop_front()) {
+    jobs.push_back(std::move(queue.front()));
+  }
+  return jobs;
+}
+
 void Lender::run_reader() {
-  std::unique_lock lock(mutex_);
-  for (unsigned turns = 0;;) {
+  for (unsigned turn = 1;; ++turn) {
+    std::unique_lock lock(mutex_);
     ++idle_readers_;
     to_read_changed_.wait(lock,
                           [this] { return closed_ || !urgent_.empty() || !to_read_.empty(); });
@@ -299,14 +296,29 @@ void Lender::run_reader() {
     if (closed_) {
       return;
     }
-    // The others get a turn in four, however many are urgent.
-    std::deque<Job>& queue =
-        urgent_.empty() || (!to_read_.empty() && ++turns % 4 == 0) ? to_read_ : urgent_;
-    const Job job = std::move(queue.front());
-    queue.pop_front();
+    const std::vector<Job> jobs = take_batch(turn);
+    wake_reader();
     lock.unlock();
-    try_answer(job, Source::kAnywhere);
-    lock.lock();
+    read_and_answer(jobs);
+  }
+}
+
+void Lender::read_and_answer(std::span<const Job> jobs) {
+  std::vector<PageId> wanted;
+  for (const Job& job : jobs) {
+    if (!store_.storage().holdings().lacks(job.question.page)) {  // Or a peer would be asked.
+      wanted.push_back(job.question.page);
+    }
+  }
+  store_.storage().pool().fetch(wanted);
+  Answerer answerer(store_, Answerer::Source::kAnywhere);
+  for (auto job = jobs.begin(); job != jobs.end();) {
+    const auto first = job;
+    std::string answers;
+    for (; job != jobs.end() && job->outbox == first->outbox; ++job) {
+      answerer.try_answer(*job, answers);
+    }
+    first->outbox->put(std::move(answers), job - first);
   }
 }
 
@@ -325,11 +337,15 @@ void Lender::run_waiter() {
     while (!waiting_.empty() && waiting_.begin()->first <= reached) {
       queue_for_reader(std::move(waiting_.extract(waiting_.begin()).mapped()));
     }
+    wake_reader();
     if (const Deadline now = Clock::now(); now >= next_expiry) {
       std::erase_if(waiting_, [&](const auto& entry) {
         const Job& job = entry.second;
         if (job.expires < now) {
-          job.outbox->put({job.question.ticket, Answer::Kind::kBehind});
+          std::string answer;
+          ByteWriter out(answer);
+          Answer{job.question.ticket, Answer::Kind::kBehind}.write(out);
+          job.outbox->put(std::move(answer), 1);
         }
         return job.expires < now;
       });

@@ -3,8 +3,9 @@
 // Invariant: a page that it gives reflects every record up to the position asked for, and says how
 // far the borrower must have replayed to use it, which is never past what is saved.
 //
-// A connection's own thread answers from memory. Questions that need the disk go to a shared set of
-// readers, and those that are ahead of replay wait in a list, so that neither holds up the others.
+// A connection's own thread answers from memory, and sends those answers itself. Questions that need
+// the disk go to a shared set of readers, each of which has a batch at the disk at once. Those that
+// are ahead of replay wait in a list. So neither kind holds up the others.
 #pragma once
 
 #include <condition_variable>
@@ -13,10 +14,12 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <span>
 #include <thread>
 #include <vector>
 
 #include "paging/messages.h"
+#include "paging/outbox.h"
 #include "replication/channel.h"
 #include "txn/store.h"
 
@@ -34,21 +37,23 @@ class Lender {
   void close();
 
  private:
-  class Outbox;
+  class Answerer;
+  class Sender;
   struct Job {
     std::shared_ptr<Outbox> outbox;
     Question question;
     Deadline expires;
   };
-  enum class Source : bool { kMemory, kAnywhere };
 
-  void read_questions(replication::Channel& channel, const std::shared_ptr<Outbox>& outbox);
-  void send_answers(replication::Channel& channel, Outbox& outbox);
+  void read_questions(replication::Channel& channel, Sender& sender,
+                      const std::shared_ptr<Outbox>& outbox);
   Lsn position_for(const Question& question) const;
-  log::Mark prove(const Job& job, Lsn reflects) const;
-  bool try_answer(const Job& job, Source source);
-  void defer(Job job);
-  void queue_for_reader(Job job);  // Needs mutex_.
+  void defer(std::vector<Job>& jobs);
+  // These three need mutex_.
+  void queue_for_reader(Job job);
+  void wake_reader();
+  std::vector<Job> take_batch(unsigned turn);
+  void read_and_answer(std::span<const Job> jobs);
   void run_reader();
   void run_waiter();
 

@@ -1,6 +1,7 @@
 // A replica that keeps no pages, and borrows them from the primary at moments that the test picks.
 #include <thread>
 
+#include "pages/lent_page.h"
 #include "pages/counters.h"
 #include "support/other_history.h"
 #include "txn/core.h"
@@ -25,11 +26,14 @@ class Lender final : public pages::PageSource {
   void ask(std::shared_ptr<Loan> loan) override {
     const std::scoped_lock lock(mutex_);
     if (Store* store = store_) {
-      const pages::WriteGuard page = store->storage().pool().write(loan->page);
-      loan->packed =
-          pages::pack_for_peer(store->storage().holdings().format(), loan->page, page.data());
-      loan->reflects = pages::point_at(store->log(), page.lsn());
-      loan->proof = store->log().mark_at(std::max(page.lsn(), loan->saved));
+      std::optional<Lsn> position;
+      while (!position) {
+        position = pages::copy_for_peer(store->storage().holdings().format(),
+                                        store->storage().pool().read(loan->page, pages::Form::kAny),
+                                        loan->packed);
+      }
+      loan->reflects = pages::point_at(store->log(), *position);
+      loan->proof = store->log().mark_at(std::max(*position, loan->saved));
     } else {
       loan->error = SqlError(sqlstate::kIoError, "away");
     }

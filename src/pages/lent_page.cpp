@@ -1,0 +1,76 @@
+#include "pages/lent_page.h"
+
+#include <xxhash.h>
+
+#include <array>
+
+#include "base/bytes.h"
+#include "pages/extent.h"
+
+namespace baton::pages {
+namespace {
+
+// The packed bytes follow, and then any overlay.
+struct LentHeader {
+  Extent extent;  // Of a page with an overlay, only the checksum.
+  std::uint32_t overlay_bytes = 0;
+};
+
+std::uint32_t checksum_of_lent(PageId page, std::string_view body, std::uint64_t overlay_bytes) {
+  const std::uint64_t seed = raw(page) ^ overlay_bytes << 40;
+  return static_cast<std::uint32_t>(XXH3_64bits_withSeed(body.data(), body.size(), seed));
+}
+
+}  // namespace
+
+std::optional<Lsn> copy_for_peer(const PageFormat* format, const ReadGuard& page,
+                                 std::string& lent) {
+  LentHeader header;
+  Lsn position{};
+  lent.resize(sizeof header);
+  if (page.is_packed()) {
+    {
+      const RacyReads racy;
+      const std::string_view overlay = page.overlay();
+      lent.append(page.packed_bytes()).append(overlay);
+      header.overlay_bytes = overlay.size();
+      position = page_lsn(page.data());
+    }
+    if (!page.valid()) {
+      return std::nullopt;
+    }
+    header.extent.checksum = checksum_of_lent(
+        page.id(), std::string_view(lent).substr(sizeof header), header.overlay_bytes);
+  } else {
+    std::array<char, kPageBytes> whole;
+    std::array<char, kPageBytes> packed;
+    if (!page.copy_page(whole.data())) {
+      return std::nullopt;
+    }
+    position = page_lsn(whole.data());
+    store(&whole[sizeof(Lsn)], page.id());
+    header.extent = pack_page(format, page.id(), whole.data(), packed.data());
+    lent.append(packed.data(), header.extent.bytes());
+  }
+  store(lent.data(), header);
+  return position;
+}
+
+bool fill_from_peer(Forms& forms, Frame& frame, PageId page, std::string_view lent, Form form) {
+  if (lent.size() < sizeof(LentHeader)) {
+    return false;
+  }
+  const auto [extent, overlay_bytes] = load<LentHeader>(lent.data());
+  const std::string_view body = lent.substr(sizeof(LentHeader));
+  if (overlay_bytes == 0) {
+    return is_intact(page, extent, body) && forms.fill(frame, page, extent, body, {}, form);
+  }
+  if (overlay_bytes > body.size() || checksum_of_lent(page, body, overlay_bytes) != extent.checksum) {
+    return false;
+  }
+  const std::size_t packed_bytes = body.size() - overlay_bytes;
+  forms.fill(frame, body.substr(0, packed_bytes), body.substr(packed_bytes), form);
+  return true;
+}
+
+}  // namespace baton::pages

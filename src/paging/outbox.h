@@ -1,0 +1,49 @@
+// One connection's answers that had to wait, on their way from other threads to its sender.
+// Thread-safe. A borrower that stops reading fills it, and then its questions are not read either.
+#pragma once
+
+#include <condition_variable>
+#include <cstddef>
+#include <deque>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "log/log.h"
+
+namespace baton::paging {
+
+// A message ends with the answer that takes it past this.
+inline constexpr std::size_t kMessageBytes = 256 << 10;
+
+class Outbox {
+ public:
+  // Call for each answer that put() will bring. Returns false once closed.
+  bool make_room();
+  void put(std::string answers, std::size_t count);
+  // Waits for a message's worth, or a moment less. Nothing means closed.
+  std::optional<std::string> take();
+  void close();
+
+  log::Mark last_proof();
+  void set_last_proof(log::Mark proof);
+
+ private:
+  struct Answers {
+    std::string bytes;
+    std::size_t count;
+  };
+
+  bool is_worth_sending() const;
+
+  std::mutex mutex_;  // Guards the rest.
+  std::condition_variable filled_;
+  std::condition_variable drained_;
+  std::deque<Answers> ready_;
+  std::size_t ready_count_ = 0;
+  std::size_t unanswered_ = 0;  // Those that are ready too.
+  log::Mark last_proof_;
+  bool closed_ = false;
+};
+
+}  // namespace baton::paging
