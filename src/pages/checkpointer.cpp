@@ -158,7 +158,8 @@ bool Checkpointer::write_side_by_side(std::size_t first, std::size_t end, std::s
   std::atomic<std::size_t> next = first;
   std::atomic<bool> gave_up = false;
   const auto write_some = [&](WriteBatch& own, std::size_t most_dirty) {
-    for (std::size_t group = 0; most_dirty > 0 && !gave_up && (group = next.fetch_add(step)) < end;) {
+    for (std::size_t group = 0;
+         most_dirty > 0 && !gave_up && (group = next.fetch_add(step)) < end;) {
       most_dirty -= has_dirty_page(group) ? 1 : 0;
       if (!write_group(group, own, give_up)) {
         gave_up = true;

@@ -65,7 +65,8 @@ bool fill_from_peer(Forms& forms, Frame& frame, PageId page, std::string_view le
   if (overlay_bytes == 0) {
     return is_intact(page, extent, body) && forms.fill(frame, page, extent, body, {}, form);
   }
-  if (overlay_bytes > body.size() || checksum_of_lent(page, body, overlay_bytes) != extent.checksum) {
+  if (overlay_bytes > body.size() ||
+      checksum_of_lent(page, body, overlay_bytes) != extent.checksum) {
     return false;
   }
   const std::size_t packed_bytes = body.size() - overlay_bytes;

@@ -1,5 +1,6 @@
 // A page on its way to another node, with a checksum. One that is packed in the lender's pool goes
-// as it is, with its overlay, and can stay so in the borrower's. Any other is packed as for the disk.
+// as it is, with its overlay, and can stay so in the borrower's. Any other is packed as for the
+// disk.
 #pragma once
 
 #include <optional>
@@ -12,7 +13,8 @@
 namespace baton::pages {
 
 // Replaces `lent`, and gives the page's log position. Gives nothing if the page has changed.
-std::optional<Lsn> copy_for_peer(const PageFormat* format, const ReadGuard& page, std::string& lent);
+std::optional<Lsn> copy_for_peer(const PageFormat* format, const ReadGuard& page,
+                                 std::string& lent);
 
 // As Forms::fill(). Returns false if it was damaged on the way.
 bool fill_from_peer(Forms& forms, Frame& frame, PageId page, std::string_view lent, Form form);

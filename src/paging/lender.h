@@ -3,9 +3,9 @@
 // Invariant: a page that it gives reflects every record up to the position asked for, and says how
 // far the borrower must have replayed to use it, which is never past what is saved.
 //
-// A connection's own thread answers from memory, and sends those answers itself. Questions that need
-// the disk go to a shared set of readers, each of which has a batch at the disk at once. Those that
-// are ahead of replay wait in a list. So neither kind holds up the others.
+// A connection's own thread answers from memory, and sends those answers itself. Questions that
+// need the disk go to a shared set of readers, each of which has a batch at the disk at once. Those
+// that are ahead of replay wait in a list. So neither kind holds up the others.
 #pragma once
 
 #include <condition_variable>

@@ -20,7 +20,8 @@ void make_room(Forest& forest, TreeId tree, std::string_view key, std::size_t by
 // Merges the leaf that covers `key` with a neighbour if it is thin, and so on up the tree.
 void merge_if_thin(Forest& forest, TreeId tree, std::string_view key);
 
-// Adds a leaf after the one that covers its lower fence, which must lie above every key in that one.
+// Adds a leaf after the one that covers its lower fence, which must lie above every key in that
+// one.
 void append_leaf(Forest& forest, TreeId tree, const NodeView& leaf);
 
 // Makes the page the root of an empty tree.

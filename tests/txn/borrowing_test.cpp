@@ -1,8 +1,8 @@
 // A replica that keeps no pages, and borrows them from the primary at moments that the test picks.
 #include <thread>
 
-#include "pages/lent_page.h"
 #include "pages/counters.h"
+#include "pages/lent_page.h"
 #include "support/other_history.h"
 #include "txn/core.h"
 #include "txn/harness.h"
