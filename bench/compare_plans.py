@@ -35,6 +35,7 @@ TABLES = {  # Rows, and indexes besides the primary key.
     "mid": (100_000, ("ref", "clustered, even", "at DESC")),
     "dim": (20_000, ("name",)),
 }
+PARTIAL_INDEX = "ON mid (at) WHERE even = ANY (ARRAY[1, 2, 3]) AND NOT few = 0"
 NUMBERS = ("id", "even", "skewed", "clustered", "few", "sparse", "ref")
 TOPS = {"even": 5000, "skewed": 12, "clustered": 60, "few": 7, "sparse": 900}  # Of tested values.
 
@@ -49,6 +50,9 @@ def load(session: Session) -> None:
         for columns in indexes:
             session.execute(f"CREATE INDEX ON {table} ({columns})")
         session.execute(f"VACUUM ANALYZE {table}")
+    session.execute(f"CREATE INDEX {PARTIAL_INDEX}")
+    session.execute("CREATE VIEW linked AS SELECT big.*, mid.even AS other "
+                    "FROM big LEFT JOIN mid ON mid.id = big.id")
 
 
 class Generator:
@@ -82,8 +86,25 @@ class Generator:
             lambda: f"{alias}.name LIKE '{low % 256:02x}%%'",
             lambda: f"{alias}.sparse IS NOT NULL",
             lambda: f"({self.test(alias)} OR {self.test(alias)})",
+            lambda: self.roundabout_test(alias, column, low),
+            lambda: self.roundabout_test(alias, column, low),
         ]
         return random.choice(forms)()
+
+    def roundabout_test(self, alias: str, column: str, number: int) -> str:
+        """One that an index serves only if the planner sees what it means."""
+        value = self.value(number, "int")
+        count = self.random.choice((5, 20, 200))
+        pairs = [(self.random.randrange(50), self.random.randrange(5000)) for _ in range(count)]
+        prefix = self.value(f"{number % 256:02x}", "text")
+        return self.random.choice((
+            f"({value} IS NULL OR {column} = {value})",
+            f"{column} = coalesce({value}, {column})",
+            f"({column} = {value}) IS TRUE",
+            f"{alias}.name LIKE {prefix} || '%%'",
+            f"{alias}.name ~ ('^' || {prefix})",
+            f"{alias}.even IN ({self.value(1, 'int')}, 2) AND {alias}.few > 0",
+            f"({alias}.clustered, {alias}.even) IN ({', '.join(map(str, pairs))})"))
 
     def where(self, alias: str, counts: tuple[int, ...] = (0, 1, 1, 1, 2, 2)) -> str:
         return " AND ".join(self.test(alias) for _ in range(self.random.choice(counts))) or "true"
@@ -107,6 +128,15 @@ class Generator:
                     f"(SELECT FROM {b} WHERE {self.link()} AND {self.where('b')}) AND",
             lambda: f"{a} WHERE a.{choose(('id', 'ref'))} IN "
                     f"(SELECT b.{choose(('id', 'ref'))} FROM {b} WHERE {self.where('b')}) AND",
+            lambda: f"{a} LEFT JOIN {b} ON {self.link()} JOIN dim c ON c.id = a.ref "
+                    f"WHERE {self.test('c')} AND",
+            lambda: f"dim c {choose(('', 'LEFT '))}JOIN linked a ON a.ref = c.id "
+                    f"WHERE {self.test('c')} AND",
+            lambda: f"{a} JOIN {b} ON {self.link()} WHERE ({self.test('a')} AND {self.test('b')} "
+                    f"OR {self.test('a')} AND {self.test('b')}) AND",
+            lambda: f"{a} JOIN dim c ON c.id = a.ref WHERE {self.test('c')} AND a.even > "
+                    f"(SELECT {choose(('avg', 'max'))}(b.even) FROM {b} "
+                    f"WHERE {choose((self.link(), 'b.few = a.few', 'b.even = a.even'))}) AND",
         ]
         return f"{choose(forms)()} {self.where('a')}"
 
@@ -115,6 +145,8 @@ class Generator:
         self.parameters = []
         rows, key = self.source(), f"a.{choose((*NUMBERS, 'at', 'name'))}"
         way, limit = choose(("", " DESC")), choose((1, 10, 50))
+        place = (f"{self.value(self.random.randrange(7), 'int')}, "
+                 f"{self.value(f'2030-0{self.random.randint(1, 9)}-01', 'timestamp')}")
         sql = choose((
             f"SELECT count(*), sum(a.even) FROM {rows}",
             f"SELECT {choose(('min', 'max'))}({key}) FROM {rows}",
@@ -127,6 +159,12 @@ class Generator:
             f"SELECT EXISTS (SELECT FROM {rows})",
             f"SELECT a.id, rank() OVER (ORDER BY {key}{way}) FROM {rows} "
             f"ORDER BY {key}{way}, a.id{way} LIMIT {limit}",
+            f"SELECT a.* FROM {rows} AND (a.few, a.at) {'<' if way else '>'} ({place}) "
+            f"ORDER BY a.few{way}, a.at{way} LIMIT {limit}",
+            f"SELECT a.id, sum(a.even) OVER (ORDER BY a.id{way}) FROM {rows} "
+            f"ORDER BY a.id{way} LIMIT {limit}",
+            f"SELECT * FROM (SELECT a.id, row_number() OVER (ORDER BY a.id{way}) AS n "
+            f"FROM {rows}) ranked WHERE n BETWEEN 21 AND {20 + limit} ORDER BY n",
         ))
         return sql, {f"p{number + 1}": value for number, value in enumerate(self.parameters)}
 
