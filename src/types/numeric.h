@@ -74,7 +74,15 @@ inline Value negate(Value value, Arena& arena) {
 inline Value subtract(Value left, Value right, Arena& arena) {
   return add(left, negate(right, arena), arena);
 }
-Value multiply(Value left, Value right, Arena& arena);
+Value multiply_slowly(Value left, Value right, Arena& arena);
+inline Value multiply(Value left, Value right, Arena& arena) {
+  std::int64_t product = 0;
+  if (!left.has_bytes() && !right.has_bytes() && left.scale() + right.scale() <= kMaxScale &&
+      !__builtin_mul_overflow(left.as_int(), right.as_int(), &product) && product != INT64_MIN) {
+    return Value::of_decimal(product, left.scale() + right.scale());
+  }
+  return multiply_slowly(left, right, arena);
+}
 
 // For the steps of a formula, which may have up to twice the digits that a numeric can. They never
 // overflow, and only the division rounds. The first two give NaN unless both are finite. The last

@@ -3,19 +3,45 @@
 #include <utility>
 
 #include "runtime/task.h"
+#include "sql/exec/key_table.h"
 
 namespace baton::sql::exec {
 namespace {
 
 using AggregateStage = plan::Aggregate::Stage;
 
-std::vector<ColumnId> operands_of(const plan::AggregateCall& call, AggregateStage stage) {
-  std::vector<ColumnId> columns =
-      stage == AggregateStage::kFinal ? std::vector{call.id} : call.args;
-  for (const bound::SortKey& key : call.order) {
-    columns.push_back(key.column);
+// Then DISTINCT needs a set, and no sort while that fits in memory.
+bool hashes_values(const plan::AggregateCall& call) {
+  const types::Aggregate& function = call.function->aggregate;
+  return call.distinct && function.merge != nullptr && !function.merging_rounds;
+}
+
+bool share_a_sort(const plan::AggregateCall& one, const plan::AggregateCall& other) {
+  return !one.order.empty() && one.order == other.order && one.filter == other.filter &&
+         one.distinct == other.distinct && !hashes_values(one) && !hashes_values(other) &&
+         !one.arrives_sorted && !other.arrives_sorted;
+}
+
+std::vector<ColumnId> kept_by(const plan::AggregateCall& call, const plan::Aggregate& step) {
+  if (step.stage == AggregateStage::kFinal) {
+    return {call.id};
+  }
+  std::vector<ColumnId> columns = call.args;
+  for (const plan::AggregateCall& other : step.calls) {
+    for (const ColumnId arg : other.args) {
+      if (share_a_sort(call, other) && std::ranges::count(columns, arg) == 0) {
+        columns.push_back(arg);
+      }
+    }
   }
   return columns;
+}
+
+std::vector<ColumnId> operands_of(std::vector<ColumnId> kept, const plan::AggregateCall& call) {
+  for (const bound::SortKey& key : call.order) {
+    kept.push_back(key.column);
+  }
+  return kept;
 }
 
 // The partial step has already applied FILTER and DISTINCT.
@@ -26,80 +52,102 @@ plan::AggregateCall as_run(const plan::AggregateCall& call, AggregateStage stage
 
 }  // namespace
 
-// Spares the sort for a DISTINCT call most repeats of a few values. It forgets freely.
-class Accumulator::RecentValues {
+// The arguments that each group has had. Once memory is refused it takes no more, and the sort
+// finds the repeats among the rest.
+class Accumulator::SeenValues {
  public:
-  explicit RecentValues(Layout operands) : fresh_(operands, operands) {}
+  SeenValues(State& state, std::span<const ColumnId> args, Layout operands)
+      : table_(key_types(state, args), 0),
+        memory_(state.workspace()),
+        key_(args.size() + 1),
+        fresh_(operands, operands) {}
 
-  // The rows that may be new. Their groups replace the targets'.
+  // Whether the next rows that it gives are sure to be new.
+  bool is_exact() const { return !is_full_; }
+
+  // The rows that it has not seen. Their groups replace the targets'.
   Batch drop_repeats(const Batch& operands, Targets& targets) {
-    const Value* values = operands.columns[0];
-    const std::size_t rows = operands.rows;
-    rows_passed_ += rows;
-    if (seen_.empty() && rows_passed_ > kEntries) {
-      seen_.resize(kEntries);
+    Value* numbers = numbers_.reserve(operands.rows);
+    for (std::size_t row = 0; row < operands.rows; ++row) {
+      numbers[row] =
+          Value::of_int(targets.one_for_all ? 0 : load<GroupNumber>(targets.groups[row]));
     }
-    RowIndex* fresh = rows_.reserve(rows);
-    char** groups = groups_.reserve(rows);
-    std::size_t count = 0;
-    for (std::size_t row = 0; row < rows; ++row) {
-      char* group = targets.groups[targets.one_for_all ? 0 : row];
-      if (seen_.empty() || values[row].has_bytes() || !repeats(group, values[row])) {
-        groups[count] = group;
-        fresh[count++] = row;
+    *std::copy_n(operands.columns, key_.size() - 1, key_.begin()) = numbers;
+    const Batch keys{operands.rows, key_.data()};
+    std::span<const RowIndex> fresh;
+    if (is_full_) {
+      char* const* found = table_.find(keys);
+      RowIndex* end = rows_.reserve(operands.rows);
+      for (std::size_t row = 0; row < operands.rows; ++row) {
+        *end = row;
+        end += found[row] == nullptr ? 1 : 0;
       }
+      fresh = {rows_.data(), end};
+    } else {
+      table_.find_or_add(keys);
+      fresh = table_.added();
+      is_full_ = !memory_.allows(table_.bytes());
     }
-    targets.groups = groups;
-    return fresh_.some(operands, {fresh, count});
+    if (!targets.one_for_all) {
+      char** groups = groups_.reserve(operands.rows);
+      std::ranges::transform(fresh, groups, [&](RowIndex row) { return targets.groups[row]; });
+      targets.groups = groups;
+    }
+    return fresh_.some(operands, fresh);
   }
 
   void clear() {
-    seen_.clear();
-    rows_passed_ = 0;
+    table_.clear();
+    memory_.release();
+    is_full_ = false;
   }
 
  private:
-  static constexpr std::size_t kEntries = 1 << 15;
-
-  struct Entry {
-    const char* group = nullptr;
-    Value value;
-  };
-
-  bool repeats(const char* group, Value value) {
-    const auto hash = types::combine_hashes(std::bit_cast<std::uint64_t>(group), value.as_int());
-    const Entry old = std::exchange(seen_[hash % kEntries], {group, value});
-    return old.group == group && old.value.identical(value);
+  static std::vector<types::Type> key_types(const State& state, std::span<const ColumnId> args) {
+    std::vector<types::Type> types = state.types_of(args);
+    types.emplace_back(types::TypeId::kInt8);
+    return types;
   }
 
+  KeyTable table_;
+  Reservation memory_;
+  bool is_full_ = false;
+  std::vector<const Value*> key_;
+  Buffer<Value> numbers_;
   Picker fresh_;
-  std::vector<Entry> seen_;  // Made only for a large input.
-  std::size_t rows_passed_ = 0;
   Buffer<RowIndex> rows_;
   Buffer<char*> groups_;
 };
 
-Accumulator::Accumulator(const plan::AggregateCall& call, AggregateStage stage, State& state,
+Accumulator::Accumulator(const plan::Aggregate& step, const plan::AggregateCall& call, State& state,
                          Layout input, std::size_t offset)
-    : stage_(stage),
-      call_(as_run(call, stage)),
+    : stage_(step.stage),
+      call_(as_run(call, stage_)),
       function_(state, *call.function, call.args, call.id),
       offset_(offset),
+      kept_(kept_by(call_, step)),
       filter_(call_.filter ? std::optional(position_of(input, *call_.filter)) : std::nullopt),
-      operands_(input, operands_of(call_, stage)),
+      operands_(input, operands_of(kept_, call_)),
       memory_(state.workspace()) {
-  const std::vector<ColumnId> kept =
-      stage == AggregateStage::kFinal ? std::vector{call_.id} : call_.args;
   if (call_.arrives_sorted) {
     in_order_.emplace(state.workspace(), call_.args.size());
   } else if (may_put_off(call_)) {
-    sorter_.emplace(state, operands_of(call_, stage), call_.order, kept);
+    sorter_.emplace(state, operands_of(kept_, call_), call_.order, kept_);
   }
   if (may_put_off(call_)) {
-    sorted_slice_.emplace(kept, kept);
+    sorted_slice_.emplace(kept_, kept_);
   }
-  if (call_.distinct && call_.args.size() == 1) {
-    recent_ = std::make_unique<RecentValues>(operands_of(call_, stage));
+  if (hashes_values(call_)) {
+    seen_ = std::make_unique<SeenValues>(state, call_.args, operands_of(kept_, call_));
+  }
+}
+
+void Accumulator::follow(Accumulator& earlier) {
+  if (leader_ == nullptr && earlier.leader_ == nullptr && share_a_sort(call_, earlier.call_)) {
+    leader_ = &earlier;
+    earlier.followers_.push_back(this);
+    sorter_.reset();
+    sorted_slice_.emplace(earlier.kept_, call_.args);
   }
 }
 
@@ -112,8 +160,8 @@ void Accumulator::start_pass() {
   if (in_order_) {
     in_order_->clear();
   }
-  if (recent_) {
-    recent_->clear();
+  if (seen_) {
+    seen_->clear();
   }
 }
 
@@ -129,15 +177,18 @@ Batch Accumulator::apply_filter(const Batch& batch, Targets& targets) {
 
 void Accumulator::add(const Batch& batch, Targets targets, bool memory_is_short, Arena& scratch) {
   Batch operands = filter_ ? apply_filter(batch, targets) : operands_.all(batch);
-  if (operands && recent_) {
-    operands = recent_->drop_repeats(operands, targets);
+  const bool is_exact = seen_ && seen_->is_exact();
+  if (operands && seen_) {
+    operands = seen_->drop_repeats(operands, targets);
   }
   if (!operands) {
     return;
   }
-  if (!call_.order.empty() || (sorter_ && memory_is_short)) {
+  if ((!call_.order.empty() && !is_exact) || (sorter_ && memory_is_short)) {
     function_.preview(operands, targets.states(offset_), scratch);
-    put_off(operands, targets);
+    if (leader_ == nullptr) {
+      put_off(operands, targets);
+    }
   } else {
     accumulate(operands, targets.states(offset_), scratch);
   }
@@ -169,6 +220,9 @@ void Accumulator::put_off(const Batch& operands, const Targets& targets) {
 }
 
 void Accumulator::end_pass() {
+  if (seen_) {
+    seen_->clear();
+  }
   if (is_putting_off_ && sorter_) {
     sorter_->finish();
   }
@@ -201,9 +255,17 @@ Value Accumulator::result_with_rest(char* group, Arena& arena) {
       break;
     }
     accumulate(sorted_slice_->from(sorted_, first, sorted_row_ - first), state, sorted_bytes_);
+    for (Accumulator* follower : followers_) {
+      follower->accumulate(follower->sorted_slice_->from(sorted_, first, sorted_row_ - first),
+                           types::States::single(&group, follower->offset_, group_bytes_),
+                           sorted_bytes_);
+    }
     memory_.require(group_bytes_.reserved_bytes());
   }
   const Value value = plain_result(group, group_bytes_).copy_to(arena);
+  for (Accumulator* follower : followers_) {
+    follower->shared_result_ = follower->plain_result(group, group_bytes_).copy_to(arena);
+  }
   group_bytes_.reset();
   memory_.release();
   return value;

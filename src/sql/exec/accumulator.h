@@ -3,7 +3,7 @@
 // Most rows go straight into their group's state. They are put off, in a sort by group that can
 // spill, if the call has DISTINCT or ORDER BY, or if its states grow and memory has run short.
 // Each group's are then added just before its result is taken, so only one large state is in
-// memory.
+// memory. Calls that want the same rows in the same order share the sort of the first of them.
 #pragma once
 
 #include <memory>
@@ -32,8 +32,8 @@ struct Targets {
 
 class Accumulator {
  public:
-  // Its state lies at `offset` in each group.
-  Accumulator(const plan::AggregateCall& call, plan::Aggregate::Stage stage, State& state,
+  // For one of the step's calls. Its state lies at `offset` in each group.
+  Accumulator(const plan::Aggregate& step, const plan::AggregateCall& call, State& state,
               Layout input, std::size_t offset);
   ~Accumulator();
 
@@ -45,6 +45,9 @@ class Accumulator {
            result == kBpchar || result == kAnyArray;
   }
 
+  // Lets it use the sort of an earlier call, if it can. That one's result must be taken first.
+  void follow(Accumulator& earlier);
+
   std::size_t end_offset() const { return offset_ + function_.state_bytes(); }
 
   void start_pass();
@@ -53,11 +56,14 @@ class Accumulator {
 
   // Once for each group. The result lasts as long as the group and the arena.
   Value result(char* group, Arena& arena) {
+    if (leader_ != nullptr && leader_->is_putting_off_) {
+      return shared_result_;
+    }
     return is_putting_off_ ? result_with_rest(group, arena) : plain_result(group, arena);
   }
 
  private:
-  class RecentValues;
+  class SeenValues;
 
   Batch apply_filter(const Batch& batch, Targets& targets);
   void accumulate(const Batch& operands, const types::States& states, Arena& scratch);
@@ -73,11 +79,16 @@ class Accumulator {
   const plan::AggregateCall call_;
   AggregateFunction function_;
   const std::size_t offset_;
+  const std::vector<ColumnId> kept_;  // The columns of the rows that it puts off.
   std::optional<std::size_t> filter_;
-  Picker operands_;  // The arguments, then the sort keys.
+  Picker operands_;  // The arguments, then any of its followers', then the sort keys.
   Buffer<RowIndex> passed_rows_;
   Buffer<char*> passed_groups_;
-  std::unique_ptr<RecentValues> recent_;
+  std::unique_ptr<SeenValues> seen_;
+
+  const Accumulator* leader_ = nullptr;  // Whose sort it shares.
+  std::vector<Accumulator*> followers_;
+  Value shared_result_;
 
   std::optional<RowSorter> sorter_;
   std::optional<RowStore> in_order_;  // In place of the sorter, for rows that arrive sorted.

@@ -18,8 +18,10 @@ class Accumulating : public Operator {
         group_bytes_(numbers_groups_ ? alignof(Value) : 0),
         output_(layout().size()) {
     for (const plan::AggregateCall& call : step.calls) {
-      group_bytes_ =
-          calls_.emplace_back(call, step.stage, state, input().layout(), group_bytes_).end_offset();
+      Accumulator& added = calls_.emplace_back(step, call, state, input().layout(), group_bytes_);
+      group_bytes_ = added.end_offset();
+      std::for_each(calls_.begin(), calls_.end() - 1,
+                    [&](Accumulator& earlier) { added.follow(earlier); });
     }
   }
 

@@ -178,6 +178,12 @@ class LetValue final : public Evaluator {
   bool read_by_subquery_;
 };
 
+bool may_have_bytes(types::TypeId type) {
+  using enum types::TypeId;
+  return !types::is_integer(type) && type != kDate && type != kTimestamp && type != kTimestampTz &&
+         type != kFloat8 && type != kBool;
+}
+
 EvaluatorPtr make_column(ColumnId id, types::Type type, const Scope& scope) {
   const auto named = std::ranges::find(scope.named, id, &Scope::Named::id);
   if (named != scope.named.end()) {
@@ -196,8 +202,15 @@ void call_kernel(State& state, types::Kernel kernel, const types::Call& call, Va
   const auto bytes_in = [&](std::size_t first, std::size_t end) {
     std::size_t bytes = end - first;
     for (const Argument& arg : call.args) {
-      for (std::size_t row = first; row < end && !types::is_integer(arg.type.id); ++row) {
-        bytes += arg[row].has_bytes() ? arg[row].as_bytes().size() : 0;
+      const auto bytes_of = [](Value value) {
+        return value.has_bytes() ? value.as_bytes().size() : 0;
+      };
+      if (arg.is_constant()) {
+        bytes += bytes_of(arg[0]) * (end - first);
+      } else if (may_have_bytes(arg.type.id)) {
+        for (const Value value : std::span(arg.values + first, arg.values + end)) {
+          bytes += bytes_of(value);
+        }
       }
     }
     return bytes;

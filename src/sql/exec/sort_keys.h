@@ -40,12 +40,15 @@ class SortKeys {
   void append(const Batch& batch, std::size_t row, PackBuffer& out) {
     for (const Key& key : keys_) {
       const Value value = batch.columns[key.position][row];
-      if (key.ordering->kind != types::OrderKind::kInteger) {
+      const bool is_numeric = key.type == types::TypeId::kNumeric;
+      if (key.ordering->kind != types::OrderKind::kInteger && !is_numeric) {
         scratch_.clear();
         key.codec.append(value, scratch_);
         out.append(scratch_);
       } else if (value.is_null()) {
         out.commit(packing::put<std::uint8_t>(out.reserve(1), key.order.nulls_first ? 0 : 0xFF));
+      } else if (is_numeric) {
+        append_numeric(value, key.order.descending, out);
       } else {
         append_integer(key.order.descending ? ~value.as_int() : value.as_int(), out);
       }
@@ -64,6 +67,8 @@ class SortKeys {
   }
 
  private:
+  void append_numeric(Value value, bool descending, PackBuffer& out);
+
   std::vector<Key> keys_;
   std::string scratch_;
 };

@@ -18,6 +18,31 @@ absl::Time to_absl(std::int64_t instant) {
   return absl::FromUnixSeconds(instant + kUnixSecondsAtEpoch);
 }
 
+// A named zone's offset, if it is the same for days on either side of the instant. Asking the zone
+// takes a search and a conversion to civil time, so this remembers the answer for spans of 12 days.
+std::optional<int> steady_offset_near(absl::TimeZone zone, std::int64_t instant) {
+  constexpr int kSpanBits = 20;
+  constexpr std::int64_t kMargin = 2 * kSecondsPerDay;
+  struct Span {
+    absl::TimeZone zone;
+    std::int64_t number = INT64_MIN;
+    std::optional<int> offset;
+  };
+  thread_local std::vector<Span> spans(1024);
+  const std::int64_t number = instant >> kSpanBits;
+  Span& span = spans[static_cast<std::uint64_t>(number) % 1024];
+  if (span.number != number || span.zone != zone) {
+    const absl::Time start = to_absl((number << kSpanBits) - kMargin);
+    const absl::Time end = to_absl(((number + 1) << kSpanBits) + kMargin);
+    // Far in the future Abseil lists no changes, but its yearly rules still tell the ends apart.
+    absl::TimeZone::CivilTransition change;
+    const bool is_steady = zone.At(start).offset == zone.At(end).offset &&
+                           (!zone.NextTransition(start, &change) || zone.At(change.to).trans > end);
+    span = {zone, number, is_steady ? std::optional(zone.At(start).offset) : std::nullopt};
+  }
+  return span.offset;
+}
+
 std::optional<int> take_count(std::string_view& text, int least, int most) {
   int count = 0;
   return parse_whole(take_while(text, is_digit), &count) && count >= least && count <= most
@@ -166,12 +191,16 @@ int TimeZone::changing_offset_at(std::int64_t instant) const {
         ->offset;
   }
   if (named_) {
-    return named_->At(to_absl(instant)).offset;
+    const std::optional<int> steady = steady_offset_near(*named_, instant);
+    return steady ? *steady : named_->At(to_absl(instant)).offset;
   }
   return rule_ && is_daylight_at(instant) ? rule_->daylight_offset : offset_;
 }
 
 int TimeZone::offset_of_local(std::int64_t local) const {
+  if (const auto steady = named_ && !uses_ ? steady_offset_near(*named_, local) : std::nullopt) {
+    return *steady;
+  }
   if (named_) {
     const auto found = named_->At(absl::CivilSecond(2000) + local);
     const absl::Time instant =

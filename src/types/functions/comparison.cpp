@@ -41,6 +41,19 @@ struct AnyOrder {
   int (*compare)(Value, Value);
 };
 
+// The first bytes mostly decide, which spares finding where the padding starts.
+struct PaddedOrder : AnyOrder {
+  using AnyOrder::AnyOrder;
+  template <typename Test>
+  bool holds(Value left, Value right) const {
+    const auto first = [](Value text) {
+      return text.as_bytes().empty() ? 0 : static_cast<unsigned char>(text.as_bytes()[0]);
+    };
+    const bool decides = first(left) != first(right) && std::min(first(left), first(right)) > ' ';
+    return decides ? Test{}(first(left), first(right)) : AnyOrder::holds<Test>(left, right);
+  }
+};
+
 template <typename Order, typename Test>
 void compare_batch(const Call& call, Value* out) {
   const Order order(call);
@@ -88,6 +101,7 @@ void add_comparisons(Registry& registry) {
   add_family<IntegerOrder>(registry, {kInt2, kInt4, kInt8});
   add_family<BytesOrder>(registry, {kText, kName});
   add_family<NumericOrder>(registry, {kNumeric});
+  add_family<PaddedOrder>(registry, {kBpchar});
   add_family<AnyOrder>(registry, {kFloat4, kFloat8});
   for (const TypeId type :
        {kBool, kChar, kOid, kXid, kXid8, kDate, kTime, kTimestamp, kTimestampTz}) {
@@ -96,7 +110,7 @@ void add_comparisons(Registry& registry) {
   for (const TypeId type : {kBytea, kUuid, kAclItem, kAnyEnum}) {
     add_family<BytesOrder>(registry, {type});
   }
-  for (const TypeId type : {kLsn, kBpchar, kInterval, kJsonb, kAnyArray, kRecord}) {
+  for (const TypeId type : {kLsn, kInterval, kJsonb, kAnyArray, kRecord}) {
     add_family<AnyOrder>(registry, {type});
   }
   add_enum_functions(registry);

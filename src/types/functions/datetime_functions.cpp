@@ -10,22 +10,41 @@ namespace {
 
 using enum TypeId;
 
-TimeUnit unit_named(Text name, TypeId type) {
-  const auto unit = find_time_unit(to_lower(name));
-  return unit ? *unit : (throw_bad_unit(name, type, false), TimeUnit::kDay);
+// A name is nearly always the same as in the row before. The result lasts until the next yield.
+template <auto kFind>
+const auto* find_again(Text name) {
+  thread_local std::string last_name;
+  thread_local decltype(kFind(name)) last;
+  if (!last || name != last_name) {
+    auto found = kFind(name);  // It may wait, and other fibers come here meanwhile.
+    if (!found) {
+      return decltype(&*last)();
+    }
+    last_name = name;
+    last = std::move(found);
+  }
+  return &*last;
 }
 
-TimeZone zone_named(Text name) {
-  const auto zone = find_zone(name);
-  if (!zone) {
+std::optional<TimeUnit> find_unit_in_any_case(Text name) { return find_time_unit(to_lower(name)); }
+
+TimeUnit unit_named(Text name, TypeId type) {
+  const TimeUnit* unit = find_again<find_unit_in_any_case>(name);
+  return unit != nullptr ? *unit : (throw_bad_unit(name, type, false), TimeUnit::kDay);
+}
+
+const TimeZone& zone_named(Text name) {
+  const TimeZone* zone = find_again<find_zone>(name);
+  if (zone == nullptr) {
     throw SqlError(sqlstate::kInvalidParameterValue, "time zone \"{}\" not recognized", name);
   }
   return *zone;
 }
 
 // The session's zone if the argument is a timestamptz, and otherwise one that changes nothing.
-TimeZone zone_of(const Call& call, std::size_t index) {
-  return call.args[index].type.id == kTimestampTz ? call.context.zone : TimeZone();
+const TimeZone& zone_of(const Call& call, std::size_t index) {
+  static const TimeZone utc;
+  return call.args[index].type.id == kTimestampTz ? call.context.zone : utc;
 }
 
 Int truncate_days(Int days, TimeUnit unit) {

@@ -94,21 +94,29 @@ std::string with_ordinal(const std::string& digits, const Token& token) {
              : digits + std::string(ordinal_ending(digits, token.ordinal == "TH"));
 }
 
-std::string print_number(const Token& token, const NumberField& field, const Subject& subject) {
+void print_number(const Token& token, const NumberField& field, const Subject& subject,
+                  std::string& out) {
   const Text keyword = field.keyword;
   if (keyword == "Q" && subject.date.month == 0) {
-    return "";
+    return;
   }
   const Int value = field.value(subject);
   const bool is_fraction = keyword == "MS" || keyword == "US";
+  if (subject.day_number && value >= 0 && token.ordinal.empty()) [[likely]] {
+    std::array<char, kShortTextBytes> buffer;
+    const Text digits(buffer.data(), write_int(buffer.data(), value));
+    const int width = !token.unpadded || is_fraction ? field.width : 1;
+    out.append(std::max(0, width - static_cast<int>(digits.size())), '0').append(digits);
+    return;
+  }
   // As in PostgreSQL, a minus sign takes a digit's place only in these.
   const bool sign_counts = is_fraction || keyword[0] == 'D' || keyword == "WW";
   const Int whole = keyword.starts_with("HH") ? subject.clock.hour
                     : keyword[0] == 'Y'       ? subject.shown(subject.date.year)
                                               : value;
   const int width = field.width + (whole < 0 && !sign_counts && field.width > 1 ? 1 : 0);
-  return with_ordinal(fmt::format("{:0{}}", value, !token.unpadded || is_fraction ? width : 1),
-                      token);
+  out +=
+      with_ordinal(fmt::format("{:0{}}", value, !token.unpadded || is_fraction ? width : 1), token);
 }
 
 std::string print_zone(const Token& token, const Subject& subject) {
@@ -166,49 +174,81 @@ std::string print_word(const Token& token, const Subject& subject) {
                  token.written);
 }
 
-std::optional<std::string> print(Text pattern, const Subject& subject) {
-  std::string out;
-  const auto read = read_pattern(pattern);
-  for (const Token& token : read->tokens) {
-    if (token.keyword.empty()) {
-      out += token.written;
-    } else if (const NumberField* field = find_number_field(token.keyword)) {
-      out += print_number(token, *field, subject);
-    } else {
-      out += print_word(token, subject);
+// A pattern with its fields looked up, for one batch.
+class PatternPrinter {
+ public:
+  explicit PatternPrinter(Text text)
+      : pattern_(read_pattern(text)), may_name_zone_(text.find_first_of("Zz") != Text::npos) {
+    for (const Token& token : pattern_->tokens) {
+      fields_.push_back(token.keyword.empty() ? nullptr : find_number_field(token.keyword));
     }
   }
-  return pattern.empty() ? std::nullopt : std::optional(out);
-}
 
-std::optional<std::string> print_timestamp(const Call& call, Int timestamp, Text pattern) {
-  if (!is_finite_timestamp(timestamp)) {
-    return std::nullopt;
+  Value print(const Call& call, Value value) {
+    if (call.args[0].type.id == kInterval) {
+      const Interval interval = Repr<Interval>::from(value);
+      return print({{interval.months / 12, interval.months % 12, interval.days},
+                    split_clock(interval.micros)},
+                   call.arena());
+    }
+    const Int timestamp = value.as_int();
+    if (!is_finite_timestamp(timestamp)) {
+      return Value::null();
+    }
+    const bool zoned = call.args[0].type.id == kTimestampTz;
+    const int offset = zoned ? utc_offset(timestamp, call.context.zone) : 0;
+    const Int local = timestamp + offset * kMicrosPerSecond;
+    return print(
+        {civil_from_days(day_of(local)), split_clock(time_of_day(local)), day_of(local), offset,
+         zoned && may_name_zone_ ? zone_abbreviation(timestamp, call.context.zone) : ""},
+        call.arena());
   }
-  const bool zoned = call.args[0].type.id == kTimestampTz;
-  const int offset = zoned ? utc_offset(timestamp, call.context.zone) : 0;
-  const Int local = timestamp + offset * kMicrosPerSecond;
-  const bool may_name_zone = zoned && pattern.find_first_of("Zz") != Text::npos;
-  return print(pattern,
-               {civil_from_days(day_of(local)), split_clock(time_of_day(local)), day_of(local),
-                offset, may_name_zone ? zone_abbreviation(timestamp, call.context.zone) : ""});
+
+ private:
+  Value print(const Subject& subject, Arena& arena) {
+    out_.clear();
+    for (std::size_t i = 0; i < fields_.size(); ++i) {
+      const Token& token = pattern_->tokens[i];
+      if (token.keyword.empty()) {
+        out_ += token.written;
+      } else if (fields_[i] != nullptr) {
+        print_number(token, *fields_[i], subject, out_);
+      } else {
+        out_ += print_word(token, subject);
+      }
+    }
+    return pattern_->text.empty() ? Value::null() : to_value(out_, &arena);
+  }
+
+  std::shared_ptr<const Pattern> pattern_;
+  std::vector<const NumberField*> fields_;
+  bool may_name_zone_;
+  std::string out_;
+};
+
+void print_by_pattern(const Call& call, Value* out) {
+  std::optional<PatternPrinter> printer;
+  Value last_pattern;
+  for (std::size_t row = 0; row < call.rows; ++row) {
+    const Value pattern = call.args[1][row];
+    out[row] = Value::null();
+    if (pattern.is_null() || call.args[0][row].is_null()) {
+      continue;
+    }
+    if (!pattern.identical(std::exchange(last_pattern, pattern))) {
+      printer.emplace(pattern.as_bytes());
+    }
+    out[row] = printer->print(call, call.args[0][row]);
+  }
 }
 
 }  // namespace
 
 void add_datetime_patterns(Registry& registry) {
-  for (const TypeId type : {kTimestamp, kTimestampTz}) {
-    registry
-        .function("to_char", {type, kText}, kText,
-                  [](const Call& call, Int timestamp, Text pattern) {
-                    return print_timestamp(call, timestamp, pattern);
-                  })
-        .stable();
+  for (const TypeId type : {kTimestamp, kTimestampTz, kInterval}) {
+    registry.add(FunctionKind::kScalar, "to_char", std::array{type, kText}, kText, print_by_pattern)
+        .volatility = type == kInterval ? Volatility::kImmutable : Volatility::kStable;
   }
-  registry.function("to_char", {kInterval, kText}, kText, [](Interval interval, Text pattern) {
-    return print(pattern, {{interval.months / 12, interval.months % 12, interval.days},
-                           split_clock(interval.micros)});
-  });
   registry.function("to_date", {kText, kText}, kDate,
                     [](Text text, Text pattern) { return read_date(text, pattern); });
   registry

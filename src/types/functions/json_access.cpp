@@ -138,14 +138,13 @@ bool has_child(Stored whole, Text key, Stored wanted, std::size_t depth, Arena& 
   if (whole.source().size() >= kLongDocumentBytes) {
     runtime::yield_point();
   }
+  if (!key.empty()) {  // An array's elements have none.
+    const std::optional<Stored> member = whole.member_spelled(key.substr(1, key.size() - 2));
+    return member && contains(*member, wanted, depth + 1, arena);
+  }
   for (Stored::Children children(whole); children.advance();) {
-    if (children.key() != key) {
-      continue;
-    }
-    // An object has each key once, and an array's elements all have none.
-    if (const bool found = contains(children.value(), wanted, depth + 1, arena);
-        found || !key.empty()) {
-      return found;
+    if (contains(children.value(), wanted, depth + 1, arena)) {
+      return true;
     }
   }
   return false;

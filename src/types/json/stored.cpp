@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <string>
 
+#include "types/json/key_search.h"
 #include "types/scan.h"
 
 namespace baton::types::json {
@@ -67,7 +68,8 @@ Kind Stored::kind() const {
 }
 
 std::string_view Stored::text(Arena& arena) const {
-  return std::ranges::count(source_, '\\') == 0 ? inside(source_) : arena.copy(parse(source_).text);
+  return source_.find('\\') == std::string_view::npos ? inside(source_)
+                                                      : arena.copy(parse(source_).text);
 }
 
 std::optional<Stored> Stored::member(std::string_view name) const {
@@ -78,6 +80,15 @@ std::optional<Stored> Stored::member(std::string_view name) const {
   if (std::ranges::any_of(name, needs_escape)) {
     append_string(name, quoted);
     name = inside(quoted);
+  }
+  return member_spelled(name);
+}
+
+std::optional<Stored> Stored::member_spelled(std::string_view name) const {
+  if (const std::optional<std::size_t> start = search_for_key(source_, name)) {
+    std::string_view rest = source_.substr(0, source_.size() - 1);
+    rest.remove_prefix(std::min(*start, rest.size()));
+    return rest.empty() ? std::nullopt : std::optional(Stored(take_value(rest)));
   }
   for (Children children(*this); children.advance();) {
     if (inside(children.key()) == name) {

@@ -22,6 +22,8 @@ class Stored {
 
   // As Node's.
   std::optional<Stored> member(std::string_view name) const;
+  // Of an object, by the name as it stands between its quotes.
+  std::optional<Stored> member_spelled(std::string_view name) const;
   std::optional<Stored> element(std::int64_t index) const;
   std::optional<Stored> step(std::string_view name_or_index) const;
 

@@ -43,12 +43,32 @@ Value make(const mpz_class& mantissa, int scale, Arena& arena) {
   return Decimal{mantissa, scale}.to_value(arena);
 }
 
+// The first group of four digits that is not zero, and its power of 10,000.
+struct LeadingGroup {
+  int weight = 0;
+  int digits = 0;
+};
+
+LeadingGroup leading_group(Value value) {
+  if (value.has_bytes() || value.as_int() == 0) {
+    const Digits digits = Digits::of(value);
+    return {digits.weight(), digits.group(digits.weight())};
+  }
+  const std::int64_t magnitude = std::abs(value.as_int());
+  const auto length =
+      static_cast<int>(std::ranges::upper_bound(kPowersOfTen, magnitude) - kPowersOfTen.begin());
+  const int weight = floor_div(length - scale_of(value) - 1, 4);
+  const int below = scale_of(value) + 4 * weight;  // How many of the mantissa's digits follow it.
+  return {weight, static_cast<int>(below >= 0 ? magnitude / kPowersOfTen[below]
+                                              : magnitude * kPowersOfTen[-below])};
+}
+
 // Enough for sixteen significant digits, estimated from groups of four as PostgreSQL does.
 int quotient_scale(Value left, Value right) {
-  const Digits a = Digits::of(left);
-  const Digits b = Digits::of(right);
-  const int weight = a.weight() - b.weight() - (a.group(a.weight()) <= b.group(b.weight()) ? 1 : 0);
-  return std::min(std::max({kMinSignificantDigits - 4 * weight, a.scale, b.scale}),
+  const LeadingGroup a = leading_group(left);
+  const LeadingGroup b = leading_group(right);
+  const int weight = a.weight - b.weight - (a.digits <= b.digits ? 1 : 0);
+  return std::min(std::max({kMinSignificantDigits - 4 * weight, scale_of(left), scale_of(right)}),
                   kMaxChosenScale);
 }
 
@@ -124,7 +144,7 @@ Value negate_slowly(Value value, Arena& arena) {
   return make(-Decimal::of(value).mantissa, scale_of(value), arena);
 }
 
-Value multiply(Value left, Value right, Arena& arena) {
+Value multiply_slowly(Value left, Value right, Arena& arena) {
   const int scale = scale_of(left) + scale_of(right);
   if (!left.has_bytes() && !right.has_bytes() && scale <= kMaxScale) {
     return from_int128(Wide{left.as_int()} * right.as_int(), scale, arena);
