@@ -252,7 +252,8 @@ void Conversation::become_ready() {
   ignoring_cancel([&] { channel_.await_input(); });
   request_began_ = Clock::now();
   session_.end_idle();
-  if (session_.wants_foresight()) {
+  const bool says_goodbye = channel_.unread().starts_with('X');
+  if (!says_goodbye && session_.await_turn() && session_.wants_foresight()) {
     look_ahead();
   }
 }

@@ -17,6 +17,8 @@ class RunQueue {
  public:
   bool empty() const { return next_.empty() && bulk_.empty() && !has_queries(); }
   bool has_urgent() const { return !next_.empty(); }
+  // Those that a new request of this kind would queue behind.
+  std::size_t count(Work kind) const { return (kind == Work::kFresh ? fresh_ : middle_).size(); }
 
   void push(Fiber& fiber) {
     if (fiber.turn == Turn::kNext) {

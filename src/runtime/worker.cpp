@@ -22,6 +22,7 @@ constexpr Duration kPollInterval = std::chrono::microseconds(150);
 // thread, which must not make a request look costly, or yield while it holds a hot lock.
 constexpr Duration kLongestStep = std::chrono::microseconds(100);
 constexpr int kLongestNapMilliseconds = 1;
+constexpr int kWaitingRoomMilliseconds = 5;  // Memory is freed without notice.
 
 // From a fiber's waking to its running.
 constexpr WaitEvent kWorkerQueue{"CPU", "WorkerQueue"};
@@ -83,6 +84,9 @@ void Worker::run() {
     fire_timers();
     if (poller_ != nullptr && !ready_.has_urgent() && poller_->poll(now_, ready_.empty())) {
       now_ = Clock::now();
+    }
+    if (!waiting_room_.is_empty()) [[unlikely]] {
+      waiting_room_.let_in(now_);
     }
     if (ready_.empty()) {
       sleep();
@@ -230,7 +234,7 @@ void Worker::sleep() {
   }
   asleep_.store(true);
   if (inbox_.load() == nullptr) {
-    rhythm_.is_kept() ? nap() : poll(-1);
+    rhythm_.is_kept() ? nap() : poll(waiting_room_.is_empty() ? -1 : kWaitingRoomMilliseconds);
   }
   asleep_.store(false, std::memory_order_relaxed);
 }

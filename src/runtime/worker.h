@@ -19,6 +19,7 @@
 #include "runtime/poller.h"
 #include "runtime/rhythm.h"
 #include "runtime/run_queue.h"
+#include "runtime/waiting_room.h"
 
 namespace baton::runtime {
 
@@ -69,6 +70,8 @@ class Worker {
   int attach(Poller& poller);
 
   Rhythm& rhythm() { return rhythm_; }
+  WaitingRoom& waiting_room() { return waiting_room_; }
+  Deadline now() const { return now_; }
 
  private:
   struct EarlierTimer {
@@ -91,6 +94,7 @@ class Worker {
   const Descriptor doorbell_;
   const Descriptor alarm_;
   RunQueue ready_;
+  WaitingRoom waiting_room_{ready_};
   Rhythm rhythm_;
   Poller* poller_ = nullptr;
   boost::intrusive::multiset<Fiber, boost::intrusive::compare<EarlierTimer>> timers_;

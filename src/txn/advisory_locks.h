@@ -45,6 +45,7 @@ class AdvisoryLocks {
   bool unlock(const AdvisoryLock& lock);
   void unlock_all();
 
+  bool is_empty() const { return holds_.empty(); }
   std::size_t count_for_transaction() const { return of_transaction_.size(); }
   // Releases all but the transaction's first `kept` locks.
   void release_after(std::size_t kept, runtime::WakeBatch& wakes);

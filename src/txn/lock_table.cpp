@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <mutex>
+#include <ranges>
 #include <vector>
 
 #include "base/check.h"
@@ -18,6 +19,9 @@ using namespace std::chrono_literals;
 
 constexpr Duration kFirstDeadlockCheck = 200ms;
 constexpr Duration kLaterDeadlockChecks = 1s;
+// So many turns ahead is time enough to read a few pages, and too little to lose them again.
+constexpr std::size_t kTurnsOfNotice = 32;
+constexpr std::uint32_t kGrantsBetweenNotices = 8;
 
 enum class Blockers : bool { kHolders, kHoldersAndQueue };
 
@@ -51,6 +55,7 @@ struct Lock {
   absl::InlinedVector<Holder, 2> holders;
   Queue waiters;
   std::uint64_t next_serial = 0;
+  std::uint32_t grants_to_waiters = 0;
   LockModes awaited_modes;  // At any time in this lock's life.
 
   LockName name() const { return {tree, key, writer}; }
@@ -113,6 +118,17 @@ struct Lock {
     add_holder(waiter, waiter.awaited_mode, !waiter.insists);
     wakes.unpark(*waiter.task, runtime::Turn::kNext);
     waiter.awaited = nullptr;
+    if (++grants_to_waiters % kGrantsBetweenNotices == 0) {
+      give_notice(wakes);
+    }
+  }
+  void give_notice(runtime::WakeBatch& wakes) {
+    for (Locker& waiter : waiters | std::views::take(kTurnsOfNotice)) {
+      if (std::exchange(waiter.wants_notice, false)) {
+        waiter.turn_is_near = true;
+        wakes.unpark(*waiter.task);
+      }
+    }
   }
 
   // Calls `visit` with those that `waiter` waits for. Nearer waiters stand for farther ones.
@@ -236,6 +252,8 @@ LockTable::Result LockTable::request(Locker& locker, const Request& request, Gra
   locker.insists =
       request.had_turn || request.name.tree == TreeId{};  // Tables are not held briefly.
   locker.task = &runtime::Task::current();
+  locker.wants_notice = locker.before_turn && lock.waiters.size() > 2 * kTurnsOfNotice;
+  locker.turn_is_near.store(false, std::memory_order_relaxed);
   const bool is_last = place == lock.waiters.end();
   lock.enqueue(locker, place);
   if (!is_last) {
@@ -357,6 +375,9 @@ void LockTable::wait(Locker& locker, const Grant& grant, const Limits& limits) {
   while (true) {
     const Deadline courtesy_step = limits.considerate ? courtesy.next_step() : kNever;
     task.park_until(std::min({limits.deadline, deadlock_check, courtesy_step}));
+    if (locker.turn_is_near.exchange(false)) {
+      locker.before_turn();
+    }
     if (claim(locker, grant)) {
       break;
     }
@@ -369,7 +390,7 @@ void LockTable::wait(Locker& locker, const Grant& grant, const Limits& limits) {
       courtesy.step(locker, *grant.lock);
     }
     if (now >= deadlock_check) {
-      if (is_deadlocked(locker)) {
+      if (!waits_only_for_runners(locker, grant) && is_deadlocked(locker)) {
         std::move(on_error).Cancel();
         throw SqlError(sqlstate::kDeadlockDetected, "deadlock detected")
             .with_hint("Retry the transaction. Locking rows in one order avoids deadlocks.");
@@ -393,6 +414,17 @@ bool LockTable::is_in_the_way(const Locker& holder) {
     const std::scoped_lock guard(shard.lock);
     return std::ranges::any_of(shard.locks, waits_for_it);
   });
+}
+
+// Then it is in no cycle. The search for one stops every shard, which a queue of thousands would
+// do all the time.
+bool LockTable::waits_only_for_runners(const Locker& locker, const Grant& grant) {
+  const Lock& lock = *grant.lock;
+  const std::scoped_lock guard(lock.shard.lock);
+  return lock.is_held_against(locker, grant.mode) &&
+         std::ranges::none_of(lock.holders, [&](const Lock::Holder& holder) {
+           return holder.locker != &locker && holder.locker->awaited != nullptr;
+         });
 }
 
 // Withdraws the request if it returns true, before anyone else in the cycle can check.

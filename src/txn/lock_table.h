@@ -20,6 +20,7 @@
 #include <array>
 #include <atomic>
 #include <boost/intrusive/list.hpp>
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -66,6 +67,9 @@ class BriefSpin {
 // One transaction, as the lock table knows it. It waits for one lock at a time.
 struct Locker : boost::intrusive::list_base_hook<> {
   Dependencies dependencies;  // They outlast each transaction, as its replies may leave later.
+  // Runs shortly before its turn in a long queue, so that it will hold the lock only briefly.
+  std::function<void()> before_turn;
+  std::atomic<bool> turn_is_near = false;
 
   // The rest is guarded by the shard of `awaited`.
   std::atomic<Lock*> awaited = nullptr;
@@ -73,6 +77,7 @@ struct Locker : boost::intrusive::list_base_hook<> {
   LockModes barred;             // By what it already holds of that lock.
   bool standing_aside = false;  // Later requests may pass this one.
   bool insists = false;         // It gets the lock itself, not an offer.
+  bool wants_notice = false;    // Of its turn.
   runtime::Task* task = nullptr;
 };
 
@@ -161,6 +166,7 @@ class LockTable {
   static void settle(Lock& lock, runtime::WakeBatch& wakes);
   bool claim(Locker& locker, const Grant& grant);
   void withdraw(Locker& locker, const Grant& grant);
+  static bool waits_only_for_runners(const Locker& locker, const Grant& grant);
   bool is_deadlocked(Locker& locker);
 
   std::array<Shard, 512> shards_;

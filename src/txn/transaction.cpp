@@ -52,6 +52,11 @@ Transaction::~Transaction() {
 
 bool Transaction::is_in_the_way() const { return core_.locks.is_in_the_way(self_.locker); }
 
+bool Transaction::holds_locks() const {
+  return id() != TxnId{} || !row_locks_.empty() || !bulk_locks_.empty() || !advisory_.is_empty() ||
+         !self_.tables.empty();
+}
+
 void Transaction::begin(Isolation isolation) {
   CHECK(id() == TxnId{}, "a transaction begins inside another");
   set_isolation(isolation);

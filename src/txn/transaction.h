@@ -59,6 +59,10 @@ class Transaction {
   bool is_waiting() const { return self_.locker.awaited != nullptr; }
   // Whether another transaction is queued for one of its locks. Slow.
   bool is_in_the_way() const;
+  // Of any kind, the session's advisory locks included.
+  bool holds_locks() const;
+  // As Locker::before_turn.
+  void set_before_turn(std::function<void()> call) { self_.locker.before_turn = std::move(call); }
 
   // For showing locks. Any thread may ask. The last lists every transaction's waits.
   const Locker* locker() const { return &self_.locker; }

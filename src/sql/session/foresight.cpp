@@ -1,6 +1,5 @@
 #include "sql/session/foresight.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
@@ -91,9 +90,12 @@ void Foresight::add(const plan::Node& node, std::span<const types::Value> parame
   }
 }
 
-void Foresight::fetch(txn::Store& store) {
-  const absl::Cleanup forgets = [this] { keys_.clear(); };
+void Foresight::fetch(txn::Store& store) const try {
   store.fetch_leaves(keys_);
+} catch (const SqlError& error) {
+  if (error.ends_session || error.state == sqlstate::kQueryCanceled) {
+    throw;
+  }
 }
 
 }  // namespace baton::sql

@@ -19,8 +19,11 @@ class Foresight {
   bool is_wanted(const txn::Store& store);
   // Notes each key that the plan looks up or inserts by these parameters, up to a limit.
   void add(const plan::Node& node, std::span<const types::Value> parameters);
-  // Waits for their leaves, and forgets them. Throws SqlError if one is not to be had.
-  void fetch(txn::Store& store);
+  // Waits for their leaves. One that is not to be had is left to the statement that needs it, so
+  // this throws only an interrupt. It may be repeated, if a long wait has let them be evicted.
+  void fetch(txn::Store& store) const;
+  // Call when the request has ended.
+  void forget() { keys_.clear(); }
 
  private:
   void add_key(const catalog::Index& index, std::span<const types::Value> parts);

@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "catalog/logged_names.h"
+#include "runtime/admission.h"
 #include "runtime/heap.h"
 #include "sql/ddl/ddl.h"
 #include "sql/parse/replication_command.h"
@@ -107,7 +108,9 @@ absl::InlinedVector<types::Writer, 16> writers_of(const Portal& portal) {
 Session::Session(Engine& engine, Client& client, const Login& login)
     : env_(engine, client, login),
       idle_timeout_(idle_timed_out),
-      idle_in_transaction_timeout_(idle_in_transaction_timed_out) {}
+      idle_in_transaction_timeout_(idle_in_transaction_timed_out) {
+  env_.transaction.set_before_turn([this] { fetch_foreseen(); });
+}
 
 // A portal that reads a slot hands its claim to the session as it ends.
 Session::~Session() { env_.portals.close_opened_after(0); }
@@ -519,6 +522,7 @@ void Session::begin_idle() {
     idle_in_transaction_timeout_.start(settings.idle_in_transaction_timeout);
   }
   env_.portals.trim();
+  foresight_.forget();
   if (text_ && text_->size() > kLongestIdleText) [[unlikely]] {
     text_ = keep_text(std::string_view(*text_).substr(0, kLongestIdleText));
     env_.activity.update([&](ActivityReport& report) { report.query = text_; });
@@ -543,6 +547,23 @@ void Session::end_idle() {
   env_.replies.begin_exchange();
   env_.replies.set_time_limit(env_.settings.values().statement_timeout);
   runtime::Task::current().discard_interrupt();
+}
+
+bool Session::await_turn() {
+  if (env_.transaction.holds_locks() || runtime::try_admission()) [[likely]] {
+    return true;
+  }
+  env_.statement_timeout.start(env_.settings.values().statement_timeout);
+  try {
+    runtime::await_admission();
+    return true;
+  } catch (const SqlError& error) {
+    if (error.ends_session) {
+      throw;
+    }
+    runtime::Task::current().interrupt(error);
+    return false;
+  }
 }
 
 }  // namespace baton::sql

@@ -93,6 +93,9 @@ class Session {
   // Call around the wait that follows run() or sync().
   void begin_idle();
   void end_idle();
+  // Then, before the request's first step: waits while the node is overloaded. If that is cut
+  // short, it returns false and the first statement fails.
+  bool await_turn();
 
  private:
   // A following step shares its start time with the one before, if their text is the same.

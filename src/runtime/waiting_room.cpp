@@ -1,0 +1,129 @@
+#include "runtime/waiting_room.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "runtime/admission.h"
+#include "runtime/heap_sizes.h"
+#include "runtime/worker.h"
+
+namespace baton::runtime {
+namespace {
+
+constexpr WaitEvent kAdmission{"IPC", "Admission"};
+
+// New sessions count as last served this long ago, so a stream of them cannot starve the rest.
+constexpr Duration kLongestHeadStart = std::chrono::seconds(5);
+// Sessions that hold locks never wait here, and could keep the run queue long by themselves.
+constexpr std::uint64_t kMostStepsUnserved = 64;
+
+}  // namespace
+
+std::int64_t WaitingRoom::most_held_bytes(std::size_t workers) {
+  constexpr std::size_t kOnAnyNode = 32 << 20;
+  return static_cast<std::int64_t>(std::max(heap::share_of_a_worker(), kOnAnyNode / workers));
+}
+
+// Large statements are the heap's business, and so is whoever waits for it.
+WaitingRoom::Parked::Parked(WaitingRoom& room, const Fiber& fiber) : room_(room) {
+  constexpr std::int64_t kMostOfAShortRequest = 256 << 10;
+  const WaitEvent* event = fiber.wait_slot.load(std::memory_order_relaxed);
+  const WaitEvent wait = event != nullptr ? *event : WaitEvent{};
+  const bool is_session = fiber.admitted_at != Deadline{};
+  if (!is_session || wait.type == "Client" || event == &kAdmission || wait.name == "QueryMemory" ||
+      fiber.kind() >= Work::kLong) {
+    return;
+  }
+  reads_ = wait.name == "DataFileRead" ? 1 : 0;
+  bytes_ = std::clamp<std::int64_t>(fiber.heap_account.held + heap::detail::tally.net, 0,
+                                    kMostOfAShortRequest);
+  room_.reading_ += reads_;
+  room_.held_bytes_ += bytes_;
+}
+
+bool WaitingRoom::is_used_up() const {
+  return reading_ >= kMostReading ||
+         (heap::is_tight() && held_bytes_ > most_held_bytes(Worker::current()->siblings.size()));
+}
+
+bool WaitingRoom::try_pass(Fiber& fiber, Deadline now) {
+  const Work kind = fiber.kind();
+  if (is_used_up()) [[unlikely]] {
+    if (fiber.tried_in != shortage_) {
+      return false;
+    }
+  } else if (!line_of(kind).empty() || ready_.count(kind) >= kMostReady) {
+    return false;
+  }
+  fiber.admitted_at = now;
+  return true;
+}
+
+void WaitingRoom::wait(Fiber& fiber, Deadline now) {
+  Waiter waiter{.fiber = fiber,
+                .kind = fiber.kind(),
+                .rank = std::max(fiber.admitted_at, now - kLongestHeadStart)};
+  line_of(waiter.kind).insert(waiter);
+  by_arrival_.push_back(waiter);
+  const absl::Cleanup leaves = [&] { remove(waiter); };
+  const Waiting waiting(kAdmission);
+  while (waiter.is_waiting) {
+    fiber.check_interrupt();
+    fiber.park_until(kNever);
+  }
+}
+
+void WaitingRoom::remove(Waiter& waiter) {
+  if (std::exchange(waiter.is_waiting, false)) {
+    line_of(waiter.kind).erase(Line::s_iterator_to(waiter));
+    by_arrival_.erase(by_arrival_.iterator_to(waiter));
+  }
+}
+
+void WaitingRoom::admit(Waiter& waiter, Deadline now) {
+  remove(waiter);
+  last_admitted_ = waiter.fiber.admitted_at = now;
+  waiter.fiber.unpark();
+}
+
+void WaitingRoom::let_in(Deadline now) {
+  if (is_used_up()) {
+    return try_one(now);
+  }
+  ++shortage_;
+  trials_ = 0;
+  const bool is_overdue = ++steps_ % kMostStepsUnserved == 0;
+  for (const Work kind : {Work::kFresh, Work::kMiddle}) {
+    if (Line& line = line_of(kind);
+        !line.empty() && (is_overdue || ready_.count(kind) < kMostReady)) {
+      admit(*line.begin(), now);
+    }
+  }
+}
+
+// What is under way may be stuck, behind a forgotten transaction or a page server that is away. So
+// now and then a session is let in all the same, and goes on freely unless it gets stuck too. The
+// newest request gets every other turn, since whoever comes to put things right is among the last.
+void WaitingRoom::try_one(Deadline now) {
+  constexpr Duration kFirstPause = std::chrono::milliseconds(50);
+  constexpr int kMostDoublings = 3;
+  if (now >= last_admitted_ + kFirstPause * (1 << std::min(trials_ / 4, kMostDoublings))) {
+    Waiter& waiter = trials_++ % 2 == 0 ? by_arrival_.back() : by_arrival_.front();
+    waiter.fiber.tried_in = shortage_;
+    admit(waiter, now);
+  }
+}
+
+bool try_admission() {
+  Fiber* fiber = Fiber::running();
+  return fiber == nullptr || fiber->worker().waiting_room().try_pass(*fiber, fiber->worker().now());
+}
+
+void await_admission() {
+  if (Fiber* fiber = Fiber::running()) {
+    fiber->worker().waiting_room().wait(*fiber, fiber->worker().now());
+  }
+}
+
+}  // namespace baton::runtime

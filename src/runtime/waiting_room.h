@@ -1,0 +1,88 @@
+// The requests of one worker that have yet to begin. Not thread-safe, and private to this layer.
+//
+// They wait only for something that is used up: the worker's time, reads in flight, or the memory
+// of requests that are under way. A count of transactions would not do, since a thousand that wait
+// for one row would then shut out all the others from an idle node.
+//
+// Sessions take turns: the one that was let in longest ago goes first. So an operator, or any
+// other light user, passes a crowd of busy ones.
+//
+// Invariant: nobody waits for ever, even if all that is under way waits for a request in here.
+#pragma once
+
+#include <array>
+#include <boost/intrusive/list.hpp>
+#include <boost/intrusive/set.hpp>
+#include <cstdint>
+
+#include "base/clock.h"
+#include "runtime/fiber.h"
+#include "runtime/run_queue.h"
+
+namespace baton::runtime {
+
+class WaitingRoom {
+ public:
+  // A longer run queue adds no throughput, and only delays the requests that hold locks.
+  static constexpr std::size_t kMostReady = 64;
+  static constexpr int kMostReading = 64;
+
+  explicit WaitingRoom(const RunQueue& ready) : ready_(ready) {}
+
+  // What the waits of short requests may hold, once the heap is tight.
+  static std::int64_t most_held_bytes(std::size_t workers);
+
+  // For the running fiber, as in admission.h.
+  bool try_pass(Fiber& fiber, Deadline now);
+  void wait(Fiber& fiber, Deadline now);
+
+  // Counts what the running fiber holds and waits for, from when it parks until it runs again.
+  class [[nodiscard]] Parked {
+   public:
+    Parked(WaitingRoom& room, const Fiber& fiber);
+    Parked(const Parked&) = delete;
+    Parked& operator=(const Parked&) = delete;
+    ~Parked() {
+      room_.reading_ -= reads_;
+      room_.held_bytes_ -= bytes_;
+    }
+
+   private:
+    WaitingRoom& room_;
+    int reads_ = 0;
+    std::int64_t bytes_ = 0;
+  };
+
+  // For the worker's loop, which calls let_in() between fibers and every few milliseconds.
+  bool is_empty() const { return by_arrival_.empty(); }
+  void let_in(Deadline now);
+
+ private:
+  struct Waiter : boost::intrusive::list_base_hook<>, boost::intrusive::set_base_hook<> {
+    Fiber& fiber;
+    Work kind;
+    Deadline rank;
+    bool is_waiting = true;
+
+    bool operator<(const Waiter& other) const { return rank < other.rank; }
+  };
+  using Line = boost::intrusive::multiset<Waiter>;
+
+  Line& line_of(Work kind) { return lines_[kind == Work::kFresh ? 0 : 1]; }
+  bool is_used_up() const;
+  void remove(Waiter& waiter);
+  void admit(Waiter& waiter, Deadline now);
+  void try_one(Deadline now);
+
+  const RunQueue& ready_;
+  std::array<Line, 2> lines_;  // A cheap request does not wait behind a costly session's.
+  boost::intrusive::list<Waiter> by_arrival_;
+  int reading_ = 0;
+  std::int64_t held_bytes_ = 0;
+  std::uint64_t steps_ = 0;
+  std::uint64_t shortage_ = 1;  // Numbers the times for which reads or memory are used up.
+  int trials_ = 0;              // In this one.
+  Deadline last_admitted_;
+};
+
+}  // namespace baton::runtime

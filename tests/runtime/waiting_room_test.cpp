@@ -1,0 +1,116 @@
+#include "runtime/waiting_room.h"
+
+#include <gtest/gtest.h>
+
+#include <vector>
+
+#include "runtime/admission.h"
+#include "runtime/scheduler.h"
+#include "runtime/sync.h"
+#include "support/heap_limit.h"
+
+namespace baton::runtime {
+namespace {
+
+constexpr WaitEvent kReading{"IO", "DataFileRead"};
+constexpr WaitEvent kLocked{"Lock", "tuple"};
+
+// All its fibers share one worker, so they need no locks.
+class Admission : public testing::Test {
+ protected:
+  static void pass(Watermark& mark, std::uint64_t value = 1) {
+    mark.wait(value, kNever, Interruptible::kNo);
+  }
+  static void begin_request() {
+    if (!try_admission()) {
+      await_admission();
+    }
+  }
+
+  // Runs `body` while that many requests, which hold that much each, are stuck in that wait.
+  void while_stuck(int requests, const WaitEvent& event, std::int64_t bytes,
+                   const std::function<void()>& body) {
+    Watermark stuck;
+    Watermark released;
+    Scheduler scheduler(1);
+    for (int i = 0; i < requests; ++i) {
+      scheduler.spawn([&] {
+        begin_request();
+        heap::count(bytes);
+        stuck.advance(stuck.value() + 1);
+        const Waiting waiting(event);
+        pass(released);
+        heap::count(-bytes);
+      });
+    }
+    scheduler.spawn([&] {
+      pass(stuck, requests);
+      body();
+      released.advance(1);
+    });
+  }
+};
+
+TEST_F(Admission, WaitsForALockShutNobodyOutWhileThereIsMemory) {
+  while_stuck(1000, kLocked, 0, [] { EXPECT_TRUE(try_admission()); });
+}
+
+TEST_F(Admission, ReadsInFlightHoldANewRequestBackButNotForEver) {
+  while_stuck(WaitingRoom::kMostReading - 1, kReading, 0, [] { EXPECT_TRUE(try_admission()); });
+  while_stuck(WaitingRoom::kMostReading, kReading, 0, [] {
+    ASSERT_FALSE(try_admission());
+    await_admission();
+    EXPECT_TRUE(try_admission()) << "a session that does not get stuck goes on freely";
+  });
+}
+
+TEST_F(Admission, SoDoesTheMemoryOfRequestsThatAreUnderWay) {
+  constexpr std::int64_t kEach = 128 << 10;
+  const test::HeapLimit limit(32 << 20);
+  const auto most = static_cast<int>(WaitingRoom::most_held_bytes(1) / kEach);
+  while_stuck(most, kLocked, kEach, [] { EXPECT_TRUE(try_admission()); });
+  while_stuck(most + 1, kLocked, kEach, [] {
+    ASSERT_FALSE(try_admission());
+    await_admission();
+  });
+}
+
+TEST_F(Admission, ACancelGivesThePlaceUp) {
+  while_stuck(WaitingRoom::kMostReading, kReading, 0, [] {
+    Task::current().interrupt({sqlstate::kQueryCanceled, "cancelled"});
+    EXPECT_THROW(await_admission(), SqlError);
+    await_admission();
+  });
+}
+
+TEST_F(Admission, ANewSessionPassesACrowdOfBusyOnes) {
+  constexpr std::uint64_t kCrowd = 2000;
+  Watermark ready;
+  Watermark go;
+  std::uint64_t served = 0;
+  std::uint64_t served_before_newcomer = kCrowd;
+  {
+    Scheduler scheduler(1);
+    for (std::uint64_t session = 0; session < kCrowd; ++session) {
+      scheduler.spawn([&, is_new = session == kCrowd / 2] {
+        if (!is_new) {
+          begin_request();
+        }
+        ready.advance(ready.value() + 1);
+        pass(go);
+        begin_request();
+        served_before_newcomer = is_new ? served : served_before_newcomer;
+        ++served;
+      });
+    }
+    scheduler.spawn([&] {
+      pass(ready, kCrowd);
+      go.advance(1);
+    });
+  }
+  EXPECT_EQ(served, kCrowd);
+  EXPECT_LT(served_before_newcomer, kCrowd / 10);
+}
+
+}  // namespace
+}  // namespace baton::runtime

@@ -1,0 +1,46 @@
+#include <gtest/gtest.h>
+
+#include <vector>
+
+#include "runtime/scheduler.h"
+#include "runtime/sync.h"
+#include "txn/lock_table.h"
+
+namespace baton::txn {
+namespace {
+
+// One worker runs them all, so they queue in order.
+TEST(LockNotice, ComesShortlyBeforeTheTurnOfThoseFarBackInAQueue) {
+  constexpr int kWaiters = 300;
+  LockTable locks;
+  runtime::Watermark queued;
+  std::vector<int> turns_of_notice(kWaiters, -1);
+  int served = 0;
+  {
+    runtime::Scheduler scheduler(1);
+    for (int place = 0; place < kWaiters; ++place) {
+      scheduler.spawn([&, place] {
+        Locker locker;
+        locker.before_turn = [&] { turns_of_notice[place] = place - served; };
+        Grant grant;
+        const auto result = locks.request(locker, {{TreeId{7}, "row"}, LockMode::kUpdate}, grant);
+        queued.advance(place + 1);
+        if (result == LockTable::Result::kQueued) {
+          locks.wait(locker, grant, {});
+        }
+        queued.wait(kWaiters, kNever, runtime::Interruptible::kNo);
+        runtime::sleep_for(std::chrono::microseconds(10));
+        ++served;
+        runtime::WakeBatch wakes;
+        locks.release(locker, grant, wakes);
+      });
+    }
+  }
+  EXPECT_EQ(turns_of_notice[10], -1);
+  for (int place = 100; place < kWaiters; ++place) {
+    EXPECT_TRUE(turns_of_notice[place] > 0 && turns_of_notice[place] <= 40) << place;
+  }
+}
+
+}  // namespace
+}  // namespace baton::txn
