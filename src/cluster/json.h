@@ -3,8 +3,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cluster/etcd/registry.h"
 #include "cluster/protocol/types.h"
-#include "cluster/registry.h"
 #include "log/history.h"
 
 namespace baton::log {

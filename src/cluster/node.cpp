@@ -7,10 +7,10 @@
 #include <random>
 
 #include "base/error.h"
-#include "cluster/confirmer.h"
+#include "cluster/etcd/pace.h"
 #include "cluster/json.h"
-#include "cluster/machine.h"
-#include "cluster/pace.h"
+#include "cluster/peers/confirmer.h"
+#include "cluster/peers/machine.h"
 #include "runtime/thread.h"
 #include "txn/read_lease.h"
 

@@ -12,17 +12,17 @@
 #include <thread>
 
 #include "cluster/door.h"
-#include "cluster/etcd_watch.h"
+#include "cluster/etcd/etcd_watch.h"
+#include "cluster/etcd/membership.h"
 #include "cluster/folder.h"
-#include "cluster/link.h"
-#include "cluster/membership.h"
-#include "cluster/memory.h"
-#include "cluster/page_service.h"
-#include "cluster/peers.h"
+#include "cluster/peers/link.h"
+#include "cluster/peers/peers.h"
 #include "cluster/protocol/protocol.h"
+#include "cluster/recovery/memory.h"
+#include "cluster/roles/page_service.h"
+#include "cluster/roles/steward.h"
 #include "cluster/settings.h"
 #include "cluster/status.h"
-#include "cluster/steward.h"
 #include "replication/acceptor.h"
 
 namespace baton::cluster {

@@ -1,9 +1,9 @@
 #include "server/admin.h"
 
 #include "base/error.h"
-#include "cluster/call.h"
+#include "cluster/etcd/registry.h"
 #include "cluster/folder.h"
-#include "cluster/registry.h"
+#include "cluster/peers/call.h"
 #include "replication/messages.h"
 #include "server/admin_calls.h"
 

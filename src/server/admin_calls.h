@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "base/error.h"
-#include "cluster/call.h"
-#include "cluster/registry.h"
+#include "cluster/etcd/registry.h"
+#include "cluster/peers/call.h"
 #include "cluster/status.h"
 #include "server/config.h"
 

@@ -14,7 +14,7 @@
 #include <sstream>
 
 #include "base/error.h"
-#include "cluster/etcd_client.h"
+#include "cluster/etcd/etcd_client.h"
 #include "cluster/private_file.h"
 #include "runtime/socket.h"
 #include "server/depot/depot.h"

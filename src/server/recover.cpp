@@ -9,7 +9,7 @@
 
 #include "cluster/folder.h"
 #include "cluster/protocol/quorum.h"
-#include "cluster/testimony.h"
+#include "cluster/recovery/testimony.h"
 #include "server/admin.h"
 #include "server/admin_calls.h"
 #include "txn/id_jumps.h"

@@ -4,7 +4,7 @@
 #include <unistd.h>
 
 #include "base/crypto.h"
-#include "cluster/call.h"
+#include "cluster/peers/call.h"
 #include "replication/backup.h"
 
 namespace baton::server {

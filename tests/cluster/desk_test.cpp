@@ -1,4 +1,4 @@
-#include "cluster/desk.h"
+#include "cluster/roles/desk.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "cluster/etcd_client.h"
+#include "cluster/etcd/etcd_client.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>

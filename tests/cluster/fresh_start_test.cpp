@@ -1,4 +1,4 @@
-#include "cluster/fresh_start.h"
+#include "cluster/recovery/fresh_start.h"
 
 #include <gtest/gtest.h>
 

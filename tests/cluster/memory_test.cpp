@@ -1,4 +1,4 @@
-#include "cluster/memory.h"
+#include "cluster/recovery/memory.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "cluster/password.h"
+#include "cluster/etcd/password.h"
 
 #include <gtest/gtest.h>
 

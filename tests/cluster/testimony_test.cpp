@@ -1,4 +1,4 @@
-#include "cluster/testimony.h"
+#include "cluster/recovery/testimony.h"
 
 #include <gtest/gtest.h>
 

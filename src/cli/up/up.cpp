@@ -22,7 +22,7 @@
 #include "cli/up/cluster_folder.h"
 #include "cli/up/cores.h"
 #include "cli/up/node_plan.h"
-#include "cluster/etcd_client.h"
+#include "cluster/etcd/etcd_client.h"
 #include "server/admin.h"
 
 namespace baton::cli {

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "cluster/protocol/rules.h"
 
 namespace baton::cluster {
 namespace {
@@ -201,6 +202,7 @@ void Protocol::adopt(const Record& record, const Holders& holders) {
 
 void Protocol::enter(const Record& record) {
   const bool same_epoch = record_.revision != 0 && record.epoch == record_.epoch;
+  check_succession(record_, record);
   record_ = record;
   if (same_epoch) {
     primary_heard_ = awake_;  // We may have just become a voter.
@@ -357,6 +359,7 @@ Orders Protocol::step(const Facts& facts, Deadline now) {
   }
   orders.canvass = inquiry_.step(awake_);
   orders.request = request_if_due(std::move(proposal), facts, now);
+  check_orders(name_, record_, facts, orders);
   return orders;
 }
 
@@ -397,6 +400,7 @@ void Protocol::count_votes(const Beacon& own) {
   const bool someone_can_win = own.fenced && !why_no_quorum(votes, record_, note_, record_.vouched);
   std::erase_if(votes, [&](const Vote& vote) { return vote.tip > own.tip; });
   if (own.fenced && !why_no_quorum(votes, record_, note_, record_.vouched)) {
+    check_victory(own, votes);
     tenure_.emplace(record_, awake_);
     led_ = record_.epoch;
   } else if (someone_can_win || awake_ - primary_heard_ > kCandidacyLimit) {

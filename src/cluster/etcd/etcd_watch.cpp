@@ -1,0 +1,86 @@
+#include "cluster/etcd/etcd_watch.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cluster/etcd/etcd_client.h"
+#include "cluster/etcd/registry.h"
+#include "runtime/thread.h"
+
+namespace baton::cluster {
+namespace {
+
+using nlohmann::json;
+
+constexpr Duration kInterval = std::chrono::seconds(2);
+
+// Only a member that is part of a quorum answers a read.
+bool works(Settings settings, const json& member) {
+  settings.etcd = member.value("clientURLs", Names{});
+  std::erase_if(settings.etcd, [](const std::string& url) { return !Endpoint::parse(url); });
+  try {
+    Registry(settings).read_key("id");
+    return true;
+  } catch (const RegistryError&) {
+    return false;
+  }
+}
+
+}  // namespace
+
+EtcdWatch::EtcdWatch(Settings settings)
+    : settings_(std::move(settings)), thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+void EtcdWatch::set_active(bool active) {
+  const std::scoped_lock lock(mutex_);
+  if (std::exchange(active_, active) != active) {
+    problem_.clear();
+    changed_.notify_all();
+  }
+}
+
+std::string EtcdWatch::problem() {
+  const std::scoped_lock lock(mutex_);
+  return active_ ? problem_ : "";
+}
+
+void EtcdWatch::run(const std::stop_token& stop) {
+  runtime::describe_thread("etcd watch");
+  std::unique_lock lock(mutex_);
+  while (changed_.wait(lock, stop, [this] { return active_; }) && !stop.stop_requested()) {
+    lock.unlock();
+    std::string problem = look();
+    lock.lock();
+    problem_ = std::move(problem);
+    changed_.wait_for(lock, stop, kInterval, [] { return false; });
+  }
+}
+
+// If no member answers at its own address, they can be reached only through the endpoints.
+std::string EtcdWatch::look() const {
+  try {
+    json::array_t members =
+        EtcdClient(settings_.etcd, settings_.etcd_tls).list_members().at("members");
+    // A learner has no vote, and refuses reads.
+    std::erase_if(members, [](const json& member) { return member.value("isLearner", false); });
+    Names lost;
+    for (const json& member : members.size() > 1 ? members : json::array_t()) {
+      if (!works(settings_, member)) {
+        lost.push_back(member.value("name", "one that has not started"));
+      }
+    }
+    const std::size_t left = members.size() - lost.size();
+    if (lost.empty() || left == 0 || left - 1 > members.size() / 2) {
+      return "";
+    }
+    return fmt::format("etcd cannot spare another member, since it lacks {}",
+                       fmt::join(lost, " and "));
+  } catch (const RegistryError& error) {
+    return error.what();
+  } catch (const json::exception& error) {
+    return fmt::format("etcd's list of members makes no sense: {}", error.what());
+  }
+}
+
+}  // namespace baton::cluster

@@ -1,0 +1,106 @@
+// One cluster's keys in etcd, under /baton/<name>/. Not thread-safe.
+//
+//   id               random, and copied into every data folder
+//   generation       random, and new whenever these keys are made again after etcd lost them
+//   record           the epoch, the primary and the voters
+//   note             a position that was saved
+//   placement        which page server keeps which shards, if there are any
+//   password         the first superuser's verifier, sealed (password.h)
+//   enrolment        random, and new whenever a node enrols
+//   members/<name>   the process that holds the name, and where it listens
+//   objector         a node that knows of a record, or of a newer one, which etcd lacks
+//   founders/<name>  while there is no record: a first voter that has come with a new folder
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <vector>
+
+#include "cluster/etcd/etcd_client.h"
+#include "cluster/protocol/types.h"
+#include "cluster/settings.h"
+
+namespace baton::cluster {
+
+struct Member {
+  std::string name;
+  Incarnation incarnation{};
+  std::string host;
+  std::uint16_t port = 0;
+  std::uint16_t peer_port = 0;
+  bool page_server = false;
+  Serial serial = 0;
+  std::string folder;   // Tells its data folder from any other but a copy.
+  std::string machine;  // See machine_behind().
+};
+
+struct RegistryContents {
+  std::string cluster_id;  // Empty if the cluster has not been created.
+  RegistryState state;
+  std::map<std::string, Member> members;  // Only some, after Registry::narrow().
+  std::size_t member_count = 0;
+  std::map<std::string, std::uint64_t> enrolled_at;  // The revision of each of those.
+  std::string last_enrolment;
+  Names founders;
+  std::string objector;
+  std::string password;
+};
+
+// Each call is one etcd transaction that is safe to repeat, and returns what etcd holds after it.
+class Registry {
+ public:
+  explicit Registry(const Settings& settings);
+
+  // From now on, of the members only `name` and the voters are read.
+  void narrow(std::string name) { narrowed_to_ = std::move(name); }
+  void set_hurry(bool hurry) { client_.set_hurry(hurry); }
+  void set_persistence(Duration persistence) { client_.set_persistence(persistence); }
+
+  RegistryContents read();
+  RegistryContents read_all_members();
+  // These two do nothing if the cluster exists, nor does the second while there is an objector.
+  RegistryContents add_founder(const std::string& name);
+  RegistryContents create();
+  // Objects to the record of that revision, or to there being none. An empty name is no objector.
+  RegistryContents set_objector(const std::string& name, std::uint64_t revision = 0);
+  // For a cluster that has disks already. Replaces the record of that revision, or none for zero.
+  RegistryContents recreate(const std::string& cluster_id, const Record& record,
+                            std::uint64_t revision);
+  // Replaces the name's entry of that revision, or none for zero.
+  RegistryContents enrol(const Member& member, std::uint64_t revision);
+  RegistryContents strike_off(const std::string& name);
+  RegistryContents set_password(const std::string& sealed);
+  // Changes nothing in another generation, and swaps no record while there is an objector.
+  RegistryContents perform(const RegistryRequest& request, const std::string& generation);
+
+  // One key on its own. A missing one has revision zero. The swap writes only if the key still has
+  // that revision. Both throw if the key has gone back since this object last saw it.
+  struct Entry {
+    std::string value;
+    std::uint64_t revision = 0;
+  };
+  Entry read_key(const std::string& name) { return swap_key(name, std::nullopt); }
+  Entry swap_key(const std::string& name, const std::optional<Entry>& change);
+
+ private:
+  using Writes = std::map<std::string, nlohmann::json>;    // A null deletes its key.
+  using Revisions = std::map<std::string, std::uint64_t>;  // Zero for a key that is missing.
+
+  RegistryContents found(const std::string& cluster_id, const Record& record, Tip note,
+                         const Revisions& expected);
+  // Writes only if those keys have those revisions, and only in `generation` if there is one.
+  RegistryContents transact(const Writes& writes, const Revisions& expected,
+                            const std::string& generation = "");
+  nlohmann::json reads() const;
+
+  Settings settings_;
+  std::string prefix_;
+  std::string narrowed_to_;
+  Names voters_;                                    // As last read.
+  std::map<std::string, std::uint64_t> revisions_;  // Of single keys, as last read.
+  EtcdClient client_;
+};
+
+}  // namespace baton::cluster

@@ -1,0 +1,62 @@
+#include "cluster/peers/link.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cerrno>
+
+namespace baton::cluster {
+
+Link::Link(Peers& peers, std::function<void(Incarnation)> gone)
+    : peers_(peers),
+      gone_(std::move(gone)),
+      thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+void Link::post(const std::string& to, const std::string& beacon) {
+  const std::scoped_lock lock(mutex_);
+  to_ = to;
+  newest_ = beacon;
+  posted_.notify_one();
+}
+
+// Tries once for each beacon, so a node that has stopped sending them stops dialling too.
+void Link::run(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  while (posted_.wait(lock, stop, [this] { return !newest_.empty(); }) && !stop.stop_requested()) {
+    const std::string to = to_;
+    lock.unlock();
+    Member peer;
+    try {
+      peer = peers_.find(to);
+      carry(peer, stop);
+    } catch (const runtime::NetworkError& error) {
+      spdlog::debug("no link to {}: {}", to, error.what());
+      if (error.error_number == ECONNREFUSED) {
+        gone_(peer.incarnation);
+      }
+    }
+    lock.lock();
+    if (to_ == to) {
+      newest_.clear();
+    }
+  }
+}
+
+// The peer returns an empty message for each beacon. Without that, a connection would outlive a
+// partition, and TCP would wait ever longer before it tried again.
+void Link::carry(const Member& peer, const std::stop_token& stop) {
+  replication::Channel channel = Peers::connect(peer);
+  const std::stop_callback hangs_up(stop, [&] { channel.shutdown(); });
+  peers_.introduce(channel, Purpose::kBeacons, peer.name);
+  while (true) {
+    std::unique_lock lock(mutex_);
+    if (!posted_.wait(lock, stop, [this] { return !newest_.empty(); }) || to_ != peer.name) {
+      return;
+    }
+    const std::string beacon = std::exchange(newest_, {});
+    lock.unlock();
+    channel.send(beacon, after(kSilenceLimit));
+    channel.receive(after(kSilenceLimit));
+  }
+}
+
+}  // namespace baton::cluster

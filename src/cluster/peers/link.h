@@ -1,0 +1,35 @@
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <string>
+#include <thread>
+
+#include "cluster/peers/peers.h"
+
+namespace baton::cluster {
+
+// Carries this node's beacons to one other voter at a time, on a thread of its own. Only the newest
+// beacon matters, so there is no queue, and a peer that is down or slow delays nobody.
+class Link {
+ public:
+  // `gone` is told of a process whose port refuses connections.
+  Link(Peers& peers, std::function<void(Incarnation)> gone);
+
+  void post(const std::string& to, const std::string& beacon);
+
+ private:
+  void run(const std::stop_token& stop);
+  void carry(const Member& peer, const std::stop_token& stop);
+
+  Peers& peers_;
+  const std::function<void(Incarnation)> gone_;
+  std::mutex mutex_;
+  std::condition_variable_any posted_;
+  std::string to_;
+  std::string newest_;  // Empty once it is sent.
+  std::jthread thread_;
+};
+
+}  // namespace baton::cluster

@@ -1,0 +1,145 @@
+#include "cluster/peers/peers.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "runtime/resolver.h"
+
+namespace baton::cluster {
+
+using namespace std::chrono_literals;
+
+// Connecting cannot be interrupted, so this is also the longest that it can delay an election.
+constexpr Duration kPeerConnectLimit = 400ms;
+
+void Peers::learn(const RegistryContents& contents) {
+  for (const auto& [name, member] : contents.members) {
+    runtime::resolve_ahead(member.host);
+  }
+  const std::scoped_lock lock(mutex_);
+  generation_ = contents.state.record.generation;
+  member_count_ = contents.member_count;
+  if (contents.members.size() == contents.member_count) {
+    const auto forgotten = [&](const auto& each) { return !contents.members.contains(each.first); };
+    std::erase_if(members_, forgotten);
+    std::erase_if(holders_, forgotten);
+  }
+  for (const auto& [name, member] : contents.members) {
+    note_member(member);
+  }
+}
+
+void Peers::learn(const Holders& holders) {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [name, serial] : holders) {
+    note_holder(name, serial);
+  }
+}
+
+void Peers::admit(const Call& call, replication::Channel& channel,
+                  const std::function<void()>& converse) {
+  std::unique_lock lock(mutex_);
+  if (call.generation != generation_ || !note_member(call.from)) {
+    return;
+  }
+  const auto caller = callers_.insert(callers_.end(), {call.from, channel});
+  lock.unlock();
+  const absl::Cleanup leaves = [&] {
+    lock.lock();
+    callers_.erase(caller);
+  };
+  converse();
+}
+
+Member Peers::enrolled_self() const {
+  Member self = self_;
+  self.serial = serial_;
+  return self;
+}
+
+bool Peers::holds_name(const Member& process) {
+  const std::scoped_lock lock(mutex_);
+  return note_holder(process.name, process.serial);
+}
+
+bool Peers::note_holder(const std::string& name, Serial serial) {
+  Serial& holder = holders_[name];
+  if (serial > holder) {
+    holder = serial;
+    for (const Caller& caller : callers_) {
+      if (caller.member.name == name) {
+        caller.channel.shutdown();
+      }
+    }
+  }
+  return serial == holder;
+}
+
+bool Peers::note_member(const Member& member) {
+  const bool holds_name = note_holder(member.name, member.serial);
+  if (holds_name) {
+    members_[member.name] = member;
+  }
+  return holds_name;
+}
+
+Names Peers::other_members() {
+  const std::scoped_lock lock(mutex_);
+  Names names;
+  for (const auto& [name, member] : members_) {
+    if (name != self_.name) {
+      names.push_back(name);
+    }
+  }
+  return names;
+}
+
+std::map<std::string, Member> Peers::members() {
+  const std::scoped_lock lock(mutex_);
+  return members_;
+}
+
+std::vector<Member> Peers::find_others(const Names& names) {
+  const std::scoped_lock lock(mutex_);
+  std::vector<Member> found;
+  for (const std::string& name : names) {
+    if (name != self_.name && members_.contains(name)) {
+      found.push_back(members_.at(name));
+    }
+  }
+  return found;
+}
+
+bool Peers::is_page_server(const std::string& name) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = members_.find(name);
+  return found != members_.end() && found->second.page_server;
+}
+
+Member Peers::find(const std::string& name) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = members_.find(name);
+  if (found == members_.end()) {
+    throw runtime::NetworkError("it has never started");
+  }
+  return found->second;
+}
+
+replication::Channel Peers::connect(const Member& peer) {
+  return replication::Channel(runtime::Socket::connect(
+      {peer.host, peer.peer_port}, after(kPeerConnectLimit), runtime::Congestion::kLossBased));
+}
+
+void Peers::introduce(replication::Channel& channel, Purpose purpose, const std::string& to,
+                      Epoch epoch, bool votes) {
+  std::unique_lock lock(mutex_);
+  const Call call{.purpose = purpose,
+                  .to = to,
+                  .generation = generation_,
+                  .from = enrolled_self(),
+                  .epoch = epoch,
+                  .votes = votes};
+  lock.unlock();
+  place_call(channel, secret_, call, after(kSilenceLimit));
+}
+
+}  // namespace baton::cluster

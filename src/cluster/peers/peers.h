@@ -1,0 +1,72 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <list>
+#include <map>
+#include <mutex>
+#include <string>
+
+#include "cluster/etcd/registry.h"
+#include "cluster/peers/call.h"
+#include "replication/channel.h"
+
+namespace baton::cluster {
+
+// Where the other nodes were last known to listen, and how this one calls them. Thread-safe.
+//
+// Invariant: once a process is known to hold a name, no earlier one of that name is heard.
+class Peers {
+ public:
+  Peers(Member self, replication::Secret secret)
+      : self_(std::move(self)), secret_(std::move(secret)) {}
+
+  // Without its serial, which it gets from etcd.
+  const Member& self() const { return self_; }
+  Member enrolled_self() const;
+  void set_serial(Serial serial) { serial_ = serial; }
+
+  void learn(const RegistryContents& contents);
+  void learn(const Holders& holders);
+  // Runs `converse`, unless the caller has lost its name, or is a node of another cluster, or of
+  // this one before etcd lost it. If it loses its name meanwhile, the channel is shut down.
+  void admit(const Call& call, replication::Channel& channel,
+             const std::function<void()>& converse);
+  bool holds_name(const Member& process);
+  Names other_members();
+  bool is_page_server(const std::string& name);
+  // Leaves out this node, and those that have never started.
+  std::vector<Member> find_others(const Names& names);
+  std::map<std::string, Member> members();
+  // As etcd last gave it, which may be more than are known here.
+  std::size_t member_count() const { return member_count_; }
+
+  // These throw runtime::NetworkError.
+  Member find(const std::string& name);
+  static replication::Channel connect(const Member& peer);
+  void introduce(replication::Channel& channel, Purpose purpose, const std::string& to = "",
+                 Epoch epoch = {}, bool votes = false);
+  const replication::Secret& secret() const { return secret_; }
+
+ private:
+  struct Caller {
+    const Member& member;
+    replication::Channel& channel;
+  };
+
+  // These require the lock, and return false if that process is known to have lost its name.
+  bool note_holder(const std::string& name, Serial serial);
+  bool note_member(const Member& member);
+
+  const Member self_;
+  const replication::Secret secret_;
+  std::atomic<Serial> serial_ = 0;
+  std::mutex mutex_;
+  std::string generation_;
+  std::map<std::string, Member> members_;
+  Holders holders_;
+  std::list<Caller> callers_;
+  std::atomic<std::size_t> member_count_ = 0;
+};
+
+}  // namespace baton::cluster

@@ -1,0 +1,84 @@
+#include "cluster/recovery/rescue.h"
+
+#include "cluster/json.h"
+#include "replication/follower.h"
+#include "replication/streams.h"
+
+namespace baton::cluster {
+namespace {
+
+using nlohmann::json;
+using replication::kPatience;
+
+struct Plea {
+  log::History history;
+  Lsn saved{};
+  bool may_copy = false;
+};
+
+enum class Gift : std::uint8_t { kNothing, kLog, kCopy };
+
+struct Offer {
+  Gift gift = Gift::kNothing;
+  Lsn from{};
+  log::Checksum checksum{};  // At `from`.
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plea, history, saved, may_copy)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Offer, gift, from, checksum)
+
+}  // namespace
+
+void donate(txn::Store& store, bool can_be_copied, replication::Channel& channel) {
+  const Plea plea = json::parse(channel.receive(after(kPatience)));
+  log::Log& log = store.log();
+  const log::History history = log.history();
+  Offer offer{.from = log::shared_prefix(history, plea.history)};
+  const std::optional<log::Hold> hold = log.hold(offer.from);
+  offer.checksum = log.mark_at(offer.from).checksum;
+  if (offer.from >= plea.saved) {
+    const Gift otherwise = can_be_copied && plea.may_copy ? Gift::kCopy : Gift::kNothing;
+    offer.gift = hold && !plea.may_copy ? Gift::kLog : otherwise;
+  }
+  channel.send(to_text(offer), after(kPatience));
+  if (offer.gift == Gift::kCopy) {
+    replication::send_copy(store.storage(), channel);
+  }
+  for (bool more = offer.gift == Gift::kLog; more;) {
+    const std::string records = offer.from < log.saved() ? log.lend(offer.from, history) : "";
+    channel.send(records, after(kPatience));
+    offer.from = offer.from + records.size();
+    more = !records.empty();
+  }
+}
+
+void receive_donation(StoreKeeper& keeper, bool may_copy, replication::Channel& channel,
+                      const std::function<void()>& before_change) {
+  Plea plea{.may_copy = may_copy};
+  if (txn::Store* store = keeper.store()) {
+    plea.history = store->log().history();
+    plea.saved = store->log().saved();
+  } else if (!may_copy) {
+    return;
+  }
+  channel.send(to_text(plea), after(kPatience));
+  const Offer offer = json::parse(channel.receive(after(kPatience)));
+  if (offer.gift == Gift::kNothing ||
+      (keeper.store() && keeper.store()->log().contradicts({offer.from, offer.checksum}))) {
+    return;
+  }
+  before_change();
+  if (offer.gift == Gift::kCopy) {
+    keeper.close_for_new_data();
+    replication::receive_copy(channel, keeper.storage_options());
+    return;
+  }
+  log::Log& log = keeper.store()->log();
+  log.cut(offer.from);
+  for (std::string_view records; !(records = channel.receive(after(kPatience))).empty();) {
+    log.append_bytes(log.appended(), records);
+    log.follow_saved(log.flush());
+  }
+}
+
+}  // namespace baton::cluster

@@ -1,0 +1,20 @@
+// Before `baton recover` opens a cluster, a voter takes saved log that only another node has left.
+//
+//   voter: its history, and whether it would take a copy    donor: what it will send
+//   then log, in messages that end with an empty one, or a folder's chunks, or nothing
+#pragma once
+
+#include "cluster/roles/store_keeper.h"
+#include "replication/channel.h"
+#include "txn/store.h"
+
+namespace baton::cluster {
+
+// Both throw runtime::NetworkError or SqlError. A page server's folder cannot be copied.
+void donate(txn::Store& store, bool can_be_copied, replication::Channel& channel);
+// On the steward's thread. Changes nothing if this node has saved log that the donor lacks.
+// `before_change` runs before the log or the folder is touched.
+void receive_donation(StoreKeeper& keeper, bool may_copy, replication::Channel& channel,
+                      const std::function<void()>& before_change);
+
+}  // namespace baton::cluster

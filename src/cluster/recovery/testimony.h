@@ -1,0 +1,42 @@
+// What a node can say about the cluster's past, with or without etcd: the newest record that it has
+// seen, and the log that it holds.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cluster/etcd/registry.h"
+#include "cluster/json.h"
+#include "cluster/protocol/inquiry.h"
+#include "log/history.h"
+#include "replication/secret.h"
+
+namespace baton::cluster {
+
+struct Testimony {
+  std::string name;
+  std::string cluster_id;
+  Record record;
+  bool opening = false;   // Its log is not known yet.
+  bool fetching = false;  // It is busy with a rescue.
+  log::History history;
+  Lsn saved = log::kLogStart;
+
+  Tip tip() const { return {history.last_epoch(), history.end}; }
+  Tip saved_tip() const { return {history.epoch_at(saved), saved}; }
+  // Whether it has saved log that `log` lacks, and that no operator has given up since.
+  bool goes_beyond(const log::History& log) const;
+  // Whether it has log that `log` lacks, that may have been saved, and that an operator gave up.
+  bool was_given_up_by(const log::History& log) const;
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Testimony, name, cluster_id, record, opening, fetching, history,
+                                   saved)
+
+// Asks many at once. Leaves out those that do not answer in time, or belong to another cluster.
+std::vector<Testimony> canvass(const std::vector<Member>& members, const std::string& cluster_id,
+                               const replication::Secret& secret);
+
+Findings findings_of(const std::vector<Testimony>& testimonies, std::size_t asked);
+
+}  // namespace baton::cluster

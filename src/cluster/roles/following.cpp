@@ -1,0 +1,260 @@
+#include "cluster/roles/following.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include "base/error.h"
+#include "cluster/etcd/pace.h"
+#include "cluster/recovery/given_up.h"
+#include "cluster/recovery/rescue.h"
+
+namespace baton::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+using replication::Answer;
+using replication::Channel;
+
+constexpr Duration kFirstRetry = 5ms;
+constexpr Duration kLongestRetry = 200ms;
+constexpr std::uint64_t kMostLogInsteadOfCopy = 128 << 20;
+
+}  // namespace
+
+void Following::follow(const Duty& duty) {
+  desk_.update([&] { desk_.duty = duty; });
+  const absl::Cleanup ends = [this] {
+    keeper_.stop_relaying();
+    desk_.update([&] { errand_.reset(); });
+  };
+  const auto turn = [this] {
+    const std::scoped_lock lock(desk_.mutex);
+    return contains(desk_.voters, peers_.self().name)
+               ? Duration::zero()
+               : pause_for_rate(peers_.member_count(), kCallsPerSecond);
+  };
+  Duration retry = kFirstRetry;
+  std::string last_problem;
+  for (Duration pause = turn(); !desk_.wait_for_change(duty, pause);) {
+    pause = {};
+    keeper_.empty_if_forfeit();
+    run_errand();
+    const Deadline began = Clock::now();
+    try {
+      pause = duty.follow.empty() ? kLongestRetry : follow_once(duty);
+    } catch (const runtime::NetworkError& error) {
+      // A candidate refuses followers until it has won, which is not worth a line.
+      if ((connected_ || retry == kLongestRetry) && last_problem != error.what()) {
+        last_problem = error.what();
+        spdlog::info("cannot follow {}: {}", duty.follow, last_problem);
+      }
+    } catch (const SqlError& error) {
+      if (error.state != sqlstate::kDataCorrupted) {
+        throw;
+      }
+      spdlog::error("a peer sent damaged data: {}", error.message);
+      pause = 1s;
+    }
+    const bool lasted = connected_ && Clock::now() - began > kLongestRetry * 5;
+    retry = std::min(lasted ? kFirstRetry : retry * 3 / 2, kLongestRetry);
+    const bool in_turn = !connected_ || retry == kLongestRetry;
+    pause = std::max({pause, retry, in_turn ? turn() : Duration::zero()});
+    desk_.update([&] { connected_ = false; });
+  }
+}
+
+Testimony Following::testify() const {
+  Testimony testimony{.fetching = errand_.has_value()};
+  if (txn::Store* store = keeper_.store()) {
+    testimony.saved = store->log().saved();
+    testimony.history = store->log().history();
+  }
+  return testimony;
+}
+
+void Following::run_errand() {
+  std::unique_lock lock(desk_.mutex);
+  const std::optional<Errand> errand = errand_;
+  lock.unlock();
+  if (!errand) {
+    return;
+  }
+  spdlog::warn("taking the saved log that {} has", errand->donor);
+  try {
+    call(desk_.duty, peers_.find(errand->donor), Purpose::kRescue, [&](Channel& channel) {
+      receive_donation(keeper_, errand->may_copy, channel, [&] {
+        desk_.update([&] {
+          desk_.distrust();
+          desk_.rescued = true;
+        });
+      });
+    });
+  } catch (const std::exception& error) {
+    spdlog::error("cannot take log from {}: {}", errand->donor, error.what());
+  }
+  keeper_.open();
+  desk_.update([&] { errand_.reset(); });
+}
+
+void Following::require_all_saved_log_in(const Duty& duty, const nlohmann::json& history) {
+  if (history.is_null()) {
+    throw runtime::NetworkError("it does not lead yet");
+  }
+  std::unique_lock lock(desk_.mutex);
+  const Testimony own = testify();
+  lock.unlock();
+  const log::History theirs = history;
+  const bool differs = differs_in_ == duty.epoch;
+  const bool is_given_up =
+      own.was_given_up_by(theirs) ||
+      (differs && !theirs.losses.empty() && theirs.losses.back().epoch > own.tip().epoch);
+  given_up_ = is_given_up ? std::optional(own.tip()) : std::nullopt;
+  const bool stranded = given_up_ ? !has_room_to_set_aside(keeper_.storage_options().dir)
+                                  : differs || own.goes_beyond(theirs);
+  if (stranded) {
+    keeper_.set_stranded(true);
+  }
+  lock.lock();
+  const bool was_stranded = std::exchange(stranded_, stranded);
+  if (stranded_ && !was_stranded) {
+    spdlog::error("this node has saved commits that {} lacks, and keeps them", duty.follow);
+  }
+  if (stranded_) {
+    throw runtime::NetworkError("it lacks saved commits");
+  }
+}
+
+Answer Following::ask_primary(const Duty& duty, Channel& channel) {
+  if (std::exchange(asks_for_copy_, false) || given_up_ || !keeper_.store()) {
+    return replication::request_copy(channel);
+  }
+  try {
+    Answer place =
+        keeper_.follower().request(channel, false, folder_.damaged(), folder_.stranded());
+    keeper_.set_stranded(false);
+    return place;
+  } catch (const replication::OtherHistory&) {
+    differs_in_ = duty.epoch;
+    throw;
+  }
+}
+
+// A node that keeps no pages copies only a checkpoint and the little log after it. A voter keeps
+// its log for its vote, and a replica that is answering keeps its sessions.
+bool Following::copying_is_quicker(const Answer& place) {
+  const std::scoped_lock lock(desk_.mutex);
+  return keeper_.storage_options().keeping == pages::Keeping::kNothing && keeper_.store() &&
+         !place.copy && !keeper_.readable() && !contains(desk_.voters, peers_.self().name) &&
+         place.appended > keeper_.store()->log().appended() + kMostLogInsteadOfCopy;
+}
+
+Duration Following::follow_once(const Duty& duty) {
+  if (keeps_only_copy_) {
+    keeper_.open();  // A voter may be there by now to mend its log.
+  }
+  const auto request = [this](Channel& channel, const Answer& place) {
+    return keeper_.store() && !place.copy
+               ? keeper_.follower().request(channel, place.guest, folder_.damaged())
+               : replication::request_copy(channel, place.guest);
+  };
+  const auto greeting = [](Channel& channel) {
+    return nlohmann::json::parse(channel.receive(after(kSilenceLimit)));
+  };
+  Answer place;
+  call(duty, peers_.find(duty.follow), Purpose::kFollow, [&](Channel& channel) {
+    require_all_saved_log_in(duty, greeting(channel));
+    place = ask_primary(duty, channel);
+    desk_.update([&] { connected_ = true; });
+    if (copying_is_quicker(place)) {
+      asks_for_copy_ = true;
+      place = {};
+      return;
+    }
+    if (place.wait == Duration::zero() && place.relay.name.empty()) {
+      take_log(channel, duty.follow, place, place);
+    }
+  });
+  if (const replication::Peer& relay = place.relay; !relay.name.empty()) {
+    call(duty, {.name = relay.name, .host = relay.address.host, .peer_port = relay.address.port},
+         Purpose::kFollow, [&](Channel& channel) {
+           greeting(channel);
+           take_log(channel, relay.name, request(channel, place), place);
+         });
+  }
+  return roughly(place.wait);
+}
+
+void Following::call(const Duty& duty, const Member& peer, Purpose purpose,
+                     const std::function<void(Channel&)>& converse) {
+  Channel channel = Peers::connect(peer);
+  const absl::Cleanup forgets_channel = [this] {
+    desk_.update([&] {
+      upstream_ = nullptr;
+      upstream_name_.clear();
+    });
+  };
+  bool votes = false;
+  desk_.update([&] {
+    // The primary refuses a false voter so that it gains no trust. One that has it needs its log.
+    votes = contains(desk_.voters, peers_.self().name) && !desk_.trusted;
+    upstream_ = &channel;
+    if (desk_.supersedes(duty) || keeper_.storage_options().disk->is_forfeit()) {
+      channel.shutdown();
+    }
+  });
+  peers_.introduce(channel, purpose, peer.name, duty.epoch, votes);
+  converse(channel);
+}
+
+// `answer` is from the node at the other end of `channel`, and `place` from the primary. So what it
+// takes to catch up is the primary's word, however stale a relay may be.
+void Following::take_log(Channel& channel, const std::string& from, Answer answer, Answer place) {
+  desk_.update([&] { upstream_name_ = from; });
+  while (answer.copy) {
+    desk_.update([&] { desk_.distrust(); });
+    if (pages::inspect_folder(keeper_.storage_options()) == pages::FolderState::kWhole &&
+        !pages_.may_discard(keeper_.store())) {
+      desk_.update([&] { keeps_only_copy_ = true; });
+      desk_.wait_for_change(desk_.duty, 1s);
+      desk_.update([&] { connected_ = false; });
+      throw runtime::NetworkError(
+          "this node cannot go on from its own log, and keeps its pages until other page servers "
+          "that have them are up");
+    }
+    spdlog::info("replacing this node's data with a copy from {}", from);
+    keeper_.close_for_new_data();
+    if (const std::optional<Tip> tip = std::exchange(given_up_, std::nullopt)) {
+      spdlog::warn("the commits that baton recover gave up are kept in {}",
+                   set_aside(keeper_.storage_options().dir, tip->epoch, tip->end).string());
+    }
+    replication::receive_copy(channel, keeper_.storage_options());
+    folder_.set_damaged(false);
+    keeper_.set_stranded(false);
+    differs_in_.reset();
+    keeper_.open();
+    answer = keeper_.store() ? keeper_.follower().request(channel, place.guest, folder_.damaged())
+                             : replication::request_copy(channel, place.guest);
+    place.appended = std::max(place.appended, answer.appended);
+  }
+  desk_.update([&] { keeps_only_copy_ = false; });
+  replication::Relay& relay = keeper_.relay();
+  spdlog::info("following {} in epoch {}", from, raw(desk_.duty.epoch));
+  keeper_.follower().follow(channel, place, relay, kSilenceLimit, [&] {
+    desk_.update([&] {
+      if (keeper_.storage_options().disk->is_forfeit()) {
+        return;
+      }
+      desk_.trusted = true;
+      desk_.rescued = false;
+      keeper_.set_readable_at(place.appended);
+    });
+  });
+}
+
+void Following::hang_up() {
+  if (upstream_ != nullptr) {
+    upstream_->shutdown();
+  }
+}
+
+}  // namespace baton::cluster

@@ -1,0 +1,77 @@
+// The steward's work as a replica: asking the primary for a place, and taking log or a copy there.
+// A node never erases saved log that the primary lacks. If `baton recover` has given that up, it
+// sets its data aside, and otherwise takes no log.
+// A page server gives its folder up only while it can see its shards on other servers.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "cluster/folder.h"
+#include "cluster/peers/peers.h"
+#include "cluster/recovery/testimony.h"
+#include "cluster/roles/desk.h"
+#include "cluster/roles/page_service.h"
+#include "cluster/roles/store_keeper.h"
+
+namespace baton::cluster {
+
+class Following {
+ public:
+  Following(Desk& desk, StoreKeeper& keeper, Folder& folder, Peers& peers, PageService& pages)
+      : desk_(desk), keeper_(keeper), folder_(folder), peers_(peers), pages_(pages) {}
+
+  // On the steward's thread, until the duty ends.
+  void follow(const Duty& duty);
+
+  // These require the desk's lock. After hang_up(), it asks for a place again if the duty stands.
+  void hang_up();
+  bool connected() const { return connected_; }
+  // Empty unless it is taking log.
+  const std::string& upstream() const { return upstream_name_; }
+  // It has been told to copy, and may not.
+  bool keeps_only_copy() const { return keeps_only_copy_; }
+  // It has saved log that the primary lacks.
+  bool stranded() const { return stranded_; }
+  // Has it take that node's saved log, between two tries at following.
+  void fetch_from(const std::string& donor, bool may_copy) { errand_ = {donor, may_copy}; }
+  // All that concerns the log.
+  Testimony testify() const;
+
+ private:
+  struct Errand {
+    std::string donor;
+    bool may_copy = false;
+  };
+
+  void run_errand();
+  void require_all_saved_log_in(const Duty& duty, const nlohmann::json& history);
+  replication::Answer ask_primary(const Duty& duty, replication::Channel& channel);
+  bool copying_is_quicker(const replication::Answer& place);
+  // Returns how long to wait before asking the primary again.
+  Duration follow_once(const Duty& duty);
+  void call(const Duty& duty, const Member& peer, Purpose purpose,
+            const std::function<void(replication::Channel&)>& converse);
+  void take_log(replication::Channel& channel, const std::string& from, replication::Answer answer,
+                replication::Answer place);
+
+  Desk& desk_;
+  StoreKeeper& keeper_;
+  Folder& folder_;
+  Peers& peers_;
+  PageService& pages_;
+  bool asks_for_copy_ = false;
+  std::optional<Epoch> differs_in_;  // The primary of that epoch has another log.
+  std::optional<Tip> given_up_;      // The end of its log, if that must be set aside before a copy.
+
+  // Guarded by the desk's lock.
+  replication::Channel* upstream_ = nullptr;
+  std::string upstream_name_;
+  bool connected_ = false;
+  bool keeps_only_copy_ = false;
+  bool stranded_ = false;
+  std::optional<Errand> errand_;
+};
+
+}  // namespace baton::cluster

@@ -1,0 +1,85 @@
+#include "cluster/roles/leading.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/error.h"
+#include "cluster/peers/confirmer.h"
+#include "txn/core.h"
+
+namespace baton::cluster {
+
+using namespace std::chrono_literals;
+
+void Leading::note_record(const Record& record) {
+  vouched_epoch_ = record.vouched.empty() ? vouched_epoch_ : record.epoch;
+  id_lead_ = record.id_lead;
+  if (txn::Store* store = keeper_.store()) {
+    store->core().order.set_noted_lead(id_lead_);
+  }
+}
+
+void Leading::add_facts(Facts& facts) const {
+  facts.lapsed = lapsed_;
+  if (txn::Store* store = keeper_.store()) {
+    facts.id_lead = store->core().order.wanted_lead();
+  }
+}
+
+void Leading::lead(const Duty& duty) {
+  if (!keeper_.store()) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   "this node was elected, but its folder is damaged or half copied");
+  }
+  log::Log& log = keeper_.store()->log();
+  log.flush();
+  auto past = log::Log::Past::kWhole;
+  desk_.update([&] {
+    past = vouched_epoch_ == duty.epoch || desk_.rescued ? log::Log::Past::kInDoubt : past;
+  });
+  const Lsn first = log.lead(duty.epoch, log::Log::Replicas::kSynchronous, past);
+  Names expected = peers_.other_members();
+  desk_.update([&] {
+    lapsed_ = desk_.orders->lapsed;
+    std::erase_if(expected, [this](const std::string& name) { return contains(lapsed_, name); });
+  });
+  auto feed = std::make_shared<replication::Feed>(*keeper_.store(), expected);
+  feed->set_members(peers_.other_members());
+  desk_.update([&] {
+    feed->set_replacing_damaged(desk_.orders->replace_damaged);
+    feed->set_voters(desk_.orders->counted, desk_.orders->fed, desk_.voters);
+    keeper_.set_feed(feed);
+    keeper_.store()->core().order.set_noted_lead(id_lead_);
+    desk_.duty = duty;
+    desk_.trusted = true;
+    desk_.rescued = false;
+  });
+  const Confirmer confirmer(keeper_.store()->core().read_lease, peers_, duty.epoch, [&] {
+    const std::scoped_lock lock(desk_.mutex);
+    return desk_.supersedes(duty) ? Names{} : desk_.orders->counted;
+  });
+  // promote() would wait for this too, but could not be called off.
+  while (!keeper_.store()->wait_published(first, after(20ms))) {
+    if (desk_.wait_for_change(duty, {})) {
+      return;
+    }
+  }
+  keeper_.store()->promote();
+  keeper_.follower().stop_confirming();
+  desk_.update([&] { keeper_.set_writable(); });
+  spdlog::info("open for writes in epoch {}", raw(duty.epoch));
+  // A replica that returns takes no client while it is on the list.
+  for (Deadline last = Clock::now(); !desk_.wait_for_change(duty, lapsed_.empty() ? 1s : 100ms);) {
+    const Deadline now = Clock::now();
+    // This node was paused or its clock jumped, so the silence is not the replicas'.
+    if (const Duration gap = now - std::exchange(last, now); gap > 3s) {
+      feed->postpone_leases(gap, now);
+    }
+    Names lapsed = peers_.other_members();
+    feed->set_members(lapsed);
+    feed->expire_leases(now);
+    std::erase_if(lapsed, [&](const std::string& name) { return feed->has_lease(name); });
+    desk_.update([&] { lapsed_ = std::move(lapsed); });
+  }
+}
+
+}  // namespace baton::cluster

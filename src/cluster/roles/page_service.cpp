@@ -1,0 +1,363 @@
+#include "cluster/roles/page_service.h"
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+#include "cluster/json.h"
+#include "paging/shard_copy.h"
+
+namespace baton::paging {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Server, name, process, host, peer_port, wanted, held, spare,
+                                   durable)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Placement, version, servers)
+
+}  // namespace baton::paging
+
+namespace baton::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+using pages::Keeping;
+using pages::ShardSet;
+
+constexpr const char* kPlacementKey = "placement";
+constexpr Duration kBusyStep = 100ms;
+constexpr Duration kSteadyStep = 300ms;
+constexpr Duration kIdleStep = 1s;
+constexpr Duration kLinesLinger = 10s;
+// Each group of shards costs a checkpoint, and is lost if a copy is cut short.
+constexpr unsigned kShardsAtOnce = 8;
+
+Keeping keeping_of(const Settings& settings, const Member& self) {
+  if (settings.page_copies == 0) {
+    return Keeping::kEverything;
+  }
+  return self.page_server ? Keeping::kShards : Keeping::kNothing;
+}
+
+ShardSet first_few(ShardSet shards) {
+  ShardSet few{};
+  while (few != shards && count(few) < kShardsAtOnce) {
+    few = few | pages::only(first_shard(shards - few));
+  }
+  return few;
+}
+
+// Latching a lost page borrows it, and it is then written like any changed page. It starts after
+// the `last` one that it tried, so one that nobody has keeps no other waiting.
+void repair_lost_pages(pages::Storage& storage, PageId& last, const std::stop_token& stop) {
+  std::vector<PageId> lost = storage.holdings().lost_pages();
+  std::ranges::sort(lost);
+  std::ranges::rotate(lost, std::ranges::upper_bound(lost, last));
+  for (const PageId page : lost) {
+    if (!stop.stop_requested()) {
+      last = page;
+      const pages::WriteGuard repaired = storage.pool().write(page);
+    }
+  }
+}
+
+}  // namespace
+
+PageService::PageService(const Settings& settings, Peers& peers)
+    : settings_(settings),
+      peers_(peers),
+      keeping_(keeping_of(settings, peers.self())),
+      fetcher_([this] {
+        const std::scoped_lock lock(mutex_);
+        lines_wanted_ = true;
+        changed_.notify_all();
+      }),
+      watcher_([this](const std::stop_token& stop) { watch(stop); }) {}
+
+PageService::~PageService() { detach(); }
+
+void PageService::configure(pages::StorageOptions& options) {
+  options.keeping = keeping_;
+  options.peers = &fetcher_;
+}
+
+void PageService::attach(txn::Store& store) {
+  const std::scoped_lock lock(mutex_);
+  store_ = &store;
+  belongs_ = true;
+  lender_ = std::make_shared<paging::Lender>(store, [this](paging::Report& report) {
+    report.caught_up = caught_up_;
+    report.obeyed = obeyed_;
+  });
+  tender_ = std::jthread([this, &store](const std::stop_token& stop) { tend(store, stop); });
+  changed_.notify_all();
+}
+
+void PageService::detach() {
+  std::unique_lock lock(mutex_);
+  store_ = nullptr;
+  const std::shared_ptr<paging::Lender> lender = std::move(lender_);
+  lock.unlock();
+  tender_ = {};
+  if (lender) {
+    lender->close();
+  }
+  fetcher_.set_pace_limit(Lsn{UINT64_MAX});
+}
+
+void PageService::set_voters(const Names& voters) {
+  const std::scoped_lock lock(mutex_);
+  voters_ = voters;
+}
+
+bool PageService::may_discard(txn::Store* store) {
+  {
+    const std::scoped_lock lock(mutex_);
+    belongs_ = true;
+    changed_.notify_all();
+  }
+  const Lsn durable = store != nullptr ? store->log().durable() : Lsn{};
+  const ShardSet held = store != nullptr ? store->storage().holdings().held() : ShardSet::kAll;
+  return keeping_ != Keeping::kShards || durable == log::kLogStart ||
+         held - held_beyond(fetcher_.sightings(), durable) == ShardSet::kNone;
+}
+
+void PageService::serve(replication::Channel& channel) {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<paging::Lender> lender = lender_;
+  lock.unlock();
+  if (lender) {
+    channel.send(peers_.self().name, after(paging::kSilenceLimit));
+    lender->serve(channel);
+  }
+}
+
+void PageService::describe(txn::Store& store, NodeStatus& status) const {
+  pages::Storage& storage = store.storage();
+  status.counters["pages_borrowed"] = storage.borrower().pages_borrowed();
+  status.counters["pages_repaired"] = storage.borrower().pages_repaired();
+  status.counters["hedged_page_reads"] = fetcher_.hedges();
+  status.damaged_pages = storage.holdings().lost_pages().size();
+  if (keeping_ == Keeping::kShards) {
+    return describe_shards(storage.holdings().held(), status);
+  }
+  if (keeping_ == Keeping::kEverything) {
+    return describe_horizon(store, status);
+  }
+  // A borrowed page can wait for a primary, and `baton recover` needs a status when there is none.
+  describe_horizon(store, status, txn::Store::Count::kRough);
+  const paging::Sightings seen = fetcher_.sightings();
+  if (const unsigned few = count(short_of_copies(seen, settings_.page_copies, status.saved));
+      few != 0 && status.unprotected.empty()) {
+    status.unprotected = fmt::format("{} shards are on fewer than {} working page servers", few,
+                                     settings_.page_copies);
+  }
+  const unsigned away = count(ShardSet::kAll - held_beyond(seen, Lsn{}));
+  if (away != 0 && status.detail.empty()) {
+    status.detail = fmt::format("{} shards have no page server within reach", away);
+  }
+}
+
+void PageService::describe_shards(ShardSet held, NodeStatus& status) const {
+  const paging::Placement now = placement();
+  const paging::Server* self = now.find(peers_.self().name);
+  const ShardSet wanted = self != nullptr ? self->wanted : ShardSet::kNone;
+  for (unsigned shard = 0; shard < pages::kShards; ++shard) {
+    if (has_shard(held, shard)) {
+      status.shards.push_back(shard);
+    }
+  }
+  status.shards_to_copy = count(wanted - held);
+  if (status.detail.empty()) {
+    status.detail =
+        wanted - held == ShardSet::kNone
+            ? fmt::format("{} shards", count(held))
+            : fmt::format("{} shards, copying {} more", count(held), count(wanted - held));
+  }
+}
+
+// Returns false when it is time to stop.
+bool PageService::pause(const std::stop_token& stop, Duration longest) {
+  std::unique_lock lock(mutex_);
+  changed_.wait_for(lock, stop, longest, [] { return false; });
+  return !stop.stop_requested();
+}
+
+// Another node may have taken over the address, and its copies must not count as this one's.
+paging::Dial PageService::dial(const Member& peer) {
+  return [this, peer] {
+    std::unique_ptr<replication::Channel> channel(new auto(Peers::connect(peer)));
+    peers_.introduce(*channel, Purpose::kPages);
+    if (const std::string_view name = channel->receive(after(paging::kSilenceLimit));
+        name != peer.name) {
+      throw runtime::NetworkError(fmt::format("{} answers at the address of {}", name, peer.name));
+    }
+    return channel;
+  };
+}
+
+paging::Placement PageService::placement() const {
+  const std::scoped_lock lock(mutex_);
+  return placement_;
+}
+
+void PageService::watch(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "page watcher");
+  if (keeping_ == Keeping::kEverything) {
+    return call_voters(stop);
+  }
+  {
+    std::unique_lock lock(mutex_);  // Until then, the folder may prove to be another cluster's.
+    changed_.wait(lock, stop, [this] { return belongs_; });
+  }
+  Registry registry(settings_);
+  for (Duration step{}; pause(stop, step);) {
+    try {
+      step = follow_placement(registry);
+    } catch (const std::exception& error) {
+      spdlog::debug("the placement of pages stays as it was: {}", error.what());
+      step = kIdleStep;
+    }
+  }
+}
+
+void PageService::call_voters(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  for (Deadline until{}; changed_.wait(lock, stop, [this] { return lines_wanted_; });) {
+    const Names voters = voters_;
+    lock.unlock();
+    until = fetcher_.is_idle() ? until : after(kLinesLinger);
+    std::vector<paging::Contact> contacts;
+    for (const Member& voter : peers_.find_others(Clock::now() < until ? voters : Names{})) {
+      contacts.push_back({voter.name, raw(voter.incarnation), dial(voter)});
+    }
+    fetcher_.set_lenders(contacts);
+    if (!pause(stop, kBusyStep)) {
+      return;
+    }
+    lock.lock();
+    lines_wanted_ = !contacts.empty() || !fetcher_.is_idle();
+  }
+}
+
+// Returns how long to wait before the next look.
+Duration PageService::follow_placement(Registry& registry) {
+  const auto parse = [](const Registry::Entry& entry) {
+    return entry.revision == 0 ? paging::Placement{}
+                               : nlohmann::json::parse(entry.value).get<paging::Placement>();
+  };
+  const Registry::Entry entry = registry.read_key(kPlacementKey);
+  paging::Placement next = parse(entry);
+  if (const paging::Placement revised = revise(next); revised != next) {
+    next =
+        parse(registry.swap_key(kPlacementKey, Registry::Entry{to_text(revised), entry.revision}));
+  }
+  std::vector<paging::Contact> contacts;
+  for (const paging::Server& server : next.servers) {
+    if (server.name != peers_.self().name) {
+      contacts.push_back(
+          {server.name, server.process,
+           dial({.name = server.name, .host = server.host, .peer_port = server.peer_port})});
+    }
+  }
+  fetcher_.set_lenders(contacts);
+  const std::scoped_lock lock(mutex_);
+  const bool changed = std::exchange(placement_, next) != next;
+  if (changed || next.servers.empty()) {
+    return kBusyStep;
+  }
+  const bool leads = store_ != nullptr && store_->is_primary();
+  return leads || keeping_ == Keeping::kShards ? kSteadyStep : kIdleStep;
+}
+
+paging::Placement PageService::revise(const paging::Placement& placement) {
+  const Member& self = peers_.self();
+  if (keeping_ == Keeping::kShards) {
+    const paging::Server* listed = placement.find(self.name);
+    return listed != nullptr && listed->process == raw(self.incarnation)
+               ? placement
+               : enrol(placement, {self.name, raw(self.incarnation), self.host, self.peer_port});
+  }
+  std::unique_lock lock(mutex_);
+  // The lines must be to this placement's processes, or what they say is about others.
+  if (store_ == nullptr || !store_->is_primary() || placement != placement_) {
+    return placement;
+  }
+  const paging::LogSpan log{store_->log().oldest(), store_->log().saved()};
+  lock.unlock();
+  return plan(placement, fetcher_.sightings(), settings_.page_copies, log);
+}
+
+void PageService::tend(txn::Store& store, const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "page tender");
+  std::string last_problem;
+  PageId last_repair{};
+  for (Duration step{}; pause(stop, step);) {
+    step = keeping_ == Keeping::kShards || (keeping_ == Keeping::kNothing && store.is_primary())
+               ? kBusyStep
+               : kIdleStep;
+    const auto attempt = [&](const auto& work) {
+      try {
+        work();
+      } catch (const SqlError& error) {
+        if (std::exchange(last_problem, error.message) != error.message && !stop.stop_requested()) {
+          spdlog::warn("cannot copy pages from other nodes yet: {}", error.message);
+        }
+        step = kIdleStep;
+      }
+    };
+    if (keeping_ == Keeping::kNothing) {
+      set_limits(store);
+    } else if (keeping_ == Keeping::kShards) {
+      attempt([&] { step = obey_placement(store, stop) ? Duration::zero() : step; });
+    }
+    attempt([&] { repair_lost_pages(store.storage(), last_repair, stop); });
+    for (const PageId page : store.storage().holdings().lost_pages()) {
+      store.storage().borrower().look_again(page);
+    }
+  }
+}
+
+void PageService::set_limits(txn::Store& store) {
+  const paging::Sightings seen = fetcher_.sightings();
+  fetcher_.set_oldest_needed_log(oldest_needed_log(placement(), seen));
+  fetcher_.set_saved(store.log().saved());
+  fetcher_.set_urgent(store.is_primary());
+  if (store.is_primary()) {
+    fetcher_.set_pace_limit(pace_limit(seen, store.log().saved()));
+    store.storage().room().set_peers(pages::Room::Peers::kPageServers, rooms_of(seen));
+  }
+}
+
+// Returns whether it has copied some shards, so that there may be more.
+bool PageService::obey_placement(txn::Store& store, const std::stop_token& stop) {
+  const auto directions = [this] {
+    const paging::Placement now = placement();
+    const paging::Server* self = now.find(peers_.self().name);
+    const bool ours = self != nullptr && self->process == raw(peers_.self().incarnation);
+    return std::pair(now.version, ours ? *self : paging::Server{});
+  };
+  pages::Holdings& holdings = store.storage().holdings();
+  const auto let_go = [&] {
+    const auto [version, self] = directions();
+    if (const ShardSet spare = self.spare & holdings.held(); spare != ShardSet::kNone) {
+      holdings.release(spare, store.log());
+      spdlog::info("let {} shards go, and holds {}", count(spare), count(holdings.held()));
+    }
+    obeyed_ = version;
+    return self.wanted;
+  };
+  const ShardSet sources = held_beyond(fetcher_.sightings(), Lsn{});
+  const ShardSet lacking = (let_go() - holdings.held()) & sources;
+  if (lacking == ShardSet::kNone || !caught_up_ || !store.has_recovered()) {
+    return false;
+  }
+  // One that could not be copied waits until all the others have had their turn.
+  tried_ = lacking - tried_ == ShardSet::kNone ? ShardSet::kNone : tried_;
+  const ShardSet shards = first_few(lacking - tried_);
+  tried_ = tried_ | shards;
+  paging::copy_shards(store, shards, [&] {
+    return stop.stop_requested() || (shards & let_go()) == ShardSet::kNone;
+  });
+  spdlog::info("holds {} shards", count(holdings.held()));
+  return true;
+}
+
+}  // namespace baton::cluster

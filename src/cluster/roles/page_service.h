@@ -1,0 +1,86 @@
+// One node's part in lending and borrowing pages, through any number of stores. Thread-safe.
+//
+// Every node lends. One that stores every page borrows only to repair damage, from the voters, and
+// has lines to them only meanwhile. In a cluster with page servers every node has a line to each
+// server in the placement, the primary keeps the placement up to date, and the servers obey it.
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "cluster/etcd/registry.h"
+#include "cluster/peers/peers.h"
+#include "cluster/settings.h"
+#include "cluster/status.h"
+#include "paging/fetcher.h"
+#include "paging/lender.h"
+#include "paging/placement.h"
+#include "txn/store.h"
+
+namespace baton::cluster {
+
+class PageService {
+ public:
+  PageService(const Settings& settings, Peers& peers);
+  ~PageService();
+
+  // Makes a store that is opened with these options use this service.
+  void configure(pages::StorageOptions& options);
+  // From the thread that opens and closes the store. detach() comes after
+  // Storage::begin_shutdown().
+  void attach(txn::Store& store);
+  void detach();
+
+  void set_voters(const Names& voters);
+  void set_caught_up(bool caught_up) { caught_up_ = caught_up; }
+  // False for a page server whose folder may be all that is left of some shard. `store` is null
+  // if the folder does not open. Call only once a primary has answered.
+  bool may_discard(txn::Store* store);
+
+  void serve(replication::Channel& channel);
+  // Fills in the horizon too, unless that could wait for a page.
+  void describe(txn::Store& store, NodeStatus& status) const;
+
+ private:
+  void describe_shards(pages::ShardSet held, NodeStatus& status) const;
+  bool pause(const std::stop_token& stop, Duration longest);
+  paging::Dial dial(const Member& peer);
+  paging::Placement placement() const;
+
+  // The thread that keeps lines to the right nodes, and talks to etcd.
+  void watch(const std::stop_token& stop);
+  void call_voters(const std::stop_token& stop);
+  Duration follow_placement(Registry& registry);
+  paging::Placement revise(const paging::Placement& placement);
+
+  // The thread that works on the store.
+  void tend(txn::Store& store, const std::stop_token& stop);
+  void set_limits(txn::Store& store);
+  bool obey_placement(txn::Store& store, const std::stop_token& stop);
+
+  const Settings settings_;
+  Peers& peers_;
+  const pages::Keeping keeping_;
+  std::atomic<bool> caught_up_ = false;
+  std::atomic<std::uint64_t> obeyed_ = 0;
+  pages::ShardSet tried_{};  // The tender's own.
+
+  mutable std::mutex mutex_;  // Guards the next six.
+  txn::Store* store_ = nullptr;
+  bool belongs_ = false;  // The folder has opened, or a primary has answered.
+  std::shared_ptr<paging::Lender> lender_;
+  Names voters_;
+  paging::Placement placement_;
+  bool lines_wanted_ = false;
+  std::condition_variable_any changed_;
+
+  paging::Fetcher fetcher_;
+  std::jthread tender_;
+  std::jthread watcher_;
+};
+
+}  // namespace baton::cluster

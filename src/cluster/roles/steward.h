@@ -1,0 +1,77 @@
+// Keeps one node's store, and carries out the protocol's orders on it: following a primary,
+// leading, and opening or closing the door to clients. Thread-safe.
+//
+// Slow work, such as opening, copying and promoting the store, runs on the steward's own thread, so
+// that the protocol keeps talking meanwhile.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <thread>
+
+#include "cluster/recovery/fresh_start.h"
+#include "cluster/recovery/memory.h"
+#include "cluster/roles/desk.h"
+#include "cluster/roles/following.h"
+#include "cluster/roles/leading.h"
+#include "cluster/roles/store_keeper.h"
+
+namespace baton::cluster {
+
+class Steward {
+ public:
+  struct Callbacks {
+    std::function<void()> facts_changed;
+    std::function<void(const std::string&)> failed;  // The node cannot go on.
+  };
+
+  // Touches the data folder only once it has orders.
+  Steward(txn::StoreOptions options, Folder& folder, Memory& memory, ReceiptBook& receipts,
+          Door& door, Peers& peers, PageService& pages, Callbacks callbacks);
+  ~Steward();
+
+  // Ends every session and stream, and closes the store.
+  void stop();
+
+  Facts facts();
+  // `obstacle` is what clients are told if they are refused.
+  void obey(const Orders& orders, const Record& record, const std::string& obstacle);
+  // Fills in whatever concerns the store, given the role.
+  void describe(NodeStatus& status);
+
+  // All that concerns the log.
+  Testimony testify();
+  Inventory take_inventory() { return fresh_start_.take_inventory(); }
+
+  // Empty unless this node leads.
+  Door::Replicas replicas() { return keeper_.replicas(); }
+
+  // Serves a follower for as long as this node leads or relays in `epoch`, which may be not at all.
+  void feed(const Member& follower, Epoch epoch, replication::Channel& channel);
+  void donate(replication::Channel& channel);
+  // Returns at once. Throws SqlError if this node leads.
+  void fetch_from(const std::string& donor, bool may_copy);
+  void send_backup(replication::Channel& channel) { keeper_.send_backup(channel); }
+  void answer_about_slot(replication::Channel& channel) { keeper_.answer_about_slot(channel); }
+  void answer_about_log(replication::Channel& channel) { keeper_.answer_about_log(channel); }
+
+ private:
+  void run();
+  void check_against_receipt();
+
+  const std::string name_;
+  const bool page_server_;
+  const bool folder_was_new_;
+  Memory& memory_;
+  ReceiptBook& receipts_;
+  const std::function<void(const std::string&)> failed_;
+  Desk desk_;
+  Record record_;  // Guarded by the desk's lock.
+  StoreKeeper keeper_;
+  Following following_;
+  Leading leading_;
+  FreshStart fresh_start_;
+  std::jthread thread_;
+};
+
+}  // namespace baton::cluster

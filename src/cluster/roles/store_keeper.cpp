@@ -1,0 +1,344 @@
+#include "cluster/roles/store_keeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/error.h"
+#include "cluster/peers/log_calls.h"
+#include "cluster/peers/slot_calls.h"
+#include "cluster/protocol/tenure.h"
+#include "log/file_format.h"
+#include "txn/slots.h"
+
+namespace baton::cluster {
+
+StoreKeeper::StoreKeeper(txn::StoreOptions options, Desk& desk, Folder& folder,
+                         ReceiptBook& receipts, Door& door, Peers& peers, PageService& pages,
+                         std::function<void()> on_damage)
+    : options_(std::move(options)),
+      desk_(desk),
+      folder_(folder),
+      receipts_(receipts),
+      door_(door),
+      peers_(peers),
+      pages_(pages),
+      on_damage_(std::move(on_damage)) {
+  pages_.configure(options_.storage);
+  options_.storage.on_damage = std::bind_front(&StoreKeeper::mend_log, this);
+}
+
+void StoreKeeper::open() {
+  if (store_) {
+    return;
+  }
+  std::unique_ptr<txn::Store> store;
+  std::string failure;
+  try {
+    if (pages::inspect_folder(options_.storage) != pages::FolderState::kPartialCopy) {
+      store = std::make_unique<txn::Store>(options_);
+      store->log().set_witness(std::bind_front(&ReceiptBook::note_synced, &receipts_));
+      store->log().numbering().set_stranded(folder_.stranded());
+      pages_.attach(*store);
+      store->slots().set_forwarder(
+          [this](const std::string& request) { return ask_primary_about_slot(request); });
+      follower_ = std::make_unique<replication::Follower>(*store, peers_.self().name);
+    }
+  } catch (const SqlError& error) {
+    if (!log::is_damage(error)) {
+      throw;
+    }
+    failure = error.message;
+    if (failure != open_failure_) {
+      spdlog::error("the data folder does not open: {}", failure);
+    }
+    note_damage();
+  }
+  desk_.update([&] {
+    open_failure_ = failure;
+    store_ = std::move(store);
+    if (store_) {
+      kept_log_ = store_->log().take_first_hold();
+    } else {
+      desk_.distrust();
+    }
+  });
+}
+
+void StoreKeeper::close() {
+  stop_relaying();
+  std::unique_ptr<txn::Store> store;
+  std::shared_ptr<replication::Feed> feed;
+  desk_.update([&] {
+    kept_log_.reset();
+    damage_before_.reset();
+    store = std::move(store_);
+    feed = std::move(feed_);
+    readable_at_.reset();
+    readable_ = writable_ = false;
+    refusal_ = desk_.stopping ? "this node is shutting down" : "this node is reopening its data";
+    door_.refuse(*refusal_);
+  });
+  if (store) {
+    store->storage().begin_shutdown();
+  }
+  if (feed) {
+    feed->close();
+  }
+  pages_.detach();
+  door_.detach();
+  {
+    const std::scoped_lock others_have_left(describing_, lending_);
+  }  // Not held any longer, since closing can wait for the disk.
+  store.reset();
+  follower_.reset();
+}
+
+void StoreKeeper::forfeit() {
+  pages::forfeit_folder(options_.storage);
+  desk_.distrust();
+}
+
+void StoreKeeper::empty_if_forfeit() {
+  if (options_.storage.disk->is_forfeit()) {
+    close_for_new_data();
+    const pages::Folder emptied(options_.storage, pages::Folder::Purpose::kReplace);
+  }
+}
+
+void StoreKeeper::set_stranded(bool stranded) {
+  if (store_) {
+    store_->log().numbering().set_stranded(stranded);
+  }
+  if (folder_.stranded() != stranded) {
+    folder_.set_stranded(stranded);
+  }
+}
+
+void StoreKeeper::stop_relaying() {
+  std::shared_ptr<replication::Relay> relay;
+  desk_.update([&] { relay = std::move(relay_); });
+  if (relay) {
+    relay->close();
+  }
+}
+
+replication::Relay& StoreKeeper::relay() {
+  if (!relay_) {
+    auto relay = std::make_shared<replication::Relay>(*store_, [this] { follower_->hurry(); });
+    desk_.update([&] { relay_ = std::move(relay); });
+  }
+  return *relay_;
+}
+
+void StoreKeeper::add_facts(Facts& facts) {
+  facts.tip = {.end = log::kLogStart};
+  facts.damaged = folder_.damaged();
+  facts.full = options_.storage.disk->is_full();
+  facts.open = writable_;
+  if (store_) {
+    const log::Log& log = store_->log();
+    facts.needs_damaged_log = checkpoint_past_damage();
+    facts.room = store_->storage().room().report();
+    facts.saved = log.saved();
+    facts.tip = {log.last_epoch(), log.appended()};
+    facts.sent = log.batched();
+    facts.oldest_log = log.oldest();
+    facts.replayed = store_->published();
+    if (std::exchange(last_replayed_, facts.replayed) != facts.replayed ||
+        facts.replayed >= facts.saved) {
+      replay_moved_ = Clock::now();
+    }
+    // A new cluster has no catalog until its first primary has planted one.
+    readable_ = readable_ || writable_ ||
+                (readable_at_ && facts.replayed >= *readable_at_ && follower_->may_take_clients() &&
+                 !log.history().before(facts.replayed).has_only_epochs());
+    facts.readable = readable_;
+  }
+  if (feed_) {
+    facts.followers = feed_->followers();
+    std::erase_if(facts.followers,  // They can never be voters.
+                  [this](const auto& follower) { return peers_.is_page_server(follower.first); });
+  }
+}
+
+// Returns whether that is still to happen. Opening the folder reads all log after the checkpoint,
+// and there may be no voter to mend it then.
+bool StoreKeeper::checkpoint_past_damage() {
+  if (has_new_damage_.exchange(false)) {
+    damage_before_ = store_->published();
+  }
+  if (damage_before_ && store_->storage().last_checkpoint().redo >= *damage_before_) {
+    damage_before_.reset();
+  }
+  if (damage_before_) {
+    store_->storage().await_checkpoint(Clock::now());  // Only asks for it.
+  }
+  return damage_before_.has_value();
+}
+
+void StoreKeeper::mind_door(bool serve, const std::string& obstacle) {
+  if (serve && readable_ && peers_.self().page_server) {
+    if (std::exchange(refusal_, std::nullopt)) {
+      door_.refuse("this node is a page server, and takes no SQL");
+    }
+  } else if (serve && readable_) {
+    if (std::exchange(refusal_, std::nullopt)) {
+      door_.attach(*store_);
+      spdlog::info("accepting clients");
+    }
+  } else if (const std::string reason = obstacle.empty() ? "this node is catching up" : obstacle;
+             refusal_ != reason) {
+    door_.refuse(reason);
+    refusal_ = reason;
+  }
+}
+
+void StoreKeeper::obey(const Orders& orders, const Names& voters) {
+  if (feed_) {
+    // First, since a voter that a switchover stops counting looks as if it could be spared.
+    feed_->set_replacing_damaged(orders.replace_damaged);
+    feed_->set_voters(orders.counted, orders.fed, voters);
+    feed_->set_in_office(!orders.ailing);
+    feed_->withhold_confirmations(orders.thought_lapsed);
+  }
+  // A voter that has heard no primary since it opened its log does not know who needs that.
+  const bool may_vote = voters.empty() || contains(voters, peers_.self().name);
+  if (options_.storage.disk->is_tight() || feed_ || !may_vote) {
+    kept_log_.reset();
+  } else if (orders.keep_log_from) {
+    keep_log_from(*orders.keep_log_from);
+  }
+  if (store_ && orders.duty.lead) {
+    set_stranded(false);
+    store_->set_read_lease(orders.lease);
+    store_->log().set_replicas_full(orders.voters_full);
+    store_->storage().room().set_peers(pages::Room::Peers::kVoters, orders.rooms);
+    store_->log().set_allowance(orders.allowance);
+  }
+}
+
+void StoreKeeper::keep_log_from(Lsn from) {
+  if (kept_log_) {
+    kept_log_->advance(from);
+  } else if (store_) {
+    kept_log_ = store_->log().hold(std::max(from, store_->log().oldest()));
+  }
+}
+
+void StoreKeeper::describe(NodeStatus& status, const std::function<void()>& add_notes) {
+  const std::scoped_lock keeps_store(describing_);
+  std::unique_lock lock(desk_.mutex);
+  status.trusted = desk_.trusted && store_;  // One that is reopening its data can take no part yet.
+  // The protocol leads before the steward's thread has heard of it, let alone promoted the store.
+  const bool promoting = (desk_.duty.lead || status.role == "primary") && !writable_;
+  status.serving = !refusal_ && !promoting;
+  status.current = relay_ && relay_->hears_primary() && Clock::now() < replay_moved_ + kStallLimit;
+  status.detail = refusal_.value_or(promoting ? "this node is being promoted" : "");
+  status.mention(options_.storage.disk->is_full(), "its disk is full");
+  status.mention(!open_failure_.empty(), open_failure_);
+  status.mention(folder_.damaged(), "its data is damaged, and is to be replaced");
+  add_notes();
+  txn::Store* store = store_.get();
+  lock.unlock();
+  if (store != nullptr) {
+    describe_store(*store, status);
+    pages_.describe(*store, status);
+  }
+}
+
+Door::Replicas StoreKeeper::replicas() {
+  std::unique_lock lock(desk_.mutex);
+  const auto feed = feed_;
+  lock.unlock();
+  Door::Replicas replicas = feed ? feed->replicas() : Door::Replicas();
+  for (auto& replica : replicas) {
+    replica.relay = replica.relay.empty() ? peers_.self().name : replica.relay;
+  }
+  return replicas;
+}
+
+void StoreKeeper::feed(const Member& follower, Epoch epoch, replication::Channel& channel) {
+  std::unique_lock lock(desk_.mutex);
+  const auto feed = desk_.duty.epoch == epoch ? feed_ : nullptr;
+  const auto relay = desk_.duty.epoch == epoch ? relay_ : nullptr;
+  lock.unlock();
+  if (feed) {
+    feed->serve({follower.name, {follower.host, follower.peer_port}, !follower.page_server},
+                channel);
+  } else if (relay) {
+    relay->serve(follower.name, channel);
+  }
+}
+
+void StoreKeeper::send_backup(replication::Channel& channel) {
+  std::unique_lock lock(desk_.mutex);
+  const auto [feed, relay] = std::pair(feed_, relay_);
+  lock.unlock();
+  if (feed) {
+    feed->serve_backup(channel);
+  } else if (relay) {
+    relay->serve_backup(channel);
+  }
+}
+
+void StoreKeeper::answer_about_slot(replication::Channel& channel) {
+  const std::string request(channel.receive(after(replication::kPatience)));
+  const std::scoped_lock keeps_store(describing_);
+  std::unique_lock lock(desk_.mutex);
+  txn::Store* store = writable_ ? store_.get() : nullptr;
+  lock.unlock();
+  channel.send(store != nullptr ? store->slots().answer(request) : "",
+               after(replication::kPatience));
+}
+
+void StoreKeeper::answer_about_log(replication::Channel& channel) {
+  const std::string request(channel.receive(after(replication::kPatience)));
+  const std::scoped_lock keeps_store(describing_);
+  std::unique_lock lock(desk_.mutex);
+  txn::Store* store = store_.get();
+  lock.unlock();
+  const std::string records = store != nullptr ? lend_log(store->log(), request) : "";
+  if (store != nullptr && store->log().has_failed_to_lend()) {
+    note_damage();
+  }
+  channel.send(records, after(kSilenceLimit));
+}
+
+void StoreKeeper::with_store(const std::function<void(txn::Store&)>& work) {
+  const std::scoped_lock keeps_store(lending_);
+  std::unique_lock lock(desk_.mutex);
+  txn::Store* store = store_.get();
+  lock.unlock();
+  if (store != nullptr) {
+    work(*store);
+  }
+}
+
+std::string StoreKeeper::ask_primary_about_slot(const std::string& request) {
+  std::unique_lock lock(desk_.mutex);
+  const std::string primary = desk_.duty.follow;
+  lock.unlock();
+  return ask_about_slot(peers_, primary, request);
+}
+
+// On any thread, which may hold a page's latch.
+void StoreKeeper::note_damage() {
+  has_new_damage_ = true;
+  if (folder_.damaged() || peers_.self().page_server) {
+    return;
+  }
+  spdlog::error("this node's data is damaged, and will be replaced with a copy of a peer's");
+  folder_.set_damaged(true);
+  const std::scoped_lock lock(desk_.mutex);
+  on_damage_();
+}
+
+std::string StoreKeeper::mend_log(Lsn from, const log::History& history) {
+  std::unique_lock lock(desk_.mutex);
+  const Names voters = folder_.stranded() ? Names{} : desk_.voters;
+  lock.unlock();
+  std::string records = borrow_log(peers_, voters, from, history);
+  note_damage();
+  return records;
+}
+
+}  // namespace baton::cluster

@@ -1,0 +1,115 @@
+// A node's store from opening to closing, with all that must end before it closes: the clients'
+// sessions, the streams to followers, and peers' requests.
+//
+// Damaged log is mended from a voter, so that the node goes on working. A node that can be copied
+// is then replaced all the same, once the primary can spare it, since its disk may have changed
+// more. Until then a checkpoint past the damage lets its folder open.
+// A folder that does not open counts as an empty disk.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "cluster/door.h"
+#include "cluster/folder.h"
+#include "cluster/peers/peers.h"
+#include "cluster/recovery/receipt.h"
+#include "cluster/roles/desk.h"
+#include "cluster/roles/page_service.h"
+#include "cluster/status.h"
+#include "replication/feed.h"
+#include "replication/follower.h"
+#include "txn/store.h"
+
+namespace baton::cluster {
+
+class StoreKeeper {
+ public:
+  // `on_damage` is called with the desk's lock, when the folder is marked to be replaced.
+  StoreKeeper(txn::StoreOptions options, Desk& desk, Folder& folder, ReceiptBook& receipts,
+              Door& door, Peers& peers, PageService& pages, std::function<void()> on_damage);
+
+  const pages::StorageOptions& storage_options() const { return options_.storage; }
+
+  // For the steward's thread. The store is null while it is closed, or if it does not open.
+  void open();
+  void close();
+  void close_for_new_data() {
+    door_.refuse_for_new_data("this node is replacing its data");
+    close();
+  }
+  void empty_if_forfeit();
+  // As in Folder. Such a node still answers queries, but vouches for no position and lends nothing.
+  void set_stranded(bool stranded);
+  txn::Store* store() const { return store_.get(); }
+  replication::Follower& follower() const { return *follower_; }
+  bool has_led() const { return feed_ != nullptr; }
+  // Starts one if there is none.
+  replication::Relay& relay();
+  void stop_relaying();
+
+  // These require the desk's lock.
+  void set_feed(std::shared_ptr<replication::Feed> feed) { feed_ = std::move(feed); }
+  void set_writable() { writable_ = true; }
+  void set_readable_at(Lsn position) { readable_at_ = position; }
+  void forfeit();
+  bool is_damaged() const { return folder_.damaged(); }
+  bool readable() const { return readable_; }
+  void add_facts(Facts& facts);
+  // `obstacle` is what clients are told if they are refused.
+  void mind_door(bool serve, const std::string& obstacle);
+  void obey(const Orders& orders, const Names& voters);
+
+  // These are for any thread. `add_notes` is called with the desk's lock.
+  void describe(NodeStatus& status, const std::function<void()>& add_notes);
+  Door::Replicas replicas();
+  void feed(const Member& follower, Epoch epoch, replication::Channel& channel);
+  void send_backup(replication::Channel& channel);
+  void answer_about_slot(replication::Channel& channel);
+  void answer_about_log(replication::Channel& channel);
+  // Runs `work` if the store is open, and keeps it so meanwhile.
+  void with_store(const std::function<void(txn::Store&)>& work);
+
+ private:
+  void keep_log_from(Lsn from);
+  void note_damage();
+  bool checkpoint_past_damage();
+  std::string mend_log(Lsn from, const log::History& history);
+  std::string ask_primary_about_slot(const std::string& request);
+
+  txn::StoreOptions options_;
+  Desk& desk_;
+  Folder& folder_;
+  ReceiptBook& receipts_;
+  Door& door_;
+  Peers& peers_;
+  PageService& pages_;
+  const std::function<void()> on_damage_;
+  std::atomic<bool> has_new_damage_ = false;
+
+  // Held by calls that may wait for the store, and so must not hold the desk's lock. The store
+  // outlives that.
+  std::mutex describing_;
+  std::mutex lending_;  // The same for long work, which must not hold up a status.
+
+  // Guarded by the desk's lock.
+  std::unique_ptr<txn::Store> store_;
+  std::unique_ptr<replication::Follower> follower_;
+  std::shared_ptr<replication::Feed> feed_;
+  std::shared_ptr<replication::Relay> relay_;  // Once the duty's primary has accepted the log.
+  std::optional<log::Hold> kept_log_;
+  std::optional<Lsn> damage_before_;  // Until a checkpoint has reached it.
+  Lsn last_replayed_{};
+  Deadline replay_moved_{};  // Or had nothing to do.
+  std::string open_failure_;
+  std::optional<Lsn> readable_at_;
+  bool readable_ = false;
+  bool writable_ = false;
+  std::optional<std::string> refusal_ = "";  // Nothing while the door is open.
+};
+
+}  // namespace baton::cluster
