@@ -52,7 +52,8 @@ Wall times there varied fourfold and are left out. The pages' format changed bet
 
 - Encryption is lost in the noise. zstd is 65% of `take`, and saves a third although pages are packed already.
 - **A restore takes ten times the CPU that it did**, since it now decompresses and builds slices, where it copied files. Half of that is in the kernel,
-  mostly for fresh pages of large buffers. Neither direction is near `cp` on three cores.
+  mostly for fresh pages of large buffers. Using those again took it from 1.24 s to 1.02 s, in two runs each.
+- Neither direction is near `cp` on three cores. In a quieter minute `cp` and a sync took 0.3 s, `take` 1.0 s and `restore` 0.9 s.
 
 ## The bucket
 

@@ -165,6 +165,7 @@ bool FolderSource::start_reading() {
   reading_.push_back(std::async(std::launch::async, [this, pages] {
     runtime::describe_thread("folder copy");
     std::string body;
+    body.reserve(kBodyBytes);
     const auto add = [&](PageId page, Extent extent, std::string_view bytes) {
       ByteWriter(body).varint(page).fixed(extent).bytes(bytes);
     };
@@ -281,6 +282,7 @@ void FolderSink::add_pages(ByteReader& in) {
   await_writes(kChunksWrittenAtOnce - 1);
   writing_.push_back(std::async(std::launch::async, [this, body = std::string(in.rest())] {
     PackedPages pages;
+    pages.bytes.reserve(body.size());
     for (ByteReader from(body); !from.done();) {
       const auto page = from.varint<PageId>();
       const auto extent = from.fixed<Extent>();

@@ -4,8 +4,10 @@ import secrets
 
 import pytest
 import test_backup
+from driver.processes import free_ports
 from harness import wait_until
 from test_backup import cannot_archive
+from test_dump_machines import output_of, start_dump
 
 restore, vault = test_backup.restore, test_backup.vault
 
@@ -87,6 +89,21 @@ def test_a_dump_opens_only_whole_and_with_its_key(start_cluster, baton, key_file
         file.write_bytes(data)
     target.run(target.program, "restore", "-f", dump, "--key-file", key_file)
     assert target.rows("TABLE cards") == [(CARD,)]
+
+
+def test_each_machine_of_a_dump_needs_the_same_key(standalone, baton, key_file, tmp_path):
+    standalone.psql(CARDS)
+    address = f"127.0.0.1:{free_ports(1)}"
+    with start_dump(standalone, tmp_path / "a", "--listen", address, "--machines=2",
+                    "--key-file", key_file) as leader:
+        for wrong in ([], ["--key-file", make_key(tmp_path / "other.key")]):
+            joiner = start_dump(standalone, tmp_path / "b", "--join", address, *wrong)
+            assert "the same --key-file" in output_of(joiner, 1)
+        output_of(start_dump(standalone, tmp_path / "b", "--join", address, "--key-file", key_file))
+        output_of(leader)
+    for folder in "ab":
+        assert baton("restore", "--check", "--share", "-f", tmp_path / folder,
+                     "--key-file", key_file).returncode == 0
 
 
 def test_a_key_file_must_be_private_and_hold_a_key(vault, key_file, tmp_path):

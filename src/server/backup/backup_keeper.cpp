@@ -122,6 +122,7 @@ void BackupKeeper::collect() {
   if (!outcome_.valid() || outcome_.wait_for(Duration::zero()) != std::future_status::ready) {
     return;
   }
+  thread_.join();
   try {
     next_attempt_ = after(outcome_.get());
     failures_ = 0;

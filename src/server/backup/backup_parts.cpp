@@ -43,13 +43,13 @@ void BackupPartsWriter::await_writes(std::size_t most_left) {
 void read_backup_chunks(const Vault& vault, const BackupManifest& manifest, std::size_t jobs,
                         absl::FunctionRef<void(std::string_view)> take_chunk) {
   std::deque<std::future<std::string>> reading;
+  std::string chunks;  // Used again, since fresh memory costs more than decompressing into it.
   for (std::uint64_t next = 0; next < manifest.parts || !reading.empty(); reading.pop_front()) {
     while (next < manifest.parts && reading.size() < jobs) {
-      reading.push_back(std::async(std::launch::async, [&, number = next++] {
-        return vault.read_part(manifest.copy, number);
-      }));
+      reading.push_back(std::async(std::launch::async, &Vault::read_part, &vault, manifest.copy,
+                                   next++, std::exchange(chunks, {})));
     }
-    const std::string chunks = reading.front().get();
+    chunks = reading.front().get();
     for (ByteReader in(chunks); !in.done();) {
       take_chunk(in.sized());
     }

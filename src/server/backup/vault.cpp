@@ -52,12 +52,12 @@ std::optional<PieceName> parse_piece_name(std::string_view name) {
 
 }  // namespace
 
-Vault::Contents Vault::read(const std::string& name) const {
+Vault::Contents Vault::read(const std::string& name, std::string buffer) const {
   const std::unique_ptr<Depot::Reader> file = depot_->read(name);
   std::string bytes(kEnvelopeMarkBytes, '\0');
   bytes.resize(file->read(bytes));
   if (is_envelope(bytes)) {
-    return {EnvelopeReader(key_, *depot_, name, *file, bytes).read_rest()};
+    return {EnvelopeReader(key_, *depot_, name, *file, bytes).read_rest(std::move(buffer))};
   }
   bytes += file->read_rest();
   const std::size_t checked = bytes.size() - sizeof(XXH64_hash_t);
@@ -197,8 +197,9 @@ BackupManifest Vault::read_manifest(Lsn backup) const {
   return manifest;
 }
 
-std::string Vault::read_part(const std::string& copy, std::uint64_t number) const {
-  return read(part_file(copy, number)).body;
+std::string Vault::read_part(const std::string& copy, std::uint64_t number,
+                             std::string buffer) const {
+  return read(part_file(copy, number), std::move(buffer)).body;
 }
 
 std::string Vault::name_of(Lsn backup, const BackupFile& file) {

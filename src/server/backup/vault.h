@@ -119,7 +119,7 @@ class Vault {
   // Where each whole backup ends, in order.
   std::vector<Lsn> backups() const;
   BackupManifest read_manifest(Lsn backup) const;
-  std::string read_part(const std::string& copy, std::uint64_t number) const;
+  std::string read_part(const std::string& copy, std::uint64_t number, std::string buffer) const;
   // The depot's name for one of BackupManifest::files.
   static std::string name_of(Lsn backup, const BackupFile& file);
 
@@ -152,7 +152,7 @@ class Vault {
     std::string body;
     bool is_old = false;  // Written by release 0.3.0.
   };
-  Contents read(const std::string& name) const;
+  Contents read(const std::string& name, std::string buffer = {}) const;
   void remove_log_before(Lsn end) const;
 
   const EnvelopeKey key_;

@@ -172,12 +172,12 @@ std::string_view EnvelopeReader::next() {
   return plain_;
 }
 
-std::string EnvelopeReader::read_rest() {
-  std::string bytes;
+std::string EnvelopeReader::read_rest(std::string buffer) {
+  buffer.clear();
   for (std::string_view frame = next(); !frame.empty(); frame = next()) {
-    bytes.append(frame);
+    buffer.append(frame);
   }
-  return bytes;
+  return buffer;
 }
 
 std::string_view EnvelopeReader::take(std::size_t bytes) {

@@ -55,7 +55,8 @@ class EnvelopeReader {
 
   // Valid until the next call. Empty only at the end.
   std::string_view next();
-  std::string read_rest();
+  // Into the memory of `buffer`, if that is enough.
+  std::string read_rest(std::string buffer = {});
 
  private:
   std::string_view take(std::size_t bytes);
