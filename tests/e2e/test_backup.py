@@ -207,6 +207,15 @@ def test_pruning_keeps_what_the_newest_backups_need(archived, vault, restore):
     assert restore().rows(MARKS) == [(n,) for n in range(1, 6)]
 
 
+def test_only_its_own_leftovers_are_cleared_away(standalone, vault):
+    theirs = [vault.folder / "parts" / "notes", vault.folder / "backups" / "notes.new"]
+    ours = [vault.folder / "parts" / ("a" * 16), vault.folder / "backups" / ("a" * 16 + ".new")]
+    for folder in theirs + ours:
+        folder.mkdir(parents=True)
+    vault.run("take", "--dir", standalone.folder)
+    assert [folder for folder in theirs + ours if folder.exists()] == theirs
+
+
 def test_a_stalled_archive_is_broken_until_the_next_backup(standalone, vault, restore, tmp_path):
     vault.receive_from(standalone, "slot_retention = '32MB'")
     standalone.psql("CREATE TABLE marks (n int)")

@@ -33,6 +33,11 @@ std::string part_file(const std::string& copy, std::uint64_t number) {
   return inside(inside(kPartsDir, copy), log::numbered_name(number));
 }
 
+// A number, or a draft of one. The folder may hold an operator's own files too.
+bool is_named_as_ours(const std::string& name) {
+  return log::parse_numbered_name(name.substr(0, name.find(".new"))).has_value();
+}
+
 [[noreturn]] void throw_damaged(const std::string& full_name) {
   throw SqlError(sqlstate::kDataCorrupted, "{} is damaged", full_name);
 }
@@ -254,7 +259,8 @@ void Vault::remove_before(Lsn oldest, Depot::Lock& lock) const {
 // A manifest that cannot be read may be put back, so then no parts are known to be strays.
 void Vault::remove_strays(Depot::Lock& lock) const {
   const std::vector<std::string> copies = depot_->list(kPartsDir);
-  std::set<std::string> strays(copies.begin(), copies.end());
+  std::set<std::string> strays;
+  std::ranges::copy_if(copies, std::inserter(strays, strays.end()), is_named_as_ours);
   for (const Lsn backup : backups()) {
     if (const auto manifest = unless_damaged([&] { return read_manifest(backup); })) {
       strays.erase(manifest->copy);
@@ -267,7 +273,7 @@ void Vault::remove_strays(Depot::Lock& lock) const {
     depot_->remove_folder(inside(kPartsDir, copy));
   }
   for (const std::string& name : depot_->list(kBackupsDir)) {
-    if (name.ends_with(".new")) {
+    if (name.ends_with(".new") && is_named_as_ours(name)) {
       depot_->remove_folder(inside(kBackupsDir, name));
     }
   }
