@@ -2,6 +2,9 @@
 
 #include <lz4.h>
 #include <xxhash.h>
+#ifdef __x86_64__
+#include <xxh_x86dispatch.h>  // The same hash, with the widest vectors that the CPU has.
+#endif
 
 #include <array>
 #include <cstring>

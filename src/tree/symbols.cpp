@@ -12,7 +12,7 @@ namespace baton::tree {
 namespace {
 
 std::uint64_t first_bytes(std::uint64_t word, std::size_t length) {
-  return word & ~std::uint64_t{0} >> (64 - 8 * length) % 64;
+  return word & ~std::uint64_t{0} >> (64 - 8 * length);
 }
 
 }  // namespace
@@ -30,36 +30,69 @@ std::size_t SymbolTable::bucket_of(std::uint64_t bytes) {
   return static_cast<std::uint32_t>(bytes << 8) * 0x9E3779B1U >> (32 - kBucketBits);
 }
 
-// The longest symbol that starts the text, or else its first byte with the escape code.
-inline SymbolTable::Symbol SymbolTable::match(const char* text, std::size_t left) const {
+// The longest symbol that starts the text, or else the escape code. Which of them it is cannot be
+// predicted, so masks choose.
+inline SymbolTable::Match SymbolTable::match(const char* text, std::size_t left) const {
   const auto word = load<std::uint64_t>(text);
   const Symbol& longer = longer_[bucket_of(word)];
   const unsigned pair = pairs_[word & 0xFFFF];
-  // Which of the three it is cannot be predicted, so masks choose.
   const unsigned if_pair = -static_cast<unsigned>((pair != kEscapeCode) & (left >= 2));
   const unsigned if_longer = -static_cast<unsigned>(
-      (first_bytes(word, longer.length) == longer.bytes) & (longer.length - std::size_t{1} < left));
+      ((word ^ longer.bytes) << longer.unused_bits == 0) & (longer.length - std::size_t{1} < left));
   const unsigned shorter =
       ((pair | 2 << 8) & if_pair) | ((singles_[word & 0xFF] | 1 << 8) & ~if_pair);
   const unsigned best = ((longer.code | longer.length << 8) & if_longer) | (shorter & ~if_longer);
-  return {first_bytes(word, best >> 8), static_cast<std::uint8_t>(best >> 8),
-          static_cast<std::uint8_t>(best)};
+  return {best >> 8, static_cast<std::uint8_t>(best)};
 }
 
-char* SymbolTable::encode(std::string_view text, char* to) const {
-  char* const start = to;
-  for (const char* next = text.data(); next < text.end();) {
-    const Symbol symbol = match(next, text.end() - next);
-    to[0] = static_cast<char>(symbol.code);
-    to[1] = *next;
-    to += symbol.code == kEscapeCode ? 2 : 1;
-    next += symbol.length;
+// Each match waits for the one before it, so several strings are encoded side by side.
+void SymbolTable::encode(std::string_view text, std::span<const std::uint64_t> ends,
+                         std::string& out, std::span<std::uint64_t> code_ends) const {
+  constexpr std::size_t kLanes = 4;
+  struct Lane {
+    const char* next;
+    const char* end;
+    char* to;
+  };
+  const auto step = [this](Lane& lane) {
+    const std::size_t left = lane.end - lane.next;
+    const Match found = match(lane.next, left);
+    const std::size_t if_any = -static_cast<std::size_t>(left > 0);
+    lane.to[0] = static_cast<char>(found.code);
+    lane.to[1] = *lane.next;
+    lane.to += (1 + static_cast<std::size_t>(found.code == kEscapeCode)) & if_any;
+    lane.next += found.length & if_any;
+  };
+  const std::size_t first = out.size();
+  thread_local std::string codes;
+  codes.resize(std::max(codes.size(), 2 * (text.size() + kLanes)));
+  for (std::size_t group = 0; group < ends.size(); group += kLanes) {
+    std::array<Lane, kLanes> starts;
+    for (std::size_t lane = 0; lane < kLanes; ++lane) {
+      const std::size_t index = std::min(group + lane, ends.size());
+      const std::size_t start = index == 0 ? 0 : ends[index - 1];
+      starts[lane] = {text.data() + start, text.data() + ends[std::min(index, ends.size() - 1)],
+                      &codes[2 * (start + lane)]};
+    }
+    auto [a, b, c, d] = starts;
+    while ((a.next != a.end) | (b.next != b.end) | (c.next != c.end) | (d.next != d.end)) {
+      step(a);
+      step(b);
+      step(c);
+      step(d);
+    }
+    const std::array<const char*, kLanes> stops{a.to, b.to, c.to, d.to};
+    for (std::size_t lane = 0; lane < std::min(kLanes, ends.size() - group); ++lane) {
+      const std::string_view plain(starts[lane].next, starts[lane].end);
+      if (const std::string_view coded(starts[lane].to, stops[lane]);
+          coded.size() <= plain.size() + 1) {
+        out += coded;
+      } else {
+        (out += static_cast<char>(kVerbatimCode)) += plain;
+      }
+      code_ends[group + lane] = out.size() - first;
+    }
   }
-  if (to <= start + text.size() + 1) {
-    return to;
-  }
-  *start = static_cast<char>(kVerbatimCode);
-  return start + 1 + text.copy(start + 1, text.size());
 }
 
 void SymbolTable::improve(std::span<const std::string_view> sample, std::size_t copies,
@@ -110,6 +143,7 @@ void SymbolTable::set(std::span<Symbol> symbols) {
   std::ranges::stable_sort(symbols, {}, &Symbol::length);
   for (std::uint8_t code = 0; Symbol & symbol : symbols) {
     symbol.code = code++;
+    symbol.unused_bits = 64 - 8 * symbol.length;
     ++stored_[symbol.length - 1];
     stored_.append(reinterpret_cast<const char*>(&symbol.bytes), symbol.length);
     if (symbol.length >= 3) {

@@ -28,19 +28,26 @@ class SymbolTable {
   SymbolTable(std::span<const std::string_view> sample, std::size_t copies);
 
   std::string_view stored() const { return stored_; }
-  // Returns the end. `to` has room for twice the text.
-  char* encode(std::string_view text, char* to) const;
+  // `ends` says where each of the strings in `text` ends, and `code_ends` will say the same of the
+  // codes that are appended to `out`.
+  void encode(std::string_view text, std::span<const std::uint64_t> ends, std::string& out,
+              std::span<std::uint64_t> code_ends) const;
 
  private:
   struct Symbol {
     std::uint64_t bytes = 0;
     std::uint8_t length = 0;
     std::uint8_t code = kEscapeCode;
+    std::uint8_t unused_bits = 0;  // Of `bytes`.
+  };
+  struct Match {
+    std::size_t length;
+    std::uint8_t code;
   };
   static constexpr int kBucketBits = 10;
 
   static std::size_t bucket_of(std::uint64_t bytes);
-  Symbol match(const char* text, std::size_t left) const;
+  Match match(const char* text, std::size_t left) const;
   void improve(std::span<const std::string_view> sample, std::size_t copies, bool may_join);
   void set(std::span<Symbol> symbols);
 
@@ -64,21 +71,27 @@ class SymbolReader {
     if (!codes.empty() && static_cast<std::uint8_t>(codes[0]) == kVerbatimCode) [[unlikely]] {
       return codes.copy(to, bytes, 1) == bytes;
     }
-    const char* const symbols = symbols_;
     const char* const end = to + bytes;
-    for (const char* next = codes.data(); to < end && next < codes.end();) {
-      const auto code = static_cast<std::uint8_t>(*next++);
-      if (code == kEscapeCode) [[unlikely]] {
-        *to++ = *next++;
-        continue;
-      }
+    const auto put = [&to, this, symbols = symbols_](std::uint8_t code, std::size_t length) {
       const std::size_t place = places_[code];
-      if (to + kLongestSymbol <= limit) [[likely]] {
-        std::memcpy(to, symbols + (place >> kLengthBits), kLongestSymbol);
-      } else {
-        std::memcpy(to, symbols + (place >> kLengthBits), limit - to);
-      }
+      std::memcpy(to, symbols + (place >> kLengthBits), length);
       to += place & ((1 << kLengthBits) - 1);
+    };
+    for (const char* next = codes.data(); to < end && next < codes.end();) {
+      constexpr std::uint64_t kOnes = 0x0101010101010101;
+      const auto eight = load<std::uint64_t>(next);
+      const bool has_escape = ((~eight - kOnes) & eight & kOnes << 7) != 0;
+      if (!has_escape && limit - to >= 64) [[likely]] {
+#pragma GCC unroll 8
+        for (int shift = 0; shift < 64; shift += 8) {
+          put(eight >> shift, kLongestSymbol);
+        }
+        next += sizeof eight;
+      } else if (const auto code = static_cast<std::uint8_t>(*next++); code == kEscapeCode) {
+        *to++ = *next++;
+      } else {
+        limit - to >= 8 ? put(code, kLongestSymbol) : put(code, limit - to);
+      }
     }
     return to >= end;
   }

@@ -31,7 +31,7 @@ void compress_together(std::string_view tails, std::string& out) {
 
 struct TailSample {
   std::string text;
-  std::vector<std::uint32_t> ends;
+  std::vector<std::uint64_t> ends;
   std::size_t nodes = 0;
   std::size_t bytes_by_lz4 = 0;
 };
@@ -50,11 +50,10 @@ Lesson learn_from(TailSample sample) {
     start = end;
   }
   auto symbols = std::make_shared<const SymbolTable>(tails, sample.nodes);
-  std::string codes(2 * bytes, '\0');
-  double packed = sample.nodes * symbols->stored().size();
-  for (const std::string_view tail : tails) {
-    packed += symbols->encode(tail, codes.data()) - codes.data();
-  }
+  std::string codes;
+  std::vector<std::uint64_t> code_ends(tails.size());
+  symbols->encode(sample.text, sample.ends, codes, code_ends);
+  const double packed = sample.nodes * symbols->stored().size() + codes.size();
   return beats_symbols(sample.bytes_by_lz4, packed) ? Lesson{}
                                                     : Lesson{std::move(symbols), packed / bytes};
 }
@@ -123,16 +122,8 @@ PackedTails pack_tails(TreeId tree, std::string_view tails, std::span<std::uint6
     thread_local std::vector<std::uint64_t> code_ends;
     thread_local std::string together;
     const std::string_view table = lesson.symbols->stored();
-    out.assign(table).resize(table.size() + 2 * tails.size());
-    char* const first = &out[table.size()];
-    char* next = first;
-    code_ends.clear();
-    for (std::size_t start = 0; const std::size_t end : ends) {
-      next = lesson.symbols->encode(tails.substr(start, end - start), next);
-      code_ends.push_back(next - first);
-      start = end;
-    }
-    out.resize(next - out.data());
+    code_ends.resize(ends.size());
+    lesson.symbols->encode(tails, ends, out.assign(table), code_ends);
     const bool is_unlike_sample = beats_symbols(lesson.ratio * tails.size(), out.size());
     if (is_unlike_sample) {
       compress_together(tails, together);
