@@ -33,7 +33,7 @@ void give_block(Frame& frame, char* block) {
 }  // namespace
 
 // Only the copies are decoded, so the format never meets torn bytes here.
-bool Frame::copy_page(std::uint64_t seen, char* copy) const {
+bool Frame::copy_page(std::uint64_t seen, char* copy, Form form) const {
   struct Copies {
     std::array<char, kPageBytes> packed, overlay;
   };
@@ -55,7 +55,10 @@ bool Frame::copy_page(std::uint64_t seen, char* copy) const {
   if (!is_unchanged_since(seen)) {
     return false;
   }
-  shared->format->expand({mine->packed.data(), length}, mine->overlay.data(), copy);
+  const std::string_view base(mine->packed.data(), length);
+  if (form == Form::kWhole || !shared->format->repack(base, mine->overlay.data(), copy)) {
+    shared->format->expand(base, mine->overlay.data(), copy);
+  }
   return true;
 }
 

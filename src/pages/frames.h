@@ -88,8 +88,9 @@ struct alignas(kCacheLineBytes) Frame {
   // Unless the page is dirty, this list (changes.h) is all that the store lacks of it.
   char* list() const { return bytes.data() + page_room.load(std::memory_order_relaxed); }
   std::size_t list_room() const { return list_units * kListUnitBytes; }
-  // Copies the page, whole, and returns whether the frame was at that version throughout.
-  bool copy_page(std::uint64_t seen, char* copy) const;
+  // Returns whether the frame was at that version throughout. In any form but whole, the copy is
+  // good only for storing (PageFormat::repack).
+  bool copy_page(std::uint64_t seen, char* copy, Form form = Form::kWhole) const;
 
   // The claim is the right to write the page out or evict it. It does not hold up the page's users.
   bool try_claim() { return !claimed.exchange(true); }

@@ -25,6 +25,7 @@ enum class Form {
 };
 
 inline constexpr std::size_t kMostOverlayBytes = 8 << 10;
+inline constexpr std::size_t kMostRepackedBytes = 15 << 10;
 
 struct PageFormat {
   // Returns how many bytes it wrote, or zero if it has no form for this page that fits.
@@ -43,6 +44,9 @@ struct PageFormat {
   std::size_t (*overlay_bytes)(const char* overlay) = nullptr;
   // Gives the whole page.
   void (*expand)(std::string_view packed, const char* overlay, char* page) = nullptr;
+  // If that is quick, gives the page packed instead. It starts as a page does, and is good only for
+  // pack(), which copies it.
+  bool (*repack)(std::string_view packed, const char* overlay, char* page) = nullptr;
 };
 
 }  // namespace baton::pages

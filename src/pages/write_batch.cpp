@@ -11,7 +11,7 @@ namespace {
 // Takes no latch, so the page's users never wait for this thread.
 bool try_copy(const Frame& frame, char* copy) {
   const std::uint64_t version = frame.version.load();
-  return !Frame::is_latched(version) && frame.copy_page(version, copy);
+  return !Frame::is_latched(version) && frame.copy_page(version, copy, Form::kAny);
 }
 
 Lsn peek_lsn(const Frame& frame) {

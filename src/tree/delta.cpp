@@ -100,15 +100,12 @@ void append_middle(std::string_view value, Margins margins, std::string& out) {
 bool is_reversible(std::string_view delta) { return static_cast<Form>(delta[0]) == Form::kXorRuns; }
 
 void apply_reversible_delta(std::string_view delta, char* value, std::size_t size) {
-  ByteReader reader(delta.substr(1));
-  for (std::size_t at = 0; !reader.done();) {
-    at += reader.varint();
-    const std::string_view run = reader.sized();
+  for_each_run(delta, [=](std::size_t at, std::string_view run) {
     CHECK(at + run.size() <= size, "a delta does not fit its value");
     for (const char byte : run) {
       value[at++] ^= byte;
     }
-  }
+  });
 }
 
 void apply_delta(std::string_view delta, std::string& value) {

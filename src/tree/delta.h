@@ -9,6 +9,8 @@
 #include <string>
 #include <string_view>
 
+#include "base/bytes.h"
+
 namespace baton::tree {
 
 void append_delta(std::string_view from, std::string_view to, std::string& out);
@@ -46,5 +48,17 @@ void apply_delta(std::string_view delta, std::string& value);
 
 // Changes the value in place. The delta must be reversible.
 void apply_reversible_delta(std::string_view delta, char* value, std::size_t size);
+
+// Calls `visit` with the offset and the bytes of each run of a reversible delta.
+template <typename Visit>
+void for_each_run(std::string_view delta, const Visit& visit) {
+  ByteReader reader(delta.substr(1));
+  for (std::size_t at = 0; !reader.done();) {
+    at += reader.varint();
+    const std::string_view run = reader.sized();
+    visit(at, run);
+    at += run.size();
+  }
+}
 
 }  // namespace baton::tree

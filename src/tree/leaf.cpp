@@ -24,7 +24,11 @@ bool copy_packed(const pages::ReadGuard& leaf, const Need& need, PageBuffer& cop
   {
     const pages::RacyReads racy;
     copy_bytes(leaf.overlay(), overlay->data());
-    const PackedNode node(leaf.packed());
+    if (!leaf.valid()) {
+      return false;
+    }
+    const PackedLeafView view(leaf.packed(), overlay->data());
+    const PackedNode& node = view.node();
     const Fences fences = node.fences();
     int end = node.count();
     if (need.lower > fences.lower) {
@@ -33,7 +37,9 @@ bool copy_packed(const pages::ReadGuard& leaf, const Need& need, PageBuffer& cop
     if (need.upper && (!fences.upper || *need.upper < *fences.upper)) {
       end = std::max(first, node.find(*(bounds.upper = need.upper)).slot);
     }
-    const Wanted* wanted = node.newest_writer() < need.seen_below ? need.wanted : nullptr;
+    const bool is_narrow =
+        need.wanted != nullptr && view.can_be_narrowed(*need.wanted, need.seen_below);
+    const Wanted* wanted = is_narrow ? need.wanted : nullptr;
     is_sound = node.unpack(copy.bytes, first, end, wanted);
     pages::BufferPool::note_uses(leaf, wanted != nullptr ? 0 : (end - first) / kEntriesInUse);
   }
@@ -47,29 +53,38 @@ bool copy_packed(const pages::ReadGuard& leaf, const Need& need, PageBuffer& cop
   return true;
 }
 
+Lookup copy_packed_entry(const pages::ReadGuard& leaf, std::string_view key, Stamp& stamp,
+                         std::string& value) {
+  std::size_t pending_bytes = 0;
+  const bool found = PackedLeafView(leaf.packed(), leaf.data()).read(key, value, pending_bytes);
+  if (!leaf.valid()) {
+    return Lookup::kLeafChanged;
+  }
+  if (!found) {
+    return Lookup::kAbsent;
+  }
+  PackedLeafView::finish_reading(key.size(), pending_bytes, value);
+  const std::string_view payload = std::string_view(value).substr(key.size());
+  stamp = Stamp::of(payload);
+  value.erase(0, value.size() - value_of(payload).size());
+  return Lookup::kFound;
+}
+
 }  // namespace
 
 Lookup copy_entry(const pages::ReadGuard& leaf, std::string_view key, Stamp& stamp,
                   std::string& value) {
   const pages::RacyReads racy;
-  bool found = false;
   if (leaf.is_packed()) [[unlikely]] {
-    found = PackedLeafView(leaf.packed(), leaf.data()).read(key, value) &&
-            value.size() >= key.size() + Stamp::kShortBytes;
-    if (found) {
-      const std::string_view payload = std::string_view(value).substr(key.size());
-      stamp = Stamp::of(payload);
-      value.erase(0, value.size() - value_of(payload).size());
-    }
-  } else {
-    const NodeView node(leaf.data());
-    const int slot = node.lower_bound(key);
-    found = node.holds(slot, key);
-    if (found) {
-      const std::string_view payload = node.payload(slot);
-      stamp = Stamp::of(payload);
-      value.assign(value_of(payload));
-    }
+    return copy_packed_entry(leaf, key, stamp, value);
+  }
+  const NodeView node(leaf.data());
+  const int slot = node.lower_bound(key);
+  const bool found = node.holds(slot, key);
+  if (found) {
+    const std::string_view payload = node.payload(slot);
+    stamp = Stamp::of(payload);
+    value.assign(value_of(payload));
   }
   if (!leaf.valid()) {
     return Lookup::kLeafChanged;

@@ -8,6 +8,22 @@
 
 namespace baton::tree {
 
+Stamp LeafChange::stamp_after(std::string_view its_key, std::string_view payload) const {
+  CHECK(its_key.ends_with(key), "a page lacks the entry that a record changes");
+  Stamp newest = stamp;
+  if (kind == ChangeKind::kUpdateKeepingBase) {
+    newest.base = Stamp::of(payload).base;
+  }
+  return newest;
+}
+
+void LeafChange::apply_in_place(std::string_view its_key, std::span<char> payload) const {
+  const std::string_view old(payload.data(), payload.size());
+  const std::size_t value_bytes = value_of(old).size();
+  stamp_after(its_key, old).write(payload.data(), value_bytes);
+  apply_reversible_delta(bytes, payload.data() + Stamp::kLongBytes, value_bytes);
+}
+
 template <typename Leaf>
 void LeafChange::apply_to(Leaf& node) const {
   thread_local std::string payload;
@@ -16,21 +32,16 @@ void LeafChange::apply_to(Leaf& node) const {
     node.insert(slot, key, payload);
     return;
   }
-  CHECK(slot < node.count() && node.key(slot).ends_with(key),
-        "a page of tree {} lacks the entry that a record changes", raw(node.tree()));
-  const std::string_view old_value = value_of(node.payload(slot));
-  Stamp newest = stamp;
-  if (kind == ChangeKind::kUpdateKeepingBase) {
-    newest.base = Stamp::of(node.payload(slot)).base;
-  }
+  CHECK(slot < node.count(), "a page of tree {} lacks the entry that a record changes",
+        raw(node.tree()));
+  const std::string_view its_key = node.key(slot);
+  const std::string_view old = node.payload(slot);
   if (is_reversible(bytes)) {
-    newest.write(node.payload_data(slot), old_value.size());
-    apply_reversible_delta(bytes, node.payload_data(slot) + Stamp::kLongBytes, old_value.size());
-    return;
+    return apply_in_place(its_key, {node.payload_data(slot), old.size()});
   }
-  std::string value(old_value);
+  std::string value(value_of(old));
   apply_delta(bytes, value);
-  make_payload(newest, value, payload);
+  make_payload(stamp_after(its_key, old), value, payload);
   node.replace(slot, payload);
 }
 

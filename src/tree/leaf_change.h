@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -34,12 +35,17 @@ struct LeafChange {
   void apply(PackedLeaf& leaf) const;
   std::size_t most_growth_of(PackedLeaf& leaf) const;
 
+  // Whether it is an update that keeps the value's length. Such a one needs only the entry.
+  bool is_in_place() const { return kind != ChangeKind::kInsert && is_reversible(bytes); }
+  void apply_in_place(std::string_view its_key, std::span<char> payload) const;
+
   void encode(std::string& out) const;
   static LeafChange decode(std::string_view change);
 
  private:
   template <typename Leaf>
   void apply_to(Leaf& node) const;
+  Stamp stamp_after(std::string_view its_key, std::string_view payload) const;
 };
 
 }  // namespace baton::tree

@@ -22,7 +22,8 @@ constexpr std::array<std::size_t, 5> kStampBreaks{8, 12, 13, 20, 26};
 
 class NodePacker : NodeView {
  public:
-  explicit NodePacker(const char* page) : NodeView(page), rows_(count()) {}
+  NodePacker(const char* page, const PackedNode* earlier)
+      : NodeView(page), rows_(count()), earlier_(earlier) {}
 
   std::size_t pack(std::span<char> out) {
     mine_.columns.clear();
@@ -33,7 +34,7 @@ class NodePacker : NodeView {
     if (rows_ > 0) {
       layout_.key_head = add_part(Part::kKey, layout_.keys);
       layout_.payload_head = add_part(Part::kPayload, layout_.payloads);
-      add_tails();
+      earlier_ != nullptr ? add_earlier_tails() : add_tails();
     }
     return assemble(out);
   }
@@ -60,7 +61,9 @@ class NodePacker : NodeView {
     for (int row = 0; row < rows_; ++row) {
       const std::string_view bytes = part == Part::kKey ? key(row) : payload(row);
       mine_.sources[row] = bytes.data();
-      mine_.numbers[row] = bytes.size();
+      mine_.numbers[row] = earlier_ != nullptr && part == Part::kPayload
+                               ? earlier_->payload_bytes(row)
+                               : bytes.size();
       if (part == Part::kPayload && is_leaf() && bytes.size() >= sizeof(TxnId)) {
         layout_.newest_writer = std::max(layout_.newest_writer, load<TxnId>(bytes.data()));
       }
@@ -69,6 +72,11 @@ class NodePacker : NodeView {
     std::ranges::for_each(mine_.numbers, [least = shortest](Number& each) { each -= least; });
     lengths = {static_cast<std::uint16_t>(shortest),
                BitColumn::write(mine_.numbers, mine_.columns)};
+    if (earlier_ != nullptr) {
+      const PackedNode::Layout& old = earlier_->layout();
+      const std::size_t head = part == Part::kKey ? old.key_head : old.payload_head;
+      return add_head(part, head, head);
+    }
     if (part == Part::kKey) {
       const bool is_fixed = shortest == longest && shortest <= kLongestKeyInFields;
       return add_head(part, is_fixed ? shortest : 0, std::min(shortest, kLongestKeyHead));
@@ -175,6 +183,17 @@ class NodePacker : NodeView {
     layout_.tail_ends = BitColumn::write(mine_.numbers, mine_.columns);
   }
 
+  void add_earlier_tails() {
+    const PackedNode::Layout& old = earlier_->layout();
+    for (int row = 0; row < rows_; ++row) {
+      mine_.numbers[row] = earlier_->tail_end(row);
+    }
+    mine_.tails = earlier_->packed_tails();
+    layout_.tail_form = old.tail_form;
+    layout_.tails_at = old.tails_at - old.symbols_at;
+    layout_.tail_ends = BitColumn::write(mine_.numbers, mine_.columns);
+  }
+
   // Until now, offsets were from the start of their part.
   std::size_t assemble(std::span<char> out) {
     const Fences both = fences();
@@ -196,6 +215,7 @@ class NodePacker : NodeView {
     layout_.tails_end = symbols_at + mine_.tails.size();
     Header packed_header = header();
     packed_header.packing = PackedNode::kPacking;
+    packed_header.live = earlier_ != nullptr ? earlier_->live_bytes() : packed_header.live;
 
     char* to = copy_bytes({page_, kTreeOffset}, out.data());
     const auto put = [&](const auto& value) {
@@ -217,12 +237,20 @@ class NodePacker : NodeView {
   }
 
   const int rows_;
+  const PackedNode* const earlier_;
   Buffers& mine_ = buffers();
   PackedNode::Layout layout_{};
 };
 
 }  // namespace
 
-std::size_t pack_node(const char* page, std::span<char> out) { return NodePacker(page).pack(out); }
+std::size_t pack_node(const char* page, std::span<char> out) {
+  return NodePacker(page, nullptr).pack(out);
+}
+
+std::size_t pack_node_with_tails(const char* heads, const PackedNode& earlier,
+                                 std::span<char> out) {
+  return NodePacker(heads, &earlier).pack(out);
+}
 
 }  // namespace baton::tree

@@ -1,6 +1,8 @@
 #include "tree/packed_leaf.h"
 
+#include <array>
 #include <cstring>
+#include <memory>
 
 #include "base/check.h"
 
@@ -21,62 +23,143 @@ PackedLeafView::Place PackedLeafView::search(const Order& order) const {
   return place;
 }
 
-PackedLeafView::Place PackedLeafView::search(std::string_view key) const {
+template <typename Visit>
+bool PackedLeafView::all_rows(const char* overlay, const Visit& visit) {
+  for (std::size_t at = kSlotsOffset; at < overlay_bytes(overlay);) {
+    const Row row = row_at(overlay, at);
+    const std::string_view key(overlay + at + sizeof row, row.key_bytes);
+    if (!visit(row, key, std::string_view(key.end(), row.payload_bytes))) {
+      return false;
+    }
+    at += row.bytes();
+  }
+  return true;
+}
+
+PackedLeafView::Place PackedLeafView::search(std::string_view key,
+                                             PackedNode::Found in_node) const {
   return search([&](Row row, std::size_t offset, int) {
-    return std::string_view(page_ + offset + sizeof row, row.key_bytes).compare(key);
+    if (row.packed_slot != in_node.slot) {
+      return row.packed_slot - in_node.slot;
+    }
+    return row.is_new != 0
+               ? std::string_view(page_ + offset + sizeof row, row.key_bytes).compare(key)
+           : in_node.exists ? 0
+                            : 1;
   });
 }
 
 PackedNode::Found PackedLeafView::find(std::string_view key) const {
-  const Place place = search(key);
-  PackedNode::Found found = place.is_here
-                                ? PackedNode::Found{row_at(page_, place.offset).packed_slot, true}
-                                : node_.find(key);
-  found.slot += place.new_before;
-  return found;
+  const PackedNode::Found in_node = node_.find(key);
+  const Place place = search(key, in_node);
+  return {in_node.slot + place.new_before, in_node.exists || place.is_here};
 }
 
-bool PackedLeafView::read(std::string_view key, std::string& entry) const {
-  if (const Place place = search(key); place.is_here) {
-    const Row row = row_at(page_, place.offset);
-    entry.assign(page_ + place.offset + sizeof row, row.bytes() - sizeof row);
-    return true;
+bool PackedLeafView::read(std::string_view key, std::string& entry,
+                          std::size_t& pending_bytes) const {
+  const PackedNode::Found in_node = node_.find(key);
+  const Place place = search(key, in_node);
+  const Row row = place.is_here ? row_at(page_, place.offset) : Row{};
+  entry.clear();
+  if (in_node.exists && (!place.is_here || row.is_pending != 0)) {
+    const std::size_t key_bytes = node_.key_bytes(in_node.slot);
+    entry.resize(key_bytes + node_.payload_bytes(in_node.slot));
+    node_.read(in_node.slot, key_bytes, entry);
   }
-  const auto [slot, exists] = node_.find(key);
-  if (exists) {
-    const std::size_t key_bytes = node_.key_bytes(slot);
-    entry.resize(key_bytes + node_.payload_bytes(slot));
-    node_.read(slot, key_bytes, entry);
+  entry.append(page_ + place.offset + sizeof row, row.bytes() - sizeof row);
+  pending_bytes = row.is_pending != 0 ? row.payload_bytes : 0;
+  return in_node.exists || place.is_here;
+}
+
+void PackedLeafView::finish_reading(std::size_t key_bytes, std::size_t pending_bytes,
+                                    std::string& entry) {
+  if (pending_bytes > 0) {
+    const std::string_view all(entry);
+    const std::size_t end = all.size() - pending_bytes;
+    LeafChange::decode(all.substr(end))
+        .apply_in_place(all.substr(0, key_bytes), {&entry[key_bytes], end - key_bytes});
+    entry.resize(end);
   }
-  return exists;
+}
+
+bool PackedLeafView::can_be_narrowed(const Wanted& wanted, TxnId seen_below) const {
+  const std::size_t head = node_.layout().payload_head;
+  return node_.newest_writer() < seen_below &&
+         all_rows(
+             page_,
+             [&](Row row, std::string_view, std::string_view payload) {
+               if (row.is_pending == 0) {
+                 return true;
+               }
+               const LeafChange change = LeafChange::decode(payload);
+               bool fits = change.stamp.writer < seen_below;
+               for_each_run(change.bytes, [&](std::size_t at, std::string_view run) {
+                 const std::size_t end = at + run.size();
+                 const bool moves_end = wanted.end_at != 0 && end > wanted.end_at &&
+                                        at < wanted.end_at + sizeof(Wanted::kEndMask);
+                 fits = fits && at >= wanted.lead.size() && Stamp::kLongBytes + end <= head &&
+                        !moves_end;
+               });
+               return fits;
+             });
+}
+
+std::size_t PackedLeafView::repack(std::span<char> out) const {
+  const Wanted heads{.has_stamps = true, .variable_start = 0};
+  const std::size_t head = node_.layout().payload_head;
+  thread_local const auto page = std::make_unique_for_overwrite<PageBuffer>();
+  thread_local std::string entry;
+  if (count() != node_.count() || !node_.fits(heads) ||
+      !can_be_narrowed(heads, TxnId{UINT64_MAX}) ||
+      !node_.unpack(page->bytes, 0, count(), &heads)) {
+    return 0;
+  }
+  Node node(page->bytes);
+  const bool keeps_tails = all_rows(page_, [&](Row row, auto key, std::string_view payload) {
+    const std::span<char> its_head(node.payload_data(row.packed_slot), head);
+    if (row.is_pending != 0) {
+      LeafChange::decode(payload).apply_in_place(node.key(row.packed_slot), its_head);
+      return true;
+    }
+    entry.resize(key.size() + node_.payload_bytes(row.packed_slot));
+    node_.read(row.packed_slot, key.size(), entry);
+    payload.copy(its_head.data(), head);
+    return entry.size() == key.size() + payload.size() && entry.ends_with(payload.substr(head));
+  });
+  std::memcpy(page->bytes, page_, kTreeOffset);
+  return keeps_tails ? pack_node_with_tails(page->bytes, node_, out) : 0;
 }
 
 // Entries that shrink go first, since the page may have no room for the others until then.
 void PackedLeafView::apply_overlay(const char* overlay, int first, const KeyBounds& bounds,
                                    char* page) {
   Node node(page);
-  for (const bool may_grow : {false, true}) {
-    bool any_grows = false;
-    int inserted = 0;
-    for (std::size_t at = kSlotsOffset; at < overlay_bytes(overlay);) {
-      const Row row = row_at(overlay, at);
-      const std::string_view key(overlay + at + sizeof row, row.key_bytes);
-      const std::string_view payload(key.end(), row.payload_bytes);
-      at += row.bytes();
-      if ((!bounds.lower.empty() && key < bounds.lower) || (bounds.upper && key >= *bounds.upper)) {
-        continue;
+  const int end = first + node.count();
+  bool any_grows = false;
+  int inserted = 0;
+  const auto apply = [&](bool may_grow) {
+    all_rows(overlay, [&](Row row, std::string_view key, std::string_view payload) {
+      if (row.is_new != 0 ? key < bounds.lower || (bounds.upper && key >= *bounds.upper)
+                          : row.packed_slot < first || row.packed_slot >= end) {
+        return true;
       }
       const int slot = row.packed_slot - first + inserted;
-      const bool grows = row.is_new != 0 || payload.size() > node.payload(slot).size();
+      const bool grows =
+          row.is_new != 0 || (row.is_pending == 0 && payload.size() > node.payload(slot).size());
       any_grows = any_grows || grows;
-      if (grows == may_grow) {
+      if (grows == may_grow && row.is_pending != 0) {
+        LeafChange::decode(payload).apply_in_place(
+            node.key(slot), {node.payload_data(slot), node.payload(slot).size()});
+      } else if (grows == may_grow) {
         row.is_new != 0 ? node.insert(slot, key, payload) : node.replace(slot, payload);
         inserted += row.is_new;
       }
-    }
-    if (!any_grows) {
-      break;
-    }
+      return true;
+    });
+  };
+  apply(false);
+  if (any_grows) {
+    apply(true);
   }
   const auto newest = load<Header>(overlay + kTreeOffset);
   auto& made = *reinterpret_cast<Header*>(page + kTreeOffset);
@@ -102,8 +185,24 @@ std::size_t PackedLeaf::bytes_to_reach(int slot) {
   CHECK(slot < count(), "slot {} is past the page's end", slot);
   const Place& place = locate(slot);
   const int packed_slot = slot - place.new_before;
-  return place.is_here ? 0
-                       : row_bytes(node_.key_bytes(packed_slot), node_.payload_bytes(packed_slot));
+  return place.is_here && row_at(bytes_, place.offset).is_pending == 0
+             ? 0
+             : row_bytes(node_.key_bytes(packed_slot), node_.payload_bytes(packed_slot));
+}
+
+bool PackedLeaf::add_pending(const LeafChange& change, std::string_view encoded) {
+  if (!change.is_in_place() || encoded.size() > kLongestPending || change.slot >= count() ||
+      locate(change.slot).is_here) {
+    return false;
+  }
+  const Row row{.packed_slot = static_cast<std::uint16_t>(change.slot - place_.new_before),
+                .is_pending = 1,
+                .payload_bytes = static_cast<std::uint16_t>(encoded.size())};
+  resize(place_.offset, 0, row.bytes());
+  store(bytes_ + place_.offset, row);
+  copy_bytes(encoded, bytes_ + place_.offset + sizeof row);
+  place_.is_here = true;
+  return true;
 }
 
 void PackedLeaf::resize(std::size_t offset, std::size_t before, std::size_t after) {
@@ -115,11 +214,21 @@ std::size_t PackedLeaf::reach(int slot) {
   if (const std::size_t bytes = bytes_to_reach(slot); bytes > 0) {
     const int packed_slot = slot - place_.new_before;
     const std::size_t key_bytes = node_.key_bytes(packed_slot);
-    const Row row{static_cast<std::uint16_t>(packed_slot), 0, static_cast<std::uint16_t>(key_bytes),
+    const Row row{static_cast<std::uint16_t>(packed_slot), 0, 0,
+                  static_cast<std::uint16_t>(key_bytes),
                   static_cast<std::uint16_t>(bytes - row_bytes(key_bytes, 0))};
-    resize(place_.offset, 0, bytes);
+    char* const entry = bytes_ + place_.offset + sizeof row;
+    std::array<char, kLongestPending> pending;
+    const std::size_t pending_bytes =
+        place_.is_here ? row_at(bytes_, place_.offset).payload_bytes : 0;
+    std::memcpy(pending.data(), entry, pending_bytes);
+    resize(place_.offset, place_.is_here ? row_bytes(0, pending_bytes) : 0, bytes);
     store(bytes_ + place_.offset, row);
-    node_.read(packed_slot, key_bytes, {bytes_ + place_.offset + sizeof row, bytes - sizeof row});
+    node_.read(packed_slot, key_bytes, {entry, bytes - sizeof row});
+    if (pending_bytes > 0) {
+      LeafChange::decode({pending.data(), pending_bytes})
+          .apply_in_place({entry, key_bytes}, {entry + key_bytes, row.payload_bytes});
+    }
     place_.is_here = true;
   }
   return place_.offset;
@@ -141,7 +250,7 @@ void PackedLeaf::insert(int slot, std::string_view key, std::string_view payload
   const std::size_t bytes = entry_bytes(key.size(), payload.size());
   CHECK(slot <= count() && bytes <= free_bytes(), "an entry does not fit its page");
   const Place place = locate(slot);
-  const Row row{static_cast<std::uint16_t>(slot - place.new_before), 1,
+  const Row row{static_cast<std::uint16_t>(slot - place.new_before), 1, 0,
                 static_cast<std::uint16_t>(key.size()), static_cast<std::uint16_t>(payload.size())};
   resize(place.offset, 0, row.bytes());
   store(bytes_ + place.offset, row);

@@ -9,14 +9,19 @@
 // Say that the packed node has the keys 10, 20 and 30, and that 15 is inserted and 30 changed. The
 // overlay has (new, before packed slot 1, 15) and (in place of packed slot 2, 30). An entry's slot
 // is its packed slot plus the new ones before it, so 30 is in slot 3.
+//
+// A leaf is loaded with a dozen queued changes, mostly to entries that nobody will ask for. So an
+// entry's only change, if it keeps its length, stays pending: it is applied when the entry is read.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
+#include "tree/leaf_change.h"
 #include "tree/packed_node.h"
 
 namespace baton::tree {
@@ -35,18 +40,26 @@ class PackedLeafView : protected NodeView {
 
   const PackedNode& node() const { return node_; }
   PackedNode::Found find(std::string_view key) const;
-  // Returns false if the key is absent. Otherwise `entry` becomes the key and then the payload.
-  bool read(std::string_view key, std::string& entry) const;
+  // Returns false if the key is absent. Otherwise `entry` becomes the key, the payload and so many
+  // bytes of a pending change. Once those are known to be whole, finish_reading() applies it.
+  bool read(std::string_view key, std::string& entry, std::size_t& pending_bytes) const;
+  static void finish_reading(std::size_t key_bytes, std::size_t pending_bytes, std::string& entry);
 
+  // For the rest, the overlay must not be changing. Whether every writer is below `seen_below`, and
+  // the pending changes can be applied to what the node would unpack of `wanted`.
+  bool can_be_narrowed(const Wanted& wanted, TxnId seen_below) const;
   // Turns what PackedNode::unpack() made of the slots from `first` on into the leaf's entries
-  // within the bounds. The overlay must not be changing.
+  // within the bounds.
   static void apply_overlay(const char* overlay, int first, const KeyBounds& bounds, char* page);
+  // As pack_node() of the whole leaf, if only payloads' heads have changed. Otherwise returns zero.
+  std::size_t repack(std::span<char> out) const;
 
  protected:
-  // Followed by the key and the payload.
+  // Followed by the key and the payload, or if it is pending, by no key and a LeafChange.
   struct Row {
-    std::uint16_t packed_slot : 15;
+    std::uint16_t packed_slot : 14;
     std::uint16_t is_new : 1;
+    std::uint16_t is_pending : 1;
     std::uint16_t key_bytes;
     std::uint16_t payload_bytes;
 
@@ -68,7 +81,10 @@ class PackedLeafView : protected NodeView {
   // `order` compares a row, at its offset and with its slot, to the one that is looked for.
   template <typename Order>
   Place search(const Order& order) const;
-  Place search(std::string_view key) const;
+  Place search(std::string_view key, PackedNode::Found in_node) const;
+  // Stops, and returns false, once `visit` has for a row, its key and its payload.
+  template <typename Visit>
+  static bool all_rows(const char* overlay, const Visit& visit);
 
   const PackedNode node_;
 };
@@ -88,7 +104,11 @@ class PackedLeaf : public PackedLeafView {
   using NodeView::count;
   using NodeView::tree;
 
-  // By how much the overlay grows when the entry is first asked for.
+  // Returns false, having done nothing, if the change cannot be left pending.
+  bool add_pending(const LeafChange& change, std::string_view encoded);
+  static constexpr std::size_t kLongestPending = 96;
+
+  // By at most how much the overlay grows when the entry is first asked for.
   std::size_t bytes_to_reach(int slot);
   std::string_view key(int slot);
   std::string_view payload(int slot);

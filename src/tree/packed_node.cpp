@@ -58,7 +58,7 @@ struct Window {
 
 bool is_wanted(const Field& field, const Wanted& wanted) {
   if (field.in_key != 0 || field.first < Stamp::kLongBytes) {
-    return field.in_key != 0 || field.first == kFlagsOffset;
+    return field.in_key != 0 || field.first == kFlagsOffset || wanted.has_stamps;
   }
   const std::size_t first = field.first - Stamp::kLongBytes;
   const std::size_t end = std::min(first + field.bytes, Wanted::kNamedBytes);
@@ -224,6 +224,10 @@ void PackedNode::read(int slot, std::size_t key_bytes, std::span<char> entry) co
   }
 }
 
+std::string_view PackedNode::packed_tails() const {
+  return {page_ + layout_.symbols_at, page_ + layout_.tails_end};
+}
+
 std::size_t PackedNode::read_column(std::size_t offset, int first, std::span<Number> out) const {
   const std::size_t head = layout_.payload_head;
   if (offset >= head) {
@@ -247,7 +251,6 @@ std::size_t PackedNode::read_column(std::size_t offset, int first, std::span<Num
   return std::min(head, offset + sizeof(Number));
 }
 
-// Whether every value starts with the lead, and the heads say how much of each tail is wanted.
 bool PackedNode::fits(const Wanted& wanted) const {
   const std::size_t lead_end = Stamp::kLongBytes + wanted.lead.size();
   if (layout_.payload_head < lead_end ||

@@ -37,6 +37,11 @@ namespace baton::tree {
 std::size_t pack_node(const char* page, std::span<char> out);
 bool unpack_node(std::string_view packed, char* page);
 
+class PackedNode;
+// Packs a leaf that has only the heads of `earlier`'s payloads, with the rest of them as they were
+// packed there. That takes a third of the time.
+std::size_t pack_node_with_tails(const char* heads, const PackedNode& earlier, std::span<char> out);
+
 // Not thread-safe, and must not be kept across a wait.
 class PackedNode : NodeView {
  public:
@@ -79,6 +84,16 @@ class PackedNode : NodeView {
   using NodeView::is_leaf;
   int count() const { return rows_; }
   Fences fences() const;
+  const Layout& layout() const { return layout_; }
+  // With their symbols.
+  std::string_view packed_tails() const;
+  std::size_t tail_end(int slot) const { return layout_.tail_ends.at(page_, rows_, slot); }
+  std::size_t live_bytes() const { return header().live; }
+  // The length of what starts at `page`, or zero if that is not a packed node.
+  static std::size_t length_if_packed(const char* page) {
+    const bool is_packed = load<Header>(page + kTreeOffset).packing == kPacking;
+    return is_packed ? load<Layout>(page + kHeaderBytes).tails_end + kPaddingBytes : 0;
+  }
   // Of a leaf. A snapshot that sees every writer up to this one sees all its entries.
   TxnId newest_writer() const { return layout_.newest_writer; }
 
@@ -99,8 +114,10 @@ class PackedNode : NodeView {
   // the returned offset are right.
   std::size_t read_column(std::size_t offset, int first, std::span<std::uint64_t> out) const;
 
-  // Makes a node of the slots from `first` up to `end`. With `wanted`, its stamps keep only their
-  // flags, and a writer that is no newer than their own. Returns false if the bytes are malformed.
+  // Whether unpack() would leave out what is not wanted: every value starts with the lead, and the
+  // heads say how much of each tail is.
+  bool fits(const Wanted& wanted) const;
+  // Makes a node of the slots from `first` up to `end`. Returns false if the bytes are malformed.
   bool unpack(char* page, int first, int end, const Wanted* wanted = nullptr) const;
 
  private:
@@ -120,7 +137,6 @@ class PackedNode : NodeView {
   bool read_tail(int slot, char* to, std::size_t bytes, const char* limit) const;
   bool lay_out(int slot, char* key, std::size_t key_bytes, std::size_t payload_bytes,
                const char* limit) const;
-  bool fits(const Wanted& wanted) const;
   void measure(int first, int end, const Wanted* wanted, Cells& cells) const;
 
   const Layout layout_;

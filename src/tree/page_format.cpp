@@ -15,6 +15,10 @@ bool is_node(const char* page) {
 }
 
 std::size_t pack(const char* page, std::span<char> out) {
+  if (const std::size_t bytes = is_node(page) ? PackedNode::length_if_packed(page) : 0) {
+    CHECK(bytes <= out.size(), "a page was packed again to {} bytes", bytes);
+    return std::string_view(page, bytes).copy(out.data(), bytes);
+  }
   return is_node(page) ? pack_node(page, out) : 0;
 }
 
@@ -39,8 +43,13 @@ std::size_t make_overlay(std::string_view packed, std::string_view list, char* o
       return false;
     }
     const LeafChange change = LeafChange::decode(bytes);
-    if (PackedLeaf::overlay_bytes(overlay) + change.most_growth_of(leaf) >
-        pages::kMostOverlayBytes) {
+    const auto has_room = [&](std::size_t more) {
+      return PackedLeaf::overlay_bytes(overlay) + more <= pages::kMostOverlayBytes;
+    };
+    if (has_room(PackedLeaf::row_bytes(0, bytes.size())) && leaf.add_pending(change, bytes)) {
+      return true;
+    }
+    if (!has_room(change.most_growth_of(leaf))) {
       return false;
     }
     change.apply(leaf);
@@ -52,6 +61,10 @@ std::size_t make_overlay(std::string_view packed, std::string_view list, char* o
 void expand(std::string_view packed, const char* overlay, char* page) {
   CHECK(unpack_node(packed, page), "a packed page in memory is malformed");
   PackedLeaf::apply_overlay(overlay, 0, {}, page);
+}
+
+bool repack(std::string_view packed, const char* overlay, char* page) {
+  return PackedLeafView(packed.data(), overlay).repack({page, pages::kMostRepackedBytes}) > 0;
 }
 
 void apply(std::string_view change, char* page) {
@@ -71,7 +84,8 @@ void apply(std::string_view change, char* page) {
 
 const pages::PageFormat& page_format() {
   static constexpr pages::PageFormat kFormat{
-      pack, unpack_node, apply, can_stay_packed, make_overlay, PackedLeaf::overlay_bytes, expand};
+      pack,   unpack_node, apply, can_stay_packed, make_overlay, PackedLeaf::overlay_bytes,
+      expand, repack};
   return kFormat;
 }
 

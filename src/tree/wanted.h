@@ -2,6 +2,7 @@
 // The others may then be wrong, or be cut off. Keys are always whole.
 #pragma once
 
+#include <algorithm>
 #include <bitset>
 #include <cstddef>
 #include <cstdint>
@@ -27,7 +28,8 @@ struct Wanted {
     variable_start = std::min(variable_start, first);
   }
 
-  std::string lead;  // A value that does not start so is wanted whole.
+  bool has_stamps = false;  // Otherwise only their flags, and a writer that is no newer.
+  std::string lead;         // A value that does not start so is wanted whole.
   std::bitset<kNamedBytes> bytes;
   std::size_t fixed_end = 0;
   std::size_t end_at = 0;  // Zero for none. A later offset never holds an earlier end.

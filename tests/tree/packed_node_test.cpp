@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "pages/changes.h"
 #include "tree/packed_leaf.h"
 #include "tree/page_format.h"
 #include "tree/stamp.h"
@@ -241,7 +242,8 @@ TEST(PackedLeaf, TakesChangesAsANodeDoes) {
       ASSERT_EQ(slot, node.lower_bound(key));
       ASSERT_EQ(exists, node.holds(slot, key));
       std::string entry;
-      ASSERT_EQ(leaf.read(key, entry), exists);
+      std::size_t pending_bytes = 0;
+      ASSERT_EQ(leaf.read(key, entry, pending_bytes), exists);
       ASSERT_TRUE(!exists || entry == key + std::string(node.payload(slot)));
       const std::string payload = made.any_payload();
       if (exists && payload.size() <= node.payload(slot).size() + node.free_bytes()) {
@@ -259,6 +261,73 @@ TEST(PackedLeaf, TakesChangesAsANodeDoes) {
     page_format().expand(packed, overlay.data(), copy.bytes);
     expect_same(made.page, copy);
   }
+}
+
+// Most changes flip a byte near the value's start, as an update of a number does.
+std::string make_queued_changes(RandomNode& made, bool keeps_tails) {
+  std::string list;
+  for (std::uint64_t step = 1; step <= 12; ++step) {
+    const int slot = made.random() % made.node.count();
+    const std::string_view old = value_of(made.node.payload(slot));
+    std::string value(old);
+    value[made.random() % (keeps_tails ? 4 : value.size())] ^= 1 << made.random() % 3;
+    value.resize(!keeps_tails && made.random() % 8 == 0 ? value.size() - 1 : value.size());
+    std::string delta;
+    append_delta(old, value, delta);
+    const LeafChange change{
+        made.random() % 2 == 0 ? ChangeKind::kUpdate : ChangeKind::kUpdateKeepingBase,
+        slot,
+        {TxnId{step}, 0, 0, 0, VersionAddress{step}},
+        {},
+        delta};
+    std::string encoded;
+    change.encode(encoded);
+    const Lsn position = pages::page_lsn(made.page.bytes) + 1;
+    pages::add_change(position, encoded, list);
+    change.apply(made.page.bytes);
+    store(made.page.bytes, position);
+  }
+  return list;
+}
+
+TEST(PackedLeaf, QueuedChangesShowInEveryWayOfReadingIt) {
+  std::size_t repacked = 0;
+  for (std::uint64_t seed = 0; seed < 400 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    RandomNode made(seed);
+    const std::string packed = pack(made.page);
+    const Entries before = entries_of(made.page);
+    if (packed.empty() || before.empty() ||
+        std::ranges::any_of(before, [](const auto& entry) { return entry.second.size() < 48; })) {
+      continue;
+    }
+    const std::string list = make_queued_changes(made, seed % 4 != 3);
+    std::string overlay(3 * pages::kPageBytes, 'x');
+    if (page_format().make_overlay(packed, list, overlay.data()) == 0) {
+      continue;
+    }
+    PageBuffer copy;
+    page_format().expand(packed, overlay.data(), copy.bytes);
+    expect_same(made.page, copy);
+    if (page_format().repack(packed, overlay.data(), copy.bytes)) {
+      std::string stored(pages::kPageBytes, '\0');
+      stored.resize(page_format().pack(copy.bytes, stored));
+      ASSERT_TRUE(unpack_node(stored, copy.bytes));
+      expect_same(made.page, copy);
+      ++repacked;
+    }
+    PackedLeaf leaf(packed.data(), overlay.data());
+    for (int slot = 0; const auto& [key, payload] : entries_of(made.page)) {
+      std::string entry;
+      std::size_t pending_bytes = 0;
+      ASSERT_TRUE(leaf.read(key, entry, pending_bytes));
+      PackedLeaf::finish_reading(key.size(), pending_bytes, entry);
+      ASSERT_EQ(entry, key + payload);
+      ASSERT_TRUE(pending_bytes == 0 || leaf.payload(slot) == payload);
+      ++slot;
+    }
+  }
+  EXPECT_GT(repacked, 10U);
 }
 
 // AddressSanitizer sees any read or write past these buffers. A reader of torn bytes has the pool's
@@ -285,7 +354,8 @@ TEST(PackedNode, DamagedBytesStayWithinBounds) {
       damaged.resize(128 << 10, static_cast<char>(made.random()));
       const PackedLeafView leaf(damaged.data(), &damaged[made.random() % 2 * 40]);
       std::string entry;
-      leaf.read(made.node.count() > 0 ? made.node.key(0) : "", entry);
+      std::size_t pending_bytes = 0;
+      leaf.read(made.node.count() > 0 ? made.node.key(0) : "", entry, pending_bytes);
       Wanted wanted;
       wanted.add_up_to(1 + made.random() % 20, 22);
       leaf.node().unpack(copy->bytes, leaf.node().find(made.any_key()).slot, leaf.node().count(),
