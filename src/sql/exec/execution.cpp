@@ -50,10 +50,13 @@ void Execution::finish() noexcept {
     if (special_ || !run_->rest()) {
       run_.reset();
     }
-    // Other values may have come, and beside a run this long a plan costs little.
-    constexpr int kSlowRunInPlans = 20;
-    if (!special_ && needless_plans_ > 0 &&
-        Clock::now() - began_ > kSlowRunInPlans * planning_time_) {
+    // Other values may have come, and beside so much running a plan costs little.
+    constexpr int kRunningInPlans = 500;
+    if (!special_ && needless_plans_ > 0) {
+      running_time_ += Clock::now() - began_;
+    }
+    if (running_time_ > kRunningInPlans * planning_time_) {
+      running_time_ = {};
       --needless_plans_;
     }
     special_.reset();

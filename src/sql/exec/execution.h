@@ -83,6 +83,7 @@ class Execution {
   std::unique_ptr<Run> run_;
   int needless_plans_ = 0;  // How many special plans in a row were like the generic one.
   Duration planning_time_{};
+  Duration running_time_{};  // With the generic plan, since the last special one.
   Deadline began_;
   bool is_running_ = false;
   std::uint64_t rows_changed_ = 0;

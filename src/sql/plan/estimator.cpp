@@ -8,8 +8,10 @@
 #include "catalog/keys.h"
 #include "catalog/misfit_index.h"
 #include "runtime/task.h"
+#include "sql/plan/implications.h"
 #include "sql/plan/simplify.h"
 #include "types/array.h"
+#include "types/datetime/calendar.h"
 
 namespace baton::sql::plan {
 namespace {
@@ -57,13 +59,19 @@ bool can_preview(const types::Function& function, const Expr& call) {
               : function.volatility == types::Volatility::kImmutable || tells_time);
 }
 
+// For an estimate, a date or timestamp is as good as the wider type that it is compared as.
+ExprPtr column_behind(const ExprPtr& operand) {
+  const ExprPtr narrow = narrow_operand(*operand);
+  return narrow ? narrow : operand;
+}
+
 // With the column on the left, if it bounds one by something fixed.
 std::optional<Comparison> as_bound(const Expr& condition, bool low) {
   std::optional<Comparison> found = as_comparison(condition);
-  if (found && found->left->as<bound::ColumnRef>() == nullptr) {
+  if (found && column_behind(found->left)->as<bound::ColumnRef>() == nullptr) {
     found = found->mirrored();
   }
-  const bool fits = found && found->left->as<bound::ColumnRef>() != nullptr &&
+  const bool fits = found && column_behind(found->left)->as<bound::ColumnRef>() != nullptr &&
                     (low ? found->op == Op::kGt || found->op == Op::kGe
                          : found->op == Op::kLt || found->op == Op::kLe);
   return fits ? found : std::nullopt;
@@ -195,9 +203,12 @@ std::optional<types::Value> Estimator::preview(const Expr& expr) {
 
 std::optional<double> Estimator::sampled_fraction(const Comparison& comparison) {
   for (const Comparison& side : {comparison, comparison.mirrored()}) {
-    const auto value = facts_of(*side.left) != nullptr ? preview(*side.right) : std::nullopt;
-    if (const ColumnSample* sample = value ? sample_of(*side.left) : nullptr) {
-      return sample->fraction(side.op, *value);
+    const ExprPtr column = column_behind(side.left);
+    const auto value = facts_of(*column) != nullptr ? preview(*side.right) : std::nullopt;
+    if (const ColumnSample* sample = value ? sample_of(*column) : nullptr) {
+      const bool is_day = column != side.left && column->type.id == types::TypeId::kDate;
+      return sample->fraction(
+          side.op, is_day ? types::Value::of_int(types::day_of(value->as_int())) : *value);
     }
   }
   return std::nullopt;
@@ -223,7 +234,8 @@ double Estimator::range_fraction(const Comparison& low, const Comparison& high) 
   if (!above || !below) {
     return kClosedRangeFraction;
   }
-  return std::max(kRareFraction, *above + *below - (1 - sample_of(*low.left)->null_fraction()));
+  return std::max(kRareFraction,
+                  *above + *below - (1 - sample_of(*column_behind(low.left))->null_fraction()));
 }
 
 double Estimator::membership_fraction(const Expr& condition) {
@@ -394,7 +406,7 @@ double Estimator::selectivity(const Conditions& conditions) {
     runtime::yield_point();
     const std::optional<Comparison> high = as_bound(*condition, false);
     const auto low = std::ranges::find_if(lows, [&](const Comparison& candidate) {
-      return high && same_expression(*candidate.left, *high->left);
+      return high && same_expression(*column_behind(candidate.left), *column_behind(high->left));
     });
     if (low != lows.end()) {
       fraction *= range_fraction(*low, *high);

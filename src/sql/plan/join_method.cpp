@@ -33,6 +33,10 @@ class MethodFinder {
       const auto* scan = inner->as<TableScan>();
       const bool one_row = scan != nullptr && scan->is_lookup() &&
                            std::ranges::all_of(scan->prefix, &KeyMatch::is_single);
+      if (one_row && step_.kind == JoinKind::kLeft &&
+          !step_.needed.overlaps(step_.right.columns())) {
+        return {step_.left};  // It neither adds rows nor takes any away.
+      }
       methods.push_back(one_row ? lookup_join(*inner) : nested_loop(inner));
     } else if (step_.kind != JoinKind::kFull && !step_.conditions.empty() &&
                step_.right.has_indexed_table() &&
@@ -69,6 +73,11 @@ class MethodFinder {
         cost_of(*inner, Request{.goal = only_tests(step_.kind) ? 1 : kAllRows});
     Node node = per_left_row(NestedLoop{step_.kind, (read & left_columns_).list()}, *inner,
                              cost::kRestart + inner_cost);
+    // Few left rows may be far too few, which a hash table would forgive.
+    const bool is_certain = left_.as<TableScan>() != nullptr && left_.as<TableScan>()->is_lookup();
+    if (!is_certain && left_.estimate.rows < 3 && inner_cost > cost::kWorthASecondLook) {
+      node.estimate.total += inner_cost;
+    }
     node.inputs.push_back(inner);
     return make_node(std::move(node));
   }

@@ -7,6 +7,7 @@
 // The right side of a left, semi or anti join is one relation, which keeps its own conditions and
 // may come anywhere after those that they read. A full join keeps its place.
 #include <algorithm>
+#include <array>
 #include <deque>
 #include <utility>
 
@@ -23,6 +24,7 @@ using Members = std::uint64_t;  // A bit for each relation.
 constexpr std::size_t kMaxRelations = 48;
 constexpr std::size_t kMaxWithOuterJoins = 16;
 constexpr std::size_t kMaxDeferredTests = 4;
+constexpr std::size_t kMaxEqualColumns = 6;
 constexpr std::size_t kSearchEffort = 2000;  // Divided by the square of the number of relations.
 
 // A filter that discards the rows which an outer join pads with NULLs makes the padding pointless.
@@ -134,6 +136,10 @@ class JoinSearch {
     ColumnSet columns;
     Members members;
     Members owner = 0;  // The relation whose outer, semi or anti join it belongs to.
+    // If not zero, the links with this number join each two of some equal columns. So a relation
+    // needs only one of them to join those before it.
+    std::size_t family = 0;
+    bool is_derived = false;
   };
   // How a relation is joined, if not by an inner join.
   struct Outer {
@@ -254,6 +260,7 @@ class JoinSearch {
         filters[only].push_back(condition);
       }
     }
+    complete_equalities(members_of, padded);
     for (const Link& link : links_) {
       all_needed.add(link.columns);
       for (std::size_t i = 0; link.condition->as<bound::Or>() != nullptr && i < rels_.size(); ++i) {
@@ -277,10 +284,65 @@ class JoinSearch {
     }
   }
 
+  // From a = b and b = c, a = c.
+  void complete_equalities(absl::FunctionRef<Members(const ColumnSet&)> members_of,
+                           Members padded) {
+    const auto is_plain = [&](const Link& link) {
+      const std::optional<Comparison> test = as_comparison(*link.condition);
+      return link.owner == 0 && (link.members & padded) == 0 && std::popcount(link.members) == 2 &&
+             test && test->op == types::Comparison::kEq &&
+             std::ranges::all_of(link.condition->args, [&](const ExprPtr& arg) {
+               const auto* column = arg->as<bound::ColumnRef>();
+               return column != nullptr &&
+                      same_ordering(arg->type, planner_.statement().type_of(column->id));
+             });
+    };
+    const std::size_t written = rels_.size() <= kMaxWithOuterJoins ? links_.size() : 0;
+    ColumnSet done;
+    for (std::size_t first = 0; first < written && rels_.size() > 2; ++first) {
+      if (!is_plain(links_[first]) || done.overlaps(links_[first].columns)) {
+        continue;
+      }
+      ColumnSet equal = links_[first].columns;
+      for (bool grew = true; std::exchange(grew, false); runtime::yield_point()) {
+        for (const Link& link : links_) {
+          if (link.columns.overlaps(equal) && !equal.contains(link.columns) && is_plain(link)) {
+            equal.add(link.columns);
+            grew = true;
+          }
+        }
+      }
+      done.add(equal);
+      const std::vector<ColumnId> ids = equal.list();
+      // Two columns of one relation would each need a link.
+      if (ids.size() == 2 || ids.size() > kMaxEqualColumns ||
+          std::cmp_not_equal(std::popcount(members_of(equal)), ids.size())) {
+        continue;
+      }
+      for (std::size_t i = 0; i < ids.size(); ++i) {
+        for (std::size_t j = 0; j < i; ++j) {
+          const ColumnSet pair(std::array{ids[i], ids[j]});
+          const auto found = std::ranges::find_if(links_, [&](const Link& link) {
+            return pair.contains(link.columns) && is_plain(link);
+          });
+          if (found != links_.end()) {
+            found->family = first + 1;
+            continue;
+          }
+          const Expr& model = *links_[first].condition;
+          links_.push_back({make_expr(model.node, model.type,
+                                      {planner_.statement().reference(ids[i]),
+                                       planner_.statement().reference(ids[j])}),
+                            pair, members_of(pair), 0, first + 1, true});
+        }
+      }
+    }
+  }
+
   Conditions links_of(Members owner) const {
     Conditions conditions;
     for (const Link& link : links_) {
-      if (link.owner == owner) {
+      if (link.owner == owner && !link.is_derived) {
         conditions.push_back(link.condition);
       }
     }
@@ -400,8 +462,13 @@ class JoinSearch {
         const JoinKind kind = outer_[i].kind;
         Conditions conditions;
         Conditions afterwards;
+        std::vector<std::size_t> families;
         for (const Link& link : links_) {
-          if ((link.members & ~partial.members) == own) {
+          if ((link.members & ~partial.members) == own &&
+              std::ranges::count(families, link.family) == 0) {
+            if (link.family != 0) {
+              families.push_back(link.family);
+            }
             (kind == JoinKind::kInner || link.owner == own ? conditions : afterwards)
                 .push_back(link.condition);
           }

@@ -219,6 +219,21 @@ class ScanPlanner {
     paths_.push_back(std::move(all));
   }
 
+  // A filter on the bounded column, such as LIKE, has mostly been counted in the range.
+  Conditions beyond_bounds(const TableScan& scan, Conditions filters) const {
+    const bool is_bounded = scan.low.value || scan.high.value;
+    if (const auto bounded =
+            is_bounded ? scan.index->parts[scan.prefix.size()].column : std::nullopt) {
+      const ColumnSet others = ColumnSet(scan_.columns) - ColumnSet({&scan_.columns[*bounded], 1});
+      const bool is_closed = scan.low.value && scan.high.value;
+      take_if(filters, [&](const bound::Usage& usage) {
+        return (is_closed || scan.has_implied_bounds()) && !usage.read.overlaps(others) &&
+               !usage.has_subquery;
+      });
+    }
+    return filters;
+  }
+
   void add_path(TableScan scan, Conditions rest, bool gives_order) {
     const double entries = std::max(1.0, planner_.estimator().scanned_entries(scan));
     const double start = scan.is_lookup() ? cost::kLookup : cost::kSeek;
@@ -226,7 +241,8 @@ class ScanPlanner {
     for (const ExprPtr& test : rest) {
       row_cost += cost::kExpression * (test->as<bound::Or>() != nullptr ? test->args.size() : 1.0);
     }
-    const double fraction = entries > 1 ? planner_.estimator().selectivity(rest) : 1;
+    const double fraction =
+        entries > 1 ? planner_.estimator().selectivity(beyond_bounds(scan, rest)) : 1;
     const double passed_over = gives_order ? entries * (1 - fraction) * kClusteringRisk : 0;
     const Estimate estimate{entries * fraction, start + passed_over * row_cost,
                             start * planner_.estimator().range_count(scan) + entries * row_cost};

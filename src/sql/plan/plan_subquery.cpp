@@ -146,7 +146,6 @@ std::optional<SubqueryPlan::Grouped> Planner::plan_grouped(const bound::Subquery
   const NodePtr root = plan_tree(plan_.rewritten.emplace_back(query), needed, kAllRows);
   grouped.query = query.get();
   grouped.after_runs = (root->estimate.total + root->estimate.rows * cost::kHashInsert) / each;
-  grouped.after_runs /= uses > 4 * grouped.after_runs ? 4 : 1;
   plan_.subqueries.emplace(query.get(), SubqueryPlan{.root = root});
   return grouped;
 }

@@ -27,6 +27,11 @@ RelPtr join_with_distinct(const RelPtr& input, const RelPtr& query, const ExprPt
     if (!equality || equality->right != condition->args[1]) {
       return nullptr;
     }
+    const auto* column = equality->right->as<bound::ColumnRef>();
+    if (column != nullptr && statement.type_of(column->id).id == equality->right->type.id) {
+      ids.push_back(column->id);
+      continue;
+    }
     ids.push_back(statement.add_column(equality->right->type));
     keys.columns.push_back({ids.back(), equality->right});
     condition = make_expr(condition->node, condition->type,
