@@ -19,8 +19,8 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "base/parallel.h"
 #include "cli/client/connection.h"
-#include "cli/client/parallel.h"
 #include "control.h"
 
 namespace baton::bench {
@@ -85,7 +85,7 @@ class NightDump {
                                  static_cast<double>(workers_.size())) {
     const auto nodes = settings.at("nodes").get<std::vector<std::string>>();
     const nlohmann::json& only_node = settings.at("only_node");
-    cli::run_workers(workers_.size(), [&](std::size_t i, const std::stop_token&) {
+    run_workers(workers_.size(), [&](std::size_t i, const std::stop_token&) {
       if (only_node.is_null() || only_node == i % nodes.size()) {
         workers_[i].node = nodes[i % nodes.size()];
         workers_[i].connection.emplace(workers_[i].node);
@@ -111,8 +111,8 @@ class NightDump {
   void copy_until_told() {
     started_ = Clock::now();
     auto copying = std::async(std::launch::async, [&] {
-      cli::run_workers(workers_.size(),
-                       [&](std::size_t i, const std::stop_token&) { keep_copying(workers_[i]); });
+      run_workers(workers_.size(),
+                  [&](std::size_t i, const std::stop_token&) { keep_copying(workers_[i]); });
     });
     wait_for_driver();
     stopping_ = true;

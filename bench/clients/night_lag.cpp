@@ -19,8 +19,8 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "base/parallel.h"
 #include "cli/client/connection.h"
-#include "cli/client/parallel.h"
 #include "control.h"
 
 namespace baton::bench {
@@ -137,7 +137,7 @@ void measure_lag(const nlohmann::json& settings) {
   std::atomic<bool> stopping = false;
   std::vector<std::vector<double>> lags_ms(replicas.size());
   auto measuring = std::async(std::launch::async, [&] {
-    cli::run_workers(replicas.size() + 1, [&](std::size_t i, const std::stop_token&) {
+    run_workers(replicas.size() + 1, [&](std::size_t i, const std::stop_token&) {
       if (i == replicas.size()) {
         beat(primary, probe, interval, beats, stopping);
       } else {

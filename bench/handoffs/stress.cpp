@@ -2,8 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "base/parallel.h"
 #include "cli/client/connection.h"
-#include "cli/client/parallel.h"
 #include "clients/control.h"
 
 namespace baton::bench {
@@ -53,7 +53,7 @@ Stress::Stress(const nlohmann::json& settings) : length_(settings.at("seconds").
 
 void Stress::run() {
   std::vector<std::vector<Job>> starts(crews_.size());
-  cli::run_workers(crews_.size(), [&](std::size_t crew, const std::stop_token&) {
+  run_workers(crews_.size(), [&](std::size_t crew, const std::stop_token&) {
     for (std::size_t job = crew; job < jobs_.size(); job += crews_.size()) {
       starts[crew].push_back(jobs_[job](crews_[crew]));
     }
@@ -62,7 +62,7 @@ void Stress::run() {
   wait_for_driver();
 
   const Clock::time_point start = Clock::now();
-  cli::run_workers(crews_.size(), [&](std::size_t number, const std::stop_token&) {
+  run_workers(crews_.size(), [&](std::size_t number, const std::stop_token&) {
     Crew& crew = crews_[number];
     crew.start = start;
     crew.end = start + length_;

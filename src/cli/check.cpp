@@ -6,8 +6,8 @@
 #include <optional>
 #include <vector>
 
+#include "base/parallel.h"
 #include "cli/client/connection.h"
-#include "cli/client/parallel.h"
 
 namespace baton::cli {
 namespace {

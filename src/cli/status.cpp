@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <thread>
 
-#include "cli/client/parallel.h"
+#include "base/parallel.h"
 #include "log/frame.h"
 #include "server/admin.h"
 

@@ -1,10 +1,17 @@
 // The changes that wait beside one slice's stored pages: a list (changes.h) for each page, by its
 // index in the slice. Not thread-safe.
+//
+// When data is fifty times the memory, a page has room for two or three changes. So neighbours form
+// a group, whose changes lie one after another in shared chunks, in the order that they came.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
+#include <array>
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "pages/chunk_pool.h"
 #include "pages/page_array.h"
@@ -16,41 +23,54 @@ class ChangeQueues {
   // Applying more would cost more than reading the page.
   static constexpr std::size_t kLongBytes = 2 << 10;
   static constexpr std::size_t kMostBytes = 60 << 10;
+  static constexpr std::size_t kGroupPages = 8;
 
-  ChangeQueues(ChunkPool& chunks, std::size_t pages) : chunks_(chunks), queues_(pages) {}
+  ChangeQueues(ChunkPool& chunks, std::size_t pages)
+      : chunks_(chunks), groups_(pages / kGroupPages) {}
   ChangeQueues(const ChangeQueues&) = delete;
   ChangeQueues& operator=(const ChangeQueues&) = delete;
   ~ChangeQueues();
 
   // No page from here on has a queue.
-  std::size_t end() const { return queues_.size(); }
-  std::size_t bytes(std::size_t page) const { return page < end() ? queues_[page].bytes : 0; }
+  std::size_t end() const { return groups_.size() * kGroupPages; }
+  std::size_t bytes(std::size_t page) const {
+    return page < end() ? groups_[page / kGroupPages].list_bytes[page % kGroupPages] : 0;
+  }
   std::uint64_t total_bytes() const { return total_bytes_; }
   std::size_t count() const { return count_; }
 
   // Returns false, having changed nothing, if there is no room.
   bool add(std::size_t page, std::string_view list, ChunkPool::Force force);
-  // Appends the queue's bytes from `first` on.
-  void copy(std::size_t page, std::size_t first, std::string& out) const;
+  // Appends the page's queue.
+  void copy(std::size_t page, std::string& out) const;
   void clear(std::size_t page);
 
-  // How many of a queue's bytes are on disk.
-  std::size_t stored_bytes(std::size_t page) const { return queues_[page].stored_bytes; }
-  void mark_stored(std::size_t page) { queues_[page].stored_bytes = queues_[page].bytes; }
+  // For the group that starts at `first`: gives what each queue has gained since the last call, or
+  // all of it, with the number of bytes that come before that.
+  enum class Part : bool { kNew, kAll };
+  using Store = absl::FunctionRef<void(std::size_t page, std::size_t before, std::string_view)>;
+  void store(std::size_t first, Part part, Store to);
+  // As if that had been called for every group.
+  void mark_all_stored();
 
  private:
   // Every chunk but the newest is full.
-  struct Queue {
+  struct Group {
     ChunkId newest = ChunkId::kNone;
-    std::uint16_t bytes = 0;
-    std::uint16_t stored_bytes = 0;
+    std::uint32_t bytes = 0;
+    std::uint32_t stored_bytes = 0;
+    std::array<std::uint16_t, kGroupPages> list_bytes{};
   };
 
   template <typename Visit>
-  void visit_backwards(const Queue& queue, std::size_t first, const Visit& visit) const;
+  void visit_backwards(const Group& group, std::size_t first, const Visit& visit) const;
+  // Valid until the thread's next call.
+  std::string_view read(const Group& group, std::size_t first) const;
+  void write(const Group& group, std::string_view last_bytes);
 
   ChunkPool& chunks_;
-  PageArray<Queue> queues_;
+  PageArray<Group> groups_;
+  std::vector<bool> has_news_;  // For each group, so that a checkpoint need not look at them all.
   std::uint64_t total_bytes_ = 0;
   std::size_t count_ = 0;  // Of queues that are not empty.
 };

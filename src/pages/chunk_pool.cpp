@@ -7,23 +7,30 @@
 namespace baton::pages {
 namespace {
 
-// More would gather more changes for each page written, and leave less to cache.
-constexpr std::size_t kShareOfPoolDivisor = 4;
-// A start reads all queues, and these take it a few seconds.
-constexpr std::size_t kMostSlabs = (std::size_t{4} << 30) / kPageBytes;
+// With this much for each page, one is written for about every fifteenth change. More would gain
+// little, and leave less to cache.
+constexpr std::uint64_t kWantedBytesForAPage = 256;
+// As many as a ChunkId can name: 512 GiB.
+constexpr std::size_t kMostSlabs = UINT32_MAX / (kPageBytes / sizeof(Chunk));
 
 }  // namespace
 
 ChunkPool::ChunkPool(Frames* frames)
     : frames_(frames),
-      most_slabs_(
-          frames == nullptr ? 0 : std::min(frames->capacity() / kShareOfPoolDivisor, kMostSlabs)),
-      slab_memory_(2 * kMostSlabs * sizeof(Chunk*)),
+      most_slabs_(frames == nullptr ? 0 : std::min(frames->capacity(), kMostSlabs) / 2),
+      allowed_slabs_(most_slabs_ / 2),
+      slab_memory_(kMostSlabs * sizeof(Chunk*)),
       slabs_(reinterpret_cast<Chunk**>(slab_memory_.data())) {}
+
+void ChunkPool::fit_to(std::uint64_t stored_pages) {
+  allowed_slabs_ = std::clamp<std::size_t>(stored_pages * kWantedBytesForAPage / kPageBytes,
+                                           most_slabs_ / 2, most_slabs_);
+}
 
 double ChunkPool::fullness() const {
   return static_cast<double>(used_bytes()) /
-         static_cast<double>(std::max<std::size_t>(most_slabs_, 1) * kPageBytes);
+         static_cast<double>(
+             std::max<std::size_t>(allowed_slabs_.load(std::memory_order_relaxed), 1) * kPageBytes);
 }
 
 bool ChunkPool::add_slab(Force force) {
@@ -44,7 +51,7 @@ bool ChunkPool::add_slab(Force force) {
 bool ChunkPool::grow(ChunkId& newest, std::size_t count, Force force) {
   std::unique_lock lock(lock_);
   const std::size_t before = used_.load(std::memory_order_relaxed);
-  bool fits = force == Force::kYes || before + count <= most_slabs_ * kChunksInSlab;
+  bool fits = force == Force::kYes || before + count <= allowed_slabs_ * kChunksInSlab;
   while (fits && before + count > (borrowed_.size() + forced_.size()) * kChunksInSlab) {
     fits = add_slab(force);
   }
@@ -60,17 +67,17 @@ bool ChunkPool::grow(ChunkId& newest, std::size_t count, Force force) {
   return fits;
 }
 
-void ChunkPool::free(ChunkId newest) {
-  if (newest == ChunkId::kNone) {
+void ChunkPool::free(ChunkId& newest, std::size_t count) {
+  if (count == 0) {
     return;
   }
-  std::size_t count = 1;
   Chunk* oldest = &(*this)[newest];
-  for (; oldest->older != ChunkId::kNone; ++count) {
+  for (std::size_t each = 1; each < count; ++each) {
     oldest = &(*this)[oldest->older];
   }
+  const ChunkId first = std::exchange(newest, oldest->older);
   const std::scoped_lock lock(lock_);
-  oldest->older = std::exchange(free_, newest);
+  oldest->older = std::exchange(free_, first);
   used_.store(used_.load(std::memory_order_relaxed) - count, std::memory_order_relaxed);
 }
 

@@ -20,7 +20,7 @@ enum class ChunkId : std::uint32_t { kNone = 0 };
 
 struct Chunk {
   ChunkId older;
-  std::array<char, kCacheLineBytes - sizeof(ChunkId)> bytes;
+  std::array<char, 2 * kCacheLineBytes - sizeof(ChunkId)> bytes;
 };
 
 class ChunkPool {
@@ -37,8 +37,12 @@ class ChunkPool {
   // forced in, even if this node now has less memory than it had then.
   enum class Force : bool { kNo, kYes };
   bool grow(ChunkId& newest, std::size_t count, Force force);
-  void free(ChunkId newest);
+  // Frees so many, from `newest` on.
+  void free(ChunkId& newest, std::size_t count);
 
+  // Sets the limit, between a quarter and a half of the pool. The more pages share the queues, the
+  // more often each is written, and the less the cache is worth.
+  void fit_to(std::uint64_t stored_pages);
   std::size_t used_bytes() const { return used_.load(std::memory_order_relaxed) * sizeof(Chunk); }
   // The share of the limit that is in use.
   double fullness() const;
@@ -47,7 +51,7 @@ class ChunkPool {
 
   // Rung when the first chunk is taken, and whenever one is while merging is due.
   io::Doorbell doorbell;
-  static constexpr double kMergingDue = 0.85;
+  static constexpr double kMergingDue = 0.88;
 
  private:
   static constexpr std::uint32_t kChunksInSlab = kPageBytes / sizeof(Chunk);
@@ -57,11 +61,12 @@ class ChunkPool {
 
   Frames* const frames_;
   const std::size_t most_slabs_;
+  std::atomic<std::size_t> allowed_slabs_;
   const io::Mapping slab_memory_;
   Chunk** const slabs_;  // An entry is set before any of its chunks is handed out.
 
   SpinLock lock_;  // Guards the rest.
-  std::vector<Frame*> borrowed_;
+  std::deque<Frame*> borrowed_;
   std::deque<Slab> forced_;
   ChunkId free_ = ChunkId::kNone;
   std::atomic<std::size_t> used_ = 0;

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/parallel.h"
 #include "base/schedule_point.h"
 #include "log/file_format.h"
 #include "pages/changes.h"
@@ -14,24 +15,20 @@ namespace baton::pages {
 namespace {
 
 // The body: the redo position, the state, the first version page that is kept, and then for each
-// slice its first page, its map's extents and, since version 2, its journal's. Since version 3 each
-// of those pages has two.
+// slice its first page and its root.
 constexpr log::FileFormat kCheckpointFormat{.magic = "BATONCKP", .version = 4, .oldest_version = 1};
 
-std::vector<Slice::Twins> read_extents(ByteReader& in, std::uint32_t version) {
-  std::vector<Slice::Twins> extents(in.varint());
-  std::ranges::generate(extents, [&] {
-    const Extent first =
-        version == 1 ? Extent::from_version_1(in.fixed<std::uint64_t>()) : in.fixed<Extent>();
-    return Slice::Twins{first, version < 3 ? first : in.fixed<Extent>()};
-  });
-  return extents;
-}
-
-void write_extents(ByteWriter& out, const std::vector<Slice::Twins>& extents) {
-  out.varint(extents.size());
-  std::ranges::for_each(extents,
-                        [&](const Slice::Twins& twins) { out.fixed(twins[0]).fixed(twins[1]); });
+// A large folder's slices are read and committed side by side, since each mostly waits for the
+// disk.
+void for_slices(std::size_t count, absl::FunctionRef<void(std::size_t)> work) {
+  constexpr std::size_t kSlicesForAThread = 8;
+  constexpr std::size_t kMostThreads = 16;
+  if (const std::size_t threads = std::min(count / kSlicesForAThread, kMostThreads); threads > 1) {
+    return run_tasks(threads, count, [&](std::size_t, std::size_t index) { work(index); });
+  }
+  for (std::size_t index = 0; index < count; ++index) {
+    work(index);
+  }
 }
 
 }  // namespace
@@ -63,22 +60,27 @@ LocalStore::LocalStore(const Folder& folder, ChunkPool& chunks, Tally& tally)
   ByteReader in(body);
   checkpoint_ = {.redo = in.varint<Lsn>(), .state = std::string(in.sized())};
   versions_start_ = in.varint<PageId>();
+  std::vector<std::pair<PageId, SliceRoot>> roots;
   while (!in.done()) {
     const auto first = in.varint<PageId>();
-    Slice::Root root{.map = read_extents(in, version), .has_version_1_map = version == 1};
-    root.journal = version == 1 ? std::vector<Slice::Twins>() : read_extents(in, version);
-    if (add(first, std::move(root))->wants_renewal()) {
+    roots.emplace_back(first, SliceRoot::read(in, version));
+  }
+  for_slices(roots.size(), [&](std::size_t index) {
+    auto& [first, root] = roots[index];
+    auto slice = std::make_shared<Slice>(disk_, path_of(first), first, std::move(root), chunks_);
+    if (slice->wants_renewal()) {
       needs_mending_ = true;
     }
-  }
+    const std::scoped_lock lock(mutex_);
+    add(first, std::move(slice));
+  });
 }
 
-std::shared_ptr<Slice> LocalStore::add(PageId first, Slice::Root root) {
-  auto slice = std::make_shared<Slice>(disk_, path_of(first), first, std::move(root), chunks_);
+std::shared_ptr<Slice> LocalStore::add(PageId first, std::shared_ptr<Slice> slice) {
   if (const std::size_t number = raw(first) / pages_in_slice(first); number < kQuickSlices) {
     quick_slices_[number] = slice.get();
   }
-  return slices_[first] = slice;
+  return slices_[first] = std::move(slice);
 }
 
 void LocalStore::prepare() {
@@ -123,7 +125,9 @@ std::shared_ptr<Slice> LocalStore::find_or_add(PageId page) {
     return nullptr;
   }
   const auto found = slices_.find(first);
-  return found != slices_.end() ? found->second : add(first, {});
+  return found != slices_.end() ? found->second
+                                : add(first, std::make_shared<Slice>(disk_, path_of(first), first,
+                                                                     SliceRoot(), chunks_));
 }
 
 void LocalStore::erase(PageId page) {
@@ -367,18 +371,26 @@ bool LocalStore::commit(const Checkpoint& checkpoint, const std::function<bool()
     }
   }
   // Every file is written before any is synced, so the first sync does most of the others' work.
-  std::vector<io::File*> written;
+  std::vector<Slice*> written;
+  std::vector<Slice*> changed;
   for (const auto& [first, slice] : kept) {
-    if (slice->begin_checkpoint()) {
-      written.push_back(&slice->file().file());
-    }
-    if (const Slice::Root& root = slice->root(); !root.map.empty()) {
-      out.varint(first);
-      write_extents(out, root.map);
-      write_extents(out, root.journal);
+    if (slice->has_changed()) {
+      changed.push_back(slice.get());
     }
   }
-  std::ranges::for_each(written, &io::File::sync);
+  std::mutex written_mutex;
+  for_slices(changed.size(), [&](std::size_t index) {
+    if (changed[index]->begin_checkpoint()) {
+      const std::scoped_lock lock(written_mutex);
+      written.push_back(changed[index]);
+    }
+  });
+  for_slices(written.size(), [&](std::size_t index) { written[index]->file().file().sync(); });
+  for (const auto& [first, slice] : kept) {
+    if (!slice->root().map.empty()) {
+      slice->root().write(out.varint(first));
+    }
+  }
   disk_.sync_folder(dir_);
   if (!approve()) {
     return false;

@@ -84,7 +84,7 @@ class LocalStore : public PageStore {
   bool copy_queue(PageId page, Extent extent, std::string& list) const;
   std::vector<QueueFiles::Chain> find_unused_chains();
   // These three need mutex_.
-  std::shared_ptr<Slice> add(PageId first, Slice::Root root);
+  std::shared_ptr<Slice> add(PageId first, std::shared_ptr<Slice> slice);
   bool is_dropped(PageId page) const { return is_version_page(page) && page < versions_start_; }
   bool is_slice_dropped(PageId first) const;
 
@@ -101,8 +101,8 @@ class LocalStore : public PageStore {
   std::atomic<bool> needs_mending_ = false;
 
   // The first tree slices again, by number. They are never removed, so finding one takes no lock.
-  static constexpr std::size_t kQuickSlices = 4096;
-  std::vector<std::atomic<Slice*>> quick_slices_{kQuickSlices};
+  static constexpr std::size_t kQuickSlices = 1 << 20;
+  PageArray<std::atomic<Slice*>> quick_slices_{kQuickSlices};
 
   SpinLock long_queues_lock_;
   std::vector<PageId> long_queues_;  // Guarded by long_queues_lock_.

@@ -21,6 +21,12 @@ constexpr std::uint64_t kQuietBytes = 32 << 10;
 constexpr Duration kQuietTime = 5s;
 constexpr Duration kQuietPause = 5ms;
 
+// Each helper joins in once the queues are so much fuller. Replay pauses at 0.97.
+constexpr double kFullnessForAHelper = 0.01;
+constexpr std::size_t kMostHelpers = 7;
+// A thread has two batches in the pool, and they should take little of it.
+constexpr std::size_t kFramesForAHelper = 16 * kBatchPages;
+
 }  // namespace
 
 Merger::Merger(Frames& frames, BufferPool& pool, LocalStore& local, PageStore& store,
@@ -32,19 +38,42 @@ Merger::Merger(Frames& frames, BufferPool& pool, LocalStore& local, PageStore& s
       chunks_(chunks),
       log_(log),
       tally_(tally),
-      period_end_(after(kQuietTime)) {}
+      period_end_(after(kQuietTime)),
+      helpers_(std::min(frames.capacity() / kFramesForAHelper, kMostHelpers)) {}
 
 Merger::~Merger() {
   stopping_.store(true);
   chunks_.doorbell.ring();
+  thread_ = {};
+  for (Helper& helper : helpers_) {
+    helper.doorbell.ring();
+  }
 }
 
 void Merger::start() {
-  thread_ = io::start_thread("merger", [this] { run(); });
+  slices_ = local_.tree_slices();
+  slice_ = slices_.size();
+  measure();
+  thread_ = io::start_thread("merger", [this] { run(0); });
+}
+
+bool Merger::is_due(std::size_t rank) const {
+  return chunks_.fullness() >
+         ChunkPool::kMergingDue + kFullnessForAHelper * static_cast<double>(rank);
+}
+
+void Merger::call_helpers() {
+  for (std::size_t rank = 1; rank <= helpers_.size() && is_due(rank); ++rank) {
+    Helper& helper = helpers_[rank - 1];
+    if (!helper.thread.joinable()) {
+      helper.thread = io::start_thread("merger", [this, rank] { run(rank); });
+    }
+    helper.doorbell.ring();
+  }
 }
 
 // One batch is read while the one before it is written.
-void Merger::run() {
+void Merger::run(std::size_t rank) {
   const std::size_t most = std::min(kBatchPages, frames_.capacity() / 16);
   WriteBatch batch(store_, log_, most);
   std::vector<PageId> pages;
@@ -55,14 +84,21 @@ void Merger::run() {
       Room::pause();
       continue;
     }
-    const std::vector<PageId> arrived = std::exchange(pages, choose(most));
+    const std::vector<PageId> arrived = std::exchange(pages, choose(most, rank));
     reads = pool_.start_fetching(pages);
     const std::size_t used_before = chunks_.used_bytes();
     write(arrived, batch);
+    if (rank != 0) {
+      if (pages.empty()) {
+        helpers_[rank - 1].doorbell.wait_until(kNever);
+      }
+      continue;
+    }
+    call_helpers();
     if (pages.empty()) {
       chunks_.shrink();
       chunks_.doorbell.wait_until(chunks_.used_bytes() == 0 ? kNever : after(kQuietTime / 4));
-    } else if (is_quiet() && chunks_.fullness() <= ChunkPool::kMergingDue) {
+    } else if (is_quiet() && !is_due(0)) {
       // Pages that cannot be read keep their queues, and are tried again only now and then.
       const bool is_stuck = !arrived.empty() && chunks_.used_bytes() == used_before;
       chunks_.doorbell.wait_until(after(is_stuck ? kQuietTime : kQuietPause));
@@ -81,12 +117,13 @@ bool Merger::is_quiet() {
   return is_quiet_;
 }
 
-std::vector<PageId> Merger::choose(std::size_t most) {
+std::vector<PageId> Merger::choose(std::size_t most, std::size_t rank) {
   std::vector<PageId> pages = local_.take_long_queues(most);
-  const bool is_due = chunks_.fullness() > ChunkPool::kMergingDue;
-  if (!is_due && (chunks_.used_bytes() == 0 || !is_quiet())) {
+  const bool is_full = is_due(rank);
+  if (!is_full && (rank != 0 || chunks_.used_bytes() == 0 || !is_quiet())) {
     return pages;
   }
+  const std::scoped_lock lock(hand_mutex_);
   for (std::size_t stripes = 0; pages.size() < most && stripes <= kStripesInSlice;) {
     if (slice_ == slices_.size()) {
       begin_stripe();
@@ -94,7 +131,7 @@ std::vector<PageId> Merger::choose(std::size_t most) {
       continue;
     }
     const std::size_t end = (stripe_ + 1) * kStripePages;
-    index_ = slices_[slice_]->list_queued(index_, end, is_due ? mean_bytes_ : 1, most, pages);
+    index_ = slices_[slice_]->list_queued(index_, end, is_full ? mean_bytes_ : 1, most, pages);
     if (index_ == end) {
       index_ -= kStripePages;
       ++slice_;
@@ -108,12 +145,19 @@ void Merger::begin_stripe() {
   index_ = stripe_ * kStripePages;
   slice_ = 0;
   slices_ = local_.tree_slices();
+  const Slice::Queued total = measure();
+  mean_bytes_ = total.pages == 0 ? 1 : total.bytes / total.pages;
+}
+
+Slice::Queued Merger::measure() {
   Slice::Queued total;
   for (const auto& slice : slices_) {
     const Slice::Queued queued = slice->queued();
-    total = {total.bytes + queued.bytes, total.pages + queued.pages};
+    total = {total.bytes + queued.bytes, total.pages + queued.pages,
+             total.stored_pages + queued.stored_pages};
   }
-  mean_bytes_ = total.pages == 0 ? 1 : total.bytes / total.pages;
+  chunks_.fit_to(total.stored_pages);
+  return total;
 }
 
 // Replay reads no page that it can queue for, so this may be the first to find one damaged. It is

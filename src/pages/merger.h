@@ -1,4 +1,5 @@
-// Makes room for queued changes, by writing pages that have many. One background thread.
+// Makes room for queued changes, by writing pages that have many. One background thread, and
+// helpers that join in, one after another, as it falls behind.
 //
 // It goes round the pages in order, and takes those whose queues are longer than the mean. So under
 // even traffic a page is written once it has about twice its share of the queues' memory. It only
@@ -6,6 +7,7 @@
 #pragma once
 
 #include <atomic>
+#include <mutex>
 #include <thread>
 #include <vector>
 
@@ -25,9 +27,12 @@ class Merger {
   void start();
 
  private:
-  void run();
+  void run(std::size_t rank);
+  void call_helpers();
+  bool is_due(std::size_t rank) const;
+  Slice::Queued measure();
   bool is_quiet();
-  std::vector<PageId> choose(std::size_t most);
+  std::vector<PageId> choose(std::size_t most, std::size_t rank);
   void begin_stripe();
   void mark_for_writing(PageId page);
   void write(std::span<const PageId> pages, WriteBatch& batch);
@@ -40,17 +45,24 @@ class Merger {
   log::Log& log_;
   Tally& tally_;
 
-  // The thread's own.
+  std::mutex hand_mutex_;  // Guards the next five.
   std::vector<std::shared_ptr<Slice>> slices_;
   std::size_t stripe_ = 0;  // The hand is at this stripe of that slice, at that page.
   std::size_t slice_ = 0;
   std::size_t index_ = 0;
   std::size_t mean_bytes_ = 1;
+
+  // The first thread's own.
   std::uint64_t queued_before_ = 0;
   Deadline period_end_;
   bool is_quiet_ = false;
 
   std::atomic<bool> stopping_ = false;
+  struct Helper {
+    io::Doorbell doorbell;
+    std::jthread thread;  // Started when it is first needed.
+  };
+  std::vector<Helper> helpers_;
   std::jthread thread_;
 };
 

@@ -2,8 +2,8 @@
 // beside it. Thread-safe.
 //
 // A page is never overwritten: each write takes free blocks and changes the map in memory. A
-// checkpoint stores the map's changed pages in the same way, and with them what has been queued
-// since the last one, as pages of a journal. Its file names them all.
+// checkpoint stores the map's changed entries in the same way, and with them what has been queued
+// since the last one, as pages of a journal. Its file names them all (slice_checkpoint.cpp).
 //
 // Invariant: a page's queue follows exactly the stored page that the map names. Writing the page
 // empties the queue in the same step, and the journal names each queue's page by its checksum.
@@ -27,6 +27,7 @@
 #include "pages/change_queues.h"
 #include "pages/extent.h"
 #include "pages/slice_file.h"
+#include "pages/slice_root.h"
 
 namespace baton::pages {
 
@@ -50,17 +51,9 @@ struct PackedPages {
 
 class Slice {
  public:
-  // Where the pages of the map and of the journal are stored. Every other page depends on them, so
-  // each is in two blocks. Before version 3 of the checkpoint, both extents are the same.
-  using Twins = std::array<Extent, 2>;
-  struct Root {
-    std::vector<Twins> map;
-    std::vector<Twins> journal;
-    bool has_version_1_map = false;
-  };
-
   // With an empty root, the slice is new.
-  Slice(io::Disk& disk, std::filesystem::path path, PageId first, Root root, ChunkPool& chunks);
+  Slice(io::Disk& disk, std::filesystem::path path, PageId first, SliceRoot root,
+        ChunkPool& chunks);
 
   SliceFile& file() { return file_; }
 
@@ -81,6 +74,7 @@ class Slice {
   struct Queued {
     std::uint64_t bytes = 0;
     std::uint64_t pages = 0;
+    std::uint64_t stored_pages = 0;  // With or without a queue.
   };
   Queued queued() const;
   // Adds pages with so many bytes queued, from one index up to another, until there are `most`.
@@ -91,7 +85,9 @@ class Slice {
   // One thread at a time. Writes what the root names, which must then be synced, and keeps both
   // those pages and the last checkpoint's until end_checkpoint(). Returns whether anything changed.
   bool begin_checkpoint();
-  const Root& root() const { return root_; }
+  // Whether that has any work, or else had none a moment ago.
+  bool has_changed() const;
+  const SliceRoot& root() const { return root_; }
   void end_checkpoint();
   // Whether a copy of the root's pages is damaged. If so, the next checkpoint stores them all anew.
   bool check_own_pages();
@@ -106,6 +102,8 @@ class Slice {
   bool shrink_a_little();
 
  private:
+  using Index = std::uint16_t;
+  static_assert(pages_in_slice(PageId{}) - 1 <= UINT16_MAX);
   static constexpr std::size_t kEntriesPerMapPage = kPageBytes / sizeof(Extent);
 
   std::size_t index_of(PageId page) const { return raw(page) - raw(first_); }
@@ -113,14 +111,23 @@ class Slice {
   bool read_copy(PageId id, Extent extent, char* out) const;
   void read_own_page(PageId id, const Twins& twins, char* out);
   std::vector<Twins> write_own_pages(PackedPages pages);
+  void read_own_pages(std::uint64_t kind, std::span<const Twins> pages, char* out);
+  std::string read_own_pages(std::uint64_t kind, std::span<const Twins> pages);
+  void append_own_pages(std::uint64_t kind, std::string bytes, std::vector<Twins>& to);
+  void load();
   void load_map();
   void load_journal();
   bool write_journal();
+  void fold_journal();
+  void pin_map(BlockAllocator& blocks) const;
   bool move_pages_down();
   // These need mutex_.
   void renew_own_pages();
-  void clear_queue(std::size_t index);
-  bool was_recovered(std::size_t index, Lsn position);
+  bool is_journal_wasteful() const;
+  bool is_worth_storing_map() const;
+  std::string list_amendments();
+  void note_remapped(std::size_t index);
+  bool was_recovered(std::size_t index, Lsn position) const;
   void remap(std::size_t index, Extent extent);
   bool has_lost_many_pages() const;
   bool has_gaps() const;
@@ -128,19 +135,21 @@ class Slice {
   const PageId first_;
   SliceFile file_;
   // These are used only by the checkpointing thread.
-  Root root_;
+  SliceRoot root_;
   std::atomic<bool> renews_journal_ = false;  // Any thread may look.
+  std::vector<Index> last_amended_;           // By the last page of amendments.
   std::set<std::size_t> unmovable_;  // The pages that could not be read since it began to shrink.
 
   // Never held across I/O, so a fiber may take it.
   mutable std::mutex mutex_;
   PageArray<Extent> map_;               // Guarded by mutex_. Whole map pages.
-  std::vector<bool> map_page_changed_;  // Guarded by mutex_.
+  std::vector<bool> map_page_changed_;  // Guarded by mutex_. Since that page was stored.
+  std::vector<Index> remapped_;         // Guarded by mutex_. Since the last checkpoint.
+  bool renews_map_ = false;             // Guarded by mutex_. In place of listing those.
+  std::size_t stored_pages_ = 0;        // Guarded by mutex_.
   ChangeQueues queues_;                 // Guarded by mutex_.
   bool has_new_changes_ = false;        // Guarded by mutex_. Since the journal was last written.
-  // Guarded by mutex_. Where each queue ended in the journal, until recovery has passed them all.
-  std::optional<PageArray<Lsn>> recovered_ends_;
-  Lsn last_recovered_{};                // Guarded by mutex_.
+  Lsn last_recovered_{};                // The last position that the journal had.
   std::uint32_t most_live_blocks_ = 0;  // Guarded by mutex_. Since it last began to shrink.
   std::uint32_t wanted_limit_ = 0;      // Guarded by mutex_. Of the last shrinking.
   std::uint32_t lasting_gaps_ = 0;      // Guarded by mutex_. The blocks by which it missed that.

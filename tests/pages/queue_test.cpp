@@ -195,5 +195,49 @@ TEST_F(StoredQueues, TheJournalDoesNotGrowWithTheChangesThatHaveBeenMerged) {
   EXPECT_LT(disk_.bytes_in("/node/pages"), 600U << 10);
 }
 
+// Many slices, each with enough pages for amendments and enough commits for folds.
+TEST(StoredSlices, EveryCommitOfScatteredWritesAndChangesSurvivesAPowerCut) {
+  std::mt19937_64 random(1);
+  auto disk = std::make_unique<SimDisk>();
+  std::vector<std::unique_ptr<SimDisk>> old_disks;  // Each outlives its store.
+  std::map<PageId, std::uint64_t> counts;
+  const auto any_page = [&] {
+    const std::uint64_t slice = random() % 4 == 0 ? random() % 20 : 0;
+    return PageId{slice * pages_in_slice(PageId{}) + random() % (slice == 0 ? 1200 : 3) * 4};
+  };
+  std::string page(kPageBytes, '\0');
+  for (int life = 0; life < 3; ++life) {
+    const Folder folder(tiny_storage(*disk), Folder::Purpose::kOpen);
+    const log::Log log(folder.log_options(), log::kLogStart);
+    BareStore store(folder);
+    store.prepare();
+    for (const auto& [id, count] : counts) {
+      store.read(id, page.data());
+      ASSERT_EQ(load<std::uint64_t>(&page[kPageHeaderBytes]), count) << raw(id);
+    }
+    for (int step = 0; step < 8000 && life < 2; ++step) {
+      const PageId id = any_page();
+      const std::uint64_t count = ++counts[id];
+      std::string bytes;
+      if (count == 1 || random() % 8 == 0) {
+        ByteWriter(bytes).fixed(count).fixed(id).fixed(count);
+        store.write(std::array{PageImage{id, bytes.append(kPageBytes, '\0').data()}});
+      } else {
+        std::string change;
+        ByteWriter(change).fixed(id).varint(count - 1);
+        add_change(Lsn{count}, change.append(random() % 200, 'x'), bytes);
+        ASSERT_TRUE(store.queue(id, bytes));
+      }
+      if (step % 50 == 49) {
+        ASSERT_TRUE(store.commit({}, [] { return true; }));
+      }
+    }
+    ASSERT_THAT(store.check_own_files(), testing::IsEmpty());
+    ASSERT_THAT(store.tree_slices()[0]->root().folds, testing::Not(testing::IsEmpty()));
+    ASSERT_THAT(store.tree_slices()[0]->root().amendments, testing::Not(testing::IsEmpty()));
+    old_disks.push_back(std::exchange(disk, disk->after_power_cut(life)));
+  }
+}
+
 }  // namespace
 }  // namespace baton::pages

@@ -3,7 +3,7 @@
 #include <xxhash.h>
 
 #include "base/error.h"
-#include "cli/client/parallel.h"
+#include "base/parallel.h"
 #include "io/memory.h"
 #include "pages/folder_copy.h"
 #include "server/backup/backup_parts.h"

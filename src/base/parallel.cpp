@@ -1,4 +1,4 @@
-#include "cli/client/parallel.h"
+#include "base/parallel.h"
 
 #include <algorithm>
 #include <atomic>
@@ -6,7 +6,7 @@
 #include <thread>
 #include <vector>
 
-namespace baton::cli {
+namespace baton {
 
 void run_workers(std::size_t workers, absl::FunctionRef<void(std::size_t, std::stop_token)> work) {
   std::stop_source stop;
@@ -40,4 +40,4 @@ void run_tasks(std::size_t workers, std::size_t tasks,
   });
 }
 
-}  // namespace baton::cli
+}  // namespace baton

@@ -1,0 +1,392 @@
+// Storing a slice's map and journal, and reading them back. What a checkpoint writes follows what
+// has changed since the last one, and not the size of the slice.
+//
+// The journal's pages make one stream of items. An item is a page's index plus one, the checksum of
+// the stored page, how many bytes of its queue came before, and the sized bytes that follow those.
+// A zero pads the stream to the end of a page. A page of amendments is their number, and then each
+// one's index and extent.
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <bit>
+#include <ranges>
+#include <utility>
+
+#include "base/error.h"
+#include "base/schedule_point.h"
+#include "io/batch.h"
+#include "log/file_format.h"
+#include "pages/changes.h"
+#include "pages/slice.h"
+
+namespace baton::pages {
+namespace {
+
+// So many pages are looked at before the lock is let go.
+constexpr std::size_t kPagesInOneLook = 512;
+constexpr std::size_t kJournalBytesInOneWrite = 32 * kPageBytes;
+constexpr std::size_t kSmallJournalBytes = 16 * io::kBlockBytes;
+// These fill one block.
+constexpr std::size_t kAmendmentsInPage = 390;
+// A map page is stored again once that takes no more than about eight times its amendments' room.
+constexpr double kAmendmentsWorthAPage = 200;
+constexpr std::size_t kFewestReadsInBatch = 8;
+
+// The slice's own pages are checksummed under numbers that no real page has.
+constexpr std::uint64_t kAmendmentPage = std::uint64_t{2} << 61;
+constexpr std::uint64_t kFoldPage = std::uint64_t{3} << 61;
+constexpr std::uint64_t kMapPage = std::uint64_t{2} << 62;
+constexpr std::uint64_t kJournalPage = std::uint64_t{3} << 62;
+
+std::string padded_to_pages(std::string bytes) {
+  bytes.resize((bytes.size() + kPageBytes - 1) / kPageBytes * kPageBytes);
+  return bytes;
+}
+
+// From 1 to 2. Slices fill at the same rate, and must not all start afresh in the same checkpoint.
+double stagger(PageId first) {
+  constexpr std::uint64_t kSteps = 64;
+  return 1 + static_cast<double>(raw(first) / pages_in_slice(first) % kSteps) / kSteps;
+}
+
+}  // namespace
+
+PageId Slice::own_page_id(std::uint64_t kind, std::size_t index) const {
+  return PageId{kind | (raw(first_) + index)};
+}
+
+bool Slice::read_copy(PageId id, Extent extent, char* out) const {
+  std::string packed;
+  return log::is_undamaged([&] { packed = file_.read(extent); }) &&
+         unpack_page(nullptr, id, extent, packed, out);
+}
+
+void Slice::read_own_page(PageId id, const Twins& twins, char* out) {
+  if (read_copy(id, twins[0], out)) {
+    return;
+  }
+  if (!read_copy(id, twins[1], out)) {
+    throw SqlError(sqlstate::kDataCorrupted, "the page map in file \"{}\" is damaged",
+                   file_.path().string());
+  }
+  spdlog::error("the page map in file \"{}\" is damaged, and its second copy is used",
+                file_.path().string());
+  renews_journal_ = true;
+}
+
+void Slice::read_own_pages(std::uint64_t kind, std::span<const Twins> pages, char* out) {
+  std::vector<bool> is_read(pages.size());
+  if (pages.size() >= kFewestReadsInBatch) {
+    std::vector<std::size_t> asked;
+    std::vector<io::Request> requests;
+    for (std::size_t index = 0; index < pages.size(); ++index) {
+      if (const Extent extent = pages[index][0]; extent.sectors > 0) {
+        asked.push_back(index);
+        requests.push_back({&file_.file(), extent.offset(), extent.bytes()});
+      }
+    }
+    io::Reads(std::move(requests), io::Need::kNow, [&](std::size_t each, std::string_view bytes) {
+      const std::size_t index = asked[each];
+      is_read[index] = unpack_page(nullptr, own_page_id(kind, index), pages[index][0], bytes,
+                                   out + index * kPageBytes);
+    }).wait(runtime::Interruptible::kNo);
+  }
+  for (std::size_t index = 0; index < pages.size(); ++index) {
+    if (!is_read[index]) {
+      read_own_page(own_page_id(kind, index), pages[index], out + index * kPageBytes);
+    }
+    if (pages[index][0] == pages[index][1] && pages[index][0].sectors > 0) {
+      renews_journal_ = true;
+    }
+  }
+}
+
+std::string Slice::read_own_pages(std::uint64_t kind, std::span<const Twins> pages) {
+  std::string bytes(pages.size() * kPageBytes, '\0');
+  read_own_pages(kind, pages, bytes.data());
+  return bytes;
+}
+
+std::vector<Twins> Slice::write_own_pages(PackedPages pages) {
+  std::vector<Twins> written(pages.extents.size());
+  for (std::size_t copy = 0; copy < Twins().size(); ++copy) {
+    file_.write(pages.extents, pages.bytes.data());
+    for (std::size_t index = 0; index < written.size(); ++index) {
+      written[index][copy] = pages.extents[index];
+    }
+  }
+  return written;
+}
+
+void Slice::append_own_pages(std::uint64_t kind, std::string bytes, std::vector<Twins>& to) {
+  bytes = padded_to_pages(std::move(bytes));
+  PackedPages pages;
+  for (std::size_t at = 0; at < bytes.size(); at += kPageBytes) {
+    pages.add(nullptr, own_page_id(kind, to.size() + at / kPageBytes), &bytes[at]);
+  }
+  std::ranges::copy(write_own_pages(std::move(pages)), std::back_inserter(to));
+}
+
+void Slice::renew_own_pages() {
+  map_page_changed_.assign(map_page_changed_.size(), true);
+  renews_map_ = true;
+  renews_journal_ = true;
+}
+
+bool Slice::check_own_pages() {
+  std::array<char, kPageBytes> bytes;
+  bool sound = true;
+  for (const auto& [kind, pages] :
+       {std::pair(kMapPage, &root_.map), std::pair(kAmendmentPage, &root_.amendments),
+        std::pair(kFoldPage, &root_.folds), std::pair(kJournalPage, &root_.journal)}) {
+    for (std::size_t index = 0; index < pages->size(); ++index) {
+      for (const Extent extent : (*pages)[index]) {
+        sound = sound && read_copy(own_page_id(kind, index), extent, bytes.data());
+      }
+    }
+  }
+  if (!sound) {
+    const std::scoped_lock lock(mutex_);
+    renew_own_pages();
+  }
+  return !sound;
+}
+
+// ---- Loading ----
+
+void Slice::load() {
+  load_map();
+  load_journal();
+  stored_pages_ = std::ranges::count_if(map_, [](Extent extent) { return extent.sectors > 0; });
+  file_.with_blocks([this](BlockAllocator& blocks) {
+    const auto mark_live = [&](Extent extent) { blocks.mark_live(extent); };
+    std::ranges::for_each(map_, mark_live);
+    std::ranges::for_each(root_.journal | std::views::join, mark_live);
+    std::ranges::for_each(root_.folds | std::views::join, mark_live);
+    blocks.begin_checkpoint();
+    pin_map(blocks);
+  });
+  if (renews_journal_) {
+    renew_own_pages();
+  }
+}
+
+// A map of version 1 is converted in memory, and the next checkpoint stores all of it anew.
+void Slice::load_map() {
+  map_.grow_to(root_.map.size() * kEntriesPerMapPage);
+  read_own_pages(kMapPage, root_.map, reinterpret_cast<char*>(map_.begin()));
+  renews_map_ = std::exchange(root_.has_version_1_map, false);
+  map_page_changed_.assign(root_.map.size(), renews_map_);
+  for (Extent& extent : std::span(map_.begin(), renews_map_ ? map_.size() : 0)) {
+    extent = Extent::from_version_1(std::bit_cast<std::uint64_t>(extent));
+  }
+  const std::string amendments = read_own_pages(kAmendmentPage, root_.amendments);
+  for (std::size_t at = 0; at < amendments.size(); at += kPageBytes) {
+    ByteReader from(std::string_view(amendments).substr(at, kPageBytes));
+    last_amended_.resize(from.varint());
+    for (Index& index : last_amended_) {
+      index = from.fixed<Index>();
+      map_[index] = from.fixed<Extent>();
+      map_page_changed_[index / kEntriesPerMapPage] = true;
+    }
+  }
+}
+
+void Slice::load_journal() {
+  const std::string folds = read_own_pages(kFoldPage, root_.folds);
+  std::vector<Twins> folded(root_.folds.size() * SliceRoot::kPagesInFold);
+  for (std::size_t index = 0; index < folded.size(); ++index) {
+    folded[index] = baton::load<Twins>(&folds[index / SliceRoot::kPagesInFold * kPageBytes +
+                                              index % SliceRoot::kPagesInFold * sizeof(Twins)]);
+  }
+  root_.journal.insert(root_.journal.begin(), folded.begin(), folded.end());
+
+  const std::string stream = read_own_pages(kJournalPage, root_.journal);
+  for (ByteReader from(stream); !from.done();) {
+    const std::size_t number = from.varint();
+    if (number == 0) {
+      from.bytes(from.remaining() % kPageBytes);
+      continue;
+    }
+    const std::size_t index = number - 1;
+    const auto checksum = from.fixed<std::uint32_t>();
+    const std::size_t before = from.varint();
+    const std::string_view list = from.sized();
+    if (index >= map_.size() || map_[index].sectors == 0 || map_[index].checksum != checksum) {
+      continue;  // The page has been written since.
+    }
+    if (before == 0) {
+      queues_.clear(index);
+    }
+    if (before == queues_.bytes(index)) {
+      queues_.add(index, list, ChunkPool::Force::kYes);
+      last_recovered_ = std::max(last_recovered_, last_position(list));
+    }
+  }
+  queues_.mark_all_stored();
+}
+
+// ---- Storing ----
+
+// Once most of it is about pages that have been written since, or is the padding of short writes.
+bool Slice::is_journal_wasteful() const {
+  std::uint64_t bytes = 0;
+  for (const Twins& twins : root_.journal) {
+    bytes += std::max<std::uint64_t>(twins[0].bytes(), io::kBlockBytes);
+  }
+  const double wanted = (1 + stagger(first_)) * static_cast<double>(queues_.total_bytes());
+  return bytes >
+         static_cast<std::uint64_t>(wanted) + (queues_.count() > 0 ? kSmallJournalBytes : 0);
+}
+
+// Adds what has been queued since the last call, or starts again.
+bool Slice::write_journal() {
+  std::unique_lock lock(mutex_);
+  const bool renews = renews_journal_.exchange(false) || is_journal_wasteful();
+  if (!std::exchange(has_new_changes_, false) && !renews) {
+    return false;
+  }
+  if (renews) {
+    file_.with_blocks([this](BlockAllocator& blocks) {
+      for (std::vector<Twins>* pages : {&root_.journal, &root_.folds}) {
+        for (const Extent extent : *pages | std::views::join) {
+          most_live_blocks_ -= std::min(most_live_blocks_, extent.sectors / kSectorsInBlock);
+          blocks.free(extent);
+        }
+        pages->clear();
+      }
+    });
+  }
+  using Part = ChangeQueues::Part;
+  std::string stream;
+  const auto add_item = [&](std::size_t index, std::size_t before, std::string_view list) {
+    ByteWriter(stream).varint(index + 1).fixed(map_[index].checksum).varint(before).sized(list);
+  };
+  for (std::size_t index = 0; index < queues_.end() || !stream.empty(); lock.lock()) {
+    for (const std::size_t end = std::min(index + kPagesInOneLook, queues_.end()); index < end;
+         index += ChangeQueues::kGroupPages) {
+      queues_.store(index, renews ? Part::kAll : Part::kNew, add_item);
+    }
+    const bool is_last = index >= queues_.end();
+    lock.unlock();
+    if (is_last || stream.size() >= kJournalBytesInOneWrite) {
+      append_own_pages(kJournalPage, std::exchange(stream, {}), root_.journal);
+    }
+  }
+  lock.unlock();
+  fold_journal();
+  return true;
+}
+
+void Slice::fold_journal() {
+  std::string folds;
+  for (std::size_t first = root_.folds.size() * SliceRoot::kPagesInFold;
+       first + SliceRoot::kPagesInFold <= root_.journal.size(); first += SliceRoot::kPagesInFold) {
+    folds.append(reinterpret_cast<const char*>(&root_.journal[first]),
+                 SliceRoot::kPagesInFold * sizeof(Twins));
+    folds = padded_to_pages(std::move(folds));
+  }
+  append_own_pages(kFoldPage, std::move(folds), root_.folds);
+}
+
+void Slice::note_remapped(std::size_t index) {
+  map_page_changed_[index / kEntriesPerMapPage] = true;
+  renews_map_ = renews_map_ || remapped_.size() >= map_.size() / 4;
+  if (!renews_map_) {
+    remapped_.push_back(index);
+  }
+}
+
+bool Slice::is_worth_storing_map() const {
+  const std::size_t amended = root_.amendments.size() * kAmendmentsInPage + remapped_.size();
+  const auto stale = static_cast<double>(std::ranges::count(map_page_changed_, true));
+  return renews_map_ || root_.map.size() != map_page_changed_.size() || root_.map.size() == 1 ||
+         static_cast<double>(amended) >
+             kAmendmentsInPage + stale * kAmendmentsWorthAPage * stagger(first_);
+}
+
+// The last page of amendments is written again until it is full.
+std::string Slice::list_amendments() {
+  if (!root_.amendments.empty() && last_amended_.size() < kAmendmentsInPage) {
+    root_.amendments.pop_back();
+    remapped_.insert(remapped_.end(), last_amended_.begin(), last_amended_.end());
+  }
+  std::ranges::sort(remapped_);
+  remapped_.erase(std::ranges::unique(remapped_).begin(), remapped_.end());
+  std::string pages;
+  for (std::size_t first = 0; first < remapped_.size(); first += kAmendmentsInPage) {
+    const std::size_t end = std::min(first + kAmendmentsInPage, remapped_.size());
+    last_amended_.assign(remapped_.begin() + first, remapped_.begin() + end);
+    pages = padded_to_pages(std::move(pages));
+    ByteWriter to(pages);
+    to.varint(last_amended_.size());
+    std::ranges::for_each(last_amended_, [&](Index index) { to.fixed(index).fixed(map_[index]); });
+  }
+  return pages;
+}
+
+// Only checkpoints name these pages, so only pins keep them.
+void Slice::pin_map(BlockAllocator& blocks) const {
+  for (const std::vector<Twins>* pages : {&root_.map, &root_.amendments}) {
+    std::ranges::for_each(*pages | std::views::join, [&](Extent extent) { blocks.pin(extent); });
+  }
+}
+
+bool Slice::has_changed() const {
+  const std::scoped_lock lock(mutex_);
+  return has_new_changes_ || renews_journal_ || renews_map_ || !remapped_.empty();
+}
+
+// The journal comes before the map is fixed. A page that is written in between then only leaves
+// items that no longer apply. The other way round, its queue would be gone and its new self missed.
+bool Slice::begin_checkpoint() {
+  const bool journal_changed = write_journal();
+  schedule_point("pages.commit.journal_written");
+  std::unique_lock lock(mutex_);
+  const bool map_changed = renews_map_ || !remapped_.empty();
+  if (!map_changed && !journal_changed) {
+    return false;
+  }
+  std::vector<std::size_t> changed;
+  std::vector<Extent> contents;
+  std::string amendments;
+  if (map_changed && is_worth_storing_map()) {
+    for (std::size_t index = 0; index < map_page_changed_.size(); ++index) {
+      if (map_page_changed_[index]) {
+        changed.push_back(index);
+        const Extent* first = map_.begin() + index * kEntriesPerMapPage;
+        contents.insert(contents.end(), first, first + kEntriesPerMapPage);
+      }
+    }
+    root_.map.resize(map_page_changed_.size());
+    root_.amendments.clear();
+    map_page_changed_.assign(map_page_changed_.size(), false);
+  } else if (map_changed) {
+    amendments = list_amendments();
+  }
+  renews_map_ = false;
+  remapped_ = std::vector<Index>();
+  file_.with_blocks([](BlockAllocator& blocks) { blocks.begin_checkpoint(); });
+  lock.unlock();
+
+  PackedPages pages;
+  for (std::size_t each = 0; each < changed.size(); ++each) {
+    pages.add(nullptr, own_page_id(kMapPage, changed[each]),
+              reinterpret_cast<const char*>(&contents[each * kEntriesPerMapPage]));
+  }
+  std::vector<Twins> written = write_own_pages(std::move(pages));
+  for (std::size_t each = 0; each < changed.size(); ++each) {
+    root_.map[changed[each]] = written[each];
+  }
+  const std::size_t earlier = root_.amendments.size();
+  append_own_pages(kAmendmentPage, std::move(amendments), root_.amendments);
+  written.insert(written.end(), root_.amendments.begin() + earlier, root_.amendments.end());
+  file_.with_blocks([&](BlockAllocator& blocks) {
+    std::ranges::for_each(written | std::views::join, [&](Extent extent) { blocks.free(extent); });
+    pin_map(blocks);
+  });
+  return true;
+}
+
+}  // namespace baton::pages
