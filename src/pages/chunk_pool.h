@@ -51,7 +51,7 @@ class ChunkPool {
 
   // Rung when the first chunk is taken, and whenever one is while merging is due.
   io::Doorbell doorbell;
-  static constexpr double kMergingDue = 0.88;
+  static constexpr double kMergingDue = 0.93;
 
  private:
   static constexpr std::uint32_t kChunksInSlab = kPageBytes / sizeof(Chunk);

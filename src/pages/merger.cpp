@@ -16,13 +16,19 @@ constexpr std::size_t kBatchPages = 32;
 // takes one stripe from each slice in turn.
 constexpr std::size_t kStripePages = 512;
 constexpr std::size_t kStripesInSlice = pages_in_slice(PageId{}) / kStripePages;
-// A node that has queued so little in this time merges the rest, gently, to get its cache back.
+// The hand takes this share of the queues. With less, a batch's pages would lie far apart.
+constexpr std::size_t kMergedShareDivisor = 8;
+constexpr std::size_t kSamples = 1024;
+// A node that has logged and queued so little in this time merges the rest, gently, to get its
+// cache back.
 constexpr std::uint64_t kQuietBytes = 32 << 10;
 constexpr Duration kQuietTime = 5s;
 constexpr Duration kQuietPause = 5ms;
 
+constexpr std::size_t kSmallQueuesBytes = 64 << 20;
+
 // Each helper joins in once the queues are so much fuller. Replay pauses at 0.97.
-constexpr double kFullnessForAHelper = 0.01;
+constexpr double kFullnessForAHelper = 0.005;
 constexpr std::size_t kMostHelpers = 7;
 // A thread has two batches in the pool, and they should take little of it.
 constexpr std::size_t kFramesForAHelper = 16 * kBatchPages;
@@ -58,6 +64,11 @@ void Merger::start() {
 }
 
 bool Merger::is_due(std::size_t rank) const {
+  // The journals take room too, and writes would be refused for their sake.
+  const std::size_t used = chunks_.used_bytes();
+  if (used > kSmallQueuesBytes && 4 * used > pool_.room().report().available) {
+    return true;
+  }
   return chunks_.fullness() >
          ChunkPool::kMergingDue + kFullnessForAHelper * static_cast<double>(rank);
 }
@@ -107,7 +118,8 @@ void Merger::run(std::size_t rank) {
 }
 
 bool Merger::is_quiet() {
-  const std::uint64_t queued = tally_.bytes_queued;
+  // Cached pages keep their changes until a checkpoint, so a busy node may queue none for long.
+  const std::uint64_t queued = tally_.bytes_queued + raw(log_.appended());
   const bool is_busy = queued - queued_before_ > kQuietBytes;
   if (is_busy || Clock::now() >= period_end_) {
     is_quiet_ = !is_busy;
@@ -131,7 +143,7 @@ std::vector<PageId> Merger::choose(std::size_t most, std::size_t rank) {
       continue;
     }
     const std::size_t end = (stripe_ + 1) * kStripePages;
-    index_ = slices_[slice_]->list_queued(index_, end, is_full ? mean_bytes_ : 1, most, pages);
+    index_ = slices_[slice_]->list_queued(index_, end, is_full ? least_bytes_ : 1, most, pages);
     if (index_ == end) {
       index_ -= kStripePages;
       ++slice_;
@@ -146,7 +158,27 @@ void Merger::begin_stripe() {
   slice_ = 0;
   slices_ = local_.tree_slices();
   const Slice::Queued total = measure();
-  mean_bytes_ = total.pages == 0 ? 1 : total.bytes / total.pages;
+  if (const std::uint64_t merged = tally_.merges; stripe_ == 0 || merged != merged_at_sample_) {
+    merged_at_sample_ = merged;
+    least_bytes_ = total.pages == 0 ? 1 : std::max(total.bytes / total.pages, sample_long_queue());
+  }
+}
+
+// Gives zero if few pages have a queue.
+std::size_t Merger::sample_long_queue() {
+  std::vector<std::size_t> lengths;
+  for (std::size_t each = 0; each < kSamples; ++each) {
+    const Slice& slice = *slices_[random_() % slices_.size()];
+    if (const std::size_t bytes = slice.queued_bytes(random_() % pages_in_slice(PageId{}))) {
+      lengths.push_back(bytes);
+    }
+  }
+  if (lengths.size() < kSamples / 16) {
+    return 0;
+  }
+  const auto chosen = lengths.end() - lengths.size() / kMergedShareDivisor;
+  std::ranges::nth_element(lengths, chosen);
+  return *chosen;
 }
 
 Slice::Queued Merger::measure() {

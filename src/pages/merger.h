@@ -1,13 +1,14 @@
 // Makes room for queued changes, by writing pages that have many. One background thread, and
 // helpers that join in, one after another, as it falls behind.
 //
-// It goes round the pages in order, and takes those whose queues are longer than the mean. So under
+// It goes round the pages in order, and takes the eighth whose queues are longest. So under
 // even traffic a page is written once it has about twice its share of the queues' memory. It only
 // loads pages and has them written whole, as any task may, and so adds no rule of its own.
 #pragma once
 
 #include <atomic>
 #include <mutex>
+#include <random>
 #include <thread>
 #include <vector>
 
@@ -31,6 +32,7 @@ class Merger {
   void call_helpers();
   bool is_due(std::size_t rank) const;
   Slice::Queued measure();
+  std::size_t sample_long_queue();
   bool is_quiet();
   std::vector<PageId> choose(std::size_t most, std::size_t rank);
   void begin_stripe();
@@ -45,12 +47,14 @@ class Merger {
   log::Log& log_;
   Tally& tally_;
 
-  std::mutex hand_mutex_;  // Guards the next five.
+  std::mutex hand_mutex_;  // Guards the next seven.
   std::vector<std::shared_ptr<Slice>> slices_;
   std::size_t stripe_ = 0;  // The hand is at this stripe of that slice, at that page.
   std::size_t slice_ = 0;
   std::size_t index_ = 0;
-  std::size_t mean_bytes_ = 1;
+  std::size_t least_bytes_ = 1;  // Of a queue that is worth merging.
+  std::uint64_t merged_at_sample_ = UINT64_MAX;
+  std::minstd_rand random_;
 
   // The first thread's own.
   std::uint64_t queued_before_ = 0;

@@ -119,6 +119,11 @@ Slice::Queued Slice::queued() const {
   return {queues_.total_bytes(), queues_.count(), stored_pages_};
 }
 
+std::size_t Slice::queued_bytes(std::size_t index) const {
+  const std::scoped_lock lock(mutex_);
+  return queues_.bytes(index);
+}
+
 std::size_t Slice::list_queued(std::size_t index, std::size_t end, std::size_t least_bytes,
                                std::size_t most, std::vector<PageId>& found) const {
   const std::scoped_lock lock(mutex_);

@@ -77,6 +77,7 @@ class Slice {
     std::uint64_t stored_pages = 0;  // With or without a queue.
   };
   Queued queued() const;
+  std::size_t queued_bytes(std::size_t index) const;
   // Adds pages with so many bytes queued, from one index up to another, until there are `most`.
   // Returns the index that it reached.
   std::size_t list_queued(std::size_t index, std::size_t end, std::size_t least_bytes,
