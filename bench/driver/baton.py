@@ -4,6 +4,7 @@ import json
 import select
 import signal
 import subprocess
+import time
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
@@ -50,6 +51,13 @@ class BatonUp:
     def status(self) -> list[dict[str, Any]]:
         printed = run([self.program, "status", "--dir", self.folder, "--json"])
         return list(json.loads(printed)["nodes"])
+
+    def wait_for_warm_caches(self) -> None:
+        """A page server reads its pages into memory after a start."""
+        before = None
+        while before != (now := [node["counters"].get("pages_warmed") for node in self.status()]):
+            before = now
+            time.sleep(1)
 
     def cluster(self, client_bin: Path | None = None) -> Cluster:
         """The nodes that are up, in their present roles."""

@@ -47,6 +47,8 @@ def local_baton(options: Options, folder: Path) -> Iterator[Cluster]:
     ], options.port)
     try:
         up.start()
+        if options.page_servers:
+            up.wait_for_warm_caches()
         cluster = up.cluster(options.pg_bin)
         if http_port:
             primary, *replicas = (

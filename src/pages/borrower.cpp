@@ -96,7 +96,7 @@ std::shared_ptr<Borrower::Arrival> Borrower::request(PageId page, Need need) {
     expected_.push_back(arrival);
   }
   lock.unlock();
-  loan.needed = point_at(log_, needed);
+  loan.needed = points_.at(needed);
   loan.saved = log_.saved();
   peers_->ask(arrival->loan);
   return arrival;
@@ -152,9 +152,25 @@ void Borrower::await(Loan& loan, runtime::Interruptible interruptible) {
       throw unusable(loan.page, "this node's log is too far behind it");
     }
   }
-  if (point_at(log_, loan.reflects.position) != loan.reflects || log_.contradicts(loan.proof)) {
+  if (points_.at(loan.reflects.position) != loan.reflects || !agrees_with(loan.proof)) {
     throw unusable(loan.page, "that node has another log");
   }
+}
+
+// The pages of one message mostly share a proof, and checking it reads some log.
+bool Borrower::agrees_with(log::Mark proof) {
+  if (const std::scoped_lock lock(mutex_); proof == last_proof_) {
+    return true;
+  }
+  const bool is_saved = proof.position <= log_.saved();
+  if (log_.contradicts(proof)) {
+    return false;
+  }
+  if (is_saved) {
+    const std::scoped_lock lock(mutex_);
+    last_proof_ = proof;
+  }
+  return true;
 }
 
 Frame* Borrower::install(Arrival& arrival, Form form) {

@@ -91,6 +91,7 @@ class Borrower {
 
   std::shared_ptr<Arrival> request(PageId page, Need need);
   void await(Loan& loan, runtime::Interruptible interruptible);
+  bool agrees_with(log::Mark proof);
   Frame* install(Arrival& arrival, Form form);
   bool enter_pool(Arrival& arrival, Frame& frame);
   // These two need mutex_.
@@ -103,6 +104,7 @@ class Borrower {
   log::Log& log_;
   PageSource* const peers_;
   Tally& tally_;
+  LogPoints points_{log_};
   Replayer replayer_;
   std::atomic<bool> stopped_ = false;
   std::atomic<std::uint64_t> borrowed_ = 0;
@@ -110,6 +112,7 @@ class Borrower {
 
   std::mutex mutex_;  // Never held across a wait.
   absl::flat_hash_map<PageId, std::shared_ptr<Arrival>> arrivals_;
+  log::Mark last_proof_;                         // One that matched saved log.
   std::deque<std::weak_ptr<Arrival>> expected_;  // Oldest first.
   const std::shared_ptr<Arrival> from_disk_;     // Stands for every lost page's own copy.
   std::atomic<bool> ever_asked_ = false;

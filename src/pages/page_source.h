@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/ids.h"
+#include "base/spin_lock.h"
 #include "log/log.h"
 #include "runtime/sync.h"
 
@@ -23,7 +24,20 @@ struct LogPoint {
 };
 
 LogPoint point_at(const log::Log& log, Lsn position);
-LogPoint point_at(const log::History& history, Lsn position);
+
+// The same, without asking the log again about saved positions, whose epochs never change.
+// Thread-safe.
+class LogPoints {
+ public:
+  explicit LogPoints(const log::Log& log) : log_(log) {}
+
+  LogPoint at(Lsn position);
+
+ private:
+  const log::Log& log_;
+  SpinLock lock_;
+  log::History saved_{.end = {}};  // Guarded by lock_.
+};
 
 // One request for a page, and its answer.
 struct Loan {

@@ -46,10 +46,14 @@ Storage::Storage(const StorageOptions& options)
       borrower_(frames_, evictor_, store_, log_, options.peers, tally_),
       pool_(frames_, evictor_, local_, chunks_, borrower_, room_, tally_),
       merger_(frames_, pool_, local_, store_, chunks_, log_, tally_),
+      warmer_(frames_, pool_, local_, tally_),
       checkpointer_(frames_, evictor_, store_, log_, room_, tally_, pace_of(options)) {
   store_.prepare();
   local_.prepare();
   merger_.start();
+  if (options.keeping == Keeping::kShards) {
+    warmer_.start();
+  }
 }
 
 void Storage::start_checkpoints(std::function<Checkpoint()> capture) {

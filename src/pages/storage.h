@@ -10,6 +10,7 @@
 #include "pages/holdings.h"
 #include "pages/local_store.h"
 #include "pages/merger.h"
+#include "pages/warmer.h"
 
 namespace baton::pages {
 
@@ -64,6 +65,7 @@ class Storage {
   Borrower borrower_;
   BufferPool pool_;
   Merger merger_;
+  Warmer warmer_;
   Checkpointer checkpointer_;
 };
 

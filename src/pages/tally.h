@@ -36,6 +36,7 @@ struct Tally {
             {"checkpoint_sync_microseconds", checkpoint_sync_microseconds},
             {"write_delay_disk_microseconds", disk_delay_microseconds},
             {"write_delay_peers_microseconds", peer_delay_microseconds},
+            {"pages_warmed", pages_warmed},
             {"pages_merged", merges},
             {"pages_packed", pages_packed},
             {"pages_unpacked", pages_unpacked},
@@ -56,6 +57,7 @@ struct Tally {
   Count checkpoint_sync_microseconds = 0;
   Count disk_delay_microseconds = 0;  // Of tasks that Room held back, on this node's account.
   Count peer_delay_microseconds = 0;
+  Count pages_warmed = 0;
   Count merges = 0;
   Count pages_packed = 0;  // These two are changes of form within the pool.
   Count pages_unpacked = 0;

@@ -54,7 +54,8 @@ class Lender::Answerer {
  public:
   enum class Source : bool { kMemory, kAnywhere };
 
-  Answerer(txn::Store& store, Source source) : store_(store), source_(source) {}
+  Answerer(Lender& lender, Source source)
+      : store_(lender.store_), points_(lender.points_), source_(source) {}
 
   // Appends the answer. From memory alone it may not be able to, and then returns false.
   bool try_answer(const Job& job, std::string& answers) {
@@ -76,7 +77,7 @@ class Lender::Answerer {
                     holdings.is_lost(page) ? Answer::Kind::kDamaged : Answer::Kind::kRefused};
     };
     if (!covers(holdings.held(), page) || log.numbering().is_stranded() ||
-        point_at(job.question.needed.position) != job.question.needed) {
+        points_.at(job.question.needed.position) != job.question.needed) {
       return refusal();
     }
     std::optional<Lsn> reflects = copy(page);
@@ -98,7 +99,7 @@ class Lender::Answerer {
     if (!covers(holdings.held(), page)) {
       return refusal();
     }
-    return Answer{job.question.ticket, Answer::Kind::kPage, point_at(*reflects), packed_,
+    return Answer{job.question.ticket, Answer::Kind::kPage, points_.at(*reflects), packed_,
                   prove(job, *reflects)};
   }
 
@@ -122,13 +123,6 @@ class Lender::Answerer {
     }
   }
 
-  pages::LogPoint point_at(Lsn position) {
-    if (!history_ || history_->end < position) {
-      history_ = store_.log().history();
-    }
-    return pages::point_at(*history_, position);
-  }
-
   // At the newest position that both logs have, where neither need read its disk. The last proof
   // goes on serving a borrower that is cut off, after this node has let that log go.
   log::Mark prove(const Job& job, Lsn reflects) {
@@ -145,10 +139,10 @@ class Lender::Answerer {
   }
 
   txn::Store& store_;
+  pages::LogPoints& points_;
   const Source source_;
   const Deadline give_up_ = after(kLongestWait);
   const Lsn saved_ = store_.log().saved();
-  std::optional<log::History> history_;
   std::string packed_;
 };
 
@@ -213,7 +207,7 @@ void Lender::read_questions(Channel& channel, Sender& sender,
     if (in.done()) {
       sender.send({});
     }
-    Answerer answerer(store_, Answerer::Source::kMemory);
+    Answerer answerer(*this, Answerer::Source::kMemory);
     for (const Deadline expires = after(kLongestWait); !in.done();) {
       Job job{outbox, Question::read(in), expires};
       if (store_.published() < position_for(job.question) || !answerer.try_answer(job, answers)) {
@@ -311,7 +305,7 @@ void Lender::read_and_answer(std::span<const Job> jobs) {
     }
   }
   store_.storage().pool().fetch(wanted);
-  Answerer answerer(store_, Answerer::Source::kAnywhere);
+  Answerer answerer(*this, Answerer::Source::kAnywhere);
   for (auto job = jobs.begin(); job != jobs.end();) {
     const auto first = job;
     std::string answers;

@@ -59,6 +59,7 @@ class Lender {
 
   txn::Store& store_;
   const std::function<void(Report&)> complete_;
+  pages::LogPoints points_{store_.log()};
 
   std::mutex mutex_;
   bool closed_ = false;

@@ -75,6 +75,15 @@ class Copier {
     return guard;
   }
 
+  // It stays packed, as it came, and is stored without being packed again.
+  void keep_in_any_form(PageId page) {
+    for (runtime::Backoff backoff;; backoff.pause()) {
+      if (auto guard = forest_.pool.read(page, pages::Form::kAny).try_upgrade()) {
+        return guard->mark_for_writing();
+      }
+    }
+  }
+
   bool add(PageId page) {
     if (!covers(shards_, page) || !holdings_.lacks(page)) {
       return true;
@@ -95,7 +104,7 @@ class Copier {
     for (; expected_.size() > left; expected_.pop_front()) {
       try {
         if (covers(shards_, expected_.front())) {
-          const pages::WriteGuard kept = keep(expected_.front());
+          keep_in_any_form(expected_.front());
         }
       } catch (const SqlError& error) {
         do_without(expected_.front(), error);
