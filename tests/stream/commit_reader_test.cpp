@@ -19,7 +19,7 @@ using Changes = std::vector<std::string>;
 using Commits = std::map<Lsn, Changes>;
 
 txn::ChangeShapePtr shape_named(const std::string& name) {
-  const catalog::Catalog catalog({{catalog::kPublicSchema, "public"}}, {}, {}, {}, nullptr);
+  const catalog::Catalog catalog({}, "baton", nullptr);
   return catalog::StreamShape::describe(catalog, {.schema = catalog::kPublicSchema, .name = name});
 }
 
