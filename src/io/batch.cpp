@@ -14,6 +14,12 @@ namespace {
 // Making a thread's queue is not worth it for fewer.
 constexpr std::size_t kFewestQueuedWrites = 3;
 
+Rank rank_of(const Request& request) {
+  const runtime::Fiber* fiber = runtime::Fiber::running();
+  const bool is_costly = fiber != nullptr && fiber->kind() != runtime::Work::kFresh;
+  return is_costly || request.to_write != nullptr ? Rank::kPatient : Rank::kPressing;
+}
+
 }  // namespace
 
 Reads::Reads(std::vector<Request> requests, Need need, OnRead on_read) {
@@ -21,6 +27,7 @@ Reads::Reads(std::vector<Request> requests, Need need, OnRead on_read) {
     Queue& queue = Queue::of_this_thread();
     state_ = std::make_shared<BatchState>();
     state_->queue = &queue;
+    state_->rank = rank_of(requests.front());
     state_->requests = std::move(requests);
     state_->on_done = std::move(on_read);
     queue.add(state_, need);

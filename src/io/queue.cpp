@@ -78,9 +78,10 @@ Queue::~Queue() {
 }
 
 void Queue::add(std::shared_ptr<BatchState> batch, Need need) {
-  waiting_[raw(need)].push_back(std::move(batch));
+  Lines& lines = lines_[raw(batch->rank)];
+  lines.waiting[raw(need)].push_back(std::move(batch));
   if (doorbell_ < 0) {
-    start_what_fits();
+    start_what_fits(Clock::now());
     exchange(false);
   }
 }
@@ -92,10 +93,10 @@ bool Queue::poll(Deadline now, bool idle) {
   if (device_) {
     device_->set_ringing(idle);
   }
-  start_what_fits();
+  start_what_fits(now);
   exchange(false);
   // Results have made room. They do not get a second round, or fibers might never run.
-  if (idle && (!without_device_.empty() || (has_waiting() && in_flight() < kDepth))) {
+  if (idle && (!without_device_.empty() || may_start(now))) {
     eventfd_write(doorbell_, 1);
   }
   last_exchange_ = Clock::now();
@@ -103,17 +104,31 @@ bool Queue::poll(Deadline now, bool idle) {
 }
 
 void Queue::block() {
-  start_what_fits();
+  start_what_fits(Clock::now());
   exchange(in_flight() > 0 && without_device_.empty());
   if (!without_device_.empty()) {
     std::this_thread::yield();
   }
 }
 
-void Queue::start_what_fits() {
-  while (in_flight() < kDepth && has_waiting()) {
-    auto& [now, soon] = waiting_;
-    auto& line = now.empty() || (!soon.empty() && ++turns_ % 4 == 0) ? soon : now;
+bool Queue::may_start(Rank rank, Deadline now) const {
+  const Lines& lines = lines_[raw(rank)];
+  return lines.has_waiting() && in_flight() < kDepth &&
+         lines.in_flight < DiskBudget::of_this_node().depth(rank, now);
+}
+
+// Of each pair of lines that both have work, the second gets every fourth turn.
+void Queue::start_what_fits(Deadline now) {
+  while (true) {
+    const bool pressing = may_start(Rank::kPressing, now);
+    const bool patient = may_start(Rank::kPatient, now);
+    if (!pressing && !patient) {
+      return;
+    }
+    const bool is_patients_turn = !pressing || (patient && ++turns_ % 4 == 0);
+    Lines& lines = lines_[raw(is_patients_turn ? Rank::kPatient : Rank::kPressing)];
+    auto& [awaited, ahead] = lines.waiting;
+    auto& line = awaited.empty() || (!ahead.empty() && ++lines.turns % 4 == 0) ? ahead : awaited;
     const std::shared_ptr<BatchState> batch = line.front();
     const std::scoped_lock lock(batch->lock);
     if (!batch->abandoned) {
@@ -142,6 +157,7 @@ void Queue::start_next(const std::shared_ptr<BatchState>& batch) {
     return next < requests.size() && joins(requests[next - 1], requests[next], start, room);
   };
   const unsigned index = take_slot(joins_next(first + 1, kLargeBytes));
+  ++lines_[raw(batch->rank)].in_flight;
   Slot& slot = slots_[index];
   std::uint64_t end = request.offset + request.bytes;
   for (++batch->started; joins_next(batch->started, slot.buffer.size()); ++batch->started) {
@@ -204,6 +220,7 @@ void Queue::finish(unsigned index, bool succeeded) {
       batch->on_done(each, {bytes, succeeded ? request.bytes : 0});
     }
   }
+  --lines_[raw(batch->rank)].in_flight;
   batch->finished += slot.end - slot.first;
   if (batch->is_done() && batch->waiter != nullptr) {
     batch->waiter->unpark();

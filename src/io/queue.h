@@ -10,6 +10,7 @@
 #include "base/spin_lock.h"
 #include "io/batch.h"
 #include "io/device.h"
+#include "io/disk_budget.h"
 #include "runtime/poller.h"
 
 namespace baton::io {
@@ -19,6 +20,7 @@ class Queue;
 // All but the last two fields belong to the queue's thread.
 struct BatchState {
   const Queue* queue;
+  Rank rank;
   std::vector<Request> requests;
   Reads::OnRead on_done;  // For a write too.
   std::size_t started = 0;
@@ -50,9 +52,8 @@ class Queue final : public runtime::Poller {
   void block();
 
  private:
-  // Deep enough to fill a disk from four workers, and no deeper, since the log's syncs queue
-  // behind.
-  static constexpr unsigned kDepth = 32;
+  // Deep enough to fill a disk from four workers.
+  static constexpr unsigned kDepth = DiskBudget::kMostDepth;
   static constexpr unsigned kLargeSlots = 8;
 
   struct Slot {
@@ -67,9 +68,22 @@ class Queue final : public runtime::Poller {
     void operator()(char* memory) const { std::free(memory); }
   };
 
-  bool has_waiting() const { return !waiting_[0].empty() || !waiting_[1].empty(); }
+  // The batches of one rank.
+  struct Lines {
+    std::array<std::deque<std::shared_ptr<BatchState>>, 2> waiting;  // By Need.
+    unsigned in_flight = 0;
+    unsigned turns = 0;
+
+    bool has_waiting() const { return !waiting[0].empty() || !waiting[1].empty(); }
+  };
+
+  bool has_waiting() const { return lines_[0].has_waiting() || lines_[1].has_waiting(); }
+  bool may_start(Rank rank, Deadline now) const;
+  bool may_start(Deadline now) const {
+    return may_start(Rank::kPressing, now) || may_start(Rank::kPatient, now);
+  }
   unsigned in_flight() const { return kDepth - free_small_.size() - free_large_.size(); }
-  void start_what_fits();
+  void start_what_fits(Deadline now);
   void start_next(const std::shared_ptr<BatchState>& batch);
   unsigned take_slot(bool wants_large);
   void exchange(bool wait);
@@ -84,7 +98,7 @@ class Queue final : public runtime::Poller {
   const std::unique_ptr<Device> device_;
   std::vector<unsigned> without_device_;  // Slots whose reads this thread makes itself.
 
-  std::array<std::deque<std::shared_ptr<BatchState>>, 2> waiting_;  // By Need.
+  std::array<Lines, 2> lines_;  // By Rank.
   unsigned turns_ = 0;
   Deadline last_exchange_;
 };

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/schedule_point.h"
+#include "io/disk_budget.h"
 #include "log/tail.h"
 #include "runtime/wait_event.h"
 
@@ -12,6 +13,9 @@ namespace {
 
 // Long enough that a client which commits without pause never waits behind the extra write.
 constexpr Duration kIdleBeforeSeal = std::chrono::milliseconds(5);
+
+// The time that a longer one takes says little of how busy the disk is.
+constexpr std::uint64_t kLongBatchBytes = 256 << 10;
 
 constexpr runtime::WaitEvent kLogSync{"IO", "WALSync"};
 
@@ -62,8 +66,7 @@ void Writer::run() {
     }
     std::this_thread::sleep_until(pace_.next_start());
     if (!stopping_.load()) {
-      urgent_.store(false);
-      flush();
+      flush(urgent_.exchange(false) ? Awaited::kYes : Awaited::kNo);
     }
   }
 }
@@ -87,7 +90,7 @@ void Writer::sleep() {
   doorbell_.wait_until(kNever);
 }
 
-void Writer::flush() {
+void Writer::flush(Awaited awaited) {
   schedule_point("log.before_batch");
   const std::scoped_lock lock(write_mutex_);
   const Lsn target = ring_.reserved();
@@ -102,7 +105,7 @@ void Writer::flush() {
     batched_.store(end);
     pace_.note_started(end, Clock::now());
     events_.batch_started();
-    io::stop_node_on_failure([this, end] { write_batch(end); });
+    io::stop_node_on_failure([&] { write_batch(end, awaited); });
     events_.synced(end);
     {
       const std::scoped_lock waiters(durable_mutex_);
@@ -114,10 +117,15 @@ void Writer::flush() {
   }
 }
 
-void Writer::write_batch(Lsn end) {
+void Writer::write_batch(Lsn end, Awaited awaited) {
   const runtime::Waiting waiting(kLogSync);
   schedule_point("log.before_write");
+  const Deadline began = Clock::now();
   write_steps(segments_, end);
+  if (awaited == Awaited::kYes && end - durable() < kLongBatchBytes) {
+    const Deadline now = Clock::now();
+    io::DiskBudget::of_this_node().note_sync(now - began, now);
+  }
   if (mirror_ != nullptr) {
     schedule_point("log.before_mirror");
     write_steps(*mirror_, end);

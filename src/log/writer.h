@@ -65,7 +65,8 @@ class Writer {
   }
 
   // Syncs everything appended so far, on the calling thread.
-  void flush();
+  enum class Awaited : bool { kNo, kYes };
+  void flush(Awaited awaited = Awaited::kYes);
   bool wait(Lsn position, Deadline deadline);
 
  private:
@@ -73,7 +74,7 @@ class Writer {
 
   void run();
   void sleep();
-  void write_batch(Lsn end);
+  void write_batch(Lsn end, Awaited awaited);
   void write_steps(Segments& to, Lsn end);
   void write(Segments& to, Lsn first, Lsn end, Segments::Sync sync, Parity& batch);
 

@@ -98,6 +98,58 @@ TEST_P(Batch, FibersAndThreadsGetEachReadOnceAndRight) {
   finished.wait();
 }
 
+// Counts the requests that the queue has let out, by holding every one back for a while.
+class CountingFile final : public Target {
+ public:
+  bool is_ready_to_read() override {
+    ++looks;
+    return is_open;
+  }
+  void read(std::uint64_t /*offset*/, std::span<char> /*blocks*/) override {}
+  void write(std::uint64_t /*offset*/, std::span<const char> /*blocks*/) override {}
+
+  bool is_open = false;
+  unsigned looks = 0;
+};
+
+TEST_P(Batch, SlowSyncsHoldALongRequestsReadsBackMoreThanAShortOnes) {
+  using namespace std::chrono_literals;
+  const Deadline later = after(1h);  // So that the limit outlasts any delay of this test.
+  const auto note_syncs = [&](Duration took) {
+    for (int sync = 0; sync < 300; ++sync) {
+      DiskBudget::of_this_node().note_sync(took, later);
+    }
+  };
+  const auto depth_reached = [](bool is_long) {
+    CountingFile file;
+    std::vector<Request> requests(100, {&file, 0, 100});
+    for (std::size_t index = 0; index < requests.size(); ++index) {
+      requests[index].offset = index << 20;
+    }
+    is_long ? runtime::begin_long_work() : runtime::begin_short_work();
+    Reads reads(requests, Need::kNow, [](std::size_t, std::string_view) {});
+    Queue::of_this_thread().poll(Clock::now(), true);
+    const unsigned depth = file.looks;
+    file.is_open = true;
+    reads.wait(Interruptible::kNo);
+    return depth;
+  };
+  std::latch finished(1);
+  runtime::Scheduler scheduler(1);
+  scheduler.spawn([&] {
+    note_syncs(1us);
+    EXPECT_EQ(depth_reached(false), DiskBudget::kMostDepth);
+    for (int sync = 0; sync < 72; ++sync) {
+      DiskBudget::of_this_node().note_sync(10ms, later);
+    }
+    EXPECT_EQ(depth_reached(false), DiskBudget::kLeastPressingDepth);
+    EXPECT_EQ(depth_reached(true), DiskBudget::kLeastPatientDepth);
+    note_syncs(1us);
+    finished.count_down();
+  });
+  finished.wait();
+}
+
 TEST_P(Batch, AReadPastTheEndFailsAlone) {
   std::jthread([&] {
     std::array<std::size_t, 2> sizes{1, 1};

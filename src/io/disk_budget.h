@@ -1,0 +1,51 @@
+// How many requests each thread of this node may have at the disk. Thread-safe.
+//
+// A commit waits for a sync, and a sync waits for whatever the disk was given before it. A fixed
+// limit either wastes a fast disk or fails commits on a slow one, so this one follows the syncs: it
+// falls quickly while they are slow, and climbs while they are not. A node whose syncs nobody waits
+// for has no limit but its queues' size.
+#pragma once
+
+#include <atomic>
+#include <chrono>
+
+#include "base/clock.h"
+#include "base/spin_lock.h"
+
+namespace baton::io {
+
+// Who gives way first. Neither is ever left with nothing.
+enum class Rank : bool {
+  kPressing,  // Replay, and requests that have done little work so far, as writers have.
+  kPatient,   // Reports, dumps, and writing pages.
+};
+
+class DiskBudget {
+ public:
+  static constexpr unsigned kMostDepth = 32;
+  static constexpr unsigned kLeastPressingDepth = 8;
+  static constexpr unsigned kLeastPatientDepth = 1;
+
+  static DiskBudget& of_this_node();
+
+  // For a short write and sync of the log that a commit was waiting for.
+  void note_sync(Duration took, Deadline now);
+  unsigned depth(Rank rank, Deadline now) const;
+
+ private:
+  static constexpr unsigned kSyncsInRound = 8;
+  // A sync is slow if it takes this long, and also so many times what an idle disk needs.
+  static constexpr Duration kHarmless = std::chrono::microseconds(1500);
+  static constexpr int kSlowFactor = 3;
+  static constexpr Duration kLifetime = std::chrono::seconds(1);
+
+  std::atomic<unsigned> depth_ = kMostDepth;
+  std::atomic<Deadline> holds_until_{};
+
+  SpinLock lock_;  // Guards the rest.
+  Duration quickest_ = Duration::max();
+  unsigned syncs_ = 0;
+  unsigned slow_syncs_ = 0;
+};
+
+}  // namespace baton::io

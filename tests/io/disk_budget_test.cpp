@@ -1,0 +1,66 @@
+#include "io/disk_budget.h"
+
+#include <gtest/gtest.h>
+
+namespace baton::io {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A disk on which a sync waits for every request that the budget lets out.
+struct BusyDisk {
+  Duration idle_sync;
+  Duration for_each_request;
+  DiskBudget budget;
+  Deadline now = Deadline{} + 1h;
+
+  unsigned depth(Rank rank = Rank::kPatient) const { return budget.depth(rank, now); }
+  // Returns the mean time of a sync.
+  Duration run(int syncs) {
+    const Deadline start = now;
+    for (int sync = 0; sync < syncs; ++sync) {
+      const Duration took = idle_sync + depth() * for_each_request;
+      now += took;
+      budget.note_sync(took, now);
+    }
+    return (now - start) / syncs;
+  }
+};
+
+TEST(DiskBudget, FallsUntilSyncsAreQuickAndNoFurther) {
+  BusyDisk disk{300us, 0us};
+  disk.run(100);
+  EXPECT_EQ(disk.depth(), DiskBudget::kMostDepth);
+  disk.for_each_request = 200us;
+  disk.run(100);
+  EXPECT_LE(disk.run(1000), 1500us);
+  EXPECT_GE(disk.depth(), 4);
+  EXPECT_EQ(disk.depth(Rank::kPressing), DiskBudget::kLeastPressingDepth);
+  disk.for_each_request = 0us;
+  disk.run(300);
+  EXPECT_EQ(disk.depth(), DiskBudget::kMostDepth);
+}
+
+TEST(DiskBudget, ADiskThatIsSlowByItselfIsNotHeldBackForEver) {
+  BusyDisk disk{8ms, 0us};
+  disk.run(100);
+  EXPECT_EQ(disk.depth(), DiskBudget::kMostDepth);
+  disk.idle_sync = 50ms;
+  disk.run(100);
+  EXPECT_EQ(disk.depth(), DiskBudget::kLeastPatientDepth);
+  disk.run(1000);
+  EXPECT_EQ(disk.depth(), DiskBudget::kMostDepth);
+}
+
+TEST(DiskBudget, TheLimitEndsWithTheCommits) {
+  BusyDisk disk{300us, 0us};
+  disk.run(10);
+  disk.for_each_request = 2ms;
+  disk.run(100);
+  ASSERT_EQ(disk.depth(), DiskBudget::kLeastPatientDepth);
+  disk.now += 2s;
+  EXPECT_EQ(disk.depth(), DiskBudget::kMostDepth);
+}
+
+}  // namespace
+}  // namespace baton::io
