@@ -18,8 +18,9 @@ namespace {
 // Added to the process's niceness, by priority. A waking thread preempts another only if it has
 // not had more than its share, so small differences do little.
 constexpr std::array kNiceness{5, 0, -12, -17};
-// From Linux 6.12 a waking thread preempts one with a longer slice. This is the least allowed.
-constexpr std::uint64_t kCommitSliceNanoseconds = 100'000;
+// From Linux 6.12 a waking thread preempts one with a longer slice. Zero is the default of some
+// milliseconds, and the last is the least allowed.
+constexpr std::array<std::uint64_t, 4> kSliceNanoseconds{0, 0, 500'000, 100'000};
 // How late its timers may fire. The default is 50 microseconds.
 constexpr std::uint64_t kCommitSlackNanoseconds = 1000;
 
@@ -46,9 +47,8 @@ void make_room_for_priorities() {
 void describe_thread(const char* name, Priority priority) {
   pthread_setname_np(pthread_self(), name);
   setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, getpid()) + kNiceness.at(raw(priority)));
-  const Scheduling scheduling{
-      .niceness = getpriority(PRIO_PROCESS, 0),
-      .slice_nanoseconds = priority == Priority::kCommits ? kCommitSliceNanoseconds : 0};
+  const Scheduling scheduling{.niceness = getpriority(PRIO_PROCESS, 0),
+                              .slice_nanoseconds = kSliceNanoseconds.at(raw(priority))};
   syscall(SYS_sched_setattr, 0, &scheduling, 0);
   prctl(PR_SET_TIMERSLACK, priority == Priority::kCommits ? kCommitSlackNanoseconds : 0);
 }

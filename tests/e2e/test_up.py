@@ -81,6 +81,13 @@ def test_nodes_run_on_the_cores_that_they_are_given(start_cluster):
     assert pinned == [[first], [last]]
 
 
+def test_replicas_get_parts_of_their_cores(start_cluster):
+    cores = psutil.Process().cpu_affinity()[:3]
+    cluster = start_cluster(options=[f"--replica-cores={','.join(map(str, cores))}"])
+    parts = [psutil.Process(node["pid"]).cpu_affinity() for node in cluster.status()[1:]]
+    assert parts == ([cores[:-1], cores[-1:]] if len(cores) > 1 else [cores, cores])
+
+
 def test_a_folder_in_use_is_refused(standalone, baton):
     second = baton("up", "--dir", standalone.folder, "--port", free_ports(1))
     assert second.returncode == 1 and "another `baton up`" in second.stderr

@@ -36,4 +36,18 @@ cpu_set_t parse_cores(std::string_view list) {
   return cores;
 }
 
+std::vector<cpu_set_t> split_cores(const cpu_set_t& cores, std::size_t parts) {
+  const std::size_t count = CPU_COUNT(&cores);
+  std::vector<cpu_set_t> split(parts, count < parts ? cores : cpu_set_t{});
+  for (std::size_t part = 0, core = 0; count >= parts && part < parts; ++part) {
+    for (std::size_t left = count / parts + (part < count % parts ? 1 : 0); left > 0; ++core) {
+      if (CPU_ISSET(core, &cores)) {
+        CPU_SET(core, &split[part]);
+        --left;
+      }
+    }
+  }
+  return split;
+}
+
 }  // namespace baton::cli

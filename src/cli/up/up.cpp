@@ -86,7 +86,17 @@ class LocalCluster {
     }
   }
 
-  void start(const cpu_set_t& primary_cores, const cpu_set_t& replica_cores) {
+  // Replicas that share cores are woken by the same parcel of log, and the kernel then piles their
+  // replay onto one core. So if their cores were named, each gets a part. A page server's load is
+  // too uneven for that.
+  std::vector<cpu_set_t> place_followers(const UpOptions& options, const cpu_set_t& cores) const {
+    const std::size_t followers = configs_.size() - 1;
+    const bool shares = options.replica_cores.empty() || options.replica_workers ||
+                        std::ranges::any_of(configs_, &server::Config::page_server);
+    return shares ? std::vector(followers, cores) : split_cores(cores, followers);
+  }
+
+  void start(const cpu_set_t& primary_cores, const std::vector<cpu_set_t>& follower_cores) {
     const runtime::TlsFiles etcd_keys =
         configs_.front().cluster ? start_etcd() : runtime::TlsFiles{};
     for (std::size_t i = 0; i < configs_.size(); ++i) {
@@ -102,7 +112,7 @@ class LocalCluster {
       const std::string& name = configs_[i].name;
       children_.emplace_back(
           name, std::vector<std::string>{program, "serve", "--config", folder_.config_file(i)},
-          folder_.path() / (name + ".log"), i == 0 ? primary_cores : replica_cores);
+          folder_.path() / (name + ".log"), i == 0 ? primary_cores : follower_cores[i - 1]);
     }
   }
 
@@ -231,7 +241,7 @@ void up(const UpOptions& options) {
   folder.write_env(configs.front(), password);
 
   LocalCluster cluster(folder, configs);
-  cluster.start(primary_cores, replica_cores);
+  cluster.start(primary_cores, cluster.place_followers(options, replica_cores));
   if (const server::Config* primary = cluster.wait_until_ready(!reused)) {
     folder.write_env(*primary, password);
     fmt::print("ready\n");
