@@ -1,5 +1,7 @@
 #include "replication/channel.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -14,13 +16,25 @@ namespace {
 
 using Length = std::uint32_t;
 
-// Changes whenever any message between nodes does.
-constexpr std::string_view kProtocol = "baton-peer-4 ";
+// A greeting is this, the range of protocols, "tls" or "plain", and a nonce. Releases before 0.4.0
+// have one number for the range. Later ones may add words.
+constexpr std::string_view kGreetingStart = "baton-peer-";
 constexpr std::size_t kMaxGreetingBytes = 128;
 constexpr std::size_t kNonceBytes = 16;
 
 std::string sign(std::string_view secret, Channel::Side side, std::string_view greetings) {
   return hmac_sha256(secret, static_cast<char>(side) + std::string(greetings));
+}
+
+unsigned agree(Protocols ours, const std::string& range) {
+  const std::pair<std::string, std::string> ends = absl::StrSplit(range, '-');
+  Protocols theirs;
+  if (!absl::SimpleAtoi(ends.first, &theirs.oldest) ||
+      !absl::SimpleAtoi(ends.second, &theirs.newest) || theirs.oldest > ours.newest ||
+      theirs.newest < ours.oldest) {
+    throw NoCommonProtocol("the peer is a Baton node of a release that this one cannot talk to");
+  }
+  return std::min(ours.newest, theirs.newest);
 }
 
 runtime::NetworkError different_secret() {
@@ -33,10 +47,11 @@ Channel::Channel(runtime::Socket socket)
     : socket_(std::move(socket)), max_message_bytes_(kMaxGreetingBytes) {}
 
 // The ends speak strictly in turn, so nothing encrypted can arrive behind a greeting.
-void Channel::authenticate(Side side, const Secret& secret, Deadline deadline) {
+void Channel::authenticate(Side side, const Secret& secret, Deadline deadline, Protocols spoken) {
   const bool dialer = side == Side::kDialer;
-  const std::string opening = fmt::format("{}{} ", kProtocol, secret.encrypts ? "tls" : "plain");
-  const std::string ours = opening + random_hex(kNonceBytes);
+  const std::string_view mode = secret.encrypts ? "tls" : "plain";
+  const std::string ours = fmt::format("{}{}-{} {} {}", kGreetingStart, spoken.oldest,
+                                       spoken.newest, mode, random_hex(kNonceBytes));
   if (dialer) {
     send(ours, deadline);
   }
@@ -44,10 +59,12 @@ void Channel::authenticate(Side side, const Secret& secret, Deadline deadline) {
   if (!dialer) {
     send(ours, deadline);
   }
-  if (!theirs.starts_with(kProtocol) || begin_ != end_) {
-    throw runtime::NetworkError("the peer is not a Baton node of this version");
+  const std::vector<std::string> words = absl::StrSplit(theirs, ' ');
+  if (!theirs.starts_with(kGreetingStart) || words.size() < 2 || begin_ != end_) {
+    throw runtime::NetworkError("the peer is not a Baton node");
   }
-  if (!theirs.starts_with(opening)) {
+  protocol_ = agree(spoken, words[0].substr(kGreetingStart.size()));
+  if (words[1] != mode) {
     throw runtime::NetworkError(secret.encrypts ? "the peer does not use TLS, and we do"
                                                 : "the peer uses TLS, and we do not");
   }

@@ -16,13 +16,27 @@ namespace baton::replication {
 
 inline constexpr std::size_t kMaxMessageBytes = 4 << 20;
 
+// A node speaks every protocol in a range, and two speak the newest that both do. A change to any
+// message between nodes raises `newest`, and keeps the old message for Channel::protocol() below
+// it.
+struct Protocols {
+  unsigned oldest = 4;
+  unsigned newest = 4;
+};
+
+// The peer is a Baton node of a release that is too old or too new.
+struct NoCommonProtocol : runtime::NetworkError {
+  using NetworkError::NetworkError;
+};
+
 class Channel {
  public:
   explicit Channel(runtime::Socket socket);
 
   // Comes first, at both ends.
   enum class Side : char { kDialer = 'd', kAcceptor = 'a' };
-  void authenticate(Side side, const Secret& secret, Deadline deadline);
+  void authenticate(Side side, const Secret& secret, Deadline deadline, Protocols spoken = {});
+  unsigned protocol() const { return protocol_; }
 
   void send(std::string_view message, Deadline deadline);
   // The same without a copy: append the message to what draft() returns.
@@ -48,6 +62,7 @@ class Channel {
 
   runtime::Socket socket_;
   std::size_t max_message_bytes_;
+  unsigned protocol_ = 0;
   runtime::Interruptible interruptible_ = runtime::Interruptible::kNo;
   std::string out_;
   std::string in_;

@@ -43,6 +43,21 @@ class EchoPeer : public testing::TestWithParam<bool> {
 
 INSTANTIATE_TEST_SUITE_P(Tls, EchoPeer, testing::Bool());
 
+TEST_P(EchoPeer, TwoReleasesSpeakTheNewestProtocolThatBothKnow) {
+  const auto speaking = [this](Protocols range) {
+    Channel channel(connect());
+    channel.authenticate(Channel::Side::kDialer, {"secret", GetParam()}, in_a_minute(), range);
+    channel.send("hello", in_a_minute());
+    EXPECT_EQ(channel.receive(in_a_minute()), "hello");
+    return channel.protocol();
+  };
+  const auto [oldest, newest] = Protocols{};
+  EXPECT_EQ(speaking({newest, newest + 1}), newest);
+  EXPECT_EQ(speaking({oldest - 1, oldest}), oldest);
+  EXPECT_THROW(speaking({newest + 1, newest + 2}), NoCommonProtocol);
+  EXPECT_THROW(speaking({oldest - 1, oldest - 1}), NoCommonProtocol);
+}
+
 TEST_P(EchoPeer, MessagesOfEverySizeArriveWholeAndInOrder) {
   Channel channel = dial("secret");
   for (const std::size_t size : {0UL, 1UL, 4091UL, 4092UL, 4093UL, kMaxMessageBytes}) {

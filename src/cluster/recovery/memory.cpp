@@ -56,6 +56,12 @@ Memory::Memory(fs::path dir, bool bound)
   }
 }
 
+bool Memory::is_of_earlier_release(const fs::path& dir) try {
+  return read_checked_json(dir / kMemoryFile).at("format") == 1;
+} catch (const SqlError&) {
+  return false;
+}
+
 void Memory::keep(Serial serial) {
   const std::scoped_lock lock(mutex_);
   if (serial > kept_.serial) {

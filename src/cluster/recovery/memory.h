@@ -35,6 +35,9 @@ class Memory {
   // Throws SqlError if the folder is marked as replaced. One that is not `bound` remembers nothing.
   Memory(std::filesystem::path dir, bool bound);
 
+  // Whether a release before 0.4.0 was the last to run on the folder in a cluster.
+  static bool is_of_earlier_release(const std::filesystem::path& dir);
+
   const Recollection& at_start() const { return at_start_; }
 
   // These wait for the disk, if there is anything new.

@@ -1,0 +1,72 @@
+#include "cluster/peers/older_peers.h"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "base/error.h"
+#include "cluster/peers/peers.h"
+#include "cluster/recovery/memory.h"
+
+namespace baton::cluster {
+namespace {
+
+enum class Presence : std::uint8_t { kNoObstacle, kSilent, kTooOld };
+
+// A paused process still takes connections.
+Presence presence_of(const Member& peer, const replication::Secret& secret) {
+  const Deadline deadline = after(kSilenceLimit);
+  try {
+    Peers::connect(peer).authenticate(replication::Channel::Side::kDialer, secret, deadline);
+  } catch (const replication::NoCommonProtocol&) {
+    return Presence::kTooOld;
+  } catch (const runtime::NetworkError&) {
+    return Clock::now() >= deadline ? Presence::kSilent : Presence::kNoObstacle;
+  }
+  return Presence::kNoObstacle;
+}
+
+SqlError conversion_refused(const std::string& why) {
+  return {sqlstate::kObjectNotInPrerequisiteState,
+          "this release would convert the data folder for good, but {}. Nothing was changed. Stop "
+          "every node before you start any on this release, or start the earlier one here again",
+          why};
+}
+
+}  // namespace
+
+void require_no_older_peer(const Settings& settings, const std::string& name,
+                           const std::filesystem::path& dir) {
+  using namespace std::chrono_literals;
+  if (!Memory::is_of_earlier_release(dir)) {
+    return;
+  }
+  std::string doubt;
+  for (const Deadline end = after(15s); Clock::now() < end; std::this_thread::sleep_for(200ms)) {
+    std::vector<Member> others;
+    try {
+      for (const auto& [other, member] : Registry(settings).read().members) {
+        if (other != name) {
+          others.push_back(member);
+        }
+      }
+    } catch (const RegistryError& error) {
+      doubt = fmt::format("etcd does not say who its peers are: {}", error.what());
+      continue;
+    }
+    const std::vector<Presence> found =
+        ask_each(others, [&](const Member& peer) { return presence_of(peer, settings.secret); });
+    const auto worst = std::ranges::max_element(found);
+    if (worst == found.end() || *worst == Presence::kNoObstacle) {
+      return;
+    }
+    const std::string& peer = others[worst - found.begin()].name;
+    if (*worst == Presence::kTooOld) {
+      throw conversion_refused(fmt::format("{} runs a release that it cannot talk to", peer));
+    }
+    doubt = fmt::format("{} is running and does not say on which release", peer);
+  }
+  throw conversion_refused(doubt);
+}
+
+}  // namespace baton::cluster
