@@ -160,6 +160,10 @@ void add_init(CLI::App& app) {
       ->required();
   command.add_option("--page-server", options->page_servers, "One of those that stores pages")
       ->allow_extra_args(false);
+  command.add_option("--zone", options->zones, "NAME=ZONE: where one of those is")
+      ->allow_extra_args(false);
+  command.add_option("--never-votes", options->never_voting, "One of those that stays a replica")
+      ->allow_extra_args(false);
   command.add_option("--name", options->name, "The cluster's name");
   command.add_option("--port", options->port, "For SQL; peers and HTTP take the next two")
       ->check(CLI::Range(1, 65533));

@@ -27,7 +27,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tip, epoch, end)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Record, revision, epoch, primary, incarnation,
                                                 voters, vouched, generation, spent, id_lead)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Member, name, incarnation, host, port, peer_port,
-                                                page_server, serial, folder, machine)
+                                                page_server, serial, folder, machine, zone,
+                                                never_votes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Beacon, from, incarnation, sequence, record, note, stance,
                                    fenced, trusted, intact, promised, tip, replayed, damaged, full,
                                    lapsed, lease_asked, lease_granted, serial, holders, oldest_log,

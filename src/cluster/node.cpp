@@ -68,7 +68,9 @@ Node::Node(const NodeOptions& options, Door& door, std::function<void(const std:
               .peer_port = listener.port(),
               .page_server = options.page_server,
               .folder = memory_.at_start().folder,
-              .machine = machine_behind(options.peer_address.host)},
+              .machine = machine_behind(options.peer_address.host),
+              .zone = options.zone,
+              .never_votes = options.never_votes},
              options.cluster.secret),
       receipts_(options.store.storage.dir, options.cluster.secret, peers_.self().incarnation),
       protocol_(options.name, peers_.self().incarnation, ReadLease::now(),
@@ -105,6 +107,7 @@ Node::~Node() {
 NodeStatus Node::status() {
   const Member& self = peers_.self();
   NodeStatus status{.name = self.name, .host = self.host, .port = self.port, .pid = ::getpid()};
+  status.zone = self.zone;
   {
     const std::scoped_lock lock(mutex_);
     const Stance stance = protocol_.stance();

@@ -34,6 +34,8 @@ struct NodeOptions {
   std::uint16_t sql_port = 0;
   txn::StoreOptions store;
   bool page_server = false;
+  std::string zone;
+  bool never_votes = false;
   std::string password_verifier;  // The first superuser's, as this node's settings have it.
 };
 

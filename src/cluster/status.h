@@ -58,6 +58,7 @@ struct NodeStatus {
   }
   std::uint64_t archive_backlog_bytes = 0;  // Saved log that is yet to be archived.
   bool archive_broken = false;
+  std::string zone;
 };
 
 // The first fills in the positions and counters. The second reads pages.
@@ -72,6 +73,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, name, role, host, port, pid, trus
                                    appended, durable, saved, published, holders, retained_bytes,
                                    cleanup_bytes, transactions, connections, requests, counters,
                                    damaged_pages, shards, shards_to_copy, archive_backlog_bytes,
-                                   archive_broken)
+                                   archive_broken, zone)
 
 }  // namespace baton::cluster

@@ -50,7 +50,7 @@ class Planner {
 
   void run() {
     for (unsigned shard = 0; shard < kShards; ++shard) {
-      spread_over_hosts(shard);
+      spread_out(shard);
       fill(shard);
     }
     while (move_one()) {
@@ -91,12 +91,22 @@ class Planner {
         members_, [&](const Member& each) { return has_shard(each.server.wanted, shard); });
   }
 
-  // Whether a server other than these two is meant to have the shard on `server`'s host.
-  bool shares_host(unsigned shard, const Server& server, const Server* leaving = nullptr) const {
-    return std::ranges::any_of(members_, [&](const Member& other) {
-      return &other.server != &server && &other.server != leaving &&
-             other.server.host == server.host && has_shard(other.server.wanted, shard);
-    });
+  // How near to `server` the nearest is, other than these two, that is meant to have the shard.
+  enum class Nearness : std::uint8_t { kApart, kSameZone, kSameHost };
+  Nearness nearness(unsigned shard, const Server& server, const Server* leaving = nullptr) const {
+    Nearness nearest = Nearness::kApart;
+    for (const Member& each : members_) {
+      const Server& other = each.server;
+      if (&other == &server || &other == leaving || !has_shard(other.wanted, shard)) {
+        continue;
+      }
+      const bool same_zone = other.zone == server.zone;
+      if (same_zone && other.host == server.host) {
+        return Nearness::kSameHost;
+      }
+      nearest = same_zone && !server.zone.empty() ? Nearness::kSameZone : nearest;
+    }
+    return nearest;
   }
 
   // How many shards `server` already has in common with the shard's other servers. If two mirrored
@@ -113,7 +123,7 @@ class Planner {
 
   Member* best_to_add(unsigned shard) {
     const auto cost = [&](const Server& server) {
-      return std::tuple(shares_host(shard, server), !has_shard(server.held, shard),
+      return std::tuple(nearness(shard, server), !has_shard(server.held, shard),
                         count(server.wanted) + overlap(shard, server));
     };
     Member* best = nullptr;
@@ -126,10 +136,12 @@ class Planner {
     return best;
   }
 
-  void spread_over_hosts(unsigned shard) {
+  void spread_out(unsigned shard) {
     for (const Member& each : members_) {
-      if (has_shard(each.server.wanted, shard) && shares_host(shard, each.server)) {
-        if (Member* other = best_to_add(shard); other && !shares_host(shard, other->server)) {
+      if (has_shard(each.server.wanted, shard) &&
+          nearness(shard, each.server) != Nearness::kApart) {
+        if (Member* other = best_to_add(shard);
+            other && nearness(shard, other->server) < nearness(shard, each.server)) {
           move(shard, each.server, other->server);
         }
       }
@@ -152,7 +164,7 @@ class Planner {
     to.wanted = to.wanted | only(shard);
   }
 
-  // A shard that `to` can take from `from` without sharing a host more: one that it has, if any.
+  // A shard that `to` can take from `from` without bringing copies nearer: one that it has, if any.
   std::optional<unsigned> movable(const Server& from, const Server& to, ShardSet among) const {
     const auto cost = [&](unsigned shard) {
       return std::tuple(!has_shard(to.held, shard), overlap(shard, to, &from),
@@ -161,7 +173,7 @@ class Planner {
     std::optional<unsigned> best;
     for (unsigned shard = 0; shard < kShards; ++shard) {
       if (has_shard((from.wanted & among) - to.wanted, shard) &&
-          (!shares_host(shard, to, &from) || shares_host(shard, from)) &&
+          nearness(shard, to, &from) <= nearness(shard, from) &&
           (!best || cost(shard) < cost(*best))) {
         best = shard;
       }
@@ -240,6 +252,7 @@ Placement enrol(Placement placement, const Server& self) {
   known->process = self.process;
   known->host = self.host;
   known->peer_port = self.peer_port;
+  known->zone = self.zone;
   known->spare = ShardSet::kNone;
   return placement;
 }

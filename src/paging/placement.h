@@ -27,6 +27,7 @@ struct Server {
   pages::ShardSet held{};    // It had these when it was last seen. Log is kept for it.
   pages::ShardSet spare{};   // It should let these go.
   Lsn durable{};             // When the placement last changed.
+  std::string zone{};
 
   bool operator==(const Server&) const = default;
 };
@@ -49,7 +50,8 @@ struct LogSpan {
 Placement enrol(Placement placement, const Server& self);
 
 // The next placement, which is `placement` itself if nothing need change. It gives each shard
-// `copies` servers, on different hosts if there are enough, in even shares, and moves few.
+// `copies` servers, in different zones and on different hosts if there are enough, in even shares,
+// and moves few.
 Placement plan(const Placement& placement, const Sightings& seen, unsigned copies, LogSpan log);
 
 // Where the log must be kept from. All of it is needed until every shard has a holder.

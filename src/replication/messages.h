@@ -34,7 +34,10 @@ inline constexpr std::size_t kMaxBatchBytes = 512 << 10;
 struct Peer {
   std::string name;
   runtime::Address address;
-  bool whole = true;  // It stores every page, so it can be copied and can become a voter.
+  bool whole = true;  // It stores every page, so it can be copied.
+  // Only the primary knows these two.
+  bool may_vote = whole;
+  std::string zone{};
 };
 
 struct Request {

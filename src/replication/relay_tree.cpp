@@ -62,7 +62,8 @@ bool RelayTree::hear(const Standing& standing, Deadline now) {
     return true;
   }
   node.healthy_until = now + kStaleLimit;
-  if (is_root(node, now) && count_roots(node.peer.whole, now).healthy > kRoots) {
+  if (const Roots roots = is_root(node, now) ? count_roots(node.peer, now) : Roots{};
+      roots.healthy > roots.wanted) {
     node.present_until = {};
     return false;
   }
@@ -128,8 +129,8 @@ std::optional<RelayTree::Choice> RelayTree::choose(const Node& node, std::option
     return choose_source(node, primary_has_room, now);
   }
   const bool primary_keeps_it = *from >= primary.oldest;
-  const Roots roots = count_roots(node.peer.whole, now);
-  if (primary_keeps_it && roots.healthy < kRoots && roots.all < 2 * kRoots) {
+  const Roots roots = count_roots(node.peer, now);
+  if (primary_keeps_it && roots.healthy < roots.wanted && roots.all < 2 * roots.wanted) {
     return Choice{};
   }
   const bool stranded = node.failed_parents.size() >= kMostFailures;
@@ -156,8 +157,8 @@ std::optional<RelayTree::Choice> RelayTree::choose_source(const Node& node, bool
   const auto guests = [](const Node& each) { return each.standing->guests + each.guests_sent; };
   const auto cost = [&](const Node& each) {
     return std::tuple(std::ranges::count(node.failed_parents, &each), is_voter(each),
-                      path_to(each, now)->lags, guests(each) >= kGuests, each.host != node.host,
-                      guests(each));
+                      path_to(each, now)->lags, guests(each) >= kGuests,
+                      each.peer.zone != node.peer.zone, each.host != node.host, guests(each));
   };
   Node* best = nullptr;
   bool any_present = false;
@@ -185,10 +186,13 @@ bool RelayTree::is_root(const Node& node, Deadline now) const {
   return node.parent == nullptr && now < node.present_until && !node.guest && !is_voter(node);
 }
 
-RelayTree::Roots RelayTree::count_roots(bool whole, Deadline now) const {
+RelayTree::Roots RelayTree::count_roots(const Peer& like, Deadline now) const {
   Roots roots;
   for (const auto& [name, each] : nodes_) {
-    if (each.peer.whole == whole && is_root(each, now)) {
+    if (each.peer.zone != like.zone) {
+      roots.wanted = 1;
+    } else if (each.peer.whole == like.whole && each.peer.may_vote == like.may_vote &&
+               is_root(each, now)) {
       ++roots.all;
       roots.healthy += now < each.healthy_until ? 1 : 0;
     }
@@ -209,9 +213,9 @@ std::optional<RelayTree::Path> RelayTree::path_to(const Node& node, Deadline now
   return path;
 }
 
-// One that keeps up, if any does. Then one on the same machine, which costs no network, and losing
-// that machine orphans few others. Failing that, the shallowest on a machine that does not yet feed
-// many others.
+// One that keeps up, if any does. Then one in the same zone, and on the same machine, which costs
+// no network, and losing that machine orphans few others. Failing that, the shallowest on a machine
+// that does not yet feed many others.
 RelayTree::Node* RelayTree::best_parent(const Node& node, Lsn from, Deadline now) {
   std::vector<std::size_t> streams_out(hosts_.size());
   for (auto& [name, each] : nodes_) {
@@ -224,7 +228,7 @@ RelayTree::Node* RelayTree::best_parent(const Node& node, Lsn from, Deadline now
     }
   }
   Node* best = nullptr;
-  std::tuple<std::ptrdiff_t, bool, bool, bool, std::size_t, std::size_t> least;
+  std::tuple<std::ptrdiff_t, bool, bool, bool, bool, std::size_t, std::size_t> least;
   for (auto& [name, each] : nodes_) {
     const std::optional<Path> path = path_to(each, now);
     const std::size_t most = node.peer.whole && each.peer.whole ? kFanOut : kPageServerFanOut;
@@ -232,7 +236,8 @@ RelayTree::Node* RelayTree::best_parent(const Node& node, Lsn from, Deadline now
       continue;
     }
     const bool remote = each.host != node.host;
-    const std::tuple cost(std::ranges::count(node.failed_parents, &each), path->lags, remote,
+    const std::tuple cost(std::ranges::count(node.failed_parents, &each), path->lags,
+                          each.peer.zone != node.peer.zone, remote,
                           remote && streams_out[each.host] >= most, path->depth, each.children);
     if (best == nullptr || cost < least) {
       best = &each;
@@ -252,10 +257,11 @@ bool RelayTree::neighbour_is_arriving(const Node& node, Deadline now) const {
   });
 }
 
-// Below a page server, a replica would never ask again when a root's place fell free, and so could
-// never take a voter's.
+// Below one that cannot vote, a replica would never ask again when a root's place fell free, and so
+// could never take a voter's.
 bool RelayTree::may_feed(const Node& parent, const Node& child) const {
-  return !is_voter(parent) && (parent.peer.whole || !child.peer.whole);
+  return !is_voter(parent) && (parent.peer.whole || !child.peer.whole) &&
+         (parent.peer.may_vote || !child.peer.may_vote);
 }
 
 bool RelayTree::anyone_keeps(const Node& node, Lsn from, Deadline now) const {

@@ -21,7 +21,7 @@ namespace baton::replication {
 
 // The primary feeds its voters and this many roots, which are also the candidates for a dead
 // voter's place. So replicas that cannot vote get root places of their own. While roots lag, there
-// may be up to twice as many.
+// may be up to twice as many. With several zones each has one root, so the log enters it once.
 inline constexpr std::size_t kRoots = 2;
 inline constexpr std::size_t kFanOut = 8;
 // The primary keeps pace with its page servers, so the busiest machine on the way to one sets the
@@ -102,6 +102,7 @@ class RelayTree {
   struct Roots {
     std::size_t all = 0;
     std::size_t healthy = 0;
+    std::size_t wanted = kRoots;
   };
   struct Choice {
     Node* parent = nullptr;
@@ -115,7 +116,8 @@ class RelayTree {
                                Deadline now);
   std::optional<Choice> choose_source(const Node& node, bool primary_has_room, Deadline now);
   bool is_root(const Node& node, Deadline now) const;
-  Roots count_roots(bool whole, Deadline now) const;
+  // Those of that replica's kind and zone.
+  Roots count_roots(const Peer& like, Deadline now) const;
   static std::optional<Path> path_to(const Node& node, Deadline now);
   Node* best_parent(const Node& node, Lsn from, Deadline now);
   bool neighbour_is_arriving(const Node& node, Deadline now) const;

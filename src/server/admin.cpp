@@ -23,6 +23,17 @@ Member member_of(const Config& config) {
           .peer_port = cluster::Folder::read_peer_port(config.data_dir).value_or(config.peer_port)};
 }
 
+// A distant replica may be all that is left, and its own settings say where it is.
+std::vector<Member> members_or_own(const Config& config, const std::string& wanted) try {
+  return config.cluster ? members_of(read_registry(config, Need::kMembers))
+                        : std::vector{member_of(config)};
+} catch (const cluster::RegistryError&) {
+  if (wanted != config.name) {
+    throw;
+  }
+  return {member_of(config)};
+}
+
 }  // namespace
 
 NodeStatus query_node(const Config& config) {
@@ -34,11 +45,11 @@ NodeStatus query_node(const Config& config) {
   return status_of(config, node);
 }
 
-std::vector<NodeStatus> query_cluster(const Config& config) {
+std::vector<NodeStatus> query_cluster(const Config& config, const std::string& wanted) {
   if (!config.cluster) {
     return {query_node(config)};
   }
-  return cluster::ask_each(members_of(read_registry(config, Need::kMembers)),
+  return cluster::ask_each(members_or_own(config, wanted),
                            [&](const Member& member) { return status_of(config, member); });
 }
 
@@ -64,7 +75,12 @@ void found_cluster(const Config& config) { registry_of(config).create(); }
 
 replication::BackupFacts fetch_backup(const Config& config, const std::string& node,
                                       absl::FunctionRef<void(std::string_view)> take_chunk) {
-  const Member source = config.cluster ? read_registry(config).members.at(node) : member_of(config);
+  const std::vector<Member> members = members_or_own(config, node);
+  const auto found = std::ranges::find(members, node, &Member::name);
+  if (found == members.end()) {
+    throw refusal("the cluster has no node called {}", node);
+  }
+  const Member& source = *found;
   const Deadline deadline = after(replication::kPatience);
   replication::Channel channel(runtime::Socket::connect({source.host, source.peer_port}, deadline));
   cluster::place_call(channel, peer_secret(config), {.purpose = Purpose::kBackup}, deadline);

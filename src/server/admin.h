@@ -16,7 +16,9 @@ namespace baton::server {
 cluster::NodeStatus query_node(const Config& config);
 
 // Asks every node that etcd knows of, and sorts them by name.
-std::vector<cluster::NodeStatus> query_cluster(const Config& config);
+// If only the node of these settings is `wanted`, that one will do while etcd is away.
+std::vector<cluster::NodeStatus> query_cluster(const Config& config,
+                                               const std::string& wanted = "");
 
 // Makes a synchronous replica the primary, and returns its name once it takes writes. An empty
 // `target` picks either one.

@@ -302,6 +302,8 @@ Config from_toml(toml::table table, const fs::path& folder) {
   top.text("database", config.database);
   top.text("password_verifier", config.password_verifier);
   top.flag("page_server", config.page_server);
+  top.text("zone", config.zone);
+  top.flag("never_votes", config.never_votes);
   config.trusts_network = top.is_false("tls");
   config.tls = read_tls_files(top, "tls", folder);
   if (auto inner = top.table("cluster")) {
@@ -378,6 +380,10 @@ void validate(const Config& config) {
           "false unless cluster.page_copies is set");
   require(!config.page_server || std::ranges::count(config.cluster->first_voters, config.name) == 0,
           "page_server", "false on a node in cluster.first_voters");
+  if (!config.zone.empty()) {
+    require_name(config.zone, "zone");
+  }
+  require(!config.never_votes || config.cluster, "never_votes", "false on a standalone node");
   validate_encryption(config);
 }
 
@@ -471,6 +477,12 @@ void write_config(const Config& config, const fs::path& file) {
   write_archive(config, file, table);
   if (config.page_server) {
     table.insert("page_server", true);
+  }
+  if (!config.zone.empty()) {
+    table.insert("zone", config.zone);
+  }
+  if (config.never_votes) {
+    table.insert("never_votes", true);
   }
   std::ostringstream text;
   text << table << '\n';

@@ -60,6 +60,8 @@ struct Config {
   // can then read and change everything. Only for a private one (journal/off-by-default.md).
   bool trusts_network = false;
   bool page_server = false;  // A role, in a cluster that has cluster::Settings::page_copies.
+  std::string zone;  // What can fail together, such as a rack or a data centre. Empty if unknown.
+  bool never_votes = false;
   std::optional<cluster::Settings> cluster;  // Without it the node is standalone.
 };
 

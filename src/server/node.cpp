@@ -10,6 +10,7 @@
 #include <numeric>
 
 #include "cluster/node.h"
+#include "cluster/peers/older_peers.h"
 #include "cluster/private_file.h"
 #include "io/waiting_disk.h"
 #include "pgwire/server.h"
@@ -283,12 +284,15 @@ void run_node(const Config& config) {
   spdlog::info("listening on {}:{} {} TLS, with data in {}", config.host, config.port,
                tls ? "with" : "without", config.data_dir.string());
   if (config.cluster) {
+    cluster::require_no_older_peer(*config.cluster, config.name, config.data_dir);
     cluster::Node node({.cluster = *config.cluster,
                         .name = config.name,
                         .peer_address = {config.host, config.peer_port},
                         .sql_port = config.port,
                         .store = store_options(config, disk),
                         .page_server = config.page_server,
+                        .zone = config.zone,
+                        .never_votes = config.never_votes,
                         .password_verifier = config.password_verifier},
                        door, [&](const std::string& why) { ending.fail(why); });
     door.belong_to(node);

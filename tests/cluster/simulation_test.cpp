@@ -19,7 +19,7 @@ using Counts = std::map<std::string, std::uint64_t>;
 // Does harm at random, but never has two disks gone back at once, which nothing could survive.
 class Storm {
  public:
-  enum class Machines : std::uint8_t { kStay, kAreReplaced, kSkipIds };
+  enum class Machines : std::uint8_t { kStay, kAreReplaced, kSkipIds, kHaveZones };
 
   Storm(World& world, Counts& counts, Machines machines)
       : world_(world), counts_(counts), machines_(machines) {}
@@ -257,6 +257,11 @@ std::string run_seed(std::uint64_t seed, Counts& counts, Storm::Machines machine
   World world(seed, 3 + seed % 3);
   world.bug = bug;
   world.skipping_ids = machines == Storm::Machines::kSkipIds;
+  for (const Machine& machine : world.machines) {
+    if (machines == Storm::Machines::kHaveZones) {
+      world.zones[machine.name] = fmt::format("zone{}", world.random() % 3);
+    }
+  }
   Storm storm(world, counts, machines);
   world.run_for(world.up_to(2s));
   storm.rage_for(60s);
@@ -330,6 +335,10 @@ TEST(Simulation, NorDoesAReplacedMachineThatGoesOnRunning) {
 
 TEST(Simulation, NorDoesRaisingTheLeadOfIdsWhichNoLaterRecordLowers) {
   run_seeds(seed_count() / 8, Storm::Machines::kSkipIds);
+}
+
+TEST(Simulation, NorDoesSpreadingTheVotersOverZones) {
+  run_seeds(seed_count() / 4, Storm::Machines::kHaveZones);
 }
 
 TEST(Simulation, CatchesAVoterThatIsTrustedAtTheSavedPosition) {

@@ -68,6 +68,23 @@ class Placing : public testing::Test {
   Sightings seen_;
 };
 
+TEST_F(Placing, CopiesMoveToDifferentZonesOnceThoseAreKnown) {
+  const auto names = {"a1", "a2", "a3", "b1", "c1"};
+  for (const char* name : names) {
+    add(name, name, ShardSet::kAll);
+  }
+  settle();
+  for (const char* name : names) {
+    placement_ = enrol(placement_, {.name = name, .host = name, .zone = std::string(name, 1)});
+  }
+  settle();
+  for (unsigned shard = 0; shard < kShards; ++shard) {
+    const std::multiset<std::string> hosts = hosts_of(shard);
+    ASSERT_EQ(hosts.size(), 2);
+    EXPECT_NE(hosts.begin()->front(), hosts.rbegin()->front()) << shard;
+  }
+}
+
 TEST_F(Placing, CopiesAreOnDifferentHostsInEvenShares) {
   for (const char* name : {"a1", "a2", "b1", "b2", "c1", "c2"}) {
     add(name, std::string(name, 1), ShardSet::kAll);

@@ -261,5 +261,23 @@ TEST_F(Placing, AReplicaThatCanReachOnlyThePrimaryGetsLogThere) {
   EXPECT_EQ(stranded.place->relay.name, "");
 }
 
+TEST_F(Placing, TheLogEntersEachZoneOnceAndADistantSiteFeedsNoCandidate) {
+  for (int i = 0; i < 60; ++i) {
+    Replica& replica = add(fmt::format("r{}", i), fmt::format("host{}", i));
+    replica.peer.zone = fmt::format("zone{}", i % 4);
+    replica.peer.may_vote = i % 4 != 0;
+    ASSERT_TRUE(ask(replica));
+    report(replica);
+  }
+  std::multiset<std::string> entered;
+  for (const auto& [name, replica] : replicas) {
+    const Peer& relay = replica.place->relay;
+    if (relay.name.empty() || relay.zone != replica.peer.zone) {
+      entered.insert(replica.peer.zone);
+    }
+  }
+  EXPECT_EQ(entered, (std::multiset<std::string>{"zone0", "zone1", "zone2", "zone3"}));
+}
+
 }  // namespace
 }  // namespace baton::replication

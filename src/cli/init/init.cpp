@@ -29,7 +29,24 @@ struct Machine {
   std::string name;
   std::string host;
   bool page_server = false;
+  bool never_votes = false;
+  std::string zone{};
 };
+
+// The first machines get the votes and etcd, so each zone's first goes before any zone's second.
+void put_voters_first(std::vector<Machine>& machines) {
+  std::set<std::string> zones;
+  std::set<std::string> first;
+  for (const Machine& each : machines) {
+    if (!each.never_votes &&
+        (each.zone.empty() || (!each.page_server && zones.insert(each.zone).second))) {
+      first.insert(each.name);
+    }
+  }
+  std::ranges::stable_sort(machines, {}, [&](const Machine& each) {
+    return std::pair(each.never_votes, !first.contains(each.name));
+  });
+}
 
 std::vector<Machine> parse_machines(const InitOptions& options) {
   const auto fits_host = [](char c) {
@@ -51,13 +68,27 @@ std::vector<Machine> parse_machines(const InitOptions& options) {
     }
     machines.push_back(machine);
   }
-  for (const std::string& name : options.page_servers) {
+  const auto named = [&](const std::string& name, std::string_view what) -> Machine& {
     const auto machine = std::ranges::find(machines, name, &Machine::name);
     if (machine == machines.end()) {
-      throw std::runtime_error(fmt::format("the page server \"{}\" is not among the nodes", name));
+      throw std::runtime_error(fmt::format("the {} \"{}\" is not among the nodes", what, name));
     }
-    machine->page_server = true;
+    return *machine;
+  };
+  for (const std::string& name : options.page_servers) {
+    named(name, "page server").page_server = true;
   }
+  for (const std::string& name : options.never_voting) {
+    named(name, "replica").never_votes = true;
+  }
+  for (const std::string& word : options.zones) {
+    const std::size_t equals = word.find('=');
+    if (equals == std::string::npos || equals + 1 == word.size()) {
+      throw std::runtime_error(fmt::format("\"{}\" is not NAME=ZONE, such as db1=east", word));
+    }
+    named(word.substr(0, equals), "name").zone = word.substr(equals + 1);
+  }
+  put_voters_first(machines);
   return machines;
 }
 
@@ -84,6 +115,10 @@ server::Config new_deployment(const InitOptions& options, const std::vector<Mach
       config.cluster->etcd.push_back(url(member.host, options.etcd_port));
     }
     for (const Machine& voter : std::span(machines).first(std::min(kVoters, machines.size()))) {
+      if (voter.never_votes) {
+        throw std::runtime_error(
+            fmt::format("too few of the nodes may vote, without {}", voter.name));
+      }
       config.cluster->first_voters.push_back(voter.name);
     }
     config.cluster->page_copies =
@@ -111,6 +146,8 @@ server::Config config_of(const Machine& machine, server::Config like, const fs::
   like.name = machine.name;
   like.host = machine.host;
   like.page_server = machine.page_server;
+  like.never_votes = machine.never_votes;
+  like.zone = machine.zone;
   like.tls = kIssuedFiles;
   if (like.cluster) {
     like.cluster->etcd_tls = kIssuedFiles;

@@ -18,6 +18,8 @@ struct InitOptions {
   std::filesystem::path folder;
   std::vector<std::string> nodes;         // Each is NAME=HOST.
   std::vector<std::string> page_servers;  // The names of some of those.
+  std::vector<std::string> zones;         // Each is NAME=ZONE.
+  std::vector<std::string> never_voting;
   // The rest count only the first time.
   std::string name = "baton";
   std::uint16_t port = 5432;       // Peers use the next one, and monitoring the one after.

@@ -133,6 +133,12 @@ void Membership::require_same_cluster(const RegistryContents& contents) {
 }
 
 void Membership::require_fit_for_role(const Record& record) const {
+  if (peers_.self().never_votes && contains(record.voters, peers_.self().name)) {
+    throw SqlError(sqlstate::kConfigFileError,
+                   "{} is a voter, but has never_votes; leave it stopped until a replica has taken "
+                   "its place",
+                   peers_.self().name);
+  }
   if (peers_.self().page_server && contains(record.voters, peers_.self().name)) {
     throw SqlError(sqlstate::kConfigFileError,
                    "{} is a voter, which a page server cannot be; give it another name, or wait "

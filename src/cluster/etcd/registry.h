@@ -34,6 +34,10 @@ struct Member {
   Serial serial = 0;
   std::string folder;   // Tells its data folder from any other but a copy.
   std::string machine;  // See machine_behind().
+  std::string zone;
+  bool never_votes = false;
+
+  bool may_vote() const { return !page_server && !never_votes; }
 };
 
 struct RegistryContents {

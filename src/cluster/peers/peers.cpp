@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <ranges>
+
 #include "runtime/resolver.h"
 
 namespace baton::cluster {
@@ -109,10 +111,20 @@ std::vector<Member> Peers::find_others(const Names& names) {
   return found;
 }
 
-bool Peers::is_page_server(const std::string& name) {
+void Peers::place(const Names& voters, Facts& facts) {
   const std::scoped_lock lock(mutex_);
-  const auto found = members_.find(name);
-  return found != members_.end() && found->second.page_server;
+  const auto note_zone = [&](const std::string& name) {
+    if (const auto found = members_.find(name);
+        found != members_.end() && !found->second.zone.empty()) {
+      facts.zones[name] = found->second.zone;
+    }
+  };
+  std::erase_if(facts.followers, [&](const auto& follower) {
+    const auto found = members_.find(follower.first);
+    return found != members_.end() && !found->second.may_vote();
+  });
+  std::ranges::for_each(voters, note_zone);
+  std::ranges::for_each(facts.followers | std::views::keys, note_zone);
 }
 
 Member Peers::find(const std::string& name) {

@@ -34,7 +34,8 @@ class Peers {
              const std::function<void()>& converse);
   bool holds_name(const Member& process);
   Names other_members();
-  bool is_page_server(const std::string& name);
+  // Drops the followers that can never be voters, and adds the zones of the rest and of `voters`.
+  void place(const Names& voters, Facts& facts);
   // Leaves out this node, and those that have never started.
   std::vector<Member> find_others(const Names& names);
   std::map<std::string, Member> members();

@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "cluster/protocol/rules.h"
+#include "cluster/protocol/zones.h"
 
 namespace baton::cluster {
 namespace {
@@ -155,6 +156,13 @@ std::string Protocol::weakness() const {
     }
     if (!heard.beacon.unheard.empty()) {
       return fmt::format("{} does not hear from {}", voter, heard.beacon.unheard.front());
+    }
+  }
+  for (const std::string& voter : record_.voters) {
+    if (crowding(zones_, record_, voter, voter) != 0) {
+      return fmt::format(
+          "zone {} has more than one voter, so its loss would stop the cluster{}", zones_.at(voter),
+          crowding(zones_, record_, name_, name_) != 0 ? " and could lose commits" : "");
     }
   }
   const auto lacks_etcd = [](const auto& voter) { return voter.second.beacon.lacks_etcd; };
@@ -317,6 +325,7 @@ Orders Protocol::step(const Facts& facts, Deadline now) {
     hurry_until_ = now + kBeaconInterval;
   }
   needs_damaged_log_ = facts.needs_damaged_log;
+  zones_ = facts.zones;
   Orders orders;
   std::optional<Record> proposal;
   obstacle_.clear();

@@ -125,6 +125,7 @@ class Protocol {
 
   std::optional<Tenure> tenure_;
   bool needs_damaged_log_ = false;  // As of the last step.
+  Zones zones_;                     // The same.
   Epoch led_{};                     // The last epoch that this process won.
 
   Beacon last_beacon_;

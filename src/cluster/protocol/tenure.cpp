@@ -1,7 +1,10 @@
 #include "cluster/protocol/tenure.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
+
+#include "cluster/protocol/zones.h"
 
 namespace baton::cluster {
 namespace {
@@ -87,6 +90,11 @@ void Tenure::step(const Facts& facts, bool etcd_answers, Duration awake) {
   if (facts.duty.lead) {
     watch_voters(facts, etcd_answers, awake);
   }
+  if (facts.open && etcd_answers && !change_) {
+    spread_voters(facts, awake);
+  } else {
+    crowded_since_.reset();
+  }
   if (change_) {
     advance_change(facts, awake);
   } else if (facts.id_lead > record_.id_lead) {
@@ -113,20 +121,50 @@ void Tenure::watch_voters(const Facts& facts, bool may_replace, Duration awake) 
   }
 }
 
-// Picks the follower that is furthest on. Once a first choice has failed that may be `leaving`
-// itself, which then comes back by the same steps as any other.
-void Tenure::begin_replacement(const std::string& leaving, const Facts& facts, Duration awake) {
-  const std::pair<const std::string, Lsn>* best = nullptr;
-  for (const auto& follower : facts.followers) {
-    const auto& [name, durable] = follower;
+// Commits rest on one voter meanwhile, so both must be keeping up.
+void Tenure::spread_voters(const Facts& facts, Duration awake) {
+  const Names voters = counted();
+  const auto keeps_up = [&](const std::string& voter) {
+    return facts.followers.contains(voter) && progress_.contains(voter) &&
+           awake - progress_.at(voter).since < kSilenceLimit;
+  };
+  const auto could_be_bettered = [&](const std::string& voter) {
+    const std::string* best = best_successor(voter, facts);
+    return best != nullptr && crowding(facts.zones, record_, voter, *best) <
+                                  crowding(facts.zones, record_, voter, voter);
+  };
+  const auto crowded = std::ranges::find_if(voters, could_be_bettered);
+  if (crowded == voters.end() || voters.size() < 2 || !std::ranges::all_of(voters, keeps_up)) {
+    crowded_since_.reset();
+  } else if (!crowded_since_) {
+    crowded_since_ = awake;
+  } else if (awake - *crowded_since_ > kSpreadAfter) {
+    begin_replacement(*crowded, facts, awake);
+  }
+}
+
+// The follower that crowds the voters least, and then the one that is furthest on. Once a first
+// choice has failed that may be `leaving` itself, which then comes back by the same steps as any
+// other, and zones no longer count.
+const std::string* Tenure::best_successor(const std::string& leaving, const Facts& facts) const {
+  const std::string* best = nullptr;
+  std::tuple<int, Lsn> best_merit;
+  for (const auto& [name, durable] : facts.followers) {
     const bool spare = !contains(record_.voters, name) || (change_ && name == leaving);
-    if (spare && durable + kCaughtUpBytes >= facts.saved && (!best || durable > best->second)) {
-      best = &follower;
+    const std::tuple merit(change_ ? 0 : -crowding(facts.zones, record_, leaving, name), durable);
+    if (spare && durable + kCaughtUpBytes >= facts.saved &&
+        (best == nullptr || merit > best_merit)) {
+      best = &name;
+      best_merit = merit;
     }
   }
-  if (best != nullptr) {
-    Change change{.leaving = leaving, .joining = best->first, .record = record_, .began = awake};
-    std::ranges::replace(change.record.voters, leaving, best->first);
+  return best;
+}
+
+void Tenure::begin_replacement(const std::string& leaving, const Facts& facts, Duration awake) {
+  if (const std::string* best = best_successor(leaving, facts)) {
+    Change change{.leaving = leaving, .joining = *best, .record = record_, .began = awake};
+    std::ranges::replace(change.record.voters, leaving, *best);
     change.sent = change_ && change_->sent;
     change_ = std::move(change);
   }

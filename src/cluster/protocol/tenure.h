@@ -24,6 +24,8 @@ inline constexpr Duration kSharedStallLimit = std::chrono::seconds(20);
 inline constexpr Duration kLagLimit = std::chrono::seconds(5);
 // A voter is replaced when it has been away, or behind, for this long.
 inline constexpr Duration kReplaceAfter = std::chrono::seconds(10);
+// One that shares a zone with another is replaced once a better choice has been there this long.
+inline constexpr Duration kSpreadAfter = std::chrono::seconds(5);
 inline constexpr Duration kSwitchoverLimit = std::chrono::seconds(3);
 
 // Times named `awake` are on Protocol's clock that stands still while the process does.
@@ -74,6 +76,8 @@ class Tenure {
   };
 
   void watch_voters(const Facts& facts, bool may_replace, Duration awake);
+  void spread_voters(const Facts& facts, Duration awake);
+  const std::string* best_successor(const std::string& leaving, const Facts& facts) const;
   void begin_replacement(const std::string& leaving, const Facts& facts, Duration awake);
   void advance_change(const Facts& facts, Duration awake);
 
@@ -87,6 +91,7 @@ class Tenure {
   Lsn stalled_at_{};
   bool at_fault_ = true;  // For the stall, if there is one.
   std::map<std::string, Progress> progress_;
+  std::optional<Duration> crowded_since_;
   ReplayWatch replay_;
   std::optional<Change> change_;
   std::optional<Record> proposal_;

@@ -33,6 +33,8 @@ inline bool contains(const Names& names, const std::string& name) {
   return std::ranges::find(names, name) != names.end();
 }
 
+using Zones = std::map<std::string, std::string>;  // By node, of those that have one.
+
 // One run of a node's process. Random, and never zero.
 enum class Incarnation : std::uint64_t {};
 
@@ -161,6 +163,7 @@ struct Facts {
   std::map<std::string, Lsn> followers;  // On a primary: who is connected, and how far durable.
   Names lapsed;                          // On a primary: replicas whose leases have run out.
   std::uint64_t id_lead = 0;             // On a primary: what it wants the record to have.
+  Zones zones;                           // On a primary: of the voters and those followers.
   pages::RoomReport room;
 };
 

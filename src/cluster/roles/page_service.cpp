@@ -8,8 +8,8 @@
 
 namespace baton::paging {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Server, name, process, host, peer_port, wanted, held, spare,
-                                   durable)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Server, name, process, host, peer_port, wanted,
+                                                held, spare, durable, zone)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Placement, version, servers)
 
 }  // namespace baton::paging
@@ -273,7 +273,11 @@ paging::Placement PageService::revise(const paging::Placement& placement) {
     const paging::Server* listed = placement.find(self.name);
     return listed != nullptr && listed->process == raw(self.incarnation)
                ? placement
-               : enrol(placement, {self.name, raw(self.incarnation), self.host, self.peer_port});
+               : enrol(placement, {.name = self.name,
+                                   .process = raw(self.incarnation),
+                                   .host = self.host,
+                                   .peer_port = self.peer_port,
+                                   .zone = self.zone});
   }
   std::unique_lock lock(mutex_);
   // The lines must be to this placement's processes, or what they say is about others.

@@ -155,8 +155,7 @@ void StoreKeeper::add_facts(Facts& facts) {
   }
   if (feed_) {
     facts.followers = feed_->followers();
-    std::erase_if(facts.followers,  // They can never be voters.
-                  [this](const auto& follower) { return peers_.is_page_server(follower.first); });
+    peers_.place(desk_.voters, facts);
   }
 }
 
@@ -262,7 +261,11 @@ void StoreKeeper::feed(const Member& follower, Epoch epoch, replication::Channel
   const auto relay = desk_.duty.epoch == epoch ? relay_ : nullptr;
   lock.unlock();
   if (feed) {
-    feed->serve({follower.name, {follower.host, follower.peer_port}, !follower.page_server},
+    feed->serve({follower.name,
+                 {follower.host, follower.peer_port},
+                 !follower.page_server,
+                 follower.may_vote(),
+                 follower.zone},
                 channel);
   } else if (relay) {
     relay->serve(follower.name, channel);

@@ -38,7 +38,7 @@ std::optional<Lsn> position_to_reach(const std::vector<cluster::NodeStatus>& nod
 
 // One that has every commit from before this call.
 std::string choose_source(const Config& any_node, const std::string& named) {
-  std::vector<cluster::NodeStatus> nodes = query_cluster(any_node);
+  std::vector<cluster::NodeStatus> nodes = query_cluster(any_node, named);
   const std::optional<Lsn> wanted = position_to_reach(nodes, named);
   for (const std::string_view role : {"replica", "sync", "primary"}) {
     const auto may_do = [&](const cluster::NodeStatus& node) {
@@ -47,7 +47,7 @@ std::string choose_source(const Config& any_node, const std::string& named) {
     };
     for (const Deadline end = after(kCatchUpLimit);
          std::ranges::any_of(nodes, may_do) && Clock::now() < end;
-         nodes = query_cluster(any_node)) {
+         nodes = query_cluster(any_node, named)) {
       for (const cluster::NodeStatus& node : nodes) {
         if (may_do(node) && node.saved >= wanted.value_or(Lsn{})) {
           return node.name;

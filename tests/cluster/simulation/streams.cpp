@@ -45,7 +45,8 @@ Facts World::facts(const Machine& machine) const {
       .connected = process.catch_up_to.has_value(),
       .open = process.open(),
       .lapsed = process.lapsed,
-      .id_lead = skipping_ids && process.open() ? static_cast<std::uint64_t>(now / 2s) : 0};
+      .id_lead = skipping_ids && process.open() ? static_cast<std::uint64_t>(now / 2s) : 0,
+      .zones = zones};
   for (const auto& [name, stream] : process.streams) {
     if (stream.durable) {
       facts.followers[name] = position(*stream.durable);

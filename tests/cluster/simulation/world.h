@@ -129,6 +129,7 @@ class World {
   std::set<std::pair<std::string, std::string>> cuts;  // From and to: an address, or "etcd".
   bool cuts_reject = false;  // As a firewall may, so that a live node's port seems closed.
   RegistryState etcd;
+  Zones zones;
   bool writing = true;
   bool skipping_ids = false;  // The primary then wants a greater lead every two seconds.
   std::uint64_t beacons = 0;

@@ -1,0 +1,30 @@
+// Which voters can be lost together. Zones only guide choices: no rule of safety rests on them.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "cluster/protocol/types.h"
+
+namespace baton::cluster {
+
+// A node with no zone shares none.
+inline bool share_zone(const Zones& zones, const std::string& one, const std::string& other) {
+  return one != other && zones.contains(one) && zones.contains(other) &&
+         zones.at(one) == zones.at(other);
+}
+
+// What it costs to have `node` among the voters in place of `leaving`. Beside the primary it is
+// worst, since a commit may then be in one zone only.
+inline int crowding(const Zones& zones, const Record& record, const std::string& leaving,
+                    const std::string& node) {
+  int cost = 0;
+  for (const std::string& voter : record.voters) {
+    if (voter != leaving && share_zone(zones, node, voter)) {
+      cost += voter == record.primary ? 2 : 1;
+    }
+  }
+  return cost;
+}
+
+}  // namespace baton::cluster

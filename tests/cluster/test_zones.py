@@ -1,0 +1,67 @@
+"""Nodes that know where they are."""
+
+import tomllib
+
+from etcd_faults import Etcd, says
+from harness import LocalCluster, wait_until
+
+
+def restart_with(cluster, *lines):
+    cluster.stop()
+    for node, line in enumerate(lines):
+        file = cluster.folder / f"node{node}.toml"
+        file.write_text(f"{line}\n{file.read_text()}")
+    cluster.start()
+
+
+def test_voters_spread_over_zones_but_not_to_a_replica_that_never_votes(start_cluster):
+    cluster = start_cluster(replicas=4, memory="64MB")
+    restart_with(cluster, "zone = 'a'", "zone = 'b'", "zone = 'b'",
+                 "zone = 'far'\nnever_votes = true", "zone = 'c'")
+    assert [node["zone"] for node in cluster.status()] == ["a", "b", "b", "far", "c"]
+
+    def voters_zones():
+        return sorted(node["zone"] for node in cluster.status()
+                      if node["role"] in ("primary", "sync"))
+
+    wait_until(lambda: voters_zones() != ["a", "b", "b"], "a voter is replaced")
+    wait_until(lambda: voters_zones() == ["a", "b", "c"], "each zone has a voter")
+    wait_until(lambda: not any(node["unprotected"] for node in cluster.status()), "all is well")
+
+
+def test_a_distant_site_opens_by_itself_and_says_how_far_it_had_got(start_cluster, baton, build,
+                                                                    tmp_path):
+    cluster = start_cluster(replicas=3, memory="64MB")
+    restart_with(cluster, *["zone = 'main'"] * 3, "zone = 'far'\nnever_votes = true")
+    says(cluster, cluster.primary(), "unprotected", "zone main has more than one voter")
+    cluster.psql("CREATE TABLE paid AS SELECT 7 AS amount")
+    cluster.wait_for_replicas()
+    cluster.kill(0, 1, 2)
+    Etcd(cluster).stop()
+    vault, site = tmp_path / "vault", tmp_path / "site"
+    taken = baton("backup", "take", "--config", cluster.folder / "node3.toml", "--node", "node3",
+                  "--folder", vault)
+    assert taken.returncode == 0, taken.stderr
+    restored = baton("backup", "restore", "--folder", vault, "--data-dir", site / "node0",
+                     "--memory=64MB")
+    assert "the last commit is of 20" in restored.stdout
+    opened = LocalCluster(build / "baton", site, 0, ["--memory=64MB"])
+    opened.start()
+    try:
+        assert opened.rows("UPDATE paid SET amount = amount + 1 RETURNING amount") == [(8,)]
+    finally:
+        opened.stop()
+
+
+def test_init_gives_each_zone_a_voter_and_a_member_of_etcd(baton, tmp_path):
+    zones = {"far": "x", "a1": "a", "a2": "a", "b1": "b", "c1": "c"}
+    done = baton("init", "--dir", tmp_path, "--never-votes=far",
+                 *(f"--zone={name}={zone}" for name, zone in zones.items()),
+                 *(f"{name}=127.0.0.{number}" for number, name in enumerate(zones, 1)))
+    assert done.returncode == 0, done.stderr
+    settings = {name: tomllib.loads((tmp_path / name / "baton/baton.toml").read_text())
+                for name in zones}
+    assert {name: each["zone"] for name, each in settings.items()} == zones
+    assert settings["far"]["never_votes"] and "never_votes" not in settings["a2"]
+    assert settings["far"]["cluster"]["first_voters"] == ["a1", "b1", "c1"]
+    assert sorted(each.parent.name for each in tmp_path.glob("*/etcd")) == ["a1", "b1", "c1"]
