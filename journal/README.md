@@ -51,6 +51,7 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | Entry | Decided |
 |---|---|
 | [failover-protocol](failover-protocol.md) | The voter with the best log takes the epoch, so nobody fetches log in an election |
+| [zones](zones.md) | Zones guide the choice of voters, and no rule of safety rests on them |
 | [leases-and-firewalls](leases-and-firewalls.md) | A new primary always waits out the old one's lease, which is short |
 | [positions-after-a-loss](positions-after-a-loss.md) | After `baton recover`, the positions that clients see jump ahead |
 | [ids-after-a-lost-skip](ids-after-a-lost-skip.md) | etcd, or else the calendar, bounds the transaction IDs that a lost log gave |
@@ -85,6 +86,7 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 |---|---|
 | [epoll-or-io-uring](epoll-or-io-uring.md) | Sockets use epoll, since io_uring showed no clear gain |
 | [short-and-long-work](short-and-long-work.md) | A worker ranks requests by the work that each has done, and long work keeps a quarter |
+| [admission](admission.md) | A request waits only for what is used up, and a lock's waiter fetches its pages just before its turn |
 | [statistics](statistics.md) | Each worker counts for itself, with the clock readings that it already takes |
 | [off-by-default](off-by-default.md) | Which settings are off, why, and when to turn them on |
 

@@ -1,0 +1,46 @@
+# Overload, and coming back from a stall
+
+Two faults showed with thousands of sessions, on data three times the memory. 9,000 busy sessions took a node with `memory = "256MB"`
+to 987 MB, where 591 are allowed. And after one account had been locked for 1.5 s, 5,000 sessions that offered half the capacity stayed
+below that rate for as long as they were watched, with 4,996 of them queued for that row.
+
+The figures are from three nodes and their clients on four cores of a busy machine, one run each. Compare them only within a row.
+
+| | Most memory, 9,000 sessions | Made of offered, 20 s after the stall | Pages read for each |
+|---|---:|---:|---:|
+| Before | 987 MB | 6,964 of 10,087 | 2.2 |
+| Waiting room alone | 570 MB | 1,798 of 8,939 | 2.1 |
+| With notice of a lock's turn, and a cheaper deadlock check | | 3,143 of 3,142 | 1.6 |
+
+In the first two rows' 12 s, the 9,000 sessions made 52,787 and 209,871 payments. The last two changes were not measured apart.
+
+## What to limit
+
+| Option | Outcome |
+|---|---|
+| A fixed number of transactions under way | Rejected. Waiters for one row fill every place, and an idle node then shuts everyone out. If the row's holder needs a second connection, that is a deadlock |
+| The same, but a waiter gives its place up after a time | Rejected on paper. Places come free faster than a slow queue drains, so it never does |
+| A limit that follows latency | Rejected. A hot row or a distant client raises latency with nothing used up |
+| **Wait only for what is used up** | Chosen: 64 requests ready to run, 64 reading, or the memory of those that are parked |
+
+Each worker has its own room, so an admission takes no lock and no atomic. A session that holds a lock never waits there.
+
+The session that was served longest ago goes first. Exempting superusers would not have helped the operator, since applications
+often log in as one. With 8,829 sessions waiting, a new one's query of `pg_stat_activity` took 0.07 s with its login. The 9,000 got
+594 ms at the median and 849 ms at worst, and made 14,655 payments a second, where 192 sessions made 8,000 to 14,000 before and after.
+
+If all that is under way is stuck, the room lets a session in on trial. The first design let one in every 50 ms, and another whenever
+one ended. That defeats the limit on memory within seconds on a large machine, and spends its credit on requests that get stuck. Now the
+pause grows to 400 ms, and a session that comes back from its trial goes on freely. Memory can still creep up by that much.
+
+## The wrong guess
+
+Admission was expected to cure the stall too. It did not: a request that waits at its first lock holds little memory, and uses no
+time and no disk, so all 5,000 were let in. The queue was slow for two reasons of its own.
+
+A pipeline fetches its pages before its first lock. After seconds in the queue they had been evicted, and were read again one by one
+while the row was held. Touching them now and then would pin more than the cache holds. Fetching them together after the grant still
+leaves a read inside each turn. So every eighth grant wakes those of the next 32 waiters that had joined a long queue, and they fetch again.
+
+Each waiter also looked for a deadlock once a second, which locks all 512 shards of the lock table. It now first looks whether any holder
+of its lock is waiting at all.
