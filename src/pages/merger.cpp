@@ -24,6 +24,9 @@ constexpr std::size_t kSamples = 1024;
 constexpr std::uint64_t kQuietBytes = 32 << 10;
 constexpr Duration kQuietTime = 5s;
 constexpr Duration kQuietPause = 5ms;
+// But it does not rewrite many pages for the sake of a little cache.
+constexpr std::size_t kCheapToDrainBytes = 1 << 20;
+constexpr double kFullnessWorthDraining = 0.25;
 
 constexpr std::size_t kSmallQueuesBytes = 64 << 20;
 
@@ -122,7 +125,8 @@ bool Merger::is_quiet() {
   const std::uint64_t queued = tally_.bytes_queued + raw(log_.appended());
   const bool is_busy = queued - queued_before_ > kQuietBytes;
   if (is_busy || Clock::now() >= period_end_) {
-    is_quiet_ = !is_busy;
+    is_quiet_ = !is_busy && (is_quiet_ || chunks_.used_bytes() < kCheapToDrainBytes ||
+                             chunks_.fullness() > kFullnessWorthDraining);
     queued_before_ = queued;
     period_end_ = after(kQuietTime);
   }
