@@ -8,6 +8,7 @@
 #include "txn/core.h"
 #include "txn/orphans.h"
 #include "txn/token.h"
+#include "txn/write_room.h"
 
 namespace baton::txn {
 namespace {
@@ -447,6 +448,14 @@ Lsn Transaction::commit() {
   }
   if (changes_.is_used()) {
     changes_.log_rest(id(), core_.logged_shapes);
+  }
+  if (changed_schema_) {
+    try {
+      require_room_to_change_schema(core_);
+    } catch (const SqlError&) {
+      rollback();
+      throw;
+    }
   }
   const Lsn position = core_.order.append_commit(id(), changed_schema_);
   depend_on(position);  // Before any lock passes on.

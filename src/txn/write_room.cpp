@@ -1,6 +1,7 @@
 #include "txn/write_room.h"
 
 #include "base/error.h"
+#include "tree/page_change.h"
 #include "txn/core.h"
 
 namespace baton::txn {
@@ -42,6 +43,31 @@ void require_room(const Core& core, TreeId tree, TxnId writer) {
     }
   }
   core.log.await_allowance();
+}
+
+void require_room_to_change_schema(Core& core) {
+  log::Log& log = core.log;
+  pages::Room& room = core.forest.pool.room();
+  const std::uint64_t segment_bytes = core.options.storage.log_segment_bytes;
+  const auto segment_of = [&](Lsn position) { return raw(position) / segment_bytes; };
+  // For the commit, the log's seal, and whatever others append meanwhile.
+  const std::uint64_t margin = std::min<std::uint64_t>(64 << 10, segment_bytes / 4);
+  const Deadline give_up = after(std::chrono::seconds(2));
+  while (segment_of(log.durable()) != segment_of(log.appended() + margin)) {
+    if (room.look(); !room.is_short()) {
+      return;
+    }
+    if (Clock::now() > give_up && core.options.storage.disk->is_out_of_room()) {
+      throw SqlError(sqlstate::kDiskFull, "could not commit: the disk has no room for more log")
+          .with_hint("The transaction has been rolled back.");
+    }
+    // Records that change no page go first into the next file, and wait in the commit's place.
+    while (segment_of(log.appended()) != segment_of(log.appended() + margin)) {
+      tree::PageChange(core.forest).commit();
+    }
+    log.request_flush();
+    pages::Room::pause();
+  }
 }
 
 }  // namespace baton::txn

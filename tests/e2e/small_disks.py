@@ -4,6 +4,7 @@ import contextlib
 import os
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -55,3 +56,28 @@ def filled(folder, leave):
     top_up()
     yield top_up
     (folder / "filler").unlink()
+
+
+def answers_within(cluster, seconds):
+    """Says whether a new client can log in and read."""
+    deadline = time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        read = subprocess.run(["psql", "-X", "-c", "TABLE marks"], capture_output=True,
+                              env={**cluster.environment(0), "PGCONNECT_TIMEOUT": str(seconds)})
+        if read.returncode == 0:
+            return True
+        time.sleep(0.1)
+    return False
+
+
+@contextlib.contextmanager
+def small_node(start_cluster):
+    """Gives the cluster and the node's folder. The node starts again whenever it has ended."""
+    cluster = start_cluster(replicas=0)
+    folder = move_to_small_disk(cluster, 0, RUN_THRICE)
+    try:
+        cluster.psql("CREATE TABLE marks (n int)")
+        cluster.psql("CHECKPOINT")
+        yield cluster, folder
+    finally:
+        cluster.restarted[-1].kill()
