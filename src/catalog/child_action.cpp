@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "catalog/column_set.h"
+#include "catalog/partitions.h"
 #include "catalog/violations.h"
 #include "runtime/task.h"
 #include "types/cast.h"
@@ -25,16 +26,19 @@ bool order_matters(const Table& child, const ForeignKey& key) {
 }  // namespace
 
 ChildAction::ChildAction(const Catalog& catalog, const Table& child, const ForeignKey& key,
-                         ExpressionCompiler& compiler)
+                         ExpressionCompiler& compiler, const Table* changed)
     : catalog_(catalog),
       child_(child),
       key_(key),
       compiler_(compiler),
+      referenced_(changed != nullptr
+                      ? positions_in(*changed, catalog.table(key.parent), key.parent_columns)
+                      : key.parent_columns),
       finder_(catalog, key),
       defaults_(key.columns.size()) {}
 
 bool ChildAction::takes_key(std::span<const Value> before, std::span<const Value> after) const {
-  return std::ranges::any_of(key_.parent_columns, [&](ColumnPosition column) {
+  return std::ranges::any_of(referenced_, [&](ColumnPosition column) {
     return !before[column].is_null() && !before[column].identical(after[column]);
   });
 }
@@ -49,7 +53,7 @@ bool ChildAction::interferes_with(const ChildAction& other) const {
 
 void ChildAction::note(const WriteContext& context, std::uint64_t row_number,
                        std::span<const Value> before, std::span<const Value> after) {
-  if (gather_key(key_.parent_columns, before, values_) != 0) {
+  if (gather_key(referenced_, before, values_) != 0) {
     return;
   }
   DeferredChecks& deferred = context.session.deferred();
@@ -57,7 +61,7 @@ void ChildAction::note(const WriteContext& context, std::uint64_t row_number,
                       deferred.defers(key_.oid, key_.timing);
   packed_.assign(1, after.empty() ? 1 : 0);
   for (const std::span<const Value> row : {before, after}) {
-    for (const ColumnPosition column : row.empty() ? Columns() : Columns(key_.parent_columns)) {
+    for (const ColumnPosition column : row.empty() ? Columns() : referenced()) {
       types::pack_value(row[column], packed_);
     }
   }

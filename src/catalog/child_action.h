@@ -23,9 +23,12 @@ namespace baton::catalog {
 class ChildAction {
  public:
   ChildAction(const Catalog& catalog, const Table& child, const ForeignKey& key,
-              ExpressionCompiler& compiler);
+              ExpressionCompiler& compiler, const Table* changed = nullptr);
 
+  const Table& child() const { return child_; }
   const ForeignKey& key() const { return key_; }
+  // The parent's columns, in the rows of the `changed` table: the parent, or a partition of it.
+  std::span<const ColumnPosition> referenced() const { return referenced_; }
 
   // Whether an update of a parent row changes the key that children refer to.
   bool takes_key(std::span<const types::Value> before, std::span<const types::Value> after) const;
@@ -71,6 +74,7 @@ class ChildAction {
   const Table& child_;
   const ForeignKey& key_;
   ExpressionCompiler& compiler_;
+  std::vector<ColumnPosition> referenced_;
   ParentFinder finder_;
   std::unique_ptr<TableWriter> writer_;  // Made when first needed, as keys may form a cycle.
   std::vector<std::unique_ptr<RowExpression>> defaults_;

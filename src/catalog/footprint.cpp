@@ -26,6 +26,10 @@ std::size_t bytes_of(const Table& table) {
                       bytes_of(table.indexes) + bytes_of(table.checks) +
                       bytes_of(table.foreign_keys) + bytes_of(table.listings) +
                       bytes_of(table.view_uses);
+  if (table.partitioning) {
+    bytes += bytes_of(table.partitioning->slots);
+  }
+  bytes += bytes_of(table.bound.from) + bytes_of(table.bound.to);
   for (const Column& column : table.columns) {
     bytes += column.default_sql.size() + column.generated_sql.size() + column.comment.size() +
              (column.missing_value ? column.missing_value->size() : 0);

@@ -5,6 +5,7 @@
 
 #include "catalog/generated_columns.h"
 #include "catalog/parent_check.h"
+#include "catalog/partitions.h"
 
 namespace baton::catalog {
 namespace {
@@ -26,12 +27,25 @@ class Search {
     for (due_.push_back(std::move(first)); !due_.empty();) {
       const RowChanges changes = std::move(due_.back());
       due_.pop_back();
-      follow(changes);
+      follow_through_tree(changes);
     }
     return std::move(reach_);
   }
 
  private:
+  // The changes are also those of the table's partitions, and of the tables that it is one of.
+  void follow_through_tree(const RowChanges& changes) {
+    const Table& table = *changes.table;
+    const bool moves = can_move_rows(catalog_, table, changes.assigned);
+    std::vector<const Table*> tree = family_of(catalog_, table);
+    const std::vector<const Table*> lineage = lineage_of(catalog_, table);
+    tree.insert(tree.end(), lineage.begin() + 1, lineage.end());
+    for (const Table* each : tree) {
+      follow({each, changes.inserts || moves, changes.erases || moves,
+              positions_in(*each, table, changes.assigned)});
+    }
+  }
+
   void follow(const RowChanges& changes) {
     const Table& table = *changes.table;
     const std::vector<ColumnPosition> assigned = with_generated(table, changes.assigned);

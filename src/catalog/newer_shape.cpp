@@ -111,7 +111,8 @@ void hide_newer_rules(const Table& seen, Table& adapted) {
 TablePtr adapt_newer_shape(const Catalog& snapshot, const Catalog& newest, Oid table) {
   const Table& seen = snapshot.table(table);
   const Table* now = newest.find_table(table);
-  if (now == nullptr || seen.kind != TableKind::kTable || seen.tree != now->tree ||
+  if (now == nullptr || seen.kind != TableKind::kTable || seen.partitioning ||
+      seen.partition_of != kNoOid || now->partition_of != kNoOid || seen.tree != now->tree ||
       !keeps_names(snapshot, newest, seen) || !keeps_columns(seen, *now) ||
       !keeps_keys(seen, *now) || !has_what_it_names(snapshot, seen, *now) ||
       !has_its_labels(snapshot, newest, *now) ||
@@ -140,7 +141,8 @@ bool shows_no_more(const Table& seen, const Catalog& newest) {
     return was.dropped || !is.dropped;
   };
   return now == &seen ||
-         (now != nullptr && now->view_sql == seen.view_sql && now->tree == seen.tree &&
+         (now != nullptr && now->view_sql == seen.view_sql &&
+          (now->tree == seen.tree || seen.is_materialized()) &&
           std::ranges::mismatch(seen.columns, now->columns, is_kept).in1 == seen.columns.end());
 }
 

@@ -5,6 +5,7 @@
 
 #include "catalog/child_finder.h"
 #include "catalog/keys.h"
+#include "catalog/partitions.h"
 #include "catalog/postponed.h"
 #include "catalog/violations.h"
 #include "runtime/task.h"
@@ -34,50 +35,80 @@ std::size_t gather_key(std::span<const ColumnPosition> columns, std::span<const 
 }
 
 ParentFinder::ParentFinder(const Catalog& catalog, const ForeignKey& key)
-    : parent_(catalog.table(key.parent)), index_(*parent_.find_index(key.parent_index)) {
-  for (const IndexPart& part : index_.parts) {
+    : catalog_(catalog),
+      foreign_key_(key),
+      referenced_(catalog.table(key.parent)),
+      parent_(&referenced_),
+      index_(parent_->find_index(key.parent_index)) {
+  for (const IndexPart& part : index_->parts) {
     value_of_part_.push_back(std::ranges::find(key.parent_columns, *part.column) -
                              key.parent_columns.begin());
   }
 }
 
-void ParentFinder::make_key(std::span<const Value> values) {
-  require_upgraded(parent_, index_);
-  key_.clear();
-  for (std::size_t i = 0; i < index_.parts.size(); ++i) {
-    key_column(index_.parts[i]).append(values[value_of_part_[i]], key_);
+// A unique key has every column of the partition keys, at every level.
+bool ParentFinder::turn_to_partition(std::span<const Value> values) {
+  for (parent_ = &referenced_; parent_->partitioning;) {
+    partition_key_.clear();
+    for (const IndexPart& part : parent_->partitioning->key.parts) {
+      const auto found =
+          std::ranges::find_if(foreign_key_.parent_columns, [&](ColumnPosition each) {
+            return referenced_.columns[each].name == parent_->columns[*part.column].name;
+          });
+      partition_key_.push_back(values[found - foreign_key_.parent_columns.begin()]);
+    }
+    const Oid partition = find_partition(*parent_->partitioning, partition_key_, key_);
+    if (partition == kNoOid) {
+      return false;
+    }
+    parent_ = &catalog_.table(partition);
   }
+  index_ = part_of_index(catalog_, *parent_, foreign_key_.parent_index);
+  return true;
+}
+
+bool ParentFinder::make_key(std::span<const Value> values) {
+  if (referenced_.partitioning && !turn_to_partition(values)) {
+    return false;
+  }
+  require_upgraded(*parent_, *index_);
+  key_.clear();
+  for (std::size_t i = 0; i < index_->parts.size(); ++i) {
+    key_column(index_->parts[i]).append(values[value_of_part_[i]], key_);
+  }
+  return key_.size() <= txn::kMaxKeyBytes;
 }
 
 bool ParentFinder::exists(const txn::View& view, std::span<const Value> values) {
-  make_key(values);
-  return key_.size() <= txn::kMaxKeyBytes && view.read(index_.tree, key_, unused_);
+  return make_key(values) && view.read(index_->tree, key_, unused_);
 }
 
 bool ParentFinder::lock(const WriteContext& context, std::span<const Value> values) {
   txn::Transaction& transaction = context.transaction();
-  make_key(values);
-  return key_.size() <= txn::kMaxKeyBytes &&
-         (transaction.isolation() == txn::Isolation::kReadCommitted
-              ? lock_newest(transaction, context.view)
-              : lock_in_snapshot(transaction));
+  const bool may_exist = make_key(values);
+  if (referenced_.partitioning) {
+    context.session.require_same_partition(catalog_, *parent_);
+  }
+  return may_exist && (transaction.isolation() == txn::Isolation::kReadCommitted
+                           ? lock_newest(transaction, context.view)
+                           : lock_in_snapshot(transaction));
 }
 
 // A newer version of the parent's other columns does no harm.
 bool ParentFinder::lock_in_snapshot(txn::Transaction& transaction) {
   const txn::View snapshot = transaction.begin_statement(txn::Transaction::Intent::kWrite);
   std::string found;
-  if (!snapshot.read(index_.tree, key_, found)) {
+  if (!snapshot.read(index_->tree, key_, found)) {
     return false;
   }
-  const bool is_primary = index_.is_primary();
+  const bool is_primary = index_->is_primary();
   const txn::Outcome outcome =
-      transaction.lock(snapshot, parent_.tree, is_primary ? key_ : found, txn::LockMode::kKeyShare,
+      transaction.lock(snapshot, parent_->tree, is_primary ? key_ : found, txn::LockMode::kKeyShare,
                        txn::WaitPolicy::kWait, txn::Basis::kView, unused_);
   const auto has_kept_key = [&] {
     std::string holder;
     return is_primary ||
-           (transaction.newest_view().read(index_.tree, key_, holder) && holder == found);
+           (transaction.newest_view().read(index_->tree, key_, holder) && holder == found);
   };
   if (outcome != txn::Outcome::kDone && (outcome != txn::Outcome::kChanged || !has_kept_key())) {
     throw txn::concurrent_change("update");
@@ -87,17 +118,17 @@ bool ParentFinder::lock_in_snapshot(txn::Transaction& transaction) {
 
 bool ParentFinder::lock_newest(txn::Transaction& transaction, const txn::View& view) {
   const auto lock_row = [&](std::string_view row_key) {
-    return transaction.lock(view, parent_.tree, row_key, txn::LockMode::kKeyShare,
+    return transaction.lock(view, parent_->tree, row_key, txn::LockMode::kKeyShare,
                             txn::WaitPolicy::kWait, txn::Basis::kNewest,
                             unused_) == txn::Outcome::kDone;
   };
-  if (index_.is_primary()) {
+  if (index_->is_primary()) {
     return lock_row(key_);
   }
   // The row may change its key before it is locked, so the entry is read again afterwards.
   std::string locked;
   std::string row_key;
-  while (transaction.newest_view().read(index_.tree, key_, row_key)) {
+  while (transaction.newest_view().read(index_->tree, key_, row_key)) {
     if (row_key == locked) {
       return true;
     }

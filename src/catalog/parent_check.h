@@ -32,13 +32,19 @@ class ParentFinder {
   bool exists(const txn::View& view, std::span<const types::Value> values);
 
  private:
-  void make_key(std::span<const types::Value> values);
+  // False if no row can have it.
+  bool make_key(std::span<const types::Value> values);
+  bool turn_to_partition(std::span<const types::Value> values);
   bool lock_newest(txn::Transaction& transaction, const txn::View& view);
   bool lock_in_snapshot(txn::Transaction& transaction);
 
-  const Table& parent_;
-  const Index& index_;
+  const Catalog& catalog_;
+  const ForeignKey& foreign_key_;
+  const Table& referenced_;
+  const Table* parent_;  // That one, or its partition for the last key.
+  const Index* index_;
   std::vector<std::size_t> value_of_part_;
+  std::vector<types::Value> partition_key_;
   std::string key_;
   std::string unused_;
 };

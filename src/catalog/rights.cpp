@@ -307,6 +307,9 @@ std::string_view kind_name(const Table& table) {
   if (table.kind == TableKind::kSequence) {
     return "sequence";
   }
+  if (table.is_materialized()) {
+    return "materialized view";
+  }
   return table.kind == TableKind::kView ? "view" : "table";
 }
 

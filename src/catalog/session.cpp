@@ -4,6 +4,7 @@
 
 #include "catalog/change_notes.h"
 #include "catalog/newer_shape.h"
+#include "catalog/partitions.h"
 #include "catalog/shape_rows.h"
 
 namespace baton::catalog {
@@ -13,6 +14,15 @@ void require_sequence(const Table& table) {
   if (table.kind != TableKind::kSequence) {
     throw SqlError(sqlstate::kWrongObjectType, "\"{}\" is not a sequence", table.name);
   }
+}
+
+// Whether it has changed in nothing but its list of partitions.
+bool has_same_definition(const Table& table, const Catalog& newest) {
+  const auto own_revision = [](const Table& each) {
+    return each.revision - (each.partitioning ? each.partitioning->membership_changes : 0);
+  };
+  const Table* now = newest.find_table(table.oid);
+  return now != nullptr && own_revision(*now) == own_revision(table);
 }
 
 }  // namespace
@@ -75,8 +85,8 @@ bool Session::lock_for_write(const Catalog& catalog, std::span<const Oid> tables
     require_name(catalog, catalog.table(table), path);
   }
   const Catalog& newest = *newest_catalog();
-  const auto outdated =
-      std::ranges::find_if(tables, [&](Oid oid) { return !is_newest(catalog.table(oid), newest); });
+  const auto outdated = std::ranges::find_if(
+      tables, [&](Oid oid) { return !is_newest_in_tree(catalog, catalog.table(oid), newest); });
   if (outdated != tables.end() && transaction_.isolation() == txn::Isolation::kRepeatableRead) {
     adopt(catalog, catalog.table(*outdated), newest);
   }
@@ -95,6 +105,32 @@ bool Session::is_newest(const Table& table, const Catalog& newest) const {
   const Table* now = newest.find_table(table.oid);
   return now != nullptr &&
          now->revision == (adopted != adopted_.end() ? adopted->second.revision : table.revision);
+}
+
+bool Session::is_newest_in_tree(const Catalog& catalog, const Table& table,
+                                const Catalog& newest) const {
+  if (!table.partitioning && table.partition_of == kNoOid) {
+    return is_newest(table, newest);
+  }
+  const std::vector<const Table*> lineage = lineage_of(catalog, table);
+  if (transaction_.isolation() == txn::Isolation::kRepeatableRead) {
+    return std::ranges::all_of(
+        lineage, [&](const Table* each) { return has_same_definition(*each, newest); });
+  }
+  const auto is_same = [&](const Table* each) { return is_newest(*each, newest); };
+  return std::ranges::all_of(lineage, is_same) &&
+         std::ranges::all_of(family_of(catalog, table), is_same);
+}
+
+void Session::require_same_partition(const Catalog& catalog, const Table& table) {
+  if (transaction_.isolation() != txn::Isolation::kRepeatableRead ||
+      transaction_.newest_schema_version() == version_) [[likely]] {
+    return;
+  }
+  const Catalog& newest = *newest_catalog();
+  if (!is_newest(table, newest) || !is_newest_in_tree(catalog, table, newest)) {
+    throw outdated_shape(table.name);
+  }
 }
 
 void Session::adopt(const Catalog& catalog, const Table& outdated, const Catalog& newest) {

@@ -68,6 +68,11 @@ class Session {
   // passed to another.
   void require_name(const Catalog& catalog, const Table& table, SearchPath path);
 
+  // Under REPEATABLE READ a writer goes on when a partition that it does not touch comes or goes.
+  // So it calls this for each that it does, or with the table that had none for a key. Throws
+  // 40001.
+  void require_same_partition(const Catalog& catalog, const Table& table);
+
   // Whether that has given the transaction a shape that its snapshot lacks.
   bool has_newer_shapes() const { return !adopted_.empty(); }
 
@@ -112,6 +117,7 @@ class Session {
   void refresh(const txn::View& view);
   const CatalogPtr& with_own_changes(const txn::View& view, Own& own);
   bool is_newest(const Table& table, const Catalog& newest) const;
+  bool is_newest_in_tree(const Catalog& catalog, const Table& table, const Catalog& newest) const;
   void adopt(const Catalog& catalog, const Table& outdated, const Catalog& newest);
   void forget_catalogs();
   const Table& lock_sequence(const Table* sequence);

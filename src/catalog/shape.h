@@ -118,6 +118,7 @@ struct Index {
   std::string comment;
   std::string constraint_comment;
   IndexFault fault = IndexFault::kNone;
+  Oid inherits = kNoOid;  // In a partition: the index of its parent that it is a part of.
 
   // Whether a unique key's entry is there whenever a row has that key.
   bool has_every_key() const { return readable || fault == IndexFault::kMisfits; }
@@ -154,6 +155,43 @@ struct ForeignKey {
   Timing timing = Timing::kNotDeferrable;
   bool validated = true;
   std::string comment;
+  Oid inherits = kNoOid;  // In a partition: the key of its parent that it is a copy of.
+};
+
+// The values are pg_partitioned_table.partstrat.
+enum class PartitionStrategy : char { kRange = 'r', kList = 'l', kHash = 'h' };
+
+// Keys that lead to one partition, encoded as an index's: a range, one value of a list, or a
+// modulus and a remainder.
+struct PartitionSlot {
+  std::string from;
+  std::string to;  // Only for a range, which it is just beyond.
+  Oid table = kNoOid;
+};
+
+// A partitioned table keeps its own trees empty. Its rows are in its partitions (partitions.h).
+struct Partitioning {
+  PartitionStrategy strategy{};
+  Index key;                         // Has only parts and uses.
+  std::vector<PartitionSlot> slots;  // In order.
+  Oid default_partition = kNoOid;
+  std::uint64_t membership_changes = 0;  // The revisions that only added or removed a partition.
+};
+
+struct BoundValue {
+  enum class Kind : std::uint8_t { kMinimum, kValue, kMaximum };
+  Kind kind = Kind::kValue;
+  std::string packed;  // As types::pack_value wrote it.
+};
+
+// A partition's FOR VALUES. A default partition's is empty.
+struct PartitionBound {
+  bool is_default() const { return from.empty() && modulus == 0; }
+
+  std::vector<BoundValue> from;  // Or the values of a list.
+  std::vector<BoundValue> to;
+  std::uint32_t modulus = 0;
+  std::uint32_t remainder = 0;
 };
 
 struct Sequence {
@@ -192,12 +230,13 @@ struct Publication {
   ChangeKinds kinds = kInsertChange | kUpdateChange | kDeleteChange | kTruncateChange;
   // Empty until it is renamed, and in a Listing. Changes of format 1 know it only by this name.
   std::string first_name;
+  bool via_partition_root = false;  // Such a one can have no partitioned table.
 };
 
 // A table's place in a publication. It repeats the publication, so that a writer needs nothing but
 // the shape that it has locked.
 struct Listing {
-  Oid oid = kNoOid;
+  Oid oid = kNoOid;  // None for a partition that is listed only through its parent.
   Publication publication;
 };
 
@@ -237,7 +276,13 @@ struct Table {
   ReplicaIdentity replica_identity = ReplicaIdentity::kDefault;
   Oid identity_index = kNoOid;  // For kIndex. It may have been dropped since.
 
-  // kView. A query with a column for each of `columns`, which needs no search path.
+  std::optional<Partitioning> partitioning;
+  Oid partition_of = kNoOid;  // That has the same columns, though maybe in other positions.
+  PartitionBound bound;
+  bool is_populated = true;  // False for a materialized view WITH NO DATA.
+
+  // kView, and a kTable that is a materialized view. A query with a column for each of `columns`,
+  // which needs no search path.
   std::string view_sql;
   std::vector<Dependency> view_uses;
 
@@ -249,6 +294,9 @@ struct Table {
 
   std::uint32_t format = kShapeFormat;  // Of the stored form.
 
+  bool is_materialized() const { return kind == TableKind::kTable && !view_sql.empty(); }
+  // One that statements can write to.
+  bool is_base_table() const { return kind == TableKind::kTable && view_sql.empty(); }
   // Null if rows are keyed by a hidden row number.
   const Index* primary_key() const;
   const Index* declared_primary_key() const;

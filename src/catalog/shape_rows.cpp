@@ -75,6 +75,22 @@ auto later_fields(Index& i) { return std::tie(i.timing, i.named_primary); }
 auto later_fields(ForeignKey& k) { return std::tie(k.timing); }
 auto later_fields(Check& c) { return std::tie(c.immutable); }
 
+auto fields(PartitionSlot& s) { return std::tie(s.from, s.to, s.table); }
+auto fields(Partitioning& p) {
+  return std::tie(p.strategy, p.key, p.slots, p.default_partition, p.membership_changes);
+}
+auto fields(BoundValue& v) { return std::tie(v.kind, v.packed); }
+auto fields(PartitionBound& b) { return std::tie(b.from, b.to, b.modulus, b.remainder); }
+
+// And format 4 these.
+auto fields_of_format_4(auto& /*shape*/) { return std::tie(); }
+auto fields_of_format_4(Index& i) { return std::tie(i.inherits); }
+auto fields_of_format_4(ForeignKey& k) { return std::tie(k.inherits); }
+auto fields_of_format_4(Publication& p) { return std::tie(p.via_partition_root); }
+auto fields_of_format_4(Table& t) {
+  return std::tie(t.partitioning, t.partition_of, t.bound, t.is_populated);
+}
+
 // These follow a table, if any of them is set.
 void for_each_mark(auto& table, auto visit) {
   std::ranges::for_each(table.columns, visit, &Column::postponed);
@@ -107,7 +123,7 @@ void put(ByteWriter& out, T& value) {
     }
   } else {
     std::apply([&](auto&... field) { (put(out, field), ...); },
-               std::tuple_cat(fields(value), later_fields(value)));
+               std::tuple_cat(fields(value), later_fields(value), fields_of_format_4(value)));
   }
 }
 
@@ -135,6 +151,9 @@ void get(ShapeReader& in, T& value) {
     std::apply(get_all, fields(value));
     if (in.format >= 2) {
       std::apply(get_all, later_fields(value));
+    }
+    if (in.format >= 4) {
+      std::apply(get_all, fields_of_format_4(value));
     }
   }
 }

@@ -47,6 +47,7 @@ TableWriter::Impl::Duties TableWriter::Impl::plan_update() {
     }
   }
   duties.may_move = primary_key_ != nullptr && touched(primary_key_->uses);
+  duties.checks_bounds = bounds_ && touched(bounds_->columns());
   for (IndexEntries& index : indexes_) {
     if (touched(index.index().uses, duties.may_move)) {
       duties.indexes.push_back(&index);
@@ -68,7 +69,7 @@ TableWriter::Impl::Duties TableWriter::Impl::plan_update() {
     }
   }
   for (ChildAction& child : children_) {
-    if (touched(child.key().parent_columns)) {
+    if (touched(child.referenced())) {
       duties.children.push_back(&child);
     }
   }
@@ -90,7 +91,7 @@ TableWriter::Impl::Duties TableWriter::Impl::plan_erase() {
     merge_columns(read, index.index().uses);
   }
   for (const ChildAction& child : children_) {
-    merge_columns(read, child.key().parent_columns);
+    merge_columns(read, child.referenced());
   }
   if (!read.empty()) {
     duties.reader.emplace(table_, read);
@@ -125,6 +126,9 @@ void TableWriter::Impl::check_update(const WriteContext& context, const txn::Ent
     assign(values);
     return after_;
   };
+  if (update_->checks_bounds && !bounds_->passes(after_, context.arena)) {
+    throw violations(context).out_of_bounds(whole_row());
+  }
   for (std::size_t i = 0; i < assigned_.size(); ++i) {
     if (values[i].is_null() && table_.refuses_null(assigned_[i])) [[unlikely]] {
       throw violations(context).null_in(assigned_[i], whole_row());
@@ -245,7 +249,7 @@ void TableWriter::Impl::follow_update(const WriteContext& context, std::string_v
 }
 
 Outcome TableWriter::Impl::erase(const WriteContext& context, const txn::Entry& old, Basis basis,
-                                 std::string& newest, EntrySink* later) {
+                                 std::string& newest, EntrySink* later, const Move* move) {
   if (basis == Basis::kNewest && is_overtaken(context.view, old.key)) {
     return Outcome::kSelfModified;
   }
@@ -256,8 +260,9 @@ Outcome TableWriter::Impl::erase(const WriteContext& context, const txn::Entry& 
   if (erase_->reader) {
     erase_->reader->read_row(old, source_for(context, basis), context.arena, before_);
   }
-  const Outcome outcome =
-      context.transaction().erase(context.view, table_.tree, old.key, basis, newest);
+  const Outcome outcome = context.transaction().erase(
+      context.view, table_.tree, old.key, basis, newest,
+      move != nullptr ? std::optional(kMovedToOtherPartition) : std::nullopt);
   if (outcome != Outcome::kDone) {
     return outcome;
   }
@@ -274,7 +279,13 @@ Outcome TableWriter::Impl::erase(const WriteContext& context, const txn::Entry& 
   }
   ++changed_rows_;
   for (ChildAction& child : children_) {
-    child.note(context, changed_rows_, before_, {});
+    // To a key whose table still has the row, a move is an update.
+    if (move == nullptr || std::ranges::count(lineage_of(catalog_, move->destination),
+                                              child.key().parent, &Table::oid) == 0) {
+      child.note(context, changed_rows_, before_, {});
+    } else if (child.takes_key(before_, move->row)) {
+      child.note(context, changed_rows_, before_, move->row);
+    }
   }
   return outcome;
 }

@@ -36,6 +36,9 @@ TableWriter::Impl::Row TableWriter::Impl::prepare_new_row(const WriteContext& co
       throw violations(context).failed_check(*check.check, row);
     }
   }
+  if (bounds_ && !bounds_->passes(row, context.arena)) [[unlikely]] {
+    throw violations(context).out_of_bounds(row);
+  }
   return row;
 }
 

@@ -5,6 +5,7 @@
 
 #include "catalog/key_reach.h"
 #include "catalog/postponed.h"
+#include "catalog/row_router.h"
 #include "catalog/table_writer_impl.h"
 
 namespace baton::catalog {
@@ -18,10 +19,10 @@ constexpr int kMaxActionDepth = 500;
 
 // Not while an index is being built, nor if keys may clash for now, nor if a row may be the parent
 // of a later one.
-bool can_hold_back(const Table& table) {
+bool can_hold_back(const Catalog& catalog, const Table& table) {
   return std::ranges::all_of(table.indexes, &Index::readable) &&
          std::ranges::none_of(table.indexes, &Index::is_deferrable) &&
-         std::ranges::count(table.foreign_keys, table.oid, &ForeignKey::parent) == 0;
+         !refers_to_own_tree(catalog, table);
 }
 
 }  // namespace
@@ -33,7 +34,7 @@ TableWriter::Impl::Impl(const Catalog& catalog, const Table& table, ExpressionCo
       compiler_(compiler),
       assigned_(with_generated(table, assigned)),
       primary_key_(table.primary_key()),
-      can_hold_back_(can_hold_back(table)),
+      can_hold_back_(can_hold_back(catalog, table)),
       encoder_(table),
       generated_(table, compiler),
       recorder_(table.listings.empty() ? nullptr
@@ -62,22 +63,33 @@ TableWriter::Impl::Impl(const Catalog& catalog, const Table& table, ExpressionCo
     parents_.emplace_back(catalog, table, key, changed_rows_);
   }
   contest_keys_taken_by(*this);
-  for (const Oid oid : table.referenced_by) {
-    const Table& child = catalog.table(oid);
-    for (const ForeignKey& key : child.foreign_keys) {
-      if (key.parent == table.oid) {
-        const ChildAction& added = children_.emplace_back(catalog, child, key, compiler);
-        children_interfere_ |= std::ranges::any_of(
-            children_, [&](const ChildAction& other) { return added.interferes_with(other); });
+  if (table.partition_of != kNoOid) {
+    bounds_.emplace(catalog, table, table, compiler);
+  }
+  for (const Table* referenced : lineage_of(catalog, table)) {
+    for (const Oid oid : referenced->referenced_by) {
+      const Table& child = catalog.table(oid);
+      for (const ForeignKey& key : child.foreign_keys) {
+        if (key.parent == referenced->oid && !child.partitioning) {
+          const ChildAction& added = children_.emplace_back(catalog, child, key, compiler, &table);
+          for (auto other = children_.rbegin();
+               other != children_.rend() && &other->child() == &child; ++other) {
+            children_interfere_ |= added.interferes_with(*other);
+          }
+        }
       }
     }
   }
 }
 
+bool TableWriter::Impl::is_referenced_by(Oid table) const {
+  return std::ranges::any_of(children_,
+                             [&](const ChildAction& each) { return each.child().oid == table; });
+}
+
 void TableWriter::Impl::share_statement(const Impl& other) {
   contest_keys_taken_by(other);
-  shares_indexes_ |= other.table_.oid == table_.oid ||
-                     std::ranges::count(table_.referenced_by, other.table_.oid) != 0;
+  shares_indexes_ |= other.table_.oid == table_.oid || is_referenced_by(other.table_.oid);
 }
 
 void TableWriter::Impl::contest_keys_taken_by(const Impl& writer) {
@@ -147,27 +159,53 @@ void TableWriter::Impl::abandon() {
 
 TableWriter::TableWriter(const Catalog& catalog, const Table& table, ExpressionCompiler& compiler,
                          Columns assigned)
-    : impl_(std::make_unique<Impl>(catalog, table, compiler, assigned)) {}
+    : impl_(table.partitioning ? nullptr
+                               : std::make_unique<Impl>(catalog, table, compiler, assigned)),
+      router_(impl_ ? nullptr : std::make_unique<RowRouter>(catalog, table, compiler, assigned)) {}
 TableWriter::TableWriter(TableWriter&&) noexcept = default;
 TableWriter::~TableWriter() = default;
 
+const Table& TableWriter::holder() const {
+  return router_ ? router_->writer().holder() : impl_->table();
+}
+
+void TableWriter::turn_to(const WriteContext& context, const Table& holder) {
+  if (router_) {
+    router_->turn_to(context, holder);
+  }
+}
+
+std::size_t TableWriter::rows_tree_of(std::size_t tree) const {
+  return router_ ? router_->rows_tree_of(tree) : 0;
+}
+
+std::size_t TableWriter::partitions_met() const { return router_ ? router_->partitions_met() : 0; }
+
 void TableWriter::insert(const WriteContext& context, std::span<const Value> row) {
+  if (router_) {
+    row = router_->route(context, row);
+    return router_->writer().insert(context, row);
+  }
   impl_->insert(context, row);
 }
 
 void TableWriter::insert_later(const WriteContext& context, std::span<const Value> row,
                                EntrySink& later) {
-  impl_->insert_later(context, row, later);
+  router_ ? router_->insert_later(context, row, later) : impl_->insert_later(context, row, later);
 }
 
 void TableWriter::write_entries(const WriteContext& context, std::size_t tree,
                                 std::span<const txn::Entry> entries, std::size_t& written) {
-  impl_->write_entries(context, tree, entries, written);
+  (router_ ? router_->writer_of_tree(tree) : *this)
+      .impl_->write_entries(context, tree - rows_tree_of(tree), entries, written);
 }
 
 bool TableWriter::try_insert(const WriteContext& context, std::span<Value> row,
                              std::span<const Index* const> arbiters,
                              std::string& conflicting_row_key) {
+  if (router_) {
+    return router_->try_insert(context, row, arbiters, conflicting_row_key);
+  }
   if (impl_->try_insert(context, row, arbiters, conflicting_row_key)) {
     return true;
   }
@@ -177,35 +215,59 @@ bool TableWriter::try_insert(const WriteContext& context, std::span<Value> row,
 
 Outcome TableWriter::update(const WriteContext& context, const txn::Entry& old,
                             std::span<const Value> values, Basis basis, std::string& newest) {
-  return impl_->update(context, old, values, basis, newest);
+  return router_ ? router_->update(context, old, values, basis, newest)
+                 : impl_->update(context, old, values, basis, newest);
 }
 
 Outcome TableWriter::erase(const WriteContext& context, const txn::Entry& old, Basis basis,
                            std::string& newest, EntrySink* later) {
-  return impl_->erase(context, old, basis, newest, later);
+  return router_ ? router_->erase(context, old, basis, newest, later)
+                 : impl_->erase(context, old, basis, newest, later);
+}
+
+Outcome TableWriter::move_out(const WriteContext& context, const txn::Entry& old, const Move& move,
+                              Basis basis, std::string& newest) {
+  return impl_->erase(context, old, basis, newest, nullptr, &move);
 }
 
 bool TableWriter::is_overtaken(const txn::View& view, std::string_view key) const {
-  return impl_->is_overtaken(view, key);
+  return (router_ ? router_->writer() : *this).impl_->is_overtaken(view, key);
 }
 
 void TableWriter::erase_entries(const WriteContext& context, std::size_t tree,
                                 std::span<const std::string_view> keys) {
-  impl_->erase_entries(context, tree, keys);
+  (router_ ? router_->writer_of_tree(tree) : *this)
+      .impl_->erase_entries(context, tree - rows_tree_of(tree), keys);
 }
 
 const Value* TableWriter::generated_value(ColumnPosition column) const {
-  return impl_->generated().last_value(column);
+  return router_ ? router_->writer().generated_value(router_->position_of(column))
+                 : impl_->generated().last_value(column);
 }
 
-void TableWriter::expect_erasures() { impl_->expect_erasures(); }
+void TableWriter::expect_erasures() {
+  router_ ? router_->expect_erasures() : impl_->expect_erasures();
+}
 
 void TableWriter::share_statement(TableWriter& other) {
-  impl_->share_statement(*other.impl_);
-  other.impl_->share_statement(*impl_);
+  if (router_) {
+    router_->share_statement(other);
+  } else if (other.router_) {
+    other.router_->share_statement(*this);
+  } else {
+    impl_->share_statement(*other.impl_);
+    other.impl_->share_statement(*impl_);
+  }
 }
 
 void TableWriter::finish(std::span<TableWriter* const> writers, const WriteContext& context) {
+  if (std::ranges::any_of(writers, [](const TableWriter* each) { return !each->impl_; })) {
+    std::vector<TableWriter*> direct;
+    for (TableWriter* writer : writers) {
+      writer->router_ ? writer->router_->take_used(direct) : direct.push_back(writer);
+    }
+    return finish(direct, context);
+  }
   Impl::Turns due;
   bool may_have_keys_aside = false;
   for (TableWriter* writer : writers) {
@@ -224,6 +286,12 @@ void TableWriter::finish(std::span<TableWriter* const> writers, const WriteConte
   }
 }
 
-void TableWriter::abandon() { impl_->abandon(); }
+void TableWriter::abandon() {
+  std::vector<TableWriter*> direct;
+  router_ ? router_->take_used(direct) : direct.push_back(this);
+  for (TableWriter* writer : direct) {
+    writer->impl_->abandon();
+  }
+}
 
 }  // namespace baton::catalog

@@ -4,6 +4,9 @@
 // Make one for a plan and reuse it across statements: it keeps its buffers, so a row allocates
 // nothing. The caller holds Session::lock_for_write on the table. After an error, the transaction
 // must roll back at least the statement.
+//
+// The writer of a partitioned table writes to its partitions, one of which is the current one: that
+// of the last row, or the one that turn_to() named. Entries are the current partition's.
 #pragma once
 
 #include <memory>
@@ -25,6 +28,11 @@ class EntrySink {
   virtual void add(std::size_t tree, const txn::Entry& entry) = 0;
 };
 
+class RowRouter;
+
+// What the tombstone of a row that left for another partition gives as its new key.
+inline constexpr std::string_view kMovedToOtherPartition;
+
 class TableWriter {
  public:
   // `assigned` is the columns that update() sets. The catalog and compiler must outlive the writer.
@@ -32,6 +40,13 @@ class TableWriter {
               std::span<const ColumnPosition> assigned = {});
   TableWriter(TableWriter&&) noexcept;
   ~TableWriter();
+
+  // The table or current partition.
+  const Table& holder() const;
+  void turn_to(const WriteContext& context, const Table& holder);
+  // The tree that has the rows, among the EntrySink's, for this one's entries.
+  std::size_t rows_tree_of(std::size_t tree) const;
+  std::size_t partitions_met() const;
 
   // `row` has a value for each column position, already cast to the column's type and modifier.
   // Dropped columns' values are ignored, and generated ones' unless the context keeps them.
@@ -48,6 +63,7 @@ class TableWriter {
   // For ON CONFLICT. If the row collides in one of the `arbiters` (its readable unique indexes),
   // this writes nothing, sets `conflicting_row_key` and returns false. That row is committed or our
   // own, and may be newer than the view. `row` then has its generated columns, until the next call.
+  // In a partitioned table, no arbiters stand for all the unique indexes of the row's partition.
   bool try_insert(const WriteContext& context, std::span<types::Value> row,
                   std::span<const Index* const> arbiters, std::string& conflicting_row_key);
 
@@ -62,6 +78,13 @@ class TableWriter {
   [[nodiscard]] txn::Outcome erase(const WriteContext& context, const txn::Entry& old,
                                    txn::Basis basis, std::string& newest,
                                    EntrySink* later = nullptr);
+  // Erases a row that an update takes to another partition. The new row is in this one's positions.
+  struct Move {
+    const Table& destination;
+    std::span<const types::Value> row;
+  };
+  [[nodiscard]] txn::Outcome move_out(const WriteContext& context, const txn::Entry& old,
+                                      const Move& move, txn::Basis basis, std::string& newest);
   // Whether another of the statement's writers has changed the row since the caller locked it. Any
   // expression can do that, by reading a data-changing WITH. The row's large values may be gone.
   bool is_overtaken(const txn::View& view, std::string_view key) const;
@@ -87,7 +110,8 @@ class TableWriter {
 
  private:
   class Impl;
-  std::unique_ptr<Impl> impl_;
+  std::unique_ptr<Impl> impl_;  // It has one of the two.
+  std::unique_ptr<RowRouter> router_;
 };
 
 }  // namespace baton::catalog

@@ -12,6 +12,7 @@
 #include "catalog/generated_columns.h"
 #include "catalog/index_entries.h"
 #include "catalog/parent_check.h"
+#include "catalog/partitions.h"
 #include "catalog/row_encoder.h"
 #include "catalog/row_reader.h"
 #include "catalog/table_writer.h"
@@ -41,13 +42,14 @@ class TableWriter::Impl {
   txn::Outcome update(const WriteContext& context, const txn::Entry& old, Row values,
                       txn::Basis basis, std::string& newest);
   txn::Outcome erase(const WriteContext& context, const txn::Entry& old, txn::Basis basis,
-                     std::string& newest, EntrySink* later);
+                     std::string& newest, EntrySink* later, const Move* move = nullptr);
   void erase_entries(const WriteContext& context, std::size_t tree,
                      std::span<const std::string_view> keys);
   bool is_overtaken(const txn::View& view, std::string_view key) const {
     return shares_indexes_ && view.has_changed(table_.tree, key);
   }
   void share_statement(const Impl& other);
+  const Table& table() const { return table_; }
   GeneratedColumns& generated() { return generated_; }
   void expect_erasures() { erases_ = true; }
   void queue_turn(Turns& turns);
@@ -72,6 +74,7 @@ class TableWriter::Impl {
     std::vector<ChildAction*> children;
     std::vector<ColumnPosition> keys;  // Assigned columns that a foreign key could name.
     bool may_move = false;             // The primary key is assigned.
+    bool checks_bounds = false;        // So is a partition key.
     std::optional<RowReader> reader;   // Nothing if they read no column.
   };
 
@@ -90,6 +93,7 @@ class TableWriter::Impl {
   void check_update(const WriteContext& context, const txn::Entry& old, Row values,
                     txn::Basis basis);
   void assign(Row values);
+  bool is_referenced_by(Oid table) const;
 
   void write_row(const WriteContext& context, Row row, const txn::Entry& stored);
   SqlError duplicate(const WriteContext& context, std::size_t tree, const txn::Entry& entry);
@@ -122,6 +126,7 @@ class TableWriter::Impl {
   std::vector<const Index*> postponed_keys_;  // No row may be given a value for these.
   std::vector<IndexEntries> indexes_;         // The secondary ones.
   std::vector<CompiledCheck> checks_;
+  std::optional<PartitionCheck> bounds_;
   std::vector<ParentCheck> parents_;
   std::vector<ChildAction> children_;
   bool children_interfere_ = false;

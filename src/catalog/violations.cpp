@@ -52,6 +52,18 @@ SqlError Violations::duplicate(const Index& index, Values parts) const {
                index.name, describe_key(index, parts) + " already exists.");
 }
 
+SqlError Violations::out_of_bounds(Values row) const {
+  return blame({sqlstate::kCheckViolation,
+                "new row for relation \"{}\" violates partition constraint", table_.name},
+               {}, describe_row(row));
+}
+
+SqlError Violations::no_partition(Values key) const {
+  return blame(
+      {sqlstate::kCheckViolation, "no partition of relation \"{}\" found for row", table_.name}, {},
+      describe_key(table_.partitioning->key, key) + " is in no partition's bounds.");
+}
+
 SqlError Violations::no_parent(const ForeignKey& key, Values values) const {
   return child_error(
       key, fmt::format("{} is not present in table \"{}\".",

@@ -22,6 +22,9 @@ class Violations {
   SqlError failed_check(const Check& check, Values row) const;
   SqlError duplicate(const Index& index, Values parts) const;
 
+  SqlError out_of_bounds(Values row) const;  // Those of the partition that the table is.
+  SqlError no_partition(Values key) const;
+
   // For these three the table is the child, which has the key.
   SqlError no_parent(const ForeignKey& key, Values values) const;
   SqlError partly_null(const ForeignKey& key) const;

@@ -35,16 +35,13 @@ UNCARRIED = """
 NAMES = """
     collation of public.ledger.note
     constraint apart on public.booking
-    foreign keys of public.entry to partitions
     function public.stamp()
     index public.tagged
     inheritance of public.heir from public.base
     large objects
-    materialized view public.totals
     option check_option of public.fenced
     option security_barrier of public.fenced
     option security_invoker of public.invoked
-    partitioned table public.by_day
     policy own on public.ledger
     privileges on pg_catalog.pg_class
     publication feed

@@ -16,6 +16,8 @@ std::string describe(const ClientError& error, const std::string& sql) {
   return fmt::format("{}\nin: {}", error.what(), sql);
 }
 
+bool is_refresh(const Step& step) { return step.sql.starts_with(kRefresh); }
+
 }  // namespace
 
 void run_step(Connection& connection, const Step& step) {
@@ -191,7 +193,9 @@ void Definer::create_views() {
 }
 
 void Definer::run_last_steps() {
-  run(definitions_.after_views);
+  Steps steps = definitions_.after_views;
+  std::erase_if(steps, is_refresh);
+  run(steps);
   run(definitions_.privileges);
   run(definitions_.database_privileges);
 }
@@ -230,6 +234,18 @@ void Definer::add_views() {
 
 void Definer::finish() {
   run_last_steps();
+  std::vector<Steps> refreshes;
+  for (const Step& step : definitions_.after_views) {
+    if (is_refresh(step)) {
+      refreshes.push_back({step});
+    }
+  }
+  // Its owner may have lost a right since, or its query fail on today's rows. The rest is whole.
+  const std::size_t before = failures_.size();
+  run_in_rounds(std::move(refreshes));
+  for (; failures_.size() > before; failures_.pop_back()) {
+    fmt::print(stderr, "warning: a materialized view is left without rows: {}\n", failures_.back());
+  }
   require_no_failure();
 }
 

@@ -11,6 +11,9 @@
 
 namespace baton::cli {
 
+// A materialized view's rows are not dumped. A step that starts so computes them, after all others.
+inline constexpr const char* kRefresh = "REFRESH MATERIALIZED VIEW ";
+
 // Its error says which statement failed.
 void run_step(Connection& connection, const Step& step);
 

@@ -1,4 +1,5 @@
 #include "cli/dump/definitions.h"
+#include "cli/dump/definer.h"
 
 #include <fmt/format.h>
 
@@ -38,6 +39,7 @@ struct Table {
   std::vector<std::string> constraints;  // Those that go inside CREATE TABLE.
   Steps indexes;
   std::string options;
+  bool is_partitioned = false;
 };
 
 // PostgreSQL prints definitions from its newest catalog.
@@ -112,12 +114,15 @@ class SchemaReader {
     read_columns();
     read_sequences();
     read_indexes(read_constraints());
+    read_partitions();
     for (const auto& [oid, table] : tables_) {
       definitions().before_rows.push_back({create_table(table), {table.object}});
       if (!table.indexes.empty()) {
         definitions().indexes.push_back(table.indexes);
       }
-      schema_.tables.push_back(describe_rows(oid, table, keeps_generated(oid, table)));
+      if (!table.is_partitioned) {
+        schema_.tables.push_back(describe_rows(oid, table, keeps_generated(oid, table)));
+      }
     }
     definitions().before_rows.insert(definitions().before_rows.end(), ownerships_.begin(),
                                      ownerships_.end());
@@ -257,13 +262,33 @@ class SchemaReader {
     const std::string name = quote_identifier(object.schema) + "." + quote_identifier(object.name);
     if (kind == "r") {
       tables_[oid] = {.name = name, .object = object, .options = options_of(oid)};
+    } else if (kind == "p") {
+      const Row key =
+          connection_.query_row(fmt::format("SELECT pg_catalog.pg_get_partkeydef({})", oid));
+      tables_[oid] = {.name = name,
+                      .object = object,
+                      .options = " PARTITION BY " + printed(key[0], name) + options_of(oid),
+                      .is_partitioned = true};
     } else if (kind == "S") {
       sequences_[oid] = name;
-    } else if (kind == "v") {
-      const Row body = connection_.query_row(fmt::format(
-          "SELECT pg_catalog.pg_get_viewdef(oid) FROM pg_catalog.pg_class WHERE oid = {}", oid));
+    } else if (kind == "v" || kind == "m") {
+      const Row body =
+          connection_.query_row(fmt::format("SELECT pg_catalog.pg_get_viewdef(oid), relispopulated "
+                                            "FROM pg_catalog.pg_class WHERE oid = {}",
+                                            oid));
+      const std::string query = printed(body[0], name);
+      if (kind == "v") {
+        definitions().views.push_back({fmt::format("CREATE VIEW {} AS {}", name, query), {object}});
+        return;
+      }
+      materialized_[std::to_string(oid)] = object;
       definitions().views.push_back(
-          {fmt::format("CREATE VIEW {} AS {}", name, printed(body[0], name)), {object}});
+          {fmt::format("CREATE MATERIALIZED VIEW {}{} AS {} WITH NO DATA", name, options_of(oid),
+                       query.substr(0, query.rfind(';'))),
+           {object}});
+      if (body[1] == "t") {
+        definitions().after_views.push_back({kRefresh + name, {object}});
+      }
     } else {
       throw std::runtime_error(
           fmt::format("cannot dump {}: relations of kind '{}' are not supported", name, kind));
@@ -349,16 +374,20 @@ class SchemaReader {
   // Returns the indexes that the constraints create by themselves.
   std::set<Oid> read_constraints() {
     std::set<Oid> implied_indexes;
-    for (const Row& row :
-         connection_.query("SELECT conrelid, conname, contype, condeferrable, conindid, "
-                           "pg_catalog.pg_get_constraintdef(oid), oid, confrelid FROM "
-                           "pg_catalog.pg_constraint")) {
+    for (const Row& row : connection_.query(
+             "SELECT conrelid, conname, contype, condeferrable, conindid, "
+             "pg_catalog.pg_get_constraintdef(oid), oid, confrelid, conparentid, conislocal FROM "
+             "pg_catalog.pg_constraint")) {
       Table* table = find_table(row[0]);
       const std::string& kind = row[2];
-      // NOT NULL is written with its column, and a constraint trigger is a trigger.
-      if (table == nullptr || kind == "n" || kind == "t" ||
+      // NOT NULL is written with its column, and a constraint trigger is a trigger. A partition
+      // gets its parent's foreign keys again.
+      if (table == nullptr || kind == "n" || kind == "t" || (kind == "f" && row[8] != "0") ||
           skipped_.contains("constraint " + row[6])) {
         continue;
+      }
+      if (kind == "c" && row[9] == "f" && row[5].ends_with(" NOT VALID")) {
+        continue;  // It comes with its parent's, once the partition is attached.
       }
       schema_.constraints.insert(row[6]);
       const std::string clause = with_options(
@@ -388,6 +417,11 @@ class SchemaReader {
          connection_.query("SELECT indrelid, indexrelid, pg_catalog.pg_get_indexdef(indexrelid), "
                            "indisvalid FROM pg_catalog.pg_index")) {
       Table* table = find_table(row[0]);
+      if (const auto view = materialized_.find(row[0]);
+          view != materialized_.end() && row[3] == "t" && !skipped_.contains(row[1])) {
+        schema_.owners[row[1]] = view->second;
+        definitions().views.push_back({printed(row[2], view->second.text()), {view->second}});
+      }
       if (table == nullptr || skipped_.contains(row[1])) {
         continue;
       }
@@ -403,12 +437,32 @@ class SchemaReader {
     }
   }
 
+  // A partition is loaded and indexed as a table of its own, so that none waits for another.
+  void read_partitions() {
+    for (const Row& row :
+         connection_.query("SELECT inhrelid, inhparent, pg_catalog.pg_get_expr(relpartbound, oid) "
+                           "FROM pg_catalog.pg_inherits JOIN pg_catalog.pg_class ON oid = inhrelid "
+                           "WHERE relispartition AND relkind IN ('r', 'p')")) {
+      const Table* partition = find_table(row[0]);
+      if (const Table* parent = find_table(row[1]); partition != nullptr && parent != nullptr) {
+        definitions().views.push_back(
+            {fmt::format("ALTER TABLE {} ATTACH PARTITION {} {}", parent->name, partition->name,
+                         printed(row[2], partition->name)),
+             {partition->object, parent->object}});
+      } else if (parent != nullptr) {
+        fmt::print(stderr, "left out a partition of {}, with its rows: {}\n", parent->name,
+                   objects_.at(row[0]).text());
+      }
+    }
+  }
+
   Connection& connection_;
   const Selection& selection_;
   const std::set<std::string>& skipped_;
   Schema schema_;
   std::map<std::string, Object> objects_;  // Chosen or not, by OID.
   std::map<Oid, Table> tables_;
+  std::map<std::string, Object> materialized_;
   std::map<Oid, std::string> sequences_;
   std::map<Oid, std::vector<std::string>> options_;  // Of tables and indexes.
   Steps ownerships_;

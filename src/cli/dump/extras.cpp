@@ -12,7 +12,7 @@ constexpr const char* kRelationName =
     "pg_catalog.quote_ident(n.nspname) || '.' || pg_catalog.quote_ident(c.relname)";
 constexpr const char* kRelationKind =
     "CASE c.relkind WHEN 'v' THEN 'VIEW' WHEN 'S' THEN 'SEQUENCE' WHEN 'i' THEN 'INDEX' "
-    "ELSE 'TABLE' END";
+    "WHEN 'I' THEN 'INDEX' WHEN 'm' THEN 'MATERIALIZED VIEW' ELSE 'TABLE' END";
 
 class ExtrasReader {
  public:
@@ -76,11 +76,13 @@ class ExtrasReader {
     for (const Row& row :
          query("SELECT pubname, puballtables, pg_catalog.concat_ws(', ', "
                "CASE WHEN pubinsert THEN 'insert' END, CASE WHEN pubupdate THEN 'update' END, "
-               "CASE WHEN pubdelete THEN 'delete' END, CASE WHEN pubtruncate THEN 'truncate' END) "
+               "CASE WHEN pubdelete THEN 'delete' END, CASE WHEN pubtruncate THEN 'truncate' END), "
+               "pubviaroot "
                "FROM pg_catalog.pg_publication")) {
       schema_.definitions.after_views.emplace_back(
-          fmt::format("CREATE PUBLICATION {}{} WITH (publish = '{}')", quote_identifier(row[0]),
-                      row[1] == "t" ? " FOR ALL TABLES" : "", row[2]));
+          fmt::format("CREATE PUBLICATION {}{} WITH (publish = '{}'{})", quote_identifier(row[0]),
+                      row[1] == "t" ? " FOR ALL TABLES" : "", row[2],
+                      row[3] == "t" ? ", publish_via_partition_root" : ""));
     }
     for (const Row& row :
          query("SELECT p.pubname, {name}, c.oid FROM {relations} JOIN "
@@ -101,7 +103,7 @@ class ExtrasReader {
          query("SELECT {name}, c.oid, c.relreplident, x.oid, x.relname FROM {relations} "
                "LEFT JOIN pg_catalog.pg_index i ON i.indrelid = c.oid AND i.indisreplident "
                "LEFT JOIN pg_catalog.pg_class x ON x.oid = i.indexrelid "
-               "WHERE {schemas} AND c.relkind = 'r' AND c.relreplident <> 'd'")) {
+               "WHERE {schemas} AND c.relkind IN ('r', 'p') AND c.relreplident <> 'd'")) {
       std::string identity = row[2] == "f" ? "FULL" : "NOTHING";
       if (row[2] == "i" && schema_.owners.contains(row[3])) {
         identity = "USING INDEX " + quote_identifier(row[4]);

@@ -12,9 +12,7 @@ namespace {
 // Each gives a name, the table that the thing belongs to or else its schema, and an OID to skip.
 // Catalog rows are read as JSON where their columns depend on PostgreSQL's version.
 constexpr std::array kQueries{
-    R"(SELECT CASE relkind WHEN 'p' THEN 'partitioned table ' WHEN 'm' THEN 'materialized view '
-         ELSE 'foreign table ' END || oid::regclass, oid, 0, oid
-       FROM pg_class WHERE relkind IN ('p', 'm', 'f'))",
+    R"(SELECT 'foreign table ' || oid::regclass, oid, 0, oid FROM pg_class WHERE relkind = 'f')",
     R"(SELECT 'row security on ' || oid::regclass, oid, 0, 0 FROM pg_class WHERE relrowsecurity)",
     R"(SELECT format('policy %I on %s', polname, polrelid::regclass), polrelid, 0, 0
        FROM pg_policy)",
@@ -34,7 +32,7 @@ constexpr std::array kQueries{
     R"(SELECT format('collation of %s.%I', attrelid::regclass, attname), attrelid, 0, 0
        FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
          JOIN pg_collation l ON l.oid = attcollation
-       WHERE c.relkind = 'r' AND NOT attisdropped AND
+       WHERE c.relkind IN ('r', 'p') AND NOT attisdropped AND
          (l.oid >= 16384 OR collname NOT IN ('default', 'C', 'POSIX', 'ucs_basic')))",
     R"(SELECT 'collation of the database', 0, 0, 0 FROM pg_database d
        WHERE datname = current_database() AND CASE to_jsonb(d) ->> 'datlocprovider'
@@ -47,10 +45,6 @@ constexpr std::array kQueries{
          unnest(ARRAY['constraint ' || oid, CASE WHEN contype <> 'f' THEN conindid::text END]) skipped
        WHERE contype = 'x' OR to_jsonb(k) @> '{"conperiod": true}' OR
          to_jsonb(k) @> '{"conenforced": false}')",
-    R"(SELECT format('foreign keys of %s to partitions', conrelid::regclass), conrelid, 0,
-         'constraint ' || oid
-       FROM pg_constraint k WHERE confrelid IN (SELECT oid FROM pg_class WHERE relkind = 'p') OR
-         conrelid = (SELECT conrelid FROM pg_constraint WHERE oid = k.conparentid))",
     R"(SELECT 'index ' || indexrelid::regclass, indrelid, 0, indexrelid FROM pg_index
        WHERE indisvalid AND NOT indisexclusion AND indexrelid >= 16384 AND EXISTS (
          SELECT FROM pg_opclass o JOIN pg_am a ON a.oid = opcmethod
@@ -112,7 +106,7 @@ constexpr std::string_view kWithOwners = R"(
       LEFT JOIN pg_class c ON c.oid = f.relation
       LEFT JOIN pg_namespace n ON n.oid = coalesce(c.relnamespace, f.home)
     WHERE c.oid IS NULL OR n.nspname !~ '^pg_' AND n.nspname <> 'information_schema' AND
-      (c.relkind IN ('r', 'v') OR c.oid::text = f.skipped::text))";
+      (c.relkind IN ('r', 'v', 'p', 'm') OR c.oid::text = f.skipped::text))";
 
 constexpr const char* kExtensionMembers =
     "SELECT objid FROM pg_depend WHERE classid = 'pg_class'::regclass AND deptype = 'e' AND "

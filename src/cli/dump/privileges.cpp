@@ -209,7 +209,7 @@ class PrivilegeReader {
     for (const Row& row : connection_.query(fmt::format(
              "SELECT nspname, relname, relowner, relacl, c.oid FROM pg_catalog.pg_class c "
              "JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace "
-             "WHERE {} AND relkind IN ('r', 'v', 'S') ORDER BY relkind = 'S', c.oid",
+             "WHERE {} AND relkind IN ('r', 'p', 'v', 'm', 'S') ORDER BY relkind = 'S', c.oid",
              kUserSchema))) {
       if (!turn_to(row[4])) {
         continue;

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "cli/dump/sql_text.h"
 
@@ -42,6 +43,31 @@ void postpone_references_in(Step& step, Definitions& definitions) {
     }
   }
   step.sql = table.with(kept);
+}
+
+// By the time that a postponed check is added, its table has partitions, and they get it too.
+void forget_inherited_checks(Definitions& definitions) {
+  std::map<Object, Object> parents;
+  for (const Step& step : definitions.views) {
+    if (step.sql.starts_with("ALTER TABLE ") && step.needs.size() >= 2) {
+      parents[step.needs[0]] = step.needs[1];
+    }
+  }
+  const auto check_of = [](const Step& step) {
+    const SqlText sql(step.sql);
+    const std::size_t word = sql.find({0, sql.size()}, "check");
+    return word == sql.size() || step.needs.empty() ? std::string() : sql[word - 1].text;
+  };
+  std::set<std::pair<Object, std::string>> checks;
+  for (const Step& step : definitions.after_indexes) {
+    if (std::string name = check_of(step); !name.empty()) {
+      checks.emplace(step.needs[0], std::move(name));
+    }
+  }
+  std::erase_if(definitions.after_indexes, [&](const Step& step) {
+    const auto parent = step.needs.empty() ? parents.end() : parents.find(step.needs[0]);
+    return parent != parents.end() && checks.contains({parent->second, check_of(step)});
+  });
 }
 
 // Without the braces and quotes of an array, so that what is left is names as SQL writes them.
@@ -121,7 +147,7 @@ void advance_indexes(Definitions& definitions, std::set<Object>& named) {
 void add_stand_ins(Definitions& definitions, const std::set<Object>& named) {
   constexpr std::string_view kCreate = "CREATE ";
   for (Step& view : definitions.views) {
-    if (named.contains(qualified_names(view.sql).at(0))) {
+    if (view.sql.starts_with("CREATE VIEW ") && named.contains(qualified_names(view.sql).at(0))) {
       definitions.before_rows.emplace_back(SqlText(view.sql).text({0, 5}) + " AS SELECT",
                                            view.needs);
       view.sql.insert(kCreate.size(), "OR REPLACE ");
@@ -182,6 +208,7 @@ void postpone_references(Definitions& definitions) {
   }
   add_stand_ins(definitions, named);
   postpone_indexes(definitions);
+  forget_inherited_checks(definitions);
 }
 
 std::set<std::string> tables_that_name_relations(Connection& connection) {

@@ -30,7 +30,7 @@ std::string name_of_step(const Step& step) {
     if (const std::size_t word = sql.find({0, 3}, "index"); word < 3) {
       return "index " + plain_name({names[0].schema, sql[word + 1].text});
     }
-    return sql[1].text + " " + plain_name(names[0]);
+    return sql[1].text + (sql[1].is_word("materialized") ? " view " : " ") + plain_name(names[0]);
   }
   if (sql[0].is_word("alter") && sql[5].is_word("add") && sql[6].is_keyword("constraint")) {
     return fmt::format("constraint {} on {}", types::quote_identifier(sql[7].text),
@@ -69,7 +69,10 @@ class Rehearsal {
     try_roles();
     for (Steps* steps : lists_of(all_)) {
       for (Step& step : *steps) {
-        trials_.push_back({.step = step, .name = name_of_step(step), .whole = &step});
+        trials_.push_back({.step = step,
+                           .name = name_of_step(step),
+                           .whole = &step,
+                           .has_passed = step.sql.starts_with(kRefresh)});
       }
     }
     while (try_round()) {
@@ -172,7 +175,18 @@ class Rehearsal {
     const TableText table(sql);
     const std::string name = plain_name(trial.step.needs.front());
     trial.piece = Piece::kTable;
-    trial.step.sql = table.with({});
+    // A partitioned table cannot do without the columns of its key.
+    const SqlText options(table.options);
+    std::vector<std::string> key;
+    const auto is_in_key = [&](SqlText::Span element) {
+      for (std::size_t at = 3; options[0].is_word("partition") && at < options.after_group(3);
+           ++at) {
+        if (options[at].is_word(sql[element.from].text)) {
+          return true;
+        }
+      }
+      return false;
+    };
     for (std::size_t i = 0; i < table.elements.size(); ++i) {
       const SqlText::Span element = table.elements[i];
       const auto add = [&](Piece piece, std::string_view kind, const std::string& action) {
@@ -188,13 +202,18 @@ class Rehearsal {
         add(Piece::kConstraint, "", "ADD " + sql.text(element));
         continue;
       }
-      add(Piece::kColumn, "column", "ADD " + without_default(sql, element));
+      if (is_in_key(element)) {
+        key.push_back(without_default(sql, element));
+      } else {
+        add(Piece::kColumn, "column", "ADD " + without_default(sql, element));
+      }
       if (const SqlText::Span clause = default_in(sql, element); clause.from != clause.to) {
         add(Piece::kDefault, "default of",
             fmt::format("ALTER {} SET {}", sql.text({element.from, element.from + 1}),
                         sql.text(clause)));
       }
     }
+    trial.step.sql = table.with(key);
   }
 
   bool waits_for_unchosen(const Trial& trial) const {
@@ -205,7 +224,8 @@ class Rehearsal {
   }
 
   static bool creates_view(const Trial& trial) {
-    return trial.step.sql.starts_with("CREATE VIEW ");
+    return trial.step.sql.starts_with("CREATE VIEW ") ||
+           trial.step.sql.starts_with("CREATE MATERIALIZED VIEW ");
   }
 
   void excuse_those_that_wait() {

@@ -10,7 +10,7 @@
 
 namespace baton::sql::ast {
 
-enum class ObjectKind { kTable, kIndex, kSequence, kView, kSchema };
+enum class ObjectKind { kTable, kIndex, kSequence, kView, kSchema, kMaterializedView };
 enum class ObjectPart { kObject, kColumn, kConstraint };
 
 // An absent field was not mentioned.
@@ -80,6 +80,26 @@ struct Like {
   bool comments = false;
 };
 
+// A strategy is 'r', 'l' or 'h', for range, list or hash.
+struct PartitionKey {
+  char strategy;
+  std::vector<IndexKey> parts;
+};
+
+struct PartitionBound {
+  std::optional<char> strategy;  // None for DEFAULT.
+  ExprList from;  // Or the values of a list. MINVALUE and MAXVALUE arrive as columns.
+  ExprList to;
+  int modulus = 0;
+  int remainder = 0;
+  int offset = -1;
+};
+
+struct PartitionOf {
+  QualifiedName parent;
+  PartitionBound bound;
+};
+
 struct CreateTable {
   QualifiedName name;
   bool if_not_exists = false;
@@ -87,6 +107,9 @@ struct CreateTable {
   std::vector<Like> likes;
   std::vector<Constraint> constraints;
   Options storage;
+  std::optional<PartitionKey> partition_by;
+  std::optional<PartitionOf>
+      partition_of;  // Its `columns` then have no types, and only add options.
 };
 
 // Also SELECT ... INTO.
@@ -97,6 +120,16 @@ struct CreateTableAs {
   QueryPtr query;
   bool with_data = true;
   Options storage;
+};
+
+struct CreateMaterializedView {
+  CreateTableAs table;
+};
+
+struct Refresh {
+  QualifiedName view;
+  bool concurrently = false;
+  bool with_data = true;
 };
 
 struct CreateIndex {
@@ -204,11 +237,18 @@ struct SetReplicaIdentity {
 struct SetOwner {
   RoleSpec role;
 };
+struct AttachPartition {
+  QualifiedName partition;  // Or, in ALTER INDEX, a partition's index.
+  PartitionBound bound;
+};
+struct DetachPartition {
+  QualifiedName partition;
+};
 
-using Action =
-    std::variant<AddColumn, DropColumn, SetType, SetDefault, SetNotNull, AddIdentity, SetIdentity,
-                 DropIdentity, DropExpression, AddConstraint, DropConstraint, SetTiming,
-                 ValidateConstraint, SetStorage, SetReplicaIdentity, SetOwner>;
+using Action = std::variant<AddColumn, DropColumn, SetType, SetDefault, SetNotNull, AddIdentity,
+                            SetIdentity, DropIdentity, DropExpression, AddConstraint,
+                            DropConstraint, SetTiming, ValidateConstraint, SetStorage,
+                            SetReplicaIdentity, SetOwner, AttachPartition, DetachPartition>;
 
 }  // namespace alter
 
@@ -265,10 +305,11 @@ struct DoBlock {
   std::vector<SqlState> ignored;
 };
 
-using Ddl = std::variant<CreateTable, CreateTableAs, CreateIndex, CreateSequence, AlterSequence,
-                         CreateSchema, CreateView, AlterTable, Rename, SetSchema, Comment, Drop,
-                         Truncate, CreatePublication, AlterPublication, DropPublication, CreateEnum,
-                         AlterEnum, DropEnum, DoBlock>;
+using Ddl =
+    std::variant<CreateTable, CreateTableAs, CreateMaterializedView, Refresh, CreateIndex,
+                 CreateSequence, AlterSequence, CreateSchema, CreateView, AlterTable, Rename,
+                 SetSchema, Comment, Drop, Truncate, CreatePublication, AlterPublication,
+                 DropPublication, CreateEnum, AlterEnum, DropEnum, DoBlock>;
 
 struct DoBlock::Change {
   Ddl statement;

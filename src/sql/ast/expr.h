@@ -25,6 +25,7 @@ struct QualifiedName {
   std::string schema;  // Empty if none was written.
   std::string name;
   int offset = -1;
+  bool only = false;  // ONLY: the table without its partitions.
 };
 
 // SQL's spellings arrive under their catalog names: `bigint` is pg_catalog.int8, `char(3)` is

@@ -16,6 +16,8 @@ struct Alias {
 
 struct FromTable {
   QualifiedName name;
+  ExprPtr sampled_percent;  // TABLESAMPLE.
+  ExprPtr seed;             // Its REPEATABLE.
 };
 
 struct FromSubquery {

@@ -184,6 +184,12 @@ ViewDefinition define_view(const ast::Query& query, const BindContext& context) 
   return view;
 }
 
+bound::Statement bind_materialized_view(const catalog::Table& view, const BindContext& context) {
+  Binder binder({context.catalog, {}, context.session});
+  binder.inside_view = view.oid;
+  return bind_statement(binder, *parse_query(view.view_sql));
+}
+
 std::set<catalog::Oid> keys_grouped_by(const catalog::Table& view,
                                        const catalog::Catalog& catalog) {
   return view.view_sql.find(" GROUP BY ") != std::string::npos

@@ -8,6 +8,7 @@
 #include "sql/bind/join.h"
 #include "sql/bind/json_records.h"
 #include "sql/bind/names.h"
+#include "sql/bind/syntax_functions.h"
 #include "sql/bind/targets.h"
 #include "sql/bound/walk.h"
 #include "sql/parse/parse.h"
@@ -42,8 +43,9 @@ void record_table(Scope& scope, const ast::FromItem& item, const RangeEntry& ent
   const bool renamed = renaming.relation == table.oid && !renaming.column;
   recording.uses[table.oid];
   recording.in_from.insert(table.oid);
-  recording.substitutions[&std::get<ast::FromTable>(item.node).name] =
-      fmt::format("{}.{}{}",
+  const ast::QualifiedName& name = std::get<ast::FromTable>(item.node).name;
+  recording.substitutions[&name] =
+      fmt::format("{}{}.{}{}", name.only ? "ONLY " : "",
                   types::quote_identifier(renaming.schema == table.schema
                                               ? renaming.name
                                               : scope.binder.catalog.schema_name(table.schema)),
@@ -157,6 +159,11 @@ class FromBinder {
     return located(name.offset, [&] {
       const CommonTable* common =
           name.schema.empty() ? find_common_table(scope_, name.name) : nullptr;
+      if (syntax.sampled_percent &&
+          (common || resolve_table(binder_, name).kind != catalog::TableKind::kTable)) {
+        throw SqlError(sqlstate::kFeatureNotSupported,
+                       "TABLESAMPLE clause can only be applied to tables and materialized views");
+      }
       return common ? read_common_table(*common, item.alias)
                     : read_relation(resolve_table(binder_, name), item);
     });
@@ -175,8 +182,9 @@ class FromBinder {
   RelPtr read_relation(const catalog::Table& table, const ast::FromItem& item) {
     const ast::Alias& alias = item.alias;
     const std::optional<RowLock> lock = lock_for(alias.name.empty() ? table.name : alias.name);
-    RelPtr rel = table.kind == catalog::TableKind::kView ? read_view(table, alias.name, lock)
-                                                         : read_table(table, alias.name, lock);
+    RelPtr rel = table.kind == catalog::TableKind::kView
+                     ? read_view(table, alias.name, lock)
+                     : read_table(table, std::get<ast::FromTable>(item.node), alias.name, lock);
     RangeEntry& entry = scope_.entries.back();
     entry.locked = lock.has_value();
     if (lock) {
@@ -189,19 +197,37 @@ class FromBinder {
     return rel;
   }
 
-  RelPtr read_table(const catalog::Table& table, const std::string& alias,
-                    std::optional<RowLock> lock) {
+  ExprPtr bind_sample(const ast::FromTable& syntax, ColumnId row) {
+    if (binder_.recording != nullptr) {
+      throw unsupported("TABLESAMPLE in a view");
+    }
+    const Override hidden(scope_.first_visible, scope_.entries.size());
+    ExprList args{binder_.reference(row)};
+    for (const ast::ExprPtr& each : {syntax.sampled_percent, syntax.seed}) {
+      if (each) {
+        args.push_back(coerce_argument(binder_,
+                                       bind_in_clause(scope_, *each, {.name = "TABLESAMPLE"}),
+                                       TypeId::kFloat8, "TABLESAMPLE"));
+      }
+    }
+    return make_expr(bound::Call{&syntax_functions().is_sampled}, TypeId::kBool, std::move(args));
+  }
+
+  RelPtr read_table(const catalog::Table& table, const ast::FromTable& syntax,
+                    const std::string& alias, std::optional<RowLock> lock) {
     bound::Scan scan = make_scan(binder_, table, alias);
-    scope_.add_table(table, alias, scan.columns);
+    scan.only = syntax.name.only;
+    const ExprPtr sample = syntax.sampled_percent ? bind_sample(syntax, scan.row) : nullptr;
+    scope_.add_table(table, alias, scan.columns).row = {.name = "tableoid", .id = scan.row};
     binder_.statement.needs.back().only_for_columns = false;
     if (lock) {
-      if (table.kind != catalog::TableKind::kTable) {
+      if (!table.is_base_table()) {
         throw SqlError(sqlstate::kWrongObjectType, "cannot lock rows in relation \"{}\"",
                        table.name);
       }
       scope_.locks.push_back(lock_target(scan.row, *lock));
     }
-    return make_rel(std::move(scan));
+    return filtered(make_rel(std::move(scan)), sample);
   }
 
   RelPtr read_view(const catalog::Table& view, std::string_view alias,

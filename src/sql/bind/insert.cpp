@@ -225,6 +225,7 @@ bound::OnConflict bind_on_conflict(Scope& scope, const ast::Insert& insert,
         rows, clause.index_predicate, {.name = "index predicates", .subqueries = false}, "WHERE");
     result.index_condition = known ? known : bool_constant(true);
   }
+  result.names_no_key = clause.constraint.empty() && clause.keys.empty();
   result.arbiters = find_arbiters(rows, clause, table, result.existing);
   if (!clause.assignments.empty()) {
     rows.add_table(table, "excluded", modify.result);

@@ -61,6 +61,7 @@ bound::Modify bind_merge(Scope& scope, const ast::Merge& merge, const catalog::T
   check_reachable(merge.actions);
   const RelPtr source = bind_from(scope, nullptr, {merge.source});
   bound::Scan scan = make_scan(scope.binder, table, merge.alias);
+  scan.only = merge.table.only;
   scope.add_table(table, merge.alias, scan.columns);
   const ExprPtr condition =
       bind_condition(scope, merge.condition, {.name = "JOIN conditions"}, "JOIN/ON");

@@ -28,7 +28,9 @@ bound::Modify bind_affected_rows(Scope& scope, const Change& change, bound::Modi
   }
   bound::Scan scan = make_scan(scope.binder, table, change.alias);
   bound::Modify modify{.kind = kind, .table = &table, .row = scan.row};
+  scan.only = change.table.only;
   scope.add_table(table, change.alias, scan.columns).lateral_forbidden = true;
+  scope.entries.back().row = {.name = "tableoid", .id = scan.row};
   RelPtr rows = bind_from(scope, make_rel(std::move(scan)), change.from);
   scope.entries.front().lateral_forbidden = false;
   modify.input =
@@ -60,6 +62,10 @@ BoundQuery bind_returning(Scope& scope, bound::Modify modify, const std::string&
 void check_writable(const catalog::Table& table, std::string_view verb) {
   switch (table.kind) {
     case catalog::TableKind::kTable:
+      if (table.is_materialized()) {
+        throw SqlError(sqlstate::kWrongObjectType, "cannot change materialized view \"{}\"",
+                       table.name);
+      }
       return;
     case catalog::TableKind::kView:
       throw SqlError(sqlstate::kFeatureNotSupported, "cannot {} view \"{}\"", verb, table.name)

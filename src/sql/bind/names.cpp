@@ -9,6 +9,7 @@
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/expression.h"
 #include "sql/bind/grouping.h"
+#include "sql/bind/syntax_functions.h"
 #include "types/io.h"
 
 namespace baton::sql::binding {
@@ -199,6 +200,14 @@ std::optional<NamedValue> system_column(Scope& user, const FoundEntry& found, st
   }
   if (name != "tableoid") {
     return std::nullopt;
+  }
+  if (table->partitioning) {
+    if (!found.entry->row || found.owner->clause.name == "RETURNING") {
+      throw unsupported("tableoid of a partitioned table outside a query's rows");
+    }
+    return NamedValue{name,
+                      make_expr(bound::Call{&syntax_functions().table_of_row}, TypeId::kOid,
+                                {use_column(user, *found.owner, *found.entry->row, offset).expr})};
   }
   return NamedValue{name,
                     null_if_unmatched(user, found, int_constant(table->oid, TypeId::kOid), offset)};

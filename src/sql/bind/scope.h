@@ -43,6 +43,7 @@ struct RangeEntry {
   bool aliased = false;
   std::vector<ScopeColumn> columns;
   std::optional<ScopeColumn> marker;  // Added by an outer join, if there is no other witness.
+  std::optional<ScopeColumn> row;     // For a partitioned table: bound::Scan::row.
   bool name_visible = true;           // False under a join that has an alias.
   bool columns_visible = true;        // False under any join, whose own entry lists them.
   bool lateral_forbidden = false;     // While the right side of its RIGHT or FULL join is bound.

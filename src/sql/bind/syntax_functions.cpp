@@ -1,6 +1,7 @@
 #include "sql/bind/syntax_functions.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/error.h"
 #include "catalog/shape.h"
@@ -152,6 +153,25 @@ Value kept_value(const types::Call& /*call*/, const char* state) {
   return *reinterpret_cast<const Value*>(state);
 }
 
+Value table_of_row(Row row) { return Value::of_int(load<types::Oid>(row[0].as_bytes().data())); }
+
+Value is_sampled(Row row) {
+  const double percent = row[1].is_null() ? -1 : row[1].as_double();
+  if (std::isnan(percent) || percent < 0 || percent > 100) {
+    throw SqlError(sqlstate::kInvalidTablesampleArgument,
+                   "sample percentage must be between 0 and 100");
+  }
+  if (row.size() > 2 && row[2].is_null()) {
+    throw SqlError(sqlstate::kInvalidTablesampleRepeat,
+                   "TABLESAMPLE REPEATABLE parameter cannot be null");
+  }
+  const std::int64_t seed = row.size() > 2 ? std::bit_cast<std::int64_t>(row[2].as_double())
+                                           : row.call.context.statement_start;
+  const std::uint64_t hash =
+      types::combine_hashes(types::hash_bytes(row[0].as_bytes()), types::hash_int(seed));
+  return Value::of_bool(static_cast<double>(hash >> 32) < percent / 100 * 0x1p32);
+}
+
 Value first_argument(Row row) { return row[0]; }
 
 template <Value (*kBody)(Row)>
@@ -179,6 +199,8 @@ const SyntaxFunctions& syntax_functions() {
       .least = {.name = "least", .strict = false, .kernel = extreme<-1>},
       .frame_distance = of_row<check_frame_distance>("distance", false),
       .require_object = of_row<check_object>("require_object", false),
+      .table_of_row = of_row<table_of_row>("tableoid", true),
+      .is_sampled = of_row<is_sampled>("is_sampled", false),
       .group_value = {.name = "any_value",
                       .kind = types::FunctionKind::kAggregate,
                       .aggregate = {sizeof(Value), keep_first, kept_value}},

@@ -40,7 +40,9 @@ struct Scan {
   const catalog::Table* table;
   std::string alias;
   std::vector<ColumnId> columns;  // One for each column position, dropped ones too.
-  ColumnId row{};                 // A bytea that only Lock and Modify read, to find the row again.
+  ColumnId row{};  // A bytea by which Lock and Modify find the row again. It starts with the OID of
+                   // the table or partition that holds the row.
+  bool only = false;  // It leaves out the table's partitions.
 };
 
 // A SELECT with no FROM has one row of no columns.
@@ -263,6 +265,7 @@ struct OnConflict {
   std::vector<Assignment> assignments;          // None for DO NOTHING.
   std::vector<ColumnId> existing;               // New, one for each column position.
   ExprPtr condition;
+  bool names_no_key = false;
   // Set if the arbiters were found by their keys: the WHERE that follows those, or else true. The
   // planner drops each partial index whose predicate it does not imply.
   ExprPtr index_condition;

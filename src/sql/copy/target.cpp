@@ -20,6 +20,12 @@ Target resolve_target(const ast::Copy& copy, const Options& options,
                    copy.from ? "to" : "from", kind, table.name)
         .with_hint(copy.from ? "" : "Try the COPY (SELECT ...) TO variant.");
   }
+  if (copy.from ? table.is_materialized() : table.partitioning || table.is_materialized()) {
+    throw SqlError(sqlstate::kWrongObjectType, "cannot copy {} {} \"{}\"",
+                   copy.from ? "to" : "from",
+                   table.partitioning ? "partitioned table" : "materialized view", table.name)
+        .with_hint(copy.from ? "" : "Try the COPY (SELECT ...) TO variant.");
+  }
   if (copy.columns.empty()) {
     Target target{&table, table.live_columns()};
     std::erase_if(target.columns, [&](auto column) {

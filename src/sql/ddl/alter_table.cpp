@@ -2,13 +2,17 @@
 #include <map>
 #include <variant>
 
+#include "catalog/partitions.h"
 #include "sql/bound/walk.h"
 #include "sql/ddl/column_changes.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/dropper.h"
 #include "sql/ddl/generated.h"
+#include "sql/ddl/inheritance.h"
+#include "sql/ddl/inherited_actions.h"
 #include "sql/ddl/ownership.h"
+#include "sql/ddl/partitions.h"
 #include "sql/ddl/publications.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
@@ -168,9 +172,8 @@ class Alteration {
     } else if (key != table_.foreign_keys.end()) {
       edit_.require_no_deferred_checks(edit_.catalog()->table(key->parent), "ALTER TABLE");
       dropper.drop_foreign_key(table_.oid, key->oid);
-    } else if (std::erase_if(table_.checks,
-                             [&](const auto& check) { return check.name == name; })) {
-      save();
+    } else if (std::ranges::count(table_.checks, name, &catalog::Check::name) != 0) {
+      dropper.drop_check(table_.oid, name);
     } else {
       dropper.drop_index(table_.oid, std::ranges::find(table_.indexes, name, &Index::name)->oid);
     }
@@ -198,6 +201,14 @@ class Alteration {
     save();
   }
 
+  void apply(const alter::AttachPartition& action) {
+    attach_index(edit_, target_, action.partition);
+  }
+
+  void apply(const alter::DetachPartition& action) {
+    detach_partition(edit_, table_, action.partition);
+  }
+
   void apply(const alter::SetOwner& action) {
     const Oid owner = find_role(edit_, action.role);
     if (target_.index == catalog::kNoOid) {
@@ -220,9 +231,11 @@ void alter_relation(Edit& edit, const Locked& target, std::span<const alter::Act
   Agenda agenda{{edit, target.table}};
   std::vector<alter::Action> constraints;
   for (const alter::Action& action : actions) {
-    const bool tunes_index =
-        std::holds_alternative<alter::SetStorage>(action) && target.index != catalog::kNoOid;
-    if (!tunes_index && !std::holds_alternative<alter::SetOwner>(action)) {
+    const bool is_stored = target.index != catalog::kNoOid || target.table.is_materialized();
+    if (std::holds_alternative<alter::AttachPartition>(action)) {
+      require_kind(target, ast::ObjectKind::kIndex);
+    } else if (!(is_stored && std::holds_alternative<alter::SetStorage>(action)) &&
+               !std::holds_alternative<alter::SetOwner>(action)) {
       require_kind(target, ast::ObjectKind::kTable);
     }
     if (const auto* set_type = std::get_if<alter::SetType>(&action)) {
@@ -248,6 +261,54 @@ void alter_relation(Edit& edit, const Locked& target, std::span<const alter::Act
   run_through(Pass::kRest);
 }
 
+void alter_partitions(Edit& edit, const Table& before, std::span<const alter::Action> actions) {
+  const CatalogPtr newest = edit.catalog();
+  const std::vector<alter::Action> inherited = inherited_actions(*newest, before, actions);
+  for (const Oid oid : inherited.empty() ? std::vector<Oid>() : catalog::partitions_of(before)) {
+    const Table partition = *edit.lock(oid);
+    alter_relation(edit, {partition}, inherited);
+    if (partition.partitioning) {
+      alter_partitions(edit, partition, inherited);
+    }
+  }
+}
+
+void alter_partitioned_table(Edit& edit, const Table& before, const ast::AlterTable& statement) {
+  Table table = *edit.lock(before.oid);
+  require_keys_within_partitions(table);
+  if (!statement.name.only) {
+    alter_partitions(edit, before, statement.actions);
+    follow_key_timings(edit, table.oid);
+    return pass_down(edit, table.oid);
+  }
+  for (Index& index : table.indexes) {
+    if (before.find_index(index.oid) == nullptr && !catalog::partitions_of(table).empty()) {
+      index.readable = false;
+    }
+  }
+  edit.save(table);
+  const CatalogPtr newest = edit.catalog();
+  for (const Oid partition : catalog::partitions_of(table)) {
+    for (const ColumnPosition position : table.live_columns()) {
+      const Table& shape = newest->table(partition);
+      const Column& column = table.columns[position];
+      if (column.not_null && !shape.columns[*shape.find_column(column.name)].not_null) {
+        throw must_reach_partitions();
+      }
+    }
+  }
+}
+
+void attach_table(Edit& edit, const ast::AlterTable& statement,
+                  const alter::AttachPartition& action) {
+  if (statement.if_exists &&
+      !edit.catalog()->find_relation(statement.name.schema, statement.name.name,
+                                     edit.context().facts.search_path())) {
+    return edit.notice("relation \"{}\" does not exist, skipping", statement.name.name);
+  }
+  attach_partition(edit, statement.name, edit.lock_table(action.partition).oid, action.bound);
+}
+
 }  // namespace
 
 void alter_table(Edit& edit, const ast::AlterTable& statement) {
@@ -260,6 +321,10 @@ void alter_table(Edit& edit, const ast::AlterTable& statement) {
     change_owner(edit, *schema, find_role(edit, action.role));
     return;
   }
+  const auto* attach = std::get_if<alter::AttachPartition>(&statement.actions.front());
+  if (attach != nullptr && statement.kind == ast::ObjectKind::kTable) {
+    return attach_table(edit, statement, *attach);
+  }
   const std::optional<Locked> target = edit.lock(statement.name, statement.if_exists);
   if (!target) {
     return;
@@ -267,7 +332,15 @@ void alter_table(Edit& edit, const ast::AlterTable& statement) {
   if (statement.kind != ast::ObjectKind::kTable) {
     require_kind(*target, statement.kind);
   }
+  const bool is_table = target->index == catalog::kNoOid;
+  if (is_table) {
+    require_allowed_in_tree(*edit.catalog(), target->table, statement);
+  }
   alter_relation(edit, *target, statement.actions);
+  if (is_table && target->table.partitioning &&
+      !std::holds_alternative<alter::DetachPartition>(statement.actions.front())) {
+    alter_partitioned_table(edit, target->table, statement);
+  }
 }
 
 }  // namespace baton::sql::ddl

@@ -234,6 +234,13 @@ void create_index_concurrently(Edit& edit, const ast::CreateIndex& statement) {
   if (table.kind != TableKind::kTable) {
     throw SqlError(sqlstate::kWrongObjectType, "\"{}\" is not a table", table.name);
   }
+  if (table.partitioning) {
+    throw SqlError(sqlstate::kFeatureNotSupported,
+                   "cannot create index on partitioned table \"{}\" concurrently", table.name)
+        .with_hint(
+            "Create it on each partition concurrently, and then on this table, which takes those "
+            "over.");
+  }
   edit.require(Demand::kOwnership, {&table}, *first.catalog);
   edit.require_create_in(table.schema);
   std::optional<Index> index = plan_index(edit, table, statement);

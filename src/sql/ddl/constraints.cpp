@@ -150,6 +150,9 @@ void add_key(Edit& edit, Table& table, const ast::Constraint& constraint) {
   }
   const Table old = table;
   const bool adopts = !constraint.index.empty();
+  if (adopts && table.partitioning) {
+    throw unsupported("ADD CONSTRAINT ... USING INDEX on a partitioned table");
+  }
   std::optional<Index> index =
       adopts ? adopt_index(edit, table, constraint) : define_key(edit, table, constraint);
   if (!index) {
@@ -219,7 +222,7 @@ void resolve_parent(ForeignKey& key, const Table& parent, const ast::Names& name
   key.parent = parent.oid;
   if (names.empty()) {
     const Index* primary = parent.declared_primary_key();
-    if (primary == nullptr) {
+    if (primary == nullptr || (parent.partitioning && !primary->readable)) {
       throw SqlError(sqlstate::kUndefinedObject,
                      "there is no primary key for referenced table \"{}\"", parent.name);
     }
@@ -293,6 +296,13 @@ KeyAction action_of(ast::Constraint::Action action) {
 void add_foreign_key(Edit& edit, Table& table, const ast::Constraint& constraint) {
   Table other = edit.lock_table(constraint.referenced_table, Demand::kReferences);
   Table& parent = other.oid == table.oid ? table : other;
+  if (table.partitioning && constraint.not_valid) {
+    throw SqlError(sqlstate::kWrongObjectType,
+                   "cannot add NOT VALID foreign key on partitioned table \"{}\"", table.name);
+  }
+  if (parent.partitioning) {
+    edit.lock_family(parent.oid);
+  }
   ForeignKey key{.oid = edit.new_oid(),
                  .name = constraint_name(
                      table, constraint, fmt::to_string(fmt::join(constraint.columns, "_")), "fkey"),
@@ -390,6 +400,10 @@ void revalidate_constraints(Edit& edit, const Table& table, catalog::Columns col
       revalidate(edit, table, key, all_keys);
     }
   }
+  revalidate_keys_to(edit, table, columns, all_keys);
+}
+
+void revalidate_keys_to(Edit& edit, const Table& table, catalog::Columns columns, bool all_keys) {
   for (const Oid oid : table.referenced_by) {
     const Table child = *edit.lock(oid);
     for (const ForeignKey& key : child.foreign_keys) {

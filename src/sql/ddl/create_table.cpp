@@ -10,7 +10,9 @@
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/generated.h"
 #include "sql/ddl/indexes.h"
+#include "sql/ddl/inheritance.h"
 #include "sql/ddl/like.h"
+#include "sql/ddl/partitions.h"
 #include "sql/ddl/publications.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/storage_options.h"
@@ -24,20 +26,6 @@ namespace {
 
 using Kind = ast::Constraint::Kind;
 using Intent = txn::Transaction::Intent;
-
-// Nothing if it exists and that is allowed.
-std::optional<Table> start_table(Edit& edit, const ast::QualifiedName& name, bool if_not_exists,
-                                 const ast::Options& options) {
-  Table table{.schema = edit.schema_for(name), .name = name.name};
-  if (!edit.claim(table.schema, table.name, if_not_exists)) {
-    return std::nullopt;
-  }
-  set_options(table.options, options);
-  table.oid = edit.new_oid();
-  table.row_counter = edit.new_counter();
-  publish_new_table(edit, table);
-  return table;
-}
 
 std::vector<const ast::Constraint*> constraints_as_written(const ast::CreateTable& statement) {
   std::vector<const ast::Constraint*> all;
@@ -103,13 +91,32 @@ std::uint64_t fill(Edit& edit, const ast::QualifiedName& target, const ast::Quer
 
 }  // namespace
 
+std::optional<Table> start_table(Edit& edit, const ast::QualifiedName& name, bool if_not_exists,
+                                 const ast::Options& options) {
+  Table table{.schema = edit.schema_for(name), .name = name.name};
+  if (!edit.claim(table.schema, table.name, if_not_exists)) {
+    return std::nullopt;
+  }
+  set_options(table.options, options);
+  table.oid = edit.new_oid();
+  table.row_counter = edit.new_counter();
+  return table;
+}
+
 void create_table(Edit& edit, const ast::CreateTable& statement) {
   std::optional<Table> table =
       start_table(edit, statement.name, statement.if_not_exists, statement.storage);
   if (!table) {
     return;
   }
+  publish_new_table(edit, *table);
   ExpandedTable expanded = expand_likes(edit, statement);
+  std::optional<Table> parent;
+  if (statement.partition_of) {
+    parent = edit.lock_table(statement.partition_of->parent);
+    require_partitioned(*parent);
+    expanded.table.columns = partition_columns(*edit.catalog(), *parent, statement.columns);
+  }
   edit.confirm_names();  // Before the new table can hide one of its sources.
   for (const ast::ColumnDefinition& column : expanded.table.columns) {
     define_column(edit, *table, column);
@@ -119,6 +126,9 @@ void create_table(Edit& edit, const ast::CreateTable& statement) {
       set_generation(edit, *table, require_column(*table, column.name), *column.generated);
     }
   }
+  if (statement.partition_by) {
+    table->partitioning = define_partitioning(edit, *table, *statement.partition_by);
+  }
   const std::vector<const ast::Constraint*> constraints = constraints_as_written(expanded.table);
   for (const Kind kind : {Kind::kCheck, Kind::kPrimaryKey, Kind::kUnique}) {
     for (const ast::Constraint* constraint : constraints) {
@@ -126,6 +136,10 @@ void create_table(Edit& edit, const ast::CreateTable& statement) {
         add_constraint(edit, *table, *constraint);
       }
     }
+  }
+  require_keys_within_partitions(*table);
+  if (parent) {
+    inherit_checks(edit, *parent, *table);
   }
   renew_storage(edit, *table);
   leave_room_for_defaults(edit, *table);
@@ -135,6 +149,12 @@ void create_table(Edit& edit, const ast::CreateTable& statement) {
       add_constraint(edit, *table, *constraint);
       edit.save(*table);
     }
+  }
+  if (parent) {
+    attach_partition(edit, {edit.catalog()->schema_name(parent->schema), parent->name}, table->oid,
+                     statement.partition_of->bound);
+  } else if (table->partitioning) {
+    inherit_listings(edit, table->oid);
   }
   const ast::QualifiedName name{edit.catalog()->schema_name(table->schema), table->name};
   for (ast::CreateIndex& index : expanded.indexes) {
@@ -153,6 +173,7 @@ std::optional<std::uint64_t> create_table_as(Edit& edit, const ast::CreateTableA
   if (!table) {
     return std::nullopt;
   }
+  publish_new_table(edit, *table);
   const CatalogPtr catalog =
       edit.context().session.catalog(edit.transaction().begin_statement(Intent::kWrite));
   const bound::Statement query = bind_with_parameters(edit, *statement.query, *catalog);

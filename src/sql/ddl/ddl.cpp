@@ -13,6 +13,7 @@
 #include "sql/ddl/create_table.h"
 #include "sql/ddl/enums.h"
 #include "sql/ddl/indexes.h"
+#include "sql/ddl/materialized_views.h"
 #include "sql/ddl/ownership.h"
 #include "sql/ddl/publications.h"
 #include "sql/ddl/sequences.h"
@@ -74,6 +75,10 @@ std::string run(Edit& edit, const ast::Ddl& statement) {
   std::visit(Overloaded{
                  [&](const ast::CreateTable& each) { create_table(edit, each); },
                  [&](const ast::CreateTableAs& each) { rows = create_table_as(edit, each); },
+                 [&](const ast::CreateMaterializedView& each) {
+                   rows = create_materialized_view(edit, each.table);
+                 },
+                 [&](const ast::Refresh& each) { refresh(edit, each); },
                  [&](const ast::CreateIndex& each) {
                    (each.concurrently ? create_index_concurrently : create_index)(edit, each);
                  },
@@ -135,6 +140,8 @@ std::string command_name(const ast::Ddl& statement) {
       Overloaded{
           [](const ast::CreateTable&) { return tag("CREATE", Kind::kTable); },
           [](const ast::CreateTableAs&) { return std::string("CREATE TABLE AS"); },
+          [](const ast::CreateMaterializedView&) { return tag("CREATE", Kind::kMaterializedView); },
+          [](const ast::Refresh&) { return tag("REFRESH", Kind::kMaterializedView); },
           [](const ast::CreateIndex&) { return tag("CREATE", Kind::kIndex); },
           [](const ast::CreateSequence&) { return tag("CREATE", Kind::kSequence); },
           [](const ast::AlterSequence&) { return tag("ALTER", Kind::kSequence); },

@@ -26,6 +26,9 @@ void require_independent(const catalog::Catalog& catalog, const Locked& target) 
   };
   const Table& table = target.table;
   const Index* index = table.find_index(target.index);
+  if (index != nullptr && index->inherits != catalog::kNoOid) {
+    throw refuse("index " + index->name, "index " + catalog.find_relation(index->inherits).name());
+  }
   if (index != nullptr && index->constraint != catalog::IndexConstraint::kNone) {
     throw refuse("index " + index->name,
                  fmt::format("constraint {} on table {}", index->name, table.name));

@@ -3,11 +3,13 @@
 #include <algorithm>
 
 #include "catalog/column_set.h"
+#include "catalog/partitions.h"
 #include "sql/bind/enum_names.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/enums.h"
 #include "sql/ddl/generated.h"
 #include "sql/ddl/indexes.h"
+#include "sql/ddl/partitions.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/table_data.h"
 #include "sql/ddl/views.h"
@@ -30,11 +32,8 @@ void Dropper::cascade_to(Oid owner, const std::string& dependent, const std::str
 }
 
 std::string Dropper::describe(const Table& table) const {
-  const std::string_view kind = table.kind == TableKind::kView       ? "view"
-                                : table.kind == TableKind::kSequence ? "sequence"
-                                                                     : "table";
   return fmt::format(
-      "{} {}", kind,
+      "{} {}", catalog::kind_name(table),
       regclass_name({&table}, *edit_.catalog(), edit_.context().facts.search_path()));
 }
 
@@ -72,7 +71,7 @@ void Dropper::drop_enum(Oid oid) {
     if (std::ranges::count(enums_used_by(*table), oid) == 0) {
       continue;
     }
-    if (table->kind == TableKind::kView) {
+    if (!table->view_sql.empty()) {
       drop_views(
           [&](const catalog::Catalog& catalog) {
             const Table* view = catalog.find_table(table->oid);
@@ -130,7 +129,10 @@ void Dropper::drop_relation(Oid oid) {
     return;
   }
   edit_.require_no_deferred_checks(*table, "DROP TABLE");
-  doom(oid);
+  const CatalogPtr before = edit_.catalog();
+  for (const Table* each : catalog::family_of(*before, *table)) {
+    doom(each->oid);
+  }
   const std::string subject = describe(*table);
   drop_views([&](const catalog::Catalog& newest) { return views_using(newest, oid); }, subject);
   drop_defaults_using(oid, subject);
@@ -138,6 +140,7 @@ void Dropper::drop_relation(Oid oid) {
   for (const ForeignKey& key : table->foreign_keys) {
     drop_foreign_key(oid, key.oid);
   }
+  leave_partition_tree(*table, subject);
   drop_storage(edit_, *table);
   if (table->kind != TableKind::kView) {
     const bool is_sequence = table->kind == TableKind::kSequence;
@@ -146,6 +149,28 @@ void Dropper::drop_relation(Oid oid) {
   }
   edit_.erase(oid);
   drop_owned_sequences(oid, std::nullopt);
+}
+
+void Dropper::leave_partition_tree(const Table& table, const std::string& subject) {
+  for (const Oid partition : catalog::partitions_of(table)) {
+    drop_relation(partition);
+  }
+  if (table.partition_of != catalog::kNoOid) {
+    const CatalogPtr newest = edit_.catalog();
+    for (const Table* above : catalog::lineage_of(*newest, newest->table(table.partition_of))) {
+      drop_keys_to(*above, catalog::kNoOid, subject);
+    }
+    unlist_partition(edit_, table);
+  }
+}
+
+void Dropper::drop_check(Oid table, const std::string& name) {
+  Table shape = *edit_.lock(table);
+  std::erase_if(shape.checks, [&](const catalog::Check& check) { return check.name == name; });
+  edit_.save(shape);
+  for (const Oid partition : catalog::partitions_of(shape)) {
+    drop_check(partition, name);
+  }
 }
 
 void Dropper::drop_owned_sequences(Oid table, std::optional<ColumnPosition> column) {
@@ -190,7 +215,8 @@ void Dropper::drop_keys_to(const Table& parent, Oid index, const std::string& su
   for (const Oid oid : parent.referenced_by) {
     const Table child = *edit_.lock(oid);
     for (const ForeignKey& key : child.foreign_keys) {
-      if (key.parent == parent.oid && (index == catalog::kNoOid || key.parent_index == index)) {
+      if (key.parent == parent.oid && key.inherits == catalog::kNoOid &&
+          (index == catalog::kNoOid || key.parent_index == index)) {
         cascade_to(oid, fmt::format("constraint {} on {}", key.name, describe(child)), subject);
         drop_foreign_key(oid, key.oid);
       }
@@ -207,6 +233,13 @@ void Dropper::drop_foreign_key(Oid table, Oid key) {
   const Oid parent_oid = found->parent;
   child.foreign_keys.erase(found);
   edit_.save(child);
+  for (const Oid partition : catalog::partitions_of(child)) {
+    for (const Table shape = *edit_.lock(partition); const ForeignKey& copy : shape.foreign_keys) {
+      if (copy.inherits == key) {
+        drop_foreign_key(partition, copy.oid);
+      }
+    }
+  }
   if (std::ranges::count(child.foreign_keys, parent_oid, &ForeignKey::parent) == 0) {
     Table parent = *edit_.lock(parent_oid);
     std::erase(parent.referenced_by, table);
@@ -226,6 +259,13 @@ void Dropper::drop_index(Oid table, Oid index) {
 
 void Dropper::remove_index(Oid table, Oid index, const std::string& subject) {
   drop_keys_to(*edit_.lock(table), index, subject);
+  for (const Oid partition : catalog::partitions_of(*edit_.lock(table))) {
+    for (const Table shape = *edit_.lock(partition); const Index& part : shape.indexes) {
+      if (part.inherits == index) {
+        remove_index(partition, part.oid, subject);
+      }
+    }
+  }
   const Table old = *edit_.lock(table);
   Table shape = old;
   std::erase_if(shape.indexes, [&](const Index& each) { return each.oid == index; });
@@ -250,6 +290,7 @@ void Dropper::remove_index(Oid table, Oid index, const std::string& subject) {
 
 void Dropper::drop_column(Oid table, ColumnPosition position) {
   Table before = *edit_.lock(table);
+  require_outside_partition_key(before, position, "drop");
   const std::string subject =
       fmt::format("column {} of {}", before.columns[position].name, describe(before));
   for (const ColumnPosition generated : generated_from(before, position)) {
@@ -284,6 +325,11 @@ void Dropper::drop_column(Oid table, ColumnPosition position) {
             .dropped_in = ++shape.layout_version};
   edit_.save(shape);
   drop_owned_sequences(table, position);
+  for (const Oid partition : catalog::partitions_of(shape)) {
+    if (const auto own = edit_.lock(partition)->find_column(before.columns[position].name)) {
+      drop_column(partition, *own);
+    }
+  }
 }
 
 }  // namespace baton::sql::ddl

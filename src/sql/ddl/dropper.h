@@ -27,12 +27,14 @@ class Dropper {
   void drop_index(Oid table, Oid index);
   void drop_column(Oid table, ColumnPosition position);
   void drop_foreign_key(Oid table, Oid key);
+  void drop_check(Oid table, const std::string& name);
 
  private:
   // Refuses, or gives notice, unless `owner` is doomed.
   void cascade_to(Oid owner, const std::string& dependent, const std::string& subject);
   std::string describe(const Table& table) const;
 
+  void leave_partition_tree(const Table& table, const std::string& subject);
   void drop_uses_of_enum(Oid table, Oid type, const std::string& subject);
   void drop_views(Edit::Listing views, const std::string& subject);
   void drop_owned_sequences(Oid table, std::optional<ColumnPosition> column);

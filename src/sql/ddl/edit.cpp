@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/schedule_point.h"
+#include "catalog/partitions.h"
 #include "catalog/shape_rows.h"
 #include "runtime/task.h"
 #include "sql/ddl/enums.h"
@@ -50,7 +51,8 @@ ast::ObjectKind kind_of(const Locked& locked) {
     case TableKind::kSequence:
       return ast::ObjectKind::kSequence;
     default:
-      return ast::ObjectKind::kTable;
+      return locked.table.is_materialized() ? ast::ObjectKind::kMaterializedView
+                                            : ast::ObjectKind::kTable;
   }
 }
 
@@ -83,7 +85,7 @@ void Edit::require(Demand demand, catalog::Relation relation,
   const catalog::Authority& actor = authority(catalog);
   const Table& table = *relation.table;
   actor.require(*catalog.find_schema(table.schema), catalog::kUsage);
-  const bool is_table = relation.index == nullptr && table.kind == TableKind::kTable;
+  const bool is_table = relation.index == nullptr && table.is_base_table();
   if ((demand == Demand::kTruncate || demand == Demand::kReferences) && !is_table) {
     require_kind({table, relation.index != nullptr ? relation.oid() : catalog::kNoOid},
                  ast::ObjectKind::kTable);
@@ -125,7 +127,7 @@ std::optional<Locked> Edit::try_lock(const ast::QualifiedName& name, Demand dema
     }
     locked = relation.table->oid;
     schedule_point("ddl.before_lock");
-    transaction().lock_table(locked, TableLock::kExclusive);
+    lock_lineage(locked);
   }
 }
 
@@ -144,8 +146,34 @@ Table Edit::lock_table(const ast::QualifiedName& name, Demand demand) {
   return std::move(locked.table);
 }
 
+// During a wait it may be attached to another table.
+void Edit::lock_lineage(Oid table) {
+  for (std::vector<Oid> locked;;) {
+    const CatalogPtr newest = catalog();
+    std::vector<Oid> lineage{table};
+    for (const Table* each = newest->find_table(table);
+         each != nullptr && each->partition_of != catalog::kNoOid;
+         each = newest->find_table(each->partition_of)) {
+      lineage.insert(lineage.begin(), each->partition_of);
+    }
+    if (lineage == locked) {
+      return;
+    }
+    for (const Oid each : lineage) {
+      transaction().lock_table(each, TableLock::kExclusive);
+    }
+    locked = std::move(lineage);
+  }
+}
+
+void Edit::lock_family(Oid table) {
+  for (const Oid partition : catalog::partitions_of(lock(table).value_or(Table()))) {
+    lock_family(partition);
+  }
+}
+
 std::optional<Table> Edit::lock(Oid table) {
-  transaction().lock_table(table, TableLock::kExclusive);
+  lock_lineage(table);
   const CatalogPtr newest = catalog();
   const Table* found = newest->find_table(table);
   if (found == nullptr) {
@@ -443,6 +471,8 @@ std::string_view kind_name(ast::ObjectKind kind) {
       return "sequence";
     case ast::ObjectKind::kView:
       return "view";
+    case ast::ObjectKind::kMaterializedView:
+      return "materialized view";
     case ast::ObjectKind::kSchema:
       return "schema";
     default:

@@ -77,8 +77,10 @@ class Edit {
                              Demand demand = Demand::kOwnership);
   // Throws 42809 unless it is an ordinary table.
   Table lock_table(const ast::QualifiedName& name, Demand demand = Demand::kOwnership);
-  // Nothing if it has been dropped.
+  // Nothing if it has been dropped. Each of these locks a partition's ancestors first.
   std::optional<Table> lock(Oid table);
+  // With all of its partitions.
+  void lock_family(Oid table);
 
   // Locks the relations that `list` finds, and gives those that it still finds once they are
   // locked. Whoever held one may have taken it off the list, which needs no lock on what it
@@ -136,6 +138,7 @@ class Edit {
   void require_schema_in_snapshot(Oid schema);
 
  private:
+  void lock_lineage(Oid table);
   CatalogPtr snapshot_catalog();
   void require_same_in_snapshot(const Table& table);
 

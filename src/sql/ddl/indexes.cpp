@@ -3,6 +3,9 @@
 #include <algorithm>
 
 #include "catalog/column_set.h"
+#include "catalog/partitions.h"
+#include "sql/ddl/inheritance.h"
+#include "sql/ddl/partitions.h"
 #include "sql/ddl/storage_options.h"
 #include "sql/ddl/table_data.h"
 #include "sql/parse/parse.h"
@@ -121,13 +124,20 @@ std::optional<Index> plan_index(Edit& edit, const Table& table, const ast::Creat
 }
 
 void create_index(Edit& edit, const ast::CreateIndex& statement) {
-  Table table = edit.lock_table(statement.table);
+  Locked locked = *edit.lock(statement.table, false);
+  require_kind(locked, locked.table.is_materialized() ? ast::ObjectKind::kMaterializedView
+                                                      : ast::ObjectKind::kTable);
+  Table& table = locked.table;
   edit.require_create_in(table.schema);
   edit.require_no_deferred_checks(table, "CREATE INDEX");
   if (std::optional<Index> index = plan_index(edit, table, statement)) {
     build_index(edit, table, *index);
+    index->readable =
+        index->readable && (!statement.table.only || catalog::partitions_of(table).empty());
     table.indexes.push_back(*std::move(index));
+    require_keys_within_partitions(table);
     edit.save(table);
+    pass_down(edit, table.oid);
   }
 }
 

@@ -17,6 +17,31 @@ ast::Names names_of(const Table& table, const std::vector<ColumnPosition>& colum
   return names;
 }
 
+void expand(const catalog::Catalog& catalog, const Table& source, const ast::Like& like,
+            ExpandedTable& into) {
+  auto place = into.table.columns.begin() + like.position;
+  for (const ColumnPosition position : source.live_columns()) {
+    const Column& column = source.columns[position];
+    place = into.table.columns.insert(place, copy_column(catalog, column, like)) + 1;
+    if (like.comments && !column.comment.empty()) {
+      into.comments.push_back(
+          {.part = ast::ObjectPart::kColumn, .part_name = column.name, .text = column.comment});
+    }
+  }
+  for (const catalog::Check& check : source.checks) {
+    if (like.checks) {
+      into.table.constraints.push_back({.name = check.name, .check = expression_of(check.sql)});
+    }
+  }
+  for (const Index& index : source.indexes) {
+    if (like.indexes && (index.readable || index.fault != catalog::IndexFault::kNone)) {
+      copy_index(source, index, into);
+    }
+  }
+}
+
+}  // namespace
+
 ast::ColumnDefinition copy_column(const catalog::Catalog& catalog, const Column& column,
                                   const ast::Like& like) {
   const ast::ExprPtr cast = parse_expression("NULL::" + types::format_type(column.type));
@@ -72,31 +97,6 @@ void copy_index(const Table& source, const Index& index, ExpandedTable& into) {
   }
   into.indexes.push_back(std::move(copy));
 }
-
-void expand(const catalog::Catalog& catalog, const Table& source, const ast::Like& like,
-            ExpandedTable& into) {
-  auto place = into.table.columns.begin() + like.position;
-  for (const ColumnPosition position : source.live_columns()) {
-    const Column& column = source.columns[position];
-    place = into.table.columns.insert(place, copy_column(catalog, column, like)) + 1;
-    if (like.comments && !column.comment.empty()) {
-      into.comments.push_back(
-          {.part = ast::ObjectPart::kColumn, .part_name = column.name, .text = column.comment});
-    }
-  }
-  for (const catalog::Check& check : source.checks) {
-    if (like.checks) {
-      into.table.constraints.push_back({.name = check.name, .check = expression_of(check.sql)});
-    }
-  }
-  for (const Index& index : source.indexes) {
-    if (like.indexes && (index.readable || index.fault != catalog::IndexFault::kNone)) {
-      copy_index(source, index, into);
-    }
-  }
-}
-
-}  // namespace
 
 ExpandedTable expand_likes(Edit& edit, const ast::CreateTable& statement) {
   ExpandedTable expanded{statement};

@@ -14,6 +14,11 @@ struct ExpandedTable {
   std::vector<ast::Comment> comments;  // Of columns.
 };
 
+ast::ColumnDefinition copy_column(const catalog::Catalog& catalog, const Column& column,
+                                  const ast::Like& like);
+// Adds a constraint or an index.
+void copy_index(const Table& source, const Index& index, ExpandedTable& into);
+
 ExpandedTable expand_likes(Edit& edit, const ast::CreateTable& statement);
 
 }  // namespace baton::sql::ddl

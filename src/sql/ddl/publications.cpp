@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "catalog/partitions.h"
 #include "catalog/shape_rows.h"
 #include "sql/ddl/ownership.h"
 
@@ -49,7 +50,7 @@ void set_options(Publication& publication, const ast::Options& options) {
     if (option.name == "publish" && option.value) {
       publication.kinds = parse_kinds(*option.value);
     } else if (option.name == "publish_via_partition_root") {
-      option.as_boolean();  // There are no partitions.
+      publication.via_partition_root = option.as_boolean();
     } else {
       throw SqlError(sqlstate::kSyntaxError, "unrecognized publication parameter: \"{}\"",
                      option.name);
@@ -69,14 +70,13 @@ void save(Edit& edit, const Publication& publication) {
 
 bool is_listed(const Table& table, const Publication& publication) {
   return std::ranges::any_of(table.listings, [&](const Listing& listing) {
-    return listing.publication.oid == publication.oid;
+    return listing.publication.oid == publication.oid && listing.oid != catalog::kNoOid;
   });
 }
 
 Oids members_of(Edit& edit, const Publication& publication) {
   return relations_where(*edit.catalog(), [&](const Table& table) {
-    return table.kind == TableKind::kTable &&
-           (publication.all_tables || is_listed(table, publication));
+    return table.is_base_table() && (publication.all_tables || is_listed(table, publication));
   });
 }
 
@@ -87,7 +87,7 @@ Oids resolve_tables(Edit& edit, std::span<const ast::QualifiedName> names,
   Oids tables;
   for (const ast::QualifiedName& name : names) {
     const Table& table = edit.resolve_table(*newest, name);
-    if (table.kind != TableKind::kTable) {
+    if (!table.is_base_table()) {
       throw SqlError(sqlstate::kInvalidParameterValue, "cannot add relation \"{}\" to publication",
                      table.name)
           .with_detail("Only tables can be published.");
@@ -124,11 +124,16 @@ void relist(Edit& edit, const Publication& publication, const Oids& listed, cons
     if (found == table.listings.end()) {
       table.listings.push_back({edit.new_oid(), publication});
     } else if (wanted) {
-      found->publication = publication;
+      *found = {found->oid != catalog::kNoOid ? found->oid : edit.new_oid(), publication};
     } else {
       table.listings.erase(found);
     }
     edit.save(table);
+  }
+  for (const Table& table : tables) {
+    if (table.partitioning || table.partition_of != catalog::kNoOid) {
+      inherit_listings(edit, table.oid);
+    }
   }
 }
 
@@ -236,6 +241,34 @@ void publish_new_table(Edit& edit, Table& table) {
     if (publication.all_tables) {
       table.listings.push_back({edit.new_oid(), publication});
     }
+  }
+}
+
+void inherit_listings(Edit& edit, Oid oid) {
+  Table table = *edit.lock(oid);
+  const auto publication_of = [](const Listing& each) { return each.publication.oid; };
+  bool has_changed = std::erase_if(table.listings, [](const Listing& each) {
+                       return each.oid == catalog::kNoOid;
+                     }) != 0;
+  if (const CatalogPtr newest = edit.catalog();
+      const Table* parent = newest->find_table(table.partition_of)) {
+    for (const Listing& listing : parent->listings) {
+      if (std::ranges::count(table.listings, listing.publication.oid, publication_of) == 0) {
+        table.listings.push_back({catalog::kNoOid, listing.publication});
+        has_changed = true;
+      }
+    }
+  }
+  if (table.partitioning && std::ranges::any_of(table.listings, [](const Listing& each) {
+        return each.publication.via_partition_root;
+      })) {
+    throw unsupported("publish_via_partition_root in a publication that has a partitioned table");
+  }
+  if (has_changed) {
+    edit.save(table);
+  }
+  for (const Oid partition : catalog::partitions_of(table)) {
+    inherit_listings(edit, partition);
   }
 }
 

@@ -16,6 +16,9 @@ void drop_publications(Edit& edit, const ast::DropPublication& statement);
 // Lists a new table in each publication FOR ALL TABLES.
 void publish_new_table(Edit& edit, Table& table);
 
+// Brings the listings that the table and its partitions have through their parents up to date.
+void inherit_listings(Edit& edit, Oid table);
+
 void set_replica_identity(Table& table, const ast::alter::SetReplicaIdentity& action);
 
 }  // namespace baton::sql::ddl

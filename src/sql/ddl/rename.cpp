@@ -1,7 +1,9 @@
 #include <algorithm>
 
+#include "catalog/partitions.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/enums.h"
+#include "sql/ddl/inherited_actions.h"
 #include "sql/ddl/ownership.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
@@ -115,8 +117,15 @@ void rename_column(Edit& edit, Table& table, const std::string& from, const std:
       update(part.expression_sql);
     }
   }
+  for (std::size_t i = 0; table.partitioning && i < table.partitioning->key.parts.size(); ++i) {
+    update(table.partitioning->key.parts[i].expression_sql);
+  }
   table.columns[*position].name = to;
   save_new_column_names(edit, table, *before, renaming);
+  for (const Oid oid : catalog::partitions_of(table)) {
+    Table partition = *edit.lock(oid);
+    rename_column(edit, partition, from, to);
+  }
 }
 
 void rename_constraint(Edit& edit, Table& table, const std::string& from, const std::string& to) {
@@ -129,7 +138,30 @@ void rename_constraint(Edit& edit, Table& table, const std::string& from, const 
     edit.claim(table.schema, to);
   }
   require_new_constraint_name(table, to);
+  const bool is_check = std::ranges::count(table.checks, from, &catalog::Check::name) != 0;
   *name = to;
+  for (const Oid oid : is_check ? catalog::partitions_of(table) : std::vector<Oid>()) {
+    Table partition = *edit.lock(oid);
+    rename_constraint(edit, partition, from, to);
+    edit.save(partition);
+  }
+}
+
+// Columns and checks are matched with a parent's by name.
+void require_renamable_in_tree(const catalog::Catalog& catalog, const Table& table,
+                               const ast::Rename& statement) {
+  const auto has_it = [&](const Table& each) {
+    return statement.part == ast::ObjectPart::kColumn
+               ? each.find_column(statement.old_name).has_value()
+               : std::ranges::count(each.checks, statement.old_name, &catalog::Check::name) != 0;
+  };
+  if (table.partition_of != catalog::kNoOid && has_it(catalog.table(table.partition_of))) {
+    throw SqlError(sqlstate::kInvalidTableDefinition, "cannot rename \"{}\", which is inherited",
+                   statement.old_name);
+  }
+  if (statement.name.only && has_it(table) && !catalog::partitions_of(table).empty()) {
+    throw must_reach_partitions();
+  }
 }
 
 void move_to_schema(Edit& edit, Table table, Oid schema) {
@@ -176,10 +208,13 @@ void rename(Edit& edit, const ast::Rename& statement) {
   if (!target) {
     return;
   }
-  const bool of_view = target->table.kind == TableKind::kView;
+  const bool of_view = !target->table.view_sql.empty();
   if (statement.kind != ast::ObjectKind::kTable ||
       (statement.part != ast::ObjectPart::kObject && !of_view)) {
     require_kind(*target, statement.kind);
+  }
+  if (statement.part != ast::ObjectPart::kObject) {
+    require_renamable_in_tree(*edit.catalog(), target->table, statement);
   }
   if (statement.part == ast::ObjectPart::kObject) {
     rename_relation(edit, *target, statement.new_name);

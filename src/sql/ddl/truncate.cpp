@@ -2,6 +2,7 @@
 #include <vector>
 
 #include "catalog/change_recorder.h"
+#include "catalog/partitions.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_data.h"
@@ -11,18 +12,33 @@ namespace baton::sql::ddl {
 void truncate(Edit& edit, const ast::Truncate& statement) {
   std::vector<Table> tables;
   const auto listed = [&](Oid oid) { return std::ranges::count(tables, oid, &Table::oid) != 0; };
-  for (const ast::QualifiedName& name : statement.tables) {
-    Table table = edit.lock_table(name, Demand::kTruncate);
-    if (!listed(table.oid)) {
-      tables.push_back(std::move(table));
+  const auto add = [&](Oid top) {
+    edit.lock_family(top);
+    for (const CatalogPtr newest = edit.catalog();
+         const Table* each : catalog::family_of(*newest, newest->table(top))) {
+      if (!listed(each->oid)) {
+        tables.push_back(*each);
+      }
     }
+  };
+  for (const ast::QualifiedName& name : statement.tables) {
+    const Table table = edit.lock_table(name, Demand::kTruncate);
+    if (name.only && table.partitioning) {
+      throw SqlError(sqlstate::kWrongObjectType, "cannot truncate only a partitioned table");
+    }
+    add(table.oid);
   }
   for (std::size_t i = 0; i < tables.size(); ++i) {
-    for (const Oid oid : std::vector(tables[i].referenced_by)) {
+    std::vector<Oid> children;
+    for (const CatalogPtr newest = edit.catalog();
+         const Table* each : catalog::lineage_of(*newest, tables[i])) {
+      children.insert(children.end(), each->referenced_by.begin(), each->referenced_by.end());
+    }
+    for (const Oid oid : children) {
       if (listed(oid)) {
         continue;
       }
-      Table child = *edit.lock(oid);
+      const Table child = *edit.lock(oid);
       if (!statement.cascade) {
         throw SqlError(sqlstate::kFeatureNotSupported,
                        "cannot truncate a table referenced in a foreign key constraint")
@@ -33,7 +49,7 @@ void truncate(Edit& edit, const ast::Truncate& statement) {
       }
       edit.authority(*edit.catalog()).require(child, catalog::kTruncate);
       edit.notice("truncate cascades to table \"{}\"", child.name);
-      tables.push_back(std::move(child));
+      add(oid);
     }
   }
   for (Table& table : tables) {
@@ -48,6 +64,7 @@ void truncate(Edit& edit, const ast::Truncate& statement) {
       }
     }
   }
+  std::erase_if(tables, [](const Table& table) { return table.partitioning.has_value(); });
   catalog::record_truncation(
       edit.transaction(), *edit.catalog(), tables,
       (statement.cascade ? catalog::kTruncateCascade : 0) |

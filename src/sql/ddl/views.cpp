@@ -62,6 +62,23 @@ bool binds_as(const Table& view, const catalog::Catalog& catalog, const std::str
 
 }  // namespace
 
+void define_query(Edit& edit, Table& view, const ast::Query& query, const ast::Names& columns) {
+  const CatalogPtr newest = edit.catalog();
+  ViewDefinition definition = define_view(query, edit.binding(*newest));
+  for (const catalog::Dependency& use : definition.uses) {
+    edit.rely_on(use.relation, *newest);
+  }
+  if (columns.size() > definition.columns.size()) {
+    throw SqlError(sqlstate::kSyntaxError, "CREATE VIEW specifies more column names than columns");
+  }
+  for (std::size_t i = 0; i < definition.columns.size(); ++i) {
+    const bound::OutputColumn& column = definition.columns[i];
+    append_column(view, i < columns.size() ? columns[i] : column.name, column.type);
+  }
+  view.view_sql = std::move(definition.sql);
+  view.view_uses = std::move(definition.uses);
+}
+
 void create_view(Edit& edit, const ast::CreateView& statement) {
   Table view{.schema = edit.schema_for(statement.name),
              .name = statement.name.name,
@@ -75,20 +92,7 @@ void create_view(Edit& edit, const ast::CreateView& statement) {
   }
 
   const CatalogPtr newest = edit.catalog();
-  ViewDefinition definition = define_view(*statement.query, edit.binding(*newest));
-  for (const catalog::Dependency& use : definition.uses) {
-    edit.rely_on(use.relation, *newest);
-  }
-  if (statement.columns.size() > definition.columns.size()) {
-    throw SqlError(sqlstate::kSyntaxError, "CREATE VIEW specifies more column names than columns");
-  }
-  for (std::size_t i = 0; i < definition.columns.size(); ++i) {
-    const bound::OutputColumn& column = definition.columns[i];
-    append_column(view, i < statement.columns.size() ? statement.columns[i] : column.name,
-                  column.type);
-  }
-  view.view_sql = std::move(definition.sql);
-  view.view_uses = std::move(definition.uses);
+  define_query(edit, view, *statement.query, statement.columns);
 
   if (replaced) {
     require_kind(*replaced, ast::ObjectKind::kView);

@@ -7,6 +7,9 @@
 
 namespace baton::sql::ddl {
 
+// Gives the shape its columns and its query, and relies on what that reads.
+void define_query(Edit& edit, Table& view, const ast::Query& query, const ast::Names& columns);
+
 void create_view(Edit& edit, const ast::CreateView& statement);
 
 // Saves a relation that has gained a column name. A view's text cannot qualify every name, so this

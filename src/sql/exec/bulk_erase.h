@@ -9,8 +9,7 @@ namespace baton::sql::exec {
 
 class BulkErase final : public HeldEntries {
  public:
-  BulkErase(catalog::TableWriter& writer, Workspace& workspace)
-      : HeldEntries(workspace), writer_(writer) {}
+  BulkErase(catalog::TableWriter& writer, Workspace& workspace) : HeldEntries(writer, workspace) {}
 
   catalog::EntrySink* sink() { return this; }
 
@@ -28,8 +27,6 @@ class BulkErase final : public HeldEntries {
     writer_.erase_entries(context, tree, std::span(keys).first(count));
     done += count;
   }
-
-  catalog::TableWriter& writer_;
 };
 
 }  // namespace baton::sql::exec

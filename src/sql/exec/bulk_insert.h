@@ -17,7 +17,7 @@ class BulkInsert final : public HeldEntries {
  public:
   // `row_number` is of the row being added. After an error it is that of the row at fault.
   BulkInsert(catalog::TableWriter& writer, Workspace& workspace, std::uint64_t& row_number)
-      : HeldEntries(workspace), writer_(writer), row_number_(row_number) {}
+      : HeldEntries(writer, workspace), row_number_(row_number) {}
 
   void add(const catalog::WriteContext& context, std::span<const types::Value> row) {
     writer_.insert_later(context, row, *this);
@@ -30,7 +30,6 @@ class BulkInsert final : public HeldEntries {
   void write_some(const catalog::WriteContext& context, std::size_t tree,
                   std::span<const SortEntry> rising, std::size_t& done) override;
 
-  catalog::TableWriter& writer_;
   std::uint64_t& row_number_;
   std::uint64_t first_held_ = row_number_;
   std::string value_;  // A held value ends with its row's number.

@@ -21,7 +21,8 @@ void HeldEntries::write_if_due(const catalog::WriteContext& context) {
   std::size_t bytes = 0;
   for (std::size_t tree = 0; tree < trees_.size(); ++tree) {
     const Pending& pending = trees_[tree];
-    if (pending.rising && (tree == 0 || trees_[0].entries.empty())) {
+    const std::size_t rows = writer_.rows_tree_of(tree);
+    if (pending.rising && (tree == rows || trees_[rows].entries.empty())) {
       write(context, tree);
     }
     bytes += pending.records.reserved_bytes() + 2 * pending.entries.capacity() * sizeof(SortEntry);

@@ -20,13 +20,16 @@ class HeldEntries : protected catalog::EntrySink {
   virtual void finish(const catalog::WriteContext& context);
 
  protected:
-  explicit HeldEntries(Workspace& workspace) : memory_(workspace) {}
+  HeldEntries(catalog::TableWriter& writer, Workspace& workspace)
+      : writer_(writer), memory_(workspace) {}
 
   void add(std::size_t tree, const txn::Entry& entry) override;
   virtual bool has_waited_long() const { return false; }
   // Writes some of `rising` from `done` on, and moves that past them.
   virtual void write_some(const catalog::WriteContext& context, std::size_t tree,
                           std::span<const SortEntry> rising, std::size_t& done) = 0;
+
+  catalog::TableWriter& writer_;
 
  private:
   struct Pending {

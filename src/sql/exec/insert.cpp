@@ -4,7 +4,7 @@
 
 #include "base/error.h"
 #include "catalog/column_set.h"
-#include "catalog/row_reader.h"
+#include "catalog/partition_reader.h"
 #include "sql/exec/bulk_insert.h"
 #include "sql/exec/modify.h"
 
@@ -94,7 +94,7 @@ class Upsert final : public Modify {
       assignments_.apply(row, table_row_);
       locked_key_.reset();
       for (bool settled = false; !settled;) {
-        if (writer_.try_insert(next_write(), table_row_, clause_.arbiters, key_)) {
+        if (writer_.try_insert(next_write(), table_row_, arbiters(), key_)) {
           changed(table_row_, batch, row);
           break;
         }
@@ -103,15 +103,21 @@ class Upsert final : public Modify {
     }
   }
 
+  std::span<const catalog::Index* const> arbiters() const {
+    return std::span(clause_.arbiters)
+        .first(table_.partitioning && clause_.names_no_key ? 0 : clause_.arbiters.size());
+  }
+
   Outcome lock(txn::LockMode mode, txn::Basis basis = txn::Basis::kView) {
-    return state_.transaction().lock(state_.view(), table_.tree, key_, mode, txn::WaitPolicy::kWait,
-                                     basis, entry_);
+    return state_.transaction().lock(state_.view(), writer_.holder().tree, key_, mode,
+                                     txn::WaitPolicy::kWait, basis, entry_);
   }
 
   bool is_as_in_view() {
     std::string newest;
-    return state_.view().read(table_.tree, key_, entry_) &&
-           state_.transaction().newest_view().read(table_.tree, key_, newest) && newest == entry_;
+    return state_.view().read(writer_.holder().tree, key_, entry_) &&
+           state_.transaction().newest_view().read(writer_.holder().tree, key_, newest) &&
+           newest == entry_;
   }
 
   // Under REPEATABLE READ a version that the snapshot cannot see must not decide the outcome.
@@ -128,7 +134,7 @@ class Upsert final : public Modify {
     const bool was_locked = locked_key_ == key_;
     const Outcome outcome = was_locked ? Outcome::kDone : lock(lock_mode_);
     if (outcome == Outcome::kSelfModified ||
-        (outcome != Outcome::kDone && state_.view().has_changed(table_.tree, key_))) {
+        (outcome != Outcome::kDone && state_.view().has_changed(writer_.holder().tree, key_))) {
       throw SqlError(sqlstate::kCardinalityViolation,
                      "ON CONFLICT DO UPDATE command cannot affect row a second time")
           .with_hint(
@@ -143,7 +149,7 @@ class Upsert final : public Modify {
       return false;
     }
     const txn::Entry entry{key_, entry_};
-    reader_.read_row(entry, state_.transaction(), arena_, existing_);
+    reader_.read_row(writer_.holder(), entry, state_.transaction(), arena_, existing_);
     const Batch conflict{1, conflict_columns_.data()};
     if (condition_ && !condition_->evaluate(conflict, arena_)[0].is_true()) {
       return true;
@@ -167,7 +173,7 @@ class Upsert final : public Modify {
   EvaluatorPtr condition_;
   Assignments updates_;
   const txn::LockMode lock_mode_;
-  catalog::RowReader reader_;
+  catalog::PartitionReader reader_;
   std::vector<Value> existing_;
   std::vector<const Value*> conflict_columns_;
   std::string key_;

@@ -65,7 +65,7 @@ class Lock final : public Operator {
     recheck_->load(batch, row);
     for (std::size_t target = 0; target < locked_.size(); ++target) {
       if (const Value seen = batch.columns[locked_[target].position][row]; !seen.is_null()) {
-        read_again(target, unpack_entry(seen));
+        read_again(target, holder(target, seen), unpack_entry(seen));
       }
     }
     if (recheck_->passes(arena_)) {
@@ -73,17 +73,20 @@ class Lock final : public Operator {
     }
   }
 
-  void read_again(std::size_t target, const txn::Entry& seen) {
+  const catalog::Table& holder(std::size_t target, Value row) const {
+    return holder_of(row, *step_.recheck.tables[target]->table, *state_.plan);
+  }
+
+  void read_again(std::size_t target, const catalog::Table& table, const txn::Entry& seen) {
     Locked& locked = locked_[target];
     const auto read_newest = [&](catalog::LargeValueSource source) {
-      recheck_->replace(target, {arena_.copy(locked.key), arena_.copy(locked.newest)}, source,
-                        arena_);
+      recheck_->replace(target, table, {arena_.copy(locked.key), arena_.copy(locked.newest)},
+                        source, arena_);
     };
     if (!locked.changed) {
-      recheck_->replace(target, seen, state_.view(), arena_);
+      recheck_->replace(target, table, seen, state_.view(), arena_);
     } else if (step_.targets[target].mode == txn::LockMode::kKeyShare) {
-      read_newest(catalog::read_key_shared(
-          state_.transaction(), *step_.recheck.tables[target]->table, locked.key, locked.newest));
+      read_newest(catalog::read_key_shared(state_.transaction(), table, locked.key, locked.newest));
     } else {
       read_newest(state_.transaction());
     }
@@ -96,7 +99,7 @@ class Lock final : public Operator {
     if (row.is_null()) {
       return true;
     }
-    const catalog::Table& table = *step_.recheck.tables[target]->table;
+    const catalog::Table& table = holder(target, row);
     const auto [column, mode, policy] = step_.targets[target];
     key = unpack_entry(row).key;
     txn::Outcome outcome = state_.transaction().lock(state_.view(), table.tree, key, mode, policy,

@@ -79,10 +79,11 @@ class Merge final : public Modify {
     return nullptr;
   }
 
-  Outcome write(Action* action, const txn::Entry& old, txn::Basis basis) {
+  Outcome write(Action* action, Value target, const txn::Entry& old, txn::Basis basis) {
     if (action == nullptr) {
       return Outcome::kDone;
     }
+    turn_to_row(action->writer ? *action->writer : writer_, target);
     const Outcome outcome =
         action->writer ? action->writer->update(next_write(), old, action->assignments.values(0),
                                                 basis, newest_)
@@ -94,7 +95,9 @@ class Merge final : public Modify {
   // Returns false if the row turns out to match no longer.
   bool change_match(const txn::Entry& old, const Batch& batch, RowIndex row) {
     Action* action = choose(true, {batch.columns, {&row, 1}});
-    const Outcome first = write(action, old, txn::Basis::kView);
+    const Value target = batch.columns[row_position_][row];
+    const catalog::Table& holder = holder_of(target, table_, *state_.plan);
+    const Outcome first = write(action, target, old, txn::Basis::kView);
     if (first == Outcome::kDone) {
       return true;
     }
@@ -102,7 +105,7 @@ class Merge final : public Modify {
     const txn::LockMode mode =
         action->writer ? txn::LockMode::kNoKeyUpdate : txn::LockMode::kUpdate;
     const Outcome locked =
-        follow_row(state_, table_.tree, first, mode, txn::WaitPolicy::kWait, key, newest_);
+        follow_row(state_, holder.tree, first, mode, txn::WaitPolicy::kWait, key, newest_);
     if (locked == Outcome::kSelfModified) {
       throw second_change();
     }
@@ -114,12 +117,12 @@ class Merge final : public Modify {
       recheck_.emplace(step_.recheck, state_, input().layout());
     }
     recheck_->load(batch, row);
-    recheck_->replace(0, {key, value}, state_.transaction(), arena_);
+    recheck_->replace(0, holder, {key, value}, state_.transaction(), arena_);
     if (!recheck_->passes(arena_)) {
       return false;
     }
     action = choose(true, recheck_->batch());
-    if (write(action, {key, value}, txn::Basis::kNewest) != Outcome::kDone) {
+    if (write(action, target, {key, value}, txn::Basis::kNewest) != Outcome::kDone) {
       throw second_change();
     }
     return true;

@@ -1,11 +1,13 @@
 #include "sql/exec/modify.h"
 
 #include "runtime/task.h"
+#include "sql/exec/table_access.h"
 
 namespace baton::sql::exec {
 namespace {
 
 constexpr std::size_t kWritesBetweenYields = 32;
+constexpr std::size_t kKeptWriters = 512;
 
 std::vector<catalog::ColumnPosition> assigned(std::span<const bound::Assignment> assignments) {
   std::vector<catalog::ColumnPosition> positions(assignments.size());
@@ -75,6 +77,12 @@ void Modify::add_writer(catalog::TableWriter& writer) {
   state_.writers.push_back(&writer);
 }
 
+void Modify::turn_to_row(catalog::TableWriter& writer, Value row) {
+  if (table_.partitioning) {
+    writer.turn_to(next_write(), holder_of(row, table_, *state_.plan));
+  }
+}
+
 Batch Modify::produce(std::size_t wanted) {
   // As in PostgreSQL, a WITH goes only as far as it is read, until the main statement has ended.
   const std::size_t rows = step_.returns_rows && !step_.counts_rows ? wanted : kBatchRows;
@@ -134,7 +142,7 @@ catalog::WriteContext Modify::next_write() {
 bool Modify::release() {
   writes_ = 0;
   scratch_.reset();
-  return true;
+  return writer_.partitions_met() <= kKeptWriters;
 }
 
 OperatorPtr make_step(const plan::Modify& step, const plan::Node& node, State& state) {

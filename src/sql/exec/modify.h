@@ -42,6 +42,9 @@ class Modify : public Operator {
   // Makes it one of the statement's, to be finished with the others.
   void add_writer(catalog::TableWriter& writer);
 
+  // Makes a writer ready for the row, which is the value of bound::Scan::row.
+  void turn_to_row(catalog::TableWriter& writer, Value row);
+
   // Counts a changed row and, if it is wanted, gives it beside the input's columns.
   void changed(std::span<const Value> table_row, const Batch& source, std::size_t source_row);
 

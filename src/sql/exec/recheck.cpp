@@ -1,5 +1,6 @@
 #include "sql/exec/recheck.h"
 
+#include "catalog/table_writer.h"
 #include "sql/exec/table_access.h"
 
 namespace baton::sql::exec {
@@ -21,7 +22,12 @@ const ExprPtr& expression_of(const Recheck::Step& step) {
 txn::Outcome follow_row(const State& state, TreeId tree, txn::Outcome outcome, txn::LockMode mode,
                         txn::WaitPolicy policy, std::string& key, std::string& newest) {
   if (outcome == txn::Outcome::kMoved) {
-    return state.transaction().follow(state.view(), tree, key, mode, policy, newest);
+    outcome = state.transaction().follow(state.view(), tree, key, mode, policy, newest);
+    if (key == catalog::kMovedToOtherPartition) {
+      throw SqlError(
+          sqlstate::kSerializationFailure,
+          "tuple to be locked was already moved to another partition due to concurrent update");
+    }
   }
   return outcome == txn::Outcome::kChanged ? txn::Outcome::kDone : outcome;
 }
@@ -72,10 +78,10 @@ void RowRecheck::load(const Batch& batch, std::size_t row) {
   }
 }
 
-void RowRecheck::replace(std::size_t table, const txn::Entry& entry,
+void RowRecheck::replace(std::size_t table, const catalog::Table& holder, const txn::Entry& entry,
                          catalog::LargeValueSource source, Arena& arena) {
   const std::vector<std::size_t>& positions = tables_[table].positions;
-  tables_[table].reader.read(entry, source, arena, decoded_.data());
+  tables_[table].reader.of(holder).read(entry, source, arena, decoded_.data());
   for (std::size_t i = 0; i < positions.size(); ++i) {
     row_[positions[i]] = decoded_[i];
   }

@@ -4,14 +4,15 @@
 #include <string>
 #include <vector>
 
-#include "catalog/row_reader.h"
+#include "catalog/partition_reader.h"
 #include "sql/exec/evaluator.h"
 #include "sql/plan/node.h"
 
 namespace baton::sql::exec {
 
 // Locks the newest version of a row whose lock or change under `key` gave `outcome`. Returns kDone,
-// with `key` and `newest` its entry, or else kGone, kBusy or kSelfModified.
+// with `key` and `newest` its entry, or else kGone, kBusy or kSelfModified. Throws 40001 if
+// it has left for another partition.
 txn::Outcome follow_row(const State& state, TreeId tree, txn::Outcome outcome, txn::LockMode mode,
                         txn::WaitPolicy policy, std::string& key, std::string& newest);
 
@@ -22,15 +23,15 @@ class RowRecheck {
 
   void load(const Batch& batch, std::size_t row);
   // Takes one table's columns from a locked entry. They point into it, or into the arena.
-  void replace(std::size_t table, const txn::Entry& entry, catalog::LargeValueSource source,
-               Arena& arena);
+  void replace(std::size_t table, const catalog::Table& holder, const txn::Entry& entry,
+               catalog::LargeValueSource source, Arena& arena);
   bool passes(Arena& arena);
 
   Batch batch() const { return {1, columns_.data()}; }
 
  private:
   struct Table {
-    catalog::RowReader reader;
+    catalog::PartitionReader reader;
     std::vector<std::size_t> positions;
   };
   struct Step {

@@ -5,6 +5,7 @@
 #include "runtime/heap.h"
 #include "runtime/idle_workers.h"
 #include "sql/exec/key_ranges.h"
+#include "sql/exec/partition_scan.h"
 
 namespace baton::sql::exec {
 
@@ -44,9 +45,19 @@ void Run::split() {
       return 0.0;  // The scan will meet the error itself, if it runs.
     }
   };
+  const auto select_inputs = [&](const plan::Pruning& pruning) {
+    try {
+      return PartitionSelector(pruning, state_).select();
+    } catch (const SqlError& error) {
+      if (!error.state.code.starts_with(kDataExceptions)) {
+        throw;
+      }
+      return std::vector<std::size_t>();
+    }
+  };
   state_.parallel = split_plan(
       *state_.plan, {std::min(runtime::worker_count(), 1 + state_.context->most_helpers()),
-                     state_.context->parallelism.forced, count_entries});
+                     state_.context->parallelism.forced, count_entries, select_inputs});
 }
 
 void Run::set_context(const Context& context) {

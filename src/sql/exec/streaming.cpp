@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "sql/exec/last_key.h"
 #include "sql/exec/operator.h"
+#include "sql/exec/partition_scan.h"
 
 namespace baton::sql::exec {
 namespace {
@@ -204,7 +205,10 @@ OperatorPtr make_step(const plan::Gate& step, const plan::Node& node, State& sta
 OperatorPtr make_step(const plan::Project& step, const plan::Node& node, State& state) {
   return std::make_unique<Project>(step, node, state);
 }
-OperatorPtr make_step(const plan::Append& /*step*/, const plan::Node& node, State& state) {
+OperatorPtr make_step(const plan::Append& step, const plan::Node& node, State& state) {
+  if (step.pruning) {
+    return make_partition_scan(*step.pruning, node, state);
+  }
   return std::make_unique<Append>(node, state);
 }
 OperatorPtr make_step(const plan::Limit& step, const plan::Node& node, State& state) {

@@ -9,19 +9,26 @@
 
 namespace baton::sql::exec {
 
-Value pack_entry(const txn::Entry& entry, Arena& arena) {
-  const std::size_t bytes = sizeof(std::uint16_t) + entry.key.size() + entry.value.size();
+Value pack_entry(catalog::Oid table, const txn::Entry& entry, Arena& arena) {
+  const std::size_t bytes =
+      sizeof(table) + sizeof(std::uint16_t) + entry.key.size() + entry.value.size();
   char* packed = arena.allocate(bytes);
-  store<std::uint16_t>(packed, entry.key.size());
-  char* key = packed + sizeof(std::uint16_t);
+  store(packed, table);
+  store<std::uint16_t>(packed + sizeof(table), entry.key.size());
+  char* key = packed + sizeof(table) + sizeof(std::uint16_t);
   entry.value.copy(key + entry.key.copy(key, entry.key.size()), entry.value.size());
   return Value::of_bytes({packed, bytes});
 }
 
 txn::Entry unpack_entry(Value row) {
-  ByteReader in(row.as_bytes());
+  ByteReader in(row.as_bytes().substr(sizeof(catalog::Oid)));
   const std::string_view key = in.bytes(in.fixed<std::uint16_t>());
   return {key, in.rest()};
+}
+
+const catalog::Table& holder_of(Value row, const catalog::Table& scanned, const plan::Plan& plan) {
+  return scanned.partitioning ? plan.catalog->table(load<catalog::Oid>(row.as_bytes().data()))
+                              : scanned;
 }
 
 std::vector<ColumnId> table_columns(const bound::Scan& table, const bound::ColumnSet& columns) {
@@ -41,7 +48,8 @@ std::vector<catalog::ColumnPosition> column_positions(Layout table, std::span<co
 
 EntryDecoder::EntryDecoder(const plan::TableScan& scan, std::vector<ColumnId> columns)
     : columns_(std::move(columns)),
-      with_row_(!columns_.empty() && columns_.back() == scan.table->row) {
+      with_row_(!columns_.empty() && columns_.back() == scan.table->row),
+      table_(scan.table->table->oid) {
   const bound::Scan& table = *scan.table;
   const Layout stored = layout().first(columns_.size() - (with_row_ ? 1 : 0));
   if (!scan.index_only) {
@@ -77,7 +85,7 @@ void EntryDecoder::decode(std::span<const txn::Entry> entries, const txn::View& 
     decode_keys(entries, arena, out);
   }
   for (std::size_t row = 0; with_row_ && row < entries.size(); ++row) {
-    out[columns_.size() - 1][row] = pack_entry(entries[row], arena);
+    out[columns_.size() - 1][row] = pack_entry(table_, entries[row], arena);
   }
 }
 

@@ -13,9 +13,11 @@
 
 namespace baton::sql::exec {
 
-// The value of bound::Scan::row is a copy of the row's whole entry.
-Value pack_entry(const txn::Entry& entry, Arena& arena);
+// The value of bound::Scan::row is a copy of the row's whole entry, after its table's OID.
+Value pack_entry(catalog::Oid table, const txn::Entry& entry, Arena& arena);
 txn::Entry unpack_entry(Value row);
+// The scanned table, or its partition that has the row.
+const catalog::Table& holder_of(Value row, const catalog::Table& scanned, const plan::Plan& plan);
 
 // Those of `columns` that a table has, with its row column last.
 std::vector<ColumnId> table_columns(const bound::Scan& table, const bound::ColumnSet& columns);
@@ -46,6 +48,7 @@ class EntryDecoder {
 
   std::vector<ColumnId> columns_;
   bool with_row_;
+  catalog::Oid table_;
   std::optional<catalog::RowReader> reader_;
   std::vector<KeyPart> key_parts_;
 };

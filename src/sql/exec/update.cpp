@@ -55,6 +55,7 @@ class UpdateOrDelete final : public Modify {
     assignments_.evaluate(batch, arena_);
     for (std::size_t row = 0; row < batch.rows; ++row) {
       const txn::Entry old = unpack_entry(batch.columns[row_position_][row]);
+      turn_to_row(writer_, batch.columns[row_position_][row]);
       const Outcome outcome = write(old, assignments_, row, txn::Basis::kView);
       if (outcome == Outcome::kDone) {
         changed(table_row_, batch, row);
@@ -84,7 +85,7 @@ class UpdateOrDelete final : public Modify {
       if (basis == txn::Basis::kNewest && writer_.is_overtaken(state_.view(), old.key)) {
         return Outcome::kSelfModified;
       }
-      reader_->read_row(old,
+      reader_->read_row(writer_.holder(), old,
                         basis == txn::Basis::kView
                             ? catalog::LargeValueSource(state_.view())
                             : catalog::LargeValueSource(state_.transaction()),
@@ -102,7 +103,7 @@ class UpdateOrDelete final : public Modify {
     }
     second_->key = key;
     const txn::LockMode mode = deletes_ ? txn::LockMode::kUpdate : txn::LockMode::kNoKeyUpdate;
-    if (follow_row(state_, table_.tree, first, mode, txn::WaitPolicy::kWait, second_->key,
+    if (follow_row(state_, writer_.holder().tree, first, mode, txn::WaitPolicy::kWait, second_->key,
                    newest_) != Outcome::kDone) {
       return;
     }
@@ -110,7 +111,7 @@ class UpdateOrDelete final : public Modify {
     const txn::Entry entry{second_->key, second_->value};
     RowRecheck& recheck = second_->recheck;
     recheck.load(batch, row);
-    recheck.replace(0, entry, state_.transaction(), arena_);
+    recheck.replace(0, writer_.holder(), entry, state_.transaction(), arena_);
     if (!recheck.passes(arena_)) {
       return;
     }
@@ -123,7 +124,7 @@ class UpdateOrDelete final : public Modify {
   const bool deletes_;
   const std::size_t row_position_;
   Assignments assignments_;
-  std::optional<catalog::RowReader> reader_;  // For RETURNING.
+  std::optional<catalog::PartitionReader> reader_;  // For RETURNING.
   std::string newest_;
   std::size_t rows_seen_ = 0;
   std::unique_ptr<BulkErase> bulk_;

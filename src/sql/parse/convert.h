@@ -38,6 +38,11 @@ class Depth {
   bool is_stored_ = false;
 };
 
+// The one database that a name may start with, in the text that this thread is converting.
+inline thread_local std::string_view own_database;
+// Throws 0A000 for any other.
+void require_own_database(std::string_view database, int offset);
+
 // convert_expr.cpp. A null node gives a null expression.
 ast::ExprPtr convert_expr(const void* node, Depth depth);
 ast::ExprList convert_exprs(const List* list, Depth depth);
@@ -56,6 +61,10 @@ std::vector<ast::IndexKey> convert_index_keys(const List* list, Depth depth);
 
 // convert_enums.cpp. Nothing for any other statement.
 std::optional<ast::Ddl> convert_enum(const Node& node);
+
+// convert_partitions.cpp
+ast::PartitionKey convert_partition_key(const PartitionSpec& key);
+ast::PartitionBound convert_partition_bound(const PartitionBoundSpec& bound);
 
 // convert_table.cpp
 ast::CreateTable convert_create_table(const CreateStmt& statement);

@@ -25,8 +25,17 @@ std::optional<std::int64_t> option_integer(const DefElem& option) {
                  digits);
 }
 
+ast::Names column_path(const List& parts) {
+  ast::Names path = names(&parts);
+  if (path.size() == 4) {
+    require_own_database(path.front(), -1);
+    path.erase(path.begin());
+  }
+  return path;
+}
+
 ast::Names owner_column(const DefElem& option) {
-  ast::Names path = names(&as<List>(option.arg));
+  ast::Names path = column_path(as<List>(option.arg));
   if (path == ast::Names{"none"}) {
     return {};
   }
@@ -48,10 +57,14 @@ ast::CreateTableAs convert_into(const IntoClause& into, ast::QueryPtr query, boo
           .storage = convert_options(into.options)};
 }
 
-ast::CreateTableAs convert_table_as(const CreateTableAsStmt& statement) {
-  refuse_if(statement.objtype != OBJECT_TABLE, "CREATE MATERIALIZED VIEW");
+ast::Ddl convert_table_as(const CreateTableAsStmt& statement) {
   refuse_if(statement.query->type == T_ExecuteStmt, "CREATE TABLE ... AS EXECUTE");
-  return convert_into(*statement.into, convert_query(statement.query, {}), statement.if_not_exists);
+  ast::CreateTableAs table =
+      convert_into(*statement.into, convert_query(statement.query, {}), statement.if_not_exists);
+  if (statement.objtype == OBJECT_MATVIEW) {
+    return ast::CreateMaterializedView{std::move(table)};
+  }
+  return table;
 }
 
 std::string included_column(const IndexElem& element) {
@@ -130,7 +143,7 @@ std::optional<ast::Ddl> convert_set_schema(const AlterObjectSchemaStmt& statemen
 std::optional<ast::Ddl> convert_comment(const CommentStmt& statement) {
   ast::Comment comment{.text = text(statement.comment)};
   if (statement.objtype == OBJECT_COLUMN || statement.objtype == OBJECT_TABCONSTRAINT) {
-    const ast::Names path = names(&as<List>(statement.object));
+    const ast::Names path = column_path(as<List>(statement.object));
     if (path.size() != 2 && path.size() != 3) {
       throw SqlError(sqlstate::kSyntaxError, "the name must be [schema.]table.column");
     }
@@ -185,6 +198,8 @@ std::optional<ast::ObjectKind> convert_object_kind(ObjectType type) {
       return ast::ObjectKind::kSequence;
     case OBJECT_VIEW:
       return ast::ObjectKind::kView;
+    case OBJECT_MATVIEW:
+      return ast::ObjectKind::kMaterializedView;
     case OBJECT_SCHEMA:
       return ast::ObjectKind::kSchema;
     default:
@@ -256,6 +271,10 @@ std::optional<ast::Ddl> convert_ddl(const Node& node) {
     case T_SelectStmt: {
       const auto& select = as<SelectStmt>(&node);
       return convert_into(*select.intoClause, convert_select_ignoring_into(select, {}), false);
+    }
+    case T_RefreshMatViewStmt: {
+      const auto& refresh = as<RefreshMatViewStmt>(&node);
+      return ast::Refresh{convert_name(*refresh.relation), refresh.concurrent, !refresh.skipData};
     }
     case T_IndexStmt:
       return convert_index(as<IndexStmt>(&node));

@@ -44,6 +44,10 @@ ast::ExprPtr convert_column(const ColumnRef& column) {
       result.path.emplace_back(as<String>(&field).sval);
     }
   });
+  if (list_length(column.fields) == 4) {
+    require_own_database(result.path.front(), column.location);
+    result.path.erase(result.path.begin());
+  }
   return make_expr(std::move(result), column.location);
 }
 
@@ -381,16 +385,32 @@ ast::TypeName convert_type(const TypeName& type) {
           type.arrayBounds != nullptr};
 }
 
+void require_own_database(std::string_view database, int offset) {
+  if (database != own_database) {
+    throw SqlError(sqlstate::kFeatureNotSupported,
+                   "cross-database references are not implemented: \"{}\"", database)
+        .at(offset);
+  }
+}
+
 ast::QualifiedName convert_name(const List* parts, int offset) {
   const int count = list_length(parts);
-  refuse_if(count > 2, "a name that includes the database", offset);
-  return {count == 2 ? nth<String>(parts, 0)->sval : "", nth<String>(parts, count - 1)->sval,
-          offset};
+  if (count > 3) {
+    throw SqlError(sqlstate::kSyntaxError, "improper qualified name (too many dotted names)")
+        .at(offset);
+  }
+  if (count == 3) {
+    require_own_database(nth<String>(parts, 0)->sval, offset);
+  }
+  return {count >= 2 ? nth<String>(parts, count - 2)->sval : "",
+          nth<String>(parts, count - 1)->sval, offset};
 }
 
 ast::QualifiedName convert_name(const RangeVar& relation) {
-  refuse_if(relation.catalogname, "a name that includes the database", relation.location);
-  return {text(relation.schemaname), relation.relname, relation.location};
+  if (relation.catalogname != nullptr) {
+    require_own_database(relation.catalogname, relation.location);
+  }
+  return {text(relation.schemaname), relation.relname, relation.location, !relation.inh};
 }
 
 // Text is always ordered by its bytes, which is what each of these collations does.

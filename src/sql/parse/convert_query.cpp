@@ -42,6 +42,24 @@ ast::FromItem convert_join(const JoinExpr& join, Depth depth) {
           convert_alias(join.alias)};
 }
 
+// SYSTEM may take any rows, so it takes them as BERNOULLI does.
+ast::FromItem convert_sample(const RangeTableSample& sample, Depth depth) {
+  const std::string method = convert_name(sample.method, sample.location).name;
+  if (method != "system" && method != "bernoulli") {
+    throw SqlError(sqlstate::kUndefinedObject, "tablesample method {} does not exist", method)
+        .at(sample.location);
+  }
+  if (list_length(sample.args) != 1) {
+    throw SqlError(sqlstate::kInvalidTablesampleArgument,
+                   "tablesample method {} requires 1 argument", method)
+        .at(sample.location);
+  }
+  const auto& table = as<RangeVar>(sample.relation);
+  return {ast::FromTable{convert_name(table), convert_expr(nth(sample.args, 0), depth),
+                         convert_expr(sample.repeatable, depth)},
+          convert_alias(table.alias)};
+}
+
 ast::FromItem convert_functions(const RangeFunction& range, Depth depth) {
   ast::Alias alias = convert_alias(range.alias);
   for_each<ColumnDef>(range.coldeflist, [&](const ColumnDef& column) {
@@ -75,7 +93,7 @@ ast::FromPtr convert_from_item(const Node& node, Depth depth) {
     case T_JoinExpr:
       return share(convert_join(as<JoinExpr>(&node), depth.below_query()));
     case T_RangeTableSample:
-      throw unsupported("TABLESAMPLE");
+      return share(convert_sample(as<RangeTableSample>(&node), depth));
     default:
       throw unsupported("XMLTABLE");
   }

@@ -125,7 +125,7 @@ ast::TypeName convert_column_type(const ColumnDef& column) {
   if (column.collClause != nullptr) {
     convert_collation(column.collClause->collname, column.collClause->location);
   }
-  return convert_type(*column.typeName);
+  return column.typeName != nullptr ? convert_type(*column.typeName) : ast::TypeName();
 }
 
 ast::ColumnDefinition convert_column(const ColumnDef& column, std::string_view table) {
@@ -210,10 +210,8 @@ std::string_view action_name(AlterTableType type) {
     case AT_AddOf:
     case AT_DropOf:
       return "OF";
-    case AT_AttachPartition:
-    case AT_DetachPartition:
     case AT_DetachPartitionFinalize:
-      return "ATTACH or DETACH PARTITION";
+      return "DETACH PARTITION ... FINALIZE";
     case AT_AlterColumnGenericOptions:
     case AT_GenericOptions:
       return "OPTIONS";
@@ -269,6 +267,14 @@ ast::alter::Action convert_command(const AlterTableCmd& command, std::string_vie
       const auto& identity = as<ReplicaIdentityStmt>(command.def);
       return alter::SetReplicaIdentity{identity.identity_type, text(identity.name)};
     }
+    case AT_AttachPartition: {
+      const auto& attach = as<PartitionCmd>(command.def);
+      return alter::AttachPartition{
+          convert_name(*attach.name),
+          attach.bound != nullptr ? convert_partition_bound(*attach.bound) : ast::PartitionBound()};
+    }
+    case AT_DetachPartition:  // CONCURRENTLY adds nothing, since no reader is waited for.
+      return alter::DetachPartition{convert_name(*as<PartitionCmd>(command.def).name)};
     case AT_ChangeOwner:
       return alter::SetOwner{convert_role(*command.newowner)};
     default:
@@ -279,14 +285,20 @@ ast::alter::Action convert_command(const AlterTableCmd& command, std::string_vie
 }  // namespace
 
 ast::CreateTable convert_create_table(const CreateStmt& statement) {
-  refuse_if(statement.partspec || statement.partbound, "partitioning");
-  refuse_if(statement.inhRelations, "INHERITS");
+  refuse_if(statement.inhRelations && !statement.partbound, "INHERITS");
   refuse_if(statement.ofTypename, "a typed table");
   refuse_if(statement.oncommit != ONCOMMIT_NOOP, "ON COMMIT");
   check_placement(statement.accessMethod, statement.tablespacename);
   ast::CreateTable result{.name = convert_new_relation(*statement.relation),
                           .if_not_exists = statement.if_not_exists,
                           .storage = convert_options(statement.options)};
+  if (statement.partspec != nullptr) {
+    result.partition_by = convert_partition_key(*statement.partspec);
+  }
+  if (statement.partbound != nullptr && statement.inhRelations != nullptr) {
+    result.partition_of = {convert_name(*nth<RangeVar>(statement.inhRelations, 0)),
+                           convert_partition_bound(*statement.partbound)};
+  }
   for_each(statement.tableElts, [&](const Node& element) {
     if (element.type == T_TableLikeClause) {
       result.likes.push_back(convert_like(as<TableLikeClause>(&element), result.columns.size()));

@@ -72,7 +72,10 @@ std::string body_of(const DoStmt& statement) {
   return body;
 }
 
-enum class Origin : bool { kClient, kCatalog };
+struct Origin {
+  bool is_catalog = false;
+  std::string_view database;
+};
 
 // A refused statement stays as the last, with only its place.
 Script parse_with_grammar(const std::string& text, const AddedNames& aliases, Origin origin,
@@ -83,6 +86,7 @@ Script parse_with_grammar(const std::string& text, const AddedNames& aliases, Or
   bool is_known = true;
   {
     const raw_tree::MemoryScope memory;
+    raw_tree::own_database = origin.database;
     const AddingNames adding(aliases);
     const PgQueryInternalParsetreeAndError parsed = pg_query_raw_parse(text.c_str());
     free(parsed.stderr_buffer);
@@ -97,7 +101,7 @@ Script parse_with_grammar(const std::string& text, const AddedNames& aliases, Or
       statement.length = raw.stmt_len > 0 ? raw.stmt_len : text.size() - statement.offset;
       try {
         std::optional<ast::Statement> converted =
-            origin == Origin::kCatalog && raw.stmt->type == T_SelectStmt
+            origin.is_catalog && raw.stmt->type == T_SelectStmt
                 ? ast::Statement{.node = raw_tree::convert_query(raw.stmt,
                                                                  raw_tree::Depth::of_stored_text())}
                 : raw_tree::convert_statement(*raw.stmt);
@@ -186,7 +190,8 @@ std::vector<ast::Statement> parse(std::string_view text) {
   return std::move(script.statements);
 }
 
-Script parse_script(std::string_view text, absl::FunctionRef<void(std::size_t)> admit) {
+Script parse_script(std::string_view text, absl::FunctionRef<void(std::size_t)> admit,
+                    std::string_view database) {
   std::string terminated(text);
   std::size_t tokens = 0;
   const auto admit_text = [&](const std::string& more) { admit(tokens += check_size(more)); };
@@ -194,7 +199,7 @@ Script parse_script(std::string_view text, absl::FunctionRef<void(std::size_t)> 
   std::vector<ast::Statement> waits;
   Script script;
   try {
-    script = parse_mending(terminated, Origin::kClient, admit_text);
+    script = parse_mending(terminated, {.database = database}, admit_text);
   } catch (const SqlError& error) {
     if (error.state == sqlstate::kSyntaxError && mentions_wait(terminated)) {
       waits = take_wait_statements(terminated);
@@ -204,7 +209,7 @@ Script parse_script(std::string_view text, absl::FunctionRef<void(std::size_t)> 
     }
   }
   if (!waits.empty()) {
-    script = parse_mending(terminated, Origin::kClient, admit_text);
+    script = parse_mending(terminated, {.database = database}, admit_text);
     const std::size_t end = script.refusal ? script.statements.back().offset : text.size();
     std::ranges::copy_if(waits, std::back_inserter(script.statements),
                          [&](const ast::Statement& wait) { return wait.offset < end; });
@@ -219,7 +224,7 @@ Script parse_script(std::string_view text, absl::FunctionRef<void(std::size_t)> 
 ast::QueryPtr parse_query(std::string_view text) {
   std::string terminated(text);
   check_size(terminated);
-  const auto [statements, refusal] = parse_mending(terminated, Origin::kCatalog, check_size);
+  const auto [statements, refusal] = parse_mending(terminated, {.is_catalog = true}, check_size);
   if (refusal) {
     throw SqlError(*refusal);
   }

@@ -33,8 +33,10 @@ struct Script {
   std::vector<ast::Statement> statements;
   std::optional<SqlError> refusal;  // Of the statement after them.
 };
-// Tells `admit`, which may throw, how many tokens there are before it builds anything.
-Script parse_script(std::string_view text, absl::FunctionRef<void(std::size_t)> admit);
+// Tells `admit`, which may throw, how many tokens there are before it builds anything. A name may
+// start with `database`, which the tree then leaves out.
+Script parse_script(std::string_view text, absl::FunctionRef<void(std::size_t)> admit,
+                    std::string_view database = {});
 
 // These read back what to_sql (print.h) printed.
 ast::ExprPtr parse_expression(std::string_view text);

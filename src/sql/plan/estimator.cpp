@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "catalog/keys.h"
 #include "catalog/misfit_index.h"
+#include "catalog/partitions.h"
 #include "runtime/task.h"
 #include "sql/plan/implications.h"
 #include "sql/plan/simplify.h"
@@ -118,6 +119,14 @@ void Estimator::note_copy(ColumnId column, const Expr& source) {
 }
 
 double Estimator::table_rows(const catalog::Table& table) {
+  if (const std::vector<catalog::Oid> partitions = catalog::partitions_of(table);
+      !partitions.empty()) {
+    double rows = 0;
+    for (const catalog::Oid partition : partitions) {
+      rows += table_rows(plan_.catalog->table(partition));
+    }
+    return rows;
+  }
   constexpr double kLeastRows = 100;
   return std::max(kLeastRows, measured_rows(table));
 }

@@ -61,7 +61,10 @@ std::string like_bound(const Expr& condition, bool low) {
 
 KeyMatcher::KeyMatcher(const Planner& planner, const bound::Scan& table,
                        const catalog::Index& index)
-    : planner_(planner), table_(table), index_(index), own_(table.columns) {
+    : planner_(planner),
+      table_(table),
+      index_(index),
+      own_(ColumnSet(table.columns) | ColumnSet({&table.row, 1})) {
   for (const catalog::IndexPart& part : index.parts) {
     expressions_.push_back(
         part.column ? nullptr : bind_over_scan(planner, table, part.expression_sql, part.type));

@@ -17,6 +17,11 @@ class ExpressionVisitor {
   void operator()(const Window& window) { each(window.calls); }
   void operator()(const Limit& limit) { each(limit.count, limit.offset); }
   void operator()(const Lock& lock) { each(lock.recheck.steps); }
+  void operator()(const Append& append) {
+    if (append.pruning) {
+      (*this)(append.pruning->keys);
+    }
+  }
   void operator()(const Modify& modify) {
     each(modify.change->assignments, modify.recheck.steps);
     for (const bound::MergeAction& action : modify.change->actions) {

@@ -93,8 +93,17 @@ struct Project {
   bool row_at_a_time = false;  // See side_effects.h.
 };
 
+// Which partitions a run has to read.
+struct Pruning {
+  // What the conditions say of the partition key, as if it were an index. It may say nothing.
+  TableScan keys;
+  absl::flat_hash_map<catalog::Oid, std::size_t> inputs;  // By partition.
+};
+
 // Its inputs one after another. Each has this node's columns.
-struct Append {};
+struct Append {
+  std::shared_ptr<const Pruning> pruning;  // Set if they are partitions of one table.
+};
 
 // Like Append, for inputs that are each in this node's order, which it keeps.
 struct MergeAppend {};

@@ -219,7 +219,16 @@ class Splitter {
              visits_table ? node->estimate.rows / kEntriesInLeaf : leaves}};
   }
 
-  Forms split(const Append& /*step*/, const NodePtr& node, const Need& need) {
+  Forms split(const Append& append, const NodePtr& node, const Need& need) {
+    if (append.pruning && append.pruning->keys.has_key_range() && !has_subquery(*node)) {
+      Node rest{Append{std::make_shared<Pruning>()}, {}, node->columns, {0, 0, 0}, node->order};
+      for (const std::size_t input : options_.select_inputs(*append.pruning)) {
+        rest.inputs.push_back(node->inputs[input]);
+        rest.estimate.rows += node->input(input).estimate.rows;
+        rest.estimate.total += node->input(input).estimate.total;
+      }
+      return rest.inputs.empty() ? Forms{node} : visit(make_node(std::move(rest)), need);
+    }
     std::vector<NodePtr> wholes;
     std::vector<NodePtr> fragments;
     for (const NodePtr& input : node->inputs) {
@@ -229,7 +238,9 @@ class Splitter {
     }
     const bool all_split = std::ranges::count(fragments, nullptr) == 0;
     return {over(*node, std::move(wholes)),
-            {all_split ? over(*node, std::move(fragments)) : nullptr}};
+            {all_split ? over(*node, Append{append.pruning ? std::make_shared<Pruning>() : nullptr},
+                              std::move(fragments))
+                       : nullptr}};
   }
 
   Forms split(const MergeAppend& /*step*/, const NodePtr& node, const Need& need) {

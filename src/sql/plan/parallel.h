@@ -29,6 +29,8 @@ struct SplitOptions {
   bool forced;
   // About how many entries a scan reads with this run's parameters.
   absl::FunctionRef<double(const TableScan&)> count_entries;
+  // The inputs that such a run reads, in order.
+  absl::FunctionRef<std::vector<std::size_t>(const Pruning&)> select_inputs;
 };
 
 bool is_worth_splitting(const Plan& plan);

@@ -187,6 +187,7 @@ class ScanPlanner {
     }
     scan->direction = direction.value_or(txn::Direction::kForward);
     scan->index_only = !index.is_primary() && !scan->is_lookup() && matcher.holds(columns_) &&
+                       !columns_of(rest).contains(scan_.row) &&
                        matcher.holds(keep_needed(scan_.columns, columns_of(rest)));
     const bool single_row = scan->is_lookup() && planner_.estimator().range_count(*scan) == 1;
     add_path(std::move(*scan), std::move(rest), gives_order);
@@ -265,8 +266,18 @@ class ScanPlanner {
 }  // namespace
 
 NodePtr Planner::plan_op(const bound::Scan& scan, Request request) {
+  if (!scan.table->is_populated) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   "materialized view \"{}\" has not been populated", scan.table->name)
+        .with_hint("Use the REFRESH MATERIALIZED VIEW command.");
+  }
+  if (scan.table->partitioning && !scan.only) {
+    return plan_partitions(scan, std::move(request));
+  }
   if (scan.table->virtual_rows == nullptr) {
-    estimator_.note_table(scan);
+    if (!in_partitions_) {
+      estimator_.note_table(scan);
+    }
     NodePtr rows =
         ScanPlanner(*this, scan, request).choose(request.filters.size() <= kMostAlternatives);
     if (cost_of(*rows, request) > cost::kWorthASecondLook) {

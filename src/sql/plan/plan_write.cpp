@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "catalog/key_reach.h"
+#include "catalog/partitions.h"
 #include "sql/plan/cost.h"
 #include "sql/plan/implications.h"
 #include "sql/plan/recheck_builder.h"
@@ -70,8 +71,12 @@ txn::Reveals what_count_reveals(const Plan& plan) {
   }
   const bound::Modify& change = *modify->change;
   const catalog::Table& table = *change.table;
-  const bool constrained = !table.checks.empty() || !table.foreign_keys.empty() ||
-                           !table.referenced_by.empty() || change.on_conflict;
+  const bool is_bounded = table.partitioning || table.partition_of != catalog::kNoOid;
+  const bool constrained =
+      change.on_conflict || (is_bounded && change.kind != bound::ModifyKind::kInsert) ||
+      std::ranges::any_of(catalog::family_of(*plan.catalog, table), [](const catalog::Table* each) {
+        return !each->checks.empty() || !each->foreign_keys.empty() || !each->referenced_by.empty();
+      });
   const bool plain = change.kind == bound::ModifyKind::kInsert ? is_list_of_values(root.input())
                                                                : is_row_by_key(root.input());
   return plain && !constrained ? txn::Reveals::kExistence : txn::Reveals::kContents;

@@ -110,6 +110,10 @@ class Planner {
   // key_lists.cpp
   NodePtr plan_key_list(const bound::Scan& scan, const Request& request);
 
+  // plan_partitions.cpp
+  NodePtr plan_partitions(const bound::Scan& scan, Request request);
+  const bound::Scan& scan_of_partition(const bound::Scan& parent, catalog::Oid partition);
+
   // plan_join.cpp
   NodePtr plan_op(const bound::Join& join, Request request);
 
@@ -139,6 +143,7 @@ class Planner {
   std::size_t operators_on_trial_ = 0;
   bool in_cte_ = false;
   bool in_union_ = false;
+  bool in_partitions_ = false;
   bool modifies_ = false;
   absl::flat_hash_map<bound::CteId, CteUse> ctes_;
   absl::flat_hash_map<ColumnId, ExprPtr> computed_sort_keys_;

@@ -14,9 +14,10 @@ constexpr std::size_t kBytesPerToken = 400;
 // The scanner and the grammar copy a long literal this often.
 constexpr std::size_t kCopiesOfText = 5;
 
-ParsedText parse_whole(exec::Workspace& workspace, std::string_view text) {
+ParsedText parse_whole(exec::Workspace& workspace, std::string_view text,
+                       std::string_view database) {
   if (text.size() <= kLongestShortText) {
-    Script script = parse_script(text, [](std::size_t /*tokens*/) {});
+    Script script = parse_script(text, [](std::size_t /*tokens*/) {}, database);
     return {std::move(script.statements), nullptr, std::move(script.refusal)};
   }
   const runtime::heap::Unmeasured copies(kCopiesOfText * text.size());
@@ -24,7 +25,8 @@ ParsedText parse_whole(exec::Workspace& workspace, std::string_view text) {
   Script script;
   runtime::run_stoppable([&] {
     script = parse_script(
-        text, [&](std::size_t tokens) { memory->require(text.size() + tokens * kBytesPerToken); });
+        text, [&](std::size_t tokens) { memory->require(text.size() + tokens * kBytesPerToken); },
+        database);
   });
   return {std::move(script.statements), memory, std::move(script.refusal)};
 }
@@ -46,9 +48,10 @@ std::vector<ast::Statement> leading_begin(std::string_view text) try {
 }  // namespace
 
 // A text beyond a limit may be valid SQL, and its client must not find itself in autocommit.
-ParsedText parse_within(exec::Workspace& workspace, std::string_view text) {
+ParsedText parse_within(exec::Workspace& workspace, std::string_view text,
+                        std::string_view database) {
   try {
-    return parse_whole(workspace, text);
+    return parse_whole(workspace, text, database);
   } catch (const SqlError& error) {
     if (error.state == sqlstate::kSyntaxError || error.ends_session) {
       throw;

@@ -21,6 +21,7 @@ struct ParsedText {
 
 // A long text is paid for first, and parsed on another thread, since the grammar cannot yield.
 // An interrupt ends that parse, and becomes the refusal.
-ParsedText parse_within(exec::Workspace& workspace, std::string_view text);
+ParsedText parse_within(exec::Workspace& workspace, std::string_view text,
+                        std::string_view database = {});
 
 }  // namespace baton::sql

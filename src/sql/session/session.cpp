@@ -165,7 +165,8 @@ void Session::run(std::string_view text) {
   if (env_.takes_replication_commands && run_if_replication_command(text)) {
     return;
   }
-  auto [statements, memory, refusal] = parse_within(env_.engine.workspace, *shared_text);
+  auto [statements, memory, refusal] =
+      parse_within(env_.engine.workspace, *shared_text, env_.database_name());
   if (statements.empty() && !refusal) {
     sync();
     env_.replies.client_without_data().complete_empty();
@@ -281,7 +282,8 @@ PreparedPtr Session::read_statement(std::string_view text, std::span<const types
   }
   types::check_utf8(text);
   begin_step(keep_text(text));
-  auto [statements, memory, refusal] = parse_within(env_.engine.workspace, *text_);
+  auto [statements, memory, refusal] =
+      parse_within(env_.engine.workspace, *text_, env_.database_name());
   if (refusal) {
     throw *std::move(refusal);
   }

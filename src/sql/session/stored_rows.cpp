@@ -6,6 +6,15 @@
 #include "runtime/task.h"
 
 namespace baton::sql {
+namespace {
+
+bool has_plenty(const exec::Workspace& workspace, std::size_t bytes) {
+  constexpr std::size_t kNotWorthAFile = 128 << 10;
+  return bytes <= kNotWorthAFile ||
+         workspace.memory_in_use() + bytes <= workspace.memory_bytes() / 8;
+}
+
+}  // namespace
 
 StoredRows::StoredRows(exec::Workspace& workspace, std::size_t width, Spill spill)
     : workspace_(workspace), spill_(spill), memory_(workspace), columns_(width), window_(width) {}
@@ -28,7 +37,7 @@ void StoredRows::add(const exec::Batch& batch) {
       arena_.reserved_bytes() + 2 * rows_ * columns_.size() * sizeof(types::Value);
   if (spill_ == Spill::kNever) {
     memory_.require(bytes);
-  } else if (!memory_.allows(bytes)) {
+  } else if (!has_plenty(workspace_, bytes) || !memory_.allows(bytes)) {
     spilled_.emplace(std::make_shared<exec::SpillFile>(workspace_), columns_.size());
   }
 }

@@ -15,7 +15,8 @@ namespace baton::sql {
 
 class StoredRows final : public exec::RowSource {
  public:
-  // With kNever, exceeding the budget throws 53200.
+  // With kNever, exceeding the budget throws 53200. kIfNeeded is for rows that may lie idle for
+  // long, so they take memory only while the node has plenty.
   enum class Spill : bool { kNever, kIfNeeded };
 
   StoredRows(exec::Workspace& workspace, std::size_t width, Spill spill = Spill::kNever);

@@ -63,9 +63,8 @@ Text constraint_definition(const Call& call, Oid oid, bool pretty) {
 
 Text view_definition(const Call& call, Oid oid) {
   const catalog::Table* view = host_of(call).statement_catalog().find_table(oid);
-  return view != nullptr && view->kind == catalog::TableKind::kView
-             ? Text(definitions(call, false).view(*view))
-             : std::nullopt;
+  return view != nullptr && !view->view_sql.empty() ? Text(definitions(call, false).view(*view))
+                                                    : std::nullopt;
 }
 
 Text comment_on(const Call& call, Oid oid, int column) {
@@ -88,7 +87,7 @@ void add_with_pretty(types::Registry& registry, std::string_view name,
   registry.add(types::FunctionKind::kScalar, name, params, kText, kernel).stable();
 }
 
-// Baton has no triggers, rules, partitions, extended statistics, functions with an OID, or comments
+// Baton has no triggers, rules, extended statistics, functions with an OID, or comments
 // on databases and roles. So for these, no OID is such an object.
 void add_absent_kinds(types::Registry& registry) {
   const auto nothing = [](Oid /*oid*/) { return Value::null(); };
@@ -96,7 +95,7 @@ void add_absent_kinds(types::Registry& registry) {
     add_with_pretty(registry, name, {kOid}, [](Row /*row*/, bool /*pretty*/) { return Text(); });
   }
   for (const char* name :
-       {"pg_get_partkeydef", "pg_get_partition_constraintdef", "pg_get_statisticsobjdef",
+       {"pg_get_partition_constraintdef", "pg_get_statisticsobjdef",
         "pg_get_statisticsobjdef_columns", "pg_get_functiondef", "pg_get_function_result",
         "pg_get_function_arguments", "pg_get_function_identity_arguments"}) {
     registry.function(name, {kOid}, kText, nothing).stable();
@@ -110,7 +109,11 @@ void add_definition_functions(types::Registry& registry) {
   registry.function("format_type", {kOid, kInt4}, kText, [](Row row) { return type_name(row); })
       .stable();
   add_with_pretty(registry, "pg_get_expr", {kNodeTree, kOid}, [](Row row, bool pretty) {
-    return definitions(row.call, pretty).expression(row[0].as_bytes());
+    const catalog::Table* table = host_of(row.call).statement_catalog().find_table(row[1].as_int());
+    return row[0].as_bytes() == kPartitionBoundMark && table != nullptr &&
+                   table->partition_of != catalog::kNoOid
+               ? definitions(row.call, pretty).partition_bound(*table, row.call.context)
+               : definitions(row.call, pretty).expression(row[0].as_bytes());
   });
   add_with_pretty(registry, "pg_get_constraintdef", {kOid}, [](Row row, bool pretty) {
     return constraint_definition(row.call, row[0].as_int(), pretty);

@@ -9,11 +9,17 @@
 
 #include "catalog/catalog.h"
 #include "sql/system/constraint_list.h"
+#include "types/context.h"
 
 namespace baton::sql::system {
 
 // An index's parts and then its INCLUDE columns, which is how clients number them.
 std::vector<catalog::IndexPart> listed_parts(catalog::Relation index);
+// As pg_index.indexprs has them.
+std::string index_expressions(const catalog::Index& index);
+
+// What pg_class.relpartbound holds. pg_get_expr prints the bound of the table that it is given.
+inline constexpr std::string_view kPartitionBoundMark = "{PARTITIONBOUNDSPEC}";
 
 class Definitions {
  public:
@@ -27,6 +33,8 @@ class Definitions {
   std::string index_part(const catalog::Table& table, const catalog::IndexPart& part) const;
   std::string constraint(const Constraint& constraint) const;
   std::string view(const catalog::Table& view) const;
+  std::string partition_bound(const catalog::Table& partition,
+                              const types::Context& printing) const;
   std::string qualified_name(const catalog::Table& table) const;
 
  private:

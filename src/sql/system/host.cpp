@@ -112,6 +112,7 @@ void add_functions(types::Registry& registry) {
   add_sequence_functions(registry);
   add_definition_functions(registry);
   add_object_functions(registry);
+  add_partition_functions(registry);
   add_privilege_functions(registry);
   add_publication_functions(registry);
 }

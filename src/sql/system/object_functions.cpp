@@ -104,24 +104,11 @@ void add_lookups(Registry& registry) {
       .function("pg_relation_is_publishable", {kRegClass}, kBool,
                 [](const Call& call, Oid oid) {
                   const catalog::Table* table = host_of(call).statement_catalog().find_table(oid);
-                  return table != nullptr && table->kind == catalog::TableKind::kTable;
+                  return table != nullptr && table->is_base_table();
                 })
       .stable();
-  // No table is a partition, so none is in a tree of them.
-  registry
-      .function("pg_partition_root", {kRegClass}, kRegClass,
-                [](Oid /*table*/) { return std::optional<Oid>(); })
-      .stable();
-  registry
-      .set_function("pg_partition_tree", {kRegClass}, kRegClass,
-                    types::list_opener([](Row /*row*/, RowList& /*list*/) {}))
-      .with_columns(
-          {{"relid", kRegClass}, {"parentrelid", kRegClass}, {"isleaf", kBool}, {"level", kInt4}})
-      .stable();
-  registry
-      .set_function("pg_partition_ancestors", {kRegClass}, kRegClass,
-                    types::list_opener([](Row /*row*/, RowList& /*list*/) {}))
-      .with_columns({{"relid", kRegClass}})
+  registry.function("pg_my_temp_schema", {}, kOid, [] { return Oid{}; }).stable();
+  registry.function("pg_is_other_temp_schema", {kOid}, kBool, [](Oid /*schema*/) { return false; })
       .stable();
 }
 
@@ -139,7 +126,8 @@ enum SizeParts : unsigned { kOwnTree = 1, kLargeValues = 2, kIndexes = 4 };
 
 double bytes_of(const txn::View& view, Relation relation, unsigned parts) {
   const auto bytes = [&](unsigned part, TreeId tree) {
-    return (parts & part) != 0 ? estimate_size(view, tree).bytes : 0;
+    return (parts & part) != 0 && !relation.table->partitioning ? estimate_size(view, tree).bytes
+                                                                : 0;
   };
   if (relation.index != nullptr) {
     return relation.index->is_primary() ? 0 : bytes(kOwnTree, relation.index->tree);

@@ -28,7 +28,7 @@ void list_tables(types::Row row, types::RowList& rows) {
   const catalog::Catalog& catalog = host_of(row.call).statement_catalog();
   const types::Oid publication = catalog.resolve_publication(row[0].as_bytes()).oid;
   for_each_listing(catalog, [&](const Table& table, const Listing& listing) {
-    if (listing.publication.oid == publication) {
+    if (listing.publication.oid == publication && !table.partitioning) {
       rows.add(Value::of_int(table.oid));
       rows.add(Value::null());  // Every column,
       rows.add(Value::null());  // and every row.
@@ -49,14 +49,15 @@ void pg_publication_rows(const VirtualContext& context, RowSink& sink) {
               {"pubinsert", has(catalog::kInsertChange)},
               {"pubupdate", has(catalog::kUpdateChange)},
               {"pubdelete", has(catalog::kDeleteChange)},
-              {"pubtruncate", has(catalog::kTruncateChange)}});
+              {"pubtruncate", has(catalog::kTruncateChange)},
+              {"pubviaroot", publication.via_partition_root}});
   }
 }
 
 void pg_publication_rel_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
   for_each_listing(context.catalog, [&](const Table& table, const Listing& listing) {
-    if (!listing.publication.all_tables) {
+    if (!listing.publication.all_tables && listing.oid != catalog::kNoOid) {
       rows.add(
           {{"oid", listing.oid}, {"prpubid", listing.publication.oid}, {"prrelid", table.oid}});
     }
@@ -66,6 +67,9 @@ void pg_publication_rel_rows(const VirtualContext& context, RowSink& sink) {
 void pg_publication_tables_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
   for_each_listing(context.catalog, [&](const Table& table, const Listing& listing) {
+    if (table.partitioning) {
+      return;
+    }
     std::vector<Value> names;
     for (const catalog::ColumnPosition column : table.live_columns()) {
       names.push_back(Value::of_bytes(table.columns[column].name));

@@ -4,8 +4,10 @@
 #include <cmath>
 
 #include "catalog/generated_columns.h"
+#include "catalog/partitions.h"
 #include "sql/bind/definition.h"
 #include "sql/ddl/enums.h"
+#include "sql/ddl/inheritance.h"
 #include "sql/system/acl_text.h"
 #include "sql/system/constraint_list.h"
 #include "sql/system/definitions.h"
@@ -37,6 +39,9 @@ constexpr double kBlockBytes = 8192;
 int number_of(ColumnPosition position) { return position + 1; }
 
 char kind_letter(const Table& table) {
+  if (table.partitioning || table.is_materialized()) {
+    return table.partitioning ? 'p' : 'm';
+  }
   return table.kind == TableKind::kView ? 'v' : table.kind == TableKind::kSequence ? 'S' : 'r';
 }
 
@@ -44,6 +49,7 @@ char action_letter(catalog::KeyAction action) { return "arcnd"[raw(action)]; }
 
 RowBuilder& start_class(RowBuilder& rows, const VirtualContext& context, catalog::Relation relation,
                         TreeId tree) {
+  tree = relation.table->partitioning ? TreeId{} : tree;
   const TreeSize size = estimate_size(context.view, tree);
   const catalog::Rights& rights = context.catalog.rights();
   return rows.start(
@@ -56,7 +62,8 @@ RowBuilder& start_class(RowBuilder& rows, const VirtualContext& context, catalog
        {"relpages", static_cast<std::int32_t>(std::ceil(size.bytes / kBlockBytes))},
        {"reltuples", Value::of_double(static_cast<float>(std::round(size.entries)))},
        {"relpersistence", 'p'},
-       {"relispopulated", true},
+       {"relispopulated", relation.index != nullptr || relation.table->is_populated},
+       {"relhassubclass", !catalog::partitions_of(*relation.table).empty()},
        {"relreplident", 'n'}});
 }
 
@@ -87,18 +94,6 @@ Value column_acl(const VirtualContext& context, const Table& table, ColumnPositi
   return has_any ? acl_value(lists[column], rights, context.arena) : Value::null();
 }
 
-// Several are shown as a row, so that the text is still one expression.
-std::string index_expressions(const Index& index) {
-  std::vector<std::string_view> expressions;
-  for (const IndexPart& part : index.parts) {
-    if (!part.column) {
-      expressions.push_back(part.expression_sql);
-    }
-  }
-  const std::string list = fmt::to_string(fmt::join(expressions, ", "));
-  return expressions.size() > 1 ? "ROW(" + list + ")" : list;
-}
-
 class Dependencies {
  public:
   Dependencies(const VirtualContext& context, RowSink& sink) : rows_(context, sink) {}
@@ -122,7 +117,10 @@ class Dependencies {
       add(kClassTable, table.oid, owner->columns[column].identity_sequence == table.oid ? 'i' : 'a',
           kClassTable, owner->oid, number_of(column));
     }
-    if (table.kind == TableKind::kView) {
+    if (table.partition_of != catalog::kNoOid) {
+      add(kClassTable, table.oid, 'a', kClassTable, table.partition_of);
+    }
+    if (!table.view_sql.empty()) {
       add(kRuleTable, table.oid, 'i', kClassTable, table.oid);
       for (const Oid keyed : keys_grouped_by(table, catalog)) {
         add(kRuleTable, table.oid, 'n', kConstraintTable,
@@ -130,7 +128,7 @@ class Dependencies {
       }
     }
     for (const catalog::Dependency& use : table.view_uses) {
-      add(kClassTable, table.oid, 'n', kClassTable, use.relation);
+      add(kRuleTable, table.oid, 'n', kClassTable, use.relation);
     }
     for (const ColumnPosition position : table.live_columns()) {
       const Column& column = table.columns[position];
@@ -174,12 +172,16 @@ void pg_class_rows(const VirtualContext& context, RowSink& sink) {
   for (const TablePtr& table : context.catalog.tables()) {
     const bool stored = table->kind == TableKind::kTable;
     start_class(rows, context, {table.get()}, table->tree)
-        .set({{"relam", stored ? kHeapMethod : 0},
+        .set({{"relam", stored && !table->partitioning ? kHeapMethod : 0},
+              {"relispartition", table->partition_of != catalog::kNoOid},
+              {"relpartbound",
+               RowBuilder::text_or_null(table->partition_of != catalog::kNoOid ? kPartitionBoundMark
+                                                                               : "")},
               {"relhasindex", !table->indexes.empty()},
               {"relkind", kind_letter(*table)},
               {"relnatts", table->columns.size()},
               {"relchecks", table->checks.size()},
-              {"relhasrules", table->kind == TableKind::kView},
+              {"relhasrules", !table->view_sql.empty()},
               {"relhastriggers", has_triggers(*table)},
               {"relreplident", stored ? raw(table->replica_identity) : 'n'},
               {"reloptions", rows.texts(table->options)}})
@@ -187,7 +189,8 @@ void pg_class_rows(const VirtualContext& context, RowSink& sink) {
     for (const Index& index : table->indexes) {
       start_class(rows, context, {table.get(), &index}, index.tree)
           .set({{"relam", kBtreeMethod},
-                {"relkind", 'i'},
+                {"relkind", table->partitioning ? 'I' : 'i'},
+                {"relispartition", index.inherits != catalog::kNoOid},
                 {"relnatts", index.parts.size() + index.included.size()},
                 {"reloptions", rows.texts(index.options)}})
           .finish();
@@ -212,6 +215,8 @@ void pg_attribute_rows(const VirtualContext& context, RowSink& sink) {
                 {"atthasmissing", column.missing_value && !column.dropped},
                 {"attgenerated", shows_generated ? 's' : '\0'},
                 {"attidentity", "\0da"[raw(column.identity)]},
+                {"attislocal", table->partition_of == catalog::kNoOid},
+                {"attinhcount", table->partition_of != catalog::kNoOid && !column.dropped},
                 {"attisdropped", column.dropped},
                 {"attacl", column_acl(context, *table, number)}})
           .finish();
@@ -281,6 +286,8 @@ void pg_index_rows(const VirtualContext& context, RowSink& sink) {
 void pg_constraint_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
   for (const Constraint& constraint : all_constraints(context.catalog)) {
+    const bool is_inherited =
+        ddl::is_inherited_constraint(context.catalog, *constraint.table, constraint.name);
     rows.start({{"oid", constraint.oid},
                 {"conname", constraint.name},
                 {"connamespace", constraint.table->schema},
@@ -292,11 +299,14 @@ void pg_constraint_rows(const VirtualContext& context, RowSink& sink) {
                 {"confupdtype", ' '},
                 {"confdeltype", ' '},
                 {"confmatchtype", ' '},
-                {"conislocal", true},
-                {"connoinherit", constraint.check == nullptr},
+                {"conislocal", !is_inherited},
+                {"coninhcount", is_inherited},
+                {"connoinherit", constraint.check == nullptr && !is_inherited &&
+                                     !(constraint.foreign_key && constraint.table->partitioning)},
                 {"conkey", rows.numbers(TypeId::kInt2, 1, constraint.columns, number_of)}});
     if (const catalog::ForeignKey* key = constraint.foreign_key) {
       rows.set({{"conindid", key->parent_index},
+                {"conparentid", key->inherits},
                 {"confrelid", key->parent},
                 {"confupdtype", action_letter(key->on_update)},
                 {"confdeltype", action_letter(key->on_delete)},
@@ -305,7 +315,9 @@ void pg_constraint_rows(const VirtualContext& context, RowSink& sink) {
     } else if (constraint.check != nullptr) {
       rows.set({{"conbin", constraint.check->sql}});
     } else {
-      rows.set({{"conindid", constraint.index->oid}});
+      const Index* whole = context.catalog.find_relation(constraint.index->inherits).index;
+      rows.set({{"conindid", constraint.index->oid},
+                {"conparentid", whole != nullptr ? whole->constraint_oid : catalog::kNoOid}});
     }
     rows.finish();
   }
@@ -315,7 +327,7 @@ void pg_constraint_rows(const VirtualContext& context, RowSink& sink) {
 void pg_rewrite_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
   for (const TablePtr& table : context.catalog.tables()) {
-    if (table->kind == TableKind::kView) {
+    if (!table->view_sql.empty()) {
       rows.add({{"oid", table->oid},
                 {"rulename", "_RETURN"},
                 {"ev_class", table->oid},

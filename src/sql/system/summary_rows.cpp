@@ -18,10 +18,12 @@ using types::TypeId;
 using types::Value;
 
 std::vector<const Table*> tables_of(const VirtualContext& context,
-                                    std::initializer_list<TableKind> kinds) {
+                                    std::initializer_list<TableKind> kinds,
+                                    bool with_materialized = false) {
   std::vector<const Table*> tables;
   for (const catalog::TablePtr& table : context.catalog.tables()) {
-    if (std::ranges::find(kinds, table->kind) != kinds.end()) {
+    if (std::ranges::find(kinds, table->kind) != kinds.end() &&
+        (with_materialized || !table->is_materialized())) {
       tables.push_back(table.get());
     }
   }
@@ -165,7 +167,7 @@ void pg_statio_all_tables_rows(const VirtualContext& context, RowSink& sink) {
 
 void pg_indexes_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
-  for (const Table* table : tables_of(context, {TableKind::kTable})) {
+  for (const Table* table : tables_of(context, {TableKind::kTable}, true)) {
     for (const catalog::Index& index : table->indexes) {
       rows.add({{"schemaname", context.catalog.schema_name(table->schema)},
                 {"tablename", table->name},
@@ -182,6 +184,20 @@ void pg_views_rows(const VirtualContext& context, RowSink& sink) {
               {"viewname", view->name},
               {"viewowner", owner_of(context, view->oid)},
               {"definition", definitions(context).view(*view)}});
+  }
+}
+
+void pg_matviews_rows(const VirtualContext& context, RowSink& sink) {
+  RowBuilder rows(context, sink);
+  for (const Table* view : tables_of(context, {TableKind::kTable}, true)) {
+    if (view->is_materialized()) {
+      rows.add({{"schemaname", context.catalog.schema_name(view->schema)},
+                {"matviewname", view->name},
+                {"matviewowner", owner_of(context, view->oid)},
+                {"hasindexes", !view->indexes.empty()},
+                {"ispopulated", view->is_populated},
+                {"definition", definitions(context).view(*view)}});
+    }
   }
 }
 

@@ -99,7 +99,7 @@ constexpr auto kSystemTables = std::to_array<Definition>({
      "indoption:int2vector indexprs:pg_node_tree indpred:pg_node_tree"},
     {12043, "pg_indexes", pg_indexes_rows,
      "schemaname:name tablename:name indexname:name tablespace:name indexdef:text"},
-    {2611, "pg_inherits", no_rows,
+    {2611, "pg_inherits", pg_inherits_rows,
      "inhrelid:oid inhparent:oid inhseqno:int4 inhdetachpending:bool"},
     {3394, "pg_init_privs", pg_init_privs_rows,
      "objoid:oid classoid:oid objsubid:int4 privtype:char initprivs:_aclitem"},
@@ -107,7 +107,7 @@ constexpr auto kSystemTables = std::to_array<Definition>({
      "oid:oid lanname:name lanowner:oid lanispl:bool lanpltrusted:bool lanplcallfoid:oid "
      "laninline:oid lanvalidator:oid lanacl:_aclitem"},
     {2995, "pg_largeobject_metadata", no_rows, "oid:oid lomowner:oid lomacl:_aclitem"},
-    {12038, "pg_matviews", no_rows,
+    {12038, "pg_matviews", pg_matviews_rows,
      "schemaname:name matviewname:name matviewowner:name tablespace:name hasindexes:bool "
      "ispopulated:bool definition:text"},
     {2615, "pg_namespace", pg_namespace_rows, "oid:oid nspname:name nspowner:oid nspacl:_aclitem"},
@@ -121,7 +121,7 @@ constexpr auto kSystemTables = std::to_array<Definition>({
     {2753, "pg_opfamily", no_rows,
      "oid:oid opfmethod:oid opfname:name opfnamespace:oid opfowner:oid"},
     {6243, "pg_parameter_acl", no_rows, "oid:oid parname:text paracl:_aclitem"},
-    {3350, "pg_partitioned_table", no_rows,
+    {3350, "pg_partitioned_table", pg_partitioned_table_rows,
      "partrelid:oid partstrat:char partnatts:int2 partdefid:oid partattrs:int2vector "
      "partclass:oidvector partcollation:oidvector partexprs:pg_node_tree"},
     {12018, "pg_policies", no_rows,

@@ -59,7 +59,7 @@ RowsOf pg_indexes_rows;
 RowsOf pg_sequences_rows;
 RowsOf pg_statio_all_tables_rows;
 RowsOf pg_tables_rows;
-RowsOf pg_views_rows;
+RowsOf pg_views_rows, pg_matviews_rows, pg_inherits_rows, pg_partitioned_table_rows;
 RowsOf schemata_rows;
 RowsOf tables_rows;
 RowsOf columns_rows;

@@ -1,5 +1,8 @@
 // format(), the quoting functions and pg_typeof().
+#include <absl/strings/ascii.h>
+
 #include "base/ids.h"
+#include "types/array.h"
 #include "types/functions/builtins.h"
 #include "types/io.h"
 #include "types/scan.h"
@@ -29,6 +32,49 @@ std::string show(Row row, std::size_t index, char style) {
   std::string text = to_text(row[index], row.type(index).id, row.call.context);
   return style == 's' ? std::move(text)
                       : (style == 'I' ? quote_identifier(text) : quote_literal(text));
+}
+
+// Empty if the text does not start with a whole name.
+std::string take_identifier(Text& text) {
+  std::string name;
+  if (text.starts_with('"')) {
+    for (std::size_t end; (end = text.find('"', 1)) != Text::npos;) {
+      name += text.substr(1, end - 1);
+      text.remove_prefix(end + 1);
+      if (!text.starts_with('"')) {
+        return name;
+      }
+      name += '"';
+    }
+    return {};
+  }
+  for (; !text.empty(); text.remove_prefix(1)) {
+    const char c = text.front();
+    const bool may_start = absl::ascii_isalpha(c) || c == '_' || !absl::ascii_isascii(c);
+    if (!may_start && (name.empty() || (!is_digit(c) && c != '$'))) {
+      break;
+    }
+    name += absl::ascii_tolower(c);
+  }
+  return name;
+}
+
+Value parse_ident(const Call& call, Text whole, bool strict) {
+  std::vector<Value> names;
+  for (Text rest = whole;; rest.remove_prefix(1)) {
+    rest = trim_spaces(rest);
+    const std::string name = take_identifier(rest);
+    rest = trim_spaces(rest);
+    if (name.empty() || (strict && !rest.empty() && rest.front() != '.')) {
+      throw SqlError(sqlstate::kInvalidParameterValue, "string is not a valid identifier: \"{}\"",
+                     whole);
+    }
+    check_array_size(names.size() + 1);
+    names.push_back(Value::of_bytes(call.arena().copy(name)));
+    if (!rest.starts_with('.')) {
+      return make_array(kText, names, call.arena());
+    }
+  }
 }
 
 std::size_t take_count(Text& pattern) {
@@ -88,6 +134,11 @@ void add_sql_text_functions(Registry& registry) {
   const auto format = [](Row row) { return format_arguments(row); };
   registry.function("format", {kText}, kText, format);
   registry.function("format", {kText, kAny}, kText, format).repeat_last().stable();
+  registry.function(
+      "parse_ident", {kText, kBool}, kTextArray,
+      [](const Call& call, Text name, bool strict) { return parse_ident(call, name, strict); });
+  registry.function("parse_ident", {kText}, kTextArray,
+                    [](const Call& call, Text name) { return parse_ident(call, name, true); });
   registry.function("quote_ident", {kText}, kText,
                     [](Text name) { return quote_identifier(name); });
   for (const TypeId type : {kText, kAnyElement}) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "catalog/partitions.h"
 #include "sql/bind/definition.h"
 #include "sql/ddl/ddl.h"
 #include "sql/session/commands/commands.h"
@@ -45,6 +46,14 @@ std::vector<Lockable> find_tables(Environment& env, const ast::QualifiedName& na
   absl::flat_hash_set<catalog::Oid> seen{named.oid};
   for (std::size_t next = 0; next < found.size(); ++next) {
     const catalog::Table& view = catalog->table(found[next].oid);
+    for (const catalog::Oid partition : catalog::partitions_of(view)) {
+      if (!name.only && seen.insert(partition).second) {
+        found.push_back({partition, catalog->table(partition).name});
+      }
+    }
+    if (view.kind != catalog::TableKind::kView) {
+      continue;
+    }
     for (const catalog::Oid read : relations_read_by(view, *catalog)) {
       const catalog::Table* table = catalog->find_table(read);
       if (table == nullptr ||
@@ -55,6 +64,15 @@ std::vector<Lockable> find_tables(Environment& env, const ast::QualifiedName& na
       if (seen.insert(table->oid).second) {
         found.push_back({table->oid, table->name});
       }
+    }
+  }
+  // Whoever writes through a partitioned table locks only that.
+  for (std::size_t next = 0; mode >= Mode::kShare && next < found.size();) {
+    const auto lineage = catalog::lineage_of(*catalog, catalog->table(found[next].oid));
+    if (lineage.size() > 1 && seen.insert(lineage[1]->oid).second) {
+      found.insert(found.begin() + next, {lineage[1]->oid, lineage[1]->name});
+    } else {
+      ++next;
     }
   }
   return found;

@@ -1,0 +1,367 @@
+#include "sql/ddl/partitions.h"
+
+#include <algorithm>
+
+#include "catalog/partition_hash.h"
+#include "catalog/partitions.h"
+#include "sql/ddl/constraints.h"
+#include "sql/ddl/indexes.h"
+#include "sql/ddl/inheritance.h"
+#include "sql/ddl/publications.h"
+#include "sql/ddl/row_cursor.h"
+#include "sql/exec/row_expression.h"
+
+namespace baton::sql::ddl {
+namespace {
+
+using catalog::BoundValue;
+using catalog::PartitionBound;
+using catalog::Partitioning;
+using catalog::PartitionSlot;
+using catalog::PartitionStrategy;
+
+std::string_view strategy_name(PartitionStrategy strategy) {
+  return strategy == PartitionStrategy::kRange
+             ? "range"
+             : (strategy == PartitionStrategy::kList ? "list" : "hash");
+}
+
+BoundValue evaluate_bound(Edit& edit, const Table& parent, const catalog::IndexPart& part,
+                          const ast::Expr& expr) {
+  const bool is_range = parent.partitioning->strategy == PartitionStrategy::kRange;
+  if (const auto* name = expr.as<ast::ColumnRef>()) {
+    if (is_range &&
+        (name->path == ast::Names{"minvalue"} || name->path == ast::Names{"maxvalue"})) {
+      return {name->path.front() == "minvalue" ? BoundValue::Kind::kMinimum
+                                               : BoundValue::Kind::kMaximum};
+    }
+    throw SqlError(sqlstate::kFeatureNotSupported,
+                   "cannot use column reference in partition bound expression")
+        .at(expr.offset);
+  }
+  const Column target{.name = part.column ? parent.columns[*part.column].name : part.expression_sql,
+                      .type = part.type};
+  const std::string sql = edit.define(expr, ExpressionUse::kDefault, parent, &target).sql;
+  const CatalogPtr newest = edit.catalog();
+  Arena arena;
+  const auto compiled =
+      exec::ShapeCompiler(*newest, edit.context().functions).compile(parent, sql, part.type);
+  const types::Value value = compiled->evaluate({}, arena);
+  if (is_range && value.is_null()) {
+    throw SqlError(sqlstate::kInvalidObjectDefinition, "cannot specify NULL in range bound");
+  }
+  BoundValue result;
+  types::pack_value(value, result.packed);
+  return result;
+}
+
+std::vector<BoundValue> evaluate_range_bound(Edit& edit, const Table& parent,
+                                             const ast::ExprList& exprs, std::string_view clause) {
+  const std::vector<catalog::IndexPart>& parts = parent.partitioning->key.parts;
+  if (exprs.size() != parts.size()) {
+    throw SqlError(sqlstate::kInvalidTableDefinition,
+                   "{} must specify exactly one value per partitioning column", clause);
+  }
+  std::vector<BoundValue> values;
+  for (std::size_t i = 0; i < parts.size(); ++i) {
+    values.push_back(evaluate_bound(edit, parent, parts[i], *exprs[i]));
+    if (i > 0 && values[i - 1].kind != BoundValue::Kind::kValue &&
+        values[i].kind != values[i - 1].kind) {
+      throw SqlError(sqlstate::kDatatypeMismatch, "every bound following {0} must also be {0}",
+                     values[i - 1].kind == BoundValue::Kind::kMinimum ? "MINVALUE" : "MAXVALUE")
+          .at(exprs[i]->offset);
+    }
+  }
+  return values;
+}
+
+PartitionBound define_bound(Edit& edit, const Table& parent, const ast::PartitionBound& syntax) {
+  const PartitionStrategy strategy = parent.partitioning->strategy;
+  const auto refuse_if = [&](bool condition, std::string_view message) {
+    if (condition) {
+      throw SqlError(sqlstate::kInvalidTableDefinition, "{}", message).at(syntax.offset);
+    }
+  };
+  PartitionBound bound;
+  if (!syntax.strategy) {
+    refuse_if(strategy == PartitionStrategy::kHash,
+              "a hash-partitioned table may not have a default partition");
+    return bound;
+  }
+  refuse_if(syntax.strategy != raw(strategy),
+            fmt::format("invalid bound specification for a {} partition", strategy_name(strategy)));
+  if (strategy == PartitionStrategy::kHash) {
+    refuse_if(syntax.modulus <= 0,
+              "modulus for hash partition must be an integer value greater than zero");
+    refuse_if(syntax.remainder >= syntax.modulus,
+              "remainder for hash partition must be less than modulus");
+    bound.modulus = syntax.modulus;
+    bound.remainder = syntax.remainder;
+  } else if (strategy == PartitionStrategy::kRange) {
+    bound.from = evaluate_range_bound(edit, parent, syntax.from, "FROM");
+    bound.to = evaluate_range_bound(edit, parent, syntax.to, "TO");
+  } else {
+    absl::flat_hash_set<std::string> seen;
+    for (const ast::ExprPtr& expr : syntax.from) {
+      BoundValue value = evaluate_bound(edit, parent, parent.partitioning->key.parts[0], *expr);
+      if (seen.insert(value.packed).second) {
+        bound.from.push_back(std::move(value));
+      }
+    }
+  }
+  return bound;
+}
+
+SqlError overlap_error(const Table& added, const Table& other) {
+  return {sqlstate::kInvalidObjectDefinition, R"(partition "{}" would overlap partition "{}")",
+          added.name, other.name};
+}
+
+void require_free_remainder(const catalog::Catalog& catalog, const Partitioning& partitioning,
+                            const Table& added) {
+  for (const PartitionSlot& slot : partitioning.slots) {
+    const auto [lesser, greater] =
+        std::minmax(catalog.table(slot.table).bound.modulus, added.bound.modulus);
+    if (greater % lesser != 0) {
+      throw SqlError(sqlstate::kInvalidObjectDefinition,
+                     "every hash partition modulus must be a factor of the next larger modulus");
+    }
+  }
+  for (const PartitionSlot& slot : partitioning.slots) {
+    const Table& other = catalog.table(slot.table);
+    const std::uint32_t lesser = std::min(other.bound.modulus, added.bound.modulus);
+    if (other.bound.remainder % lesser == added.bound.remainder % lesser) {
+      throw overlap_error(added, other);
+    }
+  }
+}
+
+void list_partition(const catalog::Catalog& catalog, Partitioning& partitioning,
+                    const Table& added) {
+  ++partitioning.membership_changes;
+  if (added.bound.is_default()) {
+    if (partitioning.default_partition != catalog::kNoOid) {
+      throw SqlError(sqlstate::kInvalidObjectDefinition,
+                     R"(partition "{}" conflicts with existing default partition "{}")", added.name,
+                     catalog.table(partitioning.default_partition).name);
+    }
+    partitioning.default_partition = added.oid;
+  } else if (partitioning.strategy == PartitionStrategy::kHash) {
+    require_free_remainder(catalog, partitioning, added);
+  }
+  std::vector<PartitionSlot>& slots = partitioning.slots;
+  for (PartitionSlot& slot : catalog::slots_for(partitioning, added.bound, added.oid)) {
+    if (partitioning.strategy == PartitionStrategy::kRange && slot.from >= slot.to) {
+      throw SqlError(sqlstate::kInvalidObjectDefinition,
+                     "empty range bound specified for partition \"{}\"", added.name);
+    }
+    const auto next = std::ranges::lower_bound(slots, slot.from, {}, &PartitionSlot::from);
+    if (next != slots.begin() && std::prev(next)->to > slot.from) {
+      throw overlap_error(added, catalog.table(std::prev(next)->table));
+    }
+    if (next == slots.end() || (next->from != slot.from && next->from >= slot.to)) {
+      slots.insert(next, std::move(slot));
+    } else if (next->table != added.oid) {
+      throw overlap_error(added, catalog.table(next->table));
+    }
+  }
+}
+
+// Whether all the rows under `member` belong there, by the bounds that `parent` is to have.
+bool rows_belong(Edit& edit, const Table& parent, Oid member) {
+  const CatalogPtr newest = edit.catalog();
+  exec::ShapeCompiler compiler(*newest, edit.context().functions);
+  const txn::View view = edit.transaction().newest_view();
+  for (const Table* holder : catalog::family_of(*newest, newest->table(member))) {
+    catalog::PartitionFinder finder(parent, *holder, &compiler);
+    catalog::PartitionCheck above(*newest, parent, *holder, compiler);
+    std::vector<ColumnPosition> read(finder.columns().begin(), finder.columns().end());
+    catalog::merge_columns(read, above.columns());
+    for (RowCursor rows(view, *holder, read); rows.next();) {
+      const std::span<const types::Value> row = rows.decode();
+      if (finder.find(row, rows.arena()) != member || !above.passes(row, rows.arena())) {
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
+void require_rows_belong(Edit& edit, const Table& parent, const Table& partition) {
+  if (!rows_belong(edit, parent, partition.oid)) {
+    throw SqlError(sqlstate::kCheckViolation,
+                   "partition constraint of relation \"{}\" is violated by some row",
+                   partition.name);
+  }
+}
+
+// Its bounds have narrowed, which its own writers learn from the new revisions.
+void narrow_default(Edit& edit, const Table& parent) {
+  const Oid fallback = parent.partitioning->default_partition;
+  edit.lock_family(fallback);
+  if (!rows_belong(edit, parent, fallback)) {
+    throw SqlError(
+        sqlstate::kCheckViolation,
+        "updated partition constraint for default partition \"{}\" would be violated by some row",
+        edit.catalog()->table(fallback).name);
+  }
+  const CatalogPtr newest = edit.catalog();
+  for (const Table* each : catalog::family_of(*newest, newest->table(fallback))) {
+    Table shape = *each;
+    edit.save(shape);
+  }
+}
+
+void require_attachable(const catalog::Catalog& catalog, const Table& parent,
+                        const Table& partition) {
+  if (partition.partition_of != catalog::kNoOid) {
+    throw SqlError(sqlstate::kWrongObjectType, "\"{}\" is already a partition", partition.name);
+  }
+  if (std::ranges::count(catalog::lineage_of(catalog, parent), partition.oid, &Table::oid) != 0) {
+    throw SqlError(sqlstate::kDuplicateTable, "circular inheritance not allowed");
+  }
+  require_like_parent(parent, partition);
+}
+
+}  // namespace
+
+void require_partitioned(const Table& table) {
+  if (!table.partitioning) {
+    throw SqlError(sqlstate::kInvalidObjectDefinition, "table \"{}\" is not partitioned",
+                   table.name);
+  }
+}
+
+Partitioning define_partitioning(Edit& edit, const Table& table, const ast::PartitionKey& key) {
+  Partitioning partitioning{static_cast<PartitionStrategy>(key.strategy),
+                            define_index(edit, table, key.parts, {}, nullptr)};
+  if (partitioning.strategy == PartitionStrategy::kList && key.parts.size() > 1) {
+    throw SqlError(sqlstate::kInvalidObjectDefinition,
+                   R"(cannot use "list" partition strategy with more than one column)");
+  }
+  for (const ColumnPosition column : partitioning.key.uses) {
+    if (table.columns[column].is_generated()) {
+      throw SqlError(sqlstate::kInvalidObjectDefinition,
+                     "cannot use generated column in partition key");
+    }
+  }
+  if (partitioning.key.uses.empty()) {
+    throw SqlError(sqlstate::kInvalidObjectDefinition,
+                   "cannot use constant expression as partition key");
+  }
+  for (catalog::IndexPart& part : partitioning.key.parts) {
+    part.nullable = true;
+    if (partitioning.strategy == PartitionStrategy::kHash &&
+        !catalog::has_partition_hash(part.type.id)) {
+      throw unsupported(
+          fmt::format("partitioning by the hash of type {}", types::format_type(part.type.id)));
+    }
+  }
+  return partitioning;
+}
+
+void require_keys_within_partitions(const Table& table) {
+  for (const Index& index : table.indexes) {
+    const auto is_in_index = [&](const catalog::IndexPart& part) {
+      return part.column &&
+             std::ranges::count(index.parts, part.column, &catalog::IndexPart::column) != 0;
+    };
+    if (table.partitioning && index.is_declared_unique() &&
+        !std::ranges::all_of(table.partitioning->key.parts, is_in_index)) {
+      throw SqlError(sqlstate::kFeatureNotSupported,
+                     "unique constraint on partitioned table must include all partitioning columns")
+          .with_detail(fmt::format(R"("{}" lacks a part of the partition key of "{}".)", index.name,
+                                   table.name));
+    }
+  }
+}
+
+void require_outside_partition_key(const Table& table, ColumnPosition column,
+                                   std::string_view verb) {
+  if (table.partitioning && catalog::contains(table.partitioning->key.uses, column)) {
+    throw SqlError(
+        sqlstate::kInvalidTableDefinition,
+        R"(cannot {} column "{}" because it is part of the partition key of relation "{}")", verb,
+        table.columns[column].name, table.name);
+  }
+}
+
+// The parent's lock stops its writers. So the new rows are read before that is taken, unless what
+// is right for them depends on other bounds.
+void attach_partition(Edit& edit, const ast::QualifiedName& parent_name, Oid oid,
+                      const ast::PartitionBound& bound) {
+  edit.lock_family(oid);
+  Table partition = *edit.lock(oid);
+  edit.require_no_deferred_checks(partition, "ATTACH PARTITION");
+  const auto with_partition = [&](Table parent) {
+    require_partitioned(parent);
+    const CatalogPtr newest = edit.catalog();
+    require_attachable(*newest, parent, partition);
+    partition.bound = define_bound(edit, parent, bound);
+    list_partition(*edit.catalog(), *parent.partitioning, partition);
+    return parent;
+  };
+  const CatalogPtr before = edit.catalog();
+  const Table& seen = edit.resolve_table(*before, parent_name);
+  edit.require(Demand::kOwnership, {&seen}, *before);
+  std::vector<PartitionSlot> checked;
+  if (bound.strategy && seen.partition_of == catalog::kNoOid) {
+    require_rows_belong(edit, with_partition(seen), partition);
+    checked = catalog::slots_for(*seen.partitioning, partition.bound, oid);
+  }
+  Table parent = with_partition(edit.lock_table(parent_name));
+  if (checked.empty() || parent.oid != seen.oid || parent.partition_of != catalog::kNoOid ||
+      !std::ranges::equal(
+          checked, catalog::slots_for(*parent.partitioning, partition.bound, oid),
+          [](const auto& a, const auto& b) { return a.from == b.from && a.to == b.to; })) {
+    require_rows_belong(edit, parent, partition);
+  }
+  if (bound.strategy && parent.partitioning->default_partition != catalog::kNoOid) {
+    narrow_default(edit, parent);
+  }
+  partition.partition_of = parent.oid;
+  edit.save(partition);
+  edit.save(parent);
+  inherit(edit, oid);
+}
+
+void unlist_partition(Edit& edit, const Table& partition) {
+  Table parent = *edit.lock(partition.partition_of);
+  Partitioning& partitioning = *parent.partitioning;
+  std::erase_if(partitioning.slots,
+                [&](const PartitionSlot& slot) { return slot.table == partition.oid; });
+  if (partitioning.default_partition == partition.oid) {
+    partitioning.default_partition = catalog::kNoOid;
+  }
+  ++partitioning.membership_changes;
+  edit.save(parent);
+}
+
+void detach_partition(Edit& edit, const Table& parent, const ast::QualifiedName& name) {
+  require_partitioned(parent);
+  const CatalogPtr before = edit.catalog();
+  const Table& named = edit.resolve_table(*before, name);
+  if (named.partition_of != parent.oid) {
+    throw SqlError(sqlstate::kUndefinedTable,
+                   R"(relation "{}" is not a partition of relation "{}")", named.name, parent.name);
+  }
+  edit.lock_family(named.oid);
+  Table partition = *edit.lock(named.oid);
+  unlist_partition(edit, partition);
+  partition.partition_of = catalog::kNoOid;
+  partition.bound = {};
+  for (Index& index : partition.indexes) {
+    index.inherits = catalog::kNoOid;
+  }
+  for (catalog::ForeignKey& key : partition.foreign_keys) {
+    key.inherits = catalog::kNoOid;
+  }
+  edit.save(partition);
+  inherit_listings(edit, partition.oid);
+  const CatalogPtr after = edit.catalog();
+  for (const Table* referenced : catalog::lineage_of(*after, after->table(parent.oid))) {
+    revalidate_keys_to(edit, *referenced, referenced->live_columns(), true);
+  }
+}
+
+}  // namespace baton::sql::ddl
