@@ -24,7 +24,7 @@ OPTIONS_build-asan := -DBATON_SANITIZE=address,undefined
 OPTIONS_build-tsan := -DBATON_SANITIZE=thread
 OPTIONS_build-lint := -DBATON_UNITY=OFF
 
-.PHONY: all deb night handoffs test test-programs test-models format clean
+.PHONY: all deb night handoffs test test-layers test-processes test-models format clean
 .PHONY: lint lint-format lint-python lint-shell lint-cpp sanitize sanitize-asan sanitize-tsan
 .NOTPARALLEL:  # Ninja and the test runners use every core already.
 
@@ -43,10 +43,12 @@ handoffs: packages-night build/build.ninja
 	bench/run_handoffs.py imports $(HANDOFFS)
 	bench/run_handoffs.py scans $(HANDOFFS)
 
-test: test-programs test-models
+test: test-layers test-processes test-models
 
-test-programs: compile-build
+test-layers: compile-build
 	$(CTEST) build
+
+test-processes: compile-build
 	$(PYTEST)
 
 test-models: packages-test

@@ -181,7 +181,7 @@ class Night:
         if self.options.clients:
             self.writers = self.stack.enter_context(pgbench(
                 self.cluster, self.cluster.primary, self.logs / "writes",
-                writer_arguments(self.options, self.rate)))
+                writer_arguments(self.options, self.rate), self.options.writer_cores))
         if self.purger:
             self.purger.start(self.options.seconds)
         time.sleep(SETTLING_SECONDS)

@@ -46,6 +46,7 @@ class Options:
     primary_cores: list[int]
     replica_cores: list[int]
     client_cores: list[int]
+    writer_cores: list[int]
     accounts: int
     rates: list[int]
     seconds: int
@@ -103,6 +104,14 @@ def split_cores(cores: list[int]) -> tuple[list[int], list[int], list[int]]:
     return cores[:primary], cores[primary:replicas], cores[replicas:]
 
 
+def split_client_cores(options: Options) -> tuple[list[int], list[int]]:
+    """For the writers and the other clients. A writer's wait for a core would count as latency."""
+    cores = options.client_cores
+    if len(cores) < 8 or not (options.clients and options.sessions) or options.spread:
+        return cores, cores
+    return cores[:len(cores) * 2 // 5], cores[len(cores) * 2 // 5:]
+
+
 def add_server_options(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument_group("servers").add_argument
     add("--engine", choices=["baton", "postgres"], default="baton")
@@ -124,7 +133,7 @@ def add_server_options(parser: argparse.ArgumentParser) -> None:
     add("--page-server-memory", help="the budget of each")
     add("--replica-workers", type=positive, help="session threads of each Baton replica")
     add("--tls", action="store_true", help="encrypt every connection of a Baton cluster")
-    for group in ("primary", "replica", "client"):
+    for group in ("primary", "replica", "client", "writer"):
         add(f"--{group}-cores", type=parse_cores, metavar="LIST", help="such as 0-7")
 
 
@@ -209,7 +218,10 @@ def parse_options(arguments: list[str] | None = None) -> Options:
         parser.error("--purge needs a size at which every node can check all the books")
     writers_share = 0.8 if only else 0.4
     options.threads = options.threads or max(1, int(len(options.client_cores) * writers_share))
-    if not set(options.primary_cores + options.replica_cores + options.client_cores) <= set(cores):
+    if not options.writer_cores:
+        options.writer_cores, options.client_cores = split_client_cores(options)
+    if not {*options.primary_cores, *options.replica_cores, *options.client_cores,
+            *options.writer_cores} <= set(cores):
         parser.error("a core list names a core that this process may not use")
     if options.hold_snapshot == "replica" and options.replicas == 0:
         parser.error("--hold-snapshot replica needs a replica")

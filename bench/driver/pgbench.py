@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from .cluster import Cluster, Node
 from .options import PAY_SCRIPTS, Options
-from .processes import NIGHT, started
+from .processes import NIGHT, Cores, on_cores, started
 
 Integers = NDArray[np.int64]
 
@@ -79,12 +79,13 @@ class Pgbench:
 
 
 @contextlib.contextmanager
-def pgbench(cluster: Cluster, node: Node, prefix: Path, arguments: list[str]) -> Iterator[Pgbench]:
+def pgbench(cluster: Cluster, node: Node, prefix: Path, arguments: list[str],
+            cores: Cores = ()) -> Iterator[Pgbench]:
     command = [cluster.program("pgbench"), "-n", "-M", "prepared", "--log",
                f"--log-prefix={prefix}", *arguments, node.conninfo]
     with (prefix.with_suffix(".err").open("w") as errors,
-          started(command, env=cluster.environment, cwd=NIGHT, stdout=subprocess.DEVNULL,
-                  stderr=errors) as process):
+          started(on_cores(cores, command), env=cluster.environment, cwd=NIGHT,
+                  stdout=subprocess.DEVNULL, stderr=errors) as process):
         yield Pgbench(process, prefix)
 
 

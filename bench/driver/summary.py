@@ -59,7 +59,8 @@ def hardware() -> str:
 
 
 def placement(options: Options) -> str:
-    clients = f"clients on cores {format_cores(options.client_cores)}"
+    clients = (f"writers on cores {format_cores(options.writer_cores)} and other clients on "
+               f"{format_cores(options.client_cores)}")
     if options.primary:
         return (f"{clients} of {platform.node()}, primary at {options.primary}, replicas at "
                 f"{', '.join(map(str, options.replica)) or 'none'}")

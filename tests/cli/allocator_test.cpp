@@ -15,6 +15,7 @@ TEST(Allocator, WhatShortThreadsFreeNoLongerCounts) {
   {
     const std::string large(100 * kBytes, 'x');
     ASSERT_GT(runtime::heap::usage().used, before + 90 * kBytes) << "nothing is measured";
+    EXPECT_EQ(large.back(), 'x');
   }
   for (int count = 0; count < 300; ++count) {
     std::jthread([chunk = std::string(kBytes, 'x')] { EXPECT_EQ(chunk.back(), 'x'); }).join();
