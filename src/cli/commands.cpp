@@ -204,6 +204,9 @@ void add_dump(CLI::App& app) {
       ->capture_default_str();
   command.add_option("--snapshot", options->snapshot, "Reads in this exported snapshot");
   command.add_flag("--compress", options->compress, "Compresses the parts with zstd");
+  command.add_option("--format", options->format, "Writes the parts as COPY text, or as CSV")
+      ->check(CLI::IsMember({"copy", "csv"}))
+      ->capture_default_str();
   command.add_option("--leave-out", options->leave_out,
                      "Goes on without this thing of PostgreSQL's, named as the refusal lists it");
   command.add_option("--leave-out-file", options->leave_out_file, "The same, for a name a line")

@@ -91,7 +91,7 @@ std::vector<Part> plan_parts(Connection& coordinator, Server server,
   }
   const char* plain_suffix = options.compress ? ".zst" : "";
   for (std::size_t i = 0; i < parts.size(); ++i) {
-    parts[i].file = fmt::format("{:06}.copy{}", i + 1,
+    parts[i].file = fmt::format("{:06}.{}{}", i + 1, options.format,
                                 options.folder.key().empty() ? plain_suffix : kEncryptedSuffix);
   }
   return parts;

@@ -21,6 +21,7 @@ struct DumpOptions {
   // Makes the parts smaller. It is off because it costs the workers CPU, and plain parts can be fed
   // straight to COPY. Use it when the disk is the limit (journal/off-by-default.md).
   bool compress = false;
+  std::string format = "copy";  // Or "csv". It goes into the parts' names.
   Selection selection;
   std::vector<std::string> leave_out;  // As omissions.h names them.
   std::filesystem::path leave_out_file;

@@ -51,7 +51,7 @@ struct Worker {
   }
 
   Digest copy_part(Connection& connection, const Part& part) const {
-    PartWriter writer(options.folder, part.file, progress);
+    PartWriter writer(options.folder, part, progress);
     const std::uint64_t sent = connection.copy_out(
         copy_statement(reading.server, part), [&](std::string_view row) { writer.append(row); });
     Digest digest = writer.finish();

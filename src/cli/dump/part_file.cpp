@@ -10,14 +10,7 @@ namespace {
 constexpr std::size_t kChunkBytes = 256 << 10;
 constexpr int kFastestLevel = 1;
 
-// COPY text escapes the line breaks inside values, so each one ends a row.
-std::uint64_t count_rows(std::string_view text) {
-  std::uint64_t rows = 0;
-  for (auto at = text.find('\n'); at != std::string_view::npos; at = text.find('\n', at + 1)) {
-    ++rows;
-  }
-  return rows;
-}
+bool holds_csv(const Part& part) { return part.file.find(".csv") != std::string::npos; }
 
 std::string describe(const Digest& digest) {
   return fmt::format("{} rows, {} bytes and checksum {}", digest.rows, digest.bytes, digest.xxh3);
@@ -30,11 +23,17 @@ PartFile::PartFile(std::string path, Progress& progress)
   XXH3_64bits_reset(hash_.get());
 }
 
-void PartFile::add_to_digest(std::string_view text) {
-  XXH3_64bits_update(hash_.get(), text.data(), text.size());
-  rows_ += count_rows(text);
-  bytes_ += text.size();
-  progress_.add_bytes(text.size());
+void PartFile::add_to_digest(std::string_view bytes) {
+  XXH3_64bits_update(hash_.get(), bytes.data(), bytes.size());
+  bytes_ += bytes.size();
+  progress_.add_bytes(bytes.size());
+}
+
+// COPY text escapes the line breaks inside values, so each one ends a row.
+void PartFile::count_rows(std::string_view copy_text) {
+  for (auto at = copy_text.find('\n'); at != copy_text.npos; at = copy_text.find('\n', at + 1)) {
+    ++rows_;
+  }
 }
 
 Digest PartFile::digest() const {
@@ -48,21 +47,31 @@ std::size_t PartFile::checked(std::size_t result) const {
   return result;
 }
 
-PartWriter::PartWriter(const DumpFolder& folder, const std::string& file, Progress& progress)
-    : PartFile(folder.depot().full_name(file), progress),
-      file_(folder.depot().write(file)),
+PartWriter::PartWriter(const DumpFolder& folder, const Part& part, Progress& progress)
+    : PartFile(folder.depot().full_name(part.file), progress),
+      file_(folder.depot().write(part.file)),
       compressor_(is_compressed() ? ZSTD_createCCtx() : nullptr, ZSTD_freeCCtx) {
   if (!folder.key().empty()) {
-    envelope_.emplace(folder.key(), file, [this](std::string_view bytes) { file_->append(bytes); });
+    envelope_.emplace(folder.key(), part.file,
+                      [this](std::string_view bytes) { file_->append(bytes); });
   }
   if (is_compressed()) {
     checked(ZSTD_CCtx_setParameter(compressor_.get(), ZSTD_c_compressionLevel, kFastestLevel));
     compressed_.resize(kChunkBytes);
   }
+  if (holds_csv(part)) {
+    csv_.emplace();
+    buffer_ = csv_header(part.all_columns());
+  }
 }
 
 void PartWriter::append(std::string_view text) {
-  buffer_.append(text);
+  count_rows(text);
+  if (csv_) {
+    csv_->append(text, buffer_);
+  } else {
+    buffer_.append(text);
+  }
   if (buffer_.size() >= kChunkBytes) {
     flush(ZSTD_e_continue);
   }
@@ -104,6 +113,9 @@ PartReader::PartReader(const DumpFolder& folder, const Part& part, Progress& pro
   if (!folder.key().empty()) {
     envelope_.emplace(folder.key(), folder.depot(), part.file, *file_);
   }
+  if (holds_csv(part)) {
+    csv_.emplace();
+  }
 }
 
 std::string_view PartReader::read(std::string& into) {
@@ -128,6 +140,17 @@ std::string_view PartReader::decompress() {
 }
 
 std::string_view PartReader::next() {
+  for (;;) {
+    const std::string_view stored = next_as_stored();
+    const std::string_view text = csv_ ? csv_->to_copy_text(stored) : stored;
+    count_rows(text);
+    if (!text.empty() || stored.empty()) {
+      return text;
+    }
+  }
+}
+
+std::string_view PartReader::next_as_stored() {
   const std::string_view chunk = is_compressed() ? decompress() : read(buffer_);
   add_to_digest(chunk);
   if (chunk.empty() && digest() != expected_) {

@@ -1,5 +1,6 @@
-// A part's file holds COPY text, which is one zstd frame if its name ends in .zst, and in an
-// envelope if the dump is encrypted. Its format version and its digest are in the manifest.
+// A part's file holds COPY text, or CSV if its name has .csv in it. That is one zstd frame if its
+// name ends in .zst, and in an envelope if the dump is encrypted. Its format version and its digest
+// are in the manifest.
 #pragma once
 
 #include <xxhash.h>
@@ -10,6 +11,7 @@
 #include <string>
 #include <string_view>
 
+#include "cli/dump/csv_text.h"
 #include "cli/dump/manifest.h"
 #include "cli/dump/progress.h"
 #include "server/depot/envelope.h"
@@ -21,7 +23,8 @@ class PartFile {
  protected:
   PartFile(std::string path, Progress& progress);
 
-  void add_to_digest(std::string_view text);
+  void add_to_digest(std::string_view bytes);
+  void count_rows(std::string_view copy_text);
   Digest digest() const;
   bool is_compressed() const { return path_.ends_with(".zst"); }
   // Throws if zstd has returned an error.
@@ -39,7 +42,7 @@ class PartFile {
 class PartWriter : private PartFile {
  public:
   // Replaces whatever an earlier attempt left.
-  PartWriter(const DumpFolder& folder, const std::string& file, Progress& progress);
+  PartWriter(const DumpFolder& folder, const Part& part, Progress& progress);
 
   void append(std::string_view text);
   // Makes the file durable.
@@ -50,6 +53,7 @@ class PartWriter : private PartFile {
 
   std::unique_ptr<server::Depot::Writer> file_;
   std::optional<server::EnvelopeWriter> envelope_;
+  std::optional<CsvWriter> csv_;
   std::string buffer_;
   std::unique_ptr<ZSTD_CCtx, std::size_t (*)(ZSTD_CCtx*)> compressor_;
   std::string compressed_;
@@ -59,16 +63,18 @@ class PartReader : private PartFile {
  public:
   PartReader(const DumpFolder& folder, const Part& part, Progress& progress);
 
-  // The next chunk, valid until the next call. Empty at the end, but only if the whole file matched
-  // the manifest; otherwise it throws.
+  // The next chunk of COPY text, valid until the next call. Empty at the end, but only if the whole
+  // file matched the manifest; otherwise it throws.
   std::string_view next();
 
  private:
   std::string_view read(std::string& into);
   std::string_view decompress();
+  std::string_view next_as_stored();
 
   std::unique_ptr<server::Depot::Reader> file_;
   std::optional<server::EnvelopeReader> envelope_;
+  std::optional<CsvReader> csv_;
   Digest expected_;
   std::string buffer_;
   std::unique_ptr<ZSTD_DCtx, std::size_t (*)(ZSTD_DCtx*)> decompressor_;
