@@ -63,6 +63,10 @@ void Foresight::add_key(const catalog::Index& index, std::span<const types::Valu
 }
 
 void Foresight::add(const plan::Node& node, std::span<const types::Value> parameters) {
+  if (const auto* append = node.as<plan::Append>();
+      append != nullptr && append->pruning && append->pruning->keys.has_key_range()) {
+    return;  // Most of its partitions will not be read.
+  }
   if (const auto* scan = node.as<plan::TableScan>(); scan != nullptr && scan->is_lookup()) {
     Parts parts;
     if (std::ranges::all_of(scan->prefix, [&](const plan::KeyMatch& match) {
@@ -73,7 +77,8 @@ void Foresight::add(const plan::Node& node, std::span<const types::Value> parame
     }
   }
   if (const auto* modify = node.as<plan::Modify>();
-      modify != nullptr && modify->change->kind == bound::ModifyKind::kInsert) {
+      modify != nullptr && modify->change->kind == bound::ModifyKind::kInsert &&
+      !modify->change->table->partitioning) {
     for (const catalog::Index& index : modify->change->table->indexes) {
       Parts parts;
       for (const catalog::IndexPart& part : index.parts) {
