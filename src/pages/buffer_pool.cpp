@@ -152,6 +152,35 @@ WriteGuard BufferPool::create(PageId page) {
   return guard;
 }
 
+std::optional<WriteGuard> BufferPool::try_write_scratch(PageId page) {
+  if (Frame* cached = frames_.find_quickly(page)) {
+    const auto guard = ReadGuard::try_begin(cached, page);
+    return guard ? guard->try_upgrade() : std::nullopt;
+  }
+  Frame* frame = evictor_.is_down_to_last_frames() ? nullptr : evictor_.try_take_frame();
+  if (frame == nullptr) {
+    return std::nullopt;
+  }
+  if (!frames_.insert(*frame, page)) {
+    frames_.give_back(*frame);
+    return std::nullopt;
+  }
+  evictor_.welcome(*frame);
+  std::memset(frame->bytes.data(), 0, kPageBytes);
+  return WriteGuard(*frame);
+}
+
+// This is no use of the page, and so does not keep it in the pool.
+std::optional<WriteGuard> BufferPool::write_if_cached(PageId page) {
+  for (runtime::Backoff backoff; Frame* frame = frames_.find(page); backoff.pause()) {
+    const std::uint64_t version = frame->version.load();
+    if (frame->page.load() == page && frame->try_latch(version)) {
+      return WriteGuard(*frame);
+    }
+  }
+  return std::nullopt;
+}
+
 void BufferPool::clear(WriteGuard& page) {
   std::memset(page.data() + kPageHeaderBytes, 0, kPageBytes - kPageHeaderBytes);
   frames_.note_cleared(*page.frame_);

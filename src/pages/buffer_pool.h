@@ -71,6 +71,11 @@ class BufferPool {
                 std::memory_order_relaxed);
   }
 
+  // For scratch pages, which are never marked as changed. The first never waits, and starts an
+  // absent page as zeros. The second gives nothing only if the page is absent.
+  std::optional<WriteGuard> try_write_scratch(PageId page);
+  std::optional<WriteGuard> write_if_cached(PageId page);
+
   // Zeroes a page that is no longer used, so that its disk space is soon given back.
   void clear(WriteGuard& page);
 

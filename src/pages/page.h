@@ -18,6 +18,8 @@ inline Lsn page_lsn(const char* page) { return load<Lsn>(page); }
 // Page numbers come in two spaces. Tree pages count from zero and are reused. Version pages count
 // from kFirstVersionPage, are never reused, and are dropped from the low end.
 inline constexpr PageId kFirstVersionPage{std::uint64_t{1} << 56};
+// From here on, numbers name memory that is borrowed from the pool, and is never stored.
+inline constexpr PageId kFirstScratchPage{std::uint64_t{1} << 62};
 
 constexpr bool is_version_page(PageId page) { return page >= kFirstVersionPage; }
 

@@ -6,6 +6,7 @@
 #include "log/log.h"
 #include "pages/buffer_pool.h"
 #include "tree/dead_ranges.h"
+#include "tree/row_cache.h"
 #include "tree/unseen_ranges.h"
 #include "tree/version_store.h"
 
@@ -21,6 +22,7 @@ struct Forest {
   VersionStore versions;
   DeadRanges dead_ranges;
   UnseenRanges unseen_ranges;
+  RowCache rows{pool};
   // Where the search for a free page starts, and that for a run of them. Only hints.
   std::atomic<std::uint64_t> lowest_free_page = 0;
   std::atomic<std::uint64_t> lowest_free_run = 0;

@@ -176,6 +176,7 @@ void PageChange::apply(Forest& forest, pages::WriteGuard& page, Edit kind,
   if (const TreeId tree = NodeView(page.data()).tree();
       kind == Edit::kSetNode && root_of(tree) == page.id()) {
     forest.dead_ranges.forget(tree);
+    forest.rows.forget(tree);
   }
 }
 
@@ -266,6 +267,7 @@ Lsn PageChange::commit() {
   const Lsn position = forest_.log.append(log::RecordType::kPages, payload);
   for (std::size_t index = 0; index < pages_.size(); ++index) {
     mark_changed(pages_[index].guard, position, edits_, index);
+    forest_.rows.forget(pages_[index].guard.id());
   }
   forest_.structure_changes += pages_.size() >= kPagesInStructureChange ? 1 : 0;
   pages_.clear();
@@ -343,6 +345,9 @@ void PageChange::replay(Forest& forest, const log::Record& record) {
     pages.push_back(page ? &*page : nullptr);
   }
   redo_edits(forest, edits, record.end, pages);
+  for (const Named& page : named) {
+    forest.rows.forget(page.id);
+  }
   forest.structure_changes += pages.size() >= kPagesInStructureChange ? 1 : 0;
 }
 

@@ -38,7 +38,10 @@ WriteRecord WriteRecord::decode(std::string_view payload) {
   return record;
 }
 
-void WriteRecord::cut_dead_range(Forest& forest) const {
+void WriteRecord::forget_outdated(Forest& forest) const {
+  if (version.replaced) {
+    forest.rows.forget(version.tree, version.key);
+  }
   if (!version.replaced || version.replaced->deleted()) {
     forest.dead_ranges.cut(version.tree, version.key);
     version.for_each_other_key([&](auto key) { forest.dead_ranges.cut(version.tree, key); });
@@ -57,7 +60,7 @@ LeafChange WriteRecord::leaf_change() const {
 }
 
 void WriteRecord::apply_to_leaf(Forest& forest, Lsn position, pages::WriteGuard& page) const {
-  cut_dead_range(forest);
+  forget_outdated(forest);
   apply_change(forest.pool, leaf_change(), position, page);
 }
 
@@ -83,9 +86,9 @@ void WriteRecord::replay(Forest& forest, const log::Record& record) const {
                                              : redo.latch(leaf, describe, pages::Form::kBest)) {
     replay_on(forest, record.end, *page);
   } else {
-    // A range outlives its leaves' stay in the pool. A scan that notes one from now on has loaded
-    // the leaf with this change.
-    cut_dead_range(forest);
+    // Ranges and rows outlive their leaves' stay in the pool. Whoever notes one from now on has
+    // loaded the leaf with this change.
+    forget_outdated(forest);
   }
 }
 

@@ -36,7 +36,8 @@ struct WriteRecord {
 
  private:
   LeafChange leaf_change() const;
-  void cut_dead_range(Forest& forest) const;
+  // Of dead ranges and cached rows, whatever this change makes wrong.
+  void forget_outdated(Forest& forest) const;
 };
 
 }  // namespace baton::tree

@@ -298,6 +298,7 @@ std::map<std::string_view, std::uint64_t> Store::counters() const {
   std::map<std::string_view, std::uint64_t> counters = storage_.tally().by_name();
   counters.insert({{"structure_changes", forest.structure_changes},
                    {"descent_restarts", forest.descent_restarts},
+                   {"row_cache_hits", forest.rows.hits},
                    {"moved_fences", forest.moved_fences},
                    {"imports_during_floor_raise", pins.imports_during_raise},
                    {"imports_below_floor", pins.imports_below_floor},

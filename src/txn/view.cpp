@@ -145,20 +145,44 @@ bool View::misses_key_change(TreeId tree, std::string_view key) const {
 
 void View::read_many(TreeId tree, std::span<const std::string_view> keys, Arena& arena,
                      std::span<std::optional<std::string_view>> values) const {
+  tree::RowCache& rows = core_->forest.rows;
   std::string value;
+  Stamp stamp;
+  const auto give = [&](std::size_t index, bool found) {
+    values[index] = found ? std::optional(arena.copy(value)) : std::nullopt;
+  };
   for (std::size_t first = 0; first < keys.size(); first += kLookupsInFlight) {
     const auto group = keys.subspan(first, std::min(kLookupsInFlight, keys.size() - first));
-    absl::InlinedVector<std::optional<pages::ReadGuard>, kLookupsInFlight> leaves(group.size());
-    tree::find_leaves(core_->forest, tree, group, leaves);
+    const bool may_be_cached = rows.is_in_use();
+    for (std::size_t i = 0; may_be_cached && i < group.size(); ++i) {
+      rows.prefetch(tree, group[i]);
+    }
+    absl::InlinedVector<std::string_view, kLookupsInFlight> sought;
+    absl::InlinedVector<std::size_t, kLookupsInFlight> indexes;
     for (std::size_t i = 0; i < group.size(); ++i) {
-      Stamp stamp;
-      const tree::Lookup lookup = leaves[i] ? tree::copy_entry(*leaves[i], group[i], stamp, value)
+      if (may_be_cached && rows.find(tree, group[i], stamp, value)) {
+        pin().check();
+        give(first + i, resolve(stamp, value));
+      } else {
+        sought.push_back(group[i]);
+        indexes.push_back(first + i);
+      }
+    }
+    if (sought.size() < group.size()) {
+      rows.hits += group.size() - sought.size();
+    }
+    absl::InlinedVector<std::optional<pages::ReadGuard>, kLookupsInFlight> leaves(sought.size());
+    tree::find_leaves(core_->forest, tree, sought, leaves);
+    for (std::size_t i = 0; i < sought.size(); ++i) {
+      const tree::Lookup lookup = leaves[i] ? tree::copy_entry(*leaves[i], sought[i], stamp, value)
                                             : tree::Lookup::kLeafChanged;
+      if (lookup == tree::Lookup::kFound && leaves[i]->is_packed()) {
+        rows.offer(*leaves[i], tree, sought[i], stamp, value);
+      }
       pin().check();
-      const bool found = lookup == tree::Lookup::kLeafChanged
-                             ? read(tree, group[i], value)
-                             : lookup == tree::Lookup::kFound && resolve(stamp, value);
-      values[first + i] = found ? std::optional(arena.copy(value)) : std::nullopt;
+      give(indexes[i], lookup == tree::Lookup::kLeafChanged
+                           ? read(tree, sought[i], value)
+                           : lookup == tree::Lookup::kFound && resolve(stamp, value));
     }
   }
 }

@@ -142,7 +142,10 @@ class ModelTest : public StoreTest, public testing::WithParamInterface<Shape> {
         std::pair<std::string, std::string>(std::minmax(any_key(), any_key()));
     ASSERT_TRUE(scan_rows(view, tree_, {lower, upper}, direction) ==
                 Rows(expected.lower_bound(lower), expected.lower_bound(upper)));
-    const std::vector<std::string_view> keys{lower, upper};
+    std::vector<std::string_view> keys{lower, upper};
+    if (GetParam().packing == pages::Packing::kAlways) {  // The same rows, so that they are cached.
+      keys.insert(keys.end(), favourites_.begin(), favourites_.end());
+    }
     std::vector<std::optional<std::string_view>> values(keys.size());
     Arena arena;
     view.read_many(tree_, keys, arena, values);
@@ -181,6 +184,13 @@ class ModelTest : public StoreTest, public testing::WithParamInterface<Shape> {
   }
 
   std::mt19937_64 random_{GetParam().seed};
+  const std::vector<std::string> favourites_ = [] {
+    std::vector<std::string> keys(100);
+    for (std::size_t index = 0; index < keys.size(); ++index) {
+      keys[index] = key_of(index * index / 2, GetParam().key_padding);
+    }
+    return keys;
+  }();
   Rows committed_;
   std::deque<Writer> writers_;
   std::deque<Reader> readers_;
