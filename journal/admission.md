@@ -14,6 +14,9 @@ The figures are from three nodes and their clients on four cores of a busy machi
 
 In the first two rows' 12 s, the 9,000 sessions made 52,787 and 209,871 payments. The last two changes were not measured apart.
 
+With 9,990 sessions paying as fast as replies came, the node made 9,797 a second where 192 had made 8,070, in 534 MB. With 5,000 offering 4,000 a second,
+the rate was back at 90% 1.3 s after the primary was killed.
+
 ## What to limit
 
 | Option | Outcome |

@@ -22,6 +22,22 @@ runs 500 more seeds with random zones.
 The primary sees only the replicas that it feeds itself, and those were the first two to ask. So each zone now has one root, which
 is also what keeps the log from entering a zone twice. With three zones the primary feeds three replicas where it fed two.
 
+## Cutting a zone off
+
+Six nodes in three zones had a network namespace each, and shared four cores of a very busy machine with 192 recorded payers, who gave a
+silent connection up after 2 s. etcd was one member, outside the zones. One run, on full copies:
+
+| | Rate before | Longest gap | Voters after 16 s | In three zones again |
+|---|---:|---:|---|---:|
+| The primary's zone | 9,199 | 4.0 s | a, c, c | 5.9 s after it returned |
+| A synchronous replica's zone | 6,210 | 0.04 s | a, b, b | 7.4 s |
+
+All 493,384 acknowledged commits were kept, in an order that agrees with real time.
+
+The same run paused the primary for 4 s, twice. It served as a replica 1.6 s after waking the first time, and 14.7 s the second. Its log shows
+that it followed within 1.6 s, and then spent 13 s before it took clients, which fits replaying all log since its checkpoint: a store that has led is
+closed and opened again, because its pages hold changes that were never saved. Keeping the pages that hold none would be the cure, and was not tried.
+
 ## A distant site
 
 `baton recover` needs two voters and an etcd, and a distant site has neither. Teaching it to found a cluster on a replica's folder

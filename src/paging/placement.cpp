@@ -338,6 +338,18 @@ ShardSet short_of_copies(const Sightings& seen, unsigned copies, Lsn saved) {
   return few;
 }
 
+ShardSet in_one_zone(const Placement& placement) {
+  ShardSet exposed{};
+  for (const Server& server : placement.servers) {
+    ShardSet only_here = server.zone.empty() ? ShardSet::kNone : server.held;
+    for (const Server& other : placement.servers) {
+      only_here = other.zone == server.zone ? only_here : only_here - other.held;
+    }
+    exposed = exposed | only_here;
+  }
+  return exposed;
+}
+
 ShardSet held_beyond(const Sightings& seen, Lsn position) {
   ShardSet held{};
   for (const auto& [name, sighting] : seen) {

@@ -69,6 +69,9 @@ std::vector<pages::PeerRoom> rooms_of(const Sightings& seen);
 // Those that fewer than `copies` servers hold which are within reach and follow the log.
 pages::ShardSet short_of_copies(const Sightings& seen, unsigned copies, Lsn saved);
 
+// Those whose every copy is in one and the same named zone.
+pages::ShardSet in_one_zone(const Placement& placement);
+
 // The shards that servers hold which are caught up, within reach, and further on than `position`.
 pages::ShardSet held_beyond(const Sightings& seen, Lsn position);
 

@@ -29,6 +29,12 @@ def test_voters_spread_over_zones_but_not_to_a_replica_that_never_votes(start_cl
     wait_until(lambda: not any(node["unprotected"] for node in cluster.status()), "all is well")
 
 
+def test_page_copies_in_one_zone_are_shown(start_cluster):
+    cluster = start_cluster(memory="64MB", options=["--page-servers=2", "--page-copies=2"])
+    restart_with(cluster, "zone = 'a'", "zone = 'b'", "zone = 'c'", "zone = 'a'", "zone = 'a'")
+    says(cluster, cluster.primary(), "unprotected", "64 shards have all their copies in one zone")
+
+
 def test_a_distant_site_opens_by_itself_and_says_how_far_it_had_got(start_cluster, baton, build,
                                                                     tmp_path):
     cluster = start_cluster(replicas=3, memory="64MB")

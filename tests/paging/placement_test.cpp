@@ -77,7 +77,9 @@ TEST_F(Placing, CopiesMoveToDifferentZonesOnceThoseAreKnown) {
   for (const char* name : names) {
     placement_ = enrol(placement_, {.name = name, .host = name, .zone = std::string(name, 1)});
   }
+  EXPECT_NE(in_one_zone(placement_), ShardSet::kNone);
   settle();
+  EXPECT_EQ(in_one_zone(placement_), ShardSet::kNone);
   for (unsigned shard = 0; shard < kShards; ++shard) {
     const std::multiset<std::string> hosts = hosts_of(shard);
     ASSERT_EQ(hosts.size(), 2);

@@ -149,6 +149,10 @@ void PageService::describe(txn::Store& store, NodeStatus& status) const {
     status.unprotected = fmt::format("{} shards are on fewer than {} working page servers", few,
                                      settings_.page_copies);
   }
+  if (const unsigned exposed = count(in_one_zone(placement()));
+      exposed != 0 && status.unprotected.empty()) {
+    status.unprotected = fmt::format("{} shards have all their copies in one zone", exposed);
+  }
   const unsigned away = count(ShardSet::kAll - held_beyond(seen, Lsn{}));
   if (away != 0 && status.detail.empty()) {
     status.detail = fmt::format("{} shards have no page server within reach", away);
