@@ -20,7 +20,7 @@ LARGE = {"100gb": {"accounts": 410_000_000, "memory": "10GB", "replica_memory": 
                    "page_server_memory": "32GB", "seconds": 180},
          "10gb": {"accounts": 41_000_000, "memory": "1GB", "replica_memory": "400MB",
                   "page_server_memory": "3200MB", "seconds": 60}}
-LARGE_TOGETHER = {"page_servers": 2, "clients": 512, "p99_ms": 25}
+LARGE_TOGETHER = {"page_servers": 2, "replica_workers": 2, "clients": 512, "p99_ms": 25}
 MOST_ACCOUNTS_TO_SORT = 100_000_000
 PAY_SCRIPTS = {"zipfian": "pay.sql", "uniform": "pay_uniform.sql", "house": "pay_house.sql"}
 
@@ -95,12 +95,12 @@ def positive(text: str) -> int:
     return int(text)
 
 
-def split_cores(cores: list[int]) -> tuple[list[int], list[int], list[int]]:
-    """For the primary, the replicas and the clients: 8, 14 and 10 of 32."""
+def split_cores(cores: list[int], large: bool = False) -> tuple[list[int], list[int], list[int]]:
+    """For the primary, the replicas and the clients: 8, 14 and 10 of 32, or 8, 17 and 7."""
     if len(cores) < 8:
         return cores, cores, cores
     primary = min(8, len(cores) // 4)
-    replicas = primary + (len(cores) - primary) * 14 // 24
+    replicas = primary + (len(cores) - primary) * (17 if large else 14) // 24
     return cores[:primary], cores[primary:replicas], cores[replicas:]
 
 
@@ -189,7 +189,8 @@ def parse_options(arguments: list[str] | None = None) -> Options:
         defaults.update(FULL_TOGETHER)
     if size in LARGE:
         defaults.update(LARGE[size], **LARGE_TOGETHER, folder=given["build"] / f"night-{size}")
-    defaults.update(zip(("primary_cores", "replica_cores", "client_cores"), split_cores(cores)))
+    defaults.update(zip(("primary_cores", "replica_cores", "client_cores"),
+                        split_cores(cores, size in LARGE)))
     defaults["dump_on"] = "replicas" if given["engine"] == "baton" else "replica"
     if given["primary"]:
         given["replicas"] = len(given["replica"])

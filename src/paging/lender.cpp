@@ -17,6 +17,8 @@ using replication::Channel;
 
 constexpr std::size_t kMostReaders = 16;
 constexpr std::size_t kMostInBatch = 32;
+// Packing a page takes as long as lending ten, so the readers share that work, as after a load.
+constexpr int kMostPackedInline = 4;
 constexpr Duration kPatience = 30s;
 constexpr Duration kLongestWait = 1s;
 constexpr Duration kWaitStep = 2ms;
@@ -113,6 +115,9 @@ class Lender::Answerer {
       if (!guard) {
         return std::nullopt;
       }
+      if (source_ == Source::kMemory && !guard->is_packed() && ++whole_pages_ > kMostPackedInline) {
+        return std::nullopt;
+      }
       if (is_first_try && pool.pack_for_lending(*guard)) {
         continue;
       }
@@ -144,6 +149,7 @@ class Lender::Answerer {
   const Deadline give_up_ = after(kLongestWait);
   const Lsn saved_ = store_.log().saved();
   std::string packed_;
+  int whole_pages_ = 0;
 };
 
 Lender::Lender(txn::Store& store, std::function<void(Report&)> complete)
