@@ -14,7 +14,8 @@ pytestmark = needs_own_mounts
 
 WAIT_SECONDS = 120  # What these tests look for would never end.
 REWRITE = "UPDATE book SET words = reverse(words)"
-NOISE = " || ".join(["md5(random()::text)"] * 30)  # A kilobyte that does not compress.
+# A kilobyte that does not compress, as hexadecimal digits would.
+NOISE = "(SELECT string_agg(chr(33 + (random() * 93)::int), '') FROM generate_series(n, n + 959))"
 TABLES = f"""CREATE TABLE book (id serial PRIMARY KEY, reads int, words text);
     CREATE TABLE draft (words text);
     CREATE TABLE noise (id int PRIMARY KEY, words text);
