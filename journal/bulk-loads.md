@@ -51,3 +51,21 @@ In the rest of the profile nothing reaches 7%.
 
 The first test of a run that lands among deleted rows passed without its fix. Its table had too few leaves
 for dead ranges to be joined, and only a joined range outlives the first key's cut.
+
+## At 100 GB
+
+Loading and indexing took 1,107 s and logged 112 GB, with most cores idle. The guess was the disk, which five nodes' logs share.
+A profile showed something else too: two fifths of the primary's CPU was in its log senders. Each that is behind runs LZ4 over the whole log by itself.
+
+| Change | By itself, with 8 million accounts on two page servers |
+|---|---|
+| A run that is most of its leaf is logged as the packed leaf | Bytes a row: `transfers` 76 to 43, its index 22 to 5.3, `accounts` 176 to 115. The workers' CPU rose from 24 to 37 s, for the packing |
+| A sender tries LZ4 on a sample first, and reuses its buffers | With the above, the senders' CPU fell from 20 to 4.8 s |
+| An index is sorted and built in up to eight ranges of keys, cut by a sample | 1.0 to 1.2 µs of CPU a row, before and after. It was not timed alone on idle cores |
+| A checkpoint that is behind gets three helpers | Not measured alone |
+
+With 41 million accounts on 32 cores, the load then took 40 s and the index 23 s. A tenth of the old times would be 72 and 38.
+The index is slower than its CPU explains. One cause, by arithmetic, was a page server packing every page of the scan on one thread, which is now shared.
+
+One sorter for each range, shared by the scanning fibers, would have longer runs. It was not built, since each spill would hold up every fiber.
+Page servers still pack each logged leaf again, because the split that follows a run changes it.

@@ -291,6 +291,6 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [With `hostaddr`, `baton check` checked one machine under every name](hostaddr-stood-for-every-node.md)
 - [With many memberships, each schema change stopped every session](memberships-freeze-each-schema-change.md)
 - [With no room at all, a drop freed nothing and a start could hang](no-room-at-all.md)
-- [With no room at all, one schema change stops every login and read](unsaved-schema-change-stops-reads.md)
+- [With no room at all, one schema change stopped every login and read](unsaved-schema-change-stops-reads.md)
 - [With slow name look-ups, a failover never ended](slow-name-lookups-stop-failover.md)
 - [Without its mount, a node archived to its own disk](archive-went-under-an-empty-mount-point.md)

@@ -1,0 +1,41 @@
+# Slowing writers in place of stopping them
+
+## Problem
+
+At 100 GB with 18 GB free, writes ran at 40,700 a second for 30 s and then stopped for 49 s. No node logged why. 1.6 million
+transactions, which log 380 MB, grew the page files by 9 GB. The causes were read from the code, and the last was then met at a small size.
+
+| Cause | Change |
+|---|---|
+| A frame listed its changes only once the pool had evicted. In a large cache each change of 60 bytes made a whole page dirty, and 16 KiB of debt | A pool of over 4,096 pages lists from the start |
+| Debt was paid only when a whole checkpoint ended, so writers had full speed and then none | A page is paid at the next commit, and a hurried checkpoint commits along the way. That also frees old blocks |
+| The only way to slow a writer was to stop it | `pages/throttle.h` |
+| A follower's lead for its primary fell 70 times as fast as the log rose, so the limit went backwards | The lead is used up by the time that replay slows, and then rises with it |
+| The merger took a node for quiet if it queued little. With changes kept in frames, a busy one does | It counts the log too, and a quiet node drains only queues that are few or take much memory |
+
+The last undid the first: page servers wrote 1.49 pages a transaction, and merging was 64% of their CPU (8 million accounts, 700 MB each).
+In a run that the merger left alone they wrote 0.012.
+
+## The throttle
+
+| Option | Verdict |
+|---|---|
+| A delay that grows with the debt, as `log/brake.h` has | Not built. The right delay depends on the number of clients and on what each change costs |
+| A gate that opens at the right rate, which writers poll | Not built. Among 512 sessions some would miss the opening many times, and with rows locked |
+| What is left must last a fixed second | Not built. A disk with 1 MiB to spare would allow 30 pages a second, though its checkpoints take 20 ms |
+| **What is left must last as long as the last wait for a commit, or this one so far. Each writer sleeps once** | Kept. In simulated time a writer ten times too fast settles within 60% of the right rate in every tenth of a second |
+
+A transaction sleeps before its first change, when it has no lock. Later changes sleep only past 40 ms, which a load reaches.
+
+At a tenth of the size, 20,000 transactions a second for 30 s beside reports and the dump, the page files grew to 1.14 times.
+The stall itself was not run again at 100 GB, nor were these changes timed one by one.
+
+## Left: files that are rewritten at random
+
+Rewriting most pages of 951 MB, some twice, left 1,345 MB. A page takes 1.7 blocks and shares both ends, so a lone one frees less than
+a block, and the next needs two. Commits do not help that.
+
+| Option | By arithmetic |
+|---|---|
+| Pad rewritten pages to whole blocks | 1.19 times for accounts, and far worse for index leaves |
+| Reuse single sectors, by writing a shared block again with its neighbours' bytes unchanged | Near 1.06. It is safe for the same reason as the log's last block, but needs two reads and a lock. Try this first |
