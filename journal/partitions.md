@@ -1,0 +1,19 @@
+# Partitions
+
+**Problem.** A schema with a table partitioned by month could not be restored, and old rows could leave only by DELETE.
+
+| Option | For | Against |
+|---|---|---|
+| One tree, with partitions as ranges of its key | No planner work | `DETACH` and `ATTACH` copy rows. A partition cannot have its own indexes or column order, and dumps of PostgreSQL have both |
+| **A table for each** | Dropping one is a change to the catalog. Storage, replication and `baton check` see ordinary tables | Plans and writers must not grow with the partitions that they do not touch |
+
+**Bounds are index keys.** A bound is stored in the encoding of an index on the partition key. Routing is then a binary search on bytes, and pruning
+reuses the code that turns conditions into key ranges, for constants, parameters and joins alike.
+
+**One lock.** A writer through the table locks that table alone, and DDL on a partition locks its ancestors too. A write then costs the same
+with any number of partitions. The price is that DDL on one partition briefly stops writers of all.
+
+**Made when read.** A run builds a partition's operators when it reaches it. In a parallel run that happens on a helper's fiber, which must take the
+team's lock as any other construction does. Seeded histories against PostgreSQL (`tests/differential/test_partitions.py`) found that.
+
+**PostgreSQL's hash.** `pg_dump` loads rows straight into their partitions, so any other hash would refuse them.
