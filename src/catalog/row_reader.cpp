@@ -27,6 +27,8 @@ void RowReader::add_wanted(tree::Wanted& wanted) const {
         wanted.add(slot.offset - sizeof(Slot::kLargeFlag), sizeof(Slot::kLargeFlag));
       }
       wanted.add_up_to(slot.offset, layout.head_bytes);
+    } else if (slot.place == Slot::Place::kKey) {
+      wanted.key_end = std::max<std::size_t>(wanted.key_end, slot.offset + sizeof(std::uint64_t));
     }
   }
 }
@@ -92,6 +94,40 @@ void RowReader::read_batch(std::span<const txn::Entry> entries, const txn::View&
     for (std::size_t i = 0; i < columns_.size(); ++i) {
       read_column(layout.slots[columns_[i]], entries.subspan(first, end - first), view, arena,
                   out[i] + first);
+    }
+  }
+}
+
+void RowReader::read_run(const tree::ColumnRun& run, std::size_t rows,
+                         std::span<Value* const> out) {
+  words_.resize(rows);
+  for (std::size_t i = 0; i < columns_.size(); ++i) {
+    const Slot slot = layouts_.newest().slots[columns_[i]];
+    const std::span values(out[i], rows);
+    const auto convert = [&](const auto& load_value) {
+      std::ranges::transform(words_, values.begin(), [&](const std::uint64_t& word) {
+        return load_value(reinterpret_cast<const char*>(&word));
+      });
+    };
+    if (slot.place == Slot::Place::kAbsent) {
+      std::ranges::fill(values, slot.missing);
+      continue;
+    }
+    if (slot.place == Slot::Place::kKey) {
+      run.read_keys(slot.offset, words_);
+      Slot alone = slot;
+      alone.offset = 0;
+      convert([&](const char* word) { return alone.load_key(word); });
+      continue;
+    }
+    CHECK(slot.place == Slot::Place::kFixed, "a run of columns has no variable ones");
+    run.read_values(slot.offset, slot.storage.width(), words_);
+    slot.storage.with_loader(convert);
+    if ((run.shared_byte(slot.null_byte).value_or(slot.null_mask) & slot.null_mask) != 0) {
+      run.read_values(slot.null_byte, 1, words_);
+      for (std::size_t row = 0; row < rows; ++row) {
+        values[row] = (words_[row] & slot.null_mask) != 0 ? Value::null() : values[row];
+      }
     }
   }
 }

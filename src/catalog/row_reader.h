@@ -8,6 +8,7 @@
 #include "catalog/large_values.h"
 #include "catalog/row_layout.h"
 #include "catalog/shape.h"
+#include "tree/column_run.h"
 #include "tree/wanted.h"
 #include "txn/transaction.h"
 #include "txn/view.h"
@@ -28,6 +29,9 @@ class RowReader {
   void read_batch(std::span<const txn::Entry> entries, const txn::View& view, Arena& arena,
                   std::span<types::Value* const> out);
 
+  // The same for the first entries of a run that was taken with add_wanted().
+  void read_run(const tree::ColumnRun& run, std::size_t rows, std::span<types::Value* const> out);
+
   // Writes the i-th chosen column to out[i].
   void read(const txn::Entry& entry, LargeValueSource source, Arena& arena, types::Value* out);
 
@@ -44,6 +48,7 @@ class RowReader {
   TreeId large_value_tree_;
   std::vector<ColumnPosition> columns_;
   RowLayouts layouts_;
+  std::vector<std::uint64_t> words_;
 };
 
 // A key-share lock does not keep a row's large values from being replaced. This reads the row's

@@ -40,6 +40,12 @@ bool copy_packed(const pages::ReadGuard& leaf, const Need& need, PageBuffer& cop
     const bool is_narrow =
         need.wanted != nullptr && view.can_be_narrowed(*need.wanted, need.seen_below);
     const Wanted* wanted = is_narrow ? need.wanted : nullptr;
+    const bool is_unchanged =
+        PackedLeafView::overlay_bytes(overlay->data()) == PackedNode::kHeaderBytes;
+    if (need.columns != nullptr && is_narrow && is_unchanged &&
+        need.columns->try_copy(leaf.packed(), first, end, *wanted, need.seen_below)) {
+      end = first;
+    }
     is_sound = node.unpack(copy.bytes, first, end, wanted);
     pages::BufferPool::note_uses(leaf, wanted != nullptr ? 0 : (end - first) / kEntriesInUse);
   }
@@ -93,6 +99,9 @@ Lookup copy_entry(const pages::ReadGuard& leaf, std::string_view key, Stamp& sta
 }
 
 bool copy_needed(const pages::ReadGuard& leaf, const Need& need, PageBuffer& copy) {
+  if (need.columns != nullptr) {
+    need.columns->clear();
+  }
   return leaf.is_packed() ? copy_packed(leaf, need, copy) : leaf.copy_page(copy.bytes);
 }
 

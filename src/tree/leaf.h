@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "pages/buffer_pool.h"
+#include "tree/column_run.h"
 #include "tree/leaf_change.h"
 #include "tree/node.h"
 #include "tree/stamp.h"
@@ -30,6 +31,8 @@ struct Need {
   // only its flags and that it is by such a writer.
   const Wanted* wanted = nullptr;
   TxnId seen_below{};
+  // If it can take the entries, it does, and the copy has none.
+  ColumnRun* columns = nullptr;
 };
 
 // Makes a node with the leaf's fences. Returns false if the leaf has changed.

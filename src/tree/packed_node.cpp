@@ -19,7 +19,6 @@ using Field = PackedNode::Field;
 using Number = std::uint64_t;
 
 constexpr std::size_t kMostRows = 2048;
-constexpr std::size_t kFlagsOffset = 12;  // In a stamp.
 
 // Quicker than memcpy for a few dozen bytes. It reads up to the padding's length too far, and
 // writes as far if that stays before `limit`.
@@ -58,7 +57,7 @@ struct Window {
 
 bool is_wanted(const Field& field, const Wanted& wanted) {
   if (field.in_key != 0 || field.first < Stamp::kLongBytes) {
-    return field.in_key != 0 || field.first == kFlagsOffset || wanted.has_stamps;
+    return field.in_key != 0 || field.first == PackedNode::kFlagsOffset || wanted.has_stamps;
   }
   const std::size_t first = field.first - Stamp::kLongBytes;
   const std::size_t end = std::min(first + field.bytes, Wanted::kNamedBytes);
@@ -228,27 +227,52 @@ std::string_view PackedNode::packed_tails() const {
   return {page_ + layout_.symbols_at, page_ + layout_.tails_end};
 }
 
-std::size_t PackedNode::read_column(std::size_t offset, int first, std::span<Number> out) const {
-  const std::size_t head = layout_.payload_head;
+std::optional<std::uint8_t> PackedNode::shared_byte(std::size_t offset) const {
+  for (int index = 0; index < layout_.fields; ++index) {
+    if (const Field next = field(index);
+        next.in_key == 0 && next.first <= offset && offset < next.first + next.bytes) {
+      return std::nullopt;
+    }
+  }
+  return model_[layout_.key_head + offset];
+}
+
+std::size_t PackedNode::read_column(Stretch stretch, int first, std::span<Number> out) const {
+  const bool of_keys = stretch.of_key;
+  const std::size_t offset = stretch.offset;
+  const std::size_t head = of_keys ? layout_.key_head : layout_.payload_head;
   if (offset >= head) {
     return offset;
   }
-  const char* model = model_ + layout_.key_head;
+  const char* model = model_ + (of_keys ? 0 : layout_.key_head);
   std::ranges::fill(out, load<Number>(model + offset));
   for (int index = 0; index < layout_.fields && head >= sizeof(Number); ++index) {
     const Field next = field(index);
+    if ((next.in_key != 0) != of_keys || next.first >= offset + stretch.bytes ||
+        next.first + next.bytes <= offset) {
+      continue;
+    }
     const Window window(next, head);
     const int bytes_up = static_cast<int>(window.at) - static_cast<int>(offset);
-    if (next.in_key == 0 && next.first < offset + sizeof(Number) &&
-        next.first + next.bytes > offset && std::abs(bytes_up) < 8) {
-      const auto least = load<Number>(model + window.at);
-      next.column.spread(page_, rows_, first, first + out.size(), [&](int row, Number above) {
-        const Number flipped = (least + (above << window.shift)) ^ least;
-        out[row - first] ^= bytes_up >= 0 ? flipped << 8 * bytes_up : flipped >> -8 * bytes_up;
-      });
+    if (std::abs(bytes_up) >= 8) {
+      continue;
+    }
+    const auto least = load<Number>(model + window.at);
+    const auto flip_each = [&](const auto& added) {
+      next.column.spread(page_, rows_, first, first + out.size(),
+                         [=, to = out.data(), shift = window.shift, up = 8 * std::max(bytes_up, 0),
+                          down = -8 * std::min(bytes_up, 0)](int row, Number above) {
+                           to[row - first] ^= (added(above << shift) ^ least) << up >> down;
+                         });
+    };
+    if (of_keys) {
+      flip_each(
+          [least](Number more) { return __builtin_bswap64(__builtin_bswap64(least) + more); });
+    } else {
+      flip_each([least](Number more) { return least + more; });
     }
   }
-  return std::min(head, offset + sizeof(Number));
+  return std::min(head, offset + stretch.bytes);
 }
 
 bool PackedNode::fits(const Wanted& wanted) const {
@@ -285,7 +309,7 @@ void PackedNode::measure(int first, int end, const Wanted* wanted, Cells& cells)
   }
   const std::span ends = std::span(cells.ends).subspan(first, end - first);
   if (wanted->end_at != 0) {
-    read_column(Stamp::kLongBytes + wanted->end_at, first, ends);
+    read_column({false, Stamp::kLongBytes + wanted->end_at, sizeof(Wanted::kEndMask)}, first, ends);
   } else {
     std::ranges::fill(ends, 0);
   }

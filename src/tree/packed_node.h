@@ -47,6 +47,7 @@ class PackedNode : NodeView {
  public:
   static constexpr std::uint8_t kPacking = 4;
   static constexpr std::size_t kHeaderBytes = kSlotsOffset;
+  static constexpr std::size_t kFlagsOffset = 12;   // In a stamp.
   static constexpr std::size_t kPaddingBytes = 16;  // At the end, for reads that take too much.
 
   struct Lengths {
@@ -110,9 +111,21 @@ class PackedNode : NodeView {
   // Fills `entry` with the key and then the payload. Those are as long as the calls above said.
   void read(int slot, std::size_t key_bytes, std::span<char> entry) const;
 
-  // Gives the eight bytes at one offset of each payload in the range, as numbers. Only those before
-  // the returned offset are right.
-  std::size_t read_column(std::size_t offset, int first, std::span<std::uint64_t> out) const;
+  // Up to eight bytes of each entry.
+  struct Stretch {
+    bool of_key = false;
+    std::size_t offset = 0;
+    std::size_t bytes = sizeof(std::uint64_t);
+  };
+  // Gives them for each slot from `first` on, as numbers. Only those before the returned offset are
+  // right.
+  std::size_t read_column(Stretch stretch, int first, std::span<std::uint64_t> out) const;
+  std::size_t read_column(std::size_t payload_offset, int first,
+                          std::span<std::uint64_t> out) const {
+    return read_column({false, payload_offset}, first, out);
+  }
+  // The byte at an offset in the payloads' heads, if all have the same.
+  std::optional<std::uint8_t> shared_byte(std::size_t offset) const;
 
   // Whether unpack() would leave out what is not wanted: every value starts with the lead, and the
   // heads say how much of each tail is.

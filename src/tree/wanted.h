@@ -34,6 +34,7 @@ struct Wanted {
   std::size_t fixed_end = 0;
   std::size_t end_at = 0;  // Zero for none. A later offset never holds an earlier end.
   std::size_t variable_start = SIZE_MAX;
+  std::size_t key_end = 0;  // How much of each key a ColumnRun must give.
 };
 
 }  // namespace baton::tree

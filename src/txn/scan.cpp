@@ -40,11 +40,18 @@ void Scan::restart(const KeyRange& range) {
 
 std::span<const Entry> Scan::next(std::size_t limit) {
   entries_.clear();
+  if (columns_ != nullptr) {
+    columns_->clear();
+  }
   while (entries_.empty() && limit > 0) {
     walks_.clear();
     old_values_.reset();
     const bool whole_leaf = slots_left_ == 0;
     if (whole_leaf && !load_next_leaf()) {
+      break;
+    }
+    if (whole_leaf && columns_ != nullptr && columns_->size() != 0) {
+      empty_leaves_ = 0;
       break;
     }
     empty_leaves_ += whole_leaf ? 1 : 0;
@@ -61,7 +68,9 @@ std::span<const Entry> Scan::next(std::size_t limit) {
   return entries_;
 }
 
-tree::Need Scan::need() const { return {lower_, upper_, wanted_, view_->pin().snapshot().xmin()}; }
+tree::Need Scan::need() const {
+  return {lower_, upper_, wanted_, view_->pin().snapshot().xmin(), columns_};
+}
 
 // Every step seeks the last leaf's fence from the root. Whatever has split or merged meanwhile, the
 // leaf that now covers the fence holds the next keys, and the part already read is skipped by key.

@@ -24,6 +24,9 @@ class Scan {
 
   // Says that only some bytes of each value will be read. `wanted` must outlive the scan.
   void want(const tree::Wanted& wanted) { wanted_ = &wanted; }
+  // After want(), lets a forward scan give some leaves in `columns`, which must outlive it. Then
+  // next() is also empty when it has filled those.
+  void accept(tree::ColumnRun& columns) { columns_ = forward() ? &columns : nullptr; }
 
   // Starts again on another range, keeping its buffers.
   void restart(const KeyRange& range);
@@ -53,6 +56,7 @@ class Scan {
   TreeId tree_;
   Direction direction_;
   const tree::Wanted* wanted_ = nullptr;
+  tree::ColumnRun* columns_ = nullptr;
 
   // The part of the range that lies beyond the current leaf.
   std::string lower_;

@@ -37,6 +37,12 @@ class EntryDecoder {
   // The values point into the entries or the arena.
   void decode(std::span<const txn::Entry> entries, const txn::View& view, Arena& arena,
               std::span<Value* const> out);
+  // For the first rows of a run, if add_wanted() has allowed one.
+  void decode(const tree::ColumnRun& run, std::size_t rows, std::span<Value* const> out) {
+    if (reader_) {
+      reader_->read_run(run, rows, out);
+    }
+  }
 
  private:
   struct KeyPart {

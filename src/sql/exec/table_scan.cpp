@@ -34,6 +34,12 @@ class EntryFilter {
     return {passed, rows.size()};
   }
 
+  std::span<const RowIndex> select(const tree::ColumnRun& run, std::size_t rows, Arena& arena) {
+    columns_.reserve(rows);
+    decoder_.decode(run, rows, columns_.starts());
+    return condition_->select(columns_.batch(rows), arena);
+  }
+
   const EntryDecoder& decoder() const { return decoder_; }
   std::size_t capacity() const { return columns_.capacity(); }
 
@@ -76,6 +82,7 @@ class TableScan final : public Operator {
 
  private:
   void start() override {
+    run_.clear();
     if (step_.source != plan::PieceSource::kNone) {
       const Piece& piece = *state_.piece;
       in_range_ = piece.source == step_.source;
@@ -91,20 +98,42 @@ class TableScan final : public Operator {
 
   Batch produce(std::size_t wanted) override {
     for (;; arena_.reset()) {
-      Entries entries = is_lookup_ ? look_up(wanted) : scan(wanted);
-      if (entries.empty()) {
+      const Entries entries = is_lookup_ ? look_up(wanted) : scan(wanted);
+      if (entries.empty() && run_.size() == 0) {
         return {};
       }
-      uses_->add(Usage::kRowsRead, entries.size());
-      entries = filter_ ? filter_->apply(entries, state_.view(), arena_) : entries;
-      if (!entries.empty()) {
-        output_.reserve(entries.size());
-        decoder_.decode(entries, state_.view(), arena_, output_.starts());
-        return output_.batch(entries.size());
+      if (const Batch batch = entries.empty() ? from_columns(wanted) : from_rows(entries)) {
+        return batch;
       }
       // The more rows the filter turns away, the more are read at once.
       wanted = arena_.reserved_bytes() > kBatchBytes ? wanted : std::min(2 * wanted, kBatchRows);
     }
+  }
+
+  Batch from_rows(Entries entries) {
+    uses_->add(Usage::kRowsRead, entries.size());
+    entries = filter_ ? filter_->apply(entries, state_.view(), arena_) : entries;
+    if (!entries.empty()) {
+      output_.reserve(entries.size());
+      decoder_.decode(entries, state_.view(), arena_, output_.starts());
+    }
+    return output_.batch(entries.size());
+  }
+
+  Batch from_columns(std::size_t wanted) {
+    const std::size_t rows = std::min(wanted, run_.size());
+    uses_->add(Usage::kRowsRead, rows);
+    const auto passed = filter_ ? filter_->select(run_, rows, arena_) : std::span<const RowIndex>();
+    const std::size_t count = filter_ ? passed.size() : rows;
+    if (count != 0) {
+      output_.reserve(rows);
+      decoder_.decode(run_, rows, output_.starts());
+    }
+    for (Value* column : count != rows ? output_.starts() : std::span<Value* const>()) {
+      std::ranges::transform(passed, column, [column](RowIndex row) { return column[row]; });
+    }
+    run_.drop_front(rows);
+    return output_.batch(count);
   }
 
   Entries look_up(std::size_t wanted) {
@@ -121,17 +150,22 @@ class TableScan final : public Operator {
     return {};
   }
 
+  // Also empty if the next rows are in `run_`.
   Entries scan(std::size_t wanted) {
-    for (;;) {
+    while (run_.size() == 0) {
       if (const Entries entries = in_range_ ? scan_->next(wanted) : Entries(); !entries.empty()) {
         return fetcher_ ? fetcher_->rows_of(entries, state_.view(), arena_) : entries;
       }
+      if (run_.size() != 0) {
+        break;
+      }
       in_range_ = step_.source == plan::PieceSource::kNone && ranges_.advance();
       if (!in_range_) {
-        return {};
+        break;
       }
       scan_range(ranges_.range());
     }
+    return {};
   }
 
   void scan_range(const txn::KeyRange& range) {
@@ -141,12 +175,14 @@ class TableScan final : public Operator {
       scan_.emplace(state_.view(), step_.tree(), range, step_.direction);
       if (is_narrow_) {
         scan_->want(wanted_);
+        scan_->accept(run_);
       }
     }
   }
 
   bool release() override {
     scan_.reset();
+    run_ = {};
     return std::max({ranges_.release(), filter_ ? filter_->capacity() : 0,
                      fetcher_ ? fetcher_->capacity() : 0}) <= kKeptRows;
   }
@@ -161,6 +197,7 @@ class TableScan final : public Operator {
   Usage::UsesPtr uses_;
   tree::Wanted wanted_;
   bool is_narrow_ = false;  // Whether that is all that it reads of each row.
+  tree::ColumnRun run_;     // What is left of a leaf that came as columns.
   std::optional<txn::Scan> scan_;
   bool in_range_ = false;
   bool more_keys_ = false;
