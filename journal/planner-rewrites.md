@@ -1,0 +1,63 @@
+# Plans for queries that nobody tuned for
+
+0.3.0 lost to PostgreSQL 18 by up to 50 times, always through a bad plan. This entry has what was changed, and what each change gained.
+
+**Method.** CPU of the server, the least of three runs, on three cores of a busy machine, with all data in memory. PostgreSQL ran on one core with the same
+indexes and no JIT. The same query varied by 10 to 30% between runs. Only TPC-H's odd queries at scale 0.3 were used for tuning.
+
+| TPC-H, ms | 0.3.0 | First set of changes | With transitive equalities and folded dates | PostgreSQL | What did it |
+|---|---|---|---|---|---|
+| Q5 | 708 | 255 | 71 | 259 | True sizes of small tables; then `customer.nation = nation.key`, which nobody wrote |
+| Q9 | 1,640 | 342 | 235 | 1,047 | Two equalities as one key, and LIKE tried on the sample |
+| Q19 | 277 | 19 | 15 | 21 | Filters from an OR |
+| Odd queries, times as fast as PostgreSQL | 1.5 | 2.5 | 3.2 | | |
+
+These changes landed together, so the last column is read from the plans. The third column also has [the cheaper functions](repeated-work.md).
+
+| Kind, on 600,000 to a million rows | Reported for 0.3.0, ms | Now | PostgreSQL |
+|---|---|---|---|
+| A partial index in another spelling | 30 to 80 | 0.2 | 0.2 |
+| 500 composite keys | 14,000 | 4.8 | 7.9 |
+| A selective join behind a left join or a view | 170 to 320 | 0.4 to 0.6 | 0.4 to 0.9 |
+| Bound values | 40 to 210 | 0.2 | 0.2 |
+| Optional filters | 25 to 70 | 0.1 to 0.2 | 0.1 to 0.2 |
+| A window's first page | 60 to 110 | 0.3 | 0.3 |
+
+## Correlated subqueries
+
+| Option | |
+|---|---|
+| Rewrite to a left join with a grouped aggregate | The textbook way, and designed first. It loses `max` by an index, raises errors for groups that no row asks for, runs before a LIMIT, and changes a READ COMMITTED re-check. Each needed an exception. Not built |
+| **Keep the subquery, and change over to a grouped run once single runs have cost as much** | Chosen. It works in any clause, needs no good estimate, and can drop the grouped run after an error |
+| Change over four times sooner if many runs are expected | Built and removed. The expected number ignored the scan's other filters, so one query grouped 1.2 million rows for 5,500 lookups |
+
+Other correlated subqueries remember their results. Where to test one is a step in the join search, which runs a second time only if the tests are costly.
+
+## Bound values
+
+| Option | |
+|---|---|
+| Plan every run | Planning is 30% of a short unprepared statement |
+| More plans with a choice at run time | It cannot cover a LIKE, an optional filter or a partial index without a plan for each combination |
+| **Plan a run for its values if the generic plan is over 1 ms** | Chosen. After three that change nothing, it waits for 500 times the planning time |
+
+The first rule for trying again was one run of 20 times the planning time. On a saturated node every run takes that long, so it was replaced before it was measured.
+A threshold of 0.4 ms was tried too, and dropped, since it replanned statements that `Either` already serves. A skewed value in a cheap plan gets an `Either`.
+
+## Lists of keys
+
+A list could be one more kind of key range. As a join with its distinct values it needs nothing of the executor, uses any index and otherwise hashes. The scan's planner
+makes that join, after the re-check has been built from the OR, so a row that moves to another listed key still qualifies.
+
+## Sharing out a loop
+
+Dealing rows to the cores in turn was wrong: the generated tests showed `generate_series` coming out of order. Each part now gets a run of the stored rows.
+Storing them first then moved volatile calls ahead of those above, so a statement with any is not dealt. It saves no CPU, and its gain in elapsed time was not measured.
+
+## Left
+
+- Joins are left-deep, so a chain of small tables cannot be joined apart from the large one.
+- A dimension's filter is taken to thin the facts evenly, which is wrong for a calendar that is longer than the data.
+- A loop's index scans go down the tree one at a time. That was a quarter of the odd queries' CPU.
+- Of 300 queries from `bench/compare_plans.py`, before the last estimates were mended, 46 took over 1.5 times PostgreSQL's CPU. The mean was 1.7 times as fast. The worst,
+  110 times slower, counted a prefix twice, which is mended. A pattern's OR above a view with a join still waits for the join.
