@@ -298,8 +298,10 @@ void Checkpointer::make_room(WriteBatch& batch) {
 void Checkpointer::free_old_blocks_if_due() {
   const std::uint64_t before = bytes_at_commit_;
   const std::uint64_t written = tally_.bytes_written - before;
-  if (written > (room_.wants_checkpoint() ? 0 : kBytesWorthFreeing) &&
-      Clock::now() >= next_extra_commit_.load()) {
+  Deadline due = next_extra_commit_;
+  // Only one of the helpers. Every commit sets the time again.
+  if (written > (room_.wants_checkpoint() ? 0 : kBytesWorthFreeing) && Clock::now() >= due &&
+      next_extra_commit_.compare_exchange_strong(due, kNever)) {
     commit(store_.last_checkpoint());
   }
 }
