@@ -12,7 +12,9 @@ The figures are from three nodes and their clients on four cores of a busy machi
 | Waiting room alone | 570 MB | 1,798 of 8,939 | 2.1 |
 | With notice of a lock's turn, and a cheaper deadlock check | | 3,143 of 3,142 | 1.6 |
 
-In the first two rows' 12 s, the 9,000 sessions made 52,787 and 209,871 payments. The last two changes were not measured apart.
+In the first two rows' 12 s, the 9,000 sessions made 52,787 and 209,871 payments. On a later build, whose cache holds more, the notice alone was
+taken out and put back in turn. Without it 762 and 4,981 sessions were still queued 20 s after the stall, with a p99 of 1.2 and 7.2 s. With it 0 and 3
+were, with 0.12 and 0.61 s. The deadlock check was not measured by itself.
 
 With 9,990 sessions paying as fast as replies came, the node made 9,797 a second where 192 had made 8,070, in 534 MB. With 5,000 offering 4,000 a second,
 the rate was back at 90% 1.3 s after the primary was killed.
