@@ -8,15 +8,16 @@
 namespace baton::tree {
 namespace {
 
-// Half of what a stamp can span, which leaves room for the pages that open meanwhile.
-constexpr VersionPageNumber kFarthestBasePages = Stamp::kFarthestBase / pages::kPageBytes / 2;
-
 // A transaction must list each of its placed versions. One that changes more rows than this mostly
 // goes in key order, so its versions lie together anyway.
 constexpr unsigned kMostPlacedVersions = 1024;
 
 // Links the new anchor to the chain's last one, if that can be reached without the disk.
-Anchor make_anchor(const VersionStore& versions, Stamp stamp, TxnId floor) {
+Anchor make_anchor(const VersionStore& versions, const Version& added, TxnId floor) {
+  Stamp stamp = *added.replaced;
+  if (std::optional<Anchor> remembered = versions.last_anchors().next(added, stamp.previous)) {
+    return std::move(*remembered);
+  }
   std::string buffer;
   for (int hop = 0; hop < Anchor::kSpacing; ++hop) {
     if (stamp.previous == VersionAddress{} || stamp.writer < floor) {
@@ -44,7 +45,7 @@ std::optional<Margins> choose_base(const VersionStore& versions, const Base& bas
   if (has_base && !base.margins.hold_between(change.old_value, change.new_value)) {
     return measure().narrowed_to(base.margins);
   }
-  if (has_base && versions.end() > page + kFarthestBasePages) {
+  if (has_base && versions.is_too_far(base.address)) {
     return base.margins;
   }
   if (wanted && (!has_base || page < versions.begin()) && change.old_value != change.new_value) {
@@ -80,7 +81,7 @@ void extend_chain(const VersionStore& versions, const Replacement& change, Write
     const Margins margins = new_base.value_or(before);
     const bool may_link = before.narrowed_to(margins) == before &&
                           before.hold_between(change.old_value, change.new_value);
-    version.anchor = may_link ? make_anchor(versions, replaced, context.floor) : Anchor{};
+    version.anchor = may_link ? make_anchor(versions, version, context.floor) : Anchor{};
     append_middle(change.old_value, margins, context.delta);
   } else {
     append_delta(change.new_value, change.old_value, context.delta);

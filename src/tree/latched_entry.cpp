@@ -135,6 +135,7 @@ pages::WriteGuard LatchedEntry::log_write(Stamp stamp, std::string_view new_valu
   }
   VersionStore::Reservation room = versions.reserve(shelf, lane, version, context.version.size());
   on_address(shelf, room.address);
+  versions.last_anchors().note_added(version, room.address);
   stamp.base.address = version.is_base ? room.address : VersionAddress{};
   stamp.previous = exists_ ? room.address : VersionAddress{};
   record.address = room.address;

@@ -19,6 +19,7 @@
 #include "pages/redo.h"
 #include "runtime/sync.h"
 #include "tree/deletion_tally.h"
+#include "tree/last_anchors.h"
 #include "tree/version.h"
 
 namespace baton::tree {
@@ -70,7 +71,12 @@ class VersionStore {
 
   VersionStore(pages::BufferPool& pool, VersionPageNumber begin, VersionPageNumber end,
                std::string_view deletions)
-      : pool_(pool), begin_(begin), end_(end), deletions_(deletions), first_summary_(end) {}
+      : pool_(pool),
+        begin_(begin),
+        end_(end),
+        deletions_(deletions),
+        last_anchors_(pool.capacity() * pages::kPageBytes),
+        first_summary_(end) {}
 
   VersionPageNumber begin() const { return begin_; }
   VersionPageNumber end() const { return end_; }
@@ -112,6 +118,15 @@ class VersionStore {
   // Starts bringing a version into the CPU's cache.
   void prefetch(VersionAddress address) const;
 
+  LastAnchors& last_anchors() { return last_anchors_; }
+  const LastAnchors& last_anchors() const { return last_anchors_; }
+  // Whether a new stamp must stop naming that base, since the two would be too far apart.
+  bool is_too_far(VersionAddress base) const {
+    return end_ > page_number_of(base) + farthest_base_pages_;
+  }
+  // For tests, which cannot write 16 GiB of versions.
+  void lower_farthest_base(VersionPageNumber pages) { farthest_base_pages_ = pages; }
+
   DeletionTally& deletions() { return deletions_; }
   // What keeping this page and all later ones costs: those pages, and the entries deleted since it
   // was opened.
@@ -145,6 +160,9 @@ class VersionStore {
   std::uint64_t longest_placed_span_ = 0;
 
   DeletionTally deletions_;
+  LastAnchors last_anchors_;
+  // Half of what a stamp can span, which leaves room for the pages that open meanwhile.
+  VersionPageNumber farthest_base_pages_ = Stamp::kFarthestBase / pages::kPageBytes / 2;
 
   // Of the pages that this process filled, so that cleanup reads only those with tombstones.
   mutable SpinLock summaries_lock_;

@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/schedule_point.h"
 #include "log/file_format.h"
+#include "runtime/task.h"
 #include "tree/delta.h"
 #include "tree/descent.h"
 #include "txn/core.h"
@@ -60,6 +61,9 @@ bool View::may_use_base(const Stamp& stamp) const {
 }
 
 void View::step_back(Stamp& stamp, std::string& value, bool may_skip) const {
+  if (may_skip && stamp.depth % 4 == 3) {  // A walk can be long, and a short one never looks.
+    runtime::yield_point();
+  }
   // A row's versions are in commit order, so everything newer than an unseen one is unseen too.
   const auto is_unseen = [&](TxnId writer) {
     return writer != *own_id_ && !snapshot().finished(writer);
@@ -88,7 +92,9 @@ void View::step_back(Stamp& stamp, std::string& value, bool may_skip) const {
     version = read(stamp.previous, true);
   }
   // That is not so of the transaction's own, which it may see though it misses those before them.
-  while (may_skip && version->anchor && !is_own(*version->replaced)) {
+  // From a base that was renewed, the one before it is the shorter way.
+  while (may_skip && version->anchor && !is_own(*version->replaced) &&
+         !(version->is_base && may_use_base(*version->replaced))) {
     const auto farthest_first = version->anchor->links | std::views::reverse;
     const auto link = std::ranges::find_if(farthest_first, is_unseen, &tree::Anchor::Link::creator);
     if (link == farthest_first.end()) {

@@ -1,4 +1,5 @@
 // What an old snapshot costs, counted in versions and leaves read, and what cleanup gives back.
+#include <random>
 #include <set>
 
 #include "txn/core.h"
@@ -57,6 +58,76 @@ TEST_F(OldSnapshotTest, AHotRowIsFoundInLogarithmicSteps) {
             [&] { EXPECT_EQ(readers[round]->get(key_of(0)), fmt::format("{} 20010", round)); }),
         100);
   }
+}
+
+TEST_F(OldSnapshotTest, SoIsOneWhoseVersionsLeaveMemoryAtOnce) {
+  options_.storage.memory_bytes = 4 << 20;
+  restart_primary();
+  fill(0, 1);
+  Client oldest(primary(), tree_, Isolation::kRepeatableRead);
+  oldest.get(key_of(0));
+  Client writer(primary(), tree_);
+  Client younger(primary(), tree_, Isolation::kRepeatableRead);
+  tree::Forest& forest = primary().core().forest;
+  for (int update = 0; update < 800; ++update) {
+    writer.set(key_of(0), fmt::format("{:5}", update));
+    writer.commit();
+    if (update == 100) {
+      younger.get(key_of(0));
+    }
+    if (update % 16 == 8) {
+      tree::Stamp stamp;
+      std::string value;
+      tree::read_entry(forest, tree_, key_of(0), stamp, value);
+      const PageId newest = tree::version_page_id(tree::page_number_of(stamp.previous));
+      forest.versions.close_pages(TxnId{UINT64_MAX});
+      for (std::uint64_t unused = 1000; forest.pool.is_cached(newest); ++unused) {
+        forest.pool.read(PageId{unused});
+      }
+    }
+  }
+  EXPECT_LT(
+      count_visits("view.before_version", [&] { EXPECT_EQ(younger.get(key_of(0)), "  100"); }),
+      100);
+}
+
+TEST_F(OldSnapshotTest, EverySnapshotReadsRightAcrossBasesThatWereRenewedForTheirDistance) {
+  constexpr std::uint64_t kRows = 50;
+  options_.old_snapshot_transactions = 0;
+  restart_primary();
+  tree::Forest& forest = primary().core().forest;
+  forest.versions.lower_farthest_base(3);
+  fill(0, kRows);
+  std::mt19937_64 random(1);
+  std::vector<std::pair<std::unique_ptr<Client>, Rows>> readers;
+  std::set<tree::VersionAddress> bases;
+  Client writer(primary(), tree_);
+  for (int round = 0; round < 240; ++round) {
+    if (round % 40 == 0) {
+      catch_up();
+      for (Store* store : {&primary(), &replica()}) {
+        auto reader = std::make_unique<Client>(*store, tree_, Isolation::kRepeatableRead);
+        Rows rows = reader->rows();
+        readers.emplace_back(std::move(reader), std::move(rows));
+      }
+    }
+    for (int change = 0; change < 40; ++change) {
+      writer.set(key_of(random() % (1 + random() % kRows)),
+                 fmt::format("{:40}{:6}{:100}", "", random() % 1'000'000, ""));
+    }
+    round % 7 == 0 ? writer.rollback() : void(writer.commit());
+    tree::Stamp stamp;
+    std::string value;
+    tree::read_entry(forest, tree_, key_of(0), stamp, value);
+    bases.insert(stamp.base.address);
+  }
+  catch_up();
+  EXPECT_GT(bases.size(), 6U);
+  for (const auto& [reader, rows] : readers) {
+    EXPECT_TRUE(reader->rows() == rows);
+  }
+  EXPECT_LE(count_visits("view.before_version", [&] { readers[0].first->get(key_of(0)); }),
+            bases.size());
 }
 
 TEST_F(OldSnapshotTest, TheOldestSnapshotReadsOneVersionOfEachRowFromFewPages) {
