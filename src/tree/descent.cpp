@@ -40,6 +40,8 @@ std::optional<pages::ReadGuard> read_unless_damaged(Forest& forest, PageId id) {
 }
 
 // The slot and the number of slots in each node on the way to a target, leaf first.
+constexpr int kMostSampledPaths = 8;
+
 struct Place {
   int slot;
   int count;
@@ -357,22 +359,54 @@ std::string key_near(Forest& forest, TreeId tree, double fraction) {
   return key;
 }
 
-// A path through the middle of the tree stands for the size of every subtree.
+// The paths to the two targets bound the range. Beside them at each level lie whole subtrees, for
+// which a few of those stand: most at the top, where they are largest.
 double estimate_between(Forest& forest, TreeId tree, const Target& lower, const Target& upper) {
-  const Places typical =
-      trace(forest, tree, [](const NodeView& node) { return std::max(node.count() - 1, 0) / 2; });
-  const auto rank = [&](const Target& target) {
-    const Places places =
-        trace(forest, tree, [&](const NodeView& node) { return target.slot_in(node); });
-    double before = 0;
-    double subtree = 1;
-    for (std::size_t level = 0; level < std::min(places.size(), typical.size()); ++level) {
-      before += subtree * places[level].slot;
-      subtree *= std::max(typical[level].count, 1);
-    }
-    return before;
+  const auto trace_to = [&](const Target& target) {
+    return trace(forest, tree, [&](const NodeView& node) { return target.slot_in(node); });
   };
-  return std::max(rank(upper) - rank(lower), 0.0);
+  int paths_left = kMostSampledPaths;
+  const auto estimate_slots = [&](const Target& target, int level, int first, int end) {
+    if (level == 0 || first >= end) {
+      return static_cast<double>(std::max(end - first, 0));
+    }
+    const int paths = std::clamp(paths_left / 2, 1, end - first);
+    paths_left -= paths;
+    double total = 0;
+    for (int path = 0; path < paths; ++path) {
+      const auto among = [&](int count) { return count * (2 * path + 1) / (2 * paths); };
+      const Places places = trace(forest, tree, [&](const NodeView& node) {
+        const int slot = node.level() > level    ? target.slot_in(node)
+                         : node.level() == level ? first + among(end - first)
+                                                 : among(node.count());
+        return std::min(slot, std::max(node.count() - 1, 0));
+      });
+      double entries = 1;
+      for (int below = 0; below < std::min<int>(level, places.size()); ++below) {
+        entries *= std::max(places[below].count, 1);
+      }
+      total += entries;
+    }
+    return total / paths * (end - first);
+  };
+
+  const Places low = trace_to(lower);
+  const Places high = trace_to(upper);
+  double entries = 0;
+  bool have_parted = false;
+  for (int level = std::min<int>(low.size(), high.size()) - 1; level >= 0; --level) {
+    const int after_low = low[level].slot + (level == 0 ? 0 : 1);
+    if (have_parted) {
+      entries += estimate_slots(lower, level, after_low, low[level].count);
+      entries += estimate_slots(upper, level, 0, high[level].slot);
+    } else if (low[level].slot > high[level].slot) {
+      break;
+    } else if (low[level].slot < high[level].slot) {
+      have_parted = true;
+      entries = estimate_slots(lower, level, after_low, high[level].slot);
+    }
+  }
+  return entries;
 }
 
 }  // namespace baton::tree

@@ -6,6 +6,7 @@
 #include "log/log.h"
 #include "pages/buffer_pool.h"
 #include "tree/dead_ranges.h"
+#include "tree/full_groups.h"
 #include "tree/row_cache.h"
 #include "tree/unseen_ranges.h"
 #include "tree/version_store.h"
@@ -23,9 +24,8 @@ struct Forest {
   DeadRanges dead_ranges;
   UnseenRanges unseen_ranges;
   RowCache rows{pool};
-  // Where the search for a free page starts, and that for a run of them. Only hints.
-  std::atomic<std::uint64_t> lowest_free_page = 0;
-  std::atomic<std::uint64_t> lowest_free_run = 0;
+  FullGroups without_free_page;
+  FullGroups without_free_run;
   // Splits, merges and root changes made or replayed since the node started.
   std::atomic<std::uint64_t> structure_changes = 0;
   // Descents that met a change to a parent and began again.

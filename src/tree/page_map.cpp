@@ -66,20 +66,40 @@ PageChange::Page take(PageChange& change, pages::WriteGuard map, std::uint64_t p
   return change.add_fresh(PageId{page});
 }
 
-template <typename Find>
-PageChange::Page take_lowest(Forest& forest, PageChange& change, std::atomic<std::uint64_t>& lowest,
-                             const Find& find) {
-  std::uint64_t hint = lowest;
-  for (std::uint64_t from = hint;; from = raw(map_of(from)) + kGroupPages) {
-    pages::WriteGuard map = forest.pool.write(map_of(from));
-    if (const std::optional<std::uint64_t> page = find(map, from)) {
-      lowest.compare_exchange_strong(hint, *page);
-      return take(change, std::move(map), *page);
-    }
+// After a start nothing is known, and the maps of a large folder are not read one by one.
+void fetch_maps(Forest& forest, std::uint64_t first_group) {
+  constexpr std::uint64_t kMostMapsAtOnce = 64;
+  if (first_group > 1 && !forest.pool.is_cached(PageId{first_group * kGroupPages})) {
+    std::vector<PageId> maps(std::min({first_group, kMostMapsAtOnce, forest.pool.capacity() / 16}));
+    std::ranges::generate(maps, [&] { return PageId{first_group++ * kGroupPages}; });
+    forest.pool.fetch(maps);
   }
 }
 
-void lower_to(std::atomic<std::uint64_t>& lowest, std::uint64_t page) {
+template <typename Find>
+PageChange::Page take_lowest(Forest& forest, PageChange& change, FullGroups& full,
+                             const Find& find) {
+  std::uint64_t hint = full.lowest_page;
+  for (std::uint64_t group = hint / kGroupPages;; ++group) {
+    group = full.first_open_from(group);
+    const std::uint64_t first = group * kGroupPages;
+    if (first > hint) {
+      fetch_maps(forest, group);
+    }
+    pages::WriteGuard map = forest.pool.write(PageId{first});
+    std::optional<std::uint64_t> page = find(map, std::max(first, hint));
+    page = page || hint <= first ? page : find(map, first);
+    if (page) {
+      full.lowest_page.compare_exchange_strong(hint, *page);
+      return take(change, std::move(map), *page);
+    }
+    full.mark(group, true);
+  }
+}
+
+void note_free(FullGroups& full, std::uint64_t page) {
+  full.mark(page / kGroupPages, false);
+  std::atomic<std::uint64_t>& lowest = full.lowest_page;
   for (std::uint64_t hint = lowest; page < hint && !lowest.compare_exchange_weak(hint, page);) {
   }
 }
@@ -87,7 +107,7 @@ void lower_to(std::atomic<std::uint64_t>& lowest, std::uint64_t page) {
 }  // namespace
 
 PageChange::Page allocate_page(Forest& forest, PageChange& change) {
-  return take_lowest(forest, change, forest.lowest_free_page, find_free);
+  return take_lowest(forest, change, forest.without_free_page, find_free);
 }
 
 PageChange::Page allocate_after(Forest& forest, PageChange& change, PageId before) {
@@ -99,7 +119,7 @@ PageChange::Page allocate_after(Forest& forest, PageChange& change, PageId befor
       return take(change, std::move(map), next);
     }
   }
-  return take_lowest(forest, change, forest.lowest_free_run, find_free_run);
+  return take_lowest(forest, change, forest.without_free_run, find_free_run);
 }
 
 void prepare_to_free(PageChange& change, PageId page) { change.latch(map_of(raw(page))); }
@@ -107,9 +127,9 @@ void prepare_to_free(PageChange& change, PageId page) { change.latch(map_of(raw(
 void free_page(Forest& forest, PageChange& change, PageId page) {
   const PageChange::Page map = change.latch(map_of(raw(page)));
   set_bit(change, map, raw(page), false);
-  lower_to(forest.lowest_free_page, raw(page));
+  note_free(forest.without_free_page, raw(page));
   if (load<RunBits>(change.data(map) + byte_of(raw(page) - raw(page) % kRunPages)) == 0) {
-    lower_to(forest.lowest_free_run, raw(page));
+    note_free(forest.without_free_run, raw(page));
   }
 }
 
