@@ -11,6 +11,7 @@
 #include "base/clock.h"
 #include "io/disk.h"
 #include "log/log.h"
+#include "pages/page_format.h"
 #include "pages/page_source.h"
 #include "pages/shards.h"
 

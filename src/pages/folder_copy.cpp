@@ -10,6 +10,7 @@
 #include "base/schedule_point.h"
 #include "log/file_format.h"
 #include "log/frame.h"
+#include "pages/changes.h"
 #include "pages/neighbour_reads.h"
 #include "runtime/thread.h"
 
@@ -37,6 +38,17 @@ constexpr Duration kRepairLimit = std::chrono::seconds(10);
 
 [[noreturn]] void throw_bad_chunk() {
   throw SqlError(sqlstate::kDataCorrupted, "a part of the copied folder is damaged or missing");
+}
+
+// Returns false if the page is malformed.
+bool add_merged(const PageFormat* format, PageId id, const StoredPage& stored, PackedPages& to) {
+  std::array<char, kPageBytes> page;
+  if (!unpack_page(format, id, stored.extent, stored.bytes, page.data())) {
+    return false;
+  }
+  apply_changes(format, stored.queue, page.data());
+  to.add(format, id, page.data());
+  return true;
 }
 
 std::string compress(std::string_view bytes) {
@@ -171,10 +183,13 @@ bool FolderSource::start_reading() {
     };
     const auto stored = read_neighbours(storage_.local_, pages);
     for (std::size_t i = 0; i < pages.size(); ++i) {
-      if (const std::optional<StoredPage>& page = stored[i]) {
+      if (const std::optional<StoredPage>& page = stored[i]; page && page->queue.empty()) {
         add(pages[i], page->extent, page->bytes);
       } else {
-        const PackedPages one = read_page(pages[i]);
+        PackedPages one;
+        if (!page || !add_merged(storage_.local_.format(), pages[i], *page, one)) {
+          one = read_page(pages[i]);
+        }
         add(pages[i], one.extents.front(), one.bytes);
       }
     }

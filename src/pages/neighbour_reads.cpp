@@ -20,11 +20,6 @@ struct alignas(io::kBlockBytes) NeighbourBuffer {
   std::array<char, kMostBlocksReadAsOne * io::kBlockBytes> bytes;
 };
 
-bool has_no_queue(PageId page, const LocalStore::Place& place) {
-  std::string list;
-  return place.slice->copy_queue(page, place.extent, list) && list.empty();
-}
-
 std::size_t count_in_first_run(std::span<const Neighbour> sorted) {
   const LocalStore::Place& first = sorted.front().place;
   const auto last = std::ranges::adjacent_find(sorted, [&](const Neighbour& a, const Neighbour& b) {
@@ -42,7 +37,7 @@ std::vector<std::optional<StoredPage>> read_neighbours(const LocalStore& store,
   std::vector<Neighbour> sorted;
   for (std::size_t i = 0; i < pages.size(); ++i) {
     if (LocalStore::Place place = store.locate(pages[i]);
-        place.slice && place.extent.sectors != 0 && has_no_queue(pages[i], place)) {
+        place.slice && place.extent.sectors != 0) {
       sorted.push_back({i, std::move(place)});
     }
   }
@@ -65,8 +60,10 @@ std::vector<std::optional<StoredPage>> read_neighbours(const LocalStore& store,
     for (const auto& [index, place] : run) {
       const std::string_view packed(&buffer->bytes[place.extent.offset() - start],
                                     place.extent.bytes());
-      if (is_intact(pages[index], place.extent, packed) && has_no_queue(pages[index], place)) {
-        found[index] = {place.extent, std::string(packed)};
+      if (std::string queue;
+          is_intact(pages[index], place.extent, packed) &&
+          store.queue_for(pages[index], place.extent, queue) == LocalStore::Queue::kCopied) {
+        found[index] = {place.extent, std::string(packed), std::move(queue)};
       }
     }
   }

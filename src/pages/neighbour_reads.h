@@ -1,5 +1,5 @@
-// Reads stored pages for a copy, with one request for those that lie together in their file.
-// Blocks.
+// Reads stored pages for a copy or a check, with one request for those that lie together in their
+// file. Blocks.
 #pragma once
 
 #include <optional>
@@ -14,10 +14,11 @@ namespace baton::pages {
 struct StoredPage {
   Extent extent;
   std::string bytes;
+  std::string queue;
 };
 
-// Gives nothing for a page that has moved meanwhile, has a queue or does not read well. Those are
-// for LocalStore::read().
+// Gives nothing for a page that has moved meanwhile, has a queue in files or does not read well.
+// Those are for LocalStore::read().
 std::vector<std::optional<StoredPage>> read_neighbours(const LocalStore& store,
                                                        std::span<const PageId> pages);
 

@@ -27,6 +27,7 @@ class Storage {
   BufferPool& pool() { return pool_; }
   Room& room() { return room_; }
   Holdings& holdings() { return store_; }
+  const LocalStore& local() const { return local_; }
   Borrower& borrower() { return borrower_; }
   const Tally& tally() const { return tally_; }
   std::uint64_t queued_change_bytes() const { return chunks_.used_bytes(); }

@@ -3,25 +3,34 @@
 #include <memory>
 
 #include "base/error.h"
+#include "pages/neighbour_reads.h"
 #include "runtime/task.h"
 #include "tree/node.h"
 
 namespace baton::sql::check {
 namespace {
 
-constexpr std::uint64_t kRunPages = 64;
+constexpr std::uint64_t kRunPages = 128;
 
-std::vector<PageId> damaged_in_run(pages::PageStore& disk, std::uint64_t run) {
+// Those that fail their checksum when they are read together are read again, each by itself.
+std::vector<PageId> damaged_in_run(pages::Storage& storage, std::uint64_t run) {
+  std::vector<PageId> pages;
+  for (std::uint64_t page = run * kRunPages; page < (run + 1) * kRunPages; ++page) {
+    pages.push_back(PageId{page});
+  }
+  const auto intact = pages::read_neighbours(storage.local(), pages);
   const auto buffer = std::make_unique_for_overwrite<tree::PageBuffer>();
   std::vector<PageId> damaged;
-  for (std::uint64_t page = run * kRunPages; page < (run + 1) * kRunPages; ++page) {
+  for (const PageId page : pages) {
     try {
-      disk.read(PageId{page}, buffer->bytes);
+      if (!intact[raw(page) % kRunPages]) {
+        storage.holdings().read(page, buffer->bytes);
+      }
     } catch (const SqlError& error) {
       if (error.state != sqlstate::kDataCorrupted) {
         throw;
       }
-      damaged.push_back(PageId{page});
+      damaged.push_back(page);
     }
   }
   return damaged;
@@ -52,7 +61,7 @@ void check_stored_pages(pages::Storage& storage, std::uint64_t part, std::uint64
     const std::uint64_t run = raw(*next) / kRunPages;
     std::vector<PageId> damaged;
     if (run % parts == part) {
-      runtime::run_blocking([&] { damaged = damaged_in_run(disk, run); });
+      runtime::run_blocking([&] { damaged = damaged_in_run(storage, run); });
     }
     for (const PageId page : damaged) {
       findings.add(fmt::format("page {} is damaged on disk, and {}", raw(page),
