@@ -20,6 +20,7 @@ from driver.usage import cpu_seconds
 from time_replay import check, write
 
 MB = 1 << 20
+FIXED_MB = 24
 ACCOUNTS_IN_A_TB = 4.1e9
 POOL_IN_MEMORY = 0.6  # Of a large machine's, by default.
 COUNTS = ["pages_written", "page_bytes_written", "page_misses", "pages_merged",
@@ -27,8 +28,8 @@ COUNTS = ["pages_written", "page_bytes_written", "page_misses", "pages_merged",
 
 
 def memory_for(pool_bytes: float) -> int:
-    """In MB. Storage gets 70% of a small node's memory, and its log buffer a sixteenth of that."""
-    return max(32, round(pool_bytes / MB / 0.7 * 17 / 16))
+    """In MB. Storage gets 70% of what is not fixed in a small node, and its log buffer a little."""
+    return FIXED_MB + round(pool_bytes / MB * 1.05 / 0.7)
 
 
 def take_counts(up: BatonUp, node: int) -> dict[str, float]:
@@ -48,7 +49,7 @@ def main() -> int:
     parser.add_argument("--transactions", type=int, default=200_000, help="in each step")
     parser.add_argument("--steps", type=int, default=5)
     own, others = parser.parse_known_args()
-    options = parse_options(["--size=full", "--only=writes", "--accounts=8400000", "--clients=32",
+    options = parse_options(["--size=full", "--only=writes", "--accounts=6000000", "--clients=32",
                              *others])
     terabytes, gigabytes = own.stands_for
     memory = memory_for(gigabytes * 2**30 * POOL_IN_MEMORY * options.accounts

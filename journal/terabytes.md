@@ -1,0 +1,87 @@
+# What stood between 100 GB and 3 TB
+
+Nothing here was run at 3 TB. Each limit was shown on a small database with the same proportions, on a busy shared machine, so the
+figures are counts from single runs and not rates.
+
+## Queued changes
+
+At 3 TB a payment queues about 65 bytes, in 2.2 changes. A page that is written with twice its share of the queues' memory costs
+65 / (2 × share) writes a payment, so the share is all that matters. It was capped at 4 GiB, or 20 bytes a page, and a change took a chunk of 64.
+
+| Option | Verdict |
+|---|---|
+| Smaller chunks for each page | Not built. With 32 bytes, links, half-empty chunks and headers take 22 of the 47 bytes that a page has on 64 GB |
+| An exact piece for each page | Not built. Sizes drift, so it needs compaction and a pointer back from each piece |
+| **Eight pages share a chain of 128-byte chunks** | Kept. It wastes 8 bytes a page and 3%. A miss walks its neighbours' changes too, so the share stops at 256 bytes |
+| Queues stored on disk, a block for each 128 pages | Not built. Most misses would read twice: 1.3 more reads a payment, to save at most 0.3 reads and 0.3 writes. It would pay on a replica with no readers |
+| Each change stored as its difference from another | Not built. A quarter smaller, by counting bytes. This is the next step |
+
+`bench/time_merging.py`, 6 million accounts, for each transaction once the queues were full:
+
+| Stands for 3 TB on | `memory` | Pages written before | After | Pages read before | After |
+|---|---|---|---|---|---|
+| 256 GB | 139MB | 0.22 | 0.11 | 1.94 | 1.67 |
+| 64 GB | 53MB | 0.79 | 0.34 | 2.74 | 2.51 |
+| 32 GB | 32MB | 1.20 | 0.59 | 3.52 | 3.95 |
+
+"Before" flatters 0.3.0, since its cap does not show at this size: with it the first two rows would be about 1.2. "After" has packed leaves in the
+pool too, which account for the fewer reads. Letting queues take half of the pool and packing them were measured only together. By arithmetic the
+first halves the writes. In the last row it costs reads, since the inner nodes no longer fit.
+
+Merging the longest eighth in place of all above the mean, from 93% full in place of 88%, took the last row from 0.63 to 0.59. I had expected a fifth.
+Merges rose from 0.54 to 0.56, and the gain was all in other writes, which may only be that the index had finished splitting. So it is not shown to gain anything.
+
+The first runs seemed to miss by half. The benchmark had forgotten the 24 MB that a small node sets aside, and so stood for 32 GB.
+
+A synchronous replica at the second row (`--replica --accounts 4000000`) wrote 0.29 pages and took 60 to 67 µs of CPU for a transaction, at 4,000 a second.
+Four cores would make that 60,000 a second, which was not run.
+
+One thread merges until the queues are 93.5% full, and another joins at each further half percent. What the helpers gain was not measured by itself.
+
+## Maps
+
+A checkpoint stored each changed page of a map twice, and 34 scattered writes change most of a slice's 32.
+
+| Option | Written for 34,000 pages in 1,024 slices |
+|---|---|
+| Whole pages, as before | 1,079 MB |
+| One page of amendments, rewritten each time | 40 to 56 MB once it is full, by arithmetic |
+| **Amendments are appended, and the last block is rewritten until it is full** | 9.5 MB in each of the first four. Storing the maps again after 6,000 to 13,000 amendments adds 3 to 5 MB on average, by arithmetic |
+| One journal for all slices | Not built. It would save a block for each slice, and need its own cleaning, mending and accounting of room |
+
+Each slice has its own threshold, or all would store their maps in the same checkpoint. The checkpoint file listed every page of every journal, which
+would have been 100 MB with the larger queues, so each 64 are now listed in a page of their own. Sixteen threads load and commit slices, and a slice's pages are
+read in one batch. A start with those maps went from 48 s to 0.5 s, though the two were measured with different padding and load. A start still reads every journal.
+
+## Log for a member that is away
+
+The hold on its log ended with its 60 s lease on old versions, and a copy's source held log for only 30 s while the receiver opened it. The primary now holds
+log for every member. Longer timeouts would only have moved the size at which a copy repeats for ever. The limit is half of what a slot may keep, so that this log
+gives way first, and at most the size of a copy. A new primary does not know where an absent member stopped, and keeps as much as it may.
+
+## Hot rows under a younger snapshot
+
+An anchor linked to the one before only if the 16 versions between them were in memory, and each failure cut off all earlier links.
+
+| Option | |
+|---|---|
+| Read those versions from the disk | With the leaf latched, or else one more read for every write |
+| Make a base at each failure | The oldest snapshot would need a read for each |
+| The last anchor's address in the stamp | Every row would grow |
+| **Remember each hot row's last anchor** | Kept. It is found by the address of the row's newest version, so a rollback needs no care |
+
+A row that changes too seldom to keep its place, and whose versions leave memory, is still read one version at a time. A walk now obeys cancels.
+
+A base is renewed once 16 GiB of versions lie after it, which had never been run. With the limit lowered to 3 pages every answer was right, but the oldest snapshot followed
+the renewed base's links and read 28 versions for 11 bases. It now goes from base to base. The real limit has still not been reached.
+
+## Smaller things
+
+- The search for a free page passes over groups that it has found full, and after a start reads up to 64 maps at once. Not measured.
+- An estimate of a range's entries follows both of its ends, and samples up to eight paths between them. One path had stood for the whole tree.
+- `baton check` and a copy read neighbouring pages in one request, also those with queues.
+
+## Left
+
+A copy still erases first, does not resume, and sends its log last. Skipping pages whose 32-bit checksums match would be wrong in one copy of twenty at 3 TB, so that needs a longer hash. Page maps are still outside
+`memory`. Index inserts and purges still read their leaf.
