@@ -77,6 +77,8 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [planner-statistics](planner-statistics.md) | A column is sampled when a plan asks, so there is no ANALYZE |
 | [plans-against-postgresql](plans-against-postgresql.md) | Generated queries find slow plans, and a range on a parameter keeps two plans |
 | [shared-plans](shared-plans.md) | Each worker has one cache of plans for all its sessions |
+| [planner-rewrites](planner-rewrites.md) | The planner rewrites subqueries, outer joins and conditions, and plans again for bound values |
+| [repeated-work](repeated-work.md) | What is the same for every row is worked out once |
 | [regex-preferences](regex-preferences.md) | RE2 finds a match's possible ends, and Baton chooses among them as PostgreSQL does |
 | [enums](enums.md) | An enum's value is its type and a rank of any length |
 | [deferred-constraints](deferred-constraints.md) | A deferred foreign key queues key values, and a clashing unique entry is set aside |

@@ -58,6 +58,6 @@ Storing them first then moved volatile calls ahead of those above, so a statemen
 
 - Joins are left-deep, so a chain of small tables cannot be joined apart from the large one.
 - A dimension's filter is taken to thin the facts evenly, which is wrong for a calendar that is longer than the data.
-- A loop's index scans go down the tree one at a time. That was a quarter of the odd queries' CPU.
+- A loop's index scans go down the tree one at a time. Descents of all kinds were a quarter of the odd queries' CPU.
 - Of 300 queries from `bench/compare_plans.py`, before the last estimates were mended, 46 took over 1.5 times PostgreSQL's CPU. The mean was 1.7 times as fast. The worst,
   110 times slower, counted a prefix twice, which is mended. A pattern's OR above a view with a join still waits for the join.
