@@ -71,6 +71,7 @@ An anchor linked to the one before only if the 16 versions between them were in 
 | **Remember each hot row's last anchor** | Kept. It is found by the address of the row's newest version, so a rollback needs no care |
 
 A row that changes too seldom to keep its place, and whose versions leave memory, is still read one version at a time. A walk now obeys cancels.
+In the test, a snapshot 700 changes back read 699 versions without the remembered anchors, and reads under 100 with them.
 
 A base is renewed once 16 GiB of versions lie after it, which had never been run. With the limit lowered to 3 pages every answer was right, but the oldest snapshot followed
 the renewed base's links and read 28 versions for 11 bases. It now goes from base to base. The real limit has still not been reached.
@@ -79,7 +80,9 @@ the renewed base's links and read 28 versions for 11 bases. It now goes from bas
 
 - The search for a free page passes over groups that it has found full, and after a start reads up to 64 maps at once. Not measured.
 - An estimate of a range's entries follows both of its ends, and samples up to eight paths between them. One path had stood for the whole tree.
-- `baton check` and a copy read neighbouring pages in one request, also those with queues.
+  Two tables of 4.0 and 4.05 million rows were estimated at 4.09 and 4.33.
+- `baton check` and a copy read neighbouring pages in one request, also those with queues. Four sessions checked 716 MB of pages in 0.7 s, which `dd`
+  read in 0.42. The check of tables still gives each one session, and a copy was not timed.
 
 ## Left
 
